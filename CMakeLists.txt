@@ -1,0 +1,14 @@
+cmake_minimum_required(VERSION 3.25)
+project(seamgrid VERSION 0.1.0 LANGUAGES CXX)
+
+option(SEAMGRID_TESTS "Define the tests and micro-benchmarks (targets `tests` and `perf`)" ON)
+set(SEAMGRID_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
+
+include(cmake/flags.cmake)
+include(cmake/libraries.cmake)
+include(cmake/module.cmake)
+
+# In dependency order: a module uses only those before it.
+foreach(module base model rounds decode net grid pool log control protocol node client sweep cli)
+  add_subdirectory(src/${module})
+endforeach()

@@ -1,0 +1,90 @@
+#include "base/file.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/error.h"
+
+namespace seamgrid {
+
+Fd::~Fd() {
+  if (fd_ >= 0) close(fd_);
+}
+
+Fd open_file(const Path& path, int flags, int mode) {
+  Fd file(open(path.c_str(), flags | O_CLOEXEC, mode));
+  if (file.get() < 0) throw_errno("can't open " + path.string());
+  return file;
+}
+
+Bytes read_file(const Path& path) {
+  const Fd file = open_file(path, O_RDONLY);
+  Bytes bytes(size_t{1} << 16);
+  size_t size = 0;
+  while (const ssize_t count = read(file.get(), bytes.data() + size, bytes.size() - size)) {
+    if (count < 0 && errno == EINTR) continue;
+    if (count < 0) throw_errno("can't read " + path.string());
+    size += count;
+    if (size == bytes.size()) bytes.resize(2 * size);
+  }
+  bytes.resize(size);
+  return bytes;
+}
+
+Blob map_file(const Path& path) {
+  const Fd file = open_file(path, O_RDONLY);
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0) throw_errno("can't examine " + path.string());
+  const size_t size = status.st_size;
+  if (size == 0) return {};
+  void* start = mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0);
+  if (start == MAP_FAILED) throw_errno("can't map " + path.string());
+  return {std::shared_ptr<void>(start, [size](void* at) { munmap(at, size); }),
+          {static_cast<const uint8_t*>(start), size}};
+}
+
+void write_all(const Fd& file, ByteView bytes, const Path& path) {
+  while (!bytes.empty()) {
+    const ssize_t count = write(file.get(), bytes.data(), bytes.size());
+    if (count < 0 && errno == EINTR) continue;
+    if (count < 0) throw_errno("can't write " + path.string());
+    bytes = bytes.subspan(count);
+  }
+}
+
+void replace_file(const Path& path, ByteView bytes, int mode) {
+  std::string draft = path.string() + ".XXXXXX";
+  const Fd file(mkostemp(draft.data(), O_CLOEXEC));
+  if (file.get() < 0) throw_errno("can't create " + path.string());
+  try {
+    write_all(file, bytes, path);
+    if (fchmod(file.get(), mode) != 0 || fsync(file.get()) != 0 || rename(draft.c_str(), path.c_str()) != 0) {
+      throw_errno("can't save " + path.string());
+    }
+  } catch (const Error&) {
+    unlink(draft.c_str());
+    throw;
+  }
+  sync_directory(std::filesystem::absolute(path).parent_path());
+}
+
+void sync_directory(const Path& directory) {
+  if (fsync(open_file(directory, O_RDONLY | O_DIRECTORY).get()) != 0) {
+    throw_errno("can't sync " + directory.string());
+  }
+}
+
+TemporaryDirectory::TemporaryDirectory(const Path& parent) {
+  std::string name = parent / "seamgrid-XXXXXX";
+  if (mkdtemp(name.data()) == nullptr) throw_errno("can't create a directory in " + parent.string());
+  path_ = name;
+}
+
+TemporaryDirectory::~TemporaryDirectory() {
+  std::error_code ignored;
+  std::filesystem::remove_all(path_, ignored);
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+
+#include "base/bytes.h"
+
+namespace seamgrid {
+
+/// XXH3-64. For finding damage, and for running hashes: pass the last hash as the seed.
+uint64_t checksum(ByteView bytes, uint64_t seed = 0);
+
+/// SHA-256 in hexadecimal. For naming things by their content.
+std::string content_id(ByteView bytes);
+
+}  // namespace seamgrid

@@ -1,0 +1,41 @@
+#include <fmt/format.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <map>
+
+#include "cli/command.h"
+
+namespace seamgrid {
+namespace {
+
+int run(int argc, char** argv) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("seamgrid"));
+  CLI::App app("Seamgrid: a distributed union-find decoder for modular surface codes.", "seamgrid");
+  app.set_version_flag("--version", SEAMGRID_VERSION);
+  app.require_subcommand(1);
+  std::map<const CLI::App*, Command::Action> actions;
+  for (const Command* command : Command::all()) {
+    CLI::App* options = app.add_subcommand(command->name, command->summary);
+    if (*command->summary == '\0') options->group("");
+    actions[options] = command->configure(*options);
+  }
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+  return actions.at(app.get_subcommands().front())();
+}
+
+}  // namespace
+}  // namespace seamgrid
+
+int main(int argc, char** argv) {
+  try {
+    return seamgrid::run(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "seamgrid: %s\n", error.what());
+    return 1;
+  }
+}

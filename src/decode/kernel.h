@@ -1,0 +1,78 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "decode/rule.h"
+#include "rounds/round_lists.h"
+
+namespace seamgrid {
+
+/// A model with the kernel's look-up tables. Immutable, and shared by threads. The tables are flat bytes
+/// without pointers, so that one process builds them and all units of a machine map them.
+class KernelModel {
+ public:
+  explicit KernelModel(Model model);
+  /// `tables` came from `tables()` of the same model and build of the program. Takes microseconds.
+  KernelModel(Model model, Blob tables);
+
+  const Model& model() const { return model_; }
+  const Blob& tables() const { return tables_; }
+
+ private:
+  Model model_;
+  Blob tables_;
+};
+
+/// A detector of a slab.
+struct SlabVertex {
+  uint32_t round;  ///< From the slab's `begin`.
+  DetectorIndex detector;
+  auto operator<=>(const SlabVertex&) const = default;
+};
+
+/// The weight that an edge has in one run, instead of the model's higher one.
+struct LoweredEdge {
+  SlabEdge edge;
+  Weight weight;
+};
+
+/// The state in which growth ended. Defects are numbered by their place in the run's input.
+struct Growth {
+  /// A vertex that is no defect and was reached.
+  struct Reached {
+    SlabVertex vertex;
+    uint32_t owner;  ///< The defect that it was reached from.
+    uint32_t reach;  ///< How far it grew along each of its edges.
+  };
+  /// By defect: a defect that names its cluster. Clusters that are joined only through the boundary differ.
+  std::vector<uint32_t> cluster;
+  std::vector<uint32_t> reach;  ///< By defect.
+  std::vector<Reached> reached;
+  std::vector<uint32_t> edge_owner;  ///< By edge of the run's output: a defect of its cluster.
+};
+
+/// Growth and peeling, fast. One for each thread; it keeps its scratch memory between runs, and serves any
+/// model. Vector instructions are chosen at run time.
+class Kernel {
+ public:
+  Kernel();
+  ~Kernel();
+
+  /// Replaces `edges` with those of `reference_slab`, distinct and in no order. Returns false if no
+  /// correction explains the defects. `defects` has the slab's rounds, all valid for the model.
+  bool decode(const KernelModel& model, Rule rule, const Slab& slab, RoundsView defects,
+              std::vector<SlabEdge>& edges);
+
+  /// One pass of growth and peeling with some weights lowered, for grids. It also reports the clusters.
+  /// Its cost follows the defects given, however large the slab.
+  bool grow(const KernelModel& model, const Slab& slab, RoundsView defects,
+            std::span<const LoweredEdge> lowered, std::vector<SlabEdge>& edges, Growth& growth);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "decode/rule.h"
+#include "rounds/round_lists.h"
+
+namespace seamgrid {
+
+// The rule of docs/rule.md in plain, slow code, which the fast path is checked against. Each function
+// returns nothing if no correction explains the defects.
+
+/// Growth and peeling on one slab. `defects` has the slab's rounds. The edges are sorted.
+std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rule, const Slab& slab,
+                                                    RoundsView defects);
+
+/// The corrections of the segment that starts at round `begin` of a shot. `defects` has the shot's rounds
+/// from `first_round`, which is no later than `first_needed_round`. If they end before the segment's window
+/// does, the shot was sealed there.
+std::optional<RoundLists> reference_segment(const Model& model, Rule rule, Round shot_length, Round begin,
+                                            Round first_round, RoundsView defects);
+
+/// The corrections of a shot. If `defects` has other than `shot_length` rounds, the shot was sealed.
+std::optional<RoundLists> reference_shot(const Model& model, Rule rule, Round shot_length,
+                                         RoundsView defects);
+
+}  // namespace seamgrid

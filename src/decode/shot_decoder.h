@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "decode/kernel.h"
+
+namespace seamgrid {
+
+/// Decodes shots on the calling thread, window by window, to the edges of `reference_shot`.
+class ShotDecoder {
+ public:
+  /// `model` must outlive the decoder.
+  ShotDecoder(const KernelModel& model, Rule rule);
+  ~ShotDecoder();
+
+  // If `defects` has other than `shot_length` rounds, the shot was sealed. Both return false if no
+  // correction explains the shot.
+
+  /// Replaces `corrections`.
+  bool decode(Round shot_length, RoundsView defects, RoundLists& corrections);
+  /// Replaces `observables` with those that the corrections flip.
+  bool predict(Round shot_length, RoundsView defects, std::span<uint64_t> observables);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/fields.h"
+
+namespace seamgrid {
+
+/// How many boxes a window is cut into along each axis. One unit owns each box.
+struct GridShape {
+  uint32_t x = 1;
+  uint32_t y = 1;
+  uint32_t t = 1;
+  SG_FIELDS(x, y, t)
+  bool operator==(const GridShape&) const = default;
+
+  uint32_t units() const { return x * y * t; }
+};
+
+constexpr uint32_t kMaxGridUnits = 512;
+
+/// Reads "AxBxT". Throws `Error`.
+GridShape parse_grid_shape(std::string_view text);
+std::string to_string(const GridShape& shape);
+
+enum class GridProtocol : uint8_t { kLockStep, kSettleAlone };
+
+}  // namespace seamgrid

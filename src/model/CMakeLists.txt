@@ -1,0 +1,1 @@
+seamgrid_module(model USES sg_base TEST_USES sg_base_testing)

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string_view>
+
+#include "model/model.h"
+#include "model/noise.h"
+
+namespace seamgrid {
+
+struct NoisyModel {
+  Model model;
+  Noise noise;
+};
+
+// Both compile the text of a Stim detector error model, without unrolling its loops. They throw `Error`,
+// naming `source_name`, the line and the cause.
+Model compile_model(std::string_view dem, std::string_view source_name);
+NoisyModel compile_noisy_model(std::string_view dem, std::string_view source_name);
+
+}  // namespace seamgrid

@@ -1,0 +1,1 @@
+seamgrid_module(net USES sg_base OpenSSL::SSL TEST_USES sg_base_testing)

@@ -1,0 +1,1 @@
+seamgrid_module(node USES sg_protocol sg_pool TEST_USES sg_protocol_testing sg_pool_testing)
