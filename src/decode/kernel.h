@@ -38,7 +38,12 @@ struct LoweredEdge {
   Weight weight;
 };
 
-/// The state in which growth ended. Defects are numbered by their place in the run's input.
+/// Appends what the `correlated` rule lowers, given edges of the first pass. An edge may come several times.
+void lower_partners(const Model& model, const Slab& slab, std::span<const SlabEdge> edges,
+                    std::vector<LoweredEdge>& lowered);
+
+/// The state in which growth ended. Defects are numbered by their place in the run's input. A reach is
+/// capped at kMaxWeight, which fills every edge.
 struct Growth {
   /// A vertex that is no defect and was reached.
   struct Reached {
@@ -46,7 +51,7 @@ struct Growth {
     uint32_t owner;  ///< The defect that it was reached from.
     uint32_t reach;  ///< How far it grew along each of its edges.
   };
-  /// By defect: a defect that names its cluster. Clusters that are joined only through the boundary differ.
+  /// By defect: a defect that names its cluster. A cluster is a tree of the forest without the boundary.
   std::vector<uint32_t> cluster;
   std::vector<uint32_t> reach;  ///< By defect.
   std::vector<Reached> reached;
@@ -66,7 +71,8 @@ class Kernel {
               std::vector<SlabEdge>& edges);
 
   /// One pass of growth and peeling with some weights lowered, for grids. It also reports the clusters.
-  /// Its cost follows the defects given, however large the slab.
+  /// Its cost follows the defects given, however large the slab. An edge that is lowered several times takes
+  /// the least weight.
   bool grow(const KernelModel& model, const Slab& slab, RoundsView defects,
             std::span<const LoweredEdge> lowered, std::vector<SlabEdge>& edges, Growth& growth);
 
