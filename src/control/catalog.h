@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "control/cluster_file.h"
+
+namespace seamgrid {
+
+/// Positive, and never used again, even for a new stream of the same name.
+using StreamId = uint64_t;
+
+struct StreamRecord {
+  StreamId id = 0;
+  std::string user;
+  std::string name;
+  std::string model_id;
+  uint8_t rule = 0;  ///< A `Rule`.
+  uint32_t rule_version = 0;
+  bool background = false;
+  /// The first is the stream's preferred decoder, and streams are spread evenly by it.
+  std::vector<NodeId> replicas;
+  /// Raised whenever `replicas` changes, which it does by one node at a time.
+  uint32_t placement = 0;
+  SG_FIELDS(id, user, name, model_id, rule, rule_version, background, replicas, placement)
+  bool operator==(const StreamRecord&) const = default;
+};
+
+struct User {
+  std::string name;
+  /// Names the one certificate that is valid for this user. Empty without TLS.
+  std::string key_id;
+  bool revoked = false;
+  /// A zero stands for the cluster file's value.
+  UserLimits limits{{0, 0}, 0};
+  SG_FIELDS(name, key_id, revoked, limits)
+  bool operator==(const User&) const = default;
+};
+
+/// Who is at the other end of a connection.
+struct Caller {
+  enum class Role : uint8_t { kUser, kAdministrator, kNode };
+  Role role = Role::kUser;
+  /// Whose streams an empty user name means.
+  std::string user;
+
+  bool may_touch(const std::string& owner) const { return role != Role::kUser || owner == user; }
+};
+
+/// What the cluster has agreed on, as of one moment.
+struct Catalog {
+  /// 0 until the node has first heard from etcd.
+  uint64_t revision = 0;
+  std::map<NodeId, Member> members;
+  std::map<std::string, User> users;
+  std::map<StreamId, StreamRecord> streams;
+  SG_FIELDS(revision, members, users, streams)
+  bool operator==(const Catalog&) const = default;
+
+  /// Null if the stream is deleted, or newer than this copy.
+  const StreamRecord* stream(StreamId id) const;
+  /// Certain, however old this copy is. Nothing else justifies discarding a stream's rounds.
+  bool deleted(StreamId id) const { return id <= revision && !streams.contains(id); }
+  UserLimits limits_of(const std::string& user, const UserLimits& defaults) const;
+};
+
+/// Throws `Error` unless `name` is 1 to 200 bytes of UTF-8 without control characters. `what` is for the
+/// message.
+void check_name(std::string_view what, std::string_view name);
+
+}  // namespace seamgrid

@@ -1,0 +1,158 @@
+#include "control/cluster_file.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <asio/ip/address.hpp>
+#include <set>
+
+#include "base/error.h"
+#include "base/toml_table.h"
+
+namespace seamgrid {
+namespace {
+
+constexpr int kMebibyteShift = 20;
+constexpr int64_t kMaxNodeId = 9999;
+
+constexpr std::array<std::pair<std::string_view, uint16_t Member::*>, 4> kOtherPorts{{
+    {"control_port", &Member::control_port},
+    {"etcd_port", &Member::etcd_port},
+    {"etcd_peer_port", &Member::etcd_peer_port},
+    {"page_port", &Member::page_port},
+}};
+
+/// `LimitsType` is `Limits`, const or not.
+template <class LimitsType>
+auto byte_limits(LimitsType& limits) {
+  return std::array{std::pair{"stream_undecoded_mib", &limits.stream.undecoded_bytes},
+                    std::pair{"stream_unread_mib", &limits.stream.unread_bytes},
+                    std::pair{"user_undecoded_mib", &limits.user.bounds.undecoded_bytes},
+                    std::pair{"user_unread_mib", &limits.user.bounds.unread_bytes},
+                    std::pair{"node_undecoded_mib", &limits.node.undecoded_bytes},
+                    std::pair{"node_unread_mib", &limits.node.unread_bytes}};
+}
+
+Limits read_limits(const TomlValue& value) {
+  const TomlTable table =
+      value.table({"stream_undecoded_mib", "stream_unread_mib", "user_undecoded_mib", "user_unread_mib",
+                   "node_undecoded_mib", "node_unread_mib", "user_streams", "seal_after_s"});
+  Limits limits;
+  for (const auto& [key, bytes] : byte_limits(limits)) {
+    if (const auto given = table.find(key)) *bytes = given->integer(1, INT32_MAX) << kMebibyteShift;
+  }
+  if (const auto given = table.find("user_streams")) limits.user.streams = given->integer(1, 1'000'000);
+  if (const auto given = table.find("seal_after_s")) limits.seal_after_s = given->number(0.1, 1e7);
+  return limits;
+}
+
+Member read_member(const TomlValue& value, const ClusterFile& cluster) {
+  const TomlTable table =
+      value.table({"id", "address", "control_port", "etcd_port", "etcd_peer_port", "page_port"});
+  const NodeId id = table.at("id").integer(0, kMaxNodeId);
+  if (std::ranges::count(cluster.nodes, id, &Member::id) != 0) table.at("id").fail("is another node's too");
+  const TomlValue address = table.at("address");
+  const std::string address_text = address.text();
+  Member member;
+  try {
+    member = member_at(id, parse_address(address_text));
+  } catch (const Error& error) {
+    address.fail(fmt::format("is wrong: {}", error.what()));
+  }
+  if (cluster.credentials.empty() && !is_loopback(member.host)) {
+    address.fail(
+        "is off loopback, which needs TLS: add `credentials = \"credentials\"` at the top of the file, and "
+        "run "
+        "`seamgrid credentials`");
+  }
+  for (const auto& [key, port] : kOtherPorts) {
+    if (const auto given = table.find(key)) member.*port = given->integer(1, UINT16_MAX);
+  }
+  return member;
+}
+
+}  // namespace
+
+const Member& ClusterFile::node(NodeId id) const {
+  const auto found = std::ranges::find(nodes, id, &Member::id);
+  if (found == nodes.end()) throw Error("the cluster file has no node with id {}", id);
+  return *found;
+}
+
+ClusterFile read_cluster_file(const Path& path) {
+  const TomlTable table =
+      TomlTable::read(path, kClusterFileVersion,
+                      {"version", "name", "replicas", "credentials", "page_host", "limits", "nodes"});
+  ClusterFile cluster;
+  cluster.name = table.at("name").text();
+  if (const auto given = table.find("credentials")) {
+    cluster.credentials = std::filesystem::absolute(path).parent_path() / given->text();
+  }
+  if (const auto given = table.find("page_host")) cluster.page_host = given->text();
+  if (const auto given = table.find("limits")) cluster.limits = read_limits(*given);
+
+  std::set<Address> used;
+  for (const TomlValue& entry : table.at("nodes").list()) {
+    const Member member = read_member(entry, cluster);
+    for (const uint16_t port :
+         {member.port, member.control_port, member.etcd_port, member.etcd_peer_port, member.page_port}) {
+      if (port == 0) entry.fail("has an address whose port isn't followed by four more below 65536");
+      if (!used.insert({member.host, port}).second) {
+        entry.fail(fmt::format("uses port {} of {} twice; a node takes its address's port and the next four",
+                               port, member.host));
+      }
+    }
+    cluster.nodes.push_back(member);
+  }
+  if (cluster.nodes.empty()) table.at("nodes").fail("is empty");
+  std::ranges::sort(cluster.nodes, {}, &Member::id);
+
+  if (const auto given = table.find("replicas")) {
+    cluster.replicas = given->integer(3, 5);
+    if (cluster.replicas == 4) given->fail("must be 3 or 5, or absent for a copy on every node");
+    if (cluster.replicas > cluster.nodes.size()) {
+      given->fail(fmt::format("is {}, but there are only {} nodes", cluster.replicas, cluster.nodes.size()));
+    }
+  }
+  return cluster;
+}
+
+void write_cluster_file(const Path& path, const ClusterFile& cluster) {
+  std::string text = fmt::format("version = {}\nname = {}\n", kClusterFileVersion, toml_quoted(cluster.name));
+  if (cluster.replicas != 0) text += fmt::format("replicas = {}\n", cluster.replicas);
+  if (!cluster.credentials.empty()) {
+    const Path relative =
+        cluster.credentials.lexically_proximate(std::filesystem::absolute(path).parent_path());
+    text += fmt::format("credentials = {}\n", toml_quoted(relative.string()));
+  }
+  text += fmt::format("page_host = {}\n\n[limits]\n", toml_quoted(cluster.page_host));
+  for (const auto& [key, bytes] : byte_limits(cluster.limits)) {
+    text += fmt::format("{} = {}\n", key, *bytes >> kMebibyteShift);
+  }
+  text += fmt::format("user_streams = {}\nseal_after_s = {}\n", cluster.limits.user.streams,
+                      cluster.limits.seal_after_s);
+  for (const Member& member : cluster.nodes) {
+    text += fmt::format("\n[[nodes]]\nid = {}\naddress = {}\n", member.id,
+                        toml_quoted(to_string(member.address())));
+    const Member usual = member_at(member.id, member.address());
+    for (const auto& [key, port] : kOtherPorts) {
+      if (member.*port != usual.*port) text += fmt::format("{} = {}\n", key, member.*port);
+    }
+  }
+  replace_file(path, bytes_of(text));
+}
+
+Member member_at(NodeId id, const Address& address) {
+  Member member{.id = id, .host = address.host, .port = address.port};
+  uint16_t next = address.port;
+  for (const auto& [key, port] : kOtherPorts) member.*port = ++next;
+  return member;
+}
+
+bool is_loopback(const std::string& host) {
+  std::error_code not_numeric;
+  const asio::ip::address address = asio::ip::make_address(host, not_numeric);
+  return not_numeric ? host == "localhost" : address.is_loopback();
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "control/catalog.h"
+#include "control/node_report.h"
+
+namespace seamgrid {
+
+/// The end of a call on the catalog.
+struct CatalogResult {
+  enum class Outcome : uint8_t {
+    kDone,
+    kRefused,      ///< For good: tell the client.
+    kUnavailable,  ///< It may or may not have taken effect. Try again, here or on another node.
+  };
+  Outcome outcome = Outcome::kDone;
+  std::string reason;
+  /// The stream that was created, found or deleted, if there was one.
+  std::optional<StreamRecord> stream;
+};
+
+/// A node's share of the control plane. It runs and heals the node's etcd member, keeps a copy of the catalog
+/// on disk, and answers the operator's commands. Use it from the thread that runs `io`, on which it also
+/// calls back, never from inside one of its own methods. No method waits for etcd.
+class ControlPlane {
+ public:
+  struct Handlers {
+    /// `catalog()` has changed. `streams` were created, deleted or given other replicas.
+    std::function<void(const std::vector<StreamId>& streams)> on_change;
+    std::function<NodeReport()> report;
+  };
+  using Done = std::function<void(const CatalogResult&)>;
+
+  /// Locks `data_dir`, and keeps its own files in `data_dir`/control. Throws `Error` if etcd isn't installed,
+  /// a port is taken, or the directory is in use or belongs to another node or cluster.
+  ControlPlane(asio::io_context& io, const ClusterFile& cluster, NodeId self, const Path& data_dir,
+               Handlers handlers);
+  ~ControlPlane();
+
+  /// The local copy, which may be behind but never goes back. After a restart it is the copy last saved. With
+  /// none, `revision` is 0 and the members are the cluster file's.
+  const Catalog& catalog() const;
+
+  // When `done` is called with `kDone`, `catalog()` already shows the result.
+
+  /// Creates the stream, choosing its id and replicas, or finds it if it exists with the same model and rule.
+  void create_stream(StreamRecord wanted, Done done);
+  /// Asks the cluster, not the local copy.
+  void find_stream(const std::string& user, const std::string& name, Done done);
+  /// By id, so that a late retry can't delete a newer stream of the same name.
+  void delete_stream(StreamId id, Done done);
+  /// Brings `catalog()` up to the present.
+  void refresh(Done done);
+
+  /// From `Connection::peer_name`. Throws `Error` for a user who is unknown or revoked, so ask again on each
+  /// change. Without TLS every caller counts as a node, with the user name "default".
+  Caller identify(const std::string& peer_name) const;
+
+  /// Of this node's etcd processes, those that have ended included.
+  double etcd_cpu_seconds() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "control/cluster_file.h"
+
+namespace seamgrid {
+
+struct LocalClusterOptions {
+  /// 0 keeps an existing cluster's size, and gives a new one three.
+  uint32_t nodes = 0;
+  /// For each node. 0 shares the machine's cores between the nodes.
+  uint32_t units = 0;
+  /// For a new cluster. 0 means one on every node.
+  uint32_t replicas = 0;
+  /// The `seamgrid` program.
+  Path program = "/proc/self/exe";
+  /// Otherwise the nodes die with the thread that called `up`, however it ends.
+  bool detached = true;
+};
+
+/// A cluster on this machine's loopback, with all its files in one directory.
+class LocalCluster {
+ public:
+  explicit LocalCluster(const Path& directory);
+
+  Path cluster_file() const { return directory_ / "cluster.toml"; }
+
+  /// Creates the cluster if need be, starts the nodes that aren't running, and waits until all serve.
+  void up(const LocalClusterOptions& options) const;
+  /// Stops the nodes that are running, and waits until they have gone. Returns how many there were.
+  size_t down() const;
+
+ private:
+  Path directory_;
+};
+
+}  // namespace seamgrid

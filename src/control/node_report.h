@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "control/catalog.h"
+
+namespace seamgrid {
+
+/// One stream, as one of its replicas sees it.
+struct StreamReport {
+  StreamId id = 0;
+  uint64_t acknowledged = 0;  ///< Rounds known to be on a majority.
+  uint64_t delivered = 0;     ///< Rounds below this have been sent to a consumer, or confirmed.
+  uint64_t confirmed = 0;     ///< The saved cursor's round.
+  uint64_t unread_bytes = 0;
+  uint64_t refusals = 0;  ///< Batches that this node refused since it started.
+  /// From a correction's last round being known as saved to the correction's sending, lately. 0 if this node
+  /// doesn't decode the stream.
+  double lag_ms = 0;
+  bool closed = false;
+  SG_FIELDS(id, acknowledged, delivered, confirmed, unread_bytes, refusals, lag_ms, closed)
+};
+
+/// What a node says of itself, for `status`, the status page and the metrics. Counts are since it started.
+struct NodeReport {
+  /// Streams placed on this node of which it isn't yet a full, voting replica.
+  uint32_t streams_catching_up = 0;
+  /// Why it can't do its part, such as a full disk. Empty if it can.
+  std::string trouble;
+  std::vector<int> unit_pids;
+  double cpu_seconds = 0;  ///< Units and etcd included.
+  uint64_t journal_bytes = 0;
+  uint64_t rounds_saved = 0;
+  uint64_t rounds_decoded = 0;
+  uint64_t refusals = 0;
+  std::vector<StreamReport> streams;
+  SG_FIELDS(streams_catching_up, trouble, unit_pids, cpu_seconds, journal_bytes, rounds_saved, rounds_decoded,
+            refusals, streams)
+};
+
+}  // namespace seamgrid
