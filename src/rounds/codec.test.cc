@@ -1,0 +1,83 @@
+#include "rounds/codec.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+#include "base/error.h"
+
+namespace seamgrid {
+namespace {
+
+RoundLists random_lists(std::mt19937_64& random, size_t rounds, uint32_t width, double density) {
+  std::geometric_distribution<uint64_t> gap(density);
+  RoundLists lists;
+  while (lists.rounds() < rounds) {
+    for (uint64_t item = gap(random); item < width; item += 1 + gap(random)) lists.items.push_back(item);
+    lists.end_round();
+  }
+  return lists;
+}
+
+Bytes encoded(RoundsView lists) {
+  Bytes code;
+  encode_rounds(lists, code);
+  return code;
+}
+
+TEST(Codec, ReadsBackAnyRunOfRounds) {
+  std::mt19937_64 random(1);
+  for (const auto& [width, density] :
+       {std::pair(0U, 0.5), {7, 0.01}, {450, 0.05}, {300, 0.999}, {4'000'000'000, 1e-9}}) {
+    for (int trial = 0; trial < 200; trial++) {
+      const RoundLists lists = random_lists(random, random() % 40, width, density);
+      const size_t skip = random() % (lists.rounds() + 1);
+      const size_t count = random() % (lists.rounds() - skip + 1);
+      RoundLists expected{{5}, {0, 1}};
+      RoundLists got = expected;
+      for (size_t r = skip; r < skip + count; r++) expected.add_round(lists[r]);
+      RoundLists from_slice = got;
+      const size_t split = random() % (lists.rounds() + 1);
+      Bytes code = encoded(RoundsView(lists).slice(0, split));
+      encode_rounds(RoundsView(lists).slice(split, lists.rounds() - split), code);
+      decode_rounds(code, skip, count, got);
+      ASSERT_EQ(got, expected);
+      const CodeSlice slice = slice_code(code, skip, count);
+      decode_rounds(slice.blocks, slice.skip, count, from_slice);
+      ASSERT_EQ(from_slice, expected);
+    }
+  }
+}
+
+TEST(Codec, TakesAboutSevenBitsADefectAtTheLowestNoise) {
+  std::mt19937_64 random(2);
+  for (const auto& [width, defects] : {std::pair(450U, 14.5), {5202, 121}}) {
+    const RoundLists lists = random_lists(random, 200, width, defects / width);
+    EXPECT_LT(8.0 * encoded(lists).size() / lists.items.size(), 7.3);
+  }
+}
+
+TEST(Codec, DamageGivesAnErrorOrIncreasingRounds) {
+  std::mt19937_64 random(3);
+  int refused = 0;
+  for (int trial = 0; trial < 5000; trial++) {
+    Bytes code = encoded(random_lists(random, 5, 200, 0.1));
+    code[random() % (trial % 2 == 0 ? 8 : code.size())] = random();
+    code.resize(code.size() - random() % 2);
+    RoundLists got;
+    try {
+      decode_rounds(code, 1, 4, got);
+    } catch (const Error&) {
+      refused++;
+      continue;
+    }
+    ASSERT_EQ(got.rounds(), 4);
+    for (size_t r = 0; r < 4; r++)
+      ASSERT_EQ(std::ranges::adjacent_find(got[r], std::greater_equal()), got[r].end());
+  }
+  EXPECT_GT(refused, 1000);
+}
+
+}  // namespace
+}  // namespace seamgrid
