@@ -1,0 +1,111 @@
+// A shot's correction from the passes of reference.cc.
+
+#include <algorithm>
+#include <set>
+
+#include "decode/reference.h"
+#include "decode/schedule.h"
+
+namespace seamgrid {
+namespace {
+
+using Set = std::set<uint32_t>;
+
+void toggle(Set& set, uint32_t item) {
+  if (!set.insert(item).second) set.erase(item);
+}
+
+void add_round(RoundLists& lists, const Set& round) {
+  lists.items.insert(lists.items.end(), round.begin(), round.end());
+  lists.end_round();
+}
+
+struct Shot {
+  const Model& model;
+  Rule rule;
+  Round length;
+  Round first_round;
+  RoundsView defects;
+
+  const RoundKind& kind(Round round) const { return model.kind(round, length); }
+  Set likely(Round round) const { return {kind(round).likely_edges.begin(), kind(round).likely_edges.end()}; }
+  Segment segment(Round begin) const {
+    return cut_short(segment_at(model.windowing(), length, begin), first_round + defects.rounds());
+  }
+
+  /// The round's defects, toggled by edges of the round before and of its own.
+  Set left_after(Round round, const Set& before, const Set& own) const {
+    Set left(defects[round - first_round].begin(), defects[round - first_round].end());
+    for (const EdgeIndex e : before) {
+      const Edge& edge = kind(round - 1).edges[e];
+      if (edge.far == Far::kNextRound) toggle(left, edge.to);
+    }
+    for (const EdgeIndex e : own) {
+      const Edge& edge = kind(round).edges[e];
+      toggle(left, edge.from);
+      if (edge.far == Far::kSameRound) toggle(left, edge.to);
+    }
+    return left;
+  }
+
+  /// The likely edges of each of the segment's rounds, toggled by its window's edges that touch the core.
+  std::optional<std::vector<Set>> decode_window(const Segment& segment) const {
+    RoundLists window;
+    for (Round round = segment.window.begin; round < segment.window.end; round++) {
+      add_round(window, left_after(round, round == 0 ? Set{} : likely(round - 1), likely(round)));
+    }
+    const auto edges = reference_slab(model, rule, segment.window, window);
+    if (!edges) return std::nullopt;
+    std::vector<Set> kept;
+    for (Round round = segment.begin; round < segment.end; round++) kept.push_back(likely(round));
+    const auto in_core = [&](Round round) { return round >= segment.core_begin() && round < segment.end; };
+    for (const SlabEdge& edge : *edges) {
+      const Round round = segment.window.begin + edge.round;
+      if (in_core(round) || (kind(round).edges[edge.edge].far == Far::kNextRound && in_core(round + 1))) {
+        toggle(kept[round - segment.begin], edge.edge);
+      }
+    }
+    return kept;
+  }
+
+  /// Decodes the segment, given the correction of the round before it.
+  std::optional<std::vector<Set>> decode_segment(const Segment& segment, const Set& before) const {
+    auto kept = decode_window(segment);
+    if (!kept || !segment.has_junction()) return kept;
+    RoundLists left;
+    add_round(left, left_after(segment.begin, before, kept->front()));
+    const auto edges = reference_slab(model, Rule::kPlain, segment.junction(), left);
+    if (!edges) return std::nullopt;
+    for (const SlabEdge& edge : *edges) toggle(kept->front(), edge.edge);
+    return kept;
+  }
+};
+
+}  // namespace
+
+std::optional<RoundLists> reference_segment(const Model& model, Rule rule, Round shot_length, Round begin,
+                                            Round first_round, RoundsView defects) {
+  const Shot shot{model, rule, shot_length, first_round, defects};
+  const auto before =
+      begin == 0 ? std::nullopt : shot.decode_window(shot.segment(begin - model.windowing().core));
+  const auto rounds = shot.decode_segment(shot.segment(begin), before ? before->back() : Set{});
+  if (!rounds) return std::nullopt;
+  RoundLists corrections;
+  for (const Set& round : *rounds) add_round(corrections, round);
+  return corrections;
+}
+
+std::optional<RoundLists> reference_shot(const Model& model, Rule rule, Round shot_length,
+                                         RoundsView defects) {
+  const Shot shot{model, rule, shot_length, 0, defects};
+  RoundLists corrections;
+  for (Set before; corrections.rounds() < defects.rounds();) {
+    const auto rounds = shot.decode_segment(shot.segment(corrections.rounds()), before);
+    if (!rounds) return std::nullopt;
+    for (const Set& round : *rounds) add_round(corrections, round);
+    before = rounds->back();
+  }
+  return corrections;
+}
+
+}  // namespace seamgrid
