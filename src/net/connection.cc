@@ -1,0 +1,238 @@
+#include "net/connection.h"
+
+#include <fcntl.h>
+#include <netinet/tcp.h>
+
+#include <asio.hpp>
+#include <asio/ssl.hpp>
+#include <optional>
+
+#include "base/error.h"
+#include "net/framing.h"
+
+namespace seamgrid {
+namespace {
+
+using asio::ip::tcp;
+using namespace std::chrono_literals;
+
+constexpr auto kGreetingTimeout = 30s;
+constexpr int kProbeSeconds = 10;  // An idle peer that misses three probes is gone.
+
+void keep_from_children(int socket) { fcntl(socket, F_SETFD, FD_CLOEXEC); }
+
+void tune(int socket) {
+  keep_from_children(socket);
+  for (const auto& [level, option, value] : {std::array{int{IPPROTO_TCP}, TCP_NODELAY, 1},
+                                             {SOL_SOCKET, SO_KEEPALIVE, 1},
+                                             {IPPROTO_TCP, TCP_KEEPIDLE, kProbeSeconds},
+                                             {IPPROTO_TCP, TCP_KEEPINTVL, kProbeSeconds},
+                                             {IPPROTO_TCP, TCP_KEEPCNT, 3}}) {
+    setsockopt(socket, level, option, &value, sizeof value);
+  }
+}
+
+std::string common_name(SSL* session) {
+  X509* const certificate = SSL_get0_peer_certificate(session);
+  if (certificate == nullptr || SSL_get_verify_result(session) != X509_V_OK) return {};
+  std::array<char, 256> name{};
+  const int size =
+      X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(), name.size());
+  return {name.data(), static_cast<size_t>(std::max(size, 0))};
+}
+
+/// Outlives its owner's reference for as long as operations are pending, but calls no handler once closed.
+class TcpConnection final : public Connection, public std::enable_shared_from_this<TcpConnection> {
+ public:
+  /// `remote` is where to connect to, unless the socket was accepted.
+  TcpConnection(tcp::socket socket, TlsContext tls, std::optional<Address> remote)
+      : socket_(std::move(socket)),
+        resolver_(socket_.get_executor()),
+        deadline_(socket_.get_executor()),
+        tls_context_(std::move(tls)),
+        remote_(std::move(remote)) {
+    if (tls_context_) tls_.emplace(socket_, *tls_context_);
+    append_greeting(queued_);
+  }
+
+  /// The owner's reference: dropping it closes the connection.
+  static std::shared_ptr<Connection> make(tcp::socket socket, TlsContext tls, std::optional<Address> remote) {
+    auto self = std::make_shared<TcpConnection>(std::move(socket), std::move(tls), std::move(remote));
+    return {self.get(), [self](Connection*) mutable { std::exchange(self, nullptr)->close(); }};
+  }
+
+  void start(Handlers handlers) override {
+    handlers_ = std::move(handlers);
+    deadline_.expires_after(kGreetingTimeout);
+    deadline_.async_wait([self = shared_from_this()](std::error_code cancelled) {
+      if (!cancelled && !self->reader_.greeted()) self->fail("the peer sent no greeting");
+    });
+    if (!remote_) return secure();
+    resolver_.async_resolve(
+        remote_->host, std::to_string(remote_->port), then([this](const tcp::resolver::results_type& found) {
+          asio::async_connect(socket_, found, then([this](const tcp::endpoint&) { secure(); }));
+        }));
+  }
+
+  void send(ByteView frame) override {
+    if (closed_) return;
+    append_frame(frame, queued_);
+    if (std::exchange(writer_busy_, true)) return;
+    asio::post(socket_.get_executor(), [self = shared_from_this()] { self->write(); });
+  }
+
+  size_t queued_bytes() const override { return queued_.size() + writing_.size(); }
+  const std::string& peer_name() const override { return peer_name_; }
+
+ private:
+  /// A completion handler that runs `step` if all is well.
+  template <class Step>
+  struct Then {
+    std::shared_ptr<TcpConnection> self;
+    Step step;
+
+    template <class... Results>
+    void operator()(std::error_code error, const Results&... results) {
+      if (error) return self->fail(error == asio::error::eof ? "closed by the peer" : error.message());
+      if (!self->closed_) step(results...);
+    }
+  };
+  template <class Step>
+  Then<Step> then(Step step) {
+    return {shared_from_this(), std::move(step)};
+  }
+
+  template <class Use>
+  void with_stream(Use use) {
+    tls_ ? use(*tls_) : use(socket_);
+  }
+
+  void secure() {
+    tune(socket_.native_handle());
+    const auto begin = [this] {
+      read();
+      write();
+    };
+    if (!tls_) return begin();
+    tls_->async_handshake(remote_ ? asio::ssl::stream_base::client : asio::ssl::stream_base::server,
+                          then([this, begin] {
+                            peer_name_ = common_name(tls_->native_handle());
+                            begin();
+                          }));
+  }
+
+  void read() {
+    const std::span<uint8_t> space = reader_.space();
+    with_stream([&](auto& stream) {
+      stream.async_read_some(asio::buffer(space.data(), space.size()),
+                             then([this](size_t count) { on_read(count); }));
+    });
+  }
+
+  void on_read(size_t count) {
+    reader_.received(count);
+    try {
+      while (const auto frame = reader_.next()) {
+        handlers_.on_frame(*frame);
+        if (closed_) return;
+      }
+    } catch (const Error& error) {
+      return fail(error.what());
+    }
+    read();
+  }
+
+  void write() {
+    if (closed_) return;
+    writing_.swap(queued_);
+    with_stream([&](auto& stream) {
+      const auto all_at_once = [](std::error_code error, size_t) { return error ? 0 : kMaxFrameBytes; };
+      asio::async_write(stream, asio::buffer(writing_), all_at_once, then([this](size_t) { on_written(); }));
+    });
+  }
+
+  void on_written() {
+    writing_.clear();
+    if (!queued_.empty()) return write();
+    writer_busy_ = false;
+    if (handlers_.on_drained) handlers_.on_drained();
+  }
+
+  void fail(const std::string& reason) {
+    if (closed_) return;
+    close();
+    if (handlers_.on_closed) handlers_.on_closed(reason);
+  }
+
+  void close() {
+    closed_ = true;
+    std::error_code ignored;
+    socket_.close(ignored);
+    resolver_.cancel();
+    deadline_.cancel();
+  }
+
+  tcp::socket socket_;
+  tcp::resolver resolver_;
+  asio::steady_timer deadline_;
+  TlsContext tls_context_;
+  std::optional<asio::ssl::stream<tcp::socket&>> tls_;
+  std::optional<Address> remote_;
+  Handlers handlers_;
+  std::string peer_name_;
+  FrameReader reader_;
+  Bytes queued_;
+  Bytes writing_;
+  bool writer_busy_ = true;  // A write is under way, posted, or due once the connection is made.
+  bool closed_ = false;
+};
+
+}  // namespace
+
+std::shared_ptr<Connection> connect_to(asio::io_context& io, const Address& address, const TlsContext& tls) {
+  return TcpConnection::make(tcp::socket(io), tls, address);
+}
+
+struct Listener::State : std::enable_shared_from_this<State> {
+  State(asio::io_context& io, TlsContext tls, OnAccept on_accept)
+      : acceptor(io), pause(io), tls(std::move(tls)), on_accept(std::move(on_accept)) {}
+
+  void accept() {
+    if (!acceptor.is_open()) return;
+    acceptor.async_accept([self = shared_from_this()](std::error_code error, tcp::socket socket) {
+      if (!self->acceptor.is_open()) return;
+      if (error) {  // Out of descriptors, most likely.
+        self->pause.expires_after(100ms);
+        return self->pause.async_wait([self](std::error_code) { self->accept(); });
+      }
+      self->on_accept(TcpConnection::make(std::move(socket), self->tls, std::nullopt));
+      self->accept();
+    });
+  }
+
+  tcp::acceptor acceptor;
+  asio::steady_timer pause;
+  TlsContext tls;
+  OnAccept on_accept;
+};
+
+Listener::Listener(asio::io_context& io, const Address& address, TlsContext tls, OnAccept on_accept)
+    : state_(std::make_shared<State>(io, std::move(tls), std::move(on_accept))) {
+  try {
+    state_->acceptor =
+        tcp::acceptor(io, *tcp::resolver(io).resolve(address.host, std::to_string(address.port)).begin());
+  } catch (const std::system_error& error) {
+    throw Error("can't listen on {}: {}", to_string(address), error.code().message());
+  }
+  keep_from_children(state_->acceptor.native_handle());
+  state_->accept();
+}
+
+Listener::~Listener() {
+  std::error_code ignored;
+  state_->acceptor.close(ignored);
+}
+
+uint16_t Listener::port() const { return state_->acceptor.local_endpoint().port(); }
+
+}  // namespace seamgrid

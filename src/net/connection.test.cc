@@ -1,0 +1,92 @@
+#include "net/connection.h"
+
+#include <gmock/gmock.h>
+
+#include <asio.hpp>
+
+#include "base/error.h"
+#include "net/framing.h"
+
+namespace seamgrid {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+struct Echo : testing::Test {
+  asio::io_context io;
+  std::shared_ptr<Connection> server;
+  std::string server_closed;
+  Listener listener{io, {"127.0.0.1", 0}, nullptr, [this](std::shared_ptr<Connection> accepted) {
+                      server = std::move(accepted);
+                      server->start({.on_frame =
+                                         [this](ByteView frame) {
+                                           if (text_of(frame) == "bad") throw Error("a bad frame");
+                                           server->send(frame);
+                                         },
+                                     .on_closed = [this](const std::string& why) { server_closed = why; }});
+                    }};
+  std::shared_ptr<Connection> client = connect_to(io, {"127.0.0.1", listener.port()}, nullptr);
+
+  void run_until(const std::function<bool()>& done) {
+    while (!done()) ASSERT_EQ(io.run_one_for(std::chrono::seconds(20)), 1);
+  }
+};
+
+TEST_F(Echo, KeepsFramesWholeAndInOrder) {
+  std::vector<Bytes> sent;
+  std::vector<Bytes> received;
+  for (const size_t size : {0, 1, 100, 5'000'000, 3, 300'000})
+    client->send(sent.emplace_back(size, size % 251));
+  client->start({.on_frame = [&](ByteView frame) { received.emplace_back(frame.begin(), frame.end()); }});
+  run_until([&] { return received.size() == sent.size(); });
+  EXPECT_TRUE(received == sent);
+  EXPECT_EQ(client->queued_bytes(), 0);
+}
+
+TEST_F(Echo, DroppingItInAHandlerClosesIt) {
+  int frames = 0;
+  client->start({.on_frame = [&](ByteView) {
+    frames++;
+    client.reset();
+  }});
+  client->send(bytes_of("one"));
+  client->send(bytes_of("two"));
+  run_until([&] { return !server_closed.empty(); });
+  EXPECT_EQ(frames, 1);
+}
+
+TEST_F(Echo, AnErrorInAHandlerClosesBothEnds) {
+  bool closed = false;
+  client->start({.on_closed = [&](const std::string&) { closed = true; }});
+  client->send(bytes_of("bad"));
+  run_until([&] { return closed; });
+  EXPECT_EQ(server_closed, "a bad frame");
+}
+
+void read_all(const Bytes& bytes) {
+  FrameReader reader;
+  std::ranges::copy(bytes, reader.space().begin());
+  reader.received(bytes.size());
+  reader.next();
+}
+
+TEST(Framing, RefusesOtherVersionsAndOversizedFrames) {
+  Bytes bytes;
+  append_greeting(bytes);
+  bytes.resize(bytes.size() + 4, 0xFF);
+  EXPECT_THAT([&] { read_all(bytes); }, ThrowsMessage<Error>(HasSubstr("over the limit")));
+  bytes[6] = 99;
+  EXPECT_THAT([&] { read_all(bytes); },
+              ThrowsMessage<Error>(HasSubstr("version 99, and this program speaks 1")));
+}
+
+TEST(Address, ParsesAndPrints) {
+  for (const char* text : {"localhost:80", "[::1]:65535"}) EXPECT_EQ(to_string(parse_address(text)), text);
+  for (const char* text : {"", "host", "host:", ":80", "host:65536", "host:8x"}) {
+    EXPECT_THROW(parse_address(text), Error) << text;
+  }
+}
+
+}  // namespace
+}  // namespace seamgrid

@@ -1,0 +1,76 @@
+#include "net/framing.h"
+
+#include <bit>
+#include <cstring>
+
+#include "base/error.h"
+#include "net/connection.h"
+
+namespace seamgrid {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+constexpr std::string_view kMagic = "SEAMGR";
+constexpr size_t kUsualBuffer = size_t{256} << 10;
+constexpr size_t kLargestIdleBuffer = size_t{8} << 20;
+
+template <class Integer>
+void append(Integer value, Bytes& out) {
+  out.resize(out.size() + sizeof value);
+  std::memcpy(out.data() + out.size() - sizeof value, &value, sizeof value);
+}
+
+template <class Integer>
+Integer load(const uint8_t* at) {
+  Integer value = 0;
+  std::memcpy(&value, at, sizeof value);
+  return value;
+}
+
+}  // namespace
+
+void append_greeting(Bytes& out) {
+  for (const char letter : kMagic) out.push_back(letter);
+  append(kWireVersion, out);
+}
+
+void append_frame(ByteView frame, Bytes& out) {
+  SG_CHECK(frame.size() <= kMaxFrameBytes);
+  append<uint32_t>(frame.size(), out);
+  out.insert(out.end(), frame.begin(), frame.end());
+}
+
+std::span<uint8_t> FrameReader::space() {
+  if (begin_ != 0) {
+    std::memmove(buffer_.data(), buffer_.data() + begin_, end_ - begin_);
+    end_ -= begin_;
+    begin_ = 0;
+  }
+  if (end_ == 0 && buffer_.size() > kLargestIdleBuffer) buffer_ = Bytes();
+  if (buffer_.size() - end_ < kUsualBuffer / 2) buffer_.resize(std::max(2 * end_, kUsualBuffer));
+  return std::span(buffer_).subspan(end_);
+}
+
+std::optional<ByteView> FrameReader::next() {
+  if (!greeted_) {
+    if (end_ - begin_ < kMagic.size() + sizeof kWireVersion) return std::nullopt;
+    if (text_of({buffer_.data() + begin_, kMagic.size()}) != kMagic) {
+      throw Error("the peer doesn't speak Seamgrid's protocol, or only one end uses TLS");
+    }
+    const auto version = load<uint16_t>(buffer_.data() + begin_ + kMagic.size());
+    if (version != kWireVersion) {
+      throw Error("the peer speaks wire version {}, and this program speaks {}: upgrade the older one",
+                  version, kWireVersion);
+    }
+    begin_ += kMagic.size() + sizeof kWireVersion;
+    greeted_ = true;
+  }
+  if (end_ - begin_ < sizeof(uint32_t)) return std::nullopt;
+  const size_t size = load<uint32_t>(buffer_.data() + begin_);
+  if (size > kMaxFrameBytes) throw Error("a frame of {} bytes is over the limit of {}", size, kMaxFrameBytes);
+  if (end_ - begin_ < sizeof(uint32_t) + size) return std::nullopt;
+  begin_ += sizeof(uint32_t) + size;
+  return ByteView(buffer_.data() + begin_ - size, size);
+}
+
+}  // namespace seamgrid
