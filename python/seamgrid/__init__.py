@@ -1,0 +1,1 @@
+"""Seamgrid: a distributed union-find decoder for modular surface codes."""
