@@ -1,0 +1,33 @@
+#include "grid/shape.h"
+
+#include <array>
+#include <charconv>
+
+#include "base/error.h"
+
+namespace seamgrid {
+
+GridShape parse_grid_shape(std::string_view text) {
+  std::array<uint32_t, 3> sizes{};
+  const char* at = text.data();
+  const char* const end = at + text.size();
+  bool valid = true;
+  for (size_t axis = 0; valid && axis < sizes.size(); axis++) {
+    if (axis > 0) valid = at != end && (*at == 'x' || *at == 'X');
+    if (!valid) break;
+    const auto [next, error] = std::from_chars(axis > 0 ? at + 1 : at, end, sizes[axis]);
+    valid = error == std::errc() && sizes[axis] >= 1 && sizes[axis] <= kMaxGridUnits;
+    at = next;
+  }
+  const GridShape shape{sizes[0], sizes[1], sizes[2]};
+  if (!valid || at != end || shape.units() > kMaxGridUnits) {
+    throw Error(
+        "got the grid '{}', but expected boxes along x, y and time, such as 3x2x5, and 1 to {} in all", text,
+        kMaxGridUnits);
+  }
+  return shape;
+}
+
+std::string to_string(const GridShape& shape) { return fmt::format("{}x{}x{}", shape.x, shape.y, shape.t); }
+
+}  // namespace seamgrid

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/bytes.h"
+#include "decode/kernel.h"
+#include "grid/layout.h"
+
+namespace seamgrid {
+
+/// What all units of one window agree on beforehand. The model and the layout must outlive the parts.
+struct GridWindow {
+  const KernelModel* model = nullptr;
+  const BoxLayout* layout = nullptr;
+  Slab slab;
+  Rule rule = Rule::kPlain;
+  GridProtocol protocol = GridProtocol::kSettleAlone;
+};
+
+/// Carries a part's messages to its neighbours, and to its parent and children in the settle tree. Each
+/// must arrive once, in any order.
+class Outbox {
+ public:
+  virtual ~Outbox() = default;
+  /// Copies `message`, which may be as large as the window's defects.
+  virtual void send(BoxIndex to, ByteView message) = 0;
+};
+
+/// What a part cost. For a window, sum the first three over its parts and take the most `exchanges`.
+struct GridCounts {
+  uint64_t messages = 0;       ///< Sent to neighbours.
+  uint64_t tree_messages = 0;  ///< Sent along the settle tree.
+  uint64_t defects_grown = 0;  ///< Counted each time that they were grown.
+  uint32_t exchanges = 0;      ///< The longest chain of hops between neighbours.
+  SG_FIELDS(messages, tree_messages, defects_grown, exchanges)
+
+  void add(const GridCounts& part);
+};
+
+/// One unit's part in decoding one window: a state machine with no clock and no I/O. It may be destroyed at
+/// any point.
+class WindowPart {
+ public:
+  virtual ~WindowPart() = default;
+
+  /// Takes a copy of a message from another part of the same window. Cheap. Hand over all that have arrived
+  /// before the next `advance`.
+  virtual void receive(BoxIndex from, ByteView message) = 0;
+  /// Does some work. Returns true if there is more to do without a new message. Call it once at the start,
+  /// and after each `receive`.
+  virtual bool advance(Kernel& kernel, Outbox& outbox) = 0;
+
+  /// Once true, it sends nothing more, and messages that still arrive for it can be dropped.
+  virtual bool finished() const = 0;
+
+  // The rest is for a finished part.
+
+  /// Whether no correction explains the window. All parts agree.
+  virtual bool failed() const = 0;
+  /// Those edges of `reference_slab` whose lower end is in this box, distinct and in no order.
+  virtual std::span<const SlabEdge> edges() const = 0;
+  virtual GridCounts counts() const = 0;
+};
+
+/// `defects` has the rounds `input_rounds(box, slab)`, whole, valid for the model and with its likely edges
+/// assumed. The part copies what it needs.
+std::unique_ptr<WindowPart> start_part(const GridWindow& window, BoxIndex box, RoundsView defects);
+
+}  // namespace seamgrid
