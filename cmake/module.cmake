@@ -2,6 +2,7 @@ if(SEAMGRID_TESTS)
   enable_testing()
   add_custom_target(tests)
   add_custom_target(perf)
+  add_custom_target(fuzzers)
 endif()
 
 # seamgrid_module(NAME USES libraries... [TEST_USES libraries...])
@@ -11,7 +12,7 @@ endif()
 #   x.testing.cc  the library sg_NAME_testing: fixtures that later modules' tests may use too
 #   x.test.cc     the test program NAME_test
 #   x.perf.cc     the benchmark program NAME_perf
-#   x.fuzz.cc     left to the fuzzing build
+#   x.fuzz.cc     the libFuzzer program NAME_x_fuzz, which scripts/fuzz builds and runs
 function(seamgrid_module name)
   cmake_parse_arguments(arg "" "" "USES;TEST_USES" ${ARGN})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
@@ -39,6 +40,12 @@ function(seamgrid_module name)
     target_link_libraries(${name}_perf sg_${name}_testing benchmark::benchmark_main)
     add_dependencies(perf ${name}_perf)
   endif()
+  foreach(source ${fuzz_sources})
+    get_filename_component(stem ${source} NAME_WE)
+    add_executable(${name}_${stem}_fuzz EXCLUDE_FROM_ALL ${source})
+    target_link_libraries(${name}_${stem}_fuzz sg_${name}_testing -fsanitize=fuzzer)
+    add_dependencies(fuzzers ${name}_${stem}_fuzz)
+  endforeach()
 endfunction()
 
 function(seamgrid_library target sources)

@@ -1,0 +1,29 @@
+#include "base/file.h"
+
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+
+namespace seamgrid {
+namespace {
+
+TEST(File, ReplacesReadsAndMaps) {
+  const TemporaryDirectory directory;
+  const Path path = directory.path() / "file";
+  for (const size_t size : {200'000, 65'536, 0, 1}) {
+    const Bytes bytes(size, size % 251);
+    replace_file(path, bytes);
+    EXPECT_TRUE(read_file(path) == bytes);
+    EXPECT_TRUE(map_file(path) == Blob(bytes));
+  }
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory.path()), {}), 1);
+}
+
+TEST(File, ErrorsNameThePath) {
+  const TemporaryDirectory directory;
+  EXPECT_THAT([&] { read_file(directory.path() / "absent"); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("absent: No such file")));
+}
+
+}  // namespace
+}  // namespace seamgrid
