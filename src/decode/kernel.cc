@@ -67,7 +67,8 @@ struct Kernel::State {
   std::vector<Node> nodes;
   std::unordered_map<uint64_t, uint32_t> node_at;
   std::unordered_map<uint64_t, Weight> lowered;
-  std::vector<uint32_t> grounded_by;
+  std::vector<std::pair<uint32_t, uint32_t>> touches;
+  GrowLimits limits;
   Growth unused;
 
   uint32_t root(uint32_t n) {
@@ -76,6 +77,7 @@ struct Kernel::State {
   }
 
   void join(uint32_t a, uint32_t b, uint64_t edge) {
+    if (b != kBoundary) touches.emplace_back(a, b);
     const uint32_t low = std::min(root(a), root(b)), high = std::max(root(a), root(b));
     if (low == high) return;
     nodes[high].parent = low;
@@ -117,19 +119,18 @@ struct Kernel::State {
         arc(at.round - 1, e, earlier[e].weight, at.round - 1, earlier[e].from);
   }
 
-  bool flood(const KernelModel& model, const Slab& slab, uint32_t defects) {
+  void flood(const KernelModel& model, const Slab& slab, uint32_t defects) {
     std::vector<uint32_t> active;
     std::vector<Filled> filled;
-    for (;;) {
+    uint32_t fenced = nodes.size();
+    for (uint32_t tick = 0; tick < limits.max_ticks; tick++) {
       active.clear();
       filled.clear();
-      bool odd = false;
       for (uint32_t n = 1; n < nodes.size(); n++) {
         if (!nodes[root(n)].odd) continue;
-        odd = true;
         if (nodes[n].reach < kMaxWeight) active.push_back(n);
       }
-      if (active.empty()) return !odd;
+      if (active.empty()) return;
       for (const uint32_t n : active) nodes[n].reach++;
       for (const uint32_t n : active) {
         for_each_edge(model, slab, nodes[n].vertex, [&](uint64_t edge, Weight weight, uint64_t far) {
@@ -150,6 +151,11 @@ struct Kernel::State {
         return std::pair(direct ? f.weight : 255, f.edge);
       });
       for (const Filled& f : filled) join(f.node, f.far == 0 ? kBoundary : node_at[f.far], f.edge);
+      for (; fenced < nodes.size() && !limits.inside.empty(); fenced++) {
+        const SlabVertex at = nodes[fenced].vertex;
+        const uint32_t kind = model.model().kind_index(slab.begin + at.round, slab.shot_length);
+        if (limits.inside[kind][at.detector] == 0) join(fenced, kBoundary, 0);
+      }
     }
   }
 
@@ -166,7 +172,11 @@ struct Kernel::State {
       }
     }
     const uint32_t count = nodes.size() - 1;
-    if (!flood(model, slab, count)) return false;
+    touches.clear();
+    flood(model, slab, count);
+    growth.unfinished.clear();
+    for (uint32_t n = 1; n <= count; n++)
+      if (root(n) == n && nodes[n].odd) growth.unfinished.push_back(n - 1);
 
     growth.cluster.clear();
     growth.reach.clear();
@@ -185,11 +195,14 @@ struct Kernel::State {
         stem.neighbours ^= n;
         stem.edges ^= leaf.edges;
         stem.odd ^= leaf.odd;
-        if (leaf.neighbours != kBoundary) leaf.parent = leaf.neighbours;
         if (!leaf.odd || leaf.edges >> 32 == 0) continue;
         edges.push_back({uint32_t(leaf.edges >> 32) - 1, uint32_t(leaf.edges)});
         growth.edge_owner.push_back(leaf.owner);
       }
+    }
+    for (const auto& [a, b] : touches) {
+      const uint32_t low = std::min(root(a), root(b)), high = std::max(root(a), root(b));
+      nodes[high].parent = low;
     }
     for (uint32_t n = 1; n < nodes.size(); n++) {
       if (n > count) {
@@ -199,7 +212,7 @@ struct Kernel::State {
         growth.reach.push_back(nodes[n].reach);
       }
     }
-    return true;
+    return growth.unfinished.empty();
   }
 
   void lower(SlabEdge edge, Weight weight) {
@@ -233,7 +246,9 @@ bool Kernel::decode(const KernelModel& model, Rule rule, const Slab& slab, Round
 }
 
 bool Kernel::grow(const KernelModel& model, const Slab& slab, RoundsView defects,
-                  std::span<const LoweredEdge> lowered, std::vector<SlabEdge>& edges, Growth& growth) {
+                  std::span<const LoweredEdge> lowered, std::vector<SlabEdge>& edges, Growth& growth,
+                  const GrowLimits& limits) {
+  state_->limits = limits;
   state_->lowered.clear();
   for (const LoweredEdge& edge : lowered) state_->lower(edge.edge, edge.weight);
   return state_->run(model, slab, defects, edges, growth);

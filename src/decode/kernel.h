@@ -51,11 +51,20 @@ struct Growth {
     uint32_t owner;  ///< The defect that it was reached from.
     uint32_t reach;  ///< How far it grew along each of its edges.
   };
-  /// By defect: a defect that names its cluster. A cluster is a tree of the forest without the boundary.
+  /// By defect: the first defect of those that filled edges join it to, not counting the boundary's edges.
   std::vector<uint32_t> cluster;
   std::vector<uint32_t> reach;  ///< By defect.
   std::vector<Reached> reached;
   std::vector<uint32_t> edge_owner;  ///< By edge of the run's output: a defect of its cluster.
+  std::vector<uint32_t> unfinished;  ///< The first defects of the clusters that are still active, sorted.
+};
+
+/// Ends growth early. The edges of a cluster that was stopped may be anything.
+struct GrowLimits {
+  uint32_t max_ticks = UINT32_MAX;
+  /// By kind of round, then by detector; or empty for no fence. A cluster that reaches a detector with a 0
+  /// here stops for good, as at the boundary.
+  std::span<const std::span<const uint8_t>> inside;
 };
 
 /// Growth and peeling, fast. One for each thread; it keeps its scratch memory between runs, and serves any
@@ -72,9 +81,10 @@ class Kernel {
 
   /// One pass of growth and peeling with some weights lowered, for grids. It also reports the clusters.
   /// Its cost follows the defects given, however large the slab. An edge that is lowered several times takes
-  /// the least weight.
+  /// the least weight. Always fills `growth`, and returns whether all clusters finished.
   bool grow(const KernelModel& model, const Slab& slab, RoundsView defects,
-            std::span<const LoweredEdge> lowered, std::vector<SlabEdge>& edges, Growth& growth);
+            std::span<const LoweredEdge> lowered, std::vector<SlabEdge>& edges, Growth& growth,
+            const GrowLimits& limits = {});
 
  private:
   struct State;
