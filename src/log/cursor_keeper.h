@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "log/session.h"
+
+namespace seamgrid::roundlog {
+
+/// The one keeper of a stream's cursor. It fences earlier keepers, and saves cursors on a quorum. Look at its
+/// state, and at `superseded`, after each call.
+class CursorKeeper final : public Session {
+ public:
+  CursorKeeper(SessionOptions options, Time now);
+
+  /// Whether `saved` is known yet.
+  bool open() const { return open_; }
+  /// The latest cursor known to be on a quorum.
+  const SavedCursor& saved() const { return saved_; }
+  bool all_saved() const { return open_ && !saving_ && !waiting_; }
+
+  /// Only when `open`. One cursor is in flight at a time, and only the latest waits behind it. Throws `Error`
+  /// if the cursor goes back or its state is too large.
+  void save(SavedCursor cursor, Time now);
+
+ private:
+  decltype(Request::body) bid() const override { return ClaimCursor{epoch()}; }
+  void on_reply(NodeId from, const Reply& reply, Time now) override;
+  void on_rejoined(NodeId node, Time now) override;
+  void on_deadline(Time now) override;
+
+  void recover(Time now);
+  void start_saving(SavedCursor cursor, Time now);
+  void finish_saving(Time now);
+
+  std::map<NodeId, CursorClaimed> claims_;
+  bool open_ = false;
+  SavedCursor saved_;
+  std::optional<SavedCursor> saving_;
+  std::optional<SavedCursor> waiting_;
+  uint64_t sequence_ = 0;        ///< Of `saving_`.
+  std::vector<NodeId> holders_;  ///< Of `saving_`.
+};
+
+}  // namespace seamgrid::roundlog

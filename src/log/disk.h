@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/file.h"
+
+namespace seamgrid::roundlog {
+
+/// Writes start and end at multiples of this, so that none touches a block that holds synced data.
+constexpr size_t kDiskBlock = 4096;
+
+struct Location {
+  uint64_t segment = 0;
+  uint32_t offset = 0;
+  uint32_t size = 0;
+  bool operator==(const Location&) const = default;
+};
+
+/// Numbered segment files. Callbacks run on the caller's thread, never from inside a method, and not after
+/// the disk is destroyed.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // These two block, and are for starting up. What they return is durable.
+
+  /// In increasing order.
+  virtual std::vector<uint64_t> segments() = 0;
+  /// Shorter than asked for if the segment is, or can't be read.
+  virtual Blob read_now(const Location& location) = 0;
+
+  /// Writes and syncs, one write at a time; offset 0 creates the segment. The error is empty on success.
+  virtual void write(const Location& location, Blob bytes, std::function<void(std::string error)> done) = 0;
+  /// As `read_now`, for each location.
+  virtual void read(std::vector<Location> locations, std::function<void(std::vector<Blob>)> done) = 0;
+  /// Reads that were asked for earlier still succeed.
+  virtual void remove(uint64_t segment) = 0;
+};
+
+/// Runs a function on the node's thread, as `asio::post` does. It is called from other threads.
+using Post = std::function<void(std::function<void()>)>;
+
+/// Segments in `directory`, which is created if need be, served by threads of their own. Throws `Error`.
+std::unique_ptr<Disk> open_file_disk(const Path& directory, Post post);
+
+}  // namespace seamgrid::roundlog

@@ -1,0 +1,205 @@
+#pragma once
+
+// Any of these may be lost, repeated or late. Each variant's order is part of the wire format: only append.
+
+#include <variant>
+
+#include "log/types.h"
+
+namespace seamgrid::roundlog {
+
+// From a writer or a cursor keeper to a replica.
+
+/// Fences lesser epochs, and asks for the uncommitted tail.
+struct Prepare {
+  Epoch epoch;
+  SG_FIELDS(epoch)
+};
+
+/// With no entries, it asks how much the replica holds.
+struct Append {
+  Epoch epoch;
+  uint32_t pass = 0;  ///< Raised each time that the writer goes back, and echoed.
+  Mark after;
+  std::vector<Entry> entries;
+  // The last three count back from `after.index` + `entries.size()`, which keeps them small on the wire.
+  int64_t past_base = 0;    ///< To the end of the log that this epoch recovered. Capped at 1.
+  int64_t past_commit = 0;  ///< To the commit point.
+  int64_t past_oldest = 0;  ///< To the oldest entry that the writer can still send.
+  SG_FIELDS(epoch, pass, after, entries, past_base, past_commit, past_oldest)
+
+  Index end() const { return after.index + entries.size(); }
+};
+
+/// A majority has saved this prefix. There is no reply.
+struct Commit {
+  Mark mark;
+  SG_FIELDS(mark)
+};
+
+/// Fences lesser epochs of the cursor, and asks for it.
+struct ClaimCursor {
+  Epoch epoch;
+  SG_FIELDS(epoch)
+};
+
+struct SaveCursor {
+  CursorVersion version;
+  SavedCursor cursor;
+  SG_FIELDS(version, cursor)
+};
+
+/// A majority has saved a cursor that got this far. There is no reply.
+struct Release {
+  Progress progress;
+  SG_FIELDS(progress)
+};
+
+struct Request {
+  StreamId stream = 0;
+  uint64_t placement = 0;  ///< Its version.
+  std::variant<Prepare, Append, Commit, ClaimCursor, SaveCursor, Release> body;
+  SG_FIELDS(stream, placement, body)
+};
+
+// From a replica, back.
+
+struct Promise {
+  Epoch epoch;
+  Epoch accepted;  ///< The log is a prefix of this epoch's, and holds all that the epoch recovered.
+  Checkpoint committed;
+  std::vector<Entry> tail;
+  SG_FIELDS(epoch, accepted, committed, tail)
+};
+
+struct Appended {
+  Epoch epoch;
+  uint32_t pass = 0;
+  Index held = 0;                  ///< It has this many of the writer's entries.
+  bool counts = false;             ///< They are on its disk under this epoch, and count toward a majority.
+  bool missing = false;            ///< It lacks something before or in the Append. Send again from `held`.
+  std::optional<Refused> refused;  ///< Of the entry at `held`.
+  SG_FIELDS(epoch, pass, held, counts, missing, refused)
+};
+
+struct Fenced {
+  Epoch epoch;  ///< The request's.
+  Epoch promised;
+  SG_FIELDS(epoch, promised)
+};
+
+struct CursorClaimed {
+  Epoch epoch;
+  CursorVersion version;
+  SavedCursor cursor;
+  SG_FIELDS(epoch, version, cursor)
+};
+
+struct CursorSaved {
+  CursorVersion version;
+  SG_FIELDS(version)
+};
+
+/// The request's placement is out of date.
+struct Moved {
+  Placement placement;
+  SG_FIELDS(placement)
+};
+
+/// The node doesn't keep the stream: not yet, or no longer.
+struct NotHere {
+  SG_FIELDS()
+};
+
+struct Reply {
+  StreamId stream = 0;
+  Incarnations incarnations;
+  std::variant<Promise, Appended, Fenced, CursorClaimed, CursorSaved, Moved, NotHere> body;
+  SG_FIELDS(stream, incarnations, body)
+};
+
+// Between nodes.
+
+/// How much a node had written, as of one of its runs.
+struct Stamp {
+  uint64_t run = 0;
+  uint64_t count = 0;
+  SG_FIELDS(run, count)
+  bool operator==(const Stamp&) const = default;
+};
+
+/// The heartbeat. Nodes remember each other's stamps, which exposes a disk that has gone back in time.
+struct Hello {
+  Stamp mine;  ///< The count is 0 until the sender has checked its disk against the receiver's memory.
+  uint64_t your_run = 0;  ///< From the last Hello that the sender got.
+  Stamp yours;
+  SG_FIELDS(mine, your_run, yours)
+};
+
+/// How far a replica's word can be taken.
+enum class Standing : uint8_t {
+  kLost,       ///< It knows that it may have lost data.
+  kRestarted,  ///< Its disk seems whole, but may be an old copy.
+  kVoter,
+};
+
+/// A replica's state, without its entries.
+struct Summary {
+  Placement placement;
+  Standing standing = Standing::kLost;
+  Incarnations incarnations;
+  Epoch promised;
+  Epoch accepted;
+  Index commit = 0;
+  Mark end;
+  Progress released;
+  std::optional<CursorCopy> cursor;  ///< Left out while the stream is busy.
+  SG_FIELDS(placement, standing, incarnations, promised, accepted, commit, end, released, cursor)
+};
+
+/// Sent while a stream changes, and until its replicas agree.
+struct Gossip {
+  StreamId stream = 0;
+  Summary summary;
+  uint32_t writer_silent_ms = 0;
+  bool wants_reply = false;
+  SG_FIELDS(stream, summary, writer_silent_ms, wants_reply)
+};
+
+/// From a replica that may not vote yet.
+struct Inquire {
+  StreamId stream = 0;
+  uint64_t nonce = 0;
+  uint32_t incarnation = 0;  ///< The sender's new one, or 0 while it finds out its last.
+  SG_FIELDS(stream, nonce, incarnation)
+};
+
+struct Testimony {
+  StreamId stream = 0;
+  uint64_t nonce = 0;
+  Summary summary;
+  Stamp yours;
+  std::vector<NodeId> unheard;  ///< The stream's replicas that have long been silent to the sender.
+  SG_FIELDS(stream, nonce, summary, yours, unheard)
+};
+
+struct Fetch {
+  StreamId stream = 0;
+  Index from = 0;
+  SG_FIELDS(stream, from)
+};
+
+/// Some committed entries, or all the rest of the log.
+struct Copy {
+  StreamId stream = 0;
+  Summary summary;
+  Checkpoint after;
+  bool trimmed = false;  ///< Nothing before `after` is needed any more.
+  std::vector<Entry> entries;
+  SG_FIELDS(stream, summary, after, trimmed, entries)
+};
+
+/// A node that acts for a silent writer sends requests too.
+using PeerMessage = std::variant<Hello, Gossip, Inquire, Testimony, Fetch, Copy, Request, Reply>;
+
+}  // namespace seamgrid::roundlog

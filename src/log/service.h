@@ -1,0 +1,109 @@
+#pragma once
+
+#include <memory>
+
+#include "base/clock.h"
+#include "log/disk.h"
+#include "log/messages.h"
+
+namespace seamgrid::roundlog {
+
+/// The host's name for a client's connection.
+using ClientId = uint64_t;
+
+/// What the log needs from its node. Only `on_change` may call back into the service.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  virtual Time now() const = 0;
+  // Both may drop the message: if there is no connection, or its queue is full (allow it 32 MB).
+  virtual void send_to_client(ClientId client, const Reply& reply) = 0;
+  virtual void send_to_peer(NodeId node, const PeerMessage& message) = 0;
+
+  /// Asked for each new batch that has rounds, except those that a quorum has or may have taken already. So a
+  /// reader must still check what it reads against the model.
+  virtual std::optional<Refused> admit(StreamId stream, const RoundBatch& batch) = 0;
+  /// The stream's `view` has changed, or a `read` that came back empty may now succeed.
+  virtual void on_change(StreamId stream) = 0;
+  /// The stream is safe on `moving_to`. If its placement still has this version, the catalog should now make
+  /// those nodes its replicas. Repeated every few seconds until it does.
+  virtual void on_moved(StreamId stream, const Placement& placement) = 0;
+  /// A write or a sync failed. The service will acknowledge nothing more; the process should exit.
+  virtual void on_disk_failure(const std::string& reason) = 0;
+};
+
+struct ServiceOptions {
+  NodeId self = 0;
+  uint64_t run = 0;  ///< `fresh_identity()`.
+  /// A shot whose writer has been silent for this long is sealed. A live writer speaks every second.
+  Duration seal_after = std::chrono::seconds(60);
+  size_t cache_bytes = size_t{256} << 20;  ///< Of recent entries, which are read without the disk.
+  size_t segment_bytes = size_t{64} << 20;
+  size_t unsynced_bytes = size_t{64} << 20;  ///< With more than this waiting for the disk, it refuses.
+  size_t copy_bytes = size_t{1} << 20;       ///< Of committed entries in one message, or one read.
+};
+
+/// A stream as this node has it. Other replicas may be further on.
+struct StreamView {
+  Position committed;  ///< Rounds before this are on a quorum, and can be read here.
+  Position end;        ///< Uncommitted rounds included.
+  bool closed = false;
+  Progress released;        ///< Of the latest cursor known to be on a quorum.
+  Round first_round = 0;    ///< Earlier ones are discarded.
+  uint64_t held_bytes = 0;  ///< `Entry::cost` of all that isn't discarded.
+  /// It isn't a full, voting replica just now. What it has committed is right all the same.
+  bool catching_up = false;
+};
+
+/// A reader's place in a stream. The first batch is the one that holds `from`, or starts there.
+struct ReadPoint {
+  StreamId stream = 0;
+  Round from = 0;
+  std::optional<Index> next;  ///< The service's own.
+};
+
+struct ServiceStatus {
+  uint32_t streams_catching_up = 0;
+  uint64_t journal_bytes = 0;
+  uint64_t held_bytes = 0;
+  uint64_t rounds_saved = 0;  ///< Since it started.
+  std::string trouble;        ///< Empty, or why the disk can't do its part.
+};
+
+/// One node's replicas of many streams, in one journal. Single-threaded; only the constructor blocks.
+/// Messages may hold anything, but the host decides who may send them.
+class Service {
+ public:
+  /// Replays the journal. Damage is survived, but a format that it can't read throws `Error`.
+  Service(const ServiceOptions& options, Disk& disk, Host& host);
+  ~Service();
+
+  /// Tells it the catalog's record of a stream: each at the start, then each change. It ignores an old one,
+  /// and discards its copy if it is in neither list.
+  void place(StreamId stream, const Placement& placement);
+  /// Discards a deleted stream.
+  void remove(StreamId stream);
+  /// Call it once, after placing the streams of a catalog that was read from the cluster since this process
+  /// started. Until then it serves only the streams in its journal.
+  void catalog_is_current(uint64_t revision);
+  /// Those of which it has a copy.
+  std::vector<StreamId> streams() const;
+
+  void receive_from_client(ClientId client, const Request& request);
+  void receive_from_peer(NodeId node, const PeerMessage& message);
+  /// Call it every 10 ms or so.
+  void tick();
+
+  std::optional<StreamView> view(StreamId stream) const;
+  /// The next committed batch. If there is none in memory, `on_change` says when to try again. Throws `Error`
+  /// if the stream isn't here, or the rounds are discarded.
+  std::optional<RoundBatch> read(ReadPoint& point);
+  ServiceStatus status() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace seamgrid::roundlog

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+
+#include "base/clock.h"
+#include "log/messages.h"
+
+namespace seamgrid::roundlog {
+
+/// Must not block or call back. It may drop the request, as when a connection's queue is full.
+using SendRequest = std::function<void(NodeId to, const Request&)>;
+
+struct SessionOptions {
+  StreamId stream = 0;
+  Placement placement;
+  uint64_t identity = 0;  ///< `fresh_identity()`.
+  SendRequest send;
+  /// Set by a node that acts in the owner's place: the greatest epoch that it has seen.
+  std::optional<Epoch> deputy_for;
+};
+
+/// What a writer and a cursor keeper share: winning an epoch from a quorum, and winning another after being
+/// fenced by a node or after the stream has moved. Single-threaded, with no clock or socket of its own.
+class Session {
+ public:
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  virtual ~Session() = default;
+
+  /// Give it every reply for its stream. It ignores those meant for other sessions.
+  void receive(NodeId from, const Reply& reply, Time now);
+  /// Call it every 10 ms or so. It returns at once before `deadline`.
+  void tick(Time now);
+  Time deadline() const { return deadline_; }
+
+  const Placement& placement() const { return options_.placement; }
+  /// Takes the catalog's placement, if it is newer.
+  void set_placement(const Placement& placement, Time now);
+  /// True, once, after a replica disowned the stream. Ask the catalog whether it has moved or was deleted.
+  bool take_doubt() { return std::exchange(doubt_, false); }
+  /// A newer owner has opened the stream. This is for good.
+  bool superseded() const { return superseded_; }
+
+ protected:
+  explicit Session(SessionOptions options);
+
+  /// Asks the replicas for a greater epoch.
+  void campaign(Time now);
+  /// Counts a promise. True when it completes a quorum; `voters` are then those whose promises count.
+  bool count_promise(NodeId from);
+  const std::vector<NodeId>& voters() const { return voters_; }
+  /// From now on a newer owner ends this session, where before it was outbid.
+  void settle_ownership() { owns_ = true; }
+  /// Sends and hears nothing more.
+  void stop();
+
+  void send(NodeId to, decltype(Request::body) body) const;
+  void wake_at(Time time) { deadline_ = std::min(deadline_, time); }
+  bool campaigning() const { return campaigning_; }
+  bool is_deputy() const { return options_.deputy_for.has_value(); }
+  const Epoch& epoch() const { return epoch_; }
+
+ private:
+  virtual decltype(Request::body) bid() const = 0;
+  virtual void on_reply(NodeId from, const Reply& reply, Time now) = 0;
+  /// The node has rejoined, so that its earlier votes are void.
+  virtual void on_rejoined(NodeId node, Time now) = 0;
+  /// Only while it holds an epoch. It must call `wake_at` for whatever is still due.
+  virtual void on_deadline(Time now) = 0;
+
+  void on_fenced(const Epoch& promised, Time now);
+  void send_bids(Time now);
+
+  SessionOptions options_;
+  Epoch epoch_;
+  Epoch greatest_seen_;
+  Incarnations incarnations_;
+  std::vector<NodeId> voters_;
+  Time deadline_ = Time::max();
+  Duration bid_interval_{};
+  uint32_t defeats_ = 0;  ///< In a row.
+  bool campaigning_ = true;
+  bool backing_off_ = false;  ///< `epoch_` is beaten, and the next campaign starts at the deadline.
+  bool owns_ = false;
+  bool superseded_ = false;
+  bool stopped_ = false;
+  bool doubt_ = false;
+};
+
+}  // namespace seamgrid::roundlog

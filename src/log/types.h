@@ -1,0 +1,142 @@
+#pragma once
+
+// The vocabulary of the replicated log. docs/log.md describes the protocol.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "rounds/batch.h"
+
+namespace seamgrid::roundlog {
+
+using NodeId = uint32_t;
+/// The catalog's revision when the stream was created.
+using StreamId = uint64_t;
+/// Counts a stream's entries from 0.
+using Index = uint64_t;
+
+constexpr size_t kMaxCursorBytes = 4096;
+/// What an entry is charged beyond its payload, wherever bytes are bounded.
+constexpr size_t kEntryOverhead = 160;
+/// A writer takes no new entry while this much is unacknowledged.
+constexpr size_t kWindowBytes = size_t{8} << 20;
+
+/// Which nodes keep a stream.
+struct Placement {
+  /// The catalog's revision when the lists last changed. At first it equals the stream's id.
+  uint64_t version = 0;
+  std::vector<NodeId> replicas;
+  /// Not empty while the stream moves. A quorum is then a majority of each list.
+  std::vector<NodeId> moving_to;
+  SG_FIELDS(version, replicas, moving_to)
+  bool operator==(const Placement&) const = default;
+
+  /// Both lists, without repeats.
+  std::vector<NodeId> members() const;
+  bool has(NodeId node) const;
+  bool is_quorum(const std::vector<NodeId>& nodes) const;
+};
+
+/// The right to write a stream's entries, or its cursor. A greater epoch fences a lesser.
+struct Epoch {
+  uint32_t generation = 0;  ///< Raised by each new producer or consumer.
+  uint64_t owner = 0;       ///< Its identity.
+  uint32_t attempt = 0;     ///< Raised when the owner reopens, or a node acts in its place.
+  uint32_t proposer = 0;    ///< Tells apart those who chose the same attempt.
+  SG_FIELDS(generation, owner, attempt, proposer)
+  auto operator<=>(const Epoch&) const = default;
+
+  bool same_owner(const Epoch& other) const { return generation == other.generation && owner == other.owner; }
+};
+
+/// Differs for each writer and keeper, and tends to grow with time.
+uint64_t fresh_identity();
+
+struct Entry {
+  RoundBatch batch;
+  /// Ends the stream. The batch is empty, and readers never see it.
+  bool closes = false;
+  SG_FIELDS(batch, closes)
+  bool operator==(const Entry&) const = default;
+
+  size_t cost() const { return batch.defects.size() + kEntryOverhead; }
+};
+
+/// Names a prefix of a log by its length and running hash. Equal marks mean equal entries.
+struct Mark {
+  Index index = 0;
+  uint64_t hash = 0;
+  SG_FIELDS(index, hash)
+  bool operator==(const Mark&) const = default;
+
+  Mark after(const Entry& entry) const;
+};
+
+/// All that is needed to continue a log from a mark, without the entries before it.
+struct Checkpoint {
+  Mark mark;
+  std::optional<Extent> last;
+  bool closed = false;
+  SG_FIELDS(mark, last, closed)
+  bool operator==(const Checkpoint&) const = default;
+
+  Position position() const { return last ? last->end() : Position{}; }
+  /// Whether `entry` starts here and is within the limits on size.
+  bool is_followed_by(const Entry& entry) const;
+  Checkpoint after(const Entry& entry) const;
+};
+
+/// How far a consumer has got.
+struct Progress {
+  Position position;
+  /// The first round on which the corrections from `position` on depend. Earlier ones may be discarded.
+  Round first_needed = 0;
+  SG_FIELDS(position, first_needed)
+  auto operator<=>(const Progress&) const = default;
+};
+
+struct SavedCursor {
+  Progress progress;
+  Blob state;  ///< At most kMaxCursorBytes.
+  SG_FIELDS(progress, state)
+  bool operator==(const SavedCursor&) const = default;
+};
+
+struct CursorVersion {
+  Epoch epoch;
+  uint64_t sequence = 0;
+  SG_FIELDS(epoch, sequence)
+  auto operator<=>(const CursorVersion&) const = default;
+};
+
+/// One replica's copy of a stream's cursor.
+struct CursorCopy {
+  Epoch promised;
+  CursorVersion version;
+  SavedCursor cursor;
+  SG_FIELDS(promised, version, cursor)
+  bool operator==(const CursorCopy&) const = default;
+};
+
+struct Refused {
+  Round first_round = 0;  ///< Filled in by the log.
+  std::string bound;
+  uint32_t retry_after_ms = 0;
+  SG_FIELDS(first_round, bound, retry_after_ms)
+};
+
+/// How often each replica of a stream has rejoined it. A vote cast before a replica rejoined is void, since
+/// the replica may have forgotten it.
+struct Incarnations {
+  std::vector<std::pair<NodeId, uint32_t>> counts;  ///< Sorted by node. A missing count is 0.
+  SG_FIELDS(counts)
+  bool operator==(const Incarnations&) const = default;
+
+  uint32_t of(NodeId node) const;
+  /// These two return whether any count grew.
+  bool raise(NodeId node, uint32_t count);
+  bool merge(const Incarnations& other);
+};
+
+}  // namespace seamgrid::roundlog

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "log/session.h"
+
+namespace seamgrid::roundlog {
+
+/// The one writer of a stream. It fences earlier writers, recovers their tail, sends each entry to the
+/// replicas, and acknowledges it when a quorum has it on disk. Look at its state after each call.
+class Writer final : public Session {
+ public:
+  enum class State : uint8_t {
+    kOpening,
+    kOpen,     ///< Through reopening too, which the caller doesn't see.
+    kSealing,  ///< Until `seal` or `close` is acknowledged.
+    kClosed,
+    kSuperseded,  ///< For good: a newer producer has opened the stream.
+    /// The nodes sealed the shot during a long silence. What was unacknowledged is dropped. Only `seal` and
+    /// `close` lead on from here.
+    kInterrupted,
+  };
+
+  Writer(SessionOptions options, Time now);
+
+  State state() const;
+  /// The end of all that was taken: `position()` is where the next batch starts, and `last` is for
+  /// `check_follows`. Meaningless while opening or sealing.
+  const Checkpoint& end() const { return end_; }
+  /// What is before this is on a quorum.
+  Position acknowledged() const { return acknowledged_; }
+  bool all_acknowledged() const;
+  /// Of the rounds taken, those that the nodes refused at least once.
+  Round refused_rounds() const { return refused_rounds_; }
+
+  /// Only when `kOpen`. Takes the batch, or says why not. Throws `Error` if it doesn't start at `end`.
+  [[nodiscard]] std::optional<Refused> offer(RoundBatch batch, Time now);
+  /// Abandons what is unacknowledged, of which a prefix may yet be saved, and seals an unfinished shot.
+  void seal(Time now);
+  /// Seals, and ends the stream.
+  void close(Time now);
+
+ private:
+  enum class Goal : uint8_t { kOpen, kAppend, kSeal, kClose, kNone };
+  struct Slot {
+    Entry entry;
+    Mark before;
+    Time committed_at;
+  };
+  /// What the writer knows of one replica, in this epoch.
+  struct Follower {
+    NodeId node = 0;
+    Index sent = 0;
+    std::optional<Index> held;  ///< Set once the replica's copy counts toward a quorum.
+    uint32_t pass = 0;
+    /// It gets only probes, being silent or too far behind, until it says where to go on.
+    bool paused = false;
+    uint32_t unanswered_probes = 0;
+    std::optional<Refused> refusal;  ///< Of the entry at `sent`.
+    Time due = Time::max();          ///< Of the next probe or offer.
+  };
+
+  decltype(Request::body) bid() const override { return Prepare{epoch()}; }
+  void on_reply(NodeId from, const Reply& reply, Time now) override;
+  void on_rejoined(NodeId node, Time now) override;
+  void on_deadline(Time now) override;
+
+  void recover(Time now);
+  void on_appended(Follower& follower, const Appended& appended, Time now);
+  void finish(Goal goal, Time now);
+  void pursue_goal(Time now);
+  void push(Entry entry);
+  void feed(Follower& follower, Time now);
+  void send_append(const Follower& follower, Index from, Index to) const;
+  void advance_commit(Time now);
+  void forget_old_entries(Time now);
+  void report_refusal(const Refused& refusal);
+  void expect_answer(Follower& follower, Time due);
+
+  Index oldest() const { return end_.mark.index - slots_.size(); }
+  Mark mark_at(Index index) const;
+
+  Goal goal_ = Goal::kOpen;
+  std::map<NodeId, Promise> promises_;
+  std::vector<Follower> followers_;
+  /// Every uncommitted entry, after the committed ones that a slow replica may still want.
+  std::deque<Slot> slots_;
+  Checkpoint end_;
+  Index base_ = 0;  ///< The length of the log that this epoch recovered.
+  Index commit_ = 0;
+  bool established_ = false;  ///< A quorum holds the recovered log under this epoch.
+  Position acknowledged_;
+  size_t uncommitted_bytes_ = 0;
+  size_t retained_bytes_ = 0;  ///< Of the committed slots.
+  Time last_sent_;
+  std::optional<Refused> refusal_;
+  Round refused_rounds_ = 0;
+  Round refused_until_ = 0;  ///< Rounds below this are not counted again.
+};
+
+}  // namespace seamgrid::roundlog
