@@ -74,6 +74,7 @@ struct Folding {
   uint32_t period = 0;  ///< 0 if nothing repeats: all rounds are in the head, and there is one shot length.
   uint32_t tail = 0;
 
+  uint32_t slots() const { return head + period + tail; }
   /// Which of the head + period + tail stored rounds describes this one.
   uint32_t slot(Round round, Round shot_length) const {
     if (round < head) return round;
@@ -106,9 +107,13 @@ class Model {
     return kinds_[kind_index(round, shot_length)];
   }
 
+  /// By `Folding::slot`: the index of its kind.
+  std::span<const uint32_t> slot_kinds() const { return slot_kinds_; }
+
   /// The shot length of the text that this was compiled from.
   Round source_length() const { return source_length_; }
-  /// Whether shots may have this length. Allows kEndless if the model repeats and is windowed.
+  /// Whether shots may have this length. One that repeats allows the head, one or more whole periods and
+  /// the tail, and also kEndless if it is windowed.
   bool allows_length(Round shot_length) const;
   /// The shot-wide number of a round's first detector. `round` may be `shot_length`, for the total.
   uint64_t first_detector(Round round, Round shot_length) const;
@@ -118,6 +123,7 @@ class Model {
   Model with_windowing(Windowing windowing) const;
 
   uint32_t observable_count() const { return observable_count_; }
+  uint32_t observable_set_count() const { return observable_set_count_; }
   /// A set of observables, as (observable_count + 63) / 64 words of bits.
   std::span<const uint64_t> observables(uint32_t set) const {
     const size_t words = (observable_count_ + 63) / 64;
@@ -128,15 +134,19 @@ class Model {
 
  private:
   Model() = default;
+  void validate() const;
 
   Blob bytes_;
   Folding folding_;
   Windowing windowing_;
   Round source_length_ = 0;
+  bool has_one_length_ = false;
   uint32_t observable_count_ = 0;
+  uint32_t observable_set_count_ = 0;
   uint32_t constant_observables_ = 0;
   std::vector<RoundKind> kinds_;
   std::span<const uint32_t> slot_kinds_;
+  std::span<const uint64_t> slot_starts_;  ///< The detectors in all earlier slots, and last the total.
   std::span<const uint64_t> observable_sets_;
 };
 

@@ -1,0 +1,55 @@
+#include <fmt/format.h>
+
+#include "base/file.h"
+#include "cli/command.h"
+#include "model/compile.h"
+
+namespace seamgrid {
+namespace {
+
+void print_rounds(const Model& model) {
+  const Round length = model.source_length();
+  const auto [head, period, tail] = model.folding();
+  fmt::print("rounds       {}\n", length);
+  fmt::print("detectors    {}\n", model.first_detector(length, length));
+  fmt::print("observables  {}\n", model.observable_count());
+  if (period == 0) {
+    fmt::print("folding      none: shots have {} rounds\n", length);
+  } else {
+    fmt::print("folding      {} head rounds, {} repeated, {} tail rounds\n", head, period, tail);
+  }
+  const RoundKind& middle = model.kind(length / 2, length);
+  double defects = 0;
+  for (const float chance : middle.defect_chances) defects += chance;
+  fmt::print("middle round {} detectors, {} edges, about {:.1f} defects\n", middle.detectors,
+             middle.edges.size(), defects);
+}
+
+void print_window(const Model& model) {
+  const auto [core, buffer] = model.windowing();
+  if (core == 0) {
+    fmt::print("window       none: shots are decoded whole\n");
+  } else {
+    fmt::print("window       core of {} rounds, buffer of {}\n", core, buffer);
+  }
+  fmt::print("endless      {}\n", model.allows_length(kEndless) ? "allowed" : "not allowed");
+}
+
+Command::Action configure(CLI::App& app) {
+  auto path = std::make_shared<std::string>();
+  app.add_option("MODEL", *path, "A Stim detector error model")->required();
+  app.footer("Example:\n  seamgrid inspect model.dem");
+  return [path] {
+    const Model model = compile_model(text_of(read_file(*path)), *path);
+    print_rounds(model);
+    print_window(model);
+    fmt::print("compiled     {} bytes, {} kinds of round, id {}\n", model.bytes().size(),
+               model.kinds().size(), model.id());
+    return 0;
+  };
+}
+
+const Command kInspect("inspect", "Print a model's rounds, window and planned grid", configure);
+
+}  // namespace
+}  // namespace seamgrid

@@ -1,0 +1,107 @@
+#include "model/compile.h"
+
+#include "base/error.h"
+#include "model/graph/fold.h"
+#include "model/graph/kinds.h"
+#include "model/graph/round_noise.h"
+#include "model/limits.h"
+#include "model/windowing.h"
+
+namespace seamgrid {
+namespace {
+
+enum class Wanted { kGraph, kGraphAndNoise };
+
+/// A model with its long loop cut to the few passes that show how its rounds repeat.
+struct Sample {
+  FlatDem dem;
+  Graph graph;
+  Layers layers;
+  std::optional<SteadyRounds> steady;  ///< Set if any passes were omitted.
+
+  Round shot_length() const {
+    if (!steady) return layers.rounds();
+    return saturating_sum(layers.rounds(),
+                          saturating_product(dem.loop->omitted_passes / steady->passes, steady->count));
+  }
+};
+
+Sample take_sample(const Dem& dem) {
+  // Stim's loops need three passes. This ends at the latest when all are kept, or at the limit on unrolling.
+  for (uint64_t kept_passes = 3;;) {
+    Sample sample{.dem = unroll(dem, kept_passes)};
+    sample.graph = merge_edges(sample.dem);
+    sample.layers = find_layers(sample.dem, sample.graph);
+    if (!sample.dem.loop) return sample;
+    sample.steady = find_steady_rounds(*sample.dem.loop, sample.layers);
+    const uint64_t missing =
+        sample.steady ? sample.dem.loop->omitted_passes % sample.steady->passes : kept_passes;
+    if (missing == 0) return sample;
+    kept_passes += missing;
+  }
+}
+
+/// The observables that errors without detectors are likelier than not to flip.
+uint32_t constant_observables(const FlatDem& flat, ObservableSets& sets) {
+  uint32_t constant = 0;
+  for (const auto& [observables, chance] : flat.undetectable) {
+    if (chance > 0.5) constant = sets.sum(constant, observables);
+  }
+  return constant;
+}
+
+NoisyModel compile(std::string_view text, Wanted wanted) {
+  Dem dem = parse_dem(text);
+  const Sample sample = take_sample(dem);
+  const uint32_t rounds = sample.layers.rounds();
+  if (sample.shot_length() > kMaxShotLength)
+    throw Error("the model has more than {} rounds, the limit", kMaxShotLength);
+
+  Kinds kinds = find_kinds(sample.dem, sample.graph, sample.layers);
+  std::vector<uint64_t> contents(kinds.of_round.begin(), kinds.of_round.end());
+  NoiseKinds noise_kinds;
+  if (wanted == Wanted::kGraphAndNoise) {
+    noise_kinds = find_noise_kinds(sample.dem, sample.layers);
+    for (uint32_t round = 0; round < rounds; round++)
+      contents[round] |= uint64_t{noise_kinds.of_round[round]} << 32;
+  }
+  const Folding folding = sample.steady ? fold_around(contents, *sample.steady) : fold_anywhere(contents);
+
+  ModelParts parts{.header = {.folding = folding,
+                              .source_length = sample.shot_length(),
+                              .observable_count = dem.observable_count,
+                              .constant_observables = constant_observables(sample.dem, dem.observable_sets),
+                              .has_one_length = sample.dem.undetectable_grows_with_length},
+                   .kinds = std::move(kinds.distinct)};
+  parts.header.observable_set_count = dem.observable_sets.size();
+  parts.observable_sets = dem.observable_sets.as_words(dem.observable_count);
+  Noise noise;
+  for (uint32_t slot = 0; slot < folding.slots(); slot++) {
+    const uint32_t round = slot < folding.head + folding.period ? slot : rounds - (folding.slots() - slot);
+    parts.slot_kinds.push_back(kinds.of_round[round]);
+    if (wanted == Wanted::kGraphAndNoise)
+      noise.slots.push_back(noise_kinds.distinct[noise_kinds.of_round[round]]);
+  }
+  const Model whole_shots = Model::trusted(store_model(parts));
+  return {whole_shots.with_windowing(default_windowing(whole_shots)), std::move(noise)};
+}
+
+NoisyModel compile_named(std::string_view text, std::string_view source_name, Wanted wanted) {
+  try {
+    return compile(text, wanted);
+  } catch (const Error& error) {
+    throw Error("{}: {}", source_name, error.what());
+  }
+}
+
+}  // namespace
+
+Model compile_model(std::string_view dem, std::string_view source_name) {
+  return compile_named(dem, source_name, Wanted::kGraph).model;
+}
+
+NoisyModel compile_noisy_model(std::string_view dem, std::string_view source_name) {
+  return compile_named(dem, source_name, Wanted::kGraphAndNoise);
+}
+
+}  // namespace seamgrid

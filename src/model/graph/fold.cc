@@ -1,0 +1,59 @@
+#include "model/graph/fold.h"
+
+#include <algorithm>
+#include <map>
+
+namespace seamgrid {
+namespace {
+
+constexpr uint32_t kMaxSoughtPeriod = 64;
+
+/// Rounds `begin` up to `end` repeat with `period`. What is left over from whole periods goes to the tail.
+Folding fold_run(size_t rounds, uint32_t begin, uint32_t end, uint32_t period) {
+  return {begin, period, static_cast<uint32_t>(rounds - end + (end - begin) % period)};
+}
+
+}  // namespace
+
+std::optional<SteadyRounds> find_steady_rounds(const ShortenedLoop& loop, const Layers& layers) {
+  // A round depends on those beside it, through its partners and its cuts, so they must be steady too. The
+  // last round never is: it holds two layers.
+  const std::vector<uint32_t>& starts = layers.starts;
+  std::map<uint32_t, uint32_t> round_by_phase;
+  for (uint32_t round = 1; round + 1 < layers.rounds() && starts[round + 1] <= loop.steady_end; round++) {
+    if (starts[round - 1] < loop.steady_begin) continue;
+    const auto [entry, is_new] = round_by_phase.try_emplace(starts[round] % loop.shift, round);
+    const uint32_t earlier = entry->second;
+    if (!is_new)
+      return SteadyRounds{earlier, round - earlier, (starts[round] - starts[earlier]) / loop.shift};
+  }
+  return std::nullopt;
+}
+
+Folding fold_around(std::span<const uint64_t> contents, const SteadyRounds& steady) {
+  const auto block = contents.subspan(steady.begin, steady.count);
+  uint32_t period = 1;
+  while (steady.count % period != 0 || !std::equal(block.begin() + period, block.end(), block.begin()))
+    period++;
+  uint32_t begin = steady.begin;
+  uint32_t end = steady.begin + steady.count;
+  while (begin > 0 && contents[begin - 1] == contents[begin - 1 + period]) begin--;
+  while (end < contents.size() && contents[end] == contents[end - period]) end++;
+  return fold_run(contents.size(), begin, end, period);
+}
+
+Folding fold_anywhere(std::span<const uint64_t> contents) {
+  Folding best{.head = static_cast<uint32_t>(contents.size())};
+  for (uint32_t period = 1; period <= kMaxSoughtPeriod; period++) {
+    uint32_t begin = 0;
+    for (uint32_t end = period; end <= contents.size(); end++) {
+      if (end < contents.size() && contents[end] == contents[end - period]) continue;
+      const Folding folding = fold_run(contents.size(), begin, end, period);
+      if (folding.slots() < best.slots()) best = folding;
+      begin = end + 1 - period;
+    }
+  }
+  return best;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "model/graph/layers.h"
+#include "model/stored_form.h"
+
+namespace seamgrid {
+
+struct Kinds {
+  std::vector<KindArrays> distinct;  ///< In order of first use.
+  std::vector<uint32_t> of_round;
+};
+
+/// Gives each round its weights and partners. Rounds that then decode alike share a kind, which takes its
+/// points and defect chances from the first of them.
+Kinds find_kinds(const FlatDem& dem, const Graph& graph, const Layers& layers);
+
+}  // namespace seamgrid

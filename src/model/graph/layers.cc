@@ -1,0 +1,105 @@
+#include "model/graph/layers.h"
+
+#include <algorithm>
+#include <cmath>
+#include <queue>
+
+#include "base/error.h"
+#include "model/limits.h"
+
+namespace seamgrid {
+namespace {
+
+// A cut c lies between detectors c - 1 and c.
+
+/// By cut: the first cut from there on that no edge from before it crosses.
+std::vector<uint32_t> reach_of_cuts(const Graph& graph) {
+  std::vector<uint32_t> reach(graph.detectors() + 1);
+  for (uint32_t cut = 1; cut <= graph.detectors(); cut++) {
+    reach[cut] = std::max(reach[cut - 1], cut);
+    for (const GraphEdge& edge : graph.edges_from(cut - 1, cut))
+      reach[cut] = std::max(reach[cut], edge.high + 1);
+  }
+  return reach;
+}
+
+/// By cut: the least difference between the ends of an edge that crosses it, or UINT32_MAX.
+std::vector<uint32_t> shortest_crossings(const Graph& graph) {
+  struct Crossing {
+    uint32_t length;
+    uint32_t high;
+    bool operator<(const Crossing& other) const { return length > other.length; }
+  };
+  std::vector<uint32_t> shortest(graph.detectors(), UINT32_MAX);
+  std::priority_queue<Crossing> crossings;
+  for (uint32_t cut = 1; cut < graph.detectors(); cut++) {
+    for (const GraphEdge& edge : graph.edges_from(cut - 1, cut)) {
+      if (edge.high != kNoDetector) crossings.push({edge.high - edge.low, edge.high});
+    }
+    while (!crossings.empty() && crossings.top().high < cut) crossings.pop();
+    if (!crossings.empty()) shortest[cut] = crossings.top().length;
+  }
+  return shortest;
+}
+
+/// The cuts where a coordinate rises, with both ends. Empty if that coordinate can't be time.
+std::vector<uint32_t> cuts_by_coordinate(const FlatDem& dem, size_t axis, std::span<const uint32_t> reach) {
+  if (dem.coordinates.size() < dem.detectors) return {};
+  std::vector<uint32_t> cuts{0};
+  for (uint32_t cut = 1; cut < dem.detectors; cut++) {
+    const double before = dem.coordinates[cut - 1][axis];
+    const double after = dem.coordinates[cut][axis];
+    if (after == before) continue;
+    if (!(after > before) || reach[cuts.back()] > cut) return {};
+    cuts.push_back(cut);
+  }
+  if (cuts.size() == 1) return {};
+  cuts.push_back(dem.detectors);
+  return cuts;
+}
+
+/// Edges within a layer join nearby detectors and edges in time join distant ones, so a layer ends where only
+/// long edges cross.
+std::vector<uint32_t> cuts_by_edges(const Graph& graph, std::span<const uint32_t> reach) {
+  const std::vector<uint32_t> shortest = shortest_crossings(graph);
+  std::vector<uint32_t> cuts{0};
+  while (true) {
+    const uint32_t first = std::max(reach[cuts.back()], cuts.back() + 1);
+    if (first >= graph.detectors()) break;
+    const auto begin = shortest.begin() + first;
+    const auto end = shortest.begin() + std::max(reach[first], first + 1);
+    const uint32_t longest = *std::max_element(begin, end);
+    const auto chosen = std::find_if(begin, end, [&](uint32_t length) { return length > longest / 2; });
+    cuts.push_back(chosen - shortest.begin());
+  }
+  cuts.push_back(graph.detectors());
+  return cuts;
+}
+
+}  // namespace
+
+Layers find_layers(const FlatDem& dem, const Graph& graph) {
+  const std::vector<uint32_t> reach = reach_of_cuts(graph);
+  Layers layers;
+  for (size_t axis = kMaxAxes; axis-- > 0 && layers.starts.empty();) {
+    layers.starts = cuts_by_coordinate(dem, axis, reach);
+    if (!layers.starts.empty()) layers.time_axis = axis;
+  }
+  if (layers.starts.empty()) layers.starts = cuts_by_edges(graph, reach);
+  // The last layer comes from the data readout, which belongs to the round before.
+  if (layers.rounds() > 1) layers.starts.erase(layers.starts.end() - 2);
+
+  if (layers.rounds() > kMaxUnrolledRounds) {
+    throw Error("the model has {} rounds that don't repeat in one loop, past the limit of {}",
+                layers.rounds(), kMaxUnrolledRounds);
+  }
+  for (uint32_t round = 0; round < layers.rounds(); round++) {
+    const uint32_t detectors = layers.starts[round + 1] - layers.starts[round];
+    if (detectors > kMaxRoundDetectors) {
+      throw Error("round {} has {} detectors, past the limit of {}", round, detectors, kMaxRoundDetectors);
+    }
+  }
+  return layers;
+}
+
+}  // namespace seamgrid

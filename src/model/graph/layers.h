@@ -1,0 +1,22 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "model/graph/graph.h"
+
+namespace seamgrid {
+
+/// A flat model cut into rounds, so that no edge skips one.
+struct Layers {
+  /// Round r has detectors starts[r] up to starts[r + 1]. There is at least one round.
+  std::vector<uint32_t> starts;
+  std::optional<size_t> time_axis;  ///< The coordinate that gave the rounds, if one did.
+
+  uint32_t rounds() const { return starts.size() - 1; }
+};
+
+/// Throws `Error` past a limit.
+Layers find_layers(const FlatDem& dem, const Graph& graph);
+
+}  // namespace seamgrid

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <vector>
+
+#include "model/graph/layers.h"
+#include "model/stored_form.h"
+
+namespace seamgrid {
+
+/// Places detectors in space: by their first two coordinates other than time, or else by graph distances.
+class Placer {
+ public:
+  /// Both must outlive it.
+  Placer(const FlatDem& dem, const Layers& layers);
+
+  /// `kind` has the round's edges.
+  std::vector<Point> place(uint32_t round, const KindArrays& kind) const;
+
+ private:
+  const FlatDem& dem_;
+  const Layers& layers_;
+  std::vector<size_t> space_axes_;  ///< At most two, which all detectors have.
+};
+
+}  // namespace seamgrid

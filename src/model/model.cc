@@ -1,0 +1,30 @@
+#include "model/model.h"
+
+#include "base/hash.h"
+#include "model/limits.h"
+
+namespace seamgrid {
+
+Model::Model(Blob bytes) : Model(trusted(std::move(bytes))) { validate(); }
+
+std::string Model::id() const { return content_id(bytes_.view()); }
+
+bool Model::allows_length(Round shot_length) const {
+  if (has_one_length_) return shot_length == source_length_;
+  if (shot_length == kEndless) return windowing_.core != 0;
+  return shot_length >= folding_.slots() && shot_length <= kMaxShotLength &&
+         (shot_length - folding_.slots()) % folding_.period == 0;
+}
+
+uint64_t Model::first_detector(Round round, Round shot_length) const {
+  const auto [head, period, tail] = folding_;
+  if (round <= head) return slot_starts_[round];
+  const Round in_tail =
+      shot_length != kEndless && round + tail > shot_length ? round + tail - shot_length : 0;
+  const Round in_body = round - head - in_tail;
+  const uint64_t body_end = slot_starts_[head + period];
+  return in_body / period * (body_end - slot_starts_[head]) + slot_starts_[head + in_body % period] +
+         (slot_starts_[head + period + in_tail] - body_end);
+}
+
+}  // namespace seamgrid
