@@ -7,9 +7,10 @@
 #include <optional>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/file.h"
 #include "decode/rule.h"
-#include "grid/shape.h"
+#include "grid/window_part.h"
 #include "rounds/batch.h"
 
 namespace asio {
@@ -18,9 +19,25 @@ class io_context;
 
 namespace seamgrid {
 
+/// What becomes of a window whose unit is silent.
+enum class LateWindows : uint8_t {
+  kRepeat,  ///< Other units get it too, and the first answer wins.
+  kWait,    ///< Only for measuring what repeating gains.
+};
+
 struct PoolOptions {
   uint32_t units = 1;
-  Path program;  ///< The `seamgrid` program, which runs each unit.
+  /// The `seamgrid` program, which runs each unit. The default is this process's, even after an upgrade.
+  Path program = "/proc/self/exe";
+  /// How long a unit with nothing to do polls before it sleeps. It buys latency with CPU time.
+  Duration spin{};
+  LateWindows late_windows = LateWindows::kRepeat;
+};
+
+struct PoolStats {
+  uint32_t responsive_units = 0;  ///< Started, and not silent.
+  uint64_t restarts = 0;          ///< Of units that died.
+  uint64_t repeated_windows = 0;  ///< Given out again, because a unit was late or died, or a grid failed.
 };
 
 /// A model made ready for the units of a pool. They share one copy, which goes with the last reference.
@@ -32,9 +49,14 @@ struct DecodeOptions {
   Position from;
   /// Yields to the streams that have a clock to keep up with.
   bool background = false;
+  /// Units are shared equally among owners, and then among each owner's streams.
+  uint64_t owner = 0;
   /// Unset, the planner chooses.
   std::optional<GridShape> grid;
   std::optional<GridProtocol> protocol;
+  Cuts cuts = Cuts::kBalanced;
+  /// Optional: told what each job cost, before it is delivered. The counts are 0 on one unit.
+  std::function<void(uint32_t units, const GridCounts&)> on_window;
 };
 
 /// Turns one stream's batches into checked corrections, in order. Destroying it cancels its work.
@@ -56,17 +78,20 @@ class Pool {
   /// Called on `io`'s thread, never from inside `feed`. It may feed or destroy the decoder.
   using Deliver = std::function<void(CorrectionBatch)>;
 
+  /// Units die with the thread that makes the pool. Its decoders must be destroyed before it is.
   Pool(asio::io_context& io, const PoolOptions& options);
   ~Pool();
 
   /// Builds the kernel's tables. Slow, so it may be called from any thread.
   std::shared_ptr<const PoolModel> prepare(const Model& model);
+  /// Cheap. Throws `Error` if the grid has more units than the pool.
   std::unique_ptr<StreamDecoder> open(std::shared_ptr<const PoolModel> model, const DecodeOptions& options,
                                       Deliver deliver);
 
   std::vector<pid_t> unit_pids() const;
   /// Of all units, those that have ended included.
   double unit_cpu_seconds() const;
+  PoolStats stats() const;
 
  private:
   struct State;

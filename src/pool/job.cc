@@ -1,0 +1,94 @@
+#include "pool/job.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "rounds/codec.h"
+
+namespace seamgrid {
+namespace {
+
+/// Calls `visit(piece, first, count)` for each piece's share of the rounds.
+template <class Visit>
+void for_each_overlap(std::span<const CodePiece> pieces, Round first, Round end, const Visit& visit) {
+  auto piece = std::ranges::upper_bound(pieces, first, {}, &CodePiece::end);
+  for (; first < end; ++piece) {
+    SG_CHECK(piece != pieces.end() && piece->first <= first);
+    const auto count = static_cast<uint32_t>(std::min(end, piece->end()) - first);
+    visit(*piece, first, count);
+    first += count;
+  }
+}
+
+}  // namespace
+
+std::vector<CodePiece> slice_pieces(std::span<const CodePiece> pieces, Round first, Round end) {
+  std::vector<CodePiece> slices;
+  for_each_overlap(pieces, first, end, [&](const CodePiece& piece, Round from, uint32_t count) {
+    const ByteView code = piece.code.view();
+    const CodeSlice slice = slice_code(code, piece.skip + (from - piece.first), count);
+    slices.push_back({from, count, static_cast<uint32_t>(slice.skip),
+                      piece.code.slice(slice.blocks.data() - code.data(), slice.blocks.size())});
+  });
+  return slices;
+}
+
+bool decode_pieces(std::span<const CodePiece> pieces, Round first, Round end, RoundLists& defects) {
+  defects.clear();
+  try {
+    for_each_overlap(pieces, first, end, [&](const CodePiece& piece, Round from, uint32_t count) {
+      decode_rounds(piece.code.view(), piece.skip + (from - piece.first), count, defects);
+    });
+  } catch (const Error&) {
+    return false;
+  }
+  return true;
+}
+
+Segment Job::segment(const Windowing& windowing, Round offset) const {
+  return cut_short(segment_at(windowing, extent.shot_length, extent.at(offset).round_in_shot),
+                   input_end - shot_start(offset));
+}
+
+bool Job::is_one_segment(const Windowing& windowing) const {
+  const Segment first = segment(windowing, 0);
+  return first.end - first.begin == extent.rounds;
+}
+
+size_t Job::input_bytes() const {
+  size_t bytes = 0;
+  for (const CodePiece& piece : input) bytes += piece.code.size();
+  return bytes;
+}
+
+CorrectionBatch failed_batch(const Extent& extent, Round depends_until) {
+  RoundLists empty;
+  empty.starts.assign(size_t{extent.rounds} + 1, 0);
+  Bytes code;
+  encode_rounds(empty, code);
+  return {.extent = extent, .failed = true, .edges = Blob(std::move(code)), .depends_until = depends_until};
+}
+
+Outcome join_outcomes(const Job& job, std::span<Outcome> boxes) {
+  Outcome joined;
+  CorrectionBatch whole{.extent = job.extent, .depends_until = job.input_end};
+  Bytes code;
+  Round next = job.extent.first.round;
+  for (Outcome& box : boxes) {
+    if (box.batches.empty()) continue;
+    CorrectionBatch& part = box.batches.front();
+    SG_CHECK(!part.failed && part.extent.first.round == next);
+    if (box.open) joined.open = std::move(box.open);
+    next += part.extent.rounds;
+    code.insert(code.end(), part.edges.view().begin(), part.edges.view().end());
+    whole.defects += part.defects;
+    joined.carried_out = std::move(box.carried_out);
+  }
+  SG_CHECK(next == job.extent.end().round);
+  whole.edges = Blob(std::move(code));
+  whole.multi_unit_defects = whole.defects;
+  joined.batches.push_back(std::move(whole));
+  return joined;
+}
+
+}  // namespace seamgrid

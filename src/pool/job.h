@@ -1,0 +1,77 @@
+#pragma once
+
+// The work that a pool gives to units, and what comes back. A job carries all that it needs, so any unit may
+// run it, any number of times.
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "decode/schedule.h"
+#include "rounds/batch.h"
+
+namespace seamgrid {
+
+/// Some rounds of one producer's batch, still encoded.
+struct CodePiece {
+  Round first = 0;  ///< Counted over the stream.
+  uint32_t rounds = 0;
+  uint32_t skip = 0;  ///< The rounds in `code` before `first`.
+  Blob code;
+  SG_FIELDS(first, rounds, skip, code)
+
+  Round end() const { return first + rounds; }
+};
+
+/// The parts of consecutive pieces that hold rounds `first` up to `end`. They share the pieces' bytes.
+std::vector<CodePiece> slice_pieces(std::span<const CodePiece> pieces, Round first, Round end);
+
+/// Replaces `defects` with rounds `first` up to `end` of the pieces. False if their code is malformed.
+bool decode_pieces(std::span<const CodePiece> pieces, Round first, Round end, RoundLists& defects);
+
+/// Consecutive whole segments of a stream.
+struct Job {
+  Extent extent;
+  /// The rounds of the segments' windows. A box of a grid gets only its own.
+  std::vector<CodePiece> input;
+  /// Where the last window ends, counted over the stream.
+  Round input_end = 0;
+  /// What the segment before carries in. Unset while that is still being decoded.
+  std::optional<std::vector<EdgeIndex>> carried_in;
+  SG_FIELDS(extent, input, input_end, carried_in)
+
+  /// The segment that starts `offset` rounds into the extent.
+  Segment segment(const Windowing& windowing, Round offset) const;
+  /// The stream's number for round 0 of that segment's shot.
+  Round shot_start(Round offset) const {
+    return extent.first.round + offset - extent.at(offset).round_in_shot;
+  }
+  bool is_one_segment(const Windowing& windowing) const;
+  size_t input_bytes() const;
+};
+
+/// The junction at the start of a job that ran before its `carried_in` was known.
+struct Junction {
+  Segment segment;
+  std::vector<DetectorIndex> defects;
+  std::vector<EdgeIndex> edges;  ///< As `keep_core` left them.
+  std::vector<EdgeIndex> carried_in;
+  SG_FIELDS(segment, defects, edges, carried_in)
+};
+
+/// Checked corrections. Those of a `Junction` are one batch, with only `edges` or `failed` set.
+struct Outcome {
+  std::vector<CorrectionBatch> batches;  ///< The first one's `carried_in` is for the stream to fill in.
+  /// If set, the first batch's `edges` lack their first round.
+  std::optional<Junction> open;
+  std::vector<EdgeIndex> carried_out;
+  SG_FIELDS(batches, open, carried_out)
+};
+
+/// The record that stands in for rounds without a correction.
+CorrectionBatch failed_batch(const Extent& extent, Round depends_until);
+
+/// The outcome of a one-segment job, from those of its grid's boxes in order.
+Outcome join_outcomes(const Job& job, std::span<Outcome> boxes);
+
+}  // namespace seamgrid

@@ -1,0 +1,118 @@
+#include "pool/local_units.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "base/pack.h"
+
+namespace seamgrid {
+namespace {
+
+/// Between tries to start a unit that can't start.
+constexpr Duration kRetryDelay = std::chrono::seconds(1);
+
+bool is_crash(int status) {
+  constexpr std::array kFaults{SIGABRT, SIGSEGV, SIGBUS, SIGILL, SIGFPE};
+  return WIFSIGNALED(status) && std::ranges::count(kFaults, WTERMSIG(status)) != 0;
+}
+
+}  // namespace
+
+LocalUnits::LocalUnits(asio::io_context& io, PoolOptions options, std::shared_ptr<const ModelStore> store,
+                       Handlers handlers)
+    : io_(io),
+      options_(std::move(options)),
+      store_(std::move(store)),
+      handlers_(std::move(handlers)),
+      backplane_(options_.units),
+      doorbell_(io, fcntl(backplane_.pool_eventfd().get(), F_DUPFD_CLOEXEC, 0)),
+      links_(backplane_.workers()) {
+  backplane_.pool_doorbell().try_sleep();
+  for (uint32_t unit = 0; unit < options_.units; unit++) {
+    units_.push_back({.restart = asio::steady_timer(io)});
+    start(unit);
+  }
+  listen();
+}
+
+void LocalUnits::start(uint32_t unit) {
+  for (const Lane lane : kLanes) {
+    const WorkerId worker = backplane_.worker(unit, lane);
+    links_[worker] = backplane_.fresh_link_to_worker(worker);
+  }
+  units_[unit].heard = false;
+  units_[unit].process = std::make_unique<UnitProcess>(io_, options_, unit, backplane_, *store_,
+                                                       std::bind_front(&LocalUnits::on_exit, this, unit));
+}
+
+void LocalUnits::on_exit(uint32_t unit, int status) {
+  const std::unique_ptr<UnitProcess> process = std::move(units_[unit].process);
+  ended_cpu_seconds_ += process->cpu_seconds();
+  spdlog::warn("unit {} (pid {}) ended with {} {}; restarting it", unit, process->pid(),
+               WIFSIGNALED(status) ? "signal" : "status",
+               WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status));
+  for (const Lane lane : kLanes) {
+    const WorkerId worker = backplane_.worker(unit, lane);
+    handlers_.on_death(worker, {backplane_.running_attempt(worker).load(), is_crash(status)});
+    links_[worker] = nullptr;
+  }
+  handlers_.on_quiet();
+  const bool killed = WIFSIGNALED(status) && !is_crash(status);
+  restart_after(unit, units_[unit].heard || killed ? Duration() : kRetryDelay);
+}
+
+void LocalUnits::restart_after(uint32_t unit, Duration delay) {
+  units_[unit].restart.expires_after(delay);
+  units_[unit].restart.async_wait([this, unit, alive = std::weak_ptr(rings_)](auto) {
+    if (alive.expired()) return;
+    try {
+      start(unit);
+      restarts_++;
+    } catch (const Error& error) {
+      spdlog::error("{}", error.what());
+      restart_after(unit, kRetryDelay);
+    }
+  });
+}
+
+void LocalUnits::listen() {
+  doorbell_.async_read_some(asio::buffer(rings_.get(), sizeof *rings_),
+                            [this, alive = std::weak_ptr(rings_)](auto, size_t) {
+                              if (alive.expired()) return;
+                              poll();
+                              listen();
+                            });
+}
+
+void LocalUnits::poll() {
+  Doorbell& bell = backplane_.pool_doorbell();
+  bell.wake_up();
+  bell.take([&](WorkerId worker) {
+    if (!links_[worker]) return;
+    units_[worker % units_.size()].heard = true;
+    links_[worker]->serve([&](ByteView frame) { handlers_.on_message(worker, unpack<FromWorker>(frame)); });
+  });
+  handlers_.on_quiet();
+  // News that came meanwhile waits for its turn in the event loop, like any other.
+  if (!bell.try_sleep()) eventfd_write(doorbell_.native_handle(), 1);
+}
+
+std::vector<pid_t> LocalUnits::pids() const {
+  std::vector<pid_t> pids;
+  for (const Unit& unit : units_) {
+    if (unit.process) pids.push_back(unit.process->pid());
+  }
+  return pids;
+}
+
+double LocalUnits::cpu_seconds() const {
+  double seconds = ended_cpu_seconds_;
+  for (const Unit& unit : units_) seconds += unit.process ? unit.process->cpu_seconds() : 0;
+  return seconds;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <asio/steady_timer.hpp>
+
+#include "pool/schedule/scheduler.h"
+#include "pool/unit_process.h"
+
+namespace seamgrid {
+
+/// Keeps this machine's units running, and carries messages to and from their workers.
+class LocalUnits {
+ public:
+  struct Handlers {
+    std::function<void(WorkerId, FromWorker)> on_message;
+    std::function<void(WorkerId, const Death&)> on_death;
+    /// After each run of the others.
+    std::function<void()> on_quiet;
+  };
+
+  LocalUnits(asio::io_context& io, PoolOptions options, std::shared_ptr<const ModelStore> store,
+             Handlers handlers);
+
+  const Backplane& backplane() const { return backplane_; }
+  /// The worker must have been heard since it last died.
+  Link& link(WorkerId worker) { return *links_[worker]; }
+  /// Passes on whatever has arrived, without waiting for the event loop.
+  void poll();
+
+  std::vector<pid_t> pids() const;
+  double cpu_seconds() const;
+  uint64_t restarts() const { return restarts_; }
+
+ private:
+  struct Unit {
+    std::unique_ptr<UnitProcess> process;  ///< Null between a death and the restart.
+    bool heard = false;                    ///< Since it was started.
+    asio::steady_timer restart;
+  };
+
+  void start(uint32_t unit);
+  void on_exit(uint32_t unit, int status);
+  void restart_after(uint32_t unit, Duration delay);
+  void listen();
+
+  asio::io_context& io_;
+  PoolOptions options_;
+  std::shared_ptr<const ModelStore> store_;
+  Handlers handlers_;
+  Backplane backplane_;
+  asio::posix::stream_descriptor doorbell_;
+  std::vector<std::unique_ptr<RingLink>> links_;  ///< By worker. Null while its unit is dead.
+  std::vector<Unit> units_;
+  double ended_cpu_seconds_ = 0;
+  uint64_t restarts_ = 0;
+  /// Lets handlers that are already queued tell that this is gone.
+  std::shared_ptr<uint64_t> rings_ = std::make_shared<uint64_t>();
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,55 @@
+#include "pool/planner.h"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+#include "grid/layout.h"
+
+namespace seamgrid {
+namespace {
+
+/// Above this load a window is cut in two at most, which on a surface code parts X from Z and cuts no edge.
+constexpr double kBusyLoad = 0.2;
+/// Above this, no window is split.
+constexpr double kHeavyLoad = 0.4;
+
+}  // namespace
+
+Duration defect_cost(Rule rule) { return std::chrono::nanoseconds(rule == Rule::kPlain ? 50 : 100); }
+
+Duration window_cost(const Model& model, Rule rule) {
+  std::vector<double> by_kind;
+  for (const RoundKind& kind : model.kinds()) {
+    by_kind.push_back(std::accumulate(kind.defect_chances.begin(), kind.defect_chances.end(), 0.0));
+  }
+  const Windowing& windowing = model.windowing();
+  const Round length = model.allows_length(kEndless) ? kEndless : model.source_length();
+  Round rounds = windowing.core == 0 ? length : Round{windowing.core} + 2 * Round{windowing.buffer};
+  if (length != kEndless) rounds = std::min(rounds, length);
+
+  constexpr Round kMostSampled = 4096;
+  const Round sampled = std::min(rounds, kMostSampled);
+  double defects = 0;
+  for (Round round = 0; round < sampled; round++) defects += by_kind[model.kind_index(round, length)];
+  return from_seconds(to_seconds(defect_cost(rule)) * defects * static_cast<double>(rounds) /
+                      static_cast<double>(std::max<Round>(sampled, 1)));
+}
+
+Planner::Planner(const Model& model) {
+  for (size_t step = 1; step < shapes_.size(); step++) shapes_[step] = best_shape(model, 1U << step);
+}
+
+GridShape Planner::plan(Duration cost, const Spare& spare) const {
+  if (cost <= kJobTarget || spare.idle_units < 2 || spare.load > kHeavyLoad) return {};
+  const uint64_t wanted = std::bit_ceil<uint64_t>((cost + kJobTarget - Duration(1)) / kJobTarget);
+  const uint64_t allowed = spare.load > kBusyLoad ? 2 : spare.idle_units;
+  const size_t step = std::bit_width(std::min(wanted, allowed)) - 1;
+  return shapes_[std::min(step, shapes_.size() - 1)];
+}
+
+GridShape plan_grid(const Model& model, Rule rule, uint32_t units) {
+  return Planner(model).plan(window_cost(model, rule), {.idle_units = units});
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,200 @@
+#include "pool/pool.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "base/error.h"
+#include "model/fixtures.testing.h"
+#include "pool/test_stream.testing.h"
+
+namespace seamgrid {
+namespace {
+
+NoisyModel surface(uint32_t distance) {
+  return compile_noisy_model(surface_code_dem({.distance = distance}), "surface");
+}
+
+/// Every way that a shot can be laid out and ended.
+TestStream mixed_stream(Rule rule, uint32_t max_batch, uint64_t seed) {
+  TestStream stream(surface(5), rule, seed);
+  const Round core = stream.model().windowing().core;
+  const Round buffer = stream.model().windowing().buffer;
+  stream.add({.length = 8, .count = 30, .max_batch = max_batch});
+  stream.add({.length = 3 * core + buffer, .count = 2, .max_batch = max_batch});
+  stream.add({.length = 3 * core + buffer + 1, .count = 2, .starts_endless = true, .max_batch = max_batch});
+  for (const Round cut : {Round{1}, core - 1, core, core + 1, core + buffer, 2 * core + buffer + 1}) {
+    stream.add({.length = 4 * core,
+                .last_sealed_after = cut,
+                .starts_endless = cut % 2 == 0,
+                .max_batch = max_batch});
+  }
+  stream.add({.length = 9, .count = 5, .last_sealed_after = 8, .max_batch = max_batch});
+  return stream;
+}
+
+class PoolTest : public testing::Test {
+ protected:
+  void read_all(const TestReader& reader) {
+    run_until(io_, [&] { return reader.done(); });
+  }
+
+  asio::io_context io_;
+  Pool pool_{io_, test_pool_options(4)};
+};
+
+TEST_F(PoolTest, GivesTheReferenceEdgesWhateverTheBatching) {
+  for (const Rule rule : {Rule::kPlain, Rule::kCorrelated}) {
+    for (const uint32_t max_batch : {1, 7, 100, 5000}) {
+      const TestStream stream = mixed_stream(rule, max_batch, max_batch);
+      read_all(TestReader(pool_, stream));
+      read_all(TestReader(pool_, stream, {.background = true}));
+    }
+  }
+}
+
+TEST_F(PoolTest, ResumesAtEverySegment) {
+  for (const uint32_t max_batch : {3, 200}) {
+    const TestStream stream = mixed_stream(Rule::kPlain, max_batch, 1);
+    for (const TestStream::Expected& segment : stream.segments()) {
+      read_all(TestReader(pool_, stream, {.from = segment.first}));
+    }
+  }
+}
+
+TEST_F(PoolTest, DecodesIrregularGraphs) {
+  for (uint64_t seed = 0; seed < 60; seed++) {
+    SCOPED_TRACE(seed);
+    TestStream stream(compile_noisy_model(random_graph_dem(seed), "random"), Rule::kCorrelated, seed);
+    const Round length = stream.model().source_length();
+    if (length == 0) continue;
+    stream.add({.length = length, .count = 6});
+    if (length > 1) stream.add({.length = length, .last_sealed_after = 1 + seed % (length - 1)});
+    read_all(TestReader(pool_, stream));
+    read_all(TestReader(pool_, stream, {.grid = GridShape{2, 1, 2}}));
+  }
+}
+
+TEST_F(PoolTest, RunsManyStreamsAtOnce) {
+  std::deque<TestStream> streams;
+  std::deque<TestReader> readers;
+  for (uint32_t i = 0; i < 12; i++) {
+    streams.emplace_back(surface(3 + i % 4), Rule::kPlain, i).add({.length = 300, .count = 2});
+  }
+  for (uint32_t i = 0; i < 12; i++) readers.emplace_back(pool_, streams[i], DecodeOptions{.owner = i % 3});
+  for (const TestReader& reader : readers) read_all(reader);
+}
+
+TEST_F(PoolTest, FailsOnlyTheShotThatNothingExplains) {
+  TestStream stream(compile_noisy_model(toric_code_dem(4, 5, 0.02), "toric"), Rule::kPlain, 1);
+  const auto drop_a_defect = [](RoundLists& defects) {
+    defects.items.erase(defects.items.begin() + defects.starts[40]);
+    std::for_each(defects.starts.begin() + 41, defects.starts.end(), [](uint32_t& start) { start--; });
+  };
+  stream.add({.length = 5, .count = 20, .max_batch = 100, .tamper = drop_a_defect});
+  for (const GridShape& shape : {GridShape{}, GridShape{2, 2, 1}}) {
+    const TestReader reader(pool_, stream, {.grid = shape});
+    read_all(reader);
+    EXPECT_EQ(reader.failed_rounds, 5);
+  }
+}
+
+TEST_F(PoolTest, FailsOnlyTheWindowsThatHoldADetectorBeyondTheModel) {
+  for (const uint32_t max_batch : {2, 1000}) {
+    TestStream stream(surface(5), Rule::kPlain, 2);
+    const Round core = stream.model().windowing().core;
+    const auto spoil = [&](RoundLists& defects) {
+      RoundLists spoiled;
+      for (Round r = 0; r < defects.rounds(); r++) {
+        if (r == 2 * core) spoiled.items.push_back(1 << 30);
+        spoiled.add_round(r == 2 * core ? std::span<const uint32_t>() : defects[r]);
+      }
+      defects = spoiled;
+    };
+    stream.add({.length = 6 * core, .count = 2, .max_batch = max_batch, .tamper = spoil});
+    for (const GridShape& shape : {GridShape{}, GridShape{2, 1, 2}}) {
+      const TestReader reader(pool_, stream, {.grid = shape});
+      read_all(reader);
+      EXPECT_EQ(reader.failed_rounds, 2 * core);
+    }
+  }
+}
+
+TEST_F(PoolTest, FailsOnlyTheShotsOfAMalformedBatch) {
+  TestStream stream(surface(3), Rule::kPlain, 3);
+  stream.add({.length = 10, .count = 10, .max_batch = 1});
+  stream.batches()[35].defects = Blob(Bytes{0xFF, 0xFF});
+  stream.batches()[70].defects = Blob();
+  std::vector<uint64_t> failed_shots;
+  Round delivered = 0;
+  const auto decoder = pool_.open(pool_.prepare(stream.model()), {}, [&](const CorrectionBatch& batch) {
+    delivered += batch.extent.rounds;
+    if (batch.failed) failed_shots.push_back(batch.extent.first.shot);
+  });
+  for (const RoundBatch& batch : stream.batches()) decoder->feed(batch);
+  run_until(io_, [&] { return delivered == 100; });
+  EXPECT_EQ(failed_shots, (std::vector<uint64_t>{3, 7}));
+  EXPECT_EQ(pool_.stats().restarts, 0);
+}
+
+TEST_F(PoolTest, ADeliveryMayDestroyItsDecoder) {
+  const TestStream stream = mixed_stream(Rule::kPlain, 20, 4);
+  int deliveries = 0;
+  std::unique_ptr<StreamDecoder> decoder;
+  decoder = pool_.open(pool_.prepare(stream.model()), {}, [&](const CorrectionBatch&) {
+    deliveries++;
+    decoder = nullptr;
+  });
+  for (const RoundBatch& batch : stream.batches()) decoder->feed(batch);
+  read_all(TestReader(pool_, stream));
+  EXPECT_EQ(deliveries, 1);
+}
+
+TEST_F(PoolTest, CountsRoundsPast32Bits) {
+  constexpr Round kFar = Round{5} << 32;
+  TestStream stream(surface(3), Rule::kPlain, 5);
+  stream.add({.length = 100, .max_batch = 30});
+  Position next{kFar, kFar, 0};
+  const auto decoder =
+      pool_.open(pool_.prepare(stream.model()), {.from = next}, [&](const CorrectionBatch& batch) {
+        EXPECT_EQ(batch.extent.first, next);
+        EXPECT_FALSE(batch.failed);
+        next = batch.extent.end();
+      });
+  for (RoundBatch batch : stream.batches()) {
+    batch.extent.first.round += kFar;
+    batch.extent.first.shot += kFar;
+    decoder->feed(batch);
+  }
+  run_until(io_, [&] { return next.round == kFar + 100; });
+}
+
+TEST_F(PoolTest, RefusesAGridLargerThanItself) {
+  EXPECT_THROW(pool_.open(pool_.prepare(surface(3).model), {.grid = GridShape{5, 1, 1}}, {}), Error);
+}
+
+TEST_F(PoolTest, GridsGiveTheReferenceEdges) {
+  Pool pool(io_, test_pool_options(18));
+  for (const Rule rule : {Rule::kPlain, Rule::kCorrelated}) {
+    const TestStream stream = mixed_stream(rule, 40, 6);
+    for (const GridProtocol protocol : {GridProtocol::kLockStep, GridProtocol::kSettleAlone}) {
+      for (const GridShape& shape :
+           {GridShape{2, 1, 1}, GridShape{1, 1, 7}, GridShape{3, 2, 3}, GridShape{5, 2, 1}}) {
+        SCOPED_TRACE(to_string(shape));
+        const TestReader reader(pool, stream, {.grid = shape, .protocol = protocol, .cuts = Cuts::kEven});
+        read_all(reader);
+        EXPECT_GT(reader.multi_unit_defects, 0);
+      }
+    }
+  }
+}
+
+TEST(Pool, NamesAProgramThatCannotStart) {
+  asio::io_context io;
+  EXPECT_THROW(Pool(io, {.program = "/no/such/program"}), Error);
+  EXPECT_THROW(Pool(io, test_pool_options(0)), Error);
+}
+
+}  // namespace
+}  // namespace seamgrid

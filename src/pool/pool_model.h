@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+
+#include "pool/planner.h"
+#include "pool/shm/model_store.h"
+
+namespace seamgrid {
+
+/// Holds a model's place in the store for as long as any stream or unanswered order needs it.
+class PoolModel {
+ public:
+  PoolModel(std::shared_ptr<ModelStore> store, const Model& model)
+      : store_(std::move(store)), model_(model), planner_(model), place_(store_->add(KernelModel(model))) {}
+  PoolModel(const PoolModel&) = delete;
+  PoolModel& operator=(const PoolModel&) = delete;
+  ~PoolModel() { store_->release(place_); }
+
+  const Model& model() const { return model_; }
+  const Planner& planner() const { return planner_; }
+  const ModelPlace& place() const { return place_; }
+
+ private:
+  std::shared_ptr<ModelStore> store_;
+  Model model_;
+  Planner planner_;
+  ModelPlace place_;
+};
+
+}  // namespace seamgrid

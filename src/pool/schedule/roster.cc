@@ -1,0 +1,67 @@
+#include "pool/schedule/roster.h"
+
+#include <algorithm>
+
+namespace seamgrid {
+namespace {
+
+using std::chrono::microseconds;
+
+/// A worker is kept this much work ahead, to bridge its pool's pauses. Work beyond that stays in the fair
+/// queue, where a newcomer can pass it.
+constexpr Duration kLookAhead = microseconds(2000);
+/// The same, with a round trip between machines.
+constexpr Duration kBorrowedLookAhead = microseconds(5000);
+constexpr uint32_t kMaxOrders = 64;
+/// Waiting behind this little is better than waking a cold unit.
+constexpr Duration kShortWait = microseconds(400);
+
+}  // namespace
+
+bool WorkerState::has_room() const {
+  return !silent && !pinged && orders < kMaxOrders &&
+         backlog <= (kind == WorkerKind::kBorrowed ? kBorrowedLookAhead : kLookAhead);
+}
+
+WorkerId Roster::add(WorkerKind kind) {
+  const WorkerId id = workers_.size();
+  workers_.push_back({.kind = kind});
+  by_kind_[static_cast<size_t>(kind)].push_back(id);
+  return id;
+}
+
+uint32_t Roster::responsive(WorkerKind kind) const {
+  return std::ranges::count_if(of_kind(kind), [&](WorkerId id) { return !workers_[id].silent; });
+}
+
+uint32_t Roster::idle_units() const {
+  return std::ranges::count_if(of_kind(WorkerKind::kPrompt), [&](WorkerId id) {
+    return workers_[id].has_room() && workers_[id].backlog <= kShortWait;
+  });
+}
+
+std::vector<WorkerId> Roster::choose(WorkerKind kind, size_t count, uint64_t affinity) const {
+  const std::vector<WorkerId>& all = of_kind(kind);
+  std::vector<WorkerId> chosen;
+  for (size_t i = 0; i < all.size(); i++) {
+    const WorkerId id = all[(affinity + i) % all.size()];
+    if (workers_[id].has_room()) chosen.push_back(id);
+  }
+  std::ranges::stable_sort(chosen, {}, [&](WorkerId id) { return workers_[id].backlog; });
+  chosen.resize(std::min(count, chosen.size()));
+  return chosen;
+}
+
+std::optional<WorkerId> Roster::choose_one(WorkerKind kind, uint64_t affinity) const {
+  const std::vector<WorkerId>& all = of_kind(kind);
+  std::optional<WorkerId> best;
+  for (size_t i = 0; i < all.size(); i++) {
+    const WorkerId id = all[(affinity + i) % all.size()];
+    if (!workers_[id].has_room()) continue;
+    if (workers_[id].backlog <= kShortWait) return id;
+    if (!best || workers_[id].backlog < workers_[*best].backlog) best = id;
+  }
+  return best;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,248 @@
+#include "pool/schedule/scheduler.h"
+
+#include <cmath>
+
+#include "base/error.h"
+
+namespace seamgrid {
+namespace {
+
+using std::chrono::milliseconds;
+
+/// A longer job would hold a prompt worker past the lag that other streams are promised.
+constexpr Duration kGiantCost = milliseconds(25);
+/// A task that was late this often is probably a giant that didn't look like one.
+constexpr uint32_t kMaxPromptAttempts = 3;
+constexpr uint32_t kMaxCrashes = 3;
+/// Being killed isn't a task's fault, unless it exhausts memory. So it is only slowed down, from this count.
+constexpr uint32_t kDeathsBeforeHolding = 3;
+constexpr double kLoadMemorySeconds = 0.1;
+
+/// How long a worker may take beyond its backlog before it is pinged, and then to return the ping.
+Duration grace(WorkerKind kind) {
+  if (kind == WorkerKind::kBulk) return milliseconds(250);
+  return milliseconds(kind == WorkerKind::kPrompt ? 4 : 8);
+}
+
+Duration doubled(Duration duration, uint32_t times) { return duration * (1 << std::min(times, 12U)); }
+
+uint64_t affinity_of(const Task& task) {
+  return (task.source->model->place().offset * 0x9E3779B97F4A7C15) >> 40;
+}
+
+}  // namespace
+
+FairQueue<TaskPtr>& Scheduler::queue_for(const Task& task) {
+  const DecodeOptions& options = task.source->options;
+  const bool yields = options.background || task.cost > kGiantCost || task.attempts >= kMaxPromptAttempts;
+  return yields && !options.grid ? bulk_ : prompt_;
+}
+
+void Scheduler::submit(const TaskPtr& task) {
+  task->waiting = true;
+  // A junction is tiny, and holds up a finished window.
+  if (std::holds_alternative<Junction>(task->work) || task->attempts != 0) {
+    queue_for(*task).push_front(task->source->share, task);
+  } else {
+    queue_for(*task).push_back(task->source->share, task);
+  }
+}
+
+void Scheduler::cancel(Task& task) {
+  task.on_result = nullptr;
+  while (!task.live.empty()) abandon(task.live.back());
+}
+
+bool Scheduler::is_covered(const Task& task) const {
+  return std::ranges::any_of(task.live, [&](AttemptId id) {
+    return std::ranges::none_of(attempts_.at(id).members,
+                                [&](const Member& member) { return roster_[member.worker].silent; });
+  });
+}
+
+void Scheduler::requeue(const TaskPtr& task) {
+  if (task->on_result && !task->waiting && !is_covered(*task)) submit(task);
+}
+
+void Scheduler::dispatch(Time now) {
+  for (const WorkerKind kind : {WorkerKind::kPrompt, WorkerKind::kBulk}) {
+    FairQueue<TaskPtr>& queue = kind == WorkerKind::kPrompt ? prompt_ : bulk_;
+    while (!queue.empty()) {
+      const TaskPtr task = queue.front();
+      const bool needed = task->on_result && !is_covered(*task);
+      if (needed && !place(task, kind, now)) break;
+      task->waiting = false;
+      queue.pop(needed ? task->cost : Duration());
+    }
+  }
+}
+
+double Scheduler::load(Time now) {
+  recent_work_ *= std::exp(-to_seconds(now - recent_work_at_) / kLoadMemorySeconds);
+  recent_work_at_ = now;
+  return recent_work_ / kLoadMemorySeconds / std::max(roster_.responsive(WorkerKind::kPrompt), 1U);
+}
+
+bool Scheduler::place(const TaskPtr& task, WorkerKind kind, Time now) {
+  const PoolModel& model = *task->source->model;
+  const std::optional<GridShape>& forced = task->source->options.grid;
+  const Job* job = std::get_if<Job>(&task->work);
+  const double current_load = load(now);
+  GridShape shape;
+  if (job != nullptr && !task->needs_one_unit && kind == WorkerKind::kPrompt &&
+      job->is_one_segment(model.model().windowing())) {
+    if (forced) {
+      shape = *forced;
+    } else if (task->attempts == 0) {
+      shape = model.planner().plan(task->cost, {roster_.idle_units(), current_load});
+    }
+  }
+
+  const uint64_t affinity = affinity_of(*task);
+  std::vector<WorkerId> workers;
+  if (shape.units() > 1) {
+    workers = roster_.choose(kind, shape.units(), affinity);
+  } else if (const std::optional<WorkerId> worker = roster_.choose_one(kind, affinity)) {
+    workers = {*worker};
+  }
+  if (workers.size() < shape.units()) return false;
+  recent_work_ += to_seconds(task->cost);
+  start(task, shape, workers, now);
+  return true;
+}
+
+void Scheduler::start(const TaskPtr& task, const GridShape& shape, const std::vector<WorkerId>& workers,
+                      Time now) {
+  const AttemptId id = ++last_attempt_;
+  Attempt& attempt = attempts_[id];
+  attempt = {
+      .task = task, .share = task->cost / workers.size(), .started = now, .unanswered = workers.size()};
+  attempt.outcomes.resize(workers.size());
+  attempt.result.units = workers.size();
+  task->live.push_back(id);
+  if (task->attempts++ != 0) repeats_++;
+  for (BoxIndex box = 0; box < workers.size(); box++) {
+    attempt.members.push_back({workers[box]});
+    roster_[workers[box]].orders++;
+    roster_[workers[box]].backlog += attempt.share;
+    send_(workers[box], make_order(*task, id, shape, box, workers));
+  }
+}
+
+void Scheduler::release(Attempt& attempt, Member& member) {
+  member.answered = true;
+  attempt.unanswered--;
+  roster_[member.worker].orders--;
+  roster_[member.worker].backlog -= attempt.share;
+}
+
+void Scheduler::abandon(AttemptId id) {
+  Attempt& attempt = attempts_.at(id);
+  if (!std::exchange(attempt.live, false)) return;
+  std::erase(attempt.task->live, id);
+  for (const Member& member : attempt.members) {
+    if (!member.answered) send_(member.worker, Cancel{id});
+  }
+}
+
+void Scheduler::finish(Task& task, TaskResult result) {
+  const auto on_result = std::move(task.on_result);
+  cancel(task);
+  if (on_result) on_result(std::move(result));
+}
+
+void Scheduler::heard(WorkerId worker, Time now) {
+  WorkerState& state = roster_[worker];
+  state.silent = false;
+  state.heard = now;
+  state.pinged.reset();
+}
+
+void Scheduler::answered(WorkerId worker, Answer answer, Time now) {
+  heard(worker, now);
+  roster_[worker].idle_pings = 0;
+  Attempt& attempt = attempts_.at(answer.attempt);
+  const TaskPtr task = attempt.task;
+  const auto member = std::ranges::find(attempt.members, worker, &Member::worker);
+  SG_CHECK(member != attempt.members.end() && !member->answered);
+  release(attempt, *member);
+
+  if (attempt.live && answer.outcome) {
+    attempt.outcomes[member - attempt.members.begin()] = std::move(*answer.outcome);
+    attempt.result.cpu += std::chrono::nanoseconds(answer.cpu_ns);
+    attempt.result.counts.add(answer.counts);
+  } else if (attempt.live) {
+    // One unit decides what fails, so that failures don't depend on the grid.
+    task->needs_one_unit = true;
+    abandon(answer.attempt);
+    requeue(task);
+  }
+  if (attempt.unanswered != 0) return;
+
+  Attempt ended = std::move(attempts_.extract(answer.attempt).mapped());
+  if (!ended.live) return;
+  std::erase(task->live, answer.attempt);
+  ended.result.outcome = ended.outcomes.size() == 1
+                             ? std::move(ended.outcomes.front())
+                             : join_outcomes(std::get<Job>(task->work), ended.outcomes);
+  finish(*task, std::move(ended.result));
+}
+
+void Scheduler::lost(WorkerId worker, const Death& death, Time now) {
+  roster_[worker].silent = true;
+  std::vector<TaskPtr> orphans;
+  for (auto next = attempts_.begin(); next != attempts_.end();) {
+    const auto entry = next++;
+    Attempt& attempt = entry->second;
+    const auto member = std::ranges::find(attempt.members, worker, &Member::worker);
+    if (member == attempt.members.end()) continue;
+    // Even a member that has answered may have taken messages for its neighbours with it.
+    if (!member->answered) release(attempt, *member);
+    abandon(entry->first);
+    Task& task = *orphans.emplace_back(attempt.task);
+    if (entry->first == death.running) {
+      task.deaths++;
+      task.crashes += death.crashed ? 1 : 0;
+      task.needs_one_unit |= death.crashed;
+    }
+    if (attempt.unanswered == 0) attempts_.erase(entry);
+  }
+  for (const TaskPtr& task : orphans) {
+    if (task->crashes >= kMaxCrashes) {
+      finish(*task, {});
+    } else if (task->deaths >= kDeathsBeforeHolding && !std::exchange(task->waiting, true)) {
+      held_.emplace(now + doubled(milliseconds(10), task->deaths - kDeathsBeforeHolding), task);
+    } else {
+      requeue(task);
+    }
+  }
+}
+
+void Scheduler::watch(const Attempt& attempt, WorkerId id, Time now) {
+  WorkerState& worker = roster_[id];
+  if (worker.silent) return;
+  if (worker.pinged) {
+    worker.silent = now - *worker.pinged > grace(worker.kind);
+    return;
+  }
+  // A box that waits for a neighbour returns its pings, and is then asked ever less often.
+  const Duration patience = doubled(grace(worker.kind), std::min(worker.idle_pings, 6U)) +
+                            doubled(worker.backlog * 3 / 2, attempt.task->attempts - 1);
+  if (now - std::max(worker.heard, attempt.started) <= patience) return;
+  worker.pinged = now;
+  worker.idle_pings++;
+  send_(id, Ping{});
+}
+
+void Scheduler::tick(Time now) {
+  while (!held_.empty() && held_.begin()->first <= now) submit(held_.extract(held_.begin()).mapped());
+  if (late_windows_ == LateWindows::kWait) return;
+  for (const auto& [id, attempt] : attempts_) {
+    for (const Member& member : attempt.members) {
+      if (attempt.live || !member.answered) watch(attempt, member.worker, now);
+    }
+  }
+  for (const auto& [id, attempt] : attempts_) requeue(attempt.task);
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,28 @@
+#include "pool/schedule/task.h"
+
+namespace seamgrid {
+
+Order make_order(const Task& task, AttemptId attempt, const GridShape& shape, BoxIndex box,
+                 const std::vector<uint32_t>& units) {
+  const DecodeOptions& options = task.source->options;
+  const PoolModel& model = *task.source->model;
+  Order order{.attempt = attempt, .model = model.place(), .rule = options.rule};
+  if (shape.units() == 1) {
+    std::visit([&](const auto& work) { order.work = work; }, task.work);
+    return order;
+  }
+  const Job& job = std::get<Job>(task.work);
+  const Slab window = job.segment(model.model().windowing(), 0).window;
+  const RoundRange rounds = input_rounds(shape, box, window);
+  const Round start = job.shot_start(0) + window.begin;
+  order.work = BoxJob{.job = {job.extent, slice_pieces(job.input, start + rounds.begin, start + rounds.end),
+                              job.input_end, job.carried_in},
+                      .shape = shape,
+                      .cuts = options.cuts,
+                      .protocol = options.protocol.value_or(GridProtocol::kSettleAlone),
+                      .box = box,
+                      .units = units};
+  return order;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "pool/messages.h"
+#include "pool/pool.h"
+#include "pool/pool_model.h"
+#include "pool/schedule/fair_queue.h"
+
+namespace seamgrid {
+
+/// What the tasks of one stream have in common.
+struct TaskSource {
+  std::shared_ptr<const PoolModel> model;
+  DecodeOptions options;
+  Share share;
+};
+
+struct TaskResult {
+  /// Unset if the task kept crashing units.
+  std::optional<Outcome> outcome;
+  Duration cpu{};
+  uint32_t units = 1;
+  GridCounts counts;
+};
+
+/// Work that needs one result, however many attempts that takes.
+struct Task {
+  std::shared_ptr<const TaskSource> source;
+  std::variant<Job, Junction> work;
+  Duration cost{};  ///< Expected, on one unit.
+  /// Null once the task has its result or is cancelled.
+  std::function<void(TaskResult)> on_result;
+
+  // The rest is the scheduler's.
+
+  std::vector<AttemptId> live;  ///< The attempts that may yet give the result.
+  bool waiting = false;         ///< In a queue, or held back.
+  bool needs_one_unit = false;  ///< A grid has failed on it.
+  uint32_t attempts = 0;
+  uint32_t deaths = 0;   ///< Of units while they ran it.
+  uint32_t crashes = 0;  ///< Of those deaths, the ones that came from within.
+};
+
+using TaskPtr = std::shared_ptr<Task>;
+
+/// The order for box `box` of a grid on `units`, or for the whole task if `shape` has one box.
+Order make_order(const Task& task, AttemptId attempt, const GridShape& shape, BoxIndex box,
+                 const std::vector<uint32_t>& units);
+
+}  // namespace seamgrid

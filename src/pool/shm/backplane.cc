@@ -1,0 +1,106 @@
+#include "pool/shm/backplane.h"
+
+#include <sys/eventfd.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "base/error.h"
+#include "pool/shm/shared_file.h"
+
+namespace seamgrid {
+namespace {
+
+/// Covers the layout here and the messages of pool/messages.h.
+constexpr uint32_t kBackplaneVersion = 1;
+
+constexpr size_t kHeaderBytes = size_t{512} << 10;
+/// Holds the orders for a few of the largest usual windows, so that a worker needn't wait for the pool.
+constexpr size_t kWorkerRingBytes = size_t{256} << 10;
+constexpr size_t kUnitRingBytes = size_t{32} << 10;
+
+struct Label {
+  uint32_t version;
+  uint32_t units;
+};
+
+size_t unit_rings_offset(size_t units) { return kHeaderBytes + 2 * kLanes.size() * units * kWorkerRingBytes; }
+size_t total_bytes(size_t units) { return unit_rings_offset(units) + units * units * kUnitRingBytes; }
+
+}  // namespace
+
+struct Backplane::Header {
+  struct Worker {
+    Doorbell doorbell;
+    std::atomic<uint64_t> running_attempt;
+  };
+
+  Label label;
+  Doorbell pool_doorbell;
+  std::array<Worker, kMaxUnits * kLanes.size()> workers;
+};
+
+Backplane::Backplane(uint32_t units)
+    : memory_(create_shared_file("seamgrid-rings")),
+      pool_eventfd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      units_(units) {
+  static_assert(sizeof(Header) <= kHeaderBytes && kMaxUnits * kLanes.size() <= Doorbell::kSources);
+  if (units == 0 || units > kMaxUnits) throw Error("{} units were asked for; give 1 to {}", units, kMaxUnits);
+  if (pool_eventfd_.get() < 0) throw_errno("making the pool's doorbell");
+  if (ftruncate(memory_.get(), total_bytes(units)) != 0) throw_errno("sizing the units' shared memory");
+  map();
+  header().label = {kBackplaneVersion, units};
+}
+
+Backplane::Backplane(Fd memory, Fd pool_eventfd)
+    : memory_(std::move(memory)), pool_eventfd_(std::move(pool_eventfd)) {
+  Label label{};
+  if (pread(memory_.get(), &label, sizeof label, 0) != sizeof label) {
+    throw Error("a unit has no pool to serve; only nodes and other commands start units");
+  }
+  if (label.version != kBackplaneVersion) {
+    throw Error("the pool's shared memory has version {}, and this program reads {}; restart the node",
+                label.version, kBackplaneVersion);
+  }
+  units_ = label.units;
+  map();
+}
+
+void Backplane::map() { mapping_ = map_shared(memory_, 0, total_bytes(units_), PROT_READ | PROT_WRITE); }
+
+Backplane::Header& Backplane::header() const { return *reinterpret_cast<Header*>(mapping_.get()); }
+Doorbell& Backplane::pool_doorbell() const { return header().pool_doorbell; }
+Doorbell& Backplane::doorbell(uint32_t worker) const { return header().workers[worker].doorbell; }
+std::atomic<uint64_t>& Backplane::running_attempt(uint32_t worker) const {
+  return header().workers[worker].running_attempt;
+}
+
+Ring Backplane::worker_ring(uint32_t index) const {
+  return Ring({mapping_.get() + kHeaderBytes + index * kWorkerRingBytes, kWorkerRingBytes});
+}
+
+Ring Backplane::unit_ring(uint32_t from, uint32_t to) const {
+  const size_t index = size_t{from} * units_ + to;
+  return Ring({mapping_.get() + unit_rings_offset(units_) + index * kUnitRingBytes, kUnitRingBytes});
+}
+
+std::unique_ptr<RingLink> Backplane::fresh_link_to_worker(uint32_t worker) const {
+  Ring orders = worker_ring(2 * worker);
+  Ring reports = worker_ring(2 * worker + 1);
+  orders.reset();
+  reports.reset();
+  running_attempt(worker) = 0;
+  return std::make_unique<RingLink>(orders, reports, [&bell = doorbell(worker)] { bell.ring(kPoolSource); });
+}
+
+std::unique_ptr<RingLink> Backplane::link_to_pool(uint32_t worker) const {
+  return std::make_unique<RingLink>(
+      worker_ring(2 * worker + 1), worker_ring(2 * worker),
+      [&bell = pool_doorbell(), worker, eventfd = pool_eventfd_.get()] { bell.ring(worker, eventfd); });
+}
+
+std::unique_ptr<RingLink> Backplane::link_between(uint32_t unit, uint32_t neighbour) const {
+  return std::make_unique<RingLink>(unit_ring(unit, neighbour), unit_ring(neighbour, unit),
+                                    [&bell = doorbell(neighbour), unit] { bell.ring(unit); });
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,58 @@
+#include "pool/shm/model_store.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "base/error.h"
+#include "pool/shm/shared_file.h"
+
+namespace seamgrid {
+namespace {
+
+/// A multiple of every page size.
+uint64_t aligned(uint64_t size) {
+  constexpr uint64_t kAlignment = 1 << 16;
+  return (size + kAlignment - 1) / kAlignment * kAlignment;
+}
+
+void write_at(const Fd& file, uint64_t offset, ByteView bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written = pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (written < 0) throw_errno("sharing a model with the units");
+    offset += written;
+    bytes = bytes.subspan(written);
+  }
+}
+
+}  // namespace
+
+ModelStore::ModelStore() : file_(create_shared_file("seamgrid-models")) {}
+
+ModelPlace ModelStore::add(const KernelModel& model) {
+  ModelPlace place{.tables_bytes = model.tables().size(),
+                   .model_offset = aligned(model.tables().size()),
+                   .model_bytes = model.model().bytes().size()};
+  place.offset = end_.fetch_add(aligned(place.size()));
+  try {
+    write_at(file_, place.offset, model.tables().view());
+    write_at(file_, place.offset + place.model_offset, model.model().bytes().view());
+  } catch (const Error&) {
+    release(place);
+    throw;
+  }
+  return place;
+}
+
+void ModelStore::release(const ModelPlace& place) {
+  fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(place.offset),
+            static_cast<off_t>(aligned(place.size())));
+}
+
+KernelModel ModelStore::map(const ModelPlace& place) const {
+  const std::shared_ptr<uint8_t> mapping = map_shared(file_, place.offset, place.size(), PROT_READ);
+  const Blob all(mapping, {mapping.get(), place.size()});
+  return {Model::trusted(all.slice(place.model_offset, place.model_bytes)), all.slice(0, place.tables_bytes)};
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,23 @@
+#include "pool/shm/shared_file.h"
+
+#include <sys/mman.h>
+
+#include "base/error.h"
+
+namespace seamgrid {
+
+Fd create_shared_file(const char* name) {
+  Fd file(memfd_create(name, MFD_CLOEXEC));
+  if (file.get() < 0) throw_errno("creating shared memory");
+  return file;
+}
+
+std::shared_ptr<uint8_t> map_shared(const Fd& file, uint64_t offset, size_t size, int protection) {
+  void* address = mmap(nullptr, size, protection, MAP_SHARED, file.get(), static_cast<off_t>(offset));
+  if (address == MAP_FAILED) throw_errno("mapping shared memory");
+  // A core dump would otherwise fill in every page of the sparse file, and delay the restart.
+  madvise(address, size, MADV_DONTDUMP);
+  return {static_cast<uint8_t*>(address), [size](uint8_t* start) { munmap(start, size); }};
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "pool/job.h"
+
+namespace seamgrid {
+
+/// Cuts one stream's batches into jobs, without looking at their defects.
+class JobCutter {
+ public:
+  /// If `from` is a junction, the first job is the segment before it, which finds the edges carried in.
+  JobCutter(const Windowing& windowing, const Position& from);
+
+  /// Call `next` until it gives nothing before feeding again.
+  void feed(const RoundBatch& batch);
+  /// The next complete segments: as many as fit in `rounds`, and at least one.
+  std::optional<Job> next(Round rounds);
+
+ private:
+  void drop_input_before(Round round);
+
+  Windowing windowing_;
+  Position from_;
+  Position next_;  ///< Starts the first segment that is in no job yet.
+  Extent latest_;
+  std::vector<CodePiece> input_;  ///< Consecutive, from the window of `next_` or earlier.
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,142 @@
+#include "pool/stream/ordered_stream.h"
+
+#include <spdlog/spdlog.h>
+
+namespace seamgrid {
+namespace {
+
+constexpr Duration kJunctionCost = std::chrono::microseconds(20);
+/// A stream may have this much undelivered work for each unit, so that one late window idles no unit.
+constexpr Duration kUndeliveredPerUnit = std::chrono::milliseconds(15);
+constexpr size_t kMaxEntries = 4096;
+/// A grid does about this many times the work of one unit.
+constexpr double kGridWork = 1.5;
+
+/// Stands in for a count of defects, which take about a byte each. Empty rounds cost something too.
+double weight_of(size_t bytes, Round rounds) { return static_cast<double>(bytes + 2 * rounds); }
+
+}  // namespace
+
+OrderedStream::OrderedStream(Scheduler& scheduler, std::function<void()> dispatch, TaskSource source,
+                             Pool::Deliver deliver)
+    : scheduler_(scheduler),
+      dispatch_(std::move(dispatch)),
+      source_(std::make_shared<const TaskSource>(std::move(source))),
+      deliver_(std::make_shared<Pool::Deliver>(std::move(deliver))),
+      cutter_(source_->model->model().windowing(), source_->options.from),
+      seconds_per_weight_(to_seconds(defect_cost(source_->options.rule))) {}
+
+OrderedStream::~OrderedStream() {
+  for (const Entry& each : entries_) {
+    if (each.task) scheduler_.cancel(*each.task);
+  }
+}
+
+bool OrderedStream::wants_more() const {
+  const Roster& roster = scheduler_.roster();
+  const size_t units = roster.responsive(WorkerKind::kPrompt) + roster.responsive(WorkerKind::kBorrowed);
+  return entries_.size() < 2 * units + 2 ||
+         (entries_.size() < kMaxEntries && undelivered_ < kUndeliveredPerUnit * units);
+}
+
+void OrderedStream::feed(const RoundBatch& batch) {
+  cutter_.feed(batch);
+  const std::optional<GridShape>& forced = source_->options.grid;
+  Round job_rounds = 1;  // A grid takes one segment at a time.
+  if (batch.extent.rounds != 0 && (!forced || forced->units() == 1)) {
+    const double batch_seconds = weight_of(batch.defects.size(), batch.extent.rounds) * seconds_per_weight_;
+    job_rounds +=
+        std::min<double>(batch.extent.rounds * to_seconds(kJobTarget) / batch_seconds, kMaxBatchRounds);
+  }
+  const size_t before = entries_.size();
+  while (std::optional<Job> job = cutter_.next(job_rounds)) {
+    if (!job->carried_in && entries_.empty()) job->carried_in = last_carried_;
+    if (!job->carried_in && entries_.back().outcome) job->carried_in = entries_.back().outcome->carried_out;
+    const double weight = weight_of(job->input_bytes(), job->extent.rounds);
+    const Duration cost = from_seconds(weight * seconds_per_weight_);
+    entries_.push_back({job->extent, job->input_end, weight, cost, nullptr, job->carried_in});
+    undelivered_ += cost;
+    submit(first_number_ + entries_.size() - 1, std::move(*job), cost);
+  }
+  if (entries_.size() != before) dispatch_();
+}
+
+void OrderedStream::submit(uint64_t number, std::variant<Job, Junction> work, Duration cost) {
+  const auto handler =
+      std::holds_alternative<Job>(work) ? &OrderedStream::on_job : &OrderedStream::on_junction;
+  entry(number).task =
+      std::make_shared<Task>(Task{source_, std::move(work), cost, [this, handler, number](TaskResult result) {
+                                    entry(number).task = nullptr;
+                                    (this->*handler)(number, std::move(result));
+                                    deliver_ready();
+                                  }});
+  scheduler_.submit(entry(number).task);
+}
+
+void OrderedStream::on_job(uint64_t number, TaskResult result) {
+  Entry& done = entry(number);
+  if (result.outcome) {
+    const double seconds = to_seconds(result.cpu) / (result.units > 1 ? kGridWork : 1);
+    seconds_per_weight_ += (std::max(seconds / done.weight, 1e-9) - seconds_per_weight_) / 8;
+    if (source_->options.on_window) source_->options.on_window(result.units, result.counts);
+    done.outcome = std::move(result.outcome);
+  } else {
+    spdlog::error("rounds {} to {} of a stream crash every unit, so they fail; please report this as a bug",
+                  done.extent.first.round, done.extent.end().round - 1);
+    done.outcome = Outcome{.batches = {failed_batch(done.extent, done.input_end)}};
+  }
+  close_junction_if_ready(number);
+  if (number + 1 < first_number_ + entries_.size()) carry_into(number + 1, done.outcome->carried_out);
+}
+
+void OrderedStream::carry_into(uint64_t number, const std::vector<EdgeIndex>& edges) {
+  Entry& next = entry(number);
+  if (next.carried_in) return;
+  next.carried_in = edges;
+  // If the job hasn't left yet, it can close its own junction.
+  if (!next.outcome) std::get<Job>(next.task->work).carried_in = edges;
+  close_junction_if_ready(number);
+}
+
+void OrderedStream::close_junction_if_ready(uint64_t number) {
+  Entry& waiting = entry(number);
+  if (!waiting.carried_in || !waiting.outcome || !waiting.outcome->open) return;
+  Junction junction = std::move(*waiting.outcome->open);
+  junction.carried_in = *waiting.carried_in;
+  submit(number, std::move(junction), kJunctionCost);
+}
+
+void OrderedStream::on_junction(uint64_t number, TaskResult result) {
+  Outcome& outcome = *entry(number).outcome;
+  outcome.open.reset();
+  CorrectionBatch& batch = outcome.batches.front();
+  if (!result.outcome || result.outcome->batches.front().failed) {
+    batch = failed_batch(batch.extent, batch.depends_until);
+    return;
+  }
+  const ByteView junction = result.outcome->batches.front().edges.view();
+  Bytes code;
+  code.reserve(junction.size() + batch.edges.size());
+  code.assign(junction.begin(), junction.end());
+  code.insert(code.end(), batch.edges.view().begin(), batch.edges.view().end());
+  batch.edges = Blob(std::move(code));
+}
+
+void OrderedStream::deliver_ready() {
+  const std::shared_ptr<Pool::Deliver> deliver = deliver_;
+  while (!entries_.empty() && entries_.front().outcome && !entries_.front().outcome->open) {
+    Entry ready = std::move(entries_.front());
+    entries_.pop_front();
+    first_number_++;
+    undelivered_ -= ready.cost;
+    last_carried_ = std::move(ready.outcome->carried_out);
+    if (ready.extent.first.round < source_->options.from.round) continue;
+    ready.outcome->batches.front().carried_in = std::move(*ready.carried_in);
+    for (CorrectionBatch& batch : ready.outcome->batches) {
+      (*deliver)(std::move(batch));
+      if (deliver.use_count() == 1) return;  // The call destroyed this stream.
+    }
+  }
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+
+#include "pool/schedule/scheduler.h"
+#include "pool/stream/job_cutter.h"
+
+namespace seamgrid {
+
+/// Runs one stream's jobs all at once, closes the junctions between them, and delivers them in order.
+class OrderedStream final : public StreamDecoder {
+ public:
+  /// `dispatch` is called after `feed` has queued tasks.
+  OrderedStream(Scheduler& scheduler, std::function<void()> dispatch, TaskSource source,
+                Pool::Deliver deliver);
+  ~OrderedStream() override;
+
+  void feed(const RoundBatch& batch) override;
+  bool wants_more() const override;
+
+ private:
+  /// A job, until its corrections are delivered.
+  struct Entry {
+    Extent extent;
+    Round input_end = 0;
+    double weight = 0;
+    Duration cost{};
+    TaskPtr task;  ///< The job, or later its junction. Null while neither is under way.
+    std::optional<std::vector<EdgeIndex>> carried_in;
+    std::optional<Outcome> outcome;
+  };
+
+  void submit(uint64_t number, std::variant<Job, Junction> work, Duration cost);
+  void on_job(uint64_t number, TaskResult result);
+  void on_junction(uint64_t number, TaskResult result);
+  void carry_into(uint64_t number, const std::vector<EdgeIndex>& edges);
+  void close_junction_if_ready(uint64_t number);
+  /// May destroy this stream.
+  void deliver_ready();
+  Entry& entry(uint64_t number) { return entries_[number - first_number_]; }
+
+  Scheduler& scheduler_;
+  std::function<void()> dispatch_;
+  std::shared_ptr<const TaskSource> source_;
+  /// Shared, so that a call can outlive the stream that it destroys.
+  std::shared_ptr<Pool::Deliver> deliver_;
+  JobCutter cutter_;
+
+  std::deque<Entry> entries_;
+  uint64_t first_number_ = 0;            ///< Of `entries_.front()`, counting jobs from 0.
+  Duration undelivered_{};               ///< The entries' costs.
+  std::vector<EdgeIndex> last_carried_;  ///< Out of the last job delivered.
+  double seconds_per_weight_;            ///< A running mean of what the stream's jobs took.
+};
+
+}  // namespace seamgrid

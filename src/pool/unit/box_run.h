@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+
+#include "base/clock.h"
+#include "pool/unit/corrector.h"
+#include "pool/unit/finishers.h"
+#include "pool/unit/model_cache.h"
+
+namespace seamgrid {
+
+/// One box of one attempt, from its encoded rounds to its share of the checked corrections.
+class BoxRun final : private Outbox {
+ public:
+  /// Sends a frame to the unit that has box `header.to`.
+  using Send = std::function<void(uint32_t unit, const BoxHeader& header, ByteView body)>;
+
+  /// `order` holds a `BoxJob`.
+  BoxRun(Order order, Send send);
+
+  void receive(const BoxHeader& header, ByteView body);
+  /// Whether `advance` has something to do.
+  bool is_ready() const { return ready_; }
+  /// Does some work, and returns the box's answer once there is one.
+  std::optional<Answer> advance(ModelCache& cache, Corrector& corrector);
+
+  Duration cpu{};  ///< Spent on it so far.
+
+ private:
+  void send(BoxIndex to, ByteView message) override;
+  const BoxJob& box_job() const { return std::get<BoxJob>(order_.work); }
+  /// False if the rounds are malformed.
+  bool start(ModelCache& cache);
+  void share_edges();
+  std::optional<Outcome> finish(Corrector& corrector);
+
+  Order order_;
+  Send send_;
+  bool ready_ = true;
+  std::vector<std::pair<BoxIndex, Bytes>> early_;  ///< Protocol messages that came before `start`.
+
+  std::shared_ptr<const KernelModel> model_;
+  std::shared_ptr<const BoxLayout> layout_;
+  Segment segment_;
+  RoundRange input_rounds_;
+  RoundLists defects_;  ///< Of `input_rounds_`.
+  std::unique_ptr<WindowPart> part_;
+
+  std::optional<Finishers> finishers_;  ///< Set once the part has finished and its edges are shared.
+  std::vector<SlabEdge> edges_;         ///< Those of the rounds that this box finishes, so far.
+  /// The boxes whose edges are still to come. It is below 0 while some have come before `share_edges`.
+  int missing_ = 0;
+};
+
+}  // namespace seamgrid

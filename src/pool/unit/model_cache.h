@@ -1,0 +1,67 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <tuple>
+
+#include "pool/shm/model_store.h"
+
+namespace seamgrid {
+
+/// The models and box layouts that a worker used last.
+class ModelCache {
+ public:
+  explicit ModelCache(const ModelStore& store) : store_(store) {}
+
+  std::shared_ptr<const KernelModel> model(const ModelPlace& place) {
+    return models_.get(place.offset, [&] { return std::make_shared<const KernelModel>(store_.map(place)); });
+  }
+
+  std::shared_ptr<const BoxLayout> layout(const ModelPlace& place, const GridShape& shape, Cuts cuts) {
+    return layouts_.get({place.offset, shape.x, shape.y, shape.t, cuts}, [&] {
+      const auto owner = std::make_shared<const OwnedLayout>(model(place), shape, cuts);
+      return std::shared_ptr<const BoxLayout>(owner, &owner->layout);
+    });
+  }
+
+ private:
+  struct OwnedLayout {
+    OwnedLayout(std::shared_ptr<const KernelModel> owned, const GridShape& shape, Cuts cuts)
+        : model(std::move(owned)), layout(model->model(), shape, cuts) {}
+    std::shared_ptr<const KernelModel> model;
+    BoxLayout layout;
+  };
+
+  template <class Key, class Value, size_t kCapacity>
+  class Recent {
+   public:
+    template <class Make>
+    std::shared_ptr<const Value> get(const Key& key, const Make& make) {
+      auto found = entries_.find(key);
+      if (found == entries_.end()) {
+        if (entries_.size() == kCapacity) {
+          entries_.erase(std::ranges::min_element(entries_, {}, [](const auto& e) { return e.second.used; }));
+        }
+        found = entries_.emplace(key, Entry{make()}).first;
+      }
+      found->second.used = ++uses_;
+      return found->second.value;
+    }
+
+   private:
+    struct Entry {
+      std::shared_ptr<const Value> value;
+      uint64_t used = 0;
+    };
+    std::map<Key, Entry> entries_;
+    uint64_t uses_ = 0;
+  };
+
+  const ModelStore& store_;
+  /// A model here costs only its page tables, and a layout is this process's own memory.
+  Recent<uint64_t, KernelModel, 512> models_;
+  Recent<std::tuple<uint64_t, uint32_t, uint32_t, uint32_t, Cuts>, BoxLayout, 64> layouts_;
+};
+
+}  // namespace seamgrid

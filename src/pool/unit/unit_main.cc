@@ -1,0 +1,56 @@
+#include "pool/unit/unit_main.h"
+
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/error.h"
+#include "pool/unit/worker.h"
+
+namespace seamgrid {
+namespace {
+
+/// Against a prompt worker, a bulk one gets a tenth of a core.
+constexpr int kBulkNiceness = 10;
+
+/// An exception, such as for lack of memory, isn't the window's fault. So it ends the unit without a signal.
+[[noreturn]] void run_worker(const Backplane& backplane, const ModelStore& store, uint32_t id,
+                             Duration spin) {
+  try {
+    Worker(backplane, store, id, spin).run();
+  } catch (const std::exception& error) {
+    spdlog::error("a unit stops: {}", error.what());
+  }
+  _exit(1);
+}
+
+}  // namespace
+
+void run_unit(const UnitArguments& arguments) {
+  const Backplane backplane{Fd(kBackplaneFd), Fd(kPoolDoorbellFd)};
+  const ModelStore store{Fd(kModelStoreFd)};
+  if (arguments.index >= backplane.units()) {
+    throw Error("there is no unit {} in a pool of {}", arguments.index, backplane.units());
+  }
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != arguments.pool_pid) _exit(0);
+  prctl(PR_SET_NAME, "seamgrid-unit");
+  // Ctrl-C reaches the whole process group, and the pool may have work to finish.
+  std::signal(SIGINT, SIG_IGN);
+  // Without these, each large window's buffers would go back to the system, and be faulted in again.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 64 << 20);
+
+  std::thread([&] {
+    [[maybe_unused]] const int niceness = nice(kBulkNiceness);  // On Linux, of this thread only.
+    run_worker(backplane, store, backplane.worker(arguments.index, Lane::kBulk), {});
+  }).detach();
+  run_worker(backplane, store, backplane.worker(arguments.index, Lane::kPrompt),
+             std::chrono::microseconds(arguments.spin_us));
+}
+
+}  // namespace seamgrid

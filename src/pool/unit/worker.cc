@@ -1,0 +1,160 @@
+#include "pool/unit/worker.h"
+
+#include <cstring>
+#include <ctime>
+
+#include "base/pack.h"
+
+namespace seamgrid {
+namespace {
+
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+/// Shows the pool which attempt is being computed.
+class Running {
+ public:
+  Running(std::atomic<uint64_t>& shown, AttemptId attempt) : shown_(shown) {
+    shown_.store(attempt, std::memory_order_relaxed);
+  }
+  Running(const Running&) = delete;
+  Running& operator=(const Running&) = delete;
+  ~Running() {
+    if (std::uncaught_exceptions() == 0) shown_.store(0, std::memory_order_relaxed);
+  }
+
+ private:
+  std::atomic<uint64_t>& shown_;
+};
+
+}  // namespace
+
+Worker::Worker(const Backplane& backplane, const ModelStore& store, uint32_t id, Duration spin)
+    : backplane_(backplane),
+      id_(id),
+      spin_(spin),
+      pool_(backplane.link_to_pool(id)),
+      neighbours_(backplane.units()),
+      cache_(store) {}
+
+void Worker::run() {
+  tell_pool(Ping{});
+  while (true) {
+    read_links();
+    const bool advanced = advance_boxes();
+    if (!run_next_job() && !advanced) backplane_.doorbell(id_).wait(spin_);
+  }
+}
+
+void Worker::read_links() {
+  backplane_.doorbell(id_).take([&](uint32_t source) {
+    if (source == Backplane::kPoolSource) {
+      pool_->serve([&](ByteView frame) {
+        std::visit([&](auto&& message) { on_message(std::forward<decltype(message)>(message)); },
+                   unpack<ToWorker>(frame));
+      });
+      return;
+    }
+    neighbour(source).serve([&](ByteView frame) {
+      BoxHeader header;
+      std::memcpy(&header, frame.data(), sizeof header);
+      on_box_frame(header, frame.subspan(sizeof header));
+    });
+  });
+}
+
+void Worker::on_message(Order order) {
+  latest_ = order.attempt;
+  if (std::holds_alternative<BoxJob>(order.work)) {
+    boxes_.try_emplace(latest_, std::move(order), std::bind_front(&Worker::send_box_frame, this));
+  } else if (std::holds_alternative<Junction>(order.work)) {
+    jobs_.push_front(std::move(order));
+  } else {
+    jobs_.push_back(std::move(order));
+  }
+  const auto later = early_.upper_bound(latest_);
+  for (auto frame = early_.begin(); frame != later; frame = early_.erase(frame)) on_message(frame->second);
+}
+
+void Worker::on_message(const Cancel& cancel) {
+  const size_t dropped = boxes_.erase(cancel.attempt) + std::erase_if(jobs_, [&](const Order& job) {
+                           return job.attempt == cancel.attempt;
+                         });
+  if (dropped != 0) tell_pool(Answer{.attempt = cancel.attempt});
+}
+
+void Worker::on_message(const Ping& ping) { tell_pool(ping); }
+
+void Worker::on_message(const Relay& relay) { on_box_frame(relay.header, relay.body.view()); }
+
+void Worker::on_box_frame(const BoxHeader& header, ByteView body) {
+  if (header.attempt > latest_) {
+    early_.emplace(header.attempt, Relay{header, Blob(Bytes(body.begin(), body.end()))});
+  } else if (const auto box = boxes_.find(header.attempt); box != boxes_.end()) {
+    const Running running(backplane_.running_attempt(id_), header.attempt);
+    box->second.receive(header, body);
+  }
+}
+
+void Worker::send_box_frame(uint32_t unit, const BoxHeader& header, ByteView body) {
+  if (unit == kElsewhere) return tell_pool(Relay{header, Blob(nullptr, body)});
+  const auto* start = reinterpret_cast<const uint8_t*>(&header);
+  frame_.assign(start, start + sizeof header);
+  frame_.insert(frame_.end(), body.begin(), body.end());
+  neighbour(unit).send(frame_);
+}
+
+RingLink& Worker::neighbour(uint32_t unit) {
+  std::unique_ptr<RingLink>& link = neighbours_.at(unit);
+  if (!link) link = backplane_.link_between(id_, unit);
+  return *link;
+}
+
+void Worker::tell_pool(const FromWorker& message) {
+  frame_.clear();
+  pack(message, frame_);
+  pool_->send(frame_);
+}
+
+bool Worker::advance_boxes() {
+  bool advanced = false;
+  for (auto next = boxes_.begin(); next != boxes_.end();) {
+    const auto entry = next++;
+    BoxRun& box = entry->second;
+    if (!box.is_ready()) continue;
+    advanced = true;
+    const Running running(backplane_.running_attempt(id_), entry->first);
+    // A box takes many short steps, and the thread's CPU clock costs a system call.
+    const Time start = Clock::now();
+    std::optional<Answer> answer = box.advance(cache_, corrector_);
+    box.cpu += Clock::now() - start;
+    if (!answer) continue;
+    answer->cpu_ns = std::chrono::nanoseconds(box.cpu).count();
+    tell_pool(std::move(*answer));
+    boxes_.erase(entry);
+  }
+  return advanced;
+}
+
+bool Worker::run_next_job() {
+  if (jobs_.empty()) return false;
+  const Order order = std::move(jobs_.front());
+  jobs_.pop_front();
+  const Running running(backplane_.running_attempt(id_), order.attempt);
+  const std::shared_ptr<const KernelModel> model = cache_.model(order.model);
+  const Duration start = thread_cpu_time();
+  Answer answer{.attempt = order.attempt};
+  if (const Job* job = std::get_if<Job>(&order.work)) {
+    answer.outcome = corrector_.run(*model, order.rule, *job);
+  } else {
+    answer.outcome = corrector_.run(*model, std::get<Junction>(order.work));
+  }
+  answer.cpu_ns = std::chrono::nanoseconds(thread_cpu_time() - start).count();
+  tell_pool(std::move(answer));
+  return true;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "pool/shm/backplane.h"
+#include "pool/unit/box_run.h"
+
+namespace seamgrid {
+
+/// One thread of a unit. It runs whole jobs in the order given, and between them advances any number of
+/// boxes. It never waits for one particular neighbour, so a stopped neighbour delays only the shared windows.
+class Worker {
+ public:
+  /// When it has nothing to do, it polls for `spin` and then sleeps.
+  Worker(const Backplane& backplane, const ModelStore& store, uint32_t id, Duration spin);
+
+  [[noreturn]] void run();
+
+ private:
+  void read_links();
+  void on_message(Order order);
+  void on_message(const Cancel& cancel);
+  void on_message(const Ping& ping);
+  void on_message(const Relay& relay);
+  void on_box_frame(const BoxHeader& header, ByteView body);
+  void send_box_frame(uint32_t unit, const BoxHeader& header, ByteView body);
+  RingLink& neighbour(uint32_t unit);
+  void tell_pool(const FromWorker& message);
+
+  // Each returns whether it did any work.
+  bool advance_boxes();
+  bool run_next_job();
+
+  const Backplane& backplane_;
+  uint32_t id_;
+  Duration spin_;
+  std::unique_ptr<RingLink> pool_;
+  std::vector<std::unique_ptr<RingLink>> neighbours_;  ///< By unit, made on first use.
+  ModelCache cache_;
+  Corrector corrector_;
+  Bytes frame_;
+
+  // The pool bounds these, by the orders that it leaves unanswered.
+  std::deque<Order> jobs_;
+  std::map<AttemptId, BoxRun> boxes_;
+  /// Frames from neighbours that got their order first. All are for attempts after `latest_`.
+  std::multimap<AttemptId, Relay> early_;
+  AttemptId latest_ = 0;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,85 @@
+#include "pool/unit_process.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+
+#include "base/error.h"
+#include "pool/unit/unit_main.h"
+
+namespace seamgrid {
+namespace {
+
+/// The child gets `inherited` as its descriptors from kBackplaneFd on, and no others but the standard ones.
+pid_t spawn(const Path& program, std::vector<std::string> words, std::initializer_list<const Fd*> inherited) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  std::vector<Fd> copies;  // Above the targets, so that placing one overwrites no other.
+  for (const Fd* fd : inherited) {
+    const int target = kBackplaneFd + static_cast<int>(copies.size());
+    copies.emplace_back(fcntl(fd->get(), F_DUPFD_CLOEXEC, kUnitDescriptorsEnd));
+    posix_spawn_file_actions_adddup2(&actions, copies.back().get(), target);
+  }
+  posix_spawn_file_actions_addclosefrom_np(&actions, kUnitDescriptorsEnd);
+
+  std::vector<char*> argv(words.size() + 1);
+  std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
+  pid_t pid = 0;
+  const int error = posix_spawn(&pid, program.c_str(), &actions, nullptr, argv.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) throw Error("starting a unit with {}: {}", program.string(), std::strerror(error));
+  return pid;
+}
+
+double seconds_of(const timeval& time) {
+  return static_cast<double>(time.tv_sec) + 1e-6 * static_cast<double>(time.tv_usec);
+}
+
+}  // namespace
+
+UnitProcess::UnitProcess(asio::io_context& io, const PoolOptions& options, uint32_t index,
+                         const Backplane& backplane, const ModelStore& store, OnExit on_exit) {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) throw_errno("starting a unit");
+  const Fd held_by_unit(ends[1]);
+  lifeline_ = std::make_shared<asio::posix::stream_descriptor>(io, ends[0]);
+  const auto spin_us = std::chrono::duration_cast<std::chrono::microseconds>(options.spin).count();
+  pid_ = spawn(options.program,
+               {"seamgrid", "unit", std::to_string(index), std::to_string(getpid()), std::to_string(spin_us)},
+               {&backplane.memory(), &backplane.pool_eventfd(), &store.file(), &held_by_unit});
+  lifeline_->async_wait(asio::posix::stream_descriptor::wait_read,
+                        [this, alive = std::weak_ptr(lifeline_), on_exit = std::move(on_exit)](auto) {
+                          if (!alive.expired()) on_exit(reap());
+                        });
+}
+
+UnitProcess::~UnitProcess() {
+  if (final_cpu_seconds_) return;
+  kill(pid_, SIGKILL);
+  reap();
+}
+
+int UnitProcess::reap() {
+  int status = 0;
+  rusage usage{};
+  while (wait4(pid_, &status, 0, &usage) < 0 && errno == EINTR) {
+  }
+  final_cpu_seconds_ = seconds_of(usage.ru_utime) + seconds_of(usage.ru_stime);
+  return status;
+}
+
+double UnitProcess::cpu_seconds() const {
+  if (final_cpu_seconds_) return *final_cpu_seconds_;
+  clockid_t clock{};
+  timespec time{};
+  if (clock_getcpuclockid(pid_, &clock) != 0 || clock_gettime(clock, &time) != 0) return 0;
+  return seconds_of({time.tv_sec, time.tv_nsec / 1000});
+}
+
+}  // namespace seamgrid
