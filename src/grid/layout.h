@@ -30,6 +30,11 @@ struct RoundRange {
   bool contains(uint32_t round) const { return round - begin < end - begin; }
 };
 
+/// The rounds in a box. The slices part the slab's rounds, in order; a short slab leaves the last ones empty.
+RoundRange own_rounds(const GridShape& shape, BoxIndex box, const Slab& slab);
+/// The rounds whose defects a box's unit starts with: its own, and a few on each side.
+RoundRange input_rounds(const GridShape& shape, BoxIndex box, const Slab& slab);
+
 class Adjacency;
 class Columns;
 
@@ -46,10 +51,12 @@ class BoxLayout {
   uint32_t column_of(BoxIndex box) const { return box % column_count(); }
   uint32_t slice_of(BoxIndex box) const { return box / column_count(); }
 
-  /// The rounds in a box. The slices part the slab's rounds, in order.
-  RoundRange own_rounds(BoxIndex box, const Slab& slab) const;
-  /// The rounds whose defects a box's unit starts with: its own, and a few on each side.
-  RoundRange input_rounds(BoxIndex box, const Slab& slab) const;
+  RoundRange own_rounds(BoxIndex box, const Slab& slab) const {
+    return seamgrid::own_rounds(shape_, box, slab);
+  }
+  RoundRange input_rounds(BoxIndex box, const Slab& slab) const {
+    return seamgrid::input_rounds(shape_, box, slab);
+  }
 
   /// The boxes that an edge may join to this one, sorted. On a lattice they are the adjacent ones, diagonals
   /// included. Under the `correlated` rule, an edge and its partner join boxes too.
@@ -64,7 +71,7 @@ class BoxLayout {
   std::unique_ptr<const Columns> columns_;
 };
 
-/// A good shape of at most `units` boxes for the model's windows, with `Cuts::kBalanced`.
+/// A good shape of at most `units` boxes for the model's windows, with `Cuts::kBalanced`. Cheap.
 GridShape best_shape(const Model& model, uint32_t units);
 
 // The settle tree. Box 0 is its root.

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "decode/kernel.h"
+
+namespace seamgrid {
+
+/// A detector of a kind of round, numbered across all kinds. A site stands for the same place in every round
+/// of its kind.
+using Site = uint32_t;
+
+/// What a model doesn't store: which kinds of round follow which, and the edges that end at a detector.
+class Adjacency {
+ public:
+  explicit Adjacency(const Model& model);
+
+  const Model& model() const { return model_; }
+  uint32_t sites() const { return first_site_.back(); }
+  Site site(uint32_t kind, DetectorIndex detector) const { return first_site_[kind] + detector; }
+  /// The kinds that may come in the round after, or before, one of this kind.
+  std::span<const uint32_t> kinds_after(uint32_t kind) const { return after_[kind]; }
+  std::span<const uint32_t> kinds_before(uint32_t kind) const { return before_[kind]; }
+
+  /// The edges of a kind whose `to` is this detector, in the same round or the next as `far` says.
+  std::span<const EdgeIndex> arriving(uint32_t kind, Far far, DetectorIndex to) const {
+    const Arrivals& arrivals = arrivals_[kind];
+    const size_t list = list_of(far, to);
+    if (list + 1 >= arrivals.starts.size()) return {};
+    return {arrivals.edges.data() + arrivals.starts[list], arrivals.edges.data() + arrivals.starts[list + 1]};
+  }
+
+  /// Visits each site that the upper end of an edge of this kind may be.
+  template <class Visit>
+  void for_each_upper_end(uint32_t kind, const Edge& edge, Visit visit) const {
+    if (edge.far == Far::kSameRound) visit(site(kind, edge.to));
+    if (edge.far != Far::kNextRound) return;
+    for (const uint32_t next : after_[kind]) {
+      if (edge.to < model_.kinds()[next].detectors) visit(site(next, edge.to));
+    }
+  }
+
+  /// Visits the two ends of each edge between detectors.
+  template <class Visit>
+  void for_each_joined_pair(Visit visit) const {
+    for (uint32_t kind = 0; kind < model_.kinds().size(); kind++) {
+      for (const Edge& edge : model_.kinds()[kind].edges) {
+        for_each_upper_end(kind, edge, [&](Site upper) { visit(site(kind, edge.from), upper); });
+      }
+    }
+  }
+
+ private:
+  struct Arrivals {
+    std::vector<uint32_t> starts;  ///< By `list_of`.
+    std::vector<EdgeIndex> edges;
+  };
+  static size_t list_of(Far far, DetectorIndex to) { return size_t{to} * 2 + (far == Far::kNextRound); }
+  static Arrivals find_arrivals(const RoundKind& kind);
+  void note_successions(Round shot_length);
+
+  Model model_;
+  std::vector<Site> first_site_{0};
+  std::vector<std::vector<uint32_t>> after_;
+  std::vector<std::vector<uint32_t>> before_;
+  std::vector<Arrivals> arrivals_;
+};
+
+}  // namespace seamgrid
