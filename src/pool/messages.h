@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pool/grid_pending.h"
+#include "grid/window_part.h"
 
 // What a pool and its workers say to each other. Changing any of it needs a new kBackplaneVersion.
 

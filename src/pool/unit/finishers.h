@@ -4,7 +4,7 @@
 
 #include "decode/schedule.h"
 #include "grid/layout.h"
-#include "pool/grid_pending.h"
+#include "grid/window_part.h"
 
 namespace seamgrid {
 
