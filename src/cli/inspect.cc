@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include "base/file.h"
 #include "cli/command.h"
 #include "model/compile.h"
 
@@ -40,7 +39,7 @@ Command::Action configure(CLI::App& app) {
   app.add_option("MODEL", *path, "A Stim detector error model")->required();
   app.footer("Example:\n  seamgrid inspect model.dem");
   return [path] {
-    const Model model = compile_model(text_of(read_file(*path)), *path);
+    const Model model = compile_model_file(*path);
     print_rounds(model);
     print_window(model);
     fmt::print("compiled     {} bytes, {} kinds of round, id {}\n", model.bytes().size(),

@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "base/file.h"
 #include "model/model.h"
 #include "model/noise.h"
 
@@ -16,5 +17,8 @@ struct NoisyModel {
 // naming `source_name`, the line and the cause.
 Model compile_model(std::string_view dem, std::string_view source_name);
 NoisyModel compile_noisy_model(std::string_view dem, std::string_view source_name);
+
+/// Reads the text from a file or a pipe.
+Model compile_model_file(const Path& path);
 
 }  // namespace seamgrid

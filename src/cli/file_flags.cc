@@ -1,0 +1,64 @@
+#include "cli/file_flags.h"
+
+#include "base/error.h"
+
+namespace seamgrid {
+namespace {
+
+void refuse_overwrite(const Path& output, const Path& other) {
+  if (output.empty() || other.empty()) return;
+  std::error_code missing;
+  const bool is_same = std::filesystem::exists(output)
+                           ? is_regular_file(output) && std::filesystem::equivalent(output, other, missing)
+                           : weakly_canonical(absolute(output)) == weakly_canonical(absolute(other), missing);
+  if (is_same)
+    throw Error("writing {} would overwrite {}; choose another file", output.string(), other.string());
+}
+
+}  // namespace
+
+FileFlags::FileFlags(CLI::App& app, std::string default_format) : format_(std::move(default_format)) {
+  constexpr uint32_t kMaxThreads = 1024;
+  EngineOptions& engine = options_.engine;
+  app.add_option("--dem", options_.dem, "The Stim detector error model")->required();
+  app.add_option("--in", options_.shots, "The shots' detection events (default: standard input)");
+  app.add_option("--in_format", format_, kSampleFormats)->capture_default_str();
+  app.add_flag("--in_includes_appended_observables", options_.has_observables,
+               "Each shot ends with its observables");
+  app.add_option("--out", out_, "Where the result goes (default: standard output)");
+  app.add_flag("--enable_correlations", is_correlated_, "Use the correlated rule: slower, with fewer errors");
+  app.add_option("--edges_out", options_.edges_out,
+                 "Write each shot's correction as a line of u:v detector pairs");
+  auto* threads = app.add_option("--threads", engine.threads, "Decode this many shots at once")
+                      ->check(CLI::Range(1U, kMaxThreads))
+                      ->capture_default_str();
+  auto* reference = app.add_flag("--reference", engine.use_reference, "Use the slow reference decoder");
+  auto* grid = app.add_option("--grid", grid_, "Use a grid of unit processes, such as 2x2x1")
+                   ->excludes(threads, reference);
+  app.add_option_function<std::string>(
+         "--protocol",
+         [&engine](const std::string& name) {
+           engine.protocol = name == "lock-step" ? GridProtocol::kLockStep : GridProtocol::kSettleAlone;
+         },
+         "How the grid's units settle a window")
+      ->transform(CLI::IsMember({"settle-alone", "lock-step"}, CLI::ignore_case))
+      ->needs(grid);
+  app.add_option("--cluster", engine.cluster_file, "Decode on the running cluster that this file describes")
+      ->excludes(threads, reference, grid);
+}
+
+FileOptions FileFlags::options(const Path& other_input) const {
+  for (const Path& input : {options_.dem, options_.shots, other_input, options_.engine.cluster_file}) {
+    refuse_overwrite(out_, input);
+    refuse_overwrite(options_.edges_out, input);
+  }
+  refuse_overwrite(out_, options_.edges_out);
+  FileOptions options = options_;
+  options.format = parse_sample_format(format_);
+  options.engine.rule = is_correlated_ ? Rule::kCorrelated : Rule::kPlain;
+  options.engine.program = std::filesystem::read_symlink("/proc/self/exe");
+  if (!grid_.empty()) options.engine.grid = parse_grid_shape(grid_);
+  return options;
+}
+
+}  // namespace seamgrid

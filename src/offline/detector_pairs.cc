@@ -1,0 +1,21 @@
+#include "offline/detector_pairs.h"
+
+namespace seamgrid {
+
+void append_detector_pairs(const Model& model, Round shot_length, Round first, RoundsView corrections,
+                           std::vector<DetectorPair>& pairs) {
+  int64_t start = model.first_detector(first, shot_length);
+  for (size_t round = 0; round < corrections.rounds(); round++) {
+    const RoundKind& kind = model.kind(first + round, shot_length);
+    const int64_t next_start = start + kind.detectors;
+    for (const EdgeIndex index : corrections[round]) {
+      const Edge& edge = kind.edges[index];
+      const int64_t high =
+          edge.far == Far::kBoundary ? -1 : (edge.far == Far::kSameRound ? start : next_start) + edge.to;
+      pairs.push_back({start + edge.from, high});
+    }
+    start = next_start;
+  }
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "model/model.h"
+#include "rounds/round_lists.h"
+
+namespace seamgrid {
+
+/// An edge by the shot-wide numbers of its detectors.
+struct DetectorPair {
+  int64_t low;
+  int64_t high;  ///< -1 for the boundary.
+};
+
+/// Appends the edges of `corrections`, which are rounds of one shot from round `first`. They come out sorted.
+void append_detector_pairs(const Model& model, Round shot_length, Round first, RoundsView corrections,
+                           std::vector<DetectorPair>& pairs);
+
+}  // namespace seamgrid

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/file.h"
+#include "decode/rule.h"
+#include "grid/shape.h"
+#include "rounds/round_lists.h"
+
+namespace seamgrid {
+
+/// A whole shot, of its model's source length.
+struct Shot {
+  ByteView detectors;  ///< Packed bits. Any after the last detector are ignored.
+
+  bool is_explained = false;          ///< If not, there is no correction, and the rest means nothing.
+  std::vector<uint64_t> observables;  ///< The prediction, as in `Model::observables`.
+  RoundLists corrections;             ///< Only if `EngineOptions::wants_edges`.
+};
+
+/// What decodes the shots. Each choice gives the same edges.
+struct EngineOptions {
+  Rule rule = Rule::kPlain;
+  bool wants_edges = false;
+  bool use_reference = false;
+  uint32_t threads = 1;
+  std::optional<GridShape> grid;
+  std::optional<GridProtocol> protocol;
+  Path program;  ///< Runs a grid's units.
+  Path cluster_file;
+};
+
+/// Decodes whole shots. Use it from one thread at a time.
+class Engine {
+ public:
+  virtual ~Engine() = default;
+
+  /// How many shots `decode` should be given at once.
+  virtual size_t batch_size() const = 0;
+  virtual void decode(std::span<Shot> shots) = 0;
+};
+
+// Each throws `Error` if the model's shots are too large to hold whole.
+
+/// One of those below, by the options.
+std::unique_ptr<Engine> make_engine(const Model& model, const EngineOptions& options);
+/// The kernel or the reference, on threads of this process.
+std::unique_ptr<Engine> make_local_engine(const Model& model, const EngineOptions& options);
+/// A grid of unit processes of its own.
+std::unique_ptr<Engine> make_grid_engine(const Model& model, const EngineOptions& options);
+/// A stream on a running cluster, which it deletes in the end.
+std::unique_ptr<Engine> make_cluster_engine(const Model& model, const EngineOptions& options);
+
+/// Why a shot has no correction, for messages.
+constexpr std::string_view kUnexplained =
+    "no errors of the model explain this shot: it has an odd number of detection events in a component with "
+    "no boundary";
+
+}  // namespace seamgrid

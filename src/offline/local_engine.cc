@@ -1,0 +1,92 @@
+#include <algorithm>
+#include <atomic>
+#include <future>
+
+#include "decode/reference.h"
+#include "decode/shot_decoder.h"
+#include "decode/syndrome_check.h"
+#include "offline/engine.h"
+#include "rounds/samples/splitter.h"
+
+namespace seamgrid {
+namespace {
+
+/// One thread's means of decoding.
+class Worker {
+ public:
+  /// Without a `kernel_model`, it uses the reference.
+  Worker(const Model& model, const std::optional<KernelModel>& kernel_model, const EngineOptions& options)
+      : model_(model), options_(options) {
+    if (kernel_model) decoder_.emplace(*kernel_model, options.rule);
+  }
+
+  void decode(Shot& shot) {
+    const Round length = model_.source_length();
+    const RoundsView defects = splitter_.split(model_, length, 0, length, shot.detectors);
+    shot.observables.assign(model_.observables(0).size(), 0);
+    if (decoder_ && !options_.wants_edges) {
+      shot.is_explained = decoder_->predict(length, defects, shot.observables);
+      return;
+    }
+    if (decoder_) {
+      shot.is_explained = decoder_->decode(length, defects, shot.corrections);
+    } else {
+      std::optional<RoundLists> corrections = reference_shot(model_, options_.rule, length, defects);
+      shot.is_explained = corrections.has_value();
+      if (corrections) shot.corrections = std::move(*corrections);
+    }
+    if (shot.is_explained) flip_observables(model_, length, 0, shot.corrections, shot.observables);
+  }
+
+ private:
+  const Model& model_;
+  const EngineOptions& options_;
+  RoundSplitter splitter_;
+  std::optional<ShotDecoder> decoder_;
+};
+
+class LocalEngine final : public Engine {
+ public:
+  LocalEngine(const Model& model, const EngineOptions& options)
+      : model_(model), options_(options), detectors_(whole_shot_detectors(model)) {
+    if (!options.use_reference) kernel_model_.emplace(model);
+    for (uint32_t thread = 0; thread < options.threads; thread++) {
+      workers_.push_back(std::make_unique<Worker>(model_, kernel_model_, options_));
+    }
+  }
+
+  size_t batch_size() const override {
+    // Enough for some milliseconds on each thread, so that starting them costs little.
+    constexpr uint64_t kDetectorsPerThread = 8 << 20;
+    if (workers_.size() == 1) return 1;
+    return workers_.size() * std::clamp<uint64_t>(kDetectorsPerThread / (detectors_ + 1), 1, 4096);
+  }
+
+  void decode(std::span<Shot> shots) override {
+    std::atomic<size_t> next = 0;
+    const auto work = [&](Worker* worker) {
+      for (size_t shot = next++; shot < shots.size(); shot = next++) worker->decode(shots[shot]);
+    };
+    std::vector<std::future<void>> others;
+    for (size_t thread = 1; thread < std::min(workers_.size(), shots.size()); thread++) {
+      others.push_back(std::async(std::launch::async, work, workers_[thread].get()));
+    }
+    work(workers_[0].get());
+    for (std::future<void>& other : others) other.get();
+  }
+
+ private:
+  const Model model_;
+  const EngineOptions options_;
+  const uint64_t detectors_;
+  std::optional<KernelModel> kernel_model_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+};
+
+}  // namespace
+
+std::unique_ptr<Engine> make_local_engine(const Model& model, const EngineOptions& options) {
+  return std::make_unique<LocalEngine>(model, options);
+}
+
+}  // namespace seamgrid
