@@ -56,7 +56,6 @@ FileOptions FileFlags::options(const Path& other_input) const {
   FileOptions options = options_;
   options.format = parse_sample_format(format_);
   options.engine.rule = is_correlated_ ? Rule::kCorrelated : Rule::kPlain;
-  options.engine.program = std::filesystem::read_symlink("/proc/self/exe");
   if (!grid_.empty()) options.engine.grid = parse_grid_shape(grid_);
   return options;
 }

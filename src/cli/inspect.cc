@@ -1,7 +1,9 @@
 #include <fmt/format.h>
 
+#include "base/parallel.h"
 #include "cli/command.h"
 #include "model/compile.h"
+#include "pool/planner.h"
 
 namespace seamgrid {
 namespace {
@@ -34,14 +36,26 @@ void print_window(const Model& model) {
   fmt::print("endless      {}\n", model.allows_length(kEndless) ? "allowed" : "not allowed");
 }
 
+void print_grids(const Model& model, uint32_t units) {
+  for (const Rule rule : {Rule::kPlain, Rule::kCorrelated}) {
+    fmt::print("grid         {} of {} idle units for the {} rule; a window takes one unit about {:.2g} ms\n",
+               to_string(plan_grid(model, rule, units)), units, rule_name(rule),
+               to_seconds(window_cost(model, rule)) * 1e3);
+  }
+}
+
 Command::Action configure(CLI::App& app) {
   auto path = std::make_shared<std::string>();
   app.add_option("MODEL", *path, "A Stim detector error model")->required();
+  auto units = std::make_shared<uint32_t>(usable_cores());
+  app.add_option("--units", *units, "Plan for a machine with this many units (default: one for each core)")
+      ->check(CLI::Range(1U, kMaxGridUnits));
   app.footer("Example:\n  seamgrid inspect model.dem");
-  return [path] {
+  return [path, units] {
     const Model model = compile_model_file(*path);
     print_rounds(model);
     print_window(model);
+    print_grids(model, *units);
     fmt::print("compiled     {} bytes, {} kinds of round, id {}\n", model.bytes().size(),
                model.kinds().size(), model.id());
     return 0;

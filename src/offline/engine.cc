@@ -5,7 +5,8 @@
 namespace seamgrid {
 
 std::unique_ptr<Engine> make_engine(const Model& model, const EngineOptions& options) {
-  if (options.grid || !options.cluster_file.empty()) throw Error("grids and clusters are not connected yet");
+  if (!options.cluster_file.empty()) throw Error("clusters are not connected yet");
+  if (options.grid) return make_grid_engine(model, options);
   return make_local_engine(model, options);
 }
 

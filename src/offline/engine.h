@@ -15,21 +15,21 @@ namespace seamgrid {
 /// A whole shot, of its model's source length.
 struct Shot {
   ByteView detectors;  ///< Packed bits. Any after the last detector are ignored.
+  bool wants_edges = false;
 
   bool is_explained = false;          ///< If not, there is no correction, and the rest means nothing.
   std::vector<uint64_t> observables;  ///< The prediction, as in `Model::observables`.
-  RoundLists corrections;             ///< Only if `EngineOptions::wants_edges`.
+  RoundLists corrections;             ///< Only if `wants_edges`.
 };
 
 /// What decodes the shots. Each choice gives the same edges.
 struct EngineOptions {
   Rule rule = Rule::kPlain;
-  bool wants_edges = false;
   bool use_reference = false;
   uint32_t threads = 1;
   std::optional<GridShape> grid;
   std::optional<GridProtocol> protocol;
-  Path program;  ///< Runs a grid's units.
+  Path program = "/proc/self/exe";  ///< Runs a grid's units.
   Path cluster_file;
 };
 

@@ -8,21 +8,11 @@
 #include "rounds/samples/splitter.h"
 
 namespace seamgrid {
-namespace {
-
-EngineOptions engine_options(const FileOptions& options) {
-  EngineOptions engine = options.engine;
-  engine.wants_edges = !options.edges_out.empty();
-  return engine;
-}
-
-}  // namespace
-
 FileDecoder::FileDecoder(const FileOptions& options)
     : model_(compile_model_file(options.dem)),
       shape_{whole_shot_detectors(model_), options.has_observables ? model_.observable_count() : 0},
       reader_(options.shots, options.format, shape_),
-      engine_(make_engine(model_, engine_options(options))) {
+      engine_(make_engine(model_, options.engine)) {
   if (!options.edges_out.empty()) edges_out_.emplace(options.edges_out);
 }
 
@@ -37,7 +27,7 @@ void FileDecoder::run(const OnShot& on_shot) {
 }
 
 void FileDecoder::decode_all(const OnShot& on_shot) {
-  std::vector<Shot> shots(engine_->batch_size());
+  std::vector<Shot> shots(engine_->batch_size(), {.wants_edges = edges_out_.has_value()});
   std::vector<Bytes> copies(shots.size());
   std::vector<uint64_t> positions;
   const auto decode_pending = [&] {

@@ -24,7 +24,7 @@ class Worker {
     const Round length = model_.source_length();
     const RoundsView defects = splitter_.split(model_, length, 0, length, shot.detectors);
     shot.observables.assign(model_.observables(0).size(), 0);
-    if (decoder_ && !options_.wants_edges) {
+    if (decoder_ && !shot.wants_edges) {
       shot.is_explained = decoder_->predict(length, defects, shot.observables);
       return;
     }

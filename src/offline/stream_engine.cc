@@ -1,0 +1,62 @@
+#include "offline/stream_engine.h"
+
+#include <algorithm>
+
+#include "base/clock.h"
+#include "base/error.h"
+
+namespace seamgrid {
+namespace {
+
+constexpr std::chrono::seconds kLongestSilence{300};
+
+void record(const ShotPart& part, Shot& shot) {
+  if (part.extent.sealed) throw Error("the stream was sealed in mid-shot, after a long silence; try again");
+  if (part.extent.first.round_in_shot == 0) shot.corrections.clear();
+  for (size_t round = 0; shot.wants_edges && round < part.edges.rounds(); round++) {
+    shot.corrections.add_round(part.edges[round]);
+  }
+  shot.is_explained = !part.total.failed;
+  shot.observables = part.total.observables;
+}
+
+}  // namespace
+
+StreamEngine::StreamEngine(const Model& model)
+    : model_(model), detectors_(whole_shot_detectors(model)), cutter_({}), tracker_(model) {}
+
+size_t StreamEngine::batch_size() const {
+  // The stream drains between batches, so each should take much longer than a round trip.
+  constexpr uint64_t kBatchDetectors = 64 << 20;
+  return std::clamp<uint64_t>(kBatchDetectors / (detectors_ + 1), 1, 16384);
+}
+
+void StreamEngine::decode(std::span<Shot> shots) {
+  const Round length = model_.source_length();
+  Position received = cutter_.next();
+  const uint64_t first_shot = received.shot;
+  std::deque<RoundBatch>& batches = cutter_.batches();
+  size_t unsent = 0;
+  for (Time heard = Clock::now(); received.shot < first_shot + shots.size();) {
+    while (batches.empty() && unsent < shots.size()) {
+      cutter_.add(length, splitter_.split(model_, length, 0, length, shots[unsent++].detectors));
+      if (unsent == shots.size()) cutter_.cut();
+    }
+    if (!batches.empty() && offer(batches.front())) {
+      batches.pop_front();
+    } else if (const std::optional<CorrectionBatch> corrections = receive()) {
+      if (corrections->extent.first != received || corrections->extent.end() > cutter_.next()) {
+        throw Error("corrections came for round {}, but round {} was next", corrections->extent.first.round,
+                    received.round);
+      }
+      tracker_.add(*corrections,
+                   [&](const ShotPart& part) { record(part, shots[part.extent.first.shot - first_shot]); });
+      received = corrections->extent.end();
+      heard = Clock::now();
+    } else if (Clock::now() - heard > kLongestSilence) {
+      throw Error("no corrections came for {} s, at shot {}", kLongestSilence.count(), received.shot + 1);
+    }
+  }
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "offline/batch_cutter.h"
+#include "offline/engine.h"
+#include "offline/shot_tracker.h"
+#include "rounds/samples/splitter.h"
+
+namespace seamgrid {
+
+/// An engine that sends its shots through one stream, and gathers their corrections.
+class StreamEngine : public Engine {
+ public:
+  size_t batch_size() const final;
+  void decode(std::span<Shot> shots) final;
+
+ protected:
+  explicit StreamEngine(const Model& model);
+
+ private:
+  /// False if the stream can't take the batch yet.
+  virtual bool offer(const RoundBatch& batch) = 0;
+  /// The next corrections, or nothing after a short wait.
+  virtual std::optional<CorrectionBatch> receive() = 0;
+
+  Model model_;
+  uint64_t detectors_;  ///< In a shot.
+  RoundSplitter splitter_;
+  BatchCutter cutter_;
+  ShotTracker tracker_;
+};
+
+}  // namespace seamgrid
