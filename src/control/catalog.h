@@ -8,8 +8,10 @@
 
 namespace seamgrid {
 
-/// Positive, and never used again, even for a new stream of the same name.
+/// The revision that created the stream. Never used again, even for a new stream of the same name.
 using StreamId = uint64_t;
+/// One etcd transaction writes up to this many streams, and so spans as many of the catalog's revisions.
+constexpr uint64_t kStreamsPerTransaction = 128;
 
 struct StreamRecord {
   StreamId id = 0;
@@ -21,10 +23,15 @@ struct StreamRecord {
   bool background = false;
   /// The first is the stream's preferred decoder, and streams are spread evenly by it.
   std::vector<NodeId> replicas;
-  /// Raised whenever `replicas` changes, which it does by one node at a time.
-  uint32_t placement = 0;
-  SG_FIELDS(id, user, name, model_id, rule, rule_version, background, replicas, placement)
+  /// The revision at which `replicas` or `moving_to` last changed. At first it equals `id`.
+  uint64_t placement = 0;
+  /// Not empty while the stream moves. Nothing changes it but the end of the move, which makes it `replicas`.
+  std::vector<NodeId> moving_to;
+  SG_FIELDS(id, user, name, model_id, rule, rule_version, background, replicas, placement, moving_to)
   bool operator==(const StreamRecord&) const = default;
+
+  /// In either list.
+  bool is_on(NodeId node) const;
 };
 
 struct User {
@@ -55,11 +62,17 @@ struct Catalog {
   std::map<NodeId, Member> members;
   std::map<std::string, User> users;
   std::map<StreamId, StreamRecord> streams;
-  SG_FIELDS(revision, members, users, streams)
+  /// Drawn when the catalog was founded. Revisions of different foundings can't be compared.
+  std::string founding;
+  /// Acknowledged rounds of the streams that have been deleted.
+  uint64_t deleted_rounds = 0;
+  SG_FIELDS(revision, members, users, streams, founding, deleted_rounds)
   bool operator==(const Catalog&) const = default;
 
+  uint64_t etcd_revision() const { return revision / kStreamsPerTransaction; }
   /// Null if the stream is deleted, or newer than this copy.
   const StreamRecord* stream(StreamId id) const;
+  const StreamRecord* stream(const std::string& user, const std::string& name) const;
   /// Certain, however old this copy is. Nothing else justifies discarding a stream's rounds.
   bool deleted(StreamId id) const { return id <= revision && !streams.contains(id); }
   UserLimits limits_of(const std::string& user, const UserLimits& defaults) const;

@@ -73,6 +73,19 @@ Member read_member(const TomlValue& value, const ClusterFile& cluster) {
 
 }  // namespace
 
+std::string Member::listen_host() const {
+  if (host == "localhost") return "127.0.0.1";
+  std::error_code not_numeric;
+  asio::ip::make_address(host, not_numeric);
+  return not_numeric ? "0.0.0.0" : host;
+}
+
+std::map<NodeId, Member> ClusterFile::members() const {
+  std::map<NodeId, Member> result;
+  for (const Member& member : nodes) result[member.id] = member;
+  return result;
+}
+
 const Member& ClusterFile::node(NodeId id) const {
   const auto found = std::ranges::find(nodes, id, &Member::id);
   if (found == nodes.end()) throw Error("the cluster file has no node with id {}", id);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <optional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -29,6 +29,8 @@ struct Member {
   bool operator==(const Member&) const = default;
 
   Address address() const { return {host, port}; }
+  /// What the node binds: `host` if it is a numeric address, and otherwise every interface.
+  std::string listen_host() const;
 };
 
 /// What one stream, one user or one node may hold on a node before new rounds are refused.
@@ -72,6 +74,7 @@ struct ClusterFile {
 
   /// Throws `Error` if there is no such node.
   const Member& node(NodeId id) const;
+  std::map<NodeId, Member> members() const;
 };
 
 /// Throws `Error`, naming the file and the line.

@@ -18,7 +18,7 @@ struct CatalogResult {
   };
   Outcome outcome = Outcome::kDone;
   std::string reason;
-  /// The stream that was created, found or deleted, if there was one.
+  /// The stream that was created or found, if there was one.
   std::optional<StreamRecord> stream;
 };
 
@@ -41,17 +41,20 @@ class ControlPlane {
   ~ControlPlane();
 
   /// The local copy, which may be behind but never goes back. After a restart it is the copy last saved. With
-  /// none, `revision` is 0 and the members are the cluster file's.
+  /// none, `revision` is 0 and the members are the cluster file's. Pointers into it last until `on_change`.
   const Catalog& catalog() const;
 
   // When `done` is called with `kDone`, `catalog()` already shows the result.
 
   /// Creates the stream, choosing its id and replicas, or finds it if it exists with the same model and rule.
-  void create_stream(StreamRecord wanted, Done done);
+  void create_stream(const StreamRecord& wanted, Done done);
   /// Asks the cluster, not the local copy.
   void find_stream(const std::string& user, const std::string& name, Done done);
   /// By id, so that a late retry can't delete a newer stream of the same name.
-  void delete_stream(StreamId id, Done done);
+  /// Its `acknowledged` rounds stay in the total that `status` gives.
+  void delete_stream(StreamId id, Done done, uint64_t acknowledged = 0);
+  /// Makes `moving_to` the stream's replicas, if its placement is still this one.
+  void finish_move(StreamId id, uint64_t placement);
   /// Brings `catalog()` up to the present.
   void refresh(Done done);
 

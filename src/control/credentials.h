@@ -1,14 +1,54 @@
 #pragma once
 
-#include "control/cluster_file.h"
+#include "control/catalog.h"
+
+struct ssl_ctx_st;
 
 namespace seamgrid {
 
-// Each gives null for a cluster without credentials, and throws `Error` if a file is missing.
+/// The files of a credentials directory. One authority signs the nodes' certificates and another the users'.
+/// etcd and clients trust only the first, so a user can neither open etcd nor pass as a node.
+struct CredentialFiles {
+  Path directory;
 
-/// For a node's listener, and for its connections to other nodes.
+  Path nodes_authority() const { return directory / "nodes-ca.pem"; }
+  Path users_authority() const { return directory / "users-ca.pem"; }
+  /// The authorities' keys, which stay with the operator.
+  Path nodes_signer() const { return directory / "authority" / "nodes.pem"; }
+  Path users_signer() const { return directory / "authority" / "users.pem"; }
+  /// Each of these holds a certificate and its key.
+  Path node(NodeId id) const { return directory / ("node" + std::to_string(id) + ".pem"); }
+  Path client() const { return directory / "client.pem"; }
+};
+
+/// What one end of a connection presents and trusts. All empty without TLS.
+struct TlsIdentity {
+  Path certificate_and_key;
+  Path servers_authority;
+  Path users_authority;  ///< Only for an end that also serves.
+
+  bool enabled() const { return !certificate_and_key.empty(); }
+  /// Requires TLS 1.3 and the peer's certificate. Throws `Error` if a file can't be used.
+  void configure(ssl_ctx_st& context) const;
+};
+
+// All of these throw `Error` if a file is missing.
+
+TlsIdentity node_identity(const ClusterFile& cluster, NodeId id);
+TlsIdentity client_identity(const ClusterFile& cluster);
+
+/// For a node's listener, and for its connections to other nodes. Null without credentials.
 TlsContext node_tls(const ClusterFile& cluster, NodeId id);
-/// For a client. It trusts only nodes.
+/// For a client. It trusts only nodes. Null without credentials.
 TlsContext client_tls(const ClusterFile& cluster);
+
+// The common names in certificates.
+
+std::string node_common_name(NodeId id);
+std::string user_common_name(const User& user);
+constexpr std::string_view kAdministratorName = "admin";
+
+/// Who holds the verified certificate with this name. Throws `Error` if the catalog doesn't admit them.
+Caller identify_caller(const Catalog& catalog, const std::string& common_name);
 
 }  // namespace seamgrid

@@ -24,12 +24,21 @@ class LocalCluster {
 
   Path cluster_file() const { return directory_ / "cluster.toml"; }
 
+  Path data_dir(NodeId id) const;
+  Path log(NodeId id) const;
+  /// Empty unless the node is running.
+  std::vector<pid_t> pids(NodeId id) const;
+
   /// Creates the cluster if need be, starts the nodes that aren't running, and waits until all serve.
   void up(const LocalClusterOptions& options) const;
   /// Stops the nodes that are running, and waits until they have gone. Returns how many there were.
   size_t down() const;
 
  private:
+  /// How a node's command line begins, which is what tells its process from all others.
+  std::vector<std::string> command(NodeId id) const;
+  ClusterFile read_or_create(const LocalClusterOptions& options) const;
+
   Path directory_;
 };
 

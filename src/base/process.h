@@ -1,0 +1,34 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+
+namespace seamgrid {
+
+struct SpawnOptions {
+  Path program;
+  std::vector<std::string> arguments;  ///< After the program's own name.
+  /// "NAME=value" entries. Unset, the parent's are inherited.
+  std::optional<std::vector<std::string>> environment;
+  /// Standard output and error are appended to it.
+  Path log;
+  /// The child is killed when the thread that started it ends, however it ends.
+  bool dies_with_parent = true;
+};
+
+/// Starts a program in a session of its own, with none of the parent's descriptors. If it can't be run, the
+/// child exits with status 127.
+pid_t spawn(const SpawnOptions& options);
+
+/// The running processes whose arguments, after the program's name, begin with `arguments`.
+std::vector<pid_t> find_processes(const std::vector<std::string>& arguments);
+
+/// The last line of a log that holds more than white space, or nothing if there is none.
+std::string last_log_line(const Path& log);
+
+}  // namespace seamgrid

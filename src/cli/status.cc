@@ -1,0 +1,70 @@
+#include <fmt/format.h>
+
+#include "cli/command.h"
+#include "control/local_cluster.h"
+#include "control/status_json.h"
+#include "control/text_table.h"
+
+namespace seamgrid {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+/// A node that `up` started can be found on this machine even when it doesn't answer.
+void add_local_facts(const Path& cluster_file, Json& node) {
+  const LocalCluster local(std::filesystem::absolute(cluster_file).parent_path());
+  const NodeId id = node["id"];
+  if (!node["pid"].is_null() || !std::filesystem::exists(local.log(id))) return;
+  node["data_dir"] = local.data_dir(id);
+  if (const std::vector<pid_t> pids = local.pids(id); !pids.empty()) {
+    node["pid"] = pids.front();
+  } else {
+    node["state"] = "stopped";
+  }
+}
+
+void print_text(const Json& status) {
+  fmt::print("Cluster {}. {}\nStreams: {}. Rounds acknowledged: {}.\n\n{}",
+             status["cluster"].get<std::string>(), status["promise"].get<std::string>(),
+             status["streams"].size(), status["acknowledged"].get<uint64_t>(),
+             text_table(status["nodes"], {"id", "state", "address", "version", "pid", "etcd_voter",
+                                          "safe_to_stop", "journal_bytes", "problem"}));
+  if (status["users"].empty()) return;
+  fmt::print("\n{}", text_table(status["users"],
+                                {"name", "streams", "backlog", "unread_bytes", "lag_ms", "refusals"}));
+}
+
+Command::Action configure(CLI::App& app) {
+  struct Options {
+    std::string cluster_file;
+    bool json = false;
+  };
+  const auto options = std::make_shared<Options>();
+  app.add_option("--cluster", options->cluster_file, "The cluster file")->required();
+  app.add_flag("--json", options->json, "Print JSON, with every stream");
+  app.footer(
+      "Exits with status 1 if no node answers.\n\nExamples:\n"
+      "  seamgrid status --cluster cluster/cluster.toml\n"
+      "  seamgrid status --cluster cluster/cluster.toml --json | jq '.nodes[].safe_to_stop'");
+  return [options] {
+    const ClusterFile cluster = read_cluster_file(options->cluster_file);
+    const ClusterStatus status =
+        gather_status(cluster, ControlClient(cluster, client_identity(cluster)), std::chrono::seconds(1));
+    Json json = status_json(cluster, status);
+    for (Json& node : json["nodes"]) add_local_facts(options->cluster_file, node);
+    if (options->json) {
+      fmt::print("{}\n", json_text(json));
+    } else {
+      print_text(json);
+    }
+    if (std::ranges::none_of(status.nodes, [](const auto& node) { return node.second.reply.has_value(); })) {
+      throw Error("no node answers: {}", status.nodes.begin()->second.failure);
+    }
+    return 0;
+  };
+}
+
+const Command kStatus("status", "Show a cluster's nodes, users and backlog", configure);
+
+}  // namespace
+}  // namespace seamgrid

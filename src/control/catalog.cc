@@ -1,0 +1,51 @@
+#include "control/catalog.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+
+namespace seamgrid {
+
+bool StreamRecord::is_on(NodeId node) const {
+  return std::ranges::count(replicas, node) + std::ranges::count(moving_to, node) != 0;
+}
+
+const StreamRecord* Catalog::stream(StreamId id) const {
+  const auto found = streams.find(id);
+  return found == streams.end() ? nullptr : &found->second;
+}
+
+const StreamRecord* Catalog::stream(const std::string& user, const std::string& name) const {
+  for (const auto& [id, record] : streams) {
+    if (record.name == name && record.user == user) return &record;
+  }
+  return nullptr;
+}
+
+UserLimits Catalog::limits_of(const std::string& user, const UserLimits& defaults) const {
+  const auto found = users.find(user);
+  if (found == users.end()) return defaults;
+  const UserLimits& own = found->second.limits;
+  const auto either = [](auto set, auto usual) { return set != 0 ? set : usual; };
+  return {{either(own.bounds.undecoded_bytes, defaults.bounds.undecoded_bytes),
+           either(own.bounds.unread_bytes, defaults.bounds.unread_bytes)},
+          either(own.streams, defaults.streams)};
+}
+
+void check_name(std::string_view what, std::string_view name) {
+  constexpr size_t kMaxBytes = 200;
+  if (name.empty() || name.size() > kMaxBytes) {
+    throw Error("the {} has {} bytes, but must have 1 to {}", what, name.size(), kMaxBytes);
+  }
+  if (std::ranges::any_of(name, [](unsigned char c) { return c < ' ' || c == 0x7f; })) {
+    throw Error("the {} holds a control character", what);
+  }
+  try {
+    nlohmann::json(name).dump();
+  } catch (const nlohmann::json::type_error&) {
+    throw Error("the {} isn't valid UTF-8", what);
+  }
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,74 @@
+#include "control/catalog_keys.h"
+
+#include <unordered_map>
+
+#include "base/random_name.h"
+#include "control/record.h"
+
+namespace seamgrid {
+namespace {
+
+struct Charter {
+  std::string founding;
+  uint64_t deleted_rounds = 0;
+  SG_FIELDS(founding, deleted_rounds)
+};
+
+}  // namespace
+
+CatalogKeys::CatalogKeys(const ClusterFile& cluster)
+    : prefix_(fmt::format("{:016x}/", checksum(bytes_of(cluster.name)))) {}
+
+std::string CatalogKeys::charter_record(const std::string& founding, uint64_t deleted_rounds) {
+  return write_record(Charter{founding, deleted_rounds});
+}
+
+EtcdTransaction CatalogKeys::founding(const std::map<NodeId, Member>& members) const {
+  EtcdTransaction transaction;
+  transaction.writes.push_back({charter(), charter_record(random_name(), 0)});
+  for (const auto& [id, member] : members) transaction.writes.push_back({of(member), write_record(member)});
+  return transaction;
+}
+
+void CatalogKeys::apply(const EtcdEntry& entry, Catalog& catalog) const {
+  const auto read = [&]<class T>(T record) {
+    record = read_record<T>(entry.value);
+    if (of(record) != entry.key) throw Error("a record is under the wrong key");
+    return record;
+  };
+  if (entry.key == charter()) {
+    auto charter = read_record<Charter>(entry.value);
+    catalog.founding = std::move(charter.founding);
+    catalog.deleted_rounds = charter.deleted_rounds;
+  } else if (entry.key.starts_with(members())) {
+    const Member member = read(Member{});
+    catalog.members[member.id] = member;
+  } else if (entry.key.starts_with(of(User{}))) {
+    const User user = read(User{});
+    catalog.users[user.name] = user;
+  } else {
+    StreamRecord stream = read(StreamRecord{});
+    const uint64_t place = stream.id % kStreamsPerTransaction;
+    stream.id = entry.created * kStreamsPerTransaction + place;
+    stream.placement = entry.written * kStreamsPerTransaction + place;
+    catalog.streams[stream.id] = stream;
+  }
+}
+
+void CatalogKeys::retain(const std::vector<EtcdEntry>& present, Catalog& catalog) const {
+  std::unordered_map<std::string_view, uint64_t> created;
+  for (const EtcdEntry& entry : present) created[entry.key] = entry.created;
+  const auto gone = [&](const auto& item) { return !created.contains(of(item.second)); };
+  std::erase_if(catalog.members, gone);
+  std::erase_if(catalog.users, gone);
+  std::erase_if(catalog.streams, [&](const auto& item) {
+    const auto found = created.find(of(item.second));
+    return found == created.end() || found->second != item.first / kStreamsPerTransaction;
+  });
+}
+
+size_t CatalogKeys::key_count(const Catalog& catalog) {
+  return 1 + catalog.members.size() + catalog.users.size() + catalog.streams.size();
+}
+
+}  // namespace seamgrid

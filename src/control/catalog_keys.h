@@ -1,0 +1,37 @@
+#pragma once
+
+#include "control/catalog.h"
+#include "control/etcd/client.h"
+
+namespace seamgrid {
+
+/// How a cluster's catalog lies in etcd: a key for each member, user and stream, and one for the charter.
+class CatalogKeys {
+ public:
+  explicit CatalogKeys(const ClusterFile& cluster);
+
+  const std::string& all() const { return prefix_; }
+  /// Exists from the founding on.
+  std::string charter() const { return prefix_ + "charter"; }
+  std::string members() const { return prefix_ + "member/"; }
+  std::string of(const Member& member) const { return members() + std::to_string(member.id); }
+  std::string of(const User& user) const { return prefix_ + "user/" + user.name; }
+  std::string of(const StreamRecord& stream) const {
+    return prefix_ + "stream/" + stream.user + "\n" + stream.name;
+  }
+
+  static std::string charter_record(const std::string& founding, uint64_t deleted_rounds);
+  /// The transaction that creates the catalog, unless there is one.
+  EtcdTransaction founding(const std::map<NodeId, Member>& members) const;
+
+  /// Puts an entry into `catalog`. Throws `Error` if it is damaged.
+  void apply(const EtcdEntry& entry, Catalog& catalog) const;
+  /// Drops from `catalog` whatever isn't in `present`. A stream must also still be the same one.
+  void retain(const std::vector<EtcdEntry>& present, Catalog& catalog) const;
+  static size_t key_count(const Catalog& catalog);
+
+ private:
+  std::string prefix_;
+};
+
+}  // namespace seamgrid

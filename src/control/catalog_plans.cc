@@ -1,0 +1,232 @@
+#include "control/catalog_plans.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/hash.h"
+
+namespace seamgrid {
+namespace {
+
+/// With fewer copies, no machine could fail.
+constexpr size_t kLeastReplicas = 3;
+
+/// The members that take streams, best first: for decoding `stream`, and then for holding further copies of
+/// it.
+std::vector<NodeId> rank_members(const StreamRecord& stream, const PlanContext& context,
+                                 const CatalogEdit& edit) {
+  struct Load {
+    size_t decoding_same_model = 0;  ///< Models differ in cost a hundredfold, so each is spread by itself.
+    size_t decoding = 0;
+    size_t holding = 0;
+  };
+  std::map<NodeId, Load> loads;
+  const auto count = [&](const StreamRecord& other) {
+    Load& decoder = loads[other.replicas.front()];
+    ++decoder.decoding;
+    decoder.decoding_same_model += other.model_id == stream.model_id;
+    if (context.cluster.replicas == 0) return;
+    for (const NodeId id : other.replicas) ++loads[id].holding;
+  };
+  std::ranges::for_each(edit.catalog().streams | std::views::values, count);
+  std::ranges::for_each(edit.created(), count);
+
+  std::vector<NodeId> ranked;
+  for (const auto& [id, member] : edit.catalog().members) {
+    if (!member.draining) ranked.push_back(id);
+  }
+  // Nodes that place streams at the same moment see the same loads, so ties are broken by the stream's name.
+  const auto lot = [&](NodeId id) { return checksum(bytes_of(stream.name), id); };
+  std::ranges::sort(ranked, {}, [&](NodeId id) {
+    return std::tuple(context.silent.contains(id), loads[id].decoding_same_model, loads[id].decoding,
+                      lot(id));
+  });
+  std::ranges::sort(ranked | std::views::drop(1), {}, [&](NodeId id) {
+    return std::tuple(context.silent.contains(id), loads[id].holding, lot(id));
+  });
+  return ranked;
+}
+
+struct ChangePlanner {
+  const PlanContext& context;
+  CatalogEdit& edit;
+  const Catalog& catalog = edit.catalog();
+
+  User user(const std::string& name) const {
+    check_name("user's name", name);
+    const auto found = catalog.users.find(name);
+    return found != catalog.users.end() ? found->second : User{.name = name};
+  }
+
+  Member member(NodeId id) const {
+    if (!catalog.members.contains(id)) throw Error("the cluster has no node {}", id);
+    return catalog.members.at(id);
+  }
+
+  void set_draining(NodeId id) const {
+    Member leaving = member(id);
+    leaving.draining = true;
+    edit.put(leaving);
+  }
+
+  /// Leaves alone a stream that is already moving. The operator's command repeats its change until none is.
+  void place(StreamRecord stream, std::vector<NodeId> replicas) const {
+    if (replicas == stream.replicas || !stream.moving_to.empty()) return;
+    stream.moving_to = std::move(replicas);
+    edit.put(stream);
+  }
+
+  void operator()(const NoChange&) const {}
+
+  void operator()(const AddUser& change) const {
+    User added = user(change.name);
+    added.key_id = change.key_id;
+    added.revoked = false;
+    edit.put(added);
+  }
+
+  void operator()(const LimitUser& change) const {
+    User limited = user(change.name);
+    Bounds& bounds = limited.limits.bounds;
+    bounds.undecoded_bytes = change.undecoded_bytes.value_or(bounds.undecoded_bytes);
+    bounds.unread_bytes = change.unread_bytes.value_or(bounds.unread_bytes);
+    limited.limits.streams = change.streams.value_or(limited.limits.streams);
+    edit.put(limited);
+  }
+
+  void operator()(const RevokeUser& change) const {
+    User revoked = user(change.name);
+    if (revoked.key_id.empty()) throw Error("no certificate was ever issued to a user named {}", change.name);
+    revoked.revoked = true;
+    edit.put(revoked);
+  }
+
+  void operator()(const DeleteStream& change) const {
+    if (const StreamRecord* stream = catalog.stream(change.id)) edit.erase(*stream, change.acknowledged);
+  }
+
+  void operator()(const RegisterNode& change) const {
+    for (const auto& [id, other] : catalog.members) {
+      const bool same_id = id == change.member.id;
+      const bool same_address = other.address() == change.member.address();
+      if (same_id && same_address) return;
+      if (same_id || same_address) {
+        throw Error("node {} is already at {}; a new machine needs its own id and address", id,
+                    to_string(other.address()));
+      }
+    }
+    Member registered = change.member;
+    registered.draining = true;
+    edit.put(registered);
+  }
+
+  void operator()(const AdmitNode& change) const {
+    Member admitted = member(change.id);
+    admitted.draining = false;
+    edit.put(admitted);
+    if (change.replaces) set_draining(*change.replaces);
+    for (const auto& [id, stream] : catalog.streams) {
+      if (stream.is_on(change.id)) continue;
+      std::vector<NodeId> replicas = stream.replicas;
+      if (change.replaces) {
+        std::ranges::replace(replicas, *change.replaces, change.id);
+      } else if (context.cluster.replicas == 0) {
+        replicas.push_back(change.id);
+      }
+      place(stream, replicas);
+    }
+  }
+
+  void operator()(const DrainNode& change) const {
+    const size_t needed = std::max<size_t>(kLeastReplicas, context.cluster.replicas);
+    const size_t staying =
+        std::ranges::count_if(catalog.members | std::views::values,
+                              [&](const Member& other) { return !other.draining && other.id != change.id; });
+    if (!member(change.id).draining && staying < needed) {
+      throw Error("without node {} there would be {} nodes, but streams need {}; add or replace one instead",
+                  change.id, staying, needed);
+    }
+    set_draining(change.id);
+    for (const auto& [id, stream] : catalog.streams) {
+      if (!stream.is_on(change.id) || edit.full()) continue;
+      std::vector<NodeId> spares = rank_members(stream, context, edit);
+      std::erase_if(spares, [&stream = stream](NodeId node) { return stream.is_on(node); });
+      std::erase(spares, change.id);
+      std::vector<NodeId> replicas = stream.replicas;
+      if (spares.empty()) {
+        std::erase(replicas, change.id);
+      } else {
+        // Loads don't change within one transaction, so its streams take turns among the spares that answer.
+        const size_t answering =
+            std::ranges::count_if(spares, [&](NodeId node) { return !context.silent.contains(node); });
+        std::ranges::replace(replicas, change.id,
+                             spares[edit.writes_wanted() % std::max<size_t>(answering, 1)]);
+      }
+      place(stream, replicas);
+    }
+  }
+
+  void operator()(const RemoveNode& change) const {
+    if (!catalog.members.contains(change.id)) return;
+    const auto held = [&](const StreamRecord& stream) { return stream.is_on(change.id); };
+    if (!member(change.id).draining || std::ranges::any_of(catalog.streams | std::views::values, held)) {
+      throw Error("node {} must be drained before it is removed", change.id);
+    }
+    edit.erase(member(change.id));
+  }
+};
+
+}  // namespace
+
+void plan_creation(const StreamRecord& wanted, const PlanContext& context, CatalogEdit& edit) {
+  const Catalog& catalog = edit.catalog();
+  if (const StreamRecord* existing = catalog.stream(wanted.user, wanted.name)) {
+    const auto differs = [&](std::string_view what) {
+      return Error("stream {} of {} exists with another {}; delete it, or choose another name", wanted.name,
+                   wanted.user, what);
+    };
+    if (existing->model_id != wanted.model_id) throw differs("model");
+    if (existing->rule != wanted.rule) throw differs("rule");
+    if (existing->rule_version != wanted.rule_version) {
+      throw differs(
+          fmt::format("version of its rule ({}, not {})", existing->rule_version, wanted.rule_version));
+    }
+    return;
+  }
+  check_name("user's name", wanted.user);
+  check_name("stream's name", wanted.name);
+  check_name("model's id", wanted.model_id);
+  const size_t allowed = catalog.limits_of(wanted.user, context.cluster.limits.user).streams;
+  const size_t held =
+      std::ranges::count(catalog.streams | std::views::values, wanted.user, &StreamRecord::user);
+  if (held >= allowed) {
+    throw Error("user {} has reached the limit of {} streams; delete some, or have the limit raised",
+                wanted.user, allowed);
+  }
+  // The streams already in this edit may use up the rest, but only if it commits.
+  if (held + std::ranges::count(edit.created(), wanted.user, &StreamRecord::user) >= allowed) {
+    edit.defer();
+    return;
+  }
+  StreamRecord stream = wanted;
+  stream.moving_to.clear();
+  stream.replicas = rank_members(stream, context, edit);
+  if (const size_t copies = context.cluster.replicas; copies != 0 && stream.replicas.size() > copies) {
+    stream.replicas.resize(copies);
+  }
+  edit.create(std::move(stream));
+}
+
+void plan_end_of_move(StreamId id, uint64_t placement, CatalogEdit& edit) {
+  const StreamRecord* moving = edit.catalog().stream(id);
+  if (moving == nullptr || moving->placement != placement || moving->moving_to.empty()) return;
+  StreamRecord moved = *moving;
+  moved.replicas = std::exchange(moved.moving_to, {});
+  edit.put(moved);
+}
+
+void plan_change(const CatalogChange& change, const PlanContext& context, CatalogEdit& edit) {
+  std::visit(ChangePlanner{context, edit}, change);
+}
+
+}  // namespace seamgrid

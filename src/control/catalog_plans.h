@@ -1,0 +1,21 @@
+#pragma once
+
+// What each request does to the catalog. A plan asks for the writes that are still missing, and so for none
+// once its request has taken effect: that makes every retry harmless. It throws `Error` to refuse.
+
+#include "control/catalog_edit.h"
+#include "control/control_messages.h"
+
+namespace seamgrid {
+
+struct PlanContext {
+  const ClusterFile& cluster;
+  /// Nodes that lately didn't answer. They are the last choice for a replica.
+  std::set<NodeId> silent;
+};
+
+void plan_creation(const StreamRecord& wanted, const PlanContext& context, CatalogEdit& edit);
+void plan_end_of_move(StreamId id, uint64_t placement, CatalogEdit& edit);
+void plan_change(const CatalogChange& change, const PlanContext& context, CatalogEdit& edit);
+
+}  // namespace seamgrid

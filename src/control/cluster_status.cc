@@ -1,0 +1,134 @@
+#include "control/cluster_status.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace seamgrid {
+namespace {
+
+void merge(const StreamReport& replica, StreamReport& total) {
+  total.acknowledged = std::max(total.acknowledged, replica.acknowledged);
+  total.delivered = std::max(total.delivered, replica.delivered);
+  total.confirmed = std::max(total.confirmed, replica.confirmed);
+  total.unread_bytes = std::max(total.unread_bytes, replica.unread_bytes);
+  total.refusals = std::max(total.refusals, replica.refusals);
+  total.lag_ms = std::max(total.lag_ms, replica.lag_ms);
+  total.closed = total.closed || replica.closed;
+}
+
+/// Whether the node has heard of every stream that the newest catalog has moved to it.
+bool knows_its_placements(NodeId id, const Catalog& own, const Catalog& newest) {
+  return std::ranges::all_of(newest.streams | std::views::values, [&](const StreamRecord& stream) {
+    const StreamRecord* known = own.stream(stream.id);
+    return stream.placement == stream.id || !stream.is_on(id) ||
+           (known && known->placement == stream.placement);
+  });
+}
+
+}  // namespace
+
+std::string_view state_name(NodeState state) {
+  constexpr std::array kNames{"serving", "catching_up", "no_quorum", "failing", "draining", "unreachable"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+NodeState ClusterStatus::state(NodeId id) const {
+  const std::optional<NodeStatus>& node = nodes.at(id).reply;
+  if (!node) return NodeState::kUnreachable;
+  if (!node->report.trouble.empty()) return NodeState::kFailing;
+  if (node->etcd.lost_quorum) return NodeState::kNoQuorum;
+  if (!node->settled || node->report.streams_catching_up != 0 ||
+      !knows_its_placements(id, node->catalog, catalog)) {
+    return NodeState::kCatchingUp;
+  }
+  return catalog.members.at(id).draining ? NodeState::kDraining : NodeState::kServing;
+}
+
+bool ClusterStatus::healthy(NodeId id) const {
+  const NodeState found = state(id);
+  return found == NodeState::kServing || found == NodeState::kDraining;
+}
+
+std::string ClusterStatus::why_needed(NodeId id) const {
+  std::set<NodeId> left;
+  size_t voters_left = 0;
+  for (const auto& [other, answer] : nodes) {
+    if (other == id || !healthy(other)) continue;
+    left.insert(other);
+    voters_left += answer.reply->etcd.serving;
+  }
+  if (const size_t voters = std::min(nodes.size(), kMaxVoters); voters_left < majority_of(voters)) {
+    return fmt::format("only {} of the catalog's {} voters would be left healthy", voters_left, voters);
+  }
+  std::set<std::vector<NodeId>> groups;
+  for (const auto& [stream_id, stream] : catalog.streams) {
+    groups.insert(stream.replicas);
+    if (!stream.moving_to.empty()) groups.insert(stream.moving_to);
+  }
+  for (const std::vector<NodeId>& group : groups) {
+    const size_t copies = std::ranges::count_if(group, [&](NodeId node) { return left.contains(node); });
+    if (copies < majority_of(group.size())) {
+      return fmt::format("only {} of a stream's {} replicas would be left healthy", copies, group.size());
+    }
+  }
+  return {};
+}
+
+std::vector<StreamStatus> ClusterStatus::streams() const {
+  std::map<StreamId, StreamReport> totals;
+  for (const auto& [id, answer] : nodes) {
+    if (!answer.reply) continue;
+    for (const StreamReport& report : answer.reply->report.streams) merge(report, totals[report.id]);
+  }
+  std::vector<StreamStatus> result;
+  result.reserve(catalog.streams.size());
+  for (const auto& [id, record] : catalog.streams) result.push_back({record, totals[id]});
+  std::ranges::sort(result, {}, [](const StreamStatus& stream) {
+    return std::tie(stream.record.user, stream.record.name);
+  });
+  return result;
+}
+
+uint64_t ClusterStatus::acknowledged() const {
+  uint64_t total = catalog.deleted_rounds;
+  for (const StreamStatus& stream : streams()) total += stream.report.acknowledged;
+  return total;
+}
+
+ClusterStatus gather_status(const ClusterFile& cluster, const ControlClient& client, Duration timeout) {
+  ClusterStatus status{.catalog = {.members = cluster.members()}};
+  while (true) {
+    std::map<NodeId, Member> unasked = status.catalog.members;
+    std::erase_if(unasked, [&](const auto& member) { return status.nodes.contains(member.first); });
+    if (unasked.empty()) break;
+    for (auto& [id, answer] : client.ask_all<NodeStatus>(unasked, AskStatus{}, timeout)) {
+      if (answer.reply && answer.reply->catalog.revision > status.catalog.revision) {
+        status.catalog = answer.reply->catalog;
+      }
+      status.nodes[id] = std::move(answer);
+    }
+  }
+  std::erase_if(status.nodes, [&](const auto& node) { return !status.catalog.members.contains(node.first); });
+  return status;
+}
+
+std::string describe_promise(const ClusterFile& cluster, const Catalog& catalog) {
+  const size_t holders = std::ranges::count(catalog.members | std::views::values, false, &Member::draining);
+  const size_t copies = cluster.replicas == 0 ? holders : cluster.replicas;
+  const size_t spare = copies - std::min(copies, majority_of(copies));
+  if (spare == 0) return "No node may fail: that takes at least three.";
+  std::string promise =
+      copies >= holders
+          ? fmt::format("Every stream is on all {} nodes, and survives the failure of any {}.", copies, spare)
+          : fmt::format(
+                "Each stream is on {} of the {} nodes, and survives the failure of any {} of its own {}, "
+                "not of any minority of the cluster.",
+                copies, holders, spare, copies);
+  if (catalog.members.size() > kMaxVoters) {
+    promise += fmt::format(" Opening a stream also needs {} of the catalog's {} voters.",
+                           majority_of(kMaxVoters), kMaxVoters);
+  }
+  return promise;
+}
+
+}  // namespace seamgrid

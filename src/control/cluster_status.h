@@ -1,0 +1,48 @@
+#pragma once
+
+#include "control/control_client.h"
+
+namespace seamgrid {
+
+enum class NodeState : uint8_t {
+  kServing,
+  kCatchingUp,  ///< It runs, but doesn't yet hold all that it should.
+  kNoQuorum,    ///< It runs, but can't reach a majority.
+  kFailing,     ///< It runs, but reports trouble.
+  kDraining,    ///< It is healthy, and takes no streams.
+  kUnreachable,
+};
+
+std::string_view state_name(NodeState state);
+
+/// A stream, from the reports of all its replicas.
+struct StreamStatus {
+  StreamRecord record;
+  StreamReport report;
+
+  uint64_t backlog() const { return report.acknowledged - std::min(report.delivered, report.acknowledged); }
+};
+
+/// What the nodes said at one moment.
+struct ClusterStatus {
+  /// The newest that any node gave. If none answered, it has only the cluster file's members.
+  Catalog catalog;
+  std::map<NodeId, Answer<NodeStatus>> nodes;  ///< One for each member.
+
+  NodeState state(NodeId id) const;
+  /// It answers, and is a full replica of every stream that it should hold.
+  bool healthy(NodeId id) const;
+  /// Why the cluster or some stream would lose its majority without this node. Empty if it can safely stop.
+  std::string why_needed(NodeId id) const;
+  std::vector<StreamStatus> streams() const;
+  /// Of all streams, the deleted included.
+  uint64_t acknowledged() const;
+};
+
+/// Asks every member at once, those that the cluster file doesn't know of included.
+ClusterStatus gather_status(const ClusterFile& cluster, const ControlClient& client, Duration timeout);
+
+/// Which failures the cluster survives, as a sentence.
+std::string describe_promise(const ClusterFile& cluster, const Catalog& catalog);
+
+}  // namespace seamgrid

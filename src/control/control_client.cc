@@ -1,0 +1,38 @@
+#include "control/control_client.h"
+
+namespace seamgrid {
+
+std::string ControlClient::post(const Member& node, const ControlRequest& request, Duration timeout) const {
+  HttpReply reply = HttpClient({node.host, node.control_port}, tls_)
+                        .post(fmt::format("/control/{}", kControlVersion),
+                              std::string(text_of(pack(request))), kControlContentType, timeout);
+  if (reply.status == kHttpRefused) throw Error("{}", reply.body);
+  if (reply.status != 200) throw Unavailable("node {}: {}", node.id, reply.body.substr(0, 300));
+  return std::move(reply.body);
+}
+
+Catalog ControlClient::change(const std::map<NodeId, Member>& nodes, const CatalogChange& change) const {
+  using std::chrono::seconds;
+  const Time deadline = Clock::now() + seconds(30);
+  while (true) {
+    std::string failure = "no node answers; is the cluster running?";
+    bool any_answers = false;
+    for (const auto& [id, standing] : ask_all<Standing>(nodes, AskStanding{}, seconds(1))) {
+      if (!standing.reply) {
+        if (!any_answers) failure = standing.failure;
+        continue;
+      }
+      any_answers = true;
+      try {
+        return ask<Catalog>(nodes.at(id), change, seconds(10));
+      } catch (const Unavailable& error) {
+        failure = error.what();
+      }
+      if (Clock::now() > deadline) break;
+    }
+    if (!any_answers || Clock::now() > deadline) throw Unavailable("can't reach the cluster: {}", failure);
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  }
+}
+
+}  // namespace seamgrid

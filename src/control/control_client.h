@@ -1,0 +1,64 @@
+#pragma once
+
+#include <future>
+
+#include "base/pack.h"
+#include "control/control_messages.h"
+#include "control/http.h"
+
+namespace seamgrid {
+
+// A control request is a POST of a packed `ControlRequest`. A reply that isn't 200 is the reason, as text.
+constexpr const char* kControlContentType = "application/x-seamgrid";
+constexpr int kHttpRefused = 400;
+constexpr int kHttpUnavailable = 503;
+
+/// One node's answer, or why there is none.
+template <class Reply>
+struct Answer {
+  std::optional<Reply> reply;
+  std::string failure;
+};
+
+/// Asks nodes on their control ports. Any number of threads may use it.
+class ControlClient {
+ public:
+  ControlClient(const ClusterFile& cluster, TlsIdentity tls) : cluster_(cluster.name), tls_(std::move(tls)) {}
+
+  /// Throws `Error` if the node refuses, and `Unavailable` if it is worth asking again or elsewhere.
+  template <class Reply, class Request>
+  Reply ask(const Member& node, const Request& request, Duration timeout) const {
+    return unpack<Reply>(bytes_of(post(node, {cluster_, request}, timeout)));
+  }
+
+  /// Asks them all at once.
+  template <class Reply, class Request>
+  std::map<NodeId, Answer<Reply>> ask_all(const std::map<NodeId, Member>& nodes, const Request& request,
+                                          Duration timeout) const {
+    std::map<NodeId, std::future<Reply>> pending;
+    for (const auto& node : nodes) {
+      pending[node.first] =
+          std::async(std::launch::async, [&] { return ask<Reply>(node.second, request, timeout); });
+    }
+    std::map<NodeId, Answer<Reply>> answers;
+    for (auto& [id, reply] : pending) {
+      try {
+        answers[id].reply = reply.get();
+      } catch (const Error& error) {
+        answers[id].failure = error.what();
+      }
+    }
+    return answers;
+  }
+
+  /// Tries the nodes in turn until one has made the change. Returns the catalog that results.
+  Catalog change(const std::map<NodeId, Member>& nodes, const CatalogChange& change) const;
+
+ private:
+  std::string post(const Member& node, const ControlRequest& request, Duration timeout) const;
+
+  std::string cluster_;
+  TlsIdentity tls_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,91 @@
+#pragma once
+
+// What is said on a node's control port. Variants and structs may only grow at their ends.
+
+#include <optional>
+#include <variant>
+
+#include "control/etcd/seat_rules.h"
+#include "control/node_report.h"
+
+namespace seamgrid {
+
+constexpr uint32_t kControlVersion = 1;
+
+struct AskStanding {
+  SG_FIELDS()
+};
+struct AskStatus {
+  SG_FIELDS()
+};
+
+/// Gives a user a new certificate, which ends the last one's validity.
+struct AddUser {
+  std::string name;
+  std::string key_id;
+  SG_FIELDS(name, key_id)
+};
+struct LimitUser {
+  std::string name;
+  std::optional<uint64_t> undecoded_bytes;
+  std::optional<uint64_t> unread_bytes;
+  std::optional<uint32_t> streams;
+  SG_FIELDS(name, undecoded_bytes, unread_bytes, streams)
+};
+struct RevokeUser {
+  std::string name;
+  SG_FIELDS(name)
+};
+struct DeleteStream {
+  StreamId id = 0;
+  uint64_t acknowledged = 0;
+  SG_FIELDS(id, acknowledged)
+};
+/// Makes a machine a member that holds no streams yet.
+struct RegisterNode {
+  Member member;
+  SG_FIELDS(member)
+};
+/// Lets a member hold streams: those of the node that it replaces, or else all if every node holds all.
+struct AdmitNode {
+  NodeId id = 0;
+  std::optional<NodeId> replaces;
+  SG_FIELDS(id, replaces)
+};
+struct DrainNode {
+  NodeId id = 0;
+  SG_FIELDS(id)
+};
+struct RemoveNode {
+  NodeId id = 0;
+  SG_FIELDS(id)
+};
+/// Changes nothing, and so reads the present catalog.
+struct NoChange {
+  SG_FIELDS()
+};
+
+/// Each can be repeated without harm. It is answered with the catalog that results.
+using CatalogChange = std::variant<NoChange, AddUser, LimitUser, RevokeUser, DeleteStream, RegisterNode,
+                                   AdmitNode, DrainNode, RemoveNode>;
+
+struct ControlRequest {
+  std::string cluster;  ///< The cluster's name.
+  std::variant<AskStanding, AskStatus, CatalogChange> body;
+  SG_FIELDS(cluster, body)
+};
+
+/// The answer to `AskStatus`. A user sees only their own streams in it.
+struct NodeStatus {
+  std::string version;
+  int pid = 0;
+  std::string data_dir;
+  Standing etcd;
+  /// It follows the catalog, and holds its seat in etcd or is rightly without one.
+  bool settled = false;
+  NodeReport report;
+  Catalog catalog;
+  SG_FIELDS(version, pid, data_dir, etcd, settled, report, catalog)
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,94 @@
+#include "control/control_plane.h"
+
+#include <gmock/gmock.h>
+
+#include "control/test_cluster.testing.h"
+
+namespace seamgrid {
+namespace {
+
+using Outcome = CatalogResult::Outcome;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+using testing::UnorderedElementsAre;
+
+CatalogResult erase(ControlTestCluster& cluster, NodeId node, StreamId id, uint64_t acknowledged) {
+  return cluster.call(node, [&](ControlPlane& plane, ControlPlane::Done done) {
+    plane.delete_stream(id, std::move(done), acknowledged);
+  });
+}
+
+TEST(ControlPlane, CreatesFindsAndDeletesOnce) {
+  ControlTestCluster cluster(3);
+  cluster.start_all();
+  ASSERT_TRUE(cluster.wait_until_running_nodes_are_healthy());
+  const StreamRecord first = cluster.create(0, "night").stream.value();
+  EXPECT_THAT(first.replicas, UnorderedElementsAre(0, 1, 2));
+  EXPECT_EQ(cluster.create(1, "night").stream, first);
+  EXPECT_NE(cluster.create(1, "night", "grace").stream->id, first.id);
+
+  const CatalogResult clash = cluster.call(2, [](ControlPlane& plane, ControlPlane::Done done) {
+    plane.create_stream({.user = "ada", .name = "night", .model_id = "other"}, std::move(done));
+  });
+  EXPECT_EQ(clash.outcome, Outcome::kRefused);
+  EXPECT_THAT(clash.reason, HasSubstr("another model"));
+  const auto find = [](ControlPlane& plane, ControlPlane::Done done) {
+    plane.find_stream("ada", "night", std::move(done));
+  };
+  EXPECT_EQ(cluster.call(2, find).stream, first);
+
+  EXPECT_EQ(erase(cluster, 1, first.id, 70).outcome, Outcome::kDone);
+  EXPECT_EQ(cluster.call(1, find).stream, std::nullopt);
+  const StreamRecord second = cluster.create(1, "night").stream.value();
+  EXPECT_GT(second.id, first.id);
+  EXPECT_EQ(erase(cluster, 2, first.id, 70).outcome, Outcome::kDone);  // A late retry.
+
+  const Catalog catalog = cluster.catalog(0);
+  EXPECT_TRUE(catalog.deleted(first.id));
+  EXPECT_EQ(*catalog.stream(second.id), second);
+  EXPECT_FALSE(catalog.deleted(second.id + 1000 * kStreamsPerTransaction));
+  EXPECT_EQ(cluster.status().acknowledged(), 70);
+}
+
+TEST(ControlPlane, OpensAThousandStreamsAtOnce) {
+  static constexpr size_t kStreams = 1000;
+  ControlTestCluster cluster(3);
+  cluster.start_all();
+  ASSERT_TRUE(cluster.wait_until_running_nodes_are_healthy());
+  std::array<std::future<CatalogResult>, 3> nodes;
+  for (NodeId id = 0; id < nodes.size(); ++id) {
+    // Every node is asked for every stream, so they race for the same names.
+    nodes[id] = std::async(std::launch::async, [&cluster, id] {
+      return cluster.call(id, [](ControlPlane& plane, const ControlPlane::Done& done) {
+        const auto left = std::make_shared<size_t>(kStreams);
+        for (size_t index = 0; index < kStreams; ++index) {
+          plane.create_stream({.user = "ada", .name = std::to_string(index), .model_id = "model"},
+                              [left, done, &plane](const CatalogResult& result) {
+                                EXPECT_TRUE(result.stream && plane.catalog().stream(result.stream->id));
+                                if (--*left == 0) done(result);
+                              });
+        }
+      });
+    });
+  }
+  for (auto& node : nodes) node.get();
+  const Catalog catalog = cluster.catalog(0);
+  EXPECT_EQ(catalog.streams.size(), kStreams);
+  EXPECT_EQ(cluster.catalog(2), catalog);
+  std::map<NodeId, size_t> decoded;
+  for (const auto& [id, stream] : catalog.streams) ++decoded[stream.replicas.front()];
+  for (NodeId id = 0; id < nodes.size(); ++id) EXPECT_NEAR(decoded[id], kStreams / 3.0, 10);
+}
+
+TEST(ControlPlane, RefusesAnotherNodesDirectory) {
+  ControlTestCluster cluster(1);
+  cluster.start_all();
+  ASSERT_TRUE(cluster.create(0, "night").stream);
+  EXPECT_THAT([&] { cluster.start(0); }, ThrowsMessage<Error>(HasSubstr("another node is using")));
+  cluster.stop(0);
+  cluster.file.name = "another";
+  EXPECT_THAT([&] { cluster.start(0); }, ThrowsMessage<Error>(HasSubstr("belongs to node 0 of cluster")));
+}
+
+}  // namespace
+}  // namespace seamgrid

@@ -1,0 +1,66 @@
+#include "control/control_service.h"
+
+#include <httplib.h>
+
+namespace seamgrid {
+namespace {
+
+void hide_others(const Caller& caller, Catalog& catalog) {
+  std::erase_if(catalog.users, [&](const auto& user) { return !caller.may_touch(user.first); });
+  std::erase_if(catalog.streams, [&](const auto& stream) { return !caller.may_touch(stream.second.user); });
+  if (caller.role == Caller::Role::kUser) catalog.deleted_rounds = 0;
+}
+
+}  // namespace
+
+ControlService::ControlService(const ClusterFile& cluster, NodeId self, Backend backend)
+    : cluster_(cluster.name),
+      backend_(std::move(backend)),
+      server_(
+          {cluster.node(self).listen_host(), cluster.node(self).control_port}, node_identity(cluster, self),
+          [this](httplib::Server& server) {
+            server.Post("/control/([0-9]{1,9})", [this](const auto& request, httplib::Response& response) {
+              try {
+                response.set_content(std::string(text_of(answer(request))), kControlContentType);
+              } catch (const Error& error) {
+                response.status = dynamic_cast<const Unavailable*>(&error) ? kHttpUnavailable : kHttpRefused;
+                response.set_content(error.what(), "text/plain");
+              }
+            });
+          }) {}
+
+Bytes ControlService::answer(const httplib::Request& http) const {
+  if (http.matches[1] != std::to_string(kControlVersion)) {
+    throw Error("the request has control version {}, but this node speaks version {}", http.matches[1].str(),
+                kControlVersion);
+  }
+  // A web page can't send this type to another site, so a browser on the same machine can't be made to.
+  if (http.get_header_value("Content-Type") != kControlContentType) {
+    throw Error("a control request must have the type {}", kControlContentType);
+  }
+  const Caller caller = backend_.identify(peer_name(http));
+  const auto request = unpack<ControlRequest>(bytes_of(http.body));
+  if (request.cluster != cluster_) throw Unavailable("it belongs to cluster \"{}\"", cluster_);
+
+  if (std::holds_alternative<AskStanding>(request.body)) return pack(backend_.standing());
+  if (const auto* wanted = std::get_if<CatalogChange>(&request.body)) return pack(change(caller, *wanted));
+  NodeStatus status = backend_.status();
+  hide_others(caller, status.catalog);
+  std::erase_if(status.report.streams,
+                [&](const StreamReport& stream) { return !status.catalog.streams.contains(stream.id); });
+  return pack(status);
+}
+
+Catalog ControlService::change(const Caller& caller, const CatalogChange& change) const {
+  if (caller.role == Caller::Role::kUser && !std::holds_alternative<NoChange>(change)) {
+    const auto* deletion = std::get_if<DeleteStream>(&change);
+    if (deletion == nullptr) throw Error("only the administrator may change users or machines");
+    Catalog own = this->change(caller, NoChange{});
+    if (!own.streams.contains(deletion->id)) return own;
+  }
+  Catalog catalog = backend_.change(change);
+  hide_others(caller, catalog);
+  return catalog;
+}
+
+}  // namespace seamgrid

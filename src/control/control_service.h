@@ -1,0 +1,30 @@
+#pragma once
+
+#include "control/control_client.h"
+#include "control/control_plane.h"
+
+namespace seamgrid {
+
+/// A node's control port: it checks who asks, and lets each see and do only what they may.
+class ControlService {
+ public:
+  /// Called on the service's threads. They may block, and throw `Error` or `Unavailable`.
+  struct Backend {
+    std::function<Caller(const std::string& peer_name)> identify;
+    std::function<Standing()> standing;
+    std::function<NodeStatus()> status;
+    std::function<Catalog(const CatalogChange&)> change;
+  };
+
+  ControlService(const ClusterFile& cluster, NodeId self, Backend backend);
+
+ private:
+  Bytes answer(const httplib::Request& http) const;
+  Catalog change(const Caller& caller, const CatalogChange& change) const;
+
+  const std::string cluster_;
+  const Backend backend_;
+  HttpServer server_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,84 @@
+#include "control/http.h"
+
+#include <httplib.h>
+
+#include <csignal>
+
+namespace seamgrid {
+
+HttpClient::HttpClient(const Address& server, const TlsIdentity& tls) : server_(server) {
+  static std::once_flag once;
+  std::call_once(once, [] { std::signal(SIGPIPE, SIG_IGN); });  // httplib writes without MSG_NOSIGNAL.
+  if (tls.enabled()) {
+    auto client = std::make_unique<httplib::SSLClient>(server.host, server.port);
+    tls.configure(*client->ssl_context());
+    client->set_ca_cert_path(tls.servers_authority);  // Or it would trust the system's authorities too.
+    client_ = std::move(client);
+  } else {
+    client_ = std::make_unique<httplib::ClientImpl>(server.host, server.port);
+  }
+  client_->set_keep_alive(true);
+  client_->set_tcp_nodelay(true);
+}
+
+HttpClient::~HttpClient() = default;
+
+HttpReply HttpClient::post(const std::string& path, const std::string& body, const char* content_type,
+                           Duration timeout) {
+  client_->set_connection_timeout(timeout);
+  client_->set_write_timeout(timeout);
+  client_->set_read_timeout(timeout);
+  httplib::Result result = client_->Post(path, body, content_type);
+  if (!result) {
+    throw Unavailable("no answer from {} ({} error)", to_string(server_), httplib::to_string(result.error()));
+  }
+  return {result->status, std::move(result->body)};
+}
+
+HttpServer::HttpServer(const Address& address, const TlsIdentity& tls,
+                       const std::function<void(httplib::Server&)>& add_routes) {
+  constexpr size_t kThreads = 8;
+  constexpr size_t kMaxRequestBytes = 1 << 16;
+  if (tls.enabled()) {
+    server_ = std::make_unique<httplib::SSLServer>([&](SSL_CTX& context) {
+      tls.configure(context);
+      return true;
+    });
+  } else {
+    server_ = std::make_unique<httplib::Server>();
+  }
+  server_->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
+  server_->set_keep_alive_max_count(1);  // An idle connection would hold a thread.
+  server_->set_keep_alive_timeout(1);
+  server_->set_payload_max_length(kMaxRequestBytes);
+  server_->set_tcp_nodelay(true);
+  // httplib's own options would let two nodes share a port, and keep only five connections waiting.
+  const auto listener = std::make_shared<int>(-1);
+  server_->set_socket_options([listener](int socket) {
+    const int on = 1;
+    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+    *listener = socket;
+  });
+  add_routes(*server_);
+  if (!server_->bind_to_port(address.host, address.port) || listen(*listener, SOMAXCONN) != 0) {
+    throw Error("can't listen on {}: the port is taken, or the address isn't this machine's",
+                to_string(address));
+  }
+  thread_ = std::thread([this] { server_->listen_after_bind(); });
+  while (!server_->is_running()) std::this_thread::yield();  // Until then `stop` would do nothing.
+}
+
+HttpServer::~HttpServer() {
+  server_->stop();
+  thread_.join();
+}
+
+std::string peer_name(const httplib::Request& request) {
+  if (request.ssl == nullptr) return {};
+  std::array<char, ub_common_name + 1> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(SSL_get0_peer_certificate(request.ssl)), NID_commonName,
+                            name.data(), name.size());
+  return name.data();
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <thread>
+
+#include "base/clock.h"
+#include "base/error.h"
+#include "control/credentials.h"
+
+namespace httplib {
+class ClientImpl;
+class Server;
+struct Request;
+}  // namespace httplib
+
+namespace seamgrid {
+
+/// No answer came, so whatever was asked may or may not have been done.
+class Unavailable : public Error {
+ public:
+  using Error::Error;
+};
+
+struct HttpReply {
+  int status = 0;
+  std::string body;
+};
+
+/// One connection, kept open between requests. For one thread at a time.
+class HttpClient {
+ public:
+  HttpClient(const Address& server, const TlsIdentity& tls);
+  ~HttpClient();
+
+  /// Throws `Unavailable`. The timeout holds for each of connecting, writing and reading.
+  HttpReply post(const std::string& path, const std::string& body, const char* content_type,
+                 Duration timeout);
+
+ private:
+  Address server_;
+  std::unique_ptr<httplib::ClientImpl> client_;
+};
+
+/// Serves on threads of its own until it is destroyed.
+class HttpServer {
+ public:
+  /// Throws `Error` if the address can't be had.
+  HttpServer(const Address& address, const TlsIdentity& tls,
+             const std::function<void(httplib::Server&)>& add_routes);
+  ~HttpServer();
+
+ private:
+  std::unique_ptr<httplib::Server> server_;
+  std::thread thread_;
+};
+
+/// The common name in the client's verified certificate. Empty without TLS.
+std::string peer_name(const httplib::Request& request);
+
+}  // namespace seamgrid

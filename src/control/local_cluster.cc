@@ -1,0 +1,145 @@
+#include "control/local_cluster.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/parallel.h"
+#include "base/process.h"
+#include "base/random_name.h"
+#include "control/cluster_status.h"
+#include "control/etcd/process.h"
+#include "control/free_ports.h"
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kDefaultNodes = 3;
+constexpr Duration kStartLimit = 120s;
+constexpr Duration kStopLimit = 10s;
+
+/// Keeps two commands from starting the same cluster at once.
+Fd take_turn(const Path& directory) {
+  Fd lock = open_file(directory, O_RDONLY | O_DIRECTORY);
+  if (flock(lock.get(), LOCK_EX) != 0) throw_errno("can't lock " + directory.string());
+  return lock;
+}
+
+/// Reaps the process if it is our child. A zombie of another parent's has ended too.
+bool has_ended(pid_t pid) {
+  if (const pid_t reaped = waitpid(pid, nullptr, WNOHANG); reaped >= 0) return reaped == pid;
+  std::error_code gone;
+  return std::filesystem::is_empty(fmt::format("/proc/{}/fd", pid), gone) || gone;
+}
+
+void signal_and_wait(std::vector<pid_t>& pids, int signal) {
+  for (const pid_t pid : pids) {
+    if (kill(pid, signal) != 0 && errno != ESRCH) throw_errno(fmt::format("can't stop process {}", pid));
+    kill(pid, SIGCONT);
+  }
+  for (const Time deadline = Clock::now() + kStopLimit; !pids.empty() && Clock::now() < deadline;) {
+    std::this_thread::sleep_for(10ms);
+    std::erase_if(pids, has_ended);
+  }
+}
+
+void stop_processes(std::vector<pid_t> pids) {
+  signal_and_wait(pids, SIGTERM);
+  signal_and_wait(pids, SIGKILL);
+  if (!pids.empty()) throw Error("process {} is still there after SIGKILL", pids.front());
+}
+
+}  // namespace
+
+LocalCluster::LocalCluster(const Path& directory)
+    : directory_(std::filesystem::weakly_canonical(std::filesystem::absolute(directory))) {}
+
+Path LocalCluster::data_dir(NodeId id) const { return directory_ / fmt::format("node{}", id); }
+Path LocalCluster::log(NodeId id) const { return directory_ / fmt::format("node{}.log", id); }
+
+std::vector<std::string> LocalCluster::command(NodeId id) const {
+  return {"node", "--cluster", cluster_file(), "--id", std::to_string(id)};
+}
+
+std::vector<pid_t> LocalCluster::pids(NodeId id) const { return find_processes(command(id)); }
+
+ClusterFile LocalCluster::read_or_create(const LocalClusterOptions& options) const {
+  if (!std::filesystem::exists(cluster_file())) {
+    const uint32_t nodes = options.nodes != 0 ? options.nodes : kDefaultNodes;
+    if (options.replicas > nodes)
+      throw Error("{} replicas need at least as many nodes, not {}", options.replicas, nodes);
+    write_cluster_file(
+        cluster_file(),
+        {.name = "local-" + random_name(), .nodes = free_local_members(nodes), .replicas = options.replicas});
+  }
+  ClusterFile cluster = read_cluster_file(cluster_file());
+  if (options.nodes != 0 && options.nodes != cluster.nodes.size()) {
+    throw Error(
+        "the cluster in {} has {} nodes, not {}; change it with `seamgrid machine`, or use another directory",
+        directory_.string(), cluster.nodes.size(), options.nodes);
+  }
+  if (options.replicas != 0 && options.replicas != cluster.replicas) {
+    throw Error("the cluster in {} wasn't made with {} replicas", directory_.string(), options.replicas);
+  }
+  for (const Member& member : cluster.nodes) {
+    if (!is_loopback(member.host)) {
+      throw Error("node {} is at {}, but `up` runs only local clusters; run `seamgrid node` on each machine",
+                  member.id, member.host);
+    }
+  }
+  return cluster;
+}
+
+void LocalCluster::up(const LocalClusterOptions& options) const {
+  find_etcd();
+  std::filesystem::create_directories(directory_);
+  const Fd turn = take_turn(directory_);
+  const ClusterFile cluster = read_or_create(options);
+  const ControlClient client(cluster, client_identity(cluster));
+  const size_t units =
+      options.units != 0 ? options.units : std::max<size_t>(1, usable_cores() / cluster.nodes.size());
+
+  std::map<NodeId, pid_t> started;
+  for (const Time deadline = Clock::now() + kStartLimit;; std::this_thread::sleep_for(50ms)) {
+    // Checked each time, since a node that was killed a moment ago may have looked alive at first.
+    for (const Member& member : cluster.nodes) {
+      if (started.contains(member.id) || !pids(member.id).empty()) continue;
+      std::vector<std::string> arguments = command(member.id);
+      arguments.insert(arguments.end(), {"--dir", data_dir(member.id), "--units", std::to_string(units)});
+      started[member.id] = spawn({.program = std::filesystem::canonical(options.program),
+                                  .arguments = arguments,
+                                  .log = log(member.id),
+                                  .dies_with_parent = !options.detached});
+    }
+    for (const auto& [id, pid] : started) {
+      if (has_ended(pid))
+        throw Error("node {} ended: {} (see {})", id, last_log_line(log(id)), log(id).string());
+    }
+    const ClusterStatus status = gather_status(cluster, client, 2s);
+    const auto waited_for = std::ranges::find_if(cluster.nodes, [&](const Member& node) {
+      return status.nodes.contains(node.id) && !status.healthy(node.id);
+    });
+    if (waited_for == cluster.nodes.end()) return;
+    if (const NodeId id = waited_for->id; Clock::now() > deadline) {
+      throw Error("node {} is still {} after {} s; the nodes were left running (see {})", id,
+                  state_name(status.state(id)), to_seconds(kStartLimit), log(id).string());
+    }
+  }
+}
+
+size_t LocalCluster::down() const {
+  // No pid file is trusted: only a process whose command line names this cluster's file is stopped.
+  const std::vector<pid_t> nodes = find_processes({"node", "--cluster", cluster_file()});
+  if (nodes.empty() && !std::filesystem::exists(cluster_file())) {
+    throw Error("there is no cluster in {}", directory_.string());
+  }
+  stop_processes(nodes);
+  return nodes.size();
+}
+
+}  // namespace seamgrid

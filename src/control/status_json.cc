@@ -1,0 +1,96 @@
+#include "control/status_json.h"
+
+namespace seamgrid {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json node_json(const ClusterStatus& status, const Member& member) {
+  const Answer<NodeStatus>& answer = status.nodes.at(member.id);
+  const NodeStatus node = answer.reply.value_or(NodeStatus{});
+  const auto if_known = [&](const auto& value) { return answer.reply ? Json(value) : Json(); };
+  const std::string why_needed = status.why_needed(member.id);
+  return {{"id", member.id},
+          {"state", state_name(status.state(member.id))},
+          {"problem", answer.reply ? node.report.trouble : answer.failure},
+          {"address", to_string(member.address())},
+          {"page_port", member.page_port},
+          {"version", if_known(node.version)},
+          {"pid", if_known(node.pid)},
+          {"unit_pids", node.report.unit_pids},
+          {"data_dir", if_known(node.data_dir)},
+          {"etcd_voter", node.etcd.serving},
+          {"safe_to_stop", why_needed.empty()},
+          {"needed_because", why_needed},
+          {"streams_catching_up", node.report.streams_catching_up},
+          {"journal_bytes", node.report.journal_bytes},
+          {"rounds_decoded", node.report.rounds_decoded},
+          {"refusals", node.report.refusals},
+          {"cpu_seconds", node.report.cpu_seconds}};
+}
+
+Json stream_json(const StreamStatus& stream) {
+  return {{"id", stream.record.id},
+          {"user", stream.record.user},
+          {"name", stream.record.name},
+          {"replicas", stream.record.replicas},
+          {"moving_to", stream.record.moving_to},
+          {"closed", stream.report.closed},
+          {"acknowledged", stream.report.acknowledged},
+          {"confirmed", stream.report.confirmed},
+          {"backlog", stream.backlog()},
+          {"unread_bytes", stream.report.unread_bytes},
+          {"lag_ms", stream.report.lag_ms},
+          {"refusals", stream.report.refusals}};
+}
+
+Json users_json(const ClusterFile& cluster, const Catalog& catalog,
+                const std::vector<StreamStatus>& streams) {
+  struct Totals {
+    uint64_t streams = 0, backlog = 0, unread_bytes = 0, refusals = 0;
+    double lag_ms = 0;
+  };
+  std::map<std::string, Totals> users;
+  for (const auto& [name, user] : catalog.users) users[name];
+  for (const StreamStatus& stream : streams) {
+    Totals& totals = users[stream.record.user];
+    ++totals.streams;
+    totals.backlog += stream.backlog();
+    totals.unread_bytes += stream.report.unread_bytes;
+    totals.refusals += stream.report.refusals;
+    totals.lag_ms = std::max(totals.lag_ms, stream.report.lag_ms);
+  }
+  Json result = Json::array();
+  for (const auto& [name, totals] : users) {
+    const UserLimits limits = catalog.limits_of(name, cluster.limits.user);
+    result.push_back({{"name", name},
+                      {"revoked", catalog.users.contains(name) && catalog.users.at(name).revoked},
+                      {"streams", totals.streams},
+                      {"backlog", totals.backlog},
+                      {"unread_bytes", totals.unread_bytes},
+                      {"lag_ms", totals.lag_ms},
+                      {"refusals", totals.refusals},
+                      {"max_streams", limits.streams},
+                      {"max_undecoded_bytes", limits.bounds.undecoded_bytes},
+                      {"max_unread_bytes", limits.bounds.unread_bytes}});
+  }
+  return result;
+}
+
+}  // namespace
+
+Json status_json(const ClusterFile& cluster, const ClusterStatus& status) {
+  const std::vector<StreamStatus> streams = status.streams();
+  Json result = {{"cluster", cluster.name},
+                 {"promise", describe_promise(cluster, status.catalog)},
+                 {"acknowledged", status.acknowledged()},
+                 {"nodes", Json::array()},
+                 {"users", users_json(cluster, status.catalog, streams)},
+                 {"streams", Json::array()}};
+  for (const auto& [id, member] : status.catalog.members)
+    result["nodes"].push_back(node_json(status, member));
+  for (const StreamStatus& stream : streams) result["streams"].push_back(stream_json(stream));
+  return result;
+}
+
+}  // namespace seamgrid

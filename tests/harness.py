@@ -1,0 +1,72 @@
+"""Runs the built program, and local clusters of it."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+ROOT = Path(__file__).resolve().parent.parent
+PROGRAM = Path(os.environ.get("SEAMGRID_PROGRAM", ROOT / "build" / "seamgrid"))
+
+
+def seamgrid(*arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:
+    """Runs one command. `options` go to `subprocess.run`."""
+    command = [str(word) for word in (PROGRAM, *arguments)]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=600, check=False, **options)
+    assert result.returncode == 0 or not check, f"{command} gave {result.returncode}: {result.stderr}"
+    return result
+
+
+def wait_until(condition: Callable[[], object], timeout_s: float = 120) -> None:
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        assert time.monotonic() < deadline, f"still false after {timeout_s} s"
+        time.sleep(0.1)
+
+
+def is_running(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/cmdline").read_bytes() != b""
+    except OSError:
+        return False
+
+
+class Cluster:
+    """A local cluster. Its nodes are numbered from 0."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.file = directory / "cluster.toml"
+
+    def up(self, *flags: object) -> None:
+        """Starts the nodes that aren't running, with two units each unless told otherwise."""
+        seamgrid("up", "--dir", self.directory, *flags, *([] if "--units" in flags else ["--units", 2]))
+
+    def down(self) -> None:
+        seamgrid("down", "--dir", self.directory)
+
+    def destroy(self) -> None:
+        """Stops the nodes and frees their disk space. Their logs stay."""
+        seamgrid("down", "--dir", self.directory, check=False)
+        for data_dir in self.directory.glob("node*/"):
+            shutil.rmtree(data_dir)
+
+    def run(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
+        """Runs a command that takes `--cluster`."""
+        return seamgrid(*arguments, "--cluster", self.file, check=check)
+
+    def status(self) -> Any:
+        return json.loads(self.run("status", "--json", check=False).stdout)
+
+    def node(self, node_id: int) -> Any:
+        return next(node for node in self.status()["nodes"] if node["id"] == node_id)
+
+    def kill(self, node_id: int) -> None:
+        pid = self.node(node_id)["pid"]
+        os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not is_running(pid))
