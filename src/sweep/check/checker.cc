@@ -1,0 +1,175 @@
+#include "sweep/check/checker.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "decode/reference.h"
+
+namespace seamgrid {
+namespace {
+
+constexpr size_t kLoggedFaults = 3;
+constexpr size_t kRecentLags = 4096;
+
+}  // namespace
+
+Checker::Checker(const StreamPlan& plan, Options options)
+    : plan_(plan),
+      options_(std::move(options)),
+      ledger_(plan, options_.run_start, options_.kept_rounds),
+      last_arrival_(options_.run_start),
+      mistakes_(observable_words(plan.device->model)) {}
+
+Findings Checker::examine(const CorrectionBatch& batch, Time arrived) {
+  thread_local RoundLists edges;
+  Findings findings = seamgrid::examine(plan_, ledger_, batch, arrived, edges);
+  if (findings.fault.empty() && !findings.segments.empty()) {
+    const Segment& last = findings.segments.back().segment;
+    if (!seal_expected_ &&
+        last != segment_at(plan_.device->model.windowing(), batch.extent.shot_length, last.begin)) {
+      findings.fault = "its window was cut short, though the shot was not sealed";
+    } else if (sample_wanted_.exchange(false)) {
+      sample(findings, edges);
+    }
+  }
+  return findings;
+}
+
+void Checker::sample(const Findings& findings, const RoundLists& edges) {
+  const uint64_t random = RoundRandom::mix(findings.arrived.time_since_epoch().count());
+  const auto& [segment, offset, lag] = findings.segments[Scaled(random, findings.segments.size()).choice];
+  SampledSegment sampled{findings.extent.at(offset), segment};
+  for (Round i = 0; i < segment.end - segment.begin; ++i) sampled.edges.add_round(edges[offset + i]);
+  const std::lock_guard lock(mutex_);
+  sampled_ = std::move(sampled);
+}
+
+bool Checker::compare_with_reference() {
+  std::unique_lock lock(mutex_);
+  const std::optional<SampledSegment> sampled = std::exchange(sampled_, std::nullopt);
+  if (!sampled) return false;
+  lock.unlock();
+
+  const Model& model = plan_.device->model;
+  const auto& [first, segment, edges] = *sampled;
+  const Round before = first.round - first_needed_round(model.windowing(), first);
+  const Extent needed{{first.round - before, first.shot, segment.begin - before},
+                      static_cast<uint32_t>(before + segment.window.end - segment.begin),
+                      segment.window.shot_length};
+  Sample sent;
+  Generator().generate(*plan_.device, plan_.key, needed, sent);
+  const std::optional<RoundLists> expected = reference_segment(
+      model, plan_.entry.rule, needed.shot_length, segment.begin, needed.first.round_in_shot, sent.defects);
+
+  lock.lock();
+  deliveries_.compared_with_reference += edges.rounds();
+  if (expected != edges) report_wrong(first.round, edges.rounds(), "its edges are not the reference's");
+  sample_wanted_ = true;
+  return true;
+}
+
+void Checker::accept(const Findings& findings) {
+  const Extent& extent = findings.extent;
+  const std::lock_guard lock(mutex_);
+  const Round awaited = deliveries_.position.round;
+  const bool in_order = extent.first == deliveries_.position;
+  // A seal that comes by itself adds nothing. One that nobody asked for puts the next batch out of order.
+  if (extent.rounds == 0 && extent.first.round == awaited) return;
+  std::string fault = findings.fault;
+  if (!in_order) {
+    fault = fmt::format("round {} was next", awaited);
+  } else if (fault.empty() && !spoilt_ && findings.carried_in != carried_) {
+    fault = "the edges carried into it are not those that came before";
+  }
+  if (!fault.empty()) report_wrong(extent.first.round, std::max(extent.rounds, 1U), fault);
+  if (extent.first.round < awaited || findings.due.empty()) return;
+
+  deliveries_.delivered += extent.rounds;
+  deliveries_.defects += findings.defects;
+  deliveries_.multi_unit_defects += findings.multi_unit_defects;
+  deliveries_.position = extent.end();
+  record_delays(findings);
+  if (fault.empty()) {
+    tally_shots(findings);
+  } else {
+    const uint64_t ended = extent.at(extent.rounds).shot - extent.first.shot;
+    deliveries_.tally += {.shots = ended, .discards = ended};
+    spoilt_ = deliveries_.position.round_in_shot != 0;
+    std::ranges::fill(mistakes_, 0);
+  }
+  carried_ = fault.empty() ? findings.carried_out : 0;
+  ledger_.forget_before(deliveries_.position.round);
+}
+
+void Checker::report_wrong(Round first, Round rounds, std::string_view fault) {
+  deliveries_.wrong += rounds;
+  if (++faults_ <= kLoggedFaults) {
+    spdlog::error("{}: the correction of rounds {} to {} is wrong: {}", options_.name, first,
+                  first + rounds - 1, fault);
+  }
+}
+
+void Checker::record_delays(const Findings& findings) {
+  for (const Time due : findings.due) delays_.age.add(findings.arrived - due);
+  for (const auto& [segment, offset, lag] : findings.segments) {
+    const Round rounds = segment.end - segment.begin;
+    delays_.lag.add(lag, rounds);
+    delays_.longest_gap = std::max(delays_.longest_gap, std::min(lag, findings.arrived - last_arrival_));
+    if (recent_lags_.size() < kRecentLags) {
+      recent_lags_.emplace_back(lag, rounds);
+    } else {
+      recent_lags_.back() = {std::max(lag, recent_lags_.back().first), recent_lags_.back().second + rounds};
+    }
+  }
+  last_arrival_ = findings.arrived;
+}
+
+void Checker::tally_shots(const Findings& findings) {
+  const Extent& extent = findings.extent;
+  const uint64_t ended = extent.at(extent.rounds).shot - extent.first.shot;
+  const auto add_mistakes = [&](uint64_t part) {
+    const size_t words = mistakes_.size();
+    for (size_t word = 0; word < words; ++word) mistakes_[word] ^= findings.mistakes[part * words + word];
+  };
+  Tally& tally = deliveries_.tally;
+  const uint64_t errors_before = tally.errors;
+  for (uint64_t part = 0; part < ended; ++part) {
+    add_mistakes(part);
+    ++tally.shots;
+    if (std::exchange(spoilt_, false)) {
+      ++tally.discards;
+    } else if (std::ranges::any_of(mistakes_, std::identity())) {
+      ++tally.errors;
+      if (failed_shots_.size() < options_.kept_failed_shots && plan_.shot_length != kEndless) {
+        failed_shots_.push_back(extent.first.shot + part);
+      }
+    }
+    std::ranges::fill(mistakes_, 0);
+  }
+  if (extent.at(extent.rounds).round_in_shot != 0) add_mistakes(ended);
+  if (ended > 0) tally.seconds = to_seconds(findings.arrived - options_.run_start) - plan_.entry.start_s;
+  plan_.point->errors += tally.errors - errors_before;
+}
+
+Deliveries Checker::deliveries() const {
+  const std::lock_guard lock(mutex_);
+  return deliveries_;
+}
+
+Delays Checker::delays() const {
+  const std::lock_guard lock(mutex_);
+  return delays_;
+}
+
+std::vector<std::pair<Duration, Round>> Checker::take_recent_lags() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(recent_lags_, {});
+}
+
+std::vector<uint64_t> Checker::failed_shots() const {
+  const std::lock_guard lock(mutex_);
+  return failed_shots_;
+}
+
+}  // namespace seamgrid

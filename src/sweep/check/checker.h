@@ -1,0 +1,94 @@
+#pragma once
+
+#include <atomic>
+
+#include "sweep/check/examine.h"
+#include "sweep/check/histogram.h"
+#include "sweep/check/tally.h"
+
+namespace seamgrid {
+
+/// What a consumer has seen of one stream. Counts are of rounds, unless they say otherwise.
+struct Deliveries {
+  Position position;  ///< After the last correction.
+  Tally tally;        ///< Of the shots before `position`.
+  Round delivered = 0;
+  Round wrong = 0;
+  Round compared_with_reference = 0;
+  uint64_t defects = 0;
+  uint64_t multi_unit_defects = 0;
+};
+
+/// How late a stream's corrections were, round by round.
+struct Delays {
+  Histogram lag;
+  Histogram age;
+  /// The longest that a correction was awaited with nothing arriving.
+  Duration longest_gap{};
+};
+
+/// Judges all corrections of one stream, and tallies its shots. Safe for any threads.
+class Checker {
+ public:
+  struct Options {
+    std::string name;  ///< For messages.
+    Time run_start;
+    Round kept_rounds = 1 << 20;   ///< For the `Ledger`.
+    size_t kept_failed_shots = 0;  ///< How many shots with logical errors to remember.
+  };
+
+  /// `plan` must outlive this.
+  Checker(const StreamPlan& plan, Options options);
+
+  /// Call before a batch is first offered.
+  void expect(SentBatch batch) { ledger_.add(std::move(batch)); }
+  /// Until this is called, no window may be cut short by a seal.
+  void expect_seal() { seal_expected_ = true; }
+  /// The costly part of checking, which may run for several batches at once.
+  Findings examine(const CorrectionBatch& batch, Time arrived);
+  /// The rest. Findings must come in the order that their batches did.
+  void accept(const Findings& findings);
+  /// Decodes a segment with the reference, and compares every edge. False if no segment is waiting. The one
+  /// that waits comes from the first batch to arrive after the last call.
+  bool compare_with_reference();
+
+  Deliveries deliveries() const;
+  Delays delays() const;
+  /// The lags since the last call, with the rounds of each.
+  std::vector<std::pair<Duration, Round>> take_recent_lags();
+  /// The numbers of the first shots with logical errors.
+  std::vector<uint64_t> failed_shots() const;
+
+ private:
+  struct SampledSegment {
+    Position first;
+    Segment segment;
+    RoundLists edges;
+  };
+
+  void sample(const Findings& findings, const RoundLists& edges);
+  void report_wrong(Round first, Round rounds, std::string_view fault);
+  void record_delays(const Findings& findings);
+  void tally_shots(const Findings& findings);
+
+  const StreamPlan& plan_;
+  const Options options_;
+  Ledger ledger_;
+  std::atomic<bool> seal_expected_{false};
+  std::atomic<bool> sample_wanted_{true};
+
+  mutable std::mutex mutex_;
+  Deliveries deliveries_;
+  Delays delays_;
+  Time last_arrival_;
+  std::vector<std::pair<Duration, Round>> recent_lags_;
+  std::optional<SampledSegment> sampled_;
+  std::vector<uint64_t> failed_shots_;
+  size_t faults_ = 0;
+  // Of the shot under way:
+  std::vector<uint64_t> mistakes_;
+  uint64_t carried_ = 0;
+  bool spoilt_ = false;  ///< One of its corrections was wrong or missing.
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,110 @@
+#include "sweep/check/examine.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "decode/syndrome_check.h"
+#include "rounds/codec.h"
+
+namespace seamgrid {
+namespace {
+
+/// Fingerprints of the detectors that one round's edges flip.
+struct Flipped {
+  uint64_t here = 0;
+  uint64_t next = 0;
+};
+
+Flipped flipped_by(const RoundKind& kind, std::span<const EdgeIndex> edges) {
+  Flipped flipped;
+  for (const EdgeIndex index : edges) {
+    if (index >= kind.edges.size()) throw Error("there is no edge {}", index);
+    const Edge& edge = kind.edges[index];
+    const uint64_t far_end = fingerprint(edge.to);
+    flipped.here ^= fingerprint(edge.from) ^ (far_end & -static_cast<uint64_t>(edge.far == Far::kSameRound));
+    flipped.next ^= far_end & -static_cast<uint64_t>(edge.far == Far::kNextRound);
+  }
+  return flipped;
+}
+
+/// A batch's own `depends_until` is that of its last segment, which would flatter the others.
+void time_segments(const Model& model, const CorrectionBatch& batch, const LedgerPage& page,
+                   Findings& findings) {
+  const Extent& extent = batch.extent;
+  const Round known =
+      std::clamp<Round>(batch.depends_until - extent.first.round, extent.rounds, page.due.size());
+  for (Round offset = 0; offset < extent.rounds;) {
+    const Round begin = extent.at(offset).round_in_shot;
+    const Segment segment =
+        cut_short(segment_at(model.windowing(), extent.shot_length, begin), begin + known - offset);
+    if (offset + segment.end - begin > extent.rounds) throw Error("it ends within a segment");
+    findings.segments.push_back(
+        {segment, offset, findings.arrived - page.due[offset + segment.window.end - begin - 1]});
+    offset += segment.end - begin;
+  }
+}
+
+void check_syndromes(const Model& model, const CorrectionBatch& batch, const Digest& sent,
+                     const RoundLists& edges, Findings& findings) {
+  const Round length = batch.extent.shot_length;
+  Round in_shot = batch.extent.first.round_in_shot;
+  if (in_shot > 0) findings.carried_in = flipped_by(model.kind(in_shot - 1, length), batch.carried_in).next;
+  uint64_t carried = findings.carried_in;
+  for (size_t round = 0; round < edges.rounds(); ++round) {
+    const Flipped flipped = flipped_by(model.kind(in_shot, length), edges[round]);
+    if ((flipped.here ^ carried) != sent.syndromes[round].fingerprint) {
+      throw Error("round {} doesn't cancel its syndrome", batch.extent.first.round + round);
+    }
+    carried = flipped.next;
+    if (++in_shot == length) in_shot = 0;
+  }
+  findings.carried_out = carried;
+}
+
+void find_mistakes(const Model& model, const Extent& extent, const Digest& sent, const RoundLists& edges,
+                   Findings& findings) {
+  const size_t words = observable_words(model);
+  for (Round offset = 0; offset < extent.rounds;) {
+    const Round in_shot = extent.at(offset).round_in_shot;
+    Round rounds = extent.rounds - offset;
+    if (extent.shot_length != kEndless) rounds = std::min(rounds, extent.shot_length - in_shot);
+    findings.mistakes.resize(findings.mistakes.size() + words);
+    const auto mistakes = std::span(findings.mistakes).last(words);
+    flip_observables(model, extent.shot_length, in_shot, RoundsView(edges).slice(offset, rounds), mistakes);
+    for (const Round end = offset + rounds; offset < end; ++offset) {
+      for (size_t word = 0; word < words; ++word) mistakes[word] ^= sent.observables[offset * words + word];
+    }
+  }
+}
+
+}  // namespace
+
+Findings examine(const StreamPlan& plan, const Ledger& ledger, const CorrectionBatch& batch, Time arrived,
+                 RoundLists& edges) {
+  const Model& model = plan.device->model;
+  const Extent& extent = batch.extent;
+  Findings findings{.extent = extent, .arrived = arrived};
+  edges.clear();
+  if (extent.rounds == 0) return findings;
+  try {
+    std::optional<LedgerPage> page = ledger.page(extent.first.round, extent.rounds, model.windowing().buffer);
+    if (!page) throw Error("no such rounds await corrections");
+    findings.due.assign(page->due.begin(), page->due.begin() + extent.rounds);
+    for (const Digest::Syndrome& syndrome : page->digest.syndromes) findings.defects += syndrome.defects;
+    findings.multi_unit_defects = std::min(batch.multi_unit_defects, findings.defects);
+    if (extent.first != page->first) throw Error("it names another shot than was sent");
+    if (extent.shot_length != page->shot_length && extent.shot_length != plan.shot_length) {
+      throw Error("it names a shot length of {}, which was not sent", extent.shot_length);
+    }
+    time_segments(model, batch, *page, findings);
+    if (batch.failed) throw Error("the cluster found no correction, though the errors drawn are one");
+    decode_rounds(batch.edges.view(), 0, extent.rounds, edges);
+    check_syndromes(model, batch, page->digest, edges, findings);
+    find_mistakes(model, extent, page->digest, edges, findings);
+  } catch (const Error& error) {
+    findings.fault = error.what();
+  }
+  return findings;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "sweep/check/checker.h"
+#include "sweep/run/workers.h"
+
+namespace seamgrid {
+
+/// Compares one segment of each stream in turn with the reference decoder, which is far too slow for all of
+/// them. It runs at a low priority, and rests as long as it works.
+class ReferenceSampler {
+ public:
+  /// How the sample is chosen, for reports.
+  static constexpr const char* kMethod = "one random segment of each stream in turn, for the whole run";
+
+  /// The checkers must outlive this.
+  explicit ReferenceSampler(std::vector<Checker*> checkers);
+
+  /// Stops, after a last turn through the streams of about `time`.
+  void finish(Duration time);
+  double cpu_seconds() const { return cpu_seconds_; }
+
+ private:
+  void take_turn();
+  bool compare(Checker& checker);
+
+  const std::vector<Checker*> checkers_;
+  std::atomic<size_t> next_{0};
+  std::atomic<double> cpu_seconds_{0};
+  Workers workers_;
+};
+
+/// What the calling thread, or the process, has used. `clock` is one of clock_gettime(2)'s CPU clocks.
+double cpu_seconds_of(clockid_t clock);
+
+}  // namespace seamgrid

@@ -1,0 +1,135 @@
+#include "sweep/noise/generator.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <map>
+#include <random>
+
+#include "model/fixtures.testing.h"
+
+namespace seamgrid {
+namespace {
+
+Sample generate(const Device& device, const Extent& extent, std::string_view key = "key") {
+  Sample sample;
+  Generator().generate(device, NoiseKey(key), extent, sample);
+  return sample;
+}
+
+/// Within five standard deviations.
+void expect_chance(double count, double trials, double chance) {
+  EXPECT_NEAR(count, trials * chance, 5 * std::sqrt(trials * chance * (1 - chance)) + 1e-6);
+}
+
+/// An outcome has a bit for each detector of the shot, and bit 63 for the first observable.
+std::map<uint64_t, double> count_outcomes(const std::string& dem, uint32_t shots) {
+  const Device device(compile_noisy_model(dem, "test"));
+  const Round length = device.model.source_length();
+  const Sample sample = generate(device, {{}, static_cast<uint32_t>(shots * length), length});
+  std::map<uint64_t, double> counts;
+  for (Round start = 0; start < shots * length; start += length) {
+    uint64_t outcome = 0;
+    for (Round round = 0; round < length; ++round) {
+      const uint64_t first = device.model.first_detector(round, length);
+      for (const DetectorIndex defect : sample.defects[start + round])
+        outcome ^= uint64_t{1} << (first + defect);
+      outcome ^= sample.observables[start + round] << 63;
+    }
+    ++counts[outcome];
+  }
+  return counts;
+}
+
+TEST(Generator, DrawsWholeMechanismsWithTheirExactJointDistribution) {
+  constexpr uint64_t kObservable = uint64_t{1} << 63;
+  constexpr uint32_t kShots = 400000;
+  const std::vector<std::tuple<double, std::string, uint64_t>> mechanisms{
+      {0.2, "D0 D1 ^ D2 D3", 0b1111},   {0.2, "D1 D2", 0b110},   {0.01, "D0 D1 ^ D2 D3 ^ D4 D5", 0b111111},
+      {0.1, "D5 L0", 32 | kObservable}, {0.5, "D3 D4", 0b11000}, {0.9, "D0", 1},
+      {0.05, "L0", kObservable},        {1, "D6", 64},           {0, "D7", 128}};
+  std::string dem;
+  std::map<uint64_t, double> chances{{0, 1}};
+  for (const auto& [probability, targets, flips] : mechanisms) {
+    dem += fmt::format("error({}) {}\n", probability, targets);
+    for (const auto& [outcome, chance] : std::exchange(chances, {})) {
+      chances[outcome] += chance * (1 - probability);
+      chances[outcome ^ flips] += chance * probability;
+    }
+  }
+  std::map<uint64_t, double> counts = count_outcomes(dem, kShots);
+  for (const auto& [outcome, count] : counts) EXPECT_GT(chances[outcome], 0) << outcome;
+  for (const auto& [outcome, chance] : chances) expect_chance(counts[outcome], kShots, chance);
+}
+
+TEST(Generator, EveryDetectorFiresAsOftenAsTheModelSays) {
+  constexpr uint32_t kLength = 9;
+  constexpr uint32_t kShots = 30000;
+  const Device device(compile_noisy_model(surface_code_dem(), "test"));
+  const Sample sample = generate(device, {{}, kShots * kLength, kLength});
+  for (Round round = 0; round < kLength; ++round) {
+    const RoundKind& kind = device.model.kind(round, kLength);
+    std::vector<double> counts(kind.detectors);
+    for (Round shot = 0; shot < kShots; ++shot) {
+      for (const DetectorIndex defect : sample.defects[shot * kLength + round]) ++counts.at(defect);
+    }
+    for (size_t i = 0; i < counts.size(); ++i) expect_chance(counts[i], kShots, kind.defect_chances[i]);
+  }
+}
+
+TEST(Generator, RoundsAreTheSameHoweverTheyAreCutIntoBatches) {
+  std::vector<std::string> models{surface_code_dem({.distance = 9}), toric_code_dem(4, 9, 0.05)};
+  for (uint64_t seed = 0; seed < 200; ++seed) models.push_back(random_graph_dem(seed));
+  std::mt19937 random(1);
+  for (const std::string& dem : models) {
+    const Device device(compile_noisy_model(dem, "test"));
+    const Round length = device.model.allows_length(kEndless) ? kEndless : device.model.source_length();
+    const Extent all{{Round{1} << 40, 0, 0}, 2000, length};
+    Sample joined;
+    for (uint32_t offset = 0; offset < all.rounds;) {
+      const uint32_t rounds = std::min<uint32_t>(1 + random() % 20, all.rounds - offset);
+      const Sample part = generate(device, {all.at(offset), rounds, length});
+      for (size_t i = 0; i < rounds; ++i) joined.defects.add_round(part.defects[i]);
+      joined.observables.insert(joined.observables.end(), part.observables.begin(), part.observables.end());
+      offset += rounds;
+    }
+    const Sample whole = generate(device, all);
+    ASSERT_TRUE(joined.defects == whole.defects) << dem;
+    ASSERT_TRUE(joined.observables == whole.observables) << dem;
+  }
+}
+
+TEST(Generator, OtherKeysAndOtherRoundsGetOtherNoise) {
+  const Device device(compile_noisy_model(surface_code_dem(), "test"));
+  const RoundLists first = generate(device, {{}, 100, 100}).defects;
+  EXPECT_NE(first, generate(device, {{}, 100, 100}, "another key").defects);
+  EXPECT_NE(first, generate(device, {{Round{1} << 32, 1, 0}, 100, 100}).defects);
+}
+
+TEST(Generator, HandlesRoundsOfMoreThan65536Detectors) {
+  const Device device(compile_noisy_model("error(0.2) D3 D69999\nerror(1) D70000\n", "test"));
+  const Round length = device.model.source_length();
+  const Sample sample = generate(device, {{}, static_cast<uint32_t>(500 * length), length});
+  expect_chance((static_cast<double>(sample.defects.items.size()) - 500) / 2, 500, 0.2);
+}
+
+TEST(PoissonTable, HasTheRightMeanAndVariance) {
+  constexpr int kDraws = 200000;
+  for (const double mean : {0.0, 0.01, 3.7, 2500.0}) {
+    const PoissonTable table(mean);
+    RoundRandom random(NoiseKey("key"), 0);
+    double sum = 0;
+    double squares = 0;
+    for (int i = 0; i < kDraws; ++i) {
+      const double deviation = table.draw(random.next()) - mean;
+      sum += deviation;
+      squares += deviation * deviation;
+    }
+    EXPECT_NEAR(sum / kDraws, 0, 5 * std::sqrt(mean / kDraws));
+    EXPECT_NEAR(squares / kDraws, mean, 5 * std::sqrt((2 * mean * mean + mean) / kDraws));
+  }
+}
+
+}  // namespace
+}  // namespace seamgrid

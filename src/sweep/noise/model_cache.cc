@@ -1,0 +1,200 @@
+#include "sweep/noise/model_cache.h"
+
+#include <fcntl.h>
+#include <fmt/ranges.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/hash.h"
+#include "base/pack.h"
+#include "base/parallel.h"
+#include "sweep/python.h"
+
+namespace seamgrid {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Enough for Stim to fold the circuit's loop, so that the model serves every longer shot.
+constexpr Round kFoldedRounds = 7;
+constexpr uintmax_t kCacheBytes = uintmax_t{4} << 30;
+/// Stim and the compiler take about a third of this at distance 51.
+constexpr uint64_t kBytesPerBuild = uint64_t{3} << 29;
+
+struct StoredDevice {
+  Blob model;
+  std::vector<NoiseTable> noise;
+  SG_FIELDS(model, noise)
+};
+
+/// A checksum, then the `StoredDevice`. The file's name covers the format's version.
+Bytes stored_form(const Device& device) {
+  Bytes bytes(sizeof(uint64_t));
+  pack(StoredDevice{device.model.bytes(), device.noise}, bytes);
+  const uint64_t sum = checksum(ByteView(bytes).subspan(sizeof sum));
+  std::memcpy(bytes.data(), &sum, sizeof sum);
+  return bytes;
+}
+
+/// Nothing if the file is empty or damaged.
+std::optional<Device> read_device(const Path& file) {
+  const Bytes bytes = read_file(file);
+  uint64_t sum = 0;
+  if (bytes.size() < sizeof sum) return std::nullopt;
+  std::memcpy(&sum, bytes.data(), sizeof sum);
+  const ByteView body = ByteView(bytes).subspan(sizeof sum);
+  if (checksum(body) != sum) return std::nullopt;
+  auto stored = unpack<StoredDevice>(body);
+  return Device(Model(stored.model), std::move(stored.noise));
+}
+
+/// Removes the files that were used longest ago. Another process may be removing them too.
+void trim(const Path& directory) {
+  std::vector<std::tuple<fs::file_time_type, uintmax_t, Path>> files;
+  std::error_code gone;
+  for (const fs::directory_entry& file : fs::directory_iterator(directory)) {
+    const uintmax_t size = file.file_size(gone);
+    if (!gone && file.path().extension() == ".device")
+      files.emplace_back(file.last_write_time(gone), size, file);
+  }
+  std::ranges::sort(files, std::greater());
+  uintmax_t total = 0;
+  for (const auto& [used, size, path] : files) {
+    total += size;
+    if (total > kCacheBytes) fs::remove(path, gone);
+  }
+}
+
+std::vector<std::string> arguments_for(const ModularCircuit& circuit, Round rounds) {
+  return {fmt::format("--distance={}", circuit.distance),
+          "--modules",
+          fmt::to_string(circuit.columns),
+          fmt::to_string(circuit.rows),
+          fmt::format("--rounds={}", rounds),
+          fmt::format("--p_bulk={}", circuit.p_bulk),
+          fmt::format("--p_seam={}", circuit.p_seam),
+          fmt::format("--basis={}", circuit.basis)};
+}
+
+std::string error_model(std::vector<std::string> arguments, const std::string& name) {
+  arguments.emplace_back("--dem");
+  try {
+    return run_python("seamgrid.circuits", arguments);
+  } catch (const Error& error) {
+    throw Error("{}: {}", name, error.what());
+  }
+}
+
+}  // namespace
+
+Path ModelCache::default_directory() {
+  const char* cache = std::getenv("XDG_CACHE_HOME");
+  if (cache != nullptr && *cache != '\0') return Path(cache) / "seamgrid/models";
+  const char* home = std::getenv("HOME");
+  if (home == nullptr) throw Error("there is nowhere to keep compiled models; set HOME or XDG_CACHE_HOME");
+  return Path(home) / ".cache/seamgrid/models";
+}
+
+std::shared_ptr<const Device> ModelCache::load(const ModelSource& source) {
+  if (const auto* file = std::get_if<StimFile>(&source)) {
+    const Bytes content = read_file(file->path);
+    if (file->kind == StimFile::Kind::kCircuit) {
+      return from_stim({"--circuit=" + fs::absolute(file->path).string()}, file->path, content);
+    }
+    return once(content_id(content),
+                [&] { return Device(compile_noisy_model(text_of(content), file->path.native())); });
+  }
+  const auto& circuit = std::get<ModularCircuit>(source);
+  const std::string name = fmt::format("the circuit of distance {}, p_bulk {} and p_seam {}",
+                                       circuit.distance, circuit.p_bulk, circuit.p_seam);
+  if (circuit.shot_length == kEndless || circuit.shot_length >= kFoldedRounds) {
+    auto device = from_stim(arguments_for(circuit, kFoldedRounds), name);
+    if (device->model.allows_length(circuit.shot_length)) return device;
+    if (circuit.shot_length == kEndless) {
+      throw Error("{} can't be decoded in windows, so its shots can't be endless; set rounds_per_shot", name);
+    }
+  }
+  auto device = from_stim(arguments_for(circuit, circuit.shot_length), name);
+  if (!device->model.allows_length(circuit.shot_length)) {
+    throw Error("{} has {} rounds of detectors, not {}; give it some noise", name,
+                device->model.source_length(), circuit.shot_length);
+  }
+  return device;
+}
+
+std::vector<std::shared_ptr<const Device>> ModelCache::load_all(
+    const std::vector<ModelSource>& sources, const std::function<void(size_t)>& on_progress) {
+  // Sources that share a device go to one thread, so that no thread waits for another's.
+  std::map<ModelSource, std::vector<size_t>> sharing;
+  for (size_t i = 0; i < sources.size(); ++i) {
+    ModelSource shared = sources[i];
+    if (auto* circuit = std::get_if<ModularCircuit>(&shared)) circuit->shot_length = kEndless;
+    sharing[shared].push_back(i);
+  }
+  std::vector<const std::vector<size_t>*> largest_first;
+  for (auto group = sharing.rbegin(); group != sharing.rend(); ++group)
+    largest_first.push_back(&group->second);
+
+  std::vector<std::shared_ptr<const Device>> devices(sources.size());
+  std::mutex progress_mutex;
+  size_t done = 0;
+  const uint64_t memory = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
+  const size_t threads = std::clamp<size_t>(memory / kBytesPerBuild, 1, usable_cores());
+  parallel_for(largest_first.size(), threads, [&](size_t group) {
+    for (const size_t i : *largest_first[group]) devices[i] = load(sources[i]);
+    const std::lock_guard lock(progress_mutex);
+    done += largest_first[group]->size();
+    if (on_progress) on_progress(done);
+  });
+  return devices;
+}
+
+std::shared_ptr<const Device> ModelCache::from_stim(const std::vector<std::string>& arguments,
+                                                    const std::string& name, ByteView content) {
+  const std::string key =
+      content_id(bytes_of(fmt::format("{} {} {}", toolchain(), arguments, content_id(content))));
+  return once(key, [&] {
+    fs::create_directories(directory_);
+    const Path file = directory_ / (key + ".device");
+    const Fd held = open_file(file, O_RDWR | O_CREAT);
+    while (flock(held.get(), LOCK_EX) != 0) {
+      if (errno != EINTR) throw_errno("can't lock " + file.string());
+    }
+    futimens(held.get(), nullptr);
+    if (auto device = read_device(file)) return std::move(*device);
+    Device device(compile_noisy_model(error_model(arguments, name), "the error model of " + name));
+    if (ftruncate(held.get(), 0) != 0) throw_errno("can't write " + file.string());
+    write_all(held, stored_form(device), file);
+    trim(directory_);
+    return device;
+  });
+}
+
+std::shared_ptr<const Device> ModelCache::once(const std::string& key, const std::function<Device()>& make) {
+  std::unique_lock all(entries_mutex_);
+  Entry& entry = entries_[key];
+  all.unlock();
+  const std::lock_guard one(entry.mutex);
+  if (!entry.device) entry.device = std::make_shared<const Device>(make());
+  return entry.device;
+}
+
+/// Names the versions of Stim, the circuit, the compiler and the stored form, by what they make of one small
+/// circuit. No one has to remember to raise a number.
+const std::string& ModelCache::toolchain() {
+  const std::lock_guard lock(toolchain_mutex_);
+  if (toolchain_.empty()) {
+    const std::string dem = error_model(arguments_for({.distance = 5}, kFoldedRounds), "Stim");
+    const size_t version = dem.rfind(' ') + 1;
+    stim_version_ = dem.substr(version, dem.find('\n', version) - version);
+    const Device probe(compile_noisy_model(dem, "the probe circuit"));
+    toolchain_ = fmt::format("{} {} {}", SEAMGRID_VERSION, stim_version_, content_id(stored_form(probe)));
+  }
+  return toolchain_;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "sweep/noise/model_source.h"
+#include "sweep/noise/noise_table.h"
+
+namespace seamgrid {
+
+/// Turns circuits into devices, and keeps them on disk, since Stim takes seconds over a large circuit. Any
+/// number of threads and processes may share the directory, and it is safe to delete.
+class ModelCache {
+ public:
+  /// $XDG_CACHE_HOME/seamgrid/models, or that under ~/.cache.
+  static Path default_directory();
+
+  explicit ModelCache(Path directory = default_directory()) : directory_(std::move(directory)) {}
+
+  /// A device that allows the source's shot length. Sources that differ only in that length share one.
+  std::shared_ptr<const Device> load(const ModelSource& source);
+  /// The same for many sources, on as many cores as memory allows. `on_progress` gets the number done.
+  std::vector<std::shared_ptr<const Device>> load_all(const std::vector<ModelSource>& sources,
+                                                      const std::function<void(size_t)>& on_progress = {});
+
+  /// The version of Stim that made the models, or "" if none needed it.
+  const std::string& stim_version() const { return stim_version_; }
+
+ private:
+  struct Entry {
+    std::mutex mutex;
+    std::shared_ptr<const Device> device;
+  };
+
+  /// The device that `seamgrid.circuits` describes with these arguments. `content` is that of any file named.
+  std::shared_ptr<const Device> from_stim(const std::vector<std::string>& arguments, const std::string& name,
+                                          ByteView content = {});
+  std::shared_ptr<const Device> once(const std::string& key, const std::function<Device()>& make);
+  const std::string& toolchain();
+
+  Path directory_;
+  std::mutex toolchain_mutex_;
+  std::string toolchain_;
+  std::string stim_version_;
+  std::mutex entries_mutex_;
+  std::map<std::string, Entry> entries_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <compare>
+#include <variant>
+
+#include "base/file.h"
+#include "model/model.h"
+
+namespace seamgrid {
+
+/// The circuit of `seamgrid.circuits.modular_memory`.
+struct ModularCircuit {
+  uint32_t distance = 3;  ///< Of one module.
+  uint32_t columns = 2;
+  uint32_t rows = 1;
+  double p_bulk = 0.001;
+  double p_seam = 0.1;
+  char basis = 'Z';
+  Round shot_length = kEndless;
+  auto operator<=>(const ModularCircuit&) const = default;
+};
+
+/// A user's own model, which fixes the shot's length.
+struct StimFile {
+  enum class Kind : uint8_t { kCircuit, kDem };
+  Kind kind = Kind::kDem;
+  Path path;
+  auto operator<=>(const StimFile&) const = default;
+};
+
+using ModelSource = std::variant<ModularCircuit, StimFile>;
+
+}  // namespace seamgrid

@@ -1,0 +1,66 @@
+#include "sweep/python.h"
+
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "base/error.h"
+#include "base/file.h"
+
+namespace seamgrid {
+namespace {
+
+Path interpreter() {
+  if (const char* chosen = std::getenv("SEAMGRID_PYTHON")) return chosen;
+  Path checkout = std::filesystem::read_symlink("/proc/self/exe").parent_path();
+  while (checkout.has_relative_path() && !std::filesystem::exists(checkout / "python/seamgrid")) {
+    checkout = checkout.parent_path();
+  }
+  if (!checkout.has_relative_path()) {
+    throw Error("this program is outside its checkout; set SEAMGRID_PYTHON to a Python that has seamgrid");
+  }
+  return checkout / ".venv/bin/python";
+}
+
+std::string contents(const Fd& file) {
+  return std::string(text_of(read_file(fmt::format("/proc/self/fd/{}", file.get()))));
+}
+
+}  // namespace
+
+std::string run_python(const std::string& module, const std::vector<std::string>& arguments) {
+  std::vector<std::string> words{interpreter(), "-P", "-m", module};
+  words.insert(words.end(), arguments.begin(), arguments.end());
+  std::vector<char*> argv(words.size() + 1);
+  for (size_t i = 0; i < words.size(); ++i) argv[i] = words[i].data();
+
+  const Fd output(memfd_create("stdout", MFD_CLOEXEC));
+  const Fd complaints(memfd_create("stderr", MFD_CLOEXEC));
+  if (output.get() < 0 || complaints.get() < 0) throw_errno("can't make a file for Python's output");
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, complaints.get(), STDERR_FILENO);
+  pid_t child = 0;
+  const int failure = posix_spawnp(&child, argv[0], &actions, nullptr, argv.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (failure != 0) {
+    throw Error("can't run {}: {}. Run scripts/setup, or set SEAMGRID_PYTHON to a Python that has seamgrid",
+                words[0], std::strerror(failure));
+  }
+  int status = 0;
+  while (waitpid(child, &status, 0) < 0) {
+    if (errno != EINTR) throw_errno("can't wait for Python");
+  }
+  if (WIFSIGNALED(status)) throw Error("{} was ended by a signal: {}", module, strsignal(WTERMSIG(status)));
+  if (WEXITSTATUS(status) != 0) {
+    const std::string text = contents(complaints);
+    throw Error("{}", text.substr(0, text.find_last_not_of('\n') + 1));
+  }
+  return contents(output);
+}
+
+}  // namespace seamgrid

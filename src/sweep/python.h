@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace seamgrid {
+
+/// Runs a module of our Python package, and returns what it printed. Throws `Error` with what it complained
+/// of. The interpreter is $SEAMGRID_PYTHON, which an installed package sets, or else that of the checkout's
+/// .venv.
+std::string run_python(const std::string& module, const std::vector<std::string>& arguments);
+
+}  // namespace seamgrid

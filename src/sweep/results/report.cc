@@ -1,0 +1,169 @@
+#include "sweep/results/report.h"
+
+#include <algorithm>
+
+#include "sweep/check/reference_sampler.h"
+
+namespace seamgrid {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+double milliseconds(Duration duration) { return std::round(to_seconds(duration) * 1e6) / 1e3; }
+double ratio(double part, double whole) { return whole > 0 ? part / whole : 0; }
+
+Json quantiles(const Histogram& delays) {
+  return {{"p50", milliseconds(delays.quantile(0.5))},
+          {"p99", milliseconds(delays.quantile(0.99))},
+          {"p999", milliseconds(delays.quantile(0.999))},
+          {"max", milliseconds(delays.max())}};
+}
+
+/// Some streams together.
+struct Totals {
+  void add(const StreamOutcome& stream) {
+    ++streams;
+    offers.due += stream.offers.due;
+    offers.acknowledged += stream.offers.acknowledged;
+    offers.refused += stream.offers.refused;
+    offers.batches += stream.offers.batches;
+    offers.bytes += stream.offers.bytes;
+    offers.defects += stream.offers.defects;
+    deliveries.delivered += stream.deliveries.delivered;
+    deliveries.wrong += stream.deliveries.wrong;
+    deliveries.compared_with_reference += stream.deliveries.compared_with_reference;
+    deliveries.defects += stream.deliveries.defects;
+    deliveries.multi_unit_defects += stream.deliveries.multi_unit_defects;
+    missing += stream.missing();
+    streams_compared += stream.deliveries.compared_with_reference > 0;
+    delays.lag.add(stream.delays.lag);
+    delays.age.add(stream.delays.age);
+    delays.longest_gap = std::max(delays.longest_gap, stream.delays.longest_gap);
+    worst_lag_p99 = std::max(worst_lag_p99, stream.delays.lag.quantile(0.99));
+  }
+
+  Json json(double seconds) const {
+    return {{"streams", streams},
+            {"due", offers.due},
+            {"acknowledged", offers.acknowledged},
+            {"delivered", deliveries.delivered},
+            {"refused", offers.refused},
+            {"wrong", deliveries.wrong},
+            {"missing", missing},
+            {"defects", deliveries.defects},
+            {"rounds_per_s", ratio(deliveries.delivered, seconds)},
+            {"defects_per_s", ratio(deliveries.defects, seconds)},
+            {"lag_ms", quantiles(delays.lag)},
+            {"age_ms", quantiles(delays.age)},
+            {"worst_stream_lag_p99_ms", milliseconds(worst_lag_p99)},
+            {"longest_delivery_gap_ms", milliseconds(delays.longest_gap)},
+            {"multi_unit_share", ratio(deliveries.multi_unit_defects, deliveries.defects)}};
+  }
+
+  size_t streams = 0;
+  size_t streams_compared = 0;
+  Offers offers;
+  Deliveries deliveries;
+  Round missing = 0;
+  Delays delays;
+  Duration worst_lag_p99{};
+};
+
+Json stream_json(const NamedPlan& named, const StreamOutcome& stream) {
+  const auto* circuit = std::get_if<ModularCircuit>(&named.plan.entry.source);
+  return {{"user", named.name.user},
+          {"name", named.name.name},
+          {"strong_id", named.strong_id},
+          {"d", circuit != nullptr ? Json(circuit->distance) : Json()},
+          {"rate", named.plan.entry.rate ? Json(*named.plan.entry.rate) : Json()},
+          {"due", stream.offers.due},
+          {"delivered", stream.deliveries.delivered},
+          {"refused", stream.offers.refused},
+          {"defects", stream.deliveries.defects},
+          {"lag_ms", quantiles(stream.delays.lag)}};
+}
+
+Json timeline_json(const Timeline& timeline) {
+  Json json = Json::object();
+  for (const Timeline::Sample& sample : timeline.samples()) {
+    json["seconds"].push_back(std::round(sample.seconds * 1e3) / 1e3);
+    json["due"].push_back(sample.due);
+    json["delivered"].push_back(sample.delivered);
+    json["refused"].push_back(sample.refused);
+    json["lag_p50_ms"].push_back(milliseconds(sample.lag_p50));
+    json["lag_p99_ms"].push_back(milliseconds(sample.lag_p99));
+    json["lag_max_ms"].push_back(milliseconds(sample.lag_max));
+  }
+  return json;
+}
+
+Json points_json(const Tallies& tallies) {
+  std::vector<const SweepPoint*> points;
+  points.reserve(tallies.points.size());
+  for (const auto& [strong_id, point] : tallies.points) points.push_back(&point);
+  std::ranges::sort(points, {}, [](const SweepPoint* point) {
+    nlohmann::json order;
+    for (const char* key : {"user", "file", "modules", "basis", "p_seam", "p_bulk", "d", "rounds"}) {
+      order.push_back(point->metadata.value(key, nlohmann::json()));
+    }
+    order.push_back(point->rule);
+    return order;
+  });
+  Json json = Json::array();
+  for (const SweepPoint* point : points) {
+    const ErrorRate rate = error_rate(*point);
+    Json& row = json.emplace_back(point->metadata);
+    row.update({{"rule", point->rule},
+                {"strong_id", point->strong_id},
+                {"shots", point->tally.shots},
+                {"errors", point->tally.errors},
+                {"discards", point->tally.discards},
+                {"flag", flag_name(rate.flag)},
+                {"per_shot", rate.per_shot},
+                {"per_round", rate.per_round},
+                {"per_round_low", rate.low},
+                {"per_round_high", rate.high}});
+  }
+  return json;
+}
+
+}  // namespace
+
+Json make_report(const std::vector<NamedPlan>& plans, const RunOutcome& outcome, const Tallies& tallies) {
+  Totals all;
+  std::map<std::string, Totals> users;
+  Json streams = Json::array();
+  Json failures = Json::array();
+  for (size_t i = 0; i < plans.size(); ++i) {
+    const StreamOutcome& stream = outcome.streams[i];
+    all.add(stream);
+    users[plans[i].name.user].add(stream);
+    streams.push_back(stream_json(plans[i], stream));
+    if (!stream.failure.empty()) failures.push_back(plans[i].name.name + ": " + stream.failure);
+  }
+  const auto defects = static_cast<double>(all.deliveries.defects);
+  Json report{{"version", 1}, {"seconds", outcome.clocked_seconds}, {"interrupted", outcome.interrupted}};
+  report.update(all.json(outcome.clocked_seconds));
+  report["backlog_slope"] = outcome.timeline.backlog_slope();
+  report["cpu_seconds"] = {{"servers", outcome.server_cpu_seconds}, {"clients", outcome.client_cpu_seconds}};
+  report["cpu_ns_per_defect"] = {{"servers", ratio(outcome.server_cpu_seconds * 1e9, defects)},
+                                 {"clients", ratio(outcome.client_cpu_seconds * 1e9, defects)}};
+  report["batches"] = all.offers.batches;
+  report["code_bits_per_defect"] = ratio(8.0 * all.offers.bytes, all.offers.defects);
+  report["reference_sample"] = {{"method", ReferenceSampler::kMethod},
+                                {"rounds", all.deliveries.compared_with_reference},
+                                {"streams", all.streams_compared},
+                                {"cpu_seconds", outcome.reference_cpu_seconds}};
+  report["failures"] = std::move(failures);
+  report["points"] = points_json(tallies);
+  for (const auto& [user, totals] : users) report["users"][user] = totals.json(outcome.clocked_seconds);
+  report["by_stream"] = std::move(streams);
+  report["timeline"] = timeline_json(outcome.timeline);
+  return report;
+}
+
+bool is_sound(const Json& report) {
+  return report.at("wrong") == 0 && report.at("missing") == 0 && report.at("failures").empty();
+}
+
+}  // namespace seamgrid

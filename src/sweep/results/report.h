@@ -1,0 +1,15 @@
+#pragma once
+
+#include "sweep/results/out_directory.h"
+#include "sweep/run/run.h"
+
+namespace seamgrid {
+
+/// The contents of report.json: what this run did, and the error rates of all runs together.
+nlohmann::ordered_json make_report(const std::vector<NamedPlan>& plans, const RunOutcome& outcome,
+                                   const Tallies& tallies);
+
+/// Whether a report shows every saved round corrected, and nothing wrong.
+bool is_sound(const nlohmann::ordered_json& report);
+
+}  // namespace seamgrid

@@ -1,0 +1,142 @@
+#include "sweep/run/agenda.h"
+
+#include <algorithm>
+
+#include "decode/schedule.h"
+
+namespace seamgrid {
+namespace {
+
+constexpr double kSmallBatchDefects = 16 << 10;
+constexpr double kLargestBatchDefects = 192 << 10;
+/// Keeps a batch of quiet rounds from taking long to make.
+constexpr Round kLargestBatchRounds = 8192;
+constexpr Duration kCorrectionsPoll = std::chrono::milliseconds(2);
+
+Round rounds_with(double defects, const Device& device) {
+  return std::clamp<Round>(defects / std::max(device.defects_per_round, 1.0), 1, kLargestBatchRounds);
+}
+
+Round tail_of(const Model& model) { return std::max(model.folding().tail, 1U); }
+
+}  // namespace
+
+Agenda::Agenda(const StreamPlan& plan, Time run_start, std::optional<Time> run_stop)
+    : plan_(plan),
+      model_(plan.device->model),
+      clock_(plan.clock(run_start)),
+      start_(run_start + from_seconds(plan.entry.start_s)),
+      run_stop_(run_stop.value_or(Time::max())),
+      small_batch_(rounds_with(kSmallBatchDefects, *plan.device)),
+      largest_batch_(rounds_with(kLargestBatchDefects, *plan.device)) {
+  if (plan.entry.stop_s) stream_stop_ = run_start + from_seconds(*plan.entry.stop_s);
+  if (start_ >= run_stop_) end_at(0);
+  if (clock_ && plan.entry.stop_s) finish_shot(clock_->due_by(stream_stop_));
+  if (clock_ && run_stop) end_at(clock_->due_by(*run_stop));
+}
+
+std::optional<Time> Agenda::next_due(Time now, Round delivered) const {
+  if (finished()) return std::nullopt;
+  const Round end = batch_end(now, delivered);
+  if (clock_) return std::min(clock_->due(end - 1), run_stop_);
+  return end > next_ ? start_ : now + kCorrectionsPoll;
+}
+
+std::optional<Extent> Agenda::claim(Time now, Round delivered) {
+  if (!clock_ && now >= stream_stop_) finish_shot(next_);
+  if (!clock_ && now >= run_stop_) end_at(next_);
+  if (next_due(now, delivered).value_or(Time::max()) > now) return std::nullopt;
+  const Round wanted = batch_end(now, delivered);
+  start_shots(wanted);
+  const Round end = std::min(wanted, end_);
+  if (end == next_) return std::nullopt;
+
+  Extent extent{.first = Extent{.shot_length = plan_.shot_length}.at(next_),
+                .rounds = static_cast<uint32_t>(end - next_),
+                .shot_length = plan_.shot_length};
+  if (plan_.shot_length == kEndless && end + tail_of(model_) > end_) {
+    extent.shot_length = end_;
+    length_declared_ = true;
+  }
+  extent.sealed = end == end_ && extent.at(extent.rounds).round_in_shot != 0;
+  next_ = end;
+  return extent;
+}
+
+void Agenda::stop(Time time) {
+  run_stop_ = std::min(run_stop_, time);
+  if (finished()) return;
+  const Round due = due_by(run_stop_);
+  const bool keeping_up = clock_ && clock_->due(next_) + 2 * kLongestWait >= run_stop_;
+  end_at(keeping_up ? due : next_);
+  abandoned_ = due - std::min(due, end_);
+}
+
+Round Agenda::due_by(Time now) const {
+  if (!clock_) return next_;
+  return std::max(next_, std::min(clock_->due_by(std::min(now, run_stop_)), end_ + abandoned_));
+}
+
+Round Agenda::window_end_after(Round round) const {
+  const Windowing& windowing = model_.windowing();
+  const Round in_shot = plan_.shot_length == kEndless ? round : round % plan_.shot_length;
+  const bool in_first = windowing.core == 0 || in_shot < windowing.buffer;
+  const Round begin = in_first ? 0 : (in_shot - windowing.buffer) / windowing.core * windowing.core;
+  return round - in_shot + segment_at(windowing, plan_.shot_length, begin).window.end;
+}
+
+Round Agenda::batch_end(Time now, Round delivered) const {
+  Round end = window_end_after(next_);
+  Round most = std::min(end_, next_ + largest_batch_);
+  Round gather_until = next_ + 4 * small_batch_;
+  if (clock_) {
+    const Round due = clock_->due_by(now);
+    most = std::min(most, std::max({next_ + 1, due, clock_->due_by(clock_->due(next_) + kLongestWait)}));
+    gather_until =
+        std::max(due, std::min(next_ + small_batch_, clock_->due_by(clock_->due(end - 1) + kLinger)));
+  } else if (plan_.entry.stop_rules.max_errors && !plan_.entry.consumer_stall && !length_declared_) {
+    most = std::clamp(delivered + allowed_ahead(delivered), next_, most);
+  }
+  while (window_end_after(end) <= std::min(gather_until, most)) end = window_end_after(end);
+  return std::min(end, most);
+}
+
+Round Agenda::allowed_ahead(Round delivered) const {
+  // Errors are known only as corrections come, so whatever is ahead of them overshoots `max_errors`.
+  constexpr Round kAtFirst = 1024;
+  return std::max({kAtFirst, delivered / 4, 4 * window_end_after(0)});
+}
+
+void Agenda::end_at(Round rounds) {
+  rounds = std::max(rounds, next_);
+  if (plan_.shot_length == kEndless && rounds > 0) {
+    if (length_declared_) return;
+    rounds = std::max(rounds, next_ + tail_of(model_));
+    while (!model_.allows_length(rounds)) ++rounds;
+  }
+  end_ = std::min(end_, rounds);
+}
+
+void Agenda::finish_shot(Round rounds) {
+  const Round length = std::max<Round>(plan_.shot_length, 1);
+  end_at((rounds + length - 1) / length * length);
+}
+
+void Agenda::start_shots(Round end) {
+  const Round length = plan_.shot_length;
+  const uint64_t wanted = (length == kEndless ? 1 : (end + length - 1) / length) - shots_started_;
+  if (wanted == 0) return;
+  const StopRules& rules = plan_.entry.stop_rules;
+  PointCounts& point = *plan_.point;
+  const uint64_t most =
+      point.errors < rules.max_errors.value_or(UINT64_MAX) ? rules.max_shots.value_or(UINT64_MAX) : 0;
+  uint64_t before = point.shots_started;
+  uint64_t granted = 0;
+  do {
+    granted = std::min(wanted, most - std::min(most, before));
+  } while (!point.shots_started.compare_exchange_weak(before, before + granted));
+  shots_started_ += granted;
+  if (granted < wanted) end_at(shots_started_ * length);
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+
+#include "rounds/batch.h"
+#include "sweep/run/stream_plan.h"
+
+namespace seamgrid {
+
+/// Decides which rounds of a stream go in each batch, when that is due, and where the stream ends. It is told
+/// the time.
+///
+/// No correction can be made before the last round of a window, so batches end there and go at once. Only
+/// windows too small to pay for a message wait for the next ones.
+class Agenda {
+ public:
+  /// How long a small window may wait for others.
+  static constexpr Duration kLinger = std::chrono::milliseconds(8);
+  /// How long any round may wait for the end of its window.
+  static constexpr Duration kLongestWait = std::chrono::milliseconds(250);
+
+  /// `plan` must outlive this. `run_stop` is when the run's clock will stop, if that is known.
+  Agenda(const StreamPlan& plan, Time run_start, std::optional<Time> run_stop);
+
+  /// When to `claim` next. Nothing once the stream has no more rounds.
+  std::optional<Time> next_due(Time now, Round delivered) const;
+  /// Takes the next batch, if one is due.
+  std::optional<Extent> claim(Time now, Round delivered);
+  /// Stops the clock. What has just fallen due still goes, but not a backlog.
+  void stop(Time time);
+
+  /// Rounds that the clock has called for. Without a clock, those claimed.
+  Round due_by(Time now) const;
+  bool finished() const { return next_ >= end_; }
+
+ private:
+  Round window_end_after(Round round) const;
+  /// Where a batch that is claimed at `now`, or as soon after as it is due, ends.
+  Round batch_end(Time now, Round delivered) const;
+  /// Rounds without a clock that may be ahead of their corrections.
+  Round allowed_ahead(Round delivered) const;
+  /// Ends the stream at `rounds` or sooner, but an endless shot goes on until its tail fits.
+  void end_at(Round rounds);
+  /// Ends the stream with the shot that is under way after `rounds`.
+  void finish_shot(Round rounds);
+  /// Ends the stream sooner if the stop rules don't allow the shots that start before `end`.
+  void start_shots(Round end);
+
+  const StreamPlan& plan_;
+  const Model& model_;
+  std::optional<RoundClock> clock_;
+  Time start_;
+  Time stream_stop_ = Time::max();
+  Time run_stop_ = Time::max();
+  Round small_batch_;  ///< In rounds, like the next.
+  Round largest_batch_;
+  Round next_ = 0;
+  Round end_ = UINT64_MAX;  ///< At least `next_`.
+  Round abandoned_ = 0;     ///< Rounds past `end_` that were due when the clock stopped.
+  bool length_declared_ = false;
+  uint64_t shots_started_ = 0;
+};
+
+}  // namespace seamgrid

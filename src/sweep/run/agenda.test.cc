@@ -1,0 +1,155 @@
+#include "sweep/run/agenda.h"
+
+#include <gtest/gtest.h>
+
+#include "sweep/run/fake_cluster.testing.h"
+
+namespace seamgrid {
+namespace {
+
+constexpr Time kStart{std::chrono::hours(1)};
+
+Time at(double seconds) { return kStart + from_seconds(seconds); }
+
+struct Claim {
+  Extent extent;
+  Time time;
+  Round end() const { return extent.first.round + extent.rounds; }
+};
+
+/// Claims each batch the moment it is due, up to `until`, and checks that a producer would take it.
+void follow(Agenda& agenda, const StreamPlan& plan, std::vector<Claim>& claims, Time until = Time::max()) {
+  for (Time now = claims.empty() ? kStart : claims.back().time; !agenda.finished();) {
+    const Round claimed = claims.empty() ? 0 : claims.back().end();
+    now = std::max(now, *agenda.next_due(now, claimed));
+    if (now > until) return;
+    if (const std::optional<Extent> extent = agenda.claim(now, claimed)) {
+      check_follows(plan.device->model, claims.empty() ? std::nullopt : std::optional(claims.back().extent),
+                    *extent);
+      claims.push_back({*extent, now});
+    }
+  }
+}
+
+std::vector<Claim> all_claims(const StreamPlan& plan, std::optional<Time> stop) {
+  Agenda agenda(plan, kStart, stop);
+  std::vector<Claim> claims;
+  follow(agenda, plan, claims);
+  return claims;
+}
+
+TEST(RoundClock, BurstsAtTheStartOfEachPeriod) {
+  const RoundClock clock(kStart, 100, {.every_s = 10, .for_s = 2, .factor = 5});
+  EXPECT_EQ(clock.due_by(kStart), 0);
+  EXPECT_EQ(clock.due_by(at(2)), 1000);
+  EXPECT_EQ(clock.due_by(at(10)), 1800);
+  EXPECT_EQ(clock.due_by(at(31)), 5900);
+  for (Round round = 0; round < 6000; round += 7) {
+    EXPECT_EQ(clock.due_by(clock.due(round) + Duration(2)), round + 1);
+    EXPECT_EQ(clock.due_by(clock.due(round) - Duration(2)), round);
+  }
+}
+
+TEST(RoundClock, KeepsTimePastFourBillionRounds) {
+  const RoundClock clock(kStart, 1e6, {});
+  EXPECT_EQ(clock.due_by(at(36000)), 36'000'000'000);
+  EXPECT_NEAR(to_seconds(clock.due(36'000'000'000 - 1) - kStart), 36000, 1e-8);
+}
+
+TEST(Agenda, SendsEachWindowTheMomentItsLastRoundIsDue) {
+  const StreamPlan plan = small_plan(kEndless, 1000);
+  const Windowing& windowing = plan.device->model.windowing();
+  const std::vector<Claim> claims = all_claims(plan, at(1));
+  for (size_t i = 0; i < 10; ++i) {
+    EXPECT_EQ(claims.at(i).end(), (i + 1) * windowing.core + windowing.buffer);
+    EXPECT_EQ(claims.at(i).time, plan.clock(kStart)->due(claims.at(i).end() - 1));
+  }
+  EXPECT_EQ(claims.back().end(), 1000);
+  EXPECT_EQ(claims.back().extent.shot_length, 1000);
+  EXPECT_FALSE(claims.back().extent.sealed);
+}
+
+TEST(Agenda, GathersSmallWindowsButNotForLong) {
+  const StreamPlan plan = small_plan(10, 50000);
+  const std::vector<Claim> claims = all_claims(plan, at(1));
+  EXPECT_LT(claims.size(), 130);
+  for (const Claim& claim : claims) {
+    EXPECT_EQ(claim.end() % 10, 0);
+    EXPECT_LE(claim.time - plan.clock(kStart)->due(claim.extent.first.round + 9),
+              Agenda::kLinger + Duration(2));
+  }
+}
+
+TEST(Agenda, SlowRoundsDoNotWaitForTheirWindow) {
+  const std::vector<Claim> claims = all_claims(small_plan(100, 1), at(5.5));
+  ASSERT_EQ(claims.size(), 5);
+  EXPECT_EQ(claims[2].time, at(3));
+  EXPECT_TRUE(claims.back().extent.sealed);
+}
+
+TEST(Agenda, FinishesTheShotUnderWayAtItsOwnStop) {
+  StreamPlan plan = small_plan(300, 1000);
+  plan.entry.start_s = 2;
+  plan.entry.stop_s = 3;
+  const std::vector<Claim> claims = all_claims(plan, at(100));
+  EXPECT_GT(claims.front().time, at(2));
+  EXPECT_EQ(claims.back().end(), 1200);
+}
+
+TEST(Agenda, AStreamThatStartsAfterTheRunHasNoRounds) {
+  for (const std::optional<double> rate : {std::optional(1000.0), std::optional<double>()}) {
+    StreamPlan plan = small_plan(kEndless, rate);
+    plan.entry.start_s = 2;
+    EXPECT_TRUE(all_claims(plan, at(1)).empty());
+  }
+}
+
+TEST(Agenda, StreamsOfAPointShareItsShots) {
+  StreamPlan plan = small_plan(10, 1000);
+  plan.entry.stop_rules.max_shots = 100;
+  plan.point->shots_started = 30;
+  Agenda first(plan, kStart, std::nullopt);
+  std::vector<Claim> claims;
+  follow(first, plan, claims, at(0.255));
+  EXPECT_EQ(all_claims(plan, std::nullopt).back().end(), 450);
+  follow(first, plan, claims);
+  EXPECT_EQ(claims.back().end(), 250);
+}
+
+TEST(Agenda, StartsNoShotOnceThereAreEnoughErrors) {
+  StreamPlan plan = small_plan(3000, std::nullopt);
+  plan.entry.stop_rules.max_errors = 5;
+  Agenda agenda(plan, kStart, std::nullopt);
+  std::vector<Claim> claims{{*agenda.claim(kStart, 0), kStart}};
+  while (const std::optional<Extent> extent = agenda.claim(kStart, 0)) claims.push_back({*extent, kStart});
+  EXPECT_LE(claims.back().end(), 1024) << "it must wait for corrections";
+  plan.point->errors = 5;
+  follow(agenda, plan, claims);
+  EXPECT_EQ(claims.back().end(), 3000);
+}
+
+TEST(Agenda, AnEndlessShotGetsItsTailWheneverTheClockStops) {
+  const StreamPlan plan = small_plan(kEndless, 1000);
+  for (int milliseconds = 1; milliseconds < 100; ++milliseconds) {
+    const Time stop = at(milliseconds * 1e-3);
+    Agenda agenda(plan, kStart, at(0.09));
+    std::vector<Claim> claims;
+    follow(agenda, plan, claims, stop);
+    agenda.stop(stop);
+    follow(agenda, plan, claims);
+    EXPECT_EQ(claims.back().extent.end(), (Position{claims.back().end(), 1, 0}));
+    EXPECT_FALSE(claims.back().extent.sealed);
+    EXPECT_LE(claims.back().time, stop);
+  }
+}
+
+TEST(Agenda, ABacklogIsAbandonedButStaysDue) {
+  const StreamPlan plan = small_plan(100, 1000);
+  Agenda agenda(plan, kStart, at(10));
+  agenda.stop(at(10));
+  EXPECT_TRUE(agenda.finished());
+  EXPECT_EQ(agenda.due_by(at(20)), 10000);
+}
+
+}  // namespace
+}  // namespace seamgrid

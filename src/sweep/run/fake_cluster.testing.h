@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "model/fixtures.testing.h"
+#include "sweep/run/run.h"
+
+namespace seamgrid {
+
+/// A stream of a small surface code.
+StreamPlan small_plan(Round shot_length, std::optional<double> rate, const LatticeOptions& lattice = {});
+
+/// A cluster in memory that saves at once and decodes with the reference. Set its faults before using it.
+class FakeCluster {
+ public:
+  struct Stream;
+
+  /// Sees each correction, with the number of those before it, and returns what to deliver in its place.
+  std::function<std::vector<CorrectionBatch>(CorrectionBatch, size_t)> tamper;
+  /// Offers are refused while this many rounds are after the cursor.
+  Round unread_bound = UINT64_MAX;
+
+  StreamService service();
+
+  size_t stream_count() const;
+  /// The defects of every round that a stream saved, deleted or not.
+  RoundLists saved_rounds(const std::string& name) const;
+  /// Makes a stream that has only a cursor.
+  void plant(const std::string& name, const Model& model, const Cursor& cursor);
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<std::string, std::shared_ptr<Stream>> streams_;
+};
+
+}  // namespace seamgrid

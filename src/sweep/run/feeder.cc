@@ -1,0 +1,128 @@
+#include "sweep/run/feeder.h"
+
+#include <algorithm>
+
+#include "rounds/codec.h"
+
+namespace seamgrid {
+namespace {
+
+/// Batches of one stream that may be in the making, or waiting behind a refusal.
+constexpr size_t kBatchesAhead = 4;
+constexpr Duration kLeastRetry = std::chrono::milliseconds(1);
+constexpr Duration kMostRetry = std::chrono::seconds(1);
+
+}  // namespace
+
+Feeder::Feeder(const StreamPlan& plan, Agenda agenda, Checker& checker, Workers& workers,
+               std::function<void(const std::exception&)> on_error)
+    : plan_(plan), checker_(checker), workers_(workers), on_error_(std::move(on_error)), agenda_(agenda) {}
+
+void Feeder::start(std::shared_ptr<Producer> producer) {
+  const std::lock_guard lock(mutex_);
+  producer_ = std::move(producer);
+  plan_next();
+}
+
+void Feeder::stop_clock(Time time) {
+  const std::lock_guard lock(mutex_);
+  agenda_.stop(time);
+  planned_ = false;
+  plan_next();
+}
+
+void Feeder::abandon() {
+  const std::lock_guard lock(mutex_);
+  offers_.finished = true;
+  producer_ = nullptr;
+}
+
+Offers Feeder::offers(Time now) {
+  const std::lock_guard lock(mutex_);
+  read_producer();
+  offers_.due = agenda_.due_by(now);
+  offers_.finished |= agenda_.finished() && made_.size() == 0;
+  return offers_;
+}
+
+void Feeder::plan_next() {
+  if (planned_ || !producer_ || made_.size() >= kBatchesAhead) return;
+  const std::optional<Time> due = agenda_.next_due(Clock::now(), checker_.deliveries().delivered);
+  if (!due) return;
+  planned_ = true;
+  workers_.post_at(*due, [this, number = ++plan_number_] { make_next(number); });
+}
+
+void Feeder::make_next(uint64_t plan_number) {
+  std::unique_lock lock(mutex_);
+  if (plan_number != plan_number_ || !planned_ || !producer_) return;
+  planned_ = false;
+  const Time now = Clock::now();
+  const std::optional<Extent> extent = agenda_.claim(now, checker_.deliveries().delivered);
+  const uint64_t place = extent ? made_.reserve() : 0;
+  plan_next();
+  if (!extent) return;
+  lock.unlock();
+  Made made = make(*extent, now);
+  lock.lock();
+  made_.fill(place, std::move(made));
+  offer_made();
+}
+
+Feeder::Made Feeder::make(const Extent& extent, Time now) const {
+  thread_local Generator generator;
+  thread_local Sample sample;
+  thread_local Bytes code;
+  generator.generate(*plan_.device, plan_.key, extent, sample);
+  code.clear();
+  encode_rounds(sample.defects, code);
+  return {{extent, Blob(code)}, SentBatch{extent, now, Digest(sample)}, sample.defects.items.size()};
+}
+
+void Feeder::offer_made() try {
+  for (Made* made = nullptr; producer_ && !awaiting_retry_ && (made = made_.front()) != nullptr;) {
+    const Extent& extent = made->batch.extent;
+    if (extent.sealed) checker_.expect_seal();
+    if (made->for_checker) checker_.expect(*std::exchange(made->for_checker, std::nullopt));
+    if (const std::optional<Refusal> refusal = producer_->offer(made->batch)) {
+      read_producer();
+      count_refused(extent.first.round, extent.first.round + extent.rounds);
+      awaiting_retry_ = true;
+      workers_.post_at(Clock::now() + std::clamp(refusal->retry_after, kLeastRetry, kMostRetry), [this] {
+        const std::lock_guard lock(mutex_);
+        awaiting_retry_ = false;
+        offer_made();
+      });
+      break;
+    }
+    offers_.taken += extent.rounds;
+    offers_.bytes += made->batch.defects.size();
+    offers_.defects += made->defects;
+    ++offers_.batches;
+    offers_.complete = extent.end().round_in_shot == 0;
+    made_.pop();
+  }
+  plan_next();
+} catch (const std::exception& error) {
+  producer_ = nullptr;
+  on_error_(error);
+}
+
+void Feeder::read_producer() {
+  if (!producer_) return;
+  offers_.acknowledged = producer_->acknowledged();
+  // Nodes refuse from some round onwards, so the rounds newly refused are the last ones taken.
+  const Round before = std::exchange(refused_by_nodes_, producer_->refused());
+  if (refused_by_nodes_ > before) {
+    count_refused(offers_.taken - std::min(offers_.taken, refused_by_nodes_ - before), offers_.taken);
+  }
+  offers_.refused = std::max(offers_.refused, refused_by_nodes_);
+}
+
+void Feeder::count_refused(Round begin, Round end) {
+  if (end <= refused_until_) return;
+  offers_.refused += end - std::max(begin, refused_until_);
+  refused_until_ = end;
+}
+
+}  // namespace seamgrid

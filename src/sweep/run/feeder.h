@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <mutex>
+
+#include "client/client.h"
+#include "sweep/check/checker.h"
+#include "sweep/run/agenda.h"
+#include "sweep/run/in_order.h"
+#include "sweep/run/workers.h"
+
+namespace seamgrid {
+
+/// What a producer has done with one stream, in rounds.
+struct Offers {
+  Round due = 0;
+  Round taken = 0;  ///< By the client library.
+  Round acknowledged = 0;
+  Round refused = 0;  ///< At least once.
+  uint64_t batches = 0;
+  uint64_t bytes = 0;     ///< Of those batches' codes, without framing.
+  uint64_t defects = 0;   ///< In those batches.
+  bool complete = true;   ///< What was taken leaves no shot unfinished and unsealed.
+  bool finished = false;  ///< Nothing more will be offered.
+};
+
+/// Makes a stream's batches as they fall due, several at once if need be, and offers them in order.
+class Feeder {
+ public:
+  /// All must outlive the tasks of `workers`. `on_error` is told when the stream can't go on.
+  Feeder(const StreamPlan& plan, Agenda agenda, Checker& checker, Workers& workers,
+         std::function<void(const std::exception&)> on_error);
+
+  void start(std::shared_ptr<Producer> producer);
+  /// See `Agenda::stop`.
+  void stop_clock(Time time);
+  /// Offers nothing more, and lets go of the producer.
+  void abandon();
+  Offers offers(Time now);
+
+ private:
+  struct Made {
+    RoundBatch batch;
+    std::optional<SentBatch> for_checker;  ///< Until it is first offered.
+    uint64_t defects = 0;
+  };
+
+  Made make(const Extent& extent, Time now) const;
+  void make_next(uint64_t plan_number);
+  // These need the lock.
+  void plan_next();
+  void offer_made();
+  void read_producer();
+  void count_refused(Round begin, Round end);
+
+  const StreamPlan& plan_;
+  Checker& checker_;
+  Workers& workers_;
+  const std::function<void(const std::exception&)> on_error_;
+
+  std::mutex mutex_;
+  Agenda agenda_;
+  std::shared_ptr<Producer> producer_;  ///< Null before the start and once abandoned.
+  InOrder<Made> made_;
+  Offers offers_;
+  uint64_t plan_number_ = 0;  ///< A task with an earlier number has been superseded.
+  bool planned_ = false;
+  bool awaiting_retry_ = false;
+  Round refused_until_ = 0;
+  Round refused_by_nodes_ = 0;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,86 @@
+#include "sweep/run/reader.h"
+
+#include "base/pack.h"
+
+namespace seamgrid {
+namespace {
+
+/// One task takes about this much and leaves the rest to another, so a fast stream spreads over the workers.
+constexpr size_t kBytesPerTask = 64 << 10;
+constexpr size_t kBatchesPerTask = 256;
+/// A cursor costs a write on every replica, but nodes keep whatever is after it.
+constexpr Duration kConfirmEvery = std::chrono::seconds(1);
+constexpr uint64_t kConfirmEveryDefects = 8 << 20;
+
+}  // namespace
+
+Tally tally_in(const Cursor& cursor) { return cursor.state.empty() ? Tally{} : unpack<Tally>(cursor.state); }
+
+Reader::Reader(Checker& checker, Workers& workers, std::function<void(const std::exception&)> on_error)
+    : checker_(checker), workers_(workers), on_error_(std::move(on_error)) {}
+
+void Reader::start(std::unique_ptr<Consumer> consumer) {
+  const std::lock_guard lock(mutex_);
+  consumer_ = std::move(consumer);
+  notify();
+}
+
+void Reader::notify() {
+  if (!stalled_ && !posted_.exchange(true)) workers_.post([this] { read(); });
+}
+
+void Reader::set_stalled(bool stalled) {
+  if (stalled_.exchange(stalled) && !stalled) notify();
+}
+
+void Reader::abandon() {
+  const std::lock_guard lock(mutex_);
+  consumer_ = nullptr;
+}
+
+void Reader::read() try {
+  struct Arrival {
+    CorrectionBatch batch;
+    Time time;
+    uint64_t place;
+    Findings findings;
+  };
+  std::vector<Arrival> arrivals;
+  posted_ = false;
+  std::unique_lock lock(mutex_);
+  for (size_t bytes = 0; consumer_ && !stalled_;) {
+    if (bytes >= kBytesPerTask || arrivals.size() == kBatchesPerTask) {
+      notify();
+      break;
+    }
+    std::optional<CorrectionBatch> batch = consumer_->read(Duration::zero());
+    if (!batch) break;
+    bytes += batch->edges.size();
+    arrivals.push_back({std::move(*batch), Clock::now(), findings_.reserve()});
+  }
+  if (arrivals.empty()) return;
+  lock.unlock();
+  for (Arrival& arrival : arrivals) arrival.findings = checker_.examine(arrival.batch, arrival.time);
+  lock.lock();
+  for (Arrival& arrival : arrivals) findings_.fill(arrival.place, std::move(arrival.findings));
+  for (; findings_.front() != nullptr; findings_.pop()) checker_.accept(*findings_.front());
+  confirm_locked(arrivals.back().time);
+} catch (const std::exception& error) {
+  on_error_(error);
+}
+
+void Reader::confirm(Time now) {
+  const std::lock_guard lock(mutex_);
+  confirm_locked(now);
+}
+
+void Reader::confirm_locked(Time now) {
+  const Deliveries seen = checker_.deliveries();
+  if (!consumer_ || seen.position == confirmed_.position) return;
+  if (now < confirmed_at_ + kConfirmEvery && seen.defects < confirmed_.defects + kConfirmEveryDefects) return;
+  consumer_->confirm({seen.position, pack(seen.tally)});
+  confirmed_ = seen;
+  confirmed_at_ = now;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+
+#include "client/client.h"
+#include "sweep/check/checker.h"
+#include "sweep/run/in_order.h"
+#include "sweep/run/workers.h"
+
+namespace seamgrid {
+
+/// The tally that a `Reader` saved with a cursor.
+Tally tally_in(const Cursor& cursor);
+
+/// Reads a stream's corrections as they come, has them checked on any workers, and saves the cursor.
+class Reader {
+ public:
+  /// All must outlive the tasks of `workers`. `on_error` is told when the stream can't go on.
+  Reader(Checker& checker, Workers& workers, std::function<void(const std::exception&)> on_error);
+
+  void start(std::unique_ptr<Consumer> consumer);
+  /// There may be something to read. Never blocks.
+  void notify();
+  void set_stalled(bool stalled);
+  /// Saves the cursor, if it has moved and wasn't saved a moment ago.
+  void confirm(Time now);
+  /// Reads nothing more, and lets go of the consumer.
+  void abandon();
+
+ private:
+  void read();
+  void confirm_locked(Time now);
+
+  Checker& checker_;
+  Workers& workers_;
+  const std::function<void(const std::exception&)> on_error_;
+  std::atomic<bool> posted_{false};
+  std::atomic<bool> stalled_{false};
+
+  std::mutex mutex_;
+  std::unique_ptr<Consumer> consumer_;  ///< Null before the start and once abandoned.
+  InOrder<Findings> findings_;
+  Deliveries confirmed_;
+  Time confirmed_at_;
+};
+
+}  // namespace seamgrid

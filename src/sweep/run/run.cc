@@ -1,0 +1,168 @@
+#include "sweep/run/run.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <deque>
+#include <thread>
+
+#include "base/parallel.h"
+#include "sweep/check/reference_sampler.h"
+
+namespace seamgrid {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr size_t kOpeningThreads = 32;
+constexpr Duration kTick = milliseconds(25);
+constexpr Duration kProgressEvery = milliseconds(1000);
+/// Time to set every stream going before its first round is due.
+constexpr Duration kHeadStart = milliseconds(50);
+/// Slow streams send their last round a little before a planned stop, which does not shorten the run.
+constexpr Duration kNearlyOver = milliseconds(1000);
+constexpr Duration kLastComparisons = milliseconds(500);
+/// All ledgers together keep the digests of this many rounds, at 24 bytes each.
+constexpr Round kKeptRounds = 16 << 20;
+
+class Run {
+ public:
+  Run(const std::vector<NamedPlan>& plans, const StreamService& service, const RunOptions& options)
+      : service_(service), options_(options) {
+    for (const NamedPlan& named : plans) streams_.emplace_back(named.name, named.plan, service, workers_);
+  }
+  ~Run() {
+    workers_.stop();
+    reporter_.stop();
+  }
+
+  RunOutcome run() {
+    parallel_for(streams_.size(), kOpeningThreads, [&](size_t i) {
+      if (streams_[i].opens_early() && options_.stop_requests() == 0) streams_[i].open();
+    });
+    const double servers_before = service_.cpu_seconds();
+    const double clients_before = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID);
+    ReferenceSampler sampler(start_clock());
+    run_clock();
+    drain();
+    outcome_.server_cpu_seconds = std::max(service_.cpu_seconds() - servers_before, 0.0);
+    outcome_.client_cpu_seconds = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - clients_before;
+    outcome_.reference_cpu_seconds = sampler.cpu_seconds();
+    sampler.finish(kLastComparisons);
+    workers_.stop();
+    for (StreamRun& stream : streams_) outcome_.streams.push_back(outcome_of(stream));
+    return std::move(outcome_);
+  }
+
+ private:
+  std::vector<Checker*> start_clock() {
+    start_ = Clock::now() + kHeadStart;
+    if (options_.seconds) planned_stop_ = start_ + from_seconds(*options_.seconds);
+    std::vector<Checker*> checkers;
+    for (StreamRun& stream : streams_) {
+      stream.start({.name = stream.name().name,
+                    .run_start = start_,
+                    .kept_rounds = kKeptRounds / streams_.size(),
+                    .kept_failed_shots = options_.kept_failed_shots},
+                   planned_stop_);
+      checkers.push_back(&stream.checker());
+    }
+    return checkers;
+  }
+
+  void run_clock() {
+    const Time planned_stop = planned_stop_.value_or(Time::max());
+    Time now = start_;
+    while (now < planned_stop && !(outcome_.interrupted = options_.stop_requests() > 0)) {
+      std::this_thread::sleep_until(std::min(now + kTick, planned_stop));
+      now = Clock::now();
+      tick(now);
+      if (now < planned_stop) record_timeline(now);
+      const auto fed = [](const StreamRun& stream) { return stream.offers().finished; };
+      if (std::ranges::all_of(streams_, fed) && now + kNearlyOver < planned_stop) break;
+    }
+    const Time stop = std::min(now, planned_stop);
+    outcome_.clocked_seconds = to_seconds(stop - start_);
+    for (StreamRun& stream : streams_) stream.stop_clock(stop);
+    draining_ = true;
+  }
+
+  void drain() {
+    Time last_change = Clock::now();
+    uint64_t last_mark = 0;
+    while (!std::ranges::all_of(streams_, &StreamRun::finished) && options_.stop_requests() < 2) {
+      std::this_thread::sleep_for(kTick);
+      const Time now = Clock::now();
+      tick(now);
+      uint64_t mark = 0;
+      for (const StreamRun& stream : streams_) mark += stream.deliveries().delivered + stream.finished();
+      if (std::exchange(last_mark, mark) != mark) last_change = now;
+      if (now > last_change + options_.patience) {
+        spdlog::error("giving up: the cluster has done nothing for {:.0f} s", to_seconds(options_.patience));
+        return;
+      }
+    }
+  }
+
+  void tick(Time now) {
+    for (StreamRun& stream : streams_) stream.tick(now);
+    if (now < next_report_ || reporting_.exchange(true)) return;
+    next_report_ = now + kProgressEvery;
+    RunProgress progress{.seconds = to_seconds(now - start_), .draining = draining_};
+    for (const StreamRun& stream : streams_) {
+      progress.streams.push_back({stream.offers(), stream.deliveries(), stream.on_cluster()});
+    }
+    if (!outcome_.timeline.samples().empty()) progress.lag_p99 = outcome_.timeline.samples().back().lag_p99;
+    reporter_.post([this, progress = std::move(progress)] {
+      try {
+        options_.on_progress(progress);
+      } catch (const std::exception& error) {
+        spdlog::warn("{}", error.what());
+      }
+      reporting_ = false;
+    });
+  }
+
+  void record_timeline(Time now) {
+    Timeline::Sample counts{.seconds = to_seconds(now - start_)};
+    for (StreamRun& stream : streams_) {
+      counts.due += stream.offers().due;
+      counts.refused += stream.offers().refused;
+      counts.delivered += stream.deliveries().delivered;
+      for (const auto& [lag, rounds] : stream.checker().take_recent_lags())
+        outcome_.timeline.add_lag(lag, rounds);
+    }
+    outcome_.timeline.record(counts);
+  }
+
+  static StreamOutcome outcome_of(StreamRun& stream) {
+    stream.look(Clock::now());
+    StreamOutcome outcome{{stream.offers(), stream.deliveries(), stream.on_cluster()},
+                          stream.checker().delays(),
+                          stream.checker().failed_shots(),
+                          stream.failure()};
+    if (!stream.finished()) outcome.failure = "the sweep stopped waiting for the cluster";
+    return outcome;
+  }
+
+  const StreamService& service_;
+  const RunOptions& options_;
+  RunWorkers workers_;
+  Workers reporter_{"progress", 1};  ///< A slow disk or terminal must not hold up the streams.
+  std::deque<StreamRun> streams_;
+  Time start_;
+  std::optional<Time> planned_stop_;
+  bool draining_ = false;
+  Time next_report_;
+  std::atomic<bool> reporting_{false};
+  RunOutcome outcome_;
+};
+
+}  // namespace
+
+RunOutcome run_streams(const std::vector<NamedPlan>& plans, const StreamService& service,
+                       const RunOptions& options) {
+  return Run(plans, service, options).run();
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "sweep/run/stream_run.h"
+#include "sweep/run/timeline.h"
+
+namespace seamgrid {
+
+struct NamedPlan {
+  StreamName name;
+  StreamPlan plan;
+  std::string strong_id;  ///< Of its point.
+};
+
+/// Where one stream stands.
+struct StreamState {
+  Offers offers;
+  Deliveries deliveries;
+  bool on_cluster = true;  ///< Until it is known to be deleted.
+};
+
+struct StreamOutcome : StreamState {
+  Delays delays;
+  std::vector<uint64_t> failed_shots;
+  std::string failure;  ///< Why it could not go on, or "".
+
+  /// Rounds that were saved and got no correction.
+  Round missing() const { return offers.acknowledged - std::min(offers.acknowledged, deliveries.delivered); }
+};
+
+struct RunOutcome {
+  std::vector<StreamOutcome> streams;  ///< As in the plans.
+  Timeline timeline;
+  double clocked_seconds = 0;
+  bool interrupted = false;
+  double server_cpu_seconds = 0;
+  double client_cpu_seconds = 0;
+  double reference_cpu_seconds = 0;  ///< The part of the clients' that the reference decoder took.
+};
+
+struct RunProgress {
+  double seconds = 0;
+  bool draining = false;
+  std::vector<StreamState> streams;
+  Duration lag_p99{};  ///< Of the timeline's last sample.
+};
+
+struct RunOptions {
+  std::optional<double> seconds;
+  size_t kept_failed_shots = 0;  ///< For each stream.
+  /// After the clock stops, how long to wait while nothing at all gets further.
+  Duration patience = std::chrono::seconds(60);
+  /// How many times the user has asked to stop. Once stops the clock, and twice ends the wait.
+  std::function<int()> stop_requests = [] { return 0; };
+  /// Called about once a second, on a thread of its own.
+  std::function<void(const RunProgress&)> on_progress = [](const RunProgress&) {};
+};
+
+/// Opens the streams, runs their clocks, waits for every saved round's correction, and deletes them. Throws
+/// `Error` if the streams can't be opened; any later failure is in the outcome.
+RunOutcome run_streams(const std::vector<NamedPlan>& plans, const StreamService& service,
+                       const RunOptions& options);
+
+}  // namespace seamgrid

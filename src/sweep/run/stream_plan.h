@@ -1,0 +1,32 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "sweep/noise/noise_table.h"
+#include "sweep/run/round_clock.h"
+
+namespace seamgrid {
+
+/// What the stop rules of one point look at. Its streams share it.
+struct PointCounts {
+  std::atomic<uint64_t> shots_started{0};
+  std::atomic<uint64_t> errors{0};
+};
+
+/// All that is fixed about one stream of a run.
+struct StreamPlan {
+  StreamEntry entry;
+  std::shared_ptr<const Device> device;
+  Round shot_length = kEndless;
+  NoiseKey key;
+  std::shared_ptr<PointCounts> point = std::make_shared<PointCounts>();
+
+  /// Nothing for a stream without a rate.
+  std::optional<RoundClock> clock(Time run_start) const {
+    if (!entry.rate) return std::nullopt;
+    return RoundClock(run_start + from_seconds(entry.start_s), *entry.rate, entry.burst);
+  }
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,162 @@
+#include "sweep/run/stream_run.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/parallel.h"
+
+namespace seamgrid {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr size_t kChoreThreads = 32;
+constexpr Duration kOpenAhead = seconds(5);
+/// After the clock stops, the batches that were on their way get this long before they are abandoned.
+constexpr Duration kGrace = seconds(2);
+constexpr Duration kCloseAttempt = seconds(5);
+
+size_t working_threads() { return std::clamp<size_t>(usable_cores() / 3, 2, 16); }
+
+}  // namespace
+
+RunWorkers::RunWorkers()
+    : clocked("clocked", working_threads()),
+      unclocked("unclocked", working_threads(), Workers::Priority::kLow),
+      chores("chores", kChoreThreads) {}
+
+void RunWorkers::stop() {
+  clocked.stop();
+  unclocked.stop();
+  chores.stop();
+}
+
+StreamRun::StreamRun(StreamName name, const StreamPlan& plan, const StreamService& service,
+                     RunWorkers& workers)
+    : name_(std::move(name)), plan_(plan), service_(service), workers_(workers) {}
+
+bool StreamRun::opens_early() const { return from_seconds(plan_.entry.start_s) <= kOpenAhead; }
+
+void StreamRun::open() {
+  const StreamOptions options{.rule = plan_.entry.rule, .background = !plan_.entry.rate};
+  producer_ = service_.open_producer(name_, plan_.device->model, options);
+  if (producer_->next() != Position{}) throw Error("the stream {} is already in use", name_.name);
+  consumer_ = service_.open_consumer(name_, [this] {
+    if (Reader* reader = to_notify_) reader->notify();
+  });
+  stage_ = Stage::kOpened;
+}
+
+void StreamRun::start(Checker::Options options, std::optional<Time> run_stop) {
+  run_start_ = options.run_start;
+  Workers& workers = plan_.entry.rate ? workers_.clocked : workers_.unclocked;
+  const auto on_error = [this](const std::exception& error) { fail(error); };
+  checker_.emplace(plan_, std::move(options));
+  feeder_.emplace(plan_, Agenda(plan_, run_start_, run_stop), *checker_, workers, on_error);
+  to_notify_ = &reader_.emplace(*checker_, workers, on_error);
+  tick(Clock::now());
+}
+
+void StreamRun::stop_clock(Time time) {
+  run_stop_ = time;
+  feeder_->stop_clock(time);
+}
+
+void StreamRun::look(Time now) {
+  // Deliveries first, so that they are never ahead of the offers.
+  deliveries_ = checker_->deliveries();
+  offers_ = feeder_->offers(now);
+  if (stage_ >= Stage::kDraining) offers_.acknowledged = sealed_end_;
+}
+
+void StreamRun::tick(Time now) {
+  look(now);
+  if (failed_) return feeder_->abandon();
+  if (in_chore_) return;
+  reader_->set_stalled(consumer_stalls(now));
+  try {
+    reader_->confirm(now);
+  } catch (const Error& error) {
+    return fail(error);
+  }
+  switch (stage_) {
+    case Stage::kUnopened:
+      if (offers_.finished) {
+        stage_ = Stage::kFinished;
+      } else if (now + kOpenAhead >= run_start_ + from_seconds(plan_.entry.start_s)) {
+        run_chore([this] { open(); });
+      }
+      break;
+    case Stage::kOpened:
+      reader_->start(std::move(consumer_));
+      feeder_->start(producer_);
+      stage_ = Stage::kFeeding;
+      break;
+    case Stage::kFeeding:
+      feed(now);
+      break;
+    case Stage::kDraining:
+      if (deliveries_.position.round < sealed_end_) break;
+      run_chore([this] {
+        reader_->abandon();
+        service_.delete_stream(name_);
+        stage_ = Stage::kFinished;
+      });
+      break;
+    case Stage::kFinished:
+      break;
+  }
+}
+
+void StreamRun::feed(Time now) {
+  const bool all_saved = offers_.finished && offers_.acknowledged == offers_.taken;
+  if (!all_saved && now - kGrace < run_stop_) return;
+  feeder_->abandon();
+  if (all_saved && offers_.complete) {
+    // The last batch ended its shot, so the corrections will all come.
+    sealed_end_ = offers_.taken;
+    stage_ = Stage::kDraining;
+    producer_ = nullptr;
+  } else {
+    checker_->expect_seal();
+    run_chore([this] { close(); });
+  }
+}
+
+void StreamRun::close() {
+  const std::optional<Position> end = producer_->close(kCloseAttempt);
+  if (!end) return;
+  sealed_end_ = end->round;
+  producer_ = nullptr;
+  stage_ = Stage::kDraining;
+}
+
+void StreamRun::run_chore(std::function<void()> chore) {
+  in_chore_ = true;
+  workers_.chores.post([this, chore = std::move(chore)] {
+    try {
+      chore();
+    } catch (const std::exception& error) {
+      fail(error);
+    }
+    in_chore_ = false;
+  });
+}
+
+void StreamRun::fail(const std::exception& error) {
+  std::call_once(failing_, [&] {
+    failure_ = error.what();
+    failed_ = true;
+    spdlog::error("the stream {} can't go on: {}", name_.name, failure_);
+  });
+}
+
+bool StreamRun::consumer_stalls(Time now) const {
+  const std::optional<ConsumerStall>& stall = plan_.entry.consumer_stall;
+  const double elapsed = to_seconds(now - run_start_);
+  return stall && now < run_stop_ && elapsed >= stall->at_s && elapsed < stall->at_s + stall->for_s;
+}
+
+}  // namespace seamgrid

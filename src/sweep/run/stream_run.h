@@ -1,0 +1,93 @@
+#pragma once
+
+#include "sweep/run/feeder.h"
+#include "sweep/run/reader.h"
+
+namespace seamgrid {
+
+/// The streams of a cluster, as a sweep uses them. `Client` provides these; tests provide their own.
+struct StreamService {
+  std::function<std::unique_ptr<Producer>(const StreamName&, const Model&, const StreamOptions&)>
+      open_producer;
+  std::function<std::unique_ptr<Consumer>(const StreamName&, std::function<void()>)> open_consumer;
+  std::function<void(const StreamName&)> delete_stream;
+  std::function<double()> cpu_seconds;
+};
+
+/// The threads that all streams of a run share.
+struct RunWorkers {
+  RunWorkers();
+  void stop();
+
+  Workers clocked;    ///< Makes and checks rounds that have a clock.
+  Workers unclocked;  ///< The same for the others, at a lower priority.
+  Workers chores;     ///< Makes the calls that wait for the cluster.
+};
+
+/// One stream from its opening to its deletion. One thread calls these methods.
+class StreamRun {
+ public:
+  /// `plan`, `service` and `workers` must outlive this, and the workers must stop before it goes.
+  StreamRun(StreamName name, const StreamPlan& plan, const StreamService& service, RunWorkers& workers);
+
+  /// Whether to `open` it before the clock starts. Others are opened shortly before their own start.
+  bool opens_early() const;
+  /// Blocks, and throws if the cluster refuses. Streams may be opened at the same time.
+  void open();
+  /// Starts the clock. `run_stop` is when it will stop, if that is known.
+  void start(Checker::Options options, std::optional<Time> run_stop);
+  void stop_clock(Time time);
+  /// Brings `offers` and `deliveries` up to date.
+  void look(Time now);
+  /// Looks, and takes the next step in the stream's life, if one is due. Call it every few milliseconds.
+  void tick(Time now);
+
+  const StreamName& name() const { return name_; }
+  const StreamPlan& plan() const { return plan_; }
+  Checker& checker() { return *checker_; }
+  /// As of the last `look`.
+  const Offers& offers() const { return offers_; }
+  const Deliveries& deliveries() const { return deliveries_; }
+  /// Whether it is over, for better or worse.
+  bool finished() const { return stage_ == Stage::kFinished || failed_; }
+  /// Whether the cluster may still hold it.
+  bool on_cluster() const { return stage_ != Stage::kFinished; }
+  /// Why it could not go on, or "".
+  std::string failure() const { return failed_ ? failure_ : ""; }
+
+ private:
+  enum class Stage : uint8_t { kUnopened, kOpened, kFeeding, kDraining, kFinished };
+
+  void feed(Time now);
+  void close();
+  /// Runs `chore` off this thread. No step is taken until it ends.
+  void run_chore(std::function<void()> chore);
+  void fail(const std::exception& error);
+  bool consumer_stalls(Time now) const;
+
+  const StreamName name_;
+  const StreamPlan& plan_;
+  const StreamService& service_;
+  RunWorkers& workers_;
+  Time run_start_;
+  Time run_stop_ = Time::max();  ///< Set once the clock has stopped.
+  std::optional<Checker> checker_;
+  std::optional<Feeder> feeder_;
+  std::optional<Reader> reader_;
+  /// Null until `reader_` exists. The client's thread reads it.
+  std::atomic<Reader*> to_notify_{nullptr};
+  Offers offers_;
+  Deliveries deliveries_;
+
+  std::atomic<Stage> stage_{Stage::kUnopened};
+  std::atomic<bool> in_chore_{false};  ///< While it is set, the two fields below belong to the chore.
+  std::shared_ptr<Producer> producer_;
+  std::unique_ptr<Consumer> consumer_;
+  Round sealed_end_ = 0;  ///< All of the stream that was saved. Fixed from kDraining on.
+
+  std::once_flag failing_;
+  std::string failure_;  ///< Written once, before `failed_`.
+  std::atomic<bool> failed_{false};
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "decode/rule.h"
+#include "sweep/noise/model_source.h"
+
+namespace seamgrid {
+
+/// The clock runs `factor` times faster for the first `for_s` of every `every_s`.
+struct Burst {
+  double every_s = 1;
+  double for_s = 0;
+  double factor = 1;
+};
+
+/// The consumer stops reading while the producer goes on.
+struct ConsumerStall {
+  double at_s = 0;
+  double for_s = 0;
+};
+
+/// When a point has enough shots, counting all its streams and all earlier runs.
+struct StopRules {
+  std::optional<uint64_t> max_shots;
+  std::optional<uint64_t> max_errors;
+};
+
+/// `count` independent streams of one device. Times are from the start of the run.
+struct StreamEntry {
+  std::string user;  ///< Empty for the client's own.
+  uint32_t count = 1;
+  ModelSource source;
+  /// What `rounds_per_shot` says beside a `StimFile`, to be checked against it.
+  std::optional<Round> stated_length;
+  Rule rule = Rule::kPlain;
+  std::optional<double> rate;  ///< Rounds a second. Without it, as fast as the cluster accepts.
+  Burst burst;
+  double start_s = 0;
+  std::optional<double> stop_s;
+  StopRules stop_rules;
+  std::optional<ConsumerStall> consumer_stall;
+};
+
+/// A workload file, with its lists multiplied out and the command line's changes made.
+struct Workload {
+  std::string name;
+  std::string text;               ///< The file as it was read.
+  std::optional<double> seconds;  ///< Without it, every entry stops by itself.
+  std::optional<uint64_t> seed;
+  std::vector<StreamEntry> entries;
+};
+
+/// What the command line may change.
+struct WorkloadChanges {
+  std::optional<double> seconds;
+  std::optional<uint64_t> seed;
+  double scale = 1;  ///< Multiplies every rate.
+};
+
+constexpr double kMaxSweepSeconds = 1e8;
+constexpr size_t kMaxSweepStreams = 20000;
+
+/// Throws `Error`, naming the file, the line and the cause.
+Workload read_workload(const Path& file, const WorkloadChanges& changes);
+
+}  // namespace seamgrid
