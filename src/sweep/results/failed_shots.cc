@@ -1,6 +1,7 @@
 #include "sweep/results/failed_shots.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/error.h"
 #include "rounds/samples/writer.h"
