@@ -39,6 +39,7 @@ class CursorKeeper final : public Session {
   std::optional<SavedCursor> waiting_;
   uint64_t sequence_ = 0;        ///< Of `saving_`.
   std::vector<NodeId> holders_;  ///< Of `saving_`.
+  Time next_check_;
 };
 
 }  // namespace seamgrid::roundlog

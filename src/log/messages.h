@@ -22,16 +22,13 @@ struct Append {
   uint32_t pass = 0;  ///< Raised each time that the writer goes back, and echoed.
   Mark after;
   std::vector<Entry> entries;
-  // The last three count back from `after.index` + `entries.size()`, which keeps them small on the wire.
-  int64_t past_base = 0;    ///< To the end of the log that this epoch recovered. Capped at 1.
-  int64_t past_commit = 0;  ///< To the commit point.
-  int64_t past_oldest = 0;  ///< To the oldest entry that the writer can still send.
-  SG_FIELDS(epoch, pass, after, entries, past_base, past_commit, past_oldest)
-
-  Index end() const { return after.index + entries.size(); }
+  Index base = 0;    ///< The length of the log that this epoch recovered.
+  Index commit = 0;  ///< So many entries are on a quorum.
+  Index oldest = 0;  ///< The first entry that the writer can still send.
+  SG_FIELDS(epoch, pass, after, entries, base, commit, oldest)
 };
 
-/// A majority has saved this prefix. There is no reply.
+/// A quorum of the request's placement has saved this prefix. There is no reply.
 struct Commit {
   Mark mark;
   SG_FIELDS(mark)
@@ -49,7 +46,7 @@ struct SaveCursor {
   SG_FIELDS(version, cursor)
 };
 
-/// A majority has saved a cursor that got this far. There is no reply.
+/// A quorum of the request's placement has saved a cursor that got this far. There is no reply.
 struct Release {
   Progress progress;
   SG_FIELDS(progress)
@@ -82,6 +79,7 @@ struct Appended {
   SG_FIELDS(epoch, pass, held, counts, missing, refused)
 };
 
+/// A writer and a keeper never share an epoch, since their identities differ.
 struct Fenced {
   Epoch epoch;  ///< The request's.
   Epoch promised;
@@ -150,7 +148,7 @@ struct Summary {
   Incarnations incarnations;
   Epoch promised;
   Epoch accepted;
-  Index commit = 0;
+  Mark commit;
   Mark end;
   Progress released;
   std::optional<CursorCopy> cursor;  ///< Left out while the stream is busy.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <utility>
 
 #include "base/clock.h"
 #include "log/messages.h"
@@ -50,14 +51,12 @@ class Session {
   bool count_promise(NodeId from);
   const std::vector<NodeId>& voters() const { return voters_; }
   /// From now on a newer owner ends this session, where before it was outbid.
-  void settle_ownership() { owns_ = true; }
-  /// Sends and hears nothing more.
-  void stop();
+  void settle_ownership();
 
   void send(NodeId to, decltype(Request::body) body) const;
+  void broadcast(decltype(Request::body) body) const;
   void wake_at(Time time) { deadline_ = std::min(deadline_, time); }
   bool campaigning() const { return campaigning_; }
-  bool is_deputy() const { return options_.deputy_for.has_value(); }
   const Epoch& epoch() const { return epoch_; }
 
  private:
@@ -83,7 +82,6 @@ class Session {
   bool backing_off_ = false;  ///< `epoch_` is beaten, and the next campaign starts at the deadline.
   bool owns_ = false;
   bool superseded_ = false;
-  bool stopped_ = false;
   bool doubt_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 // The vocabulary of the replicated log. docs/log.md describes the protocol.
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -22,6 +23,10 @@ constexpr size_t kEntryOverhead = 160;
 /// A writer takes no new entry while this much is unacknowledged.
 constexpr size_t kWindowBytes = size_t{8} << 20;
 
+inline bool contains(const std::vector<NodeId>& nodes, NodeId node) {
+  return std::ranges::find(nodes, node) != nodes.end();
+}
+
 /// Which nodes keep a stream.
 struct Placement {
   /// The catalog's revision when the lists last changed. At first it equals the stream's id.
@@ -34,8 +39,15 @@ struct Placement {
 
   /// Both lists, without repeats.
   std::vector<NodeId> members() const;
-  bool has(NodeId node) const;
-  bool is_quorum(const std::vector<NodeId>& nodes) const;
+  bool has(NodeId node) const { return contains(replicas, node) || contains(moving_to, node); }
+  /// Whether the members for which `agrees` is true make a quorum.
+  template <class Predicate>
+  bool has_quorum(Predicate agrees) const {
+    const auto majority = [&](const std::vector<NodeId>& list) {
+      return 2 * static_cast<size_t>(std::ranges::count_if(list, agrees)) > list.size();
+    };
+    return majority(replicas) && (moving_to.empty() || majority(moving_to));
+  }
 };
 
 /// The right to write a stream's entries, or its cursor. A greater epoch fences a lesser.
@@ -82,6 +94,7 @@ struct Checkpoint {
   bool operator==(const Checkpoint&) const = default;
 
   Position position() const { return last ? last->end() : Position{}; }
+  bool in_mid_shot() const { return position().round_in_shot != 0; }
   /// Whether `entry` starts here and is within the limits on size.
   bool is_followed_by(const Entry& entry) const;
   Checkpoint after(const Entry& entry) const;

@@ -30,7 +30,7 @@ class Writer final : public Session {
   const Checkpoint& end() const { return end_; }
   /// What is before this is on a quorum.
   Position acknowledged() const { return acknowledged_; }
-  bool all_acknowledged() const;
+  bool all_acknowledged() const { return goal_ == Goal::kAppend ? commit_ == end_.mark.index : settled(); }
   /// Of the rounds taken, those that the nodes refused at least once.
   Round refused_rounds() const { return refused_rounds_; }
 
@@ -42,7 +42,7 @@ class Writer final : public Session {
   void close(Time now);
 
  private:
-  enum class Goal : uint8_t { kOpen, kAppend, kSeal, kClose, kNone };
+  enum class Goal : uint8_t { kOpen, kAppend, kSeal, kClose, kInterrupted };
   struct Slot {
     Entry entry;
     Mark before;
@@ -69,17 +69,25 @@ class Writer final : public Session {
   void recover(Time now);
   void on_appended(Follower& follower, const Appended& appended, Time now);
   void finish(Goal goal, Time now);
-  void pursue_goal(Time now);
+  void pursue_goal();
   void push(Entry entry);
+  void feed_all(Time now);
   void feed(Follower& follower, Time now);
   void send_append(const Follower& follower, Index from, Index to) const;
   void advance_commit(Time now);
   void forget_old_entries(Time now);
-  void report_refusal(const Refused& refusal);
+  void commit_to(Index index, Time now);
+  void check_refusals();
+  void probe(Follower& follower, Time now);
+  void keep_alive(Time now);
   void expect_answer(Follower& follower, Time due);
 
+  bool settled() const { return !campaigning() && established_ && commit_ == end_.mark.index; }
   Index oldest() const { return end_.mark.index - slots_.size(); }
   Mark mark_at(Index index) const;
+  const Follower& follower_of(NodeId node) const {
+    return *std::ranges::find(followers_, node, &Follower::node);
+  }
 
   Goal goal_ = Goal::kOpen;
   std::map<NodeId, Promise> promises_;
@@ -93,7 +101,7 @@ class Writer final : public Session {
   Position acknowledged_;
   size_t uncommitted_bytes_ = 0;
   size_t retained_bytes_ = 0;  ///< Of the committed slots.
-  Time last_sent_;
+  Time last_heard_by_all_;     ///< When it last sent something to every replica that listens.
   std::optional<Refused> refusal_;
   Round refused_rounds_ = 0;
   Round refused_until_ = 0;  ///< Rounds below this are not counted again.

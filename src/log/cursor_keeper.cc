@@ -1,0 +1,89 @@
+#include "log/cursor_keeper.h"
+
+#include "base/error.h"
+
+namespace seamgrid::roundlog {
+namespace {
+
+constexpr Duration kResendInterval = std::chrono::milliseconds(100);
+constexpr Duration kIdleCheckInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+CursorKeeper::CursorKeeper(SessionOptions options, Time now) : Session(std::move(options)) { campaign(now); }
+
+void CursorKeeper::save(SavedCursor cursor, Time now) {
+  SG_CHECK(open_);
+  if (cursor.state.size() > kMaxCursorBytes) {
+    throw Error("a cursor's state has {} bytes, but may have at most {}", cursor.state.size(),
+                kMaxCursorBytes);
+  }
+  const Progress& last = (waiting_ ? *waiting_ : saving_ ? *saving_ : saved_).progress;
+  if (cursor.progress.position < last.position || cursor.progress.first_needed < last.first_needed) {
+    throw Error("a cursor at round {} comes after one at round {}; cursors may only go forward",
+                cursor.progress.position.round, last.position.round);
+  }
+  if (superseded()) return;
+  if (saving_ || campaigning()) {
+    waiting_ = std::move(cursor);
+  } else {
+    start_saving(std::move(cursor), now);
+  }
+}
+
+void CursorKeeper::on_reply(NodeId from, const Reply& reply, Time now) {
+  if (const auto* claimed = std::get_if<CursorClaimed>(&reply.body)) {
+    if (!campaigning() || claimed->epoch != epoch()) return;
+    claims_[from] = *claimed;
+    if (count_promise(from)) recover(now);
+  } else if (const auto* saved = std::get_if<CursorSaved>(&reply.body)) {
+    if (campaigning() || !saving_ || saved->version != CursorVersion{epoch(), sequence_}) return;
+    if (!contains(holders_, from)) holders_.push_back(from);
+    if (placement().has_quorum([&](NodeId node) { return contains(holders_, node); })) finish_saving(now);
+  }
+}
+
+/// A cursor that it finds may be on a minority only, so it is saved again before anyone relies on it.
+void CursorKeeper::recover(Time now) {
+  const CursorClaimed* latest = &claims_.at(voters().front());
+  for (const NodeId node : voters()) {
+    if (claims_.at(node).version > latest->version) latest = &claims_.at(node);
+  }
+  // Once it is open, nobody has saved a cursor later than its own: a deputy only copies.
+  start_saving(open_ ? saving_.value_or(saved_) : latest->cursor, now);
+  claims_.clear();
+}
+
+void CursorKeeper::start_saving(SavedCursor cursor, Time now) {
+  saving_ = std::move(cursor);
+  sequence_++;
+  holders_.clear();
+  on_deadline(now);
+}
+
+void CursorKeeper::finish_saving(Time now) {
+  saved_ = *std::exchange(saving_, std::nullopt);
+  open_ = true;
+  next_check_ = now + kIdleCheckInterval;
+  settle_ownership();
+  broadcast(Release{saved_.progress});
+  if (waiting_) start_saving(*std::exchange(waiting_, std::nullopt), now);
+}
+
+void CursorKeeper::on_rejoined(NodeId node, Time /*now*/) { std::erase(holders_, node); }
+
+void CursorKeeper::on_deadline(Time now) {
+  if (!saving_) {
+    if (now >= next_check_) {
+      broadcast(bid());  // Only to be told if it has been fenced.
+      next_check_ = now + kIdleCheckInterval;
+    }
+    return wake_at(next_check_);
+  }
+  for (const NodeId node : placement().members()) {
+    if (!contains(holders_, node)) send(node, SaveCursor{{epoch(), sequence_}, *saving_});
+  }
+  wake_at(now + kResendInterval);
+}
+
+}  // namespace seamgrid::roundlog

@@ -1,0 +1,84 @@
+#include "log/journal.h"
+
+#include "base/error.h"
+
+namespace seamgrid::roundlog {
+
+Journal::Journal(Disk& disk, JournalExtent extent, size_t segment_bytes, Handlers handlers)
+    : disk_(disk),
+      segment_bytes_(segment_bytes),
+      handlers_(std::move(handlers)),
+      segments_(std::move(extent.segments)),
+      next_segment_(extent.next_segment),
+      synced_frame_(extent.last_frame) {
+  for (const Segment& segment : segments_) bytes_ += segment.bytes;
+}
+
+Location Journal::add(const Record& record, ByteView payload) {
+  if (open_->empty()) {
+    begin_frame(*open_);
+    if (std::exchange(segment_is_full_, false)) segments_.push_back({next_segment_++, open_frame()});
+  }
+  Segment& segment = segments_.back();
+  if (const auto* entry = std::get_if<EntryRecord>(&record)) {
+    segment.entries.emplace_back(entry->stream, entry->mark.index - 1);
+  }
+  const uint64_t offset = segment.bytes + add_record(*open_, record, payload);
+  SG_CHECK(offset + payload.size() < UINT32_MAX - kDiskBlock);
+  return {segment.number, static_cast<uint32_t>(offset), static_cast<uint32_t>(payload.size())};
+}
+
+void Journal::submit() {
+  if (writing_ || open_->empty()) return;
+  finish_frame(*open_, open_frame(), segments_.front().first_frame);
+  std::swap(open_, written_);
+  std::swap(after_open_, after_written_);
+  open_->clear();
+  writing_ = true;
+
+  Segment& segment = segments_.back();
+  const Location location{segment.number, static_cast<uint32_t>(segment.bytes),
+                          static_cast<uint32_t>(written_->size())};
+  segment.bytes += location.size;
+  bytes_ += location.size;
+  segment_is_full_ = segment.bytes >= segment_bytes_;
+  disk_.write(location, {written_, *written_}, [this](const std::string& error) { finish_write(error); });
+}
+
+void Journal::finish_write(const std::string& error) {
+  if (!error.empty()) {
+    // After a failed sync the system may drop the data and report the next sync as a success.
+    failed_ = true;
+    return handlers_.on_failure(error);
+  }
+  writing_ = false;
+  synced_frame_++;
+  const auto actions = std::exchange(after_written_, {});
+  submit();
+  for (const auto& action : actions) action();
+  handlers_.on_synced();
+}
+
+void Journal::when_synced(uint64_t frame, std::function<void()> action) {
+  if (frame <= synced_frame_) return action();
+  (frame == open_frame() ? after_open_ : after_written_).push_back(std::move(action));
+}
+
+size_t Journal::unsynced_bytes() const {
+  constexpr size_t kActionBytes = 256;
+  return open_->size() + (writing_ ? written_->size() : 0) +
+         kActionBytes * (after_open_.size() + after_written_.size());
+}
+
+Segment* Journal::oldest_segment() {
+  return segments_.size() > 1 && segments_[1].first_frame <= synced_frame_ ? &segments_.front() : nullptr;
+}
+
+void Journal::retire_oldest_segment() {
+  SG_CHECK(oldest_segment() != nullptr && !open_->empty());
+  when_synced(open_frame(), [this, number = segments_.front().number] { disk_.remove(number); });
+  bytes_ -= segments_.front().bytes;
+  segments_.pop_front();
+}
+
+}  // namespace seamgrid::roundlog

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+
+#include "log/journal_format.h"
+
+namespace seamgrid::roundlog {
+
+struct Segment {
+  uint64_t number = 0;
+  uint64_t first_frame = 0;
+  uint64_t bytes = 0;
+  /// Whose payloads were written here, wanted still or not.
+  std::deque<std::pair<StreamId, Index>> entries;
+};
+
+/// Where a journal stands on its disk.
+struct JournalExtent {
+  std::deque<Segment> segments;
+  uint64_t next_segment = 1;
+  uint64_t last_frame = 0;
+};
+
+/// Group commit: while one frame is being synced, the next collects all records that come.
+class Journal {
+ public:
+  struct Handlers {
+    std::function<void()> on_synced;  ///< After those who waited for the frame.
+    std::function<void(const std::string& reason)> on_failure;
+  };
+
+  /// It goes on in a new segment, so that it never writes near a torn frame.
+  Journal(Disk& disk, JournalExtent extent, size_t segment_bytes, Handlers handlers);
+
+  /// Adds to the open frame, and says where the payload will be. Records added between two calls of `submit`
+  /// are saved all or none.
+  Location add(const Record& record, ByteView payload = {});
+  /// Starts to write the open frame, unless it is empty or the disk is busy.
+  void submit();
+  /// At once if the frame is synced. Never if a write fails.
+  void when_synced(uint64_t frame, std::function<void()> action);
+
+  uint64_t open_frame() const { return synced_frame_ + (writing_ ? 2 : 1); }
+  uint64_t synced_frame() const { return synced_frame_; }
+  /// The latest frame that has a record.
+  uint64_t last_frame() const { return open_frame() - (open_->empty() ? 1 : 0); }
+  /// With an allowance for each waiting action.
+  size_t unsynced_bytes() const;
+  uint64_t bytes() const { return bytes_; }
+  bool failed() const { return failed_; }
+
+  /// Null while that segment is still being written.
+  Segment* oldest_segment();
+  /// Removes it once the open frame, which must have a record, is synced.
+  void retire_oldest_segment();
+
+ private:
+  void finish_write(const std::string& error);
+
+  Disk& disk_;
+  const size_t segment_bytes_;
+  Handlers handlers_;
+  std::deque<Segment> segments_;
+  uint64_t next_segment_;
+  bool segment_is_full_ = true;  ///< The next frame starts a new one.
+  uint64_t bytes_ = 0;           ///< Of `segments_`.
+  uint64_t synced_frame_;
+  // The two buffers take turns. The open one is empty until it has a record.
+  std::shared_ptr<Bytes> open_ = std::make_shared<Bytes>();
+  std::shared_ptr<Bytes> written_ = std::make_shared<Bytes>();
+  std::vector<std::function<void()>> after_open_;
+  std::vector<std::function<void()>> after_written_;
+  bool writing_ = false;  ///< Stays true after a failure.
+  bool failed_ = false;
+};
+
+}  // namespace seamgrid::roundlog

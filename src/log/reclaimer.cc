@@ -1,0 +1,47 @@
+#include "log/reclaimer.h"
+
+namespace seamgrid::roundlog {
+namespace {
+
+constexpr uint64_t kSpareSegments = 2;
+/// More than a `StateRecord` takes. Without it, reclaiming might never get the journal within its bound.
+constexpr uint64_t kBytesForEachStream = 2 * kMaxCursorBytes;
+constexpr int kEntriesInOneStep = 2048;
+
+}  // namespace
+
+void Reclaimer::step() {
+  Journal& journal = store_.journal();
+  const uint64_t allowed = 2 * store_.held_bytes() + kSpareSegments * options_.segment_bytes +
+                           kBytesForEachStream * store_.replicas().size();
+  if (loading_ || journal.bytes() <= allowed || store_.backlogged()) return;
+  Segment* segment = journal.oldest_segment();
+  if (segment == nullptr || !move_entries(*segment)) return;
+  for (auto& [id, replica] : store_.replicas()) {
+    if (replica.state_segment <= segment->number || replica.state_is_stale) store_.save_state(replica);
+  }
+  store_.save_node();
+  journal.retire_oldest_segment();
+}
+
+bool Reclaimer::move_entries(Segment& segment) {
+  const size_t stop_at = store_.journal().unsynced_bytes() + options_.copy_bytes;
+  for (int count = 0; count < kEntriesInOneStep && !segment.entries.empty(); ++count) {
+    const auto [stream, index] = segment.entries.front();
+    Replica* replica = store_.find(stream);
+    const Slot* slot = replica != nullptr ? replica->find(index) : nullptr;
+    if (slot != nullptr && slot->location.segment == segment.number) {
+      if (store_.journal().unsynced_bytes() >= stop_at) return false;
+      if (!slot->payload) {
+        loading_ = true;
+        store_.load(*replica, index, [this] { loading_ = false; });
+        return false;
+      }
+      store_.rewrite(*replica, index);
+    }
+    segment.entries.pop_front();
+  }
+  return segment.entries.empty();
+}
+
+}  // namespace seamgrid::roundlog

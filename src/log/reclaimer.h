@@ -1,0 +1,25 @@
+#pragma once
+
+#include "log/store.h"
+
+namespace seamgrid::roundlog {
+
+/// Keeps the journal within twice what the replicas hold, plus a few segments. It frees the oldest segment
+/// first, after writing again whatever in it is still wanted, so that no stream pins the others' space.
+class Reclaimer {
+ public:
+  Reclaimer(const ServiceOptions& options, Store& store) : options_(options), store_(store) {}
+
+  /// Does a bounded amount of work. Call it whenever the disk has finished something, and on each tick.
+  void step();
+
+ private:
+  /// True once the segment has no payload that is still wanted.
+  bool move_entries(Segment& segment);
+
+  const ServiceOptions& options_;
+  Store& store_;
+  bool loading_ = false;
+};
+
+}  // namespace seamgrid::roundlog

@@ -1,0 +1,90 @@
+#include "log/repair.h"
+
+#include "log/extend.h"
+
+namespace seamgrid::roundlog {
+namespace {
+
+constexpr size_t kMostFetches = 12;
+constexpr Duration kFetchTimeout = std::chrono::milliseconds(700);
+
+}  // namespace
+
+bool is_behind(const Replica& replica, const Summary& other) {
+  return replica.commit() < other.commit.index || replica.rank() < std::pair(other.accepted, other.end.index);
+}
+
+void Repair::request(const Replica& replica, std::optional<NodeId> source) {
+  const auto [wanted, is_new] = wanted_.try_emplace(replica.id);
+  if (source) wanted->second = source;
+  if (!is_new) return;
+  queue_.push_back(replica.id);
+  fetch_more();
+}
+
+void Repair::tick() {
+  std::erase_if(fetching_,
+                [&](const auto& fetch) { return fetch.second <= host_.now() && wanted_.erase(fetch.first); });
+  fetch_more();
+}
+
+void Repair::fetch_more() {
+  // Leave most of the disk's queue to the writers.
+  const bool disk_has_room = store_.journal().unsynced_bytes() <= options_.unsynced_bytes / 4;
+  while (disk_has_room && !queue_.empty() && fetching_.size() < kMostFetches) {
+    const StreamId stream = queue_.front();
+    queue_.pop_front();
+    const Replica* replica = store_.find(stream);
+    std::vector<NodeId> sources;
+    if (replica != nullptr) {
+      sources = wanted_[stream] ? std::vector{*wanted_[stream]} : replica->votes.placement.members();
+      std::erase_if(sources, [&](NodeId node) { return node == options_.self || !peers_.is_lively(node); });
+    }
+    if (sources.empty()) {
+      wanted_.erase(stream);
+      continue;
+    }
+    fetching_[stream] = host_.now() + kFetchTimeout;
+    host_.send_to_peer(sources[turn_++ % sources.size()], Fetch{stream, replica->commit()});
+  }
+}
+
+void Repair::on_fetch(NodeId from, const Fetch& fetch) {
+  Replica* replica = store_.find(fetch.stream);
+  if (replica == nullptr) return;
+  const Index first = std::clamp(fetch.from, replica->first(), replica->commit());
+  if (first < replica->end() && !replica->slot(first).payload) {
+    if (!loading_for_.emplace(fetch.stream, from).second) return;
+    return store_.load(*replica, first, [this, from, fetch] {
+      loading_for_.erase({fetch.stream, from});
+      on_fetch(from, fetch);
+    });
+  }
+  Copy copy{fetch.stream, replica->full_summary(), replica->checkpoint_at(first), first == replica->first()};
+  size_t bytes = 0;
+  for (Index index = first; index < replica->end() && replica->slot(index).payload; ++index) {
+    if (index < replica->commit() && bytes >= options_.copy_bytes) break;
+    bytes += copy.entries.emplace_back(replica->slot(index).entry()).cost();
+  }
+  host_.send_to_peer(from, std::move(copy));
+}
+
+void Repair::on_copy(NodeId from, Replica& replica, const Copy& copy) {
+  const Summary& other = copy.summary;
+  const auto before = std::pair(replica.commit(), replica.rank());
+  if (!store_.backlogged()) {
+    if (copy.trimmed && copy.after.mark.index > replica.commit() && !replica.holds(copy.after.mark)) {
+      store_.restart_at(replica, copy.after);
+      store_.save_state(replica);
+    }
+    extend(store_, replica,
+           {other.accepted, other.end.index, other.commit.index, copy.after.mark, copy.entries},
+           [](const Entry&) { return true; });
+  }
+  if (fetching_.erase(replica.id) > 0) wanted_.erase(replica.id);
+  const bool gained = before != std::pair(replica.commit(), replica.rank());
+  if (gained && is_behind(replica, other)) request(replica, from);
+  fetch_more();
+}
+
+}  // namespace seamgrid::roundlog

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "log/peers.h"
+
+namespace seamgrid::roundlog {
+
+/// Copies entries between replicas in the background, a few streams and a bounded piece at a time.
+class Repair {
+ public:
+  Repair(const ServiceOptions& options, Store& store, Host& host, const Peers& peers)
+      : options_(options), store_(store), host_(host), peers_(peers) {}
+
+  /// Brings the replica level with `source`, or with any lively peer. It gives up if the peer doesn't answer.
+  void request(const Replica& replica, std::optional<NodeId> source = std::nullopt);
+  bool is_repairing(StreamId stream) const { return wanted_.contains(stream); }
+  void tick();
+
+  void on_fetch(NodeId from, const Fetch& fetch);
+  /// The replica must have absorbed the copy's summary.
+  void on_copy(NodeId from, Replica& replica, const Copy& copy);
+
+ private:
+  void fetch_more();
+
+  const ServiceOptions& options_;
+  Store& store_;
+  Host& host_;
+  const Peers& peers_;
+  /// Each stream here is in either `queue_` or `fetching_`.
+  std::map<StreamId, std::optional<NodeId>> wanted_;
+  std::deque<StreamId> queue_;
+  std::map<StreamId, Time> fetching_;                  ///< Until when.
+  std::set<std::pair<StreamId, NodeId>> loading_for_;  ///< Fetches that wait for the disk.
+  size_t turn_ = 0;                                    ///< Spreads fetches over the peers.
+};
+
+/// Whether the other replica has entries that this one should copy.
+bool is_behind(const Replica& replica, const Summary& other);
+
+}  // namespace seamgrid::roundlog

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <deque>
+
+#include "log/disk.h"
+#include "log/messages.h"
+
+namespace seamgrid::roundlog {
+
+/// What a replica has promised and learned, apart from its entries.
+struct Votes {
+  Placement placement;
+  Incarnations incarnations;
+  Epoch promised;
+  /// The log is a prefix of this epoch's, and holds all that the epoch recovered. Entries committed under a
+  /// later epoch may follow or replace its uncommitted ones. Never above `promised`.
+  Epoch accepted;
+  CursorCopy cursor;
+  Progress released;
+  SG_FIELDS(placement, incarnations, promised, accepted, cursor, released)
+};
+
+/// One entry of a replica. Only its payload is ever dropped from memory.
+struct Slot {
+  Extent extent;
+  bool closes = false;
+  uint64_t hash = 0;          ///< Of the mark after it.
+  uint64_t cost_through = 0;  ///< Of this entry and those before it, from an arbitrary origin.
+  Location location;          ///< Of the payload.
+  uint64_t frame = 0;         ///< The journal frame that holds it.
+  /// Present at least while the entry is uncommitted or its frame is unsynced.
+  std::optional<Blob> payload;
+
+  Entry entry() const { return {{extent, *payload}, closes}; }
+};
+
+/// One node's copy of one stream, in memory. It has no gaps. `Store` makes every change to it.
+class Replica {
+ public:
+  explicit Replica(StreamId stream, const Checkpoint& start = {})
+      : id(stream), start_(start), commit_(start.mark.index) {}
+
+  const StreamId id;
+  Votes votes;
+  Standing standing = Standing::kLost;
+  uint64_t last_frame = 0;      ///< What it says must wait until this frame is synced.
+  uint64_t state_segment = 0;   ///< Holds its latest `StateRecord`.
+  bool state_is_stale = false;  ///< It has trimmed or committed since, which needn't be saved at once.
+  bool change_noted = false;
+
+  const Checkpoint& start() const { return start_; }
+  Index first() const { return start_.mark.index; }
+  Index commit() const { return commit_; }
+  Index end() const { return first() + slots_.size(); }
+  /// Of two logs, the greater is the one to recover.
+  std::pair<Epoch, Index> rank() const { return {votes.accepted, end()}; }
+
+  /// Null unless the entry is here.
+  Slot* find(Index index) { return index >= first() && index < end() ? &slots_[index - first()] : nullptr; }
+  const Slot& slot(Index index) const { return slots_[index - first()]; }
+  // These take an index from `first` to `end`, both included.
+  Mark mark_at(Index index) const;
+  Checkpoint checkpoint_at(Index index) const;
+  uint64_t cost_from(Index index) const { return cost_before(end()) - cost_before(index); }
+
+  bool holds(const Mark& mark) const;
+  /// The first committed entry that ends after `round`, or else `commit`.
+  Index index_of(Round round) const;
+  /// Without the cursor.
+  Summary summary() const;
+  Summary full_summary() const;
+
+  void push(Slot slot);
+  void commit_to(Index index) { commit_ = std::max(commit_, std::min(index, end())); }
+  void truncate(Index new_end);
+  /// Drops the committed entries that `votes.released` no longer needs.
+  void trim();
+  /// Drops all entries, and goes on from `start`.
+  void restart_at(const Checkpoint& start);
+
+ private:
+  uint64_t cost_before(Index index) const {
+    return index == first() ? cost_before_start_ : slot(index - 1).cost_through;
+  }
+
+  Checkpoint start_;
+  std::deque<Slot> slots_;
+  Index commit_;  ///< From `first` to `end`.
+  uint64_t cost_before_start_ = 0;
+};
+
+}  // namespace seamgrid::roundlog

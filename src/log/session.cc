@@ -1,0 +1,117 @@
+#include "log/session.h"
+
+#include "base/hash.h"
+
+namespace seamgrid::roundlog {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kFirstBidInterval = 20ms;
+constexpr Duration kLongestBidInterval = 200ms;
+constexpr uint32_t kMostDoublings = 6;
+
+}  // namespace
+
+Session::Session(SessionOptions options)
+    : options_(std::move(options)), greatest_seen_(options_.deputy_for.value_or(Epoch{})) {}
+
+void Session::receive(NodeId from, const Reply& reply, Time now) {
+  if (superseded_ || reply.stream != options_.stream || !placement().has(from)) return;
+  if (const auto* moved = std::get_if<Moved>(&reply.body)) return set_placement(moved->placement, now);
+  if (std::holds_alternative<NotHere>(reply.body)) {
+    doubt_ = true;
+    return;
+  }
+  if (const auto* fenced = std::get_if<Fenced>(&reply.body)) {
+    if (fenced->epoch == epoch_) on_fenced(fenced->promised, now);
+    return;
+  }
+  for (const auto& [node, count] : reply.incarnations.counts) {
+    if (!incarnations_.raise(node, count)) continue;
+    std::erase(voters_, node);
+    if (!campaigning_) on_rejoined(node, now);
+  }
+  if (!backing_off_ && reply.incarnations.of(from) == incarnations_.of(from)) on_reply(from, reply, now);
+}
+
+void Session::tick(Time now) {
+  if (now < deadline_) return;
+  deadline_ = Time::max();
+  if (superseded_) return;
+  if (backing_off_) return campaign(now);
+  if (campaigning_) return send_bids(now);
+  on_deadline(now);
+}
+
+void Session::set_placement(const Placement& placement, Time now) {
+  if (superseded_ || placement.version <= options_.placement.version) return;
+  options_.placement = placement;
+  campaign(now);
+}
+
+void Session::campaign(Time now) {
+  if (superseded_) return;
+  epoch_ = greatest_seen_;
+  if (options_.deputy_for) {
+    epoch_.attempt++;
+    epoch_.proposer = static_cast<uint32_t>(options_.identity) | 1U;
+  } else if (epoch_.generation > 0 && epoch_.owner == options_.identity) {
+    epoch_.attempt++;
+    epoch_.proposer = 0;
+  } else {
+    epoch_ = {.generation = epoch_.generation + 1, .owner = options_.identity};
+  }
+  greatest_seen_ = epoch_;
+  voters_.clear();
+  campaigning_ = true;
+  backing_off_ = false;
+  bid_interval_ = kFirstBidInterval;
+  deadline_ = Time::max();
+  send_bids(now);
+}
+
+void Session::send_bids(Time now) {
+  for (const NodeId node : placement().members()) {
+    if (!contains(voters_, node)) send(node, bid());
+  }
+  wake_at(now + bid_interval_);
+  bid_interval_ = std::min(2 * bid_interval_, kLongestBidInterval);
+}
+
+bool Session::count_promise(NodeId from) {
+  if (!contains(voters_, from)) voters_.push_back(from);
+  campaigning_ = !placement().has_quorum([&](NodeId node) { return contains(voters_, node); });
+  return !campaigning_;
+}
+
+void Session::settle_ownership() {
+  owns_ = true;
+  defeats_ = 0;
+}
+
+void Session::on_fenced(const Epoch& promised, Time now) {
+  if (promised <= epoch_) return;
+  if (options_.deputy_for || (owns_ && !promised.same_owner(epoch_))) {
+    superseded_ = true;
+    return;
+  }
+  greatest_seen_ = std::max(greatest_seen_, promised);
+  if (backing_off_) return;
+  if (defeats_++ < 2) return campaign(now);
+  // Two rivals that outbid each other at once might never finish, so wait for a time of our own.
+  const uint64_t longest_ms = uint64_t{4} << std::min(defeats_, kMostDoublings);
+  campaigning_ = backing_off_ = true;
+  deadline_ = now + 1ms * (checksum({}, options_.identity + defeats_) % longest_ms);
+}
+
+void Session::send(NodeId to, decltype(Request::body) body) const {
+  options_.send(to, {options_.stream, placement().version, std::move(body)});
+}
+
+void Session::broadcast(decltype(Request::body) body) const {
+  const Request request{options_.stream, placement().version, std::move(body)};
+  for (const NodeId node : placement().members()) options_.send(node, request);
+}
+
+}  // namespace seamgrid::roundlog

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+
+#include "log/replay.h"
+#include "log/service.h"
+
+namespace seamgrid::roundlog {
+
+/// A node's replicas, kept in step with its journal. Every change takes effect in memory at once, and what
+/// depends on it waits in `when_saved`.
+class Store {
+ public:
+  struct Handlers {
+    std::function<void()> after_disk;  ///< The disk has finished something, and the store has acted on it.
+    /// A payload on the disk was bad. The replica has been cut short there and marked lost.
+    std::function<void(Replica&)> on_damage;
+    std::function<void(const std::string& reason)> on_failure;
+  };
+
+  Store(const ServiceOptions& options, Disk& disk, Handlers handlers)
+      : Store(options, disk, std::move(handlers), replay_journal(disk)) {}
+
+  Replica* find(StreamId stream);
+  std::map<StreamId, Replica>& replicas() { return replicas_; }
+  Replica& create(StreamId stream, const Placement& placement, Standing standing);
+  void drop(Replica& replica);
+
+  /// Call it after changing a replica's votes.
+  void save_state(Replica& replica);
+  /// `mark` is the one after the entry, and `commit` may be beyond it.
+  void append(Replica& replica, const Entry& entry, const Mark& mark, Index commit);
+  // Follow these two with `save_state`, before the journal is next submitted.
+  void truncate(Replica& replica, Index end);
+  void restart_at(Replica& replica, const Checkpoint& start);
+  void commit(Replica& replica, Index index);
+  void release(Replica& replica, const Progress& progress);
+  /// Gives up the replica's vote, and all that it holds but doesn't know to be committed.
+  void mark_lost(Replica& replica);
+  /// For a disk that has lost something: marks lost every replica that doesn't vote yet.
+  void distrust();
+
+  /// Runs `action` once all changes to the replica so far are on the disk.
+  void when_saved(const Replica& replica, std::function<void()> action) {
+    journal_.when_synced(replica.last_frame, std::move(action));
+  }
+  /// Brings payloads into memory from this entry on. `done` may find that the entry has gone.
+  void load(Replica& replica, Index from, std::function<void()> done);
+  /// Writes a payload that is in memory again, so that its old segment can go.
+  void rewrite(Replica& replica, Index index);
+
+  NodeRecord& node() { return node_; }
+  void save_node() { journal_.add(node_); }
+
+  /// Ends a turn: starts the disk's write, and brings the cache within its bound.
+  void flush();
+  /// The streams that have changed since it was last called.
+  std::vector<StreamId> take_changes();
+  void note_change(Replica& replica);
+
+  Journal& journal() { return journal_; }
+  const Journal& journal() const { return journal_; }
+  bool backlogged() const { return journal_.unsynced_bytes() > options_.unsynced_bytes; }
+  /// The latest frame with a record of any stream.
+  uint64_t last_vote_frame() const { return last_vote_frame_; }
+  uint64_t held_bytes() const { return held_bytes_; }
+  uint64_t rounds_saved() const { return rounds_saved_; }
+
+ private:
+  struct Cached {
+    StreamId stream;
+    Index index;
+    size_t cost;
+  };
+
+  Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Replayed replayed);
+  Location add(Replica& replica, const Record& record, ByteView payload = {});
+  void finish_load(StreamId stream, Index from, const std::vector<Location>& locations,
+                   std::vector<Blob> payloads);
+  void cache(const Cached& cached);
+  /// Runs `change`, and accounts for what it drops from the replica.
+  template <class Change>
+  void shrink(Replica& replica, Change change);
+
+  const ServiceOptions& options_;
+  Disk& disk_;
+  Handlers handlers_;
+  Journal journal_;
+  NodeRecord node_;
+  std::map<StreamId, Replica> replicas_;
+  std::vector<StreamId> changes_;
+  /// Payloads in the order in which they came into memory. Those trimmed since are counted until their turn.
+  std::deque<Cached> cached_;
+  size_t cached_bytes_ = 0;
+  uint64_t last_vote_frame_;
+  uint64_t held_bytes_ = 0;
+  uint64_t rounds_saved_ = 0;
+};
+
+}  // namespace seamgrid::roundlog

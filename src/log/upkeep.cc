@@ -1,0 +1,191 @@
+#include "log/upkeep.h"
+
+#include "base/hash.h"
+
+namespace seamgrid::roundlog {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kInterval = 150ms;
+constexpr Duration kBusyGossipInterval = 1s;
+/// Longer than a writer with a tail ever keeps quiet. Each replica waits an interval more than the one
+/// before.
+constexpr Duration kWriterSilentAfter = 300ms;
+constexpr Duration kDeputyGivesUpAfter = 5s;
+constexpr Duration kMoveReportInterval = 2s;
+
+bool agrees(const Replica& replica, const Summary& other) {
+  const Votes& votes = replica.votes;
+  return other.cursor && other.cursor->version == votes.cursor.version && other.released == votes.released &&
+         other.commit.index == replica.commit() && other.incarnations == votes.incarnations &&
+         other.placement.version == votes.placement.version;
+}
+
+}  // namespace
+
+void Upkeep::wake(StreamId stream, Watch& watch, Time due) {
+  if (due >= watch.due) return;
+  timers_.erase({watch.due, stream});
+  timers_.emplace(watch.due = due, stream);
+}
+
+void Upkeep::on_change(StreamId stream) {
+  Watch& watch = watches_.at(stream);
+  watch.changed = true;
+  watch.agreeing.clear();
+  wake(stream, watch, host_.now() + kInterval);
+}
+
+void Upkeep::on_new_placement(StreamId stream) {
+  forget(stream);
+  const Time now = host_.now();
+  watches_[stream] = {
+      .last_gossip = now, .writer_heard_here = now, .writer_heard_anywhere = now, .placed = now};
+  on_change(stream);
+}
+
+void Upkeep::forget(StreamId stream) {
+  deputies_.erase(stream);
+  if (const auto watch = watches_.extract(stream)) timers_.erase({watch.mapped().due, stream});
+}
+
+void Upkeep::on_peer_return(NodeId node) {
+  for (const auto& [stream, replica] : store_.replicas()) {
+    if (!replica.votes.placement.has(node)) continue;
+    Watch& watch = watches_.at(stream);
+    if (!contains(watch.agreeing, node)) wake(stream, watch, host_.now() + kInterval);
+  }
+}
+
+void Upkeep::on_request(const Request& request) {
+  Watch& watch = watches_.at(request.stream);
+  if (std::holds_alternative<Append>(request.body) || std::holds_alternative<Prepare>(request.body)) {
+    watch.writer_heard_here = watch.writer_heard_anywhere = host_.now();
+  }
+  watch.log_settled |= std::holds_alternative<Commit>(request.body);
+  watch.cursor_settled |= std::holds_alternative<Release>(request.body);
+}
+
+void Upkeep::on_reply(NodeId from, const Reply& reply) {
+  const auto found = deputies_.find(reply.stream);
+  if (found == deputies_.end()) return;
+  if (found->second.writer) found->second.writer->receive(from, reply, host_.now());
+  if (found->second.keeper) found->second.keeper->receive(from, reply, host_.now());
+}
+
+Gossip Upkeep::gossip_of(Summary summary, StreamId stream, const Watch& watch) const {
+  const int64_t silent_ms = (host_.now() - watch.writer_heard_here) / 1ms;
+  return {stream, std::move(summary), static_cast<uint32_t>(std::min<int64_t>(silent_ms, UINT32_MAX))};
+}
+
+void Upkeep::on_gossip(NodeId from, Replica& replica, const Gossip& gossip) {
+  Watch& watch = watches_.at(replica.id);
+  const Time now = host_.now();
+  watch.writer_heard_anywhere = std::max(watch.writer_heard_anywhere, now - 1ms * gossip.writer_silent_ms);
+  if (agrees(replica, gossip.summary) && !contains(watch.agreeing, from)) watch.agreeing.push_back(from);
+  // A writer that reaches this replica will send what it lacks, or else tell it to fetch.
+  const bool is_fed =
+      replica.standing == Standing::kVoter && now - watch.writer_heard_here < kWriterSilentAfter;
+  if (!is_fed && is_behind(replica, gossip.summary) && replica.votes.placement.has(options_.self)) {
+    repair_.request(replica, from);
+  }
+  if (gossip.wants_reply) host_.send_to_peer(from, gossip_of(replica.full_summary(), replica.id, watch));
+}
+
+void Upkeep::tick() {
+  const Time now = host_.now();
+  while (!timers_.empty() && timers_.begin()->first <= now) {
+    const StreamId stream = timers_.extract(timers_.begin()).value().second;
+    Watch& watch = watches_.at(stream);
+    watch.due = Time::max();
+    attend(*store_.find(stream), watch, now);
+  }
+  for (auto at = deputies_.begin(); at != deputies_.end();) {
+    auto& [until, writer, keeper] = at->second;
+    if (writer) writer->tick(now);
+    if (keeper) keeper->tick(now);
+    if (writer && (writer->superseded() || writer->all_acknowledged())) writer.reset();
+    if (keeper && (keeper->superseded() || keeper->open())) keeper.reset();
+    at = now < until && (writer || keeper) ? std::next(at) : deputies_.erase(at);
+  }
+}
+
+void Upkeep::attend(Replica& replica, Watch& watch, Time now) {
+  const Placement& placement = replica.votes.placement;
+  if (!placement.has(options_.self)) return;
+  if (replica.standing != Standing::kVoter) {
+    rejoin_.retry(replica);
+    return wake(replica.id, watch, now + kInterval);
+  }
+  const bool busy = std::exchange(watch.changed, false);
+  if (!busy && replica.state_is_stale) store_.save_state(replica);
+  report_move(replica, watch, now);
+
+  // The writer may be silent to this node only, so it asks the others first.
+  const Duties due = duties(replica, watch, now);
+  const bool has_duties = due.recover || due.copy_cursor;
+  if (has_duties && watch.has_asked_around) deputise(replica, due, now);
+  watch.has_asked_around = has_duties && !watch.has_asked_around;
+
+  bool unsettled = busy || has_duties || replica.commit() < replica.end() || !placement.moving_to.empty();
+  const bool asks = !busy || watch.has_asked_around;
+  if (asks || now - watch.last_gossip >= kBusyGossipInterval) {
+    watch.last_gossip = now;
+    Gossip gossip = gossip_of(asks ? replica.full_summary() : replica.summary(), replica.id, watch);
+    gossip.wants_reply = asks;
+    const PeerMessage message = std::move(gossip);
+    for (const NodeId node : placement.members()) {
+      if (node == options_.self || !peers_.is_lively(node)) continue;
+      if (contains(watch.agreeing, node) && !watch.has_asked_around) continue;
+      host_.send_to_peer(node, message);
+      unsettled = true;
+    }
+  }
+  if (unsettled) {
+    wake(replica.id, watch, now + kInterval);
+  } else if (replica.checkpoint_at(replica.end()).in_mid_shot()) {
+    wake(replica.id, watch, std::max(now + kInterval, watch.writer_heard_anywhere + options_.seal_after));
+  }
+}
+
+Upkeep::Duties Upkeep::duties(const Replica& replica, const Watch& watch, Time now) const {
+  const Placement& placement = replica.votes.placement;
+  if (deputies_.contains(replica.id) ||
+      !placement.has_quorum([&](NodeId node) { return peers_.is_lively(node); })) {
+    return {};
+  }
+  Time cutoff = now;
+  for (const NodeId node : placement.members()) {
+    if (node == options_.self) break;
+    if (peers_.is_lively(node)) cutoff -= kInterval;
+  }
+  const Duration silence = cutoff - watch.writer_heard_anywhere;
+  const bool moving = !placement.moving_to.empty() && cutoff - watch.placed > kWriterSilentAfter;
+  const bool seal = silence > options_.seal_after && replica.checkpoint_at(replica.end()).in_mid_shot();
+  const bool has_tail = replica.commit() < replica.end();
+  return {.recover = seal || (has_tail && silence > kWriterSilentAfter) || (moving && !watch.log_settled),
+          .seal = seal,
+          .copy_cursor = moving && !watch.cursor_settled};
+}
+
+void Upkeep::deputise(const Replica& replica, const Duties& duties, Time now) {
+  const auto session = [&](const Epoch& promised) {
+    const uint64_t identity = checksum({}, checksum({}, options_.run) + deputy_count_++);
+    return SessionOptions{replica.id, replica.votes.placement, identity, send_, promised};
+  };
+  Deputy& deputy = deputies_[replica.id];
+  deputy.until = now + kDeputyGivesUpAfter;
+  if (duties.recover) deputy.writer.emplace(session(replica.votes.promised), now);
+  if (duties.seal) deputy.writer->seal(now);
+  if (duties.copy_cursor) deputy.keeper.emplace(session(replica.votes.cursor.promised), now);
+}
+
+void Upkeep::report_move(const Replica& replica, Watch& watch, Time now) {
+  if (replica.votes.placement.moving_to.empty() || !watch.log_settled || !watch.cursor_settled) return;
+  if (watch.move_reported && now - *watch.move_reported < kMoveReportInterval) return;
+  watch.move_reported = now;
+  host_.on_moved(replica.id, replica.votes.placement);
+}
+
+}  // namespace seamgrid::roundlog

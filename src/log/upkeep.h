@@ -1,0 +1,84 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "log/cursor_keeper.h"
+#include "log/rejoin.h"
+#include "log/writer.h"
+
+namespace seamgrid::roundlog {
+
+/// What replicas do unasked: compare themselves until they agree, and act as the deputy of an owner that is
+/// silent, to recover a tail, seal a shot or finish a move. A stream at rest has no timer and costs nothing.
+class Upkeep {
+ public:
+  /// `send` takes a deputy's requests, those for this node included.
+  Upkeep(const ServiceOptions& options, Store& store, Host& host, const Peers& peers, Repair& repair,
+         Rejoin& rejoin, SendRequest send)
+      : options_(options),
+        store_(store),
+        host_(host),
+        peers_(peers),
+        repair_(repair),
+        rejoin_(rejoin),
+        send_(std::move(send)) {}
+
+  void on_change(StreamId stream);
+  /// For a new replica too.
+  void on_new_placement(StreamId stream);
+  void forget(StreamId stream);
+  void on_peer_return(NodeId node);
+  /// One that has the replica's own placement.
+  void on_request(const Request& request);
+  void on_reply(NodeId from, const Reply& reply);
+  /// The replica must have absorbed the gossip's summary.
+  void on_gossip(NodeId from, Replica& replica, const Gossip& gossip);
+  void tick();
+
+ private:
+  struct Watch {
+    Time due = Time::max();
+    bool changed = false;  ///< Since it was last due.
+    std::vector<NodeId> agreeing;
+    Time last_gossip;
+    Time writer_heard_here;
+    Time writer_heard_anywhere;
+    bool has_asked_around = false;  ///< Before becoming a deputy.
+    Time placed;
+    // Whether the log and the cursor have been written to a quorum of this placement.
+    bool log_settled = false;
+    bool cursor_settled = false;
+    std::optional<Time> move_reported;
+  };
+  struct Deputy {
+    Time until;
+    std::optional<Writer> writer;
+    std::optional<CursorKeeper> keeper;
+  };
+  struct Duties {
+    bool recover = false;
+    bool seal = false;
+    bool copy_cursor = false;
+  };
+
+  void wake(StreamId stream, Watch& watch, Time due);
+  void attend(Replica& replica, Watch& watch, Time now);
+  Duties duties(const Replica& replica, const Watch& watch, Time now) const;
+  void deputise(const Replica& replica, const Duties& duties, Time now);
+  void report_move(const Replica& replica, Watch& watch, Time now);
+  Gossip gossip_of(Summary summary, StreamId stream, const Watch& watch) const;
+
+  const ServiceOptions& options_;
+  Store& store_;
+  Host& host_;
+  const Peers& peers_;
+  Repair& repair_;
+  Rejoin& rejoin_;
+  SendRequest send_;
+  std::unordered_map<StreamId, Watch> watches_;
+  std::set<std::pair<Time, StreamId>> timers_;  ///< Of each watch that is ever due.
+  std::map<StreamId, Deputy> deputies_;
+  uint64_t deputy_count_ = 0;
+};
+
+}  // namespace seamgrid::roundlog

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "log/store.h"
+
+namespace seamgrid::roundlog {
+
+/// How a replica took a request.
+struct Vote {
+  /// Not to be sent before the replica's changes are on the disk.
+  std::optional<decltype(Reply::body)> reply;
+  bool needs_repair = false;  ///< It lacks entries that the writer no longer has.
+};
+
+/// A voting replica's answer to a writer or a cursor keeper that has the same placement.
+Vote vote(Store& store, Host& host, Replica& replica, const Request& request);
+
+}  // namespace seamgrid::roundlog

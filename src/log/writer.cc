@@ -1,0 +1,294 @@
+#include "log/writer.h"
+
+#include "base/error.h"
+
+namespace seamgrid::roundlog {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A replica that owes an answer for this long gets nothing but probes. Nodes wait longer for a writer.
+constexpr Duration kPatience = 200ms;
+constexpr Duration kLaggardProbeInterval = 30ms;
+/// Once all is committed, a replica that ignores so many probes is left to its peers.
+constexpr uint32_t kMostIdleProbes = 4;
+constexpr Duration kKeepAliveInterval = 1s;
+/// Committed entries are kept within both bounds, so that a replica repaired by its peers can get back in.
+constexpr Duration kRetainFor = 500ms;
+constexpr size_t kRetainBytes = size_t{4} << 20;
+
+std::pair<Epoch, Index> rank(const Promise& promise) {
+  return {promise.accepted, promise.committed.mark.index + promise.tail.size()};
+}
+
+}  // namespace
+
+Writer::Writer(SessionOptions options, Time now) : Session(std::move(options)) { campaign(now); }
+
+Writer::State Writer::state() const {
+  if (goal_ == Goal::kAppend && end_.closed) return State::kClosed;
+  if (superseded()) return State::kSuperseded;
+  if (goal_ == Goal::kOpen) return State::kOpening;
+  if (goal_ == Goal::kAppend) return State::kOpen;
+  return goal_ == Goal::kInterrupted ? State::kInterrupted : State::kSealing;
+}
+
+std::optional<Refused> Writer::offer(RoundBatch batch, Time now) {
+  SG_CHECK(state() == State::kOpen);
+  Entry entry{std::move(batch)};
+  const Round first_round = end_.position().round;
+  const Extent& extent = entry.batch.extent;
+  if (extent == Extent{end_.position(), 0, extent.shot_length, true} && !end_.in_mid_shot()) return {};
+  if (!end_.is_followed_by(entry)) {
+    throw Error(
+        "a batch of {} rounds and {} bytes starts at round {}; it must start at round {}, and have 1 "
+        "to {} rounds in at most {} bytes",
+        extent.rounds, entry.batch.defects.size(), extent.first.round, first_round, kMaxBatchRounds,
+        kMaxBatchBytes);
+  }
+  if (extent.rounds > 0 && refusal_) return refusal_;
+  if (extent.rounds > 0 && uncommitted_bytes_ >= kWindowBytes) {
+    return Refused{first_round, fmt::format("unacknowledged bytes of a stream ({})", kWindowBytes), 5};
+  }
+  push(std::move(entry));
+  if (!campaigning()) feed_all(now);
+  return std::nullopt;
+}
+
+void Writer::seal(Time now) { finish(goal_ == Goal::kClose ? Goal::kClose : Goal::kSeal, now); }
+void Writer::close(Time now) { finish(Goal::kClose, now); }
+
+void Writer::finish(Goal goal, Time now) {
+  if (superseded() || state() == State::kClosed) return;
+  // Only a new epoch can make sure that an entry which a minority holds never turns up later.
+  const bool abandons = goal_ == Goal::kAppend && !all_acknowledged();
+  goal_ = goal;
+  refusal_.reset();
+  if (abandons) return campaign(now);
+  if (campaigning()) return;
+  pursue_goal();
+  feed_all(now);
+}
+
+void Writer::pursue_goal() {
+  if ((goal_ == Goal::kSeal || goal_ == Goal::kClose) && !end_.closed) {
+    if (end_.in_mid_shot()) {
+      push({{{.first = end_.position(), .shot_length = end_.last->shot_length, .sealed = true}}});
+    }
+    if (goal_ == Goal::kClose) push({.batch = {{end_.position()}}, .closes = true});
+  }
+  if (settled() && goal_ != Goal::kInterrupted) goal_ = Goal::kAppend;
+}
+
+void Writer::push(Entry entry) {
+  const Mark before = end_.mark;
+  end_ = end_.after(entry);
+  uncommitted_bytes_ += entry.cost();
+  slots_.push_back({std::move(entry), before});
+}
+
+Mark Writer::mark_at(Index index) const {
+  return index == end_.mark.index ? end_.mark : slots_[index - oldest()].before;
+}
+
+void Writer::on_reply(NodeId from, const Reply& reply, Time now) {
+  if (const auto* promise = std::get_if<Promise>(&reply.body)) {
+    if (!campaigning() || promise->epoch != epoch()) return;
+    promises_[from] = *promise;
+    if (count_promise(from)) recover(now);
+  } else if (const auto* appended = std::get_if<Appended>(&reply.body)) {
+    if (campaigning() || appended->epoch != epoch()) return;
+    on_appended(*std::ranges::find(followers_, from, &Follower::node), *appended, now);
+  }
+}
+
+void Writer::recover(Time now) {
+  const Promise* best = &promises_.at(voters().front());
+  for (const NodeId node : voters()) {
+    if (rank(promises_.at(node)) > rank(*best)) best = &promises_.at(node);
+  }
+  Mark recovered = best->committed.mark;
+  for (const Entry& entry : best->tail) recovered = recovered.after(entry);
+  base_ = recovered.index;
+
+  if (goal_ == Goal::kAppend && (base_ < commit_ || base_ > end_.mark.index || mark_at(base_) != recovered)) {
+    goal_ = Goal::kInterrupted;
+    refusal_.reset();
+  }
+  if (goal_ != Goal::kAppend) {
+    slots_.clear();
+    uncommitted_bytes_ = retained_bytes_ = 0;
+    end_ = best->committed;
+    commit_ = end_.mark.index;
+    acknowledged_ = std::max(acknowledged_, end_.position());
+    for (const Entry& entry : best->tail) push(entry);
+  }
+  commit_to(best->committed.mark.index, now);
+  promises_.clear();
+
+  established_ = false;
+  followers_.clear();
+  for (const NodeId node : placement().members()) followers_.push_back({.node = node, .sent = commit_});
+  pursue_goal();
+  feed_all(now);
+}
+
+void Writer::feed_all(Time now) {
+  for (Follower& follower : followers_) feed(follower, now);
+  last_heard_by_all_ = now;
+  wake_at(now + kPatience);
+}
+
+void Writer::feed(Follower& follower, Time now) {
+  if (!follower.paused && !follower.refusal) {
+    if (follower.held && follower.sent == end_.mark.index) return;
+    send_append(follower, std::max(follower.sent, oldest()), end_.mark.index);
+    follower.sent = end_.mark.index;
+  }
+  if (follower.due == Time::max()) expect_answer(follower, now + kPatience);
+}
+
+void Writer::send_append(const Follower& follower, Index from, Index to) const {
+  Append append{epoch(), follower.pass, mark_at(from), {}, base_, commit_, oldest()};
+  append.entries.reserve(to - from);
+  for (Index index = from; index < to; ++index) append.entries.push_back(slots_[index - oldest()].entry);
+  send(follower.node, std::move(append));
+}
+
+void Writer::expect_answer(Follower& follower, Time due) {
+  follower.due = due;
+  wake_at(due);
+}
+
+void Writer::on_appended(Follower& follower, const Appended& appended, Time now) {
+  const Index held = std::min(appended.held, end_.mark.index);
+  if (appended.counts) follower.held = std::max(follower.held.value_or(0), held);
+  if (appended.pass == follower.pass) {
+    follower.unanswered_probes = 0;
+    follower.paused = appended.missing && held < oldest();
+    follower.refusal = held >= commit_ && held < end_.mark.index ? appended.refused : std::nullopt;
+    follower.due = Time::max();
+    if (appended.missing || appended.refused) {
+      follower.pass++;
+      follower.sent = held;
+    }
+    follower.sent = std::max(follower.sent, held);
+    if (follower.paused) {
+      expect_answer(follower, now + kLaggardProbeInterval);
+    } else if (follower.refusal) {
+      expect_answer(follower,
+                    now + std::clamp<Duration>(1ms * follower.refusal->retry_after_ms, 1ms, kPatience));
+      check_refusals();
+    } else {
+      if (follower.held != follower.sent) expect_answer(follower, now + kPatience);
+      feed(follower, now);
+    }
+  }
+  advance_commit(now);
+}
+
+void Writer::on_rejoined(NodeId node, Time now) {
+  const auto follower = std::ranges::find(followers_, node, &Follower::node);
+  if (follower == followers_.end()) return;
+  follower->held.reset();
+  follower->pass++;
+  expect_answer(*follower, now);
+}
+
+void Writer::advance_commit(Time now) {
+  std::optional<Index> reached;
+  for (const Follower& candidate : followers_) {
+    if (candidate.held <= reached || (established_ && candidate.held <= commit_)) continue;
+    const auto holds = [&](NodeId node) { return follower_of(node).held >= candidate.held; };
+    if (placement().has_quorum(holds)) reached = candidate.held;
+  }
+  if (reached) {
+    established_ = true;
+    settle_ownership();
+    commit_to(*reached, now);
+    for (Follower& follower : followers_) {
+      if (follower.refusal && follower.sent < commit_) {  // What is committed can't be refused.
+        follower.refusal.reset();
+        feed(follower, now);
+      }
+      if (!follower.paused) send(follower.node, Commit{mark_at(commit_)});
+    }
+    pursue_goal();
+  }
+  forget_old_entries(now);
+}
+
+void Writer::commit_to(Index index, Time now) {
+  for (; commit_ < index; ++commit_) {
+    Slot& slot = slots_[commit_ - oldest()];
+    slot.committed_at = now;
+    uncommitted_bytes_ -= slot.entry.cost();
+    retained_bytes_ += slot.entry.cost();
+    acknowledged_ = std::max(acknowledged_, slot.entry.batch.extent.end());
+  }
+  if (refusal_ && acknowledged_.round > refusal_->first_round) refusal_.reset();
+}
+
+void Writer::forget_old_entries(Time now) {
+  const auto wanted = [&](const Follower& follower) { return follower.held <= oldest(); };
+  while (oldest() < commit_) {
+    const bool fresh = now - slots_.front().committed_at < kRetainFor;
+    if (fresh && retained_bytes_ <= kRetainBytes && std::ranges::any_of(followers_, wanted)) break;
+    retained_bytes_ -= slots_.front().entry.cost();
+    slots_.pop_front();
+  }
+}
+
+void Writer::check_refusals() {
+  const auto may_take = [&](NodeId node) { return !follower_of(node).refusal && !follower_of(node).paused; };
+  if (goal_ != Goal::kAppend || placement().has_quorum(may_take)) return;
+  const Refused* latest = nullptr;
+  for (const Follower& follower : followers_) {
+    if (follower.refusal && (latest == nullptr || follower.refusal->first_round > latest->first_round)) {
+      latest = &*follower.refusal;
+    }
+  }
+  const Round end = end_.position().round;
+  if (latest == nullptr || latest->first_round >= end) return;
+  refusal_ = *latest;
+  refused_rounds_ += end - std::max(refused_until_, latest->first_round);
+  refused_until_ = end;
+}
+
+void Writer::on_deadline(Time now) {
+  forget_old_entries(now);
+  for (Follower& follower : followers_) {
+    if (follower.due <= now) probe(follower, now);
+    wake_at(follower.due);
+  }
+  check_refusals();
+  keep_alive(now);
+}
+
+void Writer::probe(Follower& follower, Time now) {
+  follower.due = now + kPatience;
+  if (follower.refusal && follower.unanswered_probes++ == 0) {
+    return send_append(follower, follower.sent, follower.sent + 1);
+  }
+  follower.refusal.reset();
+  follower.paused = true;
+  follower.sent = std::max(follower.sent, oldest());
+  send_append(follower, follower.sent, follower.sent);
+  if (++follower.unanswered_probes >= kMostIdleProbes && settled()) follower.due = Time::max();
+}
+
+/// Nodes take over from a silent writer that leaves a tail, or a shot unfinished.
+void Writer::keep_alive(Time now) {
+  if (settled() && !end_.in_mid_shot()) return;
+  const Duration interval = settled() ? kKeepAliveInterval : kPatience;
+  if (now - last_heard_by_all_ >= interval) {
+    last_heard_by_all_ = now;
+    for (const Follower& follower : followers_) {
+      const Index at = std::max(follower.sent, oldest());
+      if (follower.due == Time::max()) send_append(follower, at, at);
+    }
+  }
+  wake_at(last_heard_by_all_ + interval);
+}
+
+}  // namespace seamgrid::roundlog
