@@ -2,7 +2,7 @@
 
 #include "grid/window_part.h"
 
-// What a pool and its workers say to each other. Changing any of it needs a new kBackplaneVersion.
+// What a pool and its workers say to each other.
 
 #include <variant>
 
@@ -10,6 +10,9 @@
 #include "pool/job.h"
 
 namespace seamgrid {
+
+/// Covers the messages here and in pool/remote, and the layout of the `Backplane`.
+constexpr uint32_t kPoolVersion = 1;
 
 /// Names one try at a task. A pool's ids rise from 1, and each worker gets its orders in that order.
 using AttemptId = uint64_t;
@@ -25,7 +28,7 @@ struct ModelPlace {
   uint64_t size() const { return model_offset + model_bytes; }
 };
 
-/// In `BoxJob::units`, a unit of another machine.
+/// In `BoxJob::units`, any number beyond the pool's own units is a unit of another machine.
 constexpr uint32_t kElsewhere = UINT32_MAX;
 
 /// One box's part in a job of one segment.
@@ -45,12 +48,14 @@ struct Order {
   ModelPlace model;
   Rule rule = Rule::kPlain;
   std::variant<Job, Junction, BoxJob> work;
-  SG_FIELDS(attempt, model, rule, work)
+  uint64_t expected_ns = 0;
+  SG_FIELDS(attempt, model, rule, work, expected_ns)
 };
 
 struct Answer {
   AttemptId attempt = 0;
-  /// Unset if the order was cancelled, or if a box found the window malformed or without a correction.
+  /// Unset if the order was cancelled or declined, or if a box found the window malformed or without a
+  /// correction.
   std::optional<Outcome> outcome;
   uint64_t cpu_ns = 0;
   GridCounts counts;

@@ -2,41 +2,70 @@
 
 #include "base/pack.h"
 #include "pool/local_units.h"
+#include "pool/remote/borrower.h"
+#include "pool/remote/lender.h"
 #include "pool/stream/ordered_stream.h"
 
 namespace seamgrid {
 
+/// Joins the scheduler to its workers, local and borrowed, and to the event loop.
 struct Pool::State {
   State(asio::io_context& io, const PoolOptions& options)
-      : scheduler(std::bind_front(&State::send, this), options.late_windows),
-        units(
-            io, options, store,
-            {.on_message = std::bind_front(&State::on_message, this),
-             .on_death = [this](WorkerId id, const Death& death) { scheduler.lost(id, death, Clock::now()); },
-             .on_quiet = [this] { dispatch(); }}),
+      : io(io),
+        scheduler(std::bind_front(&State::send, this), std::bind_front(&State::has_model, this),
+                  options.late_windows),
+        lender(
+            io, scheduler, options.units,
+            {.send = std::bind_front(&State::send, this), .prepare = std::bind_front(&State::prepare, this)}),
+        units(io, options, store,
+              {.on_message = std::bind_front(&State::on_message, this),
+               .on_death = std::bind_front(&State::on_death, this),
+               .on_quiet = std::bind_front(&State::dispatch, this)}),
         ticker(std::make_shared<asio::steady_timer>(io)) {
     for (const WorkerKind kind : {WorkerKind::kPrompt, WorkerKind::kBulk}) {
       for (uint32_t unit = 0; unit < options.units; unit++) scheduler.add_worker(kind);
     }
   }
 
-  void send(WorkerId worker, const ToWorker& message) {
+  std::shared_ptr<const PoolModel> prepare(const Model& model) const {
+    return std::make_shared<const PoolModel>(store, model);
+  }
+
+  Borrower& borrower_of(WorkerId worker) {
+    return **std::ranges::find_if(borrowers, [&](const auto& borrower) { return borrower->has(worker); });
+  }
+
+  bool has_model(WorkerId worker, const PoolModel& model) {
+    return borrower_of(worker).offer_model(model, Clock::now());
+  }
+
+  void send(WorkerId worker, ToWorker message) {
+    if (scheduler.roster()[worker].kind == WorkerKind::kBorrowed) {
+      borrowed_orders += std::holds_alternative<Order>(message) ? 1 : 0;
+      return borrower_of(worker).send(worker, std::move(message));
+    }
     frame.clear();
     pack(message, frame);
     units.link(worker).send(frame);
   }
 
   void on_message(WorkerId worker, FromWorker message) {
-    if (Answer* answer = std::get_if<Answer>(&message)) {
-      scheduler.answered(worker, std::move(*answer), Clock::now());
-    } else {
-      scheduler.heard(worker, Clock::now());
-    }
+    const Time now = Clock::now();
+    scheduler.heard(worker, now);
+    if (lender.take(worker, message)) return;
+    if (Answer* answer = std::get_if<Answer>(&message)) scheduler.answered(worker, std::move(*answer), now);
+    if (Relay* relay = std::get_if<Relay>(&message)) scheduler.relay(std::move(*relay));
+  }
+
+  void on_death(WorkerId worker, const Death& death) {
+    lender.lost(worker);
+    scheduler.lost(worker, death, Clock::now());
   }
 
   void dispatch() {
     constexpr Duration kTick = std::chrono::milliseconds(2);
     scheduler.dispatch(Clock::now());
+    for (const auto& borrower : borrowers) borrower->flush();
     if (!scheduler.needs_ticks() || std::exchange(ticking, true)) return;
     ticker->expires_after(kTick);
     ticker->async_wait([this, alive = std::weak_ptr(ticker)](auto) {
@@ -50,39 +79,63 @@ struct Pool::State {
     });
   }
 
-  std::shared_ptr<ModelStore> store = std::make_shared<ModelStore>();
+  asio::io_context& io;
+  const std::shared_ptr<ModelStore> store = std::make_shared<ModelStore>();
   Scheduler scheduler;
-  LocalUnits units;  ///< After `scheduler`, so that units die before their models are released.
+  Lender lender;
+  LocalUnits units;  ///< After those two, so that units die before their models are released.
+  std::vector<std::shared_ptr<Borrower>> borrowers;
   std::shared_ptr<asio::steady_timer> ticker;
   bool ticking = false;
   Bytes frame;
   uint64_t streams_opened = 0;
+  uint64_t borrowed_orders = 0;
 };
 
 Pool::Pool(asio::io_context& io, const PoolOptions& options) : state_(std::make_unique<State>(io, options)) {}
 Pool::~Pool() = default;
 
-std::shared_ptr<const PoolModel> Pool::prepare(const Model& model) {
-  return std::make_shared<const PoolModel>(state_->store, model);
-}
+std::shared_ptr<const PoolModel> Pool::prepare(const Model& model) { return state_->prepare(model); }
 
 std::unique_ptr<StreamDecoder> Pool::open(std::shared_ptr<const PoolModel> model,
                                           const DecodeOptions& options, Deliver deliver) {
-  const uint32_t units = state_->units.backplane().units();
-  if (options.grid && options.grid->units() > units) {
-    throw Error("the grid {} needs {} units, but there are {}", to_string(*options.grid),
-                options.grid->units(), units);
-  }
   return std::make_unique<OrderedStream>(
-      state_->scheduler, [state = state_.get()] { state->dispatch(); },
+      state_->scheduler, std::bind_front(&State::dispatch, state_.get()),
       TaskSource{std::move(model), options, {options.owner, ++state_->streams_opened}}, std::move(deliver));
+}
+
+void Pool::borrow_from(const std::vector<LenderAddress>& lenders) {
+  State& state = *state_;
+  const auto is_dropped = [&](const auto& borrower) {
+    return std::ranges::count(lenders, borrower->address(), &LenderAddress::address) == 0;
+  };
+  for (const auto& borrower : state.borrowers) {
+    if (is_dropped(borrower)) borrower->disconnect();
+  }
+  std::erase_if(state.borrowers, is_dropped);
+  for (const LenderAddress& lender : lenders) {
+    if (std::ranges::count(state.borrowers, lender.address, &Borrower::address) != 0) continue;
+    Borrower::Handlers handlers{.on_message = std::bind_front(&State::on_message, &state),
+                                .on_quiet = std::bind_front(&State::dispatch, &state)};
+    state.borrowers.push_back(
+        std::make_shared<Borrower>(state.io, lender, state.scheduler, std::move(handlers)));
+    state.borrowers.back()->connect();
+  }
+  state.dispatch();
+}
+
+std::unique_ptr<Loan> Pool::lend_to(std::shared_ptr<Connection> borrower) {
+  return state_->lender.lend(std::make_unique<TcpLink>(std::move(borrower)));
 }
 
 std::vector<pid_t> Pool::unit_pids() const { return state_->units.pids(); }
 double Pool::unit_cpu_seconds() const { return state_->units.cpu_seconds(); }
 
 PoolStats Pool::stats() const {
-  return {.responsive_units = state_->scheduler.roster().responsive(WorkerKind::kPrompt),
+  const Roster& roster = state_->scheduler.roster();
+  return {.responsive_units = roster.responsive(WorkerKind::kPrompt),
+          .borrowed_units = roster.responsive(WorkerKind::kBorrowed),
+          .borrowed_orders = state_->borrowed_orders,
           .restarts = state_->units.restarts(),
           .repeated_windows = state_->scheduler.repeats()};
 }

@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "decode/rule.h"
 #include "grid/window_part.h"
+#include "net/connection.h"
 #include "rounds/batch.h"
 
 namespace asio {
@@ -36,6 +37,8 @@ struct PoolOptions {
 
 struct PoolStats {
   uint32_t responsive_units = 0;  ///< Started, and not silent.
+  uint32_t borrowed_units = 0;    ///< Offered by other pools, and not silent.
+  uint64_t borrowed_orders = 0;   ///< Jobs and boxes sent to those.
   uint64_t restarts = 0;          ///< Of units that died.
   uint64_t repeated_windows = 0;  ///< Given out again, because a unit was late or died, or a grid failed.
 };
@@ -51,7 +54,8 @@ struct DecodeOptions {
   bool background = false;
   /// Units are shared equally among owners, and then among each owner's streams.
   uint64_t owner = 0;
-  /// Unset, the planner chooses.
+  /// Unset, the planner chooses. A grid larger than the pool takes borrowed units too. If it finds too few
+  /// for ten seconds, its windows go to one unit.
   std::optional<GridShape> grid;
   std::optional<GridProtocol> protocol;
   Cuts cuts = Cuts::kBalanced;
@@ -71,6 +75,23 @@ class StreamDecoder {
   virtual bool wants_more() const = 0;
 };
 
+/// Another machine's pool.
+struct LenderAddress {
+  Address address;
+  TlsContext tls;
+  /// The connection's first frame, which tells whoever listens there to call `Pool::lend_to`.
+  Bytes greeting;
+};
+
+/// Lets another machine's pool use this one's spare units, until it is destroyed.
+class Loan {
+ public:
+  virtual ~Loan() = default;
+
+  /// Takes each frame of the connection after the greeting. Throws `Error` if it is malformed.
+  virtual void receive(ByteView frame) = 0;
+};
+
 /// The unit processes of one machine, and the scheduling of windows on them. It restarts units that die and
 /// works around those that stall. Use it from the thread that runs `io`, which does no work for each defect.
 class Pool {
@@ -84,9 +105,15 @@ class Pool {
 
   /// Builds the kernel's tables. Slow, so it may be called from any thread.
   std::shared_ptr<const PoolModel> prepare(const Model& model);
-  /// Cheap. Throws `Error` if the grid has more units than the pool.
+  /// Cheap.
   std::unique_ptr<StreamDecoder> open(std::shared_ptr<const PoolModel> model, const DecodeOptions& options,
                                       Deliver deliver);
+
+  /// Sets the pools whose spare units get the windows of a stream that outgrows this one. It keeps a
+  /// connection to each. Repeating an address costs nothing.
+  void borrow_from(const std::vector<LenderAddress>& lenders);
+  /// The borrower must be trusted, as another node of the cluster is. Destroy the loan before the pool.
+  std::unique_ptr<Loan> lend_to(std::shared_ptr<Connection> borrower);
 
   std::vector<pid_t> unit_pids() const;
   /// Of all units, those that have ended included.

@@ -89,8 +89,9 @@ TEST_F(PoolTest, RunsManyStreamsAtOnce) {
 TEST_F(PoolTest, FailsOnlyTheShotThatNothingExplains) {
   TestStream stream(compile_noisy_model(toric_code_dem(4, 5, 0.02), "toric"), Rule::kPlain, 1);
   const auto drop_a_defect = [](RoundLists& defects) {
-    defects.items.erase(defects.items.begin() + defects.starts[40]);
-    std::for_each(defects.starts.begin() + 41, defects.starts.end(), [](uint32_t& start) { start--; });
+    const uint32_t dropped = defects.starts[40];
+    defects.items.erase(defects.items.begin() + dropped);
+    for (uint32_t& start : defects.starts) start -= start > dropped ? 1 : 0;
   };
   stream.add({.length = 5, .count = 20, .max_batch = 100, .tamper = drop_a_defect});
   for (const GridShape& shape : {GridShape{}, GridShape{2, 2, 1}}) {
@@ -170,10 +171,6 @@ TEST_F(PoolTest, CountsRoundsPast32Bits) {
   run_until(io_, [&] { return next.round == kFar + 100; });
 }
 
-TEST_F(PoolTest, RefusesAGridLargerThanItself) {
-  EXPECT_THROW(pool_.open(pool_.prepare(surface(3).model), {.grid = GridShape{5, 1, 1}}, {}), Error);
-}
-
 TEST_F(PoolTest, GridsGiveTheReferenceEdges) {
   Pool pool(io_, test_pool_options(18));
   for (const Rule rule : {Rule::kPlain, Rule::kCorrelated}) {
@@ -188,6 +185,17 @@ TEST_F(PoolTest, GridsGiveTheReferenceEdges) {
       }
     }
   }
+}
+
+TEST(Pool, RunsAGridOf288Units) {
+  asio::io_context io;
+  Pool pool(io, test_pool_options(288));
+  TestStream stream(surface(15), Rule::kPlain, 7);
+  stream.add({.length = 130});
+  run_until(io, [&] { return pool.stats().responsive_units == 288; });
+  const TestReader reader(pool, stream, {.grid = GridShape{12, 6, 4}, .cuts = Cuts::kEven});
+  run_until(io, [&] { return reader.done(); });
+  EXPECT_GT(reader.multi_unit_defects, 0);
 }
 
 TEST(Pool, NamesAProgramThatCannotStart) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <tuple>
 
 #include "base/clock.h"
 
@@ -32,8 +33,8 @@ class FairQueue {
   void pop(Duration cost) {
     const auto owner = least(owners_);
     const auto stream = least(owner->second.held);
-    owner->second.served += cost;
-    stream->second.served += cost;
+    owner->second.charge(cost);
+    stream->second.charge(cost);
     stream->second.held.pop_front();
     if (stream->second.held.empty()) owner->second.held.erase(stream);
     if (owner->second.held.empty()) owners_.erase(owner);
@@ -43,14 +44,20 @@ class FairQueue {
   template <class Held>
   struct Account {
     Duration served{};
-    uint64_t arrival = 0;  ///< Breaks ties.
-    Held held;             ///< Never empty.
+    bool was_charged = false;
+    uint64_t arrival = 0;
+    Held held;  ///< Never empty.
+
+    auto rank() const { return std::tuple(served, was_charged, arrival); }
+    void charge(Duration cost) {
+      served += cost;
+      was_charged = true;
+    }
   };
   using Streams = std::map<uint64_t, Account<std::deque<Item>>>;
 
   static auto least(auto& accounts) {
-    return std::ranges::min_element(
-        accounts, {}, [](const auto& entry) { return std::pair(entry.second.served, entry.second.arrival); });
+    return std::ranges::min_element(accounts, {}, [](const auto& entry) { return entry.second.rank(); });
   }
 
   auto& join(auto& accounts, uint64_t key) {

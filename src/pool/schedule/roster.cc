@@ -18,48 +18,68 @@ constexpr Duration kShortWait = microseconds(400);
 
 }  // namespace
 
-bool WorkerState::has_room() const {
-  return !silent && !pinged && orders < kMaxOrders &&
+bool WorkerState::takes_orders() const { return !silent && !pinged && orders < kMaxOrders; }
+
+bool WorkerState::has_room(Time now) const {
+  return takes_orders() && now >= rests_until &&
          backlog <= (kind == WorkerKind::kBorrowed ? kBorrowedLookAhead : kLookAhead);
 }
 
 WorkerId Roster::add(WorkerKind kind) {
-  const WorkerId id = workers_.size();
-  workers_.push_back({.kind = kind});
+  if (unused_.empty()) {
+    unused_.push_back(workers_.size());
+    workers_.emplace_back();
+  }
+  const WorkerId id = unused_.back();
+  unused_.pop_back();
+  workers_[id] = {.kind = kind};
   by_kind_[static_cast<size_t>(kind)].push_back(id);
   return id;
+}
+
+void Roster::remove(WorkerId id) {
+  std::erase(by_kind_[static_cast<size_t>(workers_[id].kind)], id);
+  unused_.push_back(id);
 }
 
 uint32_t Roster::responsive(WorkerKind kind) const {
   return std::ranges::count_if(of_kind(kind), [&](WorkerId id) { return !workers_[id].silent; });
 }
 
-uint32_t Roster::idle_units() const {
+uint32_t Roster::idle_units(Time now) const {
   return std::ranges::count_if(of_kind(WorkerKind::kPrompt), [&](WorkerId id) {
-    return workers_[id].has_room() && workers_[id].backlog <= kShortWait;
+    return workers_[id].has_room(now) && workers_[id].backlog <= kShortWait;
   });
 }
 
-std::vector<WorkerId> Roster::choose(WorkerKind kind, size_t count, uint64_t affinity) const {
+std::vector<WorkerId> Roster::with_room(WorkerKind kind, uint64_t affinity, Time now) const {
   const std::vector<WorkerId>& all = of_kind(kind);
   std::vector<WorkerId> chosen;
   for (size_t i = 0; i < all.size(); i++) {
     const WorkerId id = all[(affinity + i) % all.size()];
-    if (workers_[id].has_room()) chosen.push_back(id);
+    if (workers_[id].has_room(now)) chosen.push_back(id);
   }
   std::ranges::stable_sort(chosen, {}, [&](WorkerId id) { return workers_[id].backlog; });
-  chosen.resize(std::min(count, chosen.size()));
+
   return chosen;
 }
 
-std::optional<WorkerId> Roster::choose_one(WorkerKind kind, uint64_t affinity) const {
+std::optional<WorkerId> Roster::best(WorkerKind kind, uint64_t affinity, Time now) const {
   const std::vector<WorkerId>& all = of_kind(kind);
   std::optional<WorkerId> best;
   for (size_t i = 0; i < all.size(); i++) {
     const WorkerId id = all[(affinity + i) % all.size()];
-    if (!workers_[id].has_room()) continue;
+    if (!workers_[id].has_room(now)) continue;
     if (workers_[id].backlog <= kShortWait) return id;
     if (!best || workers_[id].backlog < workers_[*best].backlog) best = id;
+  }
+  return best;
+}
+
+std::optional<WorkerId> Roster::least_busy(WorkerKind kind) const {
+  std::optional<WorkerId> best;
+  for (const WorkerId id : of_kind(kind)) {
+    if (workers_[id].takes_orders() && (!best || workers_[id].backlog < workers_[*best].backlog)) best = id;
   }
   return best;
 }

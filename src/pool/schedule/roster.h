@@ -1,10 +1,10 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
 #include "base/clock.h"
-#include "pool/planner.h"
 
 namespace seamgrid {
 
@@ -26,32 +26,48 @@ struct WorkerState {
   Time heard;
   std::optional<Time> pinged;  ///< Set until it is next heard.
   uint32_t idle_pings = 0;     ///< Since its last answer to an order.
+  Time rests_until;            ///< A borrowed worker that declined an order gets none until then.
 
-  bool has_room() const;
+  bool takes_orders() const;
+  bool has_room(Time now) const;
+  void take(Duration cost) {
+    orders++;
+    backlog += cost;
+  }
+  void give_back(Duration cost) {
+    orders--;
+    backlog -= cost;
+  }
 };
 
-/// The workers of a pool, and the choice among them.
+/// The workers of a pool, and their order of preference. Equal `affinity` favours the same ones, whose caches
+/// are then warm.
 class Roster {
  public:
   WorkerId add(WorkerKind kind);
+  /// Its id may be used again.
+  void remove(WorkerId id);
   WorkerState& operator[](WorkerId id) { return workers_[id]; }
   const WorkerState& operator[](WorkerId id) const { return workers_[id]; }
 
+  uint32_t count(WorkerKind kind) const { return of_kind(kind).size(); }
   /// The workers of a kind that aren't silent.
   uint32_t responsive(WorkerKind kind) const;
-  uint32_t idle_units() const;
+  uint32_t idle_units(Time now) const;
 
-  /// Up to `count` workers with room, the best first. Equal `affinity` favours the same ones, whose caches
-  /// are then warm.
-  std::vector<WorkerId> choose(WorkerKind kind, size_t count, uint64_t affinity) const;
-  /// The best worker for a job of its own. That may be one that is about to finish, which saves a wake-up.
-  std::optional<WorkerId> choose_one(WorkerKind kind, uint64_t affinity) const;
+  /// The least busy first.
+  std::vector<WorkerId> with_room(WorkerKind kind, uint64_t affinity, Time now) const;
+  /// For a job of its own. That may be a worker that is about to finish, which saves a wake-up.
+  std::optional<WorkerId> best(WorkerKind kind, uint64_t affinity, Time now) const;
+  /// Of those that take orders, with room or not.
+  std::optional<WorkerId> least_busy(WorkerKind kind) const;
 
  private:
   const std::vector<WorkerId>& of_kind(WorkerKind kind) const { return by_kind_[static_cast<size_t>(kind)]; }
 
   std::vector<WorkerState> workers_;
   std::array<std::vector<WorkerId>, 3> by_kind_;
+  std::vector<WorkerId> unused_;
 };
 
 }  // namespace seamgrid

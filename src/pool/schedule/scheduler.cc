@@ -1,7 +1,5 @@
 #include "pool/schedule/scheduler.h"
 
-#include <cmath>
-
 #include "base/error.h"
 
 namespace seamgrid {
@@ -16,7 +14,9 @@ constexpr uint32_t kMaxPromptAttempts = 3;
 constexpr uint32_t kMaxCrashes = 3;
 /// Being killed isn't a task's fault, unless it exhausts memory. So it is only slowed down, from this count.
 constexpr uint32_t kDeathsBeforeHolding = 3;
-constexpr double kLoadMemorySeconds = 0.1;
+constexpr Duration kMaxLentBacklog = milliseconds(10);
+/// A lender that declines is busy, and each order offered to it costs the network a window.
+constexpr Duration kRestAfterDecline = milliseconds(100);
 
 /// How long a worker may take beyond its backlog before it is pinged, and then to return the ping.
 Duration grace(WorkerKind kind) {
@@ -26,16 +26,14 @@ Duration grace(WorkerKind kind) {
 
 Duration doubled(Duration duration, uint32_t times) { return duration * (1 << std::min(times, 12U)); }
 
-uint64_t affinity_of(const Task& task) {
-  return (task.source->model->place().offset * 0x9E3779B97F4A7C15) >> 40;
-}
-
 }  // namespace
 
 FairQueue<TaskPtr>& Scheduler::queue_for(const Task& task) {
   const DecodeOptions& options = task.source->options;
+  if (options.grid && options.grid->units() > 1 && !task.needs_one_unit && task.is_one_window())
+    return forced_;
   const bool yields = options.background || task.cost > kGiantCost || task.attempts >= kMaxPromptAttempts;
-  return yields && !options.grid ? bulk_ : prompt_;
+  return yields ? bulk_ : prompt_;
 }
 
 void Scheduler::submit(const TaskPtr& task) {
@@ -64,56 +62,30 @@ void Scheduler::requeue(const TaskPtr& task) {
   if (task->on_result && !task->waiting && !is_covered(*task)) submit(task);
 }
 
+template <class Place>
+void Scheduler::drain(FairQueue<TaskPtr>& queue, Time now, const Place& place) {
+  while (!queue.empty()) {
+    const TaskPtr task = queue.front();
+    const bool needed = task->on_result && !is_covered(*task);
+    if (needed) {
+      const std::optional<Placement> placement = std::invoke(place, placer_, *task, now);
+      if (!placement) return;
+      start(task, *placement, now);
+    }
+    task->waiting = false;
+    queue.pop(needed ? task->cost : Duration());
+  }
+}
+
 void Scheduler::dispatch(Time now) {
-  for (const WorkerKind kind : {WorkerKind::kPrompt, WorkerKind::kBulk}) {
-    FairQueue<TaskPtr>& queue = kind == WorkerKind::kPrompt ? prompt_ : bulk_;
-    while (!queue.empty()) {
-      const TaskPtr task = queue.front();
-      const bool needed = task->on_result && !is_covered(*task);
-      if (needed && !place(task, kind, now)) break;
-      task->waiting = false;
-      queue.pop(needed ? task->cost : Duration());
-    }
-  }
+  drain(prompt_, now, &Placer::place_prompt);
+  drain(forced_, now, &Placer::place_forced);
+  drain(bulk_, now, &Placer::place_bulk);
 }
 
-double Scheduler::load(Time now) {
-  recent_work_ *= std::exp(-to_seconds(now - recent_work_at_) / kLoadMemorySeconds);
-  recent_work_at_ = now;
-  return recent_work_ / kLoadMemorySeconds / std::max(roster_.responsive(WorkerKind::kPrompt), 1U);
-}
-
-bool Scheduler::place(const TaskPtr& task, WorkerKind kind, Time now) {
-  const PoolModel& model = *task->source->model;
-  const std::optional<GridShape>& forced = task->source->options.grid;
-  const Job* job = std::get_if<Job>(&task->work);
-  const double current_load = load(now);
-  GridShape shape;
-  if (job != nullptr && !task->needs_one_unit && kind == WorkerKind::kPrompt &&
-      job->is_one_segment(model.model().windowing())) {
-    if (forced) {
-      shape = *forced;
-    } else if (task->attempts == 0) {
-      shape = model.planner().plan(task->cost, {roster_.idle_units(), current_load});
-    }
-  }
-
-  const uint64_t affinity = affinity_of(*task);
-  std::vector<WorkerId> workers;
-  if (shape.units() > 1) {
-    workers = roster_.choose(kind, shape.units(), affinity);
-  } else if (const std::optional<WorkerId> worker = roster_.choose_one(kind, affinity)) {
-    workers = {*worker};
-  }
-  if (workers.size() < shape.units()) return false;
-  recent_work_ += to_seconds(task->cost);
-  start(task, shape, workers, now);
-  return true;
-}
-
-void Scheduler::start(const TaskPtr& task, const GridShape& shape, const std::vector<WorkerId>& workers,
-                      Time now) {
-  const AttemptId id = ++last_attempt_;
+void Scheduler::start(const TaskPtr& task, const Placement& placement, Time now) {
+  const std::vector<WorkerId>& workers = placement.workers;
+  const AttemptId id = new_attempt_id();
   Attempt& attempt = attempts_[id];
   attempt = {
       .task = task, .share = task->cost / workers.size(), .started = now, .unanswered = workers.size()};
@@ -123,17 +95,29 @@ void Scheduler::start(const TaskPtr& task, const GridShape& shape, const std::ve
   if (task->attempts++ != 0) repeats_++;
   for (BoxIndex box = 0; box < workers.size(); box++) {
     attempt.members.push_back({workers[box]});
-    roster_[workers[box]].orders++;
-    roster_[workers[box]].backlog += attempt.share;
-    send_(workers[box], make_order(*task, id, shape, box, workers));
+    roster_[workers[box]].take(attempt.share);
+    send_(workers[box], make_order(*task, id, placement.shape, box, workers));
   }
+}
+
+bool Scheduler::reserve(WorkerId worker, Duration cost) {
+  WorkerState& state = roster_[worker];
+  if (!prompt_.empty() || state.silent || state.backlog > kMaxLentBacklog) return false;
+  state.take(cost);
+  return true;
 }
 
 void Scheduler::release(Attempt& attempt, Member& member) {
   member.answered = true;
   attempt.unanswered--;
-  roster_[member.worker].orders--;
-  roster_[member.worker].backlog -= attempt.share;
+  roster_[member.worker].give_back(attempt.share);
+}
+
+void Scheduler::relay(Relay relay) {
+  const auto attempt = attempts_.find(relay.header.attempt);
+  if (attempt == attempts_.end() || relay.header.to >= attempt->second.members.size()) return;
+  const Member& member = attempt->second.members[relay.header.to];
+  if (attempt->second.live && !member.answered) send_(member.worker, std::move(relay));
 }
 
 void Scheduler::abandon(AttemptId id) {
@@ -159,12 +143,14 @@ void Scheduler::heard(WorkerId worker, Time now) {
 }
 
 void Scheduler::answered(WorkerId worker, Answer answer, Time now) {
-  heard(worker, now);
   roster_[worker].idle_pings = 0;
-  Attempt& attempt = attempts_.at(answer.attempt);
+  const auto found = attempts_.find(answer.attempt);
+  if (found == attempts_.end()) throw Error("a unit answered attempt {}, which it never got", answer.attempt);
+  Attempt& attempt = found->second;
   const TaskPtr task = attempt.task;
-  const auto member = std::ranges::find(attempt.members, worker, &Member::worker);
-  SG_CHECK(member != attempt.members.end() && !member->answered);
+  const auto member = std::ranges::find_if(
+      attempt.members, [&](const Member& m) { return m.worker == worker && !m.answered; });
+  if (member == attempt.members.end()) throw Error("a unit answered for another, or twice");
   release(attempt, *member);
 
   if (attempt.live && answer.outcome) {
@@ -174,12 +160,13 @@ void Scheduler::answered(WorkerId worker, Answer answer, Time now) {
   } else if (attempt.live) {
     // One unit decides what fails, so that failures don't depend on the grid.
     task->needs_one_unit = true;
+    if (roster_[worker].kind == WorkerKind::kBorrowed) roster_[worker].rests_until = now + kRestAfterDecline;
     abandon(answer.attempt);
     requeue(task);
   }
   if (attempt.unanswered != 0) return;
 
-  Attempt ended = std::move(attempts_.extract(answer.attempt).mapped());
+  Attempt ended = std::move(attempts_.extract(found).mapped());
   if (!ended.live) return;
   std::erase(task->live, answer.attempt);
   ended.result.outcome = ended.outcomes.size() == 1
@@ -216,6 +203,11 @@ void Scheduler::lost(WorkerId worker, const Death& death, Time now) {
       requeue(task);
     }
   }
+}
+
+void Scheduler::retire_worker(WorkerId worker, Time now) {
+  lost(worker, {}, now);
+  roster_.remove(worker);
 }
 
 void Scheduler::watch(const Attempt& attempt, WorkerId id, Time now) {

@@ -2,8 +2,7 @@
 
 #include <map>
 
-#include "pool/schedule/roster.h"
-#include "pool/schedule/task.h"
+#include "pool/schedule/placement.h"
 
 namespace seamgrid {
 
@@ -17,20 +16,25 @@ struct Death {
 /// told the time and what workers said, and has no I/O but `Send`.
 class Scheduler {
  public:
-  using Send = std::function<void(WorkerId, const ToWorker&)>;
+  using Send = std::function<void(WorkerId, ToWorker)>;
 
-  Scheduler(Send send, LateWindows late_windows) : send_(std::move(send)), late_windows_(late_windows) {}
+  Scheduler(Send send, Placer::HasModel has_model, LateWindows late_windows)
+      : send_(std::move(send)), late_windows_(late_windows), placer_(roster_, std::move(has_model)) {}
 
   /// It gets orders once it is `heard`.
   WorkerId add_worker(WorkerKind kind) { return roster_.add(kind); }
+  void retire_worker(WorkerId worker, Time now);
 
   // These only queue and withdraw. Orders leave in `dispatch`.
   void submit(const TaskPtr& task);
   void cancel(Task& task);
 
+  /// Call it first for every message from a worker.
   void heard(WorkerId worker, Time now);
-  /// May call the task's `on_result`, last of all.
+  /// May call the task's `on_result`, last of all. Throws `Error` if the worker had no such order.
   void answered(WorkerId worker, Answer answer, Time now);
+  /// Passes a frame on to the box that it is for.
+  void relay(Relay relay);
   /// Its orders will never be answered. It may be `heard` again, as a new process.
   void lost(WorkerId worker, const Death& death, Time now);
 
@@ -38,7 +42,13 @@ class Scheduler {
   void dispatch(Time now);
   /// Looks for late workers. Call it every few milliseconds while `needs_ticks`, and then `dispatch`.
   void tick(Time now);
-  bool needs_ticks() const { return !attempts_.empty() || !held_.empty(); }
+  bool needs_ticks() const { return !attempts_.empty() || !held_.empty() || !forced_.empty(); }
+
+  // For orders that other pools give to this one's units.
+  AttemptId new_attempt_id() { return ++last_attempt_; }
+  /// Adds to a worker's backlog, unless this pool's own tasks need it.
+  bool reserve(WorkerId worker, Duration cost);
+  void unreserve(WorkerId worker, Duration cost) { roster_[worker].give_back(cost); }
 
   const Roster& roster() const { return roster_; }
   /// Attempts beyond the first of each task.
@@ -65,26 +75,25 @@ class Scheduler {
   FairQueue<TaskPtr>& queue_for(const Task& task);
   bool is_covered(const Task& task) const;
   void requeue(const TaskPtr& task);
-  /// False if the workers that it needs have no room.
-  bool place(const TaskPtr& task, WorkerKind kind, Time now);
-  void start(const TaskPtr& task, const GridShape& shape, const std::vector<WorkerId>& workers, Time now);
+  template <class Place>
+  void drain(FairQueue<TaskPtr>& queue, Time now, const Place& place);
+  void start(const TaskPtr& task, const Placement& placement, Time now);
   void release(Attempt& attempt, Member& member);
   void abandon(AttemptId id);
   void finish(Task& task, TaskResult result);
   void watch(const Attempt& attempt, WorkerId id, Time now);
-  double load(Time now);
 
   Send send_;
   LateWindows late_windows_;
   Roster roster_;
+  Placer placer_;
   FairQueue<TaskPtr> prompt_;
+  FairQueue<TaskPtr> forced_;  ///< Apart, since a grid that waits for its units must hold up nobody else.
   FairQueue<TaskPtr> bulk_;
   std::multimap<Time, TaskPtr> held_;  ///< Tasks that units keep dying on, by the time of their next attempt.
   Attempts attempts_;
   AttemptId last_attempt_ = 0;
   uint64_t repeats_ = 0;
-  double recent_work_ = 0;  ///< Seconds of work started, fading from `recent_work_at_`.
-  Time recent_work_at_;
 };
 
 }  // namespace seamgrid

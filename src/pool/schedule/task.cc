@@ -2,11 +2,20 @@
 
 namespace seamgrid {
 
+bool Task::is_one_window() const {
+  const Job* job = std::get_if<Job>(&work);
+  return job != nullptr && job->is_one_segment(source->model->model().windowing());
+}
+
 Order make_order(const Task& task, AttemptId attempt, const GridShape& shape, BoxIndex box,
                  const std::vector<uint32_t>& units) {
   const DecodeOptions& options = task.source->options;
   const PoolModel& model = *task.source->model;
-  Order order{.attempt = attempt, .model = model.place(), .rule = options.rule};
+  Order order{
+      .attempt = attempt,
+      .model = model.place(),
+      .rule = options.rule,
+      .expected_ns = static_cast<uint64_t>(std::chrono::nanoseconds(task.cost).count()) / shape.units()};
   if (shape.units() == 1) {
     std::visit([&](const auto& work) { order.work = work; }, task.work);
     return order;

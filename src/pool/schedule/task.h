@@ -30,6 +30,8 @@ struct Task {
   std::shared_ptr<const TaskSource> source;
   std::variant<Job, Junction> work;
   Duration cost{};  ///< Expected, on one unit.
+  /// Its stream has more work than this pool can start, so it may go to another machine.
+  bool outgrows_pool = false;
   /// Null once the task has its result or is cancelled.
   std::function<void(TaskResult)> on_result;
 
@@ -41,6 +43,9 @@ struct Task {
   uint32_t attempts = 0;
   uint32_t deaths = 0;   ///< Of units while they ran it.
   uint32_t crashes = 0;  ///< Of those deaths, the ones that came from within.
+
+  /// Whether it is a job that a grid can take.
+  bool is_one_window() const;
 };
 
 using TaskPtr = std::shared_ptr<Task>;

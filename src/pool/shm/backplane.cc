@@ -5,13 +5,11 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "pool/messages.h"
 #include "pool/shm/shared_file.h"
 
 namespace seamgrid {
 namespace {
-
-/// Covers the layout here and the messages of pool/messages.h.
-constexpr uint32_t kBackplaneVersion = 1;
 
 constexpr size_t kHeaderBytes = size_t{512} << 10;
 /// Holds the orders for a few of the largest usual windows, so that a worker needn't wait for the pool.
@@ -48,7 +46,7 @@ Backplane::Backplane(uint32_t units)
   if (pool_eventfd_.get() < 0) throw_errno("making the pool's doorbell");
   if (ftruncate(memory_.get(), total_bytes(units)) != 0) throw_errno("sizing the units' shared memory");
   map();
-  header().label = {kBackplaneVersion, units};
+  header().label = {kPoolVersion, units};
 }
 
 Backplane::Backplane(Fd memory, Fd pool_eventfd)
@@ -57,9 +55,9 @@ Backplane::Backplane(Fd memory, Fd pool_eventfd)
   if (pread(memory_.get(), &label, sizeof label, 0) != sizeof label) {
     throw Error("a unit has no pool to serve; only nodes and other commands start units");
   }
-  if (label.version != kBackplaneVersion) {
+  if (label.version != kPoolVersion) {
     throw Error("the pool's shared memory has version {}, and this program reads {}; restart the node",
-                label.version, kBackplaneVersion);
+                label.version, kPoolVersion);
   }
   units_ = label.units;
   map();

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kJunctionCost = std::chrono::microseconds(20);
 /// A stream may have this much undelivered work for each unit, so that one late window idles no unit.
 constexpr Duration kUndeliveredPerUnit = std::chrono::milliseconds(15);
+/// With this much for each of the pool's own units, it may borrow those of other machines.
+constexpr Duration kOutgrownPerUnit = std::chrono::milliseconds(4);
 constexpr size_t kMaxEntries = 4096;
 /// A grid does about this many times the work of one unit.
 constexpr double kGridWork = 1.5;
@@ -64,12 +66,14 @@ void OrderedStream::feed(const RoundBatch& batch) {
 void OrderedStream::submit(uint64_t number, std::variant<Job, Junction> work, Duration cost) {
   const auto handler =
       std::holds_alternative<Job>(work) ? &OrderedStream::on_job : &OrderedStream::on_junction;
-  entry(number).task =
-      std::make_shared<Task>(Task{source_, std::move(work), cost, [this, handler, number](TaskResult result) {
-                                    entry(number).task = nullptr;
-                                    (this->*handler)(number, std::move(result));
-                                    deliver_ready();
-                                  }});
+  const bool outgrows_pool = std::holds_alternative<Job>(work) &&
+                             undelivered_ > kOutgrownPerUnit * scheduler_.roster().count(WorkerKind::kPrompt);
+  entry(number).task = std::make_shared<Task>(
+      Task{source_, std::move(work), cost, outgrows_pool, [this, handler, number](TaskResult result) {
+             entry(number).task = nullptr;
+             (this->*handler)(number, std::move(result));
+             deliver_ready();
+           }});
   scheduler_.submit(entry(number).task);
 }
 

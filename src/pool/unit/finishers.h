@@ -4,7 +4,10 @@
 
 #include "decode/schedule.h"
 #include "grid/layout.h"
+<<<<<<< HEAD
 #include "grid/window_part.h"
+=======
+>>>>>>> 5f0aab6 (Let pools borrow each other's spare units over TCP)
 
 namespace seamgrid {
 

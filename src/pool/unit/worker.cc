@@ -100,7 +100,7 @@ void Worker::on_box_frame(const BoxHeader& header, ByteView body) {
 }
 
 void Worker::send_box_frame(uint32_t unit, const BoxHeader& header, ByteView body) {
-  if (unit == kElsewhere) return tell_pool(Relay{header, Blob(nullptr, body)});
+  if (unit >= backplane_.units()) return tell_pool(Relay{header, Blob(nullptr, body)});
   const auto* start = reinterpret_cast<const uint8_t*>(&header);
   frame_.assign(start, start + sizeof header);
   frame_.insert(frame_.end(), body.begin(), body.end());

@@ -1,0 +1,106 @@
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <list>
+
+#include "base/error.h"
+#include "model/fixtures.testing.h"
+#include "pool/test_stream.testing.h"
+
+namespace seamgrid {
+namespace {
+
+/// A pool that lends to whoever connects to it, on a loopback port of its own.
+class LendingPool {
+ public:
+  LendingPool(asio::io_context& io, uint32_t units)
+      : pool(io, test_pool_options(units)),
+        listener_(io, {"127.0.0.1", 0}, nullptr, std::bind_front(&LendingPool::accept, this)) {}
+
+  LenderAddress address() const { return {{"127.0.0.1", listener_.port()}, nullptr, Bytes{1}}; }
+  void hang_up() { clients_.clear(); }
+
+  Pool pool;
+
+ private:
+  struct Client {
+    std::shared_ptr<Connection> connection;
+    std::unique_ptr<Loan> loan;
+  };
+
+  void accept(std::shared_ptr<Connection> connection) {
+    Client& client = clients_.emplace_back(Client{std::move(connection)});
+    const auto on_frame = [this, &client](ByteView frame) {
+      if (client.loan) return client.loan->receive(frame);
+      client.loan = pool.lend_to(client.connection);
+    };
+    client.connection->start({.on_frame = on_frame, .on_closed = [&client](auto) { client.loan = nullptr; }});
+  }
+
+  std::list<Client> clients_;
+  Listener listener_;
+};
+
+TestStream long_stream(Rule rule, Round length) {
+  TestStream stream(compile_noisy_model(surface_code_dem({.distance = 7}), "surface"), rule, 1);
+  stream.add({.length = length, .last_sealed_after = length - 10});
+  return stream;
+}
+
+class LendingTest : public testing::Test {
+ protected:
+  LendingTest() {
+    home_.borrow_from({first_.address(), second_.address()});
+    run_until(io_, [&] {
+      return home_.stats().borrowed_units == 6 && home_.stats().responsive_units == 2 &&
+             first_.pool.stats().responsive_units == 3 && second_.pool.stats().responsive_units == 3;
+    });
+  }
+
+  asio::io_context io_;
+  LendingPool first_{io_, 3};
+  LendingPool second_{io_, 3};
+  Pool home_{io_, test_pool_options(2)};
+};
+
+TEST_F(LendingTest, AGridSpansThreePools) {
+  for (const Rule rule : {Rule::kPlain, Rule::kCorrelated}) {
+    const TestStream stream = long_stream(rule, 400);
+    for (const GridProtocol protocol : {GridProtocol::kLockStep, GridProtocol::kSettleAlone}) {
+      const TestReader reader(home_, stream, {.grid = GridShape{4, 1, 2}, .protocol = protocol});
+      run_until(io_, [&] { return reader.done(); });
+      EXPECT_GT(reader.multi_unit_defects, 0);
+    }
+  }
+  EXPECT_GT(home_.stats().borrowed_orders, 0);
+}
+
+TEST_F(LendingTest, AStreamThatOutgrowsItsPoolSpreadsOverOthers) {
+  const TestStream stream = long_stream(Rule::kCorrelated, 20000);
+  for (const pid_t pid : home_.unit_pids()) kill(pid, SIGSTOP);
+  const TestReader reader(home_, stream);
+  run_until(io_, [&] { return home_.stats().borrowed_orders > 0; });
+  for (const pid_t pid : home_.unit_pids()) kill(pid, SIGCONT);
+  run_until(io_, [&] { return reader.done(); });
+}
+
+TEST_F(LendingTest, AGridOutlivesLentUnitsAndConnections) {
+  const TestStream stream = long_stream(Rule::kPlain, 3000);
+  const TestReader reader(home_, stream, {.grid = GridShape{2, 2, 2}});
+  run_until(io_, [&] { return reader.segments_read() >= 2; });
+  kill(first_.pool.unit_pids()[1], SIGKILL);
+  run_until(io_, [&] { return reader.segments_read() >= 30; });
+  second_.hang_up();
+  run_until(io_, [&] { return reader.done() && first_.pool.stats().restarts == 1; });
+  run_until(io_, [&] { return home_.stats().borrowed_units == 6; });
+  home_.borrow_from({second_.address()});
+  EXPECT_EQ(home_.stats().borrowed_units, 3);
+}
+
+TEST_F(LendingTest, ALoanRefusesAMalformedFrame) {
+  const std::unique_ptr<Loan> loan = home_.lend_to(connect_to(io_, first_.address().address, nullptr));
+  EXPECT_THROW(loan->receive(Bytes{0x91, 0x92, 0x07, 0x00}), Error);
+}
+
+}  // namespace
+}  // namespace seamgrid

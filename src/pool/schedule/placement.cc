@@ -1,0 +1,83 @@
+#include "pool/schedule/placement.h"
+
+#include <cmath>
+
+namespace seamgrid {
+namespace {
+
+constexpr double kLoadMemorySeconds = 0.1;
+/// Larger windows stay at home, which keeps the frames between machines small.
+constexpr size_t kMaxBorrowedBytes = size_t{512} << 10;
+/// How long a forced grid waits for units that are silent or absent, before its windows go to one unit.
+constexpr Duration kForcedGridWait = std::chrono::seconds(10);
+
+uint64_t affinity_of(const Task& task) {
+  return (task.source->model->place().offset * 0x9E3779B97F4A7C15) >> 40;
+}
+
+std::optional<Placement> on_one(std::optional<WorkerId> worker) {
+  if (!worker) return std::nullopt;
+  return Placement{.workers = {*worker}};
+}
+
+}  // namespace
+
+std::optional<Placement> Placer::place_prompt(const Task& task, Time now) {
+  recent_work_ *= std::exp(-to_seconds(now - recent_work_at_) / kLoadMemorySeconds);
+  recent_work_at_ = now;
+  if (std::holds_alternative<Junction>(task.work)) {
+    // It is tiny and goes to the front of its worker's queue, so it needs no room.
+    if (const auto worker = roster_.least_busy(WorkerKind::kPrompt)) return on_one(worker);
+  }
+  Placement placement;
+  if (task.cost > kJobTarget && task.attempts == 0 && !task.source->options.grid && task.is_one_window()) {
+    const double load =
+        recent_work_ / kLoadMemorySeconds / std::max(roster_.responsive(WorkerKind::kPrompt), 1U);
+    placement.shape = task.source->model->planner().plan(task.cost, {roster_.idle_units(now), load});
+  }
+  if (placement.shape.units() > 1) {
+    placement.workers = roster_.with_room(WorkerKind::kPrompt, affinity_of(task), now);
+    placement.workers.resize(placement.shape.units());
+  } else if (const auto worker = roster_.best(WorkerKind::kPrompt, affinity_of(task), now)) {
+    placement.workers = {*worker};
+  } else if ((task.outgrows_pool && task.attempts == 0) || roster_.responsive(WorkerKind::kPrompt) == 0) {
+    placement.workers = borrow(task, 1, now);
+  }
+  if (placement.workers.empty()) return std::nullopt;
+  recent_work_ += to_seconds(task.cost);
+  return placement;
+}
+
+std::optional<Placement> Placer::place_bulk(const Task& task, Time now) const {
+  return on_one(roster_.best(WorkerKind::kBulk, affinity_of(task), now));
+}
+
+std::optional<Placement> Placer::place_forced(const Task& task, Time now) {
+  const GridShape& shape = *task.source->options.grid;
+  const uint32_t local = std::min(shape.units(), roster_.count(WorkerKind::kPrompt));
+  std::vector<WorkerId> workers = roster_.with_room(WorkerKind::kPrompt, affinity_of(task), now);
+  const std::vector<WorkerId> borrowed = borrow(task, shape.units() - local, now);
+  if (workers.size() >= local && local + borrowed.size() == shape.units()) {
+    workers.resize(local);
+    workers.insert(workers.end(), borrowed.begin(), borrowed.end());
+    short_since_.reset();
+    return Placement{shape, std::move(workers)};
+  }
+  if (!short_since_) short_since_ = now;
+  if (now - *short_since_ < kForcedGridWait) return std::nullopt;
+  return on_one(roster_.best(WorkerKind::kPrompt, affinity_of(task), now));
+}
+
+std::vector<WorkerId> Placer::borrow(const Task& task, size_t count, Time now) const {
+  std::vector<WorkerId> workers;
+  const Job* job = std::get_if<Job>(&task.work);
+  if (count == 0 || (job != nullptr && job->input_bytes() > kMaxBorrowedBytes)) return workers;
+  for (const WorkerId worker : roster_.with_room(WorkerKind::kBorrowed, 0, now)) {
+    if (workers.size() < count && has_model_(worker, *task.source->model)) workers.push_back(worker);
+  }
+  // Neighbouring boxes then share a machine.
+  std::ranges::sort(workers);
+  return workers;
+}
+
+}  // namespace seamgrid

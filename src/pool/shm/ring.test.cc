@@ -1,0 +1,82 @@
+#include "pool/shm/ring.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "pool/shm/backplane.h"
+
+namespace seamgrid {
+namespace {
+
+Bytes frame_of(size_t size, uint32_t number) {
+  Bytes frame(size);
+  for (size_t i = 0; i < size; i++) frame[i] = static_cast<uint8_t>(i * 31 + number);
+  return frame;
+}
+
+class RingTest : public testing::Test {
+ protected:
+  alignas(64) std::array<uint8_t, 400> memory_{};
+  Ring ring_{memory_};
+};
+
+TEST_F(RingTest, CarriesFramesOfAnySizeInOrder) {
+  RingWriter writer(ring_);
+  RingReader reader(ring_);
+  for (uint32_t size = 0; size < 700; size++) writer.write(frame_of(size, size));
+  for (uint32_t size = 0; size < 700;) {
+    if (const Bytes* frame = reader.read()) {
+      ASSERT_EQ(*frame, frame_of(size, size));
+      size++;
+    } else {
+      ASSERT_TRUE(reader.writer_waits());
+      ASSERT_TRUE(writer.flush());
+    }
+  }
+  EXPECT_EQ(reader.read(), nullptr);
+}
+
+TEST_F(RingTest, ANewWriterLosesOnlyTheFrameUnderWay) {
+  RingReader reader(ring_);
+  RingWriter(ring_).write(frame_of(1000, 1));
+  EXPECT_EQ(reader.read(), nullptr);
+  RingWriter(ring_).write(frame_of(10, 2));
+  EXPECT_EQ(*reader.read(), frame_of(10, 2));
+}
+
+TEST_F(RingTest, ANewReaderLosesOnlyTheFrameUnderWay) {
+  RingWriter writer(ring_);
+  writer.write(frame_of(300, 1));
+  writer.write(frame_of(10, 2));
+  EXPECT_EQ(RingReader(ring_).read(), nullptr);
+  writer.flush();
+  EXPECT_EQ(*RingReader(ring_).read(), frame_of(10, 2));
+}
+
+// A lost wake-up would hang this test.
+TEST(RingLink, TwoSleepersExchangeFramesLargerThanTheirRings) {
+  constexpr uint32_t kFrames = 2000;
+  const auto size_of = [](uint32_t number) { return number % 50 == 0 ? 100'000 : number % 200; };
+  const Backplane backplane(2);
+  const auto talk = [&](uint32_t unit) {
+    const std::unique_ptr<RingLink> link = backplane.link_between(unit, 1 - unit);
+    link->send(frame_of(size_of(0), 0));
+    // Each frame calls for the next. The last ones are small, so none is left waiting.
+    for (uint32_t received = 0; received < kFrames;) {
+      backplane.doorbell(unit).wait({});
+      backplane.doorbell(unit).take([&](uint32_t source) {
+        EXPECT_EQ(source, 1 - unit);
+        link->serve([&](ByteView frame) {
+          EXPECT_EQ(Bytes(frame.begin(), frame.end()), frame_of(size_of(received), received));
+          if (++received < kFrames) link->send(frame_of(size_of(received), received));
+        });
+      });
+    }
+  };
+  const std::jthread other(talk, 1);
+  talk(0);
+}
+
+}  // namespace
+}  // namespace seamgrid
