@@ -47,7 +47,8 @@ class ClockedStream {
                 uint64_t owner)
       : recording_(recording),
         rate_(rate),
-        decoder_(pool.open(std::move(model), {.owner = owner}, std::bind_front(&ClockedStream::take, this))) {}
+        decoder_(pool.open(std::move(model), {.owner = owner}, std::bind_front(&ClockedStream::take, this))) {
+  }
 
   void feed_due(Time start, Time now) {
     start_ = start;
@@ -101,7 +102,8 @@ void clocked_lag(benchmark::State& state, const Trouble& trouble) {
   std::deque<ClockedStream> streams;
   for (size_t kind = 0; kind < kRecordings.size(); kind++) {
     const auto model = pool.prepare(kRecordings[kind].noisy.model);
-    for (int i = 0; i < 12; i++) streams.emplace_back(pool, model, kRecordings[kind], kRates[kind] * (1 + i * 0.01), i);
+    for (int i = 0; i < 12; i++)
+      streams.emplace_back(pool, model, kRecordings[kind], kRates[kind] * (1 + i * 0.01), i);
   }
   ClockedStream hog(pool, pool.prepare(kGiant.noisy.model), kGiant, trouble.giant_hog ? 1e6 : 1e-3, 100);
   run_until(io, [&] { return pool.stats().responsive_units == kUnits; });
@@ -136,7 +138,8 @@ void once(benchmark::internal::Benchmark* benchmark) {
 }
 
 BENCHMARK_CAPTURE(clocked_lag, calm, Trouble{})->Apply(once);
-BENCHMARK_CAPTURE(clocked_lag, stopped_unit_awaited, Trouble{milliseconds(500), LateWindows::kWait})->Apply(once);
+BENCHMARK_CAPTURE(clocked_lag, stopped_unit_awaited, Trouble{milliseconds(500), LateWindows::kWait})
+    ->Apply(once);
 BENCHMARK_CAPTURE(clocked_lag, stopped_unit_passed, Trouble{milliseconds(500)})->Apply(once);
 BENCHMARK_CAPTURE(clocked_lag, briefly_stopped_unit_passed, Trouble{milliseconds(50)})->Apply(once);
 BENCHMARK_CAPTURE(clocked_lag, giant_hog, Trouble{.giant_hog = true})->Apply(once);
