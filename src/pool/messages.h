@@ -1,7 +1,5 @@
 #pragma once
 
-#include "grid/window_part.h"
-
 // What a pool and its workers say to each other.
 
 #include <variant>

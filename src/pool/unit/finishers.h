@@ -4,31 +4,27 @@
 
 #include "decode/schedule.h"
 #include "grid/layout.h"
-<<<<<<< HEAD
-#include "grid/window_part.h"
-    =======
->>>>>>> 5f0aab6 (Let pools borrow each other's spare units over TCP)
 
-    namespace seamgrid {
+namespace seamgrid {
 
-  /// Once a grid has settled, its edges still need sorting, checking and encoding. So that no step is serial,
-  /// each slice's rounds are shared among some of its boxes, the finishers. All rounds count from the
-  /// window's.
-  class Finishers {
-   public:
-    Finishers(const GridShape& shape, const Segment& segment);
+/// Once a grid has settled, its edges still need sorting, checking and encoding. So that no step is serial,
+/// each slice's rounds are shared among some of its boxes, the finishers. All rounds count from the
+/// window's.
+class Finishers {
+ public:
+  Finishers(const GridShape& shape, const Segment& segment);
 
-    /// The rounds of the segment that a box finishes. In the order of the boxes they part the segment.
-    RoundRange rounds(BoxIndex box) const { return finished_[box]; }
-    /// The rounds whose edges it needs for that: those, and the one before.
-    RoundRange needs(BoxIndex box) const;
-    /// Whether `from` owns any round that `to` needs. It then sends `to` one message, even an empty one.
-    bool feeds(BoxIndex from, BoxIndex to) const;
+  /// The rounds of the segment that a box finishes. In the order of the boxes they part the segment.
+  RoundRange rounds(BoxIndex box) const { return finished_[box]; }
+  /// The rounds whose edges it needs for that: those, and the one before.
+  RoundRange needs(BoxIndex box) const;
+  /// Whether `from` owns any round that `to` needs. It then sends `to` one message, even an empty one.
+  bool feeds(BoxIndex from, BoxIndex to) const;
 
-   private:
-    uint32_t segment_begin_;
-    std::vector<RoundRange> own_;       ///< By box.
-    std::vector<RoundRange> finished_;  ///< By box.
-  };
+ private:
+  uint32_t segment_begin_;
+  std::vector<RoundRange> own_;       ///< By box.
+  std::vector<RoundRange> finished_;  ///< By box.
+};
 
 }  // namespace seamgrid
