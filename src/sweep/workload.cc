@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/toml_table.h"
+#include "control/catalog.h"
 
 namespace seamgrid {
 namespace {
@@ -18,6 +19,22 @@ std::vector<TomlValue> choices(const TomlValue& value) {
   if (!value.is_list()) return {value};
   if (value.list().empty()) value.fail("is an empty list; give it a value");
   return value.list();
+}
+
+/// Gives `parse`'s complaint the value's line.
+template <class Parse>
+auto parse_text(const TomlValue& value, Parse parse) {
+  const std::string text = value.text();
+  try {
+    return parse(text);
+  } catch (const Error& error) {
+    value.fail(fmt::format("is wrong: {}", error.what()));
+  }
+}
+
+std::string checked_user(const std::string& name) {
+  check_name("name", name);
+  return name;
 }
 
 /// Replaces each entry by one for each of `values`.
@@ -113,7 +130,7 @@ void multiply_by_files(std::vector<StreamEntry>& entries, const TomlTable& table
 /// The keys that take no lists.
 StreamEntry read_timing(const TomlTable& table, double scale) {
   StreamEntry entry;
-  if (const auto user = table.find("user")) entry.user = user->text();
+  if (const auto user = table.find("user")) entry.user = parse_text(*user, checked_user);
   if (const auto count = table.find("count")) entry.count = count->integer(1, kMaxSweepStreams);
   if (const auto rate = table.find("rate")) {
     entry.rate = rate->number(kLeastRate, kMostRate) * scale;
@@ -152,14 +169,8 @@ std::vector<StreamEntry> read_entries(const TomlTable& table, const Path& folder
     multiply_by_circuits(entries, table);
   }
   if (const auto rules = table.find("rule")) {
-    multiply(entries, choices(*rules), [](StreamEntry& entry, const TomlValue& value) {
-      const std::string name = value.text();
-      try {
-        entry.rule = parse_rule(name);
-      } catch (const Error& error) {
-        value.fail(fmt::format("is wrong: {}", error.what()));
-      }
-    });
+    multiply(entries, choices(*rules),
+             [](StreamEntry& entry, const TomlValue& value) { entry.rule = parse_text(value, parse_rule); });
   }
   return entries;
 }
