@@ -1,6 +1,8 @@
 #include "grid/shape.h"
 
+#include <algorithm>
 #include <array>
+#include <cctype>
 #include <charconv>
 
 #include "base/error.h"
@@ -29,5 +31,17 @@ GridShape parse_grid_shape(std::string_view text) {
 }
 
 std::string to_string(const GridShape& shape) { return fmt::format("{}x{}x{}", shape.x, shape.y, shape.t); }
+
+std::string_view protocol_name(GridProtocol protocol) {
+  return protocol == GridProtocol::kLockStep ? "lock-step" : "settle-alone";
+}
+
+GridProtocol parse_grid_protocol(std::string_view name) {
+  const auto lower_case = [](unsigned char letter) { return std::tolower(letter); };
+  for (const GridProtocol protocol : {GridProtocol::kSettleAlone, GridProtocol::kLockStep}) {
+    if (std::ranges::equal(name, protocol_name(protocol), {}, lower_case)) return protocol;
+  }
+  throw Error("got the protocol '{}', but expected settle-alone or lock-step", name);
+}
 
 }  // namespace seamgrid

@@ -27,4 +27,8 @@ std::string to_string(const GridShape& shape);
 
 enum class GridProtocol : uint8_t { kLockStep, kSettleAlone };
 
+std::string_view protocol_name(GridProtocol protocol);
+/// Ignores letter case. Throws `Error` for an unknown name.
+GridProtocol parse_grid_protocol(std::string_view name);
+
 }  // namespace seamgrid

@@ -1,0 +1,1 @@
+seamgrid_module(bench USES sg_pool sg_sweep)

@@ -1,0 +1,173 @@
+#include "bench/distance.h"
+
+#include <algorithm>
+#include <asio/executor_work_guard.hpp>
+#include <cmath>
+
+#include "base/error.h"
+#include "base/hash.h"
+#include "base/parallel.h"
+#include "bench/timed_stream.h"
+#include "rounds/codec.h"
+#include "sweep/noise/generator.h"
+
+namespace seamgrid {
+namespace {
+
+/// Noise is drawn, untimed, for this many windows at once.
+constexpr size_t kWindowsPerDraw = 512;
+/// The ways that are slow, and only shown for comparison, take at most this many windows.
+constexpr size_t kWindowsForComparison = 1024;
+/// Units sleep while noise is drawn, so each draw starts with windows whose times don't count.
+constexpr size_t kWarmUpWindows = 2;
+constexpr Duration kSpin = std::chrono::milliseconds(5);
+
+GridShape grid_for(uint32_t distance, const Model& model, const DistanceOptions& options) {
+  constexpr double kDistanceOfOneUnit = 15;
+  const double volume = std::ceil(std::pow(distance / kDistanceOfOneUnit, 3));
+  return options.grid.value_or(best_shape(model, std::min<double>(volume, options.max_units)));
+}
+
+/// The batches that complete `count` windows of an endless shot, from window `first`.
+std::vector<RoundBatch> draw_windows(const Device& device, const NoiseKey& key, size_t first, size_t count) {
+  const auto [core, buffer] = device.model.windowing();
+  std::vector<RoundBatch> batches(count);
+  parallel_for(count, usable_cores(), [&, core = core, buffer = buffer](size_t i) {
+    const Round begin = first + i == 0 ? 0 : (first + i) * core + buffer;
+    const Round end = (first + i + 1) * core + buffer;
+    const Extent extent{.first = {begin, 0, begin}, .rounds = uint32_t(end - begin)};
+    thread_local Generator generator;
+    Sample sample;
+    generator.generate(device, key, extent, sample);
+    Bytes code;
+    encode_rounds(sample.defects, code);
+    batches[i] = {extent, Blob(std::move(code))};
+  });
+  return batches;
+}
+
+/// The same for the same edges in each round, however they are batched.
+uint64_t digest(const std::vector<CorrectionBatch>& corrections) {
+  std::atomic<uint64_t> sum = 0;
+  parallel_for(corrections.size(), usable_cores(), [&](size_t i) {
+    const CorrectionBatch& batch = corrections[i];
+    if (batch.failed) throw Error("the window at round {} failed", batch.extent.first.round);
+    RoundLists edges;
+    decode_rounds(batch.edges.view(), 0, batch.extent.rounds, edges);
+    for (size_t round = 0; round < edges.rounds(); round++) {
+      const ByteView bytes(reinterpret_cast<const uint8_t*>(edges[round].data()), edges[round].size_bytes());
+      sum += checksum(bytes, batch.extent.first.round + round);
+    }
+  });
+  return sum;
+}
+
+Spread spread_of(std::vector<double> values) {
+  if (values.empty()) return {};
+  std::ranges::sort(values);
+  const auto at = [&](double share) { return values[size_t(std::ceil(share * values.size())) - 1]; };
+  return {at(0.5), at(0.99), at(0.999), values.back()};
+}
+
+/// One way of decoding the stream, and its record so far.
+class Way {
+ public:
+  Way(asio::io_context& io, Pool& pool, const std::shared_ptr<const PoolModel>& model,
+      const DecodeOptions& options, InFlight in_flight)
+      : stream_(io, pool, model, options, in_flight) {}
+
+  /// Returns the `digest` of the timed windows.
+  uint64_t decode(std::span<const RoundBatch> batches) {
+    stream_.decode(batches.first(kWarmUpWindows));
+    const TimedWindows timed = stream_.decode(batches.subspan(kWarmUpWindows));
+    elapsed_ += timed.elapsed;
+    for (const Duration time : timed.times) seconds_.push_back(to_seconds(time));
+    counts_.insert(counts_.end(), timed.counts.begin(), timed.counts.end());
+    for (const CorrectionBatch& batch : timed.corrections) defects_ += batch.defects;
+    return digest(timed.corrections);
+  }
+
+  Pace pace(uint32_t core) const {
+    const double scale = 1e6 / core;
+    std::vector<double> times = seconds_;
+    for (double& time : times) time *= scale;
+    return {to_seconds(elapsed_) * scale / seconds_.size(), spread_of(std::move(times))};
+  }
+
+  template <class Count>
+  Spread spread(Count GridCounts::*count) const {
+    std::vector<double> values;
+    values.reserve(counts_.size());
+    for (const GridCounts& counts : counts_) values.push_back(counts.*count);
+    return spread_of(std::move(values));
+  }
+
+  double defects_per_window() const { return double(defects_) / seconds_.size(); }
+  double defects_grown_per_window() const {
+    GridCounts all;
+    for (const GridCounts& counts : counts_) all.add(counts);
+    return double(all.defects_grown) / seconds_.size();
+  }
+
+ private:
+  TimedStream stream_;
+  Duration elapsed_{};
+  std::vector<double> seconds_;
+  std::vector<GridCounts> counts_;
+  uint64_t defects_ = 0;
+};
+
+}  // namespace
+
+DistancePoint measure_distance(uint32_t distance, const Device& device, const DistanceOptions& options) {
+  DistancePoint point{distance, grid_for(distance, device.model, options), device.model.windowing()};
+  const uint32_t units = point.grid.units();
+  asio::io_context io(1);
+  const auto keep_running = asio::make_work_guard(io);
+  Pool pool(io, {.units = units,
+                 .spin = units < usable_cores() ? kSpin : Duration(),
+                 .late_windows = LateWindows::kWait});
+  const std::shared_ptr<const PoolModel> model = pool.prepare(device.model);
+  while (pool.stats().responsive_units < units) io.run_one();
+
+  const DecodeOptions apart{.rule = options.rule, .grid = GridShape{}};
+  const DecodeOptions together{
+      .rule = options.rule, .grid = point.grid, .protocol = options.protocol, .cuts = options.cuts};
+  Way one_core(io, pool, model, apart, InFlight::kOne);
+  Way on_grid(io, pool, model, together, InFlight::kOne);
+  Way pipelined_on_grid(io, pool, model, together, InFlight::kMany);
+  Way pipelined_apart(io, pool, model, apart, InFlight::kMany);
+
+  const NoiseKey key(fmt::format("bench distance {} {}", distance, options.seed));
+  for (size_t timed = 0, drawn = 0; timed < options.windows; timed += kWindowsPerDraw) {
+    const size_t count = kWarmUpWindows + std::min(kWindowsPerDraw, options.windows - timed);
+    const std::vector<RoundBatch> batches = draw_windows(device, key, drawn, count);
+    drawn += count;
+    const uint64_t expected = pipelined_apart.decode(batches);
+    bool agree = on_grid.decode(batches) == expected;
+    if (timed < kWindowsForComparison) {
+      agree = agree && one_core.decode(batches) == expected && pipelined_on_grid.decode(batches) == expected;
+    }
+    if (!agree) {
+      throw Error(
+          "at distance {} with seed {}, the grid {} and one unit gave different edges; please report this",
+          distance, options.seed, to_string(point.grid));
+    }
+  }
+
+  const auto [core, buffer] = point.windowing;
+  point.defects_per_round = on_grid.defects_per_window() / core;
+  point.one_core = one_core.pace(core);
+  point.on_grid = on_grid.pace(core);
+  point.pipelined_on_grid = pipelined_on_grid.pace(core);
+  point.pipelined_apart = pipelined_apart.pace(core);
+  point.exchanges = on_grid.spread(&GridCounts::exchanges);
+  point.messages = on_grid.spread(&GridCounts::messages);
+  point.tree_messages = on_grid.spread(&GridCounts::tree_messages);
+  const double passes = options.rule == Rule::kPlain ? 1 : 2;
+  const double alone = point.defects_per_round * (core - 1 + 2 * buffer) * passes;
+  if (units > 1 && alone > 0) point.growth_work = on_grid.defects_grown_per_window() / alone;
+  return point;
+}
+
+}  // namespace seamgrid

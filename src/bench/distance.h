@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "grid/window_part.h"
+#include "sweep/noise/noise_table.h"
+
+namespace seamgrid {
+
+struct DistanceOptions {
+  uint32_t windows = 2048;
+  uint32_t max_units = 30;
+  /// Unset, the units grow with the window's volume, from one at distance 15 up to `max_units`.
+  std::optional<GridShape> grid;
+  GridProtocol protocol = GridProtocol::kSettleAlone;
+  Cuts cuts = Cuts::kBalanced;
+  Rule rule = Rule::kPlain;
+  uint64_t seed = 0;
+};
+
+struct Spread {
+  double median = 0;
+  double p99 = 0;
+  double p999 = 0;
+  double max = 0;
+};
+
+/// One way of decoding a stream. Times are in microseconds for each round committed.
+struct Pace {
+  double throughput = 0;  ///< The whole time over all the rounds.
+  Spread window;          ///< From a window's rounds being in memory to its correction.
+};
+
+struct DistancePoint {
+  uint32_t distance = 0;
+  GridShape grid;
+  Windowing windowing;
+  double defects_per_round = 0;
+  Pace one_core;           ///< One window in flight, on one unit.
+  Pace on_grid;            ///< One window in flight.
+  Pace pipelined_on_grid;  ///< Many in flight, each on the whole grid.
+  Pace pipelined_apart;    ///< Many in flight, each on one of the grid's units.
+  Spread exchanges;        ///< Of a window on the grid, as are the rest.
+  Spread messages;
+  Spread tree_messages;
+  double growth_work = 1;  ///< How many times the grid grows a defect for each time that one unit does.
+};
+
+/// Times an endless stream of the device's noise on unit processes. Throws `Error` unless every way of
+/// decoding it gives the same edges.
+DistancePoint measure_distance(uint32_t distance, const Device& device, const DistanceOptions& options);
+
+}  // namespace seamgrid
