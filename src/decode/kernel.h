@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/lanes/instruction_set.h"
 #include "decode/rule.h"
 #include "rounds/round_lists.h"
 
@@ -42,8 +43,8 @@ struct LoweredEdge {
 void lower_partners(const Model& model, const Slab& slab, std::span<const SlabEdge> edges,
                     std::vector<LoweredEdge>& lowered);
 
-/// The state in which growth ended. Defects are numbered by their place in the run's input. A reach is
-/// capped at kMaxWeight, which fills every edge.
+/// The state in which growth ended. Defects are numbered by their place in the run's input. A vertex that
+/// has filled all of its edges alone has a reach of kMaxWeight.
 struct Growth {
   /// A vertex that is no defect and was reached.
   struct Reached {
@@ -68,10 +69,13 @@ struct GrowLimits {
 };
 
 /// Growth and peeling, fast. One for each thread; it keeps its scratch memory between runs, and serves any
-/// model. Vector instructions are chosen at run time.
+/// model. Vector instructions are chosen at run time. A slab past the limits of docs/kernel.md throws
+/// `Error`.
 class Kernel {
  public:
   Kernel();
+  /// The processor must have these instructions.
+  explicit Kernel(InstructionSet instructions);
   ~Kernel();
 
   /// Replaces `edges` with those of `reference_slab`, distinct and in no order. Returns false if no

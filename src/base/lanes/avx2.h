@@ -1,0 +1,138 @@
+#pragma once
+
+// The lanes of lanes.h for AVX2, as two registers. portable.h says what each operation does.
+
+#include <immintrin.h>
+
+#include <array>
+
+#include "base/lanes/list_bits.h"
+#include "base/lanes/target.h"
+
+namespace seamgrid {
+
+/// For each set of eight lanes: its members, a byte each.
+inline constexpr std::array<uint64_t, 256> kLaneMembers = [] {
+  std::array<uint64_t, 256> members{};
+  for (uint32_t set = 0; set < 256; set++) {
+    for (int lane = 7; lane >= 0; lane--) {
+      if ((set >> lane & 1) != 0) members[set] = members[set] << 8 | lane;
+    }
+  }
+  return members;
+}();
+
+}  // namespace seamgrid
+
+SG_BEGIN_LANES
+
+struct Mask {
+  __m256i low, high;
+};
+
+struct Vec {
+  __m256i low, high;
+
+  SG_INLINE Vec(__m256i low_lanes, __m256i high_lanes) : low(low_lanes), high(high_lanes) {}
+  SG_INLINE Vec(uint32_t value) : low(_mm256_set1_epi32(value)), high(low) {}
+};
+
+#define SG_LANEWISE(Result, name, Operand, intrinsic) \
+  SG_INLINE Result name(Operand a, Operand b) { return {intrinsic(a.low, b.low), intrinsic(a.high, b.high)}; }
+SG_LANEWISE(Mask, operator&, Mask, _mm256_and_si256)
+SG_LANEWISE(Mask, operator|, Mask, _mm256_or_si256)
+SG_LANEWISE(Vec, operator+, Vec, _mm256_add_epi32)
+SG_LANEWISE(Vec, operator-, Vec, _mm256_sub_epi32)
+SG_LANEWISE(Vec, operator&, Vec, _mm256_and_si256)
+SG_LANEWISE(Vec, operator|, Vec, _mm256_or_si256)
+SG_LANEWISE(Vec, operator^, Vec, _mm256_xor_si256)
+SG_LANEWISE(Vec, min, Vec, _mm256_min_epu32)
+SG_LANEWISE(Mask, operator==, Vec, _mm256_cmpeq_epi32)
+#undef SG_LANEWISE
+
+SG_INLINE Mask operator~(Mask a) { return {~a.low, ~a.high}; }
+SG_INLINE Mask operator<(Vec a, Vec b) {
+  return {_mm256_cmpgt_epi32(b.low, a.low), _mm256_cmpgt_epi32(b.high, a.high)};
+}
+SG_INLINE Mask overlap(Vec a, Vec b) { return ~((a & b) == 0); }
+SG_INLINE Vec iota() {
+  return {_mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7), _mm256_setr_epi32(8, 9, 10, 11, 12, 13, 14, 15)};
+}
+SG_INLINE Mask first_lanes(uint32_t count) { return iota() < count; }
+SG_INLINE uint32_t half_bits(__m256i half) { return _mm256_movemask_ps(_mm256_castsi256_ps(half)); }
+SG_INLINE uint32_t count(Mask mask) {
+  return _mm_popcnt_u32(half_bits(mask.low)) + _mm_popcnt_u32(half_bits(mask.high));
+}
+
+SG_INLINE __m256i load_half(const void* from) {
+  return _mm256_loadu_si256(static_cast<const __m256i_u*>(from));
+}
+SG_INLINE Vec load_halves(const uint32_t* low, const uint32_t* high) {
+  return {load_half(low), load_half(high)};
+}
+SG_INLINE Vec load(const uint32_t* from) { return load_halves(from, from + 8); }
+SG_INLINE Vec load(const uint32_t* from, Mask mask) {
+  const int* const words = reinterpret_cast<const int*>(from);
+  return {_mm256_maskload_epi32(words, mask.low), _mm256_maskload_epi32(words + 8, mask.high)};
+}
+SG_INLINE Vec load(const uint8_t* from) {
+  return {_mm256_cvtepu8_epi32(_mm_loadu_si64(from)), _mm256_cvtepu8_epi32(_mm_loadu_si64(from + 8))};
+}
+SG_INLINE Vec spread_two(const uint32_t* from) {
+  return {_mm256_set1_epi32(from[0]), _mm256_set1_epi32(from[1])};
+}
+SG_INLINE void store(uint32_t* to, Vec values) {
+  _mm256_storeu_si256(reinterpret_cast<__m256i_u*>(to), values.low);
+  _mm256_storeu_si256(reinterpret_cast<__m256i_u*>(to + 8), values.high);
+}
+SG_INLINE void store(uint8_t* to, Vec values) {
+  values = values & 0xFF;
+  const __m256i words = _mm256_permute4x64_epi64(_mm256_packus_epi32(values.low, values.high), 0xD8);
+  _mm_storeu_si128(reinterpret_cast<__m128i_u*>(to),
+                   _mm_packus_epi16(_mm256_castsi256_si128(words), _mm256_extracti128_si256(words, 1)));
+}
+
+SG_INLINE Vec operator<<(Vec a, uint32_t by) {
+  return {_mm256_slli_epi32(a.low, by), _mm256_slli_epi32(a.high, by)};
+}
+SG_INLINE Vec operator>>(Vec a, uint32_t by) {
+  return {_mm256_srli_epi32(a.low, by), _mm256_srli_epi32(a.high, by)};
+}
+SG_INLINE Vec shift_signed(Vec a, uint32_t by) {
+  return {_mm256_srai_epi32(a.low, by), _mm256_srai_epi32(a.high, by)};
+}
+SG_INLINE uint32_t least(Vec a) {
+  const __m256i words = _mm256_packus_epi32(a.low, a.high);
+  const __m128i half = _mm_min_epu16(_mm256_castsi256_si128(words), _mm256_extracti128_si256(words, 1));
+  return _mm_cvtsi128_si32(_mm_minpos_epu16(half)) & 0xFFFF;
+}
+SG_INLINE Vec select(Mask mask, Vec yes, Vec no) {
+  return {_mm256_blendv_epi8(no.low, yes.low, mask.low), _mm256_blendv_epi8(no.high, yes.high, mask.high)};
+}
+
+template <class T>
+SG_INLINE Vec gather(const T* from, Vec index, Mask mask) {
+  const int* const words = reinterpret_cast<const int*>(from);
+  const __m256i zero = _mm256_setzero_si256();
+  const Vec values{_mm256_mask_i32gather_epi32(zero, words, index.low, mask.low, sizeof(T)),
+                   _mm256_mask_i32gather_epi32(zero, words, index.high, mask.high, sizeof(T))};
+  return sizeof(T) == 1 ? values & 0xFF : values;
+}
+
+SG_INLINE void pack_half(uint32_t* to, uint32_t bits, __m256i values) {
+  const __m256i members = _mm256_cvtepu8_epi32(_mm_loadu_si64(&kLaneMembers[bits]));
+  _mm256_storeu_si256(reinterpret_cast<__m256i_u*>(to), _mm256_permutevar8x32_epi32(values, members));
+}
+SG_INLINE void pack(uint32_t* to, Mask mask, Vec values) {
+  pack_half(to, half_bits(mask.low), values.low);
+  pack_half(to + _mm_popcnt_u32(half_bits(mask.low)), half_bits(mask.high), values.high);
+}
+
+SG_INLINE uint64_t match_bytes(const uint8_t* from, uint8_t value) {
+  const __m256i wanted = _mm256_set1_epi8(value);
+  const uint32_t low = _mm256_movemask_epi8(_mm256_cmpeq_epi8(load_half(from), wanted));
+  const uint32_t high = _mm256_movemask_epi8(_mm256_cmpeq_epi8(load_half(from + 32), wanted));
+  return uint64_t{high} << 32 | low;
+}
+
+SG_END_LANES

@@ -1,0 +1,149 @@
+#pragma once
+
+// The lanes of lanes.h for any processor, and what each operation means.
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "base/lanes/target.h"
+
+SG_BEGIN_LANES
+
+/// A set of lanes.
+struct Mask {
+  uint32_t bits;
+};
+
+struct Vec {
+  uint32_t lane[kLanes];
+
+  Vec() = default;
+  /// The same value in each lane.
+  SG_INLINE Vec(uint32_t value) { std::fill_n(lane, kLanes, value); }
+};
+
+template <class Function>
+SG_INLINE Vec make_lanes(Function function) {
+  Vec result;
+#pragma GCC unroll 16
+  for (uint32_t i = 0; i < kLanes; i++) result.lane[i] = function(i);
+  return result;
+}
+
+template <class Function>
+SG_INLINE Mask make_mask(Function function) {
+  uint32_t bits = 0;
+#pragma GCC unroll 16
+  for (uint32_t i = 0; i < kLanes; i++) bits |= uint32_t{function(i)} << i;
+  return {bits};
+}
+
+SG_INLINE Mask operator&(Mask a, Mask b) { return {a.bits & b.bits}; }
+SG_INLINE Mask operator|(Mask a, Mask b) { return {a.bits | b.bits}; }
+SG_INLINE Mask operator~(Mask a) { return {a.bits ^ 0xFFFF}; }
+/// The lowest `count` lanes, or all if there are fewer.
+SG_INLINE Mask first_lanes(uint32_t count) { return {(1U << std::min(count, kLanes)) - 1}; }
+SG_INLINE uint32_t count(Mask mask) { return std::popcount(mask.bits); }
+
+/// Each lane's number.
+SG_INLINE Vec iota() {
+  return make_lanes([](uint32_t i) { return i; });
+}
+SG_INLINE Vec load(const uint32_t* from) {
+  return make_lanes([&](uint32_t i) { return from[i]; });
+}
+/// Reads only the masked lanes. The others are 0.
+SG_INLINE Vec load(const uint32_t* from, Mask mask) {
+  return make_lanes([&](uint32_t i) { return (mask.bits >> i & 1) != 0 ? from[i] : 0; });
+}
+SG_INLINE Vec load(const uint8_t* from) {
+  return make_lanes([&](uint32_t i) { return from[i]; });
+}
+/// Eight lanes from each.
+SG_INLINE Vec load_halves(const uint32_t* low, const uint32_t* high) {
+  return make_lanes([&](uint32_t i) { return i < 8 ? low[i] : high[i - 8]; });
+}
+/// Eight copies of each of two values.
+SG_INLINE Vec spread_two(const uint32_t* from) {
+  return make_lanes([&](uint32_t i) { return from[i / 8]; });
+}
+SG_INLINE void store(uint32_t* to, const Vec& values) { std::memcpy(to, values.lane, sizeof values.lane); }
+/// Keeps each lane's low byte.
+SG_INLINE void store(uint8_t* to, const Vec& values) { std::copy_n(values.lane, kLanes, to); }
+
+#define SG_LANEWISE(op)                                                    \
+  SG_INLINE Vec operator op(const Vec& a, const Vec& b) {                  \
+    return make_lanes([&](uint32_t i) { return a.lane[i] op b.lane[i]; }); \
+  }
+SG_LANEWISE(+)
+SG_LANEWISE(-)
+SG_LANEWISE(&)
+SG_LANEWISE(|)
+SG_LANEWISE(^)
+#undef SG_LANEWISE
+SG_INLINE Vec operator<<(const Vec& a, uint32_t by) {
+  return make_lanes([&](uint32_t i) { return a.lane[i] << by; });
+}
+SG_INLINE Vec operator>>(const Vec& a, uint32_t by) {
+  return make_lanes([&](uint32_t i) { return a.lane[i] >> by; });
+}
+/// Shifts in copies of the sign.
+SG_INLINE Vec shift_signed(const Vec& a, uint32_t by) {
+  return make_lanes([&](uint32_t i) { return static_cast<int32_t>(a.lane[i]) >> by; });
+}
+SG_INLINE Vec min(const Vec& a, const Vec& b) {
+  return make_lanes([&](uint32_t i) { return a.lane[i] < b.lane[i] ? a.lane[i] : b.lane[i]; });
+}
+/// The least lane. All must be below 65,536.
+SG_INLINE uint32_t least(const Vec& a) { return *std::min_element(a.lane, a.lane + kLanes); }
+
+SG_INLINE Mask operator==(const Vec& a, const Vec& b) {
+  return make_mask([&](uint32_t i) { return a.lane[i] == b.lane[i]; });
+}
+/// Compares as signed numbers.
+SG_INLINE Mask operator<(const Vec& a, const Vec& b) {
+  return make_mask(
+      [&](uint32_t i) { return static_cast<int32_t>(a.lane[i]) < static_cast<int32_t>(b.lane[i]); });
+}
+/// The lanes in which `a` and `b` share a bit.
+SG_INLINE Mask overlap(const Vec& a, const Vec& b) { return ~((a & b) == 0); }
+SG_INLINE Vec select(Mask mask, const Vec& yes, const Vec& no) {
+  return make_lanes([&](uint32_t i) { return (mask.bits >> i & 1) != 0 ? yes.lane[i] : no.lane[i]; });
+}
+
+/// `from[index]` in the masked lanes, and 0 in the others. The three bytes after a byte must be readable.
+template <class T>
+SG_INLINE Vec gather(const T* from, const Vec& index, Mask mask) {
+  return make_lanes([&](uint32_t i) {
+    const uint32_t keep = -(mask.bits >> i & 1);
+    return from[index.lane[i] & keep] & keep;
+  });
+}
+
+/// Stores the masked lanes side by side. The rest of the sixteen words at `to` may change.
+SG_INLINE void pack(uint32_t* to, Mask mask, const Vec& values) {
+#pragma GCC unroll 16
+  for (uint32_t i = 0; i < kLanes; i++) {
+    *to = values.lane[i];
+    to += mask.bits >> i & 1;
+  }
+}
+
+/// A bit for each of the 64 bytes at `from` that equals `value`.
+SG_INLINE uint64_t match_bytes(const uint8_t* from, uint8_t value) {
+  constexpr uint64_t kOnes = 0x0101010101010101;
+  uint64_t bits = 0;
+  for (uint32_t i = 0; i < 64; i += 8) {
+    uint64_t word;
+    std::memcpy(&word, from + i, 8);
+    word ^= kOnes * value;
+    const uint64_t zeros = ~(((word & kOnes * 0x7F) + kOnes * 0x7F) | word) >> 7 & kOnes;
+    bits |= zeros * 0x0102040810204080 >> 56 << i;
+  }
+  return bits;
+}
+
+SG_END_LANES
+
+#include "base/lanes/list_bits.h"

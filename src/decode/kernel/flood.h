@@ -1,0 +1,84 @@
+#pragma once
+
+// One pass of the rule, from the steps beside this file. Each flood_*.cc compiles it for an instruction set.
+
+#include "decode/kernel/couples.h"
+#include "decode/kernel/defects.h"
+#include "decode/kernel/merge.h"
+#include "decode/kernel/order.h"
+#include "decode/kernel/peel.h"
+#include "decode/kernel/poll.h"
+#include "decode/kernel/spread.h"
+
+SG_BEGIN_LANES
+
+/// Joins to the boundary those of the nodes from `first` on that are outside the fence.
+inline void stop_at_fence(Run& run, Node first) {
+  if (run.limits.inside.empty()) return;
+  run.fills.reserve_more(run.nodes.size - first);
+  const Fills fills = run.fills;
+  uint32_t size = run.fills.size;
+  for (Node node = first; node < run.nodes.size; node++) {
+    const auto [round, detector] = run.vertex(node);
+    const uint32_t kind = run.model->kind_index(run.slab.begin + round, run.slab.shot_length);
+    fills.first[size] = node;
+    fills.second[size] = kBoundary;
+    fills.edge[size] = kNoEdge;
+    size += run.limits.inside[kind][detector] == 0 ? 1 : 0;
+  }
+  run.fills.size = size;
+}
+
+/// Returns whether any edge filled.
+template <bool kDiscounts>
+bool do_tick(Run& run) {
+  run.tick++;
+  const uint32_t first_fill = run.fills.size;
+  if (run.tick <= kMaxWeight / 2) {
+    open_direct_pairs(run, 2 * run.tick - 1);
+    open_direct_pairs(run, 2 * run.tick);
+  }
+  poll(run, run.open_direct);
+
+  const uint32_t first_other = run.fills.size;
+  const Node first_new = run.nodes.size;
+  const bool rang = spread<kDiscounts>(run);
+  poll(run, run.open_other);
+  order_fills(run, first_other);
+  uncouple_touched(run, first_other);
+  stop_at_fence(run, first_new);
+
+  if (run.fills.size == first_fill) return rang;
+  relabel(run, join_clusters(run, first_fill));
+  return true;
+}
+
+template <bool kDiscounts>
+void grow_clusters(Run& run) {
+  // Couples grow too, unseen, for up to kMaxWeight / 2 ticks. A cluster that fills nothing in kMaxWeight
+  // ticks has no edge left.
+  uint32_t idle_ticks = 0;
+  while ((run.active_clusters != 0 || run.tick < kMaxWeight / 2) && run.tick < run.limits.max_ticks &&
+         idle_ticks <= kMaxWeight) {
+    idle_ticks = do_tick<kDiscounts>(run) ? 0 : idle_ticks + 1;
+  }
+}
+
+void flood(Run& run, RoundsView defects) {
+  place_defects(run, defects);
+  find_direct_pairs(run);
+  if (run.has_discounts) {
+    discount_defects(run);
+    discount_direct_pairs(run);
+  }
+  form_couples(run);
+  if (run.has_discounts) {
+    grow_clusters<true>(run);
+  } else {
+    grow_clusters<false>(run);
+  }
+  peel(run);
+  choose_couples(run);
+}
+
+SG_END_LANES

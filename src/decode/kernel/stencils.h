@@ -1,0 +1,62 @@
+#pragma once
+
+// Reading a node's edges.
+
+#include "base/lanes/lanes.h"
+#include "decode/kernel/run.h"
+
+SG_BEGIN_LANES
+
+using namespace kernel;
+
+/// Lowers the `weights` of some `edges` to those of this run. A weight of 0 stays.
+SG_INLINE Vec discounted(Vec weights, const uint8_t* discounts, Vec edges, Mask mask) {
+  return min(weights, gather(discounts, edges, mask) ^ kWeightMask);
+}
+
+/// A stencil, placed at a node.
+struct Arcs {
+  Mask present;
+  Vec weight;
+  Vec step;  ///< To the other end's position, or 0 for the boundary.
+  Vec edge;
+
+  /// The least weight above `reach`, or kNoWeight.
+  SG_INLINE uint32_t next_weight(uint32_t reach) const {
+    return least(select(Vec(reach) < weight, weight, kNoWeight));
+  }
+};
+
+/// What reading stencils takes, in registers.
+template <bool kDiscounts>
+struct StencilReader {
+  const Stencil* stencils;
+  const uint8_t* continues;
+  const uint8_t* discounts;
+
+  SG_INLINE explicit StencilReader(const Run& run)
+      : stencils(run.tables.stencils), continues(run.tables.continues), discounts(run.discounts.at) {}
+
+  SG_INLINE Arcs read(uint32_t stencil, EdgeId first_edge) const {
+    const Vec steps = load(stencils[stencil].steps);
+    Arcs arcs{overlap(steps, kWeightMask), steps & kWeightMask, shift_signed(steps, kWeightBits),
+              load(stencils[stencil].edges) + first_edge};
+    if (kDiscounts) arcs.weight = discounted(arcs.weight, discounts, arcs.edge, arcs.present);
+    return arcs;
+  }
+
+  /// Moves on to the detector's next stencil, if it has one. Most don't.
+  SG_INLINE bool advance(uint32_t& stencil) const { return __builtin_expect(continues[stencil++], 0) != 0; }
+};
+
+/// Lists in `found` the places of the bytes that equal `value`, in order, and returns how many.
+inline uint32_t find_bytes(const uint8_t* bytes, uint32_t size, uint8_t value, Column<uint32_t>& found) {
+  found.reserve(size);
+  uint32_t* end = found.at;
+  uint32_t i = 0;
+  for (; i + 64 <= size; i += 64) end = list_bits(end, match_bytes(bytes + i, value), i);
+  end = list_bits(end, match_bytes(bytes + i, value) & ((uint64_t{1} << (size - i)) - 1), i);
+  return end - found.at;
+}
+
+SG_END_LANES
