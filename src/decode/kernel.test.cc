@@ -4,12 +4,11 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <map>
-#include <set>
+#include <deque>
 
 #include "base/error.h"
 #include "decode/reference.h"
-#include "decode/syndrome_check.h"
+#include "decode/slabs.testing.h"
 #include "model/fixtures.testing.h"
 #include "rounds/sample.testing.h"
 
@@ -17,25 +16,6 @@ namespace seamgrid {
 namespace {
 
 using Random = std::mt19937_64;
-
-/// Each detector fires with this chance, whether or not any errors explain that.
-RoundLists random_defects(const Model& model, const Slab& slab, double chance, Random& random) {
-  RoundLists defects;
-  for (Round round = slab.begin; round < slab.end; round++) {
-    for (DetectorIndex detector = 0; detector < model.kind(round, slab.shot_length).detectors; detector++) {
-      if (std::bernoulli_distribution(chance)(random)) defects.items.push_back(detector);
-    }
-    defects.end_round();
-  }
-  return defects;
-}
-
-Slab random_slab(Round shot_length, Random& random) {
-  if (random() % 3 == 0) return {shot_length, 0, shot_length};
-  const Round begin = random() % shot_length;
-  return {shot_length, begin, begin + 1 + random() % (shot_length - begin),
-          random() % 3 == 0 ? Sides::kClosed : Sides::kOpen};
-}
 
 /// One round, in which a few detectors have hundreds of edges. Weights take all values.
 std::string hub_dem(uint32_t detectors, Random& random) {
@@ -52,18 +32,24 @@ std::string hub_dem(uint32_t detectors, Random& random) {
   return dem;
 }
 
-/// Each test keeps one kernel through all of its models, as a unit does.
-class KernelTest : public testing::TestWithParam<InstructionSet> {
+/// Each test keeps a kernel for each instruction set through all of its models, as a unit does.
+class KernelTest : public testing::Test {
  protected:
+  KernelTest() {
+    for (const InstructionSet set : supported_instruction_sets()) kernels.emplace_back(set);
+  }
+
   void expect_reference(const KernelModel& model, const Slab& slab, RoundsView defects) {
     for (const Rule rule : {Rule::kPlain, Rule::kCorrelated}) {
       SCOPED_TRACE(fmt::format("{}, rounds {} to {}", rule_name(rule), slab.begin, slab.end));
       const auto expected = reference_slab(model.model(), rule, slab, defects);
-      ASSERT_EQ(kernel.decode(model, rule, slab, defects, edges), expected.has_value());
       (expected ? explained : failed)++;
-      if (!expected) continue;
-      std::ranges::sort(edges);
-      ASSERT_TRUE(edges == *expected);
+      for (size_t set = 0; set < kernels.size(); set++) {
+        SCOPED_TRACE(instruction_set_name(static_cast<InstructionSet>(set)));
+        ASSERT_EQ(kernels[set].decode(model, rule, slab, defects, edges), expected.has_value());
+        std::ranges::sort(edges);
+        ASSERT_TRUE(!expected || edges == *expected);
+      }
     }
   }
 
@@ -82,14 +68,13 @@ class KernelTest : public testing::TestWithParam<InstructionSet> {
     }
   }
 
-  Kernel kernel{GetParam()};
+  std::deque<Kernel> kernels;
   std::vector<SlabEdge> edges;
-  Growth growth;
   int explained = 0;
   int failed = 0;
 };
 
-TEST_P(KernelTest, MatchesTheReferenceOnLatticesWithSeams) {
+TEST_F(KernelTest, MatchesTheReferenceOnLatticesWithSeams) {
   for (uint64_t seed = 0; seed < 24 && !HasFailure(); seed++) {
     SCOPED_TRACE(seed);
     Random random(seed);
@@ -103,7 +88,7 @@ TEST_P(KernelTest, MatchesTheReferenceOnLatticesWithSeams) {
   EXPECT_GT(explained, 500);
 }
 
-TEST_P(KernelTest, MatchesTheReferenceOnRandomGraphs) {
+TEST_F(KernelTest, MatchesTheReferenceOnRandomGraphs) {
   for (uint64_t seed = 0; seed < 600 && !HasFailure(); seed++) {
     SCOPED_TRACE(seed);
     Random random(seed);
@@ -113,7 +98,7 @@ TEST_P(KernelTest, MatchesTheReferenceOnRandomGraphs) {
   EXPECT_GT(failed, 200);
 }
 
-TEST_P(KernelTest, MatchesTheReferenceWithHundredsOfEdgesAtADetector) {
+TEST_F(KernelTest, MatchesTheReferenceWithHundredsOfEdgesAtADetector) {
   for (uint64_t seed = 0; seed < 20 && !HasFailure(); seed++) {
     SCOPED_TRACE(seed);
     Random random(seed);
@@ -121,14 +106,14 @@ TEST_P(KernelTest, MatchesTheReferenceWithHundredsOfEdgesAtADetector) {
   }
 }
 
-TEST_P(KernelTest, MatchesTheReferenceWithoutABoundary) {
+TEST_F(KernelTest, MatchesTheReferenceWithoutABoundary) {
   Random random(1);
   expect_reference_on_shots(toric_code_dem(6, 8, 0.02), 40, random);
   EXPECT_GT(failed, 10);
   EXPECT_GT(explained, 80);
 }
 
-TEST_P(KernelTest, MatchesTheReferenceWhenClustersGrowForHundredsOfTicks) {
+TEST_F(KernelTest, MatchesTheReferenceWhenClustersGrowForHundredsOfTicks) {
   Random random(2);
   const KernelModel model(compile_model(repetition_code_dem(60, 40, 0.01), "test"));
   const Slab slab{40, 0, 40};
@@ -137,7 +122,7 @@ TEST_P(KernelTest, MatchesTheReferenceWhenClustersGrowForHundredsOfTicks) {
   }
 }
 
-TEST_P(KernelTest, DecodesAnEndlessShotPastRound2To32) {
+TEST_F(KernelTest, DecodesAnEndlessShotPastRound2To32) {
   Random random(3);
   const KernelModel built(compile_model(surface_code_dem(), "test"));
   const KernelModel model(built.model(),
@@ -148,7 +133,7 @@ TEST_P(KernelTest, DecodesAnEndlessShotPastRound2To32) {
   }
 }
 
-TEST_P(KernelTest, DecodesOver100000DefectsAndEveryDetectorFiring) {
+TEST_F(KernelTest, DecodesOver100000DefectsAndEveryDetectorFiring) {
   Random random(4);
   const KernelModel model(compile_model(surface_code_dem({.distance = 15}), "test"));
   const Slab slab{kEndless, 7, 307};
@@ -159,15 +144,12 @@ TEST_P(KernelTest, DecodesOver100000DefectsAndEveryDetectorFiring) {
   }
 }
 
-TEST_P(KernelTest, RefusesASlabTooLargeToNumber) {
+TEST_F(KernelTest, RefusesASlabTooLargeToNumber) {
   const KernelModel model(compile_model(surface_code_dem({.distance = 15}), "test"));
   RoundLists defects;
   defects.starts.resize((1 << 20) + 1);
-  EXPECT_THROW(kernel.decode(model, Rule::kPlain, {kEndless, 0, 1 << 20}, defects, edges), Error);
+  EXPECT_THROW(kernels.back().decode(model, Rule::kPlain, {kEndless, 0, 1 << 20}, defects, edges), Error);
 }
-
-INSTANTIATE_TEST_SUITE_P(Each, KernelTest, testing::ValuesIn(supported_instruction_sets()),
-                         [](const auto& test) { return std::string(instruction_set_name(test.param)); });
 
 }  // namespace
 }  // namespace seamgrid
