@@ -7,11 +7,11 @@ namespace seamgrid {
 namespace {
 
 Command::Action configure(CLI::App& app) {
-  auto arguments = std::make_shared<UnitArguments>();
+  auto arguments = std::make_shared<pool::UnitArguments>();
   app.add_option("index", arguments->index)->required();
   app.add_option("pool_pid", arguments->pool_pid)->required();
   app.add_option("spin_us", arguments->spin_us)->required();
-  return [arguments]() -> int { run_unit(*arguments); };
+  return [arguments]() -> int { pool::run_unit(*arguments); };
 }
 
 const Command kUnit("unit", "", configure);

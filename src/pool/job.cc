@@ -5,7 +5,7 @@
 #include "base/error.h"
 #include "rounds/codec.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 namespace {
 
 /// Calls `visit(piece, first, count)` for each piece's share of the rounds.
@@ -91,4 +91,4 @@ Outcome join_outcomes(const Job& job, std::span<Outcome> boxes) {
   return joined;
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

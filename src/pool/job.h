@@ -10,7 +10,7 @@
 #include "decode/schedule.h"
 #include "rounds/batch.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// Some rounds of one producer's batch, still encoded.
 struct CodePiece {
@@ -74,4 +74,4 @@ CorrectionBatch failed_batch(const Extent& extent, Round depends_until);
 /// The outcome of a one-segment job, from those of its grid's boxes in order.
 Outcome join_outcomes(const Job& job, std::span<Outcome> boxes);
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -2,7 +2,7 @@
 
 #include "base/bytes.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// Carries frames to one receiver, in order: over shared memory inside a machine, and TCP between machines.
 /// Frames are lost only with the receiver or the connection.
@@ -14,4 +14,4 @@ class Link {
   virtual void send(ByteView frame) = 0;
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

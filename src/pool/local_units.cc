@@ -9,7 +9,7 @@
 
 #include "base/pack.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 namespace {
 
 /// Between tries to start a unit that can't start.
@@ -115,4 +115,4 @@ double LocalUnits::cpu_seconds() const {
   return seconds;
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -5,7 +5,7 @@
 #include "pool/schedule/scheduler.h"
 #include "pool/unit_process.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// Keeps this machine's units running, and carries messages to and from their workers.
 class LocalUnits {
@@ -56,4 +56,4 @@ class LocalUnits {
   std::shared_ptr<uint64_t> rings_ = std::make_shared<uint64_t>();
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -7,7 +7,7 @@
 #include "grid/window_part.h"
 #include "pool/job.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// Covers the messages here and in pool/remote, and the layout of the `Backplane`.
 constexpr uint32_t kPoolVersion = 1;
@@ -93,4 +93,4 @@ struct Relay {
 using ToWorker = std::variant<Order, Cancel, Ping, Relay>;
 using FromWorker = std::variant<Answer, Ping, Relay>;
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

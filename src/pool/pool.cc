@@ -8,6 +8,8 @@
 
 namespace seamgrid {
 
+using namespace pool;
+
 /// Joins the scheduler to its workers, local and borrowed, and to the event loop.
 struct Pool::State {
   State(asio::io_context& io, const PoolOptions& options)

@@ -10,7 +10,7 @@ namespace seamgrid {
 /// Holds a model's place in the store for as long as any stream or unanswered order needs it.
 class PoolModel {
  public:
-  PoolModel(std::shared_ptr<ModelStore> store, const Model& model)
+  PoolModel(std::shared_ptr<pool::ModelStore> store, const Model& model)
       : store_(std::move(store)), model_(model), planner_(model), place_(store_->add(KernelModel(model))) {}
   PoolModel(const PoolModel&) = delete;
   PoolModel& operator=(const PoolModel&) = delete;
@@ -18,13 +18,13 @@ class PoolModel {
 
   const Model& model() const { return model_; }
   const Planner& planner() const { return planner_; }
-  const ModelPlace& place() const { return place_; }
+  const pool::ModelPlace& place() const { return place_; }
 
  private:
-  std::shared_ptr<ModelStore> store_;
+  std::shared_ptr<pool::ModelStore> store_;
   Model model_;
   Planner planner_;
-  ModelPlace place_;
+  pool::ModelPlace place_;
 };
 
 }  // namespace seamgrid

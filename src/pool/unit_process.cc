@@ -13,7 +13,7 @@
 #include "base/error.h"
 #include "pool/unit/unit_main.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 namespace {
 
 /// The child gets `inherited` as its descriptors from kBackplaneFd on, and no others but the standard ones.
@@ -82,4 +82,4 @@ double UnitProcess::cpu_seconds() const {
   return seconds_of({time.tv_sec, time.tv_nsec / 1000});
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -7,7 +7,7 @@
 #include "pool/shm/backplane.h"
 #include "pool/shm/model_store.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// One running unit, as its pool sees it. Destroying it kills the process.
 class UnitProcess {
@@ -35,4 +35,4 @@ class UnitProcess {
   std::shared_ptr<asio::posix::stream_descriptor> lifeline_;
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -4,7 +4,7 @@
 
 #include "base/pack.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 namespace {
 
 constexpr Duration kReconnectDelay = std::chrono::seconds(1);
@@ -114,4 +114,4 @@ void Borrower::flush() {
   outgoing_.clear();
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -5,7 +5,7 @@
 #include "pool/remote/peer_messages.h"
 #include "pool/schedule/scheduler.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// Makes the units of another machine's pool appear as workers of this one. It reconnects for as long as it
 /// lives, and while it can't, those workers are silent.
@@ -53,4 +53,4 @@ class Borrower final : public std::enable_shared_from_this<Borrower> {
   std::vector<ToLender> outgoing_;
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

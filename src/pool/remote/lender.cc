@@ -7,7 +7,7 @@
 
 #include "base/pack.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 class Lender::OpenLoan final : public Loan {
  public:
@@ -143,4 +143,4 @@ void Lender::lost(WorkerId worker) {
   }
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -6,7 +6,7 @@
 #include "pool/remote/peer_messages.h"
 #include "pool/schedule/scheduler.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// Runs other machines' orders on this pool's units, when its own streams leave room. An order that it
 /// declines, or whose unit dies, is answered without an outcome, so the borrower needn't wait.
@@ -63,4 +63,4 @@ class Lender {
   std::optional<asio::thread_pool> preparer_;
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -7,7 +7,7 @@
 #include "pool/link.h"
 #include "pool/messages.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// Stays first and unchanged, so that pools of any two versions can tell that they differ.
 struct Offer {
@@ -52,4 +52,4 @@ class TcpLink final : public Link {
   std::shared_ptr<Connection> connection_;
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

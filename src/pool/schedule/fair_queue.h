@@ -7,7 +7,7 @@
 
 #include "base/clock.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// Whose work an item is.
 struct Share {
@@ -75,4 +75,4 @@ class FairQueue {
   uint64_t arrivals_ = 0;
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-namespace seamgrid {
+namespace seamgrid::pool {
 namespace {
 
 constexpr double kLoadMemorySeconds = 0.1;
@@ -80,4 +80,4 @@ std::vector<WorkerId> Placer::borrow(const Task& task, size_t count, Time now) c
   return workers;
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -3,7 +3,7 @@
 #include "pool/schedule/roster.h"
 #include "pool/schedule/task.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 struct Placement {
   GridShape shape;
@@ -37,4 +37,4 @@ class Placer {
   std::optional<Time> short_since_;
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

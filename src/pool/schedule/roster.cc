@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace seamgrid {
+namespace seamgrid::pool {
 namespace {
 
 using std::chrono::microseconds;
@@ -84,4 +84,4 @@ std::optional<WorkerId> Roster::least_busy(WorkerKind kind) const {
   return best;
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

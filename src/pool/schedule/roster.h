@@ -6,7 +6,7 @@
 
 #include "base/clock.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 using WorkerId = uint32_t;
 
@@ -70,4 +70,4 @@ class Roster {
   std::vector<WorkerId> unused_;
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -2,7 +2,7 @@
 
 #include "base/error.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 namespace {
 
 using std::chrono::milliseconds;
@@ -237,4 +237,4 @@ void Scheduler::tick(Time now) {
   for (const auto& [id, attempt] : attempts_) requeue(attempt.task);
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

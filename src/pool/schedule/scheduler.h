@@ -4,7 +4,7 @@
 
 #include "pool/schedule/placement.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// How a worker ended.
 struct Death {
@@ -96,4 +96,4 @@ class Scheduler {
   uint64_t repeats_ = 0;
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

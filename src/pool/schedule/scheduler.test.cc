@@ -7,7 +7,7 @@
 #include "model/compile.h"
 #include "model/fixtures.testing.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 namespace {
 
 using std::chrono::microseconds;
@@ -209,4 +209,4 @@ TEST_F(SchedulerTest, LendsUnitsOnlyWhileItsOwnTasksNeedNotWait) {
 }
 
 }  // namespace
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -1,6 +1,6 @@
 #include "pool/schedule/task.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 bool Task::is_one_window() const {
   const Job* job = std::get_if<Job>(&work);
@@ -34,4 +34,4 @@ Order make_order(const Task& task, AttemptId attempt, const GridShape& shape, Bo
   return order;
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -8,7 +8,7 @@
 #include "pool/pool_model.h"
 #include "pool/schedule/fair_queue.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// What the tasks of one stream have in common.
 struct TaskSource {
@@ -54,4 +54,4 @@ using TaskPtr = std::shared_ptr<Task>;
 Order make_order(const Task& task, AttemptId attempt, const GridShape& shape, BoxIndex box,
                  const std::vector<uint32_t>& units);
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

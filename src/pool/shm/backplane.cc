@@ -8,7 +8,7 @@
 #include "pool/messages.h"
 #include "pool/shm/shared_file.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 namespace {
 
 constexpr size_t kHeaderBytes = size_t{512} << 10;
@@ -101,4 +101,4 @@ std::unique_ptr<RingLink> Backplane::link_between(uint32_t unit, uint32_t neighb
                                     [&bell = doorbell(neighbour), unit] { bell.ring(unit); });
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

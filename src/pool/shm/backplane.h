@@ -6,7 +6,7 @@
 #include "pool/shm/doorbell.h"
 #include "pool/shm/ring_link.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 constexpr uint32_t kMaxUnits = 512;
 
@@ -63,4 +63,4 @@ class Backplane {
   std::shared_ptr<uint8_t> mapping_;
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -7,7 +7,7 @@
 
 #include <algorithm>
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 bool Doorbell::mark(uint32_t source) {
   rung_[source / 64].fetch_or(uint64_t{1} << (source % 64));
@@ -44,4 +44,4 @@ void Doorbell::wait(Duration spin) {
   wake_up();
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -7,7 +7,7 @@
 
 #include "base/clock.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// Tells one owner which of many sources have news. It lives in shared memory, and starts as zero bytes.
 /// Only the owner clears anything, so a source that stops at any instruction can't hide another's ring.
@@ -48,4 +48,4 @@ class alignas(64) Doorbell {
   std::array<std::atomic<uint64_t>, kSources / 64> rung_;
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -7,7 +7,7 @@
 #include "base/error.h"
 #include "pool/shm/shared_file.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 namespace {
 
 /// A multiple of every page size.
@@ -55,4 +55,4 @@ KernelModel ModelStore::map(const ModelPlace& place) const {
   return {Model::trusted(all.slice(place.model_offset, place.model_bytes)), all.slice(0, place.tables_bytes)};
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -6,7 +6,7 @@
 #include "decode/kernel.h"
 #include "pool/messages.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// The models of a pool, with their tables, in one sparse file in memory that all its units map. A released
 /// model's memory is freed at once, whoever still maps it. Safe to use from any thread.
@@ -29,4 +29,4 @@ class ModelStore {
   std::atomic<uint64_t> end_ = 0;
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 Ring::Ring(std::span<uint8_t> memory)
     : header_(reinterpret_cast<Header*>(memory.data())), data_(memory.subspan(sizeof(Header))) {}
@@ -84,4 +84,4 @@ const Bytes* RingReader::read() {
   return nullptr;
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

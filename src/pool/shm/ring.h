@@ -5,7 +5,7 @@
 
 #include "base/bytes.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// A queue of bytes in shared memory, for one writer and one reader. It starts as zero bytes.
 ///
@@ -75,4 +75,4 @@ class RingReader {
   bool in_frame_ = false;  ///< `frame_` holds the start of an unfinished frame.
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

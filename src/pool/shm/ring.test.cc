@@ -6,7 +6,7 @@
 
 #include "pool/shm/backplane.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 namespace {
 
 Bytes frame_of(size_t size, uint32_t number) {
@@ -79,4 +79,4 @@ TEST(RingLink, TwoSleepersExchangeFramesLargerThanTheirRings) {
 }
 
 }  // namespace
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -5,7 +5,7 @@
 #include "pool/link.h"
 #include "pool/shm/ring.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// One end of a pair of rings.
 class RingLink final : public Link {
@@ -33,4 +33,4 @@ class RingLink final : public Link {
   std::function<void()> ring_peer_;
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 Fd create_shared_file(const char* name) {
   Fd file(memfd_create(name, MFD_CLOEXEC));
@@ -20,4 +20,4 @@ std::shared_ptr<uint8_t> map_shared(const Fd& file, uint64_t offset, size_t size
   return {static_cast<uint8_t*>(address), [size](uint8_t* start) { munmap(start, size); }};
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -4,7 +4,7 @@
 
 #include "rounds/codec.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 namespace {
 
 /// Where the window of the segment at `position` starts, counted over the stream.
@@ -72,4 +72,4 @@ void JobCutter::drop_input_before(Round round) {
            piece.code.slice(offset, code.size() - offset)};
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

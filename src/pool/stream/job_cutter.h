@@ -2,7 +2,7 @@
 
 #include "pool/job.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// Cuts one stream's batches into jobs, without looking at their defects.
 class JobCutter {
@@ -25,4 +25,4 @@ class JobCutter {
   std::vector<CodePiece> input_;  ///< Consecutive, from the window of `next_` or earlier.
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-namespace seamgrid {
+namespace seamgrid::pool {
 namespace {
 
 constexpr Duration kJunctionCost = std::chrono::microseconds(20);
@@ -143,4 +143,4 @@ void OrderedStream::deliver_ready() {
   }
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -5,7 +5,7 @@
 #include "pool/schedule/scheduler.h"
 #include "pool/stream/job_cutter.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// Runs one stream's jobs all at once, closes the junctions between them, and delivers them in order.
 class OrderedStream final : public StreamDecoder {
@@ -53,4 +53,4 @@ class OrderedStream final : public StreamDecoder {
   double seconds_per_weight_;            ///< A running mean of what the stream's jobs took.
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

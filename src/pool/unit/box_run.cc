@@ -4,7 +4,7 @@
 
 #include "decode/segment_steps.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 BoxRun::BoxRun(Order order, Send send) : order_(std::move(order)), send_(std::move(send)) {}
 
@@ -27,7 +27,7 @@ void BoxRun::receive(const BoxHeader& header, ByteView body) {
   }
 }
 
-std::optional<Answer> BoxRun::advance(ModelCache& cache, Corrector& corrector) {
+std::optional<Answer> BoxRun::advance(MappedModels& cache, Corrector& corrector) {
   Answer answer{.attempt = order_.attempt};
   if (!part_ && !start(cache)) return answer;
   ready_ = !part_->finished() && part_->advance(corrector.kernel(), *this);
@@ -41,7 +41,7 @@ std::optional<Answer> BoxRun::advance(ModelCache& cache, Corrector& corrector) {
   return answer;
 }
 
-bool BoxRun::start(ModelCache& cache) {
+bool BoxRun::start(MappedModels& cache) {
   const BoxJob& box = box_job();
   model_ = cache.model(order_.model);
   layout_ = cache.layout(order_.model, box.shape, box.cuts);
@@ -94,4 +94,4 @@ std::optional<Outcome> BoxRun::finish(Corrector& corrector) {
                           edges_);
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -5,9 +5,9 @@
 #include "base/clock.h"
 #include "pool/unit/corrector.h"
 #include "pool/unit/finishers.h"
-#include "pool/unit/model_cache.h"
+#include "pool/unit/mapped_models.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// One box of one attempt, from its encoded rounds to its share of the checked corrections.
 class BoxRun final : private Outbox {
@@ -22,7 +22,7 @@ class BoxRun final : private Outbox {
   /// Whether `advance` has something to do.
   bool is_ready() const { return ready_; }
   /// Does some work, and returns the box's answer once there is one.
-  std::optional<Answer> advance(ModelCache& cache, Corrector& corrector);
+  std::optional<Answer> advance(MappedModels& cache, Corrector& corrector);
 
   Duration cpu{};  ///< Spent on it so far.
 
@@ -30,7 +30,7 @@ class BoxRun final : private Outbox {
   void send(BoxIndex to, ByteView message) override;
   const BoxJob& box_job() const { return std::get<BoxJob>(order_.work); }
   /// False if the rounds are malformed.
-  bool start(ModelCache& cache);
+  bool start(MappedModels& cache);
   void share_edges();
   std::optional<Outcome> finish(Corrector& corrector);
 
@@ -52,4 +52,4 @@ class BoxRun final : private Outbox {
   int missing_ = 0;
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -4,7 +4,7 @@
 #include "decode/segment_steps.h"
 #include "rounds/codec.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 namespace {
 
 RoundLists one_round(std::span<const uint32_t> items) {
@@ -144,4 +144,4 @@ Blob Corrector::take_code() {
   return Blob(std::move(code));
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -4,7 +4,7 @@
 #include "decode/syndrome_check.h"
 #include "pool/job.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// Turns jobs into checked, encoded corrections. One for each thread. It stops the process rather than
 /// return edges that don't cancel their defects.
@@ -48,4 +48,4 @@ class Corrector {
   std::optional<Junction> open_;
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 Finishers::Finishers(const GridShape& shape, const Segment& segment)
     : segment_begin_(segment.begin - segment.window.begin) {
@@ -33,4 +33,4 @@ bool Finishers::feeds(BoxIndex from, BoxIndex to) const {
   return std::max(needed.begin, own_[from].begin) < std::min(needed.end, own_[from].end);
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -5,7 +5,7 @@
 #include "decode/schedule.h"
 #include "grid/layout.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// Once a grid has settled, its edges still need sorting, checking and encoding. So that no step is serial,
 /// each slice's rounds are shared among some of its boxes, the finishers. All rounds count from the
@@ -27,4 +27,4 @@ class Finishers {
   std::vector<RoundRange> finished_;  ///< By box.
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

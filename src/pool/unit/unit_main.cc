@@ -11,7 +11,7 @@
 #include "base/error.h"
 #include "pool/unit/worker.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 namespace {
 
 /// Against a prompt worker, a bulk one gets a tenth of a core.
@@ -53,4 +53,4 @@ void run_unit(const UnitArguments& arguments) {
              std::chrono::microseconds(arguments.spin_us));
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

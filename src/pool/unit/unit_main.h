@@ -4,7 +4,7 @@
 
 #include <cstdint>
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// The descriptors that a unit inherits from its pool.
 enum UnitDescriptor : int {
@@ -24,4 +24,4 @@ struct UnitArguments {
 /// The whole life of a unit process. It ends when its pool does.
 [[noreturn]] void run_unit(const UnitArguments& arguments);
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

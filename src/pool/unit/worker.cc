@@ -5,7 +5,7 @@
 
 #include "base/pack.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 namespace {
 
 Duration thread_cpu_time() {
@@ -157,4 +157,4 @@ bool Worker::run_next_job() {
   return true;
 }
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

@@ -6,7 +6,7 @@
 #include "pool/shm/backplane.h"
 #include "pool/unit/box_run.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// One thread of a unit. It runs whole jobs in the order given, and between them advances any number of
 /// boxes. It never waits for one particular neighbour, so a stopped neighbour delays only the shared windows.
@@ -37,7 +37,7 @@ class Worker {
   Duration spin_;
   std::unique_ptr<RingLink> pool_;
   std::vector<std::unique_ptr<RingLink>> neighbours_;  ///< By unit, made on first use.
-  ModelCache cache_;
+  MappedModels cache_;
   Corrector corrector_;
   Bytes frame_;
 
@@ -49,4 +49,4 @@ class Worker {
   AttemptId latest_ = 0;
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool

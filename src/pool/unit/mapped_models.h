@@ -7,12 +7,12 @@
 
 #include "pool/shm/model_store.h"
 
-namespace seamgrid {
+namespace seamgrid::pool {
 
 /// The models and box layouts that a worker used last.
-class ModelCache {
+class MappedModels {
  public:
-  explicit ModelCache(const ModelStore& store) : store_(store) {}
+  explicit MappedModels(const ModelStore& store) : store_(store) {}
 
   std::shared_ptr<const KernelModel> model(const ModelPlace& place) {
     return models_.get(place.offset, [&] { return std::make_shared<const KernelModel>(store_.map(place)); });
@@ -64,4 +64,4 @@ class ModelCache {
   Recent<std::tuple<uint64_t, uint32_t, uint32_t, uint32_t, Cuts>, BoxLayout, 64> layouts_;
 };
 
-}  // namespace seamgrid
+}  // namespace seamgrid::pool
