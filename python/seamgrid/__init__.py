@@ -1,1 +1,45 @@
-"""Seamgrid: a distributed union-find decoder for modular surface codes."""
+"""Seamgrid: a distributed union-find decoder for modular surface codes.
+
+`Decoder` decodes in this process, with PyMatching's methods, and `Matching` is another name for it. `Cluster`
+streams rounds through a running cluster. `seamgrid.sinter` has decoders for sinter, and `seamgrid.circuits`
+builds modular circuits.
+"""
+
+from importlib import import_module
+from typing import TYPE_CHECKING
+
+_NAMES_BY_MODULE = {
+    "_core": ("RULE_VERSION", "Error"),
+    "cluster": ("Cluster",),
+    "consumer": ("Consumer", "Correction", "Cursor"),
+    "decoder": ("Decoder", "Matching"),
+    "model": ("ENDLESS", "Model", "Position"),
+    "producer": ("BacklogFull", "Producer"),
+}
+
+if TYPE_CHECKING:
+    from seamgrid._core import RULE_VERSION as RULE_VERSION
+    from seamgrid._core import Error as Error
+    from seamgrid.cluster import Cluster as Cluster
+    from seamgrid.consumer import Consumer as Consumer
+    from seamgrid.consumer import Correction as Correction
+    from seamgrid.consumer import Cursor as Cursor
+    from seamgrid.decoder import Decoder as Decoder
+    from seamgrid.decoder import Matching as Matching
+    from seamgrid.model import ENDLESS as ENDLESS
+    from seamgrid.model import Model as Model
+    from seamgrid.model import Position as Position
+    from seamgrid.producer import BacklogFull as BacklogFull
+    from seamgrid.producer import Producer as Producer
+else:
+    __all__ = [name for names in _NAMES_BY_MODULE.values() for name in names]
+
+    # Names load on first use, so that starting the `seamgrid` program doesn't wait for NumPy and Stim.
+    def __getattr__(name):
+        for module, names in _NAMES_BY_MODULE.items():
+            if name in names:
+                return getattr(import_module(f"seamgrid.{module}"), name)
+        raise AttributeError(f"module 'seamgrid' has no attribute {name!r}")
+
+    def __dir__():
+        return [*globals(), *__all__]

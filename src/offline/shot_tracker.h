@@ -18,8 +18,6 @@ struct ShotPart {
   Extent extent;
   RoundsView edges;
   const ShotTotal& total;  ///< This part included.
-
-  bool ends_shot() const { return extent.end().round_in_shot == 0; }
 };
 
 /// Follows a stream's corrections shot by shot.

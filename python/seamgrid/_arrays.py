@@ -1,0 +1,28 @@
+"""Conversions between users' arrays and the extension module's."""
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from seamgrid._core import Error, Packing
+
+
+def as_bytes(values: ArrayLike, *, dimensions: int | None = None) -> NDArray[np.uint8]:
+    """The values as contiguous bytes. Booleans and bytes that already are contiguous aren't copied."""
+    array = np.asarray(values)
+    if dimensions is not None and array.ndim != dimensions:
+        expected = "one shot" if dimensions == 1 else "a row for each shot"
+        raise Error(f"the array has shape {array.shape}, but should have {dimensions} dimensions: {expected}")
+    if array.dtype in (np.bool_, np.uint8):
+        return np.ascontiguousarray(array).view(np.uint8)
+    if array.dtype.kind not in "iuf" or not np.all((array >= 0) & (array <= 255) & (array % 1 == 0)):
+        raise Error(f"the array holds {array.dtype} values that are neither bits nor bytes")
+    return np.ascontiguousarray(array, dtype=np.uint8)
+
+
+def packing(*, bit_packed: bool) -> Packing:
+    return Packing.EIGHT_BITS_A_BYTE if bit_packed else Packing.ONE_BIT_A_BYTE
+
+
+def unpack(packed: NDArray[np.uint8], count: int) -> NDArray[np.uint8]:
+    """The first `count` bits along the last axis."""
+    return np.unpackbits(packed, axis=-1, count=count, bitorder="little")

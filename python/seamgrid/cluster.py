@@ -1,0 +1,77 @@
+"""The streaming client."""
+
+import os
+from typing import Literal, get_args
+
+import stim
+
+from seamgrid import _core
+from seamgrid._core import Error
+from seamgrid.consumer import Consumer
+from seamgrid.model import ENDLESS, Model
+from seamgrid.producer import Producer, WhenFull
+
+
+class Cluster:
+    """Connections to a running cluster, shared by any number of streams and threads.
+
+    Streams belong to the user that the cluster file names. An administrator may give another `user`.
+    """
+
+    def __init__(self, cluster_file: str | os.PathLike[str]) -> None:
+        self._client = _core.Client(cluster_file)
+
+    def open_producer(
+        self,
+        name: str,
+        source: Model | stim.DetectorErrorModel | stim.Circuit,
+        *,
+        rule: Literal["plain", "correlated"] = "plain",
+        rounds_per_shot: int | None = None,
+        core: int | None = None,
+        buffer: int | None = None,
+        when_full: WhenFull = "block",
+        background: bool = False,
+        user: str = "",
+    ) -> Producer:
+        """Creates a stream, or resumes it if it exists with the same model, window and rule.
+
+        Any earlier producer of the stream is fenced off.
+
+        Args:
+            source: What is decoded. Raw measurements need a circuit.
+            rounds_per_shot: By default the source's. If its rounds repeat, it may be another, or `ENDLESS`.
+            core: The rounds that each window corrects. Fewer cut the delay, and cost more work.
+            buffer: The rounds read on either side of a core. Fewer cut the delay, and cost accuracy.
+            when_full: Whether appending waits or raises `BacklogFull` while the cluster refuses rounds.
+            background: The stream has no clock to keep up with, and yields to those that have.
+        """
+        if when_full not in get_args(WhenFull):
+            raise Error(f"when_full is {when_full!r}; expected 'block' or 'raise'")
+        circuit = source if isinstance(source, stim.Circuit) else None
+        if isinstance(source, Model):
+            model = source
+        else:
+            model = (
+                Model.from_detector_error_model(source)
+                if circuit is None
+                else Model.from_stim_circuit(circuit)
+            )
+        if core is not None or buffer is not None:
+            model = model.with_window(core=core, buffer=buffer)
+        length = model.rounds if rounds_per_shot is None else rounds_per_shot
+        if not model.allows_length(length):
+            shots = "endless shots" if length == ENDLESS else f"shots of {length} rounds"
+            raise Error(
+                f"a model made for {model.rounds} rounds doesn't allow {shots}; see `seamgrid inspect`"
+            )
+        opened = _core.Producer(self._client, _core.StreamName(user, name), model._compiled, rule, background)
+        return Producer(opened, model, circuit=circuit, rounds_per_shot=length, when_full=when_full)
+
+    def open_consumer(self, name: str, *, user: str = "") -> Consumer:
+        """Starts to read a stream from its saved cursor. Any earlier consumer of it is fenced off."""
+        return Consumer(_core.Consumer(self._client, _core.StreamName(user, name)))
+
+    def delete_stream(self, name: str, *, user: str = "") -> None:
+        """Discards a stream, unread rounds included. Does nothing if there is none."""
+        self._client.delete_stream(_core.StreamName(user, name))

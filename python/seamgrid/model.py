@@ -1,0 +1,102 @@
+"""Compiled models, and places in a stream."""
+
+import os
+from dataclasses import dataclass
+from typing import Self
+
+import stim
+
+from seamgrid import _core
+from seamgrid.circuits import error_model
+
+#: The length of a shot that ends whenever its producer says so.
+ENDLESS = 0
+
+
+class Model:
+    """A decoding graph, folded so that its size doesn't depend on the number of rounds. It can be pickled."""
+
+    def __init__(self, compiled: _core.Model) -> None:
+        self._compiled = compiled
+
+    @classmethod
+    def from_detector_error_model(cls, model: stim.DetectorErrorModel | str) -> Self:
+        """Compiles a model, or its text. Its errors must be decomposed into graph-like pieces."""
+        if not isinstance(model, stim.DetectorErrorModel | str):
+            raise TypeError(f"expected a stim.DetectorErrorModel or its text, but got {type(model).__name__}")
+        return cls(_core.compile_model(str(model), "the detector error model"))
+
+    @classmethod
+    def from_detector_error_model_file(cls, path: str | os.PathLike[str]) -> Self:
+        return cls(_core.compile_model_file(path))
+
+    @classmethod
+    def from_stim_circuit(cls, circuit: stim.Circuit) -> Self:
+        return cls.from_detector_error_model(error_model(circuit))
+
+    @property
+    def rounds(self) -> int:
+        """The length of the shots that it was compiled for."""
+        return self._compiled.source_length
+
+    @property
+    def num_detectors(self) -> int:
+        return self.first_detector(self.rounds)
+
+    @property
+    def num_observables(self) -> int:
+        return self._compiled.observable_count
+
+    @property
+    def core(self) -> int:
+        """The rounds that each window corrects, or 0 if shots are decoded whole."""
+        return self._compiled.core
+
+    @property
+    def buffer(self) -> int:
+        """The rounds that each window reads on either side of its core."""
+        return self._compiled.buffer
+
+    def with_window(self, *, core: int | None = None, buffer: int | None = None) -> Self:
+        """The same graph with other windows. A core of 0 decodes shots whole."""
+        core = self.core if core is None else core
+        if buffer is None:
+            buffer = self.buffer if core else 0
+        if not (0 <= core < 2**32 and 0 <= buffer < 2**32):
+            raise _core.Error(f"a core of {core} rounds with a buffer of {buffer} is no window")
+        return type(self)(self._compiled.with_windowing(core, buffer))
+
+    def allows_length(self, rounds: int) -> bool:
+        """Whether a stream's shots may have this many rounds, or be `ENDLESS`."""
+        return 0 <= rounds < 2**64 and self._compiled.allows_length(rounds)
+
+    def first_detector(self, round: int, *, rounds_per_shot: int | None = None) -> int:
+        """The number of a round's first detector in its shot. The round after the last gives the total."""
+        return self._compiled.first_detector(
+            round, self.rounds if rounds_per_shot is None else rounds_per_shot
+        )
+
+    def __getstate__(self) -> bytes:
+        return self._compiled.to_bytes()
+
+    def __setstate__(self, stored: bytes) -> None:
+        self._compiled = _core.Model(stored)
+
+    def __repr__(self) -> str:
+        return (
+            f"<seamgrid.Model of {self.rounds} rounds, {self.num_detectors} detectors and "
+            f"{self.num_observables} observables, core {self.core}, buffer {self.buffer}>"
+        )
+
+
+@dataclass(frozen=True, order=True)
+class Position:
+    """A round of a stream. All three numbers start at 0."""
+
+    shot: int
+    round: int  #: Within the shot.
+    stream_round: int  #: Counted over all shots.
+
+    @classmethod
+    def _of(cls, position: _core.Position) -> Self:
+        return cls(position.shot, position.round_in_shot, position.round)

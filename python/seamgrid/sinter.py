@@ -1,0 +1,61 @@
+"""Decoders for sinter.
+
+    sinter collect --circuits *.stim --decoders seamgrid-plain \\
+        --custom_decoders_module_function seamgrid.sinter:decoders ...
+"""
+
+import os
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import sinter
+import stim
+from numpy.typing import NDArray
+
+from seamgrid.decoder import Decoder
+from seamgrid.model import Model
+
+__all__ = ["SinterDecoder", "decoders"]
+
+
+@dataclass
+class _Compiled(sinter.CompiledDecoder):  # type: ignore[misc]
+    decoder: Decoder
+
+    def decode_shots_bit_packed(
+        self, *, bit_packed_detection_event_data: NDArray[np.uint8]
+    ) -> NDArray[np.uint8]:
+        return self.decoder.decode_batch(
+            bit_packed_detection_event_data, bit_packed_shots=True, bit_packed_predictions=True
+        )
+
+
+@dataclass(frozen=True, kw_only=True)
+class SinterDecoder(sinter.Decoder):  # type: ignore[misc]
+    """Decodes in sinter's workers or, given a cluster file, on that cluster."""
+
+    enable_correlations: bool = False
+    cluster_file: Path | None = None
+
+    def compile_decoder_for_dem(self, *, dem: stim.DetectorErrorModel) -> sinter.CompiledDecoder:
+        model = Model.from_detector_error_model(dem)
+        return _Compiled(
+            Decoder(model, enable_correlations=self.enable_correlations, cluster_file=self.cluster_file)
+        )
+
+
+def decoders(cluster_file: str | os.PathLike[str] | None = None) -> dict[str, sinter.Decoder]:
+    """`seamgrid-plain` and `seamgrid-correlated`, for sinter's `custom_decoders`.
+
+    With a cluster file, given here or in $SEAMGRID_CLUSTER, there are also `seamgrid-cluster-plain` and
+    `seamgrid-cluster-correlated`. The names hold the rule because sinter adds up results of the same name.
+    """
+    places: dict[str, Path | None] = {"seamgrid": None}
+    if cluster_file := cluster_file or os.environ.get("SEAMGRID_CLUSTER"):
+        places["seamgrid-cluster"] = Path(cluster_file).resolve(strict=True)
+    return {
+        f"{prefix}-{rule}": SinterDecoder(enable_correlations=rule == "correlated", cluster_file=place)
+        for prefix, place in places.items()
+        for rule in ("plain", "correlated")
+    }

@@ -1,0 +1,231 @@
+#include "model/compile.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "base/error.h"
+#include "model/fixtures.testing.h"
+#include "model/limits.h"
+
+namespace seamgrid {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+Model compile(std::string_view text) { return compile_model(text, "test.dem"); }
+
+template <class T>
+std::string_view raw(std::span<const T> items) {
+  return {reinterpret_cast<const char*>(items.data()), items.size_bytes()};
+}
+
+/// Whether `a` describes a shot of `b`'s source length just as `b` does.
+void expect_same_shot(const Model& a, const Model& b) {
+  const Round length = b.source_length();
+  ASSERT_TRUE(a.allows_length(length));
+  EXPECT_EQ(a.windowing(), b.windowing());
+  uint64_t detectors = 0;
+  for (Round round = 0; round < length; round++) {
+    const RoundKind& left = a.kind(round, length);
+    const RoundKind& right = b.kind(round, length);
+    ASSERT_EQ(a.first_detector(round, length), detectors);
+    ASSERT_TRUE(raw(left.edges) == raw(right.edges) && raw(left.partners) == raw(right.partners) &&
+                raw(left.first_edge) == raw(right.first_edge) &&
+                raw(left.likely_edges) == raw(right.likely_edges))
+        << "round " << round;
+    detectors += right.detectors;
+  }
+  EXPECT_EQ(a.first_detector(length, length), detectors);
+}
+
+std::vector<int> weights_of(const RoundKind& kind) {
+  std::vector<int> weights;
+  for (const Edge& edge : kind.edges) weights.push_back(edge.weight);
+  return weights;
+}
+
+std::string repeated(std::string_view text, int times) {
+  std::string all;
+  while (times-- > 0) all += text;
+  return all;
+}
+
+TEST(Compile, ALongLoopIsNeverUnrolled) {
+  const Model model = compile(surface_code_dem({.rounds = 1'000'000'000}));
+  EXPECT_EQ(model.source_length(), 1'000'000'000);
+  EXPECT_EQ(model.first_detector(1'000'000'000, 1'000'000'000), 40'000'000'000);
+  EXPECT_EQ(model.folding().period, 1);
+  EXPECT_TRUE(model.allows_length(kEndless));
+  EXPECT_FALSE(model.allows_length(model.folding().slots() - 1));
+}
+
+TEST(Compile, AShortModelServesLongerShotsHoweverTheyAreSpelt) {
+  const Model short_model = compile(surface_code_dem({.rounds = 9}));
+  for (const Spelling spelling : {Spelling::kLooped, Spelling::kUnrolled}) {
+    for (const uint32_t rounds : {9, 10, 31}) {
+      expect_same_shot(short_model, compile(surface_code_dem({.rounds = rounds, .spelling = spelling})));
+    }
+  }
+}
+
+TEST(Compile, LoopsGiveWhatTheirUnrolledTextGives) {
+  // Each pass has one and a half layers of two detectors, and the noise has a period of three layers.
+  const std::string pass =
+      "error(0.1) D0 D2\nerror(0.02) D1 D3 ^ D0 L0\nerror(0.05) D2 D4\nerror(0.01) D1\nshift_detectors 3\n";
+  const std::string before = "error(0.3) D0 D1\nerror(0.2) D19 D20\n";
+  const std::string after = "error(0.04) D0 D1 L1\n";
+  for (int passes = 1; passes < 40; passes++) {
+    SCOPED_TRACE(passes);
+    const Model looped = compile(fmt::format("{}repeat {} {{\n{}}}\n{}", before, passes, pass, after));
+    const Model unrolled = compile(before + repeated(pass, passes) + after);
+    ASSERT_EQ(looped.source_length(), unrolled.source_length());
+    expect_same_shot(looped, unrolled);
+  }
+}
+
+TEST(Compile, NestedAndSeveralLoopsGiveWhatTheirUnrolledTextGives) {
+  const std::string quiet = "error(0.01) D0 D1\nerror(0.01) D0 L0\nshift_detectors 1\n";
+  const std::string loud = "error(0.2) D0 D1\nerror(0.1) D0\nshift_detectors 1\n";
+  const Model looped =
+      compile(fmt::format("repeat 5 {{\n{0}}}\nrepeat 30 {{\nrepeat 2 {{\n{0}}}\n{1}repeat 0 "
+                          "{{\n{1}}}\n}}\nrepeat 3 {{\nrepeat 2 {{\n{1}}}\n}}",
+                          quiet, loud));
+  EXPECT_EQ(looped.folding().period, 3);
+  expect_same_shot(looped,
+                   compile(repeated(quiet, 5) + repeated(quiet + quiet + loud, 30) + repeated(loud, 6)));
+}
+
+TEST(Compile, ALoopThatStaysInPlaceMergesItsPasses) {
+  const NoisyModel noisy =
+      compile_noisy_model("repeat 1000000000 {\nrepeat 1000 {\nerror(1e-13) D0\n}\n}", "test.dem");
+  EXPECT_NEAR(noisy.noise.slots[0].probabilities[0], (1 - std::exp(-0.2)) / 2, 1e-9);
+}
+
+TEST(Compile, RoundsComeFromWhicheverCoordinateRises) {
+  std::string text;
+  for (int time = 0; time <= 3; time++) {
+    text += fmt::format("detector({0}, 1) D{1}\ndetector({0}, 0) D{2}\nerror(0.1) D{1}\n", time, 2 * time,
+                        2 * time + 1);
+  }
+  const Model model = compile(text);
+  EXPECT_EQ(model.source_length(), 3);
+  EXPECT_EQ(model.kind(2, 3).detectors, 4);
+  EXPECT_EQ(model.kind(0, 3).points[0].x, 1);
+}
+
+TEST(Compile, WithoutCoordinatesRoundsAndPlacesComeFromEdges) {
+  const Model model = compile(surface_code_dem({.distance = 9, .rounds = 20, .spelling = Spelling::kBare}));
+  EXPECT_EQ(model.source_length(), 20);
+  EXPECT_EQ(model.windowing(), (Windowing{36, 5}));
+  std::array<int, 4> quarters{};
+  for (const Point& point : model.kind(10, 20).points) quarters[(point.x < 0.5) * 2 + (point.y < 0.5)]++;
+  EXPECT_THAT(quarters, testing::Each(testing::Gt(144 / 10)));
+}
+
+TEST(Compile, AnEdgeThroughAllOfTimeLeavesOneRound) {
+  const Model model = compile("error(0.01) D0 D43\n" + repetition_code_dem(5, 10, 0.01));
+  EXPECT_EQ(model.source_length(), 1);
+  EXPECT_FALSE(model.allows_length(kEndless));
+}
+
+TEST(Compile, WeightsAreScaledLogLikelihoodRatios) {
+  const Model model = compile(
+      "error(0.001) D0\nerror(0.1) D0 D1\nerror(0.5) D0 D2\nerror(0.9) D1\nerror(1) D1 D2\nerror(1e-15) D2");
+  const RoundKind& kind = model.kinds()[0];
+  EXPECT_THAT(weights_of(kind), ElementsAre(32, 10, 1, 10, 0, 32));
+  EXPECT_THAT(std::vector(kind.likely_edges.begin(), kind.likely_edges.end()), ElementsAre(3, 4));
+}
+
+TEST(Compile, OneRareErrorDoesNotStretchTheScale) {
+  const std::string text = surface_code_dem();
+  const Model usual = compile(text);
+  const Model with_outlier = compile("error(1e-8) D0 D7\n" + text);
+  EXPECT_EQ(weights_of(usual.kind(6, 12)), weights_of(with_outlier.kind(6, 12)));
+}
+
+TEST(Compile, PartnersTakeTheirConditionalWeight) {
+  const Model model = compile("error(0.001) D0 ^ D1\nerror(0.099) D0");
+  const RoundKind& kind = model.kinds()[0];
+  ASSERT_EQ(kind.partners.size(), 2);
+  // Given D0, the shared error has a chance of 1%. Given D1 it is certain, which counts as a half.
+  EXPECT_EQ(std::pair(kind.partners[0].edge, +kind.partners[0].weight), std::pair(1U, 21));
+  EXPECT_EQ(std::pair(kind.partners[1].edge, +kind.partners[1].weight), std::pair(0U, 1));
+}
+
+TEST(Compile, NoiseKeepsPiecesTogether) {
+  const NoisyModel noisy = compile_noisy_model("error(0.25) D0 D1 L0 ^ D1 D2 L1\nerror(0.75) L1", "test.dem");
+  const RoundNoise& noise = noisy.noise.slots.at(0);
+  EXPECT_THAT(noise.probabilities, ElementsAre(0.75, 0.25));
+  EXPECT_THAT(noise.first_target, ElementsAre(0, 0, 2));
+  EXPECT_THAT(noise.targets, ElementsAre(0, 2));
+  EXPECT_EQ(noisy.model.observables(noise.observables[1])[0], 3);
+  EXPECT_EQ(noisy.model.observables(noisy.model.constant_observables())[0], 2);
+}
+
+TEST(Compile, NoiseThatDriftsTooLittleToChangeAWeightIsNotFolded) {
+  std::string text;
+  for (int round = 0; round < 10; round++)
+    text += fmt::format("error({}) D{} D{}\n", 0.1 + round * 1e-5, round, round + 1);
+  EXPECT_EQ(compile(text).folding().period, 1);
+  EXPECT_EQ(compile_noisy_model(text, "test.dem").model.folding().period, 0);
+  EXPECT_EQ(compile_noisy_model(surface_code_dem(), "test.dem").model.id(), compile(surface_code_dem()).id());
+}
+
+TEST(Compile, UndetectableErrorsInALoopFixTheLength) {
+  const auto with_passes = [](int passes) {
+    return compile(fmt::format(
+        "repeat {} {{\nerror(1) L0\nerror(0.1) D0 D1\nerror(0.1) D0\nshift_detectors 1\n}}", passes));
+  };
+  EXPECT_EQ(with_passes(100).constant_observables(), 0);
+  EXPECT_NE(with_passes(101).constant_observables(), 0);
+  EXPECT_FALSE(with_passes(100).allows_length(101));
+}
+
+TEST(Compile, SpellingDoesNotMatter) {
+  EXPECT_EQ(
+      compile("\xEF\xBB\xBF\tERROR[a # ^ b]( +1e-1 )\td0 l0 # D1\r\n\r\nRepeat 1{ Error(.25) D0 ^ d1\r\n}")
+          .id(),
+      compile("error(0.1) D0 L0\nerror(0.25) D0 ^ D1\n").id());
+}
+
+TEST(Compile, NamedDetectorsExistEvenWithoutEdges) {
+  for (const char* text :
+       {"error(0) D4", "error(0.1) D4 D4", "error(0.1) D3 D4 ^ D4 D3", "shift_detectors 4\ndetector D0"}) {
+    const Model model = compile(text);
+    EXPECT_EQ(model.first_detector(model.source_length(), model.source_length()), 5) << text;
+  }
+}
+
+TEST(Compile, BadTextIsRefusedWithItsLine) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"\nerror(nan) D0", "line 2: expected a finite number"},
+      {"error(0,1) D0", "one probability"},
+      {"error(-0.1) D0", "outside 0 to 1"},
+      {"error(0.1) D0D1", "whole number"},
+      {"error(0.1) D-1", "whole number"},
+      {"error(0.1) D0 ^", "both sides"},
+      {"error(0.1) X0", "'X0'"},
+      {"error[tag(0.1) D0\n]", "line 1: a tag's [ is never closed"},
+      {"}", "closes no repeat"},
+      {"detector(1) L0", "expected a detector"},
+      {"error(0.1) L4096", "limit of 4096 observables"},
+      {"error(0.1) D99999999999", "limit"},
+      {"error(0.1) D0" + repeated(" ^ D1", kMaxErrorPieces), "pieces, the limit"},
+      {repeated("repeat 2 {\n", 100'000), "line 33: repeat blocks nest"},
+      {repeated("repeat 1000000000 {\nerror(0.1) D0\nshift_detectors 1\n}\n", 2),
+       "line 5: this loop can't be folded"},
+      {"repeat 18446744073709551615 {\nerror(0.1) D0\nshift_detectors 1\n}", "rounds, the limit"},
+      {"shift_detectors 18446744073709551615\nshift_detectors 2\ndetector D0", "the limit"},
+  };
+  for (const auto& [text, cause] : cases) {
+    EXPECT_THAT([&text = text] { compile(text); },
+                ThrowsMessage<Error>(AllOf(HasSubstr("test.dem: "), HasSubstr(cause))));
+  }
+}
+
+}  // namespace
+}  // namespace seamgrid

@@ -1,0 +1,53 @@
+#include "python/bindings.h"
+
+#include "base/error.h"
+#include "decode/rule.h"
+#include "rounds/samples/bits.h"
+
+namespace seamgrid {
+
+BitRows::BitRows(const ByteRows& rows, Packing packing, uint64_t bits) : rows_(rows), packing_(packing) {
+  if (packing == Packing::kOneBitAByte && rows.shape(1) != bits) {
+    throw Error(
+        "a shot has {} bits, but the model has {} detectors; is it bit-packed, or are observables appended?",
+        rows.shape(1), bits);
+  }
+  if (packing == Packing::kEightBitsAByte && rows.shape(1) != (bits + 7) / 8) {
+    throw Error("a bit-packed shot has {} bytes, but the model's {} detectors take {}", rows.shape(1), bits,
+                (bits + 7) / 8);
+  }
+}
+
+ByteView BitRows::row(size_t index, Bytes& scratch) const {
+  const ByteView bytes(rows_.data() + index * rows_.shape(1), rows_.shape(1));
+  if (packing_ == Packing::kEightBitsAByte) return bytes;
+  scratch.resize((bytes.size() + 7) / 8);
+  if (!pack_bits(bytes, 0, scratch))
+    throw Error("row {} has values other than 0 and 1; is it bit-packed?", index);
+  return scratch;
+}
+
+PairArray to_array(std::vector<DetectorPair> pairs) {
+  auto* owned = new std::vector<DetectorPair>(std::move(pairs));
+  const nb::capsule owner(
+      owned, [](void* vector) noexcept { delete static_cast<std::vector<DetectorPair>*>(vector); });
+  return {owned->data(), {owned->size(), 2}, owner};
+}
+
+}  // namespace seamgrid
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): the signature is nanobind's.
+NB_MODULE(_core, module) {
+  using namespace seamgrid;
+  // Objects that a daemon thread or a traceback holds at exit are no leaks of ours.
+  nb::set_leak_warnings(false);
+  const nb::exception<Error> error(module, "Error", PyExc_ValueError);
+
+  module.attr("RULE_VERSION") = kRuleVersion;
+  nb::enum_<BitRows::Packing>(module, "Packing")
+      .value("ONE_BIT_A_BYTE", BitRows::Packing::kOneBitAByte)
+      .value("EIGHT_BITS_A_BYTE", BitRows::Packing::kEightBitsAByte);
+  bind_model(module);
+  bind_engine(module);
+  bind_streams(module);
+}

@@ -1,0 +1,50 @@
+#pragma once
+
+// The extension module `seamgrid._core`. It is a thin layer: python/seamgrid has the interface that users
+// see, and _core.pyi there the types of this one.
+
+#include <nanobind/nanobind.h>
+#include <nanobind/ndarray.h>
+
+#include <vector>
+
+#include "base/bytes.h"
+#include "offline/detector_pairs.h"
+
+namespace seamgrid {
+
+namespace nb = nanobind;
+
+void bind_model(nb::module_& module);
+void bind_engine(nb::module_& module);
+void bind_streams(nb::module_& module);
+
+using WithoutGil = nb::call_guard<nb::gil_scoped_release>;
+
+/// Rows of bytes, each of which is one bit or eight.
+using ByteRows = nb::ndarray<const uint8_t, nb::ndim<2>, nb::c_contig, nb::device::cpu>;
+
+/// Gives the rows of an array as packed bits.
+class BitRows {
+ public:
+  enum class Packing : uint8_t { kOneBitAByte, kEightBitsAByte };
+
+  /// Throws `Error` unless each row has `bits` bits. `rows` must outlive it.
+  BitRows(const ByteRows& rows, Packing packing, uint64_t bits);
+
+  size_t size() const { return rows_.shape(0); }
+  /// A view of the array or of `scratch`. Throws `Error` for a byte that is no bit.
+  ByteView row(size_t index, Bytes& scratch) const;
+
+ private:
+  const ByteRows& rows_;
+  Packing packing_;
+};
+
+using PairArray = nb::ndarray<nb::numpy, int64_t, nb::shape<-1, 2>>;
+PairArray to_array(std::vector<DetectorPair> pairs);
+
+inline nb::bytes to_python(ByteView bytes) { return nb::bytes(bytes.data(), bytes.size()); }
+inline ByteView view_of(const nb::bytes& bytes) { return bytes_of({bytes.c_str(), bytes.size()}); }
+
+}  // namespace seamgrid
