@@ -1,0 +1,51 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <asio/io_context.hpp>
+#include <asio/signal_set.hpp>
+#include <csignal>
+
+#include "base/parallel.h"
+#include "cli/command.h"
+
+namespace seamgrid {
+namespace {
+
+struct Arguments {
+  Path cluster_file;
+  NodeOptions node;
+};
+
+int serve(Arguments& arguments) {
+  NodeOptions& options = arguments.node;
+  options.cluster = read_cluster_file(arguments.cluster_file);
+  const std::string address = to_string(options.cluster.node(options.id).address());
+  std::signal(SIGPIPE, SIG_IGN);
+  asio::io_context io(1);
+  asio::signal_set stop(io, SIGTERM, SIGINT);
+  stop.async_wait([&](std::error_code, int) { io.stop(); });
+  const Node node(io, options);
+  spdlog::info("node {} serves at {} with {} units", options.id, address, options.pool.units);
+  io.run();
+  spdlog::info("node {} stops", options.id);
+  return 0;
+}
+
+Command::Action configure(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  NodeOptions& options = arguments->node;
+  options.pool.units = usable_cores();
+  app.add_option("--cluster", arguments->cluster_file, "The cluster file")->required();
+  app.add_option("--id", options.id, "Which of the file's nodes this is")->required();
+  app.add_option("--dir", options.data_dir, "Where this node keeps its data")->required();
+  app.add_option("--units", options.pool.units, "Processes that decode; one for each core by default")
+      ->check(CLI::Range(1U, kMaxGridUnits));
+  app.footer("Example:\n  seamgrid node --cluster cluster.toml --id 2 --dir /var/lib/seamgrid");
+  return [arguments] { return serve(*arguments); };
+}
+
+const Command command("node", "Run one node of a cluster, until it gets SIGTERM or Ctrl-C", configure);
+
+}  // namespace
+}  // namespace seamgrid

@@ -1,0 +1,140 @@
+#include "client/client.h"
+
+#include "client/consumer.h"
+#include "client/known_models.h"
+#include "client/producer.h"
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+using Outcome = wire::Answer::Outcome;
+
+constexpr Duration kPatience = 60s;
+/// For one transfer of a model, before another node is tried.
+constexpr Duration kTransferTimeout = 15s;
+
+std::shared_ptr<const Model> model_of(const std::shared_ptr<KnownModels::Entry>& entry) {
+  return {entry, &entry->model};
+}
+
+}  // namespace
+
+struct Client::State {
+  explicit State(const ClusterFile& cluster) : hub(std::make_shared<Hub>(cluster)) {}
+
+  std::optional<StreamRecord> find(const StreamName& name, Time deadline) const {
+    const size_t affinity = std::hash<std::string>()(name.name);
+    return hub->questions().ask_any(wire::Find{name.user, name.name}, affinity, deadline).answer.stream;
+  }
+
+  /// One node gets the model, and the stream's replicas fetch it from there.
+  StreamRecord create(const StreamRecord& wanted, KnownModels::Entry& model, Time deadline) const {
+    for (size_t affinity = std::hash<std::string>()(model.id());;) {
+      const Time asked = Clock::now();
+      const auto [node, answer] = hub->questions().ask_any(wire::Open{wanted}, affinity, deadline);
+      if (answer.stream) return *answer.stream;
+      const std::lock_guard lock(model.uploading);
+      if (model.uploaded[node] > asked) continue;
+      const wire::PutModel upload{model.id(), model.model.bytes()};
+      if (ask_apart(node, upload, deadline).outcome == Outcome::kDone) {
+        model.uploaded[node] = Clock::now();
+      } else {
+        affinity++;
+      }
+    }
+  }
+
+  std::shared_ptr<KnownModels::Entry> download_model(const StreamRecord& stream, Time deadline) {
+    const std::lock_guard lock(downloading);
+    if (auto known = models.find(stream.model_id)) return known;
+    for (size_t affinity = stream.id;; affinity++) {
+      const auto [node, has] = hub->questions().ask_any(wire::HasModel{stream.id}, affinity, deadline);
+      if (has.outcome != Outcome::kDone) {
+        std::this_thread::sleep_for(5ms);
+        continue;
+      }
+      const wire::Answer answer = ask_apart(node, wire::GetModel{stream.id}, deadline);
+      if (answer.outcome != Outcome::kDone) continue;
+      auto entry = models.of(Model(answer.model));
+      if (entry->id() == stream.model_id) return entry;
+    }
+  }
+
+  wire::Answer ask_apart(NodeId node, wire::Question::Body question, Time deadline) const {
+    wire::Answer answer = hub->questions().ask_apart(node, std::move(question),
+                                                     std::min(deadline, Clock::now() + kTransferTimeout));
+    if (answer.outcome != Outcome::kDone) std::this_thread::sleep_for(20ms);
+    return answer;
+  }
+
+  [[noreturn]] void throw_no_majority(const StreamName& name) const {
+    throw Error("can't open stream \"{}\": no majority of its replicas answers{}", name.name,
+                hub->questions().troubles());
+  }
+
+  const std::shared_ptr<Hub> hub;
+  KnownModels models;
+  std::mutex downloading;
+};
+
+Client::Client(const Path& cluster_file) : state_(std::make_shared<State>(read_cluster_file(cluster_file))) {}
+
+Client::~Client() = default;
+
+std::unique_ptr<Producer> Client::open_producer(const StreamName& name, const Model& model,
+                                                const StreamOptions& options) {
+  if (model.bytes().size() > wire::kMaxModelBytes) {
+    throw Error(
+        "the compiled model has {} bytes, and a cluster takes at most {}: let its rounds repeat in a loop, "
+        "or "
+        "decode it without a cluster",
+        model.bytes().size(), wire::kMaxModelBytes);
+  }
+  const Time deadline = Clock::now() + kPatience;
+  const auto known = state_->models.of(model);
+  const StreamRecord wanted{.user = name.user,
+                            .name = name.name,
+                            .model_id = known->id(),
+                            .rule = static_cast<uint8_t>(options.rule),
+                            .rule_version = kRuleVersion,
+                            .background = options.background};
+  auto producer = std::make_unique<StreamProducer>(state_->hub, state_->create(wanted, *known, deadline),
+                                                   model_of(known));
+  constexpr Duration kRetry = 2s;
+  while (!producer->wait_until_open(kRetry)) {
+    if (Clock::now() + kRetry >= deadline) state_->throw_no_majority(name);
+    state_->create(wanted, *known, deadline);  // The one node that had the model may have gone.
+  }
+  return producer;
+}
+
+std::unique_ptr<Consumer> Client::open_consumer(const StreamName& name, std::function<void()> on_readable) {
+  const Time deadline = Clock::now() + kPatience;
+  const std::optional<StreamRecord> stream = state_->find(name, deadline);
+  if (!stream) throw Error("there is no stream \"{}\": open its producer first", name.name);
+  auto known = state_->models.find(stream->model_id);
+  if (!known) known = state_->download_model(*stream, deadline);
+  auto consumer =
+      std::make_unique<StreamConsumer>(state_->hub, *stream, model_of(known), std::move(on_readable));
+  if (!consumer->wait_until_open(deadline - Clock::now())) state_->throw_no_majority(name);
+  return consumer;
+}
+
+void Client::delete_stream(const StreamName& name) {
+  const Time deadline = Clock::now() + kPatience;
+  if (const auto stream = state_->find(name, deadline)) {
+    state_->hub->questions().ask_any(wire::Delete{stream->id}, stream->id, deadline);
+  }
+}
+
+double Client::server_cpu_seconds() {
+  Questions& questions = state_->hub->questions();
+  double seconds = 0;
+  for (const auto& [node, answer] : questions.ask_all(wire::GetCpuTime{}, Clock::now() + 1s)) {
+    seconds += answer.cpu_seconds;
+  }
+  return seconds;
+}
+
+}  // namespace seamgrid

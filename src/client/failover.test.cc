@@ -1,0 +1,96 @@
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <thread>
+
+#include "client/live_cluster.testing.h"
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Enough streams that every node decodes some, moved along a part at a time.
+struct Failover : testing::Test {
+  static constexpr size_t kParts = 6;
+  struct Ends {
+    std::unique_ptr<Producer> producer;
+    std::unique_ptr<Consumer> consumer;
+    Position read;
+  };
+
+  Failover() {
+    for (const char* name : {"a", "b", "c", "d", "e", "f"}) {
+      auto producer = client.open_producer({"ada", name}, stream.model(), {});
+      ends.push_back({std::move(producer), client.open_consumer({"ada", name})});
+    }
+    append_part();
+    read_part();
+  }
+
+  size_t batches(size_t parts) const { return stream.batches().size() * parts / kParts; }
+
+  void append_part() {
+    for (const Ends& end : ends) append(*end.producer, stream, batches(parts), batches(parts + 1));
+    parts++;
+  }
+
+  /// Reads all but the last window of what was appended.
+  void read_part() {
+    const Round until =
+        parts == kParts ? UINT64_MAX : stream.batches()[batches(parts)].extent.first.round - 60;
+    for (Ends& end : ends) end.read = read_and_check(*end.consumer, stream, end.read, until);
+  }
+
+  void finish() {
+    while (parts < kParts) append_part();
+    read_part();
+    for (const Ends& end : ends) EXPECT_EQ(end.read, stream.end());
+  }
+
+  const LiveCluster cluster;
+  Client client{cluster.file()};
+  const TestStream stream = mixed_stream(1, 20);
+  std::vector<Ends> ends;
+  size_t parts = 0;
+};
+
+TEST_F(Failover, StreamsCarryOnThroughEachNodesPauseAndDeath) {
+  for (const NodeId node : {0, 1}) {
+    cluster.signal(node, SIGSTOP);
+    append_part();
+    read_part();
+    cluster.signal(node, SIGCONT);
+    append_part();
+    cluster.kill(node);
+    read_part();
+    cluster.up();
+  }
+  finish();
+}
+
+TEST_F(Failover, AWipedNodeGetsTheModelFromItsPeers) {
+  cluster.kill(0);
+  std::filesystem::remove_all(cluster.data_dir(0));
+  append_part();
+  cluster.up();
+  cluster.kill(1);
+  finish();
+  EXPECT_TRUE(std::filesystem::exists(cluster.data_dir(0) / "models" / stream.model().id()));
+}
+
+TEST_F(Failover, NothingIsAcknowledgedWithoutAMajority) {
+  for (const Ends& end : ends) ASSERT_TRUE(end.producer->flush(kAges));
+  const Round before = ends[0].producer->acknowledged();
+  cluster.kill(0);
+  cluster.kill(1);
+  append_part();
+  EXPECT_FALSE(ends[0].producer->flush(1s));
+  EXPECT_EQ(ends[0].producer->acknowledged(), before);
+  cluster.kill(2);
+  cluster.up();
+  finish();
+}
+
+}  // namespace
+}  // namespace seamgrid

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/clock.h"
+#include "control/cluster_file.h"
+
+namespace seamgrid {
+
+/// What a client believes about each node, from when it last heard it. Pure: it is told the time.
+///
+/// A node is suspected when it leaves a ping unanswered while another node is heard. Silence all round says
+/// nothing about any one node: the client may be the one that was paused.
+class Health {
+ public:
+  /// A node that has been silent for this long is pinged.
+  static constexpr Duration kQuiet = std::chrono::milliseconds(3);
+  /// How long a ping may go unanswered, beyond two usual round trips, by a node seldom suspected lately.
+  static constexpr Duration kShortPatience = std::chrono::milliseconds(6);
+  /// The same, on a machine or a network so busy that the short one would only make work.
+  static constexpr Duration kLongPatience = std::chrono::milliseconds(200);
+
+  /// Any frame counts. The first makes the node usable.
+  void heard(NodeId node, Time now);
+  /// Its connection is gone.
+  void lost(NodeId node, Time now);
+  /// It answered, but another node had to do its work.
+  void blame(NodeId node, Time now);
+
+  /// True if the caller must ping the node now.
+  bool take_ping(NodeId node, Time now);
+  /// Returns whether any node has become usable or unusable since the last call.
+  bool review(Time now);
+
+  bool usable(NodeId node) const;
+  /// Usable, and without trouble for long enough to be given work that is going well elsewhere.
+  bool trusted(NodeId node, Time now) const;
+
+ private:
+  struct Node {
+    bool connected = false;
+    bool suspected = false;
+    Time last_heard;
+    std::optional<Time> pinged;  ///< Since it was last heard.
+    Duration round_trip{};       ///< Smoothed, and little moved by one pause.
+    /// Each suspicion pushes this on, and the patience is short only while it is near.
+    Time suspicions_paid;
+    Time trusted_from;
+    Duration penalty{};  ///< The last wait for blame.
+  };
+
+  const Node& state(NodeId node) const;
+
+  std::map<NodeId, Node> nodes_;
+  Time last_heard_;  ///< Of any node.
+  bool changed_ = false;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,101 @@
+#include "node/admission.h"
+
+#include "base/error.h"
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kWaitForDecoding = 10ms;
+constexpr Duration kWaitForReading = 100ms;
+
+/// Whether one of `sharers`, who holds `own` of `total`, must wait.
+bool crowds(uint64_t own, uint64_t total, uint64_t bound, size_t sharers) {
+  return total >= bound || (total >= bound - bound / 4 && own > bound / 4 / sharers);
+}
+
+}  // namespace
+
+std::optional<std::string> Admission::check_room(const std::string& user, const Bounds& user_bounds,
+                                                 uint64_t reserve) const {
+  const auto account = users_.find(user);
+  const uint64_t user_held = account == users_.end() ? 0 : account->second.held.unread_bytes;
+  for (const auto& [whose, held, bound] : {std::tuple{"stream", uint64_t{0}, limits_.stream.unread_bytes},
+                                           {"user", user_held, user_bounds.unread_bytes},
+                                           {"node", node_held_.unread_bytes, limits_.node.unread_bytes}}) {
+    if (held + reserve <= bound) continue;
+    return fmt::format(
+        "no room for the stream's two windows of {} bytes: the {} holds {} of its {} unread_bytes. Read or "
+        "delete other streams, or raise the limit",
+        reserve, whose, held, bound);
+  }
+  return std::nullopt;
+}
+
+void Admission::add(const StreamRecord& stream, const Bounds& user_bounds) {
+  const auto user = users_.try_emplace(stream.user).first;
+  user->second.bounds = user_bounds;
+  if (streams_.try_emplace(stream.id, Stream{user, stream.background}).second) user->second.streams++;
+}
+
+void Admission::remove(StreamId id) {
+  const auto removed = streams_.extract(id);
+  if (!removed) return;
+  const Stream& stream = removed.mapped();
+  count(stream, -1);
+  if (--stream.user->second.streams == 0) users_.erase(stream.user);
+}
+
+void Admission::hold(StreamId id, const Holding& holding) {
+  Stream& stream = streams_.at(id);
+  count(stream, -1);
+  stream.holding = holding;
+  count(stream, 1);
+}
+
+void Admission::count(const Stream& stream, int64_t sign) {
+  for (Bounds* total : {&node_held_, &stream.user->second.held}) {
+    total->undecoded_bytes += sign * stream.held().undecoded_bytes;
+    total->unread_bytes += sign * stream.held().unread_bytes;
+  }
+}
+
+std::optional<BoundReached> Admission::judge(StreamId id) const {
+  const Stream& stream = streams_.at(id);
+  const auto unread = [](const std::string& whose) {
+    return BoundReached{"unread_bytes of the " + whose, kWaitForReading};
+  };
+  const auto undecoded = [](const std::string& whose) {
+    return BoundReached{"undecoded_bytes of the " + whose, kWaitForDecoding};
+  };
+  if (stream.holding.unread_bytes >= limits_.stream.unread_bytes) {
+    return unread(fmt::format("stream ({})", limits_.stream.unread_bytes));
+  }
+  if (stream.holding.within_reserve) return std::nullopt;
+  if (const auto whose = shared_bound(stream, &Bounds::unread_bytes)) return unread(*whose);
+  if (stream.holding.undecoded_bytes == 0) return std::nullopt;
+  const uint64_t own_bound =
+      std::min(limits_.stream.undecoded_bytes, stream.background ? kBackgroundUndecodedBytes : UINT64_MAX);
+  if (stream.holding.undecoded_bytes >= own_bound) return undecoded(fmt::format("stream ({})", own_bound));
+  if (const auto whose = shared_bound(stream, &Bounds::undecoded_bytes)) return undecoded(*whose);
+  return std::nullopt;
+}
+
+std::optional<std::string> Admission::shared_bound(const Stream& stream, Measure measure) const {
+  // Background streams leave most of a shared bound on work to those with a clock.
+  const uint64_t part = stream.background && measure == &Bounds::undecoded_bytes ? 4 : 1;
+  const Account& user = stream.user->second;
+  const uint64_t own = stream.held().*measure;
+  const uint64_t user_bound = user.bounds.*measure / part;
+  if (crowds(own, user.held.*measure, user_bound, user.streams)) return fmt::format("user ({})", user_bound);
+  const uint64_t node_bound = limits_.node.*measure / part;
+  // A user's streams are judged as if they all held as much as this one, so that its light ones pass.
+  const uint64_t as_user = std::min(user.held.*measure, own * user.streams);
+  if (crowds(as_user, node_held_.*measure, node_bound, users_.size())) {
+    return fmt::format("node ({})", node_bound);
+  }
+  return std::nullopt;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <unordered_map>
+
+#include "base/clock.h"
+#include "control/catalog.h"
+
+namespace seamgrid {
+
+/// What a stream holds on one node.
+struct Holding {
+  /// Saved rounds that a waiting consumer hasn't got. 0 if they make no complete window.
+  uint64_t undecoded_bytes = 0;
+  uint64_t unread_bytes = 0;
+  /// Room for two windows, which counts as unread whether or not it is used.
+  uint64_t reserved_bytes = 0;
+  /// It holds fewer rounds than two windows.
+  bool within_reserve = true;
+};
+
+struct BoundReached {
+  std::string bound;  ///< Which, and its value.
+  Duration retry_after{};
+};
+
+/// Decides whether a node takes more rounds. Pure bookkeeping.
+///
+/// A bound that many share starts to refuse when three quarters full, but only those who hold more than an
+/// equal part of the last quarter. So the others can't be crowded out.
+class Admission {
+ public:
+  /// A stream without a clock needs only enough backlog to keep the units busy.
+  static constexpr uint64_t kBackgroundUndecodedBytes = uint64_t{2} << 20;
+
+  explicit Admission(const Limits& limits) : limits_(limits) {}
+
+  /// Why a new stream of this user can't have `reserve` bytes set aside, if it can't.
+  std::optional<std::string> check_room(const std::string& user, const Bounds& user_bounds,
+                                        uint64_t reserve) const;
+
+  /// Adds a stream, or changes its user's bounds.
+  void add(const StreamRecord& stream, const Bounds& user_bounds);
+  void remove(StreamId id);
+  void hold(StreamId id, const Holding& holding);
+
+  /// Nothing if the stream may append a batch.
+  std::optional<BoundReached> judge(StreamId id) const;
+
+ private:
+  /// Its `unread_bytes` include what is reserved.
+  struct Account {
+    Bounds held;
+    Bounds bounds;
+    size_t streams = 0;
+  };
+  using Users = std::map<std::string, Account>;
+  struct Stream {
+    Users::iterator user;
+    bool background = false;
+    Holding holding;
+
+    Bounds held() const {
+      return {holding.undecoded_bytes, std::max(holding.unread_bytes, holding.reserved_bytes)};
+    }
+  };
+  using Measure = uint64_t Bounds::*;
+
+  void count(const Stream& stream, int64_t sign);
+  /// Whose bound on this measure stops the stream, with its value.
+  std::optional<std::string> shared_bound(const Stream& stream, Measure measure) const;
+
+  const Limits limits_;
+  Bounds node_held_;
+  Users users_;  ///< Those with a stream here.
+  std::unordered_map<StreamId, Stream> streams_;
+};
+
+}  // namespace seamgrid

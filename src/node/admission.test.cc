@@ -1,0 +1,82 @@
+#include "node/admission.h"
+
+#include <gmock/gmock.h>
+
+namespace seamgrid {
+namespace {
+
+using testing::HasSubstr;
+using testing::Optional;
+
+constexpr Bounds kUser{400, 4000};
+
+struct AdmissionTest : testing::Test {
+  void add(StreamId id, const std::string& user, uint64_t undecoded, uint64_t unread) {
+    admission.add({.id = id, .user = user}, kUser);
+    admission.hold(id, {.undecoded_bytes = undecoded, .unread_bytes = unread, .within_reserve = false});
+  }
+  std::string bound(StreamId id) const { return admission.judge(id).value_or(BoundReached{}).bound; }
+
+  Admission admission{{.stream = {100, 1000}, .node = {1000, 10'000}}};
+};
+
+TEST_F(AdmissionTest, NamesAStreamsOwnBounds) {
+  add(1, "ada", 99, 999);
+  EXPECT_EQ(bound(1), "");
+  add(1, "ada", 100, 999);
+  EXPECT_EQ(bound(1), "undecoded_bytes of the stream (100)");
+  add(1, "ada", 0, 1000);
+  EXPECT_EQ(bound(1), "unread_bytes of the stream (1000)");
+  EXPECT_GT(admission.judge(1)->retry_after, Duration::zero());
+}
+
+TEST_F(AdmissionTest, DeadConsumersStopBeforeTheirUsersLiveOnes) {
+  for (const StreamId dead : {1, 2, 3, 4}) add(dead, "ada", 0, 800);
+  add(5, "ada", 10, 100);
+  EXPECT_EQ(bound(1), "unread_bytes of the user (4000)");
+  EXPECT_EQ(bound(5), "");
+  admission.remove(2);
+  EXPECT_EQ(bound(1), "");
+}
+
+TEST_F(AdmissionTest, HogsCannotCrowdOutALightUser) {
+  // Each hog's stream takes all that it is given.
+  std::map<StreamId, uint64_t> held;
+  for (int turn = 0; turn < 1000; turn++) {
+    for (StreamId id = 1; id <= 40; id++) {
+      if (turn == 0 || !admission.judge(id)) add(id, "hog" + std::to_string(id % 5), held[id]++, 0);
+    }
+    add(100, "ada", 30, 0);
+    ASSERT_EQ(bound(100), "");
+  }
+  EXPECT_EQ(bound(1), "undecoded_bytes of the node (1000)");
+}
+
+TEST_F(AdmissionTest, HalfFilledWindowsAreAlwaysFinished) {
+  for (StreamId id = 1; id <= 20; id++) add(id, "ada", 90, 900);
+  admission.hold(1, {.undecoded_bytes = 90, .unread_bytes = 900, .within_reserve = true});
+  EXPECT_EQ(bound(1), "");
+  EXPECT_NE(bound(2), "");
+}
+
+TEST_F(AdmissionTest, OpeningNeedsRoomBesideOthersReserves) {
+  for (StreamId id = 1; id <= 4; id++) {
+    EXPECT_EQ(admission.check_room("ada", kUser, 900), std::nullopt);
+    admission.add({.id = id, .user = "ada"}, kUser);
+    admission.hold(id, {.reserved_bytes = 900});
+  }
+  EXPECT_THAT(admission.check_room("ada", kUser, 900), Optional(HasSubstr("user holds 3600 of its 4000")));
+  EXPECT_EQ(admission.check_room("bob", kUser, 900), std::nullopt);
+  EXPECT_THAT(admission.check_room("bob", kUser, 1001), Optional(HasSubstr("stream")));
+}
+
+TEST_F(AdmissionTest, BackgroundStreamsYieldFirst) {
+  add(1, "ada", 60, 0);
+  admission.add({.id = 2, .user = "ada", .background = true}, kUser);
+  admission.hold(2, {.undecoded_bytes = 60, .within_reserve = false});
+  EXPECT_EQ(bound(1), "");
+  EXPECT_EQ(bound(2), "undecoded_bytes of the user (100)");
+}
+
+}  // namespace
+}  // namespace seamgrid

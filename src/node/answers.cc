@@ -1,0 +1,133 @@
+#include "node/answers.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "decode/rule.h"
+
+namespace seamgrid {
+namespace {
+
+using Outcome = wire::Answer::Outcome;
+
+wire::Answer answer_of(const CatalogResult& result) {
+  const Outcome outcome = result.outcome == CatalogResult::Outcome::kDone      ? Outcome::kDone
+                          : result.outcome == CatalogResult::Outcome::kRefused ? Outcome::kRefused
+                                                                               : Outcome::kUnavailable;
+  return {.outcome = outcome, .reason = result.reason, .stream = result.stream};
+}
+
+bool exists(const Catalog& catalog, const StreamRecord& wanted) {
+  return std::ranges::any_of(catalog.streams, [&](const auto& entry) {
+    return entry.second.name == wanted.name && entry.second.user == wanted.user;
+  });
+}
+
+/// One method for each question. An `Error` thrown by one is a refusal. It is copied into its callbacks.
+struct Answerer {
+  const Parts& parts;
+  Caller caller;
+  std::function<void(wire::Answer)> reply;
+
+  void operator()(wire::Open& open) const {
+    StreamRecord& wanted = open.wanted;
+    wanted.user = owner(wanted.user);
+    check_name("stream name", wanted.name);
+    if (wanted.rule > static_cast<uint8_t>(Rule::kCorrelated) || wanted.rule_version != kRuleVersion) {
+      throw Error("the client asks for version {} of rule {}, and this node has version {} of rules 0 and 1",
+                  wanted.rule_version, wanted.rule, kRuleVersion);
+    }
+    parts.models.get(wanted.model_id, nullptr, [*this, wanted](const ReadyModels::Result& result) {
+      result.model ? create(wanted, *result.model) : reply({.outcome = Outcome::kLacksModel});
+    });
+  }
+
+  void create(const StreamRecord& wanted, const ReadyModel& model) const {
+    const Catalog& catalog = parts.control.catalog();
+    const Bounds bounds = catalog.limits_of(wanted.user, parts.cluster.limits.user).bounds;
+    const std::optional<std::string> no_room = parts.streams.check_room(wanted.user, bounds, model);
+    if (no_room && !exists(catalog, wanted)) return reply({.outcome = Outcome::kRefused, .reason = *no_room});
+    parts.control.create_stream(wanted, pass_on());
+  }
+
+  void operator()(const wire::Find& find) const {
+    check_name("stream name", find.name);
+    parts.control.find_stream(owner(find.user), find.name, pass_on());
+  }
+
+  void operator()(const wire::Delete& question) const {
+    if (parts.control.catalog().deleted(question.stream)) return reply({});
+    if (!record(question.stream)) return;
+    const auto view = parts.log.view(question.stream);
+    parts.control.delete_stream(question.stream, pass_on(), view ? view->committed.round : 0);
+  }
+
+  void operator()(const wire::PutModel& put) const {
+    if (parts.models.busy()) return reply({.outcome = Outcome::kUnavailable, .reason = "busy with models"});
+    const auto done = [reply = reply](const ReadyModels::Result& result) {
+      if (result.model) return reply({});
+      if (!result.refusal.empty()) return reply({.outcome = Outcome::kRefused, .reason = result.refusal});
+      reply({.outcome = Outcome::kUnavailable, .reason = "can't save the model"});
+    };
+    parts.models.get(
+        put.id, [bytes = put.bytes] { return bytes; }, done);
+  }
+
+  void operator()(const wire::HasModel& question) const {
+    with_model(question.stream, [reply = reply](const Blob&) { reply({}); });
+  }
+
+  void operator()(const wire::GetModel& question) const {
+    with_model(question.stream, [reply = reply](const Blob& bytes) { reply({.model = bytes}); });
+  }
+
+  void operator()(const wire::GetCpuTime&) const { reply({.cpu_seconds = parts.cpu_seconds()}); }
+
+  void with_model(StreamId id, const std::function<void(const Blob&)>& use) const {
+    const StreamRecord* const stream = record(id);
+    if (!stream) return;
+    parts.models.read(stream->model_id, [reply = reply, use](const std::optional<Blob>& bytes) {
+      bytes ? use(*bytes) : reply({.outcome = Outcome::kLacksModel});
+    });
+  }
+
+  /// The record of a stream that the caller may touch. If it gives none, it has replied.
+  const StreamRecord* record(StreamId id) const {
+    const Catalog& catalog = parts.control.catalog();
+    if (catalog.deleted(id)) throw Error("the stream was deleted");
+    const StreamRecord* const stream = catalog.stream(id);
+    if (!stream) {
+      parts.refresh_catalog();
+      reply({.outcome = Outcome::kUnavailable, .reason = "this node doesn't know the stream yet"});
+    } else if (!caller.may_touch(stream->user)) {
+      throw Error("stream {} isn't one of user \"{}\"", id, caller.user);
+    }
+    return stream;
+  }
+
+  /// The user whom a question names.
+  std::string owner(const std::string& named) const {
+    if (named.empty()) return caller.user;
+    check_name("user name", named);
+    if (caller.may_touch(named)) return named;
+    throw Error("user \"{}\" can't touch the streams of \"{}\": only an administrator may name another user",
+                caller.user, named);
+  }
+
+  ControlPlane::Done pass_on() const {
+    return [reply = reply](const CatalogResult& result) { reply(answer_of(result)); };
+  }
+};
+
+}  // namespace
+
+void answer_question(const Parts& parts, const Caller& caller, wire::Question::Body question,
+                     const std::function<void(wire::Answer)>& reply) {
+  try {
+    std::visit(Answerer{parts, caller, reply}, question);
+  } catch (const Error& error) {
+    reply({.outcome = Outcome::kRefused, .reason = error.what()});
+  }
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,190 @@
+#include "node/held_streams.h"
+
+#include "base/error.h"
+#include "node/batch_check.h"
+#include "protocol/readiness.h"
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kIdleAfter = 10s;
+/// A consumer that hasn't reported for this long is taken to have gone.
+constexpr Duration kConsumerSilence = 2s;
+constexpr Duration kLeastRetryWait = 50ms;
+constexpr Duration kMostRetryWait = 1s;
+constexpr uint64_t kReservedWindows = 2;
+
+Holding holding_of(const HeldStream& stream, Time now) {
+  const roundlog::StreamView& view = stream.view;
+  Holding holding{.unread_bytes = view.held_bytes};
+  if (!stream.model) return holding;
+  const Position& confirmed = view.released.position;
+  holding.within_reserve = view.end.round < confirmed.round + kReservedWindows * stream.model->window_rounds;
+  const Position delivered = std::max(stream.delivered, confirmed);
+  const bool decodable = segment_ready(stream.model->model.windowing(), delivered, view.committed);
+  if (now < stream.awaited_until && decodable &&
+      view.end.round > std::max(view.first_round, delivered.round)) {
+    const double share = double(view.end.round - delivered.round) / double(view.end.round - view.first_round);
+    holding.undecoded_bytes = static_cast<uint64_t>(std::min(share, 1.0) * view.held_bytes);
+  }
+  return holding;
+}
+
+}  // namespace
+
+HeldStreams::HeldStreams(ReadyModels& models, const Limits& limits, Handlers handlers)
+    : models_(models), handlers_(std::move(handlers)), admission_(limits) {}
+
+void HeldStreams::place(const StreamRecord& record, const Bounds& user_bounds) {
+  admission_.add(record, user_bounds);
+  std::shared_ptr<HeldStream>& stream = streams_[record.id];
+  if (stream) {
+    stream->record = record;
+    return;
+  }
+  stream = std::make_shared<HeldStream>(HeldStream{.record = record, .last_used = Clock::now()});
+  want_model(*stream);
+}
+
+void HeldStreams::remove(StreamId id) {
+  const auto removed = streams_.extract(id);
+  if (!removed) return;
+  admission_.remove(id);
+  active_.erase(id);
+  const auto wanted = wanted_.find(removed.mapped()->record.model_id);
+  if (wanted != wanted_.end()) wanted->second.streams.erase(id);
+  removed.mapped()->gone = true;
+  for (StreamWatcher* watcher : removed.mapped()->watchers) watcher->on_stream_changed();
+}
+
+std::shared_ptr<HeldStream> HeldStreams::use(StreamId id, Time now) {
+  const auto found = streams_.find(id);
+  if (found == streams_.end()) return nullptr;
+  found->second->last_used = now;
+  if (!found->second->model) want_model(*found->second);
+  return found->second;
+}
+
+void HeldStreams::on_view(StreamId id, const roundlog::StreamView& view, Time now) {
+  const auto found = streams_.find(id);
+  if (found == streams_.end()) return;
+  HeldStream& stream = *found->second;
+  stream.view = view;
+  account(stream, now);
+  for (StreamWatcher* watcher : stream.watchers) watcher->on_stream_changed();
+}
+
+void HeldStreams::on_reading(HeldStream& stream, const wire::Reading::Stream& reading, Time now) {
+  stream.delivered = reading.next;
+  stream.awaited_until = reading.waiting ? now + kConsumerSilence : now;
+  account(stream, now);
+}
+
+std::optional<roundlog::Refused> HeldStreams::admit(StreamId id, const RoundBatch& batch) {
+  const auto found = streams_.find(id);
+  if (found == streams_.end()) return std::nullopt;
+  HeldStream& stream = *found->second;
+  std::optional<BoundReached> reached = admission_.judge(id);
+  try {
+    if (stream.model) check_batch(stream.model->model, stream.last_admitted, batch.extent);
+  } catch (const Error& error) {
+    reached = BoundReached{fmt::format("the model: {}", error.what()), 1s};
+    stream.last_admitted.reset();  // It may have been given up, and another put in its place.
+  }
+  if (!reached) {
+    stream.last_admitted = batch.extent;
+    return std::nullopt;
+  }
+  stream.refusals++;
+  refusals_++;
+  return roundlog::Refused{.bound = std::move(reached->bound),
+                           .retry_after_ms = static_cast<uint32_t>(reached->retry_after / 1ms)};
+}
+
+std::optional<std::string> HeldStreams::check_room(const std::string& user, const Bounds& user_bounds,
+                                                   const ReadyModel& model) const {
+  return admission_.check_room(user, user_bounds, kReservedWindows * model.window_bytes);
+}
+
+void HeldStreams::tick(Time now) {
+  std::erase_if(active_, [&](StreamId id) {
+    HeldStream& stream = *streams_.at(id);
+    if (stream.watchers.empty()) stream.lag = {};
+    if (stream.watchers.empty() && now - stream.last_used > kIdleAfter) stream.model.reset();
+    account(stream, now);
+    return !stream.model;
+  });
+  std::erase_if(wanted_,
+                [](const auto& entry) { return entry.second.streams.empty() && !entry.second.loading; });
+  for (const auto& [model_id, wanted] : wanted_) {
+    if (!wanted.loading && now >= wanted.retry_at) load(model_id);
+  }
+}
+
+void HeldStreams::add_to(NodeReport& report) const {
+  report.refusals = refusals_;
+  for (const auto& [id, stream] : streams_) {
+    const roundlog::StreamView& view = stream->view;
+    const Round confirmed = view.released.position.round;
+    report.streams.push_back({.id = id,
+                              .acknowledged = view.committed.round,
+                              .delivered = std::max(stream->delivered.round, confirmed),
+                              .confirmed = confirmed,
+                              .unread_bytes = view.held_bytes,
+                              .refusals = stream->refusals,
+                              .lag_ms = 1e3 * to_seconds(stream->lag),
+                              .closed = view.closed});
+  }
+}
+
+std::set<std::string> HeldStreams::model_ids() const {
+  std::set<std::string> ids;
+  for (const auto& [id, stream] : streams_) ids.insert(stream->record.model_id);
+  return ids;
+}
+
+void HeldStreams::want_model(HeldStream& stream) {
+  const std::string& model_id = stream.record.model_id;
+  if (auto model = models_.find(model_id)) return activate(stream, std::move(model));
+  const auto [wanted, is_new] = wanted_.try_emplace(model_id);
+  wanted->second.streams.insert(stream.record.id);
+  if (is_new) load(model_id);
+}
+
+void HeldStreams::load(const std::string& model_id) {
+  WantedModel& wanted = wanted_.at(model_id);
+  wanted.loading = true;
+  // Its oldest stream is the likeliest to be in the other nodes' catalogs.
+  models_.get(model_id, handlers_.source_of_model(*wanted.streams.begin()),
+              [this, model_id](const ReadyModels::Result& result) { on_loaded(model_id, result.model); });
+}
+
+void HeldStreams::on_loaded(const std::string& model_id, const std::shared_ptr<const ReadyModel>& model) {
+  WantedModel& wanted = wanted_.at(model_id);
+  if (!model) {
+    wanted.loading = false;
+    wanted.retry_wait = std::clamp(2 * wanted.retry_wait, kLeastRetryWait, kMostRetryWait);
+    wanted.retry_at = Clock::now() + wanted.retry_wait;
+    return;
+  }
+  for (const StreamId id : wanted.streams) activate(*streams_.at(id), model);
+  wanted_.erase(model_id);
+  handlers_.on_ready();
+}
+
+void HeldStreams::activate(HeldStream& stream, std::shared_ptr<const ReadyModel> model) {
+  stream.model = std::move(model);
+  active_.insert(stream.record.id);
+  account(stream, Clock::now());
+}
+
+void HeldStreams::account(const HeldStream& stream, Time now) {
+  Holding holding = holding_of(stream, now);
+  if (stream.model && !stream.view.closed)
+    holding.reserved_bytes = kReservedWindows * stream.model->window_bytes;
+  admission_.hold(stream.record.id, holding);
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <set>
+#include <unordered_map>
+
+#include "control/node_report.h"
+#include "log/service.h"
+#include "node/admission.h"
+#include "node/ready_models.h"
+#include "protocol/messages.h"
+
+namespace seamgrid {
+
+/// Follows a held stream.
+class StreamWatcher {
+ public:
+  virtual ~StreamWatcher() = default;
+  /// More of it can be read, or it has gone. This must not add or remove a watcher.
+  virtual void on_stream_changed() = 0;
+};
+
+/// What a node keeps in memory for a stream that is placed on it.
+struct HeldStream {
+  StreamRecord record;
+  /// Null until it is loaded, and again once the stream is idle.
+  std::shared_ptr<const ReadyModel> model;
+  roundlog::StreamView view;
+  bool gone = false;  ///< Deleted, or moved to other nodes.
+  Time last_used;
+  std::vector<StreamWatcher*> watchers;
+
+  Position delivered;  ///< The consumer's last word, whichever node serves it.
+  Time awaited_until;  ///< While this is ahead, a consumer is waiting for corrections.
+  std::optional<Extent> last_admitted;
+  uint64_t refusals = 0;
+  Duration lag{};  ///< Of the latest correction that this node timed.
+};
+
+/// The streams placed on a node: their models, and what each holds against its bounds.
+class HeldStreams {
+ public:
+  struct Handlers {
+    std::function<ReadyModels::Source(StreamId)> source_of_model;
+    /// Some streams have got their models.
+    std::function<void()> on_ready;
+  };
+
+  HeldStreams(ReadyModels& models, const Limits& limits, Handlers handlers);
+
+  /// Adds the stream or updates its record. A new one's model is brought to this node's disk.
+  void place(const StreamRecord& record, const Bounds& user_bounds);
+  void remove(StreamId id);
+  /// Null if the stream isn't here. It counts as use, and starts to load the model if need be.
+  std::shared_ptr<HeldStream> use(StreamId id, Time now);
+
+  void on_view(StreamId id, const roundlog::StreamView& view, Time now);
+  void on_reading(HeldStream& stream, const wire::Reading::Stream& reading, Time now);
+  std::optional<roundlog::Refused> admit(StreamId id, const RoundBatch& batch);
+  /// Why a new stream can't be opened here, if it can't.
+  std::optional<std::string> check_room(const std::string& user, const Bounds& user_bounds,
+                                        const ReadyModel& model) const;
+
+  /// Call it every 100 ms or so.
+  void tick(Time now);
+  void add_to(NodeReport& report) const;
+  std::set<std::string> model_ids() const;
+
+ private:
+  /// A model that some streams are waiting for.
+  struct WantedModel {
+    std::set<StreamId> streams;
+    bool loading = false;
+    Time retry_at;
+    Duration retry_wait{};
+  };
+
+  void want_model(HeldStream& stream);
+  void load(const std::string& model_id);
+  void on_loaded(const std::string& model_id, const std::shared_ptr<const ReadyModel>& model);
+  void activate(HeldStream& stream, std::shared_ptr<const ReadyModel> model);
+  void account(const HeldStream& stream, Time now);
+
+  ReadyModels& models_;
+  const Handlers handlers_;
+  Admission admission_;
+  std::unordered_map<StreamId, std::shared_ptr<HeldStream>> streams_;
+  std::set<StreamId> active_;  ///< Those with a model. The others cost no time.
+  std::map<std::string, WantedModel> wanted_;
+  uint64_t refusals_ = 0;
+};
+
+}  // namespace seamgrid

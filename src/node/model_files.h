@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/clock.h"
+#include "base/file.h"
+#include "model/model.h"
+
+namespace seamgrid {
+
+/// Throws `Error` unless `id` has the form of `Model::id`.
+void check_model_id(std::string_view id);
+/// Throws `Error` unless the bytes are the model of that name.
+Model checked_model(const std::string& id, const Blob& bytes);
+
+/// A node's models on disk, each in a file named by its content. Every call may block on the disk, and may
+/// come from any thread.
+class ModelFiles {
+ public:
+  explicit ModelFiles(Path directory);
+
+  /// Saves it durably.
+  void save(const std::string& id, const Model& model);
+  /// Nothing if the model is absent or its file is damaged.
+  std::optional<Model> load(const std::string& id);
+  /// Removes the models that aren't `in_use` and that nobody has saved or loaded after `idle_since`.
+  void remove_unused(const std::set<std::string>& in_use, Time idle_since);
+
+ private:
+  /// Notes the use, and returns the model's path.
+  Path use(const std::string& id);
+
+  const Path directory_;
+  const Time started_ = Clock::now();
+  std::mutex writing_;                     ///< Held while the directory changes.
+  std::mutex mutex_;                       ///< Guards `last_used_`.
+  std::map<std::string, Time> last_used_;  ///< A model that isn't here hasn't been used lately.
+};
+
+}  // namespace seamgrid

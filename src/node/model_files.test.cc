@@ -1,0 +1,45 @@
+#include "node/model_files.h"
+
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+#include "model/compile.h"
+#include "model/fixtures.testing.h"
+
+namespace seamgrid {
+namespace {
+
+struct ModelFilesTest : testing::Test {
+  ModelFilesTest() { files.save(id, model); }
+
+  const TemporaryDirectory directory;
+  const Model model = compile_model(surface_code_dem(), "test");
+  const std::string id = model.id();
+  ModelFiles files{directory.path()};
+};
+
+TEST_F(ModelFilesTest, ADamagedFileCountsAsAbsent) {
+  EXPECT_EQ(ModelFiles(directory.path()).load(id)->bytes(), model.bytes());
+  Bytes bytes = read_file(directory.path() / id);
+  bytes[bytes.size() / 2] ^= 1;
+  replace_file(directory.path() / id, bytes);
+  EXPECT_FALSE(files.load(id));
+}
+
+TEST_F(ModelFilesTest, KeepsWhatIsNeededOrRecent) {
+  const Time before_use = Clock::now();
+  files.load(id);
+  files.remove_unused({}, before_use);
+  files.remove_unused({id}, Clock::now());
+  EXPECT_TRUE(files.load(id));
+  files.remove_unused({}, Clock::now());
+  EXPECT_FALSE(files.load(id));
+}
+
+TEST_F(ModelFilesTest, ANameIsNeverAPath) {
+  EXPECT_THROW(files.load("../" + id.substr(3)), Error);
+  EXPECT_THROW(checked_model(std::string(64, '0'), model.bytes()), Error);
+}
+
+}  // namespace
+}  // namespace seamgrid

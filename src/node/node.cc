@@ -1,0 +1,230 @@
+#include "node/node.h"
+
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+
+#include "control/credentials.h"
+#include "node/peers.h"
+#include "node/session.h"
+#include "protocol/placement.h"
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTick = 10ms;
+constexpr uint64_t kTicksPerSlowTick = 10;
+constexpr uint64_t kTicksPerCleaning = 500;
+constexpr size_t kMaxSessions = 4096;
+
+Address listen_address(const Member& member) { return {member.listen_host(), member.port}; }
+
+double own_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+}  // namespace
+
+class Node::State final : roundlog::Host {
+ public:
+  State(asio::io_context& io, NodeOptions options)
+      : io_(io),
+        options_(std::move(options)),
+        tls_(node_tls(options_.cluster, options_.id)),
+        control_(io, options_.cluster, options_.id, options_.data_dir,
+                 {.on_change = [this](const std::vector<StreamId>& changed) { on_catalog(changed); },
+                  .report = [this] { return report(); }}),
+        pool_(io, options_.pool),
+        models_(io, pool_, options_.data_dir / "models"),
+        peers_(io, options_.cluster.name, options_.id, tls_),
+        streams_(models_, options_.cluster.limits,
+                 {.source_of_model = [this](StreamId stream) { return peers_.source_of_model(stream); },
+                  .on_ready = [this] { for_sessions(&Session::retry_parked); }}),
+        disk_(
+            roundlog::open_file_disk(options_.data_dir / "journal",
+                                     [&io](std::function<void()> task) { asio::post(io, std::move(task)); })),
+        log_({.self = options_.id,
+              .run = roundlog::fresh_identity(),
+              .seal_after = from_seconds(options_.cluster.limits.seal_after_s)},
+             *disk_, *this),
+        parts_{options_.cluster,
+               options_.id,
+               control_,
+               log_,
+               pool_,
+               models_,
+               streams_,
+               traffic_,
+               [this] { refresh_catalog(); },
+               [this] { return cpu_seconds(); }},
+        listener_(io, listen_address(options_.cluster.node(options_.id)), tls_,
+                  [this](std::shared_ptr<Connection> connection) { accept(std::move(connection)); }),
+        timer_(io) {
+    on_catalog(all_streams());
+    refresh_catalog();
+    tick();
+  }
+
+ private:
+  Time now() const override { return Clock::now(); }
+
+  void send_to_client(roundlog::ClientId client, const roundlog::Reply& reply) override {
+    if (const auto found = sessions_.find(client); found != sessions_.end())
+      found->second->send_log_reply(reply);
+  }
+
+  void send_to_peer(NodeId node, const roundlog::PeerMessage& message) override {
+    peers_.send(node, message);
+  }
+
+  std::optional<roundlog::Refused> admit(StreamId stream, const RoundBatch& batch) override {
+    return streams_.admit(stream, batch);
+  }
+
+  void on_change(StreamId stream) override {
+    if (const auto view = log_.view(stream)) streams_.on_view(stream, *view, now());
+  }
+
+  void on_moved(StreamId stream, const roundlog::Placement& placement) override {
+    control_.finish_move(stream, placement.version);
+  }
+
+  void on_disk_failure(const std::string& reason) override {
+    asio::post(io_, [reason] { throw Error("the journal's disk has failed: {}", reason); });
+  }
+
+  void accept(std::shared_ptr<Connection> connection) {
+    if (sessions_.size() >= kMaxSessions) return;
+    const roundlog::ClientId id = ++last_session_;
+    sessions_.emplace(id, std::make_shared<Session>(parts_, id, std::move(connection)));
+  }
+
+  void for_sessions(void (Session::*method)()) {
+    for (const auto& [id, session] : sessions_) (*session.*method)();
+  }
+
+  /// Those in the catalog, and those in the journal.
+  std::vector<StreamId> all_streams() const {
+    std::vector<StreamId> ids = log_.streams();
+    for (const auto& [id, record] : control_.catalog().streams) ids.push_back(id);
+    return ids;
+  }
+
+  void on_catalog(const std::vector<StreamId>& changed) {
+    const Catalog& catalog = control_.catalog();
+    if (catalog.members != members_) {
+      members_ = catalog.members;
+      peers_.set_members(members_);
+      for_sessions(&Session::on_members_changed);
+    }
+    if (catalog.users != users_) {
+      users_ = catalog.users;
+      for_sessions(&Session::on_users_changed);
+      for (const StreamId id : all_streams()) follow_catalog(id);  // Their bounds may have changed.
+    }
+    for (const StreamId id : changed) follow_catalog(id);
+    for_sessions(&Session::retry_parked);
+  }
+
+  void follow_catalog(StreamId id) {
+    const Catalog& catalog = control_.catalog();
+    if (catalog.deleted(id)) {
+      streams_.remove(id);
+      log_.remove(id);
+    } else if (const StreamRecord* const record = catalog.stream(id)) {
+      const roundlog::Placement placement = placement_of(*record);
+      if (placement.has(options_.id)) {
+        streams_.place(*record, catalog.limits_of(record->user, options_.cluster.limits.user).bounds);
+      } else {
+        streams_.remove(id);
+      }
+      log_.place(id, placement);
+      on_change(id);
+    }
+  }
+
+  void refresh_catalog() {
+    refresh_wanted_ = true;
+    if (std::exchange(refreshing_, true)) return;
+    refresh_wanted_ = false;
+    control_.refresh([this](const CatalogResult& result) {
+      refreshing_ = false;
+      if (result.outcome != CatalogResult::Outcome::kDone) {
+        refresh_wanted_ |= !catalog_was_current_;
+        return;
+      }
+      if (!std::exchange(catalog_was_current_, true)) {
+        on_catalog(all_streams());
+        log_.catalog_is_current(control_.catalog().revision);
+      }
+      for_sessions(&Session::retry_parked);
+    });
+  }
+
+  void tick() {
+    const Time now = Clock::now();
+    ticks_++;
+    log_.tick();
+    peers_.tick(now);
+    if (refresh_wanted_) refresh_catalog();
+    if (ticks_ % kTicksPerSlowTick == 0) {
+      for (const auto& [id, session] : sessions_) session->tick(now);
+      std::erase_if(sessions_, [](const auto& entry) { return entry.second->closed(); });
+      streams_.tick(now);
+    }
+    if (ticks_ % kTicksPerCleaning == 0 && catalog_was_current_)
+      models_.drop_unused(streams_.model_ids(), now);
+    timer_.expires_after(kTick);
+    timer_.async_wait([this](std::error_code cancelled) {
+      if (!cancelled) tick();
+    });
+  }
+
+  double cpu_seconds() const {
+    return own_cpu_seconds() + pool_.unit_cpu_seconds() + control_.etcd_cpu_seconds();
+  }
+
+  NodeReport report() const {
+    const roundlog::ServiceStatus log = log_.status();
+    NodeReport report{.streams_catching_up = log.streams_catching_up,
+                      .trouble = log.trouble,
+                      .unit_pids = pool_.unit_pids(),
+                      .cpu_seconds = cpu_seconds(),
+                      .journal_bytes = log.journal_bytes,
+                      .rounds_saved = log.rounds_saved,
+                      .rounds_decoded = traffic_.rounds_decoded};
+    streams_.add_to(report);
+    return report;
+  }
+
+  asio::io_context& io_;
+  const NodeOptions options_;
+  const TlsContext tls_;
+  ControlPlane control_;  // It locks the data directory, so it comes before all that uses it.
+  Pool pool_;
+  ReadyModels models_;
+  Peers peers_;
+  HeldStreams streams_;
+  const std::unique_ptr<roundlog::Disk> disk_;
+  roundlog::Service log_;
+  Traffic traffic_;
+  const Parts parts_;
+  std::unordered_map<roundlog::ClientId, std::shared_ptr<Session>> sessions_;
+  Listener listener_;
+  asio::steady_timer timer_;
+
+  roundlog::ClientId last_session_ = 0;
+  uint64_t ticks_ = 0;
+  std::map<NodeId, Member> members_;  // As the sessions last heard, like `users_`.
+  std::map<std::string, User> users_;
+  bool refreshing_ = false;
+  bool refresh_wanted_ = false;  // Since the refresh under way began.
+  bool catalog_was_current_ = false;
+};
+
+Node::Node(asio::io_context& io, NodeOptions options)
+    : state_(std::make_unique<State>(io, std::move(options))) {}
+
+Node::~Node() = default;
+
+}  // namespace seamgrid

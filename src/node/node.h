@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "control/cluster_file.h"
+#include "pool/pool.h"
+
+namespace seamgrid {
+
+struct NodeOptions {
+  ClusterFile cluster;
+  NodeId id = 0;
+  Path data_dir;
+  PoolOptions pool;
+};
+
+/// One machine's share of the cluster: its replicas, its units and its etcd member. It serves for as long as
+/// `io` runs, on that one thread, which never waits for the disk, etcd or a model. If the disk fails,
+/// `io.run()` throws `Error`.
+class Node {
+ public:
+  /// Replays the journal, and starts to listen. Throws `Error`. `io` must not run again once it is destroyed.
+  Node(asio::io_context& io, NodeOptions options);
+  ~Node();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "control/control_plane.h"
+#include "node/held_streams.h"
+
+namespace seamgrid {
+
+/// Counted since the node started.
+struct Traffic {
+  uint64_t rounds_decoded = 0;
+  uint64_t defects_decoded = 0;
+  uint64_t bytes_from_clients = 0;  ///< Framing included.
+  uint64_t bytes_to_clients = 0;
+};
+
+/// The parts of a node that its sessions use. All belong to the node's one thread, and outlive the sessions.
+struct Parts {
+  const ClusterFile& cluster;
+  NodeId self;
+  ControlPlane& control;
+  roundlog::Service& log;
+  Pool& pool;
+  ReadyModels& models;
+  HeldStreams& streams;
+  Traffic& traffic;
+  /// Asks for the catalog to be brought up to the present. Sessions hear of it through `retry_parked`.
+  std::function<void()> refresh_catalog;
+  std::function<double()> cpu_seconds;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,48 @@
+#include "node/peers.h"
+
+#include "protocol/encode.h"
+
+namespace seamgrid {
+
+using namespace std::chrono_literals;
+
+void Peers::set_members(const std::map<NodeId, Member>& members) {
+  std::erase_if(links_, [&](const auto& entry) {
+    const auto member = members.find(entry.first);
+    return member == members.end() || member->second.address() != entry.second.address();
+  });
+  for (const auto& [id, member] : members) {
+    if (id == self_) continue;
+    links_.try_emplace(id, io_, member.address(), tls_, wire::Hello{cluster_name_, id, self_},
+                       NodeLink::Handlers{});
+  }
+}
+
+void Peers::send(NodeId node, const roundlog::PeerMessage& message) {
+  const auto link = links_.find(node);
+  if (link == links_.end() || link->second.queued_bytes() >= wire::kMaxQueuedLogBytes) return;
+  link->second.send(wire::encode<wire::ToNode>(message));
+}
+
+void Peers::tick(Time now) {
+  for (auto& [id, link] : links_) link.tick(now);
+}
+
+ReadyModels::Source Peers::source_of_model(StreamId stream) const {
+  std::vector<std::pair<Address, wire::Hello>> nodes;
+  for (const auto& [id, link] : links_) {
+    if (link.trouble().empty()) nodes.emplace_back(link.address(), wire::Hello{cluster_name_, id, self_});
+  }
+  return [nodes = std::move(nodes), tls = tls_, stream]() -> std::optional<Blob> {
+    constexpr auto kDone = wire::Answer::Outcome::kDone;
+    for (const auto& [address, hello] : nodes) {
+      // The short question first, so that a paused node costs little.
+      if (ask_once(address, tls, hello, wire::HasModel{stream}, 500ms).outcome != kDone) continue;
+      const wire::Answer answer = ask_once(address, tls, hello, wire::GetModel{stream}, 15s);
+      if (answer.outcome == kDone) return answer.model;
+    }
+    return std::nullopt;
+  };
+}
+
+}  // namespace seamgrid

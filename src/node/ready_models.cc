@@ -1,0 +1,133 @@
+#include "node/ready_models.h"
+
+#include <spdlog/spdlog.h>
+
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+#include <numeric>
+
+#include "base/error.h"
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kWorkers = 4;
+constexpr size_t kMostJobs = 16;
+constexpr Duration kKeepUnused = 30s;
+
+ReadyModel with_window_size(Model model, std::shared_ptr<const PoolModel> prepared) {
+  const Windowing& windowing = model.windowing();
+  const Round rounds = windowing.core == 0 ? model.source_length() : windowing.core + 2 * windowing.buffer;
+  double defects = 0;
+  for (const RoundKind& kind : model.kinds()) {
+    defects = std::max(defects, std::reduce(kind.defect_chances.begin(), kind.defect_chances.end(), 0.0));
+  }
+  constexpr double kBytesPerDefect = 2;
+  const auto bytes = static_cast<uint64_t>(std::min(rounds * (1 + defects) * kBytesPerDefect, 1e15));
+  return {std::move(model), std::move(prepared), rounds, bytes};
+}
+
+}  // namespace
+
+ReadyModels::ReadyModels(asio::io_context& io, Pool& pool, const Path& directory)
+    : io_(io), pool_(pool), files_(directory), workers_(kWorkers) {}
+
+ReadyModels::~ReadyModels() {
+  for (asio::thread_pool* threads : {&reader_, &workers_}) {
+    threads->stop();
+    threads->join();
+  }
+}
+
+std::shared_ptr<const ReadyModel> ReadyModels::find(const std::string& id) {
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return nullptr;
+  found->second.last_used = Clock::now();
+  return found->second.model;
+}
+
+void ReadyModels::get(const std::string& id, Source source, Done done) {
+  check_model_id(id);
+  if (auto model = find(id)) {
+    return asio::post(io_, [done = std::move(done), model = std::move(model)] { done({model, {}}); });
+  }
+  std::vector<Waiter>& waiters = entries_[id].waiters;
+  waiters.push_back({std::move(source), std::move(done)});
+  if (waiters.size() == 1) start_job(id);
+}
+
+void ReadyModels::read(const std::string& id, std::function<void(const std::optional<Blob>&)> done) {
+  if (const auto ready = find(id)) {
+    return asio::post(io_, [done = std::move(done), bytes = ready->model.bytes()] { done(bytes); });
+  }
+  asio::post(reader_, [this, id, done = std::move(done)]() mutable {
+    const std::optional<Model> model = files_.load(id);
+    asio::post(
+        io_, [done = std::move(done), model] { done(model ? std::optional(model->bytes()) : std::nullopt); });
+  });
+}
+
+bool ReadyModels::busy() const { return jobs_ >= kMostJobs; }
+
+void ReadyModels::start_job(const std::string& id) {
+  jobs_++;
+  asio::post(workers_, [this, id, source = entries_.at(id).waiters.front().source] {
+    asio::post(io_, [this, id, result = make_ready(id, source)] { finish_job(id, result); });
+  });
+}
+
+ReadyModels::Result ReadyModels::make_ready(const std::string& id, const Source& source) {
+  try {
+    std::optional<Model> model = files_.load(id);
+    if (!model) {
+      const std::optional<Blob> bytes = source ? source() : std::nullopt;
+      if (!bytes) return {};
+      try {
+        model = checked_model(id, *bytes);
+      } catch (const Error& error) {
+        return {nullptr, error.what()};
+      }
+      files_.save(id, *model);
+    }
+    return {std::make_shared<const ReadyModel>(with_window_size(*model, pool_.prepare(*model))), {}};
+  } catch (const std::exception& error) {
+    spdlog::error("can't make model {} ready: {}", id, error.what());
+    return {};
+  }
+}
+
+void ReadyModels::finish_job(const std::string& id, const Result& result) {
+  jobs_--;
+  Entry& entry = entries_.at(id);
+  entry.model = result.model;
+  entry.last_used = Clock::now();
+  // A failure is the answer only for those who brought nothing new: another's source may yet have the model.
+  std::vector<Waiter> answered = std::exchange(entry.waiters, {});
+  if (!result.model) {
+    const auto hopeful = std::stable_partition(answered.begin() + 1, answered.end(),
+                                               [](const Waiter& waiter) { return !waiter.source; });
+    entry.waiters.assign(hopeful, answered.end());
+    answered.erase(hopeful, answered.end());
+    entry.waiters.empty() ? void(entries_.erase(id)) : start_job(id);
+  }
+  for (const Waiter& waiter : answered) waiter.done(result);
+}
+
+void ReadyModels::drop_unused(std::set<std::string> needed_on_disk, Time now) {
+  for (auto& [id, entry] : entries_) {
+    if (entry.model.use_count() != 1) entry.last_used = now;
+    needed_on_disk.insert(id);
+  }
+  std::erase_if(entries_, [&](const auto& item) { return now - item.second.last_used > kKeepUnused; });
+  asio::post(workers_, [this, needed = std::move(needed_on_disk), now] {
+    try {
+      files_.remove_unused(needed, now - kKeepUnused);
+    } catch (const std::exception& error) {
+      spdlog::warn("can't remove unused models: {}", error.what());
+    }
+  });
+}
+
+}  // namespace seamgrid

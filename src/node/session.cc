@@ -1,0 +1,255 @@
+#include "node/session.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/answers.h"
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kHelloTimeout = 30s;
+constexpr Duration kRejectionLinger = 1s;
+constexpr Duration kParkTimeout = 10s;
+constexpr size_t kMaxParkedBytes = size_t{32} << 20;
+constexpr size_t kParkedOverhead = 512;
+constexpr size_t kMaxOpenQuestions = 4096;
+
+/// The one stream that a message is for, if it needs the node to be ready for that stream.
+std::optional<StreamId> stream_of(const wire::ToNode& message) {
+  return std::visit(
+      []<class Message>(const Message& held) -> std::optional<StreamId> {
+        if constexpr (requires { held.stream; } && !std::is_same_v<Message, wire::Locate>) return held.stream;
+        return std::nullopt;
+      },
+      message);
+}
+
+}  // namespace
+
+Session::Session(const Parts& parts, roundlog::ClientId id, std::shared_ptr<Connection> connection)
+    : parts_(parts),
+      id_(id),
+      channel_(std::move(connection), parts.traffic),
+      close_at_(Clock::now() + kHelloTimeout) {
+  channel_.connection()->start({.on_frame = [this](ByteView frame) { guarded([&] { on_frame(frame); }); },
+                                .on_closed =
+                                    [this](const std::string&) {
+                                      channel_.close();
+                                      subscriptions_.clear();
+                                    },
+                                .on_drained =
+                                    [this] {
+                                      if (!channel_.take_was_full()) return;
+                                      for (auto& [stream, subscription] : subscriptions_) subscription.pump();
+                                    }});
+}
+
+template <class Step>
+void Session::guarded(const Step& step) {
+  if (rejected_ || closed()) return;
+  try {
+    step();
+  } catch (const Error& error) {
+    reject(error.what());
+  }
+}
+
+void Session::reject(const std::string& reason) {
+  spdlog::debug("rejected a connection: {}", reason);
+  channel_.send(wire::Rejected{reason});
+  rejected_ = true;
+  caller_.reset();
+  close_at_ = Clock::now() + kRejectionLinger;
+  subscriptions_.clear();
+  parked_.clear();
+}
+
+void Session::on_frame(ByteView frame) {
+  heard_ = true;
+  if (!peer_) parts_.traffic.bytes_from_clients += frame.size() + sizeof(uint32_t);
+  wire::ToNode message = unpack<wire::ToNode>(frame);
+  if (caller_.has_value() == std::holds_alternative<wire::Hello>(message)) {
+    throw Error("a connection must start with one Hello");
+  }
+  if (const std::optional<StreamId> stream = stream_of(message)) {
+    authorise(*stream);
+    if (parked_.contains(*stream) || !prepare(*stream))
+      return park(*stream, std::move(message), frame.size());
+  }
+  dispatch(message);
+}
+
+void Session::authorise(StreamId stream) const {
+  if (caller_->role != Caller::Role::kUser) return;
+  const StreamRecord* const record = parts_.control.catalog().stream(stream);
+  if (record && !caller_->may_touch(record->user)) {
+    throw Error("stream {} isn't one of user \"{}\"", stream, caller_->user);
+  }
+}
+
+bool Session::prepare(StreamId stream) {
+  if (const auto held = parts_.streams.use(stream, Clock::now())) return held->model != nullptr;
+  const Catalog& catalog = parts_.control.catalog();
+  if (catalog.stream(stream) || catalog.deleted(stream)) return true;  // The log will say where it went.
+  if (!parked_.contains(stream)) parts_.refresh_catalog();
+  return false;
+}
+
+void Session::park(StreamId stream, wire::ToNode message, size_t bytes) {
+  // Lost credit would stall a subscription. It comes only as corrections are read, so it can't pile up.
+  const size_t bound = std::holds_alternative<wire::Credit>(message) ? 2 * kMaxParkedBytes : kMaxParkedBytes;
+  if (parked_bytes_ > bound) return drop(message);
+  Parked& parked = parked_.try_emplace(stream, Parked{Clock::now()}).first->second;
+  parked.messages.push_back(std::move(message));
+  parked.bytes += bytes + kParkedOverhead;
+  parked_bytes_ += bytes + kParkedOverhead;
+}
+
+void Session::drop(const wire::ToNode& message) {
+  // The log sends its own messages again.
+  if (const auto* subscribe = std::get_if<wire::Subscribe>(&message)) {
+    channel_.send(wire::Declined{subscribe->stream, subscribe->subscription, "the node isn't ready for it"});
+  }
+}
+
+void Session::retry_parked() {
+  guarded([&] {
+    for (auto at = parked_.begin(); at != parked_.end();) {
+      authorise(at->first);
+      if (!prepare(at->first)) {
+        ++at;
+        continue;
+      }
+      Parked parked = std::move(parked_.extract(at++).mapped());
+      parked_bytes_ -= parked.bytes;
+      for (wire::ToNode& message : parked.messages) dispatch(message);
+    }
+  });
+}
+
+void Session::tick(Time now) {
+  if (!caller_ && now >= close_at_) channel_.close();
+  // A ping may be far back in the caller's queue, so show life to anyone who is sending.
+  const bool spoke = channel_.take_spoke();
+  if (std::exchange(heard_, false) && !spoke && caller_) channel_.send(wire::Ping{});
+  std::erase_if(subscriptions_, [](const auto& entry) { return entry.second.ended(); });
+  std::erase_if(parked_, [&](const auto& entry) {
+    if (now - entry.second.since < kParkTimeout) return false;
+    parked_bytes_ -= entry.second.bytes;
+    for (const wire::ToNode& message : entry.second.messages) drop(message);
+    return true;
+  });
+  if (!parked_.empty()) retry_parked();
+}
+
+void Session::send_log_reply(const roundlog::Reply& reply) {
+  if (caller_ && channel_.queued_bytes() < wire::kMaxQueuedLogBytes) channel_.send(reply);
+}
+
+void Session::on_users_changed() {
+  if (caller_) guarded([&] { caller_ = parts_.control.identify(channel_.connection()->peer_name()); });
+}
+
+void Session::on_members_changed() {
+  if (!caller_) return;
+  wire::Welcome welcome;
+  for (const auto& [id, member] : parts_.control.catalog().members) welcome.members.push_back(member);
+  channel_.send(welcome);
+}
+
+void Session::dispatch(wire::ToNode& message) {
+  std::visit([this](auto& held) { handle(held); }, message);
+}
+
+void Session::handle(const wire::Hello& hello) {
+  const Caller caller = parts_.control.identify(channel_.connection()->peer_name());
+  if (hello.cluster != parts_.cluster.name || hello.to != parts_.self) {
+    throw Error("this is node {} of cluster \"{}\": the cluster file is another's, or out of date",
+                parts_.self, parts_.cluster.name);
+  }
+  if (hello.from && caller.role != Caller::Role::kNode) throw Error("only a node may speak as one");
+  caller_ = caller;
+  peer_ = hello.from;
+  on_members_changed();
+}
+
+void Session::handle(const wire::Ping& ping) { channel_.send(ping); }
+
+void Session::handle(wire::Question& question) {
+  if (open_questions_ >= kMaxOpenQuestions) {
+    return channel_.send(
+        wire::Answer{question.number, wire::Answer::Outcome::kUnavailable, "too many questions at once"});
+  }
+  open_questions_++;
+  answer_question(parts_, *caller_, std::move(question.body),
+                  [weak = weak_from_this(), number = question.number](wire::Answer answer) {
+                    const auto self = weak.lock();
+                    if (!self || self->rejected_) return;
+                    self->open_questions_--;
+                    answer.number = number;
+                    self->channel_.send(answer);
+                  });
+}
+
+void Session::handle(const wire::Locate& locate) {
+  authorise(locate.stream);
+  const Catalog& catalog = parts_.control.catalog();
+  if (const StreamRecord* const record = catalog.stream(locate.stream)) {
+    channel_.send(wire::Located{locate.stream, *record});
+  } else if (catalog.deleted(locate.stream)) {
+    return channel_.send(wire::Located{locate.stream, std::nullopt});
+  }
+  parts_.refresh_catalog();  // The client asks again while a replica disowns the stream.
+}
+
+void Session::handle(const roundlog::Request& request) {
+  if (parts_.control.catalog().deleted(request.stream)) return channel_.send(wire::Located{request.stream});
+  parts_.log.receive_from_client(id_, request);
+}
+
+void Session::handle(const wire::Subscribe& subscribe) {
+  subscriptions_.erase(subscribe.stream);
+  if (auto stream = parts_.streams.use(subscribe.stream, Clock::now())) {
+    subscriptions_.try_emplace(subscribe.stream, parts_, channel_, std::move(stream), subscribe);
+    return;
+  }
+  const bool deleted = parts_.control.catalog().deleted(subscribe.stream);
+  channel_.send(wire::Declined{.stream = subscribe.stream,
+                               .subscription = subscribe.subscription,
+                               .reason = deleted ? "it was deleted" : "it isn't on this node",
+                               .everywhere = deleted});
+}
+
+void Session::handle(const wire::Credit& credit) {
+  const auto found = subscriptions_.find(credit.stream);
+  if (found != subscriptions_.end()) found->second.add_credit(credit.more);
+}
+
+void Session::handle(const wire::Cancel& cancel) {
+  const auto found = subscriptions_.find(cancel.stream);
+  if (found != subscriptions_.end() && found->second.number() == cancel.subscription)
+    subscriptions_.erase(found);
+}
+
+void Session::handle(const wire::Reading& reading) {
+  const Time now = Clock::now();
+  wire::Saved saved;
+  for (const wire::Reading::Stream& progress : reading.streams) {
+    authorise(progress.id);
+    const auto stream = parts_.streams.use(progress.id, now);
+    if (!stream) continue;
+    parts_.streams.on_reading(*stream, progress, now);
+    saved.streams.push_back({progress.id, stream->view.committed, stream->view.closed});
+  }
+  channel_.send(saved);
+}
+
+void Session::handle(const roundlog::PeerMessage& message) {
+  if (!peer_) throw Error("only a node may send a node's messages");
+  // A node that has just joined may be unknown here for a moment, and one that was removed has no say.
+  if (parts_.control.catalog().members.contains(*peer_)) parts_.log.receive_from_peer(*peer_, message);
+}
+
+}  // namespace seamgrid

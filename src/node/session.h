@@ -1,0 +1,71 @@
+#pragma once
+
+#include "node/subscription.h"
+
+namespace seamgrid {
+
+/// One connection that a node has accepted, from a client or from another node: who is calling, what they
+/// may do, and their subscriptions. A message that breaks the protocol ends it.
+class Session : public std::enable_shared_from_this<Session> {
+ public:
+  Session(const Parts& parts, roundlog::ClientId id, std::shared_ptr<Connection> connection);
+
+  /// The node should drop it.
+  bool closed() const { return channel_.connection() == nullptr; }
+  void send_log_reply(const roundlog::Reply& reply);
+  /// Checks the caller's rights again.
+  void on_users_changed();
+  void on_members_changed();
+  /// Call it when the catalog has changed or a model has become ready.
+  void retry_parked();
+  /// Call it every 100 ms or so.
+  void tick(Time now);
+
+ private:
+  /// Messages for a stream that the node doesn't know yet, or whose model it is loading.
+  struct Parked {
+    Time since;
+    size_t bytes = 0;
+    std::vector<wire::ToNode> messages;
+  };
+
+  void on_frame(ByteView frame);
+  /// Runs `step`. An `Error` from it rejects the caller.
+  template <class Step>
+  void guarded(const Step& step);
+  void reject(const std::string& reason);
+  /// Throws `Error` if the stream is known, and isn't the caller's.
+  void authorise(StreamId stream) const;
+  /// Whether messages for the stream can be handled now. If not, it sets about making it so.
+  bool prepare(StreamId stream);
+  void park(StreamId stream, wire::ToNode message, size_t bytes);
+  void drop(const wire::ToNode& message);
+
+  void dispatch(wire::ToNode& message);
+  void handle(const wire::Hello& hello);
+  void handle(const wire::Ping& ping);
+  void handle(wire::Question& question);
+  void handle(const wire::Locate& locate);
+  void handle(const roundlog::Request& request);
+  void handle(const wire::Subscribe& subscribe);
+  void handle(const wire::Credit& credit);
+  void handle(const wire::Cancel& cancel);
+  void handle(const wire::Reading& reading);
+  void handle(const roundlog::PeerMessage& message);
+
+  const Parts& parts_;
+  const roundlog::ClientId id_;
+  Channel channel_;
+  std::optional<Caller> caller_;  ///< From Hello until a rejection.
+  std::optional<NodeId> peer_;    ///< If the caller is a node.
+  /// Unless the caller is admitted by then. A rejection needs a moment to leave.
+  Time close_at_;
+  bool rejected_ = false;
+  bool heard_ = false;  ///< Since the last tick.
+  size_t open_questions_ = 0;
+  std::map<StreamId, Parked> parked_;
+  size_t parked_bytes_ = 0;
+  std::unordered_map<StreamId, Subscription> subscriptions_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,112 @@
+#include "node/subscription.h"
+
+#include "protocol/readiness.h"
+
+namespace seamgrid {
+namespace {
+
+constexpr int64_t kMostCredit = int64_t{1} << 40;
+
+}  // namespace
+
+Subscription::Subscription(const Parts& parts, Channel& channel, std::shared_ptr<HeldStream> stream,
+                           const wire::Subscribe& request)
+    : parts_(parts),
+      channel_(channel),
+      stream_(std::move(stream)),
+      model_(stream_->model),
+      number_(request.subscription),
+      next_(request.from),
+      credit_(std::clamp(request.credit, -kMostCredit, kMostCredit)) {
+  stream_->watchers.push_back(this);
+  try {
+    if (const uint32_t version = stream_->record.rule_version; version != kRuleVersion) {
+      throw Error("it was opened under version {} of its rule, and this node has version {}", version,
+                  kRuleVersion);
+    }
+    check_.emplace(model_->model, next_);
+  } catch (const Error& error) {
+    decline({.reason = error.what(), .everywhere = true});
+    return;
+  }
+  read_point_ = {.stream = stream_->record.id, .from = check_->first_round()};
+  on_stream_changed();
+}
+
+Subscription::~Subscription() { std::erase(stream_->watchers, this); }
+
+void Subscription::add_credit(uint32_t more) {
+  credit_ = std::min(credit_ + more, kMostCredit);
+  pump();
+}
+
+void Subscription::on_stream_changed() {
+  if (ended_) return;
+  if (stream_->gone) return decline({.reason = "the stream is no longer on this node"});
+  if (stream_->view.closed && !std::exchange(told_closed_, true)) {
+    channel_.send(
+        wire::Saved{{{.id = stream_->record.id, .until = stream_->view.committed, .closed = true}}});
+  }
+  time_segment();
+  pump();
+}
+
+void Subscription::pump() {
+  if (ended_ || credit_ <= 0 || !channel_.has_room_for_corrections()) return;
+  if (!decoder_ && !segment_ready(windowing(), next_, stream_->view.committed)) return;
+  try {
+    feed();
+  } catch (const Error& error) {
+    decline({.reason = error.what(), .everywhere = true});
+  }
+}
+
+void Subscription::feed() {
+  const StreamRecord& record = stream_->record;
+  if (!decoder_) {
+    const DecodeOptions options{.rule = static_cast<Rule>(record.rule),
+                                .from = next_,
+                                .background = record.background,
+                                .owner = std::hash<std::string>()(record.user)};
+    decoder_ = parts_.pool.open(model_->prepared, options,
+                                [this](CorrectionBatch batch) { deliver(std::move(batch)); });
+  }
+  while (decoder_->wants_more()) {
+    std::optional<RoundBatch> batch;
+    try {
+      batch = parts_.log.read(read_point_);
+    } catch (const Error& error) {
+      return decline({.reason = error.what()});
+    }
+    if (!batch) return;
+    if (check_->wanted(batch->extent)) decoder_->feed(*batch);
+  }
+}
+
+void Subscription::deliver(CorrectionBatch batch) {
+  next_ = batch.extent.end();
+  credit_ -= wire::cost_of(batch);
+  parts_.traffic.rounds_decoded += batch.extent.rounds;
+  parts_.traffic.defects_decoded += batch.defects;
+  channel_.send(wire::Corrections{stream_->record.id, number_, std::move(batch)});
+  if (timed_ && !segment_ready(windowing(), next_, timed_->committed)) {
+    stream_->lag = Clock::now() - std::exchange(timed_, std::nullopt)->since;
+    time_segment();
+  }
+  pump();
+}
+
+void Subscription::time_segment() {
+  const Position& committed = stream_->view.committed;
+  if (!timed_ && segment_ready(windowing(), next_, committed)) timed_ = Timed{committed, Clock::now()};
+}
+
+void Subscription::decline(wire::Declined declined) {
+  declined.stream = stream_->record.id;
+  declined.subscription = number_;
+  channel_.send(declined);
+  ended_ = true;
+  decoder_.reset();
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "node/batch_check.h"
+#include "node/channel.h"
+
+namespace seamgrid {
+
+/// Feeds a stream's committed batches to a decoder, and sends the corrections to a consumer. Without credit
+/// it decodes nothing: corrections are never stored.
+class Subscription final : public StreamWatcher {
+ public:
+  /// The stream must have its model.
+  Subscription(const Parts& parts, Channel& channel, std::shared_ptr<HeldStream> stream,
+               const wire::Subscribe& request);
+  Subscription(const Subscription&) = delete;
+  Subscription& operator=(const Subscription&) = delete;
+  ~Subscription() override;
+
+  uint32_t number() const { return number_; }
+  /// It has told the consumer why, and does nothing more.
+  bool ended() const { return ended_; }
+  void add_credit(uint32_t more);
+  void on_stream_changed() override;
+  /// Feeds the decoder all that there is room for.
+  void pump();
+
+ private:
+  /// The stream was committed this far at this time, which made the next segment whole.
+  struct Timed {
+    Position committed;
+    Time since;
+  };
+
+  void feed();
+  void deliver(CorrectionBatch batch);
+  void time_segment();
+  void decline(wire::Declined declined);
+  const Windowing& windowing() const { return model_->model.windowing(); }
+
+  const Parts& parts_;
+  Channel& channel_;
+  const std::shared_ptr<HeldStream> stream_;
+  const std::shared_ptr<const ReadyModel> model_;
+  const uint32_t number_;
+  Position next_;  ///< Of the next corrections.
+  int64_t credit_;
+  std::optional<ReadCheck> check_;
+  roundlog::ReadPoint read_point_;
+  /// Opened only when the first segment is whole, so that a hedge that is soon cancelled costs nothing.
+  std::unique_ptr<StreamDecoder> decoder_;
+  std::optional<Timed> timed_;
+  bool told_closed_ = false;
+  bool ended_ = false;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "base/pack.h"
+#include "protocol/messages.h"
+
+namespace seamgrid::wire {
+
+/// A message as `pack` writes the variant that holds it, without copying it into one.
+template <class Variant, class Message>
+struct AsAlternative {
+  const Message& message;
+
+  template <size_t kIndex = 0>
+  static constexpr size_t index() {
+    if constexpr (std::is_same_v<std::variant_alternative_t<kIndex, Variant>, Message>) {
+      return kIndex;
+    } else {
+      return index<kIndex + 1>();
+    }
+  }
+  std::tuple<size_t, const Message&> fields() const { return {index(), message}; }
+};
+
+/// Appends the frame of a message of `ToNode` or of `FromNode`.
+template <class Variant, class Message>
+void encode(const Message& message, Bytes& out) {
+  pack(AsAlternative<Variant, Message>{message}, out);
+}
+
+/// The frame is valid until this thread's next call.
+template <class Variant, class Message>
+ByteView encode(const Message& message) {
+  thread_local Bytes frame;
+  if (frame.capacity() > kMaxBatchBytes) frame = Bytes();
+  frame.clear();
+  encode<Variant>(message, frame);
+  return frame;
+}
+
+}  // namespace seamgrid::wire

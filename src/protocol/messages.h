@@ -1,0 +1,196 @@
+#pragma once
+
+// All that clients and nodes say to each other, one message to a frame. docs/protocol.md describes it. The
+// order of each variant and of each struct's fields is part of the wire format: only append.
+
+#include <variant>
+
+#include "control/catalog.h"
+#include "log/messages.h"
+
+namespace seamgrid::wire {
+
+/// It leaves room in a frame for the rest of a message.
+constexpr size_t kMaxModelBytes = kMaxFrameBytes - (size_t{1} << 20);
+/// Messages of the log are dropped while a connection has this much waiting. The log sends them again.
+constexpr size_t kMaxQueuedLogBytes = size_t{32} << 20;
+
+// Keeping a connection.
+
+/// The first message to a node.
+struct Hello {
+  std::string cluster;
+  NodeId to = 0;
+  std::optional<NodeId> from;  ///< Set by a node.
+  SG_FIELDS(cluster, to, from)
+};
+
+/// The answer to Hello. It comes again when the members change.
+struct Welcome {
+  std::vector<Member> members;
+  SG_FIELDS(members)
+};
+
+/// The node will hear no more on this connection.
+struct Rejected {
+  std::string reason;
+  SG_FIELDS(reason)
+};
+
+/// A node answers it with another.
+struct Ping {
+  SG_FIELDS()
+};
+
+// Questions, each of which can be asked twice without harm.
+
+/// Creates the stream, or finds it. The node ignores the id and the placement.
+struct Open {
+  StreamRecord wanted;
+  SG_FIELDS(wanted)
+};
+
+struct Find {
+  std::string user;
+  std::string name;
+  SG_FIELDS(user, name)
+};
+
+struct Delete {
+  StreamId stream = 0;
+  SG_FIELDS(stream)
+};
+
+struct PutModel {
+  std::string id;
+  Blob bytes;
+  SG_FIELDS(id, bytes)
+};
+
+/// Whether the node has the model of this stream.
+struct HasModel {
+  StreamId stream = 0;
+  SG_FIELDS(stream)
+};
+
+struct GetModel {
+  StreamId stream = 0;
+  SG_FIELDS(stream)
+};
+
+struct GetCpuTime {
+  SG_FIELDS()
+};
+
+struct Question {
+  using Body = std::variant<Open, Find, Delete, PutModel, HasModel, GetModel, GetCpuTime>;
+  uint64_t number = 0;
+  Body body;
+  SG_FIELDS(number, body)
+};
+
+struct Answer {
+  enum class Outcome : uint8_t {
+    kDone,
+    kRefused,      ///< For good.
+    kUnavailable,  ///< It may or may not have taken effect. Ask again, here or elsewhere.
+    kLacksModel,
+  };
+  uint64_t number = 0;
+  Outcome outcome = Outcome::kDone;
+  std::string reason;
+  std::optional<StreamRecord> stream;
+  Blob model;
+  double cpu_seconds = 0;
+  SG_FIELDS(number, outcome, reason, stream, model, cpu_seconds)
+};
+
+/// Asks what has become of a stream that a replica disowned.
+struct Locate {
+  StreamId stream = 0;
+  SG_FIELDS(stream)
+};
+
+struct Located {
+  StreamId stream = 0;
+  std::optional<StreamRecord> record;  ///< None if it was deleted.
+  SG_FIELDS(stream, record)
+};
+
+// Delivery.
+
+/// Asks for a stream's corrections. It replaces the connection's last subscription to that stream.
+struct Subscribe {
+  StreamId stream = 0;
+  uint32_t subscription = 0;
+  Position from;       ///< It starts a segment.
+  int64_t credit = 0;  ///< The node starts no more decoding once it has sent batches of this `cost_of`.
+  SG_FIELDS(stream, subscription, from, credit)
+};
+
+struct Credit {
+  StreamId stream = 0;
+  uint32_t more = 0;
+  SG_FIELDS(stream, more)
+};
+
+struct Cancel {
+  StreamId stream = 0;
+  uint32_t subscription = 0;
+  SG_FIELDS(stream, subscription)
+};
+
+struct Corrections {
+  StreamId stream = 0;
+  uint32_t subscription = 0;
+  CorrectionBatch batch;
+  SG_FIELDS(stream, subscription, batch)
+};
+
+/// About the memory that a batch takes.
+inline int64_t cost_of(const CorrectionBatch& batch) {
+  constexpr size_t kOverhead = 256;
+  return batch.edges.size() + batch.carried_in.size() * sizeof(EdgeIndex) + kOverhead;
+}
+
+/// The subscription has ended.
+struct Declined {
+  StreamId stream = 0;
+  uint32_t subscription = 0;
+  std::string reason;
+  bool everywhere = false;  ///< No replica could serve it.
+  SG_FIELDS(stream, subscription, reason, everywhere)
+};
+
+/// Consumers tell every replica how far they have got. That is how a node knows a stream's undecoded work
+/// when another decodes it. The node replies with Saved.
+struct Reading {
+  struct Stream {
+    StreamId id = 0;
+    Position next;
+    bool waiting = false;  ///< The consumer has room for more.
+    SG_FIELDS(id, next, waiting)
+  };
+  std::vector<Stream> streams;
+  SG_FIELDS(streams)
+};
+
+/// How far the node knows streams to be on a majority. It also comes when a subscribed stream is closed.
+struct Saved {
+  struct Stream {
+    StreamId id = 0;
+    Position until;
+    bool closed = false;
+    SG_FIELDS(id, until, closed)
+  };
+  std::vector<Stream> streams;
+  SG_FIELDS(streams)
+};
+
+/// Only nodes may send a `PeerMessage`.
+using ToNode = std::variant<Hello, Ping, Question, Locate, roundlog::Request, Subscribe, Credit, Cancel,
+                            Reading, roundlog::PeerMessage>;
+using FromNode =
+    std::variant<Welcome, Rejected, Ping, Answer, Located, roundlog::Reply, Corrections, Declined, Saved>;
+
+}  // namespace seamgrid::wire

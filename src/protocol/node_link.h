@@ -1,0 +1,58 @@
+#pragma once
+
+#include "base/clock.h"
+#include "protocol/messages.h"
+
+namespace seamgrid {
+
+/// A standing connection to one node, made again whenever it fails or falls silent. What is sent while there
+/// is none is dropped. Use it from the thread that runs `io`.
+class NodeLink {
+ public:
+  struct Handlers {
+    std::function<void(wire::FromNode& message)> on_message;
+    /// Some of what was sent may never arrive, and the node has forgotten this end.
+    std::function<void()> on_lost;
+  };
+
+  NodeLink(asio::io_context& io, Address address, TlsContext tls, wire::Hello hello, Handlers handlers);
+  NodeLink(const NodeLink&) = delete;
+  NodeLink& operator=(const NodeLink&) = delete;
+
+  void send(ByteView frame);
+  size_t queued_bytes() const { return connection_ ? connection_->queued_bytes() : 0; }
+  /// Call it every 100 ms or more often.
+  void tick(Time now);
+
+  const Address& address() const { return address_; }
+  Time last_heard() const { return last_heard_; }
+  /// Why the last connection failed. Empty once another is welcomed.
+  const std::string& trouble() const { return trouble_; }
+  /// Since when the node has rejected every connection that reached it.
+  std::optional<Time> rejected_since() const { return rejected_since_; }
+
+ private:
+  void dial(Time now);
+  void on_frame(ByteView frame);
+  void hang_up(const std::string& reason);
+
+  asio::io_context& io_;
+  const Address address_;
+  const TlsContext tls_;
+  const wire::Hello hello_;
+  const Handlers handlers_;
+  std::shared_ptr<Connection> connection_;
+  Time last_heard_;
+  Time dialled_;
+  Time pinged_;
+  Duration redial_wait_{};  ///< From one dial to the next.
+  std::string trouble_;
+  std::optional<Time> rejected_since_;
+};
+
+/// Asks one question on a connection of its own, so that a model holds up no rounds. Blocks. A failure or a
+/// timeout gives `kUnavailable`.
+wire::Answer ask_once(const Address& address, const TlsContext& tls, const wire::Hello& hello,
+                      wire::Question::Body question, Duration timeout);
+
+}  // namespace seamgrid
