@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
+
 from conftest import Run
 
 SMALL = ("bench", "distance", "--p_bulk", 0.003, "--windows", 20)

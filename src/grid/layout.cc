@@ -33,7 +33,10 @@ RoundRange input_rounds(const GridShape& shape, BoxIndex box, const Slab& slab) 
 BoxLayout::BoxLayout(const Model& model, GridShape shape, Cuts cuts)
     : shape_(shape),
       adjacency_(std::make_unique<Adjacency>(model)),
-      columns_(std::make_unique<Columns>(*adjacency_, shape, cuts)) {}
+      columns_(std::make_unique<Columns>(*adjacency_, shape, cuts)),
+      cuts_edges_(shape.t > 1) {
+  for (uint32_t column = 0; column < column_count(); column++) cuts_edges_ |= columns_->adjacent(column).size() > 1;
+}
 
 BoxLayout::~BoxLayout() = default;
 

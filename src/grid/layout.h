@@ -62,6 +62,8 @@ class BoxLayout {
   /// included. Under the `correlated` rule, an edge and its partner join boxes too.
   std::vector<BoxIndex> neighbours(BoxIndex box, Rule rule) const;
 
+  bool cuts_edges() const { return cuts_edges_; }
+
   const Adjacency& adjacency() const { return *adjacency_; }
   const Columns& columns() const { return *columns_; }
 
@@ -69,6 +71,7 @@ class BoxLayout {
   GridShape shape_;
   std::unique_ptr<const Adjacency> adjacency_;
   std::unique_ptr<const Columns> columns_;
+  bool cuts_edges_;
 };
 
 /// A good shape of at most `units` boxes for the model's windows, with `Cuts::kBalanced`. Cheap.

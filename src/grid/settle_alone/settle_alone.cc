@@ -172,7 +172,7 @@ class SettleAlone final : public Stage {
   Bytes bytes_;
 };
 
-/// For a box that no edge leaves.
+/// For a grid that cuts no edge.
 class Island final : public Stage {
  public:
   Island(const PassInput& input, PassResult& result) : input_(input), result_(result) {}
@@ -181,7 +181,7 @@ class Island final : public Stage {
 
   bool work(Kernel& kernel, Mail& /*mail*/) override {
     const Box& box = input_.box;
-    if (std::exchange(decoded_, true) || box.own_rounds().size() == 0) return false;
+    if (std::exchange(decoded_, true)) return false;
     thread_local Growth unused;
     const Slab& slab = box.graph().slab();
     failed_ = input_.lowered.empty()
@@ -194,7 +194,6 @@ class Island final : public Stage {
   Flags flags() override { return failed_ ? kUnfinished : 0; }
 
   bool next_phase(Flags flags) override {
-    if (flags == kUnfinished && ++phase_ < kTickLimits.size()) return true;
     result_.failed = flags != 0;
     return false;
   }
@@ -202,7 +201,6 @@ class Island final : public Stage {
  private:
   PassInput input_;
   PassResult& result_;
-  size_t phase_ = 0;
   bool decoded_ = false;
   bool failed_ = false;
 };
@@ -210,7 +208,7 @@ class Island final : public Stage {
 }  // namespace
 
 std::unique_ptr<Stage> start_settle_alone(const PassInput& input, PassResult& result) {
-  if (input.box.neighbours() == 0) return std::make_unique<Island>(input, result);
+  if (!input.box.layout().cuts_edges()) return std::make_unique<Island>(input, result);
   return std::make_unique<SettleAlone>(input, result);
 }
 
