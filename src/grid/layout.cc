@@ -35,7 +35,8 @@ BoxLayout::BoxLayout(const Model& model, GridShape shape, Cuts cuts)
       adjacency_(std::make_unique<Adjacency>(model)),
       columns_(std::make_unique<Columns>(*adjacency_, shape, cuts)),
       cuts_edges_(shape.t > 1) {
-  for (uint32_t column = 0; column < column_count(); column++) cuts_edges_ |= columns_->adjacent(column).size() > 1;
+  for (uint32_t column = 0; column < column_count(); column++)
+    cuts_edges_ |= columns_->adjacent(column).size() > 1;
 }
 
 BoxLayout::~BoxLayout() = default;

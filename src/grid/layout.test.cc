@@ -1,8 +1,7 @@
 #include "grid/layout.h"
 
-#include <gmock/gmock.h>
-
 #include <fmt/core.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 
@@ -58,7 +57,8 @@ TEST(BoxLayout, AGraphThatJoinsAllColumnsGetsFewer) {
     for (int b = 0; b < a; b++) dem += fmt::format("error(0.01) D{} D{}\n", b, a);
   }
   const BoxLayout layout(compile_model(dem, "test"), {kDetectors, 1, 1});
-  EXPECT_THAT(layout.neighbours(0, Rule::kPlain).size(), testing::AllOf(testing::Gt(8), testing::Lt(kMaxAdjacentColumns)));
+  EXPECT_THAT(layout.neighbours(0, Rule::kPlain).size(),
+              testing::AllOf(testing::Gt(8), testing::Lt(kMaxAdjacentColumns)));
 }
 
 TEST(BoxLayout, SlicesPartTheRounds) {

@@ -8,7 +8,9 @@ namespace {
 /// A root and two children, whose messages the test delivers by hand.
 class SettleTreeTest : public testing::Test, Outbox {
  protected:
-  void send(BoxIndex /*to*/, ByteView message) override { sent_.emplace_back(message.begin(), message.end()); }
+  void send(BoxIndex /*to*/, ByteView message) override {
+    sent_.emplace_back(message.begin(), message.end());
+  }
 
   std::optional<Verdict> settle(BoxIndex box, Flags flags = 0) { return trees_[box].settle(flags, *this); }
   Bytes report(BoxIndex box, Flags flags = 0) {

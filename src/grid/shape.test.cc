@@ -13,8 +13,8 @@ TEST(GridShape, ReadsWhatItWrites) {
 }
 
 TEST(GridShape, RefusesAnythingElse) {
-  for (const char* text : {"", "3", "3x2", "3x2x", "3x2x1x1", "0x1x1", "-1x1x1", "3 x2x1", "9x8x8", "65536x65536x1",
-                           "99999999999x1x1"}) {
+  for (const char* text : {"", "3", "3x2", "3x2x", "3x2x1x1", "0x1x1", "-1x1x1", "3 x2x1", "9x8x8",
+                           "65536x65536x1", "99999999999x1x1"}) {
     EXPECT_THROW(parse_grid_shape(text), Error) << text;
   }
 }

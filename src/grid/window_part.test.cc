@@ -162,7 +162,7 @@ TEST_F(GridTest, ClustersOnACutSeamSpanTwentyUnits) {
   const Slab slab{24, 0, 24};
   const Box box({&*model_, &layout, slab}, 0);
   size_t widest = 0;
-  for (int i = 0; i < 1; i++) {
+  for (int i = 0; i < 4; i++) {
     const RoundLists defects = sample_shot(*noisy_, 24, random_).defects;
     check(layout, slab, defects);
 
