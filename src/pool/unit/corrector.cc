@@ -1,5 +1,7 @@
 #include "pool/unit/corrector.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/error.h"
 #include "decode/segment_steps.h"
 #include "rounds/codec.h"
@@ -65,13 +67,22 @@ std::optional<size_t> Corrector::add_segment(const KernelModel& model, Rule rule
   const RoundsView defects =
       RoundsView(input_).slice(input_is_whole_ ? first - job.input.front().first : 0, window.rounds());
   const RoundsView own = defects.slice(segment.begin - window.begin, segment.end - segment.begin);
-  if (fits_model(graph, window, defects) &&
-      kernel_.decode(model, rule, window, assume_likely_edges(graph, window, defects, assumed_),
-                     window_edges_) &&
+  if (fits_model(graph, window, defects) && decode_window(model, rule, window, defects) &&
       add_rounds(model, segment, segment.begin, own, window_edges_, carried)) {
     return own.all_items().size();
   }
   return std::nullopt;
+}
+
+bool Corrector::decode_window(const KernelModel& model, Rule rule, const Slab& window, RoundsView defects) {
+  try {
+    return kernel_.decode(model, rule, window, assume_likely_edges(model.model(), window, defects, assumed_),
+                          window_edges_);
+  } catch (const Error& error) {
+    // The window is past the kernel's limits, and would be on every unit.
+    spdlog::warn("a window fails: {}", error.what());
+    return false;
+  }
 }
 
 Outcome Corrector::run(const KernelModel& model, const Junction& junction) {

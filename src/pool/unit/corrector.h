@@ -31,6 +31,7 @@ class Corrector {
   /// carry out. If `carried` is unset, a junction goes to `open_` instead. False if the junction fails.
   bool add_rounds(const KernelModel& model, const Segment& segment, Round first, RoundsView defects,
                   std::span<const SlabEdge> window_edges, Carried& carried);
+  bool decode_window(const KernelModel& model, Rule rule, const Slab& window, RoundsView defects);
   bool add_junction(const KernelModel& model, Junction junction);
   /// Encodes and clears `corrections_`.
   Blob take_code();
