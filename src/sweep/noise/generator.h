@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/lanes/instruction_set.h"
 #include "rounds/batch.h"
 #include "sweep/noise/noise_table.h"
 
@@ -21,6 +22,8 @@ inline size_t observable_words(const Model& model) { return (model.observable_co
 /// rounds of a stream, in any order and again. The object holds only scratch space: one for each thread.
 class Generator {
  public:
+  explicit Generator(InstructionSet set = default_instruction_set());
+
   /// Replaces `sample` with the extent's rounds.
   void generate(const Device& device, const NoiseKey& key, const Extent& extent, Sample& sample);
 
@@ -39,13 +42,11 @@ class Generator {
   /// Moves the round's flipped detectors to `defects`, and goes on to the next round.
   void take_defects(uint32_t detectors, uint32_t target_span, RoundLists& defects);
 
+  uint32_t* (*list_flagged_)(const uint8_t*, uint32_t, uint32_t*);
   std::vector<DrawnRound> rounds_;
   std::vector<const uint8_t*> events_;  ///< The `NoiseTable::Flips` of all of `rounds_`.
-  /// A bit for each detector, from the current round's first, at `origin_`. The bits before it mean nothing.
-  std::vector<uint64_t> bits_;
-  size_t origin_ = 0;
-  std::vector<uint64_t> busy_words_;
-  std::vector<uint32_t> busy_starts_;
+  /// After the margin, a byte for each detector from the current round's first: 1 if it is flipped.
+  std::vector<uint8_t> flags_;
   std::vector<uint32_t> found_;
 };
 

@@ -100,6 +100,16 @@ TEST(Generator, RoundsAreTheSameHoweverTheyAreCutIntoBatches) {
   }
 }
 
+TEST(Generator, EveryInstructionSetDrawsTheSameNoise) {
+  const Device device(compile_noisy_model(surface_code_dem({.distance = 11, .p_bulk = 0.05}), "test"));
+  const Extent extent{{}, 300, 100};
+  for (const InstructionSet set : supported_instruction_sets()) {
+    Sample sample;
+    Generator(set).generate(device, NoiseKey("key"), extent, sample);
+    EXPECT_EQ(sample.defects, generate(device, extent).defects) << instruction_set_name(set);
+  }
+}
+
 TEST(Generator, OtherKeysAndOtherRoundsGetOtherNoise) {
   const Device device(compile_noisy_model(surface_code_dem(), "test"));
   const RoundLists first = generate(device, {{}, 100, 100}).defects;

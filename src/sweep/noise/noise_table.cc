@@ -30,7 +30,7 @@ uint32_t copy_mechanism(const RoundNoise& noise, uint32_t mechanism, RoundNoise&
 NoiseTable::Flips flips_of(const RoundNoise& noise, uint32_t mechanism, RoundNoise& listed) {
   const auto targets = targets_of(noise, mechanism);
   const auto fits = [](uint32_t target) { return target < NoiseTable::kListed - NoiseTable::kMargin; };
-  NoiseTable::Flips flips{0, 64, 128, 192};
+  NoiseTable::Flips flips{0, 1, 2, 3};
   if (noise.observables[mechanism] == 0 && targets.size() <= flips.size() &&
       std::ranges::all_of(targets, fits)) {
     for (size_t i = 0; i < targets.size(); ++i) flips[i] = NoiseTable::kMargin + targets[i];

@@ -14,10 +14,11 @@ namespace seamgrid {
 /// number is odd with probability exactly p, and an even number cancels. So a round is one Poisson count of
 /// events, each of which picks a mechanism by itself.
 struct NoiseTable {
-  /// The bits that a mechanism flips, as kMargin plus a target of `RoundNoise`. Unused places point into the
-  /// margin, each at a word of its own. If the first is kListed, the last two hold an index into `listed`.
+  /// The detectors that a mechanism flips, as kMargin plus a target of `RoundNoise`. Unused places point into
+  /// the margin, so that flipping needs no branch. If the first is kListed, the last two hold an index into
+  /// `listed`.
   using Flips = std::array<uint16_t, 4>;
-  static constexpr uint32_t kMargin = 256;
+  static constexpr uint32_t kMargin = 64;
   static constexpr uint16_t kListed = UINT16_MAX;
 
   /// Mechanisms of one probability: `count` of the `flips`, from `first`.

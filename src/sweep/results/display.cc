@@ -18,14 +18,15 @@ constexpr double kUnknown = INFINITY;
 constexpr const char* kClearLine = "\r\033[K";
 
 std::string cell(const Json& value) {
-  if (value.is_null() || value == "") return "-";
+  if (value.is_null()) return "-";
   // The dump escapes anything in a user's text that a terminal would obey.
   const std::string text = value.dump();
+  if (text == R"("")") return "-";
   return value.is_string() ? text.substr(1, text.size() - 2) : text;
 }
 
 std::string rate_cell(const Json& point) {
-  const std::string flag = point.at("flag");
+  std::string flag = point.at("flag");
   const double high = point.at("per_round_high");
   if (flag == "no errors") return fmt::format("< {:.2e}", high);
   if (!flag.empty()) return flag;

@@ -9,7 +9,7 @@
 namespace seamgrid {
 
 /// One row of a sweep's results: all shots of one user with one model, shot length and rule.
-struct SweepPoint {
+struct SweepPoint {  // NOLINT(bugprone-exception-escape): the destructor of a JSON value allocates.
   /// Covers the model, the rule and its version, the window and the metadata, and never the seed.
   std::string strong_id;
   std::string rule;

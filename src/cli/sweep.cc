@@ -1,0 +1,108 @@
+#include "sweep/sweep.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+
+#include "base/error.h"
+#include "cli/command.h"
+
+namespace seamgrid {
+namespace {
+
+constexpr const char* kExamples = R"(Examples:
+  seamgrid sweep examples/threshold.toml --out results
+      Runs on three local nodes of its own. Run it again to add more shots.
+  seamgrid sweep night.toml --check
+      Finds mistakes in the file and builds its models, without running it.
+  seamgrid sweep night.toml --out results --cluster cluster.toml --detach
+      Runs on your cluster, in the background.
+  seamgrid sweep night.toml --out trial --seconds 30 --scale 0.25
+      Tries a quarter of the load for half a minute.
+
+Ctrl-C stops the clock, waits for the corrections and writes the results.
+The exit status is 1 if any correction was wrong or missing. See docs/sweeps.md.)";
+
+std::atomic<int> stop_requests{0};
+
+/// The first request stops the clock, the second stops waiting, and the third ends the process.
+void on_stop_request(int number) {
+  if (++stop_requests >= 2) std::signal(number, SIG_DFL);
+}
+
+void take_over_signals() {
+  std::signal(SIGINT, on_stop_request);
+  std::signal(SIGTERM, on_stop_request);
+  std::signal(SIGHUP, SIG_IGN);
+  std::signal(SIGPIPE, SIG_IGN);
+}
+
+/// Goes on in a child that has no terminal.
+void detach(const Path& out) {
+  const Path log_path = out / "sweep.log";
+  const Fd log = open_file(log_path, O_WRONLY | O_CREAT | O_APPEND);
+  const Fd nothing = open_file("/dev/null", O_RDONLY);
+  const pid_t child = fork();
+  if (child < 0) throw_errno("can't detach");
+  if (child > 0) {
+    fmt::print("The sweep goes on as process {0}, and logs to {1}. `kill {0}` stops it cleanly.\n", child,
+               log_path.string());
+    std::fflush(stdout);
+    _exit(0);
+  }
+  setsid();
+  dup2(nothing.get(), STDIN_FILENO);
+  dup2(log.get(), STDOUT_FILENO);
+  dup2(log.get(), STDERR_FILENO);
+}
+
+struct Arguments {
+  SweepOptions sweep;
+  bool check = false;
+  bool detach = false;
+};
+
+int run(Arguments& arguments) {
+  SweepOptions& sweep = arguments.sweep;
+  if (arguments.check) {
+    check_sweep(sweep);
+    return 0;
+  }
+  if (sweep.out.empty()) throw Error("say where the results go with --out DIR, or only --check the workload");
+  sweep.on_ready = [&] {
+    take_over_signals();
+    if (arguments.detach) detach(sweep.out);
+  };
+  sweep.stop_requests = [] { return stop_requests.load(); };
+  return run_sweep(sweep) ? 0 : 1;
+}
+
+Command::Action configure(CLI::App& app) {
+  auto arguments = std::make_shared<Arguments>();
+  SweepOptions& sweep = arguments->sweep;
+  app.add_option("workload", sweep.workload, "A TOML file of streams")->required()->type_name("FILE");
+  app.add_option("--out", sweep.out, "Where the results go. Results that are there are extended")
+      ->type_name("DIR");
+  app.add_option("--cluster", sweep.cluster_file, "A cluster.toml. Default: three local nodes")
+      ->type_name("FILE");
+  app.add_option("--seconds", sweep.changes.seconds, "Replaces the workload's `seconds`");
+  app.add_option("--scale", sweep.changes.scale, "Multiplies every clock");
+  app.add_option("--seed", sweep.changes.seed, "Replaces the workload's `seed`");
+  app.add_flag("--check", arguments->check, "Only checks the workload and builds its models");
+  app.add_flag("--detach", arguments->detach, "Runs in the background, and logs to DIR/sweep.log");
+  app.add_option("--save_failures", sweep.failures.per_point,
+                 "Saves up to N shots with logical errors for each point")
+      ->type_name("N")
+      ->check(CLI::Range(0, 1000000).description(""));
+  app.add_option("--failures_format", sweep.failures.format, "Stim's format for those shots")
+      ->capture_default_str();
+  app.footer(kExamples);
+  return [arguments] { return run(*arguments); };
+}
+
+const Command kSweep("sweep", "Run a noise sweep, and report its logical error rates", configure);
+
+}  // namespace
+}  // namespace seamgrid

@@ -1,0 +1,1 @@
+#include "sweep/noise/list_flagged_lanes.h"

@@ -1,0 +1,73 @@
+"""Sweeps that are stopped, killed or left alone."""
+
+import json
+import os
+import re
+import signal
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, is_running, seamgrid, wait_until
+from sweeping import SMALL, Sweep
+
+
+def test_ctrl_c_ends_a_sweep_cleanly_and_a_hangup_does_not(tmp_path: Path) -> None:
+    sweep = Sweep(tmp_path, {**SMALL, "rate": 5000, "rounds_per_shot": [10, 0]}, seconds=1000)
+    with sweep.start(None) as process:
+        try:
+            wait_until(sweep.shots)
+            os.killpg(process.pid, signal.SIGHUP)
+            before = sweep.shots()
+            wait_until(lambda: sweep.shots() > before)
+        finally:
+            os.killpg(process.pid, signal.SIGINT)
+    assert process.returncode == 0
+    assert sweep.report()["interrupted"]
+    shots = {stat.json_metadata["rounds"]: stat.shots for stat in sweep.stats()}
+    assert shots == {10: sweep.report()["by_stream"][0]["delivered"] // 10, 0: 1}
+
+
+@pytest.mark.parametrize("own_nodes", [False, True], ids=["on a cluster", "on its own nodes"])
+def test_a_killed_sweep_resumes_and_counts_no_shot_twice(
+    tmp_path: Path, request: pytest.FixtureRequest, own_nodes: bool
+) -> None:
+    cluster: Cluster | None = None if own_nodes else request.getfixturevalue("cluster")
+    sweep = Sweep(tmp_path, {**SMALL, "count": 4, "rate": 1000, "max_shots": 100000}, seed=1)
+    for _ in range(2):
+        before = sweep.shots()
+        with sweep.start(cluster) as process:
+            try:
+                wait_until(lambda before=before: sweep.shots() > before + 500)
+            finally:
+                process.kill()
+    saved = sweep.shots()
+    acknowledged = cluster.status()["acknowledged"] if cluster else None
+
+    report = sweep.run(cluster, "--scale", 100)
+    assert sweep.shots() == 100000
+    counted_before = 100000 - report["delivered"] // 10
+    assert counted_before >= saved
+    assert report["run"] == 3
+    assert json.loads((sweep.out / "tallies.json").read_text())["open_streams"] == []
+    if cluster:
+        assert counted_before <= acknowledged // 10 + 400, (
+            "only a second's shots may be missing from the status"
+        )
+        assert "sweep-" not in cluster.run("streams", "list").stdout
+    else:
+        assert counted_before == saved
+
+
+def test_a_detached_sweep_holds_its_directory_until_it_is_stopped(tmp_path: Path, cluster: Cluster) -> None:
+    sweep = Sweep(tmp_path, {**SMALL, "rate": 1000}, seconds=300)
+    command = ("sweep", sweep.workload, "--out", sweep.out, "--cluster", cluster.file)
+    pid = int(re.findall(r"process (\d+)", seamgrid(*command, "--detach").stdout)[0])
+    try:
+        wait_until(sweep.shots)
+        assert "another sweep" in seamgrid(*command, check=False).stderr
+    finally:
+        os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not is_running(pid))
+    assert sweep.report()["interrupted"]
+    assert "0 wrong, 0 missing" in (sweep.out / "sweep.log").read_text()
