@@ -53,13 +53,11 @@ Command::Action configure(CLI::App& app) {
     Json json = status_json(cluster, status);
     for (Json& node : json["nodes"]) add_local_facts(options->cluster_file, node);
     if (options->json) {
-      fmt::print("{}\n", json_text(json));
+      fmt::print("{}", json_text(json));
     } else {
       print_text(json);
     }
-    if (std::ranges::none_of(status.nodes, [](const auto& node) { return node.second.reply.has_value(); })) {
-      throw Error("no node answers: {}", status.nodes.begin()->second.failure);
-    }
+    status.check_any_answers();
     return 0;
   };
 }

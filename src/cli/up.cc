@@ -21,6 +21,8 @@ Command::Action configure(CLI::App& app) {
   app.add_option("--replicas", options->cluster.replicas,
                  "Copies of each stream (default: one on every node)")
       ->check(CLI::IsMember({3, 5}));
+  app.add_flag("--tls", options->cluster.tls,
+               "Give a new cluster credentials, so that users must authenticate");
   app.footer(
       "Examples:\n"
       "  seamgrid up --nodes 3 --dir cluster    Start three nodes\n"

@@ -8,9 +8,6 @@
 namespace seamgrid {
 namespace {
 
-/// With fewer copies, no machine could fail.
-constexpr size_t kLeastReplicas = 3;
-
 /// The members that take streams, best first: for decoding `stream`, and then for holding further copies of
 /// it.
 std::vector<NodeId> rank_members(const StreamRecord& stream, const PlanContext& context,
@@ -101,8 +98,10 @@ struct ChangePlanner {
     edit.put(revoked);
   }
 
-  void operator()(const DeleteStream& change) const {
-    if (const StreamRecord* stream = catalog.stream(change.id)) edit.erase(*stream, change.acknowledged);
+  void operator()(const DeleteStreams& change) const {
+    for (const auto& [id, rounds] : change.acknowledged) {
+      if (const StreamRecord* stream = catalog.stream(id)) edit.erase(*stream, rounds);
+    }
   }
 
   void operator()(const RegisterNode& change) const {

@@ -13,7 +13,6 @@ namespace seamgrid {
 namespace {
 
 constexpr int kMebibyteShift = 20;
-constexpr int64_t kMaxNodeId = 9999;
 
 constexpr std::array<std::pair<std::string_view, uint16_t Member::*>, 4> kOtherPorts{{
     {"control_port", &Member::control_port},
@@ -56,6 +55,7 @@ Member read_member(const TomlValue& value, const ClusterFile& cluster) {
   Member member;
   try {
     member = member_at(id, parse_address(address_text));
+    check_host(member.host);
   } catch (const Error& error) {
     address.fail(fmt::format("is wrong: {}", error.what()));
   }
@@ -160,6 +160,17 @@ Member member_at(NodeId id, const Address& address) {
   uint16_t next = address.port;
   for (const auto& [key, port] : kOtherPorts) member.*port = ++next;
   return member;
+}
+
+void check_host(const std::string& host) {
+  std::error_code not_numeric;
+  const asio::ip::address address = asio::ip::make_address(host, not_numeric);
+  const auto in_names = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '.' || c == '-' || c == '_';
+  };
+  if (not_numeric ? host.empty() || !std::ranges::all_of(host, in_names) : address.is_unspecified()) {
+    throw Error("\"{}\" is not one machine's name or numeric address", host);
+  }
 }
 
 bool is_loopback(const std::string& host) {

@@ -13,6 +13,9 @@ namespace seamgrid {
 using NodeId = uint32_t;
 
 constexpr int64_t kClusterFileVersion = 1;
+constexpr NodeId kMaxNodeId = 999;
+/// With fewer copies, no machine could fail.
+constexpr size_t kLeastReplicas = 3;
 
 /// One machine of the cluster, and its ports.
 struct Member {
@@ -83,6 +86,8 @@ void write_cluster_file(const Path& path, const ClusterFile& cluster);
 
 /// A member whose other ports follow the one in `address`.
 Member member_at(NodeId id, const Address& address);
+/// Throws `Error` unless `host` can be one machine's name or numeric address.
+void check_host(const std::string& host);
 bool is_loopback(const std::string& host);
 
 }  // namespace seamgrid

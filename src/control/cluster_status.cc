@@ -32,6 +32,11 @@ std::string_view state_name(NodeState state) {
   return kNames.at(static_cast<size_t>(state));
 }
 
+void ClusterStatus::check_any_answers() const {
+  if (std::ranges::any_of(nodes, [](const auto& node) { return node.second.reply.has_value(); })) return;
+  throw Error("no node gave its status; the first failure was: {}", nodes.begin()->second.failure);
+}
+
 NodeState ClusterStatus::state(NodeId id) const {
   const std::optional<NodeStatus>& node = nodes.at(id).reply;
   if (!node) return NodeState::kUnreachable;

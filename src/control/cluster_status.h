@@ -19,8 +19,6 @@ std::string_view state_name(NodeState state);
 struct StreamStatus {
   StreamRecord record;
   StreamReport report;
-
-  uint64_t backlog() const { return report.acknowledged - std::min(report.delivered, report.acknowledged); }
 };
 
 /// What the nodes said at one moment.
@@ -29,6 +27,8 @@ struct ClusterStatus {
   Catalog catalog;
   std::map<NodeId, Answer<NodeStatus>> nodes;  ///< One for each member.
 
+  /// Throws `Error` unless some node answered.
+  void check_any_answers() const;
   NodeState state(NodeId id) const;
   /// It answers, and is a full replica of every stream that it should hold.
   bool healthy(NodeId id) const;

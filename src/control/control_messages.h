@@ -36,10 +36,9 @@ struct RevokeUser {
   std::string name;
   SG_FIELDS(name)
 };
-struct DeleteStream {
-  StreamId id = 0;
-  uint64_t acknowledged = 0;
-  SG_FIELDS(id, acknowledged)
+struct DeleteStreams {
+  std::map<StreamId, uint64_t> acknowledged;  ///< The streams, each with its count of rounds.
+  SG_FIELDS(acknowledged)
 };
 /// Makes a machine a member that holds no streams yet.
 struct RegisterNode {
@@ -66,7 +65,7 @@ struct NoChange {
 };
 
 /// Each can be repeated without harm. It is answered with the catalog that results.
-using CatalogChange = std::variant<NoChange, AddUser, LimitUser, RevokeUser, DeleteStream, RegisterNode,
+using CatalogChange = std::variant<NoChange, AddUser, LimitUser, RevokeUser, DeleteStreams, RegisterNode,
                                    AdmitNode, DrainNode, RemoveNode>;
 
 struct ControlRequest {
@@ -85,7 +84,8 @@ struct NodeStatus {
   bool settled = false;
   NodeReport report;
   Catalog catalog;
-  SG_FIELDS(version, pid, data_dir, etcd, settled, report, catalog)
+  uint32_t seats = 0;  ///< How many etcd has, as far as this node knows.
+  SG_FIELDS(version, pid, data_dir, etcd, settled, report, catalog, seats)
 };
 
 }  // namespace seamgrid

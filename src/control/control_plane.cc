@@ -11,6 +11,7 @@
 #include "control/control_service.h"
 #include "control/data_directory.h"
 #include "control/etcd/keeper.h"
+#include "control/monitor/page_server.h"
 
 namespace seamgrid {
 namespace {
@@ -62,7 +63,8 @@ class ControlPlane::State {
                  {.identify = [this](const std::string& name) { return identify(name); },
                   .standing = [this] { return keeper_.view().standing; },
                   .status = [this] { return status(); },
-                  .change = [this](const CatalogChange& wanted) { return change(wanted); }}) {}
+                  .change = [this](const CatalogChange& wanted) { return change(wanted); }}),
+        page_(cluster_, self, [this] { return status(); }) {}
 
   const Catalog& catalog() const { return catalog_; }
   double etcd_cpu_seconds() const { return keeper_.cpu_seconds(); }
@@ -132,7 +134,8 @@ class ControlPlane::State {
             .etcd = view.standing,
             .settled = view.settled && store_.following() && catalog.revision != 0,
             .report = std::move(report),
-            .catalog = std::move(catalog)};
+            .catalog = std::move(catalog),
+            .seats = view.seats};
   }
 
   Catalog change(const CatalogChange& wanted) {
@@ -161,6 +164,7 @@ class ControlPlane::State {
   EtcdKeeper keeper_;
   CatalogStore store_;
   ControlService service_;
+  PageServer page_;
 };
 
 ControlPlane::ControlPlane(asio::io_context& io, const ClusterFile& cluster, NodeId self,
@@ -180,7 +184,7 @@ void ControlPlane::find_stream(const std::string& user, const std::string& name,
 }
 
 void ControlPlane::delete_stream(StreamId id, Done done, uint64_t acknowledged) {
-  state_->submit(state_->plan(DeleteStream{id, acknowledged}), std::nullopt, std::move(done));
+  state_->submit(state_->plan(DeleteStreams{{{id, acknowledged}}}), std::nullopt, std::move(done));
 }
 
 void ControlPlane::finish_move(StreamId id, uint64_t placement) {

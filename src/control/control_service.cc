@@ -51,12 +51,13 @@ Bytes ControlService::answer(const httplib::Request& http) const {
   return pack(status);
 }
 
-Catalog ControlService::change(const Caller& caller, const CatalogChange& change) const {
+Catalog ControlService::change(const Caller& caller, CatalogChange change) const {
   if (caller.role == Caller::Role::kUser && !std::holds_alternative<NoChange>(change)) {
-    const auto* deletion = std::get_if<DeleteStream>(&change);
+    auto* const deletion = std::get_if<DeleteStreams>(&change);
     if (deletion == nullptr) throw Error("only the administrator may change users or machines");
-    Catalog own = this->change(caller, NoChange{});
-    if (!own.streams.contains(deletion->id)) return own;
+    const Catalog own = this->change(caller, NoChange{});
+    std::erase_if(deletion->acknowledged,
+                  [&](const auto& stream) { return !own.streams.contains(stream.first); });
   }
   Catalog catalog = backend_.change(change);
   hide_others(caller, catalog);

@@ -20,7 +20,7 @@ class ControlService {
 
  private:
   Bytes answer(const httplib::Request& http) const;
-  Catalog change(const Caller& caller, const CatalogChange& change) const;
+  Catalog change(const Caller& caller, CatalogChange change) const;
 
   const std::string cluster_;
   const Backend backend_;

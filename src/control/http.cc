@@ -38,7 +38,7 @@ HttpReply HttpClient::post(const std::string& path, const std::string& body, con
 HttpServer::HttpServer(const Address& address, const TlsIdentity& tls,
                        const std::function<void(httplib::Server&)>& add_routes) {
   constexpr size_t kThreads = 8;
-  constexpr size_t kMaxRequestBytes = 1 << 16;
+  constexpr size_t kMaxRequestBytes = 1 << 20;
   if (tls.enabled()) {
     server_ = std::make_unique<httplib::SSLServer>([&](SSL_CTX& context) {
       tls.configure(context);

@@ -10,6 +10,7 @@
 #include "base/parallel.h"
 #include "base/process.h"
 #include "base/random_name.h"
+#include "control/certificates.h"
 #include "control/cluster_status.h"
 #include "control/etcd/process.h"
 #include "control/free_ports.h"
@@ -73,9 +74,10 @@ ClusterFile LocalCluster::read_or_create(const LocalClusterOptions& options) con
     const uint32_t nodes = options.nodes != 0 ? options.nodes : kDefaultNodes;
     if (options.replicas > nodes)
       throw Error("{} replicas need at least as many nodes, not {}", options.replicas, nodes);
-    write_cluster_file(
-        cluster_file(),
-        {.name = "local-" + random_name(), .nodes = free_local_members(nodes), .replicas = options.replicas});
+    write_cluster_file(cluster_file(), {.name = "local-" + random_name(),
+                                        .nodes = free_local_members(nodes),
+                                        .replicas = options.replicas,
+                                        .credentials = options.tls ? directory_ / "credentials" : Path()});
   }
   ClusterFile cluster = read_cluster_file(cluster_file());
   if (options.nodes != 0 && options.nodes != cluster.nodes.size()) {
@@ -92,6 +94,7 @@ ClusterFile LocalCluster::read_or_create(const LocalClusterOptions& options) con
                   member.id, member.host);
     }
   }
+  if (options.tls) make_credentials(cluster);
   return cluster;
 }
 

@@ -11,6 +11,8 @@ struct LocalClusterOptions {
   uint32_t units = 0;
   /// For a new cluster. 0 means one on every node.
   uint32_t replicas = 0;
+  /// A new cluster gets credentials, as one on several machines must.
+  bool tls = false;
   /// The `seamgrid` program.
   Path program = "/proc/self/exe";
   /// Otherwise the nodes die with the thread that called `up`, however it ends.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,25 @@ struct StreamReport {
   double lag_ms = 0;
   bool closed = false;
   SG_FIELDS(id, acknowledged, delivered, confirmed, unread_bytes, refusals, lag_ms, closed)
+
+  uint64_t backlog() const { return acknowledged - std::min(delivered, acknowledged); }
+};
+
+/// Several streams together.
+struct StreamTotals {
+  uint64_t streams = 0;
+  uint64_t backlog = 0;
+  uint64_t unread_bytes = 0;
+  uint64_t refusals = 0;
+  double lag_ms = 0;  ///< The worst.
+
+  void add(const StreamReport& stream) {
+    ++streams;
+    backlog += stream.backlog();
+    unread_bytes += stream.unread_bytes;
+    refusals += stream.refusals;
+    lag_ms = std::max(lag_ms, stream.lag_ms);
+  }
 };
 
 /// What a node says of itself, for `status`, the status page and the metrics. Counts are since it started.

@@ -38,7 +38,7 @@ Json stream_json(const StreamStatus& stream) {
           {"closed", stream.report.closed},
           {"acknowledged", stream.report.acknowledged},
           {"confirmed", stream.report.confirmed},
-          {"backlog", stream.backlog()},
+          {"backlog", stream.report.backlog()},
           {"unread_bytes", stream.report.unread_bytes},
           {"lag_ms", stream.report.lag_ms},
           {"refusals", stream.report.refusals}};
@@ -46,20 +46,9 @@ Json stream_json(const StreamStatus& stream) {
 
 Json users_json(const ClusterFile& cluster, const Catalog& catalog,
                 const std::vector<StreamStatus>& streams) {
-  struct Totals {
-    uint64_t streams = 0, backlog = 0, unread_bytes = 0, refusals = 0;
-    double lag_ms = 0;
-  };
-  std::map<std::string, Totals> users;
+  std::map<std::string, StreamTotals> users;
   for (const auto& [name, user] : catalog.users) users[name];
-  for (const StreamStatus& stream : streams) {
-    Totals& totals = users[stream.record.user];
-    ++totals.streams;
-    totals.backlog += stream.backlog();
-    totals.unread_bytes += stream.report.unread_bytes;
-    totals.refusals += stream.report.refusals;
-    totals.lag_ms = std::max(totals.lag_ms, stream.report.lag_ms);
-  }
+  for (const StreamStatus& stream : streams) users[stream.record.user].add(stream.report);
   Json result = Json::array();
   for (const auto& [name, totals] : users) {
     const UserLimits limits = catalog.limits_of(name, cluster.limits.user);

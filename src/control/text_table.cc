@@ -39,7 +39,7 @@ std::string text_table(const nlohmann::ordered_json& rows, const std::vector<std
 }
 
 std::string json_text(const nlohmann::ordered_json& value) {
-  return value.dump(2, ' ', /*ensure_ascii=*/false, nlohmann::ordered_json::error_handler_t::replace);
+  return value.dump(2, ' ', /*ensure_ascii=*/false, nlohmann::ordered_json::error_handler_t::replace) + "\n";
 }
 
 }  // namespace seamgrid

@@ -71,7 +71,8 @@ Duration EtcdKeeper::step() {
   }
   const Standing own = seen_.answers[self_.id] = own_standing();
   const SeatAction action = rules_.decide(seen_);
-  view_.set({own, seen_.now, action.kind == Kind::kNone && founded_, endpoint_, silent});
+  view_.set({own, seen_.now, action.kind == Kind::kNone && founded_, endpoint_, silent,
+             uint32_t(seen_.seats ? seen_.seats->size() : 0)});
   try {
     act(action);
     last_action_ = action;

@@ -17,6 +17,7 @@ class EtcdKeeper {
     /// A node whose etcd is serving: this one if it can be.
     std::optional<Member> endpoint;
     std::set<NodeId> silent;
+    uint32_t seats = 0;
   };
   /// Gives the node's copy of the catalog. It is called on any thread.
   using LocalCatalog = std::function<std::shared_ptr<const Catalog>()>;

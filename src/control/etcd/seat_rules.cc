@@ -29,6 +29,12 @@ bool can_spare(const Observation& seen, const Seat& leaving) {
   return serving >= majority_of(voters(seen) - 1);
 }
 
+size_t joiners_ahead(const Observation& seen, NodeId self) {
+  return std::ranges::count_if(seen.answers | std::views::keys, [&](NodeId other) {
+    return other < self && std::ranges::count(*seen.seats, std::optional(other), &Seat::node) == 0;
+  });
+}
+
 bool can_vote(const Standing& standing) {
   return standing.running || (standing.has_data && !standing.data_damaged);
 }
@@ -117,7 +123,9 @@ SeatAction SeatRules::without_seat(const Observation& seen) const {
     const bool stuck = idle_for(seen, seat) >= (answers(seen, seat) ? kLearnerLimit : kStuckAfter);
     return stuck ? SeatAction{Kind::kRemove, seat.id} : SeatAction{Kind::kWait};
   }
-  if (voters(seen) < wanted_voters(seen)) return {Kind::kJoin};
+  if (vacant_since_)
+    return {seen.now - *vacant_since_ >= kJoinStagger * joiners_ahead(seen, self_) ? Kind::kJoin
+                                                                                   : Kind::kWait};
   for (const Seat& seat : *seen.seats) {
     if (idle_for(seen, seat) >= kAbandonedAfter && can_spare(seen, seat)) return {Kind::kRemove, seat.id};
   }
@@ -130,6 +138,8 @@ void SeatRules::track_seats(const Observation& seen) {
     if (!serves(seen, seat)) idle_since[seat.id] = seen.now - idle_for(seen, seat);
   }
   idle_since_ = std::move(idle_since);
+  const bool vacant = seen.seats && voters(seen) == seen.seats->size() && voters(seen) < wanted_voters(seen);
+  vacant_since_ = vacant ? std::optional(vacant_since_.value_or(seen.now)) : std::nullopt;
 }
 
 Duration SeatRules::idle_for(const Observation& seen, const Seat& seat) const {

@@ -81,6 +81,8 @@ class SeatRules {
   static constexpr Duration kLearnerLimit = std::chrono::seconds(60);
   /// How long a voter may be away before a spare node takes its seat.
   static constexpr Duration kAbandonedAfter = std::chrono::seconds(20);
+  /// Nodes take turns at a vacancy, since etcd leaves the second of two changes at once unanswered.
+  static constexpr Duration kJoinStagger = std::chrono::milliseconds(300);
 
   explicit SeatRules(NodeId self) : self_(self) {}
 
@@ -99,6 +101,8 @@ class SeatRules {
   std::optional<Time> all_lost_since_;
   /// For each seat that isn't serving, since when it hasn't, while there was a quorum throughout.
   std::map<uint64_t, Time> idle_since_;
+  /// Since when a voter has been wanted, and no learner on the way.
+  std::optional<Time> vacant_since_;
 };
 
 }  // namespace seamgrid

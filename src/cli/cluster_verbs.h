@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "cli/command.h"
+#include "control/administration.h"
+
+namespace seamgrid {
+
+/// The verbs of a command such as `user`, each of which works on a running cluster.
+class ClusterVerbs {
+ public:
+  using Run = std::function<void(Administration&)>;
+
+  explicit ClusterVerbs(CLI::App& command) : command_(command) { command.require_subcommand(1); }
+
+  /// Returns the verb, for adding its other options.
+  CLI::App& add(const char* name, const char* summary, Run run) {
+    CLI::App* const verb = command_.add_subcommand(name, summary);
+    verb->add_option("--cluster", *cluster_file_, "The cluster file")->required();
+    verbs_[verb] = std::move(run);
+    return *verb;
+  }
+
+  Command::Action action() const {
+    return [*this] {
+      Administration administration(*cluster_file_);
+      verbs_.at(command_.get_subcommands().front())(administration);
+      return 0;
+    };
+  }
+
+ private:
+  CLI::App& command_;
+  std::shared_ptr<std::string> cluster_file_ = std::make_shared<std::string>();
+  std::map<const CLI::App*, Run> verbs_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,71 @@
+#include "cli/cluster_verbs.h"
+#include "control/status_json.h"
+#include "control/text_table.h"
+
+namespace seamgrid {
+namespace {
+
+struct Options {
+  std::string user;
+  std::string name;
+  bool all = false;
+  bool json = false;
+};
+
+void list(const Options& options, const Administration& cluster) {
+  ClusterStatus status = cluster.current_status();
+  std::erase_if(status.catalog.streams, [&](const auto& stream) {
+    return !options.user.empty() && stream.second.user != options.user;
+  });
+  const auto streams = status_json(cluster.cluster(), status)["streams"];
+  fmt::print("{}", options.json ? json_text(streams)
+                                : text_table(streams, {"user", "name", "replicas", "closed", "acknowledged",
+                                                       "backlog", "unread_bytes"}));
+}
+
+void erase(const Options& options, const Administration& cluster) {
+  if (options.name.empty() && !options.all) throw Error("give a stream's name, or --user and --all");
+  std::vector<StreamStatus> chosen = cluster.current_status().streams();
+  std::erase_if(chosen, [&](const StreamStatus& stream) {
+    return (!options.user.empty() && stream.record.user != options.user) ||
+           (!options.all && stream.record.name != options.name);
+  });
+  if (!options.all && chosen.empty()) throw Error("there is no such stream; see `seamgrid stream list`");
+  if (!options.all && chosen.size() > 1) {
+    throw Error("{} users have a stream named {}; say whose with --user", chosen.size(), options.name);
+  }
+  DeleteStreams deletion;
+  for (const StreamStatus& stream : chosen)
+    deletion.acknowledged[stream.record.id] = stream.report.acknowledged;
+  cluster.change(deletion);
+  fmt::print("Streams deleted: {}\n", chosen.size());
+}
+
+Command::Action configure(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.footer(
+      "Examples:\n"
+      "  seamgrid stream list --user ada --cluster cluster.toml\n"
+      "  seamgrid stream delete night-3 --user ada --cluster cluster.toml\n"
+      "  seamgrid stream delete --all --user ada --cluster cluster.toml");
+  ClusterVerbs verbs(app);
+  CLI::App& listing =
+      verbs.add("list", "List streams", [=](const Administration& cluster) { list(*options, cluster); });
+  listing.add_option("--user", options->user, "Only this user's");
+  listing.add_flag("--json", options->json, "Print JSON");
+
+  CLI::App& deleting = verbs.add("delete", "Discard a stream, unread rounds included",
+                                 [=](const Administration& cluster) { erase(*options, cluster); });
+  CLI::Option* const name = deleting.add_option("name", options->name, "The stream's name");
+  CLI::Option* const user =
+      deleting.add_option("--user", options->user, "Whose it is")->check([](const std::string& given) {
+        return given.empty() ? "is empty" : "";
+      });
+  deleting.add_flag("--all", options->all, "Every stream of that user")->needs(user)->excludes(name);
+  return verbs.action();
+}
+
+const Command kStream("stream", "List and delete streams", configure);
+
+}  // namespace
+}  // namespace seamgrid

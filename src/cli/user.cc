@@ -1,0 +1,92 @@
+#include "base/random_name.h"
+#include "cli/cluster_verbs.h"
+#include "control/certificates.h"
+#include "control/status_json.h"
+#include "control/text_table.h"
+
+namespace seamgrid {
+namespace {
+
+struct Options {
+  std::string name;
+  std::string out;
+  bool renew = false;
+  bool json = false;
+  std::optional<uint32_t> streams;
+  std::optional<uint32_t> undecoded_mib;
+  std::optional<uint32_t> unread_mib;
+};
+
+void add(const Options& options, const Administration& cluster) {
+  const User user{.name = options.name, .key_id = random_name()};
+  const std::string certificate = issue_user_certificate(cluster.cluster(), user);
+  const Catalog catalog = cluster.change(NoChange{});
+  if (const auto found = catalog.users.find(user.name); found != catalog.users.end() &&
+                                                        !found->second.key_id.empty() &&
+                                                        !found->second.revoked && !options.renew) {
+    throw Error("{} already has a certificate; --renew replaces it", user.name);
+  }
+  std::filesystem::create_directories(options.out);
+  if (!std::filesystem::is_empty(options.out))
+    throw Error("{} isn't empty; choose a new directory", options.out);
+  const Path file = write_user_bundle(cluster.cluster(), certificate, options.out);
+  cluster.change(AddUser{user.name, user.key_id});
+  fmt::print("Give {} to {}, who then passes --cluster {}\n", options.out, user.name, file.string());
+}
+
+void limit(const Options& options, const Administration& cluster) {
+  const auto bytes = [](std::optional<uint32_t> mib) {
+    return mib ? std::optional(uint64_t{*mib} << 20) : std::nullopt;
+  };
+  const UserLimits limits = cluster
+                                .change(LimitUser{options.name, bytes(options.undecoded_mib),
+                                                  bytes(options.unread_mib), options.streams})
+                                .limits_of(options.name, cluster.cluster().limits.user);
+  fmt::print("{} may have {} streams, and on each node {} MiB undecoded and {} MiB unread.\n", options.name,
+             limits.streams, limits.bounds.undecoded_bytes >> 20, limits.bounds.unread_bytes >> 20);
+}
+
+void revoke(const Options& options, const Administration& cluster) {
+  cluster.change(RevokeUser{options.name});
+  fmt::print("Revoked {}. Their streams are kept.\n", options.name);
+}
+
+void list(const Options& options, const Administration& cluster) {
+  const auto users = status_json(cluster.cluster(), cluster.current_status())["users"];
+  fmt::print("{}", options.json
+                       ? json_text(users)
+                       : text_table(users, {"name", "revoked", "streams", "max_streams", "unread_bytes",
+                                            "max_unread_bytes", "max_undecoded_bytes"}));
+}
+
+Command::Action configure(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.footer(
+      "Examples:\n"
+      "  seamgrid user add ada --out ada --cluster cluster.toml\n"
+      "  seamgrid user limit ada --streams 50 --unread_mib 512 --cluster cluster.toml\n"
+      "  seamgrid user revoke ada --cluster cluster.toml");
+  ClusterVerbs verbs(app);
+  const auto verb = [&](const char* name, const char* summary, auto run) {
+    return &verbs.add(name, summary, [=](const Administration& cluster) { run(*options, cluster); });
+  };
+  CLI::App* const adding = verb("add", "Issue a user's certificate", add);
+  CLI::App* const limiting = verb("limit", "Set a user's limits; 0 restores the cluster file's", limit);
+  CLI::App* const revoking = verb("revoke", "Shut a user out, at once", revoke);
+  for (CLI::App* const named : {adding, limiting, revoking}) {
+    named->add_option("name", options->name, "The user's name")->required();
+  }
+  adding->add_option("--out", options->out, "A new directory for the user's cluster file and certificate")
+      ->required();
+  adding->add_flag("--renew", options->renew, "Replace the user's certificate, which stops working");
+  limiting->add_option("--streams", options->streams, "Most streams");
+  limiting->add_option("--undecoded_mib", options->undecoded_mib, "Most undecoded rounds on a node");
+  limiting->add_option("--unread_mib", options->unread_mib, "Most unread rounds on a node");
+  verb("list", "List users and their limits", list)->add_flag("--json", options->json, "Print JSON");
+  return verbs.action();
+}
+
+const Command kUser("user", "Add, limit, revoke and list users", configure);
+
+}  // namespace
+}  // namespace seamgrid

@@ -1,0 +1,96 @@
+#include "control/administration.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "control/certificates.h"
+
+namespace seamgrid {
+
+using namespace std::chrono_literals;
+
+Administration::Administration(const Path& cluster_file)
+    : path_(cluster_file),
+      cluster_(read_cluster_file(cluster_file)),
+      client_(cluster_, client_identity(cluster_)) {}
+
+ClusterStatus Administration::status() const {
+  ClusterStatus status = gather_status(cluster_, client_, 2s);
+  status.check_any_answers();
+  return status;
+}
+
+ClusterStatus Administration::current_status() const {
+  change(NoChange{});  // The node that answers this has caught up, and the newest catalog is the one shown.
+  return status();
+}
+
+void Administration::add_machine(const Member& member, std::optional<NodeId> replaces) {
+  check_host(member.host);
+  if (member.page_port < member.port) throw Error("a node needs its port and the next four, all below 65536");
+  if (cluster_.credentials.empty() && !is_loopback(member.host)) {
+    throw Error("{} is off loopback, which needs TLS, and this cluster has no credentials", member.host);
+  }
+  if (replaces == member.id) throw Error("a replacement needs an id of its own");
+  if (replaces && !change(NoChange{}).members.contains(*replaces))
+    throw Error("the cluster has no node {}", *replaces);
+
+  record_members(change(RegisterNode{member}));
+  if (!cluster_.credentials.empty()) make_credentials(cluster_);
+  spdlog::info("node {} is in {}; start it with that file", member.id, path_.string());
+  wait_for(fmt::format("node {} to start and catch up", member.id), [&] {
+    const ClusterStatus now = status();
+    return now.nodes.contains(member.id) && now.healthy(member.id);
+  });
+  move_streams(AdmitNode{member.id, replaces});
+  if (replaces) remove_machine(*replaces);
+}
+
+void Administration::drain_machine(NodeId id) const {
+  const ClusterStatus now = status();
+  if (const std::string reason = now.why_needed(id); !reason.empty() && now.nodes.size() > kLeastReplicas) {
+    throw Error("node {} can't be spared now: {}", id, reason);
+  }
+  move_streams(DrainNode{id});
+}
+
+void Administration::remove_machine(NodeId id) {
+  const bool listed = cluster_.members().contains(id);
+  if (!listed || change(NoChange{}).members.contains(id)) drain_machine(id);
+  record_members(change(RemoveNode{id}));
+  // Until its seat in etcd is given up, the machine may still be needed for a quorum.
+  wait_for(fmt::format("node {} to leave etcd", id), [&] {
+    const ClusterStatus now = status();
+    return !now.nodes.contains(id) &&
+           std::ranges::none_of(now.nodes | std::views::values, [&](const auto& node) {
+             return node.reply && node.reply->seats > std::min(now.nodes.size(), kMaxVoters);
+           });
+  });
+}
+
+void Administration::wait_for(std::string_view what, const std::function<bool()>& done) const {
+  spdlog::info("waiting for {}", what);
+  for (const Time deadline = Clock::now() + patience; !done(); std::this_thread::sleep_for(200ms)) {
+    if (Clock::now() > deadline) {
+      throw Error("waited {} s for {}; run the same command again to carry on", to_seconds(patience), what);
+    }
+  }
+}
+
+void Administration::move_streams(const CatalogChange& cause) const {
+  wait_for("the streams to move", [&] {
+    const Catalog catalog = change(cause);
+    return std::ranges::all_of(catalog.streams | std::views::values,
+                               [](const StreamRecord& stream) { return stream.moving_to.empty(); });
+  });
+}
+
+void Administration::record_members(const Catalog& catalog) {
+  cluster_.nodes.clear();
+  for (const auto& [id, member] : catalog.members) cluster_.nodes.push_back(member);
+  write_cluster_file(path_, cluster_);
+}
+
+}  // namespace seamgrid

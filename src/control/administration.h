@@ -1,0 +1,42 @@
+#pragma once
+
+#include "control/cluster_status.h"
+
+namespace seamgrid {
+
+/// An operator's or a user's hold on a running cluster.
+class Administration {
+ public:
+  explicit Administration(const Path& cluster_file);
+
+  const ClusterFile& cluster() const { return cluster_; }
+  /// Throws `Error` if no node answers.
+  ClusterStatus status() const;
+  /// With the catalog as it is now, and not as the nodes last saw it. It needs a quorum.
+  ClusterStatus current_status() const;
+  Catalog change(const CatalogChange& change) const { return client_.change(cluster_.members(), change); }
+
+  // These take several steps, which they log. Each can be interrupted and run again.
+
+  /// Registers a machine, waits for it to be started, and copies streams to it. It takes the place of
+  /// `replaces`, which is then removed.
+  void add_machine(const Member& member, std::optional<NodeId> replaces);
+  /// Returns once no stream is left on it.
+  void drain_machine(NodeId id) const;
+  /// Drains it first.
+  void remove_machine(NodeId id);
+
+  /// How long each step of those may take.
+  Duration patience = std::chrono::minutes(30);
+
+ private:
+  void wait_for(std::string_view what, const std::function<bool()>& done) const;
+  void move_streams(const CatalogChange& cause) const;
+  void record_members(const Catalog& catalog);
+
+  Path path_;
+  ClusterFile cluster_;
+  ControlClient client_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,144 @@
+#include "control/catalog_plans.h"
+
+#include <gmock/gmock.h>
+
+#include "control/record.h"
+
+namespace seamgrid {
+namespace {
+
+using testing::AllOf;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Not;
+using testing::SizeIs;
+using testing::ThrowsMessage;
+
+/// Applies plans to a catalog in memory, as etcd and the store would.
+class Plans : public testing::Test {
+ protected:
+  void found(NodeId nodes, uint32_t replicas) {
+    cluster_.replicas = replicas;
+    for (NodeId id = 0; id < nodes; ++id) catalog_.members[id] = member(id);
+  }
+  static Member member(NodeId id) { return member_at(id, {"127.0.0.1", uint16_t(7000 + 5 * id)}); }
+
+  void run(const std::function<void(CatalogEdit&)>& plan) {
+    while (true) {
+      CatalogEdit edit(keys_, catalog_);
+      plan(edit);
+      if (edit.writes_wanted() == 0) return;
+      ++revision_;
+      for (const EtcdWrite& write : edit.transaction().writes) {
+        const uint64_t created = write.existed ? stored_[write.key] : revision_;
+        stored_[write.key] = created;
+        if (write.value) keys_.apply({write.key, *write.value, created, revision_}, catalog_);
+        if (!write.value)
+          std::erase_if(catalog_.members, [&](const auto& it) { return keys_.of(it.second) == write.key; });
+      }
+    }
+  }
+  void create(const std::string& name, const std::string& model = "model") {
+    run([&](CatalogEdit& edit) {
+      plan_creation({.user = "ada", .name = name, .model_id = model}, context_, edit);
+    });
+  }
+  void create_many(int count) {
+    for (int index = 0; index < count; ++index)
+      create(std::to_string(index), index % 5 == 0 ? "large" : "small");
+  }
+  void change(const CatalogChange& wanted) {
+    run([&](CatalogEdit& edit) { plan_change(wanted, context_, edit); });
+  }
+  void finish_moves() {
+    for (const auto& item : std::map(catalog_.streams)) {
+      run([&](CatalogEdit& edit) { plan_end_of_move(item.first, item.second.placement, edit); });
+    }
+  }
+
+  ClusterFile cluster_;
+  PlanContext context_{cluster_};
+  CatalogKeys keys_{cluster_};
+  Catalog catalog_;
+  std::map<std::string, uint64_t> stored_;
+  uint64_t revision_ = 0;
+};
+
+TEST_F(Plans, SpreadCopiesAndEachModelsDecodingEvenly) {
+  found(25, 3);
+  create_many(500);
+  std::map<NodeId, int> held, large_decoded;
+  for (const auto& [id, stream] : catalog_.streams) {
+    ASSERT_THAT(std::set(stream.replicas.begin(), stream.replicas.end()), SizeIs(3));
+    EXPECT_EQ(stream.placement, id);
+    for (const NodeId node : stream.replicas) ++held[node];
+    large_decoded[stream.replicas.front()] += stream.model_id == "large";
+  }
+  for (NodeId node = 0; node < 25; ++node) {
+    EXPECT_NEAR(held[node], 60, 2);
+    EXPECT_EQ(large_decoded[node], 4);
+  }
+}
+
+TEST_F(Plans, AvoidSilentNodes) {
+  found(5, 3);
+  context_.silent = {1, 2};
+  create_many(20);
+  for (const auto& [id, stream] : catalog_.streams) EXPECT_FALSE(stream.is_on(1) || stream.is_on(2));
+}
+
+TEST_F(Plans, RefuseBadNamesAndTooManyStreams) {
+  found(3, 0);
+  EXPECT_THAT([&] { create("two\nlines"); }, ThrowsMessage<Error>(HasSubstr("control character")));
+  EXPECT_THAT([&] { create("\xff"); }, ThrowsMessage<Error>(HasSubstr("UTF-8")));
+  EXPECT_THAT([&] { create(std::string(201, 'a')); }, ThrowsMessage<Error>(HasSubstr("1 to 200")));
+  change(LimitUser{.name = "ada", .streams = 2});
+  create_many(2);
+  create("1", "small");
+  EXPECT_THAT([&] { create("third"); }, ThrowsMessage<Error>(HasSubstr("limit of 2 streams")));
+}
+
+TEST_F(Plans, RemoveAMachineOnlyOnceItsStreamsHaveMoved) {
+  found(5, 3);
+  create_many(300);
+  change(DrainNode{4});
+  EXPECT_THAT([&] { change(RemoveNode{4}); }, ThrowsMessage<Error>(HasSubstr("must be drained")));
+  create("later");
+  EXPECT_FALSE(catalog_.stream("ada", "later")->is_on(4));
+  finish_moves();
+  change(RemoveNode{4});
+  EXPECT_THAT(catalog_.members, SizeIs(4));
+  for (const auto& [id, stream] : catalog_.streams)
+    EXPECT_THAT(stream.replicas, AllOf(SizeIs(3), Not(Contains(4))));
+  change(DrainNode{3});
+  EXPECT_THAT([&] { change(DrainNode{2}); }, ThrowsMessage<Error>(HasSubstr("streams need 3")));
+}
+
+TEST_F(Plans, NeverRedirectAMove) {
+  found(3, 0);
+  create("night");
+  change(RegisterNode{member(3)});
+  change(RegisterNode{member(4)});
+  change(AdmitNode{3, 0});
+  const StreamRecord moving = *catalog_.stream("ada", "night");
+  EXPECT_THAT(moving.moving_to, testing::UnorderedElementsAre(1, 2, 3));
+  change(AdmitNode{4});
+  run([&](CatalogEdit& edit) { plan_end_of_move(moving.id, moving.placement - 1, edit); });
+  EXPECT_EQ(*catalog_.stream(moving.id), moving);
+  finish_moves();
+  change(AdmitNode{4});
+  finish_moves();
+  EXPECT_THAT(catalog_.stream(moving.id)->replicas, testing::UnorderedElementsAre(1, 2, 3, 4));
+}
+
+TEST(Record, TellsDamageFromAnotherFormat) {
+  std::string record = write_record(User{.name = "ada"});
+  record[record.find("ada")] = 'i';
+  EXPECT_THAT([&] { read_record<User>(record); }, ThrowsMessage<Error>(HasSubstr("checksum")));
+  const Bytes newer = pack(RecordEnvelope{.format = 2, .checksum = checksum({}, 2)});
+  EXPECT_THAT([&] { read_record<User>(text_of(newer)); },
+              ThrowsMessage<UnreadableFormat>(HasSubstr("format 2, but this program reads format 1")));
+}
+
+}  // namespace
+}  // namespace seamgrid

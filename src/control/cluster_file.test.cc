@@ -1,0 +1,66 @@
+#include "control/cluster_file.h"
+
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+
+namespace seamgrid {
+namespace {
+
+class ClusterFiles : public testing::Test {
+ protected:
+  ClusterFile read(const std::string& text) const {
+    replace_file(path_, bytes_of(text));
+    return read_cluster_file(path_);
+  }
+  void expect_error(const std::string& text, const std::string& message) const {
+    EXPECT_THAT([&] { read(text); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr("cluster.toml:" + message)));
+  }
+
+  const TemporaryDirectory directory_;
+  const Path path_ = directory_.path() / "cluster.toml";
+  const std::string head_ = "version = 1\nname = 'lab'\n";
+  const std::string node_ = "[[nodes]]\nid = 0\naddress = '127.0.0.1:7400'\n";
+};
+
+TEST_F(ClusterFiles, ReadWhatWasWritten) {
+  ClusterFile cluster{.name = "a \"lab\"\nπ",
+                      .nodes = {member_at(1, {"::1", 7400}), member_at(2, {"b.example", 7400}),
+                                member_at(7, {"192.0.2.1", 7400})},
+                      .replicas = 3,
+                      .credentials = directory_.path() / "keys"};
+  cluster.nodes[1].page_port = 80;
+  cluster.limits.user.bounds.unread_bytes = uint64_t{9} << 30;
+  write_cluster_file(path_, cluster);
+  EXPECT_EQ(read_cluster_file(path_), cluster);
+}
+
+TEST_F(ClusterFiles, TakeAByteOrderMarkCrlfAndAnyCase) {
+  EXPECT_EQ(
+      read(
+          "\xEF\xBB\xBFVersion = 1\r\nNAME = 'lab'\r\n[[Nodes]]\r\nID = 0\r\nAddress = '127.0.0.1:7400'\r\n"),
+      read(head_ + node_));
+}
+
+TEST_F(ClusterFiles, NameTheLineAndTheCause) {
+  expect_error("version = 2\nnovelty = 1\n", "1: `version` is 2, but this program reads version 1");
+  expect_error(head_ + "replcas = 3\n" + node_, "3: `replcas` is not a known key");
+  expect_error(head_ + "replicas = 3\n" + node_, "3: `replicas` is 3, but there are only 1 nodes");
+  expect_error(head_ + "replicas = 'all'\n" + node_, "3: `replicas` must be a whole number");
+  expect_error(head_ + "[limits]\nseal_after_s = nan\n" + node_, "4: `seal_after_s` is nan");
+  expect_error(head_ + node_ + node_, "7: `id` is another node's too");
+  expect_error(head_ + node_ + "[[nodes]]\nid = 1\naddress = '127.0.0.1:7403'\n",
+               "6: `nodes` uses port 7403");
+  expect_error(head_ + "[[nodes]]\nid = 0\n", "3: `address` is missing");
+  expect_error(head_ + "[[nodes]]\nid = 0\naddress = 'nowhere'\n", "5: `address` is wrong");
+  expect_error(head_ + "[[nodes\n", "3: ");
+}
+
+TEST_F(ClusterFiles, RefuseToLeaveLoopbackWithoutTls) {
+  expect_error(head_ + "[[nodes]]\nid = 0\naddress = '192.0.2.1:7400'\n", "5: `address` is off loopback");
+  expect_error(head_ + "[[nodes]]\nid = 0\naddress = '0.0.0.0:7400'\n", "5: `address` is wrong");
+}
+
+}  // namespace
+}  // namespace seamgrid

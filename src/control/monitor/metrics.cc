@@ -1,0 +1,66 @@
+#include "control/monitor/metrics.h"
+
+#include <fmt/format.h>
+
+namespace seamgrid {
+namespace {
+
+std::string label_text(std::string_view value) {
+  std::string text;
+  for (const char c : value) {
+    if (c == '\\' || c == '"') text += '\\';
+    text += c;
+  }
+  return text;
+}
+
+std::string heading(std::string_view name, std::string_view help) {
+  return fmt::format("# HELP seamgrid_{0} {1}\n# TYPE seamgrid_{0} {2}\n", name, help,
+                     name.ends_with("_total") ? "counter" : "gauge");
+}
+
+}  // namespace
+
+std::string metrics_text(const NodeStatus& node) {
+  const NodeReport& report = node.report;
+  std::string text;
+  const auto of_node = [&](std::string_view name, std::string_view help, double value) {
+    text += heading(name, help) + fmt::format("seamgrid_{} {}\n", name, value);
+  };
+  of_node("healthy", "1 if the node holds all that it should, and reports no trouble.",
+          node.settled && report.streams_catching_up == 0 && report.trouble.empty());
+  of_node("etcd_voter", "1 if the node's etcd votes, and has a quorum.", node.etcd.serving);
+  of_node("streams_catching_up", "Streams of which the node isn't yet a full replica.",
+          report.streams_catching_up);
+  of_node("units", "Unit processes.", report.unit_pids.size());
+  of_node("journal_bytes", "Disk space that the journal takes.", report.journal_bytes);
+  of_node("rounds_saved_total", "Rounds that the node has saved.", report.rounds_saved);
+  of_node("rounds_decoded_total", "Rounds that the node has decoded.", report.rounds_decoded);
+  of_node("refusals_total", "Batches that the node has refused.", report.refusals);
+  of_node("cpu_seconds_total", "CPU time of the node, its units and its etcd.", report.cpu_seconds);
+
+  // By user and not by stream, since streams come and go without end.
+  std::map<std::string, StreamTotals> users;
+  for (const StreamReport& stream : report.streams) {
+    if (const StreamRecord* record = node.catalog.stream(stream.id)) users[record->user].add(stream);
+  }
+  const auto of_users = [&](std::string_view name, std::string_view help, const auto& value) {
+    text += heading(name, help);
+    for (const auto& [user, totals] : users) {
+      text +=
+          fmt::format("seamgrid_{}{{user=\"{}\"}} {}\n", name, label_text(user), std::invoke(value, totals));
+    }
+  };
+  of_users("user_streams", "The user's streams on this node.", &StreamTotals::streams);
+  of_users("user_backlog_rounds", "Acknowledged rounds not known here to be delivered.",
+           &StreamTotals::backlog);
+  of_users("user_unread_bytes", "Saved rounds that no cursor has passed.", &StreamTotals::unread_bytes);
+  of_users("user_refusals", "Batches of the user's present streams that were refused.",
+           &StreamTotals::refusals);
+  of_users("user_lag_seconds",
+           "The worst recent time from a window being saved to its correction being sent.",
+           [](const StreamTotals& totals) { return totals.lag_ms / 1000; });
+  return text;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <mutex>
+#include <nlohmann/json.hpp>
+
+#include "control/control_client.h"
+
+namespace seamgrid {
+
+/// Serves the whole cluster's status at / and /status.json, and this node's metrics at /metrics. Nothing here
+/// changes anything.
+class PageServer {
+ public:
+  /// `own_status` is called on the server's threads.
+  PageServer(ClusterFile cluster, NodeId self, std::function<NodeStatus()> own_status);
+
+ private:
+  void add_routes(httplib::Server& server);
+  /// However many people look, the nodes are asked at most once a second.
+  nlohmann::ordered_json recent_status();
+
+  const ClusterFile cluster_;
+  const ControlClient client_;
+  const std::function<NodeStatus()> own_status_;
+  std::mutex mutex_;
+  nlohmann::ordered_json status_;  ///< Guarded by `mutex_`, as is the next.
+  Time stale_at_;
+  HttpServer server_;
+};
+
+}  // namespace seamgrid

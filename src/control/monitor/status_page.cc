@@ -1,0 +1,167 @@
+#include "control/monitor/status_page.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace seamgrid {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr size_t kMaxStreamRows = 500;
+
+constexpr std::string_view kHead = R"(<!doctype html>
+<html lang="en"><meta charset="utf-8"><meta http-equiv="refresh" content="5">
+<meta name="viewport" content="width=device-width, initial-scale=1"><title>Seamgrid status</title>
+<style>
+:root { color-scheme: light dark; font: 15px/1.45 system-ui, sans-serif }
+body { max-width: 76rem; margin: 1.5rem auto; padding: 0 1rem }
+h1 { font-size: 1.5rem; margin: 0 } h1 small, th, dt, .note { color: GrayText; font-weight: 400 }
+h2 { font-size: 1.1rem; margin: 1.8rem 0 .3rem }
+dl { display: flex; flex-wrap: wrap; gap: .5rem 3rem } dd { margin: 0; font-size: 1.5rem }
+section { overflow-x: auto } table { border-collapse: collapse; width: 100% }
+th, td { padding: .25rem .6rem; border-bottom: 1px solid #8884; text-align: left; white-space: nowrap }
+td.text { white-space: normal; overflow-wrap: break-word; max-width: 20rem }
+.number { text-align: right; font-variant-numeric: tabular-nums }
+.good { color: #1a8a45 } .bad { color: #d63b2f; font-weight: 600 }
+</style>
+)";
+
+enum class Style : uint8_t { kText, kState, kFlag, kCount, kBytes, kTenths };
+
+struct Column {
+  const char* key;
+  const char* title;
+  Style style;
+};
+
+std::string escaped(std::string_view text) {
+  std::string html;
+  for (const char c : text) {
+    html += std::string_view("&<>\"'").find(c) == std::string_view::npos ? std::string(1, c)
+                                                                         : fmt::format("&#{};", int{c});
+  }
+  return html;
+}
+
+std::string text_html(const Json& value) {
+  return escaped(value.is_string() ? value.get<std::string>() : value.is_null() ? "" : value.dump());
+}
+
+std::string count_html(uint64_t count) { return fmt::to_string(fmt::group_digits(count)); }
+
+const char* class_of(Style style) { return style >= Style::kCount ? "number" : "text"; }
+
+std::string cell_html(const Json& value, Style style) {
+  switch (style) {
+    case Style::kText:
+      return text_html(value);
+    case Style::kState:
+      return fmt::format("<span class={}>{}</span>",
+                         value == "serving" || value == "draining" ? "good" : "bad", text_html(value));
+    case Style::kFlag:
+      return value ? "yes" : "no";
+    case Style::kCount:
+      return count_html(value);
+    case Style::kBytes:
+      return fmt::format("{:.1f}&nbsp;MiB", value.get<double>() / (1 << 20));
+    case Style::kTenths:
+      return fmt::format("{:.1f}", value.get<double>());
+  }
+  return {};
+}
+
+std::string table_html(std::string_view title, const Json& rows, const std::vector<Column>& columns) {
+  std::string html = fmt::format("<h2>{}</h2>\n", title);
+  if (rows.empty()) return html + "<p class=note>None.</p>\n";
+  html += "<section><table><thead><tr>";
+  for (const Column& column : columns) {
+    html += fmt::format("<th scope=col class={}>{}</th>", class_of(column.style), column.title);
+  }
+  html += "</tr></thead><tbody>\n";
+  for (const Json& row : rows) {
+    html += "<tr>";
+    for (const Column& column : columns) {
+      html += fmt::format("<td class={}>{}</td>", class_of(column.style),
+                          cell_html(row.at(column.key), column.style));
+    }
+    html += "</tr>\n";
+  }
+  return html + "</tbody></table></section>\n";
+}
+
+std::string summary_html(const Json& status) {
+  uint64_t backlog = 0;
+  double lag_ms = 0;
+  for (const Json& user : status.at("users")) {
+    backlog += user.at("backlog").get<uint64_t>();
+    lag_ms = std::max(lag_ms, user.at("lag_ms").get<double>());
+  }
+  const Json& nodes = status.at("nodes");
+  const auto serving = std::count_if(nodes.begin(), nodes.end(),
+                                     [](const Json& node) { return node.at("state") == "serving"; });
+  const auto figure = [](std::string_view name, const std::string& value) {
+    return fmt::format("<div><dt>{}</dt><dd>{}</dd></div>", name, value);
+  };
+  return fmt::format("<h1>Seamgrid <small>{}</small></h1>\n<p>{}</p>\n<dl>", text_html(status.at("cluster")),
+                     text_html(status.at("promise"))) +
+         figure("Machines serving", fmt::format("{} of {}", serving, nodes.size())) +
+         figure("Streams", count_html(status.at("streams").size())) +
+         figure("Rounds acknowledged", count_html(status.at("acknowledged"))) +
+         figure("Backlog, rounds", count_html(backlog)) +
+         figure("Worst lag", fmt::format("{:.1f} ms", lag_ms)) + "</dl>\n";
+}
+
+std::string streams_html(const Json& all) {
+  std::vector<Json> streams = all;
+  std::ranges::stable_sort(streams, std::greater(),
+                           [](const Json& stream) { return stream.at("backlog").get<uint64_t>(); });
+  streams.resize(std::min(streams.size(), kMaxStreamRows));
+  std::string html = table_html("Streams", streams,
+                                {{"user", "User", Style::kText},
+                                 {"name", "Name", Style::kText},
+                                 {"replicas", "Replicas", Style::kText},
+                                 {"closed", "Closed", Style::kFlag},
+                                 {"acknowledged", "Acknowledged", Style::kCount},
+                                 {"backlog", "Backlog", Style::kCount},
+                                 {"unread_bytes", "Unread", Style::kBytes},
+                                 {"lag_ms", "Lag, ms", Style::kTenths},
+                                 {"refusals", "Refusals", Style::kCount}});
+  if (streams.size() < all.size()) {
+    html += fmt::format("<p class=note>These are the {} with the most backlog.</p>\n", streams.size());
+  }
+  return html;
+}
+
+}  // namespace
+
+std::string status_page(const Json& status) {
+  return std::string(kHead) + summary_html(status) +
+         table_html("Machines", status.at("nodes"),
+                    {{"id", "Node", Style::kText},
+                     {"state", "State", Style::kState},
+                     {"address", "Address", Style::kText},
+                     {"version", "Version", Style::kText},
+                     {"safe_to_stop", "Safe to stop", Style::kFlag},
+                     {"journal_bytes", "Journal", Style::kBytes},
+                     {"rounds_decoded", "Decoded", Style::kCount},
+                     {"refusals", "Refusals", Style::kCount},
+                     {"problem", "Problem", Style::kText}}) +
+         table_html("Users", status.at("users"),
+                    {{"name", "User", Style::kText},
+                     {"revoked", "Revoked", Style::kFlag},
+                     {"streams", "Streams", Style::kCount},
+                     {"backlog", "Backlog", Style::kCount},
+                     {"unread_bytes", "Unread", Style::kBytes},
+                     {"max_unread_bytes", "Unread limit", Style::kBytes},
+                     {"lag_ms", "Worst lag, ms", Style::kTenths},
+                     {"refusals", "Refusals", Style::kCount}}) +
+         streams_html(status.at("streams")) +
+         "<p class=note>Backlog is rounds acknowledged and not yet delivered. Lag runs from a window being "
+         "saved to "
+         "its correction being sent. Also: <a href=status.json>JSON</a>, <a href=metrics>this node's "
+         "metrics</a>.</p>\n";
+}
+
+}  // namespace seamgrid
