@@ -308,11 +308,14 @@ std::optional<RoundBatch> Service::read(ReadPoint& point) {
 }
 
 ServiceStatus Service::status() const {
-  const Store& store = state_->store;
+  Store& store = state_->store;
   ServiceStatus status{static_cast<uint32_t>(state_->unplaced.size()), store.journal().bytes(),
                        store.held_bytes(), store.rounds_saved(), state_->failure};
   for (const StreamId stream : streams()) status.streams_catching_up += view(stream)->catching_up ? 1 : 0;
-  if (status.trouble.empty() && store.backlogged()) status.trouble = "its disk is full or too slow";
+  if (!status.trouble.empty()) return status;
+  if (store.backlogged()) status.trouble = "its disk is full or too slow";
+  if (!store.node().horizon)
+    status.trouble = "its journal is new or damaged, and it has yet to read the catalog";
   return status;
 }
 

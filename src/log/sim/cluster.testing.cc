@@ -1,0 +1,65 @@
+#include "log/sim/cluster.testing.h"
+
+#include <spdlog/spdlog.h>
+
+namespace seamgrid::roundlog::sim {
+
+Cluster::Cluster(uint64_t seed, const ClusterOptions& cluster_options)
+    : world(seed), options(cluster_options) {
+  spdlog::set_level(spdlog::level::off);
+  for (NodeId id = 0; id < options.nodes; ++id) nodes.emplace_back(*this, id);
+  for (Node& node : nodes) node.start();
+}
+
+StreamId Cluster::create_stream(std::vector<NodeId> replicas) {
+  const StreamId stream = ++revision;
+  catalog[stream] = {stream, std::move(replicas)};
+  checkers[stream];
+  announce();
+  return stream;
+}
+
+void Cluster::move_stream(StreamId stream, std::vector<NodeId> to) {
+  Placement& placement = catalog.at(stream);
+  if (!placement.moving_to.empty()) return;
+  placement = {++revision, placement.replicas, std::move(to)};
+  announce();
+}
+
+void Cluster::finish_move(StreamId stream, uint64_t version) {
+  const auto found = catalog.find(stream);
+  if (found == catalog.end() || found->second.version != version) return;
+  world.count("stream moved");
+  found->second = {++revision, found->second.moving_to};
+  announce();
+}
+
+void Cluster::delete_stream(StreamId stream) {
+  world.count("stream deleted");
+  catalog.erase(stream);
+  revision++;
+  announce();
+}
+
+void Cluster::announce() {
+  for (Node& node : nodes) {
+    world.after(world.between(0s, options.longest_catalog_delay),
+                [&node] { node.run([&node] { node.read_catalog(); }); });
+  }
+}
+
+Endpoint Cluster::add_client(std::function<void(NodeId, const Reply&)> on_reply) {
+  clients[next_client_] = std::move(on_reply);
+  return next_client_++;
+}
+
+SessionOptions Cluster::session_options(Endpoint client, StreamId stream) {
+  const auto send = [this, client](NodeId to, const Request& request) {
+    world.transmit(client, to, [&node = nodes[to], client, request] {
+      node.run([&node, client, request] { node.receive(client, request); });
+    });
+  };
+  return {stream, catalog.at(stream), world.below(UINT64_MAX), send};
+}
+
+}  // namespace seamgrid::roundlog::sim

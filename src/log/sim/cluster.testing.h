@@ -1,0 +1,115 @@
+#pragma once
+
+#include "log/service.h"
+#include "log/session.h"
+#include "log/sim/checker.testing.h"
+#include "log/sim/disk.testing.h"
+
+namespace seamgrid::roundlog::sim {
+
+/// Planted in a node's surroundings, each has the effect of a mistake in the node.
+enum class Bug : uint8_t {
+  kNone,
+  kAcknowledgeBeforeSync,
+  kSkipFence,     ///< A replica answers a Prepare without remembering it.
+  kTrustOldDisk,  ///< A replica votes after a restart, whatever its peers would have said.
+};
+
+class Cluster;
+
+/// A machine: the real service, on a simulated disk.
+class Node final : public Host {
+ public:
+  Node(Cluster& cluster, NodeId id);
+
+  void start();
+  void crash();
+  bool is_up() const { return service != nullptr; }
+  /// Up, with its vote on every stream safely on its disk.
+  bool is_whole() const;
+  /// Runs `action` now, or after a pause, or never if this run has ended by then.
+  void run(const std::function<void()>& action);
+  void read_catalog();
+  /// Checks every committed batch again, from the first that isn't discarded.
+  void reread() { readers_.clear(); }
+  bool has_read_all(StreamId stream) const;
+
+  void receive(Endpoint client, Request request);
+  void receive(NodeId peer, PeerMessage message);
+
+  Time now() const override;
+  void send_to_client(ClientId client, const Reply& reply) override;
+  void send_to_peer(NodeId node, const PeerMessage& message) override;
+  std::optional<Refused> admit(StreamId stream, const RoundBatch& batch) override;
+  void on_change(StreamId stream) override;
+  void on_moved(StreamId stream, const Placement& placement) override;
+  void on_disk_failure(const std::string& reason) override;
+
+  Platter platter;
+  std::unique_ptr<SimulatedDisk> disk;
+  std::unique_ptr<Service> service;
+  Time paused_until;
+  Time refusing_until;
+
+ private:
+  struct Reader {
+    ReadPoint point;
+    Position reached;
+  };
+
+  void tick();
+  /// `action`, for this run only.
+  std::function<void()> in_this_run(std::function<void()> action);
+  void read(StreamId stream);
+
+  Cluster& cluster_;
+  World& world_;
+  const NodeId id_;
+  uint64_t run_ = 0;
+  bool has_catalog_ = false;
+  std::map<StreamId, Reader> readers_;
+  std::map<std::pair<Endpoint, StreamId>, Epoch> unrecorded_prepares_;
+};
+
+struct ClusterOptions {
+  uint32_t nodes = 3;
+  /// Small, so that short runs roll segments, miss the cache and copy in pieces.
+  ServiceOptions service{.seal_after = 3s,
+                         .cache_bytes = 16 << 10,
+                         .segment_bytes = 64 << 10,
+                         .unsynced_bytes = 64 << 10,
+                         .copy_bytes = 4 << 10};
+  Duration longest_catalog_delay = 5ms;
+  Bug bug = Bug::kNone;
+};
+
+/// Nodes, and the catalog that they learn of late.
+class Cluster {
+ public:
+  Cluster(uint64_t seed, const ClusterOptions& cluster_options);
+
+  StreamId create_stream(std::vector<NodeId> replicas);
+  void move_stream(StreamId stream, std::vector<NodeId> to);
+  void finish_move(StreamId stream, uint64_t version);
+  void delete_stream(StreamId stream);
+
+  /// For a new client, whose replies go to `on_reply` until it is erased from `clients`.
+  Endpoint add_client(std::function<void(NodeId, const Reply&)> on_reply);
+  SessionOptions session_options(Endpoint client, StreamId stream);
+
+  World world;
+  const ClusterOptions options;
+  std::deque<Node> nodes;
+  uint64_t revision = 1;
+  std::map<StreamId, Placement> catalog;
+  std::map<StreamId, Checker> checkers;
+  std::map<Endpoint, std::function<void(NodeId, const Reply&)>> clients;
+  uint64_t peer_messages = 0;  ///< Heartbeats aside.
+
+ private:
+  void announce();
+
+  Endpoint next_client_ = kFirstClient;
+};
+
+}  // namespace seamgrid::roundlog::sim

@@ -1,0 +1,84 @@
+#include "log/sim/disk.testing.h"
+
+namespace seamgrid::roundlog::sim {
+
+std::vector<uint64_t> SimulatedDisk::segments() {
+  std::vector<uint64_t> numbers;
+  for (const auto& [number, bytes] : platter_) numbers.push_back(number);
+  return numbers;
+}
+
+Blob SimulatedDisk::read_now(const Location& location) {
+  const auto found = platter_.find(location.segment);
+  if (found == platter_.end() || location.offset > found->second.size()) return {};
+  const auto begin = found->second.begin() + location.offset;
+  return Blob(Bytes(begin, begin + std::min<ptrdiff_t>(location.size, found->second.end() - begin)));
+}
+
+void SimulatedDisk::put(const Location& location, size_t offset, ByteView bytes) {
+  Bytes& segment = platter_[location.segment];
+  segment.resize(std::max(segment.size(), location.offset + offset + bytes.size()));
+  std::ranges::copy(bytes, segment.begin() + location.offset + offset);
+}
+
+void SimulatedDisk::write(const Location& location, Blob bytes, std::function<void(std::string)> done) {
+  require(location.offset % kDiskBlock == 0 && location.size % kDiskBlock == 0, "an unaligned write");
+  require(unsynced_.empty() || reports_before_sync, "two writes at once");
+  unsynced_.emplace_back(location, Blob(Bytes(bytes.view().begin(), bytes.view().end())));
+  const auto sync = [this, alive = std::weak_ptr(alive_)] {
+    if (alive.expired() || unsynced_.empty()) return false;
+    const auto& [where, what] = unsynced_.front();
+    if (where.offset == 0) removed_.clear();
+    put(where, 0, what.view());
+    unsynced_.pop_front();
+    return true;
+  };
+  const Duration delay = std::max(stalled_until - world_.now(), Duration{}) +
+                         world_.between(200us, world_.chance(0.02) ? 30ms : 4ms);
+  if (std::exchange(fails_next_sync, false)) {
+    world_.after(delay, [post = post_, done] { post([done] { done("input/output error"); }); });
+  } else if (reports_before_sync) {
+    world_.after(delay, [post = post_, done] { post([done] { done({}); }); });
+    world_.after(delay + 100ms, sync);
+  } else {
+    world_.after(delay, [post = post_, done, sync] {
+      if (sync()) post([done] { done({}); });
+    });
+  }
+}
+
+void SimulatedDisk::read(std::vector<Location> locations, std::function<void(std::vector<Blob>)> done) {
+  world_.count("read from disk");
+  std::vector<Blob> payloads;
+  payloads.reserve(locations.size());
+  for (const Location& location : locations) payloads.push_back(read_now(location));
+  world_.after(world_.between(100us, 5ms),
+               [post = post_, done, payloads] { post([done, payloads] { done(payloads); }); });
+}
+
+void SimulatedDisk::remove(uint64_t segment) {
+  world_.count("segment removed");
+  removed_.insert(platter_.extract(segment));
+}
+
+void SimulatedDisk::lose_power() {
+  constexpr size_t kSector = 512;
+  for (const auto& [location, bytes] : std::exchange(unsynced_, {})) {
+    if (world_.chance(0.3)) break;
+    const bool torn = world_.chance(0.6);
+    if (torn) world_.count("torn write");
+    for (size_t offset = 0; offset < bytes.size(); offset += kSector) {
+      if (!torn || world_.chance(0.5)) put(location, offset, bytes.view().subspan(offset, kSector));
+    }
+  }
+  for (auto& segment : std::exchange(removed_, {})) {
+    if (world_.chance(0.5)) platter_.insert(std::move(segment));
+  }
+}
+
+Replayed replay_copy(World& world, Platter copy) {
+  SimulatedDisk disk(world, copy, {});
+  return replay_journal(disk);
+}
+
+}  // namespace seamgrid::roundlog::sim

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+
+#include "log/replay.h"
+#include "log/sim/world.testing.h"
+
+namespace seamgrid::roundlog::sim {
+
+/// What survives a power loss: each segment's bytes.
+using Platter = std::map<uint64_t, Bytes>;
+
+/// One run's use of a platter.
+class SimulatedDisk final : public Disk {
+ public:
+  /// `post` must drop callbacks once the run has ended.
+  SimulatedDisk(World& world, Platter& platter, Post post)
+      : world_(world), platter_(platter), post_(std::move(post)) {}
+
+  std::vector<uint64_t> segments() override;
+  Blob read_now(const Location& location) override;
+  void write(const Location& location, Blob bytes, std::function<void(std::string)> done) override;
+  void read(std::vector<Location> locations, std::function<void(std::vector<Blob>)> done) override;
+  void remove(uint64_t segment) override;
+
+  /// Each unsynced write is kept, lost or torn, and each recent removal may be undone.
+  void lose_power();
+  bool is_idle() const { return unsynced_.empty(); }
+
+  Time stalled_until;
+  bool fails_next_sync = false;
+  bool reports_before_sync = false;  ///< A planted bug.
+
+ private:
+  void put(const Location& location, size_t offset, ByteView bytes);
+
+  World& world_;
+  Platter& platter_;
+  Post post_;
+  std::deque<std::pair<Location, Blob>> unsynced_;
+  Platter removed_;  ///< Since the directory was last synced.
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+};
+
+/// What a node would find on the platter, which stays as it is.
+Replayed replay_copy(World& world, Platter copy);
+
+}  // namespace seamgrid::roundlog::sim

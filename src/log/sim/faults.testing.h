@@ -1,0 +1,49 @@
+#pragma once
+
+#include "log/sim/cluster.testing.h"
+
+namespace seamgrid::roundlog::sim {
+
+/// Faults at random, as many as the promises cover (docs/log.md).
+class Faults {
+ public:
+  enum class Reach : uint8_t {
+    kMinority,  ///< Any fault, on a minority at a time.
+    /// Crashes, pauses and cuts on any number of nodes, and on a minority any loss of data that can be
+    /// noticed.
+    kEverywhere,
+  };
+
+  Faults(Cluster& cluster, Reach reach, size_t minority)
+      : cluster_(cluster),
+        world_(cluster.world),
+        reach_(reach),
+        minority_(minority),
+        copies_(cluster.nodes.size()) {}
+
+  /// Starts a fault, if one is allowed now. It ends by itself.
+  void strike();
+  bool are_over();
+
+ private:
+  void trouble(NodeId id, Duration span);
+  void disturb(NodeId id, Duration span);
+  void lose_data(NodeId id, Duration span);
+  void cut(NodeId id, Duration span);
+  void restart(NodeId id, Duration span);
+  void flip_bit(Platter& platter);
+  bool all_peers_would_expose(NodeId id, Platter copy);
+  void note_recoveries();
+
+  Cluster& cluster_;
+  World& world_;
+  const Reach reach_;
+  const size_t minority_;
+  /// Nodes that aren't known to be whole again, and when at the earliest they may be.
+  std::map<NodeId, Time> troubled_;
+  std::set<NodeId> forgetful_;  ///< Those of them that have lost data.
+  std::vector<Platter> copies_;
+  bool founded_ = false;
+};
+
+}  // namespace seamgrid::roundlog::sim

@@ -1,0 +1,204 @@
+#include "base/pack.h"
+#include "log/sim/cluster.testing.h"
+
+namespace seamgrid::roundlog::sim {
+namespace {
+
+/// Sends some messages through their wire format.
+template <class Message>
+Message carried(World& world, const Message& message) {
+  return world.chance(0.05) ? unpack<Message>(pack(message)) : message;
+}
+
+void count_peer_message(World& world, const PeerMessage& message) {
+  if (const auto* copy = std::get_if<Copy>(&message)) {
+    world.count(copy->trimmed && copy->after.mark.index > 0 ? "copy from a trimmed log" : "copy");
+    if (copy->after.mark.index + copy->entries.size() < copy->summary.end.index)
+      world.count("copy in pieces");
+  } else if (const auto* testimony = std::get_if<Testimony>(&message)) {
+    if (testimony->summary.standing == Standing::kLost) world.count("testimony of a lost replica");
+    if (!testimony->unheard.empty()) world.count("testimony with a node absent");
+  } else if (const auto* request = std::get_if<Request>(&message)) {
+    if (std::holds_alternative<Prepare>(request->body)) world.count("deputy for a writer");
+    if (std::holds_alternative<ClaimCursor>(request->body)) world.count("deputy for a consumer");
+  }
+}
+
+void count_reply(World& world, const Reply& reply) {
+  if (std::holds_alternative<Fenced>(reply.body)) world.count("fenced");
+  if (std::holds_alternative<Moved>(reply.body)) world.count("told of a move");
+  if (const auto* promise = std::get_if<Promise>(&reply.body)) {
+    if (!promise->tail.empty()) world.count("promise with a tail");
+  } else if (const auto* appended = std::get_if<Appended>(&reply.body)) {
+    if (appended->missing) world.count("gap");
+    if (appended->refused) world.count("refused: " + appended->refused->bound);
+  }
+}
+
+}  // namespace
+
+Node::Node(Cluster& cluster, NodeId id) : cluster_(cluster), world_(cluster.world), id_(id) {}
+
+Time Node::now() const { return world_.now(); }
+
+void Node::start() {
+  if (is_up()) return;
+  run_ = 1 + world_.below(UINT64_MAX);
+  disk = std::make_unique<SimulatedDisk>(world_, platter, [this, started = run_](const auto& action) {
+    if (run_ == started) run(action);
+  });
+  disk->reports_before_sync = cluster_.options.bug == Bug::kAcknowledgeBeforeSync;
+  ServiceOptions options = cluster_.options.service;
+  options.self = id_;
+  options.run = run_;
+  service = std::make_unique<Service>(options, *disk, *this);
+  world_.after(world_.between(0s, cluster_.options.longest_catalog_delay),
+               in_this_run([this] { read_catalog(); }));
+  tick();
+}
+
+void Node::crash() {
+  if (!is_up()) return;
+  disk->lose_power();
+  service.reset();
+  disk.reset();
+  readers_.clear();
+  run_ = 0;
+  has_catalog_ = false;
+  paused_until = {};
+}
+
+bool Node::is_whole() const {
+  return is_up() && has_catalog_ && disk->is_idle() && paused_until < now() &&
+         service->status().streams_catching_up == 0;
+}
+
+void Node::run(const std::function<void()>& action) {
+  if (!is_up()) return;
+  if (now() >= paused_until) return action();
+  world_.after(paused_until - now(), in_this_run(action));
+}
+
+std::function<void()> Node::in_this_run(std::function<void()> action) {
+  return [this, started = run_, action = std::move(action)] {
+    if (run_ == started) run(action);
+  };
+}
+
+void Node::tick() {
+  service->tick();
+  // A reader that starts late finds its rounds on the disk.
+  for (const StreamId stream : world_.chance(0.05) ? service->streams() : std::vector<StreamId>{}) {
+    if (world_.chance(0.02)) readers_.erase(stream);
+    read(stream);
+  }
+  world_.after(10ms, in_this_run([this] { tick(); }));
+}
+
+void Node::read_catalog() {
+  for (const auto& [stream, placement] : cluster_.catalog) service->place(stream, placement);
+  for (const auto& [stream, checker] : cluster_.checkers) {
+    if (!cluster_.catalog.contains(stream)) service->remove(stream);
+  }
+  std::erase_if(readers_, [&](const auto& reader) { return !service->view(reader.first); });
+  service->catalog_is_current(cluster_.revision);
+  has_catalog_ = true;
+}
+
+void Node::on_change(StreamId stream) {
+  if (readers_.contains(stream)) read(stream);
+}
+
+void Node::read(StreamId stream) {
+  const StreamView view = *service->view(stream);
+  Checker& checker = cluster_.checkers.at(stream);
+  checker.discarded(view.first_round);
+  const Reader fresh{{stream, view.first_round}, {view.first_round}};
+  Reader& reader = readers_.try_emplace(stream, fresh).first->second;
+  try {
+    for (bool first = !reader.point.next; const auto batch = service->read(reader.point); first = false) {
+      const Position& at = batch->extent.first;
+      require(first ? at.round == reader.reached.round : at == reader.reached, "a gap before round {}",
+              at.round);
+      if (batch->extent.rounds == 0) world_.count("seal read");
+      checker.saved(*batch);
+      reader.reached = batch->extent.end();
+    }
+  } catch (const Error&) {
+    require(reader.reached.round <= view.first_round, "round {} can't be read", reader.reached.round);
+    reader = fresh;
+  }
+}
+
+bool Node::has_read_all(StreamId stream) const {
+  const auto reader = readers_.find(stream);
+  return reader != readers_.end() && reader->second.reached.round == service->view(stream)->committed.round;
+}
+
+void Node::receive(Endpoint client, Request request) {
+  const auto* prepare = std::get_if<Prepare>(&request.body);
+  if (prepare != nullptr && cluster_.options.bug == Bug::kSkipFence) {
+    unrecorded_prepares_[{client, request.stream}] = prepare->epoch;
+    request.body =
+        Prepare{};  // Its `Fenced` names the present promise, which `send_to_client` then asks with.
+  }
+  service->receive_from_client(client, request);
+}
+
+void Node::send_to_client(ClientId client, const Reply& sent) {
+  Reply reply = carried(world_, sent);
+  if (const auto asked = unrecorded_prepares_.find({client, reply.stream});
+      asked != unrecorded_prepares_.end()) {
+    const auto* fenced = std::get_if<Fenced>(&reply.body);
+    if (fenced != nullptr && fenced->epoch == Epoch{}) {
+      const Prepare prepare{fenced->promised < asked->second ? fenced->promised : asked->second};
+      const Request again{reply.stream, cluster_.catalog[reply.stream].version, prepare};
+      return world_.after(
+          0s, in_this_run([this, client, again] { service->receive_from_client(client, again); }));
+    }
+    if (auto* promise = std::get_if<Promise>(&reply.body)) promise->epoch = asked->second;
+  }
+  count_reply(world_, reply);
+  world_.transmit(id_, client, [this, client, reply] {
+    if (const auto found = cluster_.clients.find(client); found != cluster_.clients.end())
+      found->second(id_, reply);
+  });
+}
+
+void Node::receive(NodeId peer, PeerMessage message) {
+  if (cluster_.options.bug == Bug::kTrustOldDisk) {
+    if (auto* hello = std::get_if<Hello>(&message)) hello->yours = {};
+    if (std::holds_alternative<Testimony>(message)) return;
+  }
+  service->receive_from_peer(peer, message);
+}
+
+void Node::send_to_peer(NodeId node, const PeerMessage& message) {
+  const auto* inquire = std::get_if<Inquire>(&message);
+  if (inquire != nullptr && cluster_.options.bug == Bug::kTrustOldDisk) {
+    const Testimony nothing_new{
+        inquire->stream, inquire->nonce, {.standing = Standing::kVoter, .incarnations = {{{node, 1000}}}}};
+    return world_.after(
+        0s, in_this_run([this, node, nothing_new] { service->receive_from_peer(node, nothing_new); }));
+  }
+  count_peer_message(world_, message);
+  cluster_.peer_messages += std::holds_alternative<Hello>(message) ? 0 : 1;
+  world_.transmit(id_, node, [&peer = cluster_.nodes[node], id = id_, message = carried(world_, message)] {
+    peer.run([&peer, id, message] { peer.receive(id, message); });
+  });
+}
+
+std::optional<Refused> Node::admit(StreamId /*stream*/, const RoundBatch& /*batch*/) {
+  if (now() >= refusing_until) return std::nullopt;
+  return Refused{0, "the backlog", 20};
+}
+
+void Node::on_moved(StreamId stream, const Placement& placement) {
+  world_.after(
+      world_.between(0s, cluster_.options.longest_catalog_delay),
+      [&cluster = cluster_, stream, version = placement.version] { cluster.finish_move(stream, version); });
+}
+
+void Node::on_disk_failure(const std::string& /*reason*/) { world_.count("failed sync"); }
+
+}  // namespace seamgrid::roundlog::sim

@@ -1,0 +1,79 @@
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "log/sim/simulation.testing.h"
+
+namespace seamgrid::roundlog::sim {
+namespace {
+
+uint64_t setting(const char* name, uint64_t fallback) {
+  const char* text = std::getenv(name);
+  return text != nullptr ? std::stoull(text) : fallback;
+}
+
+/// SEAMGRID_FIRST_SEED and SEAMGRID_SEEDS choose others. A single seed prints its story.
+TEST(Simulation, KeepsEveryPromise) {
+  constexpr uint64_t kQuickSeeds = 96;
+  const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
+  const uint64_t seeds = setting("SEAMGRID_SEEDS", kQuickSeeds);
+  Counters counters;
+  for (uint64_t seed = first; seed < first + seeds; ++seed) {
+    const Outcome outcome = simulate(seed, {.trace = seeds == 1});
+    EXPECT_EQ(outcome.violation, "") << "seed " << seed;
+    for (const auto& [what, count] : outcome.counters) counters[what] += count;
+  }
+  for (const auto& [what, count] : counters) fmt::print("{:>10} {}\n", count, what);
+  if (seeds < kQuickSeeds) return;
+  for (const char* rare : {"bit flipped",
+                           "bit flipped while running",
+                           "consumer superseded",
+                           "copy from a trimmed log",
+                           "copy in pieces",
+                           "deputy for a consumer",
+                           "deputy for a writer",
+                           "failed sync",
+                           "gap",
+                           "offer refused",
+                           "old disk",
+                           "old disk among other faults",
+                           "power loss everywhere",
+                           "producer superseded",
+                           "promise with a tail",
+                           "read from disk",
+                           "refused: bytes waiting for a node's disk",
+                           "seal with rounds unacknowledged",
+                           "segment removed",
+                           "stream deleted",
+                           "stream moved",
+                           "testimony of a lost replica",
+                           "testimony with a node absent",
+                           "told of a move",
+                           "torn write",
+                           "truncated disk",
+                           "wiped disk",
+                           "writer interrupted"}) {
+    EXPECT_GT(counters[rare], 0U) << rare;
+  }
+}
+
+TEST(Simulation, ReplaysFromItsSeed) { EXPECT_EQ(simulate(3).counters, simulate(3).counters); }
+
+class PlantedBug : public testing::TestWithParam<Bug> {};
+
+TEST_P(PlantedBug, LosesDataAndIsCaught) {
+  for (uint64_t seed = 0; seed < 2000; ++seed) {
+    const std::string violation = simulate(seed, {.bug = GetParam()}).violation;
+    // A stall would show the bug too, but the checker should see the wrong answer itself.
+    if (violation.empty() || violation.starts_with("waited in vain")) continue;
+    fmt::print("seed {}: {}\n", seed, violation);
+    return;
+  }
+  FAIL() << "no seed caught it";
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, PlantedBug,
+                         testing::Values(Bug::kAcknowledgeBeforeSync, Bug::kSkipFence, Bug::kTrustOldDisk));
+
+}  // namespace
+}  // namespace seamgrid::roundlog::sim

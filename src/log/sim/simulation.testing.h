@@ -1,0 +1,24 @@
+#pragma once
+
+#include "log/sim/cluster.testing.h"
+
+namespace seamgrid::roundlog::sim {
+
+struct Outcome {
+  std::string violation;  ///< Empty if every promise held.
+  Counters counters;
+};
+
+struct SimulationOptions {
+  Bug bug = Bug::kNone;
+  bool trace = false;
+};
+
+/// Runs a cluster under random load and faults, heals it, and checks that it recovers and falls quiet. The
+/// seed picks the cluster's shape too.
+Outcome simulate(uint64_t seed, const SimulationOptions& options = {});
+
+/// Whether each of the stream's replicas votes, and has committed and read all that is known to be saved.
+bool is_level(Cluster& cluster, StreamId stream);
+
+}  // namespace seamgrid::roundlog::sim
