@@ -124,7 +124,7 @@ def test_the_examples_pass_the_check(example: Path) -> None:
         ({"distanse": 3}, "workload.toml:3: "),
         ({"user": "two\nlines", **SMALL}, "workload.toml:3: "),
         ({"circuit": "bad.stim"}, "bad.stim"),
-        ({"dem": "bad.dem"}, "bad.dem:2"),
+        ({"dem": "bad.dem"}, "bad.dem: line 2"),
         ({"dem": "good.dem", "rounds_per_shot": 5}, "leave that key out"),
     ],
 )

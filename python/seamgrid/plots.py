@@ -32,6 +32,7 @@ _PANEL_KEYS = ("file", "modules", "basis", "p_seam", "p_bulk")
 _SERIES_KEYS = ("d", "rule")
 _LINE_STYLES = {"plain": "-", "correlated": "--"}
 _MOST_PANELS = 24
+_LINEAR_LAG_MS = 200
 
 
 def _literal(text: object) -> str:
@@ -150,7 +151,10 @@ def timeline_figure(report: dict[str, Any]) -> Figure:
         # An interval without deliveries has no lag.
         delays = [(time, ms) for time, ms in zip(seconds, timeline[f"lag_{name}_ms"], strict=True) if ms > 0]
         lag.plot([time for time, _ in delays], [ms for _, ms in delays], linewidth=1, color=color, label=name)
-    lag.set(xlabel="time (s)", ylabel="lag (ms)", yscale="log" if any(timeline["lag_max_ms"]) else "linear")
+    lag.set(xlabel="time (s)", ylabel="lag (ms)", ylim=(0, None))
+    if max(timeline["lag_max_ms"], default=0) > _LINEAR_LAG_MS:
+        lag.set_yscale("symlog", linthresh=10)
+        lag.yaxis.set_major_formatter("{x:g}")
     for axes in (backlog, lag):
         axes.grid(alpha=0.3)
         axes.legend(fontsize="small", loc="upper left", bbox_to_anchor=(0, 1.13), ncols=3, frameon=False)

@@ -79,7 +79,9 @@ std::string describe(const Workload& workload, const std::vector<PreparedEntry>&
     streams += entry.count;
     unclocked += entry.rate ? 0 : entry.count;
     rounds += entry.count * entry.rate.value_or(0);
-    defects += entry.count * entry.rate.value_or(0) * device->defects_per_round;
+    const Round length = device->model.source_length();
+    defects +=
+        entry.count * entry.rate.value_or(0) * expected_defects(device->model.kind(length / 2, length));
   }
   std::string text = fmt::format(
       "{}: {}, {}, {}, {}.", workload.name, counted(points.size(), "point"), counted(streams, "stream"),

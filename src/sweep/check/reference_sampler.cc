@@ -1,5 +1,6 @@
 #include "sweep/check/reference_sampler.h"
 
+#include <algorithm>
 #include <ctime>
 
 #include "base/parallel.h"
@@ -7,10 +8,10 @@
 namespace seamgrid {
 namespace {
 
-constexpr size_t kCoresPerThread = 32;
 constexpr Duration kIdleRest = std::chrono::milliseconds(10);
 
-size_t sampling_threads() { return (usable_cores() + kCoresPerThread - 1) / kCoresPerThread; }
+/// The share of one core's time that it works.
+double duty() { return std::clamp(static_cast<double>(usable_cores()) / 128, 0.1, 1.0); }
 
 }  // namespace
 
@@ -21,8 +22,8 @@ double cpu_seconds_of(clockid_t clock) {
 }
 
 ReferenceSampler::ReferenceSampler(std::vector<Checker*> checkers)
-    : checkers_(std::move(checkers)), workers_("reference", sampling_threads(), Workers::Priority::kLow) {
-  for (size_t i = 0; i < sampling_threads(); ++i) workers_.post([this] { take_turn(); });
+    : checkers_(std::move(checkers)), workers_("reference", 1, Workers::Priority::kLow) {
+  workers_.post([this] { take_turn(); });
 }
 
 void ReferenceSampler::take_turn() {
@@ -31,8 +32,8 @@ void ReferenceSampler::take_turn() {
   for (size_t tried = 0; tried < checkers_.size() && !found; ++tried) {
     found = compare(*checkers_[next_++ % checkers_.size()]);
   }
-  const Time now = Clock::now();
-  workers_.post_at(now + (found ? now - start : kIdleRest), [this] { take_turn(); });
+  const Duration with_rest = from_seconds(to_seconds(Clock::now() - start) / duty());
+  workers_.post_at(start + (found ? with_rest : std::max(with_rest, kIdleRest)), [this] { take_turn(); });
 }
 
 bool ReferenceSampler::compare(Checker& checker) {

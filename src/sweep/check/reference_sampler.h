@@ -9,7 +9,7 @@
 namespace seamgrid {
 
 /// Compares one segment of each stream in turn with the reference decoder, which is far too slow for all of
-/// them. It runs at a low priority, and rests as long as it works.
+/// them. It runs at a low priority, on about a hundredth of a large machine.
 class ReferenceSampler {
  public:
   /// How the sample is chosen, for reports.
@@ -27,7 +27,7 @@ class ReferenceSampler {
   bool compare(Checker& checker);
 
   const std::vector<Checker*> checkers_;
-  std::atomic<size_t> next_{0};
+  size_t next_ = 0;
   std::atomic<double> cpu_seconds_{0};
   Workers workers_;
 };

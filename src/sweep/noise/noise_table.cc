@@ -82,6 +82,10 @@ NoiseTable::NoiseTable(const RoundNoise& noise) {
   if (!noise.targets.empty()) target_span = std::ranges::max(noise.targets) + 1;
 }
 
+double expected_defects(const RoundKind& kind) {
+  return std::accumulate(kind.defect_chances.begin(), kind.defect_chances.end(), 0.0);
+}
+
 Device::Device(const NoisyModel& compiled)
     : Device(compiled.model, {compiled.noise.slots.begin(), compiled.noise.slots.end()}) {}
 
@@ -90,8 +94,7 @@ Device::Device(Model model_, std::vector<NoiseTable> noise_)
   for (const NoiseTable& table : noise) target_span = std::max(target_span, table.target_span);
   for (const RoundKind& kind : model.kinds()) {
     target_span = std::max(target_span, kind.detectors);
-    defects_per_round = std::max(
-        defects_per_round, std::accumulate(kind.defect_chances.begin(), kind.defect_chances.end(), 0.0));
+    peak_defects = std::max(peak_defects, expected_defects(kind));
   }
 }
 

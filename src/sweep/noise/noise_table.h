@@ -43,6 +43,9 @@ struct NoiseTable {
   SG_FIELDS(event_count, event_class, classes, flips, listed, frequent, target_span)
 };
 
+/// How many defects a round of this kind has on average.
+double expected_defects(const RoundKind& kind);
+
 /// A simulated device: the graph that nodes decode, and the noise that a `Generator` draws.
 struct Device {
   explicit Device(const NoisyModel& compiled);
@@ -52,7 +55,7 @@ struct Device {
   std::vector<NoiseTable> noise;  ///< By `Folding::slot`.
   uint32_t target_span = 0;       ///< Above every target and every round's detector count.
   Round reach = 0;                ///< No mechanism flips a detector more rounds than this after its own.
-  double defects_per_round = 0;   ///< Expected, over the stored rounds' busiest.
+  double peak_defects = 0;        ///< Expected in the busiest round.
 };
 
 }  // namespace seamgrid

@@ -88,7 +88,7 @@ std::string report_text(const Json& report) {
   std::string text = points_table(report.at("points")) + '\n';
   text += fmt::format("rounds   {} due, {} saved, {} delivered, {} refused at least once\n", exact("due"),
                       exact("acknowledged"), exact("delivered"), exact("refused"));
-  text += fmt::format("speed    {} rounds/s and {} defects/s for {}{}; the backlog grew by {} rounds/s\n",
+  text += fmt::format("speed    {} rounds/s and {} defects/s for {}{}; backlog slope {} rounds/s\n",
                       count("/rounds_per_s"), count("/defects_per_s"), short_time(seconds),
                       report.at("interrupted") == true ? ", until interrupted" : "",
                       short_count(std::round(number("/backlog_slope")) + 0.0));

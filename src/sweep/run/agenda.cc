@@ -14,7 +14,7 @@ constexpr Round kLargestBatchRounds = 8192;
 constexpr Duration kCorrectionsPoll = std::chrono::milliseconds(2);
 
 Round rounds_with(double defects, const Device& device) {
-  return std::clamp<Round>(defects / std::max(device.defects_per_round, 1.0), 1, kLargestBatchRounds);
+  return std::clamp<Round>(defects / std::max(device.peak_defects, 1.0), 1, kLargestBatchRounds);
 }
 
 Round tail_of(const Model& model) { return std::max(model.folding().tail, 1U); }
