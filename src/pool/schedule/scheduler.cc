@@ -11,6 +11,10 @@ using std::chrono::milliseconds;
 constexpr Duration kGiantCost = milliseconds(25);
 /// A task that was late this often is probably a giant that didn't look like one.
 constexpr uint32_t kMaxPromptAttempts = 3;
+/// When the whole machine is short of cores every unit is late, and repeating makes it worse. So repeats get
+/// one part in this many of the units' time, and may run this far ahead of that.
+constexpr uint32_t kWorkPerRepeat = 20;
+constexpr Duration kRepeatCredit = milliseconds(500);
 constexpr uint32_t kMaxCrashes = 3;
 /// Being killed isn't a task's fault, unless it exhausts memory. So it is only slowed down, from this count.
 constexpr uint32_t kDeathsBeforeHolding = 3;
@@ -58,8 +62,10 @@ bool Scheduler::is_covered(const Task& task) const {
   });
 }
 
-void Scheduler::requeue(const TaskPtr& task) {
-  if (task->on_result && !task->waiting && !is_covered(*task)) submit(task);
+bool Scheduler::requeue(const TaskPtr& task) {
+  if (!task->on_result || task->waiting || is_covered(*task)) return false;
+  submit(task);
+  return true;
 }
 
 template <class Place>
@@ -234,7 +240,17 @@ void Scheduler::tick(Time now) {
       if (attempt.live || !member.answered) watch(attempt, member.worker, now);
     }
   }
-  for (const auto& [id, attempt] : attempts_) requeue(attempt.task);
+  repeat_late_windows(now);
+}
+
+void Scheduler::repeat_late_windows(Time now) {
+  const uint32_t units = std::max(roster_.count(WorkerKind::kPrompt), 1U);
+  repeats_paid_at_ = std::max(repeats_paid_at_, now);
+  for (const auto& [id, attempt] : attempts_) {
+    if (repeats_paid_at_ > now + kRepeatCredit) return;
+    if (requeue(attempt.task))
+      repeats_paid_at_ += std::min(attempt.task->cost, kGiantCost) * kWorkPerRepeat / units;
+  }
 }
 
 }  // namespace seamgrid::pool

@@ -74,13 +74,15 @@ class Scheduler {
 
   FairQueue<TaskPtr>& queue_for(const Task& task);
   bool is_covered(const Task& task) const;
-  void requeue(const TaskPtr& task);
+  /// Queues a task again if nothing else will bring its result. Returns whether it did.
+  bool requeue(const TaskPtr& task);
   template <class Place>
   void drain(FairQueue<TaskPtr>& queue, Time now, const Place& place);
   void start(const TaskPtr& task, const Placement& placement, Time now);
   void release(Attempt& attempt, Member& member);
   void abandon(AttemptId id);
   void finish(Task& task, TaskResult result);
+  void repeat_late_windows(Time now);
   void watch(const Attempt& attempt, WorkerId id, Time now);
 
   Send send_;
@@ -94,6 +96,8 @@ class Scheduler {
   Attempts attempts_;
   AttemptId last_attempt_ = 0;
   uint64_t repeats_ = 0;
+  Time
+      repeats_paid_at_;  ///< When the repeats of late windows so far will be within their share of the units.
 };
 
 }  // namespace seamgrid::pool

@@ -140,6 +140,17 @@ TEST_F(SchedulerTest, BlamesOnlyTheSilentUnitOfAGrid) {
   EXPECT_EQ(scheduler_.roster().responsive(WorkerKind::kPrompt), kUnits - 1);
 }
 
+TEST_F(SchedulerTest, RepeatsLittleWhenEveryUnitIsLate) {
+  for (int i = 0; i < 1500; i++) submit(milliseconds(2));
+  // Each unit runs for a quarter of the time.
+  for (uint32_t turn = 0; turn < 200; turn++) {
+    for (WorkerId id = 0; id < kUnits; id++) workers_[id].stopped = id != turn % kUnits;
+    run_for(milliseconds(10));
+  }
+  EXPECT_GT(scheduler_.repeats(), 0);
+  EXPECT_LT(scheduler_.repeats(), 270);
+}
+
 TEST_F(SchedulerTest, SplitsLargeWindowsOnlyWhileUnitsAreSpare) {
   const Record& small = submit(microseconds(900), {}, {});
   run_for(milliseconds(5));
