@@ -40,14 +40,14 @@ struct DropRecord {
 };
 
 struct NodeRecord {
-  /// The journal has every vote that this node cast on streams that it joined after this catalog revision.
-  std::optional<uint64_t> horizon;
+  /// The journal has a state, if only a lost one, for each stream on which this node has a vote that matters.
+  bool knows_all_streams = false;
   /// Added to a frame's number to make a stamp, so that stamps keep growing after a disk is lost.
   uint64_t stamp_offset = 0;
   std::vector<std::pair<NodeId, Stamp>> witnessed;
   /// Frames missing before this one have been noticed, and all streams marked lost for them.
   uint64_t damage_known_until = 0;
-  SG_FIELDS(horizon, stamp_offset, witnessed, damage_known_until)
+  SG_FIELDS(knows_all_streams, stamp_offset, witnessed, damage_known_until)
 };
 
 using Record = std::variant<EntryRecord, StateRecord, DropRecord, NodeRecord>;

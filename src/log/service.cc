@@ -42,14 +42,8 @@ class Service::State {
       unplaced[stream] = placement;
       return;
     }
-    // It has no record of the stream. Whether it might once have voted depends on when it was given it.
-    const uint64_t joined = contains(placement.replicas, options.self) ? stream : placement.version;
-    const Standing standing = joined > *current_revision       ? Standing::kVoter
-                              : joined > *store.node().horizon ? Standing::kRestarted
-                                                               : Standing::kLost;
-    replica = &store.create(stream, placement, standing);
-    take_up(*replica);
-    if (placement.version != stream) repair.request(*replica);
+    // The catalog didn't give this node the stream when this run began, so no earlier vote can matter.
+    adopt(stream, placement, placement.version > *current_revision ? Standing::kVoter : Standing::kLost);
   }
 
   void remove(StreamId stream) {
@@ -62,8 +56,9 @@ class Service::State {
   void catalog_is_current(uint64_t revision) {
     if (current_revision) return;
     current_revision = revision;
-    mend_horizon();
-    for (const auto& [stream, placement] : std::exchange(unplaced, {})) place(stream, placement);
+    const Standing standing = store.node().knows_all_streams ? Standing::kRestarted : Standing::kLost;
+    for (const auto& [stream, placement] : std::exchange(unplaced, {})) adopt(stream, placement, standing);
+    note_all_streams_known();
   }
 
   template <class Respond>
@@ -157,6 +152,12 @@ class Service::State {
     to_self.push_back(std::move(message));
   }
 
+  void adopt(StreamId stream, const Placement& placement, Standing standing) {
+    Replica& replica = store.create(stream, placement, standing);
+    take_up(replica);
+    if (placement.version != stream) repair.request(replica);
+  }
+
   void take_up(Replica& replica) {
     peers.meet(replica.votes.placement);
     upkeep.on_new_placement(replica.id);
@@ -173,13 +174,11 @@ class Service::State {
 
   void on_old_disk() {
     store.distrust();
-    mend_horizon();
+    if (current_revision) note_all_streams_known();
   }
 
-  void mend_horizon() {
-    if (store.node().horizon || !current_revision) return;
-    store.node().horizon = current_revision;
-    store.save_node();
+  void note_all_streams_known() {
+    if (!std::exchange(store.node().knows_all_streams, true)) store.save_node();
   }
 
   /// Takes from another replica all that only ever grows. Returns this node's replica, if it has one.
@@ -314,7 +313,7 @@ ServiceStatus Service::status() const {
   for (const StreamId stream : streams()) status.streams_catching_up += view(stream)->catching_up ? 1 : 0;
   if (!status.trouble.empty()) return status;
   if (store.backlogged()) status.trouble = "its disk is full or too slow";
-  if (!store.node().horizon)
+  if (!store.node().knows_all_streams)
     status.trouble = "its journal is new or damaged, and it has yet to read the catalog";
   return status;
 }

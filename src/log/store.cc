@@ -132,7 +132,7 @@ void Store::distrust() {
   for (auto& [id, replica] : replicas_) {
     if (replica.standing != Standing::kVoter) mark_lost(replica);
   }
-  node_.horizon.reset();
+  node_.knows_all_streams = false;
   save_node();
 }
 
