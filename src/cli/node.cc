@@ -8,6 +8,7 @@
 
 #include "base/parallel.h"
 #include "cli/command.h"
+#include "control/privileges.h"
 
 namespace seamgrid {
 namespace {
@@ -20,6 +21,7 @@ struct Arguments {
 int serve(Arguments& arguments) {
   NodeOptions& options = arguments.node;
   options.cluster = read_cluster_file(arguments.cluster_file);
+  leave_root(options.cluster, options.id, options.data_dir);
   const std::string address = to_string(options.cluster.node(options.id).address());
   std::signal(SIGPIPE, SIG_IGN);
   asio::io_context io(1);

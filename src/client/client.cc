@@ -110,13 +110,18 @@ std::unique_ptr<Producer> Client::open_producer(const StreamName& name, const Mo
 }
 
 std::unique_ptr<Consumer> Client::open_consumer(const StreamName& name, std::function<void()> on_readable) {
+  return open_consumer_on_grid(name, std::nullopt, std::move(on_readable));
+}
+
+std::unique_ptr<Consumer> Client::open_consumer_on_grid(const StreamName& name, std::optional<GridShape> grid,
+                                                        std::function<void()> on_readable) {
   const Time deadline = Clock::now() + kPatience;
   const std::optional<StreamRecord> stream = state_->find(name, deadline);
   if (!stream) throw Error("there is no stream \"{}\": open its producer first", name.name);
   auto known = state_->models.find(stream->model_id);
   if (!known) known = state_->download_model(*stream, deadline);
   auto consumer =
-      std::make_unique<StreamConsumer>(state_->hub, *stream, model_of(known), std::move(on_readable));
+      std::make_unique<StreamConsumer>(state_->hub, *stream, model_of(known), std::move(on_readable), grid);
   if (!consumer->wait_until_open(deadline - Clock::now())) state_->throw_no_majority(name);
   return consumer;
 }

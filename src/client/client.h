@@ -8,6 +8,7 @@
 #include "base/clock.h"
 #include "base/file.h"
 #include "decode/rule.h"
+#include "grid/shape.h"
 #include "rounds/batch.h"
 
 namespace seamgrid {
@@ -91,8 +92,12 @@ class Client {
   /// Creates the stream, or resumes it if it exists with the same model and rule.
   std::unique_ptr<Producer> open_producer(const StreamName& name, const Model& model,
                                           const StreamOptions& options);
-  /// `on_readable` is called on the client's thread when corrections arrive, and must not block.
+  /// `on_readable` is called on the client's thread when corrections arrive, the stream ends or the consumer
+  /// fails. It must not block, open or destroy anything.
   std::unique_ptr<Consumer> open_consumer(const StreamName& name, std::function<void()> on_readable = {});
+  /// The same, but decoded on a grid of this shape, in place of the one that the nodes would choose.
+  std::unique_ptr<Consumer> open_consumer_on_grid(const StreamName& name, std::optional<GridShape> grid,
+                                                  std::function<void()> on_readable = {});
   /// Discards the stream, unread rounds included. Does nothing if there is none.
   void delete_stream(const StreamName& name);
 

@@ -104,7 +104,8 @@ TEST_F(ClientTest, AStreamKeepsItsModelUntilItIsDeleted) {
   EXPECT_THROW(client.open_producer(name, other, {}), Error);
   client.delete_stream(name);
   client.delete_stream(name);
-  EXPECT_THAT(eventual_error([&] { producer->next(); }), HasSubstr("deleted"));
+  EXPECT_THAT(eventual_error([&] { append(*producer, stream), producer->flush(kAges); }),
+              HasSubstr("deleted"));
   EXPECT_THAT(eventual_error([&] { consumer->read(0s); }), HasSubstr("deleted"));
   EXPECT_THAT([&] { client.open_consumer(name); }, ThrowsMessage<Error>(HasSubstr("no stream")));
   EXPECT_EQ(client.open_producer(name, other, {})->next(), Position{});

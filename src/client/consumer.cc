@@ -12,11 +12,13 @@ constexpr int64_t kReportEveryBytes = int64_t{256} << 10;
 }  // namespace
 
 StreamConsumer::StreamConsumer(std::shared_ptr<Hub> hub, const StreamRecord& record,
-                               std::shared_ptr<const Model> model, std::function<void()> on_readable)
+                               std::shared_ptr<const Model> model, std::function<void()> on_readable,
+                               std::optional<GridShape> grid)
     : StreamEnd(hub->queue(), record),
       hub_(std::move(hub)),
       model_(std::move(model)),
-      on_readable_(std::move(on_readable)) {
+      on_readable_(std::move(on_readable)),
+      grid_(grid) {
   hub_->run([this] {
     keeper_.emplace(session_options(), Clock::now());
     hub_->add(*this);
@@ -173,7 +175,7 @@ void StreamConsumer::move_to(NodeId node) {
 void StreamConsumer::follow_route() {
   for (const Route::Step& step : route_->take_steps()) {
     if (step.kind == Route::Step::Kind::kSubscribe) {
-      queue_.send(step.node, wire::Subscribe{id(), step.subscription, route_->next(), credit_});
+      queue_.send(step.node, wire::Subscribe{id(), step.subscription, route_->next(), credit_, grid_});
     } else {
       queue_.send(step.node, wire::Cancel{id(), step.subscription});
     }

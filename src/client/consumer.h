@@ -17,7 +17,7 @@ class StreamConsumer final : public Consumer, public StreamEnd {
   static constexpr int64_t kRoom = int64_t{4} << 20;
 
   StreamConsumer(std::shared_ptr<Hub> hub, const StreamRecord& record, std::shared_ptr<const Model> model,
-                 std::function<void()> on_readable);
+                 std::function<void()> on_readable, std::optional<GridShape> grid);
   ~StreamConsumer() override;
 
   /// Waits until it has fenced earlier consumers and found the cursor, and starts to read there. False on a
@@ -57,6 +57,7 @@ class StreamConsumer final : public Consumer, public StreamEnd {
   const std::shared_ptr<Hub> hub_;
   const std::shared_ptr<const Model> model_;
   const std::function<void()> on_readable_;
+  const std::optional<GridShape> grid_;
   std::optional<roundlog::CursorKeeper> keeper_;  ///< Made once its replies can reach it.
   std::optional<Route> route_;                    ///< Made once the cursor is known.
   uint64_t placement_ = 0;                        ///< The version that the route has.

@@ -39,7 +39,7 @@ class Channel {
   bool take_spoke() { return std::exchange(spoke_, false); }
   void close() { connection_.reset(); }
   /// Null once closed.
-  Connection* connection() const { return connection_.get(); }
+  const std::shared_ptr<Connection>& connection() const { return connection_; }
 
  private:
   std::shared_ptr<Connection> connection_;

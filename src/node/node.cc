@@ -115,6 +115,7 @@ class Node::State final : roundlog::Host {
     if (catalog.members != members_) {
       members_ = catalog.members;
       peers_.set_members(members_);
+      pool_.borrow_from(peers_.lenders());
       for_sessions(&Session::on_members_changed);
     }
     if (catalog.users != users_) {

@@ -28,6 +28,20 @@ void Peers::tick(Time now) {
   for (auto& [id, link] : links_) link.tick(now);
 }
 
+std::vector<LenderAddress> Peers::lenders() const {
+  constexpr size_t kMostLenders = 4;
+  std::vector<LenderAddress> lenders;
+  // Those that follow it in a ring, so that each node lends to as many as it borrows from.
+  for (auto link = links_.upper_bound(self_); lenders.size() < std::min(kMostLenders, links_.size());
+       ++link) {
+    if (link == links_.end()) link = links_.begin();
+    const wire::Hello hello{
+        .cluster = cluster_name_, .to = link->first, .from = self_, .borrows_units = true};
+    lenders.push_back({link->second.address(), tls_, pack(wire::ToNode(hello))});
+  }
+  return lenders;
+}
+
 ReadyModels::Source Peers::source_of_model(StreamId stream) const {
   std::vector<std::pair<Address, wire::Hello>> nodes;
   for (const auto& [id, link] : links_) {

@@ -17,6 +17,8 @@ class Peers {
   void send(NodeId node, const roundlog::PeerMessage& message);
   void tick(Time now);
 
+  /// The few nodes whose spare units this one may use.
+  std::vector<LenderAddress> lenders() const;
   /// Fetches a stream's model from whichever node has it.
   ReadyModels::Source source_of_model(StreamId stream) const;
 

@@ -38,6 +38,7 @@ Session::Session(const Parts& parts, roundlog::ClientId id, std::shared_ptr<Conn
                                     [this](const std::string&) {
                                       channel_.close();
                                       subscriptions_.clear();
+                                      loan_.reset();
                                     },
                                 .on_drained =
                                     [this] {
@@ -58,7 +59,7 @@ void Session::guarded(const Step& step) {
 
 void Session::reject(const std::string& reason) {
   spdlog::debug("rejected a connection: {}", reason);
-  channel_.send(wire::Rejected{reason});
+  std::exchange(loan_, nullptr) ? channel_.close() : channel_.send(wire::Rejected{reason});
   rejected_ = true;
   caller_.reset();
   close_at_ = Clock::now() + kRejectionLinger;
@@ -67,6 +68,7 @@ void Session::reject(const std::string& reason) {
 }
 
 void Session::on_frame(ByteView frame) {
+  if (loan_) return loan_->receive(frame);
   heard_ = true;
   if (!peer_) parts_.traffic.bytes_from_clients += frame.size() + sizeof(uint32_t);
   wire::ToNode message = unpack<wire::ToNode>(frame);
@@ -133,7 +135,7 @@ void Session::tick(Time now) {
   if (!caller_ && now >= close_at_) channel_.close();
   // A ping may be far back in the caller's queue, so show life to anyone who is sending.
   const bool spoke = channel_.take_spoke();
-  if (std::exchange(heard_, false) && !spoke && caller_) channel_.send(wire::Ping{});
+  if (std::exchange(heard_, false) && !spoke && caller_ && !loan_) channel_.send(wire::Ping{});
   std::erase_if(subscriptions_, [](const auto& entry) { return entry.second.ended(); });
   std::erase_if(parked_, [&](const auto& entry) {
     if (now - entry.second.since < kParkTimeout) return false;
@@ -153,7 +155,7 @@ void Session::on_users_changed() {
 }
 
 void Session::on_members_changed() {
-  if (!caller_) return;
+  if (!caller_ || loan_) return;
   wire::Welcome welcome;
   for (const auto& [id, member] : parts_.control.catalog().members) welcome.members.push_back(member);
   channel_.send(welcome);
@@ -169,9 +171,11 @@ void Session::handle(const wire::Hello& hello) {
     throw Error("this is node {} of cluster \"{}\": the cluster file is another's, or out of date",
                 parts_.self, parts_.cluster.name);
   }
-  if (hello.from && caller.role != Caller::Role::kNode) throw Error("only a node may speak as one");
+  if ((hello.from || hello.borrows_units) && caller.role != Caller::Role::kNode)
+    throw Error("only a node may speak as one");
   caller_ = caller;
   peer_ = hello.from;
+  if (hello.borrows_units) loan_ = parts_.pool.lend_to(channel_.connection());
   on_members_changed();
 }
 

@@ -66,6 +66,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::map<StreamId, Parked> parked_;
   size_t parked_bytes_ = 0;
   std::unordered_map<StreamId, Subscription> subscriptions_;
+  std::unique_ptr<Loan> loan_;  ///< If it is set, the connection is the pool's.
 };
 
 }  // namespace seamgrid

@@ -16,6 +16,7 @@ Subscription::Subscription(const Parts& parts, Channel& channel, std::shared_ptr
       stream_(std::move(stream)),
       model_(stream_->model),
       number_(request.subscription),
+      grid_(request.grid),
       next_(request.from),
       credit_(std::clamp(request.credit, -kMostCredit, kMostCredit)) {
   stream_->watchers.push_back(this);
@@ -23,6 +24,11 @@ Subscription::Subscription(const Parts& parts, Channel& channel, std::shared_ptr
     if (const uint32_t version = stream_->record.rule_version; version != kRuleVersion) {
       throw Error("it was opened under version {} of its rule, and this node has version {}", version,
                   kRuleVersion);
+    }
+    // As doubles, since the product may not fit an integer.
+    if (const double units = grid_ ? double(grid_->x) * grid_->y * grid_->t : 1;
+        units < 1 || units > kMaxGridUnits) {
+      throw Error("a grid must have 1 to {} units, not {}", kMaxGridUnits, units);
     }
     check_.emplace(model_->model, next_);
   } catch (const Error& error) {
@@ -67,7 +73,8 @@ void Subscription::feed() {
     const DecodeOptions options{.rule = static_cast<Rule>(record.rule),
                                 .from = next_,
                                 .background = record.background,
-                                .owner = std::hash<std::string>()(record.user)};
+                                .owner = std::hash<std::string>()(record.user),
+                                .grid = grid_};
     decoder_ = parts_.pool.open(model_->prepared, options,
                                 [this](CorrectionBatch batch) { deliver(std::move(batch)); });
   }

@@ -42,6 +42,7 @@ class Subscription final : public StreamWatcher {
   const std::shared_ptr<HeldStream> stream_;
   const std::shared_ptr<const ReadyModel> model_;
   const uint32_t number_;
+  const std::optional<GridShape> grid_;
   Position next_;  ///< Of the next corrections.
   int64_t credit_;
   std::optional<ReadCheck> check_;

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "control/catalog.h"
+#include "grid/shape.h"
 #include "log/messages.h"
 
 namespace seamgrid::wire {
@@ -22,7 +23,9 @@ struct Hello {
   std::string cluster;
   NodeId to = 0;
   std::optional<NodeId> from;  ///< Set by a node.
-  SG_FIELDS(cluster, to, from)
+  /// The node wants this one's spare units. All later frames, both ways, are those of pool/remote.
+  bool borrows_units = false;
+  SG_FIELDS(cluster, to, from, borrows_units)
 };
 
 /// The answer to Hello. It comes again when the members change.
@@ -125,7 +128,8 @@ struct Subscribe {
   uint32_t subscription = 0;
   Position from;       ///< It starts a segment.
   int64_t credit = 0;  ///< The node starts no more decoding once it has sent batches of this `cost_of`.
-  SG_FIELDS(stream, subscription, from, credit)
+  std::optional<GridShape> grid;  ///< Unset, the node chooses.
+  SG_FIELDS(stream, subscription, from, credit, grid)
 };
 
 struct Credit {
