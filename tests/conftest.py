@@ -1,37 +1,50 @@
-"""Fixtures for the end-to-end tests."""
+"""Fixtures for tests that drive the built program."""
 
-import os
 import subprocess
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
 
-ROOT = Path(__file__).parents[1]
-PROGRAM = Path(os.environ.get("SEAMGRID_PROGRAM", ROOT / "build" / "seamgrid"))
+import harness
+from harness import Cluster
 
 Run = Callable[..., subprocess.CompletedProcess[str]]
 
 
 @pytest.fixture(scope="session")
 def seamgrid() -> Run:
-    """Runs the program, and fails the test if it fails, unless `check=False`."""
-
-    def run(*arguments: object, check: bool = True, stdin: str = "") -> subprocess.CompletedProcess[str]:
-        command = [PROGRAM, *map(str, arguments)]
-        done = subprocess.run(command, input=stdin, capture_output=True, text=True, timeout=600)
-        assert not check or done.returncode == 0, done.stderr
-        return done
-
-    return run
+    return harness.seamgrid
 
 
 @pytest.fixture(scope="session")
-def cluster_file(seamgrid: Run, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+def cluster_file(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     """Three local nodes, shared by all tests that don't harm them."""
-    folder = tmp_path_factory.mktemp("cluster")
+    shared = Cluster(tmp_path_factory.mktemp("cluster"))
     try:
-        seamgrid("up", "--nodes", 3, "--dir", folder)
-        yield folder / "cluster.toml"
+        shared.up()
+        yield shared.file
     finally:
-        seamgrid("down", "--dir", folder, check=False)
+        shared.destroy()
+
+
+@pytest.fixture
+def make_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
+    """Starts local clusters, as in `make_cluster(5, "--replicas", 3)`, and stops them afterwards."""
+    clusters: list[Cluster] = []
+
+    def make(nodes: int = 3, *flags: object) -> Cluster:
+        cluster = Cluster(tmp_path / f"cluster{len(clusters)}")
+        clusters.append(cluster)
+        cluster.up("--nodes", nodes, *flags)
+        return cluster
+
+    yield make
+    for cluster in clusters:
+        cluster.destroy()
+
+
+@pytest.fixture
+def cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
+    """Three serving nodes."""
+    return make_cluster(3)

@@ -14,10 +14,14 @@ ROOT = Path(__file__).resolve().parent.parent
 PROGRAM = Path(os.environ.get("SEAMGRID_PROGRAM", ROOT / "build" / "seamgrid"))
 
 
-def seamgrid(*arguments: object, check: bool = True, **options: Any) -> subprocess.CompletedProcess[str]:
-    """Runs one command. `options` go to `subprocess.run`."""
+def seamgrid(
+    *arguments: object, check: bool = True, stdin: str = "", **options: Any
+) -> subprocess.CompletedProcess[str]:
+    """Runs one command, and fails the test if it fails, unless `check` is false."""
     command = [str(word) for word in (PROGRAM, *arguments)]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=600, check=False, **options)
+    result = subprocess.run(
+        command, input=stdin, capture_output=True, text=True, timeout=600, check=False, **options
+    )
     assert result.returncode == 0 or not check, f"{command} gave {result.returncode}: {result.stderr}"
     return result
 
