@@ -35,13 +35,10 @@ FileFlags::FileFlags(CLI::App& app, std::string default_format) : format_(std::m
   auto* reference = app.add_flag("--reference", engine.use_reference, "Use the slow reference decoder");
   auto* grid = app.add_option("--grid", grid_, "Use a grid of unit processes, such as 2x2x1")
                    ->excludes(threads, reference);
-  app.add_option_function<std::string>(
-         "--protocol",
-         [&engine](const std::string& name) {
-           engine.protocol = name == "lock-step" ? GridProtocol::kLockStep : GridProtocol::kSettleAlone;
-         },
-         "How the grid's units settle a window")
-      ->transform(CLI::IsMember({"settle-alone", "lock-step"}, CLI::ignore_case))
+  app.add_option(
+         "--protocol", protocol_,
+         fmt::format("How the grid settles a window: {} or {}", protocol_name(GridProtocol::kSettleAlone),
+                     protocol_name(GridProtocol::kLockStep)))
       ->needs(grid);
   app.add_option("--cluster", engine.cluster_file, "Decode on the running cluster that this file describes")
       ->excludes(threads, reference, grid);
@@ -57,6 +54,7 @@ FileOptions FileFlags::options(const Path& other_input) const {
   options.format = parse_sample_format(format_);
   options.engine.rule = is_correlated_ ? Rule::kCorrelated : Rule::kPlain;
   if (!grid_.empty()) options.engine.grid = parse_grid_shape(grid_);
+  if (!protocol_.empty()) options.engine.protocol = parse_grid_protocol(protocol_);
   return options;
 }
 

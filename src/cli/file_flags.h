@@ -24,6 +24,7 @@ class FileFlags {
   Path out_;
   std::string format_;
   std::string grid_;
+  std::string protocol_;
   bool is_correlated_ = false;
 };
 

@@ -1,1 +1,1 @@
-seamgrid_module(rounds USES sg_model PkgConfig::hwy TEST_USES sg_model_testing)
+seamgrid_module(rounds USES sg_model TEST_USES sg_model_testing)

@@ -63,7 +63,7 @@ struct Repeat {
 };
 using Instruction = std::variant<ErrorRun, Declaration, Shift, Repeat>;
 
-struct Block {
+struct DemBlock {
   std::vector<Instruction> instructions;
   Shift shift;        ///< Of one pass.
   uint64_t size = 0;  ///< Pieces and instructions in one unrolled pass. Saturates.
@@ -72,7 +72,7 @@ struct Block {
 
 /// A parsed detector error model, with its loops.
 struct Dem {
-  std::vector<Block> blocks;  ///< The last is the whole model.
+  std::vector<DemBlock> blocks;  ///< The last is the whole model.
   Mechanisms mechanisms;
   ObservableSets observable_sets;  ///< Sorted.
   uint32_t observable_count = 0;

@@ -29,12 +29,12 @@ class Parser {
 
  private:
   struct OpenBlock {
-    Block block;
+    DemBlock block;
     uint64_t count = 1;
     bool is_empty = true;  ///< It has done nothing but shift.
   };
 
-  Block& block() { return open_.back().block; }
+  DemBlock& block() { return open_.back().block; }
 
   void read_instruction() {
     if (take_instruction("error")) return read_error();

@@ -15,7 +15,7 @@ class Unroller {
   Unroller(const Dem& dem, uint64_t kept_passes) : dem_(dem), kept_passes_(kept_passes) {}
 
   FlatDem unroll() && {
-    const Block& whole = dem_.blocks.back();
+    const DemBlock& whole = dem_.blocks.back();
     shortened_ = largest_outer_loop();
     if (shortened_ != nullptr && shortened_->count <= kept_passes_) shortened_ = nullptr;
     const uint64_t size = unrolled_size();
@@ -57,7 +57,7 @@ class Unroller {
     for (const Instruction& instruction : dem_.blocks.back().instructions) {
       const auto* loop = std::get_if<Repeat>(&instruction);
       if (loop == nullptr) continue;
-      const Block& body = dem_.blocks[loop->block];
+      const DemBlock& body = dem_.blocks[loop->block];
       size = saturating_sum(size, saturating_product(body.size, passes(*loop)));
       if (size > kMaxUnrolledTargets) {
         throw Error(
@@ -69,7 +69,7 @@ class Unroller {
     return size;
   }
 
-  void run(const Block& block, const Times& times) {
+  void run(const DemBlock& block, const Times& times) {
     for (const Instruction& instruction : block.instructions) {
       std::visit([&](const auto& held) { run(held, times); }, instruction);
     }
@@ -112,7 +112,7 @@ class Unroller {
   }
 
   void run(const Repeat& loop, Times times) {
-    const Block& body = dem_.blocks[loop.block];
+    const DemBlock& body = dem_.blocks[loop.block];
     if (body.shift.detectors == 0) {
       times.in_place = saturating_product(times.in_place, loop.count);
       times.in_all = saturating_product(times.in_all, loop.count);
@@ -125,7 +125,7 @@ class Unroller {
   }
 
   void run_shortened(const Repeat& loop, const Times& times) {
-    const Block& body = dem_.blocks[loop.block];
+    const DemBlock& body = dem_.blocks[loop.block];
     if (body.shift.detectors > kMaxUnrolledDetectors) throw_too_many_detectors();
     const uint32_t shift = body.shift.detectors;
     const uint64_t omitted = loop.count - kept_passes_;

@@ -117,7 +117,7 @@ auto decoding_arrays(const KindArrays& kind) {
 
 Kinds find_kinds(const FlatDem& dem, const Graph& graph, const Layers& layers) {
   KindBuilder builder(dem, graph, layers);
-  const Placer placer(dem, layers);
+  const PointFinder point_finder(dem, layers);
   Kinds kinds;
   std::multimap<uint64_t, uint32_t> by_checksum;
   for (uint32_t round = 0; round < layers.rounds(); round++) {
@@ -131,7 +131,7 @@ Kinds find_kinds(const FlatDem& dem, const Graph& graph, const Layers& layers) {
     });
     if (same == end) {
       same = by_checksum.emplace(sum, kinds.distinct.size());
-      kind.points = placer.place(round, kind);
+      kind.points = point_finder.place(round, kind);
       kind.defect_chances = builder.defect_chances(round);
       kinds.distinct.push_back(std::move(kind));
     }

@@ -66,7 +66,8 @@ std::vector<uint32_t> cuts_by_edges(const Graph& graph, std::span<const uint32_t
   while (true) {
     const uint32_t first = std::max(reach[cuts.back()], cuts.back() + 1);
     if (first >= graph.detectors()) break;
-    const auto begin = shortest.begin() + first;
+    // The first layer is about half the size of the next, in which the edges of detector 0 end.
+    const auto begin = shortest.begin() + (cuts.size() == 1 ? (reach[1] + 2) / 3 : first);
     const auto end = shortest.begin() + std::max(reach[first], first + 1);
     const uint32_t longest = *std::max_element(begin, end);
     const auto chosen = std::find_if(begin, end, [&](uint32_t length) { return length > longest / 2; });

@@ -64,7 +64,7 @@ class Embedding {
 
 }  // namespace
 
-Placer::Placer(const FlatDem& dem, const Layers& layers) : dem_(dem), layers_(layers) {
+PointFinder::PointFinder(const FlatDem& dem, const Layers& layers) : dem_(dem), layers_(layers) {
   if (dem.coordinates.size() < dem.detectors) return;
   for (size_t axis = 0; axis < kMaxAxes && space_axes_.size() < 2; axis++) {
     const auto is_usable = [&](const Coordinates& at) { return std::abs(at[axis]) < 1e18; };
@@ -80,7 +80,7 @@ Placer::Placer(const FlatDem& dem, const Layers& layers) : dem_(dem), layers_(la
   }
 }
 
-std::vector<Point> Placer::place(uint32_t round, const KindArrays& kind) const {
+std::vector<Point> PointFinder::place(uint32_t round, const KindArrays& kind) const {
   if (space_axes_.empty()) return Embedding(kind).points();
   std::vector<Point> points;
   for (uint32_t detector = layers_.starts[round]; detector < layers_.starts[round + 1]; detector++) {

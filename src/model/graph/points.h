@@ -8,10 +8,10 @@
 namespace seamgrid {
 
 /// Places detectors in space: by their first two coordinates other than time, or else by graph distances.
-class Placer {
+class PointFinder {
  public:
   /// Both must outlive it.
-  Placer(const FlatDem& dem, const Layers& layers);
+  PointFinder(const FlatDem& dem, const Layers& layers);
 
   /// `kind` has the round's edges.
   std::vector<Point> place(uint32_t round, const KindArrays& kind) const;

@@ -1,14 +1,13 @@
 #include "rounds/samples/bits.h"
 
 #include <benchmark/benchmark.h>
-#include <hwy/targets.h>
 
 #include <random>
 
 namespace seamgrid {
 namespace {
 
-/// Arguments: the detectors in a thousand that fire, and whether to allow AVX-512.
+/// The argument is how many detectors in a thousand fire.
 void list_defects(benchmark::State& state) {
   constexpr uint32_t kRoundDetectors = 1249;
   constexpr uint32_t kRounds = 4000;
@@ -17,7 +16,7 @@ void list_defects(benchmark::State& state) {
   for (uint64_t bit = 0; bit < 8 * bits.size(); bit++) {
     if (static_cast<int64_t>(random() % 1000) < state.range(0)) flip_bit(bits, bit);
   }
-  hwy::DisableTargets(state.range(1) != 0 ? 0 : HWY_AVX3 | HWY_AVX3_DL);
+
   std::vector<uint32_t> list(kRoundDetectors + kListSlack);
   double defects = 0;
   while (state.KeepRunning()) {
@@ -27,7 +26,7 @@ void list_defects(benchmark::State& state) {
   }
   state.counters["per_defect"] = {defects, benchmark::Counter::kIsRate | benchmark::Counter::kInvert};
 }
-BENCHMARK(list_defects)->ArgsProduct({{23, 60, 95}, {1, 0}});
+BENCHMARK(list_defects)->Arg(23)->Arg(60)->Arg(95);
 
 }  // namespace
 }  // namespace seamgrid

@@ -1,0 +1,203 @@
+"""The streaming client, on a local cluster."""
+
+import contextlib
+import json
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import pytest
+import stim
+
+import seamgrid as sg
+from seamgrid.circuits import modular_memory
+
+TIMEOUT = 120
+
+
+def memory(rounds: int) -> stim.Circuit:
+    return modular_memory(distance=3, rounds=rounds, p_bulk=0.003, p_seam=0.03)
+
+
+@pytest.fixture(scope="module")
+def cluster(cluster_file: Path) -> sg.Cluster:
+    return sg.Cluster(cluster_file)
+
+
+@pytest.fixture
+def name(cluster: sg.Cluster, request: pytest.FixtureRequest) -> Iterator[str]:
+    yield request.node.originalname
+    cluster.delete_stream(request.node.originalname)
+
+
+def read_all(consumer: sg.Consumer) -> list[sg.Correction]:
+    return list(iter(lambda: consumer.read(TIMEOUT), None))
+
+
+def edges_of(corrections: list[sg.Correction], shot: int) -> list[list[int]]:
+    return [edge for part in corrections if part.shot == shot for edge in part.edges.tolist()]
+
+
+@pytest.mark.parametrize("rule", ["plain", "correlated"])
+def test_shots_may_be_appended_in_any_pieces(cluster: sg.Cluster, name: str, rule: str) -> None:
+    events = memory(40).compile_detector_sampler(seed=1).sample(12)
+    producer = cluster.open_producer(name, memory(9), rounds_per_shot=40, rule=rule, core=5, buffer=2)
+    assert producer.lookahead == 6
+    for piece in np.array_split(events[:7].reshape(-1)[:-100], 23):
+        producer.append(piece)
+    assert producer.position.shot == 6
+    producer.append_shots(np.packbits(events[6:9], axis=1, bitorder="little"), bit_packed=True)
+    producer.append_shots(events[9:])
+    producer.close(TIMEOUT)
+    assert producer.acknowledged == 12 * 40
+
+    corrections = read_all(cluster.open_consumer(name))
+    model = sg.Model.from_stim_circuit(memory(40)).with_window(core=5, buffer=2)
+    decoder = sg.Decoder(model, enable_correlations=rule == "correlated")
+    predictions = [part.observables for part in corrections if part.completes_shot]
+    assert np.array_equal(predictions, decoder.decode_batch(events))
+    for shot, row in enumerate(events):
+        assert edges_of(corrections, shot) == decoder.decode_to_edges_array(row).tolist()
+    for part in corrections:
+        for (low, _), round in zip(part.edges, part.edge_rounds.tolist(), strict=True):
+            assert model.first_detector(round) <= low < model.first_detector(round + 1)
+
+
+def test_an_endless_shot_is_corrected_as_it_goes_and_ends_with_its_readout(
+    cluster: sg.Cluster, name: str
+) -> None:
+    events = memory(101).compile_detector_sampler(seed=2).sample(1)[0]
+    decoder = sg.Decoder.from_stim_circuit(memory(101))
+    producer = cluster.open_producer(name, memory(9), rounds_per_shot=sg.ENDLESS)
+    consumer = cluster.open_consumer(name)
+    enough = decoder.model.first_detector(producer.lookahead + 1)
+    producer.append(events[:enough])
+    first = consumer.read(TIMEOUT)
+    assert (first.round, first.rounds) == (0, producer.model.core)
+
+    readout = decoder.model.first_detector(1)
+    producer.append(events[enough:-readout])
+    with pytest.raises(sg.Error, match="needs"):
+        producer.end_shot(events[-readout:-1])
+    producer.end_shot(events[-readout:])
+    producer.close(TIMEOUT)
+    corrections = [first, *read_all(consumer)]
+    assert edges_of(corrections, 0) == decoder.decode_to_edges_array(events).tolist()
+    assert corrections[-1].completes_shot
+    assert np.array_equal(corrections[-1].observables, decoder.decode(events))
+
+
+def test_a_sealed_shot_is_corrected_but_not_complete(cluster: sg.Cluster, name: str) -> None:
+    events = memory(9).compile_detector_sampler(seed=3).sample(2)
+    producer = cluster.open_producer(name, memory(9))
+    producer.append(events[0, : producer.model.first_detector(4) + 1])
+    producer.seal(TIMEOUT)
+    producer.append_shots(events[1:])
+    producer.close(TIMEOUT)
+    parts = [(c.shot, c.rounds, c.sealed, c.completes_shot) for c in read_all(cluster.open_consumer(name))]
+    assert parts == [(0, 4, True, False), (1, 9, False, True)]
+
+
+def test_an_unexplained_shot_fails_alone(cluster: sg.Cluster, name: str) -> None:
+    producer = cluster.open_producer(name, stim.DetectorErrorModel("error(0.1) D0 D1 L0"))
+    producer.append_shots([[1, 1], [1, 0], [1, 1]])
+    producer.close(TIMEOUT)
+    parts = [(c.failed, c.observables.tolist()) for c in read_all(cluster.open_consumer(name))]
+    assert parts == [(False, [1]), (True, [0]), (False, [1])]
+
+
+def test_a_consumer_resumes_in_mid_shot_with_its_observables(cluster: sg.Cluster, name: str) -> None:
+    events = memory(200).compile_detector_sampler(seed=4).sample(1)[0]
+    model = sg.Model.from_stim_circuit(memory(200))
+    producer = cluster.open_producer(name, model)
+    producer.append(events[: model.first_detector(producer.lookahead + 1)])
+    for round in range(producer.lookahead + 1, 200, model.core):
+        consumer = cluster.open_consumer(name)
+        part = consumer.read(TIMEOUT)
+        assert part.round == consumer.saved.position.round == int(consumer.saved.state or 0)
+        consumer.confirm(part, b"%d" % part.end.round)
+        consumer.flush(TIMEOUT)
+        producer.append(
+            events[model.first_detector(round) : model.first_detector(min(round + model.core, 200))]
+        )
+    producer.close(TIMEOUT)
+    assert np.array_equal(
+        read_all(cluster.open_consumer(name))[-1].observables, sg.Decoder(model).decode(events)
+    )
+
+
+def test_a_full_backlog_raises_and_loses_nothing(cluster: sg.Cluster, name: str) -> None:
+    model = sg.Model.from_stim_circuit(modular_memory(distance=9, rounds=30, p_bulk=0.001))
+    # Half of all detectors fire, which fills the stream's bounds soonest.
+    shots = np.random.default_rng(1).integers(
+        256, size=(2000, (model.num_detectors + 7) // 8), dtype=np.uint8
+    )
+    producer = cluster.open_producer(name, model, when_full="raise")
+
+    def append_until_refused() -> None:
+        for _ in range(10_000):
+            producer.append_shots(shots, bit_packed=True)
+
+    with pytest.raises(sg.BacklogFull, match="refused"):
+        append_until_refused()
+    taken = producer.position.shot
+    assert taken % len(shots) == 0
+
+    expected = sg.Decoder(model).decode_batch(shots, bit_packed_shots=True)
+    consumer = cluster.open_consumer(name)
+    done, deadline = 0, time.monotonic() + 5 * TIMEOUT
+    while done < taken:
+        assert time.monotonic() < deadline
+        try:
+            part = consumer.read(0.05)
+        except TimeoutError:
+            with contextlib.suppress(TimeoutError):
+                producer.flush(0)
+            continue
+        if part.completes_shot:
+            assert (part.shot, part.observables) == (done, expected[done % len(shots)])
+            consumer.confirm(part)
+            done += 1
+
+
+def test_a_recorded_file_is_counted_once_though_both_ends_are_killed(
+    cluster: sg.Cluster, cluster_file: Path, name: str, tmp_path: Path
+) -> None:
+    shots, circuit = 3000, memory(15)
+    circuit.to_file(tmp_path / "circuit.stim")
+    measurements = circuit.compile_sampler(seed=5).sample(shots)
+    np.packbits(measurements, axis=1, bitorder="little").tofile(tmp_path / "measurements.b8")
+    events, flips = circuit.compile_m2d_converter().convert(
+        measurements=measurements, separate_observables=True
+    )
+    wrong = np.flatnonzero(sg.Decoder.from_stim_circuit(circuit).decode_batch(events) != flips)
+
+    def start(role: str) -> subprocess.Popen[str]:
+        command = [
+            sys.executable,
+            Path(__file__).parent / "recorded_run.py",
+            role,
+            cluster_file,
+            name,
+            tmp_path,
+        ]
+        return subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+
+    # Each end prints the shots that it passes. It is killed, without warning, just after each of these.
+    for kill_at in (500, 1200, 2100):
+        for role, shot in (("produce", kill_at), ("consume", kill_at - 300)):
+            with start(role) as process:
+                reached = any(int(line) >= shot for line in process.stdout)
+                process.kill()
+            assert reached
+    with start("produce") as producer, start("consume") as consumer:
+        resumed_at = [
+            int(process.communicate(timeout=TIMEOUT)[0].split()[0]) for process in (producer, consumer)
+        ]
+    assert (producer.returncode, consumer.returncode) == (0, 0)
+    assert min(resumed_at) > 0
+    tally = json.loads(cluster.open_consumer(name).saved.state)
+    assert tally == {"shots": shots, "errors": len(wrong), "sum_of_wrong_shots": int(wrong.sum())}
