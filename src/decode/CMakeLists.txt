@@ -1,1 +1,1 @@
-seamgrid_module(decode USES sg_rounds PkgConfig::hwy TEST_USES sg_rounds_testing)
+seamgrid_module(decode USES sg_rounds TEST_USES sg_rounds_testing)
