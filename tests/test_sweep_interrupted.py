@@ -54,7 +54,7 @@ def test_a_killed_sweep_resumes_and_counts_no_shot_twice(
         assert counted_before <= acknowledged // 10 + 400, (
             "only a second's shots may be missing from the status"
         )
-        assert "sweep-" not in cluster.run("streams", "list").stdout
+        assert "sweep-" not in cluster.run("stream", "list").stdout
     else:
         assert counted_before == saved
 

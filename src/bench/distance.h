@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "grid/window_part.h"
-#include "sweep/noise/noise_table.h"
+#include "sweep/noise/device.h"
 
 namespace seamgrid {
 

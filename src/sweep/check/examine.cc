@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "decode/syndrome_check.h"
 #include "rounds/codec.h"
 
 namespace seamgrid {
@@ -15,14 +14,24 @@ struct Flipped {
   uint64_t next = 0;
 };
 
-Flipped flipped_by(const RoundKind& kind, std::span<const EdgeIndex> edges) {
+void flip(const Model& model, uint32_t set, std::span<uint64_t> observables) {
+  for (size_t word = 0; word < observables.size(); ++word) observables[word] ^= model.observables(set)[word];
+}
+
+/// Also flips the edges' observables in `observables`, unless that is empty.
+Flipped flipped_by(const Device& device, uint32_t kind, std::span<const EdgeIndex> edges,
+                   std::span<uint64_t> observables) {
+  const std::span<const EdgeEnds> table = device.edge_ends(kind);
   Flipped flipped;
   for (const EdgeIndex index : edges) {
-    if (index >= kind.edges.size()) throw Error("there is no edge {}", index);
-    const Edge& edge = kind.edges[index];
-    const uint64_t far_end = fingerprint(edge.to);
-    flipped.here ^= fingerprint(edge.from) ^ (far_end & -static_cast<uint64_t>(edge.far == Far::kSameRound));
-    flipped.next ^= far_end & -static_cast<uint64_t>(edge.far == Far::kNextRound);
+    if (index >= table.size()) throw Error("there is no edge {}", index);
+    const EdgeEnds ends = table[index];
+    const uint64_t far_end = fingerprint(ends.to);
+    flipped.here ^= fingerprint(ends.from) ^ (far_end & -static_cast<uint64_t>(ends.to_this_round));
+    flipped.next ^= far_end & -static_cast<uint64_t>(ends.to_next_round);
+    if (ends.flips_observables) [[unlikely]] {
+      flip(device.model, device.model.kinds()[kind].edges[index].observables, observables);
+    }
   }
   return flipped;
 }
@@ -44,14 +53,23 @@ void time_segments(const Model& model, const CorrectionBatch& batch, const Ledge
   }
 }
 
-void check_syndromes(const Model& model, const CorrectionBatch& batch, const Digest& sent,
-                     const RoundLists& edges, Findings& findings) {
+void check_rounds(const Device& device, const CorrectionBatch& batch, const Digest& sent,
+                  const RoundLists& edges, Findings& findings) {
+  const Model& model = device.model;
+  const size_t words = observable_words(model);
   const Round length = batch.extent.shot_length;
   Round in_shot = batch.extent.first.round_in_shot;
-  if (in_shot > 0) findings.carried_in = flipped_by(model.kind(in_shot - 1, length), batch.carried_in).next;
+  if (in_shot > 0) {
+    findings.carried_in =
+        flipped_by(device, model.kind_index(in_shot - 1, length), batch.carried_in, {}).next;
+  }
   uint64_t carried = findings.carried_in;
   for (size_t round = 0; round < edges.rounds(); ++round) {
-    const Flipped flipped = flipped_by(model.kind(in_shot, length), edges[round]);
+    if (round == 0 || in_shot == 0) findings.mistakes.resize(findings.mistakes.size() + words);
+    const std::span mistakes = std::span(findings.mistakes).last(words);
+    for (size_t word = 0; word < words; ++word) mistakes[word] ^= sent.observables[round * words + word];
+    if (in_shot == 0) flip(model, model.constant_observables(), mistakes);
+    const Flipped flipped = flipped_by(device, model.kind_index(in_shot, length), edges[round], mistakes);
     if ((flipped.here ^ carried) != sent.syndromes[round].fingerprint) {
       throw Error("round {} doesn't cancel its syndrome", batch.extent.first.round + round);
     }
@@ -59,22 +77,6 @@ void check_syndromes(const Model& model, const CorrectionBatch& batch, const Dig
     if (++in_shot == length) in_shot = 0;
   }
   findings.carried_out = carried;
-}
-
-void find_mistakes(const Model& model, const Extent& extent, const Digest& sent, const RoundLists& edges,
-                   Findings& findings) {
-  const size_t words = observable_words(model);
-  for (Round offset = 0; offset < extent.rounds;) {
-    const Round in_shot = extent.at(offset).round_in_shot;
-    Round rounds = extent.rounds - offset;
-    if (extent.shot_length != kEndless) rounds = std::min(rounds, extent.shot_length - in_shot);
-    findings.mistakes.resize(findings.mistakes.size() + words);
-    const auto mistakes = std::span(findings.mistakes).last(words);
-    flip_observables(model, extent.shot_length, in_shot, RoundsView(edges).slice(offset, rounds), mistakes);
-    for (const Round end = offset + rounds; offset < end; ++offset) {
-      for (size_t word = 0; word < words; ++word) mistakes[word] ^= sent.observables[offset * words + word];
-    }
-  }
 }
 
 }  // namespace
@@ -99,8 +101,7 @@ Findings examine(const StreamPlan& plan, const Ledger& ledger, const CorrectionB
     time_segments(model, batch, *page, findings);
     if (batch.failed) throw Error("the cluster found no correction, though the errors drawn are one");
     decode_rounds(batch.edges.view(), 0, extent.rounds, edges);
-    check_syndromes(model, batch, page->digest, edges, findings);
-    find_mistakes(model, extent, page->digest, edges, findings);
+    check_rounds(*plan.device, batch, page->digest, edges, findings);
   } catch (const Error& error) {
     findings.fault = error.what();
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "sweep/noise/list_flagged.h"
 
@@ -80,6 +81,11 @@ void Generator::apply(const Model& model, DrawnRound& round, const uint8_t* cons
     }
 #pragma GCC unroll 4
     for (const uint16_t place : flips) flags[place] ^= 1;
+  }
+  for (uint32_t set = 1; set <= round.table->last_flagged_set; ++set) {
+    const uint64_t flipped = std::exchange(flags[NoiseTable::kSetFlags + set], 0);
+    uint64_t* sum = observables;
+    for (const uint64_t word : model.observables(set)) *sum++ ^= word * flipped;
   }
   for (const uint32_t mechanism : round.table->frequent) {
     if (round.random.next() <= chance_threshold(listed.probabilities[mechanism])) {

@@ -4,7 +4,7 @@
 
 #include "base/lanes/instruction_set.h"
 #include "rounds/batch.h"
-#include "sweep/noise/noise_table.h"
+#include "sweep/noise/device.h"
 
 namespace seamgrid {
 

@@ -124,6 +124,18 @@ TEST(Generator, HandlesRoundsOfMoreThan65536Detectors) {
   expect_chance((static_cast<double>(sample.defects.items.size()) - 500) / 2, 500, 0.2);
 }
 
+TEST(Device, NoiseLevelsOfOneCircuitShareTheirLargeTables) {
+  SharedTables tables;
+  Device low(compile_noisy_model(surface_code_dem({.p_bulk = 0.001, .p_seam = 0.08}), "test"));
+  Device high(compile_noisy_model(surface_code_dem({.p_bulk = 0.003}), "test"));
+  const RoundLists before = generate(high, {{}, 100}).defects;
+  low.share_tables(tables);
+  high.share_tables(tables);
+  EXPECT_EQ(low.noise[1].flips.view().data(), high.noise[1].flips.view().data());
+  EXPECT_EQ(low.edge_ends(1).data(), high.edge_ends(1).data());
+  EXPECT_EQ(generate(high, {{}, 100}).defects, before);
+}
+
 TEST(PoissonTable, HasTheRightMeanAndVariance) {
   constexpr int kDraws = 200000;
   for (const double mean : {0.0, 0.01, 3.7, 2500.0}) {

@@ -179,7 +179,11 @@ std::shared_ptr<const Device> ModelCache::once(const std::string& key, const std
   Entry& entry = entries_[key];
   all.unlock();
   const std::lock_guard one(entry.mutex);
-  if (!entry.device) entry.device = std::make_shared<const Device>(make());
+  if (!entry.device) {
+    Device device = make();
+    device.share_tables(tables_);
+    entry.device = std::make_shared<const Device>(std::move(device));
+  }
   return entry.device;
 }
 

@@ -6,8 +6,8 @@
 #include <mutex>
 #include <string>
 
+#include "sweep/noise/device.h"
 #include "sweep/noise/model_source.h"
-#include "sweep/noise/noise_table.h"
 
 namespace seamgrid {
 
@@ -45,6 +45,7 @@ class ModelCache {
   std::mutex toolchain_mutex_;
   std::string toolchain_;
   std::string stim_version_;
+  SharedTables tables_;
   std::mutex entries_mutex_;
   std::map<std::string, Entry> entries_;
 };

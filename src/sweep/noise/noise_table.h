@@ -3,7 +3,7 @@
 #include <array>
 #include <vector>
 
-#include "model/compile.h"
+#include "model/noise.h"
 #include "sweep/noise/alias_table.h"
 
 namespace seamgrid {
@@ -14,10 +14,12 @@ namespace seamgrid {
 /// number is odd with probability exactly p, and an even number cancels. So a round is one Poisson count of
 /// events, each of which picks a mechanism by itself.
 struct NoiseTable {
-  /// The detectors that a mechanism flips, as kMargin plus a target of `RoundNoise`. Unused places point into
-  /// the margin, so that flipping needs no branch. If the first is kListed, the last two hold an index into
-  /// `listed`.
+  /// The flags that a mechanism flips: kMargin plus a target of `RoundNoise`, or kSetFlags plus a set of
+  /// observables. Unused places point below those, so that flipping needs no branch. If the first is kListed,
+  /// the last two hold an index into `listed`.
   using Flips = std::array<uint16_t, 4>;
+  static constexpr uint32_t kSetFlags = 4;
+  static constexpr uint32_t kFlaggedSets = 8;
   static constexpr uint32_t kMargin = 64;
   static constexpr uint16_t kListed = UINT16_MAX;
 
@@ -40,22 +42,14 @@ struct NoiseTable {
   /// Those of `listed` that are too likely for events, and are drawn one by one.
   std::vector<uint32_t> frequent;
   uint32_t target_span = 0;  ///< Above every target.
-  SG_FIELDS(event_count, event_class, classes, flips, listed, frequent, target_span)
+  uint32_t last_flagged_set = 0;
+  SG_FIELDS(event_count, event_class, classes, flips, listed, frequent, target_span, last_flagged_set)
 };
 
-/// How many defects a round of this kind has on average.
-double expected_defects(const RoundKind& kind);
-
-/// A simulated device: the graph that nodes decode, and the noise that a `Generator` draws.
-struct Device {
-  explicit Device(const NoisyModel& compiled);
-  Device(Model model, std::vector<NoiseTable> noise);
-
-  Model model;
-  std::vector<NoiseTable> noise;  ///< By `Folding::slot`.
-  uint32_t target_span = 0;       ///< Above every target and every round's detector count.
-  Round reach = 0;                ///< No mechanism flips a detector more rounds than this after its own.
-  double peak_defects = 0;        ///< Expected in the busiest round.
-};
+template <class T>
+Blob blob_of(const std::vector<T>& items) {
+  const auto* bytes = reinterpret_cast<const uint8_t*>(items.data());
+  return Blob(Bytes(bytes, bytes + items.size() * sizeof(T)));
+}
 
 }  // namespace seamgrid

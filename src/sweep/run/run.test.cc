@@ -25,6 +25,22 @@ StreamPlan plan_of_shots(Round length, uint64_t shots) {
   return plan;
 }
 
+/// The shots with logical errors, found without a run.
+std::vector<uint64_t> failed_shots(const StreamPlan& plan) {
+  const Model& model = plan.device->model;
+  const auto length = static_cast<uint32_t>(plan.shot_length);
+  std::vector<uint64_t> failed;
+  for (uint64_t shot = 0; shot < *plan.entry.stop_rules.max_shots; ++shot) {
+    Sample sample;
+    Generator().generate(*plan.device, plan.key, {{shot * length, shot, 0}, length, length}, sample);
+    std::array<uint64_t, 1> mistake{};
+    for (const uint64_t flipped : sample.observables) mistake[0] ^= flipped;
+    flip_observables(model, length, 0, *reference_shot(model, Rule::kPlain, length, sample.defects), mistake);
+    if (mistake[0] != 0) failed.push_back(shot);
+  }
+  return failed;
+}
+
 /// Runs four shots of several segments, with `change` applied to the correction of the third segment.
 StreamOutcome run_tampered(const std::function<Batches(CorrectionBatch)>& change) {
   FakeCluster cluster;
@@ -56,17 +72,7 @@ TEST(Run, TalliesWhatDecodingTheSameNoiseDirectlyGives) {
   constexpr uint32_t kLength = 50;
   constexpr uint64_t kShots = 200;
   const StreamPlan plan = plan_of_shots(kLength, kShots);
-  const Model& model = plan.device->model;
-  std::vector<uint64_t> failed;
-  for (uint64_t shot = 0; shot < kShots; ++shot) {
-    Sample sample;
-    Generator().generate(*plan.device, plan.key, {{shot * kLength, shot, 0}, kLength, kLength}, sample);
-    std::array<uint64_t, 1> mistake{};
-    for (const uint64_t flipped : sample.observables) mistake[0] ^= flipped;
-    flip_observables(model, kLength, 0, *reference_shot(model, Rule::kPlain, kLength, sample.defects),
-                     mistake);
-    if (mistake[0] != 0) failed.push_back(shot);
-  }
+  const std::vector<uint64_t> failed = failed_shots(plan);
   ASSERT_GT(failed.size(), 5);
 
   FakeCluster cluster;
@@ -82,6 +88,23 @@ TEST(Run, TalliesWhatDecodingTheSameNoiseDirectlyGives) {
   ASSERT_EQ(stream.failed_shots.size(), 3);
   EXPECT_EQ(stream.failed_shots[2], failed[2]);
   EXPECT_EQ(cluster.stream_count(), 0);
+}
+
+TEST(Run, IrregularModelsPassEveryCheck) {
+  std::vector<NamedPlan> plans;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    StreamPlan plan = plan_of_shots(0, 20);
+    plan.device = std::make_shared<Device>(compile_noisy_model(random_graph_dem(seed), "test"));
+    plan.shot_length = plan.device->model.source_length();
+    plans.push_back({{"", std::to_string(seed)}, plan});
+  }
+  FakeCluster cluster;
+  const RunOutcome outcome = run_streams(plans, cluster.service(), {});
+  for (size_t i = 0; i < plans.size(); ++i) {
+    EXPECT_EQ(outcome.streams[i].failure, "") << i;
+    EXPECT_EQ(outcome.streams[i].deliveries.wrong, 0) << i;
+    EXPECT_EQ(outcome.streams[i].deliveries.tally.errors, failed_shots(plans[i].plan).size()) << i;
+  }
 }
 
 TEST(Run, SealsAnUnfinishedShotAndLeavesItOutOfTheTally) {

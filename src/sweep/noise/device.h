@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "model/compile.h"
+#include "sweep/noise/noise_table.h"
+
+namespace seamgrid {
+
+/// Keeps one copy of equal tables. Devices of one size and different noise then read the same memory, and a
+/// sweep over a hundred of them still runs from cache. Safe for any threads.
+class SharedTables {
+ public:
+  Blob share(const Blob& table);
+
+ private:
+  std::mutex mutex_;
+  std::map<uint64_t, Blob> by_checksum_;
+};
+
+/// What checking a correction needs of an `Edge`: nothing that changes with the noise.
+struct EdgeEnds {
+  DetectorIndex from;
+  uint32_t to : 29;
+  uint32_t to_this_round : 1;
+  uint32_t to_next_round : 1;
+  uint32_t flips_observables : 1;
+};
+
+/// A simulated device: the graph that nodes decode, and the noise that a `Generator` draws.
+struct Device {
+  explicit Device(const NoisyModel& compiled);
+  Device(Model model, std::vector<NoiseTable> noise);
+
+  void share_tables(SharedTables& tables);
+  /// By edge, for a `Model::kind_index`.
+  std::span<const EdgeEnds> edge_ends(uint32_t kind) const {
+    const ByteView table = edge_tables[kind].view();
+    return {reinterpret_cast<const EdgeEnds*>(table.data()), table.size() / sizeof(EdgeEnds)};
+  }
+
+  Model model;
+  std::vector<NoiseTable> noise;  ///< By `Folding::slot`.
+  std::vector<Blob> edge_tables;
+  uint32_t target_span = 0;  ///< Above every target and every round's detector count.
+  Round reach = 0;           ///< No mechanism flips a detector more rounds than this after its own.
+  double peak_defects = 0;   ///< Expected in the busiest round.
+};
+
+/// How many defects a round of this kind has on average.
+double expected_defects(const RoundKind& kind);
+
+}  // namespace seamgrid
