@@ -29,20 +29,6 @@ struct ClientTest : testing::Test {
   TestStream stream = mixed_stream(1);
 };
 
-/// Repeats `call` until it throws, and gives the message.
-std::string eventual_error(const std::function<void()>& call) {
-  std::string message;
-  eventually([&] {
-    try {
-      call();
-    } catch (const Error& error) {
-      message = error.what();
-    }
-    return !message.empty();
-  });
-  return message;
-}
-
 TEST_F(ClientTest, DeliversTheReferenceDecodersEdgesInOrder) {
   const auto producer = open_producer();
   std::atomic<int> announced = 0;

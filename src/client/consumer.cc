@@ -145,6 +145,11 @@ void StreamConsumer::review(Health& health, Time now) {
   follow_route();
 }
 
+std::optional<NodeId> StreamConsumer::late_node(Time now) const {
+  const Lock lock(mutex_);
+  return route_->late(now) ? route_->serving() : std::nullopt;
+}
+
 void StreamConsumer::report(std::map<NodeId, wire::Reading>& reports) {
   const Lock lock(mutex_);
   if (all_received() || !failure_.empty()) return;

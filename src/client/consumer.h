@@ -38,6 +38,8 @@ class StreamConsumer final : public Consumer, public StreamEnd {
   void on_saved(NodeId from, const wire::Saved::Stream& saved, Time now);
   void on_lost(NodeId node);
   void review(Health& health, Time now);
+  /// The node that is late with this stream, if one is.
+  std::optional<NodeId> late_node(Time now) const;
   /// Adds the stream to the report for each of its replicas.
   void report(std::map<NodeId, wire::Reading>& reports);
   /// Call it at even intervals. Nothing while no node serves the stream.

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kReportEvery = 50ms;
+constexpr Duration kReportEvery = 100ms;
 constexpr Duration kRebalanceEvery = 500ms;
 
 }  // namespace
@@ -51,6 +51,11 @@ void ConsumerSet::review(Time now) {
 void ConsumerSet::tick(Time now) {
   if (now < next_report_) return;
   next_report_ = now + kReportEvery;
+  std::map<NodeId, size_t> late;
+  for (const auto& [id, consumer] : consumers_) {
+    if (const std::optional<NodeId> node = consumer->late_node(now)) late[*node]++;
+  }
+  health_.set_late_streams(std::move(late));
   review(now);
   std::map<NodeId, wire::Reading> reports;
   for (const auto& [id, consumer] : consumers_) consumer->report(reports);

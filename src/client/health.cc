@@ -43,6 +43,12 @@ void Health::blame(NodeId id, Time now) {
   node.trusted_from = now + node.penalty;
 }
 
+bool Health::take_late_stream(NodeId from, NodeId to) {
+  if (2 * late_streams_[to] >= std::max<size_t>(late_streams_[from], 1)) return false;
+  late_streams_[to]++;
+  return true;
+}
+
 bool Health::take_ping(NodeId id, Time now) {
   Node& node = nodes_[id];
   if (!node.connected || node.pinged || now - node.last_heard < kQuiet) return false;

@@ -28,6 +28,12 @@ class Health {
   /// It answered, but another node had to do its work.
   void blame(NodeId node, Time now);
 
+  /// How many of the streams that each node decodes are late.
+  void set_late_streams(std::map<NodeId, size_t> counts) { late_streams_ = std::move(counts); }
+  /// Whether `to` is doing so much better than `from` that a late stream should go there. If so, it counts
+  /// there from now on. When all nodes are overloaded, none is, and nobody makes more work by moving.
+  bool take_late_stream(NodeId from, NodeId to);
+
   /// True if the caller must ping the node now.
   bool take_ping(NodeId node, Time now);
   /// Returns whether any node has become usable or unusable since the last call.
@@ -53,6 +59,7 @@ class Health {
   const Node& state(NodeId node) const;
 
   std::map<NodeId, Node> nodes_;
+  std::map<NodeId, size_t> late_streams_;
   Time last_heard_;  ///< Of any node.
   bool changed_ = false;
 };

@@ -48,6 +48,19 @@ void eventually(const std::function<bool()>& condition) {
   }
 }
 
+std::string eventual_error(const std::function<void()>& call) {
+  std::string message;
+  eventually([&] {
+    try {
+      call();
+    } catch (const Error& error) {
+      message = error.what();
+    }
+    return !message.empty();
+  });
+  return message;
+}
+
 TestStream mixed_stream(uint64_t seed, uint32_t shots) {
   TestStream stream(compile_noisy_model(surface_code_dem(), "test"), Rule::kPlain, seed);
   stream.add({.length = 12, .count = shots});

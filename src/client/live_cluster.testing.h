@@ -32,6 +32,9 @@ class LiveCluster {
 /// Throws `Error` if `condition` stays false for ages.
 void eventually(const std::function<bool()>& condition);
 
+/// Repeats `call` until it throws `Error`, and gives the message.
+std::string eventual_error(const std::function<void()>& call);
+
 /// Shots of every sort on a small surface code.
 TestStream mixed_stream(uint64_t seed, uint32_t shots = 10);
 

@@ -75,7 +75,7 @@ bool Route::on_corrections(NodeId node, uint32_t subscription, const Extent& ext
   accused_.reset();
   cancel_all_but(*replica);
   next_ = extent.end();
-  if (awaited_) awaited_->progressed = true;
+  if (awaited_) awaited_->progressed = now;
   if (awaited_ && !segment_ready(windowing_, next_, awaited_->saved)) awaited_.reset();
   return true;
 }
@@ -124,17 +124,20 @@ void Route::review(Health& health, Time now) {
 }
 
 void Route::act_on_overdue(Health& health, Time now) {
-  const Awaited awaited = *std::exchange(awaited_, std::nullopt);
-  if (awaited.progressed && background_) return;  // It is meant to have a backlog.
-  // The whole cluster may be overloaded, or the window may be huge. Then every hedge is waste.
-  patience_ = std::min(2 * patience_, kMostPatience);
-  last_overdue_ = now;
+  const Duration without_delivery = now - awaited_->progressed.value_or(awaited_->since);
+  const bool stalled = without_delivery >= patience_;
   Replica* const other = spare(health, now);
-  if (!other) return;
-  if (!awaited.progressed) {
-    accused_ = serving();
+  // A background stream is meant to have a backlog.
+  if (!other || (!stalled && (background_ || other->behind))) return;
+  const NodeId node = *serving();
+  if (without_delivery < kStuck && (background_ || !health.take_late_stream(node, other->node))) return;
+  patience_ = std::min(2 * patience_, kMostPatience);  // The windows may just be huge.
+  last_overdue_ = now;
+  awaited_.reset();
+  if (stalled) {
+    accused_ = node;
     subscribe(*other);
-  } else if (!other->behind) {
+  } else {
     move_to(other->node);  // A node that is slow but steady would win every race.
   }
 }

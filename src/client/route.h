@@ -17,8 +17,11 @@ namespace seamgrid {
 class Route {
  public:
   /// How long a segment that some replica has whole may stay undelivered, at first and at most.
-  static constexpr Duration kLeastPatience = std::chrono::milliseconds(150);
+  static constexpr Duration kLeastPatience = std::chrono::milliseconds(180);
   static constexpr Duration kMostPatience = 32 * kLeastPatience;
+
+  /// A stream that gets nothing for this long is hedged, however busy the other nodes are.
+  static constexpr Duration kStuck = std::chrono::seconds(2);
 
   struct Step {
     enum class Kind : uint8_t { kSubscribe, kCancel };
@@ -34,6 +37,10 @@ class Route {
   const Position& next() const { return next_; }
   /// The node of the oldest live subscription.
   std::optional<NodeId> serving() const;
+  /// Whether a segment has been awaited for a good part of the least patience.
+  bool late(Time now) const {
+    return awaited_ && !background_ && now - awaited_->since >= kLeastPatience / 2;
+  }
   /// The nodes that have a live subscription.
   std::vector<NodeId> subscribed() const;
   /// The replicas that the stream could move to without a wait.
@@ -69,7 +76,7 @@ class Route {
   struct Awaited {
     Position saved;
     Time since;
-    bool progressed = false;
+    std::optional<Time> progressed;  ///< The last delivery since.
   };
 
   Replica* find(NodeId node);

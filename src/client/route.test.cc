@@ -91,8 +91,8 @@ TEST_F(RouteTest, LeavesANodeThatFallsBehindForOneThatIsCurrent) {
   route.on_asked();
   route.on_saved(0, at(5), now);
   route.on_saved(2, at(1000), now);
-  EXPECT_TRUE(deliver(first, 10));
   now += Route::kLeastPatience;
+  EXPECT_TRUE(deliver(first, 10));
   EXPECT_THAT(review(), ElementsAre(cancel(first), Route::Step{Kind::kSubscribe, 2, 2}));
 }
 
@@ -103,17 +103,16 @@ TEST_F(RouteTest, AFullConsumerBlamesNobody) {
   EXPECT_THAT(review(), IsEmpty());
 }
 
-TEST_F(RouteTest, SeldomMovesWhenEveryNodeIsOverloaded) {
-  Route::Step serving = first;
-  int moves = 0;
-  for (Round round = 0; round < 12'000; round += 10, now += 50ms) {
-    route.on_saved(0, at(1'000'000), now);
-    ASSERT_TRUE(deliver(serving, round));
-    for (const Route::Step& step : review()) {
-      if (step.kind == Kind::kSubscribe) serving = step, moves++;
-    }
+TEST_F(RouteTest, StaysPutWhenEveryNodeIsOverloadedUnlessItIsStuck) {
+  health.set_late_streams({{0, 30}, {1, 50}, {2, 40}});
+  route.on_saved(0, at(1'000'000), now);
+  for (Round round = 0; round < 1000; round += 10) {
+    now += 500ms;
+    ASSERT_THAT(review(), IsEmpty());
+    ASSERT_TRUE(deliver(first, round));
   }
-  EXPECT_LE(moves, 20);  // In a minute.
+  now += Route::kStuck;
+  EXPECT_EQ(review().at(0).kind, Kind::kSubscribe);
 }
 
 // Nodes deliver from where they were asked to, late, and long after being cancelled.

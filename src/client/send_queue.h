@@ -4,7 +4,7 @@
 #include <map>
 #include <mutex>
 
-#include "protocol/encode.h"
+#include "protocol/frames.h"
 
 namespace seamgrid {
 

@@ -2,7 +2,7 @@
 
 #include "base/clock.h"
 #include "node/parts.h"
-#include "protocol/encode.h"
+#include "protocol/frames.h"
 
 namespace seamgrid {
 

@@ -9,6 +9,7 @@ namespace seamgrid {
 struct Traffic {
   uint64_t rounds_decoded = 0;
   uint64_t defects_decoded = 0;
+  uint64_t decoders_opened = 0;     ///< Each one past a stream's first was a hedge, a failover or a move.
   uint64_t bytes_from_clients = 0;  ///< Framing included.
   uint64_t bytes_to_clients = 0;
 };

@@ -1,6 +1,6 @@
 #include "node/peers.h"
 
-#include "protocol/encode.h"
+#include "protocol/frames.h"
 
 namespace seamgrid {
 

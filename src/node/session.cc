@@ -71,7 +71,7 @@ void Session::on_frame(ByteView frame) {
   if (loan_) return loan_->receive(frame);
   heard_ = true;
   if (!peer_) parts_.traffic.bytes_from_clients += frame.size() + sizeof(uint32_t);
-  wire::ToNode message = unpack<wire::ToNode>(frame);
+  wire::ToNode message = wire::decode<wire::ToNode>(frame);
   if (caller_.has_value() == std::holds_alternative<wire::Hello>(message)) {
     throw Error("a connection must start with one Hello");
   }

@@ -75,6 +75,7 @@ void Subscription::feed() {
                                 .background = record.background,
                                 .owner = std::hash<std::string>()(record.user),
                                 .grid = grid_};
+    parts_.traffic.decoders_opened++;
     decoder_ = parts_.pool.open(model_->prepared, options,
                                 [this](CorrectionBatch batch) { deliver(std::move(batch)); });
   }

@@ -2,7 +2,7 @@
 
 #include <asio/io_context.hpp>
 
-#include "protocol/encode.h"
+#include "protocol/frames.h"
 
 namespace seamgrid {
 namespace {
@@ -52,7 +52,7 @@ void NodeLink::dial(Time now) {
 }
 
 void NodeLink::on_frame(ByteView frame) {
-  auto message = unpack<wire::FromNode>(frame);
+  auto message = wire::decode<wire::FromNode>(frame);
   last_heard_ = Clock::now();
   if (const auto* rejected = std::get_if<wire::Rejected>(&message)) {
     rejected_since_ = rejected_since_.value_or(last_heard_);
@@ -81,7 +81,7 @@ wire::Answer ask_once(const Address& address, const TlsContext& tls, const wire:
     io.stop();
   };
   const auto on_frame = [&](ByteView frame) {
-    auto message = unpack<wire::FromNode>(frame);
+    auto message = wire::decode<wire::FromNode>(frame);
     if (const auto* rejected = std::get_if<wire::Rejected>(&message)) return fail(rejected->reason);
     if (auto* answered = std::get_if<wire::Answer>(&message)) {
       answer = std::move(*answered);

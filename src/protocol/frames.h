@@ -37,4 +37,8 @@ ByteView encode(const Message& message) {
   return frame;
 }
 
+/// Reads a `ToNode` or a `FromNode`. The frame may come from anyone: this throws `Error` if it is malformed.
+template <class Variant>
+Variant decode(ByteView frame);
+
 }  // namespace seamgrid::wire
