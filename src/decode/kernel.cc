@@ -24,9 +24,7 @@ class Discounts {
   }
 
  private:
-  uint8_t& at(const LoweredEdge& edge) {
-    return run_.discounts.at[run_.round_edge(edge.edge.round) + edge.edge.edge];
-  }
+  uint8_t& at(const LoweredEdge& edge) { return run_.discounts.at[run_.edge_id(edge.edge)]; }
 
   kernel::Run& run_;
   std::span<const LoweredEdge> lowered_;
@@ -55,14 +53,25 @@ struct Kernel::State {
   kernel::Run run;
   std::vector<LoweredEdge> partners;
 
-  bool pass(const KernelModel& model, const Slab& slab, RoundsView defects,
-            std::span<const LoweredEdge> lowered, const GrowLimits& limits, std::vector<SlabEdge>& edges) {
-    run.start(model, slab, defects.all_items().size());
+  void set_slab(const KernelModel& model, const Slab& slab, const GrowLimits& limits) {
+    run.set_slab(model, slab);
     run.limits = limits;
-    const Discounts discounts(run, lowered);
-    SG_FOR_INSTRUCTION_SET(instructions, flood)(run, defects);
-    kernel::report_edges(run, edges);
+  }
+
+  /// Appends to `edges`, and returns whether all clusters finished.
+  bool flood(RoundsView defects, kernel::PlaceRange places, std::vector<SlabEdge>& edges) {
+    SG_FOR_INSTRUCTION_SET(instructions, flood)(run, defects, places, edges);
     return run.active_clusters == 0;
+  }
+
+  /// Many defects go a part at a time, which halves the memory in use.
+  bool pass(RoundsView defects, std::vector<SlabEdge>& edges) {
+    constexpr size_t kMostTogether = 4000;
+    const uint32_t second_part = run.tables.second_part;
+    edges.clear();
+    if (defects.all_items().size() <= kMostTogether || second_part == run.tables.stride)
+      return flood(defects, {}, edges);
+    return flood(defects, {.end = second_part}, edges) && flood(defects, {.begin = second_part}, edges);
   }
 };
 
@@ -72,17 +81,22 @@ Kernel::~Kernel() = default;
 
 bool Kernel::decode(const KernelModel& model, Rule rule, const Slab& slab, RoundsView defects,
                     std::vector<SlabEdge>& edges) {
-  if (!state_->pass(model, slab, defects, {}, {}, edges)) return false;
+  state_->set_slab(model, slab, {});
+  if (!state_->pass(defects, edges)) return false;
   if (rule == Rule::kPlain) return true;
   state_->partners.clear();
   lower_partners(model.model(), slab, edges, state_->partners);
-  return state_->partners.empty() || state_->pass(model, slab, defects, state_->partners, {}, edges);
+  const Discounts discounts(state_->run, state_->partners);
+  return state_->partners.empty() || state_->pass(defects, edges);
 }
 
 bool Kernel::grow(const KernelModel& model, const Slab& slab, RoundsView defects,
                   std::span<const LoweredEdge> lowered, std::vector<SlabEdge>& edges, Growth& growth,
                   const GrowLimits& limits) {
-  const bool finished = state_->pass(model, slab, defects, lowered, limits, edges);
+  state_->set_slab(model, slab, limits);
+  const Discounts discounts(state_->run, lowered);
+  edges.clear();
+  const bool finished = state_->flood(defects, {}, edges);
   kernel::report_growth(state_->run, growth);
   return finished;
 }

@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "base/lanes/divisor.h"
 #include "base/lanes/list_bits.h"
 #include "base/lanes/target.h"
 
@@ -43,6 +44,7 @@ SG_LANEWISE(Mask, operator&, Mask, _mm256_and_si256)
 SG_LANEWISE(Mask, operator|, Mask, _mm256_or_si256)
 SG_LANEWISE(Vec, operator+, Vec, _mm256_add_epi32)
 SG_LANEWISE(Vec, operator-, Vec, _mm256_sub_epi32)
+SG_LANEWISE(Vec, operator*, Vec, _mm256_mullo_epi32)
 SG_LANEWISE(Vec, operator&, Vec, _mm256_and_si256)
 SG_LANEWISE(Vec, operator|, Vec, _mm256_or_si256)
 SG_LANEWISE(Vec, operator^, Vec, _mm256_xor_si256)
@@ -85,6 +87,15 @@ SG_INLINE void store(uint32_t* to, Vec values) {
   _mm256_storeu_si256(reinterpret_cast<__m256i_u*>(to), values.low);
   _mm256_storeu_si256(reinterpret_cast<__m256i_u*>(to + 8), values.high);
 }
+SG_INLINE void store_half_pairs(uint32_t* to, __m256i even, __m256i odd) {
+  const __m256i low = _mm256_unpacklo_epi32(even, odd);
+  const __m256i high = _mm256_unpackhi_epi32(even, odd);
+  store(to, {_mm256_permute2x128_si256(low, high, 0x20), _mm256_permute2x128_si256(low, high, 0x31)});
+}
+SG_INLINE void store_pairs(void* to, Vec even, Vec odd) {
+  store_half_pairs(static_cast<uint32_t*>(to), even.low, odd.low);
+  store_half_pairs(static_cast<uint32_t*>(to) + kLanes, even.high, odd.high);
+}
 SG_INLINE void store(uint8_t* to, Vec values) {
   values = values & 0xFF;
   const __m256i words = _mm256_permute4x64_epi64(_mm256_packus_epi32(values.low, values.high), 0xD8);
@@ -98,6 +109,14 @@ SG_INLINE Vec operator<<(Vec a, uint32_t by) {
 SG_INLINE Vec operator>>(Vec a, uint32_t by) {
   return {_mm256_srli_epi32(a.low, by), _mm256_srli_epi32(a.high, by)};
 }
+SG_INLINE __m256i divide_half(__m256i a, Divisor by) {
+  const __m256i multiplier = _mm256_set1_epi32(by.multiplier);
+  const __m256i shift = _mm256_set1_epi64x(by.shift);
+  const __m256i even = _mm256_srlv_epi64(_mm256_mul_epu32(a, multiplier), shift);
+  const __m256i odd = _mm256_srlv_epi64(_mm256_mul_epu32(_mm256_srli_epi64(a, 32), multiplier), shift);
+  return _mm256_or_si256(even, _mm256_slli_epi64(odd, 32));
+}
+SG_INLINE Vec operator/(Vec a, Divisor by) { return {divide_half(a.low, by), divide_half(a.high, by)}; }
 SG_INLINE Vec shift_signed(Vec a, uint32_t by) {
   return {_mm256_srai_epi32(a.low, by), _mm256_srai_epi32(a.high, by)};
 }

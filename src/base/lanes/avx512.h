@@ -11,6 +11,7 @@
 #include <immintrin.h>
 #pragma GCC diagnostic pop
 
+#include "base/lanes/divisor.h"
 #include "base/lanes/target.h"
 
 SG_BEGIN_LANES
@@ -45,10 +46,24 @@ SG_INLINE Vec spread_two(const uint32_t* from) {
   return _mm512_mask_set1_epi32(_mm512_set1_epi32(from[0]), 0xFF00, from[1]);
 }
 SG_INLINE void store(uint32_t* to, Vec values) { _mm512_storeu_si512(to, values.raw); }
+SG_INLINE void store_pairs(void* to, Vec even, Vec odd) {
+  const __m512i low = _mm512_setr_epi32(0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
+  const __m512i high = _mm512_add_epi32(low, _mm512_set1_epi32(8));
+  _mm512_storeu_si512(to, _mm512_permutex2var_epi32(even.raw, low, odd.raw));
+  _mm512_storeu_si512(static_cast<char*>(to) + 64, _mm512_permutex2var_epi32(even.raw, high, odd.raw));
+}
 SG_INLINE void store(uint8_t* to, Vec values) { _mm_storeu_epi8(to, _mm512_cvtepi32_epi8(values.raw)); }
 
 SG_INLINE Vec operator+(Vec a, Vec b) { return _mm512_add_epi32(a.raw, b.raw); }
 SG_INLINE Vec operator-(Vec a, Vec b) { return _mm512_sub_epi32(a.raw, b.raw); }
+SG_INLINE Vec operator*(Vec a, Vec b) { return _mm512_mullo_epi32(a.raw, b.raw); }
+SG_INLINE Vec operator/(Vec a, Divisor by) {
+  const __m512i multiplier = _mm512_set1_epi32(by.multiplier);
+  const __m512i shift = _mm512_set1_epi64(by.shift);
+  const __m512i even = _mm512_srlv_epi64(_mm512_mul_epu32(a.raw, multiplier), shift);
+  const __m512i odd = _mm512_srlv_epi64(_mm512_mul_epu32(_mm512_srli_epi64(a.raw, 32), multiplier), shift);
+  return _mm512_or_si512(even, _mm512_slli_epi64(odd, 32));
+}
 SG_INLINE Vec operator&(Vec a, Vec b) { return _mm512_and_epi32(a.raw, b.raw); }
 SG_INLINE Vec operator|(Vec a, Vec b) { return _mm512_or_epi32(a.raw, b.raw); }
 SG_INLINE Vec operator^(Vec a, Vec b) { return _mm512_xor_epi32(a.raw, b.raw); }

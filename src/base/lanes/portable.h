@@ -6,6 +6,7 @@
 #include <bit>
 #include <cstring>
 
+#include "base/lanes/divisor.h"
 #include "base/lanes/target.h"
 
 SG_BEGIN_LANES
@@ -69,6 +70,15 @@ SG_INLINE Vec spread_two(const uint32_t* from) {
   return make_lanes([&](uint32_t i) { return from[i / 8]; });
 }
 SG_INLINE void store(uint32_t* to, const Vec& values) { std::memcpy(to, values.lane, sizeof values.lane); }
+/// Stores 32 words: a lane of `even`, then the same lane of `odd`, and so on.
+SG_INLINE void store_pairs(void* to, const Vec& even, const Vec& odd) {
+  uint32_t words[2 * kLanes];
+  for (size_t i = 0; i < kLanes; i++) {
+    words[2 * i] = even.lane[i];
+    words[2 * i + 1] = odd.lane[i];
+  }
+  std::memcpy(to, words, sizeof words);
+}
 /// Keeps each lane's low byte.
 SG_INLINE void store(uint8_t* to, const Vec& values) { std::copy_n(values.lane, kLanes, to); }
 
@@ -78,6 +88,7 @@ SG_INLINE void store(uint8_t* to, const Vec& values) { std::copy_n(values.lane, 
   }
 SG_LANEWISE(+)
 SG_LANEWISE(-)
+SG_LANEWISE(*)
 SG_LANEWISE(&)
 SG_LANEWISE(|)
 SG_LANEWISE(^)
@@ -87,6 +98,9 @@ SG_INLINE Vec operator<<(const Vec& a, uint32_t by) {
 }
 SG_INLINE Vec operator>>(const Vec& a, uint32_t by) {
   return make_lanes([&](uint32_t i) { return a.lane[i] >> by; });
+}
+SG_INLINE Vec operator/(const Vec& a, Divisor by) {
+  return make_lanes([&](uint32_t i) { return by.divide(a.lane[i]); });
 }
 /// Shifts in copies of the sign.
 SG_INLINE Vec shift_signed(const Vec& a, uint32_t by) {

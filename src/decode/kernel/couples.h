@@ -15,11 +15,11 @@ constexpr uint32_t kPartnerMask = (1 << kChoiceShift) - 1;
 static_assert(kMaxNodes <= kPartnerMask && uint64_t{kMaxWeight} << kChoiceShift <= UINT32_MAX);
 
 inline void choose_partners(Run& run, uint32_t* choice) {
-  const uint32_t* const stencil = run.nodes.stencil;
+  const Site* const sites = run.nodes.site;
   const uint32_t last_tick = std::min<uint32_t>(run.limits.max_ticks, kMaxWeight / 2);
   for (Node node = 1, last = run.defects; node <= last; node += kLanes) {
     // No partner, and ahead of every edge that would fill too late.
-    store(choice + node, min((load(stencil + node) & kWeightMask) - 1, last_tick) << (kChoiceShift + 1));
+    store(choice + node, min((load(sites + node) & kWeightMask) - 1, last_tick) << (kChoiceShift + 1));
   }
   const Pairs pairs = run.direct;
   uint64_t weights = 0;
@@ -52,18 +52,18 @@ inline void form_couples(Run& run) {
     const Vec next = select(coupled, partner, node);
     const Vec root = min(node, next);
     const Vec reach = (choice >> (kChoiceShift + 1)) + 1;
-    const Vec lightest = load(nodes.stencil + first) & kWeightMask;
-    const Vec link = root << kRootShift | select(coupled, 0, kActive);
+    const Vec lightest = load(nodes.site + first) & kWeightMask;
+    const Vec activity_and_clock = select(coupled, reach, kActive);
     store(nodes.next + first, next);
-    store(nodes.link + first, link);
-    store(nodes.state + first, select(coupled, link | reach, link));
+    store(nodes.link + first, select(coupled, root | kResting, root));
+    store(nodes.state + first, root << kRootShift | activity_and_clock);
     store(nodes.owner + first, root << 1 | select(coupled, 0, 1));
-    store(nodes.alarm + first, select(coupled, lightest - reach, lightest | kActive));
+    store(nodes.alarm + first, (activity_and_clock + kCarry - lightest) & ~kCarry);
     coupled_defects += count(coupled);
   }
   run.active_clusters = run.defects - coupled_defects;
   nodes.state[kBoundary] = nodes.link[kBoundary] = nodes.owner[kBoundary] = nodes.next[kBoundary] = 0;
-  nodes.alarm[kBoundary] = kSpent;
+  nodes.alarm[kBoundary] = 0;
 
   const DirectPairs pairs = run.direct;
   for (uint32_t i = 0, size = run.direct.size; i < size; i += kLanes) {

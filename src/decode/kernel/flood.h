@@ -29,7 +29,7 @@ inline void stop_at_fence(Run& run, Node first) {
   run.fills.size = size;
 }
 
-/// Returns whether any edge filled.
+/// Returns whether any cluster grew into a vertex or another cluster.
 template <bool kDiscounts>
 bool do_tick(Run& run) {
   run.tick++;
@@ -42,13 +42,13 @@ bool do_tick(Run& run) {
 
   const uint32_t first_other = run.fills.size;
   const Node first_new = run.nodes.size;
-  const bool rang = spread<kDiscounts>(run);
+  spread<kDiscounts>(run);
   poll(run, run.open_other);
   order_fills(run, first_other);
   uncouple_touched(run, first_other);
   stop_at_fence(run, first_new);
 
-  if (run.fills.size == first_fill) return rang;
+  if (run.fills.size == first_fill) return run.nodes.size != first_new;
   relabel(run, join_clusters(run, first_fill));
   return true;
 }
@@ -64,8 +64,9 @@ void grow_clusters(Run& run) {
   }
 }
 
-void flood(Run& run, RoundsView defects) {
-  place_defects(run, defects);
+void flood(Run& run, RoundsView defects, PlaceRange places, std::vector<SlabEdge>& edges) {
+  run.start_pass(defects.all_items().size(), places);
+  place_defects(run, defects, places);
   find_direct_pairs(run);
   if (run.has_discounts) {
     discount_defects(run);
@@ -79,6 +80,7 @@ void flood(Run& run, RoundsView defects) {
   }
   peel(run);
   choose_couples(run);
+  name_edges(run, edges);
 }
 
 SG_END_LANES

@@ -14,8 +14,9 @@ inline void uncouple(Run& run, Node node) {
   const Node first = std::min(node, nodes.next[node]);
   const Node second = std::max(node, nodes.next[node]);
   for (const Node defect : {first, second}) {
-    nodes.state[defect] = nodes.link[defect] = defect << kRootShift | kActive;
-    nodes.alarm[defect] = kActive | (nodes.stencil[defect] & kWeightMask);
+    nodes.state[defect] = defect << kRootShift | kActive;
+    nodes.link[defect] = defect;
+    nodes.alarm[defect] = alarm_of(0, nodes.site[defect] & kWeightMask);
     nodes.owner[defect] = defect << 1 | 1;
     nodes.next[defect] = defect;
   }
@@ -44,38 +45,45 @@ inline void uncouple_touched(Run& run, uint32_t first) {
 
 /// Follows links to the root's own.
 SG_INLINE uint32_t root_link(const uint32_t* links, Node node) {
-  uint32_t link = links[links[node] >> kRootShift];
-  while (links[link >> kRootShift] != link) [[unlikely]] {
-      link = links[links[link >> kRootShift] >> kRootShift];
+  uint32_t link = links[links[node] & ~kResting];
+  while (links[link & ~kResting] != link) [[unlikely]] {
+      link = links[links[link & ~kResting] & ~kResting];
     }
   return link;
 }
 
-/// Joins the clusters at the ends of the fills from `first` on. Lists in `run.list` each merge's surviving
-/// root and then the other, and returns how many merges there were.
-inline uint32_t join_clusters(Run& run, uint32_t first) {
-  const uint32_t end = run.fills.size;
-  run.forest.reserve_more(end - first);
-  run.list.reserve(size_t{2} * (end - first));
-  const Fills fills = run.fills;
-  const uint32_t* const states = run.nodes.state;
+/// Joins the clusters at the ends of the fills from `first` on. Each merge's surviving root goes to
+/// `run.spare.to` and the other to `run.spare.from`. Returns how many merges there were.
+inline size_t join_clusters(Run& run, uint32_t first) {
+  const size_t size = run.fills.size - first;
+  run.forest.reserve_more(size);
+  run.spare.reserve(size);
+  Node* const absorbed = run.spare.from;
+  Node* const survivors = run.spare.to;
+  for (size_t i = 0; i < size; i += kLanes) {
+    const Mask live = first_lanes(size - i);
+    store(absorbed + i, gather(run.nodes.state, load(run.fills.first + first + i), live) >> kRootShift);
+    store(survivors + i, gather(run.nodes.state, load(run.fills.second + first + i), live) >> kRootShift);
+  }
   uint32_t* const links = run.nodes.link;
-  uint32_t* const forest = run.forest.at + run.forest.size;
-  Node* const roots = run.list.at;
-  uint32_t merges = 0;
+  uint32_t* const forest = run.forest.fill + run.forest.size;
+  size_t merges = 0;
   uint32_t stopped = 0;
-  for (uint32_t i = first; i < end; i++) {
-    const uint32_t a = root_link(links, states[fills.first[i]] >> kRootShift);
-    const uint32_t b = root_link(links, states[fills.second[i]] >> kRootShift);
-    if (a == b) continue;
-    const uint32_t low = std::min(a, b);
-    const uint32_t high = std::max(a, b);
-    const uint32_t link = low == kBoundary ? 0 : low ^ (high & kActive);
-    links[low >> kRootShift] = links[high >> kRootShift] = link;
-    stopped += ((low & kActive) + (high & kActive) - (link & kActive)) / kActive;
-    roots[2 * merges] = low >> kRootShift;
-    roots[2 * merges + 1] = high >> kRootShift;
-    forest[merges++] = i;
+  for (size_t i = 0; i < size; i++) {
+    const uint32_t a = root_link(links, absorbed[i]);
+    const uint32_t b = root_link(links, survivors[i]);
+    const uint32_t low = a < b ? a : b;
+    const uint32_t high = a ^ b ^ low;
+    const uint32_t merged = a != b ? 1 : 0;
+    // If `high` is active, `low` is too or is the boundary.
+    const uint32_t stops = merged & ~high >> 31;
+    const uint32_t stops_too = stops & (low != kBoundary ? 1 : 0);
+    links[low & ~kResting] = links[high & ~kResting] = low | stops_too << 31;
+    stopped += stops + stops_too;
+    survivors[merges] = low & ~kResting;
+    absorbed[merges] = high & ~kResting;
+    forest[merges] = first + i;
+    merges += merged;
   }
   run.forest.size += merges;
   run.active_clusters -= stopped;
@@ -83,45 +91,41 @@ inline uint32_t join_clusters(Run& run, uint32_t first) {
 }
 
 /// Brings the state of the merged clusters' nodes up to date, and joins their rings.
-inline void relabel(Run& run, uint32_t merges) {
+inline void relabel(Run& run, size_t merges) {
   const Nodes nodes = run.nodes;
-  const Node* const roots = run.list.at;
-  run.other_list.reserve(run.nodes.size);
-  Node* const queue = run.other_list.at;
+  const Node* const absorbed = run.spare.from;
+  const Node* const survivors = run.spare.to;
+  const uint32_t tick = run.tick;
+  // All rings are walked at once through one queue, so that no branch depends on a ring's length. An entry
+  // is what to add to a node's state << 32 | the node.
+  run.wide_list.reserve(run.nodes.size);
+  uint64_t* const queue = run.wide_list.at;
   size_t size = 0;
+  const auto visit = [&](Node node, uint32_t state, uint32_t change) {
+    nodes.state[node] = (state + change) & ~kCarry;
+    nodes.alarm[node] = (nodes.alarm[node] + change) & ~kCarry;
+    const Node next = nodes.next[node];
+    queue[size] = uint64_t{change} << 32 | next;
+    return next != state >> kRootShift ? 1 : 0;
+  };
+
   // Later merges first, so that each surviving root's link is final before it is copied.
   for (size_t i = merges; i-- != 0;) {
-    const Node survivor = roots[2 * i];
-    const Node absorbed = roots[2 * i + 1];
-    nodes.link[absorbed] = nodes.link[survivor];
-    queue[size++] = absorbed;
+    const uint32_t link = nodes.link[absorbed[i]] = nodes.link[survivors[i]];
+    const uint32_t wanted = link << kRootShift | (static_cast<int32_t>(link) > 0 ? kActive : 0);
+#pragma GCC unroll 2
+    for (const Node root : {survivors[i], absorbed[i]}) {
+      const uint32_t state = nodes.state[root];
+      const uint32_t clock_change = ((state & kActive) - (wanted & kActive)) * tick / kActive & kClockMask;
+      const uint32_t change = wanted - (state & ~kClockMask) + clock_change;
+      size += visit(root, state, change) & (change != 0 ? 1 : 0);
+    }
   }
-  // A root that survives them all needs a visit only if it started or stopped. Its alarm marks it as queued.
-  for (size_t i = 0; i < merges; i++) {
-    const Node survivor = roots[2 * i];
-    const uint32_t changed = (nodes.link[survivor] ^ nodes.state[survivor]) & ~kClockMask;
-    const bool wanted = (changed & (~kActive | (nodes.alarm[survivor] ^ nodes.link[survivor]))) == kActive;
-    queue[size] = survivor;
-    size += wanted ? 1 : 0;
-    nodes.alarm[survivor] ^= wanted ? kActive : 0;
-  }
-
-  // All rings are walked at once through one queue, so that no branch depends on a ring's length.
-  const uint32_t tick = run.tick;
   for (size_t i = 0; i < size; i++) {
-    const Node node = queue[i];
-    const uint32_t state = nodes.state[node];
-    const Node root = state >> kRootShift;
-    const Node next = nodes.next[node];
-    queue[size] = next;
-    size += next != root ? 1 : 0;
-    const uint32_t link = nodes.link[root];
-    const uint32_t shift = (((state & kActive) - (link & kActive)) * tick) >> kWeightBits;
-    const uint32_t alarm = nodes.alarm[node];
-    nodes.state[node] = link | ((state + shift) & kClockMask);
-    nodes.alarm[node] = (alarm & kSpent) | (link & kActive) | ((alarm - shift) & kClockMask);
+    const auto node = static_cast<Node>(queue[i]);
+    size += visit(node, nodes.state[node], queue[i] >> 32);
   }
-  for (size_t i = 0; i < merges; i++) std::swap(nodes.next[roots[2 * i]], nodes.next[roots[2 * i + 1]]);
+  for (size_t i = 0; i < merges; i++) std::swap(nodes.next[survivors[i]], nodes.next[absorbed[i]]);
 }
 
 SG_END_LANES

@@ -7,68 +7,66 @@
 
 SG_BEGIN_LANES
 
-/// Lists the forest's leaves in `run.list`, and returns how many.
+// An owner's *branches* are the sum, over its edges in the forest, of the edge's number << 32 | kDegree,
+// plus 1 if it has gathered an odd number of defects from other owners.
+constexpr uint32_t kDegree = 2;
+
+/// Puts the branches in `run.wide_list`, and lists the forest's leaves in `run.list`. Returns how many.
 inline size_t find_leaves(Run& run) {
   constexpr uint32_t kNeverALeaf = 1 << 30;
-  run.branches.reserve(run.defects + 1);
-  run.list.reserve(size_t{2} * run.forest.size);
-  run.spare.reserve(run.forest.size);
-  const Branches branches = run.branches;
-  const Fills fills = run.fills;
-  const uint32_t* const owners = run.nodes.owner;
-  const std::span<const uint32_t> forest(run.forest.at, run.forest.size);
-  Node* const firsts = run.spare.from;
-  Node* const seconds = run.spare.to;
-  for (size_t i = 0; i < forest.size(); i++) {
-    const uint32_t first = owners[fills.first[forest[i]]];
-    const uint32_t second = owners[fills.second[forest[i]]];
-    branches.degree[first / 2] = first % 2;
-    branches.degree[second / 2] = second % 2;
-    branches.joined[first / 2] = branches.joined[second / 2] = 0;
-    firsts[i] = first / 2;
-    seconds[i] = second / 2;
+  const size_t size = run.forest.size;
+  const Forest forest = run.forest;
+  for (size_t i = 0; i < size; i += kLanes) {
+    const Mask live = first_lanes(size - i);
+    const Vec fill = load(forest.fill + i);
+    store(forest.first + i, gather(run.nodes.owner, gather(run.fills.first, fill, live), live));
+    store(forest.second + i, gather(run.nodes.owner, gather(run.fills.second, fill, live), live));
   }
-  branches.degree[kBoundary] = kNeverALeaf;
-  for (size_t i = 0; i < forest.size(); i++) {
-    const Node first = firsts[i];
-    const Node second = seconds[i];
-    const uint64_t fill = uint64_t{forest[i]} << 32;
-    branches.degree[first] += 2;
-    branches.degree[second] += 2;
-    branches.joined[first] ^= fill | second;
-    branches.joined[second] ^= fill | first;
+  run.wide_list.reserve(run.defects + 1);
+  uint64_t* const branches = run.wide_list.at;
+  std::fill_n(branches, run.defects + 1, 0);
+  branches[kBoundary] = kNeverALeaf;
+  for (size_t i = 0; i < size; i++) {
+    branches[forest.first[i] / 2] += i << 32 | kDegree;
+    branches[forest.second[i] / 2] += i << 32 | kDegree;
   }
-  Node* const leaves = run.list.at;
-  size_t size = 0;
-  for (size_t i = 0; i < forest.size(); i++) {
-    for (const Node end : {firsts[i], seconds[i]}) {
-      leaves[size] = end;
-      size += branches.degree[end] / 2 == 1 ? 1 : 0;
+  run.list.reserve(2 * size);
+  uint32_t* const leaves = run.list.at;
+  size_t found = 0;
+  for (const uint32_t* const ends : {forest.first, forest.second}) {
+    for (size_t i = 0; i < size; i += kLanes) {
+      const Vec owner = load(ends + i);
+      const Mask leaf =
+          gather(reinterpret_cast<const uint32_t*>(branches), owner & ~1U, first_lanes(size - i)) == kDegree;
+      pack(leaves + found, leaf, owner);
+      found += count(leaf);
     }
   }
-  return size;
+  return found;
 }
 
 /// Lists the numbers of the chosen fills in `run.other_list`, and returns how many.
 inline size_t peel_forest(Run& run) {
   size_t size = find_leaves(run);
   run.other_list.reserve(run.forest.size);
-  const Branches branches = run.branches;
-  Node* const leaves = run.list.at;
+  const Forest forest = run.forest;
+  uint64_t* const branches = run.wide_list.at;
+  uint32_t* const leaves = run.list.at;
   uint32_t* const chosen = run.other_list.at;
   size_t chosen_size = 0;
   for (size_t i = 0; i < size; i++) {
-    // The last vertex of a tree has no edge left: it changes nothing, and points at the boundary.
-    const Node leaf = leaves[i];
-    const uint64_t joined = branches.joined[leaf];
-    const Node stem = static_cast<Node>(joined);
-    const uint32_t odd = branches.degree[leaf] == 3 ? 1 : 0;
-    const uint32_t degree = (branches.degree[stem] - 2) ^ odd;
-    branches.degree[stem] = degree;
-    branches.joined[stem] ^= joined ^ stem ^ leaf;
+    const uint32_t leaf = leaves[i];
+    const uint64_t branch = branches[leaf / 2];
+    const size_t edge = branch >> 32;
+    // The last vertex of a tree has no edge left. It then only troubles the boundary, which is never a leaf.
+    const uint32_t has_edge = branch / kDegree & 1;
+    const uint32_t stem = (forest.first[edge] ^ forest.second[edge] ^ leaf) & -has_edge;
+    const uint32_t odd = (branch ^ leaf) & has_edge;
+    const uint64_t rest = (branches[stem / 2] - (branch & ~uint64_t{1})) ^ odd;
+    branches[stem / 2] = rest;
     leaves[size] = stem;
-    size += degree / 2 == 1 ? 1 : 0;
-    chosen[chosen_size] = joined >> 32;
+    size += static_cast<uint32_t>(rest) / kDegree == 1 ? 1 : 0;
+    chosen[chosen_size] = forest.fill[edge];
     chosen_size += odd;
   }
   return chosen_size;
@@ -104,6 +102,21 @@ inline void peel(Run& run) {
     size += flipped;
   }
   run.chosen.size = size;
+}
+
+/// Appends `run.chosen` to `edges`.
+inline void name_edges(const Run& run, std::vector<SlabEdge>& edges) {
+  const size_t first = edges.size();
+  const size_t size = run.chosen.size;
+  edges.resize(first + size + kLanes);
+  for (size_t i = 0; i < size; i += kLanes) {
+    const Mask live = first_lanes(size - i);
+    const Vec id = load(run.chosen.edge + i);
+    const Entries lower_end = look_up(run, id >> kPlaceEdgeBits, live);
+    store_pairs(&edges[first + i], lower_end.round,
+                gather(run.tables.first_edges, lower_end.index, live) + (id & (kPlaceEdges - 1)));
+  }
+  edges.resize(first + size);
 }
 
 SG_END_LANES

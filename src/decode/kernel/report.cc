@@ -6,7 +6,7 @@ namespace {
 uint32_t reach_of(const Nodes& nodes, Node node, uint32_t tick) {
   const uint32_t state = nodes.state[node];
   const uint32_t reach = (state + ((state & kActive) != 0 ? tick : 0)) & kClockMask;
-  return (nodes.alarm[node] & kSpent) != 0 ? kMaxWeight : std::min<uint32_t>(reach, kMaxWeight);
+  return nodes.site[node] == kNoEdges ? kMaxWeight : std::min<uint32_t>(reach, kMaxWeight);
 }
 
 /// The run has all clusters that reached the boundary as one. This tells them apart again, in `first`, where
@@ -29,17 +29,7 @@ void part_grounded_clusters(const Run& run, uint32_t* first) {
 
 }  // namespace
 
-void report_edges(const Run& run, std::vector<SlabEdge>& edges) {
-  edges.resize(run.chosen.size);
-  const uint32_t bits = run.tables.edge_bits;
-  const EdgeId* id = run.chosen.edge;
-  for (SlabEdge& edge : edges) {
-    edge = {(*id >> bits) - 1, *id & ((1U << bits) - 1)};
-    id++;
-  }
-}
-
-void report_growth(Run& run, Growth& growth) {
+void report_growth(const Run& run, Growth& growth) {
   const Nodes nodes = run.nodes;
   const uint32_t defects = run.defects;
   const uint32_t tick = run.tick;
@@ -47,18 +37,21 @@ void report_growth(Run& run, Growth& growth) {
   growth.reach.resize(defects);
   uint32_t* const cluster = growth.cluster.data();
   uint32_t* const reach = growth.reach.data();
+  std::fill_n(cluster, defects, UINT32_MAX);
   for (Node node = 1; node <= defects; node++) {
+    // A root's entry is borrowed for its cluster's first defect, which is what it will hold in the end.
     const Node root = nodes.state[node] >> kRootShift;
-    cluster[node - 1] = (root == kBoundary ? nodes.owner[node] / 2 : root) - 1;
+    uint32_t& first = cluster[(root == kBoundary ? nodes.owner[node] / 2 : root) - 1];
+    cluster[node - 1] = first = std::min(first, node - 1);
     reach[node - 1] = reach_of(nodes, node, tick);
   }
   part_grounded_clusters(run, cluster);
   for (uint32_t defect = 0; defect < defects; defect++) cluster[defect] = cluster[cluster[defect]];
 
   growth.unfinished.clear();
-  for (Node node = 1; growth.unfinished.size() < run.active_clusters; node++) {
-    if ((nodes.state[node] & ~kClockMask) == (node << kRootShift | kActive))
-      growth.unfinished.push_back(node - 1);
+  for (uint32_t defect = 0; growth.unfinished.size() < run.active_clusters; defect++) {
+    if ((nodes.state[defect + 1] & kActive) != 0 && cluster[defect] == defect)
+      growth.unfinished.push_back(defect);
   }
 
   growth.reached.resize(run.nodes.size - 1 - defects);

@@ -1,39 +1,49 @@
 #include "decode/kernel/run.h"
 
+#include <utility>
+
 #include "base/error.h"
 
 namespace seamgrid::kernel {
-namespace {
 
-/// Vector code compares and indexes with signed words.
-constexpr uint64_t kMaxWord = INT32_MAX;
-
-}  // namespace
-
-void Run::start(const KernelModel& kernel_model, const Slab& new_slab, size_t defect_count) {
+void Run::set_slab(const KernelModel& kernel_model, const Slab& new_slab) {
   model = &kernel_model.model();
   tables = Tables(kernel_model.tables().view());
   slab = new_slab;
-  const uint64_t most_rounds = kMaxWord / std::max<uint64_t>(tables.stride, uint64_t{1} << tables.edge_bits);
-  if (slab.rounds() + 3 > most_rounds) {
+  const size_t most_rounds = kMaxPositions / tables.stride - 3;
+  if (slab.rounds() > most_rounds) {
     throw Error(
-        "a window of {} rounds is too large: with this model's rounds it may have {}. Use a shorter core or "
-        "shot",
-        slab.rounds(), most_rounds - std::min<uint64_t>(most_rounds, 3));
+        "a window has {} rounds, but with this model it may have at most {}. Use a shorter core or shot",
+        slab.rounds(), most_rounds);
   }
+  by_stride = Divisor(tables.stride);
 
+  layers.reserve(slab.rounds());
+  const Folding folding = model->folding();
+  const Round length = slab.shot_length;
+  int64_t before = slab.begin == 0 ? -1 : int64_t{folding.slot(slab.begin - 1, length)};
+  int64_t slot = folding.slot(slab.begin, length);
+  for (Round round = slab.begin; round < slab.end; round++) {
+    const int64_t after = folding.slot(round + 1, length);
+    layers.at[round - slab.begin] = tables.layers[succession_index(before, slot, after)];
+    before = std::exchange(slot, after);
+  }
+}
+
+void Run::start_pass(size_t most_defects, PlaceRange places) {
   cell_base += nodes.size;
-  if (cell_base > kMaxWord - kMaxNodes) {
-    cells = {};
+  if (cell_base > INT32_MAX - kMaxNodes) {
+    cell_memory = {};
     cell_base = 0;
   }
-  cells.reserve(round_position(slab.rounds() + 1));
-
-  tick = active_clusters = 0;
-  nodes.size = direct.size = open_direct.size = open_other.size = fills.size = forest.size = 0;
-  reserve_nodes(defect_count + 1);
-  defects = defect_count;
-  nodes.size = defects + 1;
+  cell_memory.reserve(round_position(slab.rounds() + 1));
+  // A pass over the second part alone uses the first's cells, which are in the cache.
+  cells = cell_memory.at - places.begin;
+  open_direct.clear();
+  open_other.clear();
+  tick = 0;
+  nodes.size = direct.size = fills.size = forest.size = 0;
+  reserve_nodes(most_defects + 1);
 }
 
 void Run::reserve_nodes(size_t more) {

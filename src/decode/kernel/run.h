@@ -2,6 +2,7 @@
 
 // The state of one pass of the rule. docs/kernel.md explains the steps that work on it.
 
+#include "base/lanes/divisor.h"
 #include "base/lanes/instruction_set.h"
 #include "decode/kernel.h"
 #include "decode/kernel/columns.h"
@@ -13,16 +14,24 @@ namespace seamgrid::kernel {
 using Node = uint32_t;
 constexpr Node kBoundary = 0;
 
-// A node's state is root << kRootShift | kActive | clock. While its cluster rests, the clock is its reach.
+// A node's *state* is root << kRootShift | kActive | clock. While its cluster rests, the clock is its reach.
 // While the cluster is active, it is the reach less the tick, modulo 64: so growing writes nothing.
+// Its *alarm* is kActive | (clock - weight) modulo 64, for the next of its edges' weights: it rings when the
+// reach gets there. One addition updates either of them, if kCarry is cleared afterwards.
 constexpr uint32_t kClockMask = kWeightMask;
-constexpr uint32_t kActive = 1 << kWeightBits;
-constexpr uint32_t kRootShift = kWeightBits + 1;
+constexpr uint32_t kCarry = kClockMask + 1;
+constexpr uint32_t kActive = 2 * kCarry;
+constexpr uint32_t kRootShift = 8;
 constexpr uint32_t kMaxNodes = 1 << (32 - kRootShift);
 
-// A node's alarm is kSpent | kActive | count, and rings when its reach equals one of its edges' weights.
-// While it rests, the count is the growth still needed. While it is active, it is that tick, modulo 64.
-constexpr uint32_t kSpent = 2 * kActive;  ///< All of its edges are full. Its clock then means nothing.
+/// Of an active node.
+constexpr uint8_t alarm_of(uint32_t state, uint32_t weight) {
+  return kActive | ((state - weight) & kClockMask);
+}
+
+// A *link* is kResting | root, or 0 for the boundary's cluster. Of two clusters that merge, the lesser link's
+// root survives, so that the nodes of an active cluster that stays active need no visit.
+constexpr uint32_t kResting = 1U << 31;
 
 /// An id that no reported edge has, since it is before the slab.
 constexpr EdgeId kNoEdge = 0;
@@ -30,12 +39,12 @@ constexpr EdgeId kNoEdge = 0;
 /// By node.
 struct Nodes {
   Position* position = nullptr;
-  uint32_t* stencil = nullptr;  ///< As `Site::stencil_and_lightest`, with the run's weights.
-  EdgeId* first_edge = nullptr;
+  /// Its lightest weight is the run's. It becomes kNoEdges once all are full, and then the clock means
+  /// nothing.
+  Site* site = nullptr;
   uint32_t* state = nullptr;  ///< Its root is exact between ticks.
   Node* next = nullptr;       ///< A ring through its cluster, unless that holds the boundary.
-  /// For the roots of the tick's start, which are defects: another's `link`, as they merge. A root's own has
-  /// its number and kActive, laid out as in `state`.
+  /// For the roots of the tick's start, which are defects: a link to the root that it has merged into.
   uint32_t* link = nullptr;
   /// The defect that stands for it in peeling, times 2. That one's own adds 1 if it stands for an odd number.
   uint32_t* owner = nullptr;
@@ -45,8 +54,7 @@ struct Nodes {
   uint8_t* flipped = nullptr;  ///< While peeling: whether an odd number of the chosen edges end here.
 
   auto tie() {
-    return std::tie(position, stencil, first_edge, state, next, link, owner, source, entry_edge, alarm,
-                    flipped);
+    return std::tie(position, site, state, next, link, owner, source, entry_edge, alarm, flipped);
   }
 };
 
@@ -67,6 +75,16 @@ struct DirectPairs : Pairs {
   auto tie() { return std::tuple_cat(Pairs::tie(), std::tie(waiting)); }
 };
 
+/// Edges that may yet fill. All are polled every few ticks, and in between only those that are nearly full.
+struct OpenPairs {
+  Columns<Pairs> all;
+  uint32_t polled = 0;         ///< Of `all`. The rest are new.
+  Columns<Pairs> nearly_full;  ///< Of those polled: copies of all that could fill before `next_sweep`.
+  uint32_t next_sweep = 0;     ///< A tick.
+
+  void clear() { all.size = polled = nearly_full.size = next_sweep = 0; }
+};
+
 /// Edges that have filled.
 struct Fills {
   Node* first = nullptr;
@@ -85,12 +103,14 @@ struct Crossings {
   auto tie() { return std::tie(from, to, edge); }
 };
 
-/// By defect, while peeling: its edges in the forest.
-struct Branches {
-  uint32_t* degree = nullptr;  ///< Times 2, plus 1 if the defects that it has gathered are odd.
-  uint64_t* joined = nullptr;  ///< The XOR, over those edges, of the fill's number << 32 | the other end.
+/// The fills that merged two clusters.
+struct Forest {
+  uint32_t* fill = nullptr;
+  /// While peeling: its ends' `Nodes::owner`.
+  uint32_t* first = nullptr;
+  uint32_t* second = nullptr;
 
-  auto tie() { return std::tie(degree, joined); }
+  auto tie() { return std::tie(fill, first, second); }
 };
 
 /// The edges of the result.
@@ -101,30 +121,35 @@ struct Chosen {
   auto tie() { return std::tie(edge, node); }
 };
 
+/// Some places of each round.
+struct PlaceRange {
+  uint32_t begin = 0;
+  uint32_t end = kMaxPositions;
+};
+
 struct Run {
-  /// Forgets the last run, and makes room for this one's defects. Throws `Error` if the slab is too large.
-  void start(const KernelModel& kernel_model, const Slab& new_slab, size_t defect_count);
+  /// Comes before any number of passes over a slab. Throws `Error` if it is too large.
+  void set_slab(const KernelModel& kernel_model, const Slab& new_slab);
+  /// Forgets the last pass, and makes room for this one's defects.
+  void start_pass(size_t most_defects, PlaceRange places);
   /// Makes room for more nodes. Throws `Error` if there would be too many.
   void reserve_nodes(size_t more);
 
-  Position round_position(uint32_t round) const { return (round + 1) * tables.stride + 1; }
-  EdgeId round_edge(uint32_t round) const { return (round + 1) << tables.edge_bits; }
-  uint32_t round_of(EdgeId edge) const { return (edge >> tables.edge_bits) - 1; }
-  /// Where the sites of a round of the slab start.
-  uint32_t first_site(uint32_t round) const {
-    const Folding& folding = model->folding();
-    const Round in_shot = slab.begin + round;
-    const uint32_t slot = folding.slot(in_shot, slab.shot_length);
-    return tables.first_site[slot == folding.head && in_shot != slot ? folding.slots() : slot];
+  Position round_position(uint32_t round) const { return (round + 1) * tables.stride; }
+  EdgeId round_edge(uint32_t round) const { return round_position(round) * kPlaceEdges; }
+  EdgeId edge_id(SlabEdge edge) const {
+    return round_edge(edge.round) + tables.edge_ids[layers.at[edge.round] + edge.edge];
   }
   SlabVertex vertex(Node node) const {
-    const uint32_t round = round_of(nodes.first_edge[node]);
-    return {round, nodes.position[node] - round_position(round)};
+    const uint32_t round = by_stride.divide(nodes.position[node]) - 1;
+    return {round, tables.detectors[layers.at[round] + nodes.position[node] - round_position(round)]};
   }
 
   const Model* model = nullptr;
   Tables tables;
   Slab slab;
+  Divisor by_stride;
+  Column<uint32_t> layers;  ///< By round of the slab.
   GrowLimits limits;
   uint32_t defects = 0;
   uint32_t tick = 0;
@@ -132,7 +157,8 @@ struct Run {
 
   /// By position: `cell_base` plus its node. Anything up to `cell_base` is left from earlier runs, and means
   /// that the vertex is not reached, so cells need no clearing.
-  Column<uint32_t> cells;
+  uint32_t* cells = nullptr;
+  Column<uint32_t> cell_memory;
   uint32_t cell_base = 0;
   /// By edge id: kWeightMask less its lowered weight, or 0. Unused, and all 0, unless `has_discounts`.
   Column<uint8_t> discounts;
@@ -142,17 +168,17 @@ struct Run {
   Columns<DirectPairs> direct;
   uint64_t direct_weights = 0;  ///< A bit for each weight that `direct` may have.
   /// Of `direct`, those that could fill by now and have not, by weight and then in edge order.
-  Columns<Pairs> open_direct;
-  Columns<Pairs> open_other;  ///< All other unfilled edges between two clusters.
+  OpenPairs open_direct;
+  OpenPairs open_other;  ///< All other unfilled edges between two clusters.
   Columns<Crossings> crossings;
-  Columns<Fills> fills;     ///< Those between two clusters, in the rule's order.
-  Column<uint32_t> forest;  ///< The numbers of the fills that merged two clusters.
-  Columns<Branches> branches;
+  Columns<Fills> fills;  ///< Those between two clusters, in the rule's order.
+  Columns<Forest> forest;
   Columns<Chosen> chosen;
 
   // Any step may use these.
   Column<uint32_t> list;
   Column<uint32_t> other_list;
+  Column<uint64_t> wide_list;
   Columns<Crossings> spare;
 };
 
@@ -160,7 +186,8 @@ struct Run {
 
 namespace seamgrid {
 
-/// Grows and peels, after `Run::start`. The result is in `Run::chosen`.
-SG_DECLARE_FOR_EACH_INSTRUCTION_SET(void flood(kernel::Run& run, RoundsView defects))
+/// One pass, on those of the defects that are at `places`. Appends its result to `edges`.
+SG_DECLARE_FOR_EACH_INSTRUCTION_SET(void flood(kernel::Run& run, RoundsView defects,
+                                               kernel::PlaceRange places, std::vector<SlabEdge>& edges))
 
 }  // namespace seamgrid

@@ -8,9 +8,8 @@
 
 SG_BEGIN_LANES
 
-SG_INLINE uint32_t alarm_for(uint32_t weight, uint32_t reach, uint32_t tick) {
-  return (weight == kNoWeight ? kSpent : 0) | kActive | ((tick + weight - reach) & kClockMask);
-}
+/// Stands for the boundary among crossings.
+constexpr Position kNowhere = -1;
 
 /// Fills `run.crossings` from the `ringing` nodes in `run.list`, and sets their next alarms.
 template <bool kDiscounts>
@@ -23,13 +22,16 @@ void cross_edges(Run& run, uint32_t ringing) {
   Crossings crossings = run.crossings;
   uint32_t size = 0;
   for (const Node node : std::span(run.list.at, ringing)) {
-    const uint32_t reach = (nodes.state[node] + tick) & kClockMask;
+    const uint32_t state = nodes.state[node];
+    const uint32_t reach = (state + tick) & kClockMask;
+    const Position position = nodes.position[node];
+    const Site site = nodes.site[node];
     uint32_t next = kNoWeight;
-    for (uint32_t stencil = nodes.stencil[node] >> kWeightBits;;) {
-      const Arcs arcs = reader.read(stencil, nodes.first_edge[node]);
-      const Mask full = arcs.weight == reach;
+    for (uint32_t stencil = site >> kWeightBits;;) {
+      const Arcs arcs = reader.read(stencil, position);
+      const Mask full = arcs.present & (arcs.weight == reach);
       store(crossings.from + size, node);
-      pack(crossings.to + size, full, select(arcs.step == 0, 0, arcs.step + nodes.position[node]));
+      pack(crossings.to + size, full, select(arcs.step == 0, kNowhere, arcs.step + position));
       pack(crossings.edge + size, full, arcs.edge);
       size += count(full);
       next = std::min(next, arcs.next_weight(reach));
@@ -38,7 +40,8 @@ void cross_edges(Run& run, uint32_t ringing) {
       run.crossings.reserve_more(size_t{ringing} * kLanes);
       crossings = run.crossings;
     }
-    nodes.alarm[node] = alarm_for(next, reach, tick);
+    nodes.alarm[node] = alarm_of(state, next);
+    nodes.site[node] = next == kNoWeight ? kNoEdges : site;
   }
   run.crossings.size = size;
 }
@@ -49,7 +52,7 @@ inline void sift_crossings(Run& run) {
   run.fills.reserve_more(run.crossings.size);
   const Crossings crossings = run.crossings;
   const Fills fills = run.fills;
-  const uint32_t* const cells = run.cells.at;
+  const uint32_t* const cells = run.cells;
   const Vec cell_base = run.cell_base;
   const Vec first = run.round_position(0);
   const Vec end = run.round_position(run.slab.rounds());
@@ -63,7 +66,7 @@ inline void sift_crossings(Run& run) {
     const Vec edge = load(crossings.edge + i);
     const Mask inside = live & ~(to < first) & (to < end);
     const Mask unreached = inside & ~(cell_base < gather(cells, to, inside));
-    const Mask boundary = live & ~inside & (open_sides | (to == 0));
+    const Mask boundary = live & ~inside & (open_sides | (to == kNowhere));
     pack(crossings.from + kept, unreached, from);
     pack(crossings.to + kept, unreached, to);
     pack(crossings.edge + kept, unreached, edge);
@@ -83,7 +86,7 @@ inline void claim_vertices(Run& run) {
   run.reserve_nodes(run.crossings.size);
   const Nodes nodes = run.nodes;
   const Crossings crossings = run.crossings;
-  uint32_t* const cells = run.cells.at;
+  uint32_t* const cells = run.cells;
   const uint32_t cell_base = run.cell_base;
   Node end = run.nodes.size;
   for (uint32_t i = 0, size = run.crossings.size; i < size; i++) {
@@ -99,63 +102,68 @@ inline void claim_vertices(Run& run) {
   run.nodes.size = end;
 }
 
-/// Puts the nodes from `first` on in their sources' clusters, and opens their edges to earlier nodes.
+/// Puts the nodes from `first` on in their sources' clusters.
+inline void adopt_nodes(Run& run, Node first) {
+  const Nodes nodes = run.nodes;
+  const Node end = run.nodes.size;
+  const Vec clock = -run.tick & kClockMask;
+  for (Node node = first; node < end; node += kLanes) {
+    const Mask live = first_lanes(end - node);
+    const Vec site = gather(run.tables.sites, look_up(run, load(nodes.position + node), live).index, live);
+    const Vec source = load(nodes.source + node);
+    store(nodes.site + node, site);
+    store(nodes.state + node, (gather(nodes.state, source, live) & ~kClockMask) | clock);
+    store(nodes.owner + node, gather(nodes.owner, source, live));
+    store(nodes.alarm + node, ((clock - site) & kClockMask) | kActive);
+  }
+  for (Node node = first; node < end; node++)
+    nodes.next[node] = std::exchange(nodes.next[nodes.source[node]], node);
+}
+
+/// Opens the edges from the nodes from `first` on to earlier nodes.
 template <bool kDiscounts>
-void settle_new_nodes(Run& run, Node first) {
+void look_around(Run& run, Node first) {
   const Nodes nodes = run.nodes;
   const Node end = run.nodes.size;
   const StencilReader<kDiscounts> reader(run);
-  const uint32_t* const cells = run.cells.at;
-  const uint32_t cell_base = run.cell_base;
-  const uint32_t tick = run.tick;
-  run.open_other.reserve_more(size_t{end - first} * kLanes);
-  Pairs pairs = run.open_other;
-  uint32_t size = run.open_other.size;
+  const uint32_t* const cells = run.cells;
+  const Vec cell_base = run.cell_base;
+  run.open_other.all.reserve_more(size_t{end - first} * kLanes);
+  Pairs pairs = run.open_other.all;
+  size_t size = run.open_other.all.size;
   for (Node node = first; node < end; node++) {
     const Position position = nodes.position[node];
-    const Node source = nodes.source[node];
-    uint32_t round = run.round_of(nodes.entry_edge[node]);
-    round += position >= run.round_position(round + 1) ? 1 : 0;
-    const Site site = run.tables.sites[run.first_site(round) + (position - run.round_position(round))];
-    const EdgeId first_edge = run.round_edge(round) + site.first_edge;
-    nodes.stencil[node] = site.stencil_and_lightest;
-    nodes.first_edge[node] = first_edge;
-    nodes.state[node] = (nodes.state[source] & ~kClockMask) | (-tick & kClockMask);
-    nodes.owner[node] = nodes.owner[source];
-    nodes.next[node] = std::exchange(nodes.next[source], node);
-
-    uint32_t lightest = site.stencil_and_lightest & kWeightMask;
-    for (uint32_t stencil = site.stencil_and_lightest >> kWeightBits;;) {
-      const Arcs arcs = reader.read(stencil, first_edge);
+    uint32_t lightest = kNoWeight;
+    for (uint32_t stencil = nodes.site[node] >> kWeightBits;;) {
+      const Arcs arcs = reader.read(stencil, position);
       const Vec other = gather(cells, arcs.step + position, arcs.present) - cell_base;
-      const Mask earlier = (Vec(0) < other) & (other < node) & ~(other == source);
-      pack(pairs.first_and_weight + size, earlier, arcs.weight | node << kWeightBits);
+      const Mask earlier = (Vec(0) < other) & (other < node) & ~(other == nodes.source[node]);
+      pack(pairs.first_and_weight + size, earlier, arcs.weight | Vec(node) << kWeightBits);
       pack(pairs.second + size, earlier, other);
       pack(pairs.edge + size, earlier, arcs.edge);
       size += count(earlier);
       if (kDiscounts) lightest = std::min(lightest, arcs.next_weight(0));
       if (!reader.advance(stencil)) break;
-      run.open_other.size = size;
-      run.open_other.reserve_more(size_t{end - first} * kLanes);
-      pairs = run.open_other;
+      run.open_other.all.size = size;
+      run.open_other.all.reserve_more(size_t{end - first} * kLanes);
+      pairs = run.open_other.all;
     }
-    nodes.alarm[node] = alarm_for(lightest, 0, tick);
+    if (kDiscounts) nodes.alarm[node] = alarm_of(nodes.state[node], lightest);
   }
-  run.open_other.size = size;
+  run.open_other.all.size = size;
 }
 
-/// Returns whether any node's alarm rang.
 template <bool kDiscounts>
-bool spread(Run& run) {
+void spread(Run& run) {
   const uint32_t ringing =
-      find_bytes(run.nodes.alarm, run.nodes.size, kActive | (run.tick & kClockMask), run.list);
-  if (ringing == 0) return false;
+      find_bytes(run.nodes.alarm, run.nodes.size, kActive | (-run.tick & kClockMask), run.list);
+  if (ringing == 0) return;
   cross_edges<kDiscounts>(run, ringing);
   sift_crossings(run);
   const Node first = run.nodes.size;
   claim_vertices(run);
-  settle_new_nodes<kDiscounts>(run, first);
-  return true;
+  adopt_nodes(run, first);
+  look_around<kDiscounts>(run, first);
 }
 
 SG_END_LANES

@@ -37,10 +37,10 @@ struct StencilReader {
   SG_INLINE explicit StencilReader(const Run& run)
       : stencils(run.tables.stencils), continues(run.tables.continues), discounts(run.discounts.at) {}
 
-  SG_INLINE Arcs read(uint32_t stencil, EdgeId first_edge) const {
+  SG_INLINE Arcs read(uint32_t stencil, Position position) const {
     const Vec steps = load(stencils[stencil].steps);
     Arcs arcs{overlap(steps, kWeightMask), steps & kWeightMask, shift_signed(steps, kWeightBits),
-              load(stencils[stencil].edges) + first_edge};
+              load(stencils[stencil].edges) + position * kPlaceEdges};
     if (kDiscounts) arcs.weight = discounted(arcs.weight, discounts, arcs.edge, arcs.present);
     return arcs;
   }
@@ -48,6 +48,18 @@ struct StencilReader {
   /// Moves on to the detector's next stencil, if it has one. Most don't.
   SG_INLINE bool advance(uint32_t& stencil) const { return __builtin_expect(continues[stencil++], 0) != 0; }
 };
+
+/// Where some positions of the slab are in the tables.
+struct Entries {
+  Vec round;
+  Vec index;  ///< Into those that go by place.
+};
+
+SG_INLINE Entries look_up(const Run& run, Vec position, Mask mask) {
+  const Vec rounds_before = position / run.by_stride;
+  const Vec round = rounds_before - 1;
+  return {round, gather(run.layers.at, round, mask) + position - rounds_before * run.tables.stride};
+}
 
 /// Lists in `found` the places of the bytes that equal `value`, in order, and returns how many.
 inline uint32_t find_bytes(const uint8_t* bytes, uint32_t size, uint8_t value, Column<uint32_t>& found) {

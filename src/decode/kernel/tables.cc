@@ -1,8 +1,6 @@
 #include "decode/kernel/tables.h"
 
 #include <algorithm>
-#include <bit>
-#include <cstring>
 #include <map>
 #include <string>
 #include <unordered_map>
@@ -13,19 +11,22 @@
 namespace seamgrid::kernel {
 namespace {
 
-/// The bytes are this, then the stencils, the sites, `first_site` and `continues`.
+/// The bytes are this, then the stencils, `Tables::layers`, the layers' words and `Tables::continues`.
 struct Header {
   uint32_t stride = 1;
-  uint32_t edge_bits = 0;
+  uint32_t second_part = 0;
   uint32_t widest = 1;
   uint32_t stencils = 0;
-  uint32_t sites = 0;
-  uint32_t slots = 0;
+  uint32_t successions = 0;
+  uint32_t words = 0;
   uint32_t padding[10] = {};  ///< To a cache line.
 };
 
-constexpr uint32_t kMaxStencils = 1 << 24;
-constexpr uint32_t kMaxSites = 1 << 29;
+/// A layer's words are these arrays. All but the last are `stride` long.
+enum Array : uint8_t { kPlaces, kSites, kDetectors, kFirstEdges, kEdgeIds };
+
+constexpr uint32_t kMaxStride = 1 << (30 - kWeightBits);
+constexpr size_t kMaxBytes = size_t{1} << 31;
 
 /// A lane of a stencil.
 struct Arc {
@@ -35,25 +36,25 @@ struct Arc {
 
 class Builder {
  public:
-  explicit Builder(const Model& model) : kinds_(model.kinds()) {
-    for (const RoundKind& kind : kinds_) {
-      header_.stride = std::max(header_.stride, kind.detectors);
-      header_.edge_bits = std::max<uint32_t>(header_.edge_bits, std::bit_width(kind.edges.size()));
+  explicit Builder(const Model& model) : kinds_(model.kinds()), places_(model) {
+    header_.stride = std::max(places_.count, 1U);
+    header_.second_part = places_.second_part;
+    add_stencils({}, {});
+    std::map<Succession, uint32_t> known;
+    for (const Succession& kinds : successions(model)) {
+      const auto [entry, is_new] = known.try_emplace(kinds, words_.size());
+      layers_.push_back(entry->second);
+      if (is_new) add_layer(kinds);
     }
-    const std::span<const uint32_t> slots = model.slot_kinds();
-    for (size_t slot = 0; slot < slots.size(); slot++)
-      add_slot(slot == 0 ? kNone : slots[slot - 1], slots[slot]);
-    const Folding& folding = model.folding();
-    if (folding.period != 0) add_slot(slots[folding.head + folding.period - 1], slots[folding.head]);
   }
 
   Blob finish() {
     header_.stencils = stencils_.size();
-    header_.sites = sites_.size();
-    header_.slots = first_site_.size();
+    header_.successions = layers_.size();
+    header_.words = words_.size();
     const std::span<const std::byte> parts[] = {
         std::as_bytes(std::span(&header_, 1)), std::as_bytes(std::span(stencils_)),
-        std::as_bytes(std::span(sites_)), std::as_bytes(std::span(first_site_)),
+        std::as_bytes(std::span(layers_)), std::as_bytes(std::span(words_)),
         std::as_bytes(std::span(continues_))};
     size_t size = 0;
     for (const auto part : parts) size += part.size();
@@ -64,60 +65,67 @@ class Builder {
   }
 
  private:
-  static constexpr uint32_t kNone = UINT32_MAX;
+  void add_layer(const Succession& kinds) {
+    const RoundKind& kind = kinds_[kinds.kind];
+    const size_t layer = words_.size();
+    const size_t end = layer + size_t{kEdgeIds} * header_.stride + kind.edges.size();
+    if (header_.stride > kMaxStride || 4 * end + sizeof(Stencil) * stencils_.size() > kMaxBytes) {
+      throw Error(
+          "the model's rounds are too large or too varied: its tables would pass 2 GiB. Write repeated "
+          "rounds as a loop");
+    }
+    words_.resize(end);
+    const auto array = [&](Array which) { return words_.data() + layer + size_t{which} * header_.stride; };
 
-  /// A round's sites depend on its kind and on that of the round before.
-  void add_slot(uint32_t earlier, uint32_t later) {
-    const auto [entry, is_new] = first_site_of_.try_emplace({earlier, later}, sites_.size());
-    first_site_.push_back(entry->second);
-    if (!is_new) return;
-
-    const RoundKind& kind = kinds_[later];
     backward_.resize(kind.detectors);
     for (std::vector<Arc>& arcs : backward_) arcs.clear();
-    if (earlier != kNone) add_backward(kinds_[earlier], Far::kNextRound, kind);
-    add_backward(kind, Far::kSameRound, kind);
+    if (kinds.before != Succession::kNone) add_backward(kinds.before, Far::kNextRound, kinds.kind);
+    add_backward(kinds.kind, Far::kSameRound, kinds.kind);
     for (DetectorIndex detector = 0; detector < kind.detectors; detector++) {
-      const EdgeIndex first = kind.first_edge[detector];
+      const uint32_t place = places_.of_detector[kinds.kind][detector];
       forward_.clear();
-      for (EdgeIndex e = first; e < kind.first_edge[detector + 1]; e++) {
-        forward_.push_back({distance(kind.edges[e]) << kWeightBits | kind.edges[e].weight, e - first});
+      for (EdgeIndex e = kind.first_edge[detector], i = 0; e < kind.first_edge[detector + 1]; e++, i++) {
+        const Edge& edge = kind.edges[e];
+        forward_.push_back({distance(kinds.kind, edge, kinds.after) << kWeightBits | edge.weight, i});
+        if (i % kPlaceEdges == 0) array(kFirstEdges)[place + i / kPlaceEdges] = e;
+        array(kEdgeIds)[e] = place * kPlaceEdges + i;
       }
-      sites_.push_back({add_stencils(forward_, backward_[detector]), first});
-    }
-    if (stencils_.size() > kMaxStencils || sites_.size() > kMaxSites) {
-      throw Error("the model has over {} kinds of detector. Fold its rounds into a loop", kMaxStencils);
+      array(kPlaces)[detector] = place;
+      array(kDetectors)[place] = detector;
+      array(kSites)[place] = add_stencils(forward_, backward_[detector]);
     }
   }
 
-  /// From the position of an edge's lower end to that of its upper end.
-  uint32_t distance(const Edge& edge) const {
+  /// From the position of an edge's lower end, in a round of `kind`, to that of its upper end.
+  uint32_t distance(uint32_t kind, const Edge& edge, uint32_t next_kind) const {
+    const auto& places = places_.of_detector;
     if (edge.far == Far::kBoundary) return 0;
-    return edge.to - edge.from + (edge.far == Far::kNextRound ? header_.stride : 0);
+    if (edge.far == Far::kSameRound) return places[kind][edge.to] - places[kind][edge.from];
+    return header_.stride + places[next_kind][edge.to] - places[kind][edge.from];
   }
 
-  void add_backward(const RoundKind& lower, Far far, const RoundKind& upper) {
-    const uint32_t round_shift = far == Far::kNextRound ? 1U << header_.edge_bits : 0;
+  void add_backward(uint32_t lower_kind, Far far, uint32_t upper_kind) {
+    const RoundKind& lower = kinds_[lower_kind];
     for (EdgeIndex e = 0; e < lower.edges.size(); e++) {
       const Edge& edge = lower.edges[e];
       if (edge.far != far || edge.weight == 0) continue;
+      const uint32_t step = -distance(lower_kind, edge, upper_kind);
       backward_[edge.to].push_back(
-          {-distance(edge) << kWeightBits | edge.weight, e - round_shift - upper.first_edge[edge.to]});
+          {step << kWeightBits | edge.weight, step * kPlaceEdges + e - lower.first_edge[edge.from]});
     }
   }
 
-  /// Returns `Site::stencil_and_lightest`.
-  uint32_t add_stencils(std::span<const Arc> forward, std::span<const Arc> backward) {
+  Site add_stencils(std::span<const Arc> forward, std::span<const Arc> backward) {
     const size_t most = std::max({forward.size(), backward.size(), size_t{1}});
-    chain_.assign((most + Stencil::kHalf - 1) / Stencil::kHalf, {});
+    chain_.assign((most + kPlaceEdges - 1) / kPlaceEdges, {});
     uint32_t lightest = kNoWeight;
-    for (const auto& [arcs, first_lane] : {std::pair(forward, 0U), std::pair(backward, Stencil::kHalf)}) {
+    for (const auto& [arcs, first_lane] : {std::pair(forward, 0U), std::pair(backward, kPlaceEdges)}) {
       for (size_t i = 0; i < arcs.size(); i++) {
         const uint32_t weight = arcs[i].step & kWeightMask;
         if (weight == 0) continue;
-        Stencil& stencil = chain_[i / Stencil::kHalf];
-        stencil.steps[first_lane + i % Stencil::kHalf] = arcs[i].step;
-        stencil.edges[first_lane + i % Stencil::kHalf] = arcs[i].edge;
+        Stencil& stencil = chain_[i / kPlaceEdges];
+        stencil.steps[first_lane + i % kPlaceEdges] = arcs[i].step;
+        stencil.edges[first_lane + i % kPlaceEdges] = arcs[i].edge;
         lightest = std::min(lightest, weight);
       }
     }
@@ -133,14 +141,15 @@ class Builder {
   }
 
   std::span<const RoundKind> kinds_;
+  Places places_;
   Header header_;
   std::vector<Stencil> stencils_;
   std::vector<uint8_t> continues_;
-  std::vector<Site> sites_;
-  std::vector<uint32_t> first_site_;
-  std::map<std::pair<uint32_t, uint32_t>, uint32_t> first_site_of_;
+  std::vector<uint32_t> layers_;
+  std::vector<uint32_t> words_;
   std::unordered_map<std::string, uint32_t> chains_;  ///< From a detector's stencils to the first's number.
 
+  // Reused from detector to detector.
   std::vector<Arc> forward_;
   std::vector<std::vector<Arc>> backward_;  ///< By detector.
   std::vector<Stencil> chain_;
@@ -150,14 +159,20 @@ class Builder {
 }  // namespace
 
 Tables::Tables(ByteView bytes) {
-  const auto* header = reinterpret_cast<const Header*>(bytes.data());
-  stride = header->stride;
-  edge_bits = header->edge_bits;
-  widest = header->widest;
-  stencils = reinterpret_cast<const Stencil*>(header + 1);
-  sites = reinterpret_cast<const Site*>(stencils + header->stencils);
-  first_site = reinterpret_cast<const uint32_t*>(sites + header->sites);
-  continues = reinterpret_cast<const uint8_t*>(first_site + header->slots);
+  const auto* counts = reinterpret_cast<const Header*>(bytes.data());
+  stride = counts->stride;
+  second_part = counts->second_part;
+  widest = counts->widest;
+  stencils = reinterpret_cast<const Stencil*>(counts + 1);
+  layers = reinterpret_cast<const uint32_t*>(stencils + counts->stencils);
+  const uint32_t* const words = layers + counts->successions;
+  const auto array = [&](Array which) { return words + size_t{which} * stride; };
+  places = array(kPlaces);
+  sites = array(kSites);
+  detectors = array(kDetectors);
+  first_edges = array(kFirstEdges);
+  edge_ids = array(kEdgeIds);
+  continues = reinterpret_cast<const uint8_t*>(words + counts->words);
 }
 
 Blob build_tables(const Model& model) { return Builder(model).finish(); }

@@ -6,17 +6,20 @@
 #include <cstdint>
 
 #include "base/lanes/target.h"
-#include "model/model.h"
+#include "decode/kernel/places.h"
 
 namespace seamgrid::kernel {
 
-/// A detector of a slab: (round + 1) * `Tables::stride` + detector + 1. Rounds -1 and one past the last have
-/// positions too, and 0 stands for the boundary.
+/// A detector of a slab: (round + 1) * `Tables::stride` + its place. The rounds beside the slab have them
+/// too.
 using Position = uint32_t;
-/// An edge of a slab: (round + 1) << `Tables::edge_bits` | its index. These sort in edge order.
+/// An edge of a slab: its lower end's position * kPlaceEdges + its number among that end's edges. Within a
+/// part these sort in edge order, and the order between parts changes nothing.
 using EdgeId = uint32_t;
+/// Vector code compares and indexes edges with signed words.
+constexpr uint32_t kMaxPositions = INT32_MAX / kPlaceEdges;
 
-/// Many words hold a weight or a reach in their low bits.
+/// Many words hold a weight in their low bits.
 constexpr uint32_t kWeightBits = 6;
 constexpr uint32_t kWeightMask = (1 << kWeightBits) - 1;
 /// Stands for the lightest of no edges.
@@ -24,39 +27,42 @@ constexpr uint32_t kNoWeight = kMaxWeight + 1;
 static_assert(kNoWeight < kWeightMask);
 
 /// Some of a detector's edges, one to a lane. The first half has those that it is the lower end of, in edge
-/// order, and the second has those that it is the upper end of. Unused lanes have weight 0.
+/// order, and the second has those that it is the upper end of. Unused lanes are 0.
 struct Stencil {
-  static constexpr uint32_t kHalf = kLanes / 2;
-
   /// (The other end's position less this one's) << kWeightBits | weight. The difference is 0 for the
   /// boundary.
   uint32_t steps[kLanes];
-  /// The edge's id, less that of the detector's first edge.
+  /// The edge's id, less this position * kPlaceEdges.
   uint32_t edges[kLanes];
 };
+static_assert(kLanes == 2 * kPlaceEdges);
 
-/// A detector of a round.
-struct Site {
-  uint32_t stencil_and_lightest;  ///< Its first stencil << kWeightBits | the least weight of its edges.
-  EdgeIndex first_edge;
-};
+/// A detector's first stencil << kWeightBits | the least weight of its edges.
+using Site = uint32_t;
+/// Stencil 0 is empty.
+constexpr Site kNoEdges = kNoWeight;
 
 /// A view of the bytes of `build_tables`.
 struct Tables {
   explicit Tables(ByteView bytes);
   Tables() = default;
 
-  uint32_t stride = 0;
-  uint32_t edge_bits = 0;
-  uint32_t widest = 0;  ///< The most stencils of any one detector.
+  uint32_t stride = 0;       ///< The places of a round. At least 1.
+  uint32_t second_part = 0;  ///< Its first place.
+  uint32_t widest = 0;       ///< The most stencils of any one detector.
   const Stencil* stencils = nullptr;
   const uint8_t* continues = nullptr;  ///< By stencil: 1 if the next one has more of the detector's edges.
-  const Site* sites = nullptr;
-  /// By `Folding::slot`: where its round's sites start. One more entry is for the body's first round when it
-  /// follows the body's last.
-  const uint32_t* first_site = nullptr;
+
+  /// By `succession_index`: the round's *layer*, which is where its entries start in the arrays below.
+  const uint32_t* layers = nullptr;
+  const uint32_t* places = nullptr;          ///< By detector.
+  const Site* sites = nullptr;               ///< By a detector's first place.
+  const DetectorIndex* detectors = nullptr;  ///< By a detector's first place.
+  const EdgeIndex* first_edges = nullptr;    ///< By place.
+  const EdgeId* edge_ids = nullptr;          ///< By edge, as if its round's positions started at 0.
 };
 
+/// Throws `Error` if the model is past the limits of docs/kernel.md.
 Blob build_tables(const Model& model);
 
 }  // namespace seamgrid::kernel
