@@ -40,6 +40,11 @@ def is_running(pid: int) -> bool:
         return False
 
 
+def kill(pid: int) -> None:
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: not is_running(pid))
+
+
 class Cluster:
     """A local cluster. Its nodes are numbered from 0."""
 
@@ -65,12 +70,10 @@ class Cluster:
         return seamgrid(*arguments, "--cluster", self.file, check=check)
 
     def status(self) -> Any:
-        return json.loads(self.run("status", "--json", check=False).stdout)
+        return json.loads(self.run("status", "--json", "--timeout_s", 3, check=False).stdout)
 
     def node(self, node_id: int) -> Any:
         return next(node for node in self.status()["nodes"] if node["id"] == node_id)
 
     def kill(self, node_id: int) -> None:
-        pid = self.node(node_id)["pid"]
-        os.kill(pid, signal.SIGKILL)
-        wait_until(lambda: not is_running(pid))
+        kill(self.node(node_id)["pid"])

@@ -38,18 +38,22 @@ Command::Action configure(CLI::App& app) {
   struct Options {
     std::string cluster_file;
     bool json = false;
+    double timeout_s = 1;
   };
   const auto options = std::make_shared<Options>();
   app.add_option("--cluster", options->cluster_file, "The cluster file")->required();
   app.add_flag("--json", options->json, "Print JSON, with every stream");
+  app.add_option("--timeout_s", options->timeout_s, "How long each node has to answer")
+      ->capture_default_str()
+      ->check(CLI::Range(0.01, 600.0));
   app.footer(
       "Exits with status 1 if no node answers.\n\nExamples:\n"
       "  seamgrid status --cluster cluster/cluster.toml\n"
       "  seamgrid status --cluster cluster/cluster.toml --json | jq '.nodes[].safe_to_stop'");
   return [options] {
     const ClusterFile cluster = read_cluster_file(options->cluster_file);
-    const ClusterStatus status =
-        gather_status(cluster, ControlClient(cluster, client_identity(cluster)), std::chrono::seconds(1));
+    const ClusterStatus status = gather_status(cluster, ControlClient(cluster, client_identity(cluster)),
+                                               from_seconds(options->timeout_s));
     Json json = status_json(cluster, status);
     for (Json& node : json["nodes"]) add_local_facts(options->cluster_file, node);
     if (options->json) {

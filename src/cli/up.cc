@@ -21,6 +21,7 @@ Command::Action configure(CLI::App& app) {
   app.add_option("--replicas", options->cluster.replicas,
                  "Copies of each stream (default: one on every node)")
       ->check(CLI::IsMember({3, 5}));
+  app.add_option("--only", options->cluster.only, "Start just this node, and leave other stopped ones");
   app.add_flag("--tls", options->cluster.tls,
                "Give a new cluster credentials, so that users must authenticate");
   app.footer(
@@ -31,7 +32,7 @@ Command::Action configure(CLI::App& app) {
     const LocalCluster local(options->directory);
     local.up(options->cluster);
     const ClusterFile cluster = read_cluster_file(local.cluster_file());
-    fmt::print("Nodes serving: {}\nCluster file:  {}\nStatus page:   http://{}/\n", cluster.nodes.size(),
+    fmt::print("The cluster serves.\nCluster file:  {}\nStatus page:   http://{}/\n",
                local.cluster_file().string(),
                to_string(Address{cluster.page_host, cluster.nodes.front().page_port}));
     return 0;

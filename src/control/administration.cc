@@ -22,8 +22,20 @@ ClusterStatus Administration::status() const {
   return status;
 }
 
+Catalog Administration::change(const CatalogChange& change) const {
+  Catalog catalog = client_.change(cluster_.members(), change);
+  const auto behind = [&](const auto& node) {
+    const std::optional<Standing>& standing = node.second.reply;
+    return standing && !standing->lost_quorum && standing->revision < catalog.revision;
+  };
+  for (const Time deadline = Clock::now() + 10s; Clock::now() < deadline; std::this_thread::sleep_for(50ms)) {
+    if (std::ranges::none_of(client_.ask_all<Standing>(catalog.members, AskStanding{}, 1s), behind)) break;
+  }
+  return catalog;
+}
+
 ClusterStatus Administration::current_status() const {
-  change(NoChange{});  // The node that answers this has caught up, and the newest catalog is the one shown.
+  change(NoChange{});
   return status();
 }
 
@@ -38,7 +50,6 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
     throw Error("the cluster has no node {}", *replaces);
 
   record_members(change(RegisterNode{member}));
-  if (!cluster_.credentials.empty()) make_credentials(cluster_);
   spdlog::info("node {} is in {}; start it with that file", member.id, path_.string());
   wait_for(fmt::format("node {} to start and catch up", member.id), [&] {
     const ClusterStatus now = status();
@@ -49,10 +60,12 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
 }
 
 void Administration::drain_machine(NodeId id) const {
-  const ClusterStatus now = status();
-  if (const std::string reason = now.why_needed(id); !reason.empty() && now.nodes.size() > kLeastReplicas) {
-    throw Error("node {} can't be spared now: {}", id, reason);
-  }
+  // A stream that moved to a set without a live majority would stand still.
+  wait_for(fmt::format("the others to be healthy enough to spare node {}", id), [&] {
+    const ClusterStatus now = status();
+    const bool will_be_refused = !now.nodes.contains(id) || now.nodes.size() <= kLeastReplicas;
+    return will_be_refused || now.why_needed(id).empty();
+  });
   move_streams(DrainNode{id});
 }
 
@@ -90,6 +103,7 @@ void Administration::move_streams(const CatalogChange& cause) const {
 void Administration::record_members(const Catalog& catalog) {
   cluster_.nodes.clear();
   for (const auto& [id, member] : catalog.members) cluster_.nodes.push_back(member);
+  if (!cluster_.credentials.empty()) make_credentials(cluster_);
   write_cluster_file(path_, cluster_);
 }
 

@@ -14,7 +14,8 @@ class Administration {
   ClusterStatus status() const;
   /// With the catalog as it is now, and not as the nodes last saw it. It needs a quorum.
   ClusterStatus current_status() const;
-  Catalog change(const CatalogChange& change) const { return client_.change(cluster_.members(), change); }
+  /// Returns once the nodes that answer have all heard of it.
+  Catalog change(const CatalogChange& change) const;
 
   // These take several steps, which they log. Each can be interrupted and run again.
 

@@ -66,7 +66,9 @@ struct Catalog {
   std::string founding;
   /// Acknowledged rounds of the streams that have been deleted.
   uint64_t deleted_rounds = 0;
-  SG_FIELDS(revision, members, users, streams, founding, deleted_rounds)
+  /// How many those are. A stream that vanishes without raising this was lost by etcd, not deleted.
+  uint64_t deleted_streams = 0;
+  SG_FIELDS(revision, members, users, streams, founding, deleted_rounds, deleted_streams)
   bool operator==(const Catalog&) const = default;
 
   uint64_t etcd_revision() const { return revision / kStreamsPerTransaction; }

@@ -30,17 +30,16 @@ void CatalogEdit::create(StreamRecord stream) {
 void CatalogEdit::erase(const Member& member) { add({.key = keys_.of(member), .existed = true}); }
 
 void CatalogEdit::erase(const StreamRecord& stream, uint64_t acknowledged) {
-  if (add({.key = keys_.of(stream), .existed = true})) deleted_rounds_ += acknowledged;
+  if (!add({.key = keys_.of(stream), .existed = true})) return;
+  charter_.deleted_rounds += acknowledged;
+  ++charter_.deleted_streams;
 }
 
 EtcdTransaction CatalogEdit::transaction() const {
   // Every placement is made in view of the members, so none lands on a node that has begun to drain.
   EtcdTransaction result{catalog_.etcd_revision(), writes_, keys_.charter(), keys_.members()};
-  if (deleted_rounds_ != 0) {
-    result.writes.push_back(
-        {.key = keys_.charter(),
-         .value = CatalogKeys::charter_record(catalog_.founding, catalog_.deleted_rounds + deleted_rounds_),
-         .existed = true});
+  if (charter_.deleted_streams != catalog_.deleted_streams) {
+    result.writes.push_back({.key = keys_.charter(), .value = write_record(charter_), .existed = true});
   }
   return result;
 }

@@ -11,7 +11,10 @@ namespace seamgrid {
 /// afterwards.
 class CatalogEdit {
  public:
-  CatalogEdit(const CatalogKeys& keys, const Catalog& catalog) : keys_(keys), catalog_(catalog) {}
+  CatalogEdit(const CatalogKeys& keys, const Catalog& catalog)
+      : keys_(keys),
+        catalog_(catalog),
+        charter_{catalog.founding, catalog.deleted_rounds, catalog.deleted_streams} {}
 
   /// Without this edit's writes.
   const Catalog& catalog() const { return catalog_; }
@@ -40,11 +43,11 @@ class CatalogEdit {
 
   const CatalogKeys& keys_;
   const Catalog& catalog_;
+  Charter charter_;
   std::vector<EtcdWrite> writes_;
   std::set<std::string> written_keys_;
   std::vector<StreamRecord> created_;
   size_t writes_wanted_ = 0;
-  uint64_t deleted_rounds_ = 0;
 };
 
 }  // namespace seamgrid

@@ -6,26 +6,13 @@
 #include "control/record.h"
 
 namespace seamgrid {
-namespace {
-
-struct Charter {
-  std::string founding;
-  uint64_t deleted_rounds = 0;
-  SG_FIELDS(founding, deleted_rounds)
-};
-
-}  // namespace
 
 CatalogKeys::CatalogKeys(const ClusterFile& cluster)
     : prefix_(fmt::format("{:016x}/", checksum(bytes_of(cluster.name)))) {}
 
-std::string CatalogKeys::charter_record(const std::string& founding, uint64_t deleted_rounds) {
-  return write_record(Charter{founding, deleted_rounds});
-}
-
 EtcdTransaction CatalogKeys::founding(const std::map<NodeId, Member>& members) const {
   EtcdTransaction transaction;
-  transaction.writes.push_back({charter(), charter_record(random_name(), 0)});
+  transaction.writes.push_back({charter(), write_record(Charter{.founding = random_name()})});
   for (const auto& [id, member] : members) transaction.writes.push_back({of(member), write_record(member)});
   return transaction;
 }
@@ -40,6 +27,7 @@ void CatalogKeys::apply(const EtcdEntry& entry, Catalog& catalog) const {
     auto charter = read_record<Charter>(entry.value);
     catalog.founding = std::move(charter.founding);
     catalog.deleted_rounds = charter.deleted_rounds;
+    catalog.deleted_streams = charter.deleted_streams;
   } else if (entry.key.starts_with(members())) {
     const Member member = read(Member{});
     catalog.members[member.id] = member;
@@ -55,13 +43,13 @@ void CatalogKeys::apply(const EtcdEntry& entry, Catalog& catalog) const {
   }
 }
 
-void CatalogKeys::retain(const std::vector<EtcdEntry>& present, Catalog& catalog) const {
+size_t CatalogKeys::retain(const std::vector<EtcdEntry>& present, Catalog& catalog) const {
   std::unordered_map<std::string_view, uint64_t> created;
   for (const EtcdEntry& entry : present) created[entry.key] = entry.created;
   const auto gone = [&](const auto& item) { return !created.contains(of(item.second)); };
   std::erase_if(catalog.members, gone);
   std::erase_if(catalog.users, gone);
-  std::erase_if(catalog.streams, [&](const auto& item) {
+  return std::erase_if(catalog.streams, [&](const auto& item) {
     const auto found = created.find(of(item.second));
     return found == created.end() || found->second != item.first / kStreamsPerTransaction;
   });

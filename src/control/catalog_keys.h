@@ -5,6 +5,14 @@
 
 namespace seamgrid {
 
+/// The fields of `Catalog` that belong to no member, user or stream.
+struct Charter {
+  std::string founding;
+  uint64_t deleted_rounds = 0;
+  uint64_t deleted_streams = 0;
+  SG_FIELDS(founding, deleted_rounds, deleted_streams)
+};
+
 /// How a cluster's catalog lies in etcd: a key for each member, user and stream, and one for the charter.
 class CatalogKeys {
  public:
@@ -20,14 +28,14 @@ class CatalogKeys {
     return prefix_ + "stream/" + stream.user + "\n" + stream.name;
   }
 
-  static std::string charter_record(const std::string& founding, uint64_t deleted_rounds);
   /// The transaction that creates the catalog, unless there is one.
   EtcdTransaction founding(const std::map<NodeId, Member>& members) const;
 
   /// Puts an entry into `catalog`. Throws `Error` if it is damaged.
   void apply(const EtcdEntry& entry, Catalog& catalog) const;
   /// Drops from `catalog` whatever isn't in `present`. A stream must also still be the same one.
-  void retain(const std::vector<EtcdEntry>& present, Catalog& catalog) const;
+  /// Returns how many streams it dropped.
+  size_t retain(const std::vector<EtcdEntry>& present, Catalog& catalog) const;
   static size_t key_count(const Catalog& catalog);
 
  private:

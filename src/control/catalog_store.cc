@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/record.h"
+
 namespace seamgrid {
 namespace {
 
@@ -57,10 +59,12 @@ Duration CatalogStore::step() {
     return active_.empty() ? kPollPeriod : Duration::zero();
   } catch (const Unavailable& error) {
     fail_overdue(error.what());
+  } catch (const UnreadableFormat& error) {
+    complain(error);
+    fail_overdue(error.what());
   } catch (const std::exception& error) {
-    if (std::exchange(last_complaint_, error.what()) != error.what()) {
-      spdlog::error("can't follow the catalog: {}", error.what());
-    }
+    complain(error);
+    if (connection_) handlers_.on_damage(connection_->first.id);
     fail_overdue(error.what());
   }
   following_ = false;
@@ -75,8 +79,9 @@ void CatalogStore::follow(EtcdClient& etcd) {
   keys_.apply(charter.entries.front(), present);
   if (catalog_->revision != 0 &&
       (present.founding != catalog_->founding || charter.revision < catalog_->etcd_revision())) {
-    throw Error("etcd holds another or an older catalog (revision {}) than this node has seen (revision {})",
-                charter.revision, catalog_->etcd_revision());
+    const Unavailable regression("etcd holds another catalog than this node has seen, or an older one");
+    complain(regression);
+    throw Unavailable(regression);
   }
   if (charter.revision == catalog_->etcd_revision()) return;
 
@@ -86,9 +91,11 @@ void CatalogStore::follow(EtcdClient& etcd) {
   next->revision = (changes.revision + 1) * kStreamsPerTransaction - 1;
   for (const EtcdEntry& entry : changes.entries) keys_.apply(entry, *next);
   if (CatalogKeys::key_count(*next) != changes.count) {  // Something was deleted.
-    keys_.retain(
-        etcd.list({.prefix = keys_.all(), .at_revision = changes.revision, .keys_only = true}, 3s).entries,
-        *next);
+    const EtcdListing keys =
+        etcd.list({.prefix = keys_.all(), .at_revision = changes.revision, .keys_only = true}, 3s);
+    if (keys_.retain(keys.entries, *next) + catalog_->deleted_streams > next->deleted_streams) {
+      throw Error("etcd lacks a stream that nobody deleted");
+    }
   }
   if (CatalogKeys::key_count(*next) != changes.count)
     throw Error("etcd's keys don't match its count of them");
@@ -115,6 +122,12 @@ void CatalogStore::run_plans(EtcdClient& etcd) {
   }
   // Whether or not it commits, the next step reads the catalog and asks the plans again.
   if (edit.writes_wanted() != 0) etcd.commit(edit.transaction());
+}
+
+void CatalogStore::complain(const std::exception& error) {
+  if (std::exchange(last_complaint_, error.what()) != error.what()) {
+    spdlog::error("can't follow the catalog: {}", error.what());
+  }
 }
 
 void CatalogStore::fail_overdue(const std::string& reason) {

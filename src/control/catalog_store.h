@@ -23,6 +23,8 @@ class CatalogStore {
     std::function<void(const Snapshot&)> on_change;
     /// A node whose etcd is serving, if any is known.
     std::function<std::optional<Member>()> endpoint;
+    /// That node's etcd gave a catalog that can't be right.
+    std::function<void(NodeId)> on_damage;
   };
 
   CatalogStore(const ClusterFile& cluster, TlsIdentity tls, Snapshot start, Handlers handlers);
@@ -31,7 +33,6 @@ class CatalogStore {
   void submit(Plan plan, Done done);
   /// Whether the last attempt to read the catalog worked.
   bool following() const { return following_; }
-  void wake() { loop_.wake(); }
 
  private:
   struct Request {
@@ -43,6 +44,7 @@ class CatalogStore {
   Duration step();
   void follow(EtcdClient& etcd);
   void run_plans(EtcdClient& etcd);
+  void complain(const std::exception& error);
   void fail_overdue(const std::string& reason);
 
   const CatalogKeys keys_;

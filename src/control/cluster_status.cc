@@ -67,6 +67,7 @@ std::string ClusterStatus::why_needed(NodeId id) const {
   }
   std::set<std::vector<NodeId>> groups;
   for (const auto& [stream_id, stream] : catalog.streams) {
+    if (!stream.is_on(id)) continue;
     groups.insert(stream.replicas);
     if (!stream.moving_to.empty()) groups.insert(stream.moving_to);
   }

@@ -55,6 +55,12 @@ void stop_processes(std::vector<pid_t> pids) {
   if (!pids.empty()) throw Error("process {} is still there after SIGKILL", pids.front());
 }
 
+/// A node that is paused or out of disk won't mend by being waited for.
+bool can_do_without(const ClusterStatus& status, NodeId id) {
+  const NodeState state = status.state(id);
+  return (state == NodeState::kUnreachable || state == NodeState::kFailing) && status.why_needed(id).empty();
+}
+
 }  // namespace
 
 LocalCluster::LocalCluster(const Path& directory)
@@ -107,10 +113,12 @@ void LocalCluster::up(const LocalClusterOptions& options) const {
   const size_t units =
       options.units != 0 ? options.units : std::max<size_t>(1, usable_cores() / cluster.nodes.size());
 
+  const std::vector<Member> wanted = options.only ? std::vector{cluster.node(*options.only)} : cluster.nodes;
+
   std::map<NodeId, pid_t> started;
   for (const Time deadline = Clock::now() + kStartLimit;; std::this_thread::sleep_for(50ms)) {
     // Checked each time, since a node that was killed a moment ago may have looked alive at first.
-    for (const Member& member : cluster.nodes) {
+    for (const Member& member : wanted) {
       if (started.contains(member.id) || !pids(member.id).empty()) continue;
       std::vector<std::string> arguments = command(member.id);
       arguments.insert(arguments.end(), {"--dir", data_dir(member.id), "--units", std::to_string(units)});
@@ -121,15 +129,17 @@ void LocalCluster::up(const LocalClusterOptions& options) const {
     }
     for (const auto& [id, pid] : started) {
       if (has_ended(pid))
-        throw Error("node {} ended: {} (see {})", id, last_log_line(log(id)), log(id).string());
+        throw Error("node {} ended: {} (see {}); any others were left running", id, last_log_line(log(id)),
+                    log(id).string());
     }
     const ClusterStatus status = gather_status(cluster, client, 2s);
-    const auto waited_for = std::ranges::find_if(cluster.nodes, [&](const Member& node) {
-      return status.nodes.contains(node.id) && !status.healthy(node.id);
+    const auto awaited = std::ranges::find_if(wanted, [&](const Member& node) {
+      if (!status.nodes.contains(node.id) || status.healthy(node.id)) return false;
+      return started.contains(node.id) || !can_do_without(status, node.id) || pids(node.id).empty();
     });
-    if (waited_for == cluster.nodes.end()) return;
-    if (const NodeId id = waited_for->id; Clock::now() > deadline) {
-      throw Error("node {} is still {} after {} s; the nodes were left running (see {})", id,
+    if (awaited == wanted.end()) return;
+    if (const NodeId id = awaited->id; Clock::now() > deadline) {
+      throw Error("node {} is still {} after {} s (see {}); the nodes were left running", id,
                   state_name(status.state(id)), to_seconds(kStartLimit), log(id).string());
     }
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "control/cluster_file.h"
 
 namespace seamgrid {
@@ -11,6 +13,8 @@ struct LocalClusterOptions {
   uint32_t units = 0;
   /// For a new cluster. 0 means one on every node.
   uint32_t replicas = 0;
+  /// Starts and awaits only this node.
+  std::optional<NodeId> only;
   /// A new cluster gets credentials, as one on several machines must.
   bool tls = false;
   /// The `seamgrid` program.
@@ -31,7 +35,7 @@ class LocalCluster {
   /// Empty unless the node is running.
   std::vector<pid_t> pids(NodeId id) const;
 
-  /// Creates the cluster if need be, starts the nodes that aren't running, and waits until all serve.
+  /// Creates the cluster if need be, starts the nodes that aren't running, and waits until they serve.
   void up(const LocalClusterOptions& options) const;
   /// Stops the nodes that are running, and waits until they have gone. Returns how many there were.
   size_t down() const;

@@ -55,8 +55,10 @@ struct NodeReport {
   uint64_t rounds_decoded = 0;
   uint64_t refusals = 0;
   std::vector<StreamReport> streams;
+  /// Further counts that only grow, by names in lower case with underscores.
+  std::map<std::string, uint64_t> counters;
   SG_FIELDS(streams_catching_up, trouble, unit_pids, cpu_seconds, journal_bytes, rounds_saved, rounds_decoded,
-            refusals, streams)
+            refusals, streams, counters)
 };
 
 }  // namespace seamgrid

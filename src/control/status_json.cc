@@ -26,7 +26,8 @@ Json node_json(const ClusterStatus& status, const Member& member) {
           {"journal_bytes", node.report.journal_bytes},
           {"rounds_decoded", node.report.rounds_decoded},
           {"refusals", node.report.refusals},
-          {"cpu_seconds", node.report.cpu_seconds}};
+          {"cpu_seconds", node.report.cpu_seconds},
+          {"counters", node.report.counters}};
 }
 
 Json stream_json(const StreamStatus& stream) {

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "control/record.h"
-
 namespace seamgrid {
 namespace {
 
@@ -18,6 +16,8 @@ constexpr Duration kQuorumLostAfter = 3s;
 /// A view older than this, as after a pause, says nothing about the quorum.
 constexpr Duration kViewLifetime = 5s;
 constexpr Duration kSurveyPeriod = 3s;
+/// So that an etcd that can't start, as on a full disk, doesn't flood the others with changes of membership.
+constexpr Duration kJoinSpacing = 2s;
 constexpr Duration kRetryDamagedAfter = 15s;
 
 }  // namespace
@@ -37,7 +37,7 @@ EtcdKeeper::EtcdKeeper(ClusterFile cluster, NodeId self, const Path& directory, 
           return step();
         } catch (const std::exception& error) {
           spdlog::error("can't look after etcd: {}", error.what());
-          return 1s;
+          return 3s;
         }
       }) {}
 
@@ -54,7 +54,7 @@ EtcdKeeper::View EtcdKeeper::view() const {
 Duration EtcdKeeper::step() {
   const std::optional<Member> previous = std::exchange(endpoint_, std::nullopt);
   seen_.seats.reset();
-  bool found = process_.running() && !joining_ && read_quorum(self_);
+  bool found = process_.running() && !joining_ && !distrusted_ && read_quorum(self_);
   if (!found && previous && previous->id != self_.id) found = read_quorum(*previous);
   if (!found || Clock::now() >= next_survey_) survey();
   for (const auto& [id, standing] : seen_.answers) {
@@ -62,6 +62,11 @@ Duration EtcdKeeper::step() {
     found = read_quorum(Member(members_.at(id)));
   }
 
+  if (const auto own = members_.find(self_.id);
+      own != members_.end() && etcd_peer_url(own->second, tls_) != etcd_peer_url(self_, tls_)) {
+    throw Error("the cluster knows node {} at {}; to move it, use `seamgrid machine replace`", self_.id,
+                to_string(own->second.address()));
+  }
   seen_.now = Clock::now();
   seen_.members.clear();
   std::set<NodeId> silent;
@@ -173,6 +178,9 @@ void EtcdKeeper::act(const SeatAction& action) {
       process_.wipe();
       break;
     case Kind::kJoin:
+      if (Clock::now() < next_join_) break;
+      next_join_ = Clock::now() + kJoinSpacing;
+      distrusted_ = false;
       process_.join(etcd_of(*endpoint_).add_learner(etcd_peer_url(self_, tls_)));
       joining_ = true;
       spdlog::info("etcd: joined as a learner");

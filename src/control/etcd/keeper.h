@@ -27,6 +27,10 @@ class EtcdKeeper {
   /// Any thread may call these.
   View view() const;
   std::set<NodeId> silent() const { return view_.get().silent; }
+  /// If that node is this one, its etcd counts as not serving until it has been replaced.
+  void distrust(NodeId node) {
+    if (node == self_.id) distrusted_ = true;
+  }
   double cpu_seconds() const { return process_.cpu_seconds(); }
 
  private:
@@ -46,6 +50,7 @@ class EtcdKeeper {
   const LocalCatalog catalog_;
   EtcdProcess process_;
   Guarded<View> view_;
+  std::atomic<bool> distrusted_ = false;
 
   // Only the loop's thread uses these.
   SeatRules rules_;
@@ -59,6 +64,7 @@ class EtcdKeeper {
   SeatAction last_action_;
   std::optional<Time> last_quorum_;
   Time next_survey_;
+  Time next_join_;
   Time damaged_until_;
   BackgroundLoop loop_;
 };

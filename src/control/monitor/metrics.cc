@@ -38,6 +38,8 @@ std::string metrics_text(const NodeStatus& node) {
   of_node("rounds_decoded_total", "Rounds that the node has decoded.", report.rounds_decoded);
   of_node("refusals_total", "Batches that the node has refused.", report.refusals);
   of_node("cpu_seconds_total", "CPU time of the node, its units and its etcd.", report.cpu_seconds);
+  for (const auto& [name, count] : report.counters)
+    of_node(name + "_total", "Since the node started.", count);
 
   // By user and not by stream, since streams come and go without end.
   std::map<std::string, StreamTotals> users;

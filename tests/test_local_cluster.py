@@ -1,0 +1,103 @@
+"""`up`, `down` and `status`."""
+
+import os
+import shutil
+import signal
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, is_running, seamgrid, wait_until
+
+
+def children(pid: int) -> list[int]:
+    lists = Path(f"/proc/{pid}/task").glob("*/children")
+    return [int(child) for listing in lists for child in listing.read_text().split()]
+
+
+def states(cluster: Cluster) -> list[str]:
+    return [node["state"] for node in cluster.status()["nodes"]]
+
+
+def test_status_names_real_processes_and_down_ends_them_all(cluster: Cluster) -> None:
+    status = cluster.status()
+    assert status["acknowledged"] == 0
+    assert states(cluster) == ["serving"] * 3
+    processes = []
+    for node in status["nodes"]:
+        assert Path(node["data_dir"]) == cluster.directory.resolve() / f"node{node['id']}"
+        assert node["safe_to_stop"]
+        own = children(node["pid"])
+        assert set(node["unit_pids"]) < set(own)
+        assert len(own) == 3, "two units and etcd"
+        processes += [node["pid"], *own]
+
+    cluster.down()
+    wait_until(lambda: not any(map(is_running, processes)))
+    stopped = cluster.run("status", check=False)
+    assert stopped.returncode == 1
+    assert stopped.stdout.count("stopped") == 3
+    cluster.up()
+    assert states(cluster) == ["serving"] * 3
+
+
+def test_up_restarts_only_a_killed_node_even_with_its_disk_wiped(cluster: Cluster) -> None:
+    before = cluster.status()["nodes"]
+    orphans = children(before[1]["pid"])
+    cluster.kill(1)
+    wait_until(lambda: not any(map(is_running, orphans)))
+    assert states(cluster)[1] == "stopped"
+    assert not cluster.node(0)["safe_to_stop"]
+    shutil.rmtree(cluster.node(1)["data_dir"])
+
+    cluster.up()
+    after = cluster.status()["nodes"]
+    assert [old["pid"] == new["pid"] for old, new in zip(before, after, strict=True)] == [True, False, True]
+    assert all(node["etcd_voter"] and node["safe_to_stop"] for node in after)
+
+
+def test_status_up_and_down_cope_with_a_paused_node(cluster: Cluster) -> None:
+    pid = cluster.node(2)["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    assert (cluster.node(2)["state"], cluster.node(2)["pid"]) == ("unreachable", pid)
+    cluster.up()
+    cluster.down()
+    assert not is_running(pid)
+
+
+def test_down_leaves_a_cluster_alone_whose_directory_was_copied(cluster: Cluster, tmp_path: Path) -> None:
+    (tmp_path / "copy").mkdir()
+    shutil.copy(cluster.file, tmp_path / "copy")
+    assert "stopped: 0" in seamgrid("down", "--dir", tmp_path / "copy").stdout
+    assert states(cluster) == ["serving"] * 3
+
+
+def test_status_says_what_fewer_replicas_promise(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(4, "--replicas", 3)
+    assert "any 1 of its own 3" in cluster.run("status").stdout
+    assert (
+        "has 4 nodes, not 5" in seamgrid("up", "--nodes", 5, "--dir", cluster.directory, check=False).stderr
+    )
+
+
+def test_up_says_how_to_get_etcd(tmp_path: Path) -> None:
+    result = seamgrid("up", "--dir", tmp_path, check=False, env={"PATH": str(tmp_path)})
+    assert result.returncode == 1
+    assert "apt-get install etcd-server" in result.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can leave root")
+def test_nodes_leave_root_even_inside_a_private_directory(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    tmp_path.chmod(0o700)
+    cluster = make_cluster(1, "--tls")
+    pid = cluster.node(0)["pid"]
+    assert {Path(f"/proc/{process}").stat().st_uid for process in [pid, *children(pid)]} == {65534}
+
+    thesis = tmp_path / "thesis.tex"
+    thesis.touch()
+    mistyped = cluster.run("node", "--id", 0, "--dir", tmp_path, check=False)
+    assert "empty directory of its own" in mistyped.stderr
+    assert thesis.stat().st_uid == 0

@@ -1,0 +1,108 @@
+"""Machines come and go while a sweep runs, and checks every correction."""
+
+import json
+import signal
+import socket
+import subprocess
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from harness import PROGRAM, Cluster, kill, wait_until
+from sweeping import SMALL, Sweep
+
+STREAMS = 12
+
+
+def free_address() -> str:
+    """Five free ports in a row."""
+    while True:
+        with ExitStack() as held:
+            first = held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+            try:
+                for port in range(first + 1, first + 5):
+                    held.enter_context(socket.create_server(("127.0.0.1", port)))
+            except (OSError, OverflowError):
+                continue
+            return f"127.0.0.1:{first}"
+
+
+def keep_going(cluster: Cluster) -> None:
+    """Waits until every stream has made progress."""
+    before = {stream["id"]: stream["confirmed"] for stream in cluster.status()["streams"]}
+    wait_until(
+        lambda: sum(s["confirmed"] > before.get(s["id"], 0) for s in cluster.status()["streams"]) == STREAMS
+    )
+
+
+@contextmanager
+def load(cluster: Cluster, directory: Path) -> Iterator[None]:
+    sweep = Sweep(directory / "sweep", {**SMALL, "count": STREAMS, "rate": 2000}, seconds=3000)
+    with sweep.start(cluster) as process:
+        try:
+            keep_going(cluster)
+            yield
+            keep_going(cluster)
+            process.send_signal(signal.SIGINT)
+            assert process.wait(timeout=300) == 0
+        finally:
+            process.kill()
+    assert sweep.report()["delivered"] > 0
+
+
+def bring_in(cluster: Cluster, node: int, *verb: object) -> None:
+    """Runs `machine add` or `machine replace`, and starts the new node while that waits."""
+    words = [PROGRAM, "machine", *verb, "--id", node, "--address", free_address(), "--cluster", cluster.file]
+    with subprocess.Popen([str(word) for word in words]) as command:
+        try:
+            wait_until(lambda: f"id = {node}\n" in cluster.file.read_text())
+            cluster.up("--only", node)
+            assert command.wait(timeout=300) == 0
+        finally:
+            command.kill()
+
+
+def placements(cluster: Cluster) -> list[set[int]]:
+    return [set(stream["replicas"]) for stream in json.loads(cluster.run("stream", "list", "--json").stdout)]
+
+
+def test_every_machine_is_exchanged_under_load(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = make_cluster(3, "--tls")
+    with load(cluster, tmp_path):
+        assert "streams need 3" in cluster.run("machine", "remove", 0, check=False).stderr
+        bring_in(cluster, 3, "add")
+        assert placements(cluster) == [{0, 1, 2, 3}] * STREAMS
+
+        removed = cluster.node(0)["pid"]
+        cluster.run("machine", "remove", 0)
+        kill(removed)
+        keep_going(cluster)
+
+        for old, new in ((1, 4), (2, 5)):
+            cluster.kill(old)
+            bring_in(cluster, new, "replace", old)
+        assert placements(cluster) == [{3, 4, 5}] * STREAMS
+        wait_until(lambda: all(node["safe_to_stop"] for node in cluster.status()["nodes"]))
+    assert [node["id"] for node in cluster.status()["nodes"]] == [3, 4, 5]
+
+
+def test_a_drained_machine_holds_nothing_and_can_return(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(4, "--replicas", 3)
+    with load(cluster, tmp_path):
+        assert any(2 in replicas for replicas in placements(cluster))
+        cluster.run("machine", "drain", 2)
+        assert placements(cluster) == [{0, 1, 3}] * STREAMS
+        wait_until(lambda: cluster.node(2)["state"] == "draining")
+        cluster.run("machine", "add", "--id", 2, "--address", cluster.node(2)["address"])
+        wait_until(lambda: cluster.node(2)["state"] == "serving")
+
+
+def test_nodes_restart_one_at_a_time_under_load(cluster: Cluster, tmp_path: Path) -> None:
+    with load(cluster, tmp_path):
+        for node in range(3):
+            wait_until(lambda node=node: cluster.node(node)["safe_to_stop"])
+            cluster.kill(node)
+            keep_going(cluster)
+            cluster.up()

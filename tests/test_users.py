@@ -1,0 +1,64 @@
+"""Users, their certificates and their streams."""
+
+import json
+from collections.abc import Callable
+from pathlib import Path
+
+from harness import Cluster, seamgrid, wait_until
+from leftovers import leave_streams
+from sweeping import SMALL, Sweep
+
+
+def add_user(cluster: Cluster, name: str, directory: Path) -> Cluster:
+    """The cluster, as the new user reaches it."""
+    cluster.run("user", "add", name, "--out", directory / name)
+    return Cluster(directory / name)
+
+
+def owners(cluster: Cluster) -> list[str]:
+    return [stream["user"] for stream in json.loads(cluster.run("stream", "list", "--json").stdout)]
+
+
+def test_users_keep_to_their_own_streams(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = make_cluster(3, "--tls")
+    ada = add_user(cluster, "ada", tmp_path)
+    assert {path.name for path in ada.directory.rglob("*.pem")} == {"client.pem", "nodes-ca.pem"}
+    assert "--renew" in cluster.run("user", "add", "ada", "--out", tmp_path / "again", check=False).stderr
+    leave_streams(cluster, tmp_path / "left", "ada", "grace")
+    assert owners(cluster) == ["ada", "grace"]
+    assert owners(ada) == ["ada"]
+    assert "grace" not in ada.run("status", "--json").stdout
+
+    assert "deleted: 0" in ada.run("stream", "delete", "--all", "--user", "grace").stdout
+    assert "only the administrator" in ada.run("user", "limit", "ada", "--streams", 9, check=False).stderr
+    assert "only the administrator" in ada.run("machine", "drain", 0, check=False).stderr
+    name = ada.status()["streams"][0]["name"]
+    acknowledged = cluster.status()["acknowledged"]
+    ada.run("stream", "delete", name)
+    assert owners(cluster) == ["grace"]
+    assert cluster.status()["acknowledged"] >= acknowledged > 0
+
+
+def test_a_user_sweeps_within_limits_until_revoked(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(3, "--tls")
+    ada = add_user(cluster, "ada", tmp_path)
+    assert "may have 2 streams" in cluster.run("user", "limit", "ada", "--streams", 2).stdout
+
+    def sweep(name: str, **stream: object) -> str:
+        workload = Sweep(tmp_path / name, {**SMALL, "max_shots": 100, **stream})
+        result = seamgrid(
+            "sweep", workload.workload, "--out", workload.out, "--cluster", ada.file, check=False
+        )
+        return result.stderr if result.returncode else ""
+
+    assert sweep("allowed", count=2) == ""
+    assert "grace" in sweep("as_another", user="grace")
+    assert "limit of 2 streams" in sweep("too_many", count=3)
+
+    cluster.run("user", "revoke", "ada")
+    wait_until(lambda: ada.run("status", check=False).returncode != 0)
+    assert "revoked" in ada.run("stream", "list", check=False).stderr
+    assert "revoked" in sweep("revoked")
+    assert [user["revoked"] for user in json.loads(cluster.run("user", "list", "--json").stdout)] == [True]
