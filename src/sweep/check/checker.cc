@@ -18,7 +18,7 @@ Checker::Checker(const StreamPlan& plan, Options options)
     : plan_(plan),
       options_(std::move(options)),
       ledger_(plan, options_.run_start, options_.kept_rounds),
-      last_arrival_(options_.run_start),
+      delays_{.last_arrival = options_.run_start},
       mistakes_(observable_words(plan.device->model)) {}
 
 Findings Checker::examine(const CorrectionBatch& batch, Time arrived) {
@@ -115,14 +115,15 @@ void Checker::record_delays(const Findings& findings) {
   for (const auto& [segment, offset, lag] : findings.segments) {
     const Round rounds = segment.end - segment.begin;
     delays_.lag.add(lag, rounds);
-    delays_.longest_gap = std::max(delays_.longest_gap, std::min(lag, findings.arrived - last_arrival_));
+    delays_.longest_gap =
+        std::max(delays_.longest_gap, std::min(lag, findings.arrived - delays_.last_arrival));
     if (recent_lags_.size() < kRecentLags) {
       recent_lags_.emplace_back(lag, rounds);
     } else {
       recent_lags_.back() = {std::max(lag, recent_lags_.back().first), recent_lags_.back().second + rounds};
     }
   }
-  last_arrival_ = findings.arrived;
+  delays_.last_arrival = findings.arrived;
 }
 
 void Checker::tally_shots(const Findings& findings) {

@@ -25,6 +25,7 @@ struct Delays {
   Histogram age;
   /// The longest that a correction was awaited with nothing arriving.
   Duration longest_gap{};
+  Time last_arrival;  ///< The start of the run, at first.
 };
 
 /// Judges all corrections of one stream, and tallies its shots. Safe for any threads.
@@ -80,7 +81,6 @@ class Checker {
   mutable std::mutex mutex_;
   Deliveries deliveries_;
   Delays delays_;
-  Time last_arrival_;
   std::vector<std::pair<Duration, Round>> recent_lags_;
   std::optional<SampledSegment> sampled_;
   std::vector<uint64_t> failed_shots_;

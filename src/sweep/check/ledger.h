@@ -4,14 +4,11 @@
 #include <memory>
 #include <mutex>
 
+#include "sweep/check/fingerprint.h"
 #include "sweep/noise/generator.h"
 #include "sweep/run/stream_plan.h"
 
 namespace seamgrid {
-
-/// A set of detectors is known by the XOR of these. Flipping a detector twice cancels, as it does in a
-/// syndrome, and two different sets agree with a chance of 2^-64.
-inline uint64_t fingerprint(DetectorIndex detector) { return RoundRandom::mix(uint64_t{detector} + 1); }
 
 /// What checking needs to know of some rounds, in a few bytes for each.
 struct Digest {

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/hash.h"
+#include "decode/kernel/columns.h"
 
 namespace seamgrid {
 namespace {
@@ -38,8 +39,22 @@ Blob ends_of(const RoundKind& kind) {
 Blob SharedTables::share(const Blob& table) {
   const uint64_t sum = checksum(table.view());
   const std::lock_guard lock(mutex_);
-  const Blob& kept = by_checksum_.try_emplace(sum, table).first->second;
-  return kept == table ? kept : table;
+  const auto [kept, is_new] = by_checksum_.try_emplace(sum);
+  if (is_new) kept->second = copy_to_huge_pages(table.view());
+  return kept->second == table ? kept->second : table;
+}
+
+Blob SharedTables::copy_to_huge_pages(ByteView table) {
+  constexpr size_t kBlockBytes = size_t{16} << 20;
+  const size_t size = (table.size() + 63) / 64 * 64;
+  if (size > free_.size()) {
+    const size_t block_size = std::max(size, kBlockBytes);
+    const auto block = std::make_shared<kernel::Block>(block_size);
+    free_ = {block->data(), block_size};
+    block_ = block;
+  }
+  std::ranges::copy(table, free_.begin());
+  return {block_, std::exchange(free_, free_.subspan(size)).first(table.size())};
 }
 
 double expected_defects(const RoundKind& kind) {

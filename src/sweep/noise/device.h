@@ -15,7 +15,12 @@ class SharedTables {
   Blob share(const Blob& table);
 
  private:
+  /// They are read at random, and on small pages each read would wait for the page table.
+  Blob copy_to_huge_pages(ByteView table);
+
   std::mutex mutex_;
+  std::shared_ptr<const void> block_;
+  std::span<uint8_t> free_;  ///< The rest of `block_`.
   std::map<uint64_t, Blob> by_checksum_;
 };
 

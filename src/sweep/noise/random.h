@@ -43,7 +43,7 @@ class RoundRandom {
   }
 
   /// A bijection that scatters every input bit over the output (SplitMix64's).
-  static uint64_t mix(uint64_t value) {
+  static constexpr uint64_t mix(uint64_t value) {
     value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
     value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
     return value ^ (value >> 31);

@@ -14,6 +14,7 @@ using Json = nlohmann::ordered_json;
 using Row = std::vector<std::string>;
 
 constexpr Duration kLogEvery = std::chrono::seconds(10);
+constexpr double kBehindSeconds = 1;
 constexpr double kUnknown = INFINITY;
 constexpr const char* kClearLine = "\r\033[K";
 
@@ -92,13 +93,20 @@ std::string report_text(const Json& report) {
                       count("/rounds_per_s"), count("/defects_per_s"), short_time(seconds),
                       report.at("interrupted") == true ? ", until interrupted" : "",
                       short_count(std::round(number("/backlog_slope")) + 0.0));
+  const double drain = number("/drain_seconds");
+  if (drain > kBehindSeconds) {
+    text +=
+        fmt::format("behind   only {} rounds/s were delivered while the clock ran; the rest took {} more\n",
+                    short_count(number("/delivered_by_stop") / seconds), short_time(drain));
+  }
   text +=
       fmt::format("lag      p50 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms; the worst stream's p99 {:.1f} ms\n",
                   number("/lag_ms/p50"), number("/lag_ms/p99"), number("/lag_ms/max"),
                   number("/worst_stream_lag_p99_ms"));
-  text += fmt::format("cores    {:.1f} in servers ({:.0f} ns a defect), {:.1f} in this client ({:.0f} ns)\n",
-                      number("/cpu_seconds/servers") / seconds, number("/cpu_ns_per_defect/servers"),
-                      number("/cpu_seconds/clients") / seconds, number("/cpu_ns_per_defect/clients"));
+  text +=
+      fmt::format("cores    {:.1f} in servers ({:.0f} ns a defect), {:.1f} in this client ({:.0f} ns)\n",
+                  number("/cpu_seconds/servers") / (seconds + drain), number("/cpu_ns_per_defect/servers"),
+                  number("/cpu_seconds/clients") / (seconds + drain), number("/cpu_ns_per_defect/clients"));
   text += fmt::format(
       "checks   {} wrong, {} missing; order and syndrome of all rounds, {} against the reference\n",
       exact("wrong"), exact("missing"), count("/reference_sample/rounds"));

@@ -144,6 +144,8 @@ Json make_report(const std::vector<NamedPlan>& plans, const RunOutcome& outcome,
   const auto defects = static_cast<double>(all.deliveries.defects);
   Json report{{"version", 1}, {"seconds", outcome.clocked_seconds}, {"interrupted", outcome.interrupted}};
   report.update(all.json(outcome.clocked_seconds));
+  report["delivered_by_stop"] = outcome.delivered_by_stop;
+  report["drain_seconds"] = outcome.drain_seconds;
   report["backlog_slope"] = outcome.timeline.backlog_slope();
   report["cpu_seconds"] = {{"servers", outcome.server_cpu_seconds}, {"clients", outcome.client_cpu_seconds}};
   report["cpu_ns_per_defect"] = {{"servers", ratio(outcome.server_cpu_seconds * 1e9, defects)},

@@ -50,7 +50,11 @@ class Run {
     outcome_.reference_cpu_seconds = sampler.cpu_seconds();
     sampler.finish(kLastComparisons);
     workers_.stop();
-    for (StreamRun& stream : streams_) outcome_.streams.push_back(outcome_of(stream));
+    for (StreamRun& stream : streams_) {
+      const Time last = outcome_.streams.emplace_back(outcome_of(stream)).delays.last_arrival;
+      outcome_.drain_seconds =
+          std::max(outcome_.drain_seconds, to_seconds(last - start_) - outcome_.clocked_seconds);
+    }
     return std::move(outcome_);
   }
 
@@ -83,7 +87,10 @@ class Run {
     }
     const Time stop = std::min(now, planned_stop);
     outcome_.clocked_seconds = to_seconds(stop - start_);
-    for (StreamRun& stream : streams_) stream.stop_clock(stop);
+    for (StreamRun& stream : streams_) {
+      stream.stop_clock(stop);
+      outcome_.delivered_by_stop += stream.deliveries().delivered;
+    }
     draining_ = true;
   }
 

@@ -31,6 +31,8 @@ struct RunOutcome {
   std::vector<StreamOutcome> streams;  ///< As in the plans.
   Timeline timeline;
   double clocked_seconds = 0;
+  double drain_seconds = 0;  ///< From the stop of the clock to the last correction.
+  Round delivered_by_stop = 0;
   bool interrupted = false;
   double server_cpu_seconds = 0;
   double client_cpu_seconds = 0;
