@@ -194,6 +194,14 @@ class Node::State final : roundlog::Host {
                       .journal_bytes = log.journal_bytes,
                       .rounds_saved = log.rounds_saved,
                       .rounds_decoded = traffic_.rounds_decoded};
+    const PoolStats units = pool_.stats();
+    report.counters = {{"bytes_from_clients", traffic_.bytes_from_clients},
+                       {"bytes_to_clients", traffic_.bytes_to_clients},
+                       {"defects_decoded", traffic_.defects_decoded},
+                       {"decoders_opened", traffic_.decoders_opened},
+                       {"unit_restarts", units.restarts},
+                       {"repeated_windows", units.repeated_windows},
+                       {"borrowed_orders", units.borrowed_orders}};
     streams_.add_to(report);
     return report;
   }
