@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <atomic>
@@ -11,6 +12,7 @@
 #include <map>
 #include <thread>
 
+#include "base/clock.h"
 #include "base/error.h"
 #include "log/disk.h"
 
@@ -20,6 +22,15 @@ namespace {
 constexpr int kReaderThreads = 2;
 constexpr auto kFullDiskRetry = std::chrono::milliseconds(100);
 constexpr std::string_view kSuffix = ".segment";
+/// A sync is much cheaper when the file's size doesn't change.
+constexpr size_t kReserveAhead = size_t{4} << 20;
+/// A busy journal gathers records for this long. Each sync costs CPU here, and wakes every client.
+constexpr auto kLeastSyncInterval = std::chrono::milliseconds(1);
+
+/// Direct writes need aligned memory.
+struct alignas(kDiskBlock) Staging {
+  std::array<uint8_t, size_t{4} << 20> bytes;
+};
 
 Blob read_at(const Fd& file, const Location& location) {
   Bytes bytes(location.size);
@@ -79,6 +90,8 @@ class FileDisk final : public Disk {
       } catch (const Error& error) {
         failure = error.what();
       }
+      std::this_thread::sleep_until(last_reported_ + kLeastSyncInterval);
+      last_reported_ = Clock::now();
       finish([done, failure] { done(failure); });
     });
   }
@@ -87,14 +100,17 @@ class FileDisk final : public Disk {
     std::vector<std::shared_ptr<Fd>> files;
     files.reserve(locations.size());
     for (const Location& location : locations) files.push_back(reader_of(location.segment));
-    asio::post(readers_,
-               [this, locations = std::move(locations), files = std::move(files), done = std::move(done)] {
-                 std::vector<Blob> payloads;
-                 payloads.reserve(locations.size());
-                 for (size_t i = 0; i < locations.size(); ++i)
-                   payloads.push_back(read_at(*files[i], locations[i]));
-                 finish([done, payloads = std::move(payloads)]() mutable { done(std::move(payloads)); });
-               });
+    asio::post(
+        readers_, [this, locations = std::move(locations), files = std::move(files), done = std::move(done)] {
+          for (size_t i = 0; i < locations.size(); ++i) {  // Starts them all, so that they overlap.
+            if (locations[i].size == 0) continue;
+            posix_fadvise(files[i]->get(), locations[i].offset, locations[i].size, POSIX_FADV_WILLNEED);
+          }
+          std::vector<Blob> payloads;
+          payloads.reserve(locations.size());
+          for (size_t i = 0; i < locations.size(); ++i) payloads.push_back(read_at(*files[i], locations[i]));
+          finish([done, payloads = std::move(payloads)]() mutable { done(std::move(payloads)); });
+        });
   }
 
   void remove(uint64_t segment) override {
@@ -113,6 +129,8 @@ class FileDisk final : public Disk {
     if (file) return file;
     Fd opened(open(path_of(segment).c_str(), O_RDONLY | O_CLOEXEC));
     if (opened.get() < 0 && errno != ENOENT) throw_errno("can't open " + path_of(segment).string());
+    // Reading ahead could cache blocks that a direct write is about to fill.
+    posix_fadvise(opened.get(), 0, 0, POSIX_FADV_RANDOM);
     return file = std::make_shared<Fd>(std::move(opened));
   }
 
@@ -135,11 +153,18 @@ class FileDisk final : public Disk {
     if (location.offset == 0) {
       current_ = Fd(persist(path, [&] { return open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600); }));
       sync_directory(directory_);
+      reserved_ = 0;
+      fcntl(current_.get(), F_SETFL, O_DIRECT);  // This and `fallocate` only save time, so they may fail.
+    }
+    if (location.offset + bytes.size() > reserved_) {
+      reserved_ = location.offset + bytes.size() + kReserveAhead;
+      fallocate(current_.get(), 0, location.offset, static_cast<off_t>(reserved_ - location.offset));
     }
     for (size_t done = 0; done < bytes.size();) {
-      done += persist(path, [&] {
-        return pwrite(current_.get(), &bytes[done], bytes.size() - done, location.offset + done);
-      });
+      const size_t size = std::min(bytes.size() - done, staging_->bytes.size());
+      std::memcpy(staging_->bytes.data(), &bytes[done], size);
+      done += persist(
+          path, [&] { return pwrite(current_.get(), staging_->bytes.data(), size, location.offset + done); });
     }
     if (fdatasync(current_.get()) != 0) throw_errno("can't sync " + path.string());
   }
@@ -154,7 +179,12 @@ class FileDisk final : public Disk {
   const Post post_;
   std::vector<uint64_t> found_;
   std::map<uint64_t, std::shared_ptr<Fd>> open_for_reading_;  ///< Only for the caller's thread.
-  Fd current_;                                                ///< Only for the writer's thread.
+  // Only for the writer's thread.
+  Fd current_;
+  size_t reserved_ = 0;
+  std::unique_ptr<Staging> staging_ = std::make_unique<Staging>();
+  Time last_reported_;
+
   std::shared_ptr<std::atomic<bool>> closing_ = std::make_shared<std::atomic<bool>>(false);
   asio::thread_pool writer_{1};
   asio::thread_pool readers_{kReaderThreads};

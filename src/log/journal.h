@@ -42,8 +42,6 @@ class Journal {
 
   uint64_t open_frame() const { return synced_frame_ + (writing_ ? 2 : 1); }
   uint64_t synced_frame() const { return synced_frame_; }
-  /// The latest frame that has a record.
-  uint64_t last_frame() const { return open_frame() - (open_->empty() ? 1 : 0); }
   /// With an allowance for each waiting action.
   size_t unsynced_bytes() const;
   uint64_t bytes() const { return bytes_; }

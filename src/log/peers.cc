@@ -29,7 +29,10 @@ Peers::Peer& Peers::peer(NodeId node) { return peers_.try_emplace(node, Peer{hos
 
 void Peers::meet(const Placement& placement) {
   for (const NodeId node : placement.members()) {
-    if (node != options_.self) peer(node).shares_streams = true;
+    if (node == options_.self) continue;
+    const bool is_new = !peers_.contains(node);
+    peer(node).shares_streams = true;
+    if (is_new) greet(node, peer(node));
   }
 }
 
@@ -44,11 +47,11 @@ void Peers::tick() {
     for (auto& [node, known] : peers_) known.shares_streams = false;
     for (const auto& [id, replica] : store_.replicas()) meet(replica.votes.placement);
   }
-  if (!store_.backlogged()) {
-    if (std::exchange(witnessed_more_, false)) store_.save_node();
-    // Frames that only record others' stamps don't count, or idle nodes would keep each other writing.
-    const uint64_t count = store_.node().stamp_offset + store_.last_vote_frame();
-    store_.journal().when_synced(store_.journal().last_frame(), [this, count] { synced_count_ = count; });
+  if (!store_.backlogged() && std::exchange(witnessed_more_, false)) store_.save_node();
+  // Frames that only record others' stamps don't count, or idle nodes would keep each other writing.
+  const uint64_t synced = store_.journal().synced_frame();
+  if (synced >= offset_frame_) {
+    synced_count_ = store_.node().stamp_offset + std::min(synced, store_.last_vote_frame());
   }
   for (const auto& [node, known] : peers_) {
     if (known.shares_streams) greet(node, known);
@@ -91,6 +94,7 @@ void Peers::check_disk(const Stamp& remembered) {
   NodeRecord& node = store_.node();
   if (node.stamp_offset + store_.last_vote_frame() <= remembered.count) {
     node.stamp_offset = remembered.count + 1;
+    offset_frame_ = store_.journal().open_frame();
     store_.save_node();
   }
 }

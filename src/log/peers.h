@@ -47,7 +47,8 @@ class Peers {
   Handlers handlers_;
   std::map<NodeId, Peer> peers_;
   const uint64_t count_at_start_;
-  uint64_t synced_count_;  ///< What it tells others. The disk will show at least this at the next start.
+  uint64_t synced_count_;      ///< What it tells others. The disk will show at least this at the next start.
+  uint64_t offset_frame_ = 0;  ///< Holds the latest change to the stamp offset.
   bool disk_was_old_ = false;
   bool witnessed_more_ = false;  ///< Than the journal has.
   Time listening_since_;

@@ -300,7 +300,7 @@ std::optional<RoundBatch> Service::read(ReadPoint& point) {
   if (state_->loading_for_readers.insert(wanted).second) {
     store.load(*replica, index, [state = state_.get(), wanted] {
       state->loading_for_readers.erase(wanted);
-      if (Replica* loaded = state->store.find(wanted.first)) state->store.note_change(*loaded);
+      if (state->store.find(wanted.first) != nullptr) state->host.on_change(wanted.first);
     });
   }
   return std::nullopt;

@@ -1,0 +1,72 @@
+#include <gtest/gtest.h>
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+#include <optional>
+
+#include "base/error.h"
+#include "log/disk.h"
+
+namespace seamgrid::roundlog {
+namespace {
+
+class FileDiskTest : public testing::Test {
+ protected:
+  void reopen() {
+    disk.reset();
+    disk = open_file_disk(path, [this](std::function<void()> done) { asio::post(io, std::move(done)); });
+  }
+  std::string write(uint64_t segment, uint32_t offset, const Blob& bytes) {
+    std::optional<std::string> result;
+    disk->write({segment, offset, static_cast<uint32_t>(bytes.size())}, bytes,
+                [&](std::string error) { result = std::move(error); });
+    while (!result) io.run_one();
+    return *result;
+  }
+
+  asio::io_context io;
+  asio::executor_work_guard<asio::io_context::executor_type> work{io.get_executor()};
+  TemporaryDirectory directory;
+  Path path = directory.path() / "journal";
+  std::unique_ptr<Disk> disk;
+  const Blob small{Bytes(kDiskBlock, 1)};
+  const Blob large{Bytes(9 << 20, 2)};
+};
+
+TEST_F(FileDiskTest, KeepsSegmentsAcrossRuns) {
+  reopen();
+  EXPECT_EQ(write(3, 0, small), "");
+  EXPECT_EQ(write(3, kDiskBlock, large), "");
+  EXPECT_EQ(write(12, 0, small), "");
+  replace_file(path / "notes.txt", {});
+  reopen();
+  EXPECT_EQ(disk->segments(), (std::vector<uint64_t>{3, 12}));
+  const Blob whole = disk->read_now({3, 0, UINT32_MAX});
+  EXPECT_EQ(whole.slice(0, kDiskBlock), small);
+  EXPECT_EQ(whole.slice(kDiskBlock, large.size()), large);
+}
+
+TEST_F(FileDiskTest, FinishesAReadOfASegmentThatIsThenRemoved) {
+  reopen();
+  ASSERT_EQ(write(1, 0, small), "");
+  std::vector<Blob> got;
+  disk->read({{1, 7, 10}, {1, 0, 0}, {5, 0, 10}},
+             [&](std::vector<Blob> payloads) { got = std::move(payloads); });
+  disk->remove(1);
+  while (got.empty()) io.run_one();
+  EXPECT_EQ(got, (std::vector<Blob>{small.slice(7, 10), {}, {}}));
+  reopen();
+  EXPECT_TRUE(disk->segments().empty());
+}
+
+TEST_F(FileDiskTest, ReportsAWriteThatFails) {
+  reopen();
+  std::filesystem::remove(path);
+  EXPECT_NE(write(1, 0, small).find(path.string()), std::string::npos);
+  replace_file(path, {});
+  EXPECT_THROW(reopen(), Error);
+}
+
+}  // namespace
+}  // namespace seamgrid::roundlog

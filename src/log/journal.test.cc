@@ -1,0 +1,146 @@
+#include <gmock/gmock.h>
+
+#include <cstring>
+
+#include "base/hash.h"
+#include "log/reclaimer.h"
+#include "log/sim/disk.testing.h"
+
+namespace seamgrid::roundlog {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+/// A store on a simulated disk, with streams 1 and 2.
+class JournalTest : public testing::Test {
+ protected:
+  JournalTest() {
+    for (const StreamId stream : {1, 2}) store.create(stream, {stream, {0}}, Standing::kVoter);
+    sync();
+  }
+
+  /// Appends one committed round, in a frame of its own.
+  void append(StreamId stream, size_t bytes = 100) {
+    Replica& replica = *store.find(stream);
+    const Checkpoint end = replica.checkpoint_at(replica.end());
+    const Entry entry{{{end.position(), 1, 1}, Blob(Bytes(bytes, replica.end()))}};
+    store.append(replica, entry, end.mark.after(entry), replica.end() + 1);
+    sync();
+  }
+  void sync() {
+    store.flush();
+    world.run_for(100ms);
+  }
+  Replayed replay() { return sim::replay_copy(world, platter); }
+
+  sim::World world{1};
+  sim::Platter platter;
+  sim::SimulatedDisk disk{world, platter, [](const auto& action) { action(); }};
+  ServiceOptions options{.cache_bytes = 8 << 10, .segment_bytes = 16 * kDiskBlock, .copy_bytes = 8 << 10};
+  int damages = 0;
+  std::string failure;
+  Store store{options,
+              disk,
+              {[this] { store.flush(); }, [this](Replica&) { damages++; },
+               [this](const std::string& reason) { failure = reason; }}};
+};
+
+TEST_F(JournalTest, ReplaysWhatWasSynced) {
+  for (int i = 0; i < 40; ++i) append(1 + i % 2);
+  const Replayed replayed = replay();
+  EXPECT_FALSE(replayed.damaged);
+  EXPECT_GT(replayed.extent.segments.size(), 2U);
+  for (const auto& [stream, replica] : replayed.replicas) {
+    EXPECT_EQ(replica.standing, Standing::kRestarted);
+    EXPECT_EQ(replica.commit(), 20U);
+    EXPECT_EQ(replica.mark_at(20), store.find(stream)->mark_at(20));
+  }
+}
+
+TEST_F(JournalTest, TellsATornTailFromDamage) {
+  for (int i = 0; i < 4; ++i) append(1);
+  const sim::Platter whole = platter;
+  platter[1][4 * kDiskBlock + 60] ^= 1;
+  EXPECT_FALSE(replay().damaged);
+  EXPECT_EQ(replay().replicas.at(1).end(), 3U);
+
+  for (size_t byte = 0; byte < 150; ++byte) {  // The header, the record and the payload.
+    platter = whole;
+    platter[1][2 * kDiskBlock + byte] ^= 1;
+    EXPECT_TRUE(replay().damaged) << byte;
+    EXPECT_EQ(replay().replicas.at(1).standing, Standing::kLost) << byte;
+  }
+}
+
+TEST_F(JournalTest, NoticesAMissingSegment) {
+  for (int i = 0; i < 40; ++i) append(1);
+  const sim::Platter whole = platter;
+  for (const uint64_t segment : {1, 2}) {
+    platter = whole;
+    platter.erase(segment);
+    EXPECT_TRUE(replay().damaged) << segment;
+  }
+}
+
+TEST_F(JournalTest, RefusesAnotherVersionNamingBoth) {
+  uint8_t* frame = platter[1].data();
+  const uint32_t version = 7;
+  uint64_t size = 0;
+  std::memcpy(&size, frame + 16, sizeof(size));
+  const uint64_t sum = checksum({frame + 16, size - 16}, version);
+  std::memcpy(frame + 4, &version, sizeof(version));
+  std::memcpy(frame + 8, &sum, sizeof(sum));
+  EXPECT_THAT([&] { replay(); },
+              ThrowsMessage<Error>(HasSubstr("version 7, but this program reads version 1")));
+}
+
+TEST_F(JournalTest, ReportsNothingSavedAfterAFailedSync) {
+  disk.fails_next_sync = true;
+  append(1);
+  append(1);
+  bool saved = false;
+  store.when_saved(*store.find(1), [&] { saved = true; });
+  sync();
+  EXPECT_EQ(failure, "input/output error");
+  EXPECT_FALSE(saved);
+}
+
+TEST_F(JournalTest, ChecksPayloadsThatItReadsBack) {
+  for (int i = 0; i < 8; ++i) append(1, 3000);
+  Replica& replica = *store.find(1);
+  ASSERT_FALSE(replica.slot(2).payload);
+  const Location location = replica.slot(2).location;
+  platter[location.segment][location.offset + 5] ^= 1;
+  store.load(replica, 0, [] {});
+  sync();
+  EXPECT_EQ(damages, 1);
+  EXPECT_EQ(replica.end(), 2U);
+  EXPECT_EQ(replica.standing, Standing::kLost);
+}
+
+TEST_F(JournalTest, AnUnreadStreamDoesNotPinTheOthersSpace) {
+  Reclaimer reclaimer(options, store);
+  for (Round round = 1; round <= 1000; ++round) {
+    if (round <= 200 && round % 10 == 0) append(1, 1000);
+    append(2, 3000);
+    store.release(*store.find(2), {{round, round, 0}, round});
+    for (int i = 0; i < 3; ++i) {
+      reclaimer.step();
+      sync();
+    }
+    ASSERT_LE(platter.size(), 6U) << round;
+  }
+  EXPECT_GT(platter.begin()->first, 50U);
+  const Replayed replayed = replay();
+  EXPECT_FALSE(replayed.damaged);
+  const Replica& unread = replayed.replicas.at(1);
+  ASSERT_EQ(unread.commit() - unread.first(), 20U);
+  for (Index index = 0; index < 20; ++index) {
+    EXPECT_EQ(disk.read_now(unread.slot(index).location), Blob(Bytes(1000, index)));
+  }
+}
+
+}  // namespace
+}  // namespace seamgrid::roundlog

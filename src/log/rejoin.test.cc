@@ -1,0 +1,141 @@
+#include "log/sim/scenario.testing.h"
+
+namespace seamgrid::roundlog::sim {
+namespace {
+
+class RejoinTest : public Scenario {
+ protected:
+  using Scenario::Scenario;
+
+  void restart_with(NodeId node, Platter platter) {
+    nodes[node].crash();
+    nodes[node].platter = std::move(platter);
+    nodes[node].start();
+  }
+  /// Rounds that only nodes 0 and 1 hold, though node 2 hears their heartbeats for a while.
+  void append_without_node_2() {
+    cut_off_clients(2);
+    ASSERT_TRUE(append(7));
+    world.run_for(130ms);
+    producer.reset();
+    world.cuts.clear();
+  }
+};
+
+TEST_F(RejoinTest, ResumesAfterPowerLossOnceAMajorityIsBack) {
+  ASSERT_TRUE(append(5));
+  for (Node& node : nodes) node.crash();
+  nodes[2].start();
+  EXPECT_FALSE(append(1, 5s));
+  nodes[0].start();
+  EXPECT_TRUE(producer->reaches(State::kOpen, 2s));
+  EXPECT_EQ(producer->writer.acknowledged().round, 6U);
+}
+
+TEST_F(RejoinTest, AWipedNodeCatchesUpUnderLoad) {
+  Consumer consumer(cluster, stream);
+  ASSERT_TRUE(consumer.saves());
+  ASSERT_TRUE(append(100));
+  consumer.confirm();
+  ASSERT_TRUE(append(100));
+  restart_with(1, {});
+  for (int i = 0; i < 50; ++i) ASSERT_TRUE(append(3));
+  ASSERT_FALSE(view(1).catching_up);
+  nodes[0].crash();
+  EXPECT_TRUE(append(1));
+}
+
+TEST_F(RejoinTest, AnEmptyOrOldDiskNeverMakesAMajorityWithALaggard) {
+  const Platter old = nodes[1].platter;
+  append_without_node_2();
+  ASSERT_EQ(view(2).end.round, 0U);
+  nodes[0].crash();
+  for (const Platter& platter : {old, Platter{}}) {
+    restart_with(1, platter);
+    EXPECT_FALSE(Producer(cluster, stream).reaches(State::kOpen, 10s));
+  }
+  nodes[0].start();
+  Producer successor(cluster, stream);
+  ASSERT_TRUE(successor.reaches(State::kOpen, 3s));
+  EXPECT_EQ(successor.writer.acknowledged().round, 7U);
+}
+
+TEST_F(RejoinTest, ARestartedNodeWaitsForAPeerThatAnotherStillHears) {
+  world.cuts = {{0, 1}, {1, 0}};
+  restart_with(1, nodes[1].platter);
+  world.run_for(10s);
+  EXPECT_TRUE(view(1).catching_up);
+  world.cuts.clear();
+  EXPECT_TRUE(world.run_until(1s, [&] { return !view(1).catching_up; }));
+}
+
+TEST_F(RejoinTest, AVoteCastBeforeAWipeNoLongerCounts) {
+  cut_off_clients(0);
+  cut_off_clients(2);
+  ASSERT_FALSE(append(1, 40ms));  // Node 1 has acknowledged it.
+  cut_off_clients(1);
+  restart_with(1, {});
+  ASSERT_TRUE(world.run_until(100ms, [&] { return nodes[1].is_whole(); }));
+  ASSERT_EQ(view(1).end.round, 0U);
+  world.cuts.erase({kFirstClient, 0});
+  world.cuts.emplace(0, 1);
+  world.cuts.emplace(0, 2);
+  EXPECT_FALSE(producer->reaches(State::kOpen, 2s));
+  EXPECT_EQ(view(0).end.round, 1U);
+}
+
+TEST_F(RejoinTest, StaysStuckRatherThanGuessWhenAMajorityIsWiped) {
+  append_without_node_2();
+  restart_with(0, {});
+  restart_with(1, {});
+  EXPECT_FALSE(Producer(cluster, stream).reaches(State::kOpen, 10s));
+  EXPECT_EQ(nodes[0].service->status().streams_catching_up, 1U);
+}
+
+TEST_F(RejoinTest, ANodeThatWasCutOffIsRepairedWithNoWriterLeft) {
+  for (const Endpoint other : {Endpoint{0}, Endpoint{1}, kFirstClient}) {
+    world.cuts.insert({{other, 2}, {2, other}});
+  }
+  ASSERT_TRUE(append(70));
+  producer.reset();
+  world.run_for(5s);
+  world.cuts.clear();
+  EXPECT_TRUE(levels());
+  world.run_for(1s);
+  const uint64_t messages = cluster.peer_messages;
+  const Platter platter = nodes[2].platter;
+  world.run_for(20s);
+  EXPECT_EQ(cluster.peer_messages, messages);
+  EXPECT_EQ(nodes[2].platter, platter);
+}
+
+class MoveTest : public RejoinTest {
+ protected:
+  MoveTest() : RejoinTest(6) {}
+};
+
+TEST_F(MoveTest, MovesToOtherNodesUnderLoadWithOneDead) {
+  Consumer consumer(cluster, stream);
+  ASSERT_TRUE(consumer.saves());
+  ASSERT_TRUE(append(20));
+  consumer.confirm();
+  ASSERT_TRUE(append(50));
+  nodes[0].crash();
+  cluster.move_stream(stream, {3, 4, 5});
+  for (int i = 0; !cluster.catalog.at(stream).moving_to.empty(); ++i) {
+    ASSERT_TRUE(append(1));
+    ASSERT_LT(i, 300);
+  }
+  world.run_for(100ms);
+  EXPECT_FALSE(nodes[1].service->view(stream));
+  nodes[1].crash();
+  nodes[2].crash();
+  EXPECT_TRUE(append(1, 2s));
+  EXPECT_TRUE(levels());
+  Consumer successor(cluster, stream);
+  ASSERT_TRUE(successor.saves());
+  EXPECT_EQ(successor.keeper.saved().progress.position.round, 20U);
+}
+
+}  // namespace
+}  // namespace seamgrid::roundlog::sim

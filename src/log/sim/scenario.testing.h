@@ -1,0 +1,41 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "log/sim/clients.testing.h"
+#include "log/sim/simulation.testing.h"
+
+namespace seamgrid::roundlog::sim {
+
+/// A calm cluster with one stream and an open producer, for tests that tell one story.
+class Scenario : public testing::Test {
+ protected:
+  using State = Writer::State;
+
+  explicit Scenario(uint32_t node_count = 3, const std::vector<NodeId>& replicas = {0, 1, 2})
+      : cluster(1, {.nodes = node_count}) {
+    world.run_for(300ms);
+    stream = cluster.create_stream(replicas);
+    producer.emplace(cluster, stream);
+    EXPECT_TRUE(producer->reaches(State::kOpen));
+  }
+
+  /// Offers one round at a time. False if they aren't acknowledged within `limit`.
+  bool append(int rounds, Duration limit = 1s) {
+    for (int i = 0; i < rounds; ++i) EXPECT_FALSE(producer->offer(1));
+    return producer->reaches(State::kOpen, limit);
+  }
+  bool levels(Duration limit = 2s) {
+    return world.run_until(limit, [&] { return is_level(cluster, stream); });
+  }
+  StreamView view(NodeId node) { return nodes[node].service->view(stream).value(); }
+  void cut_off_clients(NodeId node) { world.cuts.emplace(kFirstClient, node); }
+
+  Cluster cluster;
+  World& world = cluster.world;
+  std::deque<Node>& nodes = cluster.nodes;
+  StreamId stream = 0;
+  std::optional<Producer> producer;
+};
+
+}  // namespace seamgrid::roundlog::sim

@@ -1,0 +1,147 @@
+#include "log/sim/scenario.testing.h"
+
+namespace seamgrid::roundlog::sim {
+namespace {
+
+using WriterTest = Scenario;
+
+TEST_F(WriterTest, NeedsAMajorityAndNoMore) {
+  nodes[0].paused_until = world.now() + 1h;
+  EXPECT_TRUE(append(3, 50ms));
+  nodes[1].disk->stalled_until = world.now() + 2s;
+  EXPECT_FALSE(append(1));
+  EXPECT_EQ(view(2).committed.round, 3U);
+  EXPECT_EQ(view(2).end.round, 4U);
+  EXPECT_TRUE(producer->reaches(State::kOpen, 2s));
+}
+
+TEST_F(WriterTest, SendsTheCommitPointAtOnce) {
+  ASSERT_TRUE(append(1));
+  world.run_for(3ms);
+  for (const NodeId node : {0, 1, 2}) EXPECT_EQ(view(node).committed.round, 1U);
+}
+
+TEST_F(WriterTest, ANewProducerResumesAndStopsTheOldForGood) {
+  ASSERT_TRUE(append(5));
+  Producer successor(cluster, stream);
+  ASSERT_TRUE(successor.reaches(State::kOpen));
+  EXPECT_EQ(successor.writer.end().position().round, 5U);
+  EXPECT_FALSE(producer->offer(1));
+  EXPECT_TRUE(producer->reaches(State::kSuperseded));
+  EXPECT_EQ(producer->writer.acknowledged().round, 5U);
+}
+
+TEST_F(WriterTest, NodesRecoverTheTailOfASilentWriterWhichThenReopens) {
+  ASSERT_FALSE(producer->offer(2));
+  producer->paused_until = world.now() + 2s;
+  EXPECT_TRUE(world.run_until(800ms, [&] { return view(2).committed.round == 2; }));
+  world.run_for(2s);
+  EXPECT_TRUE(append(1));
+  EXPECT_EQ(producer->writer.acknowledged(), (Position{3, 0, 3}));
+}
+
+TEST_F(WriterTest, NodesSealOnlyForAWriterThatNoneOfThemHears) {
+  ASSERT_TRUE(append(2));
+  cut_off_clients(0);
+  world.run_for(10s);
+  EXPECT_EQ(view(0).end, (Position{2, 0, 2}));
+
+  producer->paused_until = world.now() + 5s;
+  world.run_for(5s);
+  EXPECT_EQ(view(0).committed, (Position{2, 1, 0}));
+  EXPECT_TRUE(producer->reaches(State::kInterrupted, 2s));
+  producer->seal();
+  ASSERT_TRUE(producer->reaches(State::kOpen));
+  EXPECT_TRUE(append(1));
+}
+
+TEST_F(WriterTest, OffersRefusedBytesAgain) {
+  for (Node& node : nodes) node.refusing_until = world.now() + 2s;
+  EXPECT_FALSE(append(3));
+  const std::optional<Refused> refused = producer->offer(1);
+  ASSERT_TRUE(refused);
+  EXPECT_EQ(refused->first_round, 0U);
+  EXPECT_EQ(refused->bound, "the backlog");
+  EXPECT_TRUE(producer->reaches(State::kOpen, 2s));
+  EXPECT_EQ(producer->writer.acknowledged().round, 3U);
+  EXPECT_EQ(producer->writer.refused_rounds(), 3U);
+}
+
+TEST_F(WriterTest, AMinorityThatRefusesIsOverruled) {
+  nodes[0].refusing_until = world.now() + 1h;
+  EXPECT_TRUE(append(10));
+  EXPECT_TRUE(levels());
+  EXPECT_EQ(producer->writer.refused_rounds(), 0U);
+}
+
+TEST_F(WriterTest, SealsWhileRefusedAndAbandonsTheRest) {
+  ASSERT_TRUE(append(2));
+  for (Node& node : nodes) node.refusing_until = world.now() + 1h;
+  ASSERT_FALSE(append(2, 100ms));
+  producer->close();
+  ASSERT_TRUE(producer->reaches(State::kClosed));
+  EXPECT_EQ(producer->writer.acknowledged(), (Position{2, 1, 0}));
+  ASSERT_TRUE(levels());
+  EXPECT_TRUE(view(0).closed);
+  EXPECT_TRUE(Producer(cluster, stream).reaches(State::kClosed));
+}
+
+TEST_F(WriterTest, BoundsWhatIsUnacknowledged) {
+  for (Node& node : nodes) node.crash();
+  int taken = 0;
+  while (!producer->offer(1, 1 << 20)) ASSERT_LE(++taken, 8);
+  EXPECT_THROW(std::ignore = producer->writer.offer({{{99}, 1}}, world.now()), Error);
+}
+
+TEST_F(WriterTest, CountsRoundsPast32Bits) {
+  producer->shot_length = kEndless;
+  Consumer consumer(cluster, stream);
+  ASSERT_TRUE(consumer.saves());
+  while (producer->writer.acknowledged().round <= UINT32_MAX) {
+    for (int i = 0; i < 200; ++i) ASSERT_FALSE(producer->offer(kMaxBatchRounds, 0));
+    ASSERT_TRUE(producer->reaches(State::kOpen));
+    consumer.confirm();
+  }
+  ASSERT_TRUE(consumer.saves());
+  nodes[1].crash();
+  nodes[1].start();
+  ASSERT_TRUE(levels());
+  EXPECT_GT(view(1).first_round, UINT32_MAX);
+}
+
+TEST_F(WriterTest, CursorsAreFencedAndTrimTheLog) {
+  ASSERT_TRUE(append(12));
+  Consumer first(cluster, stream);
+  ASSERT_TRUE(first.saves());
+  first.confirm();
+  ASSERT_TRUE(first.saves());
+  EXPECT_THROW(first.keeper.save({}, world.now()), Error);
+  EXPECT_THROW(
+      first.keeper.save({first.keeper.saved().progress, Blob(Bytes(kMaxCursorBytes + 1))}, world.now()),
+      Error);
+
+  Consumer second(cluster, stream);
+  ASSERT_TRUE(second.saves());
+  EXPECT_EQ(second.keeper.saved(), first.keeper.saved());
+  EXPECT_TRUE(world.run_until(2s, [&] { return first.keeper.superseded(); }));
+  EXPECT_EQ(view(0).first_round, 9U);
+  ReadPoint point{stream, 8};
+  EXPECT_THROW(nodes[0].service->read(point), Error);
+}
+
+TEST_F(WriterTest, ReplicasIgnoreMalformedAppends) {
+  const Epoch epoch{9, 9};
+  const auto send = [&](const Mark& after, const Entry& entry, Index commit) {
+    nodes[0].receive(kFirstClient + 99, {stream, stream, Append{epoch, 0, after, {entry}, 0, commit}});
+  };
+  send({}, {{{{5}, 1}}}, 1);
+  send({}, {{{{}, 0}}}, 1);
+  send({}, {{{{}, kMaxBatchRounds + 1}}}, 1);
+  send({}, {{{{}, 1}, Blob(Bytes(kMaxBatchBytes + 1))}}, 1);
+  send({0, 77}, {{{{}, 1}}}, 1);
+  send({UINT64_MAX, 0}, {{{{}, 1}}}, UINT64_MAX);
+  EXPECT_EQ(view(0).end, Position{});
+}
+
+}  // namespace
+}  // namespace seamgrid::roundlog::sim
