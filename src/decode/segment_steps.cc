@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 namespace seamgrid {
 namespace {
@@ -38,7 +39,46 @@ void append_toggled(const Model& model, Round shot_length, Round round,
   out.end_round();
 }
 
+/// Sorts `edges` by index alone, a few bits at a time from the lowest. All are below 2 to the `bits`.
+void sort_by_index(std::vector<SlabEdge>& edges, uint32_t bits) {
+  constexpr uint32_t kMostDigitBits = 12;
+  thread_local std::vector<SlabEdge> sorted;
+  sorted.resize(edges.size());
+  // More digit values than edges would cost more than another pass.
+  const uint32_t widest = std::clamp<uint32_t>(std::bit_width(edges.size()), 6, kMostDigitBits);
+  uint32_t places[1 << kMostDigitBits];
+  for (uint32_t shift = 0, passes = (bits + widest - 1) / widest; passes != 0; passes--) {
+    const uint32_t digit_bits = (bits - shift) / passes;
+    const uint32_t mask = (1U << digit_bits) - 1;
+    std::fill_n(places, mask + 1, 0);
+    for (const SlabEdge edge : edges) places[edge.edge >> shift & mask]++;
+    std::exclusive_scan(places, places + mask + 1, places, 0U);
+    SlabEdge* const to = sorted.data();
+    for (const SlabEdge edge : edges) to[places[edge.edge >> shift & mask]++] = edge;
+    edges.swap(sorted);
+    shift += digit_bits;
+  }
+}
+
+/// Replaces `lists`. The edges are in `rounds` rounds, and are left in another order.
+void sort_into_rounds(std::vector<SlabEdge>& edges, size_t rounds, RoundLists& lists) {
+  EdgeIndex all_bits = 0;
+  for (const SlabEdge edge : edges) all_bits |= edge.edge;
+  sort_by_index(edges, std::bit_width(all_bits));
+  lists.starts.assign(rounds + 1, 0);
+  lists.items.resize(edges.size());
+  uint32_t* const ends = lists.starts.data() + 1;
+  uint32_t* const items = lists.items.data();
+  for (const SlabEdge edge : edges) ends[edge.round]++;
+  std::exclusive_scan(ends, ends + rounds, ends, 0U);
+  for (const SlabEdge edge : edges) items[ends[edge.round]++] = edge.edge;
+}
+
 }  // namespace
+
+bool has_likely_edges(const Model& model) {
+  return std::ranges::any_of(model.kinds(), [](const RoundKind& kind) { return !kind.likely_edges.empty(); });
+}
 
 bool fits_model(const Model& model, const Slab& slab, RoundsView defects) {
   if (defects.rounds() != slab.rounds()) return false;
@@ -52,9 +92,7 @@ bool fits_model(const Model& model, const Slab& slab, RoundsView defects) {
 
 RoundsView assume_likely_edges(const Model& model, const Slab& slab, RoundsView defects,
                                RoundLists& scratch) {
-  if (std::ranges::all_of(model.kinds(), [](const RoundKind& kind) { return kind.likely_edges.empty(); })) {
-    return defects;
-  }
+  if (!has_likely_edges(model)) return defects;
   const auto likely = [&](Round round) { return model.kind(round, slab.shot_length).likely_edges; };
   scratch.clear();
   for (Round round = slab.begin; round < slab.end; round++) {
@@ -66,37 +104,29 @@ RoundsView assume_likely_edges(const Model& model, const Slab& slab, RoundsView 
 
 void keep_core(const Model& model, const Segment& segment, std::span<const SlabEdge> window_edges,
                RoundLists& kept) {
-  // A bit for each edge of the segment sorts them. The bits are all clear between calls.
-  thread_local std::vector<uint64_t> bits;
-  thread_local std::vector<size_t> first_word;
+  thread_local std::vector<SlabEdge> edges;
   const auto kind = [&](size_t r) -> const RoundKind& {
     return model.kind(segment.begin + r, segment.window.shot_length);
   };
-  const auto toggle = [&](size_t r, EdgeIndex e) { bits[first_word[r] + e / 64] ^= uint64_t{1} << e % 64; };
+  const uint32_t rounds = segment.end - segment.begin;
+  const uint32_t skipped = segment.begin - segment.window.begin;
+  const uint32_t junction = segment.has_junction() ? 0 : segment.window.rounds();  // Or no edge's round.
+  edges.resize(window_edges.size());
+  SlabEdge* end = edges.data();
+  for (const SlabEdge edge : window_edges) {
+    const uint32_t r = edge.round - skipped;  // Wraps in the buffer before.
+    if (r == junction && (r + 1 >= rounds || kind(0).edges[edge.edge].far != Far::kNextRound)) continue;
+    *end = {r, edge.edge};
+    end += r < rounds ? 1 : 0;
+  }
+  edges.resize(end - edges.data());
+  if (!has_likely_edges(model)) return sort_into_rounds(edges, rounds, kept);
 
-  const size_t rounds = segment.end - segment.begin;
-  first_word.assign(1, 0);
-  for (size_t r = 0; r < rounds; r++)
-    first_word.push_back(first_word.back() + (kind(r).edges.size() + 63) / 64);
-  bits.resize(std::max(bits.size(), first_word.back()));
-  for (size_t r = 0; r < rounds; r++) {
-    for (const EdgeIndex e : kind(r).likely_edges) toggle(r, e);
-  }
-  for (const SlabEdge& edge : window_edges) {
-    const size_t r = segment.window.begin + edge.round - segment.begin;  // Wraps in the buffer before.
-    if (r >= rounds) continue;
-    if (r == 0 && segment.has_junction() && (rounds == 1 || kind(0).edges[edge.edge].far != Far::kNextRound))
-      continue;
-    toggle(r, edge.edge);
-  }
+  RoundLists grown;
+  sort_into_rounds(edges, rounds, grown);
   kept.clear();
-  for (size_t r = 0; r < rounds; r++) {
-    for (size_t w = first_word[r]; w < first_word[r + 1]; w++) {
-      for (uint64_t& word = bits[w]; word != 0; word &= word - 1) {
-        kept.items.push_back((w - first_word[r]) * 64 + std::countr_zero(word));
-      }
-    }
-    kept.end_round();
+  for (size_t r = 0; r < rounds; r++, kept.end_round()) {
+    std::ranges::set_symmetric_difference(grown[r], kind(r).likely_edges, std::back_inserter(kept.items));
   }
 }
 

@@ -17,6 +17,8 @@ namespace seamgrid {
 /// Whether each of the slab's rounds names only detectors that the model has.
 bool fits_model(const Model& model, const Slab& slab, RoundsView defects);
 
+bool has_likely_edges(const Model& model);
+
 /// The slab's defects as they would be without the model's likely edges: `defects` itself for most models,
 /// otherwise a view of `scratch`.
 RoundsView assume_likely_edges(const Model& model, const Slab& slab, RoundsView defects, RoundLists& scratch);

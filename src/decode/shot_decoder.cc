@@ -16,11 +16,27 @@ struct ShotDecoder::State {
   RoundLists kept;
   std::vector<EdgeIndex> junction;
   RoundLists corrections;
+  std::vector<const Edge*> round_edges;
 
   bool decode_window(const Slab& window, RoundsView shot) {
     const RoundsView defects = shot.slice(window.begin, window.rounds());
     return kernel.decode(model, rule, window, assume_likely_edges(model.model(), window, defects, assumed),
                          window_edges);
+  }
+
+  /// For a shot that is one window, with no likely edges: its edges then need no sorting.
+  bool predict_window(const Slab& window, RoundsView shot, std::span<uint64_t> observables) {
+    if (!decode_window(window, shot)) return false;
+    const Model& graph = model.model();
+    round_edges.resize(window.rounds());
+    for (Round round = 0; round < window.end; round++)
+      round_edges[round] = graph.kind(round, window.shot_length).edges.data();
+    flip_observable_set(graph, graph.constant_observables(), observables);
+    for (const auto [round, edge] : window_edges) {
+      const uint32_t set = round_edges[round][edge].observables;
+      if (set != 0) flip_observable_set(graph, set, observables);
+    }
+    return true;
   }
 
   /// Appends the segment's rounds to `out`, which holds the shot's earlier ones.
@@ -55,8 +71,13 @@ bool ShotDecoder::decode(Round shot_length, RoundsView defects, RoundLists& corr
 
 bool ShotDecoder::predict(Round shot_length, RoundsView defects, std::span<uint64_t> observables) {
   std::ranges::fill(observables, 0);
+  const Model& model = state_->model.model();
+  const Segment first = segment_at(model.windowing(), shot_length, 0);
+  if (first.end == shot_length && defects.rounds() == shot_length && !has_likely_edges(model)) {
+    return state_->predict_window(first.window, defects, observables);
+  }
   if (!decode(shot_length, defects, state_->corrections)) return false;
-  flip_observables(state_->model.model(), shot_length, 0, state_->corrections, observables);
+  flip_observables(model, shot_length, 0, state_->corrections, observables);
   return true;
 }
 

@@ -31,6 +31,11 @@ bool SyndromeCheck::cancels(const Model& model, Round shot_length, Round first,
   if (first != 0 && !apply(model.kind(first - 1, shot_length), carried_in, ignored, here)) return false;
   for (size_t r = 0; r < defects.rounds(); r++, std::swap(here, next)) {
     const RoundKind& kind = model.kind(first + r, shot_length);
+    if (r + 1 < corrections.rounds()) {  // A model is often out of the cache.
+      const std::span<const Edge> later = model.kind(first + r + 1, shot_length).edges;
+      for (const EdgeIndex e : corrections[r + 1])
+        __builtin_prefetch(later.data() + std::min<size_t>(e, later.size()));
+    }
     if (!apply(kind, corrections[r], here, next)) return false;
     for (const DetectorIndex detector : defects[r]) {
       if (detector >= kind.detectors) return false;
@@ -41,18 +46,20 @@ bool SyndromeCheck::cancels(const Model& model, Round shot_length, Round first,
   return true;
 }
 
+void flip_observable_set(const Model& model, uint32_t set, std::span<uint64_t> observables) {
+  if (set == 0) return;
+  const std::span<const uint64_t> words = model.observables(set);
+  for (size_t w = 0; w < words.size(); w++) observables[w] ^= words[w];
+}
+
 void flip_observables(const Model& model, Round shot_length, Round first, RoundsView corrections,
                       std::span<uint64_t> observables) {
-  const auto flip = [&](uint32_t set) {
-    const std::span<const uint64_t> words = model.observables(set);
-    for (size_t w = 0; w < words.size(); w++) observables[w] ^= words[w];
-  };
-  if (first == 0 && corrections.rounds() != 0) flip(model.constant_observables());
+  if (first == 0 && corrections.rounds() != 0)
+    flip_observable_set(model, model.constant_observables(), observables);
   for (size_t r = 0; r < corrections.rounds(); r++) {
     const RoundKind& kind = model.kind(first + r, shot_length);
-    for (const EdgeIndex e : corrections[r]) {
-      if (kind.edges[e].observables != 0) flip(kind.edges[e].observables);
-    }
+    for (const EdgeIndex e : corrections[r])
+      flip_observable_set(model, kind.edges[e].observables, observables);
   }
 }
 

@@ -20,6 +20,9 @@ class SyndromeCheck {
   std::vector<uint8_t> flips_;
 };
 
+/// XORs one of `Model::observables` into `observables`.
+void flip_observable_set(const Model& model, uint32_t set, std::span<uint64_t> observables);
+
 /// XORs into `observables` those that the corrections flip. They are rounds of one shot, from round `first`.
 /// Round 0 also brings the model's constant observables.
 void flip_observables(const Model& model, Round shot_length, Round first, RoundsView corrections,

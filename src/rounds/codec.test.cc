@@ -50,6 +50,34 @@ TEST(Codec, ReadsBackAnyRunOfRounds) {
   }
 }
 
+TEST(Codec, EveryInstructionSetWritesAndReadsTheSameBytes) {
+  const RoundLists known{{1, 2, 9, 40}, {0, 3, 3, 4}};
+  // 3 rounds in 8 bytes, k = 3, sizes 3, 0 and 1; gaps 1, 0, 6 and 40.
+  EXPECT_EQ(encoded(known), (Bytes{3, 8, 3, 3, 0, 1, 0x81, 0x01, 0x07, 0x01}));
+  std::mt19937_64 random(4);
+  for (int bits = 1; bits < 32; bits++) {
+    const uint32_t width = std::min<uint64_t>(uint64_t{40} << bits, UINT32_MAX);
+    const RoundLists lists = random_lists(random, 70, width, 1.0 / (1U << bits));
+    for (const InstructionSet set : supported_instruction_sets()) {
+      Bytes code;
+      encode_rounds(lists, code, set);
+      ASSERT_EQ(code, encoded(lists));
+      RoundLists got;
+      decode_rounds(code, 0, lists.rounds(), got, set);
+      ASSERT_EQ(got, lists);
+    }
+  }
+}
+
+TEST(Codec, RefusesGapsThatSumPast32Bits) {
+  Bytes code = encoded(RoundLists{{0xF0000000, 0xF0000000}, {0, 1, 2}});
+  ASSERT_EQ(code[3], 1);
+  code[3] = 2;  // Both items in the first round.
+  code[4] = 0;
+  RoundLists got;
+  EXPECT_THROW(decode_rounds(code, 0, 1, got), Error);
+}
+
 TEST(Codec, TakesAboutSevenBitsADefectAtTheLowestNoise) {
   std::mt19937_64 random(2);
   for (const auto& [width, defects] : {std::pair(450U, 14.5), {5202, 121}}) {

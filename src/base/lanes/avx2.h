@@ -48,6 +48,7 @@ SG_LANEWISE(Vec, operator*, Vec, _mm256_mullo_epi32)
 SG_LANEWISE(Vec, operator&, Vec, _mm256_and_si256)
 SG_LANEWISE(Vec, operator|, Vec, _mm256_or_si256)
 SG_LANEWISE(Vec, operator^, Vec, _mm256_xor_si256)
+SG_LANEWISE(Vec, shift_right, Vec, _mm256_srlv_epi32)
 SG_LANEWISE(Vec, min, Vec, _mm256_min_epu32)
 SG_LANEWISE(Mask, operator==, Vec, _mm256_cmpeq_epi32)
 #undef SG_LANEWISE
@@ -120,6 +121,17 @@ SG_INLINE Vec operator/(Vec a, Divisor by) { return {divide_half(a.low, by), div
 SG_INLINE Vec shift_signed(Vec a, uint32_t by) {
   return {_mm256_srai_epi32(a.low, by), _mm256_srai_epi32(a.high, by)};
 }
+SG_INLINE __m256i last_of_half(__m256i a) { return _mm256_permutevar8x32_epi32(a, _mm256_set1_epi32(7)); }
+SG_INLINE __m256i sum_half(__m256i a) {
+  a = _mm256_add_epi32(a, _mm256_slli_si256(a, 4));
+  a = _mm256_add_epi32(a, _mm256_slli_si256(a, 8));
+  return _mm256_add_epi32(a, _mm256_shuffle_epi32(_mm256_permute2x128_si256(a, a, 0x08), 0xFF));
+}
+SG_INLINE Vec running_sum(Vec a) {
+  const __m256i low = sum_half(a.low);
+  return {low, _mm256_add_epi32(sum_half(a.high), last_of_half(low))};
+}
+SG_INLINE Vec last_lane(Vec a) { return {last_of_half(a.high), last_of_half(a.high)}; }
 SG_INLINE uint32_t least(Vec a) {
   const __m256i words = _mm256_packus_epi32(a.low, a.high);
   const __m128i half = _mm_min_epu16(_mm256_castsi256_si128(words), _mm256_extracti128_si256(words, 1));
@@ -130,12 +142,15 @@ SG_INLINE Vec select(Mask mask, Vec yes, Vec no) {
 }
 
 template <class T>
-SG_INLINE Vec gather(const T* from, Vec index, Mask mask) {
+SG_INLINE Vec gather_words(const T* from, Vec index, Mask mask) {
   const int* const words = reinterpret_cast<const int*>(from);
   const __m256i zero = _mm256_setzero_si256();
-  const Vec values{_mm256_mask_i32gather_epi32(zero, words, index.low, mask.low, sizeof(T)),
-                   _mm256_mask_i32gather_epi32(zero, words, index.high, mask.high, sizeof(T))};
-  return sizeof(T) == 1 ? values & 0xFF : values;
+  return {_mm256_mask_i32gather_epi32(zero, words, index.low, mask.low, sizeof(T)),
+          _mm256_mask_i32gather_epi32(zero, words, index.high, mask.high, sizeof(T))};
+}
+SG_INLINE Vec gather(const uint32_t* from, Vec index, Mask mask) { return gather_words(from, index, mask); }
+SG_INLINE Vec gather(const uint8_t* from, Vec index, Mask mask) {
+  return gather_words(from, index, mask) & 0xFF;
 }
 
 SG_INLINE void pack_half(uint32_t* to, uint32_t bits, __m256i values) {

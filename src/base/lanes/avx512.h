@@ -71,6 +71,15 @@ SG_INLINE Vec operator<<(Vec a, uint32_t by) { return _mm512_slli_epi32(a.raw, b
 SG_INLINE Vec operator>>(Vec a, uint32_t by) { return _mm512_srli_epi32(a.raw, by); }
 SG_INLINE Vec shift_signed(Vec a, uint32_t by) { return _mm512_srai_epi32(a.raw, by); }
 SG_INLINE Vec min(Vec a, Vec b) { return _mm512_min_epu32(a.raw, b.raw); }
+SG_INLINE Vec shift_right(Vec a, Vec by) { return _mm512_srlv_epi32(a.raw, by.raw); }
+SG_INLINE Vec running_sum(Vec a) {
+  const __m512i zero = _mm512_setzero_si512();
+  a = a + _mm512_alignr_epi32(a.raw, zero, 15);
+  a = a + _mm512_alignr_epi32(a.raw, zero, 14);
+  a = a + _mm512_alignr_epi32(a.raw, zero, 12);
+  return a + _mm512_alignr_epi32(a.raw, zero, 8);
+}
+SG_INLINE Vec last_lane(Vec a) { return _mm512_permutexvar_epi32(_mm512_set1_epi32(kLanes - 1), a.raw); }
 SG_INLINE uint32_t least(Vec a) {
   const __m256i words = _mm512_cvtepi32_epi16(a.raw);
   const __m128i half = _mm_min_epu16(_mm256_castsi256_si128(words), _mm256_extracti128_si256(words, 1));
@@ -87,8 +96,11 @@ SG_INLINE Vec select(Mask mask, Vec yes, Vec no) {
 SG_INLINE Vec gather(const uint32_t* from, Vec index, Mask mask) {
   return _mm512_mask_i32gather_epi32(_mm512_setzero_si512(), mask.bits, index.raw, from, 4);
 }
+SG_INLINE Vec gather_words(const uint8_t* from, Vec offset, Mask mask) {
+  return _mm512_mask_i32gather_epi32(_mm512_setzero_si512(), mask.bits, offset.raw, from, 1);
+}
 SG_INLINE Vec gather(const uint8_t* from, Vec index, Mask mask) {
-  return Vec(_mm512_mask_i32gather_epi32(_mm512_setzero_si512(), mask.bits, index.raw, from, 1)) & 0xFF;
+  return gather_words(from, index, mask) & 0xFF;
 }
 
 SG_INLINE void pack(uint32_t* to, Mask mask, Vec values) {

@@ -109,6 +109,17 @@ SG_INLINE Vec shift_signed(const Vec& a, uint32_t by) {
 SG_INLINE Vec min(const Vec& a, const Vec& b) {
   return make_lanes([&](uint32_t i) { return a.lane[i] < b.lane[i] ? a.lane[i] : b.lane[i]; });
 }
+/// Each lane by its own count, below 32.
+SG_INLINE Vec shift_right(const Vec& a, const Vec& by) {
+  return make_lanes([&](uint32_t i) { return a.lane[i] >> by.lane[i]; });
+}
+/// Each lane plus all before it.
+SG_INLINE Vec running_sum(const Vec& a) {
+  uint32_t sum = 0;
+  return make_lanes([&](uint32_t i) { return sum += a.lane[i]; });
+}
+/// The last lane, in each.
+SG_INLINE Vec last_lane(const Vec& a) { return a.lane[kLanes - 1]; }
 /// The least lane. All must be below 65,536.
 SG_INLINE uint32_t least(const Vec& a) { return *std::min_element(a.lane, a.lane + kLanes); }
 
@@ -132,6 +143,16 @@ SG_INLINE Vec gather(const T* from, const Vec& index, Mask mask) {
   return make_lanes([&](uint32_t i) {
     const uint32_t keep = -(mask.bits >> i & 1);
     return from[index.lane[i] & keep] & keep;
+  });
+}
+
+/// The same for the four bytes at each offset.
+SG_INLINE Vec gather_words(const uint8_t* from, const Vec& offset, Mask mask) {
+  return make_lanes([&](uint32_t i) {
+    const uint32_t keep = -(mask.bits >> i & 1);
+    uint32_t word = 0;
+    std::memcpy(&word, from + (offset.lane[i] & keep), 4);
+    return word & keep;
   });
 }
 

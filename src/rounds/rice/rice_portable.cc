@@ -1,0 +1,1 @@
+#include "rounds/rice/streams.h"
