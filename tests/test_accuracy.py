@@ -8,16 +8,14 @@ import numpy as np
 import pytest
 import stim
 
-from conftest import Run
+from harness import seamgrid
 from seamgrid import Decoder, Model
 from seamgrid.circuits import error_model, modular_memory
 
 
 # Errors in 20,000 shots of an independent union-find decoder, with one pass and with two (journal/models.md).
 @pytest.mark.parametrize(("p_bulk", "plain", "correlated"), [(0.001, 1723, 758), (0.003, 3678, 2097)])
-def test_the_references_error_rates(
-    seamgrid: Run, tmp_path: Path, p_bulk: float, plain: int, correlated: int
-) -> None:
+def test_the_references_error_rates(tmp_path: Path, p_bulk: float, plain: int, correlated: int) -> None:
     shots = 2000
     circuit = modular_memory(distance=15, rounds=30, p_bulk=p_bulk)
     error_model(circuit).to_file(tmp_path / "dem")

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from conftest import Run
+from harness import seamgrid
 
 CASES = sorted(path for path in (Path(__file__).parent / "cases").iterdir() if path.is_dir())
 
@@ -20,7 +20,7 @@ CAUSES = {
 }
 
 
-def check_case(seamgrid: Run, case: Path, *flags: object) -> None:
+def check_case(case: Path, *flags: object) -> None:
     files = ["--dem", case / "model.dem", "--in", case / "shots.01", "--in_format", "01"]
     done = seamgrid("predict", *files, *flags, check=False)
     if (case / "expected.error").exists():
@@ -32,10 +32,10 @@ def check_case(seamgrid: Run, case: Path, *flags: object) -> None:
 
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case.name)
 @pytest.mark.parametrize("flags", ["", "--enable_correlations", "--reference", "--threads 3", "--grid 2x2x1"])
-def test_case(seamgrid: Run, case: Path, flags: str) -> None:
-    check_case(seamgrid, case, *flags.split())
+def test_case(case: Path, flags: str) -> None:
+    check_case(case, *flags.split())
 
 
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case.name)
-def test_case_on_a_cluster(seamgrid: Run, case: Path, cluster_file: Path) -> None:
-    check_case(seamgrid, case, "--cluster", cluster_file)
+def test_case_on_a_cluster(case: Path, cluster_file: Path) -> None:
+    check_case(case, "--cluster", cluster_file)

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 import stim
 
-from conftest import Run
+from harness import seamgrid
 from seamgrid.circuits import error_model, modular_memory
 
 FORMATS = ["01", "b8", "r8", "ptb64", "hits", "dets"]
@@ -39,13 +39,13 @@ def experiment(tmp_path_factory: pytest.TempPathFactory) -> Experiment:
 
 
 @pytest.fixture(scope="module")
-def predictions(seamgrid: Run, experiment: Experiment) -> np.ndarray:
+def predictions(experiment: Experiment) -> np.ndarray:
     return np.array([[line == "1"] for line in seamgrid("predict", *experiment.files).stdout.split()])
 
 
 @pytest.mark.parametrize("form", FORMATS)
 def test_formats_agree_with_stim(
-    seamgrid: Run, experiment: Experiment, predictions: np.ndarray, form: str, tmp_path: Path
+    experiment: Experiment, predictions: np.ndarray, form: str, tmp_path: Path
 ) -> None:
     shots, truth, out = tmp_path / "shots", tmp_path / "truth", tmp_path / "out"
     both = np.hstack([experiment.events, experiment.observables])
@@ -73,17 +73,24 @@ def test_formats_agree_with_stim(
 
 @pytest.mark.parametrize("rule", [[], ["--enable_correlations"]], ids=["plain", "correlated"])
 @pytest.mark.parametrize(
-    "way", ["", "--threads 3", "--grid 2x2x2", "--grid 3x1x2 --protocol lock-step", "--cluster"]
+    "way",
+    [
+        "",
+        "--threads 3",
+        "--grid 2x2x2",
+        "--grid 3x1x2 --protocol lock-step",
+        "--cluster",
+        "--grid 2x1x1 --cluster",
+    ],
 )
 def test_each_way_gives_the_references_edges(
-    seamgrid: Run,
     experiment: Experiment,
     rule: list[str],
     way: str,
     tmp_path: Path,
     request: pytest.FixtureRequest,
 ) -> None:
-    flags = [way, request.getfixturevalue("cluster_file")] if way == "--cluster" else way.split()
+    flags = way.split() + ([request.getfixturevalue("cluster_file")] if "--cluster" in way else [])
     expected = seamgrid(
         "predict", *experiment.files, *rule, "--reference", "--edges_out", tmp_path / "expected"
     )
@@ -98,7 +105,7 @@ def test_each_way_gives_the_references_edges(
         assert np.array_equal(np.bincount(ends, minlength=len(events)) % 2, events)
 
 
-def test_time_is_printed_as_pymatching_does(seamgrid: Run, experiment: Experiment) -> None:
+def test_time_is_printed_as_pymatching_does(experiment: Experiment) -> None:
     shot = "0" * (experiment.events.shape[1] + 1) + "\n"
     done = seamgrid(
         "count_mistakes", "--dem", experiment.dem, "--in_includes_appended_observables", "--time", stdin=shot
@@ -108,7 +115,7 @@ def test_time_is_printed_as_pymatching_does(seamgrid: Run, experiment: Experimen
 
 
 @pytest.mark.parametrize("threads", [1, 2])
-def test_shots_before_a_bad_one_are_written(seamgrid: Run, tmp_path: Path, threads: int) -> None:
+def test_shots_before_a_bad_one_are_written(tmp_path: Path, threads: int) -> None:
     (tmp_path / "model.dem").write_text("error(0.1) D0 D1 L0")
     for bad in ("1", "10"):
         flags = ["--dem", tmp_path / "model.dem", "--in_format", "01", "--threads", threads]
@@ -117,9 +124,7 @@ def test_shots_before_a_bad_one_are_written(seamgrid: Run, tmp_path: Path, threa
         assert "standard input: line 3" in done.stderr
 
 
-def test_mistaken_arguments_are_refused_and_lose_nothing(
-    seamgrid: Run, experiment: Experiment, tmp_path: Path
-) -> None:
+def test_mistaken_arguments_are_refused_and_lose_nothing(experiment: Experiment, tmp_path: Path) -> None:
     (tmp_path / "short").write_text("0\n")
     (tmp_path / "long").write_text("0\n" * (SHOTS + 1))
     before = experiment.shots.read_bytes()
@@ -140,7 +145,7 @@ def test_mistaken_arguments_are_refused_and_lose_nothing(
     assert experiment.shots.read_bytes() == before
 
 
-def test_inspect_shows_a_billion_rounds(seamgrid: Run, tmp_path: Path) -> None:
+def test_inspect_shows_a_billion_rounds(tmp_path: Path) -> None:
     error_model(modular_memory(distance=7, rounds=10**9, p_bulk=0.001)).to_file(tmp_path / "model.dem")
     shown = seamgrid("inspect", tmp_path / "model.dem").stdout
     for fact in (

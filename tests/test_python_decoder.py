@@ -14,7 +14,7 @@ import pytest
 import sinter
 
 import seamgrid as sg
-from conftest import Run
+from harness import seamgrid
 from seamgrid.circuits import error_model, modular_memory
 
 CIRCUIT = modular_memory(distance=5, rounds=25, p_bulk=0.001, p_seam=0.03)
@@ -24,7 +24,7 @@ PACKED = np.packbits(EVENTS, axis=1, bitorder="little")
 
 
 @pytest.mark.parametrize("correlated", [False, True])
-def test_gives_the_command_lines_answers(seamgrid: Run, tmp_path: Path, correlated: bool) -> None:
+def test_gives_the_command_lines_answers(tmp_path: Path, correlated: bool) -> None:
     DEM.to_file(tmp_path / "dem")
     PACKED.tofile(tmp_path / "b8")
     flags = ["--edges_out", tmp_path / "edges", *["--enable_correlations"] * correlated]

@@ -1,11 +1,11 @@
 """The streaming client, on a local cluster."""
 
-import contextlib
 import json
+import re
 import subprocess
 import sys
-import time
-from collections.abc import Iterator
+import threading
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import numpy as np
@@ -13,6 +13,7 @@ import pytest
 import stim
 
 import seamgrid as sg
+from harness import Cluster
 from seamgrid.circuits import modular_memory
 
 TIMEOUT = 120
@@ -23,14 +24,14 @@ def memory(rounds: int) -> stim.Circuit:
 
 
 @pytest.fixture(scope="module")
-def cluster(cluster_file: Path) -> sg.Cluster:
+def client(cluster_file: Path) -> sg.Cluster:
     return sg.Cluster(cluster_file)
 
 
 @pytest.fixture
-def name(cluster: sg.Cluster, request: pytest.FixtureRequest) -> Iterator[str]:
+def name(client: sg.Cluster, request: pytest.FixtureRequest) -> Iterator[str]:
     yield request.node.originalname
-    cluster.delete_stream(request.node.originalname)
+    client.delete_stream(request.node.originalname)
 
 
 def read_all(consumer: sg.Consumer) -> list[sg.Correction]:
@@ -42,9 +43,9 @@ def edges_of(corrections: list[sg.Correction], shot: int) -> list[list[int]]:
 
 
 @pytest.mark.parametrize("rule", ["plain", "correlated"])
-def test_shots_may_be_appended_in_any_pieces(cluster: sg.Cluster, name: str, rule: str) -> None:
+def test_shots_may_be_appended_in_any_pieces(client: sg.Cluster, name: str, rule: str) -> None:
     events = memory(40).compile_detector_sampler(seed=1).sample(12)
-    producer = cluster.open_producer(name, memory(9), rounds_per_shot=40, rule=rule, core=5, buffer=2)
+    producer = client.open_producer(name, memory(9), rounds_per_shot=40, rule=rule, core=5, buffer=2)
     assert producer.lookahead == 6
     for piece in np.array_split(events[:7].reshape(-1)[:-100], 23):
         producer.append(piece)
@@ -54,7 +55,7 @@ def test_shots_may_be_appended_in_any_pieces(cluster: sg.Cluster, name: str, rul
     producer.close(TIMEOUT)
     assert producer.acknowledged == 12 * 40
 
-    corrections = read_all(cluster.open_consumer(name))
+    corrections = read_all(client.open_consumer(name))
     model = sg.Model.from_stim_circuit(memory(40)).with_window(core=5, buffer=2)
     decoder = sg.Decoder(model, enable_correlations=rule == "correlated")
     predictions = [part.observables for part in corrections if part.completes_shot]
@@ -67,12 +68,12 @@ def test_shots_may_be_appended_in_any_pieces(cluster: sg.Cluster, name: str, rul
 
 
 def test_an_endless_shot_is_corrected_as_it_goes_and_ends_with_its_readout(
-    cluster: sg.Cluster, name: str
+    client: sg.Cluster, name: str
 ) -> None:
     events = memory(101).compile_detector_sampler(seed=2).sample(1)[0]
     decoder = sg.Decoder.from_stim_circuit(memory(101))
-    producer = cluster.open_producer(name, memory(9), rounds_per_shot=sg.ENDLESS)
-    consumer = cluster.open_consumer(name)
+    producer = client.open_producer(name, memory(9), rounds_per_shot=sg.ENDLESS)
+    consumer = client.open_consumer(name)
     enough = decoder.model.first_detector(producer.lookahead + 1)
     producer.append(events[:enough])
     first = consumer.read(TIMEOUT)
@@ -90,32 +91,32 @@ def test_an_endless_shot_is_corrected_as_it_goes_and_ends_with_its_readout(
     assert np.array_equal(corrections[-1].observables, decoder.decode(events))
 
 
-def test_a_sealed_shot_is_corrected_but_not_complete(cluster: sg.Cluster, name: str) -> None:
+def test_a_sealed_shot_is_corrected_but_not_complete(client: sg.Cluster, name: str) -> None:
     events = memory(9).compile_detector_sampler(seed=3).sample(2)
-    producer = cluster.open_producer(name, memory(9))
+    producer = client.open_producer(name, memory(9))
     producer.append(events[0, : producer.model.first_detector(4) + 1])
     producer.seal(TIMEOUT)
     producer.append_shots(events[1:])
     producer.close(TIMEOUT)
-    parts = [(c.shot, c.rounds, c.sealed, c.completes_shot) for c in read_all(cluster.open_consumer(name))]
+    parts = [(c.shot, c.rounds, c.sealed, c.completes_shot) for c in read_all(client.open_consumer(name))]
     assert parts == [(0, 4, True, False), (1, 9, False, True)]
 
 
-def test_an_unexplained_shot_fails_alone(cluster: sg.Cluster, name: str) -> None:
-    producer = cluster.open_producer(name, stim.DetectorErrorModel("error(0.1) D0 D1 L0"))
+def test_an_unexplained_shot_fails_alone(client: sg.Cluster, name: str) -> None:
+    producer = client.open_producer(name, stim.DetectorErrorModel("error(0.1) D0 D1 L0"))
     producer.append_shots([[1, 1], [1, 0], [1, 1]])
     producer.close(TIMEOUT)
-    parts = [(c.failed, c.observables.tolist()) for c in read_all(cluster.open_consumer(name))]
+    parts = [(c.failed, c.observables.tolist()) for c in read_all(client.open_consumer(name))]
     assert parts == [(False, [1]), (True, [0]), (False, [1])]
 
 
-def test_a_consumer_resumes_in_mid_shot_with_its_observables(cluster: sg.Cluster, name: str) -> None:
+def test_a_consumer_resumes_in_mid_shot_with_its_observables(client: sg.Cluster, name: str) -> None:
     events = memory(200).compile_detector_sampler(seed=4).sample(1)[0]
     model = sg.Model.from_stim_circuit(memory(200))
-    producer = cluster.open_producer(name, model)
+    producer = client.open_producer(name, model)
     producer.append(events[: model.first_detector(producer.lookahead + 1)])
     for round in range(producer.lookahead + 1, 200, model.core):
-        consumer = cluster.open_consumer(name)
+        consumer = client.open_consumer(name)
         part = consumer.read(TIMEOUT)
         assert part.round == consumer.saved.position.round == int(consumer.saved.state or 0)
         consumer.confirm(part, b"%d" % part.end.round)
@@ -125,17 +126,20 @@ def test_a_consumer_resumes_in_mid_shot_with_its_observables(cluster: sg.Cluster
         )
     producer.close(TIMEOUT)
     assert np.array_equal(
-        read_all(cluster.open_consumer(name))[-1].observables, sg.Decoder(model).decode(events)
+        read_all(client.open_consumer(name))[-1].observables, sg.Decoder(model).decode(events)
     )
 
 
-def test_a_full_backlog_raises_and_loses_nothing(cluster: sg.Cluster, name: str) -> None:
+def test_a_full_backlog_raises_or_blocks_and_loses_nothing(make_cluster: Callable[..., Cluster]) -> None:
+    nodes = make_cluster(1)
+    nodes.down()
+    nodes.file.write_text(re.sub(r"stream_unread_mib = .*", "stream_unread_mib = 1", nodes.file.read_text()))
+    nodes.up()
+    client = sg.Cluster(nodes.file)
     model = sg.Model.from_stim_circuit(modular_memory(distance=9, rounds=30, p_bulk=0.001))
     # Half of all detectors fire, which fills the stream's bounds soonest.
-    shots = np.random.default_rng(1).integers(
-        256, size=(2000, (model.num_detectors + 7) // 8), dtype=np.uint8
-    )
-    producer = cluster.open_producer(name, model, when_full="raise")
+    shots = np.random.default_rng(1).integers(256, size=(500, (model.num_detectors + 7) // 8), dtype=np.uint8)
+    producer = client.open_producer("full", model, when_full="raise")
 
     def append_until_refused() -> None:
         for _ in range(10_000):
@@ -145,26 +149,27 @@ def test_a_full_backlog_raises_and_loses_nothing(cluster: sg.Cluster, name: str)
         append_until_refused()
     taken = producer.position.shot
     assert taken % len(shots) == 0
+    with pytest.raises(TimeoutError):
+        producer.flush(0)
 
+    def append_more_and_close() -> None:
+        producer.flush(TIMEOUT)
+        blocking = client.open_producer("full", model, when_full="block")
+        blocking.append_shots(np.tile(shots, (10, 1)), bit_packed=True)
+        blocking.close(TIMEOUT)
+
+    consumer = client.open_consumer("full")
+    predictions = []
+    threading.Thread(target=append_more_and_close, daemon=True).start()
+    while part := consumer.read(TIMEOUT):
+        predictions += [part.observables] * part.completes_shot
+        consumer.confirm(part)
     expected = sg.Decoder(model).decode_batch(shots, bit_packed_shots=True)
-    consumer = cluster.open_consumer(name)
-    done, deadline = 0, time.monotonic() + 5 * TIMEOUT
-    while done < taken:
-        assert time.monotonic() < deadline
-        try:
-            part = consumer.read(0.05)
-        except TimeoutError:
-            with contextlib.suppress(TimeoutError):
-                producer.flush(0)
-            continue
-        if part.completes_shot:
-            assert (part.shot, part.observables) == (done, expected[done % len(shots)])
-            consumer.confirm(part)
-            done += 1
+    assert np.array_equal(predictions, np.tile(expected, (taken // len(shots) + 10, 1)))
 
 
 def test_a_recorded_file_is_counted_once_though_both_ends_are_killed(
-    cluster: sg.Cluster, cluster_file: Path, name: str, tmp_path: Path
+    client: sg.Cluster, cluster_file: Path, name: str, tmp_path: Path
 ) -> None:
     shots, circuit = 3000, memory(15)
     circuit.to_file(tmp_path / "circuit.stim")
@@ -199,5 +204,5 @@ def test_a_recorded_file_is_counted_once_though_both_ends_are_killed(
         ]
     assert (producer.returncode, consumer.returncode) == (0, 0)
     assert min(resumed_at) > 0
-    tally = json.loads(cluster.open_consumer(name).saved.state)
+    tally = json.loads(client.open_consumer(name).saved.state)
     assert tally == {"shots": shots, "errors": len(wrong), "sum_of_wrong_shots": int(wrong.sum())}

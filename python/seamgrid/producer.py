@@ -167,9 +167,7 @@ class Producer:
     @cached_property
     def _converter(self) -> stim.CompiledMeasurementsToDetectionEventsConverter:
         if self._circuit is None or self.rounds_per_shot != self.model.rounds:
-            raise Error(
-                "raw measurements need a producer opened with their circuit, at its own length"
-            )
+            raise Error("raw measurements need a producer opened with their circuit, at its own length")
         return self._circuit.compile_m2d_converter()
 
     @property

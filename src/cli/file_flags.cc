@@ -35,13 +35,13 @@ FileFlags::FileFlags(CLI::App& app, std::string default_format) : format_(std::m
   auto* reference = app.add_flag("--reference", engine.use_reference, "Use the slow reference decoder");
   auto* grid = app.add_option("--grid", grid_, "Use a grid of unit processes, such as 2x2x1")
                    ->excludes(threads, reference);
-  app.add_option(
-         "--protocol", protocol_,
-         fmt::format("How the grid settles a window: {} or {}", protocol_name(GridProtocol::kSettleAlone),
-                     protocol_name(GridProtocol::kLockStep)))
-      ->needs(grid);
+  auto* protocol = app.add_option("--protocol", protocol_,
+                                  fmt::format("How the grid settles a window: {} or {}",
+                                              protocol_name(GridProtocol::kSettleAlone),
+                                              protocol_name(GridProtocol::kLockStep)))
+                       ->needs(grid);
   app.add_option("--cluster", engine.cluster_file, "Decode on the running cluster that this file describes")
-      ->excludes(threads, reference, grid);
+      ->excludes(threads, reference, protocol);
 }
 
 FileOptions FileFlags::options(const Path& other_input) const {

@@ -187,8 +187,7 @@ TEST(Compile, UndetectableErrorsInALoopFixTheLength) {
 
 TEST(Compile, SpellingDoesNotMatter) {
   EXPECT_EQ(
-      compile("\xEF\xBB\xBF\tERROR[a # ^ b]( +1e-1 )\td0 l0 # D1\r\n\r\nRepeat 1{ Error(.25) D0 ^ d1\r\n}")
-          .id(),
+      compile("\xEF\xBB\xBF\tERROR[a # ^ b]( +1e-1 )\td0 l0 # D1\rRepeat 1{ Error(.25) D0 ^ d1\r\n}").id(),
       compile("error(0.1) D0 L0\nerror(0.25) D0 ^ D1\n").id());
 }
 
@@ -202,7 +201,7 @@ TEST(Compile, NamedDetectorsExistEvenWithoutEdges) {
 
 TEST(Compile, BadTextIsRefusedWithItsLine) {
   const std::vector<std::pair<std::string, std::string>> cases{
-      {"\nerror(nan) D0", "line 2: expected a finite number"},
+      {"\r\nerror(nan) D0", "line 2: expected a finite number"},
       {"error(0,1) D0", "one probability"},
       {"error(-0.1) D0", "outside 0 to 1"},
       {"error(0.1) D0D1", "whole number"},

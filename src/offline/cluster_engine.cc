@@ -16,7 +16,7 @@ class ClusterEngine final : public StreamEngine {
         client_(options.cluster_file),
         name_{.name = fresh_name()},
         producer_(client_.open_producer(name_, model, {.rule = options.rule, .background = true})),
-        consumer_(client_.open_consumer(name_)) {}
+        consumer_(client_.open_consumer_on_grid(name_, options.grid)) {}
 
   ~ClusterEngine() override {
     producer_.reset();

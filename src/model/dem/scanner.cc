@@ -22,9 +22,10 @@ Scanner::Scanner(std::string_view text) : at_(text.data()), end_(text.data() + t
 
 bool Scanner::next_instruction() {
   while (!next_target()) {
-    at_ = std::find(at_, end_, '\n');
+    at_ = std::find_if(at_, end_, ends_line);
     if (at_ == end_) return false;
-    at_++;
+    take('\r');
+    take('\n');
     line_++;
   }
   return true;
@@ -42,7 +43,7 @@ bool Scanner::take_word(std::string_view wanted) {
 
 void Scanner::skip_tag() {
   if (!take('[')) return;
-  at_ = std::find_if(at_, end_, [](char c) { return c == ']' || c == '\n'; });
+  at_ = std::find_if(at_, end_, [](char c) { return c == ']' || ends_line(c); });
   if (!take(']')) throw Error("a tag's [ is never closed");
 }
 
@@ -74,7 +75,8 @@ double Scanner::read_real() {
 uint64_t Scanner::read_integer() {
   uint64_t value = 0;
   const auto [after, status] = std::from_chars(at_, end_, value);
-  const bool is_whole = after == end_ || is_blank(*after) || *after == '\n' || *after == '#' || *after == '{';
+  const bool is_whole =
+      after == end_ || is_blank(*after) || ends_line(*after) || *after == '#' || *after == '{';
   if (status != std::errc() || !is_whole) {
     throw Error("expected a whole number from 0 to 2^64 - 1, but found {}", upcoming());
   }
@@ -85,7 +87,7 @@ uint64_t Scanner::read_integer() {
 std::string Scanner::upcoming() const {
   constexpr size_t kMaxShown = 32;
   std::string shown;
-  for (const char* c = at_; c != end_ && !is_blank(*c) && *c != '\n' && shown.size() < kMaxShown; c++) {
+  for (const char* c = at_; c != end_ && !is_blank(*c) && !ends_line(*c) && shown.size() < kMaxShown; c++) {
     if (*c == '(' && c != at_) break;
     shown += *c > ' ' && *c <= '~' ? std::string(1, *c) : fmt::format("\\x{:02X}", static_cast<uint8_t>(*c));
   }

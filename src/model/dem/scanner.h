@@ -19,7 +19,7 @@ class Scanner {
   /// Skips blanks. False at a comment or the end of the line.
   bool next_target() {
     skip_blanks();
-    return at_ != end_ && *at_ != '\n' && *at_ != '#';
+    return at_ != end_ && !ends_line(*at_) && *at_ != '#';
   }
   /// Takes the next character if it is `wanted`, which is in lower case, in either case.
   bool take(char wanted) {
@@ -39,7 +39,8 @@ class Scanner {
 
  private:
   static char lower(char c) { return c >= 'A' && c <= 'Z' ? static_cast<char>(c - 'A' + 'a') : c; }
-  static bool is_blank(char c) { return c == ' ' || c == '\t' || c == '\r'; }
+  static bool is_blank(char c) { return c == ' ' || c == '\t'; }
+  static bool ends_line(char c) { return c == '\n' || c == '\r'; }
   void skip_blanks() {
     while (at_ != end_ && is_blank(*at_)) at_++;
   }

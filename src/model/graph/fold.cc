@@ -16,16 +16,20 @@ Folding fold_run(size_t rounds, uint32_t begin, uint32_t end, uint32_t period) {
 }  // namespace
 
 std::optional<SteadyRounds> find_steady_rounds(const ShortenedLoop& loop, const Layers& layers) {
-  // A round depends on those beside it, through its partners and its cuts, so they must be steady too. The
-  // last round never is: it holds two layers.
+  // Once a cut falls where an earlier one did in its pass, the cuts repeat. A round's partners also depend on
+  // the rounds beside it, so the first round between the two is left out, and the two after them must be
+  // steady as well. The last round never is: it holds two layers.
   const std::vector<uint32_t>& starts = layers.starts;
   std::map<uint32_t, uint32_t> round_by_phase;
-  for (uint32_t round = 1; round + 1 < layers.rounds() && starts[round + 1] <= loop.steady_end; round++) {
-    if (starts[round - 1] < loop.steady_begin) continue;
+  for (uint32_t round = 0; round + 2 < layers.rounds() && starts[round + 2] <= loop.steady_end; round++) {
+    if (starts[round] < loop.steady_begin) continue;
     const auto [entry, is_new] = round_by_phase.try_emplace(starts[round] % loop.shift, round);
     const uint32_t earlier = entry->second;
-    if (!is_new)
-      return SteadyRounds{earlier, round - earlier, (starts[round] - starts[earlier]) / loop.shift};
+    const uint32_t span = starts[round] - starts[earlier];
+    if (!is_new && starts[round + 1] - starts[earlier + 1] == span &&
+        starts[round + 2] - starts[earlier + 2] == span) {
+      return SteadyRounds{earlier + 1, round - earlier, span / loop.shift};
+    }
   }
   return std::nullopt;
 }
@@ -49,7 +53,10 @@ Folding fold_anywhere(std::span<const uint64_t> contents) {
     for (uint32_t end = period; end <= contents.size(); end++) {
       if (end < contents.size() && contents[end] == contents[end - period]) continue;
       const Folding folding = fold_run(contents.size(), begin, end, period);
-      if (folding.slots() < best.slots()) best = folding;
+      // A period must occur where junctions can, or folding would change which rounds decide the windows.
+      const bool has_inner_period =
+          std::max(begin, 2U) + period <= std::min<size_t>(end, contents.size() - 1);
+      if (has_inner_period && folding.slots() < best.slots()) best = folding;
       begin = end + 1 - period;
     }
   }

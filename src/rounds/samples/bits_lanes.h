@@ -11,9 +11,12 @@
 SG_BEGIN_LANES
 
 bool pack_bits(ByteView bytes, uint8_t zero, std::span<uint8_t> bits) {
+  constexpr size_t kFetchAhead = 2048;
   uint64_t valid = ~uint64_t{0};
   size_t at = 0;
   for (; at + 64 <= bytes.size(); at += 64) {
+    // Arrays of one bit a byte rarely fit in cache, and the hardware stops fetching ahead at each page.
+    __builtin_prefetch(&bytes[std::min(at + kFetchAhead, bytes.size() - 1)]);
     const uint64_t ones = match_bytes(&bytes[at], zero + 1);
     valid &= ones | match_bytes(&bytes[at], zero);
     std::memcpy(&bits[at / 8], &ones, sizeof ones);
