@@ -12,6 +12,9 @@ using namespace std::chrono_literals;
 constexpr Duration kCostOfSuspicion = 500ms;
 constexpr Duration kMostOwed = 3 * kCostOfSuspicion;
 
+constexpr Duration kLongestHiccup = 30ms;
+constexpr Duration kHiccupFading = 5s;
+
 constexpr Duration kLeastPenalty = 1s;
 constexpr Duration kMostPenalty = 32s;
 
@@ -23,6 +26,7 @@ void Health::heard(NodeId id, Time now) {
   node.connected = true;
   node.suspected = false;
   if (const auto pinged = std::exchange(node.pinged, std::nullopt)) {
+    if (now - *pinged <= kLongestHiccup) node.hiccup = std::max(node.hiccup, now - *pinged);
     node.round_trip += (std::min(now - *pinged, 2 * node.round_trip + kQuiet) - node.round_trip) / 8;
   }
   node.last_heard = last_heard_ = now;
@@ -57,11 +61,14 @@ bool Health::take_ping(NodeId id, Time now) {
 }
 
 bool Health::review(Time now) {
+  const double faded = to_seconds(now - std::exchange(last_review_, now)) / to_seconds(kHiccupFading);
   for (auto& [id, node] : nodes_) {
+    node.hiccup = from_seconds(to_seconds(node.hiccup) * std::max(1 - faded, 0.0));
     if (node.suspected) node.trusted_from = std::max(node.trusted_from, now + kLeastPenalty);
     if (node.suspected || !node.pinged) continue;
-    const Duration patience = node.suspicions_paid - now <= kMostOwed ? kShortPatience : kLongPatience;
-    if (last_heard_ - *node.pinged < patience + 2 * node.round_trip) continue;
+    const Duration usual = std::max(kShortPatience + 2 * node.round_trip, node.hiccup + kQuiet);
+    const Duration patience = node.suspicions_paid - now <= kMostOwed ? usual : usual + kLongPatience;
+    if (last_heard_ - *node.pinged < patience) continue;
     node.suspected = changed_ = true;
     node.suspicions_paid = std::max(node.suspicions_paid, now) + kCostOfSuspicion;
   }

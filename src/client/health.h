@@ -16,9 +16,9 @@ class Health {
  public:
   /// A node that has been silent for this long is pinged.
   static constexpr Duration kQuiet = std::chrono::milliseconds(3);
-  /// How long a ping may go unanswered, beyond two usual round trips, by a node seldom suspected lately.
+  /// How long a ping may go unanswered, beyond two usual round trips, by a node with no recent hiccups.
   static constexpr Duration kShortPatience = std::chrono::milliseconds(6);
-  /// The same, on a machine or a network so busy that the short one would only make work.
+  /// The same, for a node that has often been suspected lately.
   static constexpr Duration kLongPatience = std::chrono::milliseconds(200);
 
   /// Any frame counts. The first makes the node usable.
@@ -50,6 +50,8 @@ class Health {
     Time last_heard;
     std::optional<Time> pinged;  ///< Since it was last heard.
     Duration round_trip{};       ///< Smoothed, and little moved by one pause.
+    /// The longest recent silence that ended too soon for a hedge to be of use. It fades.
+    Duration hiccup{};
     /// Each suspicion pushes this on, and the patience is short only while it is near.
     Time suspicions_paid;
     Time trusted_from;
@@ -61,6 +63,7 @@ class Health {
   std::map<NodeId, Node> nodes_;
   std::map<NodeId, size_t> late_streams_;
   Time last_heard_;  ///< Of any node.
+  Time last_review_;
   bool changed_ = false;
 };
 

@@ -54,13 +54,24 @@ TEST_F(HealthTest, SilenceAllRoundAccusesNobody) {
 
 TEST_F(HealthTest, ANodeThatKeepsStallingIsSuspectedTwiceASecond) {
   for (int stall = 0; stall < 100; stall++) {
-    run(30ms, kSilent, 0ms);
-    run(70ms, 0ms, 0ms);
+    run(50ms, kSilent, 0ms);
+    run(50ms, 0ms, 0ms);
   }
   EXPECT_GE(suspicions, 15);
   EXPECT_LE(suspicions, 25);
   run(300ms, kSilent, 0ms);
   EXPECT_FALSE(health.usable(0));
+}
+
+TEST_F(HealthTest, PutsUpWithShortHiccupsWhileTheyLast) {
+  for (int stall = 0; stall < 100; stall++) {
+    run(20ms, kSilent, 0ms);
+    run(80ms, 0ms, 0ms);
+  }
+  EXPECT_EQ(suspicions, 1);
+  run(10s, 0ms, 0ms);
+  run(15ms, kSilent, 0ms);
+  EXPECT_EQ(suspicions, 2);
 }
 
 TEST_F(HealthTest, LearnsALongRoundTrip) {

@@ -23,7 +23,7 @@ constexpr Duration kLinger = 100ms;
 Hub::Hub(const ClusterFile& cluster)
     : cluster_name_(cluster.name),
       tls_(client_tls(cluster)),
-      queue_([this] { asio::post(io_, [this] { send_queued(); }); }),
+      queue_([this] { asio::post(io_, [this] { pacer_.request(); }); }),
       questions_(queue_, cluster.name, tls_) {
   set_members(cluster.nodes);
   tick();

@@ -9,6 +9,7 @@
 #include "client/questions.h"
 #include "client/stream_end.h"
 #include "protocol/node_link.h"
+#include "protocol/pacer.h"
 
 namespace seamgrid {
 
@@ -47,6 +48,7 @@ class Hub {
   const TlsContext tls_;
   asio::io_context io_{1};
   asio::steady_timer timer_{io_};
+  Pacer pacer_{io_, [this] { send_queued(); }};
   SendQueue queue_;
   Health health_;
   Questions questions_;

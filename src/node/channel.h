@@ -1,8 +1,8 @@
 #pragma once
 
-#include "base/clock.h"
 #include "node/parts.h"
 #include "protocol/frames.h"
+#include "protocol/pacer.h"
 
 namespace seamgrid {
 
@@ -14,20 +14,20 @@ class Channel {
   /// A peer that lets this much pile up is asking without listening.
   static constexpr size_t kMaxQueued = 2 * kMaxFrameBytes;
 
-  Channel(std::shared_ptr<Connection> connection, Traffic& traffic)
-      : connection_(std::move(connection)), traffic_(traffic) {}
+  Channel(const Parts& parts, std::shared_ptr<Connection> connection)
+      : connection_(std::move(connection)), traffic_(parts.traffic), pacer_(parts.io, [this] { flush(); }) {}
 
   template <class Message>
   void send(const Message& message) {
+    if (queued_bytes() > kMaxQueued) close();
     if (!connection_) return;
-    if (connection_->queued_bytes() > kMaxQueued) return close();
-    const ByteView frame = wire::encode<wire::FromNode>(message);
-    traffic_.bytes_to_clients += frame.size() + sizeof(uint32_t);
-    connection_->send(frame);
+    wire::encode<wire::FromNode>(message, pending_);
+    ends_.push_back(pending_.size());
+    pacer_.request();
     spoke_ = true;
   }
 
-  size_t queued_bytes() const { return connection_ ? connection_->queued_bytes() : 0; }
+  size_t queued_bytes() const { return connection_ ? connection_->queued_bytes() + pending_.size() : 0; }
   bool has_room_for_corrections() {
     const bool room = connection_ && queued_bytes() < kMaxQueuedCorrections;
     was_full_ |= !room;
@@ -42,8 +42,21 @@ class Channel {
   const std::shared_ptr<Connection>& connection() const { return connection_; }
 
  private:
+  void flush() {
+    traffic_.bytes_to_clients += pending_.size() + ends_.size() * sizeof(uint32_t);
+    for (size_t begin = 0; const size_t end : ends_) {
+      if (connection_) connection_->send(ByteView(pending_).subspan(begin, end - begin));
+      begin = end;
+    }
+    ends_.clear();
+    pending_.clear();
+  }
+
   std::shared_ptr<Connection> connection_;
   Traffic& traffic_;
+  Pacer pacer_;
+  Bytes pending_;
+  std::vector<size_t> ends_;  ///< Of the frames in `pending_`.
   bool spoke_ = false;
   bool was_full_ = false;
 };

@@ -16,6 +16,7 @@ struct Traffic {
 
 /// The parts of a node that its sessions use. All belong to the node's one thread, and outlive the sessions.
 struct Parts {
+  asio::io_context& io;
   const ClusterFile& cluster;
   NodeId self;
   ControlPlane& control;
