@@ -8,12 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, is_running, seamgrid, wait_until
-
-
-def children(pid: int) -> list[int]:
-    lists = Path(f"/proc/{pid}/task").glob("*/children")
-    return [int(child) for listing in lists for child in listing.read_text().split()]
+from harness import Cluster, children, is_running, seamgrid, wait_until
 
 
 def states(cluster: Cluster) -> list[str]:

@@ -12,6 +12,8 @@ namespace seamgrid {
 namespace {
 
 constexpr size_t kMaxFileBytes = size_t{16} << 20;
+/// toml++ recurses once for each dot in a key, and has no limit of its own.
+constexpr ptrdiff_t kMaxDots = 25'000;
 
 std::string lower_case(std::string_view text) {
   std::string result(text);
@@ -99,6 +101,9 @@ TomlValue TomlTable::parse(const Path& file) {
     throw Error("{} has {} bytes, but a TOML file may have at most {}", file.string(), size, kMaxFileBytes);
   }
   const Bytes bytes = read_file(file);
+  if (const ptrdiff_t dots = std::ranges::count(bytes, '.'); dots > kMaxDots) {
+    throw Error("{} has {} full stops, but a TOML file may have at most {}", file.string(), dots, kMaxDots);
+  }
   try {
     const auto document = std::make_shared<const toml::table>(toml::parse(text_of(bytes)));
     return TomlValue({document, file.string(), document.get(), ""});

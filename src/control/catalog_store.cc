@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 using Outcome = CatalogResult::Outcome;
 
-constexpr Duration kPollPeriod = 200ms;
+constexpr Duration kPollPeriod = 400ms;
 constexpr Duration kRetryPeriod = 50ms;
 /// How long a request waits while etcd can't be reached.
 constexpr Duration kPatience = 4s;
@@ -58,6 +58,7 @@ Duration CatalogStore::step() {
     run_plans(*connection_->second);
     return active_.empty() ? kPollPeriod : Duration::zero();
   } catch (const Unavailable& error) {
+    handlers_.on_silence();
     fail_overdue(error.what());
   } catch (const UnreadableFormat& error) {
     complain(error);

@@ -23,6 +23,8 @@ class CatalogStore {
     std::function<void(const Snapshot&)> on_change;
     /// A node whose etcd is serving, if any is known.
     std::function<std::optional<Member>()> endpoint;
+    /// There was none, or it didn't answer.
+    std::function<void()> on_silence;
     /// That node's etcd gave a catalog that can't be right.
     std::function<void(NodeId)> on_damage;
   };

@@ -59,6 +59,7 @@ class ControlPlane::State {
         store_(cluster_, node_identity(cluster_, self), latest_.get(),
                {.on_change = [this](const Snapshot& catalog) { publish(catalog); },
                 .endpoint = [this] { return keeper_.view().endpoint; },
+                .on_silence = [this] { keeper_.look_again(); },
                 .on_damage = [this](NodeId node) { keeper_.distrust(node); }}),
         service_(cluster_, self,
                  {.identify = [this](const std::string& name) { return identify(name); },

@@ -49,5 +49,33 @@ BENCHMARK(create_streams)
     ->UseRealTime()
     ->Unit(benchmark::kMillisecond);
 
+/// Creates and deletes streams for minutes. etcd's database should stop growing, and a node should
+/// still rejoin once etcd's log has been cut short.
+void churn(benchmark::State& state) {
+  ControlTestCluster cluster(3);
+  cluster.start_all();
+  SG_CHECK(cluster.wait_until_running_nodes_are_healthy());
+  create_at_once(cluster, 0, "old", 400);
+  const Path database = cluster.data_dir(0) / "control/etcd/member/snap/db";
+  for ([[maybe_unused]] auto iteration : state) {
+    for (int minute = 1; minute <= state.range(0); ++minute) {
+      for (const Time end = Clock::now() + std::chrono::minutes(1); Clock::now() < end;
+           ++state.counters["streams"]) {
+        const StreamId id = cluster.create(0, "brief").stream.value().id;
+        cluster.call(1, [id](ControlPlane& plane, ControlPlane::Done done) {
+          plane.delete_stream(id, std::move(done));
+        });
+      }
+      state.counters[fmt::format("db_bytes_{}", minute)] = std::filesystem::file_size(database);
+    }
+  }
+  cluster.stop(2);
+  const Time restart = Clock::now();
+  cluster.start(2);
+  SG_CHECK(cluster.wait_until_running_nodes_are_healthy() && cluster.catalog(2) == cluster.catalog(0));
+  state.counters["rejoin_s"] = to_seconds(Clock::now() - restart);
+}
+BENCHMARK(churn)->Arg(6)->Iterations(1)->UseRealTime()->Unit(benchmark::kSecond);
+
 }  // namespace
 }  // namespace seamgrid

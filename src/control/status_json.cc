@@ -23,9 +23,9 @@ Json node_json(const ClusterStatus& status, const Member& member) {
           {"safe_to_stop", why_needed.empty()},
           {"needed_because", why_needed},
           {"streams_catching_up", node.report.streams_catching_up},
-          {"journal_bytes", node.report.journal_bytes},
-          {"rounds_decoded", node.report.rounds_decoded},
-          {"refusals", node.report.refusals},
+          {"journal_bytes", if_known(node.report.journal_bytes)},
+          {"rounds_decoded", if_known(node.report.rounds_decoded)},
+          {"refusals", if_known(node.report.refusals)},
           {"cpu_seconds", node.report.cpu_seconds},
           {"counters", node.report.counters}};
 }

@@ -14,7 +14,7 @@ constexpr Duration kAskTimeout = 1s;
 /// Several elections' worth. A shorter gap isn't reported as a lost quorum.
 constexpr Duration kQuorumLostAfter = 3s;
 /// A view older than this, as after a pause, says nothing about the quorum.
-constexpr Duration kViewLifetime = 5s;
+constexpr Duration kViewLifetime = 6s;
 constexpr Duration kSurveyPeriod = 3s;
 /// So that an etcd that can't start, as on a full disk, doesn't flood the others with changes of membership.
 constexpr Duration kJoinSpacing = 2s;
@@ -53,6 +53,7 @@ EtcdKeeper::View EtcdKeeper::view() const {
 
 Duration EtcdKeeper::step() {
   const std::optional<Member> previous = std::exchange(endpoint_, std::nullopt);
+  if (previous) last_quorum_ = Clock::now();  // A loss counts from when it is noticed.
   seen_.seats.reset();
   bool found = process_.running() && !joining_ && !distrusted_ && read_quorum(self_);
   if (!found && previous && previous->id != self_.id) found = read_quorum(*previous);
@@ -84,7 +85,7 @@ Duration EtcdKeeper::step() {
   } catch (const Unavailable& error) {
     spdlog::debug("{}", error.what());  // Such as a learner that hasn't caught up. The next step looks again.
   }
-  return action.kind == Kind::kNone && founded_ ? 400ms : 50ms;
+  return action.kind == Kind::kNone && founded_ ? 1500ms : 50ms;
 }
 
 bool EtcdKeeper::read_quorum(const Member& node) {
@@ -115,7 +116,6 @@ bool EtcdKeeper::read_quorum(const Member& node) {
     if (seat.node == self_.id) joining_ = seat.learner;
   }
   endpoint_ = node;
-  last_quorum_ = Clock::now();
   return true;
 }
 

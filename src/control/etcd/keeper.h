@@ -31,6 +31,8 @@ class EtcdKeeper {
   void distrust(NodeId node) {
     if (node == self_.id) distrusted_ = true;
   }
+  /// Something suggests that the view is out of date.
+  void look_again() { loop_.wake(); }
   double cpu_seconds() const { return process_.cpu_seconds(); }
 
  private:

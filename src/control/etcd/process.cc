@@ -99,7 +99,7 @@ void EtcdProcess::start(const std::string& initial_cluster, const std::string& c
   }
   std::filesystem::remove(log_);
   // etcd would also obey ETCD_* and proxy variables.
-  pid_ = spawn({.program = program_, .arguments = arguments, .environment = {{"GOMAXPROCS=2"}}, .log = log_});
+  pid_ = spawn({.program = program_, .arguments = arguments, .environment = {{"GOMAXPROCS=1"}}, .log = log_});
 }
 
 bool EtcdProcess::reap(int wait_options) {

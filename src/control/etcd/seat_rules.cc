@@ -57,6 +57,7 @@ bool is_new_cluster(const Observation& seen) {
 
 SeatAction SeatRules::decide(const Observation& seen) {
   track_seats(seen);
+  if (!seen.answers.at(self_).running) blocked_by_.reset();
   if (!seen.seats) return without_quorum(seen);
   all_lost_since_.reset();
   const auto own = std::ranges::find(*seen.seats, std::optional(self_), &Seat::node);
@@ -94,14 +95,10 @@ bool SeatRules::among_freshest(const Observation& seen) const {
   return ahead < quorum;
 }
 
-SeatAction SeatRules::in_seat(const Observation& seen, const Seat& own) const {
+SeatAction SeatRules::in_seat(const Observation& seen, const Seat& own) {
   const Standing& standing = seen.answers.at(self_);
   if (!standing.running) return {Kind::kRemove, own.id};
-  if (own.learner) {
-    const bool needless = voters(seen) >= wanted_voters(seen);
-    if (needless || idle_for(seen, own) >= kLearnerLimit) return {Kind::kStop};
-    return {Kind::kPromote, own.id};
-  }
+  if (own.learner) return as_learner(seen, own);
   if (!standing.serving) {
     return {idle_for(seen, own) >= kStuckAfter && can_spare(seen, own) ? Kind::kStop : Kind::kWait};
   }
@@ -109,6 +106,22 @@ SeatAction SeatRules::in_seat(const Observation& seen, const Seat& own) const {
     if (!seat.node && can_spare(seen, seat)) return {Kind::kRemove, seat.id};
   }
   return {Kind::kNone};
+}
+
+// A starting etcd asks every voter for its version, and waits for ever for one that is paused. The only way
+// past is to remove that voter and start again.
+SeatAction SeatRules::as_learner(const Observation& seen, const Seat& own) {
+  const bool unblocked = blocked_by_ && std::ranges::count(*seen.seats, *blocked_by_, &Seat::id) == 0;
+  if (unblocked || voters(seen) >= wanted_voters(seen) || idle_for(seen, own) >= kLearnerLimit)
+    return {Kind::kStop};
+  for (const Seat& seat : *seen.seats) {
+    if (!seat.learner && std::min(idle_for(seen, own), idle_for(seen, seat)) >= kBlockedAfter &&
+        can_spare(seen, seat)) {
+      blocked_by_ = seat.id;
+      return {Kind::kRemove, seat.id};
+    }
+  }
+  return {Kind::kPromote, own.id};
 }
 
 SeatAction SeatRules::without_seat(const Observation& seen) const {

@@ -77,6 +77,8 @@ class SeatRules {
   static constexpr Duration kResumeAllAfter = std::chrono::seconds(10);
   /// How long a voter may go without serving, or a learner's node without answering, while there is a quorum.
   static constexpr Duration kStuckAfter = std::chrono::seconds(10);
+  /// How long a learner may take to start before a voter that isn't serving is blamed.
+  static constexpr Duration kBlockedAfter = std::chrono::seconds(4);
   /// How long any learner may hold the one place for learners.
   static constexpr Duration kLearnerLimit = std::chrono::seconds(60);
   /// How long a voter may be away before a spare node takes its seat.
@@ -90,7 +92,8 @@ class SeatRules {
 
  private:
   SeatAction without_quorum(const Observation& seen);
-  SeatAction in_seat(const Observation& seen, const Seat& own) const;
+  SeatAction in_seat(const Observation& seen, const Seat& own);
+  SeatAction as_learner(const Observation& seen, const Seat& own);
   SeatAction without_seat(const Observation& seen) const;
   bool among_freshest(const Observation& seen) const;
   void track_seats(const Observation& seen);
@@ -103,6 +106,8 @@ class SeatRules {
   std::map<uint64_t, Time> idle_since_;
   /// Since when a voter has been wanted, and no learner on the way.
   std::optional<Time> vacant_since_;
+  /// The seat that we chose to remove while our present etcd was starting.
+  std::optional<uint64_t> blocked_by_;
 };
 
 }  // namespace seamgrid

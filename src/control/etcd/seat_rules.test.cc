@@ -114,6 +114,17 @@ TEST(SeatRules, ASpareTakesOnlyASeatThatCanBeSpared) {
   EXPECT_EQ(after(1h, 9, seen).kind, Kind::kNone);
 }
 
+TEST(SeatRules, ALearnerThatAPausedVoterBlocksRemovesItAndStartsAgain) {
+  SeatRules rules(4);
+  Observation seen = cluster_of(5, {{0, kServing}, {1, kServing}, {2, kServing}, {4, kElecting}},
+                                {{voter(0), voter(1), voter(2), learner(4), voter(3)}});
+  EXPECT_EQ(rules.decide(seen).kind, Kind::kPromote);
+  seen.now += SeatRules::kBlockedAfter;
+  EXPECT_EQ(rules.decide(seen), (SeatAction{Kind::kRemove, 103}));
+  seen.seats->pop_back();
+  EXPECT_EQ(rules.decide(seen).kind, Kind::kStop);
+}
+
 TEST(SeatRules, ASixthVoterIsNeverPromoted) {
   const Observation seen =
       cluster_of(25, {{9, kElecting}}, {{voter(0), voter(1), voter(2), voter(3), voter(4), learner(9)}});

@@ -46,7 +46,7 @@ std::string escaped(std::string_view text) {
 }
 
 std::string text_html(const Json& value) {
-  return escaped(value.is_string() ? value.get<std::string>() : value.is_null() ? "" : value.dump());
+  return escaped(value.is_string() ? value.get<std::string>() : value.dump());
 }
 
 std::string count_html(uint64_t count) { return fmt::to_string(fmt::group_digits(count)); }
@@ -54,6 +54,7 @@ std::string count_html(uint64_t count) { return fmt::to_string(fmt::group_digits
 const char* class_of(Style style) { return style >= Style::kCount ? "number" : "text"; }
 
 std::string cell_html(const Json& value, Style style) {
+  if (value.is_null()) return {};
   switch (style) {
     case Style::kText:
       return text_html(value);

@@ -1,0 +1,43 @@
+#include "base/toml_table.h"
+
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+
+namespace seamgrid {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+TomlTable table_of(std::string_view text) {
+  const TemporaryDirectory directory;
+  replace_file(directory.path() / "a.toml", bytes_of(text));
+  return TomlTable::read(directory.path() / "a.toml", {"rate"});
+}
+
+TEST(TomlTable, ConvertsNumbersOnlyWithoutLoss) {
+  EXPECT_EQ(table_of("rate = 1e3").at("rate").integer(0, 2000), 1000);
+  EXPECT_EQ(table_of("rate = 5").at("rate").number(0, 9), 5.0);
+  for (const char* text : {"rate = 1.5", "rate = true", "rate = 1e300", "rate = nan", "rate = '1'"}) {
+    EXPECT_THAT([&] { table_of(text).at("rate").integer(0, 9); },
+                ThrowsMessage<Error>(HasSubstr("a.toml:1: `rate` must be a whole number from 0 to 9")));
+  }
+}
+
+TEST(TomlTable, RefusesAKeyGivenInTwoLetterCases) {
+  EXPECT_THAT([] { table_of("rate = 1\nRate = 2"); }, ThrowsMessage<Error>(HasSubstr("is given twice")));
+}
+
+TEST(TomlTable, RefusesDeepNesting) {
+  std::string dotted = "rate";
+  for (int depth = 0; depth < 25'000; ++depth) dotted += ".a";
+  EXPECT_THROW(table_of(dotted + " = 1").at("rate").text(), Error);
+  EXPECT_THROW(table_of("[" + dotted + "]").at("rate").text(), Error);
+  for (int doubling = 0; doubling < 3; ++doubling) dotted += "." + dotted;
+  EXPECT_THAT([&] { table_of(dotted + " = 1"); }, ThrowsMessage<Error>(HasSubstr("at most 25000")));
+  EXPECT_THROW(table_of("rate = " + std::string(200'000, '[')), Error);
+}
+
+}  // namespace
+}  // namespace seamgrid
