@@ -1,6 +1,7 @@
 """Machines come and go while a sweep runs, and checks every correction."""
 
 import json
+import random
 import signal
 import socket
 import subprocess
@@ -15,14 +16,14 @@ STREAMS = 12
 
 
 def free_address() -> str:
-    """Five free ports in a row."""
+    """Five free ports in a row, below those that outgoing connections take."""
     while True:
         with ExitStack() as held:
-            first = held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+            first = random.randrange(10000, 32000, 5)
             try:
-                for port in range(first + 1, first + 5):
+                for port in range(first, first + 5):
                     held.enter_context(socket.create_server(("127.0.0.1", port)))
-            except (OSError, OverflowError):
+            except OSError:
                 continue
             return f"127.0.0.1:{first}"
 

@@ -13,7 +13,7 @@ namespace {
 
 constexpr size_t kMaxFileBytes = size_t{16} << 20;
 /// toml++ recurses once for each dot in a key, and has no limit of its own.
-constexpr ptrdiff_t kMaxDots = 25'000;
+constexpr ptrdiff_t kMaxDots = 10'000;
 
 std::string lower_case(std::string_view text) {
   std::string result(text);

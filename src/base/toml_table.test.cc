@@ -31,11 +31,11 @@ TEST(TomlTable, RefusesAKeyGivenInTwoLetterCases) {
 
 TEST(TomlTable, RefusesDeepNesting) {
   std::string dotted = "rate";
-  for (int depth = 0; depth < 25'000; ++depth) dotted += ".a";
+  for (int depth = 0; depth < 10'000; ++depth) dotted += ".a";
   EXPECT_THROW(table_of(dotted + " = 1").at("rate").text(), Error);
   EXPECT_THROW(table_of("[" + dotted + "]").at("rate").text(), Error);
-  for (int doubling = 0; doubling < 3; ++doubling) dotted += "." + dotted;
-  EXPECT_THAT([&] { table_of(dotted + " = 1"); }, ThrowsMessage<Error>(HasSubstr("at most 25000")));
+  for (int doubling = 0; doubling < 5; ++doubling) dotted += "." + dotted;
+  EXPECT_THAT([&] { table_of(dotted + " = 1"); }, ThrowsMessage<Error>(HasSubstr("at most 10000")));
   EXPECT_THROW(table_of("rate = " + std::string(200'000, '[')), Error);
 }
 
