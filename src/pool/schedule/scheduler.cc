@@ -8,7 +8,9 @@ namespace {
 using std::chrono::milliseconds;
 
 /// A longer job would hold a prompt worker past the lag that other streams are promised.
-constexpr Duration kGiantCost = milliseconds(25);
+constexpr Duration kGiantCost = milliseconds(50);
+/// Jobs longer than this yield too, if their stream could fill the pool with them.
+constexpr Duration kLongCost = milliseconds(10);
 /// A task that was late this often is probably a giant that didn't look like one.
 constexpr uint32_t kMaxPromptAttempts = 3;
 /// When the whole machine is short of cores every unit is late, and repeating makes it worse. So repeats get
@@ -36,7 +38,7 @@ FairQueue<TaskPtr>& Scheduler::queue_for(const Task& task) {
   const DecodeOptions& options = task.source->options;
   if (options.grid && options.grid->units() > 1 && !task.needs_one_unit && task.is_one_window())
     return forced_;
-  const bool yields = options.background || task.cost > kGiantCost || task.attempts >= kMaxPromptAttempts;
+  const bool yields = options.background || task.cost > (task.crowds_pool ? kLongCost : kGiantCost) || task.attempts >= kMaxPromptAttempts;
   return yields ? bulk_ : prompt_;
 }
 

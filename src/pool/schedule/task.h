@@ -32,6 +32,8 @@ struct Task {
   Duration cost{};  ///< Expected, on one unit.
   /// Its stream has more work than this pool can start, so it may go to another machine.
   bool outgrows_pool = false;
+  /// Its stream has enough jobs under way to occupy a third of the units.
+  bool crowds_pool = false;
   /// Null once the task has its result or is cancelled.
   std::function<void(TaskResult)> on_result;
 

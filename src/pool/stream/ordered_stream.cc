@@ -66,14 +66,14 @@ void OrderedStream::feed(const RoundBatch& batch) {
 void OrderedStream::submit(uint64_t number, std::variant<Job, Junction> work, Duration cost) {
   const auto handler =
       std::holds_alternative<Job>(work) ? &OrderedStream::on_job : &OrderedStream::on_junction;
-  const bool outgrows_pool = std::holds_alternative<Job>(work) &&
-                             undelivered_ > kOutgrownPerUnit * scheduler_.roster().count(WorkerKind::kPrompt);
-  entry(number).task = std::make_shared<Task>(
-      Task{source_, std::move(work), cost, outgrows_pool, [this, handler, number](TaskResult result) {
-             entry(number).task = nullptr;
-             (this->*handler)(number, std::move(result));
-             deliver_ready();
-           }});
+  const auto on_result = [this, handler, number](TaskResult result) {
+    entry(number).task = nullptr;
+    (this->*handler)(number, std::move(result));
+    deliver_ready();
+  };
+  const uint32_t units = scheduler_.roster().count(WorkerKind::kPrompt);
+  entry(number).task = std::make_shared<Task>(Task{.source = source_, .work = std::move(work), .cost = cost,
+     .outgrows_pool = undelivered_ > kOutgrownPerUnit * units, .crowds_pool = entries_.size() > 1 + units / 3, .on_result = on_result});
   scheduler_.submit(entry(number).task);
 }
 
