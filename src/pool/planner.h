@@ -33,8 +33,8 @@ class Planner {
   GridShape plan(Duration cost, const Spare& spare) const;
 
  private:
-  /// For 1, 2, 4, 8 and 16 units. Units keep a layout for each shape in use, so there are only a few.
-  std::array<GridShape, 5> shapes_;
+  /// For 1, 2, 4... units. Units keep a layout for each shape in use, so there are only a few.
+  std::array<GridShape, 2> shapes_;
 };
 
 /// The grid that an idle pool of `units` gives the model's longest usual window.

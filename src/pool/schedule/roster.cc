@@ -13,8 +13,8 @@ constexpr Duration kLookAhead = microseconds(2000);
 /// The same, with a round trip between machines.
 constexpr Duration kBorrowedLookAhead = microseconds(5000);
 constexpr uint32_t kMaxOrders = 64;
-/// Waiting behind this little is better than waking a cold unit.
-constexpr Duration kShortWait = microseconds(400);
+/// Waiting behind this little is better than waking a unit, which costs the pool's own thread dearly.
+constexpr Duration kShortWait = microseconds(1000);
 
 }  // namespace
 
@@ -48,7 +48,7 @@ uint32_t Roster::responsive(WorkerKind kind) const {
 
 uint32_t Roster::idle_units(Time now) const {
   return std::ranges::count_if(of_kind(WorkerKind::kPrompt), [&](WorkerId id) {
-    return workers_[id].has_room(now) && workers_[id].backlog <= kShortWait;
+    return workers_[id].has_room(now) && workers_[id].orders == 0;
   });
 }
 
@@ -65,13 +65,15 @@ std::vector<WorkerId> Roster::with_room(WorkerKind kind, uint64_t affinity, Time
 }
 
 std::optional<WorkerId> Roster::best(WorkerKind kind, uint64_t affinity, Time now) const {
+  const auto rank = [&](WorkerId id) {
+    const WorkerState& worker = workers_[id];
+    return std::pair(worker.orders == 0 || worker.backlog > kShortWait, worker.backlog);
+  };
   const std::vector<WorkerId>& all = of_kind(kind);
   std::optional<WorkerId> best;
   for (size_t i = 0; i < all.size(); i++) {
     const WorkerId id = all[(affinity + i) % all.size()];
-    if (!workers_[id].has_room(now)) continue;
-    if (workers_[id].backlog <= kShortWait) return id;
-    if (!best || workers_[id].backlog < workers_[*best].backlog) best = id;
+    if (workers_[id].has_room(now) && (!best || rank(id) < rank(*best))) best = id;
   }
   return best;
 }

@@ -38,7 +38,8 @@ FairQueue<TaskPtr>& Scheduler::queue_for(const Task& task) {
   const DecodeOptions& options = task.source->options;
   if (options.grid && options.grid->units() > 1 && !task.needs_one_unit && task.is_one_window())
     return forced_;
-  const bool yields = options.background || task.cost > (task.crowds_pool ? kLongCost : kGiantCost) || task.attempts >= kMaxPromptAttempts;
+  const bool yields = options.background || task.cost > (task.crowds_pool ? kLongCost : kGiantCost) ||
+                      task.attempts >= kMaxPromptAttempts;
   return yields ? bulk_ : prompt_;
 }
 

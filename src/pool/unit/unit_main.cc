@@ -1,6 +1,5 @@
 #include "pool/unit/unit_main.h"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -41,9 +40,6 @@ void run_unit(const UnitArguments& arguments) {
   prctl(PR_SET_NAME, "seamgrid-unit");
   // Ctrl-C reaches the whole process group, and the pool may have work to finish.
   std::signal(SIGINT, SIG_IGN);
-  // Without these, each large window's buffers would go back to the system, and be faulted in again.
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, 64 << 20);
 
   std::thread([&] {
     [[maybe_unused]] const int niceness = nice(kBulkNiceness);  // On Linux, of this thread only.

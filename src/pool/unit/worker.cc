@@ -127,10 +127,9 @@ bool Worker::advance_boxes() {
     if (!box.is_ready()) continue;
     advanced = true;
     const Running running(backplane_.running_attempt(id_), entry->first);
-    // A box takes many short steps, and the thread's CPU clock costs a system call.
-    const Time start = Clock::now();
+    const Duration start = thread_cpu_time();
     std::optional<Answer> answer = box.advance(cache_, corrector_);
-    box.cpu += Clock::now() - start;
+    box.cpu += thread_cpu_time() - start;
     if (!answer) continue;
     answer->cpu_ns = std::chrono::nanoseconds(box.cpu).count();
     tell_pool(std::move(*answer));
