@@ -4,6 +4,7 @@ import json
 import os
 import re
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -71,3 +72,20 @@ def test_a_detached_sweep_holds_its_directory_until_it_is_stopped(tmp_path: Path
     wait_until(lambda: not is_running(pid))
     assert sweep.report()["interrupted"]
     assert "0 wrong, 0 missing" in (sweep.out / "sweep.log").read_text()
+
+
+def test_a_sweep_that_slept_goes_on_after_the_nodes_seal_its_shots(tmp_path: Path, cluster: Cluster) -> None:
+    cluster.down()
+    cluster.file.write_text(re.sub(r"seal_after_s = .*", "seal_after_s = 2", cluster.file.read_text()))
+    cluster.up()
+    sweep = Sweep(tmp_path, {**SMALL, "rate": 1000, "rounds_per_shot": 5000, "count": 2, "max_shots": 2})
+    with sweep.start(cluster) as process:
+        try:
+            wait_until(lambda: cluster.status()["acknowledged"] > 0)
+            process.send_signal(signal.SIGSTOP)
+            time.sleep(10)
+        finally:
+            process.send_signal(signal.SIGCONT)
+    assert process.returncode == 0
+    assert sweep.shots() == 2
+    assert sweep.report()["delivered"] > 10000

@@ -17,6 +17,9 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+/// Tallies are saved every second at first, and less often as a run grows long.
+constexpr double kLongestUnsavedSeconds = 10;
+
 /// Below 2^53, so that TOML and every JSON reader keep it whole.
 uint64_t fresh_number() {
   std::random_device entropy;
@@ -101,11 +104,15 @@ bool run_sweep(const SweepOptions& options) {
   out.write_tallies(tallies);
 
   ProgressText progress_text(plans, workload.seconds);
+  double next_save = 0;
   const RunOptions run_options{.seconds = workload.seconds,
                                .kept_failed_shots = options.failures.per_point,
                                .stop_requests = options.stop_requests,
                                .on_progress = [&](const RunProgress& progress) {
                                  status.show(progress_text(progress));
+                                 if (progress.seconds < next_save) return;
+                                 next_save = progress.seconds +
+                                             std::min(progress.seconds / 60, kLongestUnsavedSeconds);
                                  count_shots(progress.streams, tallies);
                                  out.write_tallies(tallies);
                                }};

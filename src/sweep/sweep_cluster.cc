@@ -22,7 +22,7 @@ SweepCluster::~SweepCluster() {
 
 const StreamService& SweepCluster::connect() {
   if (cluster_file_.empty()) {
-    // Whatever a killed sweep left here has been counted up to its last second, and isn't worth recovering.
+    // Whatever a killed sweep left here has been counted up to its last seconds, and isn't worth recovering.
     local_.emplace(local_directory_);
     if (std::filesystem::exists(local_->cluster_file())) local_->down();
     std::filesystem::remove_all(local_directory_);

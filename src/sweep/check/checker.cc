@@ -24,15 +24,8 @@ Checker::Checker(const StreamPlan& plan, Options options)
 Findings Checker::examine(const CorrectionBatch& batch, Time arrived) {
   thread_local RoundLists edges;
   Findings findings = seamgrid::examine(plan_, ledger_, batch, arrived, edges);
-  if (findings.fault.empty() && !findings.segments.empty()) {
-    const Segment& last = findings.segments.back().segment;
-    if (!seal_expected_ &&
-        last != segment_at(plan_.device->model.windowing(), batch.extent.shot_length, last.begin)) {
-      findings.fault = "its window was cut short, though the shot was not sealed";
-    } else if (sample_wanted_.exchange(false)) {
-      sample(findings, edges);
-    }
-  }
+  if (findings.fault.empty() && !findings.segments.empty() && sample_wanted_.exchange(false))
+    sample(findings, edges);
   return findings;
 }
 
@@ -74,13 +67,15 @@ void Checker::accept(const Findings& findings) {
   const std::lock_guard lock(mutex_);
   const Round awaited = deliveries_.position.round;
   const bool in_order = extent.first == deliveries_.position;
-  // A seal that comes by itself adds nothing. One that nobody asked for puts the next batch out of order.
+  // A seal that comes by itself adds nothing.
   if (extent.rounds == 0 && extent.first.round == awaited) return;
   std::string fault = findings.fault;
   if (!in_order) {
     fault = fmt::format("round {} was next", awaited);
   } else if (fault.empty() && !spoilt_ && findings.carried_in != carried_) {
     fault = "the edges carried into it are not those that came before";
+  } else if (fault.empty() && !keeps_to_seal(findings)) {
+    fault = "a window was cut short, though its shot was not sealed there";
   }
   if (!fault.empty()) report_wrong(extent.first.round, std::max(extent.rounds, 1U), fault);
   if (extent.first.round < awaited || findings.due.empty()) return;
@@ -95,11 +90,28 @@ void Checker::accept(const Findings& findings) {
   } else {
     const uint64_t ended = extent.at(extent.rounds).shot - extent.first.shot;
     deliveries_.tally += {.shots = ended, .discards = ended};
-    spoilt_ = deliveries_.position.round_in_shot != 0;
-    std::ranges::fill(mistakes_, 0);
+    spoilt_ = true;
   }
-  carried_ = fault.empty() ? findings.carried_out : 0;
+  carried_ = findings.carried_out;
+  if (deliveries_.position.round_in_shot == 0) {
+    std::ranges::fill(mistakes_, 0);
+    carried_ = 0;
+    spoilt_ = false;
+    seal_owed_.reset();
+  }
   ledger_.forget_before(deliveries_.position.round);
+}
+
+bool Checker::keeps_to_seal(const Findings& findings) {
+  const Extent& extent = findings.extent;
+  const Round end = extent.first.round + extent.rounds;
+  const auto& [last, offset, lag] = findings.segments.back();
+  const Round window_end = extent.first.round + offset + last.window.end - last.begin;
+  const std::optional<Round> owed = std::exchange(seal_owed_, std::nullopt);
+  if (last != segment_at(plan_.device->model.windowing(), extent.shot_length, last.begin))
+    seal_owed_ = window_end;
+  if (owed && owed != seal_owed_) return false;
+  return !seal_owed_ || extent.sealed == (end == seal_owed_);
 }
 
 void Checker::report_wrong(Round first, Round rounds, std::string_view fault) {
@@ -143,7 +155,8 @@ void Checker::tally_shots(const Findings& findings) {
     } else if (std::ranges::any_of(mistakes_, std::identity())) {
       ++tally.errors;
       if (failed_shots_.size() < options_.kept_failed_shots && plan_.shot_length != kEndless) {
-        failed_shots_.push_back(extent.first.shot + part);
+        failed_shots_.push_back({extent.first.round - extent.first.round_in_shot + part * plan_.shot_length,
+                                 extent.first.shot + part, 0});
       }
     }
     std::ranges::fill(mistakes_, 0);
@@ -168,7 +181,7 @@ std::vector<std::pair<Duration, Round>> Checker::take_recent_lags() {
   return std::exchange(recent_lags_, {});
 }
 
-std::vector<uint64_t> Checker::failed_shots() const {
+std::vector<Position> Checker::failed_shots() const {
   const std::lock_guard lock(mutex_);
   return failed_shots_;
 }

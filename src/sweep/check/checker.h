@@ -43,8 +43,8 @@ class Checker {
 
   /// Call before a batch is first offered.
   void expect(SentBatch batch) { ledger_.add(std::move(batch)); }
-  /// Until this is called, no window may be cut short by a seal.
-  void expect_seal() { seal_expected_ = true; }
+  /// The rounds from here on were not saved, and will come again.
+  void withdraw_from(Round round) { ledger_.forget_from(round); }
   /// The costly part of checking, which may run for several batches at once.
   Findings examine(const CorrectionBatch& batch, Time arrived);
   /// The rest. Findings must come in the order that their batches did.
@@ -57,8 +57,8 @@ class Checker {
   Delays delays() const;
   /// The lags since the last call, with the rounds of each.
   std::vector<std::pair<Duration, Round>> take_recent_lags();
-  /// The numbers of the first shots with logical errors.
-  std::vector<uint64_t> failed_shots() const;
+  /// Where the first shots with logical errors start.
+  std::vector<Position> failed_shots() const;
 
  private:
   struct SampledSegment {
@@ -69,13 +69,13 @@ class Checker {
 
   void sample(const Findings& findings, const RoundLists& edges);
   void report_wrong(Round first, Round rounds, std::string_view fault);
+  bool keeps_to_seal(const Findings& findings);
   void record_delays(const Findings& findings);
   void tally_shots(const Findings& findings);
 
   const StreamPlan& plan_;
   const Options options_;
   Ledger ledger_;
-  std::atomic<bool> seal_expected_{false};
   std::atomic<bool> sample_wanted_{true};
 
   mutable std::mutex mutex_;
@@ -83,11 +83,13 @@ class Checker {
   Delays delays_;
   std::vector<std::pair<Duration, Round>> recent_lags_;
   std::optional<SampledSegment> sampled_;
-  std::vector<uint64_t> failed_shots_;
+  std::vector<Position> failed_shots_;
   size_t faults_ = 0;
   // Of the shot under way:
   std::vector<uint64_t> mistakes_;
   uint64_t carried_ = 0;
+  /// A window was cut short there, which only a seal there excuses.
+  std::optional<Round> seal_owed_;
   bool spoilt_ = false;  ///< One of its corrections was wrong or missing.
 };
 

@@ -73,6 +73,15 @@ std::optional<LedgerPage> Ledger::page(Round first, Round count, Round beyond) c
   return page;
 }
 
+void Ledger::forget_from(Round round) {
+  const std::lock_guard lock(mutex_);
+  while (!batches_.empty() && batches_.back()->extent.first.round >= round) batches_.pop_back();
+  if (batches_.empty() || end_of(batches_.back()) <= round) return;
+  SentBatch saved = *batches_.back();
+  saved.extent.rounds = round - saved.extent.first.round;
+  batches_.back() = std::make_shared<const SentBatch>(std::move(saved));
+}
+
 void Ledger::forget_before(Round round) {
   const std::lock_guard lock(mutex_);
   while (!batches_.empty() && end_of(batches_.front()) <= round) batches_.pop_front();

@@ -51,6 +51,8 @@ class Ledger {
   /// Nothing unless it has all of the `count` rounds from `first`. Due times go on for up to `beyond` more.
   std::optional<LedgerPage> page(Round first, Round count, Round beyond) const;
   void forget_before(Round round);
+  /// For rounds that were offered and never saved.
+  void forget_from(Round round);
 
  private:
   const StreamPlan& plan_;

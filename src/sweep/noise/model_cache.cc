@@ -20,7 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 /// Enough for Stim to fold the circuit's loop, so that the model serves every longer shot.
-constexpr Round kFoldedRounds = 7;
+constexpr Round kFoldedRounds = 9;
 constexpr uintmax_t kCacheBytes = uintmax_t{4} << 30;
 /// Stim and the compiler take about a third of this at distance 51.
 constexpr uint64_t kBytesPerBuild = uint64_t{3} << 29;

@@ -14,7 +14,7 @@ SampleShape shape_of(const StreamPlan& plan) {
   return {model.first_detector(plan.shot_length, plan.shot_length), model.observable_count()};
 }
 
-Bytes packed_shot(const StreamPlan& plan, uint64_t shot) {
+Bytes packed_shot(const StreamPlan& plan, const Position& shot) {
   const Model& model = plan.device->model;
   const Round length = plan.shot_length;
   const SampleShape shape = shape_of(plan);
@@ -25,7 +25,7 @@ Bytes packed_shot(const StreamPlan& plan, uint64_t shot) {
   Sample sample;
   for (Round first = 0; first < length; first += sample.defects.rounds()) {
     const auto rounds = static_cast<uint32_t>(std::min<Round>(length - first, kMaxBatchRounds));
-    generator.generate(*plan.device, plan.key, {{shot * length + first, shot, first}, rounds, length},
+    generator.generate(*plan.device, plan.key, {{shot.round + first, shot.shot, first}, rounds, length},
                        sample);
     for (size_t round = 0; round < rounds; ++round) {
       const uint64_t first_detector = model.first_detector(first + round, length);
@@ -49,9 +49,9 @@ SampleFormat FailureSaving::sample_format() const {
 
 void save_failed_shots(const std::vector<NamedPlan>& plans, const RunOutcome& outcome,
                        const FailureSaving& saving, const Path& directory, uint32_t run) {
-  std::map<std::string, std::vector<std::pair<const StreamPlan*, uint64_t>>> by_point;
+  std::map<std::string, std::vector<std::pair<const StreamPlan*, Position>>> by_point;
   for (size_t i = 0; i < plans.size(); ++i) {
-    for (const uint64_t shot : outcome.streams[i].failed_shots) {
+    for (const Position& shot : outcome.streams[i].failed_shots) {
       auto& shots = by_point[plans[i].strong_id];
       if (shots.size() < saving.per_point) shots.emplace_back(&plans[i].plan, shot);
     }

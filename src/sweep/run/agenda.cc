@@ -30,9 +30,25 @@ Agenda::Agenda(const StreamPlan& plan, Time run_start, std::optional<Time> run_s
       small_batch_(rounds_with(kSmallBatchDefects, *plan.device)),
       largest_batch_(rounds_with(kLargestBatchDefects, *plan.device)) {
   if (plan.entry.stop_s) stream_stop_ = run_start + from_seconds(*plan.entry.stop_s);
+  plan_end();
+}
+
+void Agenda::restart(const Position& sealed_end) {
+  const Round saved = sealed_end.round - origin_.round;
+  const uint64_t complete = plan_.shot_length == kEndless ? 0 : saved / plan_.shot_length;
+  plan_.point->shots_started -= shots_started_ - complete;
+  origin_ = sealed_end;
+  next_ = abandoned_ = shots_started_ = 0;
+  end_ = UINT64_MAX;
+  length_declared_ = false;
+  if (clock_) clock_->count_from(origin_.round);
+  plan_end();
+}
+
+void Agenda::plan_end() {
   if (start_ >= run_stop_) end_at(0);
-  if (clock_ && plan.entry.stop_s) finish_shot(clock_->due_by(stream_stop_));
-  if (clock_ && run_stop) end_at(clock_->due_by(*run_stop));
+  if (clock_ && stream_stop_ != Time::max()) finish_shot(clock_->due_by(stream_stop_));
+  if (clock_ && run_stop_ != Time::max()) end_at(clock_->due_by(run_stop_));
 }
 
 std::optional<Time> Agenda::next_due(Time now, Round delivered) const {
@@ -51,7 +67,7 @@ std::optional<Extent> Agenda::claim(Time now, Round delivered) {
   const Round end = std::min(wanted, end_);
   if (end == next_) return std::nullopt;
 
-  Extent extent{.first = Extent{.shot_length = plan_.shot_length}.at(next_),
+  Extent extent{.first = Extent{.first = origin_, .shot_length = plan_.shot_length}.at(next_),
                 .rounds = static_cast<uint32_t>(end - next_),
                 .shot_length = plan_.shot_length};
   if (plan_.shot_length == kEndless && end + tail_of(model_) > end_) {
@@ -66,15 +82,16 @@ std::optional<Extent> Agenda::claim(Time now, Round delivered) {
 void Agenda::stop(Time time) {
   run_stop_ = std::min(run_stop_, time);
   if (finished()) return;
-  const Round due = due_by(run_stop_);
+  const Round due = due_by(run_stop_) - origin_.round;
   const bool keeping_up = clock_ && clock_->due(next_) + 2 * kLongestWait >= run_stop_;
   end_at(keeping_up ? due : next_);
   abandoned_ = due - std::min(due, end_);
 }
 
 Round Agenda::due_by(Time now) const {
-  if (!clock_) return next_;
-  return std::max(next_, std::min(clock_->due_by(std::min(now, run_stop_)), end_ + abandoned_));
+  if (!clock_) return origin_.round + next_;
+  return origin_.round +
+         std::max(next_, std::min(clock_->due_by(std::min(now, run_stop_)), end_ + abandoned_));
 }
 
 Round Agenda::window_end_after(Round round) const {
@@ -95,7 +112,8 @@ Round Agenda::batch_end(Time now, Round delivered) const {
     gather_until =
         std::max(due, std::min(next_ + small_batch_, clock_->due_by(clock_->due(end - 1) + kLinger)));
   } else if (plan_.entry.stop_rules.max_errors && !plan_.entry.consumer_stall && !length_declared_) {
-    most = std::clamp(delivered + allowed_ahead(delivered), next_, most);
+    most = std::clamp(delivered + allowed_ahead(delivered), origin_.round + next_, origin_.round + most) -
+           origin_.round;
   }
   while (window_end_after(end) <= std::min(gather_until, most)) end = window_end_after(end);
   return std::min(end, most);

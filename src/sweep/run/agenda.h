@@ -28,12 +28,16 @@ class Agenda {
   std::optional<Extent> claim(Time now, Round delivered);
   /// Stops the clock. What has just fallen due still goes, but not a backlog.
   void stop(Time time);
+  /// Goes back to where the stream was sealed, and on from there with a new shot.
+  void restart(const Position& sealed_end);
 
   /// Rounds that the clock has called for. Without a clock, those claimed.
   Round due_by(Time now) const;
   bool finished() const { return next_ >= end_; }
 
  private:
+  /// Ends the stream where the stops that are known ahead say.
+  void plan_end();
   Round window_end_after(Round round) const;
   /// Where a batch that is claimed at `now`, or as soon after as it is due, ends.
   Round batch_end(Time now, Round delivered) const;
@@ -54,6 +58,7 @@ class Agenda {
   Time run_stop_ = Time::max();
   Round small_batch_;  ///< In rounds, like the next.
   Round largest_batch_;
+  Position origin_;  ///< The start of a shot. The clock and the counts below begin there.
   Round next_ = 0;
   Round end_ = UINT64_MAX;  ///< At least `next_`.
   Round abandoned_ = 0;     ///< Rounds past `end_` that were due when the clock stopped.

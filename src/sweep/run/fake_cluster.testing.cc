@@ -80,6 +80,13 @@ class Handle : public Producer, public Consumer {
     if (first - stream_->cursor.position.round >= stream_->cluster.unread_bound) {
       return Refusal{first, "unread rounds", std::chrono::milliseconds(5)};
     }
+    const Round seal_at = stream_->cluster.seal_at.value_or(0);
+    if (first < seal_at && seal_at <= first + batch.extent.rounds) {
+      stream_->append({{batch.extent.first, static_cast<uint32_t>(seal_at - first), batch.extent.shot_length,
+                        /*sealed=*/true},
+                       batch.defects});
+      throw Error("the nodes sealed the shot");
+    }
     stream_->append(batch);
     return std::nullopt;
   }

@@ -20,6 +20,9 @@ class FakeCluster {
   /// Offers are refused while this many rounds are after the cursor.
   Round unread_bound = UINT64_MAX;
 
+  /// The offer that would pass this round seals the stream there instead, as nodes do after a silence.
+  std::optional<Round> seal_at;
+
   StreamService service();
 
   size_t stream_count() const;

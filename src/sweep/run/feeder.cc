@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "rounds/codec.h"
 
 namespace seamgrid {
@@ -14,9 +15,8 @@ constexpr Duration kMostRetry = std::chrono::seconds(1);
 
 }  // namespace
 
-Feeder::Feeder(const StreamPlan& plan, Agenda agenda, Checker& checker, Workers& workers,
-               std::function<void(const std::exception&)> on_error)
-    : plan_(plan), checker_(checker), workers_(workers), on_error_(std::move(on_error)), agenda_(agenda) {}
+Feeder::Feeder(const StreamPlan& plan, Agenda agenda, Checker& checker, Workers& workers)
+    : plan_(plan), checker_(checker), workers_(workers), agenda_(agenda) {}
 
 void Feeder::start(std::shared_ptr<Producer> producer) {
   const std::lock_guard lock(mutex_);
@@ -27,6 +27,20 @@ void Feeder::start(std::shared_ptr<Producer> producer) {
 void Feeder::stop_clock(Time time) {
   const std::lock_guard lock(mutex_);
   agenda_.stop(time);
+  planned_ = false;
+  plan_next();
+}
+
+void Feeder::restart(const Position& sealed_end) {
+  const std::lock_guard lock(mutex_);
+  ++restarts_;
+  made_ = {};
+  agenda_.restart(sealed_end);
+  checker_.withdraw_from(sealed_end.round);
+  offers_.taken = sealed_end.round;
+  offers_.complete = true;
+  offers_.finished = false;
+  offers_.obstacle.clear();
   planned_ = false;
   plan_next();
 }
@@ -42,11 +56,17 @@ Offers Feeder::offers(Time now) {
   read_producer();
   offers_.due = agenda_.due_by(now);
   offers_.finished |= agenda_.finished() && made_.size() == 0;
+  try {
+    // With nothing left to offer, only this can tell that the last rounds will never be saved.
+    if (offers_.finished && offering()) producer_->flush(Duration::zero());
+  } catch (const Error& error) {
+    offers_.obstacle = error.what();
+  }
   return offers_;
 }
 
 void Feeder::plan_next() {
-  if (planned_ || !producer_ || made_.size() >= kBatchesAhead) return;
+  if (planned_ || !offering() || made_.size() >= kBatchesAhead) return;
   const std::optional<Time> due = agenda_.next_due(Clock::now(), checker_.deliveries().delivered);
   if (!due) return;
   planned_ = true;
@@ -55,16 +75,18 @@ void Feeder::plan_next() {
 
 void Feeder::make_next(uint64_t plan_number) {
   std::unique_lock lock(mutex_);
-  if (plan_number != plan_number_ || !planned_ || !producer_) return;
+  if (plan_number != plan_number_ || !planned_ || !offering()) return;
   planned_ = false;
   const Time now = Clock::now();
   const std::optional<Extent> extent = agenda_.claim(now, checker_.deliveries().delivered);
   const uint64_t place = extent ? made_.reserve() : 0;
   plan_next();
   if (!extent) return;
+  const uint64_t restarts = restarts_;
   lock.unlock();
   Made made = make(*extent, now);
   lock.lock();
+  if (restarts != restarts_) return;
   made_.fill(place, std::move(made));
   offer_made();
 }
@@ -80,9 +102,8 @@ Feeder::Made Feeder::make(const Extent& extent, Time now) const {
 }
 
 void Feeder::offer_made() try {
-  for (Made* made = nullptr; producer_ && !awaiting_retry_ && (made = made_.front()) != nullptr;) {
+  for (Made* made = nullptr; offering() && !awaiting_retry_ && (made = made_.front()) != nullptr;) {
     const Extent& extent = made->batch.extent;
-    if (extent.sealed) checker_.expect_seal();
     if (made->for_checker) checker_.expect(*std::exchange(made->for_checker, std::nullopt));
     if (const std::optional<Refusal> refusal = producer_->offer(made->batch)) {
       read_producer();
@@ -104,8 +125,7 @@ void Feeder::offer_made() try {
   }
   plan_next();
 } catch (const std::exception& error) {
-  producer_ = nullptr;
-  on_error_(error);
+  offers_.obstacle = error.what();
 }
 
 void Feeder::read_producer() {

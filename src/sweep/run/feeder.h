@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <mutex>
 
 #include "client/client.h"
@@ -21,19 +20,21 @@ struct Offers {
   uint64_t bytes = 0;     ///< Of those batches' codes, without framing.
   uint64_t defects = 0;   ///< In those batches.
   bool complete = true;   ///< What was taken leaves no shot unfinished and unsealed.
+  std::string obstacle;   ///< Why the producer takes nothing until the stream is sealed, or "".
   bool finished = false;  ///< Nothing more will be offered.
 };
 
 /// Makes a stream's batches as they fall due, several at once if need be, and offers them in order.
 class Feeder {
  public:
-  /// All must outlive the tasks of `workers`. `on_error` is told when the stream can't go on.
-  Feeder(const StreamPlan& plan, Agenda agenda, Checker& checker, Workers& workers,
-         std::function<void(const std::exception&)> on_error);
+  /// All must outlive the tasks of `workers`.
+  Feeder(const StreamPlan& plan, Agenda agenda, Checker& checker, Workers& workers);
 
   void start(std::shared_ptr<Producer> producer);
   /// See `Agenda::stop`.
   void stop_clock(Time time);
+  /// Goes on after an obstacle, from where the stream was sealed.
+  void restart(const Position& sealed_end);
   /// Offers nothing more, and lets go of the producer.
   void abandon();
   Offers offers(Time now);
@@ -48,6 +49,7 @@ class Feeder {
   Made make(const Extent& extent, Time now) const;
   void make_next(uint64_t plan_number);
   // These need the lock.
+  bool offering() const { return producer_ && offers_.obstacle.empty(); }
   void plan_next();
   void offer_made();
   void read_producer();
@@ -56,7 +58,6 @@ class Feeder {
   const StreamPlan& plan_;
   Checker& checker_;
   Workers& workers_;
-  const std::function<void(const std::exception&)> on_error_;
 
   std::mutex mutex_;
   Agenda agenda_;
@@ -64,6 +65,7 @@ class Feeder {
   InOrder<Made> made_;
   Offers offers_;
   uint64_t plan_number_ = 0;  ///< A task with an earlier number has been superseded.
+  uint64_t restarts_ = 0;
   bool planned_ = false;
   bool awaiting_retry_ = false;
   Round refused_until_ = 0;

@@ -13,7 +13,7 @@ RoundClock::RoundClock(Time start, double rate, const Burst& burst)
       period_rounds_(burst_rounds_ + rate * (burst.every_s - burst.for_s)) {}
 
 Time RoundClock::due(Round round) const {
-  const auto rounds = static_cast<double>(round + 1);
+  const auto rounds = static_cast<double>(skipped_ + round + 1);
   double seconds = rounds / rate_;
   if (burst_.for_s > 0) {
     const double periods = std::floor(rounds / period_rounds_);
@@ -32,7 +32,7 @@ Round RoundClock::due_by(Time time) const {
   const double rest = seconds - periods * burst_.every_s;
   const double fast = std::min(rest, burst_.for_s);
   const double rounds = periods * period_rounds_ + rate_ * (fast * burst_.factor + rest - fast);
-  return static_cast<Round>(std::min(rounds, 1e18));
+  return std::max(static_cast<Round>(std::min(rounds, 1e18)), skipped_) - skipped_;
 }
 
 }  // namespace seamgrid

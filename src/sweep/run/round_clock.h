@@ -14,9 +14,12 @@ class RoundClock {
   Time due(Round round) const;
   /// How many rounds are due by then.
   Round due_by(Time time) const;
+  /// Numbers the rounds from this one on as 0, 1, 2...
+  void count_from(Round round) { skipped_ = round; }
 
  private:
   Time start_;
+  Round skipped_ = 0;
   double rate_;
   Burst burst_;
   double burst_rounds_;   ///< In the fast part of one period.

@@ -82,8 +82,7 @@ class Run {
       now = Clock::now();
       tick(now);
       if (now < planned_stop) record_timeline(now);
-      const auto fed = [](const StreamRun& stream) { return stream.offers().finished; };
-      if (std::ranges::all_of(streams_, fed) && now + kNearlyOver < planned_stop) break;
+      if (std::ranges::all_of(streams_, &StreamRun::fed) && now + kNearlyOver < planned_stop) break;
     }
     const Time stop = std::min(now, planned_stop);
     outcome_.clocked_seconds = to_seconds(stop - start_);

@@ -20,7 +20,7 @@ struct StreamState {
 
 struct StreamOutcome : StreamState {
   Delays delays;
-  std::vector<uint64_t> failed_shots;
+  std::vector<Position> failed_shots;
   std::string failure;  ///< Why it could not go on, or "".
 
   /// Rounds that were saved and got no correction.

@@ -86,7 +86,7 @@ TEST(Run, TalliesWhatDecodingTheSameNoiseDirectlyGives) {
   EXPECT_EQ(stream.delays.age.count(), kShots * kLength);
   EXPECT_GT(stream.deliveries.compared_with_reference, 0);
   ASSERT_EQ(stream.failed_shots.size(), 3);
-  EXPECT_EQ(stream.failed_shots[2], failed[2]);
+  EXPECT_EQ(stream.failed_shots[2].shot, failed[2]);
   EXPECT_EQ(cluster.stream_count(), 0);
 }
 
@@ -154,6 +154,30 @@ TEST(Run, AStalledConsumerResumesAtTheEndAndRefusedRoundsAreAbandoned) {
   EXPECT_EQ(stream.deliveries.delivered, stream.offers.acknowledged);
   EXPECT_EQ(stream.deliveries.wrong, 0);
   EXPECT_EQ(cluster.stream_count(), 0);
+}
+
+TEST(Run, GoesOnWithANewShotAfterTheNodesSealOne) {
+  for (const Round seal_at : {1, 21, 100, 139, 250}) {
+    FakeCluster cluster;
+    cluster.seal_at = seal_at;
+    const StreamOutcome stream = run_one(cluster, plan_of_shots(100, 6));
+    EXPECT_EQ(stream.failure, "") << seal_at;
+    EXPECT_EQ(stream.deliveries.wrong, 0) << seal_at;
+    EXPECT_EQ(stream.deliveries.tally.shots, 6) << seal_at;
+    EXPECT_EQ(stream.deliveries.delivered, 600 + seal_at % 100);
+  }
+}
+
+TEST(Run, AnEndlessStreamKeepsItsClockThroughASeal) {
+  StreamPlan plan = small_plan(kEndless, 2000);
+  plan.entry.stop_s = 0.5;
+  FakeCluster cluster;
+  cluster.seal_at = 333;
+  const StreamOutcome stream = run_one(cluster, plan);
+  EXPECT_EQ(stream.offers.due, 1000);
+  EXPECT_EQ(stream.deliveries.delivered, 1000);
+  EXPECT_EQ(stream.deliveries.wrong, 0);
+  EXPECT_EQ(stream.deliveries.tally.shots, 1);
 }
 
 TEST(Run, AStreamThatCannotOpenEndsTheRunBeforeItStarts) {

@@ -54,7 +54,7 @@ void StreamRun::start(Checker::Options options, std::optional<Time> run_stop) {
   Workers& workers = plan_.entry.rate ? workers_.clocked : workers_.unclocked;
   const auto on_error = [this](const std::exception& error) { fail(error); };
   checker_.emplace(plan_, std::move(options));
-  feeder_.emplace(plan_, Agenda(plan_, run_start_, run_stop), *checker_, workers, on_error);
+  feeder_.emplace(plan_, Agenda(plan_, run_start_, run_stop), *checker_, workers);
   to_notify_ = &reader_.emplace(*checker_, workers, on_error);
   tick(Clock::now());
 }
@@ -72,9 +72,10 @@ void StreamRun::look(Time now) {
 }
 
 void StreamRun::tick(Time now) {
+  const bool busy = in_chore_;  // Read first, so that what is seen next is no older than the last chore.
   look(now);
   if (failed_) return feeder_->abandon();
-  if (in_chore_) return;
+  if (busy) return;
   reader_->set_stalled(consumer_stalls(now));
   try {
     reader_->confirm(now);
@@ -111,6 +112,9 @@ void StreamRun::tick(Time now) {
 }
 
 void StreamRun::feed(Time now) {
+  if (!offers_.obstacle.empty() && now < run_stop_) {
+    return run_chore([this, obstacle = offers_.obstacle] { restart(obstacle); });
+  }
   const bool all_saved = offers_.finished && offers_.acknowledged == offers_.taken;
   if (!all_saved && now - kGrace < run_stop_) return;
   feeder_->abandon();
@@ -120,9 +124,17 @@ void StreamRun::feed(Time now) {
     stage_ = Stage::kDraining;
     producer_ = nullptr;
   } else {
-    checker_->expect_seal();
     run_chore([this] { close(); });
   }
+}
+
+void StreamRun::restart(const std::string& obstacle) {
+  const std::optional<Position> end = producer_->seal(kCloseAttempt);
+  if (!end) return;
+  if (std::exchange(restarted_at_, end) == end) throw Error("{}", obstacle);
+  spdlog::warn("the stream {} was sealed after {} rounds, and goes on with a new shot", name_.name,
+               end->round);
+  feeder_->restart(*end);
 }
 
 void StreamRun::close() {

@@ -48,6 +48,8 @@ class StreamRun {
   /// As of the last `look`.
   const Offers& offers() const { return offers_; }
   const Deliveries& deliveries() const { return deliveries_; }
+  /// Whether it has no more rounds to get saved.
+  bool fed() const { return stage_ >= Stage::kDraining || failed_; }
   /// Whether it is over, for better or worse.
   bool finished() const { return stage_ == Stage::kFinished || failed_; }
   /// Whether the cluster may still hold it.
@@ -59,6 +61,8 @@ class StreamRun {
   enum class Stage : uint8_t { kUnopened, kOpened, kFeeding, kDraining, kFinished };
 
   void feed(Time now);
+  /// Nodes seal the shot of a producer that was silent for long, as when its machine slept.
+  void restart(const std::string& obstacle);
   void close();
   /// Runs `chore` off this thread. No step is taken until it ends.
   void run_chore(std::function<void()> chore);
@@ -80,9 +84,10 @@ class StreamRun {
   Deliveries deliveries_;
 
   std::atomic<Stage> stage_{Stage::kUnopened};
-  std::atomic<bool> in_chore_{false};  ///< While it is set, the two fields below belong to the chore.
+  std::atomic<bool> in_chore_{false};  ///< While it is set, the three fields below belong to the chore.
   std::shared_ptr<Producer> producer_;
   std::unique_ptr<Consumer> consumer_;
+  std::optional<Position> restarted_at_;
   Round sealed_end_ = 0;  ///< All of the stream that was saved. Fixed from kDraining on.
 
   std::once_flag failing_;

@@ -4,45 +4,73 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <asio/executor_work_guard.hpp>
-#include <asio/io_context.hpp>
-#include <asio/post.hpp>
-#include <asio/steady_timer.hpp>
-#include <thread>
-#include <vector>
+#include <utility>
 
 namespace seamgrid {
+namespace {
 
-struct Workers::State {
-  asio::io_context context;
-  asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
-  std::vector<std::jthread> threads;
-};
+constexpr Duration kAlarmSpacing = std::chrono::microseconds(250);
+constexpr Duration kLongestSleep = std::chrono::hours(1);
+constexpr int kLowNice = 10;
 
-Workers::Workers(const char* name, size_t threads, Priority priority) : state_(std::make_unique<State>()) {
+}  // namespace
+
+Workers::Workers(const char* name, size_t threads, Priority priority) {
   for (size_t i = 0; i < threads; ++i) {
-    state_->threads.emplace_back([&context = state_->context, name, priority] {
-      constexpr int kLowNice = 10;
+    threads_.emplace_back([this, name, priority] {
       pthread_setname_np(pthread_self(), name);
       if (priority == Priority::kLow) setpriority(PRIO_PROCESS, gettid(), kLowNice);
-      context.run();
+      work();
     });
   }
 }
 
-Workers::~Workers() { stop(); }
-
-void Workers::post(Task task) { asio::post(state_->context, std::move(task)); }
-
 void Workers::post_at(Time time, Task task) {
-  if (time <= Clock::now()) return post(std::move(task));
-  auto timer = std::make_shared<asio::steady_timer>(state_->context, time);
-  timer->async_wait([timer, task = std::move(task)](const std::error_code&) { task(); });
+  time = std::max(time, Clock::now());
+  std::unique_lock lock(mutex_);
+  tasks_.emplace(time, std::move(task));
+  unlock_and_watch(lock);
 }
 
 void Workers::stop() {
-  state_->context.stop();
-  state_->threads.clear();
+  std::unique_lock lock(mutex_);
+  stopping_ = true;
+  lock.unlock();
+  wakeup_.notify_all();
+  threads_.clear();
+}
+
+void Workers::work() {
+  std::unique_lock lock(mutex_);
+  while (!stopping_) {
+    if (tasks_.empty() || tasks_.begin()->first > Clock::now()) {
+      sleep(lock);
+      continue;
+    }
+    Task task = std::move(tasks_.extract(tasks_.begin()).mapped());
+    unlock_and_watch(lock);
+    std::exchange(task, nullptr)();
+    lock.lock();
+  }
+}
+
+void Workers::sleep(std::unique_lock<std::mutex>& lock) {
+  Time alarm = tasks_.empty() ? Clock::now() + kLongestSleep : tasks_.begin()->first;
+  for (const Time other : alarms_) {
+    if (other > alarm - kAlarmSpacing && other < alarm + kAlarmSpacing) alarm = other + kAlarmSpacing;
+  }
+  const auto own = alarms_.insert(alarm);
+  wakeup_.wait_until(lock, alarm);
+  alarms_.erase(own);
+  waking_ = false;
+}
+
+void Workers::unlock_and_watch(std::unique_lock<std::mutex>& lock) {
+  const bool wake = !waking_ && !tasks_.empty() && !alarms_.empty() &&
+                    *alarms_.begin() > tasks_.begin()->first + 2 * kAlarmSpacing;
+  waking_ |= wake;
+  lock.unlock();
+  if (wake) wakeup_.notify_one();
 }
 
 }  // namespace seamgrid
