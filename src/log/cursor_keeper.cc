@@ -33,11 +33,11 @@ void CursorKeeper::save(SavedCursor cursor, Time now) {
 
 void CursorKeeper::on_reply(NodeId from, const Reply& reply, Time now) {
   if (const auto* claimed = std::get_if<CursorClaimed>(&reply.body)) {
-    if (!campaigning() || claimed->epoch != epoch()) return;
+    if (!campaigning()) return;
     claims_[from] = *claimed;
     if (count_promise(from)) recover(now);
   } else if (const auto* saved = std::get_if<CursorSaved>(&reply.body)) {
-    if (campaigning() || !saving_ || saved->version != CursorVersion{epoch(), sequence_}) return;
+    if (campaigning() || !saving_ || saved->version.sequence != sequence_) return;
     if (!contains(holders_, from)) holders_.push_back(from);
     if (placement().has_quorum([&](NodeId node) { return contains(holders_, node); })) finish_saving(now);
   }

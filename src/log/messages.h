@@ -168,7 +168,7 @@ struct Gossip {
 struct Inquire {
   StreamId stream = 0;
   uint64_t nonce = 0;
-  uint32_t incarnation = 0;  ///< The sender's new one, or 0 while it finds out its last.
+  Incarnation incarnation = 0;  ///< The sender's new one, or 0 while it finds out its last.
   SG_FIELDS(stream, nonce, incarnation)
 };
 

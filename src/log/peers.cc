@@ -10,7 +10,6 @@ using namespace std::chrono_literals;
 constexpr Duration kBeatInterval = 100ms;
 constexpr Duration kLivelyWithin = 400ms;
 constexpr Duration kAbsentAfter = 1s;
-constexpr Duration kCensusInterval = 10s;
 
 }  // namespace
 
@@ -22,18 +21,27 @@ Peers::Peers(const ServiceOptions& options, Store& store, Host& host, Handlers h
       count_at_start_(store.node().stamp_offset + store.journal().synced_frame()),
       synced_count_(count_at_start_),
       listening_since_(host.now()),
-      last_beat_(host.now() - kBeatInterval),
-      last_census_(host.now()) {}
+      last_beat_(host.now() - kBeatInterval) {}
 
 Peers::Peer& Peers::peer(NodeId node) { return peers_.try_emplace(node, Peer{host_.now()}).first->second; }
 
 void Peers::meet(const Placement& placement) {
   for (const NodeId node : placement.members()) {
-    if (node == options_.self) continue;
-    const bool is_new = !peers_.contains(node);
-    peer(node).shares_streams = true;
-    if (is_new) greet(node, peer(node));
+    if (node != options_.self && !std::exchange(peer(node).shares_streams, true)) greet(node, peer(node));
   }
+}
+
+/// A stamp from before two nodes parted would later make a whole disk look old.
+void Peers::forget_strangers() {
+  std::set<NodeId> sharing;
+  for (const auto& [id, replica] : store_.replicas()) {
+    const Placement& placement = replica.votes.placement;
+    sharing.insert(placement.replicas.begin(), placement.replicas.end());
+    sharing.insert(placement.moving_to.begin(), placement.moving_to.end());
+  }
+  const auto is_stranger = [&](const auto& known) { return !sharing.contains(known.first); };
+  std::erase_if(peers_, is_stranger);
+  stamps_changed_ |= std::erase_if(store_.node().witnessed, is_stranger) > 0;
 }
 
 void Peers::tick() {
@@ -42,12 +50,8 @@ void Peers::tick() {
   if (now - last_beat_ > kLivelyWithin) listening_since_ = now;  // The silence was this node's own pause.
   last_beat_ = now;
 
-  if (now - last_census_ > kCensusInterval) {
-    last_census_ = now;
-    for (auto& [node, known] : peers_) known.shares_streams = false;
-    for (const auto& [id, replica] : store_.replicas()) meet(replica.votes.placement);
-  }
-  if (!store_.backlogged() && std::exchange(witnessed_more_, false)) store_.save_node();
+  if (std::exchange(may_have_parted_, false)) forget_strangers();
+  if (!store_.backlogged() && std::exchange(stamps_changed_, false)) store_.save_node();
   // Frames that only record others' stamps don't count, or idle nodes would keep each other writing.
   const uint64_t synced = store_.journal().synced_frame();
   if (synced >= offset_frame_) {
@@ -73,11 +77,11 @@ void Peers::on_hello(NodeId node, const Hello& hello) {
   Peer& sender = peer(node);
   check_disk(hello.yours);
   sender.has_checked |= hello.your_run == options_.run;
-  if (hello.mine.count > witnessed(node).count) {
+  if (sender.shares_streams && hello.mine.count > witnessed(node).count) {
     auto& stamps = store_.node().witnessed;
     std::erase_if(stamps, [&](const auto& stamp) { return stamp.first == node; });
     stamps.emplace_back(node, hello.mine);
-    witnessed_more_ = true;
+    stamps_changed_ = true;
   }
   if (std::exchange(sender.run, hello.mine.run) != hello.mine.run) {
     greet(node, sender);

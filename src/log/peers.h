@@ -16,6 +16,8 @@ class Peers {
   Peers(const ServiceOptions& options, Store& store, Host& host, Handlers handlers);
 
   void meet(const Placement& placement);
+  /// A stream has gone or moved.
+  void part() { may_have_parted_ = true; }
   void tick();
   /// For every message from a peer.
   void heard(NodeId node);
@@ -35,10 +37,11 @@ class Peers {
     std::optional<Time> last_heard;
     uint64_t run = 0;
     bool has_checked = false;  ///< It has told this run what it remembers.
-    bool shares_streams = true;
+    bool shares_streams = false;
   };
 
   Peer& peer(NodeId node);
+  void forget_strangers();
   void greet(NodeId node, const Peer& peer);
 
   const ServiceOptions& options_;
@@ -50,10 +53,10 @@ class Peers {
   uint64_t synced_count_;      ///< What it tells others. The disk will show at least this at the next start.
   uint64_t offset_frame_ = 0;  ///< Holds the latest change to the stamp offset.
   bool disk_was_old_ = false;
-  bool witnessed_more_ = false;  ///< Than the journal has.
+  bool stamps_changed_ = false;  ///< Since the journal last got them.
   Time listening_since_;
   Time last_beat_;
-  Time last_census_;
+  bool may_have_parted_ = true;
 };
 
 }  // namespace seamgrid::roundlog

@@ -5,6 +5,8 @@
 namespace seamgrid::roundlog {
 namespace {
 
+constexpr int kIncarnationBits = 20;
+
 bool is_blank(const Summary& summary) {
   return summary.accepted == Epoch{} && summary.end.index == 0 &&
          summary.cursor.value_or(CursorCopy{}).version == CursorVersion{};
@@ -55,9 +57,12 @@ void Rejoin::on_testimony(NodeId from, Replica& replica, const Testimony& testim
   advance(replica);
 }
 
-/// Whether the testimony covers every quorum of `list` that this replica may have been part of.
-bool Rejoin::suffices(const Replica& replica, const Attempt& attempt, const std::vector<NodeId>& list) const {
-  if (!contains(list, options_.self)) return true;
+/// Whether the testimony covers every quorum that this replica may have been part of.
+bool Rejoin::suffices(const Replica& replica, const Attempt& attempt) const {
+  // During a move each quorum has a majority of the old replicas, so they are enough, even for a newcomer.
+  // But only the catalog can say that the move hadn't ended when this node last voted.
+  if (!replica.votes.placement.moving_to.empty() && !catalog_is_current_) return false;
+  const std::vector<NodeId>& list = replica.votes.placement.replicas;
   const size_t majority = list.size() / 2 + 1;
   const size_t needed = list.size() - majority + 1;  // So many meet every majority.
   const auto absent_to_all = [&](NodeId node) {
@@ -65,9 +70,9 @@ bool Rejoin::suffices(const Replica& replica, const Attempt& attempt, const std:
     return peers_.is_absent(node) && std::ranges::all_of(attempt.testimonies, misses);
   };
 
-  size_t answered = 1;
+  size_t answered = contains(list, options_.self) ? 1 : 0;
   size_t voters = 0;
-  size_t whole = 1;
+  size_t whole = answered;
   bool blank = is_blank(replica.full_summary());
   bool rest_are_absent = true;
   for (const NodeId node : list) {
@@ -101,11 +106,10 @@ void Rejoin::advance(Replica& replica) {
   std::erase_if(attempt.testimonies, [&](const auto& given) {
     return given.second.summary.incarnations.of(given.first) < votes.incarnations.of(given.first);
   });
-  if (!suffices(replica, attempt, votes.placement.replicas) ||
-      !suffices(replica, attempt, votes.placement.moving_to)) {
-    return;
-  }
-  const uint32_t last = votes.incarnations.of(options_.self);
+  if (!suffices(replica, attempt)) return;
+  // The witnesses needn't know the incarnations taken under other placements, so each has its own range.
+  const Incarnation last = std::max(votes.incarnations.of(options_.self),
+                                    (votes.placement.version - replica.id) << kIncarnationBits);
   if (attempt.incarnation == 0 || attempt.incarnation < last) {
     attempt = {fresh_nonce(), last + 1};
     votes.incarnations.raise(options_.self, attempt.incarnation);

@@ -14,6 +14,7 @@ class Rejoin {
   /// Starts afresh, if the replica is a member of its placement and doesn't vote.
   void begin(Replica& replica);
   void forget(StreamId stream) { attempts_.erase(stream); }
+  void catalog_is_current() { catalog_is_current_ = true; }
   /// Asks again. Call it every so often while the replica doesn't vote.
   void retry(Replica& replica);
   /// Goes as far as the testimony so far, and the replica's log, allow.
@@ -26,13 +27,13 @@ class Rejoin {
  private:
   struct Attempt {
     uint64_t nonce = 0;
-    uint32_t incarnation = 0;  ///< 0 while it finds out the last.
+    Incarnation incarnation = 0;  ///< 0 while it finds out the last.
     std::map<NodeId, Testimony> testimonies;
   };
 
   uint64_t fresh_nonce();
   void inquire(const Replica& replica, const Attempt& attempt);
-  bool suffices(const Replica& replica, const Attempt& attempt, const std::vector<NodeId>& list) const;
+  bool suffices(const Replica& replica, const Attempt& attempt) const;
 
   const ServiceOptions& options_;
   Store& store_;
@@ -41,6 +42,7 @@ class Rejoin {
   Repair& repair_;
   std::map<StreamId, Attempt> attempts_;
   uint64_t nonces_ = 0;
+  bool catalog_is_current_ = false;
 };
 
 }  // namespace seamgrid::roundlog

@@ -50,12 +50,16 @@ class Service::State {
     unplaced.erase(stream);
     rejoin.forget(stream);
     upkeep.forget(stream);
-    if (Replica* replica = store.find(stream)) store.drop(*replica);
+    if (Replica* replica = store.find(stream)) {
+      store.drop(*replica);
+      peers.part();
+    }
   }
 
   void catalog_is_current(uint64_t revision) {
     if (current_revision) return;
     current_revision = revision;
+    rejoin.catalog_is_current();
     const Standing standing = store.node().knows_all_streams ? Standing::kRestarted : Standing::kLost;
     for (const auto& [stream, placement] : std::exchange(unplaced, {})) adopt(stream, placement, standing);
     note_all_streams_known();
@@ -168,6 +172,7 @@ class Service::State {
   void learn_placement(Replica& replica, const Placement& placement) {
     if (placement.version <= replica.votes.placement.version) return;
     replica.votes.placement = placement;
+    peers.part();
     store.save_state(replica);
     take_up(replica);
   }
@@ -186,7 +191,7 @@ class Service::State {
     Replica* replica = store.find(stream);
     if (replica == nullptr) return nullptr;
     Votes& votes = replica->votes;
-    const uint32_t incarnation = votes.incarnations.of(options.self);
+    const Incarnation incarnation = votes.incarnations.of(options.self);
     bool grew = votes.incarnations.merge(other.incarnations);
     const auto raise = [&](auto& mine, const auto& theirs) {
       if (theirs <= mine) return false;

@@ -11,6 +11,20 @@ constexpr Duration kFirstBidInterval = 20ms;
 constexpr Duration kLongestBidInterval = 200ms;
 constexpr uint32_t kMostDoublings = 6;
 
+/// That of the request which it answers.
+Epoch epoch_of(const Reply& reply) {
+  const auto find = [](const auto& body) {
+    if constexpr (requires { body.epoch; }) {
+      return body.epoch;
+    } else if constexpr (requires { body.version; }) {
+      return body.version.epoch;
+    } else {
+      return Epoch{};
+    }
+  };
+  return std::visit(find, reply.body);
+}
+
 }  // namespace
 
 Session::Session(SessionOptions options)
@@ -23,10 +37,8 @@ void Session::receive(NodeId from, const Reply& reply, Time now) {
     doubt_ = true;
     return;
   }
-  if (const auto* fenced = std::get_if<Fenced>(&reply.body)) {
-    if (fenced->epoch == epoch_) on_fenced(fenced->promised, now);
-    return;
-  }
+  if (epoch_of(reply) != epoch_) return;
+  if (const auto* fenced = std::get_if<Fenced>(&reply.body)) return on_fenced(fenced->promised, now);
   for (const auto& [node, count] : reply.incarnations.counts) {
     if (!incarnations_.raise(node, count)) continue;
     std::erase(voters_, node);
@@ -64,6 +76,7 @@ void Session::campaign(Time now) {
   }
   greatest_seen_ = epoch_;
   voters_.clear();
+  incarnations_ = {};
   campaigning_ = true;
   backing_off_ = false;
   bid_interval_ = kFirstBidInterval;

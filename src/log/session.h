@@ -61,6 +61,7 @@ class Session {
 
  private:
   virtual decltype(Request::body) bid() const = 0;
+  /// Only for this epoch.
   virtual void on_reply(NodeId from, const Reply& reply, Time now) = 0;
   /// The node has rejoined, so that its earlier votes are void.
   virtual void on_rejoined(NodeId node, Time now) = 0;
@@ -73,7 +74,7 @@ class Session {
   SessionOptions options_;
   Epoch epoch_;
   Epoch greatest_seen_;
-  Incarnations incarnations_;
+  Incarnations incarnations_;  ///< From the replies in this epoch.
   std::vector<NodeId> voters_;
   Time deadline_ = Time::max();
   Duration bid_interval_{};

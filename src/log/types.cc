@@ -46,12 +46,12 @@ Checkpoint Checkpoint::after(const Entry& entry) const {
   return {mark.after(entry), entry.batch.extent, entry.closes};
 }
 
-uint32_t Incarnations::of(NodeId node) const {
-  const auto found = std::ranges::find(counts, node, &std::pair<NodeId, uint32_t>::first);
+Incarnation Incarnations::of(NodeId node) const {
+  const auto found = std::ranges::find(counts, node, &std::pair<NodeId, Incarnation>::first);
   return found == counts.end() ? 0 : found->second;
 }
 
-bool Incarnations::raise(NodeId node, uint32_t count) {
+bool Incarnations::raise(NodeId node, Incarnation count) {
   if (count <= of(node)) return false;
   std::erase_if(counts, [&](const auto& held) { return held.first == node; });
   counts.emplace_back(node, count);

@@ -139,16 +139,18 @@ struct Refused {
   SG_FIELDS(first_round, bound, retry_after_ms)
 };
 
-/// How often each replica of a stream has rejoined it. A vote cast before a replica rejoined is void, since
-/// the replica may have forgotten it.
+/// Grows each time that a replica rejoins a stream.
+using Incarnation = uint64_t;
+
+/// Of a stream's replicas. A vote cast before a replica rejoined is void, since it may have been forgotten.
 struct Incarnations {
-  std::vector<std::pair<NodeId, uint32_t>> counts;  ///< Sorted by node. A missing count is 0.
+  std::vector<std::pair<NodeId, Incarnation>> counts;  ///< Sorted by node. A missing count is 0.
   SG_FIELDS(counts)
   bool operator==(const Incarnations&) const = default;
 
-  uint32_t of(NodeId node) const;
+  Incarnation of(NodeId node) const;
   /// These two return whether any count grew.
-  bool raise(NodeId node, uint32_t count);
+  bool raise(NodeId node, Incarnation count);
   bool merge(const Incarnations& other);
 };
 

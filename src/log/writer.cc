@@ -93,11 +93,11 @@ Mark Writer::mark_at(Index index) const {
 
 void Writer::on_reply(NodeId from, const Reply& reply, Time now) {
   if (const auto* promise = std::get_if<Promise>(&reply.body)) {
-    if (!campaigning() || promise->epoch != epoch()) return;
+    if (!campaigning()) return;
     promises_[from] = *promise;
     if (count_promise(from)) recover(now);
   } else if (const auto* appended = std::get_if<Appended>(&reply.body)) {
-    if (campaigning() || appended->epoch != epoch()) return;
+    if (campaigning()) return;
     on_appended(*std::ranges::find(followers_, from, &Follower::node), *appended, now);
   }
 }

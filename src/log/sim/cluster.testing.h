@@ -77,7 +77,7 @@ struct ClusterOptions {
   ServiceOptions service{.seal_after = 3s,
                          .cache_bytes = 16 << 10,
                          .segment_bytes = 64 << 10,
-                         .unsynced_bytes = 64 << 10,
+                         .unsynced_bytes = 32 << 10,
                          .copy_bytes = 4 << 10};
   Duration longest_catalog_delay = 5ms;
   Bug bug = Bug::kNone;

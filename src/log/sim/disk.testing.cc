@@ -39,7 +39,7 @@ void SimulatedDisk::write(const Location& location, Blob bytes, std::function<vo
     world_.after(delay, [post = post_, done] { post([done] { done("input/output error"); }); });
   } else if (reports_before_sync) {
     world_.after(delay, [post = post_, done] { post([done] { done({}); }); });
-    world_.after(delay + 100ms, sync);
+    world_.after(delay + 15ms, sync);
   } else {
     world_.after(delay, [post = post_, done, sync] {
       if (sync()) post([done] { done({}); });

@@ -12,7 +12,7 @@ void Faults::note_recoveries() {
 
 bool Faults::are_over() {
   note_recoveries();
-  return troubled_.empty();
+  return troubled_.empty() && world_.now() > trap_springs_;
 }
 
 void Faults::strike() {
@@ -22,17 +22,45 @@ void Faults::strike() {
   note_recoveries();
   const NodeId id = world_.below(cluster_.nodes.size());
   const Duration span = world_.between(1ms, world_.chance(0.5) ? 100ms : 2500ms);
-  if (world_.chance(0.3)) copies_[id] = cluster_.nodes[id].platter;
+  if (world_.chance(0.3) || copies_[id].empty()) copies_[id] = cluster_.nodes[id].platter;
   if (reach_ == Reach::kMinority && !troubled_.contains(id) && troubled_.size() >= minority_) return;
 
   if (reach_ == Reach::kEverywhere && world_.chance(0.08)) {
     world_.count("power loss everywhere");
     for (NodeId each = 0; each < cluster_.nodes.size(); ++each) restart(each, world_.between(1ms, 2 * span));
-  } else if (world_.chance(0.35) && (forgetful_.contains(id) || forgetful_.size() < minority_)) {
+  } else if (reach_ == Reach::kEverywhere && world_.chance(0.15)) {
+    set_trap(id);
+  } else if (world_.chance(0.35) && may_lose_data(id)) {
     lose_data(id, span);
   } else {
     disturb(id, span);
   }
+}
+
+/// Lets a minority fall behind. Then the rest crash, and just one of them comes back soon, with what luck it
+/// has.
+void Faults::set_trap(NodeId first) {
+  world_.count("laggards left with one survivor");
+  const size_t count = cluster_.nodes.size();
+  const size_t laggards = (count - 1) / 2;
+  const Duration lag = world_.between(20ms, 600ms);
+  for (size_t i = 0; i < laggards; ++i) {
+    trouble((first + i) % count, lag);
+    cut((first + i) % count, lag, 1);
+  }
+  trap_springs_ = std::max(trap_springs_, world_.now() + lag);
+  world_.after(lag, [this, first, count, laggards] {
+    for (size_t i = laggards; i < count; ++i) {
+      const NodeId id = (first + i) % count;
+      if (i > laggards) {
+        restart(id, world_.between(1500ms, 3s));
+      } else if (may_lose_data(id) && world_.chance(0.5)) {
+        lose_data(id, 1ms);
+      } else {
+        restart(id, 1ms);
+      }
+    }
+  });
 }
 
 void Faults::trouble(NodeId id, Duration span) {
@@ -66,7 +94,7 @@ void Faults::disturb(NodeId id, Duration span) {
       break;
     case 3:
     case 4:
-      cut(id, span);
+      cut(id, span, world_.chance(0.5) ? 1 : 0.5);
       break;
     default:
       world_.count("crash");
@@ -74,9 +102,8 @@ void Faults::disturb(NodeId id, Duration span) {
   }
 }
 
-void Faults::cut(NodeId id, Duration span) {
+void Faults::cut(NodeId id, Duration span, double share) {
   world_.count("cut");
-  const double share = world_.chance(0.5) ? 1 : 0.5;
   const auto sever = [&](Endpoint from, Endpoint to) {
     if (!world_.chance(share)) return;
     world_.after(span, [this, cut = world_.cuts.emplace(from, to)] { world_.cuts.erase(cut); });

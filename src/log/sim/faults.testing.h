@@ -29,7 +29,10 @@ class Faults {
   void trouble(NodeId id, Duration span);
   void disturb(NodeId id, Duration span);
   void lose_data(NodeId id, Duration span);
-  void cut(NodeId id, Duration span);
+  /// `share` of its links, each way by itself.
+  void cut(NodeId id, Duration span, double share);
+  void set_trap(NodeId first);
+  bool may_lose_data(NodeId id) const { return forgetful_.contains(id) || forgetful_.size() < minority_; }
   void restart(NodeId id, Duration span);
   void flip_bit(Platter& platter);
   bool all_peers_would_expose(NodeId id, Platter copy);
@@ -44,6 +47,7 @@ class Faults {
   std::set<NodeId> forgetful_;  ///< Those of them that have lost data.
   std::vector<Platter> copies_;
   bool founded_ = false;
+  Time trap_springs_;
 };
 
 }  // namespace seamgrid::roundlog::sim

@@ -26,6 +26,7 @@ struct Load {
   std::list<Consumer> consumers;
   double offer_chance = 0;
   double confirm_chance = 0;
+  double restart_chance = 0;
   Round shot_length = 0;
   uint32_t most_rounds = 0;
 };
@@ -69,6 +70,7 @@ class Simulation {
     Load& load = loads_[stream];
     load.offer_chance = std::array{0.02, 0.3, 0.6}[world_.below(3)];
     load.confirm_chance = std::array{0.0, 0.01, 0.1}[world_.below(3)];
+    load.restart_chance = world_.chance(0.5) ? 0.003 : 0.0002;
     load.shot_length = std::array<Round, 3>{kEndless, 1, 7}[world_.below(3)];
     load.most_rounds = world_.chance(0.5) ? 5 : kMaxBatchRounds;
   }
@@ -89,16 +91,19 @@ class Simulation {
   }
 
   template <class Kind>
-  void churn(StreamId stream, std::list<Kind>& clients) {
-    if (world_.chance(clients.empty() ? 0.02 : 0.003)) clients.emplace_back(cluster_, stream);
+  void churn(StreamId stream, std::list<Kind>& clients, double restart_chance) {
+    if (world_.chance(clients.empty() ? 0.02 : restart_chance)) clients.emplace_back(cluster_, stream);
     if (clients.empty()) return;
-    if (world_.chance(0.001)) clients.back().paused_until = world_.now() + world_.between(0s, 5s);
-    if (clients.size() > 3 || world_.chance(0.002)) clients.pop_front();
+    if (world_.chance(0.001) && clients.back().paused_until < world_.now()) {
+      clients.back().paused_until =
+          world_.now() + (world_.chance(0.5) ? world_.between(0s, 1s) : world_.between(3s, 5s));
+    }
+    if (clients.size() > 3 || world_.chance(restart_chance)) clients.pop_front();
   }
 
   void drive(StreamId stream, Load& load) {
-    churn(stream, load.producers);
-    churn(stream, load.consumers);
+    churn(stream, load.producers, load.restart_chance);
+    churn(stream, load.consumers, load.restart_chance);
     for (Producer& producer : load.producers) {
       if (producer.paused_until > world_.now()) continue;
       producer.shot_length = load.shot_length;
