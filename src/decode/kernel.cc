@@ -1,36 +1,12 @@
 #include "decode/kernel.h"
 
 #include "decode/kernel/report.h"
-#include "decode/kernel/run.h"
+#include "decode/kernel/steps.h"
 
 namespace seamgrid {
-namespace {
 
-/// Lowers some weights of a run, for as long as it lives.
-class Discounts {
- public:
-  Discounts(kernel::Run& run, std::span<const LoweredEdge> lowered) : run_(run), lowered_(lowered) {
-    if (lowered.empty()) return;
-    run.discounts.reserve(run.round_edge(run.slab.rounds()));
-    run.has_discounts = true;
-    for (const LoweredEdge& edge : lowered) {
-      uint8_t& discount = at(edge);
-      discount = std::max<uint8_t>(discount, kernel::kWeightMask - edge.weight);
-    }
-  }
-  ~Discounts() {
-    for (const LoweredEdge& edge : lowered_) at(edge) = 0;
-    run_.has_discounts = false;
-  }
-
- private:
-  uint8_t& at(const LoweredEdge& edge) { return run_.discounts.at[run_.edge_id(edge.edge)]; }
-
-  kernel::Run& run_;
-  std::span<const LoweredEdge> lowered_;
-};
-
-}  // namespace
+using kernel::Part;
+using kernel::Weights;
 
 KernelModel::KernelModel(Model model) : model_(std::move(model)), tables_(kernel::build_tables(model_)) {}
 
@@ -49,56 +25,97 @@ void lower_partners(const Model& model, const Slab& slab, std::span<const SlabEd
 }
 
 struct Kernel::State {
-  InstructionSet instructions;
+  kernel::Steps steps;
   kernel::Run run;
-  std::vector<LoweredEdge> partners;
+  std::vector<SlabEdge> named;
 
-  void set_slab(const KernelModel& model, const Slab& slab, const GrowLimits& limits) {
+  void start(const KernelModel& model, const Slab& slab, const GrowLimits& limits) {
     run.set_slab(model, slab);
     run.limits = limits;
-  }
-
-  /// Appends to `edges`, and returns whether all clusters finished.
-  bool flood(RoundsView defects, kernel::PlaceRange places, std::vector<SlabEdge>& edges) {
-    SG_FOR_INSTRUCTION_SET(instructions, flood)(run, defects, places, edges);
-    return run.active_clusters == 0;
+    run.lowered.size = 0;
   }
 
   /// Many defects go a part at a time, which halves the memory in use.
-  bool pass(RoundsView defects, std::vector<SlabEdge>& edges) {
+  std::span<const Part> parts_for(RoundsView defects) const {
     constexpr size_t kMostTogether = 4000;
-    const uint32_t second_part = run.tables.second_part;
-    edges.clear();
-    if (defects.all_items().size() <= kMostTogether || second_part == run.tables.stride)
-      return flood(defects, {}, edges);
-    return flood(defects, {.end = second_part}, edges) && flood(defects, {.begin = second_part}, edges);
+    static constexpr Part kTogether[] = {Part::kBoth};
+    static constexpr Part kApart[] = {Part::kFirst, Part::kSecond};
+    if (defects.all_items().size() <= kMostTogether || run.tables.second_part == run.tables.stride)
+      return kTogether;
+    return kApart;
+  }
+
+  /// Returns whether all clusters finished.
+  bool flood(RoundsView defects, Part part, Weights weights) {
+    steps.flood(run, defects, part, weights);
+    return run.active_clusters == 0;
+  }
+
+  void append_chosen(std::vector<SlabEdge>& edges) const {
+    steps.name_edges(run, {run.chosen.edge, run.chosen.size}, edges);
   }
 };
 
 Kernel::Kernel() : Kernel(default_instruction_set()) {}
-Kernel::Kernel(InstructionSet instructions) : state_(new State{instructions}) {}
+Kernel::Kernel(InstructionSet instructions)
+    : state_(new State{SG_FOR_INSTRUCTION_SET(instructions, kernel_steps)()}) {}
 Kernel::~Kernel() = default;
 
 bool Kernel::decode(const KernelModel& model, Rule rule, const Slab& slab, RoundsView defects,
                     std::vector<SlabEdge>& edges) {
-  state_->set_slab(model, slab, {});
-  if (!state_->pass(defects, edges)) return false;
-  if (rule == Rule::kPlain) return true;
-  state_->partners.clear();
-  lower_partners(model.model(), slab, edges, state_->partners);
-  const Discounts discounts(state_->run, state_->partners);
-  return state_->partners.empty() || state_->pass(defects, edges);
+  kernel::Run& run = state_->run;
+  state_->start(model, slab, {});
+  const std::span<const Part> parts = state_->parts_for(defects);
+  if (rule == Rule::kCorrelated) {
+    for (const Part part : parts) {
+      if (!state_->flood(defects, part, Weights::kModel)) return false;
+      state_->steps.list_partners(run);
+    }
+  }
+  edges.clear();
+  for (const Part part : parts) {
+    if (!state_->flood(defects, part, Weights::kLowered)) return false;
+    state_->append_chosen(edges);
+  }
+  return true;
 }
 
 bool Kernel::grow(const KernelModel& model, const Slab& slab, RoundsView defects,
                   std::span<const LoweredEdge> lowered, std::vector<SlabEdge>& edges, Growth& growth,
                   const GrowLimits& limits) {
-  state_->set_slab(model, slab, limits);
-  const Discounts discounts(state_->run, lowered);
+  kernel::Run& run = state_->run;
+  state_->start(model, slab, limits);
+  run.lowered.reserve(lowered.size());
+  for (size_t i = 0; i < lowered.size(); i++) {
+    run.lowered.edge[i] = run.edge_id(lowered[i].edge);
+    run.lowered.discount[i] = kernel::discount_for(lowered[i].weight);
+  }
+  run.lowered.size = lowered.size();
+  const bool finished = state_->flood(defects, Part::kBoth, Weights::kLowered);
   edges.clear();
-  const bool finished = state_->flood(defects, {}, edges);
-  kernel::report_growth(state_->run, growth);
+  state_->append_chosen(edges);
+  kernel::report_growth(run, growth);
   return finished;
+}
+
+void Kernel::lower_partners(const KernelModel& model, const Slab& slab, std::span<const SlabEdge> edges,
+                            std::vector<LoweredEdge>& lowered) {
+  kernel::Run& run = state_->run;
+  state_->start(model, slab, {});
+  run.chosen.reserve(edges.size());
+  for (size_t i = 0; i < edges.size(); i++) run.chosen.edge[i] = run.edge_id(edges[i]);
+  run.chosen.size = edges.size();
+  state_->steps.list_partners(run);
+  run.clear_discounts();
+  state_->steps.select_lowered(run, Part::kBoth);
+
+  std::vector<SlabEdge>& named = state_->named;
+  named.clear();
+  state_->steps.name_edges(run, {run.applied.edge, run.applied.size}, named);
+  const size_t first = lowered.size();
+  lowered.resize(first + named.size());
+  for (size_t i = 0; i < named.size(); i++)
+    lowered[first + i] = {named[i], Weight(kernel::discount_for(run.applied.discount[i]))};
 }
 
 }  // namespace seamgrid

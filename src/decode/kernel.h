@@ -39,7 +39,7 @@ struct LoweredEdge {
   Weight weight;
 };
 
-/// Appends what the `correlated` rule lowers, given edges of the first pass. An edge may come several times.
+/// `Kernel::lower_partners`, slowly.
 void lower_partners(const Model& model, const Slab& slab, std::span<const SlabEdge> edges,
                     std::vector<LoweredEdge>& lowered);
 
@@ -89,6 +89,11 @@ class Kernel {
   bool grow(const KernelModel& model, const Slab& slab, RoundsView defects,
             std::span<const LoweredEdge> lowered, std::vector<SlabEdge>& edges, Growth& growth,
             const GrowLimits& limits = {});
+
+  /// Appends what the `correlated` rule lowers, given edges of the first pass. An edge may come several
+  /// times.
+  void lower_partners(const KernelModel& model, const Slab& slab, std::span<const SlabEdge> edges,
+                      std::vector<LoweredEdge>& lowered);
 
  private:
   struct State;

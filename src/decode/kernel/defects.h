@@ -6,9 +6,11 @@
 
 SG_BEGIN_LANES
 
-inline void place_defects(Run& run, RoundsView defects, PlaceRange places) {
+inline void place_defects(Run& run, RoundsView defects, Part part) {
   constexpr uint32_t kPrefetched = 256;
   const Nodes nodes = run.nodes;
+  const Vec first_place = part == Part::kSecond ? run.tables.second_part : 0;
+  const Vec end_place = part == Part::kFirst ? run.tables.second_part : run.tables.stride;
   Node end = 1;
   for (uint32_t round = 0; round < defects.rounds(); round++) {
     const std::span<const DetectorIndex> detectors = defects[round];
@@ -18,7 +20,7 @@ inline void place_defects(Run& run, RoundsView defects, PlaceRange places) {
       __builtin_prefetch(detectors.data() + i + kPrefetched);
       const Mask live = first_lanes(detectors.size() - i);
       const Vec place = gather(run.tables.places + layer, load(detectors.data() + i, live), live);
-      const Mask wanted = live & ~(place < places.begin) & (place < places.end);
+      const Mask wanted = live & ~(place < first_place) & (place < end_place);
       pack(nodes.position + end, wanted, position + place);
       pack(nodes.site + end, wanted, gather(run.tables.sites + layer, place, wanted));
       end += count(wanted);
@@ -26,20 +28,6 @@ inline void place_defects(Run& run, RoundsView defects, PlaceRange places) {
   }
   run.nodes.size = end;
   run.defects = end - 1;
-}
-
-/// Brings each defect's lightest weight up to date with the discounts.
-inline void discount_defects(Run& run) {
-  const Nodes nodes = run.nodes;
-  const StencilReader<true> reader(run);
-  for (Node node = 1, last = run.defects; node <= last; node++) {
-    uint32_t lightest = kNoWeight;
-    uint32_t stencil = nodes.site[node] >> kWeightBits;
-    do {
-      lightest = std::min(lightest, reader.read(stencil, nodes.position[node]).next_weight(0));
-    } while (reader.advance(stencil));
-    nodes.site[node] = (nodes.site[node] & ~kWeightMask) | lightest;
-  }
 }
 
 /// Half stencils, of the edges from defects to higher detectors.
@@ -122,17 +110,6 @@ inline void find_direct_pairs(Run& run) {
     } else {
       look_forward_widely(run, begin, block_end);
     }
-  }
-}
-
-inline void discount_direct_pairs(Run& run) {
-  const Pairs pairs = run.direct;
-  const uint8_t* const discounts = run.discounts.at;
-  for (uint32_t i = 0, size = run.direct.size; i < size; i += kLanes) {
-    const Vec first = load(pairs.first_and_weight + i);
-    const Vec weight =
-        discounted(first & kWeightMask, discounts, load(pairs.edge + i), first_lanes(size - i));
-    store(pairs.first_and_weight + i, (first & ~kWeightMask) | weight);
   }
 }
 

@@ -6,9 +6,11 @@
 #include "decode/kernel/defects.h"
 #include "decode/kernel/merge.h"
 #include "decode/kernel/order.h"
+#include "decode/kernel/partners.h"
 #include "decode/kernel/peel.h"
 #include "decode/kernel/poll.h"
 #include "decode/kernel/spread.h"
+#include "decode/kernel/steps.h"
 
 SG_BEGIN_LANES
 
@@ -64,23 +66,25 @@ void grow_clusters(Run& run) {
   }
 }
 
-void flood(Run& run, RoundsView defects, PlaceRange places, std::vector<SlabEdge>& edges) {
-  run.start_pass(defects.all_items().size(), places);
-  place_defects(run, defects, places);
+inline void flood(Run& run, RoundsView defects, Part part, Weights weights) {
+  run.start_pass(defects.all_items().size(), part);
+  place_defects(run, defects, part);
   find_direct_pairs(run);
-  if (run.has_discounts) {
+  if (weights == Weights::kLowered) select_lowered(run, part);
+  if (run.applied.size == 0) {
+    form_couples(run);
+    grow_clusters<false>(run);
+  } else {
+    apply_discounts(run);
     discount_defects(run);
     discount_direct_pairs(run);
-  }
-  form_couples(run);
-  if (run.has_discounts) {
+    form_couples(run);
     grow_clusters<true>(run);
-  } else {
-    grow_clusters<false>(run);
   }
   peel(run);
   choose_couples(run);
-  name_edges(run, edges);
 }
+
+Steps kernel_steps() { return {flood, list_partners, select_lowered, name_edges}; }
 
 SG_END_LANES

@@ -104,14 +104,13 @@ inline void peel(Run& run) {
   run.chosen.size = size;
 }
 
-/// Appends `run.chosen` to `edges`.
-inline void name_edges(const Run& run, std::vector<SlabEdge>& edges) {
+inline void name_edges(const Run& run, std::span<const EdgeId> ids, std::vector<SlabEdge>& edges) {
   const size_t first = edges.size();
-  const size_t size = run.chosen.size;
+  const size_t size = ids.size();
   edges.resize(first + size + kLanes);
   for (size_t i = 0; i < size; i += kLanes) {
     const Mask live = first_lanes(size - i);
-    const Vec id = load(run.chosen.edge + i);
+    const Vec id = load(&ids[i]);
     const Entries lower_end = look_up(run, id >> kPlaceEdgeBits, live);
     store_pairs(&edges[first + i], lower_end.round,
                 gather(run.tables.first_edges, lower_end.index, live) + (id & (kPlaceEdges - 1)));

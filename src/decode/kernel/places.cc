@@ -63,7 +63,10 @@ std::vector<uint8_t> choose_parts(const Model& model, Components& components) {
 Places::Places(const Model& model) {
   Components components(model);
   const std::vector<uint8_t> parts = choose_parts(model, components);
-  for (const RoundKind& kind : model.kinds()) of_detector.emplace_back(kind.detectors);
+  for (const RoundKind& kind : model.kinds()) {
+    of_detector.emplace_back(kind.detectors);
+    of_edge.emplace_back(kind.edges.size());
+  }
   for (const uint8_t part : {0, 1}) {
     second_part = count;
     for (uint32_t k = 0; k < model.kinds().size(); k++) {
@@ -72,6 +75,8 @@ Places::Places(const Model& model) {
       for (DetectorIndex d = 0; d < kind.detectors; d++) {
         if (parts[components.of(k, d)] != part) continue;
         of_detector[k][d] = next;
+        std::iota(of_edge[k].begin() + kind.first_edge[d], of_edge[k].begin() + kind.first_edge[d + 1],
+                  next * kPlaceEdges);
         next += std::max((kind.first_edge[d + 1] - kind.first_edge[d] + kPlaceEdges - 1) / kPlaceEdges, 1U);
       }
       count = std::max(count, next);

@@ -20,6 +20,8 @@ struct Places {
   uint32_t second_part = 0;  ///< Where it starts.
   uint32_t count = 0;
   std::vector<std::vector<uint32_t>> of_detector;  ///< By kind and detector: its first place.
+  /// By kind and edge: its lower end's first place * kPlaceEdges + its number among that end's edges.
+  std::vector<std::vector<uint32_t>> of_edge;
 };
 
 /// The kinds of a round and of those beside it.

@@ -138,7 +138,7 @@ TEST(Grow, WithPartnersLoweredIsTheSecondPass) {
     Trial trial(seed);
     if (!trial.grow(kernel)) continue;
     std::vector<LoweredEdge> lowered;
-    lower_partners(trial.model.model(), trial.slab, trial.edges, lowered);
+    kernel.lower_partners(trial.model, trial.slab, trial.edges, lowered);
     std::vector<SlabEdge> second;
     ASSERT_TRUE(kernel.grow(trial.model, trial.slab, trial.defects, lowered, second, trial.growth));
     std::ranges::sort(second);

@@ -30,20 +30,31 @@ void Run::set_slab(const KernelModel& kernel_model, const Slab& new_slab) {
   }
 }
 
-void Run::start_pass(size_t most_defects, PlaceRange places) {
+void Run::start_pass(size_t most_defects, Part part) {
+  clear_discounts();
   cell_base += nodes.size;
   if (cell_base > INT32_MAX - kMaxNodes) {
     cell_memory = {};
     cell_base = 0;
   }
   cell_memory.reserve(round_position(slab.rounds() + 1));
-  // A pass over the second part alone uses the first's cells, which are in the cache.
-  cells = cell_memory.at - places.begin;
+  if (lowered.size != 0) discount_memory.reserve(round_edge(slab.rounds()));
+  // A pass over the second part alone uses the first's memory, which is in the cache.
+  const Position unused = part == Part::kSecond ? tables.second_part : 0;
+  cells = cell_memory.at - unused;
+  discounts = lowered.size == 0 ? nullptr : discount_memory.at - size_t{unused} * kPlaceEdges;
   open_direct.clear();
   open_other.clear();
   tick = 0;
   nodes.size = direct.size = fills.size = forest.size = 0;
   reserve_nodes(most_defects + 1);
+}
+
+void Run::clear_discounts() {
+  if (uint8_t* const bytes = std::exchange(discounts, nullptr)) {
+    for (const EdgeId edge : std::span(applied.edge, applied.size)) bytes[edge] = 0;
+  }
+  applied.size = 0;
 }
 
 void Run::reserve_nodes(size_t more) {

@@ -3,7 +3,6 @@
 // The state of one pass of the rule. docs/kernel.md explains the steps that work on it.
 
 #include "base/lanes/divisor.h"
-#include "base/lanes/instruction_set.h"
 #include "decode/kernel.h"
 #include "decode/kernel/columns.h"
 #include "decode/kernel/tables.h"
@@ -121,17 +120,24 @@ struct Chosen {
   auto tie() { return std::tie(edge, node); }
 };
 
-/// Some places of each round.
-struct PlaceRange {
-  uint32_t begin = 0;
-  uint32_t end = kMaxPositions;
+/// Edges with lowered weights. One may come several times.
+struct Lowered {
+  EdgeId* edge = nullptr;
+  uint32_t* discount = nullptr;
+
+  auto tie() { return std::tie(edge, discount); }
 };
+
+/// What a pass covers. See `Places`.
+enum class Part : uint8_t { kBoth, kFirst, kSecond };
 
 struct Run {
   /// Comes before any number of passes over a slab. Throws `Error` if it is too large.
   void set_slab(const KernelModel& kernel_model, const Slab& new_slab);
   /// Forgets the last pass, and makes room for this one's defects.
-  void start_pass(size_t most_defects, PlaceRange places);
+  void start_pass(size_t most_defects, Part part);
+  /// Takes `applied` out of `discounts`, and empties it.
+  void clear_discounts();
   /// Makes room for more nodes. Throws `Error` if there would be too many.
   void reserve_nodes(size_t more);
 
@@ -160,9 +166,11 @@ struct Run {
   uint32_t* cells = nullptr;
   Column<uint32_t> cell_memory;
   uint32_t cell_base = 0;
-  /// By edge id: kWeightMask less its lowered weight, or 0. Unused, and all 0, unless `has_discounts`.
-  Column<uint8_t> discounts;
-  bool has_discounts = false;
+  /// By edge id. It is 0 for all but the edges of `applied`, and unused if there are none.
+  uint8_t* discounts = nullptr;
+  Column<uint8_t> discount_memory;
+  Columns<Lowered> lowered;  ///< For the next passes.
+  Columns<Lowered> applied;  ///< Those of this pass.
 
   Columns<Nodes> nodes;
   Columns<DirectPairs> direct;
@@ -183,11 +191,3 @@ struct Run {
 };
 
 }  // namespace seamgrid::kernel
-
-namespace seamgrid {
-
-/// One pass, on those of the defects that are at `places`. Appends its result to `edges`.
-SG_DECLARE_FOR_EACH_INSTRUCTION_SET(void flood(kernel::Run& run, RoundsView defects,
-                                               kernel::PlaceRange places, std::vector<SlabEdge>& edges))
-
-}  // namespace seamgrid

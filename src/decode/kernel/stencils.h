@@ -35,7 +35,7 @@ struct StencilReader {
   const uint8_t* discounts;
 
   SG_INLINE explicit StencilReader(const Run& run)
-      : stencils(run.tables.stencils), continues(run.tables.continues), discounts(run.discounts.at) {}
+      : stencils(run.tables.stencils), continues(run.tables.continues), discounts(run.discounts) {}
 
   SG_INLINE Arcs read(uint32_t stencil, Position position) const {
     const Vec steps = load(stencils[stencil].steps);

@@ -7,11 +7,13 @@
 
 #include "base/error.h"
 #include "decode/kernel/columns.h"
+#include "decode/kernel/partner_lists.h"
 
 namespace seamgrid::kernel {
 namespace {
 
-/// The bytes are this, then the stencils, `Tables::layers`, the layers' words and `Tables::continues`.
+/// The bytes are this, then the stencils, `Tables::layers`, the layers' words, the partners' three arrays and
+/// `Tables::continues`.
 struct Header {
   uint32_t stride = 1;
   uint32_t second_part = 0;
@@ -19,11 +21,13 @@ struct Header {
   uint32_t stencils = 0;
   uint32_t successions = 0;
   uint32_t words = 0;
-  uint32_t padding[10] = {};  ///< To a cache line.
+  uint32_t partner_starts = 0;
+  uint32_t partners = 0;
+  uint32_t padding[8] = {};  ///< To a cache line.
 };
 
 /// A layer's words are these arrays. All but the last are `stride` long.
-enum Array : uint8_t { kPlaces, kSites, kDetectors, kFirstEdges, kEdgeIds };
+enum Array : uint8_t { kPlaces, kSites, kDetectors, kFirstEdges, kPartnerGroups, kEdgeIds };
 
 constexpr uint32_t kMaxStride = 1 << (30 - kWeightBits);
 constexpr size_t kMaxBytes = size_t{1} << 31;
@@ -36,7 +40,7 @@ struct Arc {
 
 class Builder {
  public:
-  explicit Builder(const Model& model) : kinds_(model.kinds()), places_(model) {
+  explicit Builder(const Model& model) : kinds_(model.kinds()), places_(model), partners_(model, places_) {
     header_.stride = std::max(places_.count, 1U);
     header_.second_part = places_.second_part;
     add_stencils({}, {});
@@ -52,11 +56,18 @@ class Builder {
     header_.stencils = stencils_.size();
     header_.successions = layers_.size();
     header_.words = words_.size();
-    const std::span<const std::byte> parts[] = {
-        std::as_bytes(std::span(&header_, 1)), std::as_bytes(std::span(stencils_)),
-        std::as_bytes(std::span(layers_)), std::as_bytes(std::span(words_)),
-        std::as_bytes(std::span(continues_))};
-    size_t size = 0;
+    header_.partner_starts = partners_.starts.size();
+    header_.partners = partners_.steps.size();
+    const auto bytes = [](const auto& items) { return std::as_bytes(std::span(items)); };
+    const std::span<const std::byte> parts[] = {bytes(std::span(&header_, 1)),
+                                                bytes(stencils_),
+                                                bytes(layers_),
+                                                bytes(words_),
+                                                bytes(partners_.starts),
+                                                bytes(partners_.steps),
+                                                bytes(partners_.discounts),
+                                                bytes(continues_)};
+    size_t size = sizeof(uint32_t) * kLanes;  // For vectors that start at the last partner.
     for (const auto part : parts) size += part.size();
     const auto block = std::make_shared<Block>(size);
     auto* to = reinterpret_cast<std::byte*>(block->data());
@@ -69,7 +80,9 @@ class Builder {
     const RoundKind& kind = kinds_[kinds.kind];
     const size_t layer = words_.size();
     const size_t end = layer + size_t{kEdgeIds} * header_.stride + kind.edges.size();
-    if (header_.stride > kMaxStride || 4 * end + sizeof(Stencil) * stencils_.size() > kMaxBytes) {
+    if (header_.stride > kMaxStride || 4 * (end + partners_.starts.size() + 2 * partners_.steps.size()) +
+                                               sizeof(Stencil) * stencils_.size() >
+                                           kMaxBytes) {
       throw Error(
           "the model's rounds are too large or too varied: its tables would pass 2 GiB. Write repeated "
           "rounds as a loop");
@@ -77,6 +90,7 @@ class Builder {
     words_.resize(end);
     const auto array = [&](Array which) { return words_.data() + layer + size_t{which} * header_.stride; };
 
+    std::ranges::copy(places_.of_edge[kinds.kind], array(kEdgeIds));
     backward_.resize(kind.detectors);
     for (std::vector<Arc>& arcs : backward_) arcs.clear();
     if (kinds.before != Succession::kNone) add_backward(kinds.before, Far::kNextRound, kinds.kind);
@@ -87,8 +101,10 @@ class Builder {
       for (EdgeIndex e = kind.first_edge[detector], i = 0; e < kind.first_edge[detector + 1]; e++, i++) {
         const Edge& edge = kind.edges[e];
         forward_.push_back({distance(kinds.kind, edge, kinds.after) << kWeightBits | edge.weight, i});
-        if (i % kPlaceEdges == 0) array(kFirstEdges)[place + i / kPlaceEdges] = e;
-        array(kEdgeIds)[e] = place * kPlaceEdges + i;
+        if (i % kPlaceEdges != 0) continue;
+        array(kFirstEdges)[place + i / kPlaceEdges] = e;
+        array(kPartnerGroups)[place + i / kPlaceEdges] =
+            partners_.add(kinds, e, kind.first_edge[detector + 1]);
       }
       array(kPlaces)[detector] = place;
       array(kDetectors)[place] = detector;
@@ -142,6 +158,7 @@ class Builder {
 
   std::span<const RoundKind> kinds_;
   Places places_;
+  PartnerLists partners_;
   Header header_;
   std::vector<Stencil> stencils_;
   std::vector<uint8_t> continues_;
@@ -171,8 +188,12 @@ Tables::Tables(ByteView bytes) {
   sites = array(kSites);
   detectors = array(kDetectors);
   first_edges = array(kFirstEdges);
+  partner_groups = array(kPartnerGroups);
   edge_ids = array(kEdgeIds);
-  continues = reinterpret_cast<const uint8_t*>(words + counts->words);
+  partner_starts = words + counts->words;
+  partner_steps = partner_starts + counts->partner_starts;
+  partner_discounts = partner_steps + counts->partners;
+  continues = reinterpret_cast<const uint8_t*>(partner_discounts + counts->partners);
 }
 
 Blob build_tables(const Model& model) { return Builder(model).finish(); }

@@ -26,6 +26,11 @@ constexpr uint32_t kWeightMask = (1 << kWeightBits) - 1;
 constexpr uint32_t kNoWeight = kMaxWeight + 1;
 static_assert(kNoWeight < kWeightMask);
 
+/// How a lowered weight is kept: the greatest discount wins, and 0 is none. It is its own inverse.
+constexpr uint32_t discount_for(uint32_t weight) { return weight ^ kWeightMask; }
+/// Added to a partner's discount.
+constexpr uint32_t kInSecondPart = 1 << kWeightBits;
+
 /// Some of a detector's edges, one to a lane. The first half has those that it is the lower end of, in edge
 /// order, and the second has those that it is the upper end of. Unused lanes are 0.
 struct Stencil {
@@ -59,7 +64,12 @@ struct Tables {
   const Site* sites = nullptr;               ///< By a detector's first place.
   const DetectorIndex* detectors = nullptr;  ///< By a detector's first place.
   const EdgeIndex* first_edges = nullptr;    ///< By place.
+  const uint32_t* partner_groups = nullptr;  ///< By place: where its edges' `partner_starts` start.
   const EdgeId* edge_ids = nullptr;          ///< By edge, as if its round's positions started at 0.
+
+  const uint32_t* partner_starts = nullptr;     ///< An edge's partners end where the next one's start.
+  const uint32_t* partner_steps = nullptr;      ///< By partner: its id less the edge's.
+  const uint32_t* partner_discounts = nullptr;  ///< By partner.
 };
 
 /// Throws `Error` if the model is past the limits of docs/kernel.md.
