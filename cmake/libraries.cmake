@@ -13,3 +13,5 @@ if(SEAMGRID_TESTS)
   find_package(GTest REQUIRED)
   find_package(benchmark REQUIRED)
 endif()
+# Asio would otherwise pick its allocator in each file, by which headers came first.
+add_compile_definitions(ASIO_DISABLE_STD_ALIGNED_ALLOC)

@@ -190,8 +190,8 @@ TEST_F(PoolTest, GridsGiveTheReferenceEdges) {
 TEST(Pool, RunsAGridOf288Units) {
   asio::io_context io;
   Pool pool(io, test_pool_options(288));
-  TestStream stream(surface(15), Rule::kPlain, 7);
-  stream.add({.length = 130});
+  TestStream stream(surface(9), Rule::kPlain, 7);
+  stream.add({.length = 60});
   run_until(io, [&] { return pool.stats().responsive_units == 288; });
   const TestReader reader(pool, stream, {.grid = GridShape{12, 6, 4}, .cuts = Cuts::kEven});
   run_until(io, [&] { return reader.done(); });

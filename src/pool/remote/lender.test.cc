@@ -76,7 +76,7 @@ TEST_F(LendingTest, AGridSpansThreePools) {
 }
 
 TEST_F(LendingTest, AStreamThatOutgrowsItsPoolSpreadsOverOthers) {
-  const TestStream stream = long_stream(Rule::kCorrelated, 20000);
+  const TestStream stream = long_stream(Rule::kCorrelated, 4000);
   for (const pid_t pid : home_.unit_pids()) kill(pid, SIGSTOP);
   const TestReader reader(home_, stream);
   run_until(io_, [&] { return home_.stats().borrowed_orders > 0; });

@@ -63,7 +63,7 @@ std::optional<Placement> Placer::place_forced(const Task& task, Time now) {
     short_since_.reset();
     return Placement{shape, std::move(workers)};
   }
-  if (!short_since_) short_since_ = now;
+  if (!short_since_ || roster_.responsive(WorkerKind::kPrompt) >= shape.units()) short_since_ = now;
   if (now - *short_since_ < kForcedGridWait) return std::nullopt;
   return on_one(roster_.best(WorkerKind::kPrompt, affinity_of(task), now));
 }
