@@ -22,10 +22,10 @@ constexpr size_t kWindowsForComparison = 1024;
 constexpr size_t kWarmUpWindows = 2;
 constexpr Duration kSpin = std::chrono::milliseconds(5);
 
-GridShape grid_for(uint32_t distance, const Model& model, const DistanceOptions& options) {
+uint32_t units_for(uint32_t distance, const DistanceOptions& options) {
+  if (options.grid) return options.grid->units();
   constexpr double kDistanceOfOneUnit = 15;
-  const double volume = std::ceil(std::pow(distance / kDistanceOfOneUnit, 3));
-  return options.grid.value_or(best_shape(model, std::min<double>(volume, options.max_units)));
+  return std::min<double>(std::ceil(std::pow(distance / kDistanceOfOneUnit, 3)), options.max_units);
 }
 
 /// The batches that complete `count` windows of an endless shot, from window `first`.
@@ -83,7 +83,10 @@ class Way {
     elapsed_ += timed.elapsed;
     for (const Duration time : timed.times) seconds_.push_back(to_seconds(time));
     counts_.insert(counts_.end(), timed.counts.begin(), timed.counts.end());
-    for (const CorrectionBatch& batch : timed.corrections) defects_ += batch.defects;
+    for (const CorrectionBatch& batch : timed.corrections) {
+      defects_ += batch.defects;
+      multi_unit_defects_ += batch.multi_unit_defects;
+    }
     return digest(timed.corrections);
   }
 
@@ -102,11 +105,12 @@ class Way {
     return spread_of(std::move(values));
   }
 
+  double multi_unit_share() const { return defects_ == 0 ? 1 : double(multi_unit_defects_) / defects_; }
   double defects_per_window() const { return double(defects_) / seconds_.size(); }
   double defects_grown_per_window() const {
     GridCounts all;
     for (const GridCounts& counts : counts_) all.add(counts);
-    return double(all.defects_grown) / seconds_.size();
+    return double(all.defects_grown) / std::max<size_t>(counts_.size(), 1);
   }
 
  private:
@@ -115,13 +119,15 @@ class Way {
   std::vector<double> seconds_;
   std::vector<GridCounts> counts_;
   uint64_t defects_ = 0;
+  uint64_t multi_unit_defects_ = 0;
 };
 
 }  // namespace
 
 DistancePoint measure_distance(uint32_t distance, const Device& device, const DistanceOptions& options) {
-  DistancePoint point{distance, grid_for(distance, device.model, options), device.model.windowing()};
-  const uint32_t units = point.grid.units();
+  const uint32_t units = units_for(distance, options);
+  DistancePoint point{distance, units, options.grid ? *options.grid : best_shape(device.model, units),
+                      device.model.windowing()};
   asio::io_context io(1);
   const auto keep_running = asio::make_work_guard(io);
   Pool pool(io, {.units = units,
@@ -166,7 +172,8 @@ DistancePoint measure_distance(uint32_t distance, const Device& device, const Di
   point.tree_messages = on_grid.spread(&GridCounts::tree_messages);
   const double passes = options.rule == Rule::kPlain ? 1 : 2;
   const double alone = point.defects_per_round * (core - 1 + 2 * buffer) * passes;
-  if (units > 1 && alone > 0) point.growth_work = on_grid.defects_grown_per_window() / alone;
+  if (point.grid.units() > 1) point.given_up = 1 - on_grid.multi_unit_share();
+  if (alone > 0 && point.grid.units() > 1) point.growth_work = on_grid.defects_grown_per_window() / alone;
   return point;
 }
 

@@ -34,16 +34,18 @@ struct Pace {
 
 struct DistancePoint {
   uint32_t distance = 0;
-  GridShape grid;
+  uint32_t units = 0;
+  GridShape grid;  ///< It may use only some of the units.
   Windowing windowing;
   double defects_per_round = 0;
   Pace one_core;           ///< One window in flight, on one unit.
   Pace on_grid;            ///< One window in flight.
-  Pace pipelined_on_grid;  ///< Many in flight, each on the whole grid.
-  Pace pipelined_apart;    ///< Many in flight, each on one of the grid's units.
+  Pace pipelined_on_grid;  ///< Many in flight, each on a grid.
+  Pace pipelined_apart;    ///< Many in flight, each on one unit.
   Spread exchanges;        ///< Of a window on the grid, as are the rest.
   Spread messages;
   Spread tree_messages;
+  double given_up = 0;     ///< The share of defects whose windows the grid left to one unit.
   double growth_work = 1;  ///< How many times the grid grows a defect for each time that one unit does.
 };
 

@@ -9,7 +9,8 @@ nlohmann::ordered_json distance_json(const DistancePoint& point) {
   const Pace& pipelined = apart_is_better ? point.pipelined_apart : point.pipelined_on_grid;
   return {
       {"distance", point.distance},
-      {"units", point.grid.units()},
+      {"units", point.units},
+      {"grid_units", point.grid.units()},
       {"grid", to_string(point.grid)},
       {"core", point.windowing.core},
       {"buffer", point.windowing.buffer},
@@ -32,6 +33,7 @@ nlohmann::ordered_json distance_json(const DistancePoint& point) {
       {"messages", point.messages.median},
       {"messages_p99", point.messages.p99},
       {"tree_messages", point.tree_messages.median},
+      {"given_up", point.given_up},
       {"growth_work", point.growth_work},
   };
 }
@@ -49,10 +51,9 @@ std::string distance_table_row(const DistancePoint& point) {
   const Spread& window = point.on_grid.window;
   return fmt::format(
       "{:3} {:5} {:7}{:7.1f} {:8.3f} {:7.3f} {:7.3f} {:6.2f} {:7.2f} {:8.3f} {:7.3f} {:7} {:3} {:7}\n",
-      point.distance, point.grid.units(), to_string(point.grid), point.defects_per_round,
-      point.one_core.throughput, point.on_grid.throughput, window.median, window.p99, window.p999,
-      point.pipelined_on_grid.throughput, point.pipelined_apart.throughput, point.exchanges.median,
-      point.exchanges.p99, point.messages.median);
+      point.distance, point.units, to_string(point.grid), point.defects_per_round, point.one_core.throughput,
+      point.on_grid.throughput, window.median, window.p99, window.p999, point.pipelined_on_grid.throughput,
+      point.pipelined_apart.throughput, point.exchanges.median, point.exchanges.p99, point.messages.median);
 }
 
 }  // namespace seamgrid

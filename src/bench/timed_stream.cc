@@ -7,8 +7,8 @@ namespace seamgrid {
 TimedStream::TimedStream(asio::io_context& io, Pool& pool, std::shared_ptr<const PoolModel> model,
                          DecodeOptions options, InFlight in_flight)
     : io_(io), in_flight_(in_flight) {
-  options.on_window = [this](uint32_t /*units*/, const GridCounts& counts) {
-    result_.counts.push_back(counts);
+  options.on_window = [this](uint32_t units, const GridCounts& counts) {
+    if (units > 1) result_.counts.push_back(counts);
   };
   decoder_ =
       pool.open(std::move(model), options, [this](CorrectionBatch batch) { deliver(std::move(batch)); });

@@ -11,8 +11,8 @@ namespace seamgrid {
 /// What the windows of one `TimedStream::decode` took and gave, in order.
 struct TimedWindows {
   Duration elapsed{};
-  std::vector<Duration> times;  ///< From feeding a window's last rounds to the delivery of its correction.
-  std::vector<GridCounts> counts;
+  std::vector<Duration> times;     ///< From feeding a window's last rounds to the delivery of its correction.
+  std::vector<GridCounts> counts;  ///< Of those that a grid of several units decoded.
   std::vector<CorrectionBatch> corrections;  ///< Each has one window or more.
 };
 

@@ -2,53 +2,65 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
+
+#include "grid/flat.h"
 
 namespace seamgrid {
+namespace {
 
-Adjacency::Adjacency(const Model& model)
-    : model_(model), after_(model.kinds().size()), before_(model.kinds().size()) {
-  for (const RoundKind& kind : model.kinds()) {
-    first_site_.push_back(first_site_.back() + kind.detectors);
-    arrivals_.push_back(find_arrivals(kind));
-  }
-  // Two turns of the loop show every way to enter it, to repeat it and to leave it.
+/// The pairs of kinds that consecutive rounds may have.
+std::set<std::pair<uint32_t, uint32_t>> successions(const Model& model) {
+  std::set<std::pair<uint32_t, uint32_t>> pairs;
   const Folding& folding = model.folding();
   const Round shortest = Round{folding.head} + folding.tail;
-  for (Round length = shortest; length <= shortest + 2 * Round{folding.period}; length++) {
-    if (length != kEndless && model.allows_length(length)) note_successions(length);
+  // These lengths show every way to enter the loop, to repeat it and to leave it.
+  for (Round length = shortest; length <= shortest + 3 * Round{folding.period}; length++) {
+    if (length == kEndless || !model.allows_length(length)) continue;
+    for (Round round = 0; round + 1 < length; round++) {
+      pairs.emplace(model.kind_index(round, length), model.kind_index(round + 1, length));
+    }
   }
-  if (folding.period != 0) {
-    const Round turn = folding.period;
-    note_successions(shortest + 2 * turn + (std::max(model.source_length(), shortest) - shortest) % turn);
-  }
+  return pairs;
 }
 
-void Adjacency::note_successions(Round shot_length) {
-  for (Round round = 0; round + 1 < shot_length; round++) {
-    const uint32_t kind = model_.kind_index(round, shot_length);
-    const uint32_t next = model_.kind_index(round + 1, shot_length);
-    if (std::ranges::find(after_[kind], next) != after_[kind].end()) continue;
-    after_[kind].push_back(next);
-    before_[next].push_back(kind);
+}  // namespace
+
+Blob Adjacency::build_tables(const Model& model) {
+  std::vector<std::vector<uint32_t>> after(model.kinds().size());
+  std::vector<std::vector<uint32_t>> before(model.kinds().size());
+  for (const auto& [kind, next] : successions(model)) {
+    after[kind].push_back(next);
+    before[next].push_back(kind);
   }
+  Bytes flat;
+  for (size_t kind = 0; kind < model.kinds().size(); kind++) {
+    const std::span<const Edge> edges = model.kinds()[kind].edges;
+    std::vector<uint32_t> first{0};
+    for (const Edge& edge : edges) {
+      if (edge.far == Far::kBoundary) continue;
+      const size_t list = list_of(edge.far, edge.to);
+      if (first.size() < list + 2) first.resize(list + 2);
+      first[list + 1]++;
+    }
+    std::partial_sum(first.begin(), first.end(), first.begin());
+    std::vector<EdgeIndex> arriving(first.back());
+    std::vector<uint32_t> next = first;
+    for (EdgeIndex e = 0; e < edges.size(); e++) {
+      if (edges[e].far != Far::kBoundary) arriving[next[list_of(edges[e].far, edges[e].to)]++] = e;
+    }
+    for (const auto* array : {&after[kind], &before[kind], &first, &arriving}) put_array(flat, *array);
+  }
+  return Blob(std::move(flat));
 }
 
-Adjacency::Arrivals Adjacency::find_arrivals(const RoundKind& kind) {
-  Arrivals arrivals;
-  for (const Edge& edge : kind.edges) {
-    if (edge.far == Far::kBoundary) continue;
-    const size_t list = list_of(edge.far, edge.to);
-    if (arrivals.starts.size() < list + 2) arrivals.starts.resize(list + 2);
-    arrivals.starts[list + 1]++;
+Adjacency::Adjacency(const Model& model, Blob tables) : model_(model), tables_(std::move(tables)) {
+  FlatReader reader(tables_.view());
+  for (const RoundKind& kind : model.kinds()) {
+    first_site_.push_back(first_site_.back() + kind.detectors);
+    kinds_.push_back({reader.array<uint32_t>(), reader.array<uint32_t>(), reader.array<uint32_t>(),
+                      reader.array<EdgeIndex>()});
   }
-  std::partial_sum(arrivals.starts.begin(), arrivals.starts.end(), arrivals.starts.begin());
-  arrivals.edges.resize(arrivals.starts.empty() ? 0 : arrivals.starts.back());
-  std::vector<uint32_t> next = arrivals.starts;
-  for (EdgeIndex e = 0; e < kind.edges.size(); e++) {
-    const Edge& edge = kind.edges[e];
-    if (edge.far != Far::kBoundary) arrivals.edges[next[list_of(edge.far, edge.to)]++] = e;
-  }
-  return arrivals;
 }
 
 }  // namespace seamgrid

@@ -14,21 +14,24 @@ using Site = uint32_t;
 /// What a model doesn't store: which kinds of round follow which, and the edges that end at a detector.
 class Adjacency {
  public:
-  explicit Adjacency(const Model& model);
+  explicit Adjacency(const Model& model) : Adjacency(model, build_tables(model)) {}
+  /// `tables` came from `tables()`.
+  Adjacency(const Model& model, Blob tables);
 
+  const Blob& tables() const { return tables_; }
   const Model& model() const { return model_; }
   uint32_t sites() const { return first_site_.back(); }
   Site site(uint32_t kind, DetectorIndex detector) const { return first_site_[kind] + detector; }
   /// The kinds that may come in the round after, or before, one of this kind.
-  std::span<const uint32_t> kinds_after(uint32_t kind) const { return after_[kind]; }
-  std::span<const uint32_t> kinds_before(uint32_t kind) const { return before_[kind]; }
+  std::span<const uint32_t> kinds_after(uint32_t kind) const { return kinds_[kind].after; }
+  std::span<const uint32_t> kinds_before(uint32_t kind) const { return kinds_[kind].before; }
 
   /// The edges of a kind whose `to` is this detector, in the same round or the next as `far` says.
   std::span<const EdgeIndex> arriving(uint32_t kind, Far far, DetectorIndex to) const {
-    const Arrivals& arrivals = arrivals_[kind];
+    const std::span<const uint32_t> first = kinds_[kind].first_arriving;
     const size_t list = list_of(far, to);
-    if (list + 1 >= arrivals.starts.size()) return {};
-    return {arrivals.edges.data() + arrivals.starts[list], arrivals.edges.data() + arrivals.starts[list + 1]};
+    if (list + 1 >= first.size()) return {};
+    return kinds_[kind].arriving.subspan(first[list], first[list + 1] - first[list]);
   }
 
   /// Visits each site that the upper end of an edge of this kind may be.
@@ -36,7 +39,7 @@ class Adjacency {
   void for_each_upper_end(uint32_t kind, const Edge& edge, Visit visit) const {
     if (edge.far == Far::kSameRound) visit(site(kind, edge.to));
     if (edge.far != Far::kNextRound) return;
-    for (const uint32_t next : after_[kind]) {
+    for (const uint32_t next : kinds_after(kind)) {
       if (edge.to < model_.kinds()[next].detectors) visit(site(next, edge.to));
     }
   }
@@ -52,19 +55,19 @@ class Adjacency {
   }
 
  private:
-  struct Arrivals {
-    std::vector<uint32_t> starts;  ///< By `list_of`.
-    std::vector<EdgeIndex> edges;
+  struct Kind {
+    std::span<const uint32_t> after;
+    std::span<const uint32_t> before;
+    std::span<const uint32_t> first_arriving;  ///< By `list_of`.
+    std::span<const EdgeIndex> arriving;
   };
   static size_t list_of(Far far, DetectorIndex to) { return size_t{to} * 2 + (far == Far::kNextRound); }
-  static Arrivals find_arrivals(const RoundKind& kind);
-  void note_successions(Round shot_length);
+  static Blob build_tables(const Model& model);
 
   Model model_;
+  Blob tables_;
   std::vector<Site> first_site_{0};
-  std::vector<std::vector<uint32_t>> after_;
-  std::vector<std::vector<uint32_t>> before_;
-  std::vector<Arrivals> arrivals_;
+  std::vector<Kind> kinds_;
 };
 
 }  // namespace seamgrid

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "grid/halo.h"
+
 namespace seamgrid {
 
 // A mask has kMaxAdjacentColumns bits for each of three slices: the one before, the box's, and the one after.
@@ -12,11 +14,16 @@ Box::Box(const GridWindow& window, BoxIndex index)
       index_(index),
       graph_(layout_.adjacency(), window.slab),
       own_rounds_(layout_.own_rounds(index, window.slab)),
-      input_rounds_(layout_.input_rounds(index, window.slab)),
+      known_rounds_(layout_.input_rounds(index, window.slab)),
       adjacent_(layout_.columns().adjacent(layout_.column_of(index))),
       tables_(layout_.columns().tables(layout_.column_of(index))),
       rounds_(window.slab.rounds()),
       self_(mask_of(index)) {
+  if (!tables_.has_seam) {
+    known_rounds_.begin =
+        std::max(known_rounds_.begin, own_rounds_.begin - std::min(own_rounds_.begin, kHaloRounds));
+    known_rounds_.end = std::min(known_rounds_.end, own_rounds_.end + kHaloRounds);
+  }
   for (uint32_t slice = 0; slice < layout_.shape().t; slice++) {
     const BoxIndex first_box = slice * layout_.column_count();
     const RoundRange range = layout_.own_rounds(first_box, window.slab);
@@ -48,13 +55,15 @@ BoxIndex Box::box_at(uint32_t bit) const {
 }
 
 RoundLists Box::select_defects(RoundsView input) const {
-  SG_CHECK(input.rounds() == input_rounds_.size());
+  const RoundRange given = layout_.input_rounds(index_, graph_.slab());
+  SG_CHECK(input.rounds() == given.size());
+  input = input.slice(known_rounds_.begin - given.begin, known_rounds_.size());
   RoundLists selected;
   selected.items.resize(input.all_items().size());
   selected.starts.reserve(input.rounds() + 1);
   uint32_t count = 0;
   for (uint32_t round = 0; round < input.rounds(); round++) {
-    const uint8_t* in_halo = tables_.in_halo.data() + rounds_[input_rounds_.begin + round].first_site;
+    const uint8_t* in_halo = tables_.in_halo.data() + rounds_[known_rounds_.begin + round].first_site;
     for (const DetectorIndex detector : input[round]) {
       selected.items[count] = detector;
       count += in_halo[detector];

@@ -22,7 +22,8 @@ class Box {
   const BoxLayout& layout() const { return layout_; }
   const SlabGraph& graph() const { return graph_; }
   RoundRange own_rounds() const { return own_rounds_; }
-  RoundRange input_rounds() const { return input_rounds_; }
+  /// The box's rounds and its halo's.
+  RoundRange known_rounds() const { return known_rounds_; }
   const ColumnTables& tables() const { return tables_; }
 
   Site site(SlabVertex vertex) const { return rounds_[vertex.round].first_site + vertex.detector; }
@@ -44,7 +45,7 @@ class Box {
     for (; mask != 0; mask &= mask - 1) visit(box_at(std::countr_zero(mask)));
   }
 
-  /// Of `input_rounds`' defects, those in the box's column and its halo.
+  /// Given the defects of `input_rounds`, returns those of the box and its halo, in `known_rounds`.
   RoundLists select_defects(RoundsView input) const;
 
  private:
@@ -61,7 +62,7 @@ class Box {
   BoxIndex index_;
   SlabGraph graph_;
   RoundRange own_rounds_;
-  RoundRange input_rounds_;
+  RoundRange known_rounds_;
   std::span<const ColumnIndex> adjacent_;
   const ColumnTables& tables_;
   std::vector<RoundPlace> rounds_;

@@ -2,52 +2,137 @@
 
 #include <algorithm>
 
-#include "grid/tune.h"
+#include "grid/cuts.h"
+#include "grid/flat.h"
+#include "grid/halo.h"
 
 namespace seamgrid {
 namespace {
 
-/// How many edges deep a unit looks into the columns beside its own.
-constexpr uint32_t kHaloEdges = 3;
+std::vector<std::vector<ColumnIndex>> adjacent_columns(const Adjacency& adjacency,
+                                                       const std::vector<ColumnIndex>& of, size_t count) {
+  std::vector<bool> joined(count * count);
+  adjacency.for_each_joined_pair([&](Site a, Site b) {
+    if (of[a] != of[b]) joined[of[a] * count + of[b]] = joined[of[b] * count + of[a]] = true;
+  });
+  std::vector<std::vector<ColumnIndex>> adjacent(count);
+  for (size_t column = 0; column < count; column++) {
+    for (size_t other = 0; other < count; other++) {
+      if (other == column || joined[column * count + other]) adjacent[column].push_back(other);
+    }
+  }
+  return adjacent;
+}
+
+Blob cut_space(const Adjacency& adjacency, const GridShape& shape, Cuts cuts) {
+  const Terrain terrain(adjacency);
+  const Axis along_x(adjacency, terrain, Axis::Along::kX, cuts);
+  const Axis along_y(adjacency, terrain, Axis::Along::kY, cuts);
+  std::vector<ColumnIndex> of(adjacency.sites());
+  std::vector<std::vector<ColumnIndex>> adjacent;
+  for (uint32_t x = shape.x, y = shape.y;;) {
+    const std::vector<uint32_t> strip = along_x.cut(x).of_site;
+    const std::vector<uint32_t> row = along_y.cut(y).of_site;
+    for (Site site = 0; site < of.size(); site++) of[site] = row[site] * shape.x + strip[site];
+    adjacent = adjacent_columns(adjacency, of, shape.x * shape.y);
+    if (std::ranges::all_of(adjacent, [](const auto& list) { return list.size() <= kMaxAdjacentColumns; }))
+      break;
+    uint32_t& more = x >= y ? x : y;
+    more = more * 3 / 4;
+  }
+  std::vector<uint8_t> has_seam(adjacent.size());
+  for (Site site = 0; site < of.size(); site++) has_seam[of[site]] |= uint8_t(terrain.on_seam[site]);
+
+  Bytes flat;
+  put_array(flat, of);
+  put_array(flat, has_seam);
+  for (const auto& list : adjacent) put_array(flat, list);
+  return Blob(std::move(flat));
+}
 
 }  // namespace
 
 Columns::Columns(const Adjacency& adjacency, const GridShape& shape, Cuts cuts)
-    : adjacency_(adjacency), adjacent_(shape.x * shape.y), tables_(adjacent_.size()) {
-  for (uint32_t x = shape.x, y = shape.y;;) {
-    column_ = cut_space(adjacency, x, y, cuts);
-    if (find_adjacent() <= kMaxAdjacentColumns) break;
-    uint32_t& more = x >= y ? x : y;
-    more = more * 3 / 4;
+    : adjacency_(adjacency), shared_(cut_space(adjacency, shape, cuts)), entries_(shape.x * shape.y) {
+  view_shared();
+}
+
+Columns::Columns(const Adjacency& adjacency, const std::vector<Blob>& parts)
+    : adjacency_(adjacency), shared_(parts.front()), entries_(parts.size() - 1) {
+  view_shared();
+  for (size_t column = 0; column < entries_.size(); column++) entries_[column].flat = parts[column + 1];
+}
+
+void Columns::view_shared() {
+  FlatReader reader(shared_.view());
+  column_ = reader.array<ColumnIndex>();
+  const auto has_seam = reader.array<uint8_t>();
+  for (size_t column = 0; column < entries_.size(); column++) {
+    entries_[column].adjacent = reader.array<ColumnIndex>();
+    entries_[column].tables.has_seam = has_seam[column] != 0;
   }
 }
 
-size_t Columns::find_adjacent() {
-  const size_t count = adjacent_.size();
-  std::vector<bool> joined(count * count);
-  adjacency_.for_each_joined_pair([&](Site a, Site b) {
-    if (of(a) != of(b)) joined[of(a) * count + of(b)] = joined[of(b) * count + of(a)] = true;
-  });
-  size_t most = 0;
-  for (size_t column = 0; column < count; column++) {
-    adjacent_[column].clear();
-    for (size_t other = 0; other < count; other++) {
-      if (other == column || joined[column * count + other]) adjacent_[column].push_back(other);
+std::vector<Blob> Columns::parts() const {
+  std::vector<Blob> parts{shared_};
+  for (size_t column = 0; column < entries_.size(); column++) {
+    tables(column);
+    parts.push_back(entries_[column].flat);
+  }
+  return parts;
+}
+
+const ColumnTables& Columns::tables(ColumnIndex column) const {
+  Entry& entry = entries_[column];
+  std::call_once(entry.viewed, [&] {
+    if (entry.flat.size() == 0) entry.flat = build_tables(column);
+    FlatReader reader(entry.flat.view());
+    entry.tables.meets = reader.array<uint32_t>();
+    entry.tables.in_halo = reader.array<uint8_t>();
+    const std::span<const RoundKind> kinds = adjacency_.model().kinds();
+    for (uint32_t kind = 0; entry.adjacent.size() > 1 && kind < kinds.size(); kind++) {
+      entry.tables.fence.push_back(
+          entry.tables.in_halo.subspan(adjacency_.site(kind, 0), kinds[kind].detectors));
     }
-    most = std::max(most, adjacent_[column].size());
-  }
-  return most;
+  });
+  return entry.tables;
 }
 
-void Columns::find_partnered() const {
-  const size_t count = adjacent_.size();
+Blob Columns::build_tables(ColumnIndex column) const {
+  std::vector<uint32_t> bit(entries_.size());
+  for (size_t i = 0; i < adjacent(column).size(); i++) bit[adjacent(column)[i]] = 1U << i;
+  std::vector<uint32_t> meets;
+  std::vector<uint8_t> in_halo;
+  for (const ColumnIndex own : column_) {
+    meets.push_back(bit[own]);
+    in_halo.push_back(own == column);
+  }
+  adjacency_.for_each_joined_pair([&](Site a, Site b) {
+    meets[a] |= bit[of(b)];
+    meets[b] |= bit[of(a)];
+  });
+  for (uint32_t depth = 0; depth < kHaloEdges; depth++) {
+    const std::vector<uint8_t> inner = in_halo;
+    adjacency_.for_each_joined_pair([&](Site a, Site b) {
+      in_halo[a] |= inner[b];
+      in_halo[b] |= inner[a];
+    });
+  }
+  Bytes flat;
+  put_array(flat, meets);
+  put_array(flat, in_halo);
+  return Blob(std::move(flat));
+}
+
+std::vector<bool> Columns::partnered(ColumnIndex column) const {
+  std::vector<bool> partnered(entries_.size());
   const std::span<const RoundKind> kinds = adjacency_.model().kinds();
-  partnered_.resize(count * count);
   for (uint32_t kind = 0; kind < kinds.size(); kind++) {
     for (EdgeIndex e = 0; e < kinds[kind].edges.size(); e++) {
-      const ColumnIndex column = of(adjacency_.site(kind, kinds[kind].edges[e].from));
-      const auto join = [&](Site site) {
-        partnered_[column * count + of(site)] = partnered_[of(site) * count + column] = true;
+      const ColumnIndex source = of(adjacency_.site(kind, kinds[kind].edges[e].from));
+      const auto note_end = [&](Site site) {
+        if (source == column) partnered[of(site)] = true;
+        if (of(site) == column) partnered[source] = true;
       };
       for (uint32_t p = kinds[kind].first_partner[e]; p < kinds[kind].first_partner[e + 1]; p++) {
         const Partner& partner = kinds[kind].partners[p];
@@ -57,55 +142,13 @@ void Columns::find_partnered() const {
         for (const uint32_t other : partner_kinds) {
           if (partner.edge >= kinds[other].edges.size()) continue;
           const Edge& edge = kinds[other].edges[partner.edge];
-          join(adjacency_.site(other, edge.from));
-          adjacency_.for_each_upper_end(other, edge, join);
+          note_end(adjacency_.site(other, edge.from));
+          adjacency_.for_each_upper_end(other, edge, note_end);
         }
       }
     }
   }
-}
-
-std::set<ColumnIndex> Columns::partnered(ColumnIndex column) const {
-  std::call_once(found_partnered_, [&] { find_partnered(); });
-  std::set<ColumnIndex> columns(adjacent_[column].begin(), adjacent_[column].end());
-  for (size_t other = 0; other < adjacent_.size(); other++) {
-    if (partnered_[column * adjacent_.size() + other]) columns.insert(other);
-  }
-  return columns;
-}
-
-const ColumnTables& Columns::tables(ColumnIndex column) const {
-  LazyTables& lazy = tables_[column];
-  std::call_once(lazy.built, [&] { lazy.tables = build_tables(column); });
-  return lazy.tables;
-}
-
-ColumnTables Columns::build_tables(ColumnIndex column) const {
-  std::vector<uint32_t> bit(adjacent_.size());
-  for (size_t i = 0; i < adjacent_[column].size(); i++) bit[adjacent_[column][i]] = 1U << i;
-  ColumnTables tables;
-  for (const ColumnIndex own : column_) {
-    tables.meets.push_back(bit[own]);
-    tables.in_halo.push_back(own == column);
-  }
-  if (adjacent_[column].size() == 1) return tables;
-
-  adjacency_.for_each_joined_pair([&](Site a, Site b) {
-    tables.meets[a] |= bit[of(b)];
-    tables.meets[b] |= bit[of(a)];
-  });
-  for (uint32_t depth = 0; depth < tune("HX", kHaloEdges); depth++) {
-    const std::vector<uint8_t> inner = tables.in_halo;
-    adjacency_.for_each_joined_pair([&](Site a, Site b) {
-      tables.in_halo[a] |= inner[b];
-      tables.in_halo[b] |= inner[a];
-    });
-  }
-  const std::span<const RoundKind> kinds = adjacency_.model().kinds();
-  for (uint32_t kind = 0; kind < kinds.size(); kind++) {
-    tables.fence.emplace_back(tables.in_halo.data() + adjacency_.site(kind, 0), kinds[kind].detectors);
-  }
-  return tables;
+  return partnered;
 }
 
 }  // namespace seamgrid

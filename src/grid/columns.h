@@ -1,57 +1,63 @@
 #pragma once
 
 #include <mutex>
-#include <set>
 #include <span>
 #include <vector>
 
-#include "grid/cuts.h"
+#include "grid/adjacency.h"
+#include "grid/layout.h"
 
 namespace seamgrid {
+
+using ColumnIndex = uint16_t;
 
 /// An edge joins a column to at most this many, itself included, so that a box's neighbours in three slices
 /// fit in a word. A graph that would exceed it is cut into fewer columns.
 constexpr uint32_t kMaxAdjacentColumns = 21;
 
-/// What a unit looks up about its column, for each site.
+/// What a unit looks up about its column.
 struct ColumnTables {
   /// By site. Bit i says that the site is in `Columns::adjacent(column)[i]`, or is one edge away from it.
-  std::vector<uint32_t> meets;
+  std::span<const uint32_t> meets;
   /// By site: 1 in the column and its halo.
-  std::vector<uint8_t> in_halo;
-  /// The same, as `GrowLimits::inside`. Empty if no edge leaves the halo.
+  std::span<const uint8_t> in_halo;
+  /// The same, as `GrowLimits::inside`. Empty if no edge leaves the column.
   std::vector<std::span<const uint8_t>> fence;
+  bool has_seam = false;
 };
 
 /// The parts of space that a grid's boxes have, and how they adjoin.
 class Columns {
  public:
   Columns(const Adjacency& adjacency, const GridShape& shape, Cuts cuts);
+  /// `parts` came from `parts()`.
+  Columns(const Adjacency& adjacency, const std::vector<Blob>& parts);
+
+  /// The flat bytes that all columns share, and then each one's.
+  std::vector<Blob> parts() const;
 
   ColumnIndex of(Site site) const { return column_[site]; }
   /// The columns that edges join to this one, and itself. Sorted.
-  std::span<const ColumnIndex> adjacent(ColumnIndex column) const { return adjacent_[column]; }
-  /// Those, and the columns where its edges have partners or are partners.
-  std::set<ColumnIndex> partnered(ColumnIndex column) const;
+  std::span<const ColumnIndex> adjacent(ColumnIndex column) const { return entries_[column].adjacent; }
+  /// By column: whether an edge that starts in one of the two has a partner with an end in the other. Slow.
+  std::vector<bool> partnered(ColumnIndex column) const;
   /// Built on first use, as a unit may never own most columns.
   const ColumnTables& tables(ColumnIndex column) const;
 
  private:
-  struct LazyTables {
-    std::once_flag built;
+  struct Entry {
+    std::span<const ColumnIndex> adjacent;
+    std::once_flag viewed;
+    Blob flat;
     ColumnTables tables;
   };
-  /// Returns the most columns that one is adjacent to.
-  size_t find_adjacent();
-  void find_partnered() const;
-  ColumnTables build_tables(ColumnIndex column) const;
+  void view_shared();
+  Blob build_tables(ColumnIndex column) const;
 
   const Adjacency& adjacency_;
-  std::vector<ColumnIndex> column_;  ///< By site.
-  std::vector<std::vector<ColumnIndex>> adjacent_;
-  mutable std::vector<LazyTables> tables_;
-  mutable std::once_flag found_partnered_;
-  mutable std::vector<bool> partnered_;  ///< By pair of columns.
+  Blob shared_;
+  std::span<const ColumnIndex> column_;  ///< By site.
+  mutable std::vector<Entry> entries_;
 };
 
 }  // namespace seamgrid

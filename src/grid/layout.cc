@@ -3,13 +3,12 @@
 #include <algorithm>
 
 #include "grid/columns.h"
-#include "grid/tune.h"
+#include "grid/flat.h"
+#include "grid/halo.h"
 
 namespace seamgrid {
 namespace {
 
-/// How many rounds a unit looks into the slices beside its own.
-constexpr uint32_t kHaloRounds = 4;
 /// An edge's partner may end two rounds after it, and must still be in the next slice.
 constexpr uint64_t kMinSliceRounds = 2;
 
@@ -26,41 +25,54 @@ RoundRange own_rounds(const GridShape& shape, BoxIndex box, const Slab& slab) {
 RoundRange input_rounds(const GridShape& shape, BoxIndex box, const Slab& slab) {
   const RoundRange own = own_rounds(shape, box, slab);
   if (own.size() == 0) return own;
-  const uint32_t halo = tune("HT", kHaloRounds);
+  const uint32_t halo = seam_halo_rounds(own.size());
   return {own.begin - std::min(own.begin, halo), uint32_t(std::min<size_t>(own.end + halo, slab.rounds()))};
 }
 
 BoxLayout::BoxLayout(const Model& model, GridShape shape, Cuts cuts)
     : shape_(shape),
       adjacency_(std::make_unique<Adjacency>(model)),
-      columns_(std::make_unique<Columns>(*adjacency_, shape, cuts)),
-      cuts_edges_(shape.t > 1) {
-  for (uint32_t column = 0; column < column_count(); column++)
-    cuts_edges_ |= columns_->adjacent(column).size() > 1;
+      columns_(std::make_unique<Columns>(*adjacency_, shape, cuts)) {}
+
+BoxLayout::BoxLayout(const Model& model, GridShape shape, const Blob& tables) : shape_(shape) {
+  FlatReader reader(tables.view());
+  const auto next_part = [&] {
+    const ByteView part = reader.array<uint8_t>();
+    return tables.slice(part.data() - tables.view().data(), part.size());
+  };
+  adjacency_ = std::make_unique<Adjacency>(model, next_part());
+  std::vector<Blob> parts;
+  while (!reader.at_end()) parts.push_back(next_part());
+  SG_CHECK(parts.size() == 1 + column_count());
+  columns_ = std::make_unique<Columns>(*adjacency_, parts);
 }
 
 BoxLayout::~BoxLayout() = default;
 
-std::vector<BoxIndex> BoxLayout::neighbours(BoxIndex box, Rule rule) const {
-  const std::span<const ColumnIndex> adjacent = columns_->adjacent(column_of(box));
-  std::vector<ColumnIndex> near(adjacent.begin(), adjacent.end());
-  if (rule == Rule::kCorrelated) {
-    const std::set<ColumnIndex> partnered = columns_->partnered(column_of(box));
-    near.assign(partnered.begin(), partnered.end());
-  }
-  std::vector<BoxIndex> boxes;
-  const uint32_t own_slice = slice_of(box);
-  for (uint32_t slice = own_slice - std::min(own_slice, 1U); slice < std::min(own_slice + 2, shape_.t);
-       slice++) {
-    for (const ColumnIndex column : near) {
-      if (const BoxIndex other = slice * column_count() + column; other != box) boxes.push_back(other);
-    }
-  }
-  return boxes;
+Blob BoxLayout::tables() const {
+  std::vector<Blob> parts = columns_->parts();
+  parts.insert(parts.begin(), adjacency_->tables());
+  Bytes flat;
+  for (const Blob& part : parts) put_array(flat, Bytes(part.view().begin(), part.view().end()));
+  return Blob(std::move(flat));
 }
 
-GridShape best_shape(const Model& /*model*/, uint32_t units) {
-  return units < 2 ? GridShape{} : GridShape{.x = 2, .t = units / 2};
+bool BoxLayout::cuts_edges() const {
+  bool cuts = shape_.t > 1;
+  for (uint32_t column = 0; column < column_count(); column++) cuts |= columns_->adjacent(column).size() > 1;
+  return cuts;
+}
+
+std::vector<BoxIndex> BoxLayout::neighbours(BoxIndex box, Rule rule) const {
+  std::vector<bool> near(column_count());
+  if (rule == Rule::kCorrelated) near = columns_->partnered(column_of(box));
+  for (const ColumnIndex column : columns_->adjacent(column_of(box))) near[column] = true;
+  std::vector<BoxIndex> boxes;
+  for (BoxIndex other = 0; other < shape_.units(); other++) {
+    const bool near_in_time = slice_of(other) + 1 - slice_of(box) <= 2;
+    if (other != box && near_in_time && near[column_of(other)]) boxes.push_back(other);
+  }
+  return boxes;
 }
 
 std::vector<BoxIndex> tree_children(BoxIndex box, uint32_t units) {

@@ -32,19 +32,24 @@ struct RoundRange {
 
 /// The rounds in a box. The slices part the slab's rounds, in order; a short slab leaves the last ones empty.
 RoundRange own_rounds(const GridShape& shape, BoxIndex box, const Slab& slab);
-/// The rounds whose defects a box's unit starts with: its own, and a few on each side.
+/// The rounds whose defects a box's unit starts with: its own, and some on each side.
 RoundRange input_rounds(const GridShape& shape, BoxIndex box, const Slab& slab);
 
 class Adjacency;
 class Columns;
 
 /// How a grid cuts every window of one model. A box is a column, which is a part of space, during a slice,
-/// which is a run of rounds. Boxes may be empty. Every process computes the same layout, in a few
-/// milliseconds at distance 51, so keep it for as long as the model.
+/// which is a run of rounds. Boxes may be empty. Every process computes the same layout.
 class BoxLayout {
  public:
+  /// Takes about ten milliseconds at distance 51.
   BoxLayout(const Model& model, GridShape shape, Cuts cuts = Cuts::kBalanced);
+  /// Takes microseconds. `tables` came from `tables()` of the same model, `x`, `y` and build of the program.
+  BoxLayout(const Model& model, GridShape shape, const Blob& tables);
   ~BoxLayout();
+
+  /// Flat bytes without pointers, so that one process can build them and all units of a machine map them.
+  Blob tables() const;
 
   const GridShape& shape() const { return shape_; }
   uint32_t column_count() const { return shape_.x * shape_.y; }
@@ -62,7 +67,7 @@ class BoxLayout {
   /// included. Under the `correlated` rule, an edge and its partner join boxes too.
   std::vector<BoxIndex> neighbours(BoxIndex box, Rule rule) const;
 
-  bool cuts_edges() const { return cuts_edges_; }
+  bool cuts_edges() const;
 
   const Adjacency& adjacency() const { return *adjacency_; }
   const Columns& columns() const { return *columns_; }
@@ -71,10 +76,10 @@ class BoxLayout {
   GridShape shape_;
   std::unique_ptr<const Adjacency> adjacency_;
   std::unique_ptr<const Columns> columns_;
-  bool cuts_edges_;
 };
 
-/// A good shape of at most `units` boxes for the model's windows, with `Cuts::kBalanced`. Cheap.
+/// The shape of at most `units` boxes that should decode the model's windows soonest, with `Cuts::kBalanced`.
+/// It has far fewer where more cuts would cost more than they save. Takes about as long as a layout.
 GridShape best_shape(const Model& model, uint32_t units);
 
 // The settle tree. Box 0 is its root.

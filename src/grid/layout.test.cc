@@ -76,12 +76,20 @@ TEST(BoxLayout, SlicesPartTheRounds) {
   }
 }
 
-TEST(BoxLayout, TheBestShapeUsesMostUnitsAndNoMore) {
+TEST(BestShape, HasNoMoreUnitsThanOffered) {
   const Model model = surface_code();
-  for (uint32_t units = 1; units <= 32; units++) {
-    const uint32_t used = best_shape(model, units).units();
-    EXPECT_TRUE(used <= units && 2 * used > units) << units;
-  }
+  EXPECT_EQ(best_shape(model, 1), GridShape());
+  EXPECT_EQ(best_shape(model, 2), (GridShape{2, 1, 1}));
+  for (const uint32_t units : {3, 7, 30}) EXPECT_LE(best_shape(model, units).units(), units);
+}
+
+TEST(BestShape, CutsLessAsClustersNearPercolation) {
+  const auto units = [](double p_bulk, double p_seam) {
+    const std::string dem = surface_code_dem({.distance = 40, .p_bulk = p_bulk, .p_seam = p_seam});
+    return best_shape(compile_model(dem, "test"), 30).units();
+  };
+  EXPECT_GE(units(0.001, 0.001), 12);
+  EXPECT_EQ(units(0.008, 0.2), 2);
 }
 
 }  // namespace

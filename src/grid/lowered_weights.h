@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "grid/slab_graph.h"
 #include "grid/vertex_map.h"
 
 namespace seamgrid {
@@ -16,7 +17,7 @@ struct LoweredItem {
 /// The weights that a unit knows to be lowered in a pass, each edge once, and found by either end.
 class LoweredWeights {
  public:
-  explicit LoweredWeights(const SlabGraph& graph) : graph_(graph), first_at_(graph) {}
+  explicit LoweredWeights(const SlabGraph& graph) : graph_(graph), first_at_(graph.slab().rounds()) {}
 
   /// An edge keeps its place in this list.
   std::span<const LoweredEdge> all() const { return edges_; }

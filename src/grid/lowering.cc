@@ -1,5 +1,7 @@
 #include "grid/lowering.h"
 
+#include <utility>
+
 #include "grid/lowered_weights.h"
 
 namespace seamgrid {
@@ -13,29 +15,32 @@ class Lowering final : public Stage {
   }
 
   void receive(BoxIndex /*from*/, MessageReader message) override {
-    while (!message.at_end()) {
-      const auto item = message.get<LoweredItem>();
-      lowered_.push_back({item.edge, Weight(item.weight)});
-    }
+    while (!message.at_end()) add(message.get<LoweredItem>());
   }
 
   bool work(Kernel& /*kernel*/, Mail& mail) override {
     const SlabGraph& graph = box_.graph();
-    for (const LoweredEdge& edge : unsent_) {
-      const auto tell = [&](BoxIndex owner) {
-        if (owner == box_.index()) return lowered_.push_back(edge);
-        put(mail[owner], LoweredItem{edge.edge, edge.weight});
-      };
-      const BoxIndex lower_owner = box_.owner(graph.lower_end(edge.edge));
-      tell(lower_owner);
-      const SlabVertex upper = graph.upper_end(edge.edge);
-      if (!graph.is_boundary(upper) && box_.owner(upper) != lower_owner) tell(box_.owner(upper));
+    const bool cuts_edges = box_.layout().cuts_edges();
+    std::vector<std::vector<LoweredItem>> by_owner(box_.layout().shape().units());
+    for (const auto& [edge, weight] : unsent_) {
+      const BoxIndex owner = box_.owner(graph.lower_end(edge));
+      by_owner[owner].push_back({edge, weight});
+      if (!cuts_edges) continue;
+      const SlabVertex upper = graph.upper_end(edge);
+      if (!graph.is_boundary(upper) && box_.owner(upper) != owner)
+        by_owner[box_.owner(upper)].push_back({edge, weight});
+    }
+    for (const LoweredItem& item : std::exchange(by_owner[box_.index()], {})) add(item);
+    for (BoxIndex owner = 0; owner < by_owner.size(); owner++) {
+      if (!by_owner[owner].empty()) put_all<LoweredItem>(mail[owner], by_owner[owner]);
     }
     unsent_.clear();
     return false;
   }
 
  private:
+  void add(const LoweredItem& item) { lowered_.push_back({item.edge, Weight(item.weight)}); }
+
   const Box& box_;
   std::vector<LoweredEdge>& lowered_;
   std::vector<LoweredEdge> unsent_;

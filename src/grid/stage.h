@@ -18,6 +18,8 @@ class Stage {
  public:
   virtual ~Stage() = default;
 
+  /// While false, messages wait.
+  virtual bool wants_messages() const { return true; }
   /// Takes in a message of this phase. It may come before the phase's first `work`.
   virtual void receive(BoxIndex from, MessageReader message) = 0;
   /// Returns true if there is more to do without a new message.
@@ -33,6 +35,7 @@ struct PassInput {
   const Box& box;
   RoundsView defects;                    ///< From `Box::select_defects`.
   std::span<const LoweredEdge> lowered;  ///< At least all those with an end in the box.
+  Effort effort;
 };
 
 /// How a pass of the rule ended, for one box.

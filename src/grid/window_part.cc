@@ -33,7 +33,7 @@ class StagedPart final : public WindowPart {
 
   bool advance(Kernel& kernel, Outbox& outbox) override {
     if (finished()) return false;
-    read_inbox();
+    if (stage_->wants_messages()) read_inbox();
     const bool busy = stage_->work(kernel, mail_);
     send_mail(outbox);
     if (busy) return true;
@@ -60,7 +60,7 @@ class StagedPart final : public WindowPart {
 
   std::unique_ptr<Stage> start_pass() {
     result_.edges.clear();
-    const PassInput input{box_, defects_, lowered_};
+    const PassInput input{box_, defects_, lowered_, window_.effort};
     return window_.protocol == GridProtocol::kLockStep ? start_lock_step(input, result_)
                                                        : start_settle_alone(input, result_);
   }

@@ -9,6 +9,12 @@
 
 namespace seamgrid {
 
+/// How long settle-alone tries. When clusters percolate across the cuts, all units regrow them over and over.
+enum class Effort : uint8_t {
+  kBounded,  ///< The window fails once that has taken about as long as one unit would for all of it.
+  kUnbounded,
+};
+
 /// What all units of one window agree on beforehand. The model and the layout must outlive the parts.
 struct GridWindow {
   const KernelModel* model = nullptr;
@@ -16,6 +22,7 @@ struct GridWindow {
   Slab slab;
   Rule rule = Rule::kPlain;
   GridProtocol protocol = GridProtocol::kSettleAlone;
+  Effort effort = Effort::kBounded;
 };
 
 /// Carries a part's messages to its neighbours, and to its parent and children in the settle tree. Each
@@ -56,7 +63,8 @@ class WindowPart {
 
   // The rest is for a finished part.
 
-  /// Whether no correction explains the window. All parts agree.
+  /// Whether no correction explains the window, or the grid gave up. One unit can tell which. All parts
+  /// agree.
   virtual bool failed() const = 0;
   /// Those edges of `reference_slab` whose lower end is in this box, distinct and in no order.
   virtual std::span<const SlabEdge> edges() const = 0;

@@ -53,7 +53,7 @@ class GridTest : public testing::Test {
     for (const Rule rule : {Rule::kCorrelated, Rule::kPlain}) {
       for (const GridProtocol protocol : {GridProtocol::kLockStep, GridProtocol::kSettleAlone}) {
         const SimulatedWindow got =
-            simulate_window({&*model_, &layout, slab, rule, protocol}, defects, random_);
+            simulate_window({&*model_, &layout, slab, rule, protocol, Effort::kUnbounded}, defects, random_);
         EXPECT_TRUE(got.edges == (rule == Rule::kPlain ? plain : correlated))
             << "window " << seen_.windows << " on " << to_string(layout.shape()) << ", " << rule_name(rule)
             << (protocol == GridProtocol::kLockStep ? ", lock step" : ", settle-alone");
@@ -86,7 +86,9 @@ class GridTest : public testing::Test {
   /// Checks some windows of the model, with random ends, on one random grid.
   void check_random_windows(uint32_t count) {
     const GridShape shape{draw(1, 5), draw(1, 3), draw(1, 5)};
-    const BoxLayout layout(model_->model(), shape, draw(0, 1) == 0 ? Cuts::kEven : Cuts::kBalanced);
+    const Cuts cuts = draw(0, 1) == 0 ? Cuts::kEven : Cuts::kBalanced;
+    const BoxLayout layout(model_->model(), shape,
+                           BoxLayout(model_->model(), {shape.x, shape.y}, cuts).tables());
     for (uint32_t i = 0; i < count; i++) {
       Round length = model_->model().source_length() + draw(0, 12);
       if (!model_->model().allows_length(length)) length = model_->model().source_length();
@@ -187,6 +189,16 @@ TEST_F(GridTest, ADefectThatGrowsPastEveryTickLimitCrossesTheGrid) {
   const auto counts = check(BoxLayout(model_->model(), {8, 1, 1}), {2, 0, 2}, defects);
   EXPECT_GE(seen_.cut_edges, 3);
   EXPECT_GT(counts.at(GridProtocol::kLockStep).exchanges, 0);
+}
+
+TEST_F(GridTest, BoundedEffortGivesUpOnlyWhenClustersPercolate) {
+  for (const double p_bulk : {0.001, 0.03}) {
+    use_model(surface_code_dem({.distance = 24, .rounds = 40, .p_bulk = p_bulk, .p_seam = p_bulk}));
+    const BoxLayout layout(model_->model(), {4, 2, 2});
+    const RoundLists defects = sample_shot(*noisy_, 40, random_).defects;
+    const SimulatedWindow got = simulate_window({&*model_, &layout, {40, 0, 40}}, defects, random_);
+    EXPECT_EQ(got.edges.has_value(), p_bulk < 0.01);
+  }
 }
 
 TEST_F(GridTest, AWindowWithoutDefectsHasNoEdges) {

@@ -21,14 +21,14 @@ Growing::Growing(const PassInput& input, Region& region, PassResult& result)
       region_(region),
       result_(result),
       weights_(box_.graph()),
-      nodes_(box_.graph()),
+      nodes_(box_.graph().slab().rounds()),
       progress_(1),
       clusters_(region) {
   region = {.box = box_.index(), .nodes = {{Arc::kBoundary, box_.index()}}};
   for (const LoweredEdge& edge : input.lowered) weights_.lower(edge.edge, edge.weight);
   for (uint32_t round = 0; round < input.defects.rounds(); round++) {
     for (const DetectorIndex detector : input.defects[round]) {
-      const SlabVertex vertex{box_.input_rounds().begin + round, detector};
+      const SlabVertex vertex{box_.known_rounds().begin + round, detector};
       if (box_.owns(vertex)) add_node({vertex, box_.index(), true});
     }
   }

@@ -1,36 +1,38 @@
 #include "grid/settle_alone/patchwork.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 namespace seamgrid {
-namespace {
 
-/// What one run of the kernel reads and writes. Nothing in it outlasts a call of the patchwork.
-struct Scratch {
-  RoundLists defects;
-  std::vector<SlabEdge> edges;
-  Growth growth;
-  std::vector<BoxMask> meets;
-  std::vector<uint8_t> clashes;
-};
-
-Scratch& scratch() {
+Patchwork::Scratch& Patchwork::scratch() {
   thread_local Scratch scratch;
   return scratch;
 }
 
-}  // namespace
+Patchwork::Patchwork(const PassInput& input, PassResult& result, uint32_t tick_limit)
+    : box_(input.box),
+      result_(result),
+      weights_(box_.graph()),
+      node_at_(box_.graph().slab().rounds()),
+      unindexed_(box_.graph().slab().rounds()),
+      tick_limit_(tick_limit) {
+  for (const LoweredEdge& edge : input.lowered) weights_.lower(edge.edge, edge.weight);
+}
 
-Patchwork::Patchwork(const Box& box, std::span<const LoweredEdge> lowered, PassResult& result)
-    : box_(box), result_(result), weights_(box.graph()), node_at_(box.graph()) {
-  for (const LoweredEdge& edge : lowered) weights_.lower(edge.edge, edge.weight);
+void Patchwork::index_round(uint32_t round) {
+  const NodeId first = std::exchange(unindexed_[round], 0);
+  size_t count = 0;
+  for (NodeId node = first; node != 0; node = next_unindexed_[node]) count++;
+  node_at_.reserve(round, count);
+  for (NodeId node = first; node != 0; node = next_unindexed_[node]) node_at_.set(nodes_[node].vertex, node);
 }
 
 NodeId Patchwork::node_for(SlabVertex vertex) {
-  if (const NodeId known = node_at_[vertex]) return known;
+  if (const NodeId known = find(vertex)) return known;
   node_at_.set(vertex, nodes_.size());
-  nodes_.push_back({vertex});
+  nodes_.emplace_back().vertex = vertex;
   return nodes_.size() - 1;
 }
 
@@ -39,103 +41,51 @@ void Patchwork::join_piece(NodeId node, NodeId piece, uint32_t reach) {
   member.piece = piece;
   member.run = run_;
   member.reach = reach;
-  member.next = 0;
-  if (node != piece) member.next = std::exchange(nodes_[piece].next, node);
+  member.next = node == piece ? 0 : std::exchange(nodes_[piece].next, node);
 }
 
-std::vector<NodeId> Patchwork::grow_first(Kernel& kernel, RoundsView defects, uint32_t tick_limit) {
-  auto& [unused, edges, growth, meets, clashes] = scratch();
-  tick_limit_ = tick_limit;
-  const RoundRange rounds = box_.input_rounds();
-  Slab slab = box_.graph().slab();
-  const bool ends_early = rounds.end < slab.rounds();
-  slab.end = slab.begin + rounds.end;
-  slab.begin += rounds.begin;
-  std::vector<LoweredEdge> lowered;
-  for (const LoweredEdge& edge : weights_.all()) {
-    if (rounds.contains(edge.edge.round))
-      lowered.push_back({{edge.edge.round - rounds.begin, edge.edge.edge}, edge.weight});
+NodeId Patchwork::merge(NodeId a, NodeId b) {
+  if (a == b) return a;
+  // Finds the smaller in as many steps as it has nodes, and moves it into the other.
+  NodeId in_b = b;
+  for (NodeId in_a = a; in_a != 0 && in_b != 0; in_a = nodes_[in_a].next) in_b = nodes_[in_b].next;
+  if (in_b != 0) std::swap(a, b);
+  NodeId last = b;
+  for (NodeId node = b; node != 0; node = nodes_[node].next) {
+    nodes_[node].piece = a;
+    last = node;
   }
-  kernel.grow(box_.model(), slab, defects, lowered, edges, growth, {tick_limit, box_.tables().fence});
-  result_.defects_grown += growth.cluster.size();
-
-  // Node n is defect n - 1.
-  constexpr BoxMask kRanOut = BoxMask{1} << 63;
-  const uint32_t first_rim = rounds.begin > 0 ? rounds.begin : UINT32_MAX;
-  const uint32_t last_rim = ends_early ? rounds.end - 1 : UINT32_MAX;
-  meets.assign(growth.cluster.size() + 1, 0);
-  nodes_.reserve((growth.cluster.size() + growth.reached.size()) * 5 / 4 + 1);
-  const auto add = [&](SlabVertex vertex, uint32_t owner, uint32_t reach) {
-    const NodeId piece = growth.cluster[owner] + 1;
-    const NodeId node = nodes_.size();
-    node_at_.set(vertex, node);
-    nodes_.push_back({.vertex = vertex, .defect = node == owner + 1});
-    join_piece(node, piece, reach);
-    const bool ran_out = box_.tables().in_halo[box_.site(vertex)] == 0 ||
-                         ((vertex.round == first_rim || vertex.round == last_rim) && reach > 0);
-    meets[piece] |= box_.meets(vertex) | (ran_out ? kRanOut : 0);
-  };
-  for (uint32_t round = 0, defect = 0; round < defects.rounds(); round++) {
-    for (const DetectorIndex detector : defects[round]) {
-      add({rounds.begin + round, detector}, defect, growth.reach[defect]);
-      defect++;
-    }
-  }
-  for (const Growth::Reached& reached : growth.reached) {
-    add({rounds.begin + reached.vertex.round, reached.vertex.detector}, reached.owner, reached.reach);
-  }
-  for (const uint32_t defect : growth.unfinished) {
-    nodes_[defect + 1].unfinished = true;
-    unfinished_.push_back(defect + 1);
-  }
-  edges_.reserve(edges.size() * 5 / 4);
-  for (size_t e = 0; e < edges.size(); e++) {
-    edges_.push_back(
-        {{rounds.begin + edges[e].round, edges[e].edge}, growth.cluster[growth.edge_owner[e]] + 1, run_});
-  }
-  edges_when_pruned_ = edges_.size();
-  run_++;
-
-  std::vector<NodeId> on_border;
-  for (NodeId piece = 1; piece < meets.size(); piece++) {
-    if ((meets[piece] & ~box_.self()) == 0) continue;
-    if ((meets[piece] & box_.self()) != 0) {
-      on_border.push_back(piece);
-      if ((meets[piece] & kRanOut) != 0) doom(piece);
-    } else if ((meets[piece] & kRanOut) != 0) {
-      nodes_[piece].unfinished = false;
-      for (NodeId node = piece; node != 0; node = nodes_[node].next) {
-        nodes_[node].piece = 0;
-        nodes_[node].defect = false;
-      }
-    }
-  }
-  return on_border;
+  nodes_[last].next = std::exchange(nodes_[a].next, b);
+  nodes_[b].doomed = nodes_[b].unfinished = false;
+  return a;
 }
 
-NodeId Patchwork::add_defect(SlabVertex vertex) {
-  const NodeId node = node_for(vertex);
-  if (std::exchange(nodes_[node].defect, true)) return node;
-  if (nodes_[node].piece == 0) loose_.push_back(node);
-  doom(node);
-  return node;
+void Patchwork::doom(NodeId node) {
+  const NodeId piece = nodes_[node].piece;
+  if (piece != 0 && !std::exchange(nodes_[piece].doomed, true)) doomed_.push_back(piece);
+}
+
+void Patchwork::add_defects(std::span<const SlabVertex> defects, std::vector<NodeId>& nodes) {
+  bool is_news = false;
+  for (const SlabVertex vertex : defects) {
+    const NodeId node = nodes.emplace_back(node_for(vertex));
+    is_news |= !std::exchange(nodes_[node].defect, true);
+    if (nodes_[node].piece == 0) join_piece(node, node, 0);
+  }
+  if (!is_news) return;
+  NodeId piece = nodes_[nodes.back()].piece;
+  for (const NodeId node : std::span(nodes).last(defects.size())) piece = merge(piece, nodes_[node].piece);
+  doom(piece);
 }
 
 LoweredWeights::Change Patchwork::lower(SlabEdge edge, Weight weight) {
   const LoweredWeights::Change change = weights_.lower(edge, weight);
   if (!change.lowered) return change;
   for (const SlabVertex end : {box_.graph().lower_end(edge), box_.graph().upper_end(edge)}) {
-    const NodeId node = node_at_[end];
-    if (nodes_[node].reach == 0) continue;
-    doom(node);
-    nodes_[node].reach = 0;
+    const NodeId node = find(end);
+    if (std::exchange(nodes_[node].reach, 0) != 0) doom(node);
   }
   return change;
-}
-
-void Patchwork::doom(NodeId node) {
-  const NodeId piece = nodes_[node].piece;
-  if (piece != 0 && !std::exchange(nodes_[piece].doomed, true)) doomed_.push_back(piece);
 }
 
 void Patchwork::raise_tick_limit(uint32_t tick_limit) {
@@ -145,16 +95,37 @@ void Patchwork::raise_tick_limit(uint32_t tick_limit) {
   }
 }
 
-void Patchwork::take_apart_doomed() {
-  for (const NodeId piece : doomed_) {
+std::vector<NodeId> Patchwork::take_apart_doomed() {
+  RoundLists& lists = scratch().defects;
+  lists.starts.assign(box_.graph().slab().rounds() + 1, 0);
+  std::vector<NodeId> defects;
+  for (const NodeId piece : std::exchange(doomed_, {})) {
+    if (!is_piece(piece)) continue;
     nodes_[piece].doomed = nodes_[piece].unfinished = false;
     for (NodeId node = piece; node != 0; node = nodes_[node].next) {
       nodes_[node].piece = 0;
       nodes_[node].run = run_;
-      if (nodes_[node].defect) loose_.push_back(node);
+      if (!nodes_[node].defect) continue;
+      defects.push_back(node);
+      lists.starts[nodes_[node].vertex.round]++;
     }
   }
-  doomed_.clear();
+
+  std::partial_sum(lists.starts.begin(), lists.starts.end(), lists.starts.begin());
+  std::vector<uint64_t> keys(defects.size());
+  for (const NodeId node : defects) {
+    const auto [round, detector] = nodes_[node].vertex;
+    keys[--lists.starts[round]] = uint64_t{detector} << 32 | node;
+  }
+  for (size_t round = 0; round < lists.rounds(); round++) {
+    std::sort(keys.begin() + lists.starts[round], keys.begin() + lists.starts[round + 1]);
+  }
+  lists.items.resize(keys.size());
+  for (size_t i = 0; i < keys.size(); i++) {
+    lists.items[i] = keys[i] >> 32;
+    defects[i] = static_cast<NodeId>(keys[i]);
+  }
+  return defects;
 }
 
 bool Patchwork::doom_touched(SlabVertex vertex, uint32_t reach) {
@@ -163,69 +134,56 @@ bool Patchwork::doom_touched(SlabVertex vertex, uint32_t reach) {
     doom(node);
     touches = true;
   };
-  const NodeId node = node_at_[vertex];
+  const NodeId node = find(vertex);
   if (nodes_[node].piece != 0) touch(node);
-  const bool known = nodes_[node].piece == 0 && nodes_[node].run == run_;
-  if (reach <= (known ? nodes_[node].reach : 0)) return touches;
+  const bool was_here = nodes_[node].piece == 0 && nodes_[node].run == run_;
+  if (reach <= (was_here ? nodes_[node].reach : 0)) return touches;
   box_.graph().for_each_arc(vertex, [&](const Arc& arc) {
-    const NodeId far = node_at_[arc.far];
-    if (far != 0 && nodes_[far].piece != 0 && reach + nodes_[far].reach >= weights_.weight(vertex, arc))
-      touch(far);
+    const NodeId far = find(arc.far);
+    if (nodes_[far].piece != 0 && reach + nodes_[far].reach >= weights_.weight(vertex, arc)) touch(far);
   });
   return touches;
 }
 
-void Patchwork::regrow(Kernel& kernel, std::vector<NodeId>& made) {
-  auto& [defects, edges, growth, meets, clashes] = scratch();
-  take_apart_doomed();
-  std::vector<NodeId> grown = std::exchange(loose_, {});
-  std::ranges::sort(grown, {}, [&](NodeId node) { return nodes_[node].vertex; });
-  defects.clear();
-  for (const NodeId node : grown) {
-    while (defects.rounds() < nodes_[node].vertex.round) defects.end_round();
-    defects.items.push_back(nodes_[node].vertex.detector);
-  }
-  while (defects.rounds() < box_.graph().slab().rounds()) defects.end_round();
-  kernel.grow(box_.model(), box_.graph().slab(), defects, weights_.all(), edges, growth, {tick_limit_});
+size_t Patchwork::regrow(Kernel& kernel, std::vector<NodeId>& made) {
+  Scratch& run = scratch();
+  const Growth& growth = run.growth;
+  const std::vector<NodeId> grown = take_apart_doomed();
+  kernel.grow(box_.model(), box_.graph().slab(), run.defects, weights_.all(), run.edges, run.growth,
+              {tick_limit_});
   result_.defects_grown += grown.size();
 
   const auto for_each_vertex = [&](auto visit) {
-    const Growth& all = scratch().growth;
-    for (size_t d = 0; d < grown.size(); d++) visit(nodes_[grown[d]].vertex, all.cluster[d], all.reach[d]);
-    for (const Growth::Reached& at : all.reached) visit(at.vertex, all.cluster[at.owner], at.reach);
+    for (size_t d = 0; d < grown.size(); d++)
+      visit(nodes_[grown[d]].vertex, growth.cluster[d], growth.reach[d]);
+    for (const Growth::Reached& at : growth.reached) visit(at.vertex, growth.cluster[at.owner], at.reach);
   };
-  std::vector<uint8_t>& clash = clashes;
-  clash.assign(grown.size(), 0);
+  std::vector<bool> touches(grown.size());
   for_each_vertex([&](SlabVertex vertex, uint32_t cluster, uint32_t reach) {
-    clash[cluster] |= doom_touched(vertex, reach);
+    if (doom_touched(vertex, reach)) touches[cluster] = true;
   });
-
-  // The pieces that clash go into the next run, with all that they touch.
   for_each_vertex([&](SlabVertex vertex, uint32_t cluster, uint32_t reach) {
     const NodeId node = node_for(vertex);
-    if (clash[cluster] == 0) return join_piece(node, grown[cluster], reach);
-    if (nodes_[node].piece != 0) return;
-    nodes_[node].run = run_ + 1;
-    nodes_[node].reach = reach;
-    if (nodes_[node].defect) loose_.push_back(node);
+    if (nodes_[node].piece == 0) join_piece(node, grown[cluster], reach);
   });
   for (size_t d = 0; d < grown.size(); d++) {
-    if (growth.cluster[d] == d && clash[d] == 0) made.push_back(grown[d]);
+    if (growth.cluster[d] == d) touches[d] ? doom(grown[d]) : made.push_back(grown[d]);
   }
   for (const uint32_t cluster : growth.unfinished) {
-    if (clash[cluster] != 0) continue;
     nodes_[grown[cluster]].unfinished = true;
     unfinished_.push_back(grown[cluster]);
   }
-  for (size_t e = 0; e < edges.size(); e++) {
+  for (size_t e = 0; e < run.edges.size(); e++) {
     const uint32_t cluster = growth.cluster[growth.edge_owner[e]];
-    if (clash[cluster] == 0) edges_.push_back({edges[e], grown[cluster], run_});
+    if (touches[cluster] || !box_.owns(box_.graph().lower_end(run.edges[e]))) continue;
+    edges_.push_back({run.edges[e], grown[cluster], run_});
   }
-  run_++;
   if (edges_.size() > 2 * edges_when_pruned_) {
     std::erase_if(edges_, [&](const OwnEdge& edge) { return !is_current(edge); });
     edges_when_pruned_ = edges_.size();
   }
+  run_++;
+  return grown.size() + growth.reached.size();
 }
 
 bool Patchwork::has_unfinished_piece_in_box() const {
@@ -239,10 +197,13 @@ bool Patchwork::has_unfinished_piece_in_box() const {
 }
 
 void Patchwork::report_edges() {
-  result_.edges.reserve(edges_.size());
+  result_.edges.resize(edges_.size());
+  size_t count = 0;
   for (const OwnEdge& edge : edges_) {
-    if (is_current(edge) && box_.owns(box_.graph().lower_end(edge.edge))) result_.edges.push_back(edge.edge);
+    result_.edges[count] = edge.edge;
+    count += is_current(edge);
   }
+  result_.edges.resize(count);
 }
 
 }  // namespace seamgrid
