@@ -38,6 +38,6 @@ def test_each_other_setting_gets_a_panel() -> None:
 
 
 def test_a_run_that_delivered_nothing_can_be_drawn() -> None:
-    report = {"name": "empty", "run": 1, "points": [point(5, 0.1, 0, "no shots")], "timeline": {}}
-    assert "1 no shots" in error_rate_figure(report).get_supxlabel()
+    report = {"name": "empty", "run": 1, "points": [point(5, 0.1, 0, "too few shots")], "timeline": {}}
+    assert "1 too few shots" in error_rate_figure(report).get_supxlabel()
     timeline_figure(report).draw_without_rendering()

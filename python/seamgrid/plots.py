@@ -49,7 +49,8 @@ def _grouped(points: Iterable[Point], keys: Sequence[str]) -> dict[tuple[Any, ..
 
 def _label(keys: Sequence[str], values: Sequence[object]) -> str:
     named = zip(keys, values, strict=True)
-    return _literal(", ".join(f"{key} = {value}" for key, value in named if value is not None))
+    words = (value if key == "rule" else f"{key} = {value}" for key, value in named if value is not None)
+    return _literal(", ".join(map(str, words)))
 
 
 def _x_key(points: Sequence[Point]) -> str:
@@ -64,12 +65,19 @@ def _draw_series(axes: Axes, points: Sequence[Point], x_key: str, label: str, **
     def xs(chosen: Sequence[Point]) -> list[Any]:
         return [_literal(point["file"]) if x_key == "file" else point[x_key] for point in chosen]
 
-    measured = sorted((point for point in points if point["errors"] > 0), key=lambda point: point[x_key])
-    bounded = [point for point in points if point["errors"] == 0]
+    # Users and shot lengths may repeat a setting. The line takes the best measured, and the others are dots.
+    repeats = _grouped(points, [x_key]).values()
+    best = [
+        min(alike, key=lambda point: point["per_round_high"] - point["per_round_low"]) for alike in repeats
+    ]
+    others = [point for point in points if point not in best and point["errors"] > 0]
+    axes.plot(xs(others), [point["per_round"] for point in others], ".", color=style["color"], alpha=0.3)
+    measured = [point for point in best if point["errors"] > 0]
+    bounded = [point for point in best if point["errors"] == 0]
     rates = [point["per_round"] for point in measured]
     below = [point["per_round"] - point["per_round_low"] for point in measured]
     above = [point["per_round_high"] - point["per_round"] for point in measured]
-    if x_key == "file" or len(set(xs(measured))) < len(measured):
+    if x_key == "file":
         style["linestyle"] = "none"
     axes.errorbar(xs(measured), rates, [below, above], capsize=2, markersize=4, label=label, **style)
     highs = [point["per_round_high"] for point in bounded]
@@ -95,7 +103,7 @@ def _draw_panel(axes: Axes, points: Sequence[Point], distances: Sequence[int]) -
     if x_key != "file" and len(ticks := sorted({point[x_key] for point in points})) <= 8:
         axes.set_xticks(ticks)
     axes.grid(alpha=0.3)
-    axes.legend(fontsize="x-small")
+    axes.legend(fontsize="x-small", loc="lower right" if x_key.startswith("p_") else "best")
 
 
 def _panels(points: Sequence[Point]) -> dict[str, list[Point]]:
@@ -125,6 +133,8 @@ def error_rate_figure(report: dict[str, Any]) -> Figure:
         axes.set_title(title, fontsize="medium")
         _draw_panel(axes, points, distances)
     note = "Bars are 95% intervals. \N{WHITE DOWN-POINTING TRIANGLE} is an upper bound: no errors were seen."
+    if len(_grouped(drawn, (*_PANEL_KEYS, *_SERIES_KEYS))) < len(drawn):
+        note += "\nFaint dots are the same setting with another user or shot length."
     if left_off:
         note += (
             "\nLeft off: " + ", ".join(f"{count} {flag}" for flag, count in sorted(left_off.items())) + "."

@@ -105,7 +105,9 @@ TEST(SweepPoint, ErrorRatesHaveIntervalsAndFlags) {
   EXPECT_NEAR(rate_of(1000, 0, 10).high, 3.84e-4, 1e-6);
   EXPECT_EQ(rate_of(1000, 490, 10).flag, ErrorRate::Flag::kSaturated);
   EXPECT_EQ(rate_of(3, 1, kEndless).flag, ErrorRate::Flag::kEndless);
-  EXPECT_EQ(rate_of(0, 0, 10).flag, ErrorRate::Flag::kNoShots);
+  EXPECT_EQ(rate_of(0, 0, 10).flag, ErrorRate::Flag::kTooFewShots);
+  EXPECT_EQ(rate_of(3, 0, 10).flag, ErrorRate::Flag::kTooFewShots);
+  EXPECT_EQ(rate_of(4, 1, 10).flag, ErrorRate::Flag::kTooFewShots);
 }
 
 }  // namespace

@@ -46,7 +46,7 @@ SweepPoint point_of(const StreamEntry& entry, const Model& model, const std::str
 ErrorRate error_rate(const SweepPoint& point) {
   using Flag = ErrorRate::Flag;
   const auto shots = static_cast<double>(point.tally.shots - point.tally.discards);
-  if (shots == 0) return {Flag::kNoShots};
+  if (shots == 0) return {Flag::kTooFewShots};
   const double rate = static_cast<double>(point.tally.errors) / shots;
   const Round rounds = point.rounds();
   if (rounds == kEndless) return {Flag::kEndless, rate};
@@ -57,12 +57,13 @@ ErrorRate error_rate(const SweepPoint& point) {
   const double centre = (rate + spread / 2) / (1 + spread);
   const double radius = std::sqrt(spread * (rate * (1 - rate) + spread / 4)) / (1 + spread);
   const double low = rate == 0 ? 0 : centre - radius;
-  const Flag flag = rate == 0 ? Flag::kNoErrors : centre + radius >= 0.5 ? Flag::kSaturated : Flag::kNone;
+  Flag flag = rate == 0 ? Flag::kNoErrors : Flag::kNone;
+  if (centre + radius >= 0.5) flag = low >= 0.25 ? Flag::kSaturated : Flag::kTooFewShots;
   return {flag, rate, per_round(rate, rounds), per_round(low, rounds), per_round(centre + radius, rounds)};
 }
 
 std::string_view flag_name(ErrorRate::Flag flag) {
-  constexpr std::array kNames{"", "no shots", "no errors", "endless", "saturated"};
+  constexpr std::array kNames{"", "too few shots", "no errors", "endless", "saturated"};
   return kNames.at(static_cast<size_t>(flag));
 }
 

@@ -28,7 +28,7 @@ SweepPoint point_of(const StreamEntry& entry, const Model& model, const std::str
 struct ErrorRate {
   enum class Flag : uint8_t {
     kNone,
-    kNoShots,
+    kTooFewShots,
     kNoErrors,   ///< Only `high` means anything.
     kEndless,    ///< One long shot tells nothing of a rate.
     kSaturated,  ///< Shots may be failing half the time, which any rate per round above `low` would explain.
