@@ -42,6 +42,10 @@ void time_segments(const Model& model, const CorrectionBatch& batch, const Ledge
   const Extent& extent = batch.extent;
   const Round known =
       std::clamp<Round>(batch.depends_until - extent.first.round, extent.rounds, page.due.size());
+  const uint32_t core = model.windowing().core;
+  if (extent.first.round_in_shot != 0 && (core == 0 || extent.first.round_in_shot % core != 0)) {
+    throw Error("it starts within a segment");
+  }
   for (Round offset = 0; offset < extent.rounds;) {
     const Round begin = extent.at(offset).round_in_shot;
     const Segment segment =
