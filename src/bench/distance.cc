@@ -18,8 +18,10 @@ namespace {
 constexpr size_t kWindowsPerDraw = 512;
 /// The ways that are slow, and only shown for comparison, take at most this many windows.
 constexpr size_t kWindowsForComparison = 1024;
-/// Units sleep while noise is drawn, so each draw starts with windows whose times don't count.
-constexpr size_t kWarmUpWindows = 2;
+/// Each draw starts with windows whose times don't count. Units sleep while noise is drawn, and at first they
+/// have yet to touch their memory.
+constexpr size_t kFirstWarmUpWindows = 64;
+constexpr size_t kLaterWarmUpWindows = 4;
 constexpr Duration kSpin = std::chrono::milliseconds(5);
 
 uint32_t units_for(uint32_t distance, const DistanceOptions& options) {
@@ -77,9 +79,9 @@ class Way {
       : stream_(io, pool, model, options, in_flight) {}
 
   /// Returns the `digest` of the timed windows.
-  uint64_t decode(std::span<const RoundBatch> batches) {
-    stream_.decode(batches.first(kWarmUpWindows));
-    const TimedWindows timed = stream_.decode(batches.subspan(kWarmUpWindows));
+  uint64_t decode(std::span<const RoundBatch> batches, size_t warm_up) {
+    stream_.decode(batches.first(warm_up));
+    const TimedWindows timed = stream_.decode(batches.subspan(warm_up));
     elapsed_ += timed.elapsed;
     for (const Duration time : timed.times) seconds_.push_back(to_seconds(time));
     counts_.insert(counts_.end(), timed.counts.begin(), timed.counts.end());
@@ -146,13 +148,15 @@ DistancePoint measure_distance(uint32_t distance, const Device& device, const Di
 
   const NoiseKey key(fmt::format("bench distance {} {}", distance, options.seed));
   for (size_t timed = 0, drawn = 0; timed < options.windows; timed += kWindowsPerDraw) {
-    const size_t count = kWarmUpWindows + std::min(kWindowsPerDraw, options.windows - timed);
+    const size_t warm_up = timed == 0 ? kFirstWarmUpWindows : kLaterWarmUpWindows;
+    const size_t count = warm_up + std::min(kWindowsPerDraw, options.windows - timed);
     const std::vector<RoundBatch> batches = draw_windows(device, key, drawn, count);
     drawn += count;
-    const uint64_t expected = pipelined_apart.decode(batches);
-    bool agree = on_grid.decode(batches) == expected;
+    const uint64_t expected = pipelined_apart.decode(batches, warm_up);
+    bool agree = on_grid.decode(batches, warm_up) == expected;
     if (timed < kWindowsForComparison) {
-      agree = agree && one_core.decode(batches) == expected && pipelined_on_grid.decode(batches) == expected;
+      agree = agree && one_core.decode(batches, warm_up) == expected &&
+              pipelined_on_grid.decode(batches, warm_up) == expected;
     }
     if (!agree) {
       throw Error(
