@@ -18,12 +18,12 @@ using AttemptId = uint64_t;
 /// Where a model and its tables lie in the pool's `ModelStore`. No offset is ever used twice.
 struct ModelPlace {
   uint64_t offset = 0;
-  uint64_t tables_bytes = 0;
-  uint64_t model_offset = 0;  ///< From `offset`. The tables come first.
+  // These parts follow one another, each aligned.
   uint64_t model_bytes = 0;
-  SG_FIELDS(offset, tables_bytes, model_offset, model_bytes)
-
-  uint64_t size() const { return model_offset + model_bytes; }
+  uint64_t kernel_bytes = 0;
+  uint64_t layout_bytes = 0;
+  GridShape layout_shape;  ///< Of the stored `BoxLayout`, with balanced cuts. One unit if there is none.
+  SG_FIELDS(offset, model_bytes, kernel_bytes, layout_bytes, layout_shape)
 };
 
 /// In `BoxJob::units`, any number beyond the pool's own units is a unit of another machine.
@@ -35,9 +35,10 @@ struct BoxJob {
   GridShape shape;
   Cuts cuts = Cuts::kBalanced;
   GridProtocol protocol = GridProtocol::kSettleAlone;
+  Effort effort = Effort::kBounded;
   BoxIndex box = 0;
   std::vector<uint32_t> units;  ///< By box.
-  SG_FIELDS(job, shape, cuts, protocol, box, units)
+  SG_FIELDS(job, shape, cuts, protocol, effort, box, units)
 };
 
 /// Gets exactly one `Answer`, unless the worker dies.

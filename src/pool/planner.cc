@@ -1,7 +1,6 @@
 #include "pool/planner.h"
 
 #include <algorithm>
-#include <bit>
 #include <numeric>
 
 #include "grid/layout.h"
@@ -9,10 +8,10 @@
 namespace seamgrid {
 namespace {
 
-/// Above this load a window is cut in two at most, which on a surface code parts X from Z and cuts no edge.
-constexpr double kBusyLoad = 0.2;
-/// Above this, no window is split.
+/// Above this load, no window is split.
 constexpr double kHeavyLoad = 0.4;
+/// A model whose windows should be this many times quicker than kJobTarget isn't worth a layout.
+constexpr int kSmallModelFactor = 4;
 
 }  // namespace
 
@@ -37,15 +36,12 @@ Duration window_cost(const Model& model, Rule rule) {
 }
 
 Planner::Planner(const Model& model) {
-  for (size_t step = 1; step < shapes_.size(); step++) shapes_[step] = best_shape(model, 1U << step);
+  if (window_cost(model, Rule::kCorrelated) * kSmallModelFactor > kJobTarget) split_ = best_shape(model, 2);
 }
 
 GridShape Planner::plan(Duration cost, const Spare& spare) const {
-  if (cost <= kJobTarget || spare.idle_units < 2 || spare.load > kHeavyLoad) return {};
-  const uint64_t wanted = std::bit_ceil<uint64_t>((cost + kJobTarget - Duration(1)) / kJobTarget);
-  const uint64_t allowed = spare.load > kBusyLoad ? 2 : spare.idle_units;
-  const size_t step = std::bit_width(std::min(wanted, allowed)) - 1;
-  return shapes_[std::min(step, shapes_.size() - 1)];
+  const bool splits = cost > kJobTarget && spare.idle_units >= split_.units() && spare.load <= kHeavyLoad;
+  return splits ? split_ : GridShape{};
 }
 
 GridShape plan_grid(const Model& model, Rule rule, uint32_t units) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <array>
-
 #include "base/clock.h"
 #include "decode/rule.h"
 #include "grid/shape.h"
@@ -23,18 +21,20 @@ struct Spare {
   double load = 0;  ///< The share of the units' recent time that unsplit windows would have taken.
 };
 
-/// Picks the grid for each window of one model. Splitting shortens a window but adds work, so it splits less
-/// as the load rises.
+/// Picks the grid for each window of one model. Splitting shortens a window but adds work, so it stops under
+/// load. It splits in two, which on a surface code parts X from Z and cuts no edge: further cuts add far more
+/// work than they save time.
 class Planner {
  public:
   explicit Planner(const Model& model);
 
   /// `cost` is the window's time on one unit.
   GridShape plan(Duration cost, const Spare& spare) const;
+  /// The only shape that it gives besides one unit, if any.
+  const GridShape& split() const { return split_; }
 
  private:
-  /// For 1, 2, 4... units. Units keep a layout for each shape in use, so there are only a few.
-  std::array<GridShape, 2> shapes_;
+  GridShape split_;
 };
 
 /// The grid that an idle pool of `units` gives the model's longest usual window.

@@ -59,6 +59,8 @@ struct DecodeOptions {
   std::optional<GridShape> grid;
   std::optional<GridProtocol> protocol;
   Cuts cuts = Cuts::kBalanced;
+  /// A grid that gives up leaves its window to one unit.
+  Effort effort = Effort::kBounded;
   /// Optional: told what each job cost, before it is delivered. The counts are 0 on one unit.
   std::function<void(uint32_t units, const GridCounts&)> on_window;
 };

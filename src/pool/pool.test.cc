@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "model/fixtures.testing.h"
+#include "pool/planner.h"
 #include "pool/test_stream.testing.h"
 
 namespace seamgrid {
@@ -169,6 +170,22 @@ TEST_F(PoolTest, CountsRoundsPast32Bits) {
     decoder->feed(batch);
   }
   run_until(io_, [&] { return next.round == kFar + 100; });
+}
+
+TEST_F(PoolTest, SplitsALargeWindowWhileIdle) {
+  TestStream stream(surface(35), Rule::kCorrelated, 8);
+  stream.add({.length = 140});
+  EXPECT_EQ(plan_grid(stream.model(), stream.rule(), 4).units(), 2);
+  EXPECT_EQ(plan_grid(surface(5).model, stream.rule(), 4).units(), 1);
+
+  // Repeating a late window on one unit would hide the grid on a loaded machine.
+  PoolOptions options = test_pool_options(2);
+  options.late_windows = LateWindows::kWait;
+  Pool patient(io_, options);
+  run_until(io_, [&] { return patient.stats().responsive_units == 2; });
+  const TestReader reader(patient, stream);
+  read_all(reader);
+  EXPECT_GT(reader.multi_unit_defects, 0);
 }
 
 TEST_F(PoolTest, GridsGiveTheReferenceEdges) {

@@ -11,7 +11,10 @@ namespace seamgrid {
 class PoolModel {
  public:
   PoolModel(std::shared_ptr<pool::ModelStore> store, const Model& model)
-      : store_(std::move(store)), model_(model), planner_(model), place_(store_->add(KernelModel(model))) {}
+      : store_(std::move(store)),
+        model_(model),
+        planner_(model),
+        place_(store_->add(model, planner_.split())) {}
   PoolModel(const PoolModel&) = delete;
   PoolModel& operator=(const PoolModel&) = delete;
   ~PoolModel() { store_->release(place_); }

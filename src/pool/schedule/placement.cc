@@ -30,7 +30,9 @@ std::optional<Placement> Placer::place_prompt(const Task& task, Time now) {
     if (const auto worker = roster_.least_busy(WorkerKind::kPrompt)) return on_one(worker);
   }
   Placement placement;
-  if (task.cost > kJobTarget && task.attempts == 0 && !task.source->options.grid && task.is_one_window()) {
+  // A stream with many windows under way keeps the units busy without grids.
+  if (task.cost > kJobTarget && task.attempts == 0 && !task.crowds_pool && !task.source->options.grid &&
+      task.is_one_window()) {
     const double load =
         recent_work_ / kLoadMemorySeconds / std::max(roster_.responsive(WorkerKind::kPrompt), 1U);
     placement.shape = task.source->model->planner().plan(task.cost, {roster_.idle_units(now), load});

@@ -101,7 +101,7 @@ class SchedulerTest : public testing::Test {
   }
 
   std::shared_ptr<const PoolModel> model_ = std::make_shared<PoolModel>(
-      std::make_shared<ModelStore>(), compile_model(surface_code_dem(), "surface"));
+      std::make_shared<ModelStore>(), compile_model(surface_code_dem({.distance = 27}), "surface"));
   Time now_;
   std::array<FakeWorker, 2 * kUnits> workers_;
   std::deque<Record> records_;

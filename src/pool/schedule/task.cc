@@ -29,6 +29,7 @@ Order make_order(const Task& task, AttemptId attempt, const GridShape& shape, Bo
                       .shape = shape,
                       .cuts = options.cuts,
                       .protocol = options.protocol.value_or(GridProtocol::kSettleAlone),
+                      .effort = options.effort,
                       .box = box,
                       .units = units};
   return order;

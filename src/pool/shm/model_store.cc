@@ -16,6 +16,10 @@ uint64_t aligned(uint64_t size) {
   return (size + kAlignment - 1) / kAlignment * kAlignment;
 }
 
+uint64_t kernel_offset(const ModelPlace& place) { return aligned(place.model_bytes); }
+uint64_t layout_offset(const ModelPlace& place) { return kernel_offset(place) + aligned(place.kernel_bytes); }
+uint64_t room_of(const ModelPlace& place) { return layout_offset(place) + aligned(place.layout_bytes); }
+
 void write_at(const Fd& file, uint64_t offset, ByteView bytes) {
   while (!bytes.empty()) {
     const ssize_t written = pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
@@ -29,14 +33,15 @@ void write_at(const Fd& file, uint64_t offset, ByteView bytes) {
 
 ModelStore::ModelStore() : file_(create_shared_file("seamgrid-models")) {}
 
-ModelPlace ModelStore::add(const KernelModel& model) {
-  ModelPlace place{.tables_bytes = model.tables().size(),
-                   .model_offset = aligned(model.tables().size()),
-                   .model_bytes = model.model().bytes().size()};
-  place.offset = end_.fetch_add(aligned(place.size()));
+ModelPlace ModelStore::add(const Model& model, const GridShape& shape) {
+  const Blob kernel = KernelModel(model).tables();
+  const Blob layout = shape.units() > 1 ? BoxLayout(model, shape).tables() : Blob();
+  ModelPlace place{0, model.bytes().size(), kernel.size(), layout.size(), shape};
+  place.offset = end_.fetch_add(room_of(place));
   try {
-    write_at(file_, place.offset, model.tables().view());
-    write_at(file_, place.offset + place.model_offset, model.model().bytes().view());
+    write_at(file_, place.offset, model.bytes().view());
+    write_at(file_, place.offset + kernel_offset(place), kernel.view());
+    write_at(file_, place.offset + layout_offset(place), layout.view());
   } catch (const Error&) {
     release(place);
     throw;
@@ -46,13 +51,15 @@ ModelPlace ModelStore::add(const KernelModel& model) {
 
 void ModelStore::release(const ModelPlace& place) {
   fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(place.offset),
-            static_cast<off_t>(aligned(place.size())));
+            static_cast<off_t>(room_of(place)));
 }
 
-KernelModel ModelStore::map(const ModelPlace& place) const {
-  const std::shared_ptr<uint8_t> mapping = map_shared(file_, place.offset, place.size(), PROT_READ);
-  const Blob all(mapping, {mapping.get(), place.size()});
-  return {Model::trusted(all.slice(place.model_offset, place.model_bytes)), all.slice(0, place.tables_bytes)};
+StoredModel ModelStore::map(const ModelPlace& place) const {
+  const std::shared_ptr<uint8_t> mapping = map_shared(file_, place.offset, room_of(place), PROT_READ);
+  const Blob all(mapping, {mapping.get(), room_of(place)});
+  return {
+      {Model::trusted(all.slice(0, place.model_bytes)), all.slice(kernel_offset(place), place.kernel_bytes)},
+      all.slice(layout_offset(place), place.layout_bytes)};
 }
 
 }  // namespace seamgrid::pool

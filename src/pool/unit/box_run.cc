@@ -55,7 +55,7 @@ bool BoxRun::start(MappedModels& cache) {
     return false;
   }
   RoundLists assumed;
-  part_ = start_part({model_.get(), layout_.get(), window, order_.rule, box.protocol}, box.box,
+  part_ = start_part({model_.get(), layout_.get(), window, order_.rule, box.protocol, box.effort}, box.box,
                      assume_likely_edges(model_->model(), input, defects_, assumed));
   for (const auto& [from, message] : std::exchange(early_, {})) part_->receive(from, message);
   return true;

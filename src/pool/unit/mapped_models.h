@@ -15,23 +15,24 @@ class MappedModels {
   explicit MappedModels(const ModelStore& store) : store_(store) {}
 
   std::shared_ptr<const KernelModel> model(const ModelPlace& place) {
-    return models_.get(place.offset, [&] { return std::make_shared<const KernelModel>(store_.map(place)); });
+    const std::shared_ptr<const StoredModel> owner = stored(place);
+    return {owner, &owner->model};
   }
 
   std::shared_ptr<const BoxLayout> layout(const ModelPlace& place, const GridShape& shape, Cuts cuts) {
-    return layouts_.get({place.offset, shape.x, shape.y, shape.t, cuts}, [&] {
-      const auto owner = std::make_shared<const OwnedLayout>(model(place), shape, cuts);
-      return std::shared_ptr<const BoxLayout>(owner, &owner->layout);
-    });
+    const std::shared_ptr<const StoredModel> owner = stored(place);
+    const Model& graph = owner->model.model();
+    if (shape == place.layout_shape && cuts == Cuts::kBalanced) {
+      return std::make_shared<const BoxLayout>(graph, shape, owner->layout_tables);
+    }
+    return layouts_.get({place.offset, shape.x, shape.y, shape.t, cuts},
+                        [&] { return std::make_shared<const BoxLayout>(graph, shape, cuts); });
   }
 
  private:
-  struct OwnedLayout {
-    OwnedLayout(std::shared_ptr<const KernelModel> owned, const GridShape& shape, Cuts cuts)
-        : model(std::move(owned)), layout(model->model(), shape, cuts) {}
-    std::shared_ptr<const KernelModel> model;
-    BoxLayout layout;
-  };
+  std::shared_ptr<const StoredModel> stored(const ModelPlace& place) {
+    return models_.get(place.offset, [&] { return std::make_shared<const StoredModel>(store_.map(place)); });
+  }
 
   template <class Key, class Value, size_t kCapacity>
   class Recent {
@@ -59,9 +60,9 @@ class MappedModels {
   };
 
   const ModelStore& store_;
-  /// A model here costs only its page tables, and a layout is this process's own memory.
-  Recent<uint64_t, KernelModel, 512> models_;
-  Recent<std::tuple<uint64_t, uint32_t, uint32_t, uint32_t, Cuts>, BoxLayout, 64> layouts_;
+  /// A model here costs only its page tables, and the layout of a forced grid is this process's own memory.
+  Recent<uint64_t, StoredModel, 512> models_;
+  Recent<std::tuple<uint64_t, uint32_t, uint32_t, uint32_t, Cuts>, BoxLayout, 8> layouts_;
 };
 
 }  // namespace seamgrid::pool
