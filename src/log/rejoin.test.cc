@@ -137,5 +137,15 @@ TEST_F(MoveTest, MovesToOtherNodesUnderLoadWithOneDead) {
   EXPECT_EQ(successor.keeper.saved().progress.position.round, 20U);
 }
 
+TEST_F(MoveTest, DoesNotEndBeforeTheCursorHasMoved) {
+  Consumer consumer(cluster, stream);
+  ASSERT_TRUE(consumer.saves());
+  consumer.paused_until = world.now() + 1h;
+  cluster.move_stream(stream, {3, 4, 5});
+  ASSERT_TRUE(append(1));
+  ASSERT_TRUE(world.run_until(2s, [&] { return cluster.catalog.at(stream).moving_to.empty(); }));
+  EXPECT_GT(world.counters["deputy for a consumer"], 0U);
+}
+
 }  // namespace
 }  // namespace seamgrid::roundlog::sim

@@ -31,6 +31,22 @@ TEST_F(WriterTest, ANewProducerResumesAndStopsTheOldForGood) {
   EXPECT_EQ(producer->writer.acknowledged().round, 5U);
 }
 
+TEST_F(WriterTest, ALaterEpochBeatsALongerTail) {
+  world.cuts = {{kFirstClient, 1}, {kFirstClient, 2}, {0, 1}, {0, 2}, {1, 0}, {2, 0}};
+  ASSERT_FALSE(append(5, 50ms));
+  nodes[0].paused_until = world.now() + 200ms;
+  world.cuts = {{kFirstClient, 0}, {0, 1}, {0, 2}, {1, 0}, {2, 0}};
+  producer.emplace(cluster, stream);
+  ASSERT_TRUE(producer->reaches(State::kOpen));
+  ASSERT_TRUE(append(1));
+
+  nodes[2].crash();
+  world.cuts = {{0, 1}, {1, 0}};
+  producer.emplace(cluster, stream);
+  ASSERT_TRUE(producer->reaches(State::kOpen));
+  EXPECT_EQ(producer->writer.acknowledged().round, 1U);
+}
+
 TEST_F(WriterTest, NodesRecoverTheTailOfASilentWriterWhichThenReopens) {
   ASSERT_FALSE(producer->offer(2));
   producer->paused_until = world.now() + 2s;
