@@ -139,8 +139,11 @@ DistancePoint measure_distance(uint32_t distance, const Device& device, const Di
   while (pool.stats().responsive_units < units) io.run_one();
 
   const DecodeOptions apart{.rule = options.rule, .grid = GridShape{}};
-  const DecodeOptions together{
-      .rule = options.rule, .grid = point.grid, .protocol = options.protocol, .cuts = options.cuts};
+  const DecodeOptions together{.rule = options.rule,
+                               .grid = point.grid,
+                               .protocol = options.protocol,
+                               .cuts = options.cuts,
+                               .effort = options.effort};
   Way one_core(io, pool, model, apart, InFlight::kOne);
   Way on_grid(io, pool, model, together, InFlight::kOne);
   Way pipelined_on_grid(io, pool, model, together, InFlight::kMany);

@@ -15,6 +15,7 @@ struct DistanceOptions {
   std::optional<GridShape> grid;
   GridProtocol protocol = GridProtocol::kSettleAlone;
   Cuts cuts = Cuts::kBalanced;
+  Effort effort = Effort::kBounded;
   Rule rule = Rule::kPlain;
   uint64_t seed = 0;
 };

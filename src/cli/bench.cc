@@ -19,6 +19,7 @@ struct DistanceFlags {
   std::string protocol = "settle-alone";
   std::string rule = "plain";
   bool even_cuts = false;
+  bool never_give_up = false;
   bool json = false;
 };
 
@@ -28,6 +29,7 @@ int run_distance(DistanceFlags flags) {
   options.protocol = parse_grid_protocol(flags.protocol);
   options.rule = parse_rule(flags.rule);
   options.cuts = flags.even_cuts ? Cuts::kEven : Cuts::kBalanced;
+  options.effort = flags.never_give_up ? Effort::kUnbounded : Effort::kBounded;
   std::vector<ModelSource> sources;
   for (const uint32_t distance : flags.distances) {
     flags.circuit.distance = distance;
@@ -82,6 +84,8 @@ Command::Action configure(CLI::App& bench) {
       ->excludes(max_units);
   app.add_flag("--even_cuts", flags->even_cuts,
                "Give boxes equal room, so that an even x cuts along the seam");
+  app.add_flag("--never_give_up", flags->never_give_up,
+               "Keep a window on its grid however long regrowing takes");
   app.add_option("--protocol", flags->protocol, "settle-alone or lock-step");
   app.add_option("--rule", flags->rule, "plain or correlated");
   app.add_option("--seed", options.seed, "Of the noise")->default_str("fresh");
