@@ -25,6 +25,8 @@ class LocalUnits {
   Link& link(WorkerId worker) { return *links_[worker]; }
   /// Passes on whatever has arrived, without waiting for the event loop.
   void poll();
+  /// Kills a running unit, which is then restarted like any other.
+  void replace(uint32_t unit) { units_[unit].process->kill(); }
 
   std::vector<pid_t> pids() const;
   double cpu_seconds() const;

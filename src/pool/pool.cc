@@ -76,6 +76,7 @@ struct Pool::State {
       const Time now = Clock::now();
       units.poll();
       scheduler.tick(now);
+      for (const WorkerId worker : scheduler.roster().hung(now)) units.replace(worker);
       ticking = false;
       dispatch();
     });

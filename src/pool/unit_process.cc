@@ -61,9 +61,11 @@ UnitProcess::UnitProcess(asio::io_context& io, const PoolOptions& options, uint3
 
 UnitProcess::~UnitProcess() {
   if (final_cpu_seconds_) return;
-  kill(pid_, SIGKILL);
+  kill();
   reap();
 }
+
+void UnitProcess::kill() const { ::kill(pid_, SIGKILL); }
 
 int UnitProcess::reap() {
   int status = 0;

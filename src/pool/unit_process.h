@@ -22,6 +22,7 @@ class UnitProcess {
   UnitProcess& operator=(const UnitProcess&) = delete;
   ~UnitProcess();
 
+  void kill() const;
   pid_t pid() const { return pid_; }
   /// Still valid in `OnExit`.
   double cpu_seconds() const;

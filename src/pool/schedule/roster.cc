@@ -13,6 +13,7 @@ constexpr Duration kLookAhead = microseconds(2000);
 /// The same, with a round trip between machines.
 constexpr Duration kBorrowedLookAhead = microseconds(5000);
 constexpr uint32_t kMaxOrders = 64;
+constexpr Duration kLongestSilence = std::chrono::minutes(1);
 /// Waiting behind this little is better than waking a unit, which costs the pool's own thread dearly.
 constexpr Duration kShortWait = microseconds(1000);
 
@@ -50,6 +51,14 @@ uint32_t Roster::idle_units(Time now) const {
   return std::ranges::count_if(of_kind(WorkerKind::kPrompt), [&](WorkerId id) {
     return workers_[id].has_room(now) && workers_[id].orders == 0;
   });
+}
+
+std::vector<WorkerId> Roster::hung(Time now) const {
+  std::vector<WorkerId> ids;
+  std::ranges::copy_if(of_kind(WorkerKind::kPrompt), std::back_inserter(ids), [&](WorkerId id) {
+    return workers_[id].pinged && now - *workers_[id].pinged > kLongestSilence;
+  });
+  return ids;
 }
 
 std::vector<WorkerId> Roster::with_room(WorkerKind kind, uint64_t affinity, Time now) const {

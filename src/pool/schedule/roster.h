@@ -54,6 +54,8 @@ class Roster {
   /// The workers of a kind that aren't silent.
   uint32_t responsive(WorkerKind kind) const;
   uint32_t idle_units(Time now) const;
+  /// The prompt workers that have been silent for so long that their units should be replaced.
+  std::vector<WorkerId> hung(Time now) const;
 
   /// The least busy first.
   std::vector<WorkerId> with_room(WorkerKind kind, uint64_t affinity, Time now) const;

@@ -186,6 +186,7 @@ void Scheduler::answered(WorkerId worker, Answer answer, Time now) {
 
 void Scheduler::lost(WorkerId worker, const Death& death, Time now) {
   roster_[worker].silent = true;
+  roster_[worker].pinged.reset();
   std::vector<TaskPtr> orphans;
   for (auto next = attempts_.begin(); next != attempts_.end();) {
     const auto entry = next++;

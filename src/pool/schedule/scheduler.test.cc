@@ -131,6 +131,19 @@ TEST_F(SchedulerTest, RepeatsALateWindowAndAvoidsItsUnitUntilItAnswers) {
   EXPECT_FALSE(scheduler_.needs_ticks());
 }
 
+TEST_F(SchedulerTest, NamesAUnitThatStaysSilentForAMinute) {
+  submit(milliseconds(1));
+  const WorkerId stopped = busy_worker().value();
+  workers_[stopped].stopped = true;
+  run_for(milliseconds(20));
+  EXPECT_TRUE(scheduler_.needs_ticks());
+  EXPECT_TRUE(scheduler_.roster().hung(now_ + std::chrono::seconds(59)).empty());
+  now_ += std::chrono::seconds(61);
+  EXPECT_EQ(scheduler_.roster().hung(now_), std::vector{stopped});
+  scheduler_.lost(stopped, {}, now_);
+  EXPECT_TRUE(scheduler_.roster().hung(now_).empty());
+}
+
 TEST_F(SchedulerTest, BlamesOnlyTheSilentUnitOfAGrid) {
   const Record& window = submit(milliseconds(4), {}, {});
   workers_[busy_worker().value()].stopped = true;
