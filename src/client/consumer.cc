@@ -9,6 +9,8 @@ namespace {
 /// A fast stream reports by bytes as well as by time, so that its backlog is never much overestimated.
 constexpr int64_t kReportEveryBytes = int64_t{256} << 10;
 
+constexpr Duration kWaitForModel = std::chrono::seconds(2);
+
 }  // namespace
 
 StreamConsumer::StreamConsumer(std::shared_ptr<Hub> hub, const StreamRecord& record,
@@ -44,6 +46,9 @@ bool StreamConsumer::wait_until_open(Duration timeout) {
     route_.emplace(record_, model_->windowing(), read_until_);
   }
   hub_->run([this] { hub_->consumers().add(*this, Clock::now()); });
+  // The node may still be preparing the model, which had better delay the opening than the first window.
+  Lock lock = enter();
+  wait(lock, kWaitForModel, [&] { return served_ || all_received(); });
   return true;
 }
 
@@ -124,6 +129,10 @@ void StreamConsumer::on_saved(NodeId from, const wire::Saved::Stream& saved, Tim
   Lock lock(mutex_);
   route_->on_saved(from, saved.until, now);
   if (credit_ <= 0) route_->on_full();
+  if (!served_ && std::ranges::count(route_->subscribed(), from) != 0) {
+    served_ = true;
+    changed_.notify_all();
+  }
   if (!saved.closed || end_) return;
   end_ = saved.until;
   lock.unlock();

@@ -63,6 +63,7 @@ class StreamConsumer final : public Consumer, public StreamEnd {
   std::optional<roundlog::CursorKeeper> keeper_;  ///< Made once its replies can reach it.
   std::optional<Route> route_;                    ///< Made once the cursor is known.
   uint64_t placement_ = 0;                        ///< The version that the route has.
+  bool served_ = false;                           ///< A node that it subscribed at has been ready.
   std::deque<CorrectionBatch> unread_;
   int64_t credit_ = kRoom;       ///< What the serving node has, once all in flight has arrived.
   int64_t freed_ = 0;            ///< By reading, and not yet added to the credit.

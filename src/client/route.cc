@@ -86,7 +86,7 @@ void Route::on_saved(NodeId node, const Position& saved, Time now) {
 }
 
 void Route::on_lost(NodeId node) {
-  if (Replica* const replica = find(node)) replica->subscription = 0;
+  if (Replica* const replica = find(node)) *replica = {.node = node, .behind = true};
 }
 
 bool Route::on_declined(NodeId node, uint32_t subscription, Time now) {

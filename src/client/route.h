@@ -69,7 +69,7 @@ class Route {
   struct Replica {
     NodeId node = 0;
     uint32_t subscription = 0;  ///< 0 for none. Later ones have higher numbers.
-    bool behind = false;        ///< It lacked rounds that had been delivered, when last asked.
+    bool behind = false;  ///< It lacked delivered rounds when last asked, or hasn't said since it was lost.
     Time shunned_until;
   };
   /// A replica had the stream up to `saved` at `since`, and that holds a segment not yet delivered.

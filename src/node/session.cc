@@ -243,7 +243,7 @@ void Session::handle(const wire::Reading& reading) {
   for (const wire::Reading::Stream& progress : reading.streams) {
     authorise(progress.id);
     const auto stream = parts_.streams.use(progress.id, now);
-    if (!stream) continue;
+    if (!stream || !stream->model) continue;
     parts_.streams.on_reading(*stream, progress, now);
     saved.streams.push_back({progress.id, stream->view.committed, stream->view.closed});
   }

@@ -36,6 +36,7 @@ Subscription::Subscription(const Parts& parts, Channel& channel, std::shared_ptr
     return;
   }
   read_point_ = {.stream = stream_->record.id, .from = check_->first_round()};
+  tell_saved();
   on_stream_changed();
 }
 
@@ -49,10 +50,7 @@ void Subscription::add_credit(uint32_t more) {
 void Subscription::on_stream_changed() {
   if (ended_) return;
   if (stream_->gone) return decline({.reason = "the stream is no longer on this node"});
-  if (stream_->view.closed && !std::exchange(told_closed_, true)) {
-    channel_.send(
-        wire::Saved{{{.id = stream_->record.id, .until = stream_->view.committed, .closed = true}}});
-  }
+  if (stream_->view.closed && !told_closed_) tell_saved();
   time_segment();
   pump();
 }
@@ -102,6 +100,11 @@ void Subscription::deliver(CorrectionBatch batch) {
     time_segment();
   }
   pump();
+}
+
+void Subscription::tell_saved() {
+  told_closed_ = stream_->view.closed;
+  channel_.send(wire::Saved{{{stream_->record.id, stream_->view.committed, told_closed_}}});
 }
 
 void Subscription::time_segment() {

@@ -33,6 +33,7 @@ class Subscription final : public StreamWatcher {
 
   void feed();
   void deliver(CorrectionBatch batch);
+  void tell_saved();
   void time_segment();
   void decline(wire::Declined declined);
   const Windowing& windowing() const { return model_->model.windowing(); }

@@ -179,7 +179,8 @@ struct Reading {
   SG_FIELDS(streams)
 };
 
-/// How far the node knows streams to be on a majority. It also comes when a subscribed stream is closed.
+/// How far the node knows streams to be on a majority, of those that it is ready to decode. It also answers
+/// Subscribe, and comes when a subscribed stream is closed.
 struct Saved {
   struct Stream {
     StreamId id = 0;
