@@ -81,7 +81,7 @@ TEST(Compile, LoopsGiveWhatTheirUnrolledTextGives) {
   for (int passes = 1; passes < 40; passes++) {
     SCOPED_TRACE(passes);
     const Model looped = compile(fmt::format("{}repeat {} {{\n{}}}\n{}", before, passes, pass, after));
-    const Model unrolled = compile(before + repeated(pass, passes) + after);
+    const Model unrolled = compile(fmt::format("{}{}{}", before, repeated(pass, passes), after));
     ASSERT_EQ(looped.source_length(), unrolled.source_length());
     expect_same_shot(looped, unrolled);
   }

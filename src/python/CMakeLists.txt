@@ -18,5 +18,6 @@ else()
     COMMAND ${CMAKE_COMMAND} -E make_directory ${package}/bin
     COMMAND ln -sfr $<TARGET_FILE:_core> ${package}
     COMMAND ln -sfr $<TARGET_FILE:seamgrid> ${package}/bin
+    COMMENT "Linking the Python package"
     DEPENDS _core seamgrid)
 endif()

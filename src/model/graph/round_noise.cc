@@ -43,12 +43,12 @@ class NoiseBuilder {
     for (const uint32_t index : by_lowest_[detector]) add_effect(mechanisms_.all[index], start);
     std::ranges::sort(effects_, [&](const Effect& a, const Effect& b) {
       const auto order = compare(a, b);
-      return order != 0 ? order < 0 : a.probability < b.probability;
+      return std::is_neq(order) ? std::is_lt(order) : a.probability < b.probability;
     });
     for (size_t at = 0; at < effects_.size();) {
       const Effect& first = effects_[at];
       double chance = 0;
-      for (; at < effects_.size() && compare(first, effects_[at]) == 0; at++)
+      for (; at < effects_.size() && std::is_eq(compare(first, effects_[at])); at++)
         chance = either(chance, effects_[at].probability);
       if (chance != 0) add_mechanism(noise, chance, first.observables, targets_of(first));
     }
@@ -76,7 +76,7 @@ class NoiseBuilder {
     const auto right = targets_of(b);
     const auto order =
         std::lexicographical_compare_three_way(left.begin(), left.end(), right.begin(), right.end());
-    return order != 0 ? order : a.observables <=> b.observables;
+    return std::is_neq(order) ? order : a.observables <=> b.observables;
   }
 
   const Mechanisms& mechanisms_;
