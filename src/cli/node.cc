@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <asio/io_context.hpp>
 #include <asio/signal_set.hpp>
@@ -18,11 +19,20 @@ struct Arguments {
   NodeOptions node;
 };
 
+/// Each client takes a descriptor, and the usual soft limit is about a thousand.
+void allow_all_descriptors() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
 int serve(Arguments& arguments) {
   NodeOptions& options = arguments.node;
   options.cluster = read_cluster_file(arguments.cluster_file);
   leave_root(options.cluster, options.id, options.data_dir);
   const std::string address = to_string(options.cluster.node(options.id).address());
+  allow_all_descriptors();
   std::signal(SIGPIPE, SIG_IGN);
   asio::io_context io(1);
   asio::signal_set stop(io, SIGTERM, SIGINT);

@@ -175,15 +175,14 @@ wire::Reading::Stream StreamConsumer::progress() {
 std::optional<StreamLoad> StreamConsumer::measure_load(const Health& health, Time now) {
   const Lock lock(mutex_);
   work_ += (std::exchange(fresh_work_, 0) - work_) / 4;
-  const std::optional<NodeId> node = route_->serving();
+  const std::optional<NodeId> node = route_->destination();
   if (!node) return std::nullopt;
   return StreamLoad{id(), work_, *node, route_->alternatives(health, now)};
 }
 
-void StreamConsumer::move_to(NodeId node) {
+void StreamConsumer::move_soon(NodeId node) {
   const Lock lock(mutex_);
-  route_->move_to(node);
-  follow_route();
+  route_->move_soon(node);
 }
 
 void StreamConsumer::follow_route() {

@@ -44,7 +44,7 @@ class StreamConsumer final : public Consumer, public StreamEnd {
   void report(std::map<NodeId, wire::Reading>& reports);
   /// Call it at even intervals. Nothing while no node serves the stream.
   std::optional<StreamLoad> measure_load(const Health& health, Time now);
-  void move_to(NodeId node);
+  void move_soon(NodeId node);
 
  private:
   roundlog::Session& session() override { return *keeper_; }

@@ -78,7 +78,7 @@ void ConsumerSet::rebalance(Time now) {
   for (const auto& [id, consumer] : consumers_) {
     if (auto load = consumer->measure_load(health_, now)) loads.push_back(std::move(*load));
   }
-  for (const Move& move : balance(loads)) find(move.stream)->move_to(move.to);
+  for (const Move& move : balance(loads)) find(move.stream)->move_soon(move.to);
 }
 
 }  // namespace seamgrid

@@ -3,7 +3,9 @@
 #include <csignal>
 #include <thread>
 
+#include "client/cuttable_wire.testing.h"
 #include "client/live_cluster.testing.h"
+#include "control/administration.h"
 
 namespace seamgrid {
 namespace {
@@ -49,7 +51,8 @@ struct Failover : testing::Test {
   }
 
   const LiveCluster cluster;
-  Client client{cluster.file()};
+  CuttableWire wire{cluster.file(), 0};
+  Client client{wire.cluster_file()};
   const TestStream stream = mixed_stream(1, 20);
   std::vector<Ends> ends;
   size_t parts = 0;
@@ -67,6 +70,25 @@ TEST_F(Failover, StreamsCarryOnThroughEachNodesPauseAndDeath) {
     cluster.up();
   }
   finish();
+}
+
+TEST_F(Failover, StreamsCarryOnWhenANodeCannotHearTheClient) {
+  wire.cut(CuttableWire::Way::kToNode);
+  finish();
+  EXPECT_GT(wire.frames_lost(), 0);
+}
+
+TEST_F(Failover, StreamsCarryOnWhenTheClientCannotHearANode) {
+  wire.cut(CuttableWire::Way::kToClient);
+  finish();
+  EXPECT_GT(wire.frames_lost(), 0);
+}
+
+TEST_F(Failover, StreamsLeaveANodeWhoseUnitsAreAllStopped) {
+  const std::vector<int> units = Administration(cluster.file()).status().nodes.at(0).reply->report.unit_pids;
+  for (const pid_t unit : units) kill(unit, SIGSTOP);
+  finish();
+  for (const pid_t unit : units) kill(unit, SIGCONT);
 }
 
 TEST_F(Failover, AWipedNodeGetsTheModelFromItsPeers) {

@@ -69,8 +69,8 @@ void Hub::set_members(const std::vector<Member>& members) {
   // A link that works is kept, since the node that sent the list may be behind.
   std::erase_if(links_, [&](const auto& entry) {
     const auto member = std::ranges::find(members, entry.first, &Member::id);
-    return !entry.second.trouble().empty() && member != members.end() &&
-           member->address() != entry.second.address();
+    return !entry.second.trouble().empty() &&
+           (member == members.end() || member->address() != entry.second.address());
   });
   for (const Member& member : members) {
     const NodeId id = member.id;

@@ -45,6 +45,8 @@ std::optional<NodeId> Route::serving() const {
   return oldest ? std::optional(oldest->node) : std::nullopt;
 }
 
+std::optional<NodeId> Route::destination() const { return moving_to_ ? moving_to_ : serving(); }
+
 std::vector<NodeId> Route::subscribed() const {
   std::vector<NodeId> nodes;
   for (const Replica& replica : replicas_) {
@@ -77,6 +79,7 @@ bool Route::on_corrections(NodeId node, uint32_t subscription, const Extent& ext
   next_ = extent.end();
   if (awaited_) awaited_->progressed = now;
   if (awaited_ && !segment_ready(windowing_, next_, awaited_->saved)) awaited_.reset();
+  if (const auto to = std::exchange(moving_to_, std::nullopt); to && health.trusted(*to, now)) move_to(*to);
   return true;
 }
 

@@ -37,6 +37,8 @@ class Route {
   const Position& next() const { return next_; }
   /// The node of the oldest live subscription.
   std::optional<NodeId> serving() const;
+  /// The same, once any move has been made.
+  std::optional<NodeId> destination() const;
   /// Whether a segment has been awaited for a good part of the least patience.
   bool late(Time now) const {
     return awaited_ && !background_ && now - awaited_->since >= kLeastPatience / 2;
@@ -58,7 +60,8 @@ class Route {
   void on_lost(NodeId node);
   /// The node can't serve this subscription. Returns whether it was a live one.
   bool on_declined(NodeId node, uint32_t subscription, Time now);
-  void move_to(NodeId node);
+  /// Moves just after the next delivery, when least work is under way and the next window is furthest off.
+  void move_soon(NodeId node) { moving_to_ = node; }
   void cancel_all();
   /// Call it often, and whenever the nodes' health has changed.
   void review(Health& health, Time now);
@@ -82,6 +85,7 @@ class Route {
   Replica* find(NodeId node);
   /// The best usable replica without a subscription.
   Replica* spare(const Health& health, Time now);
+  void move_to(NodeId node);
   void subscribe(Replica& replica);
   void cancel(Replica& replica);
   void cancel_all_but(const Replica& kept);
@@ -98,6 +102,7 @@ class Route {
   Duration patience_ = kLeastPatience;
   Time last_overdue_;
   std::optional<NodeId> accused_;  ///< Answers, but sat on a segment. It is blamed if a hedge beats it.
+  std::optional<NodeId> moving_to_;
   std::vector<Step> steps_;
 };
 

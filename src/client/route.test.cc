@@ -96,6 +96,13 @@ TEST_F(RouteTest, LeavesANodeThatFallsBehindForOneThatIsCurrent) {
   EXPECT_THAT(review(), ElementsAre(cancel(first), Route::Step{Kind::kSubscribe, 2, 2}));
 }
 
+TEST_F(RouteTest, AMoveForBalanceWaitsForADelivery) {
+  route.move_soon(2);
+  EXPECT_THAT(review(), IsEmpty());
+  EXPECT_TRUE(deliver(first, 0));
+  EXPECT_THAT(route.take_steps(), ElementsAre(cancel(first), Route::Step{Kind::kSubscribe, 2, 2}));
+}
+
 TEST_F(RouteTest, AFullConsumerBlamesNobody) {
   route.on_saved(0, at(1000), now);
   route.on_full();
@@ -138,7 +145,7 @@ TEST_F(RouteTest, AcceptsEachRoundOnceWhateverHappens) {
         route.on_saved(node, at(received + 100), now);
         break;
       case 4:
-        for (const NodeId other : route.alternatives(health, now)) route.move_to(other);
+        for (const NodeId other : route.alternatives(health, now)) route.move_soon(other);
         break;
       default:
         health.heard(step.node, now);

@@ -15,15 +15,20 @@ constexpr Duration kConsumerSilence = 2s;
 constexpr Duration kLeastRetryWait = 50ms;
 constexpr Duration kMostRetryWait = 1s;
 constexpr uint64_t kReservedWindows = 2;
+constexpr uint64_t kMaxModelBytesOfUser = uint64_t{4} << 30;
 
 Holding holding_of(const HeldStream& stream, Time now) {
   const roundlog::StreamView& view = stream.view;
   Holding holding{.unread_bytes = view.held_bytes};
   if (!stream.model) return holding;
   const Position& confirmed = view.released.position;
-  holding.within_reserve = view.end.round < confirmed.round + kReservedWindows * stream.model->window_rounds;
+  const Windowing& windowing = stream.model->model.windowing();
+  // Shots that are decoded whole may be longer than the model's own.
+  holding.within_reserve =
+      view.end.round < confirmed.round + kReservedWindows * stream.model->window_rounds ||
+      !segment_ready(windowing, confirmed, view.end);
   const Position delivered = std::max(stream.delivered, confirmed);
-  const bool decodable = segment_ready(stream.model->model.windowing(), delivered, view.committed);
+  const bool decodable = segment_ready(windowing, delivered, view.committed);
   if (now < stream.awaited_until && decodable &&
       view.end.round > std::max(view.first_round, delivered.round)) {
     const double share = double(view.end.round - delivered.round) / double(view.end.round - view.first_round);
@@ -105,6 +110,19 @@ std::optional<roundlog::Refused> HeldStreams::admit(StreamId id, const RoundBatc
 
 std::optional<std::string> HeldStreams::check_room(const std::string& user, const Bounds& user_bounds,
                                                    const ReadyModel& model) const {
+  std::set<const ReadyModel*> models{&model};
+  uint64_t bytes = model.model.bytes().size();
+  for (const StreamId id : active_) {
+    const HeldStream& stream = *streams_.at(id);
+    if (stream.record.user == user && models.insert(stream.model.get()).second)
+      bytes += stream.model->model.bytes().size();
+  }
+  if (bytes > kMaxModelBytesOfUser) {
+    return fmt::format(
+        "the models of this user's active streams would take {} bytes, over the limit of {}: run fewer at "
+        "once",
+        bytes, kMaxModelBytesOfUser);
+  }
   return admission_.check_room(user, user_bounds, kReservedWindows * model.window_bytes);
 }
 

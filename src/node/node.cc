@@ -95,9 +95,20 @@ class Node::State final : roundlog::Host {
   }
 
   void accept(std::shared_ptr<Connection> connection) {
-    if (sessions_.size() >= kMaxSessions) return;
+    if (sessions_.size() >= kMaxSessions) drop_one_session();
     const roundlog::ClientId id = ++last_session_;
     sessions_.emplace(id, std::make_shared<Session>(parts_, id, std::move(connection)));
+  }
+
+  /// The oldest of the user who has most, with strangers counted as one, so that nobody can lock others out.
+  void drop_one_session() {
+    std::map<std::string, std::vector<roundlog::ClientId>> by_user;
+    for (const auto& [id, session] : sessions_) {
+      if (const auto user = session->user()) by_user[*user].push_back(id);
+    }
+    const auto most =
+        std::ranges::max_element(by_user, {}, [](const auto& entry) { return entry.second.size(); });
+    if (most != by_user.end()) sessions_.erase(std::ranges::min(most->second));
   }
 
   void for_sessions(void (Session::*method)()) {

@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 constexpr size_t kWorkers = 4;
 constexpr size_t kMostJobs = 16;
 constexpr Duration kKeepUnused = 30s;
+constexpr size_t kMostUnusedBytes = size_t{512} << 20;
 
 ReadyModel with_window_size(Model model, std::shared_ptr<const PoolModel> prepared) {
   const Windowing& windowing = model.windowing();
@@ -113,6 +114,18 @@ void ReadyModels::finish_job(const std::string& id, const Result& result) {
     entry.waiters.empty() ? void(entries_.erase(id)) : start_job(id);
   }
   for (const Waiter& waiter : answered) waiter.done(result);
+  bound_unused_memory();
+}
+
+void ReadyModels::bound_unused_memory() {
+  std::multimap<Time, decltype(entries_)::iterator, std::greater<>> newest_first;
+  for (auto at = entries_.begin(); at != entries_.end(); ++at) {
+    if (at->second.model.use_count() == 1) newest_first.emplace(at->second.last_used, at);
+  }
+  for (size_t bytes = 0; const auto& [last_used, at] : newest_first) {
+    bytes += at->second.model->model.bytes().size();
+    if (bytes > kMostUnusedBytes) entries_.erase(at);
+  }
 }
 
 void ReadyModels::drop_unused(std::set<std::string> needed_on_disk, Time now) {

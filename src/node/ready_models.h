@@ -61,6 +61,7 @@ class ReadyModels {
   void start_job(const std::string& id);
   /// On a worker's thread.
   Result make_ready(const std::string& id, const Source& source);
+  void bound_unused_memory();
   void finish_job(const std::string& id, const Result& result);
 
   asio::io_context& io_;

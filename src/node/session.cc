@@ -146,6 +146,11 @@ void Session::tick(Time now) {
   if (!parked_.empty()) retry_parked();
 }
 
+std::optional<std::string> Session::user() const {
+  if (peer_) return std::nullopt;
+  return caller_ ? caller_->user : "";
+}
+
 void Session::send_log_reply(const roundlog::Reply& reply) {
   if (caller_ && channel_.queued_bytes() < wire::kMaxQueuedLogBytes) channel_.send(reply);
 }

@@ -12,6 +12,8 @@ class Session : public std::enable_shared_from_this<Session> {
 
   /// The node should drop it.
   bool closed() const { return channel_.connection() == nullptr; }
+  /// Whose connection it is: empty until it is admitted, and nothing if it is another node's.
+  std::optional<std::string> user() const;
   void send_log_reply(const roundlog::Reply& reply);
   /// Checks the caller's rights again.
   void on_users_changed();

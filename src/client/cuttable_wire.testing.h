@@ -1,0 +1,43 @@
+#pragma once
+
+#include <array>
+#include <asio/io_context.hpp>
+#include <atomic>
+#include <list>
+#include <thread>
+
+#include "control/cluster_file.h"
+
+namespace seamgrid {
+
+/// Relays a client's frames to and from one node of a cluster without TLS, until a way is cut.
+class CuttableWire {
+ public:
+  enum class Way : uint8_t { kToNode, kToClient };
+
+  CuttableWire(const Path& cluster_file, NodeId node);
+  ~CuttableWire();
+
+  /// It names the relay in the node's place.
+  Path cluster_file() const { return directory_.path() / "cluster.toml"; }
+  /// Frames going that way vanish from now on, and the connections stay open.
+  void cut(Way way) { cut_.at(size_t(way)) = true; }
+  size_t frames_lost() const { return frames_lost_; }
+
+ private:
+  /// By the way in which each leads.
+  using Ends = std::array<std::shared_ptr<Connection>, 2>;
+
+  void accept(std::shared_ptr<Connection> client);
+
+  const TemporaryDirectory directory_;
+  Address node_;
+  asio::io_context io_;
+  Listener listener_;
+  std::list<Ends> relays_;
+  std::array<std::atomic<bool>, 2> cut_{};
+  std::atomic<size_t> frames_lost_ = 0;
+  std::thread thread_;
+};
+
+}  // namespace seamgrid
