@@ -14,7 +14,7 @@ on parity, and nothing for models without loops. Instead the largest loop is cut
 compiled as if there were no loops, and rounds are compared by content. The passes are doubled until two cuts inside
 the loop's undisturbed zone fall at the same place in a pass. One path then serves looped and unrolled text.
 
-**Result.** Every modular circuit tried with 7 or more rounds folds to 3 + 1 + 2 rounds. d=51 compiles in 0.55 s
+**Result.** Every modular circuit tried with 7 or more rounds folds to 3 + 1 + 2 rounds, or 2 + 1 + 2 for some at d=3. d=51 compiles in 0.55 s
 (1.15 s under heavy load), to 10.8 MB; d=15 in 0.06 s, to 0.9 MB. The head is three rounds because a round's partners
 index the round before it, and round 1 has other edges than later rounds.
 
