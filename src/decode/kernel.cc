@@ -12,18 +12,6 @@ KernelModel::KernelModel(Model model) : model_(std::move(model)), tables_(kernel
 
 KernelModel::KernelModel(Model model, Blob tables) : model_(std::move(model)), tables_(std::move(tables)) {}
 
-void lower_partners(const Model& model, const Slab& slab, std::span<const SlabEdge> edges,
-                    std::vector<LoweredEdge>& lowered) {
-  for (const SlabEdge& edge : edges) {
-    const RoundKind& kind = model.kind(slab.begin + edge.round, slab.shot_length);
-    for (uint32_t p = kind.first_partner[edge.edge]; p < kind.first_partner[edge.edge + 1]; p++) {
-      const Partner& partner = kind.partners[p];
-      const uint32_t round = edge.round + partner.round_offset;
-      if (round < slab.rounds()) lowered.push_back({{round, partner.edge}, partner.weight});
-    }
-  }
-}
-
 struct Kernel::State {
   kernel::Steps steps;
   kernel::Run run;
@@ -63,6 +51,8 @@ Kernel::~Kernel() = default;
 
 bool Kernel::decode(const KernelModel& model, Rule rule, const Slab& slab, RoundsView defects,
                     std::vector<SlabEdge>& edges) {
+  edges.clear();
+  if (defects.all_items().empty()) return true;
   kernel::Run& run = state_->run;
   state_->start(model, slab, {});
   const std::span<const Part> parts = state_->parts_for(defects);
@@ -72,7 +62,6 @@ bool Kernel::decode(const KernelModel& model, Rule rule, const Slab& slab, Round
       state_->steps.list_partners(run);
     }
   }
-  edges.clear();
   for (const Part part : parts) {
     if (!state_->flood(defects, part, Weights::kLowered)) return false;
     state_->append_chosen(edges);

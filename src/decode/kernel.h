@@ -39,10 +39,6 @@ struct LoweredEdge {
   Weight weight;
 };
 
-/// `Kernel::lower_partners`, slowly.
-void lower_partners(const Model& model, const Slab& slab, std::span<const SlabEdge> edges,
-                    std::vector<LoweredEdge>& lowered);
-
 /// The state in which growth ended. Defects are numbered by their place in the run's input. A vertex that
 /// has filled all of its edges alone has a reach of kMaxWeight.
 struct Growth {

@@ -147,7 +147,8 @@ TEST_F(KernelTest, DecodesOver100000DefectsAndEveryDetectorFiring) {
 TEST_F(KernelTest, RefusesASlabTooLargeToNumber) {
   const KernelModel model(compile_model(surface_code_dem({.distance = 15}), "test"));
   RoundLists defects;
-  defects.starts.resize((1 << 20) + 1);
+  defects.add_round(std::vector<uint32_t>{0});
+  defects.starts.resize((1 << 20) + 1, 1);
   EXPECT_THROW(kernels.back().decode(model, Rule::kPlain, {kEndless, 0, 1 << 20}, defects, edges), Error);
 }
 

@@ -11,9 +11,9 @@
 
 SG_BEGIN_LANES
 
-/// A set of lanes.
+/// A set of lanes. Each is all ones or all zeros.
 struct Mask {
-  uint32_t bits;
+  uint32_t lane[kLanes];
 };
 
 struct Vec {
@@ -34,18 +34,33 @@ SG_INLINE Vec make_lanes(Function function) {
 
 template <class Function>
 SG_INLINE Mask make_mask(Function function) {
-  uint32_t bits = 0;
+  Mask result;
 #pragma GCC unroll 16
-  for (uint32_t i = 0; i < kLanes; i++) bits |= uint32_t{function(i)} << i;
-  return {bits};
+  for (uint32_t i = 0; i < kLanes; i++) result.lane[i] = function(i);
+  return result;
 }
 
-SG_INLINE Mask operator&(Mask a, Mask b) { return {a.bits & b.bits}; }
-SG_INLINE Mask operator|(Mask a, Mask b) { return {a.bits | b.bits}; }
-SG_INLINE Mask operator~(Mask a) { return {a.bits ^ 0xFFFF}; }
+constexpr uint32_t ones_if(bool condition) { return condition ? ~0U : 0; }
+
+SG_INLINE Mask operator&(const Mask& a, const Mask& b) {
+  return make_mask([&](uint32_t i) { return a.lane[i] & b.lane[i]; });
+}
+SG_INLINE Mask operator|(const Mask& a, const Mask& b) {
+  return make_mask([&](uint32_t i) { return a.lane[i] | b.lane[i]; });
+}
+SG_INLINE Mask operator~(const Mask& a) {
+  return make_mask([&](uint32_t i) { return ~a.lane[i]; });
+}
 /// The lowest `count` lanes, or all if there are fewer.
-SG_INLINE Mask first_lanes(uint32_t count) { return {(1U << std::min(count, kLanes)) - 1}; }
-SG_INLINE uint32_t count(Mask mask) { return std::popcount(mask.bits); }
+SG_INLINE Mask first_lanes(uint32_t count) {
+  return make_mask([&](uint32_t i) { return ones_if(i < count); });
+}
+SG_INLINE uint32_t count(const Mask& mask) {
+  uint32_t sum = 0;
+#pragma GCC unroll 16
+  for (const uint32_t lane : mask.lane) sum -= lane;
+  return sum;
+}
 
 /// Each lane's number.
 SG_INLINE Vec iota() {
@@ -55,8 +70,8 @@ SG_INLINE Vec load(const uint32_t* from) {
   return make_lanes([&](uint32_t i) { return from[i]; });
 }
 /// Reads only the masked lanes. The others are 0.
-SG_INLINE Vec load(const uint32_t* from, Mask mask) {
-  return make_lanes([&](uint32_t i) { return (mask.bits >> i & 1) != 0 ? from[i] : 0; });
+SG_INLINE Vec load(const uint32_t* from, const Mask& mask) {
+  return make_lanes([&](uint32_t i) { return mask.lane[i] != 0 ? from[i] : 0; });
 }
 SG_INLINE Vec load(const uint8_t* from) {
   return make_lanes([&](uint32_t i) { return from[i]; });
@@ -124,32 +139,33 @@ SG_INLINE Vec last_lane(const Vec& a) { return a.lane[kLanes - 1]; }
 SG_INLINE uint32_t least(const Vec& a) { return *std::min_element(a.lane, a.lane + kLanes); }
 
 SG_INLINE Mask operator==(const Vec& a, const Vec& b) {
-  return make_mask([&](uint32_t i) { return a.lane[i] == b.lane[i]; });
+  return make_mask([&](uint32_t i) { return ones_if(a.lane[i] == b.lane[i]); });
 }
 /// Compares as signed numbers.
 SG_INLINE Mask operator<(const Vec& a, const Vec& b) {
   return make_mask(
-      [&](uint32_t i) { return static_cast<int32_t>(a.lane[i]) < static_cast<int32_t>(b.lane[i]); });
+      [&](uint32_t i) { return ones_if(static_cast<int32_t>(a.lane[i]) < static_cast<int32_t>(b.lane[i])); });
 }
 /// The lanes in which `a` and `b` share a bit.
 SG_INLINE Mask overlap(const Vec& a, const Vec& b) { return ~((a & b) == 0); }
-SG_INLINE Vec select(Mask mask, const Vec& yes, const Vec& no) {
-  return make_lanes([&](uint32_t i) { return (mask.bits >> i & 1) != 0 ? yes.lane[i] : no.lane[i]; });
+SG_INLINE Vec select(const Mask& mask, const Vec& yes, const Vec& no) {
+  return make_lanes([&](uint32_t i) { return (yes.lane[i] & mask.lane[i]) | (no.lane[i] & ~mask.lane[i]); });
 }
 
-/// `from[index]` in the masked lanes, and 0 in the others. The three bytes after a byte must be readable.
+/// `from[index]` in the masked lanes, and 0 in the others. `from[0]` must be readable, and so must the three
+/// bytes after a byte.
 template <class T>
-SG_INLINE Vec gather(const T* from, const Vec& index, Mask mask) {
+SG_INLINE Vec gather(const T* from, const Vec& index, const Mask& mask) {
   return make_lanes([&](uint32_t i) {
-    const uint32_t keep = -(mask.bits >> i & 1);
+    const uint32_t keep = mask.lane[i];
     return from[index.lane[i] & keep] & keep;
   });
 }
 
 /// The same for the four bytes at each offset.
-SG_INLINE Vec gather_words(const uint8_t* from, const Vec& offset, Mask mask) {
+SG_INLINE Vec gather_words(const uint8_t* from, const Vec& offset, const Mask& mask) {
   return make_lanes([&](uint32_t i) {
-    const uint32_t keep = -(mask.bits >> i & 1);
+    const uint32_t keep = mask.lane[i];
     uint32_t word = 0;
     std::memcpy(&word, from + (offset.lane[i] & keep), 4);
     return word & keep;
@@ -157,11 +173,11 @@ SG_INLINE Vec gather_words(const uint8_t* from, const Vec& offset, Mask mask) {
 }
 
 /// Stores the masked lanes side by side. The rest of the sixteen words at `to` may change.
-SG_INLINE void pack(uint32_t* to, Mask mask, const Vec& values) {
+SG_INLINE void pack(uint32_t* to, const Mask& mask, const Vec& values) {
 #pragma GCC unroll 16
   for (uint32_t i = 0; i < kLanes; i++) {
     *to = values.lane[i];
-    to += mask.bits >> i & 1;
+    to += mask.lane[i] & 1;
   }
 }
 

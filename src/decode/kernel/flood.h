@@ -9,6 +9,7 @@
 #include "decode/kernel/partners.h"
 #include "decode/kernel/peel.h"
 #include "decode/kernel/poll.h"
+#include "decode/kernel/quiet.h"
 #include "decode/kernel/spread.h"
 #include "decode/kernel/steps.h"
 
@@ -57,12 +58,15 @@ bool do_tick(Run& run) {
 
 template <bool kDiscounts>
 void grow_clusters(Run& run) {
-  // Couples grow too, unseen, for up to kMaxWeight / 2 ticks. A cluster that fills nothing in kMaxWeight
-  // ticks has no edge left.
-  uint32_t idle_ticks = 0;
-  while ((run.active_clusters != 0 || run.tick < kMaxWeight / 2) && run.tick < run.limits.max_ticks &&
-         idle_ticks <= kMaxWeight) {
-    idle_ticks = do_tick<kDiscounts>(run) ? 0 : idle_ticks + 1;
+  constexpr uint32_t kFewNodes = 48;
+  for (uint32_t last_change = 0;;) {
+    if (run.tick == 0 || run.nodes.size <= kFewNodes)
+      run.tick = std::min(run.tick + quiet_ticks(run), run.limits.max_ticks);
+    // Couples grow too, unseen, for up to kMaxWeight / 2 ticks. A cluster that fills nothing in kMaxWeight
+    // ticks has no edge left.
+    if (run.active_clusters == 0 && run.tick >= kMaxWeight / 2) return;
+    if (run.tick == run.limits.max_ticks || run.tick - last_change > kMaxWeight) return;
+    if (do_tick<kDiscounts>(run)) last_change = run.tick;
   }
 }
 

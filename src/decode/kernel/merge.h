@@ -96,15 +96,18 @@ inline void relabel(Run& run, size_t merges) {
   const Node* const absorbed = run.spare.from;
   const Node* const survivors = run.spare.to;
   const uint32_t tick = run.tick;
-  // All rings are walked at once through one queue, so that no branch depends on a ring's length. An entry
+  // The rings are walked together through one queue, so that no branch depends on a ring's length. An entry
   // is what to add to a node's state << 32 | the node.
   run.wide_list.reserve(run.nodes.size);
   uint64_t* const queue = run.wide_list.at;
   size_t size = 0;
-  const auto visit = [&](Node node, uint32_t state, uint32_t change) {
+  const auto update = [&](Node node, uint32_t state, uint32_t change) {
     nodes.state[node] = (state + change) & ~kCarry;
     nodes.alarm[node] = (nodes.alarm[node] + change) & ~kCarry;
-    const Node next = nodes.next[node];
+    return nodes.next[node];
+  };
+  const auto visit = [&](Node node, uint32_t state, uint32_t change) {
+    const Node next = update(node, state, change);
     queue[size] = uint64_t{change} << 32 | next;
     return next != state >> kRootShift ? 1 : 0;
   };
@@ -121,9 +124,17 @@ inline void relabel(Run& run, size_t merges) {
       size += visit(root, state, change) & (change != 0 ? 1 : 0);
     }
   }
-  for (size_t i = 0; i < size; i++) {
-    const auto node = static_cast<Node>(queue[i]);
-    size += visit(node, nodes.state[node], queue[i] >> 32);
+  // The last few rings go one by one, since each step would wait for the queue.
+  constexpr size_t kFewRings = 3;
+  size_t done = 0;
+  for (; done + kFewRings < size; done++) {
+    const auto node = static_cast<Node>(queue[done]);
+    size += visit(node, nodes.state[node], queue[done] >> 32);
+  }
+  for (; done < size; done++) {
+    auto node = static_cast<Node>(queue[done]);
+    const Node root = nodes.state[node] >> kRootShift;
+    while (node != root) node = update(node, nodes.state[node], queue[done] >> 32);
   }
   for (size_t i = 0; i < merges; i++) std::swap(nodes.next[survivors[i]], nodes.next[absorbed[i]]);
 }

@@ -74,7 +74,7 @@ inline size_t peel_forest(Run& run) {
 
 /// Fills `run.chosen` with all but the couples' edges.
 inline void peel(Run& run) {
-  const size_t chosen_fills = peel_forest(run);
+  const size_t chosen_fills = run.forest.size == 0 ? 0 : peel_forest(run);
   run.chosen.size = 0;
   run.chosen.reserve(chosen_fills + run.nodes.size - run.defects);
   const Nodes nodes = run.nodes;

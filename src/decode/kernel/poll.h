@@ -16,6 +16,8 @@ struct Polled {
   Vec first_and_weight;
   Vec second;
   Vec edge;
+  Vec first_state;
+  Vec second_state;
   Mask apart;  ///< Those between two clusters.
   Vec gap;     ///< Their weight less both reaches.
 
@@ -40,7 +42,11 @@ SG_INLINE Polled poll_lanes(const Pairs& pairs, size_t i, size_t end, const uint
   const Vec second = load(pairs.second + i);
   const Vec first_state = gather(states, first_and_weight >> kWeightBits, live);
   const Vec second_state = gather(states, second, live);
-  return {first_and_weight, second, load(pairs.edge + i),
+  return {first_and_weight,
+          second,
+          load(pairs.edge + i),
+          first_state,
+          second_state,
           overlap(first_state ^ second_state, ~0U << kRootShift),
           (first_and_weight & kWeightMask) - reach_of(first_state, tick) - reach_of(second_state, tick)};
 }
@@ -49,6 +55,7 @@ SG_INLINE Polled poll_lanes(const Pairs& pairs, size_t i, size_t end, const uint
 inline void poll(Run& run, OpenPairs& open) {
   constexpr uint32_t kSweepTicks = 4;
   constexpr uint32_t kFewPairs = 64;
+  if (open.all.size == 0) return;
   if (run.tick >= open.next_sweep) {
     open.polled = open.nearly_full.size = 0;
     open.next_sweep = run.tick + (open.all.size < kFewPairs ? 1 : kSweepTicks);

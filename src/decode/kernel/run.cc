@@ -37,12 +37,15 @@ void Run::start_pass(size_t most_defects, Part part) {
     cell_memory = {};
     cell_base = 0;
   }
-  cell_memory.reserve(round_position(slab.rounds() + 1));
-  if (lowered.size != 0) discount_memory.reserve(round_edge(slab.rounds()));
   // A pass over the second part alone uses the first's memory, which is in the cache.
-  const Position unused = part == Part::kSecond ? tables.second_part : 0;
-  cells = cell_memory.at - unused;
-  discounts = lowered.size == 0 ? nullptr : discount_memory.at - size_t{unused} * kPlaceEdges;
+  const size_t offset = part == Part::kSecond ? 0 : tables.second_part;
+  const size_t positions = size_t{tables.second_part} + round_position(slab.rounds() + 1);
+  cell_memory.reserve(positions);
+  cells = cell_memory.at + offset;
+  if (lowered.size != 0) {
+    discount_memory.reserve(positions * kPlaceEdges);
+    discounts = discount_memory.at + offset * kPlaceEdges;
+  }
   open_direct.clear();
   open_other.clear();
   tick = 0;

@@ -2,6 +2,8 @@
 
 // Reading a node's edges.
 
+#include <bit>
+
 #include "base/lanes/lanes.h"
 #include "decode/kernel/run.h"
 
@@ -65,9 +67,20 @@ SG_INLINE Entries look_up(const Run& run, Vec position, Mask mask) {
 inline uint32_t find_bytes(const uint8_t* bytes, uint32_t size, uint8_t value, Column<uint32_t>& found) {
   found.reserve(size);
   uint32_t* end = found.at;
-  uint32_t i = 0;
-  for (; i + 64 <= size; i += 64) end = list_bits(end, match_bytes(bytes + i, value), i);
-  end = list_bits(end, match_bytes(bytes + i, value) & ((uint64_t{1} << (size - i)) - 1), i);
+  for (uint32_t first = 0; first < size; first += 64 * 64) {
+    uint64_t matches[64];
+    uint64_t any = 0;  // Most blocks have no match.
+    const uint32_t blocks = std::min((size - first + 63) / 64, 64U);
+    for (uint32_t block = 0; block < blocks; block++) {
+      matches[block] = match_bytes(bytes + first + size_t{64} * block, value);
+      any |= uint64_t{matches[block] != 0} << block;
+    }
+    if (size - first <= 64 * 64) matches[blocks - 1] &= ~uint64_t{0} >> (-size & 63);
+    for (; any != 0; any &= any - 1) {
+      const uint32_t block = std::countr_zero(any);
+      end = list_bits(end, matches[block], first + 64 * block);
+    }
+  }
   return end - found.at;
 }
 
