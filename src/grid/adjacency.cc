@@ -13,10 +13,9 @@ namespace {
 std::set<std::pair<uint32_t, uint32_t>> successions(const Model& model) {
   std::set<std::pair<uint32_t, uint32_t>> pairs;
   const Folding& folding = model.folding();
-  const Round shortest = Round{folding.head} + folding.tail;
-  // These lengths show every way to enter the loop, to repeat it and to leave it.
-  for (Round length = shortest; length <= shortest + 3 * Round{folding.period}; length++) {
-    if (length == kEndless || !model.allows_length(length)) continue;
+  // One turn of the loop, and two, show every way to enter it, to repeat it and to leave it.
+  const Round rest = folding.period == 0 ? 0 : (model.source_length() - folding.slots()) % folding.period;
+  for (const Round length : {folding.slots() + rest, folding.slots() + rest + folding.period}) {
     for (Round round = 0; round + 1 < length; round++) {
       pairs.emplace(model.kind_index(round, length), model.kind_index(round + 1, length));
     }

@@ -201,6 +201,27 @@ TEST_F(GridTest, BoundedEffortGivesUpOnlyWhenClustersPercolate) {
   }
 }
 
+TEST_F(GridTest, ALoopThatAllowsOnlyOneLengthStillJoinsItsRounds) {
+  use_model(R"(
+    repeat 30 {
+      detector(0, 0, 0) D0
+      detector(1, 0, 0) D1
+      error(0.6) L0
+      error(0.01) D0
+      error(0.01) D1
+      error(0.2) D0 D3
+      shift_detectors(0, 0, 1) 2
+    }
+    detector(0, 0, 0) D0
+    detector(1, 0, 0) D1
+  )");
+  const Round length = model_->model().source_length();
+  ASSERT_TRUE(model_->model().folding().period != 0 && !model_->model().allows_length(length + 2));
+  check(BoxLayout(model_->model(), {2, 1, 1}, Cuts::kEven), {length, 0, length},
+        sample_shot(*noisy_, length, random_).defects);
+  EXPECT_GT(seen_.cut_edges, 0);
+}
+
 TEST_F(GridTest, AWindowWithoutDefectsHasNoEdges) {
   use_model(surface_code_dem());
   RoundLists defects;
