@@ -154,7 +154,11 @@ def timeline_figure(report: dict[str, Any]) -> Figure:
     behind = [due - done for due, done in zip(timeline["due"], timeline["delivered"], strict=True)]
     backlog.plot(seconds, behind, linewidth=1, label="due, and not yet delivered")
     if any(timeline["refused"]):
-        backlog.plot(seconds, timeline["refused"], linewidth=1, color="tab:red", label="refused so far")
+        refused = backlog.twinx()
+        refused.plot(seconds, timeline["refused"], linewidth=1, color="tab:red")
+        refused.set_ylabel("rounds refused so far", color="tab:red")
+        refused.set_ylim(bottom=0)
+        refused.yaxis.set_major_formatter(EngFormatter())
     backlog.set(ylabel="backlog (rounds)", ylim=(0, None))
     backlog.yaxis.set_major_formatter(EngFormatter())
     for name, color in (("max", "silver"), ("p99", "tab:orange"), ("p50", "tab:blue")):

@@ -154,8 +154,11 @@ std::string ProgressText::operator()(const RunProgress& progress) {
   const auto undelivered = [&](Round rounds) {
     return short_count(rounds - std::min(rounds, now.delivered));
   };
-  if (progress.draining)
-    return fmt::format("Finishing: {} saved rounds to go", undelivered(offers.acknowledged));
+  if (progress.draining) {
+    return fmt::format("Finishing: {} saved rounds to decode, {} streams to delete",
+                       undelivered(offers.acknowledged),
+                       std::ranges::count_if(progress.streams, &StreamState::on_cluster));
+  }
 
   const double interval = std::max(progress.seconds - std::exchange(last_seconds_, progress.seconds), 1e-3);
   const Deliveries before = std::exchange(last_, now);

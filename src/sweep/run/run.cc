@@ -44,10 +44,12 @@ class Run {
     const double clients_before = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID);
     ReferenceSampler sampler(start_clock());
     run_clock();
-    drain();
+    const bool drained = wait_for_all(&StreamRun::drained);
     outcome_.server_cpu_seconds = std::max(service_.cpu_seconds() - servers_before, 0.0);
     outcome_.client_cpu_seconds = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - clients_before;
     outcome_.reference_cpu_seconds = sampler.cpu_seconds();
+    deleting_ = true;
+    if (drained) wait_for_all(&StreamRun::finished);
     sampler.finish(kLastComparisons);
     workers_.stop();
     for (StreamRun& stream : streams_) {
@@ -80,6 +82,7 @@ class Run {
     while (now < planned_stop && !(outcome_.interrupted = options_.stop_requests() > 0)) {
       std::this_thread::sleep_until(std::min(now + kTick, planned_stop));
       now = Clock::now();
+      deleting_ = now + kNearlyOver < planned_stop;
       tick(now);
       if (now < planned_stop) record_timeline(now);
       if (std::ranges::all_of(streams_, &StreamRun::fed) && now + kNearlyOver < planned_stop) break;
@@ -91,27 +94,34 @@ class Run {
       outcome_.delivered_by_stop += stream.deliveries().delivered;
     }
     draining_ = true;
+    deleting_ = false;
   }
 
-  void drain() {
+  /// False if the user or the patience ends the wait.
+  bool wait_for_all(bool (StreamRun::*done)() const) {
     Time last_change = Clock::now();
     uint64_t last_mark = 0;
-    while (!std::ranges::all_of(streams_, &StreamRun::finished) && options_.stop_requests() < 2) {
+    while (!std::ranges::all_of(streams_, done)) {
+      if (options_.stop_requests() >= 2) return false;
       std::this_thread::sleep_for(kTick);
       const Time now = Clock::now();
       tick(now);
       uint64_t mark = 0;
-      for (const StreamRun& stream : streams_) mark += stream.deliveries().delivered + stream.finished();
+      for (const StreamRun& stream : streams_) mark += stream.deliveries().delivered + (stream.*done)();
       if (std::exchange(last_mark, mark) != mark) last_change = now;
       if (now > last_change + options_.patience) {
         spdlog::error("giving up: the cluster has done nothing for {:.0f} s", to_seconds(options_.patience));
-        return;
+        return false;
       }
     }
+    return true;
   }
 
   void tick(Time now) {
-    for (StreamRun& stream : streams_) stream.tick(now);
+    for (StreamRun& stream : streams_) {
+      stream.tick(now);
+      if (deleting_) stream.delete_if_drained();
+    }
     if (now < next_report_ || reporting_.exchange(true)) return;
     next_report_ = now + kProgressEvery;
     RunProgress progress{.seconds = to_seconds(now - start_), .draining = draining_};
@@ -147,7 +157,7 @@ class Run {
                           stream.checker().delays(),
                           stream.checker().failed_shots(),
                           stream.failure()};
-    if (!stream.finished()) outcome.failure = "the sweep stopped waiting for the cluster";
+    if (!stream.drained()) outcome.failure = "the sweep stopped waiting for the cluster";
     return outcome;
   }
 
@@ -159,6 +169,7 @@ class Run {
   Time start_;
   std::optional<Time> planned_stop_;
   bool draining_ = false;
+  bool deleting_ = false;  ///< Not around the stop, where that would delay the last corrections.
   Time next_report_;
   std::atomic<bool> reporting_{false};
   RunOutcome outcome_;

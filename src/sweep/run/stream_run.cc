@@ -99,16 +99,21 @@ void StreamRun::tick(Time now) {
       feed(now);
       break;
     case Stage::kDraining:
-      if (deliveries_.position.round < sealed_end_) break;
-      run_chore([this] {
-        reader_->abandon();
-        service_.delete_stream(name_);
-        stage_ = Stage::kFinished;
-      });
+      if (deliveries_.position.round >= sealed_end_) stage_ = Stage::kDrained;
       break;
+    case Stage::kDrained:
     case Stage::kFinished:
       break;
   }
+}
+
+void StreamRun::delete_if_drained() {
+  if (in_chore_ || failed_ || stage_ != Stage::kDrained) return;
+  run_chore([this] {
+    reader_->abandon();
+    service_.delete_stream(name_);
+    stage_ = Stage::kFinished;
+  });
 }
 
 void StreamRun::feed(Time now) {

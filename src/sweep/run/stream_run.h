@@ -41,6 +41,8 @@ class StreamRun {
   void look(Time now);
   /// Looks, and takes the next step in the stream's life, if one is due. Call it every few milliseconds.
   void tick(Time now);
+  /// The last step, which `tick` leaves to its caller.
+  void delete_if_drained();
 
   const StreamName& name() const { return name_; }
   const StreamPlan& plan() const { return plan_; }
@@ -50,6 +52,8 @@ class StreamRun {
   const Deliveries& deliveries() const { return deliveries_; }
   /// Whether it has no more rounds to get saved.
   bool fed() const { return stage_ >= Stage::kDraining || failed_; }
+  /// Whether it awaits no more corrections.
+  bool drained() const { return stage_ >= Stage::kDrained || failed_; }
   /// Whether it is over, for better or worse.
   bool finished() const { return stage_ == Stage::kFinished || failed_; }
   /// Whether the cluster may still hold it.
@@ -58,7 +62,7 @@ class StreamRun {
   std::string failure() const { return failed_ ? failure_ : ""; }
 
  private:
-  enum class Stage : uint8_t { kUnopened, kOpened, kFeeding, kDraining, kFinished };
+  enum class Stage : uint8_t { kUnopened, kOpened, kFeeding, kDraining, kDrained, kFinished };
 
   void feed(Time now);
   /// Nodes seal the shot of a producer that was silent for long, as when its machine slept.
