@@ -92,6 +92,7 @@ bool run_sweep(const SweepOptions& options) {
   const std::vector<PreparedEntry> entries = prepare(workload, cache, status);
   options.on_ready();
 
+  status.show("Opening the streams");
   const StreamService& service = cluster.connect();
   cluster.collect_leftovers(tallies);
   RunIdentity run{.seed = workload.seed.value_or(fresh_number()),

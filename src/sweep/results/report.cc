@@ -146,6 +146,8 @@ Json make_report(const std::vector<NamedPlan>& plans, const RunOutcome& outcome,
   report.update(all.json(outcome.clocked_seconds));
   report["delivered_by_stop"] = outcome.delivered_by_stop;
   report["drain_seconds"] = outcome.drain_seconds;
+  report["lag_after_stop_ms"] = quantiles(outcome.lag_after_stop);
+  report["generator_delay_ms"] = quantiles(outcome.making_delays);
   report["backlog_slope"] = outcome.timeline.backlog_slope();
   report["cpu_seconds"] = {{"servers", outcome.server_cpu_seconds}, {"clients", outcome.client_cpu_seconds}};
   report["cpu_ns_per_defect"] = {{"servers", ratio(outcome.server_cpu_seconds * 1e9, defects)},

@@ -94,6 +94,10 @@ Round Agenda::due_by(Time now) const {
          std::max(next_, std::min(clock_->due_by(std::min(now, run_stop_)), end_ + abandoned_));
 }
 
+Time Agenda::due(const Extent& extent, Time now) const {
+  return clock_ ? std::min(clock_->due(extent.first.round + extent.rounds - 1 - origin_.round), now) : now;
+}
+
 Round Agenda::window_end_after(Round round) const {
   const Windowing& windowing = model_.windowing();
   const Round in_shot = plan_.shot_length == kEndless ? round : round % plan_.shot_length;

@@ -33,6 +33,8 @@ class Agenda {
 
   /// Rounds that the clock has called for. Without a clock, those claimed.
   Round due_by(Time now) const;
+  /// When a claimed batch fell due. `now`, for a stream without a clock.
+  Time due(const Extent& extent, Time now) const;
   bool finished() const { return next_ >= end_; }
 
  private:

@@ -65,6 +65,11 @@ Offers Feeder::offers(Time now) {
   return offers_;
 }
 
+Histogram Feeder::making_delays() {
+  const std::lock_guard lock(mutex_);
+  return making_delays_;
+}
+
 void Feeder::plan_next() {
   if (planned_ || !offering() || made_.size() >= kBatchesAhead) return;
   const std::optional<Time> due = agenda_.next_due(Clock::now(), checker_.deliveries().delivered);
@@ -83,10 +88,12 @@ void Feeder::make_next(uint64_t plan_number) {
   plan_next();
   if (!extent) return;
   const uint64_t restarts = restarts_;
+  const Time due = agenda_.due(*extent, now);
   lock.unlock();
   Made made = make(*extent, now);
   lock.lock();
   if (restarts != restarts_) return;
+  if (plan_.entry.rate) making_delays_.add(Clock::now() - due);
   made_.fill(place, std::move(made));
   offer_made();
 }

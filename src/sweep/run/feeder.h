@@ -38,6 +38,8 @@ class Feeder {
   /// Offers nothing more, and lets go of the producer.
   void abandon();
   Offers offers(Time now);
+  /// By batch: from when its last round was due until it was made. Empty without a clock.
+  Histogram making_delays();
 
  private:
   struct Made {
@@ -64,6 +66,7 @@ class Feeder {
   std::shared_ptr<Producer> producer_;  ///< Null before the start and once abandoned.
   InOrder<Made> made_;
   Offers offers_;
+  Histogram making_delays_;
   uint64_t plan_number_ = 0;  ///< A task with an earlier number has been superseded.
   uint64_t restarts_ = 0;
   bool planned_ = false;

@@ -53,6 +53,9 @@ class Run {
     sampler.finish(kLastComparisons);
     workers_.stop();
     for (StreamRun& stream : streams_) {
+      outcome_.making_delays.add(stream.feeder().making_delays());
+      for (const auto& [lag, rounds] : stream.checker().take_recent_lags())
+        outcome_.lag_after_stop.add(lag, rounds);
       const Time last = outcome_.streams.emplace_back(outcome_of(stream)).delays.last_arrival;
       outcome_.drain_seconds =
           std::max(outcome_.drain_seconds, to_seconds(last - start_) - outcome_.clocked_seconds);
@@ -128,7 +131,7 @@ class Run {
     for (const StreamRun& stream : streams_) {
       progress.streams.push_back({stream.offers(), stream.deliveries(), stream.on_cluster()});
     }
-    if (!outcome_.timeline.samples().empty()) progress.lag_p99 = outcome_.timeline.samples().back().lag_p99;
+    progress.lag_p99 = std::exchange(recent_lags_, {}).quantile(0.99);
     reporter_.post([this, progress = std::move(progress)] {
       try {
         options_.on_progress(progress);
@@ -145,8 +148,10 @@ class Run {
       counts.due += stream.offers().due;
       counts.refused += stream.offers().refused;
       counts.delivered += stream.deliveries().delivered;
-      for (const auto& [lag, rounds] : stream.checker().take_recent_lags())
+      for (const auto& [lag, rounds] : stream.checker().take_recent_lags()) {
         outcome_.timeline.add_lag(lag, rounds);
+        recent_lags_.add(lag, rounds);
+      }
     }
     outcome_.timeline.record(counts);
   }
@@ -171,6 +176,7 @@ class Run {
   bool draining_ = false;
   bool deleting_ = false;  ///< Not around the stop, where that would delay the last corrections.
   Time next_report_;
+  Histogram recent_lags_;  ///< Since the last report.
   std::atomic<bool> reporting_{false};
   RunOutcome outcome_;
 };

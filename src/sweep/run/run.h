@@ -30,6 +30,8 @@ struct StreamOutcome : StreamState {
 struct RunOutcome {
   std::vector<StreamOutcome> streams;  ///< As in the plans.
   Timeline timeline;
+  Histogram lag_after_stop;  ///< Of the corrections that the timeline ends before.
+  Histogram making_delays;   ///< See `Feeder`.
   double clocked_seconds = 0;
   double drain_seconds = 0;  ///< From the stop of the clock to the last correction.
   Round delivered_by_stop = 0;
@@ -43,7 +45,7 @@ struct RunProgress {
   double seconds = 0;
   bool draining = false;
   std::vector<StreamState> streams;
-  Duration lag_p99{};  ///< Of the timeline's last sample.
+  Duration lag_p99{};  ///< Since the last report.
 };
 
 struct RunOptions {

@@ -46,6 +46,7 @@ class StreamRun {
 
   const StreamName& name() const { return name_; }
   const StreamPlan& plan() const { return plan_; }
+  Feeder& feeder() { return *feeder_; }
   Checker& checker() { return *checker_; }
   /// As of the last `look`.
   const Offers& offers() const { return offers_; }
