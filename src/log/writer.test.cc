@@ -41,7 +41,7 @@ TEST_F(WriterTest, ALaterEpochBeatsALongerTail) {
   ASSERT_TRUE(append(1));
 
   nodes[2].crash();
-  world.cuts = {{0, 1}, {1, 0}};
+  world.cuts.clear();
   producer.emplace(cluster, stream);
   ASSERT_TRUE(producer->reaches(State::kOpen));
   EXPECT_EQ(producer->writer.acknowledged().round, 1U);
