@@ -33,6 +33,10 @@ void CatalogEdit::erase(const StreamRecord& stream, uint64_t acknowledged) {
   if (!add({.key = keys_.of(stream), .existed = true})) return;
   charter_.deleted_rounds += acknowledged;
   ++charter_.deleted_streams;
+  constexpr size_t kRemembered = 4 * kStreamsPerTransaction;
+  std::vector<StreamId>& last = charter_.last_deleted;
+  last.push_back(stream.id);
+  if (last.size() > kRemembered) last.erase(last.begin());
 }
 
 EtcdTransaction CatalogEdit::transaction() const {

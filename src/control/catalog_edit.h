@@ -14,7 +14,7 @@ class CatalogEdit {
   CatalogEdit(const CatalogKeys& keys, const Catalog& catalog)
       : keys_(keys),
         catalog_(catalog),
-        charter_{catalog.founding, catalog.deleted_rounds, catalog.deleted_streams} {}
+        charter_{catalog.founding, catalog.deleted_rounds, catalog.deleted_streams, catalog.last_deleted} {}
 
   /// Without this edit's writes.
   const Catalog& catalog() const { return catalog_; }

@@ -28,6 +28,8 @@ void CatalogKeys::apply(const EtcdEntry& entry, Catalog& catalog) const {
     catalog.founding = std::move(charter.founding);
     catalog.deleted_rounds = charter.deleted_rounds;
     catalog.deleted_streams = charter.deleted_streams;
+    catalog.last_deleted = std::move(charter.last_deleted);
+    for (const StreamId id : catalog.last_deleted) catalog.streams.erase(id);
   } else if (entry.key.starts_with(members())) {
     const Member member = read(Member{});
     catalog.members[member.id] = member;
@@ -43,13 +45,13 @@ void CatalogKeys::apply(const EtcdEntry& entry, Catalog& catalog) const {
   }
 }
 
-size_t CatalogKeys::retain(const std::vector<EtcdEntry>& present, Catalog& catalog) const {
+void CatalogKeys::retain(const std::vector<EtcdEntry>& present, Catalog& catalog) const {
   std::unordered_map<std::string_view, uint64_t> created;
   for (const EtcdEntry& entry : present) created[entry.key] = entry.created;
   const auto gone = [&](const auto& item) { return !created.contains(of(item.second)); };
   std::erase_if(catalog.members, gone);
   std::erase_if(catalog.users, gone);
-  return std::erase_if(catalog.streams, [&](const auto& item) {
+  std::erase_if(catalog.streams, [&](const auto& item) {
     const auto found = created.find(of(item.second));
     return found == created.end() || found->second != item.first / kStreamsPerTransaction;
   });

@@ -10,7 +10,8 @@ struct Charter {
   std::string founding;
   uint64_t deleted_rounds = 0;
   uint64_t deleted_streams = 0;
-  SG_FIELDS(founding, deleted_rounds, deleted_streams)
+  std::vector<StreamId> last_deleted;
+  SG_FIELDS(founding, deleted_rounds, deleted_streams, last_deleted)
 };
 
 /// How a cluster's catalog lies in etcd: a key for each member, user and stream, and one for the charter.
@@ -34,8 +35,7 @@ class CatalogKeys {
   /// Puts an entry into `catalog`. Throws `Error` if it is damaged.
   void apply(const EtcdEntry& entry, Catalog& catalog) const;
   /// Drops from `catalog` whatever isn't in `present`. A stream must also still be the same one.
-  /// Returns how many streams it dropped.
-  size_t retain(const std::vector<EtcdEntry>& present, Catalog& catalog) const;
+  void retain(const std::vector<EtcdEntry>& present, Catalog& catalog) const;
   static size_t key_count(const Catalog& catalog);
 
  private:

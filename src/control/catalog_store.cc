@@ -91,13 +91,13 @@ void CatalogStore::follow(EtcdClient& etcd) {
   auto next = catalog_->revision == 0 ? std::make_shared<Catalog>() : std::make_shared<Catalog>(*catalog_);
   next->revision = (changes.revision + 1) * kStreamsPerTransaction - 1;
   for (const EtcdEntry& entry : changes.entries) keys_.apply(entry, *next);
-  if (CatalogKeys::key_count(*next) != changes.count) {  // Something was deleted.
+  if (CatalogKeys::key_count(*next) != changes.count) {  // More was deleted than the charter names.
     const EtcdListing keys =
         etcd.list({.prefix = keys_.all(), .at_revision = changes.revision, .keys_only = true}, 3s);
-    if (keys_.retain(keys.entries, *next) + catalog_->deleted_streams > next->deleted_streams) {
-      throw Error("etcd lacks a stream that nobody deleted");
-    }
+    keys_.retain(keys.entries, *next);
   }
+  const size_t gone = std::ranges::count_if(catalog_->streams, [&](const auto& old) { return !next->streams.contains(old.first); });
+  if (catalog_->deleted_streams + gone > next->deleted_streams) throw Error("etcd lacks a stream that nobody deleted");
   if (CatalogKeys::key_count(*next) != changes.count)
     throw Error("etcd's keys don't match its count of them");
   catalog_ = std::move(next);

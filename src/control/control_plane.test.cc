@@ -50,7 +50,7 @@ TEST(ControlPlane, CreatesFindsAndDeletesOnce) {
   EXPECT_EQ(cluster.status().acknowledged(), 70);
 }
 
-TEST(ControlPlane, OpensAThousandStreamsAtOnce) {
+TEST(ControlPlane, OpensAndDeletesAThousandStreamsAtOnce) {
   static constexpr size_t kStreams = 1000;
   ControlTestCluster cluster(3);
   cluster.start_all();
@@ -78,6 +78,14 @@ TEST(ControlPlane, OpensAThousandStreamsAtOnce) {
   std::map<NodeId, size_t> decoded;
   for (const auto& [id, stream] : catalog.streams) ++decoded[stream.replicas.front()];
   for (NodeId id = 0; id < nodes.size(); ++id) EXPECT_NEAR(decoded[id], kStreams / 3.0, 10);
+
+  cluster.stop(2);  // It will miss more deletions than the charter names.
+  DeleteStreams all_but_one;
+  for (const auto& [id, stream] : catalog.streams) all_but_one.acknowledged[id] = 1;
+  all_but_one.acknowledged.erase(all_but_one.acknowledged.begin());
+  EXPECT_EQ(cluster.change(all_but_one).deleted_rounds, kStreams - 1);
+  cluster.start(2);
+  EXPECT_THAT(cluster.catalog(2).streams, testing::ElementsAre(*catalog.streams.begin()));
 }
 
 TEST(ControlPlane, RefusesAnotherNodesDirectory) {

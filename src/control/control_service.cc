@@ -8,7 +8,9 @@ namespace {
 void hide_others(const Caller& caller, Catalog& catalog) {
   std::erase_if(catalog.users, [&](const auto& user) { return !caller.may_touch(user.first); });
   std::erase_if(catalog.streams, [&](const auto& stream) { return !caller.may_touch(stream.second.user); });
-  if (caller.role == Caller::Role::kUser) catalog.deleted_rounds = 0;
+  if (caller.role != Caller::Role::kUser) return;
+  catalog.deleted_rounds = catalog.deleted_streams = 0;
+  catalog.last_deleted.clear();
 }
 
 }  // namespace

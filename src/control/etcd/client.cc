@@ -102,6 +102,8 @@ bool EtcdClient::commit(const EtcdTransaction& transaction) {
       .value("succeeded", false);
 }
 
+void EtcdClient::check_started() { call("maintenance/status", Json::object(), std::chrono::seconds(1)); }
+
 std::vector<EtcdSeat> EtcdClient::seats() {
   return seats_in(call("cluster/member/list", Json::object(), kWriteTimeout));
 }

@@ -59,6 +59,8 @@ class EtcdClient {
   /// False if the transaction's conditions didn't hold.
   bool commit(const EtcdTransaction& transaction);
 
+  /// Succeeds once the member, learner or not, has started and applied the log up to its own arrival.
+  void check_started();
   /// As this member knows them, so call `list` first to bring it up to date.
   std::vector<EtcdSeat> seats();
   /// Returns all the seats, the new one included.

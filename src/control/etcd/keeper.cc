@@ -186,6 +186,7 @@ void EtcdKeeper::act(const SeatAction& action) {
       spdlog::info("etcd: joined as a learner");
       break;
     case Kind::kPromote:
+      etcd_of(self_).check_started();  // etcd itself only checks that the log has arrived.
       etcd_of(*endpoint_).promote(action.seat);
       spdlog::info("etcd: caught up, and now a voter");
       break;

@@ -146,9 +146,9 @@ SeatAction SeatRules::without_seat(const Observation& seen) const {
 }
 
 void SeatRules::track_seats(const Observation& seen) {
-  std::map<uint64_t, Time> idle_since;
+  std::map<Seat, Time> idle_since;
   for (const Seat& seat : seen.seats.value_or(std::vector<Seat>{})) {
-    if (!serves(seen, seat)) idle_since[seat.id] = seen.now - idle_for(seen, seat);
+    if (!serves(seen, seat)) idle_since[seat] = seen.now - idle_for(seen, seat);
   }
   idle_since_ = std::move(idle_since);
   const bool vacant = seen.seats && voters(seen) == seen.seats->size() && voters(seen) < wanted_voters(seen);
@@ -156,7 +156,7 @@ void SeatRules::track_seats(const Observation& seen) {
 }
 
 Duration SeatRules::idle_for(const Observation& seen, const Seat& seat) const {
-  const auto found = idle_since_.find(seat.id);
+  const auto found = idle_since_.find(seat);
   return found == idle_since_.end() ? Duration::zero() : seen.now - found->second;
 }
 

@@ -33,6 +33,7 @@ struct Seat {
   uint64_t id = 0;
   std::optional<NodeId> node;  ///< Nothing if its machine has left the cluster.
   bool learner = false;
+  auto operator<=>(const Seat&) const = default;
 };
 
 /// All that one node has just found out.
@@ -102,8 +103,9 @@ class SeatRules {
   const NodeId self_;
   /// Since when a majority have said that they lost their quorum.
   std::optional<Time> all_lost_since_;
-  /// For each seat that isn't serving, since when it hasn't, while there was a quorum throughout.
-  std::map<uint64_t, Time> idle_since_;
+  /// For each seat that isn't serving, since when it hasn't, while there was a quorum throughout. A
+  /// promotion starts the count again.
+  std::map<Seat, Time> idle_since_;
   /// Since when a voter has been wanted, and no learner on the way.
   std::optional<Time> vacant_since_;
   /// The seat that we chose to remove while our present etcd was starting.

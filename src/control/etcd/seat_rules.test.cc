@@ -125,6 +125,17 @@ TEST(SeatRules, ALearnerThatAPausedVoterBlocksRemovesItAndStartsAgain) {
   EXPECT_EQ(rules.decide(seen).kind, Kind::kStop);
 }
 
+TEST(SeatRules, ASlowLearnerIsNotAStuckVoter) {
+  SeatRules rules(2);
+  Observation seen =
+      cluster_of(3, {{0, kServing}, {1, kServing}, {2, kElecting}}, {{voter(0), voter(1), learner(2)}});
+  rules.decide(seen);
+  seen.now += 2 * SeatRules::kStuckAfter;
+  EXPECT_EQ(rules.decide(seen).kind, Kind::kPromote);
+  seen.seats->back() = voter(2);
+  EXPECT_EQ(rules.decide(seen).kind, Kind::kWait);
+}
+
 TEST(SeatRules, ASixthVoterIsNeverPromoted) {
   const Observation seen =
       cluster_of(25, {{9, kElecting}}, {{voter(0), voter(1), voter(2), voter(3), voter(4), learner(9)}});
