@@ -96,8 +96,10 @@ void CatalogStore::follow(EtcdClient& etcd) {
         etcd.list({.prefix = keys_.all(), .at_revision = changes.revision, .keys_only = true}, 3s);
     keys_.retain(keys.entries, *next);
   }
-  const size_t gone = std::ranges::count_if(catalog_->streams, [&](const auto& old) { return !next->streams.contains(old.first); });
-  if (catalog_->deleted_streams + gone > next->deleted_streams) throw Error("etcd lacks a stream that nobody deleted");
+  const size_t gone = std::ranges::count_if(
+      catalog_->streams, [&](const auto& old) { return !next->streams.contains(old.first); });
+  if (catalog_->deleted_streams + gone > next->deleted_streams)
+    throw Error("etcd lacks a stream that nobody deleted");
   if (CatalogKeys::key_count(*next) != changes.count)
     throw Error("etcd's keys don't match its count of them");
   catalog_ = std::move(next);

@@ -1,0 +1,75 @@
+# The control plane
+
+Figures are from one shared 32-core machine, with other work running (load 20 to 45), etcd 3.4.23 and loopback.
+
+## An etcd that stopped never simply restarts
+
+The design study lost 50 of 50 acknowledged writes to a member that voted with an old or empty disk. A node can't
+recognise its own old disk, so every restart is treated alike: give up the seat, wipe, join as a learner, be promoted.
+The decision is `SeatRules`, a state machine without input or output; `EtcdKeeper` looks and acts for it.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Founding | The first node founds a cluster of one once *all* founders say that they are blank, and the rest join by the rejoin path. `up` takes about 1 s for 3 nodes and 1.3 s for 25. | etcd's static bootstrap is a second path, in which a wiped founder can vote. A *majority* of blank disks isn't enough: one never started, one was wiped, and the absent one has the data. |
+| Resuming after all lost power | A majority must say directly that they have had no quorum for 3 s, or since they started. Then exactly a quorum resumes, the freshest by their copies of the catalog. All with data resume after 10 s if that fails. | Resuming everyone: an old disk and a lagging member can outvote the only current one. With exactly a quorum, the leader needs every vote. |
+| etcd's own check on changes of membership | Off. The rules remove a voter that might be alive only if the other serving voters are a majority of what remains. | On, it adds no member while any voter is away. |
+
+The price is that a rejoining node leaves the others with one voter fewer for about a second, and `status` says so.
+
+### What testing found
+
+- **A paused voter blocks every join.** I had assumed that with etcd's check off, an absent voter no longer mattered, and
+  tests with killed members agreed. Random faults on real processes hung at the first pause beside a restart. A stack dump
+  showed the learner in `getVersion`, which has no read timeout. Now a learner that hasn't started after 4 s removes a voter
+  that isn't serving, and starts again.
+- **Two joins at once cost 2 s**, the client's timeout, apparently because etcd leaves the second change unanswered.
+  Nodes now take turns, 300 ms apart. Two rejoining at once still took 2.5 s in about a quarter of the rounds.
+- **A slow learner would have been stopped as a stuck voter** just after its promotion, for ever. This was found by reading,
+  while chasing a drift from 0.6 to 2 s over 40 rounds of faults. I blamed the replay of old membership changes, but after 61
+  added and removed seats a rejoin took 0.4 s, so that is unproven; the machine's load also rose.
+
+`SEAMGRID_CATALOG_FAULTS=40 pytest -s tests/test_catalog_faults.py` then passed: 40 rounds, each with two of five nodes killed,
+wiped, rolled back, bit-flipped or paused, some followed by a full restart, and none of 80 writes lost. Rejoining took 0.5 to
+3.2 s, or 8 to 10.4 s beside a paused voter. The nodes carried no rounds in that run.
+
+## The catalog is polled, and changed by plans
+
+Each node reads one key every 400 ms, and fetches what changed only if the revision has moved. A watch would need a streaming
+client, and recovery from compaction; polling needs no history, so etcd keeps 30 s of it. A node that meets an unknown stream
+reads at once. The cost is that etcd scans every key for each change.
+
+A request is a *plan*: a function from the current catalog to the writes still missing. It is run again after each commit until
+it wants nothing. That one loop gives idempotence, retry after a lost answer or a conflict, batching of up to 128 writes, and
+changes larger than a transaction.
+
+| `control_perf` | Result |
+|---|---|
+| Create one stream, five nodes, with few or 2,000 streams | 13 or 28 ms, mean |
+| Create 1,000 at once, through five nodes | 112 to 153 ms |
+| 6 minutes of 7,402 creations and deletions beside 400 streams | etcd's database stayed at 618 kB from the third minute, and its memory at 52 to 63 MB. A node then rejoined in 0.5 s. |
+
+Polling every 200 ms and checking seats every 400 ms cost an idle etcd 8.7% of a core. The present 400 ms and 1.5 s, on one Go
+processor, cost 4.1%.
+
+Nodes discard a stream's rounds when it is absent from a catalog that is new enough, so absence is dangerous. Every record has a
+checksum, and each deletion raises a count in the same transaction. A stream that vanishes without it makes the node keep its
+last catalog and distrust its etcd. The same record names the last 512 deletions. At first every deletion made every node list
+all keys, and a sweep took 18 s to delete its 2,000 streams; now it takes about 6 s.
+
+## Two authorities
+
+etcd accepts any certificate that its authority signed. Rather than rely on matching names, users' certificates come from a second
+authority that etcd doesn't know, and can't be used to serve. Revocation is a key id in the catalog, so it needs no lists and
+reaches open connections.
+
+## Leaving root
+
+A node that root starts must work in any directory, also one under `/root` that `nobody` can't walk to. It changes into its
+directory first, and afterwards uses `/proc/self/cwd` and `/proc/self/exe`, which need no permission on the way. Dropping only
+capabilities would have left it able to write root's files.
+
+## Known gaps
+
+- Damage to etcd's database that spares every checksum, together with a total power loss, can reach a node that has no copy of
+  the catalog to compare with.
+- There is no way back from a majority of voters losing their disks.
