@@ -48,6 +48,9 @@ targets the same bytes at every noise level. The checker got an 8-byte edge reco
 Equal tables are kept once, on huge pages. A third of `draw` was still stalled on its prefetch before the huge pages; their
 own gain was lost in the noise.
 
+Prefetching the edges two rounds ahead changed nothing at first, because GCC drops calls to a function that only
+prefetches. Forced inline, and with the observables in the record, checking went from 12% of the client to 8%.
+
 ## Checking: fingerprints, not the rounds
 
 Keeping the sent bytes means decoding them again, and drawing the noise again costs more than that. A syndrome is linear,
@@ -68,6 +71,11 @@ bits a defect before framing.
 
 The last batch carries its own seal. Closing 400 streams after the clock stopped would have put that round trip into the
 lag of every slow stream's last window, which in a short run is its p99.
+
+The stop still shows: all 400 streams send their last window at once, about 6 million defects, and those corrections took
+up to 107 ms. A slow stream has fewer than 100 windows in a run, so its p99 is its worst window. Staggering the clocks, or
+leaving sealed rounds out of the lag, would hide that by changing what is measured. The report gives `lag_after_stop_ms`
+instead, and `generator_delay_ms`, whose p99 of about 2 ms says that the tail is not made by the generator.
 
 ## Workers set their own alarms
 

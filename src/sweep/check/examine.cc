@@ -18,6 +18,16 @@ void flip(const Model& model, uint32_t set, std::span<uint64_t> observables) {
   for (size_t word = 0; word < observables.size(); ++word) observables[word] ^= model.observables(set)[word];
 }
 
+/// Edges are fetched this far ahead, on the guess that the round is of the same kind.
+constexpr size_t kRoundsAhead = 2;
+
+/// GCC takes a function that only prefetches for one that does nothing, and drops calls to it.
+[[gnu::always_inline]] inline void prefetch(std::span<const EdgeEnds> table,
+                                            std::span<const EdgeIndex> edges) {
+  for (const EdgeIndex index : edges)
+    __builtin_prefetch(table.data() + std::min<size_t>(index, table.size()));
+}
+
 /// Also flips the edges' observables in `observables`, unless that is empty.
 Flipped flipped_by(const Device& device, uint32_t kind, std::span<const EdgeIndex> edges,
                    std::span<uint64_t> observables) {
@@ -29,9 +39,7 @@ Flipped flipped_by(const Device& device, uint32_t kind, std::span<const EdgeInde
     const uint64_t far_end = fingerprint(ends.to);
     flipped.here ^= fingerprint(ends.from) ^ (far_end & -static_cast<uint64_t>(ends.to_this_round));
     flipped.next ^= far_end & -static_cast<uint64_t>(ends.to_next_round);
-    if (ends.flips_observables) [[unlikely]] {
-      flip(device.model, device.model.kinds()[kind].edges[index].observables, observables);
-    }
+    if (ends.observables != 0) flip(device.model, ends.observables, observables);
   }
   return flipped;
 }
@@ -73,7 +81,9 @@ void check_rounds(const Device& device, const CorrectionBatch& batch, const Dige
     const std::span mistakes = std::span(findings.mistakes).last(words);
     for (size_t word = 0; word < words; ++word) mistakes[word] ^= sent.observables[round * words + word];
     if (in_shot == 0) flip(model, model.constant_observables(), mistakes);
-    const Flipped flipped = flipped_by(device, model.kind_index(in_shot, length), edges[round], mistakes);
+    const uint32_t kind = model.kind_index(in_shot, length);
+    if (round + kRoundsAhead < edges.rounds()) prefetch(device.edge_ends(kind), edges[round + kRoundsAhead]);
+    const Flipped flipped = flipped_by(device, kind, edges[round], mistakes);
     if ((flipped.here ^ carried) != sent.syndromes[round].fingerprint) {
       throw Error("round {} doesn't cancel its syndrome", batch.extent.first.round + round);
     }

@@ -28,8 +28,8 @@ Blob ends_of(const RoundKind& kind) {
   std::vector<EdgeEnds> ends;
   ends.reserve(kind.edges.size());
   for (const Edge& edge : kind.edges) {
-    ends.push_back({edge.from, edge.to, edge.far == Far::kSameRound, edge.far == Far::kNextRound,
-                    edge.observables != 0});
+    ends.push_back(
+        {edge.from, edge.to, edge.far == Far::kSameRound, edge.far == Far::kNextRound, edge.observables});
   }
   return blob_of(ends);
 }

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "model/compile.h"
+#include "model/limits.h"
 #include "sweep/noise/noise_table.h"
 
 namespace seamgrid {
@@ -26,12 +27,13 @@ class SharedTables {
 
 /// What checking a correction needs of an `Edge`: nothing that changes with the noise.
 struct EdgeEnds {
-  DetectorIndex from;
-  uint32_t to : 29;
-  uint32_t to_this_round : 1;
-  uint32_t to_next_round : 1;
-  uint32_t flips_observables : 1;
+  uint64_t from : 22;
+  uint64_t to : 22;
+  uint64_t to_this_round : 1;
+  uint64_t to_next_round : 1;
+  uint64_t observables : 18;
 };
+static_assert(kMaxRoundDetectors <= 1 << 22 && kMaxObservableSets <= 1 << 18);
 
 /// A simulated device: the graph that nodes decode, and the noise that a `Generator` draws.
 struct Device {
