@@ -42,6 +42,8 @@ void append_toggled(const Model& model, Round shot_length, Round round,
 /// Sorts `edges` by index alone, a few bits at a time from the lowest. All are below 2 to the `bits`.
 void sort_by_index(std::vector<SlabEdge>& edges, uint32_t bits) {
   constexpr uint32_t kMostDigitBits = 12;
+  constexpr size_t kFewEdges = 12;
+  if (edges.size() <= kFewEdges) return static_cast<void>(std::ranges::sort(edges, {}, &SlabEdge::edge));
   thread_local std::vector<SlabEdge> sorted;
   sorted.resize(edges.size());
   // More digit values than edges would cost more than another pass.
@@ -140,11 +142,12 @@ std::vector<EdgeIndex> carried_edges(const RoundKind& kind, std::span<const Edge
 bool close_junction(Kernel& kernel, const KernelModel& model, const Segment& segment,
                     std::span<const DetectorIndex> defects, std::span<const EdgeIndex> carried_in,
                     std::vector<EdgeIndex>& correction) {
-  RoundLists left;
+  thread_local RoundLists left;
+  left.clear();
   append_toggled(model.model(), segment.window.shot_length, segment.begin, defects, carried_in, correction,
                  left);
   if (left.items.empty()) return true;
-  std::vector<SlabEdge> edges;
+  thread_local std::vector<SlabEdge> edges;
   if (!kernel.decode(model, Rule::kPlain, segment.junction(), left, edges)) return false;
   for (const SlabEdge& edge : edges) correction.push_back(edge.edge);
   sort_and_cancel(correction, 0);

@@ -8,50 +8,64 @@
 namespace seamgrid {
 
 struct ShotDecoder::State {
-  const KernelModel& model;
+  const KernelModel& kernel_model;
   Rule rule;
+  const Model& model = kernel_model.model();
+  bool assumes_edges = has_likely_edges(model);
+
   Kernel kernel;
   RoundLists assumed;
   std::vector<SlabEdge> window_edges;
   RoundLists kept;
-  std::vector<EdgeIndex> junction;
-  RoundLists corrections;
+  RoundLists junction;
+  std::vector<EdgeIndex> carried;
   std::vector<const Edge*> round_edges;
 
   bool decode_window(const Slab& window, RoundsView shot) {
     const RoundsView defects = shot.slice(window.begin, window.rounds());
-    return kernel.decode(model, rule, window, assume_likely_edges(model.model(), window, defects, assumed),
+    return kernel.decode(kernel_model, rule, window, assume_likely_edges(model, window, defects, assumed),
                          window_edges);
   }
 
-  /// For a shot that is one window, with no likely edges: its edges then need no sorting.
-  bool predict_window(const Slab& window, RoundsView shot, std::span<uint64_t> observables) {
-    if (!decode_window(window, shot)) return false;
-    const Model& graph = model.model();
-    round_edges.resize(window.rounds());
-    for (Round round = 0; round < window.end; round++)
-      round_edges[round] = graph.kind(round, window.shot_length).edges.data();
-    flip_observable_set(graph, graph.constant_observables(), observables);
-    for (const auto [round, edge] : window_edges) {
-      const uint32_t set = round_edges[round][edge].observables;
-      if (set != 0) flip_observable_set(graph, set, observables);
+  /// Calls `take(first_round, corrections)` for runs of rounds, in order and from round 0. The rounds that
+  /// it skips have no edges.
+  template <class Take>
+  bool decode_segments(Round shot_length, RoundsView shot, Take take) {
+    carried.clear();
+    for (Segment segment; segment.end < shot.rounds();) {
+      segment = segment_at(model.windowing(), shot_length, segment.end);
+      if (segment.window.end > shot.rounds()) segment = cut_short(segment, shot.rounds());
+      const bool is_quiet = shot.starts[segment.window.begin] == shot.starts[segment.window.end];
+      if (is_quiet && segment.has_junction() && carried.empty() && !assumes_edges) continue;
+
+      if (!decode_window(segment.window, shot)) return false;
+      keep_core(model, segment, window_edges, kept);
+      if (segment.has_junction()) {
+        junction.items.assign(kept[0].begin(), kept[0].end());
+        if (!close_junction(kernel, kernel_model, segment, shot[segment.begin], carried, junction.items))
+          return false;
+        junction.starts = {0, static_cast<uint32_t>(junction.items.size())};
+        take(segment.begin, junction);
+      }
+      const Round core = segment.core_begin();
+      take(core, RoundsView(kept).slice(core - segment.begin, segment.end - core));
+      carried = carried_edges(model.kind(segment.end - 1, shot_length), kept[kept.rounds() - 1]);
     }
     return true;
   }
 
-  /// Appends the segment's rounds to `out`, which holds the shot's earlier ones.
-  bool decode_segment(const Segment& segment, RoundsView shot, RoundLists& out) {
-    if (!decode_window(segment.window, shot)) return false;
-    keep_core(model.model(), segment, window_edges, kept);
-    if (segment.has_junction()) {
-      const Round before = segment.begin - 1;
-      const auto carried = carried_edges(model.model().kind(before, segment.window.shot_length), out[before]);
-      junction.assign(kept[0].begin(), kept[0].end());
-      if (!close_junction(kernel, model, segment, shot[segment.begin], carried, junction)) return false;
-      out.add_round(junction);
+  /// For a shot that is one window, with no likely edges: its edges then need no sorting.
+  bool predict_window(const Slab& window, RoundsView shot, std::span<uint64_t> observables) {
+    flip_observable_set(model, model.constant_observables(), observables);
+    if (shot.all_items().empty()) return true;
+    if (!decode_window(window, shot)) return false;
+    round_edges.resize(window.rounds());
+    for (Round round = 0; round < window.end; round++)
+      round_edges[round] = model.kind(round, window.shot_length).edges.data();
+    for (const auto [round, edge] : window_edges) {
+      const uint32_t set = round_edges[round][edge].observables;
+      if (set != 0) flip_observable_set(model, set, observables);
     }
-    for (size_t round = segment.has_junction() ? 1 : 0; round < kept.rounds(); round++)
-      out.add_round(kept[round]);
     return true;
   }
 };
@@ -61,24 +75,26 @@ ShotDecoder::~ShotDecoder() = default;
 
 bool ShotDecoder::decode(Round shot_length, RoundsView defects, RoundLists& corrections) {
   corrections.clear();
-  while (corrections.rounds() < defects.rounds()) {
-    Segment segment = segment_at(state_->model.model().windowing(), shot_length, corrections.rounds());
-    if (segment.window.end > defects.rounds()) segment = cut_short(segment, defects.rounds());
-    if (!state_->decode_segment(segment, defects, corrections)) return false;
-  }
-  return true;
+  const auto pad_to = [&](Round round) { corrections.starts.resize(round + 1, corrections.items.size()); };
+  const bool is_explained =
+      state_->decode_segments(shot_length, defects, [&](Round first, RoundsView rounds) {
+        pad_to(first);
+        for (size_t round = 0; round < rounds.rounds(); round++) corrections.add_round(rounds[round]);
+      });
+  pad_to(defects.rounds());
+  return is_explained;
 }
 
 bool ShotDecoder::predict(Round shot_length, RoundsView defects, std::span<uint64_t> observables) {
   std::ranges::fill(observables, 0);
-  const Model& model = state_->model.model();
+  const Model& model = state_->model;
   const Segment first = segment_at(model.windowing(), shot_length, 0);
-  if (first.end == shot_length && defects.rounds() == shot_length && !has_likely_edges(model)) {
+  if (first.end == shot_length && defects.rounds() == shot_length && !state_->assumes_edges) {
     return state_->predict_window(first.window, defects, observables);
   }
-  if (!decode(shot_length, defects, state_->corrections)) return false;
-  flip_observables(model, shot_length, 0, state_->corrections, observables);
-  return true;
+  return state_->decode_segments(shot_length, defects, [&](Round round, RoundsView corrections) {
+    flip_observables(model, shot_length, round, corrections, observables);
+  });
 }
 
 }  // namespace seamgrid

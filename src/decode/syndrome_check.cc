@@ -57,6 +57,7 @@ void flip_observables(const Model& model, Round shot_length, Round first, Rounds
   if (first == 0 && corrections.rounds() != 0)
     flip_observable_set(model, model.constant_observables(), observables);
   for (size_t r = 0; r < corrections.rounds(); r++) {
+    if (corrections[r].empty()) continue;
     const RoundKind& kind = model.kind(first + r, shot_length);
     for (const EdgeIndex e : corrections[r])
       flip_observable_set(model, kind.edges[e].observables, observables);

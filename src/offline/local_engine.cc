@@ -63,6 +63,7 @@ class LocalEngine final : public Engine {
   }
 
   void decode(std::span<Shot> shots) override {
+    if (shots.size() == 1) return workers_[0]->decode(shots[0]);
     std::atomic<size_t> next = 0;
     const auto work = [&](Worker* worker) {
       for (size_t shot = next++; shot < shots.size(); shot = next++) worker->decode(shots[shot]);
