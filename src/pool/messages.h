@@ -41,12 +41,17 @@ struct BoxJob {
   SG_FIELDS(job, shape, cuts, protocol, effort, box, units)
 };
 
+/// A made-up window, which only readies the unit's memory.
+struct Rehearsal {
+  SG_FIELDS()
+};
+
 /// Gets exactly one `Answer`, unless the worker dies.
 struct Order {
   AttemptId attempt = 0;
   ModelPlace model;
   Rule rule = Rule::kPlain;
-  std::variant<Job, Junction, BoxJob> work;
+  std::variant<Job, Junction, BoxJob, Rehearsal> work;
   uint64_t expected_ns = 0;
   SG_FIELDS(attempt, model, rule, work, expected_ns)
 };

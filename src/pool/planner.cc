@@ -17,26 +17,29 @@ constexpr int kSmallModelFactor = 4;
 
 Duration defect_cost(Rule rule) { return std::chrono::nanoseconds(rule == Rule::kPlain ? 50 : 100); }
 
-Duration window_cost(const Model& model, Rule rule) {
+Segment usual_segment(const Model& model) {
+  const Round length = model.allows_length(kEndless) ? kEndless : model.source_length();
+  const Segment first = segment_at(model.windowing(), length, 0);
+  return first.end == length ? first : segment_at(model.windowing(), length, first.end);
+}
+
+WindowSize::WindowSize(const Model& model) {
   std::vector<double> by_kind;
   for (const RoundKind& kind : model.kinds()) {
     by_kind.push_back(std::accumulate(kind.defect_chances.begin(), kind.defect_chances.end(), 0.0));
   }
-  const Windowing& windowing = model.windowing();
-  const Round length = model.allows_length(kEndless) ? kEndless : model.source_length();
-  Round rounds = windowing.core == 0 ? length : Round{windowing.core} + 2 * Round{windowing.buffer};
-  if (length != kEndless) rounds = std::min(rounds, length);
-
   constexpr Round kMostSampled = 4096;
-  const Round sampled = std::min(rounds, kMostSampled);
-  double defects = 0;
-  for (Round round = 0; round < sampled; round++) defects += by_kind[model.kind_index(round, length)];
-  return from_seconds(to_seconds(defect_cost(rule)) * defects * static_cast<double>(rounds) /
-                      static_cast<double>(std::max<Round>(sampled, 1)));
+  const Slab window = usual_segment(model).window;
+  const Round sampled = std::min<Round>(window.rounds(), kMostSampled);
+  for (Round round = window.begin; round < window.begin + sampled; round++) {
+    const double stands_for = static_cast<double>(window.rounds()) / static_cast<double>(sampled);
+    detectors += stands_for * model.kind(round, window.shot_length).detectors;
+    defects += stands_for * by_kind[model.kind_index(round, window.shot_length)];
+  }
 }
 
-Planner::Planner(const Model& model) {
-  if (window_cost(model, Rule::kCorrelated) * kSmallModelFactor > kJobTarget) split_ = best_shape(model, 2);
+Planner::Planner(const Model& model) : window_(model) {
+  if (window_.cost(Rule::kCorrelated) * kSmallModelFactor > kJobTarget) split_ = best_shape(model, 2);
 }
 
 GridShape Planner::plan(Duration cost, const Spare& spare) const {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/clock.h"
-#include "decode/rule.h"
+#include "decode/schedule.h"
 #include "grid/shape.h"
 
 namespace seamgrid {
@@ -12,8 +12,21 @@ constexpr Duration kJobTarget = std::chrono::milliseconds(1);
 /// A first guess at what one defect in a window costs a unit, all steps included. Streams then measure it.
 Duration defect_cost(Rule rule);
 
-/// The expected time for one unit to decode the model's longest usual window.
-Duration window_cost(const Model& model, Rule rule);
+/// The segment with the model's longest usual window.
+Segment usual_segment(const Model& model);
+
+/// What to expect of that window.
+struct WindowSize {
+  explicit WindowSize(const Model& model);
+
+  /// On one unit.
+  Duration cost(Rule rule) const { return from_seconds(to_seconds(defect_cost(rule)) * defects); }
+
+  double detectors = 0;
+  double defects = 0;
+};
+
+inline Duration window_cost(const Model& model, Rule rule) { return WindowSize(model).cost(rule); }
 
 /// What a pool has to spare.
 struct Spare {
@@ -32,8 +45,10 @@ class Planner {
   GridShape plan(Duration cost, const Spare& spare) const;
   /// The only shape that it gives besides one unit, if any.
   const GridShape& split() const { return split_; }
+  const WindowSize& window() const { return window_; }
 
  private:
+  WindowSize window_;
   GridShape split_;
 };
 

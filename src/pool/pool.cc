@@ -1,6 +1,10 @@
 #include "pool/pool.h"
 
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+
 #include "base/pack.h"
+#include "base/parallel.h"
 #include "pool/local_units.h"
 #include "pool/remote/borrower.h"
 #include "pool/remote/lender.h"
@@ -22,15 +26,26 @@ struct Pool::State {
         units(io, options, store,
               {.on_message = std::bind_front(&State::on_message, this),
                .on_death = std::bind_front(&State::on_death, this),
-               .on_quiet = std::bind_front(&State::dispatch, this)}),
-        ticker(std::make_shared<asio::steady_timer>(io)) {
+               .on_quiet = std::bind_front(&State::dispatch, this)}) {
     for (const WorkerKind kind : {WorkerKind::kPrompt, WorkerKind::kBulk}) {
       for (uint32_t unit = 0; unit < options.units; unit++) scheduler.add_worker(kind);
     }
   }
 
-  std::shared_ptr<const PoolModel> prepare(const Model& model) const {
-    return std::make_shared<const PoolModel>(store, model);
+  /// On any thread.
+  std::shared_ptr<const PoolModel> prepare(const Model& model) {
+    auto prepared = std::make_shared<const PoolModel>(store, model);
+    asio::post(io, [this, alive = std::weak_ptr(ticker), weak = std::weak_ptr(prepared)] {
+      if (const auto kept = weak.lock(); kept && !alive.expired()) expect(kept, Rule::kPlain);
+    });
+    return prepared;
+  }
+
+  void expect(const std::shared_ptr<const PoolModel>& model, Rule rule) {
+    // More units than cores are there for one large grid, and each needs only its box's memory.
+    if (units.backplane().units() > cores) return;
+    scheduler.expect(model, rule);
+    dispatch();
   }
 
   Borrower& borrower_of(WorkerId worker) {
@@ -84,11 +99,12 @@ struct Pool::State {
 
   asio::io_context& io;
   const std::shared_ptr<ModelStore> store = std::make_shared<ModelStore>();
+  const size_t cores = usable_cores();
+  std::shared_ptr<asio::steady_timer> ticker = std::make_shared<asio::steady_timer>(io);
   Scheduler scheduler;
   Lender lender;
   LocalUnits units;  ///< After those two, so that units die before their models are released.
   std::vector<std::shared_ptr<Borrower>> borrowers;
-  std::shared_ptr<asio::steady_timer> ticker;
   bool ticking = false;
   Bytes frame;
   uint64_t streams_opened = 0;
@@ -102,6 +118,7 @@ std::shared_ptr<const PoolModel> Pool::prepare(const Model& model) { return stat
 
 std::unique_ptr<StreamDecoder> Pool::open(std::shared_ptr<const PoolModel> model,
                                           const DecodeOptions& options, Deliver deliver) {
+  if (!options.background && !options.grid) state_->expect(model, options.rule);
   return std::make_unique<OrderedStream>(
       state_->scheduler, std::bind_front(&State::dispatch, state_.get()),
       TaskSource{std::move(model), options, {options.owner, ++state_->streams_opened}}, std::move(deliver));

@@ -179,10 +179,10 @@ TEST_F(PoolTest, SplitsALargeWindowWhileIdle) {
   EXPECT_EQ(plan_grid(surface(5).model, stream.rule(), 4).units(), 1);
 
   // Repeating a late window on one unit would hide the grid on a loaded machine.
-  PoolOptions options = test_pool_options(2);
+  PoolOptions options = test_pool_options(4);
   options.late_windows = LateWindows::kWait;
   Pool patient(io_, options);
-  run_until(io_, [&] { return patient.stats().responsive_units == 2; });
+  run_until(io_, [&] { return patient.stats().responsive_units == 4; });
   const TestReader reader(patient, stream);
   read_all(reader);
   EXPECT_GT(reader.multi_unit_defects, 0);

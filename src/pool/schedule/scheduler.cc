@@ -90,6 +90,8 @@ void Scheduler::dispatch(Time now) {
   drain(prompt_, now, &Placer::place_prompt);
   drain(forced_, now, &Placer::place_forced);
   drain(bulk_, now, &Placer::place_bulk);
+  while (const auto rehearsal = warmer_.next(roster_, now))
+    start(rehearsal->first, {.workers = {rehearsal->second}}, now);
 }
 
 void Scheduler::start(const TaskPtr& task, const Placement& placement, Time now) {
@@ -187,6 +189,7 @@ void Scheduler::answered(WorkerId worker, Answer answer, Time now) {
 void Scheduler::lost(WorkerId worker, const Death& death, Time now) {
   roster_[worker].silent = true;
   roster_[worker].pinged.reset();
+  warmer_.forget(worker);
   std::vector<TaskPtr> orphans;
   for (auto next = attempts_.begin(); next != attempts_.end();) {
     const auto entry = next++;

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "pool/schedule/placement.h"
+#include "pool/schedule/warmer.h"
 
 namespace seamgrid::pool {
 
@@ -28,6 +29,7 @@ class Scheduler {
   // These only queue and withdraw. Orders leave in `dispatch`.
   void submit(const TaskPtr& task);
   void cancel(Task& task);
+  void expect(const std::shared_ptr<const PoolModel>& model, Rule rule) { warmer_.expect(model, rule); }
 
   /// Call it first for every message from a worker.
   void heard(WorkerId worker, Time now);
@@ -89,6 +91,7 @@ class Scheduler {
   LateWindows late_windows_;
   Roster roster_;
   Placer placer_;
+  Warmer warmer_;
   FairQueue<TaskPtr> prompt_;
   FairQueue<TaskPtr> forced_;  ///< Apart, since a grid that waits for its units must hold up nobody else.
   FairQueue<TaskPtr> bulk_;

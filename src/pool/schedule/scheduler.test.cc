@@ -144,6 +144,30 @@ TEST_F(SchedulerTest, NamesAUnitThatStaysSilentForAMinute) {
   EXPECT_TRUE(scheduler_.roster().hung(now_).empty());
 }
 
+TEST_F(SchedulerTest, RehearsesOnceOnEachUnitInTurnAndAgainAfterARestart) {
+  const auto rehearsing = [&] {
+    return std::ranges::count_if(workers_, [](const FakeWorker& worker) { return !worker.orders.empty(); });
+  };
+  scheduler_.expect(model_, Rule::kCorrelated);
+  scheduler_.dispatch(now_);
+  for (WorkerId id = 0; id < kUnits; id++) {
+    EXPECT_EQ(rehearsing(), 1);
+    EXPECT_EQ(busy_worker(), id);
+    run_for(milliseconds(100));
+  }
+  scheduler_.expect(model_, Rule::kPlain);
+  run_for(milliseconds(1));
+  EXPECT_EQ(rehearsing(), 0);
+
+  scheduler_.lost(2, {}, now_);
+  scheduler_.heard(2, now_);
+  scheduler_.dispatch(now_);
+  EXPECT_EQ(busy_worker(), 2);
+  const Record& window = submit(milliseconds(1));
+  run_for(milliseconds(2));
+  EXPECT_TRUE(window.result);
+}
+
 TEST_F(SchedulerTest, BlamesOnlyTheSilentUnitOfAGrid) {
   const Record& window = submit(milliseconds(4), {}, {});
   workers_[busy_worker().value()].stopped = true;

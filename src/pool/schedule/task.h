@@ -25,16 +25,18 @@ struct TaskResult {
   GridCounts counts;
 };
 
+using Work = std::variant<Job, Junction, Rehearsal>;
+
 /// Work that needs one result, however many attempts that takes.
 struct Task {
   std::shared_ptr<const TaskSource> source;
-  std::variant<Job, Junction> work;
+  Work work;
   Duration cost{};  ///< Expected, on one unit.
   /// Its stream has more work than this pool can start, so it may go to another machine.
   bool outgrows_pool = false;
   /// Its stream has enough jobs under way to occupy a third of the units.
   bool crowds_pool = false;
-  /// Null once the task has its result or is cancelled.
+  /// Null once the task has its result or is cancelled, and for a rehearsal.
   std::function<void(TaskResult)> on_result;
 
   // The rest is the scheduler's.

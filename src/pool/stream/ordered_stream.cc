@@ -63,7 +63,7 @@ void OrderedStream::feed(const RoundBatch& batch) {
   if (entries_.size() != before) dispatch_();
 }
 
-void OrderedStream::submit(uint64_t number, std::variant<Job, Junction> work, Duration cost) {
+void OrderedStream::submit(uint64_t number, Work work, Duration cost) {
   const auto handler =
       std::holds_alternative<Job>(work) ? &OrderedStream::on_job : &OrderedStream::on_junction;
   const auto on_result = [this, handler, number](TaskResult result) {

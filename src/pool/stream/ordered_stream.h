@@ -30,7 +30,7 @@ class OrderedStream final : public StreamDecoder {
     std::optional<Outcome> outcome;
   };
 
-  void submit(uint64_t number, std::variant<Job, Junction> work, Duration cost);
+  void submit(uint64_t number, Work work, Duration cost);
   void on_job(uint64_t number, TaskResult result);
   void on_junction(uint64_t number, TaskResult result);
   void carry_into(uint64_t number, const std::vector<EdgeIndex>& edges);

@@ -4,6 +4,7 @@
 #include <ctime>
 
 #include "base/pack.h"
+#include "pool/unit/rehearsal.h"
 
 namespace seamgrid::pool {
 namespace {
@@ -148,8 +149,10 @@ bool Worker::run_next_job() {
   Answer answer{.attempt = order.attempt};
   if (const Job* job = std::get_if<Job>(&order.work)) {
     answer.outcome = corrector_.run(*model, order.rule, *job);
+  } else if (const Junction* junction = std::get_if<Junction>(&order.work)) {
+    answer.outcome = corrector_.run(*model, *junction);
   } else {
-    answer.outcome = corrector_.run(*model, std::get<Junction>(order.work));
+    corrector_.run(*model, order.rule, rehearsal_job(model->model()));
   }
   answer.cpu_ns = std::chrono::nanoseconds(thread_cpu_time() - start).count();
   tell_pool(std::move(answer));
