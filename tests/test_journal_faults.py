@@ -50,12 +50,12 @@ def put_back_old_copy(journal: Path, old: Path) -> None:
 
 
 def truncate(journal: Path, _old: Path) -> None:
-    segment = max(journal.iterdir())
+    segment = max(journal.glob("*.segment"))
     os.truncate(segment, len(segment.read_bytes().rstrip(b"\0")) // 2)
 
 
 def flip_a_bit(journal: Path, _old: Path) -> None:
-    segment = max(journal.iterdir())
+    segment = max(journal.glob("*.segment"))
     data = bytearray(segment.read_bytes())
     data[data.index(b"SGJL", len(data.rstrip(b"\0")) // 2) + 50] ^= 1
     segment.write_bytes(data)

@@ -31,11 +31,12 @@ class Disk {
   /// Shorter than asked for if the segment is, or can't be read.
   virtual Blob read_now(const Location& location) = 0;
 
-  /// Writes and syncs, one write at a time; offset 0 creates the segment. The error is empty on success.
+  /// Writes and syncs, one write at a time; offset 0 creates the segment, which may hold a removed
+  /// segment's bytes beyond those written. The error is empty on success.
   virtual void write(const Location& location, Blob bytes, std::function<void(std::string error)> done) = 0;
   /// As `read_now`, for each location.
   virtual void read(std::vector<Location> locations, std::function<void(std::vector<Blob>)> done) = 0;
-  /// Reads that were asked for earlier still succeed.
+  /// Unfinished reads of it may return anything.
   virtual void remove(uint64_t segment) = 0;
 };
 

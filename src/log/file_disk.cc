@@ -22,9 +22,11 @@ namespace {
 constexpr int kReaderThreads = 2;
 constexpr auto kFullDiskRetry = std::chrono::milliseconds(100);
 constexpr std::string_view kSuffix = ".segment";
+/// Removed segments are kept for reuse: freeing a file can stall the whole disk for tens of milliseconds.
+constexpr int kSpareFiles = 2;
 /// A sync is much cheaper when the file's size doesn't change.
 constexpr size_t kReserveAhead = size_t{4} << 20;
-/// A busy journal gathers records for this long. Each sync costs CPU here, and wakes every client.
+/// A busy journal gathers records for this long. Each frame wastes half a block, and a disk operation.
 constexpr auto kLeastSyncInterval = std::chrono::milliseconds(1);
 
 /// Direct writes need aligned memory.
@@ -114,14 +116,18 @@ class FileDisk final : public Disk {
   }
 
   void remove(uint64_t segment) override {
-    // Freeing a file's blocks takes milliseconds, at the unlink or at the last close.
-    asio::post(remover_, [path = path_of(segment), file = open_for_reading_.extract(segment)] {
+    asio::post(remover_, [this, path = path_of(segment), file = open_for_reading_.extract(segment)] {
+      for (int spare = 0; spare < kSpareFiles; ++spare) {
+        if (renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, path_of_spare(spare).c_str(), RENAME_NOREPLACE) == 0)
+          return;
+      }
       unlink(path.c_str());
     });
   }
 
  private:
-  Path path_of(uint64_t segment) const { return directory_ / fmt::format("{:012}{}", segment, kSuffix); }
+  Path path_of_spare(int spare) const { return directory_ / fmt::format("{}.spare", spare); }
+  Path path_of(uint64_t segment) const { return directory_ / fmt::format("{:020}{}", segment, kSuffix); }
 
   /// A segment that has vanished reads as empty, which its reader takes for damage.
   std::shared_ptr<Fd> reader_of(uint64_t segment) {
@@ -151,9 +157,12 @@ class FileDisk final : public Disk {
   void write_and_sync(const Location& location, ByteView bytes) {
     const Path path = path_of(location.segment);
     if (location.offset == 0) {
+      for (int spare = 0; spare < kSpareFiles; ++spare) {
+        if (rename(path_of_spare(spare).c_str(), path.c_str()) == 0) break;
+      }
       current_ = Fd(persist(path, [&] { return open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600); }));
       sync_directory(directory_);
-      reserved_ = 0;
+      reserved_ = std::max<off_t>(lseek(current_.get(), 0, SEEK_END), 0);
       fcntl(current_.get(), F_SETFL, O_DIRECT);  // This and `fallocate` only save time, so they may fail.
     }
     if (location.offset + bytes.size() > reserved_) {

@@ -47,17 +47,21 @@ TEST_F(FileDiskTest, KeepsSegmentsAcrossRuns) {
   EXPECT_EQ(whole.slice(kDiskBlock, large.size()), large);
 }
 
-TEST_F(FileDiskTest, FinishesAReadOfASegmentThatIsThenRemoved) {
+TEST_F(FileDiskTest, ReadsPiecesAndReusesRemovedFiles) {
   reopen();
   ASSERT_EQ(write(1, 0, small), "");
   std::vector<Blob> got;
   disk->read({{1, 7, 10}, {1, 0, 0}, {5, 0, 10}},
              [&](std::vector<Blob> payloads) { got = std::move(payloads); });
-  disk->remove(1);
   while (got.empty()) io.run_one();
   EXPECT_EQ(got, (std::vector<Blob>{small.slice(7, 10), {}, {}}));
+  for (const uint64_t segment : {2, 3, 4}) ASSERT_EQ(write(segment, 0, small), "");
+  for (const uint64_t segment : {1, 2, 3, 4}) disk->remove(segment);
   reopen();
   EXPECT_TRUE(disk->segments().empty());
+  ASSERT_EQ(write(5, 0, large), "");
+  EXPECT_EQ(disk->read_now({5, 0, static_cast<uint32_t>(large.size())}), large);
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(path), {}), 2);
 }
 
 TEST_F(FileDiskTest, ReportsAWriteThatFails) {

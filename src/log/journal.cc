@@ -1,15 +1,16 @@
 #include "log/journal.h"
 
 #include "base/error.h"
+#include "base/hash.h"
 
 namespace seamgrid::roundlog {
 
-Journal::Journal(Disk& disk, JournalExtent extent, size_t segment_bytes, Handlers handlers)
+Journal::Journal(Disk& disk, JournalExtent extent, const ServiceOptions& options, Handlers handlers)
     : disk_(disk),
-      segment_bytes_(segment_bytes),
+      options_(options),
       handlers_(std::move(handlers)),
       segments_(std::move(extent.segments)),
-      next_segment_(extent.next_segment),
+      last_segment_(extent.last_segment),
       synced_frame_(extent.last_frame) {
   for (const Segment& segment : segments_) bytes_ += segment.bytes;
 }
@@ -17,7 +18,7 @@ Journal::Journal(Disk& disk, JournalExtent extent, size_t segment_bytes, Handler
 Location Journal::add(const Record& record, ByteView payload) {
   if (open_->empty()) {
     begin_frame(*open_);
-    if (std::exchange(segment_is_full_, false)) segments_.push_back({next_segment_++, open_frame()});
+    if (std::exchange(segment_is_full_, false)) start_segment();
   }
   Segment& segment = segments_.back();
   if (const auto* entry = std::get_if<EntryRecord>(&record)) {
@@ -28,9 +29,17 @@ Location Journal::add(const Record& record, ByteView payload) {
   return {segment.number, static_cast<uint32_t>(offset), static_cast<uint32_t>(payload.size())};
 }
 
+/// Checksums depend on the segment's number, which clients can't guess. So nothing that is left in a reused
+/// file passes for a frame: neither an old frame, nor a payload made to look like one.
+void Journal::start_segment() {
+  last_segment_ +=
+      1 + static_cast<uint64_t>(static_cast<uint32_t>(checksum({}, options_.run + last_segment_)));
+  segments_.push_back({last_segment_, open_frame()});
+}
+
 void Journal::submit() {
   if (writing_ || open_->empty()) return;
-  finish_frame(*open_, open_frame(), segments_.front().first_frame);
+  finish_frame(*open_, segments_.back().number, open_frame(), segments_.front().first_frame);
   std::swap(open_, written_);
   std::swap(after_open_, after_written_);
   open_->clear();
@@ -41,7 +50,7 @@ void Journal::submit() {
                           static_cast<uint32_t>(written_->size())};
   segment.bytes += location.size;
   bytes_ += location.size;
-  segment_is_full_ = segment.bytes >= segment_bytes_;
+  segment_is_full_ = segment.bytes >= options_.segment_bytes;
   disk_.write(location, {written_, *written_}, [this](const std::string& error) { finish_write(error); });
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "log/journal_format.h"
+#include "log/service.h"
 
 namespace seamgrid::roundlog {
 
@@ -17,7 +18,7 @@ struct Segment {
 /// Where a journal stands on its disk.
 struct JournalExtent {
   std::deque<Segment> segments;
-  uint64_t next_segment = 1;
+  uint64_t last_segment = 0;
   uint64_t last_frame = 0;
 };
 
@@ -30,7 +31,7 @@ class Journal {
   };
 
   /// It goes on in a new segment, so that it never writes near a torn frame.
-  Journal(Disk& disk, JournalExtent extent, size_t segment_bytes, Handlers handlers);
+  Journal(Disk& disk, JournalExtent extent, const ServiceOptions& options, Handlers handlers);
 
   /// Adds to the open frame, and says where the payload will be. Records added between two calls of `submit`
   /// are saved all or none.
@@ -53,13 +54,14 @@ class Journal {
   void retire_oldest_segment();
 
  private:
+  void start_segment();
   void finish_write(const std::string& error);
 
   Disk& disk_;
-  const size_t segment_bytes_;
+  const ServiceOptions& options_;
   Handlers handlers_;
   std::deque<Segment> segments_;
-  uint64_t next_segment_;
+  uint64_t last_segment_;
   bool segment_is_full_ = true;  ///< The next frame starts a new one.
   uint64_t bytes_ = 0;           ///< Of `segments_`.
   uint64_t synced_frame_;

@@ -33,6 +33,7 @@ class JournalTest : public testing::Test {
     store.flush();
     world.run_for(100ms);
   }
+  Bytes& first_segment() { return platter.begin()->second; }
   Replayed replay() { return sim::replay_copy(world, platter); }
 
   sim::World world{1};
@@ -62,13 +63,13 @@ TEST_F(JournalTest, ReplaysWhatWasSynced) {
 TEST_F(JournalTest, TellsATornTailFromDamage) {
   for (int i = 0; i < 4; ++i) append(1);
   const sim::Platter whole = platter;
-  platter[1][4 * kDiskBlock + 60] ^= 1;
+  first_segment()[4 * kDiskBlock + 60] ^= 1;
   EXPECT_FALSE(replay().damaged);
   EXPECT_EQ(replay().replicas.at(1).end(), 3U);
 
   for (size_t byte = 0; byte < 150; ++byte) {  // The header, the record and the payload.
     platter = whole;
-    platter[1][2 * kDiskBlock + byte] ^= 1;
+    first_segment()[2 * kDiskBlock + byte] ^= 1;
     EXPECT_TRUE(replay().damaged) << byte;
     EXPECT_EQ(replay().replicas.at(1).standing, Standing::kLost) << byte;
   }
@@ -77,19 +78,19 @@ TEST_F(JournalTest, TellsATornTailFromDamage) {
 TEST_F(JournalTest, NoticesAMissingSegment) {
   for (int i = 0; i < 40; ++i) append(1);
   const sim::Platter whole = platter;
-  for (const uint64_t segment : {1, 2}) {
+  for (const int segment : {0, 1}) {
     platter = whole;
-    platter.erase(segment);
+    platter.erase(std::next(platter.begin(), segment));
     EXPECT_TRUE(replay().damaged) << segment;
   }
 }
 
 TEST_F(JournalTest, RefusesAnotherVersionNamingBoth) {
-  uint8_t* frame = platter[1].data();
+  uint8_t* frame = first_segment().data();
   const uint32_t version = 7;
   uint64_t size = 0;
   std::memcpy(&size, frame + 16, sizeof(size));
-  const uint64_t sum = checksum({frame + 16, size - 16}, version);
+  const uint64_t sum = checksum({frame + 16, size - 16}, version + platter.begin()->first);
   std::memcpy(frame + 4, &version, sizeof(version));
   std::memcpy(frame + 8, &sum, sizeof(sum));
   EXPECT_THAT([&] { replay(); },
@@ -132,7 +133,7 @@ TEST_F(JournalTest, AnUnreadStreamDoesNotPinTheOthersSpace) {
     }
     ASSERT_LE(platter.size(), 6U) << round;
   }
-  EXPECT_GT(platter.begin()->first, 50U);
+  EXPECT_GT(world.counters["segment reused"], 50U);
   const Replayed replayed = replay();
   EXPECT_FALSE(replayed.damaged);
   const Replica& unread = replayed.replicas.at(1);

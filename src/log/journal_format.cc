@@ -17,7 +17,7 @@ constexpr uint32_t kMagic = 0x4c4a4753;  // "SGJL"
 struct FrameHeader {
   uint32_t magic;
   uint32_t version;
-  uint64_t checksum;  ///< From `size` to the end of the records, seeded with the version.
+  uint64_t checksum;  ///< From `size` to the end of the records, seeded with the version plus the segment.
   uint64_t size;      ///< With this header, without the padding.
   uint64_t number;
   uint64_t first_live;
@@ -43,22 +43,23 @@ size_t add_record(Bytes& frame, const Record& record, ByteView payload) {
   return payload_offset;
 }
 
-void finish_frame(Bytes& frame, uint64_t number, uint64_t first_live) {
+void finish_frame(Bytes& frame, uint64_t segment, uint64_t number, uint64_t first_live) {
   FrameHeader header{kMagic, kJournalVersion, 0, frame.size(), number, first_live};
   std::memcpy(frame.data(), &header, sizeof(header));
-  header.checksum = checksum(ByteView(frame).subspan(kChecksummedFrom), kJournalVersion);
+  header.checksum = checksum(ByteView(frame).subspan(kChecksummedFrom), kJournalVersion + segment);
   std::memcpy(frame.data(), &header, sizeof(header));
   frame.resize(padded(frame.size()));
 }
 
-std::vector<Frame> find_frames(ByteView segment) {
+std::vector<Frame> find_frames(uint64_t segment, ByteView bytes) {
   std::vector<Frame> frames;
-  for (size_t offset = 0; offset + sizeof(FrameHeader) <= segment.size();) {
-    const ByteView rest = segment.subspan(offset);
+  for (size_t offset = 0; offset + sizeof(FrameHeader) <= bytes.size();) {
+    const ByteView rest = bytes.subspan(offset);
     FrameHeader header{};
     std::memcpy(&header, rest.data(), sizeof(header));
     if (header.magic != kMagic || header.size < sizeof(header) || header.size > rest.size() ||
-        header.checksum != checksum(rest.first(header.size).subspan(kChecksummedFrom), header.version)) {
+        header.checksum !=
+            checksum(rest.first(header.size).subspan(kChecksummedFrom), header.version + segment)) {
       offset += kDiskBlock;
       continue;
     }

@@ -62,10 +62,10 @@ struct Frame {
 void begin_frame(Bytes& frame);
 /// Returns the payload's offset in the frame.
 size_t add_record(Bytes& frame, const Record& record, ByteView payload);
-void finish_frame(Bytes& frame, uint64_t number, uint64_t first_live);
+void finish_frame(Bytes& frame, uint64_t segment, uint64_t number, uint64_t first_live);
 
 /// The sound frames of a segment, skipping all else. Throws `Error` on a sound frame of another version.
-std::vector<Frame> find_frames(ByteView segment);
+std::vector<Frame> find_frames(uint64_t segment, ByteView bytes);
 /// `payload` lies within the segment. Throws `Error` if the records are malformed.
 void for_each_record(const Frame& frame, const std::function<void(Record&, ByteView payload)>& visit);
 

@@ -35,7 +35,7 @@ class Replayer {
 
   Replayed run() {
     const std::vector<uint64_t> numbers = disk_.segments();
-    if (!numbers.empty()) result_.extent.next_segment = numbers.back() + 1;
+    if (!numbers.empty()) result_.extent.last_segment = numbers.back();
     next_frame_ = first_live_frame(numbers);
     for (const uint64_t number : numbers) replay_segment(number);
     result_.extent.last_frame = next_frame_ - 1;
@@ -50,7 +50,7 @@ class Replayer {
   uint64_t first_live_frame(const std::vector<uint64_t>& numbers) {
     for (auto number = numbers.rbegin(); number != numbers.rend(); ++number) {
       const Blob bytes = read_segment(disk_, *number);
-      const std::vector<Frame> frames = find_frames(bytes.view());
+      const std::vector<Frame> frames = find_frames(*number, bytes.view());
       if (!frames.empty())
         return std::max<uint64_t>(std::min(frames.back().first_live, frames.back().number), 1);
     }
@@ -60,7 +60,7 @@ class Replayer {
   void replay_segment(uint64_t number) {
     const Blob bytes = read_segment(disk_, number);
     Segment segment{.number = number, .bytes = bytes.size()};
-    for (const Frame& frame : find_frames(bytes.view())) {
+    for (const Frame& frame : find_frames(number, bytes.view())) {
       if (frame.number < next_frame_) continue;
       if (frame.number > next_frame_) last_gap_ = frame.number;
       if (segment.first_frame == 0) segment.first_frame = frame.number;

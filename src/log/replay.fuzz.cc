@@ -46,7 +46,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   roundlog::begin_frame(frame);
   roundlog::add_record(frame, roundlog::StateRecord{}, {});
   frame.insert(frame.end(), data, data + size);
-  roundlog::finish_frame(frame, 1 + size % 2, 1);
+  roundlog::finish_frame(frame, 1, 1 + size % 2, 1);
   roundlog::replay(std::move(frame));
   return 0;
 }

@@ -10,8 +10,7 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
     : options_(options),
       disk_(disk),
       handlers_(std::move(handlers)),
-      journal_(disk, std::move(replayed.extent), options.segment_bytes,
-               {handlers_.after_disk, handlers_.on_failure}),
+      journal_(disk, std::move(replayed.extent), options, {handlers_.after_disk, handlers_.on_failure}),
       node_(std::move(replayed.node)),
       replicas_(std::move(replayed.replicas)),
       last_vote_frame_(journal_.synced_frame()) {

@@ -28,7 +28,10 @@ void SimulatedDisk::write(const Location& location, Blob bytes, std::function<vo
   const auto sync = [this, alive = std::weak_ptr(alive_)] {
     if (alive.expired() || unsynced_.empty()) return false;
     const auto& [where, what] = unsynced_.front();
-    if (where.offset == 0) removed_.clear();
+    if (where.offset == 0 && !removed_.empty()) {
+      world_.count("segment reused");
+      platter_[where.segment] = std::move(std::exchange(removed_, {}).begin()->second);
+    }
     put(where, 0, what.view());
     unsynced_.pop_front();
     return true;

@@ -147,7 +147,7 @@ void Faults::lose_data(NodeId id, Duration span) {
 void Faults::flip_bit(Platter& platter) {
   std::vector<ByteView> frames;
   for (const auto& [number, bytes] : platter) {
-    for (const Frame& frame : find_frames(bytes)) frames.push_back(frame.records);
+    for (const Frame& frame : find_frames(number, bytes)) frames.push_back(frame.records);
   }
   if (reach_ == Reach::kEverywhere && !frames.empty()) frames.pop_back();
   if (frames.empty()) return;

@@ -43,7 +43,7 @@ TEST(Simulation, KeepsEveryPromise) {
                            "read from disk",
                            "refused: bytes waiting for a node's disk",
                            "seal with rounds unacknowledged",
-                           "segment removed",
+                           "segment reused",
                            "stream deleted",
                            "stream moved",
                            "testimony of a lost replica",
