@@ -8,8 +8,11 @@
 namespace seamgrid {
 namespace {
 
-/// Above this load, no window is split.
-constexpr double kHeavyLoad = 0.4;
+/// Above this load, only windows long enough to matter to a stream's lag are split.
+constexpr double kBusyLoad = 0.2;
+constexpr Duration kLongWindow = std::chrono::milliseconds(5);
+/// Above this, none is.
+constexpr double kHeavyLoad = 0.5;
 /// A model whose windows should be this many times quicker than kJobTarget isn't worth a layout.
 constexpr int kSmallModelFactor = 4;
 
@@ -43,7 +46,8 @@ Planner::Planner(const Model& model) : window_(model) {
 }
 
 GridShape Planner::plan(Duration cost, const Spare& spare) const {
-  const bool splits = cost > kJobTarget && spare.idle_units >= split_.units() && spare.load <= kHeavyLoad;
+  const bool splits = cost > (spare.load > kBusyLoad ? kLongWindow : kJobTarget) &&
+                      spare.idle_units >= split_.units() && spare.load <= kHeavyLoad;
   return splits ? split_ : GridShape{};
 }
 
