@@ -1,6 +1,5 @@
 #include "decode/kernel.h"
 
-#include "decode/kernel/report.h"
 #include "decode/kernel/steps.h"
 
 namespace seamgrid {
@@ -21,6 +20,13 @@ struct Kernel::State {
     run.set_slab(model, slab);
     run.limits = limits;
     run.lowered.size = 0;
+  }
+
+  /// So that one window far above threshold doesn't hold its memory for good.
+  void release_if_oversized(RoundsView defects) {
+    constexpr size_t kLarge = 1 << 20;
+    const size_t used = size_t{run.nodes.size} + run.direct.size;
+    if (used > kLarge && used > 32 * defects.all_items().size()) run = {};
   }
 
   /// Many defects go a part at a time, which halves the memory in use.
@@ -54,6 +60,7 @@ bool Kernel::decode(const KernelModel& model, Rule rule, const Slab& slab, Round
   edges.clear();
   if (defects.all_items().empty()) return true;
   kernel::Run& run = state_->run;
+  state_->release_if_oversized(defects);
   state_->start(model, slab, {});
   const std::span<const Part> parts = state_->parts_for(defects);
   if (rule == Rule::kCorrelated) {
@@ -73,6 +80,7 @@ bool Kernel::grow(const KernelModel& model, const Slab& slab, RoundsView defects
                   std::span<const LoweredEdge> lowered, std::vector<SlabEdge>& edges, Growth& growth,
                   const GrowLimits& limits) {
   kernel::Run& run = state_->run;
+  state_->release_if_oversized(defects);
   state_->start(model, slab, limits);
   run.lowered.reserve(lowered.size());
   for (size_t i = 0; i < lowered.size(); i++) {
@@ -83,7 +91,7 @@ bool Kernel::grow(const KernelModel& model, const Slab& slab, RoundsView defects
   const bool finished = state_->flood(defects, Part::kBoth, Weights::kLowered);
   edges.clear();
   state_->append_chosen(edges);
-  kernel::report_growth(run, growth);
+  state_->steps.report_growth(run, growth);
   return finished;
 }
 

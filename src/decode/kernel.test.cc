@@ -142,6 +142,8 @@ TEST_F(KernelTest, DecodesOver100000DefectsAndEveryDetectorFiring) {
     EXPECT_GT(defects.items.size(), 100'000 * chance);
     expect_reference(model, slab, defects);
   }
+  // The kernels give back their memory here.
+  expect_reference(model, slab, random_defects(model.model(), slab, 0.02, random));
 }
 
 TEST_F(KernelTest, RefusesASlabTooLargeToNumber) {

@@ -5,7 +5,7 @@
 // at rest, and with the reach that they will have then. Until that tick the true reach is the tick, and
 // if something touches them sooner, `uncouple` takes the guess back.
 
-#include "decode/kernel/stencils.h"
+#include "decode/kernel/reading.h"
 
 SG_BEGIN_LANES
 

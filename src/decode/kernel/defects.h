@@ -2,7 +2,7 @@
 
 // Before the first tick: the defects become nodes, and the edges between them are listed.
 
-#include "decode/kernel/stencils.h"
+#include "decode/kernel/reading.h"
 
 SG_BEGIN_LANES
 

@@ -10,6 +10,7 @@
 #include "decode/kernel/peel.h"
 #include "decode/kernel/poll.h"
 #include "decode/kernel/quiet.h"
+#include "decode/kernel/report.h"
 #include "decode/kernel/spread.h"
 #include "decode/kernel/steps.h"
 
@@ -89,6 +90,6 @@ inline void flood(Run& run, RoundsView defects, Part part, Weights weights) {
   choose_couples(run);
 }
 
-Steps kernel_steps() { return {flood, list_partners, select_lowered, name_edges}; }
+Steps kernel_steps() { return {flood, report_growth, list_partners, select_lowered, name_edges}; }
 
 SG_END_LANES

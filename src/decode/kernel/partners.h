@@ -2,7 +2,7 @@
 
 // Lowering weights for the second pass of the `correlated` rule.
 
-#include "decode/kernel/stencils.h"
+#include "decode/kernel/reading.h"
 
 SG_BEGIN_LANES
 

@@ -3,7 +3,7 @@
 // Peeling. A couple, and the nodes that were reached from a defect, count as one vertex: their owner. That
 // leaves a small forest. Its chosen edges then fix those within each owner's part.
 
-#include "decode/kernel/stencils.h"
+#include "decode/kernel/reading.h"
 
 SG_BEGIN_LANES
 

@@ -2,14 +2,9 @@
 
 // Finding the edges that fill from both ends.
 
-#include "decode/kernel/stencils.h"
+#include "decode/kernel/reading.h"
 
 SG_BEGIN_LANES
-
-SG_INLINE Vec reach_of(Vec state, Vec tick) {
-  // Only a couple's clock can be ahead of the tick.
-  return min(select(overlap(state, kActive), state + tick, state) & kClockMask, tick);
-}
 
 /// Some open pairs, and how far they have come.
 struct Polled {

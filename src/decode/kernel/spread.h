@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "decode/kernel/stencils.h"
+#include "decode/kernel/reading.h"
 
 SG_BEGIN_LANES
 

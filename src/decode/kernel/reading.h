@@ -1,6 +1,6 @@
 #pragma once
 
-// Reading a node's edges.
+// What the vector steps share: reading a node's reach, its edges and its place in the tables.
 
 #include <bit>
 
@@ -10,6 +10,11 @@
 SG_BEGIN_LANES
 
 using namespace kernel;
+
+SG_INLINE Vec reach_of(Vec state, Vec tick) {
+  // Only a couple's clock can be ahead of the tick.
+  return min(select(overlap(state, kActive), state + tick, state) & kClockMask, tick);
+}
 
 /// Lowers the `weights` of some `edges` to those of this run. A weight of 0 stays.
 SG_INLINE Vec discounted(Vec weights, const uint8_t* discounts, Vec edges, Mask mask) {
