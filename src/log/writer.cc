@@ -165,7 +165,9 @@ void Writer::on_appended(Follower& follower, const Appended& appended, Time now)
   if (appended.counts) follower.held = std::max(follower.held.value_or(0), held);
   if (appended.pass == follower.pass) {
     follower.unanswered_probes = 0;
-    follower.paused = appended.missing && held < oldest();
+    // If going back didn't help, going back again at once might spin.
+    follower.paused = appended.missing && (held < oldest() || follower.went_back_to == held);
+    follower.went_back_to = appended.missing && !follower.paused ? std::optional(held) : std::nullopt;
     follower.refusal = held >= commit_ && held < end_.mark.index ? appended.refused : std::nullopt;
     follower.due = Time::max();
     if (appended.missing || appended.refused) {

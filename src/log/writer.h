@@ -56,6 +56,7 @@ class Writer final : public Session {
     uint32_t pass = 0;
     /// It gets only probes, being silent or too far behind, until it says where to go on.
     bool paused = false;
+    std::optional<Index> went_back_to;  ///< On its last answer.
     uint32_t unanswered_probes = 0;
     std::optional<Refused> refusal;  ///< Of the entry at `sent`.
     Time due = Time::max();          ///< Of the next probe or offer.
