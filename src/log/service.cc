@@ -1,9 +1,9 @@
 #include "log/service.h"
 
 #include "base/error.h"
-#include "log/reclaimer.h"
-#include "log/upkeep.h"
-#include "log/voter.h"
+#include "log/replication/upkeep.h"
+#include "log/replication/voter.h"
+#include "log/storage/reclaimer.h"
 
 namespace seamgrid::roundlog {
 
@@ -31,6 +31,11 @@ class Service::State {
   /// A disk far behind would make every queue grow, so the node is deaf until it recovers.
   bool is_deaf() const {
     return store.journal().failed() || store.journal().unsynced_bytes() > 2 * options.unsynced_bytes;
+  }
+
+  bool disk_is_stuck() const {
+    constexpr Duration kLongestSync = std::chrono::seconds(3);
+    return store.backlogged() || (started && host.now() - disk_progress.seen > kLongestSync);
   }
 
   void place(StreamId stream, const Placement& placement) {
@@ -109,6 +114,10 @@ class Service::State {
   void tick() {
     if (!std::exchange(started, true)) {
       for (auto& [id, replica] : store.replicas()) take_up(replica);
+    }
+    const Journal& journal = store.journal();
+    if (!journal.is_writing() || journal.synced_frame() != disk_progress.frame) {
+      disk_progress = {journal.synced_frame(), host.now()};
     }
     peers.tick();
     if (is_deaf()) return;
@@ -218,6 +227,10 @@ class Service::State {
     return replica;
   }
 
+  struct {
+    uint64_t frame = 0;
+    Time seen;
+  } disk_progress;  ///< The last tick at which the disk was idle or had got further.
   std::vector<PeerMessage> to_self;
   bool started = false;  ///< The constructor sends nothing, since the host may not be ready.
   bool ending_turn = false;
@@ -317,7 +330,7 @@ ServiceStatus Service::status() const {
                        store.held_bytes(), store.rounds_saved(), state_->failure};
   for (const StreamId stream : streams()) status.streams_catching_up += view(stream)->catching_up ? 1 : 0;
   if (!status.trouble.empty()) return status;
-  if (store.backlogged()) status.trouble = "its disk is full or too slow";
+  if (state_->disk_is_stuck()) status.trouble = "its disk is full or too slow";
   if (!store.node().knows_all_streams)
     status.trouble = "its journal is new or damaged, and it has yet to read the catalog";
   return status;

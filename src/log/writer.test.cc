@@ -15,6 +15,18 @@ TEST_F(WriterTest, NeedsAMajorityAndNoMore) {
   EXPECT_TRUE(producer->reaches(State::kOpen, 2s));
 }
 
+TEST_F(WriterTest, AStuckDiskCostsOnlyItsNode) {
+  nodes[0].disk->stalled_until = world.now() + 1min;
+  ASSERT_TRUE(append(1, 50ms));
+  world.run_for(4s);
+  EXPECT_EQ(nodes[0].service->status().trouble, "its disk is full or too slow");
+  for (int i = 0; i < 500; ++i) ASSERT_TRUE(append(7, 100ms));
+  EXPECT_LT(view(0).held_bytes, view(1).held_bytes / 4);
+  world.run_for(1min);
+  EXPECT_TRUE(levels());
+  EXPECT_EQ(nodes[0].service->status().trouble, "");
+}
+
 TEST_F(WriterTest, SendsTheCommitPointAtOnce) {
   ASSERT_TRUE(append(1));
   world.run_for(3ms);

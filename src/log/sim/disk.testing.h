@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "log/replay.h"
 #include "log/sim/world.testing.h"
+#include "log/storage/replay.h"
 
 namespace seamgrid::roundlog::sim {
 

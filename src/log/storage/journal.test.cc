@@ -3,8 +3,8 @@
 #include <cstring>
 
 #include "base/hash.h"
-#include "log/reclaimer.h"
 #include "log/sim/disk.testing.h"
+#include "log/storage/reclaimer.h"
 
 namespace seamgrid::roundlog {
 namespace {

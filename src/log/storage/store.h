@@ -4,8 +4,8 @@
 #include <set>
 #include <span>
 
-#include "log/replay.h"
 #include "log/service.h"
+#include "log/storage/replay.h"
 
 namespace seamgrid::roundlog {
 

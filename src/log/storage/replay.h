@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "log/journal.h"
+#include "log/storage/journal.h"
 
 namespace seamgrid::roundlog {
 

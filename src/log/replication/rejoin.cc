@@ -1,4 +1,4 @@
-#include "log/rejoin.h"
+#include "log/replication/rejoin.h"
 
 #include "base/hash.h"
 

@@ -1,4 +1,4 @@
-#include "log/upkeep.h"
+#include "log/replication/upkeep.h"
 
 #include "base/hash.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "log/repair.h"
+#include "log/replication/repair.h"
 
 namespace seamgrid::roundlog {
 

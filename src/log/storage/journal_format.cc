@@ -1,4 +1,4 @@
-#include "log/journal_format.h"
+#include "log/storage/journal_format.h"
 
 #include <bit>
 #include <cstring>

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "log/peers.h"
+#include "log/replication/peers.h"
 
 namespace seamgrid::roundlog {
 

@@ -6,7 +6,7 @@
 #include <functional>
 #include <utility>
 
-#include "log/replica.h"
+#include "log/storage/replica.h"
 
 namespace seamgrid::roundlog {
 

@@ -1,6 +1,6 @@
-#include "log/repair.h"
+#include "log/replication/repair.h"
 
-#include "log/extend.h"
+#include "log/replication/extend.h"
 
 namespace seamgrid::roundlog {
 namespace {

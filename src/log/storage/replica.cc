@@ -1,4 +1,4 @@
-#include "log/replica.h"
+#include "log/storage/replica.h"
 
 #include "base/error.h"
 

@@ -1,4 +1,4 @@
-#include "log/journal.h"
+#include "log/storage/journal.h"
 
 #include "base/error.h"
 #include "base/hash.h"

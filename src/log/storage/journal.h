@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "log/journal_format.h"
 #include "log/service.h"
+#include "log/storage/journal_format.h"
 
 namespace seamgrid::roundlog {
 
@@ -46,6 +46,7 @@ class Journal {
   /// With an allowance for each waiting action.
   size_t unsynced_bytes() const;
   uint64_t bytes() const { return bytes_; }
+  bool is_writing() const { return writing_; }
   bool failed() const { return failed_; }
 
   /// Null while that segment is still being written.

@@ -1,4 +1,4 @@
-#include "log/store.h"
+#include "log/storage/store.h"
 
 #include <spdlog/spdlog.h>
 

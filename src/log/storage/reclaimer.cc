@@ -1,4 +1,4 @@
-#include "log/reclaimer.h"
+#include "log/storage/reclaimer.h"
 
 namespace seamgrid::roundlog {
 namespace {

@@ -1,6 +1,6 @@
-#include "log/voter.h"
+#include "log/replication/voter.h"
 
-#include "log/extend.h"
+#include "log/replication/extend.h"
 
 namespace seamgrid::roundlog {
 namespace {

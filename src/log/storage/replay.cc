@@ -1,4 +1,4 @@
-#include "log/replay.h"
+#include "log/storage/replay.h"
 
 #include "base/error.h"
 

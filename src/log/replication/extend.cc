@@ -1,4 +1,4 @@
-#include "log/extend.h"
+#include "log/replication/extend.h"
 
 namespace seamgrid::roundlog {
 namespace {

@@ -3,7 +3,7 @@
 #include <unordered_map>
 
 #include "log/cursor_keeper.h"
-#include "log/rejoin.h"
+#include "log/replication/rejoin.h"
 #include "log/writer.h"
 
 namespace seamgrid::roundlog {

@@ -1,4 +1,4 @@
-#include "log/peers.h"
+#include "log/replication/peers.h"
 
 #include <spdlog/spdlog.h>
 

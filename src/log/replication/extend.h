@@ -1,6 +1,6 @@
 #pragma once
 
-#include "log/store.h"
+#include "log/storage/store.h"
 
 namespace seamgrid::roundlog {
 
