@@ -7,11 +7,26 @@
 
 namespace seamgrid {
 
+namespace {
+
+/// By kind and edge: 1 if it flips an observable. Few do, and this is far smaller than the edges.
+std::vector<Bytes> observed_edges(const Model& model) {
+  std::vector<Bytes> flags;
+  for (const RoundKind& kind : model.kinds()) {
+    std::ranges::transform(kind.edges, std::back_inserter(flags.emplace_back()),
+                           [](const Edge& edge) { return edge.observables != 0; });
+  }
+  return flags;
+}
+
+}  // namespace
+
 struct ShotDecoder::State {
   const KernelModel& kernel_model;
   Rule rule;
   const Model& model = kernel_model.model();
   bool assumes_edges = has_likely_edges(model);
+  std::vector<Bytes> is_observed = observed_edges(model);
 
   Kernel kernel;
   RoundLists assumed;
@@ -19,7 +34,7 @@ struct ShotDecoder::State {
   RoundLists kept;
   RoundLists junction;
   std::vector<EdgeIndex> carried;
-  std::vector<const Edge*> round_edges;
+  std::vector<const uint8_t*> is_observed_by_round;
 
   bool decode_window(const Slab& window, RoundsView shot) {
     const RoundsView defects = shot.slice(window.begin, window.rounds());
@@ -59,12 +74,17 @@ struct ShotDecoder::State {
     flip_observable_set(model, model.constant_observables(), observables);
     if (shot.all_items().empty()) return true;
     if (!decode_window(window, shot)) return false;
-    round_edges.resize(window.rounds());
+    is_observed_by_round.resize(window.rounds());
+    const uint8_t** const flags = is_observed_by_round.data();
     for (Round round = 0; round < window.end; round++)
-      round_edges[round] = model.kind(round, window.shot_length).edges.data();
-    for (const auto [round, edge] : window_edges) {
-      const uint32_t set = round_edges[round][edge].observables;
-      if (set != 0) flip_observable_set(model, set, observables);
+      flags[round] = is_observed[model.kind_index(round, window.shot_length)].data();
+    SlabEdge* end = window_edges.data();
+    for (const SlabEdge edge : window_edges) {
+      *end = edge;
+      end += flags[edge.round][edge.edge];
+    }
+    for (const auto [round, edge] : std::span(window_edges.data(), end)) {
+      flip_observable_set(model, model.kind(round, window.shot_length).edges[edge].observables, observables);
     }
     return true;
   }

@@ -43,11 +43,12 @@ inline void uncouple_touched(Run& run, uint32_t first) {
   }
 }
 
-/// Follows links to the root's own.
-SG_INLINE uint32_t root_link(const uint32_t* links, Node node) {
-  uint32_t link = links[links[node] & ~kResting];
+/// Follows links to the root's own, and shortens the way.
+SG_INLINE uint32_t root_link(uint32_t* links, Node node) {
+  uint32_t link = links[node];
   while (links[link & ~kResting] != link) [[unlikely]] {
-      link = links[links[link & ~kResting] & ~kResting];
+      node = link & ~kResting;
+      link = links[node] = links[links[node] & ~kResting];
     }
   return link;
 }
