@@ -1,0 +1,98 @@
+# The kernel
+
+**Problem.** The design study's flooding sketch was fast enough, at 32 to 59 ns a defect, but it needed AVX-512, a lattice
+with coordinates, two components and under 65,000 defects. We wanted its speed for any graph, from one source.
+
+**How the figures were taken.** Unless stated, on a shared 32-core Emerald Rapids machine under others' load, where one
+program's time varied by a factor of two from minute to minute. So variants were loaded into one process and alternated 41
+times on the same 300,000 defects, and we give the median ratio. Even that moves by 3 to 9% with memory placement. Times of
+single steps are their share of a profile. The four usual points are d=15 at 0.1%, d=25 at 0.3%, d=35 at 0.5% and d=51 at 0.1%.
+
+## What the sketch spends, and what follows
+
+Of its time, about a quarter goes to passing over every defect in every tick, a quarter to reaching new vertices, 15% to
+merging and 15% to polling pairs. Yet a defect is active for only about 13 of a window's 27 to 64 ticks, and nothing happens
+to it in most of those. Two changes came from that.
+
+- **Clocks instead of passes.** A node stores its reach relative to the tick, and a byte says when it next fills an edge. A
+  merge walks only the nodes whose root or activity changed: 1.0 to 2.2 visits a defect, against 35 to 90 in the sketch.
+- **Couples.** Two defects that are each other's first choice start merged. That covers 74 to 86% of defects, and leaves 0.16
+  to 0.32 merges a defect, and a forest that small to peel. The guess was taken back for under 1 defect in 2,000.
+
+The study's "bypass for isolated pairs" would cover fewer: by our estimate, under a fifth of the defects at 0.5%.
+Bit-sliced first ticks lost their point, since those ticks are now skipped. We built neither.
+
+## One path for all graphs
+
+We planned a lattice path and a general one. But a stencil of sixteen (offset, weight) lanes needs no coordinates, and costs
+only a wider gather, so there is one path. That was right for the code, and at first wrong for speed:
+
+| Time relative to the sketch | d=15 | d=25 | d=35 | d=51 |
+|---|---|---|---|---|
+| Clocks and couples, detectors in the model's order | 1.14 | 1.22 | 1.43 | 1.43 |
+| Each component numbered apart; large windows one part at a time | 1.04 | 1.02 | 1.12 | 1.40 |
+| Both parts in the same cells; far pairs polled every fourth tick; quiet ticks skipped | 1.04 | 1.02 | 1.00 | 0.96 |
+
+**Wrong guess:** we expected clocks and couples to beat the sketch by a quarter. They do less work, but it is scalar work
+with dependent loads, where the sketch's is gathers at 0.16 ns a lane. And 32-bit indices and explicit edges make about four
+times the bytes for each defect. We ended level with the sketch, without its limits, and with a cost that follows events.
+
+**Wrong guess:** that detectors in the model's order would share stencils. They do in a loop's body, but the first round has
+half the detectors and the last has half as many again, so each detector beside them had its own offsets. Numbering each
+component from a fixed place cures that.
+
+## Options tried
+
+| Option | Result | Kept |
+|---|---|---|
+| Poll all pairs each tick | 70 to 80% of polls found both ends at rest | no |
+| Poll far pairs every 2, 3 or 4 ticks | 5 to 8% off the whole at d=25 and 35, nothing at d=15 | 4 |
+| Second part reuses the first's cells | 12% off at d=51, 0.1% | yes |
+| Walk each ring alone; all through one queue; the queue until 2 to 4 are left | 18, 17 and 13 to 16% of the rest's time | the last |
+| Find a root by 1, 2 or 3 fixed steps before looping | 7, 9 and 10% of the rest's time | 1 |
+| No path compression within a tick | 568 ms against 302 when all 1.3 million detectors fire | compress |
+| Skip 64-byte blocks without an alarm | AVX2 4% faster, AVX-512 0.4% slower | yes |
+| Skip quiet ticks in small runs | a call with two defects went from about 600 to 170 ns | yes |
+| Growth report in vectors | 4 to 13% off `grow` | yes |
+| Predict from a byte for each edge, not the model's 16 | 1% at d=15, 13% at d=51 | yes |
+| Portable masks as words, not bits | 5% | yes |
+| AVX2 gathers as plain loads (`experiments/`) | 9 to 21% slower on Intel | no |
+
+We thought through, and didn't build, cutting a window into cache-sized blocks of time. Clusters on a seam span many rounds,
+so the overlap would cost about what the cache gives.
+
+**Highway or our own lanes.** Highway 1.0.3 has no masked gather, and no sixteen-lane vector on AVX2, which a stencil needs.
+`src/base/lanes/` is about 150 lines for each instruction set. The instructions are switched on by a pragma around our own
+code only, and we checked that no shared inline function in the objects holds one.
+
+**A bug that the tests missed.** The portable gather reads entry 0 for idle lanes, and the second part's cells were addressed
+from before their array. On the heap that read was harmless. It crashed a benchmark whose array had a mapping of its own.
+
+## The second pass
+
+The target was twice the time of `plain`, by regrowing only the clusters that touch a lowered edge. We counted first. A first
+pass lowers 3.5 edges for each defect. The clusters that they touch hold 62 to 76% of the defects and 96 to 99% of the reached
+vertices, and the rest are nearly all couples, which cost little. So we run the whole pass again, and **miss the target**.
+
+Reading the model's partner lists and setting the weights took 50 to 80 ns a defect, more than a pass. Shared lists, expanded
+by vector stores, took the rule from 108 to 160 ns a defect down to 83 to 117. What is left above two passes is about 10 ns for
+entering and clearing the weights, and 13 for gathering them. Keeping the first pass's list of pairs might save 5 more.
+
+## Around the kernel
+
+In ns for each defect, on the test lattices with warm caches:
+
+| Step | Before | After | How |
+|---|---|---|---|
+| Read the Rice code | 2.5 to 4.5 | 0.9 to 1.8 | list the unary bits, gather the low bits, running sum; the same bytes |
+| Sort the core's edges | 9.5 to 13 | 3.2 to 4.8 | a radix sort, not a bitmap of all edges |
+| Check the syndrome | 1.9 to 3.1 | 2.6 to 4.9 | prefetch the next round's edges |
+| Write the Rice code | 1.3 to 2.5 | 0.6 to 1.7 | running sum, and a byte for each unary bit |
+
+The check got slower on purpose. A unit meets each model cold, and with the model flushed to memory the prefetch took the check
+from 31 to 21 ns at d=15 and from 19 to 12 at d=25; at d=51 the noise hid any change. It reads the model and not the kernel's
+smaller tables, so that a wrong table can't vouch for itself. Elias-Fano would need no running sum, but by its formula takes
+7.4 bits a defect at the lowest noise.
+
+Tiny problems first lost to PyMatching: 0.7 times its speed at d=3, and 0.8 on a repetition code with 5,000 rounds of two
+detectors. The costs were for each shot and each round. Listing short rounds together and skipping empty windows gave 1.2 and 1.1.
