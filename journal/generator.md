@@ -83,6 +83,14 @@ The first pool was Asio's. A futex wake costs the waker about 12 µs on these VM
 corrections was 40% of the client library's one I/O thread. Now each idle worker sleeps until the first task is due, at
 least 250 µs from any other's alarm, and a task wakes a worker only if no alarm rings within 500 µs.
 
+## Open: overload feeds itself on a VM
+
+With the heavy night overloading the busy machine, the generator fell seconds behind while cores were idle. A third of the
+samples in the client and the nodes were the kernel clearing fresh pages for the growing backlog, and a first touch there
+cost 2.4 s a gigabyte on huge pages and 0.5 s on small ones. At a load that is held, those faults are under 0.3% of the
+samples. Turning the allocator's huge pages off did not cure it, in runs too noisy to show a small gain. Touching the
+memory for the allowed backlog before the clock starts is untried.
+
 ## Counting no shot twice
 
 The tallies, and the part of them that each open stream gave, are one file that is replaced whole. A cursor's tally is
