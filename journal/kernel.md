@@ -45,7 +45,7 @@ component from a fixed place cures that.
 
 | Option | Result | Kept |
 |---|---|---|
-| Poll all pairs each tick | 70 to 80% of polls found both ends at rest | no |
+| Poll all pairs each tick | 60 to 80% of polls found both ends at rest | no |
 | Poll far pairs every 2, 3 or 4 ticks | 5 to 8% off the whole at d=25 and 35, nothing at d=15 | 4 |
 | Second part reuses the first's cells | 12% off at d=51, 0.1% | yes |
 | Walk each ring alone; all through one queue; the queue until 2 to 4 are left | 18, 17 and 13 to 16% of the rest's time | the last |

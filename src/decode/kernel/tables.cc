@@ -46,9 +46,9 @@ class Builder {
     add_stencils({}, {});
     std::map<Succession, uint32_t> known;
     for (const Succession& kinds : successions(model)) {
-      const auto [entry, is_new] = known.try_emplace(kinds, words_.size());
+      const auto [entry, is_new] = known.try_emplace(kinds);
+      if (is_new) entry->second = add_layer(kinds);
       layers_.push_back(entry->second);
-      if (is_new) add_layer(kinds);
     }
   }
 
@@ -76,7 +76,7 @@ class Builder {
   }
 
  private:
-  void add_layer(const Succession& kinds) {
+  uint32_t add_layer(const Succession& kinds) {
     const RoundKind& kind = kinds_[kinds.kind];
     const size_t layer = words_.size();
     const size_t end = layer + size_t{kEdgeIds} * header_.stride + kind.edges.size();
@@ -110,6 +110,19 @@ class Builder {
       array(kDetectors)[place] = detector;
       array(kSites)[place] = add_stencils(forward_, backward_[detector]);
     }
+    return share_layer(layer);
+  }
+
+  /// Drops the last layer if an earlier one has the same words, and returns the one to use. Rounds near the
+  /// ends of a shot are often like its body, and then share its place in the cache.
+  uint32_t share_layer(size_t layer) {
+    const std::span<const uint32_t> words = std::span(words_).subspan(layer);
+    const size_t hash =
+        std::hash<std::string_view>()({reinterpret_cast<const char*>(words.data()), words.size_bytes()});
+    const size_t earlier = layers_by_hash_.try_emplace(hash, layer).first->second;
+    if (earlier == layer || !std::equal(words.begin(), words.end(), words_.begin() + earlier)) return layer;
+    words_.resize(layer);
+    return earlier;
   }
 
   /// From the position of an edge's lower end, in a round of `kind`, to that of its upper end.
@@ -165,6 +178,8 @@ class Builder {
   std::vector<uint32_t> layers_;
   std::vector<uint32_t> words_;
   std::unordered_map<std::string, uint32_t> chains_;  ///< From a detector's stencils to the first's number.
+
+  std::unordered_map<size_t, size_t> layers_by_hash_;
 
   // Reused from detector to detector.
   std::vector<Arc> forward_;
