@@ -30,13 +30,16 @@ Hub::Hub(const ClusterFile& cluster)
   thread_ = std::thread([this] {
     pthread_setname_np(pthread_self(), "seamgrid-client");
     io_.run();
+    linger();
   });
 }
 
 Hub::~Hub() {
   io_.stop();
   thread_.join();
-  // The last commit points and releases save the nodes some waiting.
+}
+
+void Hub::linger() {
   io_.restart();
   const auto unsent = [&](const auto& entry) {
     return health_.usable(entry.first) && entry.second.queued_bytes() != 0;

@@ -37,6 +37,8 @@ class Hub {
   void receive(NodeId from, wire::FromNode& message);
   void on_lost(NodeId node);
   void send_queued();
+  /// Sends the last commit points and releases, which save the nodes some waiting.
+  void linger();
   void tick();
   void review_health(Time now);
   /// Tells `questions_` how the nodes stand, and fails the streams if the cluster has rejected this client.

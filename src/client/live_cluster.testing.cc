@@ -24,7 +24,12 @@ LiveCluster::~LiveCluster() {
   for (const NodeId node : {0, 1, 2}) signal(node, SIGCONT);
   cluster_.down();
   for (const NodeId node : {0, 1, 2}) {
-    if (testing::Test::HasFailure()) fmt::print("node {}:\n{}", node, text_of(read_file(cluster_.log(node))));
+    const std::string log(text_of(read_file(cluster_.log(node))));
+    // Failover would hide a node's own crash from the test.
+    for (const char* sign : {"Sanitizer", "runtime error", "seamgrid: bug", "terminate called"}) {
+      EXPECT_EQ(log.find(sign), std::string::npos) << sign;
+    }
+    if (testing::Test::HasFailure()) fmt::print("node {}:\n{}", node, log);
   }
 }
 
