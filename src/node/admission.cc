@@ -10,10 +10,23 @@ using namespace std::chrono_literals;
 constexpr Duration kWaitForDecoding = 10ms;
 constexpr Duration kWaitForReading = 100ms;
 
-/// Whether one of `sharers`, who holds `own` of `total`, must wait.
-bool crowds(uint64_t own, uint64_t total, uint64_t bound, size_t sharers) {
-  return total >= bound || (total >= bound - bound / 4 && own > bound / 4 / sharers);
+bool nearly_full(uint64_t total, uint64_t bound) { return total >= bound - bound / 4; }
+
+bool overloaded(bool was, uint64_t total, uint64_t bound) {
+  return was ? total >= bound / 8 : nearly_full(total, bound);
 }
+
+/// A bound that several share.
+struct SharedBound {
+  uint64_t bound;
+  uint64_t total;
+  size_t sharers;
+  bool overloaded;
+
+  bool stops(uint64_t own) const {
+    return total >= bound || ((overloaded || nearly_full(total, bound)) && own > bound / 4 / sharers);
+  }
+};
 
 }  // namespace
 
@@ -52,6 +65,9 @@ void Admission::hold(StreamId id, const Holding& holding) {
   count(stream, -1);
   stream.holding = holding;
   count(stream, 1);
+  Account& user = stream.user->second;
+  user.overloaded = overloaded(user.overloaded, user.held.undecoded_bytes, user.bounds.undecoded_bytes);
+  node_overloaded_ = overloaded(node_overloaded_, node_held_.undecoded_bytes, limits_.node.undecoded_bytes);
 }
 
 void Admission::count(const Stream& stream, int64_t sign) {
@@ -83,18 +99,19 @@ std::optional<BoundReached> Admission::judge(StreamId id) const {
 }
 
 std::optional<std::string> Admission::shared_bound(const Stream& stream, Measure measure) const {
+  const bool of_work = measure == &Bounds::undecoded_bytes;
   // Background streams leave most of a shared bound on work to those with a clock.
-  const uint64_t part = stream.background && measure == &Bounds::undecoded_bytes ? 4 : 1;
+  const uint64_t part = stream.background && of_work ? 4 : 1;
   const Account& user = stream.user->second;
   const uint64_t own = stream.held().*measure;
-  const uint64_t user_bound = user.bounds.*measure / part;
-  if (crowds(own, user.held.*measure, user_bound, user.streams)) return fmt::format("user ({})", user_bound);
-  const uint64_t node_bound = limits_.node.*measure / part;
+  const SharedBound of_user{user.bounds.*measure / part, user.held.*measure, user.streams,
+                            of_work && user.overloaded};
+  if (of_user.stops(own)) return fmt::format("user ({})", of_user.bound);
+  const SharedBound of_node{limits_.node.*measure / part, node_held_.*measure, users_.size(),
+                            of_work && node_overloaded_};
   // A user's streams are judged as if they all held as much as this one, so that its light ones pass.
-  const uint64_t as_user = std::min(user.held.*measure, own * user.streams);
-  if (crowds(as_user, node_held_.*measure, node_bound, users_.size())) {
-    return fmt::format("node ({})", node_bound);
-  }
+  if (of_node.stops(std::min(of_user.total, own * user.streams)))
+    return fmt::format("node ({})", of_node.bound);
   return std::nullopt;
 }
 

@@ -29,7 +29,9 @@ struct BoundReached {
 /// Decides whether a node takes more rounds. Pure bookkeeping.
 ///
 /// A bound that many share starts to refuse when three quarters full, but only those who hold more than an
-/// equal part of the last quarter. So the others can't be crowded out.
+/// equal part of the last quarter. So the others can't be crowded out. A bound on undecoded work then goes on
+/// refusing those until it is nearly empty. That gives each stream of a hog a limit of its own, on which its
+/// replicas agree; at the brim, each would give the freed room to a different stream.
 class Admission {
  public:
   /// A stream without a clock needs only enough backlog to keep the units busy.
@@ -55,6 +57,7 @@ class Admission {
     Bounds held;
     Bounds bounds;
     size_t streams = 0;
+    bool overloaded = false;
   };
   using Users = std::map<std::string, Account>;
   struct Stream {
@@ -74,6 +77,7 @@ class Admission {
 
   const Limits limits_;
   Bounds node_held_;
+  bool node_overloaded_ = false;
   Users users_;  ///< Those with a stream here.
   std::unordered_map<StreamId, Stream> streams_;
 };

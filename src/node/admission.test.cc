@@ -52,6 +52,17 @@ TEST_F(AdmissionTest, HogsCannotCrowdOutALightUser) {
   EXPECT_EQ(bound(1), "undecoded_bytes of the node (1000)");
 }
 
+TEST_F(AdmissionTest, AnOverloadedUsersStreamsEachKeepAShortBacklog) {
+  for (StreamId id = 1; id <= 4; id++) add(id, "hog", 80, 0);
+  for (StreamId id = 1; id <= 4; id++) add(id, "hog", 26, 0);
+  EXPECT_EQ(bound(1), "undecoded_bytes of the user (400)");
+  add(1, "hog", 25, 0);
+  EXPECT_EQ(bound(1), "");
+  for (StreamId id = 1; id <= 4; id++) add(id, "hog", 10, 0);
+  add(1, "hog", 80, 0);
+  EXPECT_EQ(bound(1), "");
+}
+
 TEST_F(AdmissionTest, HalfFilledWindowsAreAlwaysFinished) {
   for (StreamId id = 1; id <= 20; id++) add(id, "ada", 90, 900);
   admission.hold(1, {.undecoded_bytes = 90, .unread_bytes = 900, .within_reserve = true});

@@ -100,6 +100,10 @@ std::optional<roundlog::Refused> HeldStreams::admit(StreamId id, const RoundBatc
   }
   if (!reached) {
     stream.last_admitted = batch.extent;
+    // The log tells of the change only after the whole message, which may hold many batches.
+    stream.view.end = batch.extent.end();
+    stream.view.held_bytes += batch.defects.size() + roundlog::kEntryOverhead;
+    account(stream, Clock::now());
     return std::nullopt;
   }
   stream.refusals++;
