@@ -1,0 +1,110 @@
+# The round log
+
+## The problem
+
+Rounds must be on a majority before they are acknowledged, at 100 to 300 MB/s a node, and no one machine's pause may
+stall a stream. The design study had ruled out etcd, libraft and JetStream (under 200 MB/s, and 1 to 5 s stalls when
+the leader paused), so the client writes to the replicas itself. What remained was everything that the study's
+quorum writer lacked: fencing, repair, forgetful disks, moves and reclaiming space. docs/log.md has the result.
+
+## Decisions
+
+**Epochs come from the replicas, not from etcd.** The design suggested etcd. But recovery has to visit a majority of
+replicas anyway, and etcd may be electing or adding a learner at just the moment of a failure. A node that acts for
+a silent writer keeps the writer's generation, which is how a live writer tells "reopen" from "stop for good".
+
+**No holes in a replica's log.** We considered letting a laggard jump to the commit point and vote at once, as
+BookKeeper's ensembles allow. On paper it lost data with one failure: a replica with an old epoch's tail can't
+verify it against a later mark, and dropping it takes a committed entry off its majority. Verifying backwards would
+have worked, with much more code. Without holes a laggard must catch up before it helps, which is short because
+confirmed rounds are trimmed. To stop it chasing the writer for ever, the writer keeps 500 ms of committed entries.
+
+**One way to grow a log.** Appends, repairs and rejoining all go through `extend`. Any replica may copy a better
+`(accepted epoch, length)` from a peer at any time, since that only spreads a value that a writer proposed.
+
+**Incarnations.** Catching up from the peers isn't enough after a wipe. The node's earlier acknowledgement may still
+be counted by the writer, for an entry that no peer had yet when it caught up. So rejoining raises a number at the
+peers, and replies carry those numbers (the crash vectors of diskless recovery protocols). Waiting out the old votes
+would have been a lease. Spin finds the loss without it in 110,000 states.
+
+**Stamps.** "Resume once a majority is back" and "never trust an old disk" conflict: a laggard plus an old copy looks
+just like two nodes after a power loss. Peers therefore remember how many frames each other had synced. That
+narrows the undetectable case to a copy under 100 ms old together with a majority of faults. It can't be closed,
+since the only other witnesses of an acknowledgement are the nodes that are down.
+
+**A majority of lost disks stops the stream.** Going on from the survivor would heal without an operator, but could
+silently drop acknowledged rounds and count a shot twice.
+
+**Joint placements for moves.** Swapping one replica at a time, with the newcomer treated as wiped, was proposed. Old
+and new majorities then needn't meet ({A,C} and {B,D}). A joint phase costs little here, because the handover is
+just a recovery under the joint quorum, and a `Commit` under that placement proves that one happened.
+
+**All replicas get every batch.** Writing first to a majority plus one wasn't built. It saves a fifth of the client's
+bytes at five replicas and nothing at three, and the fifth copy would cross the network anyway as a repair.
+
+**Oldest segment first.** Freeing the emptiest segment would copy less, but needs tombstones that outlive the records
+they cancel. Oldest first, started when the journal is twice the live bytes, copies each live byte about once a lap.
+
+## The disk
+
+Write and sync of 256 KB frames, 64 MB in all, two runs, on ext4 on a busy virtual disk:
+
+| How | MB/s | CPU s/GB | Median ms |
+|---|---|---|---|
+| buffered | 281, 309 | 1.2, 1.6 | 0.73, 0.87 |
+| direct | 445, 448 | 0.59, 0.63 | 0.53 |
+| direct, into reserved space | 551, 605 | 0.32, 0.44 | 0.38, 0.43 |
+| direct, into a reused file | 779, 844 | 0.23, 0.28 | 0.28, 0.30 |
+
+We first stopped at reserved space, since reused files hold stale frames. That was a wrong guess about what
+mattered. Under `night.toml --scale 0.25`, each unlink took 18 to 76 ms (the file system discards freed blocks) and
+held up all three nodes' journals. With reuse, the 99th percentile of a write fell from 4.9 to 1.4 ms and that of a
+sync from 6.4 to 1.6 ms (one run each, on a loaded machine). Seeding checksums with a random segment number makes
+stale bytes harmless, including a payload shaped like a frame.
+
+We expected pacing the syncs to save CPU. It didn't. `night.toml --scale 0.5`, 8 s, a quiet 32-core EPYC, three runs:
+
+| Least interval | Servers' CPU s | Median lag ms | p99 lag ms |
+|---|---|---|---|
+| none | 102, 99, 98 | 8.3, 7.8, 8.0 | 23, 28, 24 |
+| 1 ms | 100, 96, 104 | 8.5, 8.1, 8.6 | 31, 25, 29 |
+| 2 ms | 95, 95, 107 | 9.5, 9.5, 11.1 | 30, 28, 48 |
+
+We kept 1 ms, at 0.4 ms of lag, because it bounds what a light load can cost the disk: an unpaced journal synced
+4,000 times a second for a single stream, 4 KB each time.
+
+On that machine, before reuse, `log_perf` saved 133,000 to 163,000 batches/s of 2.5 KB, at 3.9 to 6 µs of CPU each,
+and 625 to 806 MiB/s in 16 KB batches, at 0.6 to 0.8 CPU s/GB, the writers included. The profile is flat: copying 7%,
+allocation 18%, hashing 6%. At a quarter of the night a node's journal took 6.2 bits a defect, padding included.
+
+## What the simulator found
+
+The first 96 seeds broke no safety promise, and none has since. All that it found were stalls, from nodes being too
+sure that they had lost data:
+
+1. A stream moved onto a node that was down, and the node took it for one that it had forgotten. The rule had
+   compared catalog revisions. Now the journal records a state for every stream when it first reads the catalog, so
+   a stream without one is known to be new.
+2. A peer kept a stamp from before the two nodes stopped sharing streams, and later made a whole disk look old.
+3. A writer remembered an incarnation from an earlier placement, and ignored that replica for ever.
+4. Two new nodes in one move each waited for the other to vote. Newcomers now rejoin from the old list alone.
+
+One early failure was the fault model's: it wiped a node while another had not yet caught up from its first, empty
+disk. That is two lost disks of three. `up` now waits until each node has read the catalog.
+
+Planting "trust an old disk" showed the simulator to be too kind: it took 666 seeds, because repair closes the
+dangerous window within a second. A fault that sets the classic trap (let a minority lag, then crash the rest and
+bring one back) cut that to 8.
+
+We also tried 15 mutants of the real code against 600 seeds and the stories. The seeds caught 10 and the
+stories 3 more. Two survived both (the longest log wins; a move ends before the cursor has moved) and got stories of
+their own. One mutant hung instead of failing, which exposed a loop that the real code could reach too: a deputy
+resending to its own replica without ever yielding.
+
+## Left undone
+
+- Replicas believe a writer's commit point, so a modified client can get past admission. The cure is to fetch such
+  entries from a peer when admission would refuse them.
+- A journal that has itself filled its disk can't free a segment, since that takes one more write.
+- A start reads the whole journal before the node serves.
+- One damaged frame costs the node its vote on every stream, since the frame might have held any stream's promise.
