@@ -16,6 +16,7 @@ constexpr Duration kKeepAliveInterval = 1s;
 /// Committed entries are kept within both bounds, so that a replica repaired by its peers can get back in.
 constexpr Duration kRetainFor = 500ms;
 constexpr size_t kRetainBytes = size_t{4} << 20;
+constexpr size_t kAppendBytes = size_t{512} << 10;
 
 std::pair<Epoch, Index> rank(const Promise& promise) {
   return {promise.accepted, promise.committed.mark.index + promise.tail.size()};
@@ -47,7 +48,7 @@ std::optional<Refused> Writer::offer(RoundBatch batch, Time now) {
         kMaxBatchBytes);
   }
   if (extent.rounds > 0 && refusal_) return refusal_;
-  if (extent.rounds > 0 && uncommitted_bytes_ >= kWindowBytes) {
+  if (extent.rounds > 0 && total_cost_ - cost_before(commit_) >= kWindowBytes) {
     return Refused{first_round, fmt::format("unacknowledged bytes of a stream ({})", kWindowBytes), 5};
   }
   push(std::move(entry));
@@ -83,8 +84,8 @@ void Writer::pursue_goal() {
 void Writer::push(Entry entry) {
   const Mark before = end_.mark;
   end_ = end_.after(entry);
-  uncommitted_bytes_ += entry.cost();
-  slots_.push_back({std::move(entry), before});
+  const uint64_t cost_before = std::exchange(total_cost_, total_cost_ + entry.cost());
+  slots_.push_back({std::move(entry), before, cost_before});
 }
 
 Mark Writer::mark_at(Index index) const {
@@ -117,7 +118,7 @@ void Writer::recover(Time now) {
   }
   if (goal_ != Goal::kAppend) {
     slots_.clear();
-    uncommitted_bytes_ = retained_bytes_ = 0;
+
     end_ = best->committed;
     commit_ = end_.mark.index;
     acknowledged_ = std::max(acknowledged_, end_.position());
@@ -142,10 +143,28 @@ void Writer::feed_all(Time now) {
 void Writer::feed(Follower& follower, Time now) {
   if (!follower.paused && !follower.refusal) {
     if (follower.held && follower.sent == end_.mark.index) return;
-    send_append(follower, std::max(follower.sent, oldest()), end_.mark.index);
-    follower.sent = end_.mark.index;
+    follower.sent = std::max(follower.sent, oldest());
+    // A replica that hasn't yet moved to this epoch is told even if there is nothing to send.
+    for (bool must_send = !follower.held; true; must_send = false) {
+      const Index to = end_of_next_append(follower);
+      if (to == follower.sent && !must_send) break;
+      send_append(follower, std::exchange(follower.sent, to), to);
+    }
   }
   if (follower.due == Time::max()) expect_answer(follower, now + kPatience);
+}
+
+Index Writer::end_of_next_append(const Follower& follower) const {
+  const uint64_t answered = cost_before(std::max(follower.held.value_or(0), commit_));
+  const uint64_t limit = std::min(answered + follower.allowance, cost_before(follower.sent) + kAppendBytes);
+  Index to = follower.held ? follower.sent : std::max(follower.sent, base_);
+  while (to < end_.mark.index && cost_before(to) < limit) ++to;
+  return to;
+}
+
+uint64_t Writer::cost_before(Index index) const {
+  const size_t slot = std::max(index, oldest()) - oldest();
+  return slot == slots_.size() ? total_cost_ : slots_[slot].cost_before;
 }
 
 void Writer::send_append(const Follower& follower, Index from, Index to) const {
@@ -162,7 +181,10 @@ void Writer::expect_answer(Follower& follower, Time due) {
 
 void Writer::on_appended(Follower& follower, const Appended& appended, Time now) {
   const Index held = std::min(appended.held, end_.mark.index);
-  if (appended.counts) follower.held = std::max(follower.held.value_or(0), held);
+  if (appended.counts && follower.held < held) {
+    follower.allowance += cost_before(held) - cost_before(follower.held.value_or(held));
+    follower.held = held;
+  }
   if (appended.pass == follower.pass) {
     follower.unanswered_probes = 0;
     // If going back didn't help, going back again at once might spin.
@@ -174,6 +196,7 @@ void Writer::on_appended(Follower& follower, const Appended& appended, Time now)
       follower.pass++;
       follower.sent = held;
     }
+    if (appended.refused) follower.allowance = 1;
     follower.sent = std::max(follower.sent, held);
     if (follower.paused) {
       expect_answer(follower, now + kLaggardProbeInterval);
@@ -224,8 +247,7 @@ void Writer::commit_to(Index index, Time now) {
   for (; commit_ < index; ++commit_) {
     Slot& slot = slots_[commit_ - oldest()];
     slot.committed_at = now;
-    uncommitted_bytes_ -= slot.entry.cost();
-    retained_bytes_ += slot.entry.cost();
+
     acknowledged_ = std::max(acknowledged_, slot.entry.batch.extent.end());
   }
   if (refusal_ && acknowledged_.round > refusal_->first_round) refusal_.reset();
@@ -235,8 +257,10 @@ void Writer::forget_old_entries(Time now) {
   const auto wanted = [&](const Follower& follower) { return follower.held <= oldest(); };
   while (oldest() < commit_) {
     const bool fresh = now - slots_.front().committed_at < kRetainFor;
-    if (fresh && retained_bytes_ <= kRetainBytes && std::ranges::any_of(followers_, wanted)) break;
-    retained_bytes_ -= slots_.front().entry.cost();
+    if (fresh && cost_before(commit_) - cost_before(oldest()) <= kRetainBytes &&
+        std::ranges::any_of(followers_, wanted))
+      break;
+
     slots_.pop_front();
   }
 }

@@ -46,6 +46,7 @@ class Writer final : public Session {
   struct Slot {
     Entry entry;
     Mark before;
+    uint64_t cost_before = 0;
     Time committed_at;
   };
   /// What the writer knows of one replica, in this epoch.
@@ -54,6 +55,9 @@ class Writer final : public Session {
     Index sent = 0;
     std::optional<Index> held;  ///< Set once the replica's copy counts toward a quorum.
     uint32_t pass = 0;
+    /// It is sent uncommitted entries while less than this is in flight. A refusal cuts it to one entry, and
+    /// it then grows by what the replica takes, so that little is sent only to be refused.
+    uint64_t allowance = 2 * kWindowBytes;
     /// It gets only probes, being silent or too far behind, until it says where to go on.
     bool paused = false;
     std::optional<Index> went_back_to;  ///< On its last answer.
@@ -86,6 +90,9 @@ class Writer final : public Session {
   bool settled() const { return !campaigning() && established_ && commit_ == end_.mark.index; }
   Index oldest() const { return end_.mark.index - slots_.size(); }
   Mark mark_at(Index index) const;
+  /// For an entry that is forgotten, that of the oldest.
+  uint64_t cost_before(Index index) const;
+  Index end_of_next_append(const Follower& follower) const;
   const Follower& follower_of(NodeId node) const {
     return *std::ranges::find(followers_, node, &Follower::node);
   }
@@ -100,9 +107,8 @@ class Writer final : public Session {
   Index commit_ = 0;
   bool established_ = false;  ///< A quorum holds the recovered log under this epoch.
   Position acknowledged_;
-  size_t uncommitted_bytes_ = 0;
-  size_t retained_bytes_ = 0;  ///< Of the committed slots.
-  Time last_heard_by_all_;     ///< When it last sent something to every replica that listens.
+  uint64_t total_cost_ = 0;  ///< Of all entries that ever had a slot.
+  Time last_heard_by_all_;   ///< When it last sent something to every replica that listens.
   std::optional<Refused> refusal_;
   Round refused_rounds_ = 0;
   Round refused_until_ = 0;  ///< Rounds below this are not counted again.

@@ -95,6 +95,32 @@ TEST_F(WriterTest, OffersRefusedBytesAgain) {
   EXPECT_EQ(producer->writer.refused_rounds(), 3U);
 }
 
+TEST_F(WriterTest, SendsLittleThatIsThenRefused) {
+  constexpr size_t kBatches = 200;
+  size_t sent = 0;
+  SessionOptions options{stream, {stream, {0}}, 1, [&](NodeId, const Request& request) {
+                           if (const auto* append = std::get_if<Append>(&request.body))
+                             sent += append->entries.size();
+                         }};
+  Writer writer(options, world.now());
+  const Epoch epoch{1, 1};
+  const auto reply = [&](decltype(Reply::body) body) {
+    writer.receive(0, {stream, {}, std::move(body)}, world.now());
+  };
+  reply(Promise{epoch});
+  reply(Appended{epoch, 0, 0, true});
+  for (size_t i = 0; i < kBatches; ++i)
+    ASSERT_FALSE(writer.offer({{writer.end().position(), 1}}, world.now()));
+  sent = 0;
+  for (uint32_t taken = 0; taken < kBatches; ++taken) {  // The replica takes one batch after each refusal.
+    reply(Appended{epoch, taken, taken, true, false, Refused{taken, "the backlog", 1}});
+    writer.tick(world.now() + 1s);
+    reply(Appended{epoch, taken + 1, taken + 1, true});
+  }
+  EXPECT_EQ(writer.acknowledged().round, kBatches);
+  EXPECT_LE(sent, 3 * kBatches);
+}
+
 TEST_F(WriterTest, AMinorityThatRefusesIsOverruled) {
   nodes[0].refusing_until = world.now() + 1h;
   EXPECT_TRUE(append(10));
