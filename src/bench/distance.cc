@@ -17,7 +17,7 @@ namespace {
 /// Noise is drawn, untimed, for this many windows at once.
 constexpr size_t kWindowsPerDraw = 512;
 /// The ways that are slow, and only shown for comparison, take at most this many windows.
-constexpr size_t kWindowsForComparison = 1024;
+constexpr size_t kWindowsForComparison = 512;
 /// Each draw starts with windows whose times don't count. Units sleep while noise is drawn, and at first they
 /// have yet to touch their memory.
 constexpr size_t kFirstWarmUpWindows = 64;
@@ -151,7 +151,8 @@ DistancePoint measure_distance(uint32_t distance, const Device& device, const Di
 
   const NoiseKey key(fmt::format("bench distance {} {}", distance, options.seed));
   for (size_t timed = 0, drawn = 0; timed < options.windows; timed += kWindowsPerDraw) {
-    const size_t warm_up = timed == 0 ? kFirstWarmUpWindows : kLaterWarmUpWindows;
+    const size_t warm_up =
+        timed == 0 ? std::min<size_t>(kFirstWarmUpWindows, options.windows) : kLaterWarmUpWindows;
     const size_t count = warm_up + std::min(kWindowsPerDraw, options.windows - timed);
     const std::vector<RoundBatch> batches = draw_windows(device, key, drawn, count);
     drawn += count;

@@ -1,7 +1,6 @@
 // Estimates how long each shape takes over a window, as a share of one unit's time, and picks the quickest.
 
 #include <algorithm>
-#include <cmath>
 
 #include "grid/cuts.h"
 #include "grid/halo.h"
@@ -13,13 +12,15 @@ constexpr uint32_t kMostStrips = 16;
 /// Of one unit's time: unpacking the rounds, which each column repeats; and checking and packing the edges.
 constexpr double kUnpacking = 0.05;
 constexpr double kFinishing = 0.2;
-/// Keeping track of pieces adds this to the kernel's time, if any edge is cut.
-constexpr double kPatchwork = 0.35;
+/// If any edge is cut: what pieces and colder caches add to the kernel's time, and the cost of settling, in
+/// defects.
+constexpr double kPatchwork = 1.6;
+constexpr double kDefectsToSettle = 2000;
 /// Handing out a box and taking its answer takes as long as decoding this many defects.
-constexpr double kDefectsPerBox = 40;
-/// Regrowing a seam's clusters after one cut in time, in rounds of the whole, for each square of their
+constexpr double kDefectsPerBox = 100;
+/// Regrowing a seam's clusters for each cut through it, in rounds of the whole, for each square of their
 /// spread.
-constexpr double kSeamRepairRounds = 14;
+constexpr double kSeamRepairRounds = 15;
 
 double window_rounds(const Model& model) {
   const auto [core, buffer] = model.windowing();
@@ -49,13 +50,14 @@ GridShape best_shape(const Model& model, uint32_t units) {
   const auto time = [&](const GridShape& shape) {
     const double halo = has_seam ? seam_halo_rounds(rounds / shape.t) : kHaloRounds;
     const double slice = std::min(1.0, 1.0 / shape.t + std::min(shape.t - 1, 2U) * halo / rounds);
-    const double patchwork = shape.units() > components || shape.units() != shape.x ? kPatchwork : 0;
+    const bool cuts_edges = shape.units() > components || shape.units() != shape.x;
+    const double growth = along_x[shape.x] * along_y[shape.y] * (cuts_edges ? 1 + kPatchwork : 1);
+    const double overhead = kDefectsPerBox * (shape.units() - 1) + (cuts_edges ? kDefectsToSettle : 0);
     // A cut across y crosses a seam that runs along y, as a cut in time does.
     const double seam_cuts = has_seam ? shape.y * shape.t - 1 : 0;
-    const double repair = kSeamRepairRounds * terrain.spread * terrain.spread * std::sqrt(seam_cuts) / rounds;
-    return (along_x[shape.x] * along_y[shape.y] * (1 + patchwork) + kUnpacking) * slice + repair +
-           kFinishing / shape.units() +
-           kDefectsPerBox * (shape.units() - 1) / (1 + terrain.defects_per_round * rounds);
+    const double repair = kSeamRepairRounds * terrain.spread * terrain.spread * seam_cuts / rounds;
+    return (growth + kUnpacking) * slice + repair + kFinishing / shape.units() +
+           overhead / (1 + terrain.defects_per_round * rounds);
   };
   GridShape best;
   for (uint32_t x = 1; x < along_x.size(); x++) {

@@ -32,6 +32,11 @@ class Box {
   }
   bool owns(SlabVertex vertex) const { return owner(vertex) == index_; }
 
+  /// Whether a vertex is in the box or its halo.
+  bool knows(SlabVertex vertex) const {
+    return known_rounds_.contains(vertex.round) && tables_.in_halo[site(vertex)] != 0;
+  }
+
   BoxMask self() const { return self_; }
   /// The other boxes that an edge may join to this one.
   BoxMask neighbours() const { return neighbours_; }

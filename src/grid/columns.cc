@@ -89,6 +89,7 @@ const ColumnTables& Columns::tables(ColumnIndex column) const {
     FlatReader reader(entry.flat.view());
     entry.tables.meets = reader.array<uint32_t>();
     entry.tables.in_halo = reader.array<uint8_t>();
+    entry.tables.partnered = reader.array<uint8_t>();
     const std::span<const RoundKind> kinds = adjacency_.model().kinds();
     for (uint32_t kind = 0; entry.adjacent.size() > 1 && kind < kinds.size(); kind++) {
       entry.tables.fence.push_back(
@@ -121,18 +122,19 @@ Blob Columns::build_tables(ColumnIndex column) const {
   Bytes flat;
   put_array(flat, meets);
   put_array(flat, in_halo);
+  put_array(flat, find_partnered(column));
   return Blob(std::move(flat));
 }
 
-std::vector<bool> Columns::partnered(ColumnIndex column) const {
-  std::vector<bool> partnered(entries_.size());
+std::vector<uint8_t> Columns::find_partnered(ColumnIndex column) const {
+  std::vector<uint8_t> partnered(entries_.size());
   const std::span<const RoundKind> kinds = adjacency_.model().kinds();
   for (uint32_t kind = 0; kind < kinds.size(); kind++) {
     for (EdgeIndex e = 0; e < kinds[kind].edges.size(); e++) {
       const ColumnIndex source = of(adjacency_.site(kind, kinds[kind].edges[e].from));
       const auto note_end = [&](Site site) {
-        if (source == column) partnered[of(site)] = true;
-        if (of(site) == column) partnered[source] = true;
+        if (source == column) partnered[of(site)] = 1;
+        if (of(site) == column) partnered[source] = 1;
       };
       for (uint32_t p = kinds[kind].first_partner[e]; p < kinds[kind].first_partner[e + 1]; p++) {
         const Partner& partner = kinds[kind].partners[p];

@@ -23,6 +23,8 @@ struct ColumnTables {
   std::span<const uint8_t> in_halo;
   /// The same, as `GrowLimits::inside`. Empty if no edge leaves the column.
   std::vector<std::span<const uint8_t>> fence;
+  /// By column: 1 if an edge that starts in either of the two has a partner with an end in the other.
+  std::span<const uint8_t> partnered;
   bool has_seam = false;
 };
 
@@ -39,8 +41,6 @@ class Columns {
   ColumnIndex of(Site site) const { return column_[site]; }
   /// The columns that edges join to this one, and itself. Sorted.
   std::span<const ColumnIndex> adjacent(ColumnIndex column) const { return entries_[column].adjacent; }
-  /// By column: whether an edge that starts in one of the two has a partner with an end in the other. Slow.
-  std::vector<bool> partnered(ColumnIndex column) const;
   /// Built on first use, as a unit may never own most columns.
   const ColumnTables& tables(ColumnIndex column) const;
 
@@ -53,6 +53,7 @@ class Columns {
   };
   void view_shared();
   Blob build_tables(ColumnIndex column) const;
+  std::vector<uint8_t> find_partnered(ColumnIndex column) const;
 
   const Adjacency& adjacency_;
   Blob shared_;

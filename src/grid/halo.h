@@ -9,6 +9,7 @@
 namespace seamgrid {
 
 constexpr uint32_t kHaloEdges = 3;
+/// At least 2, since an edge's partner may end two rounds after it.
 constexpr uint32_t kHaloRounds = 4;
 
 /// Clusters on a seam last for tens of rounds, so a column with one looks further.

@@ -64,13 +64,13 @@ bool BoxLayout::cuts_edges() const {
 }
 
 std::vector<BoxIndex> BoxLayout::neighbours(BoxIndex box, Rule rule) const {
-  std::vector<bool> near(column_count());
-  if (rule == Rule::kCorrelated) near = columns_->partnered(column_of(box));
-  for (const ColumnIndex column : columns_->adjacent(column_of(box))) near[column] = true;
+  std::vector<uint8_t> near(column_count());
+  if (rule == Rule::kCorrelated) std::ranges::copy(columns_->tables(column_of(box)).partnered, near.begin());
+  for (const ColumnIndex column : columns_->adjacent(column_of(box))) near[column] = 1;
   std::vector<BoxIndex> boxes;
   for (BoxIndex other = 0; other < shape_.units(); other++) {
     const bool near_in_time = slice_of(other) + 1 - slice_of(box) <= 2;
-    if (other != box && near_in_time && near[column_of(other)]) boxes.push_back(other);
+    if (other != box && near_in_time && near[column_of(other)] != 0) boxes.push_back(other);
   }
   return boxes;
 }

@@ -8,12 +8,6 @@
 
 namespace seamgrid {
 
-/// A `LoweredEdge` in a message.
-struct LoweredItem {
-  SlabEdge edge;
-  uint32_t weight;
-};
-
 /// The weights that a unit knows to be lowered in a pass, each edge once, and found by either end.
 class LoweredWeights {
  public:

@@ -1,8 +1,7 @@
 #include "grid/lowering.h"
 
+#include <algorithm>
 #include <utility>
-
-#include "grid/lowered_weights.h"
 
 namespace seamgrid {
 namespace {
@@ -10,41 +9,47 @@ namespace {
 class Lowering final : public Stage {
  public:
   Lowering(const Box& box, std::span<const SlabEdge> first_pass, std::vector<LoweredEdge>& lowered)
-      : box_(box), lowered_(lowered), first_pass_(first_pass.begin(), first_pass.end()) {}
+      : box_(box), lowered_(lowered), unread_(first_pass.begin(), first_pass.end()) {}
 
+  bool wants_messages() const override { return has_sent_; }
   void receive(BoxIndex /*from*/, MessageReader message) override {
-    while (!message.at_end()) add(message.get<LoweredItem>());
+    while (!message.at_end()) unread_.push_back(message.get<SlabEdge>());
   }
 
   bool work(Kernel& kernel, Mail& mail) override {
-    if (first_pass_.empty()) return false;
+    if (!std::exchange(has_sent_, true)) {
+      send_own_edges(mail);
+      return true;
+    }
+    if (unread_.empty()) return false;
     const SlabGraph& graph = box_.graph();
-    std::vector<LoweredEdge> partners;
-    kernel.lower_partners(box_.model(), graph.slab(), std::exchange(first_pass_, {}), partners);
-
-    const bool cuts_edges = box_.layout().cuts_edges();
-    std::vector<std::vector<LoweredItem>> by_owner(box_.layout().shape().units());
-    for (const auto& [edge, weight] : partners) {
-      const BoxIndex owner = box_.owner(graph.lower_end(edge));
-      by_owner[owner].push_back({edge, weight});
-      if (!cuts_edges) continue;
-      const SlabVertex upper = graph.upper_end(edge);
-      if (!graph.is_boundary(upper) && box_.owner(upper) != owner)
-        by_owner[box_.owner(upper)].push_back({edge, weight});
-    }
-    for (const LoweredItem& item : std::exchange(by_owner[box_.index()], {})) add(item);
-    for (BoxIndex owner = 0; owner < by_owner.size(); owner++) {
-      if (!by_owner[owner].empty()) put_all<LoweredItem>(mail[owner], by_owner[owner]);
-    }
+    const size_t before = lowered_.size();
+    kernel.lower_partners(box_.model(), graph.slab(), std::exchange(unread_, {}), lowered_);
+    if (!box_.layout().cuts_edges())
+      return false;  // Only the kernel reads them, and faster than a sieve would.
+    const auto is_far = [&](const LoweredEdge& partner) {
+      return !box_.knows(graph.lower_end(partner.edge)) && !box_.knows(graph.upper_end(partner.edge));
+    };
+    lowered_.erase(std::remove_if(lowered_.begin() + before, lowered_.end(), is_far), lowered_.end());
     return false;
   }
 
  private:
-  void add(const LoweredItem& item) { lowered_.push_back({item.edge, Weight(item.weight)}); }
+  void send_own_edges(Mail& mail) const {
+    std::vector<SlabEdge> near;
+    for (const BoxIndex neighbour : box_.layout().neighbours(box_.index(), Rule::kCorrelated)) {
+      const RoundRange rounds = box_.layout().input_rounds(neighbour, box_.graph().slab());
+      near.clear();
+      std::ranges::copy_if(unread_, std::back_inserter(near),
+                           [&](SlabEdge edge) { return rounds.contains(edge.round); });
+      if (!near.empty()) put_all<SlabEdge>(mail[neighbour], near);
+    }
+  }
 
   const Box& box_;
   std::vector<LoweredEdge>& lowered_;
-  std::vector<SlabEdge> first_pass_;  ///< Until its partners are sent.
+  std::vector<SlabEdge> unread_;  ///< Edges of the first pass whose partners are not yet lowered.
+  bool has_sent_ = false;
 };
 
 }  // namespace

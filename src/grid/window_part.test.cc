@@ -53,7 +53,7 @@ class GridTest : public testing::Test {
     for (const Rule rule : {Rule::kCorrelated, Rule::kPlain}) {
       for (const GridProtocol protocol : {GridProtocol::kLockStep, GridProtocol::kSettleAlone}) {
         const SimulatedWindow got =
-            simulate_window({&*model_, &layout, slab, rule, protocol, Effort::kUnbounded}, defects, random_);
+            simulate_window({&*model_, &layout, slab, rule, protocol, Effort::kUnbounded}, defects, delays_);
         EXPECT_TRUE(got.edges == (rule == Rule::kPlain ? plain : correlated))
             << "window " << seen_.windows << " on " << to_string(layout.shape()) << ", " << rule_name(rule)
             << (protocol == GridProtocol::kLockStep ? ", lock step" : ", settle-alone");
@@ -115,6 +115,8 @@ class GridTest : public testing::Test {
   }
 
   std::mt19937_64 random_{setting("SEAMGRID_GRID_SEED", 1)};
+  std::mt19937_64 delays_{
+      random_()};  ///< Apart, so that a change to a protocol leaves the cases as they are.
   std::optional<NoisyModel> noisy_;
   std::optional<KernelModel> model_;
   Coverage seen_;
@@ -138,7 +140,7 @@ TEST_F(GridTest, RandomSurfaceCodesGiveTheReferencesEdges) {
 }
 
 TEST_F(GridTest, RandomIrregularGraphsGiveTheReferencesEdges) {
-  while (wants_more(200)) {
+  while (wants_more(600)) {
     use_model(random_graph_dem(random_()));
     check_random_windows(4);
   }
@@ -196,7 +198,7 @@ TEST_F(GridTest, BoundedEffortGivesUpOnlyWhenClustersPercolate) {
     use_model(surface_code_dem({.distance = 24, .rounds = 40, .p_bulk = p_bulk, .p_seam = p_bulk}));
     const BoxLayout layout(model_->model(), {4, 2, 2});
     const RoundLists defects = sample_shot(*noisy_, 40, random_).defects;
-    const SimulatedWindow got = simulate_window({&*model_, &layout, {40, 0, 40}}, defects, random_);
+    const SimulatedWindow got = simulate_window({&*model_, &layout, {40, 0, 40}}, defects, delays_);
     EXPECT_EQ(got.edges.has_value(), p_bulk < 0.01);
   }
 }

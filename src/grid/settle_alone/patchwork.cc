@@ -13,6 +13,7 @@ Patchwork::Scratch& Patchwork::scratch() {
 
 Patchwork::Patchwork(const PassInput& input, PassResult& result, uint32_t tick_limit)
     : box_(input.box),
+      first_defects_(input.defects),
       result_(result),
       weights_(box_.graph()),
       node_at_(box_.graph().slab().rounds()),
@@ -68,7 +69,8 @@ void Patchwork::doom(NodeId node) {
 void Patchwork::add_defects(std::span<const SlabVertex> defects, std::vector<NodeId>& nodes) {
   bool is_news = false;
   for (const SlabVertex vertex : defects) {
-    const NodeId node = nodes.emplace_back(node_for(vertex));
+    const NodeId known = find_first_defect(vertex);
+    const NodeId node = nodes.emplace_back(known != 0 ? known : node_for(vertex));
     is_news |= !std::exchange(nodes_[node].defect, true);
     if (nodes_[node].piece == 0) join_piece(node, node, 0);
   }

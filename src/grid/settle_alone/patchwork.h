@@ -35,7 +35,7 @@ class Patchwork {
 
   /// Grows the defects of the box and its halo, before anything else. Pieces that run out of the halo are
   /// doomed if they meet the box, and otherwise forgotten. Returns those that meet the box and a neighbour.
-  std::vector<NodeId> grow_first(Kernel& kernel, RoundsView defects);
+  std::vector<NodeId> grow_first(Kernel& kernel);
 
   const Node& operator[](NodeId node) const { return nodes_[node]; }
   size_t size() const { return nodes_.size(); }
@@ -72,10 +72,12 @@ class Patchwork {
   };
   static Scratch& scratch();
 
-  void run_first(Kernel& kernel, RoundsView defects);
-  void make_first_pieces(RoundsView defects);
+  void run_first(Kernel& kernel);
+  void make_first_pieces();
   void keep_first_edges();
 
+  /// 0 unless the first run had this defect. Unlike `find`, it needs no index.
+  NodeId find_first_defect(SlabVertex vertex) const;
   NodeId find(SlabVertex vertex) {
     if (vertex.round < unindexed_.size() && unindexed_[vertex.round] != 0) index_round(vertex.round);
     return node_at_[vertex];
@@ -94,6 +96,7 @@ class Patchwork {
   bool doom_touched(SlabVertex vertex, uint32_t reach);
 
   const Box& box_;
+  RoundsView first_defects_;
   PassResult& result_;
   LoweredWeights weights_;
   std::vector<Node> nodes_{1};

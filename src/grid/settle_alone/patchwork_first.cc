@@ -1,5 +1,6 @@
 // A patchwork's first run. It handles nearly all the defects, so it does as little for each as it can.
 
+#include <algorithm>
 #include <utility>
 
 #include "grid/settle_alone/patchwork.h"
@@ -12,9 +13,9 @@ constexpr BoxMask kRanOut = BoxMask{1} << 3 * kMaxAdjacentColumns;
 
 }  // namespace
 
-std::vector<NodeId> Patchwork::grow_first(Kernel& kernel, RoundsView defects) {
-  run_first(kernel, defects);
-  make_first_pieces(defects);
+std::vector<NodeId> Patchwork::grow_first(Kernel& kernel) {
+  run_first(kernel);
+  make_first_pieces();
   keep_first_edges();
   run_++;
 
@@ -38,7 +39,7 @@ std::vector<NodeId> Patchwork::grow_first(Kernel& kernel, RoundsView defects) {
 
 /// The kernel's slab is the known rounds alone, so its open sides stop clusters in time as the fence does in
 /// space.
-void Patchwork::run_first(Kernel& kernel, RoundsView defects) {
+void Patchwork::run_first(Kernel& kernel) {
   Scratch& run = scratch();
   const RoundRange known = box_.known_rounds();
   Slab slab = box_.graph().slab();
@@ -48,13 +49,13 @@ void Patchwork::run_first(Kernel& kernel, RoundsView defects) {
   for (const auto& [edge, weight] : weights_.all()) {
     if (known.contains(edge.round)) run.lowered.push_back({{edge.round - known.begin, edge.edge}, weight});
   }
-  kernel.grow(box_.model(), slab, defects, run.lowered, run.edges, run.growth,
+  kernel.grow(box_.model(), slab, first_defects_, run.lowered, run.edges, run.growth,
               {tick_limit_, box_.tables().fence});
   result_.defects_grown += run.growth.cluster.size();
 }
 
 /// Defect d becomes node d + 1. Leaves in the scratch the boxes that each piece meets.
-void Patchwork::make_first_pieces(RoundsView defects) {
+void Patchwork::make_first_pieces() {
   const Growth& growth = scratch().growth;
   const RoundRange known = box_.known_rounds();
   const uint32_t first_rim = known.begin > 0 ? known.begin : UINT32_MAX;
@@ -88,8 +89,8 @@ void Patchwork::make_first_pieces(RoundsView defects) {
     added.next = nodes[piece].next;
     nodes[piece].next = node == piece ? 0 : node;
   };
-  for (uint32_t round = 0; round < defects.rounds(); round++) {
-    for (const DetectorIndex detector : defects[round])
+  for (uint32_t round = 0; round < first_defects_.rounds(); round++) {
+    for (const DetectorIndex detector : first_defects_[round])
       add({known.begin + round, detector}, node, growth.reach[node]);
   }
   for (const Growth::Reached& at : growth.reached) {
@@ -99,6 +100,14 @@ void Patchwork::make_first_pieces(RoundsView defects) {
     nodes_[defect + 1].unfinished = true;
     unfinished_.push_back(defect + 1);
   }
+}
+
+NodeId Patchwork::find_first_defect(SlabVertex vertex) const {
+  if (!box_.known_rounds().contains(vertex.round)) return 0;
+  const std::span<const DetectorIndex> round = first_defects_[vertex.round - box_.known_rounds().begin];
+  const auto found = std::ranges::lower_bound(round, vertex.detector);
+  if (found == round.end() || *found != vertex.detector) return 0;
+  return 1 + (&*found - first_defects_.all_items().data());
 }
 
 void Patchwork::keep_first_edges() {

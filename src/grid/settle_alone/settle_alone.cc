@@ -89,7 +89,7 @@ class SettleAlone final : public Stage {
   };
 
   void grow_alone(Kernel& kernel) {
-    sharing_.unchecked() = patchwork_.grow_first(kernel, input_.defects);
+    sharing_.unchecked() = patchwork_.grow_first(kernel);
     step_ = Step::kGathering;
     if (input_.effort == Effort::kUnbounded) return;
     const size_t units = input_.box.layout().shape().units();

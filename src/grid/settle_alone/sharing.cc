@@ -5,6 +5,12 @@
 namespace seamgrid {
 namespace {
 
+/// A `LoweredEdge` in a message.
+struct LoweredItem {
+  SlabEdge edge;
+  uint32_t weight;
+};
+
 /// Followed by its defects and its `LoweredItem`s.
 struct PieceHeader {
   uint32_t defects;
