@@ -1,14 +1,16 @@
 """`up`, `down` and `status`."""
 
+import contextlib
 import os
 import shutil
 import signal
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
-from harness import Cluster, children, is_running, seamgrid, wait_until
+from harness import PROGRAM, Cluster, children, is_running, kill, seamgrid, wait_until
 
 
 def states(cluster: Cluster) -> list[str]:
@@ -96,3 +98,22 @@ def test_nodes_leave_root_even_inside_a_private_directory(
     mistyped = cluster.run("node", "--id", 0, "--dir", tmp_path, check=False)
     assert "empty directory of its own" in mistyped.stderr
     assert thesis.stat().st_uid == 0
+
+
+def test_a_majority_with_a_node_that_last_rejoined_resumes_after_all_are_killed(
+    make_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = make_cluster(3)
+    cluster.kill(2)
+    cluster.up()
+    wait_until(lambda: all(node["safe_to_stop"] for node in cluster.status()["nodes"]))
+    nodes = cluster.status()["nodes"]
+    for node in nodes:
+        kill(node["pid"])
+
+    with contextlib.ExitStack() as running:
+        for node in nodes[1:]:
+            flags = ["--cluster", cluster.file, "--id", node["id"], "--dir", node["data_dir"], "--units", 1]
+            process = running.enter_context(subprocess.Popen([PROGRAM, "node", *map(str, flags)]))
+            running.callback(process.kill)
+        wait_until(lambda: states(cluster) == ["stopped", "serving", "serving"])

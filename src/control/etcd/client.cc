@@ -102,6 +102,10 @@ bool EtcdClient::commit(const EtcdTransaction& transaction) {
       .value("succeeded", false);
 }
 
+void EtcdClient::save_commit_point() {
+  call("kv/deleterange", {{"key", to_base64("never written")}}, kWriteTimeout);
+}
+
 void EtcdClient::check_started() { call("maintenance/status", Json::object(), std::chrono::seconds(1)); }
 
 std::vector<EtcdSeat> EtcdClient::seats() {

@@ -59,6 +59,10 @@ class EtcdClient {
   /// False if the transaction's conditions didn't hold.
   bool commit(const EtcdTransaction& transaction);
 
+  /// Logs a write that changes nothing. A member saves how much of its log is committed only with its next
+  /// write, so without one it would restart with the membership before the last change.
+  void save_commit_point();
+
   /// Succeeds once the member, learner or not, has started and applied the log up to its own arrival.
   void check_started();
   /// As this member knows them, so call `list` first to bring it up to date.

@@ -77,7 +77,8 @@ Duration EtcdKeeper::step() {
   }
   const Standing own = seen_.answers[self_.id] = own_standing();
   const SeatAction action = rules_.decide(seen_);
-  view_.set({own, seen_.now, action.kind == Kind::kNone && founded_, endpoint_, silent,
+  const bool settled = action.kind == Kind::kNone && founded_ && (!own.serving || save_seats());
+  view_.set({own, seen_.now, settled, endpoint_, silent,
              uint32_t(seen_.seats ? seen_.seats->size() : 0)});
   try {
     act(action);
@@ -85,7 +86,17 @@ Duration EtcdKeeper::step() {
   } catch (const Unavailable& error) {
     spdlog::debug("{}", error.what());  // Such as a learner that hasn't caught up. The next step looks again.
   }
-  return action.kind == Kind::kNone && founded_ ? 1500ms : 50ms;
+  return settled ? 1500ms : 50ms;
+}
+
+bool EtcdKeeper::save_seats() {
+  try {
+    if (saved_seats_ != *seen_.seats) etcd_of(self_).save_commit_point();
+  } catch (const Unavailable&) {
+    return false;
+  }
+  saved_seats_ = *seen_.seats;
+  return true;
 }
 
 bool EtcdKeeper::read_quorum(const Member& node) {

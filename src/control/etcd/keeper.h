@@ -39,6 +39,8 @@ class EtcdKeeper {
   Duration step();
   /// Reads the members and the seats through `node`'s etcd. False unless a quorum stands behind it.
   bool read_quorum(const Member& node);
+  /// False if the present membership may not be on our disk yet.
+  bool save_seats();
   void survey();
   Standing own_standing();
   void act(const SeatAction& action);
@@ -63,6 +65,8 @@ class EtcdKeeper {
   bool founded_ = false;
   bool joining_ = false;   ///< Our etcd was started as a learner, and hasn't been seen as a voter.
   bool resuming_ = false;  ///< Our etcd was started from its data, and hasn't served.
+  /// The membership that our etcd would restart with.
+  std::vector<Seat> saved_seats_;
   SeatAction last_action_;
   std::optional<Time> last_quorum_;
   Time next_survey_;
