@@ -2,11 +2,14 @@
 
 import json
 import os
+import random
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
@@ -31,6 +34,19 @@ def wait_until(condition: Callable[[], object], timeout_s: float = 120) -> None:
     while not condition():
         assert time.monotonic() < deadline, f"still false after {timeout_s} s"
         time.sleep(0.1)
+
+
+def free_address() -> str:
+    """Five free ports in a row, below those that outgoing connections take."""
+    while True:
+        with ExitStack() as held:
+            first = random.randrange(10000, 32000, 5)
+            try:
+                for port in range(first, first + 5):
+                    held.enter_context(socket.create_server(("127.0.0.1", port)))
+            except OSError:
+                continue
+            return f"127.0.0.1:{first}"
 
 
 def is_running(pid: int) -> bool:

@@ -1,31 +1,16 @@
 """Machines come and go while a sweep runs, and checks every correction."""
 
 import json
-import random
 import signal
-import socket
 import subprocess
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
 
-from harness import PROGRAM, Cluster, kill, wait_until
+from harness import PROGRAM, Cluster, free_address, kill, wait_until
 from sweeping import SMALL, Sweep
 
 STREAMS = 12
-
-
-def free_address() -> str:
-    """Five free ports in a row, below those that outgoing connections take."""
-    while True:
-        with ExitStack() as held:
-            first = random.randrange(10000, 32000, 5)
-            try:
-                for port in range(first, first + 5):
-                    held.enter_context(socket.create_server(("127.0.0.1", port)))
-            except OSError:
-                continue
-            return f"127.0.0.1:{first}"
 
 
 def keep_going(cluster: Cluster) -> None:

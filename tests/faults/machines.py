@@ -1,0 +1,94 @@
+"""Five nodes, each started as `seamgrid node` is on a machine of its own."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterable
+from pathlib import Path
+
+from faults.hosts import Loopback
+from faults.traffic import Stuck, expect
+from harness import PROGRAM, Cluster, children, is_running
+
+SIZE = 5
+
+
+def send(pids: Iterable[int], number: signal.Signals) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def _is_stopped(pid: int) -> bool:
+    try:
+        stats = [file.read_text() for file in Path(f"/proc/{pid}/task").glob("*/stat")]
+    except OSError:
+        return not is_running(pid)
+    return all(stat.rpartition(") ")[2][0] in "TZ" for stat in stats)
+
+
+def pause(pids: list[int]) -> None:
+    send(pids, signal.SIGSTOP)
+    expect("processes to stop", lambda: all(map(_is_stopped, pids)))
+
+
+class Machines(Cluster):
+    def __init__(self, directory: Path, hosts: Loopback, *, replicas: int | None) -> None:
+        super().__init__(directory)
+        self.hosts = hosts
+        self.members = list(range(SIZE))
+        self._processes: dict[int, subprocess.Popen[bytes]] = {}  # Those that should be running.
+        nodes = ", ".join(f'{{ id = {node}, address = "{hosts.add(node)}" }}' for node in self.members)
+        lines = ["version = 1", 'name = "faults"', f"nodes = [{nodes}]"]
+        lines += ['credentials = "credentials"'] * hosts.needs_credentials
+        lines += [f"replicas = {replicas}"] * bool(replicas)
+        self.file.write_text("\n".join([*lines, "[limits]", "seal_after_s = 20", ""]))
+        if hosts.needs_credentials:
+            self.run("credentials")
+
+    def data(self, node: int) -> Path:
+        return self.hosts.disk(node) / "data"
+
+    def start(self, nodes: Iterable[int]) -> None:
+        for node in nodes:
+            flags = ["--cluster", self.file, "--id", node, "--dir", self.data(node), "--units", 2]
+            command = [str(word) for word in (*self.hosts.launcher(node), PROGRAM, "node", *flags)]
+            with (self.directory / f"node{node}.log").open("ab") as log:
+                self._processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def stop(self, nodes: Iterable[int], number: signal.Signals = signal.SIGKILL) -> None:
+        """Signals only the nodes, whose children must end by themselves."""
+        nodes = list(nodes)
+        family = self.family(nodes)
+        stopping = [self._processes.pop(node) for node in nodes]
+        send((process.pid for process in stopping), number)
+        expect("the nodes to end", lambda: all(process.poll() is not None for process in stopping))
+        expect("the nodes' children to end", lambda: not any(map(is_running, family)))
+
+    def family(self, nodes: Iterable[int], command: bytes = b"") -> list[int]:
+        """The nodes' processes and their children, or those with an argument that starts with `command`."""
+        found = []
+        for parent in (self._processes[node].pid for node in nodes):
+            with contextlib.suppress(OSError):
+                for pid in (parent, *children(parent)):
+                    words = Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")
+                    found += [pid] * any(word.startswith(command) for word in words)
+        return found
+
+    def expect_whole(self) -> None:
+        def is_whole() -> bool:
+            for node, process in self._processes.items():
+                if process.poll() is not None:
+                    raise Stuck(f"node {node} ended by itself, with status {process.returncode}")
+            nodes = self.status()["nodes"]
+            return all(n["state"] == "serving" and n["safe_to_stop"] and n["etcd_voter"] for n in nodes)
+
+        expect("every node to serve, vote and be safe to stop", is_whole)
+
+    def destroy(self) -> None:
+        send(self.family(self._processes), signal.SIGKILL)
+        self.stop(self._processes)
+        for disk in self.directory.glob("disk*/*/"):
+            shutil.rmtree(disk)

@@ -1,0 +1,92 @@
+"""Runs traffic through faults, and leaves a record."""
+
+import contextlib
+import random
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from faults.hosts import Loopback
+from faults.machines import Machines
+from faults.scenarios import Fault, Scene, supersede
+from faults.traffic import Stuck, Traffic
+
+LOAD = Path(__file__).with_name("load.toml")
+
+
+@contextlib.contextmanager
+def _flowing(traffic: Traffic, workload: Path, scale: float) -> Iterator[None]:
+    try:
+        traffic.begin(workload, scale)
+        yield
+        traffic.finish()
+    except Stuck as stuck:
+        traffic.note("problem", promise="service", message=str(stuck))
+    finally:
+        traffic.close()
+
+
+def _suffer(machines: Machines, traffic: Traffic, fault: Fault, rng: random.Random, hold_s: float) -> None:
+    scene = Scene(machines, traffic, sorted(rng.sample(machines.members, fault.victims)), rng)
+    name = f"{fault.name} {scene.nodes}"
+    print(time.strftime("%T"), name, flush=True)
+    traffic.note("fault", name=name)
+    with fault.inflict(scene):
+        if fault.takes_majority:
+            traffic.note("majority_lost")
+            time.sleep(hold_s)
+            traffic.note("majority_back")
+        else:
+            end = time.monotonic() + hold_s
+            traffic.expect_new_stream()
+            time.sleep(max(end - time.monotonic(), 0))
+            traffic.expect_service()
+        traffic.note("mended", name=name)
+    machines.expect_whole()
+    traffic.expect_service()
+    traffic.note("whole", name=name)
+
+
+def run_faults(
+    hosts: Loopback,
+    faults: list[Fault],
+    *,
+    seed: int,
+    hold_s: float,
+    workload: Path,
+    scale: float,
+    replicas: int | None = None,
+) -> Path:
+    """Inflicts each fault in turn on one cluster. Returns the record's folder."""
+    machines = Machines(hosts.directory, hosts, replicas=replicas)
+    traffic = Traffic(machines.file, hosts.directory, seed)
+    try:
+        machines.start(machines.members)
+        machines.expect_whole()
+        with _flowing(traffic, workload, scale):
+            for fault in faults:
+                _suffer(machines, traffic, fault, random.Random(f"{seed} {fault.name}"), hold_s)
+    finally:
+        (hosts.directory / "status.json").write_text(machines.run("status", "--json", check=False).stdout)
+        machines.destroy()
+    return traffic.folder
+
+
+def watch(
+    cluster_file: Path, directory: Path, *, seed: int, seconds: float, workload: Path, scale: float
+) -> Path:
+    """Records traffic on a cluster that someone else harms, and replaces a client now and then."""
+    traffic, rng = Traffic(cluster_file, directory, seed), random.Random(seed)
+    with _flowing(traffic, workload, scale):
+        print("The traffic flows.", flush=True)
+        end = time.monotonic() + seconds
+        while time.monotonic() < end:
+            time.sleep(rng.uniform(5, 15))
+            role = rng.choice(["producer", "consumer"])
+            if rng.random() < 0.5:
+                traffic.kill(role)
+                traffic.start(role)
+            else:
+                supersede(traffic, role, asleep=rng.random() < 0.5)
+        traffic.expect_new_stream()
+    return traffic.folder

@@ -1,0 +1,292 @@
+"""The faults. Each does its harm before its `yield`, and takes the cause away after it."""
+
+import contextlib
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from functools import partial
+from itertools import product
+from pathlib import Path
+
+from faults import disk_harm
+from faults.hosts import Namespaces
+from faults.machines import SIZE, Machines, pause, send
+from faults.traffic import Stuck, Traffic, expect
+from harness import PROGRAM
+
+
+@dataclass
+class Scene:
+    machines: Machines
+    traffic: Traffic
+    nodes: list[int]  #: The victims.
+    rng: random.Random
+
+    @property
+    def network(self) -> Namespaces:
+        assert isinstance(self.machines.hosts, Namespaces)
+        return self.machines.hosts
+
+
+Steps = Iterator[None]
+
+
+def stopped(scene: Scene, number: signal.Signals = signal.SIGKILL) -> Steps:
+    scene.machines.stop(scene.nodes, number)
+    yield
+    scene.machines.start(scene.nodes)
+
+
+def paused(scene: Scene, command: bytes = b"") -> Steps:
+    pids = scene.machines.family(scene.nodes, command)
+    assert pids or not scene.nodes
+    pause(pids)
+    yield
+    send(pids, signal.SIGCONT)
+
+
+def children_killed(scene: Scene, command: bytes) -> Steps:
+    for _ in range(10):
+        send(scene.machines.family(scene.nodes, command), signal.SIGKILL)
+        time.sleep(scene.rng.uniform(0, 0.3))
+    yield
+
+
+def cut(scene: Scene, *, ways: str, peers: str = "all") -> Steps:
+    everyone, clients = scene.network.others(scene.nodes), [Namespaces.CLIENTS]
+    others = {"all": everyone, "clients": clients, "nodes": scene.network.others(scene.nodes + clients)}[
+        peers
+    ]
+    outward, inward = list(product(scene.nodes, others)), list(product(others, scene.nodes))
+    scene.network.drop({"both": outward + inward, "out": outward, "in": inward}[ways])
+    yield
+    scene.network.drop([])
+
+
+def spoilt(scene: Scene, harm: Callable[[Path, Path, random.Random], None], part: str) -> Steps:
+    machines, parts = scene.machines, {n: scene.machines.data(n) / disk_harm.PARTS[part] for n in scene.nodes}
+    if harm is disk_harm.old:
+        for _ in paused(scene):
+            for node, folder in parts.items():
+                shutil.copytree(folder, machines.hosts.disk(node) / "old")
+        scene.traffic.expect_new_stream()
+        scene.traffic.expect_service()
+    machines.stop(scene.nodes)
+    for node, folder in parts.items():
+        harm(folder, machines.hosts.disk(node) / "old", scene.rng)
+        shutil.rmtree(machines.hosts.disk(node) / "old", ignore_errors=True)
+    yield
+    machines.start(scene.nodes)
+
+
+def flapping(scene: Scene) -> Steps:
+    """The victims are harmed again and again, at any point of their recovery."""
+    machines, rng = scene.machines, scene.rng
+    for _ in range(12):
+        node = rng.choice(scene.nodes)
+        machines.stop([node])
+        if rng.random() < 0.5 and (machines.data(node) / "journal").exists():
+            disk_harm.empty(machines.data(node) / rng.choice(["", "journal"]), Path(), rng)
+        machines.start([node])
+        time.sleep(rng.uniform(0.1, 1))
+    yield
+
+
+def all_flapping(scene: Scene) -> Steps:
+    """Every node is killed again and again, at any point of the cluster's recovery."""
+    for _ in range(8):
+        scene.machines.stop(scene.machines.members)
+        scene.machines.start(scene.machines.members)
+        time.sleep(scene.rng.uniform(0.1, 2))
+    yield
+
+
+def disk_full(scene: Scene) -> Steps:
+    fillers = [scene.machines.hosts.disk(node) / "filler" for node in scene.nodes]
+
+    def is_felt() -> bool:
+        for filler in fillers:  # Takes what there is, and fails.
+            subprocess.run(["fallocate", "--length=5G", filler], capture_output=True, check=False)
+        return all(
+            n["state"] != "serving" for n in scene.machines.status()["nodes"] if n["id"] in scene.nodes
+        )
+
+    expect("the nodes to report their full disks", is_felt)
+    yield
+    for filler in fillers:
+        filler.unlink()
+
+
+def rolling_restart(scene: Scene) -> Steps:
+    """Trusts `safe_to_stop`, and waits for nothing else."""
+    for node in scene.machines.members:
+        expect(f"node {node} to be safe to stop", lambda n=node: scene.machines.node(n)["safe_to_stop"])
+        scene.machines.stop([node], signal.SIGTERM)
+        scene.machines.start([node])
+    yield
+
+
+def _change_machines(scene: Scene, *verb: object, arriving: int | None = None) -> None:
+    machines = scene.machines
+    flags = [] if arriving is None else ["--id", arriving, "--address", machines.hosts.add(arriving)]
+    words = [PROGRAM, "machine", *verb, *flags, "--timeout_s", 120, "--cluster", machines.file]
+    with subprocess.Popen(list(map(str, words)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as command:
+        if arriving is not None:
+            certificate = machines.directory / "credentials" / f"node{arriving}.pem"
+            expect("the new cluster file", lambda: f"id = {arriving}\n" in machines.file.read_text())
+            expect("its certificate", lambda: certificate.exists() or not machines.hosts.needs_credentials)
+            machines.start([arriving])
+            machines.members.append(arriving)
+        said = command.communicate()[0].decode()
+    if command.returncode != 0:
+        raise Stuck(f"machine {verb} failed: {said}")
+
+
+def replaced(scene: Scene) -> Steps:
+    scene.machines.stop(scene.nodes)
+    yield
+    for node in scene.nodes:
+        _change_machines(scene, "replace", node, arriving=max(scene.machines.members) + 1)
+    scene.machines.members = [node for node in scene.machines.members if node not in scene.nodes]
+
+
+def exchanged(scene: Scene) -> Steps:
+    for node in scene.nodes:
+        _change_machines(scene, "add", arriving=max(scene.machines.members) + 1)
+        _change_machines(scene, "drain", node)
+    yield
+    for node in scene.nodes:
+        _change_machines(scene, "remove", node)
+        scene.machines.stop([node])
+        scene.machines.members.remove(node)
+
+
+def clients_restarted(scene: Scene) -> Steps:
+    """The victims are away, so others must serve the kept streams again."""
+    for _ in paused(scene):
+        for role in ("producer", "consumer"):
+            scene.traffic.kill(role)
+            scene.traffic.start(role)
+        yield
+
+
+def tail_left_on_victims(scene: Scene) -> Steps:
+    """A producer dies with rounds saved on the victims alone, and its successor can't hear those."""
+    machines = scene.machines
+    others = [node for node in machines.members if node not in scene.nodes]
+    machines.stop(others)
+    time.sleep(1)
+    scene.traffic.kill("producer")
+    for _ in paused(scene):
+        machines.start(others)
+        scene.traffic.start("producer")
+        yield
+
+
+def supersede(traffic: Traffic, role: str, *, asleep: bool) -> None:
+    """A second process opens the streams while the first lives. The first must be told, and so end."""
+    first = traffic.latest[role]
+    if asleep:
+        pause([first.pid])
+    traffic.start(role)
+    traffic.expect_service()
+    first.send_signal(signal.SIGCONT)
+    expect(f"the old {role} to learn that it is fenced", lambda: first.poll() is not None)
+
+
+def clients_superseded(scene: Scene) -> Steps:
+    for _ in paused(scene):
+        for role, asleep in product(("producer", "consumer"), (True, False)):
+            supersede(scene.traffic, role, asleep=asleep)
+        yield
+
+
+def producer_silent(scene: Scene) -> Steps:
+    """The nodes must seal its shots, so that all it had acknowledged is corrected."""
+    pids = [scene.traffic.latest["producer"].pid]
+    for _ in stopped(scene):
+        pause(pids)
+        scene.traffic.expect_all_corrected()
+        send(pids, signal.SIGCONT)
+        yield
+
+
+def majority_returns(scene: Scene) -> Steps:
+    """All die at once, and the victims stay away."""
+    scene.machines.stop(scene.machines.members)
+    scene.machines.start(node for node in scene.machines.members if node not in scene.nodes)
+    yield
+    scene.machines.start(scene.nodes)
+
+
+def all_die_and_victims_are_spoilt(scene: Scene, harm: Callable[[Path, Path, random.Random], None]) -> Steps:
+    others = [node for node in scene.machines.members if node not in scene.nodes]
+    for _ in spoilt(scene, harm, "disk"):
+        scene.machines.stop(others)
+    scene.machines.start(others)
+    yield
+
+
+@dataclass(frozen=True)
+class Fault:
+    name: str
+    steps: Callable[[Scene], Steps]
+    victims: int
+
+    @property
+    def takes_majority(self) -> bool:
+        return self.victims > SIZE // 2
+
+    def inflict(self, scene: Scene) -> contextlib.AbstractContextManager[None]:
+        return contextlib.contextmanager(self.steps)(scene)
+
+
+def _all_faults() -> dict[str, Fault]:
+    etcd = b"--data-dir"
+    minority, any_number = (1, 2), (1, 2, 3, SIZE)
+    kinds: list[tuple[str, Callable[[Scene], Steps], tuple[int, ...]]] = [
+        ("kill", stopped, any_number),
+        ("pause", paused, any_number),
+        ("pause-node-process", partial(paused, command=b"node"), minority),
+        ("pause-units", partial(paused, command=b"unit"), minority),
+        ("pause-etcd", partial(paused, command=etcd), minority),
+        ("kill-units", partial(children_killed, command=b"unit"), minority),
+        ("kill-etcd", partial(children_killed, command=etcd), minority),
+        ("cut", partial(cut, ways="both"), any_number),
+        ("cut-outward", partial(cut, ways="out"), (1, 2, 3)),
+        ("cut-inward", partial(cut, ways="in"), (1, 2, 3)),
+        ("cut-from-clients", partial(cut, ways="both", peers="clients"), minority),
+        ("cut-from-nodes", partial(cut, ways="both", peers="nodes"), minority),
+        *(
+            (f"{harm.__name__}-{part}", partial(spoilt, harm=harm, part=part), minority)
+            for harm, part in product(disk_harm.HARMS, disk_harm.PARTS)
+        ),
+        *(
+            (
+                f"kill-all-and-{harm.__name__}-disk",
+                partial(all_die_and_victims_are_spoilt, harm=harm),
+                minority,
+            )
+            for harm in disk_harm.HARMS
+        ),
+        ("kill-all-and-keep-away", majority_returns, minority),
+        ("flap", flapping, minority),
+        ("flap-all", all_flapping, (0,)),
+        ("full-disk", disk_full, (1, 2, 3)),
+        ("rolling-restart", rolling_restart, (0,)),
+        ("restart-clients", clients_restarted, (0, 1, 2)),
+        ("supersede-clients", clients_superseded, (0, 2)),
+        ("silence-producer", producer_silent, (0, 2)),
+        ("leave-tail", tail_left_on_victims, minority),
+        ("replace", replaced, minority),
+        ("add-drain-remove", exchanged, minority),
+    ]
+    faults = (Fault(f"{name}:{count}", steps, count) for name, steps, counts in kinds for count in counts)
+    return {fault.name: fault for fault in faults}
+
+
+FAULTS = _all_faults()

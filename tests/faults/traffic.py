@@ -1,0 +1,134 @@
+"""The recording clients, and a sweep that loads the cluster beside them."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+
+from faults.record import Event, Reader, Recorder
+from faults.streams import HOG, STREAMS, Samples, draw_samples, model_file
+from harness import PROGRAM, seamgrid
+
+PATIENCE_S = 120
+
+
+class Stuck(Exception):
+    """The cluster didn't do what it promises, and the run can't go on."""
+
+
+def expect(what: str, condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while not condition():
+        if time.monotonic() > deadline:
+            raise Stuck(f"waited {PATIENCE_S} s in vain for {what}")
+        time.sleep(0.1)
+
+
+class Traffic:
+    def __init__(self, cluster_file: Path, directory: Path, seed: int) -> None:
+        self.folder = directory / "record"
+        self.folder.mkdir(parents=True)
+        self.note = Recorder(self.folder, "runner")
+        self.latest: dict[str, subprocess.Popen[bytes]] = {}  #: The newest process of each role.
+        self._cluster_file, self._directory, self._seed = cluster_file, directory, seed
+        self._reader = Reader(self.folder)
+        self._started: list[subprocess.Popen[bytes]] = []
+        self._last: dict[tuple[str, str], Event] = {}  # By stream and kind.
+        self._counts: Counter[tuple[str, str]] = Counter()  # By process and kind.
+        draw_samples(self.folder, seed)
+
+    def begin(self, workload: Path, scale: float) -> None:
+        seamgrid("user", "limit", HOG, "--unread_mib", 1, "--cluster", self._cluster_file)
+        flags = ("--cluster", self._cluster_file, "--scale", scale, "--seconds", 10**6, "--seed", self._seed)
+        self._spawn("sweep", PROGRAM, "sweep", workload, "--out", self._directory / "sweep", *flags)
+        self.start("producer")
+        self.start("consumer")
+        log = self._directory / "sweep.log"
+        expect("the sweep's clock", lambda: " left " in log.read_text())
+        expect("the hog to be refused", lambda: self._look() and ("refused", "refused") in self._last)
+        self.expect_service()
+
+    def start(self, role: str) -> None:
+        """Starts a process, and waits until it has opened every stream."""
+        name = f"{role}{len(self._started)}"
+        module = (sys.executable, "-m", "faults.client")
+        self._spawn(role, *module, role, self._cluster_file, self.folder, name, self._seed)
+        expect(f"{name} to open", lambda: self._look() and self._counts[name, "opened"] >= len(STREAMS))
+
+    def kill(self, role: str) -> None:
+        self.latest[role].kill()
+        self.latest[role].wait()
+
+    def expect_service(self) -> None:
+        """Waits until rounds that are offered from now on are corrected, and cursors past them saved."""
+        self._look()
+        for stream, target in [(s, self._end(s.name, "offered")) for s in STREAMS if s.user != HOG]:
+            kind = "corrected" if stream.is_kept else "saved"
+            expect(
+                f"round {target} of {stream.name} to be {kind}",
+                lambda s=stream, k=kind, t=target: self._look() and self._end(s.name, k) > t,
+            )
+
+    def expect_all_corrected(self) -> None:
+        def is_done() -> bool:
+            self._look()
+            return all(self._end(s.name, "corrected") >= self._end(s.name, "acknowledged") for s in STREAMS)
+
+        expect("a correction for each acknowledged round", is_done)
+
+    def expect_new_stream(self) -> None:
+        """Opens, uses and deletes a stream, which needs the catalog."""
+        shots = Samples(self.folder, STREAMS[0]).shots
+        text = "".join("".join(map(str, shot.astype(int))) + "\n" for shot in shots)
+        predict = ("predict", "--dem", model_file(self.folder, STREAMS[0]), "--in_format", "01")
+        result = seamgrid(*predict, "--cluster", self._cluster_file, stdin=text, check=False)
+        if result.stdout != seamgrid(*predict, "--reference", stdin=text).stdout or result.returncode != 0:
+            self.note("problem", promise="service", message=f"a new stream failed: {result.stderr}")
+
+    def finish(self) -> None:
+        """Closes the streams and reads them to their ends, the kept ones from their beginnings."""
+        sweep = self.latest["sweep"]
+        sweep.send_signal(signal.SIGINT)
+        self.kill("consumer")
+        self.start("consumer")
+        (self.folder / "finish").touch()
+        for role, process in self.latest.items():
+            expect(f"the {role} to end", lambda p=process: p.poll() is not None)
+        report_file = self._directory / "sweep" / "report.json"
+        report = json.loads(report_file.read_text()) if report_file.exists() else {}
+        keys = ("acknowledged", "delivered", "wrong", "missing", "refused", "failures", "rounds_per_s")
+        figures = {key: report.get(key) for key in (*keys, "defects_per_s", "longest_delivery_gap_ms")}
+        print(f"The sweep: {figures}")
+        if sweep.returncode != 0 or report["wrong"] or not 0 < report["delivered"] == report["acknowledged"]:
+            self.note("problem", promise="sweep", message=f"it gave {sweep.returncode}: {figures}")
+
+    def close(self) -> None:
+        for process in self._started:
+            process.kill()
+            process.wait()
+
+    def _spawn(self, role: str, *command: object) -> None:
+        with (self._directory / f"{role}.log").open("ab") as log:
+            self.latest[role] = subprocess.Popen(
+                [str(word) for word in command],
+                stdout=log,
+                stderr=log,
+                env={**os.environ, "PYTHONPATH": os.pathsep.join(sys.path), "OPENBLAS_NUM_THREADS": "1"},
+            )
+        self._started.append(self.latest[role])
+
+    def _look(self) -> bool:
+        for event in self._reader.news():
+            if "stream" in event:
+                self._last[event["stream"], event["kind"]] = event
+                self._counts[event["session"].split(".")[0], event["kind"]] += 1
+        return True
+
+    def _end(self, stream: str, kind: str) -> int:
+        event = self._last.get((stream, kind), {"round": 0})
+        return int(event["round"] + event.get("rounds", 0))
