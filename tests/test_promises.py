@@ -8,9 +8,10 @@ import pytest
 
 from faults.checker import check
 from faults.hosts import Loopback
-from faults.record import Event, of_kind, pack_edges, read_record, unpack_edges
+from faults.record import Event, group_by, of_kind, pack_edges, read_record, unpack_edges
 from faults.runner import run_faults
 from faults.scenarios import FAULTS
+from faults.streams import STREAMS
 from sweeping import SMALL, Sweep
 
 QUICK = [
@@ -134,4 +135,9 @@ def test_the_checker_finds_a_planted_violation(
 ) -> None:
     planted = copy.deepcopy(record)
     plant(planted)
-    assert promise in {violation.promise for violation in check(folder, planted)}
+    changed = [
+        stream
+        for stream in STREAMS
+        if group_by(planted, "stream")[stream.name] != group_by(record, "stream")[stream.name]
+    ]
+    assert promise in {violation.promise for violation in check(folder, planted, changed or STREAMS[:1])}

@@ -24,6 +24,7 @@ def _parser() -> argparse.ArgumentParser:
     run.add_argument(
         "--part", type=int, nargs=2, default=(1, 1), metavar=("K", "N"), help="each Nth from the Kth"
     )
+    run.add_argument("--times", type=int, default=1, help="go through the faults so often")
     run.add_argument("--hold_s", type=float, default=3, help="how long each fault lasts at least")
     run.add_argument("--replicas", type=int)
     watching = verbs.add_parser("watch", help="record traffic on a cluster that you harm yourself")
@@ -47,7 +48,7 @@ def _record(args: argparse.Namespace) -> Path:
     load = {"seed": args.seed, "workload": args.workload, "scale": args.scale}
     if args.verb == "watch":
         return watch(args.cluster, args.out, seconds=args.seconds, **load)
-    faults = [FAULTS[name] for pattern in args.only for name in fnmatch.filter(FAULTS, pattern)]
+    faults = [FAULTS[name] for pattern in args.only for name in fnmatch.filter(FAULTS, pattern)] * args.times
     if not (faults := faults[args.part[0] - 1 :: args.part[1]]):
         sys.exit(f"no fault matches {args.only}; --help lists them")
     isolate()

@@ -1,6 +1,6 @@
 """Judges a record against each promise. It needs no cluster."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from pathlib import Path
 
@@ -8,7 +8,7 @@ from faults.check_corrections import Violation, check_corrections, check_tallies
 from faults.client import SEALED_BY_NODES
 from faults.history import logged_shots, reference_answers, sessions
 from faults.record import Event, group_by, of_kind
-from faults.streams import STREAMS
+from faults.streams import STREAMS, Stream
 
 
 def _last_round(session: list[Event], *kinds: str) -> int:
@@ -94,12 +94,12 @@ def _check_errors(events: list[Event]) -> Iterator[Violation]:
             yield Violation("service", error, error["message"])
 
 
-def check(folder: Path, record: list[Event]) -> list[Violation]:
+def check(folder: Path, record: list[Event], streams: Iterable[Stream] = STREAMS) -> list[Violation]:
     found = [Violation(event["promise"], event, event["message"]) for event in of_kind(record, "problem")]
     edges = [event["time"] for event in of_kind(record, "majority_lost", "majority_back")]
     outages = list(zip(edges[::2], [*edges[1::2], float("inf")], strict=False))
     by_stream = group_by(record, "stream")
-    for stream in STREAMS:
+    for stream in streams:
         events = by_stream.get(stream.name, [])
         if not of_kind(events, "corrected"):
             found.append(Violation("delivered", {"stream": stream.name}, "it got no correction"))

@@ -51,9 +51,18 @@ class Machines(Cluster):
     def data(self, node: int) -> Path:
         return self.hosts.disk(node) / "data"
 
-    def start(self, nodes: Iterable[int]) -> None:
+    def start(self, nodes: Iterable[int], cluster_file: Path | None = None) -> None:
         for node in nodes:
-            flags = ["--cluster", self.file, "--id", node, "--dir", self.data(node), "--units", 2]
+            flags = [
+                "--cluster",
+                cluster_file or self.file,
+                "--id",
+                node,
+                "--dir",
+                self.data(node),
+                "--units",
+                2,
+            ]
             command = [str(word) for word in (*self.hosts.launcher(node), PROGRAM, "node", *flags)]
             with (self.directory / f"node{node}.log").open("ab") as log:
                 self._processes[node] = subprocess.Popen(command, stdout=log, stderr=log)

@@ -64,8 +64,9 @@ def run_faults(
         machines.start(machines.members)
         machines.expect_whole()
         with _flowing(traffic, workload, scale):
-            for fault in faults:
-                _suffer(machines, traffic, fault, random.Random(f"{seed} {fault.name}"), hold_s)
+            for index, fault in enumerate(faults):
+                rng = random.Random(f"{seed} {fault.name} {faults[:index].count(fault)}")
+                _suffer(machines, traffic, fault, rng, hold_s)
     finally:
         (hosts.directory / "status.json").write_text(machines.run("status", "--json", check=False).stdout)
         machines.destroy()

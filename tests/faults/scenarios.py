@@ -1,6 +1,8 @@
 """The faults. Each does its harm before its `yield`, and takes the cause away after it."""
 
 import contextlib
+import dataclasses
+import fnmatch
 import random
 import shutil
 import signal
@@ -25,6 +27,10 @@ class Scene:
     traffic: Traffic
     nodes: list[int]  #: The victims.
     rng: random.Random
+
+    @property
+    def others(self) -> list[int]:
+        return [node for node in self.machines.members if node not in self.nodes]
 
     @property
     def network(self) -> Namespaces:
@@ -147,11 +153,17 @@ def _change_machines(scene: Scene, *verb: object, arriving: int | None = None) -
 
 
 def replaced(scene: Scene) -> Steps:
+    """The victims die and are replaced. Then they return for a while, knowing nothing of that."""
+    old_file = shutil.copy(scene.machines.file, scene.machines.file.with_name("old.toml"))
     scene.machines.stop(scene.nodes)
     yield
     for node in scene.nodes:
         _change_machines(scene, "replace", node, arriving=max(scene.machines.members) + 1)
-    scene.machines.members = [node for node in scene.machines.members if node not in scene.nodes]
+    scene.machines.members = scene.others
+    scene.machines.start(scene.nodes, old_file)
+    time.sleep(3)
+    scene.traffic.expect_new_stream()
+    scene.machines.stop(scene.nodes)
 
 
 def exchanged(scene: Scene) -> Steps:
@@ -177,7 +189,7 @@ def clients_restarted(scene: Scene) -> Steps:
 def tail_left_on_victims(scene: Scene) -> Steps:
     """A producer dies with rounds saved on the victims alone, and its successor can't hear those."""
     machines = scene.machines
-    others = [node for node in machines.members if node not in scene.nodes]
+    others = scene.others
     machines.stop(others)
     time.sleep(1)
     scene.traffic.kill("producer")
@@ -216,19 +228,42 @@ def producer_silent(scene: Scene) -> Steps:
 
 
 def majority_returns(scene: Scene) -> Steps:
-    """All die at once, and the victims stay away."""
+    """All die at once, and the victims stay away. The catalog's last change is a survivor's rejoining."""
+    others = scene.others
+    scene.machines.stop(others[:1])
+    scene.machines.start(others[:1])
+    scene.machines.expect_whole()
     scene.machines.stop(scene.machines.members)
-    scene.machines.start(node for node in scene.machines.members if node not in scene.nodes)
+    scene.machines.start(others)
     yield
     scene.machines.start(scene.nodes)
 
 
 def all_die_and_victims_are_spoilt(scene: Scene, harm: Callable[[Path, Path, random.Random], None]) -> Steps:
-    others = [node for node in scene.machines.members if node not in scene.nodes]
+    others = scene.others
     for _ in spoilt(scene, harm, "disk"):
         scene.machines.stop(others)
     scene.machines.start(others)
     yield
+
+
+def mixed(scene: Scene) -> Steps:
+    """Each victim gets a fault of its own, and a client dies after each. They are mended in any order."""
+    kinds = ("kill:1", "pause*:1", "cut*:1", "empty*:1", "old*:1", "trunc*:1", "flip*:1", "flap:1", "full*:1")
+    under_way = []
+    for node in scene.nodes:
+        name = scene.rng.choice(fnmatch.filter(FAULTS, scene.rng.choice(kinds)))
+        print(f"  {name} [{node}]", flush=True)
+        under_way.append(FAULTS[name].steps(dataclasses.replace(scene, nodes=[node])))
+        next(under_way[-1])
+        role = scene.rng.choice(["producer", "consumer"])
+        scene.traffic.kill(role)
+        scene.traffic.start(role)
+    scene.rng.shuffle(under_way)
+    next(under_way.pop(), None)
+    yield
+    for steps in under_way:
+        next(steps, None)
 
 
 @dataclass(frozen=True)
@@ -282,6 +317,7 @@ def _all_faults() -> dict[str, Fault]:
         ("supersede-clients", clients_superseded, (0, 2)),
         ("silence-producer", producer_silent, (0, 2)),
         ("leave-tail", tail_left_on_victims, minority),
+        ("mixed", mixed, (2,)),
         ("replace", replaced, minority),
         ("add-drain-remove", exchanged, minority),
     ]
