@@ -41,7 +41,9 @@ void CatalogEdit::erase(const StreamRecord& stream, uint64_t acknowledged) {
 
 EtcdTransaction CatalogEdit::transaction() const {
   // Every placement is made in view of the members, so none lands on a node that has begun to drain.
-  EtcdTransaction result{catalog_.etcd_revision(), writes_, keys_.charter(), keys_.members()};
+  EtcdTransaction result{catalog_.etcd_revision(), writes_, keys_.charter(), {keys_.members()}};
+  // Nor can two nodes each take the last stream that a user's limit allows.
+  for (const StreamRecord& stream : created_) result.unchanged_prefixes.insert(keys_.streams_of(stream.user));
   if (charter_.deleted_streams != catalog_.deleted_streams) {
     result.writes.push_back({.key = keys_.charter(), .value = write_record(charter_), .existed = true});
   }

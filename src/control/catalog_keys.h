@@ -25,9 +25,8 @@ class CatalogKeys {
   std::string members() const { return prefix_ + "member/"; }
   std::string of(const Member& member) const { return members() + std::to_string(member.id); }
   std::string of(const User& user) const { return prefix_ + "user/" + user.name; }
-  std::string of(const StreamRecord& stream) const {
-    return prefix_ + "stream/" + stream.user + "\n" + stream.name;
-  }
+  std::string streams_of(const std::string& user) const { return prefix_ + "stream/" + user + "\n"; }
+  std::string of(const StreamRecord& stream) const { return streams_of(stream.user) + stream.name; }
 
   /// The transaction that creates the catalog, unless there is one.
   EtcdTransaction founding(const std::map<NodeId, Member>& members) const;

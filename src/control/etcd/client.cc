@@ -88,8 +88,8 @@ bool EtcdClient::commit(const EtcdTransaction& transaction) {
   Json operations = Json::array();
   if (!transaction.required_key.empty())
     conditions.push_back(version_is(transaction.required_key, "GREATER"));
-  if (!transaction.unchanged_prefix.empty()) {
-    conditions.push_back(not_written_since(range_of(transaction.unchanged_prefix), transaction.revision));
+  for (const std::string& prefix : transaction.unchanged_prefixes) {
+    conditions.push_back(not_written_since(range_of(prefix), transaction.revision));
   }
   for (const EtcdWrite& write : transaction.writes) {
     Json key = {{"key", to_base64(write.key)}};

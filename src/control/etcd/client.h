@@ -2,6 +2,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <set>
 
 #include "control/http.h"
 
@@ -37,9 +38,10 @@ struct EtcdWrite {
 struct EtcdTransaction {
   uint64_t revision = 0;
   std::vector<EtcdWrite> writes;
-  /// A key that must exist, and a prefix under which nothing may have been written. Either may be empty.
+  /// A key that must exist, or empty.
   std::string required_key;
-  std::string unchanged_prefix;
+  /// Nothing may have been written under these.
+  std::set<std::string> unchanged_prefixes;
 };
 
 /// A place in etcd's membership.

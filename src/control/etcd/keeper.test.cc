@@ -160,7 +160,8 @@ TEST_F(EtcdFaults, ATransactionFailsIfWhatItRestsOnHasChanged) {
   ASSERT_TRUE(etcd.commit({before, {{"test/a", "1"}}}));
   EXPECT_FALSE(etcd.commit({revision(), {{"test/a", "2"}}}));
   EXPECT_FALSE(etcd.commit({before, {{.key = "test/a", .value = "2", .existed = true}}}));
-  EXPECT_FALSE(etcd.commit({.revision = before, .writes = {{"other", "1"}}, .unchanged_prefix = "test/"}));
+  EXPECT_FALSE(
+      etcd.commit({.revision = before, .writes = {{"other", "1"}}, .unchanged_prefixes = {"test/"}}));
   EXPECT_FALSE(etcd.commit({.revision = revision(), .writes = {{"other", "1"}}, .required_key = "test/b"}));
   ASSERT_TRUE(etcd.commit({revision(), {{"test/b", "1"}}, "test/a", "test/"}));
 
