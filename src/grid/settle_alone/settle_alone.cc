@@ -46,8 +46,7 @@ class SettleAlone final : public Stage {
   bool work(Kernel& kernel, Mail& mail) override {
     if (step_ == Step::kAlone) {
       grow_alone(kernel);
-      sharing_.send(mail);
-      return true;
+      return true;  // A piece that a neighbour has sent meanwhile need not be sent back.
     }
     if (step_ == Step::kRegrowing && !patchwork_.settled()) {
       if (regrown_ > allowance_) {
