@@ -63,6 +63,11 @@ void Hub::remove(StreamEnd& stream) {
   streams_.erase(std::find_if(first, last, [&](const auto& entry) { return entry.second == &stream; }));
 }
 
+std::shared_ptr<UserWindow> Hub::window_of(const std::string& user) {
+  std::erase_if(windows_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  return windows_.try_emplace(user, std::make_shared<UserWindow>()).first->second;
+}
+
 template <class Use>
 void Hub::for_stream(StreamId id, const Use& use) {
   for (auto [at, last] = streams_.equal_range(id); at != last; ++at) use(*at->second);

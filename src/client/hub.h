@@ -8,6 +8,7 @@
 #include "client/consumer_set.h"
 #include "client/questions.h"
 #include "client/stream_end.h"
+#include "client/user_window.h"
 #include "protocol/node_link.h"
 #include "protocol/pacer.h"
 
@@ -30,6 +31,7 @@ class Hub {
 
   void add(StreamEnd& stream);
   void remove(StreamEnd& stream);
+  std::shared_ptr<UserWindow> window_of(const std::string& user);
   ConsumerSet& consumers() { return consumers_; }
 
  private:
@@ -57,6 +59,7 @@ class Hub {
   ConsumerSet consumers_{queue_, health_};
   std::map<NodeId, NodeLink> links_;
   std::unordered_multimap<StreamId, StreamEnd*> streams_;
+  std::map<std::string, std::shared_ptr<UserWindow>> windows_;
   Time next_slow_tick_;
   std::thread thread_;
 };

@@ -7,12 +7,32 @@ StreamProducer::StreamProducer(std::shared_ptr<Hub> hub, const StreamRecord& rec
     : StreamEnd(hub->queue(), record), hub_(std::move(hub)), model_(std::move(model)) {
   hub_->run([this] {
     writer_.emplace(session_options(), Clock::now());
+    window_ = hub_->window_of(record_.user);
+    window_->producers++;
     hub_->add(*this);
   });
 }
 
 StreamProducer::~StreamProducer() {
   hub_->run([this] { hub_->remove(*this); });
+  count_in_window(0);
+  window_->producers--;
+}
+
+void StreamProducer::on_session_changed() {
+  const Round saved = writer_->all_acknowledged() ? UINT64_MAX : writer_->acknowledged().round;
+  for (; !unsaved_.empty() && unsaved_.front().end <= saved; unsaved_.pop_front()) {
+    count_in_window(in_window_ - unsaved_.front().bytes);
+  }
+}
+
+void StreamProducer::on_failed() {
+  const Lock lock(mutex_);
+  count_in_window(0);
+}
+
+void StreamProducer::count_in_window(int64_t bytes) {
+  window_->bytes += bytes - std::exchange(in_window_, bytes);
 }
 
 bool StreamProducer::wait_until_open(Duration timeout) {
@@ -39,9 +59,16 @@ std::optional<Refusal> StreamProducer::offer(const RoundBatch& batch) {
                 kMaxBatchBytes);
   }
   check_follows(*model_, writer_->end().last, batch.extent);
+  if (batch.extent.rounds != 0 && window_->stops(in_window_)) {
+    return Refusal{batch.extent.first.round,
+                   fmt::format("unacknowledged bytes of a user ({})", UserWindow::kBytes), milliseconds(5)};
+  }
   auto refused = writer_->offer(batch, Clock::now());
-  if (!refused) return std::nullopt;
-  return Refusal{refused->first_round, std::move(refused->bound), milliseconds(refused->retry_after_ms)};
+  if (refused)
+    return Refusal{refused->first_round, std::move(refused->bound), milliseconds(refused->retry_after_ms)};
+  unsaved_.push_back({batch.extent.end().round, int64_t(batch.defects.size())});
+  count_in_window(in_window_ + unsaved_.back().bytes);
+  return std::nullopt;
 }
 
 Round StreamProducer::acknowledged() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "client/client.h"
 #include "client/hub.h"
 #include "log/writer.h"
@@ -25,9 +27,16 @@ class StreamProducer final : public Producer, public StreamEnd {
 
  private:
   using State = roundlog::Writer::State;
+  struct Unsaved {
+    Round end;
+    int64_t bytes;
+  };
 
   roundlog::Session& session() override { return *writer_; }
   std::string_view role() const override { return "producer"; }
+  void on_session_changed() override;
+  void on_failed() override;
+  void count_in_window(int64_t bytes);
   /// Throws `Error` if the nodes have sealed the shot.
   void check_not_interrupted() const;
   std::optional<Position> wait_until_sealed(Lock& lock, Duration timeout);
@@ -35,6 +44,9 @@ class StreamProducer final : public Producer, public StreamEnd {
   const std::shared_ptr<Hub> hub_;
   const std::shared_ptr<const Model> model_;
   std::optional<roundlog::Writer> writer_;  ///< Made once its replies can reach it.
+  std::shared_ptr<UserWindow> window_;
+  std::deque<Unsaved> unsaved_;
+  int64_t in_window_ = 0;  ///< The bytes of `unsaved_`, or 0 once the stream has failed.
 };
 
 }  // namespace seamgrid

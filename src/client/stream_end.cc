@@ -42,6 +42,7 @@ void StreamEnd::tick(Time now) {
 }
 
 void StreamEnd::after_event(Lock& lock) {
+  on_session_changed();
   const bool superseded = session().superseded();
   lock.unlock();
   if (superseded) return fail(fmt::format("a newer {} has opened it", role()));

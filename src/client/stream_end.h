@@ -46,6 +46,8 @@ class StreamEnd {
   virtual roundlog::Session& session() = 0;
   /// "producer" or "consumer".
   virtual std::string_view role() const = 0;
+  /// Called with the lock, after the session has heard something or the time.
+  virtual void on_session_changed() {}
   /// Called without the lock, after `failure_` is set.
   virtual void on_failed() {}
   void after_event(Lock& lock);
