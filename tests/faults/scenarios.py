@@ -118,7 +118,7 @@ def disk_full(scene: Scene) -> Steps:
         for filler in fillers:  # Takes what there is, and fails.
             subprocess.run(["fallocate", "--length=5G", filler], capture_output=True, check=False)
         return all(
-            n["state"] != "serving" for n in scene.machines.status()["nodes"] if n["id"] in scene.nodes
+            n["state"] == "failing" for n in scene.machines.status()["nodes"] if n["id"] in scene.nodes
         )
 
     expect("the nodes to report their full disks", is_felt)
