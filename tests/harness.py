@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -79,6 +80,12 @@ class Cluster:
 
     def down(self) -> None:
         seamgrid("down", "--dir", self.directory)
+
+    def seal_after(self, seconds: int) -> None:
+        """Restarts the nodes, to seal a silent producer's shot so soon."""
+        self.down()
+        self.file.write_text(re.sub(r"seal_after_s = .*", f"seal_after_s = {seconds}", self.file.read_text()))
+        self.up()
 
     def destroy(self) -> None:
         """Stops the nodes and frees their disk space. Their logs stay."""

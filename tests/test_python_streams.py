@@ -1,11 +1,13 @@
 """The streaming client, on a local cluster."""
 
 import json
+import multiprocessing
 import re
 import subprocess
 import sys
 import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -206,3 +208,28 @@ def test_a_recorded_file_is_counted_once_though_both_ends_are_killed(
     assert min(resumed_at) > 0
     tally = json.loads(client.open_consumer(name).saved.state)
     assert tally == {"shots": shots, "errors": len(wrong), "sum_of_wrong_shots": int(wrong.sum())}
+
+
+def produce_around_a_pause(cluster_file: Path) -> None:
+    client = sg.Cluster(cluster_file)
+    shots = memory(30).compile_detector_sampler(seed=1).sample(3)
+    producer = client.open_producer("slept", memory(30))
+    producer.append(shots[0, :100])
+    producer.flush(TIMEOUT)
+    subprocess.run(["sh", "-c", "kill -STOP $PPID; sleep 10; kill -CONT $PPID"], check=True)
+
+    with pytest.raises(sg.ShotSealed):  # noqa: PT012 - Either call may be the first to learn of it.
+        producer.append(shots[0, 100:])
+        producer.flush(TIMEOUT)
+    producer.seal(TIMEOUT)
+    producer.append_shots(shots[producer.position.shot :])
+    producer.close(TIMEOUT)
+
+
+def test_a_producer_goes_on_after_the_nodes_seal_its_shot(cluster: Cluster) -> None:
+    cluster.seal_after(2)
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as other_process:
+        other_process.submit(produce_around_a_pause, cluster.file).result()
+    parts = read_all(sg.Cluster(cluster.file).open_consumer("slept"))
+    assert [(part.shot, part.sealed) for part in parts if part.sealed] == [(0, True)]
+    assert parts[-1].shot == 2

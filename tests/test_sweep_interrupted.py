@@ -75,9 +75,7 @@ def test_a_detached_sweep_holds_its_directory_until_it_is_stopped(tmp_path: Path
 
 
 def test_a_sweep_that_slept_goes_on_after_the_nodes_seal_its_shots(tmp_path: Path, cluster: Cluster) -> None:
-    cluster.down()
-    cluster.file.write_text(re.sub(r"seal_after_s = .*", "seal_after_s = 2", cluster.file.read_text()))
-    cluster.up()
+    cluster.seal_after(2)
     sweep = Sweep(tmp_path, {**SMALL, "rate": 1000, "rounds_per_shot": 5000, "count": 2, "max_shots": 2})
     with sweep.start(cluster) as process:
         try:

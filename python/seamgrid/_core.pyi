@@ -10,6 +10,7 @@ RULE_VERSION: int
 MAX_CURSOR_STATE: int
 
 class Error(ValueError): ...
+class ShotSealed(Error): ...
 
 class Packing(enum.Enum):
     ONE_BIT_A_BYTE = 0

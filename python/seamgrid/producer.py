@@ -2,7 +2,8 @@
 
 import bisect
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import cached_property
 from typing import Literal
 
@@ -12,7 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from seamgrid import _core
 from seamgrid._arrays import as_bytes, packing, unpack
-from seamgrid._core import Error, Packing
+from seamgrid._core import Error, Packing, ShotSealed
 from seamgrid._waiting import slices
 from seamgrid.model import ENDLESS, Model, Position
 
@@ -56,6 +57,7 @@ class Producer:
         self._when_full = when_full
         self._held = _NO_BITS  # Detection events after `position` that can't be sent yet.
         self._is_closed = False
+        self._raised_shot_sealed = False  # So the caller knows that the next seal drops unsaved rounds.
 
     @property
     def position(self) -> Position:
@@ -152,7 +154,8 @@ class Producer:
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits until all rounds before `position` are acknowledged, or raises `TimeoutError`."""
-        self._wait(lambda seconds: self._offer(seconds) and self._core.flush(seconds), timeout)
+        with self._noting_shot_sealed():
+            self._wait(lambda seconds: self._offer(seconds) and self._core.flush(seconds), timeout)
 
     def seal(self, timeout: float | None = None) -> None:
         """Ends the shot under way, unfinished. Its whole rounds are corrected; a part of one is dropped."""
@@ -205,9 +208,21 @@ class Producer:
             length += 1
         return length
 
+    @contextmanager
+    def _noting_shot_sealed(self) -> Iterator[None]:
+        try:
+            yield
+        except ShotSealed:
+            self._raised_shot_sealed = True
+            raise
+
+    def _offer_once(self) -> _core.Refusal | None:
+        with self._noting_shot_sealed():
+            return self._core.offer()
+
     def _offer(self, seconds: float) -> bool:
         """Offers the batches that wait. If any is refused, sleeps for up to `seconds` and returns False."""
-        refusal = self._core.offer()
+        refusal = self._offer_once()
         if refusal is not None:
             time.sleep(min(max(refusal.retry_after, 0.001), seconds))
         return refusal is None
@@ -218,22 +233,24 @@ class Producer:
             raise Error("the stream is closed")
         if self._when_full == "block":
             self._wait(self._offer, None)
-        elif refusal := self._core.offer():
+        elif refusal := self._offer_once():
             raise BacklogFull(refusal.first_round, refusal.bound, refusal.retry_after)
 
     def _send(self) -> None:
         if self._when_full == "block":
             self._wait(self._offer, None)
         else:
-            self._core.offer()
+            self._offer_once()
 
     def _end(self, end: Callable[[float], bool], timeout: float | None) -> None:
         if count := self._whole_rounds(len(self._held)):
             size = self._detectors_in(count, self.rounds_per_shot)
             self._core.add(self._held[np.newaxis, :size], Packing.ONE_BIT_A_BYTE, count, self.rounds_per_shot)
         self._held = _NO_BITS
-        self.flush(timeout)
+        if not self._raised_shot_sealed:
+            self.flush(timeout)
         self._wait(end, timeout)
+        self._raised_shot_sealed = False
 
     def _wait(self, is_done: Callable[[float], bool], timeout: float | None) -> None:
         if not any(is_done(seconds) for seconds in slices(timeout)):

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/clock.h"
+#include "base/error.h"
 #include "base/file.h"
 #include "decode/rule.h"
 #include "grid/shape.h"
@@ -28,6 +29,12 @@ struct Refusal {
   Round first_round = 0;  ///< The first round that was refused.
   std::string bound;      ///< The bound that was reached, and its value.
   Duration retry_after{};
+};
+
+/// The nodes sealed the shot of a producer that had long been silent. Its unacknowledged rounds weren't
+/// saved. `Producer::seal` says where to go on.
+class ShotSealed : public Error {
+  using Error::Error;
 };
 
 /// The one writer of a stream. Opening another fences this one, whose calls then throw `Error`.

@@ -110,7 +110,7 @@ std::optional<Position> StreamProducer::wait_until_sealed(Lock& lock, Duration t
 
 void StreamProducer::check_not_interrupted() const {
   if (writer_->state() != State::kInterrupted) return;
-  throw Error(
+  throw ShotSealed(
       "{}: the nodes sealed the shot, having heard nothing from this producer for long. Seal, and go on from "
       "the position that gives",
       title());

@@ -1,6 +1,7 @@
 #include "python/bindings.h"
 
 #include "base/error.h"
+#include "client/client.h"
 #include "decode/rule.h"
 #include "rounds/samples/bits.h"
 
@@ -42,6 +43,7 @@ NB_MODULE(_core, module) {
   // Objects that a daemon thread or a traceback holds at exit are no leaks of ours.
   nb::set_leak_warnings(false);
   const nb::exception<Error> error(module, "Error", PyExc_ValueError);
+  const nb::exception<ShotSealed> shot_sealed(module, "ShotSealed", error);
 
   module.attr("RULE_VERSION") = kRuleVersion;
   nb::enum_<BitRows::Packing>(module, "Packing")
