@@ -1,0 +1,91 @@
+"""The program's edges against those of docs/rule.md, under both rules."""
+
+import random
+from pathlib import Path
+
+import pytest
+import stim
+
+from decode_rule import Decoder, PassFailed
+from harness import seamgrid
+from model_rules import compile_graph
+from seamgrid.circuits import error_model, modular_memory
+
+CASES = sorted(path.parent for path in (Path(__file__).parent / "cases").glob("*/expected.01"))
+
+
+def compare(directory: Path, dem: stim.DetectorErrorModel, shots: list[str] | None = None) -> Decoder:
+    """Decodes the shots, or some drawn from the model, both ways."""
+    if shots is None:
+        shots = ["".join(map(str, row)) for row in dem.compile_sampler(seed=1).sample(8)[0].astype(int)]
+    model, edges = directory / "model.dem", directory / "edges"
+    dem.to_file(model)
+    decoder = Decoder(compile_graph(dem))
+    for rule in ([], ["--enable_correlations"]):
+        flags = ["--dem", model, "--in_format", "01", "--edges_out", edges, *rule]
+        seamgrid("predict", *flags, stdin="".join(f"{shot}\n" for shot in shots))
+        for shot, line in zip(shots, edges.read_text().splitlines(), strict=True):
+            fired = {detector for detector, bit in enumerate(shot) if bit == "1"}
+            expected = sorted(decoder.decode(fired, correlated=bool(rule)))
+            assert line == " ".join(f"{u}:{v}" for u, v in expected), rule
+    return decoder
+
+
+@pytest.mark.parametrize(
+    ("distance", "modules", "basis", "rounds"),
+    [(3, (2, 1), "Z", 50), (4, (2, 1), "X", 80), (3, (2, 2), "Z", 70)],
+)
+def test_modular_circuits(
+    tmp_path: Path, distance: int, modules: tuple[int, int], basis: str, rounds: int
+) -> None:
+    circuit = modular_memory(distance=distance, modules=modules, basis=basis, rounds=rounds, p_bulk=0.007)
+    assert len(compare(tmp_path, error_model(circuit)).junctions) >= 2
+
+
+@pytest.mark.parametrize(
+    "task", ["repetition_code:memory", "surface_code:rotated_memory_x", "surface_code:unrotated_memory_z"]
+)
+@pytest.mark.parametrize("rounds", [38, 39])  # The last segment at its longest, and at its shortest.
+def test_stims_own_codes(tmp_path: Path, task: str, rounds: int) -> None:
+    noise = {"after_clifford_depolarization": 0.02, "before_measure_flip_probability": 0.02}
+    circuit = stim.Circuit.generated(task, distance=3, rounds=rounds, **noise)
+    assert len(compare(tmp_path, error_model(circuit)).junctions) == rounds - 36
+
+
+def irregular_model(draw: random.Random) -> stim.DetectorErrorModel:
+    """Rounds that all differ, with tied weights, and with certain, likely and very rare errors."""
+    width, rounds = draw.randint(2, 5), 60
+
+    def piece(first: int) -> str:
+        low, high = first + draw.randrange(width), min(first + draw.randrange(2 * width), rounds * width - 1)
+        return f"D{low}" if draw.random() < 0.25 else f"D{low} D{high}"
+
+    lines = []
+    for detector in range(rounds * width):
+        time, x = divmod(detector, width)
+        lines.append(f"detector({x}, {time}) D{detector}")
+        lines.append(f"error(0.05) D{detector}" + (f" D{detector - 1}" if x else ""))
+        for _ in range(2):
+            p = draw.choice([0.01, 0.02, 0.1, 0.1, 0.3, 0.5, 0.7, 1, 1e-12])
+            lines.append(f"error({p}) " + " ^ ".join(piece(time * width) for _ in range(draw.randint(1, 3))))
+    return stim.DetectorErrorModel("\n".join(lines))
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_irregular_models(tmp_path: Path, seed: int) -> None:
+    assert compare(tmp_path, irregular_model(random.Random(seed))).junctions
+
+
+@pytest.mark.parametrize("case", CASES, ids=lambda case: case.name)
+def test_small_cases(tmp_path: Path, case: Path) -> None:
+    dem = stim.DetectorErrorModel((case / "model.dem").read_text(encoding="utf-8-sig"))
+    compare(tmp_path, dem, (case / "shots.01").read_text().splitlines())
+
+
+def test_a_pass_fails_for_both(tmp_path: Path) -> None:
+    dem = stim.DetectorErrorModel("error(0.1) D0 D1")
+    with pytest.raises(PassFailed):
+        Decoder(compile_graph(dem)).decode({0}, correlated=False)
+    dem.to_file(tmp_path / "model.dem")
+    flags = ["--dem", tmp_path / "model.dem", "--in_format", "01"]
+    assert seamgrid("predict", *flags, stdin="10\n", check=False).returncode == 1
