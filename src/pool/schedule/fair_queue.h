@@ -23,9 +23,10 @@ class FairQueue {
  public:
   bool empty() const { return owners_.empty(); }
 
-  void push_back(const Share& share, Item item) { items_of(share).push_back(std::move(item)); }
+  /// Among those that have just started to wait, the earliest `start_by` goes first.
+  void push_back(const Share& share, Item item, Time start_by) { items_of(share, start_by).push_back(std::move(item)); }
   /// Ahead of the same stream's other items.
-  void push_front(const Share& share, Item item) { items_of(share).push_front(std::move(item)); }
+  void push_front(const Share& share, Item item, Time start_by) { items_of(share, start_by).push_front(std::move(item)); }
 
   Item& front() { return least(least(owners_)->second.held)->second.held.front(); }
 
@@ -45,10 +46,10 @@ class FairQueue {
   struct Account {
     Duration served{};
     bool was_charged = false;
-    uint64_t arrival = 0;
+    Time start_by;
     Held held;  ///< Never empty.
 
-    auto rank() const { return std::tuple(served, was_charged, arrival); }
+    auto rank() const { return std::tuple(served, was_charged, start_by); }
     void charge(Duration cost) {
       served += cost;
       was_charged = true;
@@ -60,19 +61,19 @@ class FairQueue {
     return std::ranges::min_element(accounts, {}, [](const auto& entry) { return entry.second.rank(); });
   }
 
-  auto& join(auto& accounts, uint64_t key) {
+  static auto& join(auto& accounts, uint64_t key, Time start_by) {
     if (const auto found = accounts.find(key); found != accounts.end()) return found->second.held;
     const Duration level = accounts.empty() ? Duration() : least(accounts)->second.served;
     auto& account = accounts[key];
     account.served = level;
-    account.arrival = arrivals_++;
+    account.start_by = start_by;
     return account.held;
   }
 
-  std::deque<Item>& items_of(const Share& share) { return join(join(owners_, share.owner), share.stream); }
+  std::deque<Item>& items_of(const Share& share, Time start_by) { return join(join(owners_, share.owner, start_by), share.stream, start_by); }
 
   std::map<uint64_t, Account<Streams>> owners_;
-  uint64_t arrivals_ = 0;
+  
 };
 
 }  // namespace seamgrid::pool

@@ -45,11 +45,13 @@ FairQueue<TaskPtr>& Scheduler::queue_for(const Task& task) {
 
 void Scheduler::submit(const TaskPtr& task) {
   task->waiting = true;
+  // In a burst long windows go first, so that none starts last and ends long after the rest.
+  const Time start_by = task->made - task->cost;
   // A junction is tiny, and holds up a finished window.
   if (std::holds_alternative<Junction>(task->work) || task->attempts != 0) {
-    queue_for(*task).push_front(task->source->share, task);
+    queue_for(*task).push_front(task->source->share, task, start_by);
   } else {
-    queue_for(*task).push_back(task->source->share, task);
+    queue_for(*task).push_back(task->source->share, task, start_by);
   }
 }
 

@@ -44,7 +44,7 @@ class SchedulerTest : public testing::Test {
     record.task = std::make_shared<Task>(
         Task{.source = std::make_shared<TaskSource>(TaskSource{model_, std::move(options), share}),
              .work = job,
-             .cost = cost,
+             .cost = cost, .made = now_,
              .on_result = [this, &record, start = now_](TaskResult result) {
                EXPECT_FALSE(record.result);
                record.result = std::move(result);
@@ -209,6 +209,13 @@ TEST_F(SchedulerTest, AHogWithManyStreamsDelaysNobodyElse) {
   EXPECT_TRUE(sibling.result);
   ASSERT_TRUE(records_.back().result);
   EXPECT_LT(records_.back().took, milliseconds(15));
+}
+
+TEST_F(SchedulerTest, StartsTheLongWindowsOfABurstFirst) {
+  for (uint64_t stream = 0; stream < 60; stream++) submit(milliseconds(1), {.stream = stream});
+  submit(milliseconds(15), {.stream = 60});
+  run_for(milliseconds(20));
+  EXPECT_TRUE(std::ranges::all_of(records_, [](const Record& record) { return record.result.has_value(); }));
 }
 
 TEST_F(SchedulerTest, GiantAndBackgroundWindowsLeaveThePromptWorkersFree) {

@@ -32,6 +32,7 @@ struct Task {
   std::shared_ptr<const TaskSource> source;
   Work work;
   Duration cost{};  ///< Expected, on one unit.
+  Time made;
   /// Its stream has more work than this pool can start, so it may go to another machine.
   bool outgrows_pool = false;
   /// Its stream has enough jobs under way to occupy a third of the units.
