@@ -38,6 +38,10 @@ but a grid across machines would then need a second mechanism. As it is, pings, 
 only translates ids and declines when busy. Boxes on different machines talk through their nodes, which costs two extra hops
 in shared memory beside a round trip of a millisecond.
 
+At first any backlogged stream could borrow. On five 8-core machines with `night.toml` at twice its rate, all nodes were
+backlogged, and borrowing raised a server's output from the 33 MB/s that corrections need to between 56 and 116, and made the overload worse. Now only a
+stream that is most of its node's work borrows, and only from a node under half load.
+
 ## Wake-ups and affinity
 
 Waking a unit cost the node's thread about 12 µs, 13% of its time. Server CPU in ns a defect, `night.toml` at a quarter, two

@@ -14,7 +14,7 @@ constexpr Duration kLongWindow = std::chrono::milliseconds(5);
 /// Above this, none is.
 constexpr double kHeavyLoad = 0.5;
 /// A model whose windows should be this many times quicker than kJobTarget isn't worth a layout.
-constexpr int kSmallModelFactor = 4;
+constexpr int kSmallModelFactor = 8;
 
 }  // namespace
 
@@ -42,17 +42,18 @@ WindowSize::WindowSize(const Model& model) {
 }
 
 Planner::Planner(const Model& model) : window_(model) {
-  if (window_.cost(Rule::kCorrelated) * kSmallModelFactor > kJobTarget) split_ = best_shape(model, 2);
+  if (window_.cost(Rule::kPlain) * kSmallModelFactor > kJobTarget) split_ = best_shape(model, 2);
 }
 
-GridShape Planner::plan(Duration cost, const Spare& spare) const {
+GridShape Planner::plan(Rule rule, Duration cost, const Spare& spare) const {
+  if (rule != Rule::kPlain) return {};
   const bool splits = cost > (spare.load > kBusyLoad ? kLongWindow : kJobTarget) &&
                       spare.idle_units >= split_.units() && spare.load <= kHeavyLoad;
   return splits ? split_ : GridShape{};
 }
 
 GridShape plan_grid(const Model& model, Rule rule, uint32_t units) {
-  return Planner(model).plan(window_cost(model, rule), {.idle_units = units});
+  return Planner(model).plan(rule, window_cost(model, rule), {.idle_units = units});
 }
 
 }  // namespace seamgrid

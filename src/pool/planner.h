@@ -36,13 +36,13 @@ struct Spare {
 
 /// Picks the grid for each window of one model. Splitting shortens a window but adds work, so it stops under
 /// load. It splits in two, which on a surface code parts X from Z and cuts no edge: further cuts add far more
-/// work than they save time.
+/// work than they save time. Nor does a split pay under the `correlated` rule.
 class Planner {
  public:
   explicit Planner(const Model& model);
 
   /// `cost` is the window's time on one unit.
-  GridShape plan(Duration cost, const Spare& spare) const;
+  GridShape plan(Rule rule, Duration cost, const Spare& spare) const;
   /// The only shape that it gives besides one unit, if any.
   const GridShape& split() const { return split_; }
   const WindowSize& window() const { return window_; }

@@ -173,8 +173,8 @@ TEST_F(PoolTest, CountsRoundsPast32Bits) {
 }
 
 TEST_F(PoolTest, SplitsALargeWindowWhileIdle) {
-  TestStream stream(surface(35), Rule::kCorrelated, 8);
-  stream.add({.length = 140});
+  TestStream stream(surface(41), Rule::kPlain, 8);
+  stream.add({.length = 170});
   EXPECT_EQ(plan_grid(stream.model(), stream.rule(), 4).units(), 2);
   EXPECT_EQ(plan_grid(surface(5).model, stream.rule(), 4).units(), 1);
 

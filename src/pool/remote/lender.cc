@@ -81,7 +81,7 @@ void Lender::on_message(const SessionPtr& session, OfUnit<ToWorker> request) {
 void Lender::host(const SessionPtr& session, WorkerId worker, Order order) {
   const auto model = session->models.find(order.model.offset);
   const Duration cost = std::chrono::nanoseconds(order.expected_ns);
-  if (model == session->models.end() || !model->second || !scheduler_.reserve(worker, cost)) {
+  if (model == session->models.end() || !model->second || !scheduler_.reserve(worker, cost, Clock::now())) {
     return session->tell(OfUnit<FromWorker>{worker, Answer{.attempt = order.attempt}});
   }
   const auto [ours, is_new] = session->attempts.try_emplace(order.attempt);

@@ -24,9 +24,13 @@ class FairQueue {
   bool empty() const { return owners_.empty(); }
 
   /// Among those that have just started to wait, the earliest `start_by` goes first.
-  void push_back(const Share& share, Item item, Time start_by) { items_of(share, start_by).push_back(std::move(item)); }
+  void push_back(const Share& share, Item item, Time start_by) {
+    items_of(share, start_by).push_back(std::move(item));
+  }
   /// Ahead of the same stream's other items.
-  void push_front(const Share& share, Item item, Time start_by) { items_of(share, start_by).push_front(std::move(item)); }
+  void push_front(const Share& share, Item item, Time start_by) {
+    items_of(share, start_by).push_front(std::move(item));
+  }
 
   Item& front() { return least(least(owners_)->second.held)->second.held.front(); }
 
@@ -70,10 +74,11 @@ class FairQueue {
     return account.held;
   }
 
-  std::deque<Item>& items_of(const Share& share, Time start_by) { return join(join(owners_, share.owner, start_by), share.stream, start_by); }
+  std::deque<Item>& items_of(const Share& share, Time start_by) {
+    return join(join(owners_, share.owner, start_by), share.stream, start_by);
+  }
 
   std::map<uint64_t, Account<Streams>> owners_;
-  
 };
 
 }  // namespace seamgrid::pool

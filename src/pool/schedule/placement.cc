@@ -1,11 +1,8 @@
 #include "pool/schedule/placement.h"
 
-#include <cmath>
-
 namespace seamgrid::pool {
 namespace {
 
-constexpr double kLoadMemorySeconds = 0.1;
 /// Larger windows stay at home, which keeps the frames between machines small.
 constexpr size_t kMaxBorrowedBytes = size_t{512} << 10;
 /// How long a forced grid waits for units that are silent or absent, before its windows go to one unit.
@@ -23,8 +20,6 @@ std::optional<Placement> on_one(std::optional<WorkerId> worker) {
 }  // namespace
 
 std::optional<Placement> Placer::place_prompt(const Task& task, Time now) {
-  recent_work_ *= std::exp(-to_seconds(now - recent_work_at_) / kLoadMemorySeconds);
-  recent_work_at_ = now;
   if (std::holds_alternative<Junction>(task.work)) {
     // It is tiny and goes to the front of its worker's queue, so it needs no room.
     if (const auto worker = roster_.least_busy(WorkerKind::kPrompt)) return on_one(worker);
@@ -33,21 +28,32 @@ std::optional<Placement> Placer::place_prompt(const Task& task, Time now) {
   // A stream with many windows under way keeps the units busy without grids.
   if (task.cost > kJobTarget && task.attempts == 0 && !task.crowds_pool && !task.source->options.grid &&
       task.is_one_window()) {
-    const double load =
-        recent_work_ / kLoadMemorySeconds / std::max(roster_.responsive(WorkerKind::kPrompt), 1U);
-    placement.shape = task.source->model->planner().plan(task.cost, {roster_.idle_units(now), load});
+    placement.shape = task.source->model->planner().plan(task.source->options.rule, task.cost,
+                                                         {roster_.idle_units(now), load(now)});
   }
   if (placement.shape.units() > 1) {
     placement.workers = roster_.with_room(WorkerKind::kPrompt, affinity_of(task), now);
     placement.workers.resize(placement.shape.units());
   } else if (const auto worker = roster_.best(WorkerKind::kPrompt, affinity_of(task), now)) {
     placement.workers = {*worker};
-  } else if ((task.outgrows_pool && task.attempts == 0) || roster_.responsive(WorkerKind::kPrompt) == 0) {
+  } else if (may_borrow(task, now)) {
     placement.workers = borrow(task, 1, now);
   }
   if (placement.workers.empty()) return std::nullopt;
-  recent_work_ += to_seconds(task.cost);
+  recent_work_.add(task.cost, now);
+  task.source->recent_work.add(task.cost, now);
   return placement;
+}
+
+double Placer::load(Time now) const {
+  return recent_work_.units(now) / std::max(roster_.responsive(WorkerKind::kPrompt), 1U);
+}
+
+bool Placer::may_borrow(const Task& task, Time now) const {
+  if (roster_.responsive(WorkerKind::kPrompt) == 0) return true;
+  // When many streams overload a node, the others are as busy, and moving windows only adds to it.
+  return task.outgrows_pool && task.attempts == 0 &&
+         2 * task.source->recent_work.units(now) > recent_work_.units(now);
 }
 
 std::optional<Placement> Placer::place_bulk(const Task& task, Time now) const {

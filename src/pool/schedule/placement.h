@@ -26,13 +26,16 @@ class Placer {
   /// On the grid that the task's stream asked for, with borrowed units if the pool has too few.
   std::optional<Placement> place_forced(const Task& task, Time now);
 
+  /// See `Spare::load`.
+  double load(Time now) const;
+
  private:
+  bool may_borrow(const Task& task, Time now) const;
   std::vector<WorkerId> borrow(const Task& task, size_t count, Time now) const;
 
   const Roster& roster_;
   HasModel has_model_;
-  double recent_work_ = 0;  ///< Seconds of prompt work placed, fading from `recent_work_at_`.
-  Time recent_work_at_;
+  RecentWork recent_work_;  ///< In the prompt lane.
   /// Since when a forced grid has had too few responsive units.
   std::optional<Time> short_since_;
 };

@@ -20,6 +20,7 @@ constexpr Duration kRepeatCredit = milliseconds(500);
 constexpr uint32_t kMaxCrashes = 3;
 /// Being killed isn't a task's fault, unless it exhausts memory. So it is only slowed down, from this count.
 constexpr uint32_t kDeathsBeforeHolding = 3;
+constexpr double kMaxLoadToLend = 0.5;
 constexpr Duration kMaxLentBacklog = milliseconds(10);
 /// A lender that declines is busy, and each order offered to it costs the network a window.
 constexpr Duration kRestAfterDecline = milliseconds(100);
@@ -113,9 +114,11 @@ void Scheduler::start(const TaskPtr& task, const Placement& placement, Time now)
   }
 }
 
-bool Scheduler::reserve(WorkerId worker, Duration cost) {
+bool Scheduler::reserve(WorkerId worker, Duration cost, Time now) {
   WorkerState& state = roster_[worker];
-  if (!prompt_.empty() || state.silent || state.backlog > kMaxLentBacklog) return false;
+  if (!prompt_.empty() || placer_.load(now) > kMaxLoadToLend || state.silent ||
+      state.backlog > kMaxLentBacklog)
+    return false;
   state.take(cost);
   return true;
 }

@@ -49,7 +49,7 @@ class Scheduler {
   // For orders that other pools give to this one's units.
   AttemptId new_attempt_id() { return ++last_attempt_; }
   /// Adds to a worker's backlog, unless this pool's own tasks need it.
-  bool reserve(WorkerId worker, Duration cost);
+  bool reserve(WorkerId worker, Duration cost, Time now);
   void unreserve(WorkerId worker, Duration cost) { roster_[worker].give_back(cost); }
 
   const Roster& roster() const { return roster_; }

@@ -44,7 +44,8 @@ class SchedulerTest : public testing::Test {
     record.task = std::make_shared<Task>(
         Task{.source = std::make_shared<TaskSource>(TaskSource{model_, std::move(options), share}),
              .work = job,
-             .cost = cost, .made = now_,
+             .cost = cost,
+             .made = now_,
              .on_result = [this, &record, start = now_](TaskResult result) {
                EXPECT_FALSE(record.result);
                record.result = std::move(result);
@@ -257,10 +258,10 @@ TEST_F(SchedulerTest, AForcedGridThatLacksUnitsHoldsUpNobodyAndEndsOnOne) {
 }
 
 TEST_F(SchedulerTest, LendsUnitsOnlyWhileItsOwnTasksNeedNotWait) {
-  EXPECT_TRUE(scheduler_.reserve(0, milliseconds(1)));
+  EXPECT_TRUE(scheduler_.reserve(0, milliseconds(1), now_));
   scheduler_.unreserve(0, milliseconds(1));
   for (int i = 0; i < 40; i++) submit(milliseconds(1));
-  EXPECT_FALSE(scheduler_.reserve(0, milliseconds(1)));
+  EXPECT_FALSE(scheduler_.reserve(0, milliseconds(1), now_));
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "pool/pool.h"
 #include "pool/pool_model.h"
 #include "pool/schedule/fair_queue.h"
+#include "pool/schedule/recent_work.h"
 
 namespace seamgrid::pool {
 
@@ -15,6 +16,7 @@ struct TaskSource {
   std::shared_ptr<const PoolModel> model;
   DecodeOptions options;
   Share share;
+  mutable RecentWork recent_work;  ///< In the prompt lane. The scheduler keeps it.
 };
 
 struct TaskResult {

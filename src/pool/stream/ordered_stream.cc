@@ -74,7 +74,9 @@ void OrderedStream::submit(uint64_t number, Work work, Duration cost) {
   const uint32_t units = scheduler_.roster().count(WorkerKind::kPrompt);
   entry(number).task = std::make_shared<Task>(Task{.source = source_,
                                                    .work = std::move(work),
-                                                   .cost = cost, .made = Clock::now(), .outgrows_pool = undelivered_ > kOutgrownPerUnit * units,
+                                                   .cost = cost,
+                                                   .made = Clock::now(),
+                                                   .outgrows_pool = undelivered_ > kOutgrownPerUnit * units,
                                                    .crowds_pool = entries_.size() > 1 + units / 3,
                                                    .on_result = on_result});
   scheduler_.submit(entry(number).task);

@@ -5,6 +5,7 @@
 #include <memory>
 #include <tuple>
 
+#include "base/clock.h"
 #include "pool/shm/model_store.h"
 
 namespace seamgrid::pool {
@@ -34,29 +35,32 @@ class MappedModels {
     return models_.get(place.offset, [&] { return std::make_shared<const StoredModel>(store_.map(place)); });
   }
 
+  static constexpr Duration kKeepUnused = std::chrono::minutes(1);
+
   template <class Key, class Value, size_t kCapacity>
   class Recent {
    public:
     template <class Make>
     std::shared_ptr<const Value> get(const Key& key, const Make& make) {
+      const Time now = Clock::now();
       auto found = entries_.find(key);
       if (found == entries_.end()) {
+        std::erase_if(entries_, [&](const auto& e) { return now - e.second.used > kKeepUnused; });
         if (entries_.size() == kCapacity) {
           entries_.erase(std::ranges::min_element(entries_, {}, [](const auto& e) { return e.second.used; }));
         }
         found = entries_.emplace(key, Entry{make()}).first;
       }
-      found->second.used = ++uses_;
+      found->second.used = now;
       return found->second.value;
     }
 
    private:
     struct Entry {
       std::shared_ptr<const Value> value;
-      uint64_t used = 0;
+      Time used;
     };
     std::map<Key, Entry> entries_;
-    uint64_t uses_ = 0;
   };
 
   const ModelStore& store_;

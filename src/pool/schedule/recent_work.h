@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cmath>
+
+#include "base/clock.h"
+
+namespace seamgrid::pool {
+
+/// A rate of work, over about the last 100 ms.
+class RecentWork {
+ public:
+  void add(Duration cost, Time now) {
+    units_ = units(now) + to_seconds(cost) / kMemorySeconds;
+    updated_ = now;
+  }
+  /// How many units it would keep busy.
+  double units(Time now) const { return units_ * std::exp(-to_seconds(now - updated_) / kMemorySeconds); }
+
+ private:
+  static constexpr double kMemorySeconds = 0.1;
+
+  double units_ = 0;
+  Time updated_;
+};
+
+}  // namespace seamgrid::pool
