@@ -13,5 +13,7 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off)
 if(SEAMGRID_SANITIZE)
   add_compile_options(-fsanitize=${SEAMGRID_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  # Asio uses fences, which ThreadSanitizer ignores and g++ warns of.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
   add_link_options(-fsanitize=${SEAMGRID_SANITIZE})
 endif()
