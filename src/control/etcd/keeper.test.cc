@@ -163,7 +163,7 @@ TEST_F(EtcdFaults, ATransactionFailsIfWhatItRestsOnHasChanged) {
   EXPECT_FALSE(
       etcd.commit({.revision = before, .writes = {{"other", "1"}}, .unchanged_prefixes = {"test/"}}));
   EXPECT_FALSE(etcd.commit({.revision = revision(), .writes = {{"other", "1"}}, .required_key = "test/b"}));
-  ASSERT_TRUE(etcd.commit({revision(), {{"test/b", "1"}}, "test/a", "test/"}));
+  ASSERT_TRUE(etcd.commit({revision(), {{"test/b", "1"}}, "test/a", {"test/"}}));
 
   const auto keys = [&](const EtcdQuery& query) {
     std::string found;
