@@ -16,6 +16,7 @@ constexpr double kFinishing = 0.2;
 /// defects.
 constexpr double kPatchwork = 1.6;
 constexpr double kDefectsToSettle = 2000;
+constexpr double kDefectsToSettleWithSeam = 7000;
 /// Handing out a box and taking its answer takes as long as decoding this many defects.
 constexpr double kDefectsPerBox = 100;
 /// Regrowing a seam's clusters for each cut through it, in rounds of the whole, for each square of their
@@ -46,13 +47,14 @@ GridShape best_shape(const Model& model, uint32_t units) {
   const uint32_t components = terrain.component.empty() ? 1 : std::ranges::max(terrain.component) + 1;
   const double rounds = window_rounds(model);
   const bool has_seam = terrain.seam_work > 0;
+  const double settling = has_seam ? kDefectsToSettleWithSeam : kDefectsToSettle;
 
   const auto time = [&](const GridShape& shape) {
     const double halo = has_seam ? seam_halo_rounds(rounds / shape.t) : kHaloRounds;
     const double slice = std::min(1.0, 1.0 / shape.t + std::min(shape.t - 1, 2U) * halo / rounds);
     const bool cuts_edges = shape.units() > components || shape.units() != shape.x;
     const double growth = along_x[shape.x] * along_y[shape.y] * (cuts_edges ? 1 + kPatchwork : 1);
-    const double overhead = kDefectsPerBox * (shape.units() - 1) + (cuts_edges ? kDefectsToSettle : 0);
+    const double overhead = kDefectsPerBox * (shape.units() - 1) + (cuts_edges ? settling : 0);
     // A cut across y crosses a seam that runs along y, as a cut in time does.
     const double seam_cuts = has_seam ? shape.y * shape.t - 1 : 0;
     const double repair = kSeamRepairRounds * terrain.spread * terrain.spread * seam_cuts / rounds;
