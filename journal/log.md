@@ -45,6 +45,10 @@ bytes at five replicas and nothing at three, and the fifth copy would cross the 
 **Oldest segment first.** Freeing the emptiest segment would copy less, but needs tombstones that outlive the records
 they cancel. Oldest first, started when the journal is twice the live bytes, copies each live byte about once a lap.
 
+**A slow start after a refusal.** The first writer retried with one batch, but once that was taken it sent its whole
+8 MB window again, to be refused again. Forty hog streams saturated every node's thread that way. The simulator
+couldn't show it, since its messages are free. Now the allowance starts at one batch and grows by what is taken.
+
 ## The disk
 
 Write and sync of 256 KB frames, 64 MB in all, two runs, on ext4 on a busy virtual disk:
@@ -76,6 +80,9 @@ We kept 1 ms, at 0.4 ms of lag, because it bounds what a light load can cost the
 On that machine, before reuse, `log_perf` saved 133,000 to 163,000 batches/s of 2.5 KB, at 3.9 to 6 µs of CPU each,
 and 625 to 806 MiB/s in 16 KB batches, at 0.6 to 0.8 CPU s/GB, the writers included. The profile is flat: copying 7%,
 allocation 18%, hashing 6%. At a quarter of the night a node's journal took 6.2 bits a defect, padding included.
+
+With half of those streams' consumers stalled, on a machine with three times more load than cores, a wiped node
+was whole again in 7.8 s with a 515 MB journal, and the next in 11.2 s with 696 MB. No correction was wrong or missing.
 
 ## What the simulator found
 

@@ -49,9 +49,9 @@ void Replica::truncate(Index new_end) {
 
 void Replica::trim() {
   const Round needed = votes.released.first_needed;
-  while (first() < commit_) {
+  while (first() < commit_ && start_.position().round < needed) {
     const Extent& extent = slots_.front().extent;
-    if (extent.first.round >= needed || extent.first.round + extent.rounds > needed) break;
+    if (extent.first.round + extent.rounds > needed) break;
     cost_before_start_ = slots_.front().cost_through;
     start_ = checkpoint_at(first() + 1);
     slots_.pop_front();
