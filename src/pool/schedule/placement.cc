@@ -71,7 +71,9 @@ std::optional<Placement> Placer::place_forced(const Task& task, Time now) {
     short_since_.reset();
     return Placement{shape, std::move(workers)};
   }
-  if (!short_since_ || roster_.responsive(WorkerKind::kPrompt) >= shape.units()) short_since_ = now;
+  const bool waited_on = now - std::exchange(last_short_, now) < kForcedGridWait;
+  if (!short_since_ || !waited_on || roster_.responsive(WorkerKind::kPrompt) >= shape.units())
+    short_since_ = now;
   if (now - *short_since_ < kForcedGridWait) return std::nullopt;
   return on_one(roster_.best(WorkerKind::kPrompt, affinity_of(task), now));
 }

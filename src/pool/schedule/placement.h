@@ -38,6 +38,7 @@ class Placer {
   RecentWork recent_work_;  ///< In the prompt lane.
   /// Since when a forced grid has had too few responsive units.
   std::optional<Time> short_since_;
+  Time last_short_;
 };
 
 }  // namespace seamgrid::pool

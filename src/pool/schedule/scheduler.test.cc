@@ -169,6 +169,14 @@ TEST_F(SchedulerTest, RehearsesOnceOnEachUnitInTurnAndAgainAfterARestart) {
   EXPECT_TRUE(window.result);
 }
 
+TEST_F(SchedulerTest, StopsRehearsingAfterACrash) {
+  scheduler_.expect(model_, Rule::kCorrelated);
+  scheduler_.dispatch(now_);
+  end_busy_worker({.crashed = true});
+  run_for(milliseconds(10));
+  EXPECT_FALSE(busy_worker());
+}
+
 TEST_F(SchedulerTest, BlamesOnlyTheSilentUnitOfAGrid) {
   const Record& window = submit(milliseconds(4), {}, {});
   workers_[busy_worker().value()].stopped = true;

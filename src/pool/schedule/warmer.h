@@ -13,6 +13,8 @@ class Warmer {
   void expect(const std::shared_ptr<const PoolModel>& model, Rule rule);
   /// The worker has lost its memory.
   void forget(WorkerId worker);
+  /// For good. A rehearsal that crashes a unit would crash each one that replaces it.
+  void stop() { stopped_ = true; }
 
   /// A rehearsal to start now, and its worker. Most units are always left free.
   std::optional<std::pair<TaskPtr, WorkerId>> next(const Roster& roster, Time now);
@@ -32,6 +34,7 @@ class Warmer {
   std::vector<Size> rehearsed_;             ///< By prompt worker.
   std::vector<std::weak_ptr<Task>> under_way_;
   bool all_warm_ = true;
+  bool stopped_ = false;
 };
 
 }  // namespace seamgrid::pool
