@@ -1,8 +1,10 @@
 # Does decode time per round stay flat?
 
-**Answer.** Not for one window in flight. Its time per round is flat from d=15 to 21 and then rises: at d=51 it is about
-4, 7 and 8 times that at d=15, for bulk noise of 0.1, 0.3 and 0.5%. With many windows in flight and units that grow with the
-window's volume, it falls, until the units stop at 30. The obstacle is the 10% seam, whose clusters nearly percolate.
+**Answer.** Not for one window in flight. Its time per round is within 15% from d=15 to 21, and then rises: at d=51 it is
+3.7, 7.1 and 8.1 times that at d=15, for bulk noise of 0.1, 0.3 and 0.5%. The obstacle is the 10% seam, whose clusters nearly
+percolate. With many windows in flight and units that grow with the window's volume, it falls to 0.34 to 0.54 of d=15's by
+d=39, on 18 units. At d=51, on 30, it is back at 0.73, 0.97 and 1.08: the volume has outgrown the units, and each of them is
+slower when nearly all 32 cores are busy. These are medians of three runs of 200 windows, which is short for a pipeline of 30.
 
 **Decision.** On that seam, the default grid is `2x1x1`, which parts X from Z and cuts no edge. More cores go to more windows.
 
