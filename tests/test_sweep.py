@@ -1,6 +1,7 @@
 """Sweeps as users run them."""
 
 import json
+import shlex
 import subprocess
 import sys
 from pathlib import Path
@@ -47,10 +48,25 @@ def test_a_sweep_on_its_own_nodes_writes_everything_and_leaves_nothing_else(tmp_
     files = "error_rates.png report.json run.json stats.csv tallies.json timeline.png workload.toml"
     assert sorted(path.name for path in sweep.out.iterdir()) == files.split()
 
-    plot = [Path(sys.executable).parent / "sinter", "plot", "--in", sweep.out / "stats.csv"]
+    manual = (ROOT / "docs" / "sweeps.md").read_text()
+    plot = manual[manual.index("sinter plot") :].split("```")[0].replace("results/", "out/")
     subprocess.run(
-        [*plot, "--x_func", "m.p_bulk", "--group_func", "m.d", "--out", tmp_path / "p.png"], check=True
+        f"{shlex.quote(str(Path(sys.executable).parent))}/{plot}",
+        shell=True,
+        cwd=sweep.out.parent,
+        check=True,
     )
+    assert (sweep.out.parent / "plot.png").exists()
+
+
+def test_a_user_without_a_home_can_build_models(tmp_path: Path) -> None:
+    result = seamgrid(
+        "sweep",
+        Sweep(tmp_path, SMALL, seconds=1).workload,
+        "--check",
+        env={"SEAMGRID_PYTHON": sys.executable},
+    )
+    assert "XDG_CACHE_HOME" in result.stderr
 
 
 def test_stop_rules_hold_for_the_point_and_across_runs(tmp_path: Path, cluster: Cluster) -> None:

@@ -29,6 +29,7 @@ FileFlags::FileFlags(CLI::App& app, std::string default_format) : format_(std::m
   app.add_flag("--enable_correlations", is_correlated_, "Use the correlated rule: slower, with fewer errors");
   app.add_option("--edges_out", options_.edges_out,
                  "Write each shot's correction as a line of u:v detector pairs");
+  app.add_flag("--time", prints_time_, "Print the time spent reading and decoding the shots");
   auto* threads = app.add_option("--threads", engine.threads, "Decode this many shots at once")
                       ->check(CLI::Range(1U, kMaxThreads))
                       ->capture_default_str();
@@ -56,6 +57,13 @@ FileOptions FileFlags::options(const Path& other_input) const {
   if (!grid_.empty()) options.engine.grid = parse_grid_shape(grid_);
   if (!protocol_.empty()) options.engine.protocol = parse_grid_protocol(protocol_);
   return options;
+}
+
+void FileFlags::print_time_if_asked(const FileTiming& timing) const {
+  if (!prints_time_) return;
+  const double microseconds = to_seconds(timing.elapsed) * 1e6;
+  fmt::print(stderr, "Total decoding time: {:.0f}us\nDecoding time per shot: {:g}us\n", microseconds,
+             timing.shots == 0 ? 0 : microseconds / timing.shots);
 }
 
 }  // namespace seamgrid

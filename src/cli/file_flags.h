@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <string>
 
-#include "offline/file_decoder.h"
+#include "offline/commands.h"
 
 namespace seamgrid {
 
@@ -18,6 +18,7 @@ class FileFlags {
   /// Throws `Error` if an output would overwrite one of the inputs, or `other_input`.
   FileOptions options(const Path& other_input = {}) const;
   const Path& out() const { return out_; }
+  void print_time_if_asked(const FileTiming& timing) const;
 
  private:
   FileOptions options_;
@@ -26,6 +27,7 @@ class FileFlags {
   std::string grid_;
   std::string protocol_;
   bool is_correlated_ = false;
+  bool prints_time_ = false;
 };
 
 constexpr const char* kSampleFormats = "01, b8, r8, ptb64, hits or dets";

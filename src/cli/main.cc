@@ -23,6 +23,11 @@ int run(int argc, char** argv) {
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
+    if (error.get_exit_code() != 0 && app.get_subcommands().empty()) {
+      if (argc > 1) fmt::print(stderr, "seamgrid: \"{}\" is not a command\n\n", argv[1]);
+      fmt::print(stderr, "{}", app.help());
+      return 2;
+    }
     return app.exit(error) == 0 ? 0 : 2;
   }
   return actions.at(app.get_subcommands().front())();

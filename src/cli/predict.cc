@@ -11,7 +11,8 @@ Command::Action configure(CLI::App& app) {
   app.add_option("--out_format", *out_format, kSampleFormats)->capture_default_str();
   app.footer("Example:\n  seamgrid predict --dem model.dem --in shots.b8 --out predictions.01");
   return [flags, out_format] {
-    predict_file(flags->options(), flags->out(), parse_sample_format(*out_format));
+    flags->print_time_if_asked(
+        predict_file(flags->options(), flags->out(), parse_sample_format(*out_format)));
     return 0;
   };
 }

@@ -6,16 +6,22 @@
 
 namespace seamgrid {
 
-void predict_file(const FileOptions& options, const Path& out, SampleFormat out_format) {
+FileTiming predict_file(const FileOptions& options, const Path& out, SampleFormat out_format) {
   FileDecoder decoder(options);
   SampleWriter writer(out, out_format, {.observables = decoder.model().observable_count()});
+  uint64_t shots = 0;
+  const Time start = Clock::now();
   try {
-    decoder.run([&](std::span<const uint64_t> observables, ByteView) { writer.write(bits_of(observables)); });
+    decoder.run([&](std::span<const uint64_t> observables, ByteView) {
+      writer.write(bits_of(observables));
+      shots++;
+    });
   } catch (const Error&) {
     writer.flush();
     throw;
   }
   writer.finish();
+  return {shots, Clock::now() - start};
 }
 
 MistakeCount count_mistakes(const FileOptions& options, const Path& observables_in,

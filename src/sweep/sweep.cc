@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/error.h"
+#include "base/random_name.h"
 #include "sweep/plan.h"
 #include "sweep/python.h"
 #include "sweep/results/display.h"
@@ -21,7 +22,7 @@ using Json = nlohmann::ordered_json;
 constexpr double kLongestUnsavedSeconds = 10;
 
 /// Below 2^53, so that TOML and every JSON reader keep it whole.
-uint64_t fresh_number() {
+uint64_t fresh_seed() {
   std::random_device entropy;
   return std::uniform_int_distribution<uint64_t>(0, (uint64_t{1} << 53) - 1)(entropy);
 }
@@ -95,9 +96,8 @@ bool run_sweep(const SweepOptions& options) {
   status.show("Opening the streams");
   const StreamService& service = cluster.connect();
   cluster.collect_leftovers(tallies);
-  RunIdentity run{.seed = workload.seed.value_or(fresh_number()),
-                  .tag = fmt::format("{:x}", fresh_number()),
-                  .cluster = cluster.name()};
+  RunIdentity run{
+      .seed = workload.seed.value_or(fresh_seed()), .tag = random_name(), .cluster = cluster.name()};
   run.number = out.add_run(run_record(options, workload, run.seed, cache), workload.text);
   if (run.number > 1)
     status.say(fmt::format("Adding run {} to the results in {}.", run.number, out.path().string()));
@@ -132,7 +132,7 @@ bool run_sweep(const SweepOptions& options) {
   Json report{
       {"name", workload.name}, {"run", run.number}, {"seed", run.seed}, {"scale", options.changes.scale}};
   report.update(make_report(plans, outcome, tallies));
-  out.write("report.json", report.dump(1) + '\n');
+  out.write_report(report);
   status.say("");
   std::fputs(report_text(report).c_str(), stdout);
   std::fflush(stdout);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -95,8 +96,16 @@ Path ModelCache::default_directory() {
   const char* cache = std::getenv("XDG_CACHE_HOME");
   if (cache != nullptr && *cache != '\0') return Path(cache) / "seamgrid/models";
   const char* home = std::getenv("HOME");
-  if (home == nullptr) throw Error("there is nowhere to keep compiled models; set HOME or XDG_CACHE_HOME");
-  return Path(home) / ".cache/seamgrid/models";
+  return home == nullptr ? Path() : Path(home) / ".cache/seamgrid/models";
+}
+
+ModelCache::ModelCache(Path directory) : directory_(std::move(directory)) {
+  std::error_code seen_below;
+  fs::create_directories(directory_, seen_below);
+  if (access(directory_.c_str(), W_OK) == 0) return;
+  spdlog::warn(
+      "models will be built anew on every run; to keep them, set XDG_CACHE_HOME to a writable folder");
+  directory_ = scratch_.emplace().path();
 }
 
 std::shared_ptr<const Device> ModelCache::load(const ModelSource& source) {

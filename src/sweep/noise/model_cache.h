@@ -4,8 +4,10 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
+#include "base/file.h"
 #include "sweep/noise/device.h"
 #include "sweep/noise/model_source.h"
 
@@ -15,10 +17,11 @@ namespace seamgrid {
 /// number of threads and processes may share the directory, and it is safe to delete.
 class ModelCache {
  public:
-  /// $XDG_CACHE_HOME/seamgrid/models, or that under ~/.cache.
+  /// $XDG_CACHE_HOME/seamgrid/models, or that under ~/.cache. Empty if there is no home.
   static Path default_directory();
 
-  explicit ModelCache(Path directory = default_directory()) : directory_(std::move(directory)) {}
+  /// If the directory can't be written, devices are kept only for as long as this lasts.
+  explicit ModelCache(Path directory = default_directory());
 
   /// A device that allows the source's shot length. Sources that differ only in that length share one.
   std::shared_ptr<const Device> load(const ModelSource& source);
@@ -42,6 +45,7 @@ class ModelCache {
   const std::string& toolchain();
 
   Path directory_;
+  std::optional<TemporaryDirectory> scratch_;
   std::mutex toolchain_mutex_;
   std::string toolchain_;
   std::string stim_version_;

@@ -19,6 +19,7 @@ constexpr int kFormatVersion = 1;
 constexpr const char* kTallies = "tallies.json";
 constexpr const char* kRuns = "run.json";
 constexpr const char* kStats = "stats.csv";
+constexpr const char* kReport = "report.json";
 
 std::string csv_quoted(std::string_view text) {
   std::string quoted = "\"";
@@ -45,9 +46,11 @@ OutDirectory::OutDirectory(Path path) : path_(std::move(path)) {
     throw Error("another sweep is writing to {}; stop it, or choose another --out", path_.string());
   }
   const auto has = [&](const char* name) { return std::filesystem::exists(path_ / name); };
-  if (has(kStats) && !has(kTallies)) {
-    throw Error("{} has a {} but no {}, so it can't be extended; choose another --out", path_.string(),
-                kStats, kTallies);
+  for (const char* result : {kStats, kReport}) {
+    if (has(result) && !has(kTallies)) {
+      throw Error("{} has a {} but no {}, so it can't be extended; choose another --out", path_.string(),
+                  result, kTallies);
+    }
   }
   if (has(kTallies) && !has(kRuns)) {
     throw Error("{} has lost its {}, so a new run could repeat the noise of an old one; choose another --out",
@@ -90,14 +93,20 @@ uint32_t OutDirectory::add_run(nlohmann::ordered_json record, std::string_view w
   nlohmann::ordered_json json = read_json(kRuns);
   json["version"] = kFormatVersion;
   const uint32_t number = json["runs"].size() + 1;
-  const std::string copy = number == 1 ? "workload.toml" : fmt::format("workload-{}.toml", number);
+  std::string copy = number == 1 ? "workload.toml" : fmt::format("workload-{}.toml", number);
+  // The user's own workloads may lie here too.
+  while (std::filesystem::exists(path_ / copy)) copy.insert(0, "copy-of-");
   record["run"] = number;
   record["workload"] = copy;
   json["runs"].push_back(std::move(record));
   write(copy, workload);
   write(kRuns, json.dump(2) + '\n');
-  std::filesystem::remove(path_ / "report.json");
+  std::filesystem::remove(path_ / kReport);
   return number;
+}
+
+void OutDirectory::write_report(const nlohmann::ordered_json& report) const {
+  write(kReport, report.dump(1) + '\n');
 }
 
 void OutDirectory::write(const std::string& name, std::string_view text) const {

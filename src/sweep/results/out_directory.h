@@ -38,9 +38,10 @@ class OutDirectory {
   /// Adds a run to run.json with a copy of its workload, and returns its number, from 1. No number is given
   /// twice, even if the run is then killed.
   uint32_t add_run(nlohmann::ordered_json record, std::string_view workload) const;
-  void write(const std::string& name, std::string_view text) const;
+  void write_report(const nlohmann::ordered_json& report) const;
 
  private:
+  void write(const std::string& name, std::string_view text) const;
   /// Null if there is no such file.
   nlohmann::ordered_json read_json(const std::string& name) const;
 

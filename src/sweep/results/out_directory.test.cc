@@ -71,6 +71,8 @@ TEST(OutDirectory, RefusesWhatItCannotExtend) {
     const OutDirectory held(directory.path());
     EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("another sweep")));
   }
+  write("report.json", "someone else's");
+  EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("has a report.json")));
   write("stats.csv", "someone else's");
   EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("can't be extended")));
   write("tallies.json", R"({"version": 2})");
@@ -79,6 +81,14 @@ TEST(OutDirectory, RefusesWhatItCannotExtend) {
   EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("version 2, and this program reads version 1")));
   write("tallies.json", R"({"version": 1)");
   EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("damaged")));
+}
+
+TEST(OutDirectory, LeavesTheUsersOwnWorkloadAlone) {
+  const TemporaryDirectory directory;
+  replace_file(directory.path() / "workload.toml", bytes_of("mine"));
+  OutDirectory(directory.path()).add_run({}, "this run's");
+  EXPECT_EQ(text_of(read_file(directory.path() / "workload.toml")), "mine");
+  EXPECT_EQ(text_of(read_file(directory.path() / "copy-of-workload.toml")), "this run's");
 }
 
 TEST(SweepPoint, TheStrongIdCoversTheRuleTheWindowAndTheMetadata) {
