@@ -59,6 +59,19 @@ Timestamps at each stage, `night.toml` at a quarter, 110,000 deliveries, on the 
 
 That sent the search to the journal's unlinks and to the units' first large windows, and away from the sockets.
 
+## What faults cost
+
+`bench/node_faults.py night.toml`, three nodes on 32 AMD EPYC cores, one run of 12 to 14 s each. Nothing was wrong, missing or
+refused.
+
+| Scale | Fault | Lag p99 | Worst lag | Decoders opened |
+|---|---|---|---|---|
+| 0.5 | None | 17 ms | 58 ms | 458 |
+| 0.5 | A node and its units stopped for 50 ms, four times | 17 ms | 65 ms | 867 |
+| 0.25 | A node killed, and started again | 19 ms | 50 ms | 423, without the killed process's |
+
+The calm run's worst lag is already above 50 ms, so it bounds a pause's cost only loosely; the unchanged p99 says more.
+
 ## Models
 
 A model goes to one node, on a connection of its own, and replicas fetch it from there, by the path that a wiped node needs

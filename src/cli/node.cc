@@ -47,11 +47,11 @@ int serve(Arguments& arguments) {
 Command::Action configure(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   NodeOptions& options = arguments->node;
-  options.pool.units = usable_cores();
+  options.pool.units = std::max<size_t>(usable_cores(), 2) - 1;  // The node's own thread needs a core.
   app.add_option("--cluster", arguments->cluster_file, "The cluster file")->required();
   app.add_option("--id", options.id, "Which of the file's nodes this is")->required();
   app.add_option("--dir", options.data_dir, "Where this node keeps its data")->required();
-  app.add_option("--units", options.pool.units, "Processes that decode; one for each core by default")
+  app.add_option("--units", options.pool.units, "Processes that decode; by default, one fewer than the cores")
       ->check(CLI::Range(1U, kMaxGridUnits));
   app.footer("Example:\n  seamgrid node --cluster cluster.toml --id 2 --dir /var/lib/seamgrid");
   return [arguments] { return serve(*arguments); };

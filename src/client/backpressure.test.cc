@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <thread>
 
 #include "base/error.h"
@@ -52,6 +53,23 @@ TEST_F(Backpressure, AStalledConsumerStopsOnlyItsOwnStreamAndLosesNothing) {
   for (Position at; at != stream.end(); consumer->confirm({at})) {
     at = read_and_check(*consumer, stream, at, at.round + 1);
   }
+}
+
+TEST_F(Backpressure, AUserCannotFillTheClientsQueues) {
+  const Model model = compile_model(surface_code_dem(), "test");
+  std::vector<std::unique_ptr<Producer>> hog;
+  for (const char* name : {"a", "b", "c", "d"}) hog.push_back(client.open_producer({"hog", name}, model, {}));
+  const auto other = client.open_producer({"ada", "a"}, model, {});
+  for (const NodeId node : {0, 1, 2}) cluster.signal(node, SIGSTOP);
+  const Blob mebibyte(Bytes(1 << 20));
+  const auto offer = [&](Producer& producer) {
+    return producer.offer({{producer.next(), 12, 12}, mebibyte});
+  };
+  for (size_t batch = 0; batch < 16; batch++) ASSERT_FALSE(offer(*hog[batch % hog.size()]));
+  EXPECT_EQ(offer(*hog[0]).value().bound, "unacknowledged bytes of a user (16777216)");
+  EXPECT_FALSE(offer(*other));
+  hog.pop_back();
+  EXPECT_FALSE(offer(*hog[0]));
 }
 
 TEST_F(Backpressure, AStreamWithoutRoomForTwoWindowsIsRefusedAtOpening) {

@@ -1,0 +1,48 @@
+# Backpressure
+
+## The problem
+
+A hog, or a consumer that stalls, must be refused before anyone else, and overload must not lower throughput. Two things make
+that awkward here. Only one replica decodes a stream, yet a majority must refuse for a refusal to count. And corrections are
+never stored, so a stalled consumer's rounds look just like rounds that the cluster is too slow for.
+
+## What is counted
+
+The consumer tells every replica where it is, and whether it has room. Rounds are *undecoded* only while a consumer waits for
+them; otherwise they are merely *unread*, which has a bound sixteen times larger. Gossip between nodes could have carried the
+same fact, but failover needed the consumer's message anyway. Undecoded bytes are estimated from the stream's held bytes, in
+proportion to its rounds, which needs no index and takes constant time.
+
+A shared bound that refuses everyone when full lets a hog starve the rest. Fixed equal shares waste nearly all of it, since
+most streams hold almost nothing. So a bound refuses at three quarters, and only those above an equal part of the last quarter.
+
+## The collapse
+
+The admission rule passed its tests, and the first real hog (40 streams calling for 6,000 million defects/s, beside
+`night.toml` at a quarter) took the other users' median lag to 3.5 s. We blamed a noisy host, then hedging, then the units'
+queue. Timestamps at each stage showed rounds waiting seconds just to reach a node. The first profile showed nothing, because
+it was taken before the hog's backlog reached its bound. A later one had the node's thread 78% in reading frames, and a third of
+its time in clearing fresh pages. The trouble was the refusals themselves:
+
+1. After each refusal a writer probed with one batch. If that was taken it sent its whole 8 MiB window again, in one frame, and
+   nearly all was refused again. Now it starts slowly, and no frame is over 512 KiB.
+2. At the brim of a shared bound, each replica gave the freed room to a different stream. Their logs diverged, and they
+   repaired each other. Now a bound that was reached holds each heavy stream to its own part until the total is under an eighth.
+   That limit depends only on the stream, so its replicas mostly agree.
+3. Forty windows of 8 MiB could overflow a connection's queue, and what was dropped was repaired too. A user now has 16 MiB
+   unacknowledged in each client.
+
+The three went in together, with other work on the units, so we don't know each one's share. One run each, on 32 AMD EPYC
+cores, with `bench/node_faults.py night.toml --faults hog`. The first run's host was also taking much of the CPU away.
+
+| | Others refused | Their lag p50 | p99 | Worst stream's p99 | The hog got |
+|---|---|---|---|---|---|
+| Before | 0 | 3,473 ms | 11,731 ms | 13,042 ms | 51M defects/s |
+| After | 0 | 15 ms | 40 ms | 82 ms | 148M defects/s |
+
+## What remains
+
+With the hog inside the same sweep, sharing its generator threads and its connections, nobody else was refused, but the worst
+user's p99 was 255 ms. We didn't find which of the two matters more. A connection is one queue, and 16 MiB of it can be the hog's.
+A smaller window would refuse an honest user of 200 MB/s after a 40 ms stall of the disk, so it stays. A queue for each user,
+or a client for each, would remove that wait.
