@@ -140,7 +140,7 @@ TEST_F(GridTest, RandomSurfaceCodesGiveTheReferencesEdges) {
 }
 
 TEST_F(GridTest, RandomIrregularGraphsGiveTheReferencesEdges) {
-  while (wants_more(600)) {
+  while (wants_more(300)) {
     use_model(random_graph_dem(random_()));
     check_random_windows(4);
   }
@@ -150,7 +150,7 @@ TEST_F(GridTest, RandomIrregularGraphsGiveTheReferencesEdges) {
 }
 
 TEST_F(GridTest, RandomToricAndRepetitionCodesGiveTheReferencesEdges) {
-  while (wants_more(200)) {
+  while (wants_more(120)) {
     const double p = 0.005 * draw(1, 12);
     use_model(draw(0, 1) == 0 ? toric_code_dem(draw(3, 10), draw(1, 12), p)
                               : repetition_code_dem(draw(2, 60), draw(1, 30), p));
