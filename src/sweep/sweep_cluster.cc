@@ -2,10 +2,21 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "base/error.h"
+#include "base/parallel.h"
 #include "sweep/results/leftovers.h"
 
 namespace seamgrid {
+namespace {
+
+/// A client has one thread, and with TLS that thread encrypts each replica's copy of every round.
+size_t clients_for(const ClusterFile& cluster) {
+  return cluster.credentials.empty() ? 1 : std::clamp<size_t>(usable_cores() / 4, 1, 4);
+}
+
+}  // namespace
 
 SweepCluster::SweepCluster(Path cluster_file, const Path& out)
     : cluster_file_(std::move(cluster_file)), local_directory_(out / "sweep-nodes") {
@@ -29,11 +40,22 @@ const StreamService& SweepCluster::connect() {
     local_->up({.nodes = 3, .detached = false});
     cluster_file_ = local_->cluster_file();
   }
-  Client* client = &client_.emplace(cluster_file_);
-  service_ = {
-      std::bind_front(&Client::open_producer, client), std::bind_front(&Client::open_consumer, client),
-      std::bind_front(&Client::delete_stream, client), std::bind_front(&Client::server_cpu_seconds, client)};
+  for (size_t count = clients_for(read_cluster_file(cluster_file_)); clients_.size() < count;) {
+    clients_.emplace_back(cluster_file_);
+  }
+  service_ = {[this](const StreamName& stream, const Model& model, const StreamOptions& options) {
+                return client_of(stream).open_producer(stream, model, options);
+              },
+              [this](const StreamName& stream, std::function<void()> on_readable) {
+                return client_of(stream).open_consumer(stream, std::move(on_readable));
+              },
+              [this](const StreamName& stream) { client_of(stream).delete_stream(stream); },
+              [this] { return clients_.front().server_cpu_seconds(); }};
   return service_;
+}
+
+Client& SweepCluster::client_of(const StreamName& stream) {
+  return clients_[std::hash<std::string>()(stream.name) % clients_.size()];
 }
 
 void SweepCluster::collect_leftovers(Tallies& tallies) {
@@ -59,7 +81,7 @@ void SweepCluster::discard_files() {
 }
 
 void SweepCluster::disconnect() {
-  client_.reset();
+  clients_.clear();
   if (local_ && std::filesystem::exists(local_->cluster_file())) local_->down();
   local_.reset();
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "control/local_cluster.h"
 #include "sweep/results/out_directory.h"
 #include "sweep/run/stream_run.h"
@@ -29,13 +31,14 @@ class SweepCluster {
   void discard_files();
 
  private:
+  Client& client_of(const StreamName& stream);
   void disconnect();
 
   Path cluster_file_;
   const Path local_directory_;
   std::string name_;
   std::optional<LocalCluster> local_;
-  std::optional<Client> client_;
+  std::deque<Client> clients_;
   StreamService service_;
 };
 
