@@ -30,7 +30,7 @@ struct Client::State {
 
   /// One node gets the model, and the stream's replicas fetch it from there.
   StreamRecord create(const StreamRecord& wanted, KnownModels::Entry& model, Time deadline) const {
-    for (size_t affinity = std::hash<std::string>()(model.id());;) {
+    for (size_t affinity = wire::affinity_of_model(model.id());;) {
       const Time asked = Clock::now();
       const auto [node, answer] = hub->questions().ask_any(wire::Open{wanted}, affinity, deadline);
       if (answer.stream) return *answer.stream;

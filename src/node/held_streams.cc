@@ -179,7 +179,7 @@ void HeldStreams::load(const std::string& model_id) {
   WantedModel& wanted = wanted_.at(model_id);
   wanted.loading = true;
   // Its oldest stream is the likeliest to be in the other nodes' catalogs.
-  models_.get(model_id, handlers_.source_of_model(*wanted.streams.begin()),
+  models_.get(model_id, handlers_.source_of_model(streams_.at(*wanted.streams.begin())->record),
               [this, model_id](const ReadyModels::Result& result) { on_loaded(model_id, result.model); });
 }
 

@@ -40,7 +40,7 @@ struct HeldStream {
 class HeldStreams {
  public:
   struct Handlers {
-    std::function<ReadyModels::Source(StreamId)> source_of_model;
+    std::function<ReadyModels::Source(const StreamRecord&)> source_of_model;
     /// Some streams have got their models.
     std::function<void()> on_ready;
   };

@@ -37,9 +37,10 @@ class Node::State final : roundlog::Host {
         pool_(io, options_.pool),
         models_(io, pool_, options_.data_dir / "models"),
         peers_(io, options_.cluster.name, options_.id, tls_),
-        streams_(models_, options_.cluster.limits,
-                 {.source_of_model = [this](StreamId stream) { return peers_.source_of_model(stream); },
-                  .on_ready = [this] { for_sessions(&Session::retry_parked); }}),
+        streams_(
+            models_, options_.cluster.limits,
+            {.source_of_model = [this](const StreamRecord& stream) { return peers_.source_of_model(stream); },
+             .on_ready = [this] { for_sessions(&Session::retry_parked); }}),
         disk_(
             roundlog::open_file_disk(options_.data_dir / "journal",
                                      [&io](std::function<void()> task) { asio::post(io, std::move(task)); })),

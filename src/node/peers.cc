@@ -1,5 +1,7 @@
 #include "node/peers.h"
 
+#include <algorithm>
+
 #include "protocol/frames.h"
 
 namespace seamgrid {
@@ -42,12 +44,20 @@ std::vector<LenderAddress> Peers::lenders() const {
   return lenders;
 }
 
-ReadyModels::Source Peers::source_of_model(StreamId stream) const {
-  std::vector<std::pair<Address, wire::Hello>> nodes;
+ReadyModels::Source Peers::source_of_model(const StreamRecord& record) const {
+  std::vector<NodeId> ids{self_};
   for (const auto& [id, link] : links_) {
-    if (link.trouble().empty()) nodes.emplace_back(link.address(), wire::Hello{cluster_name_, id, self_});
+    if (link.trouble().empty()) ids.push_back(id);
   }
-  return [nodes = std::move(nodes), tls = tls_, stream]() -> std::optional<Blob> {
+  // The search starts where clients upload the model. That differs by model, so no node serves them all.
+  std::ranges::sort(ids);
+  std::rotate(ids.begin(), ids.begin() + wire::affinity_of_model(record.model_id) % ids.size(), ids.end());
+  std::erase(ids, self_);
+  std::vector<std::pair<Address, wire::Hello>> nodes;
+  nodes.reserve(ids.size());
+  for (const NodeId id : ids)
+    nodes.emplace_back(links_.at(id).address(), wire::Hello{cluster_name_, id, self_});
+  return [nodes = std::move(nodes), tls = tls_, stream = record.id]() -> std::optional<Blob> {
     constexpr auto kDone = wire::Answer::Outcome::kDone;
     for (const auto& [address, hello] : nodes) {
       // The short question first, so that a paused node costs little.

@@ -20,7 +20,7 @@ class Peers {
   /// The few nodes whose spare units this one may use.
   std::vector<LenderAddress> lenders() const;
   /// Fetches a stream's model from whichever node has it.
-  ReadyModels::Source source_of_model(StreamId stream) const;
+  ReadyModels::Source source_of_model(const StreamRecord& stream) const;
 
  private:
   asio::io_context& io_;

@@ -13,6 +13,10 @@ namespace seamgrid::wire {
 
 /// It leaves room in a frame for the rest of a message.
 constexpr size_t kMaxModelBytes = kMaxFrameBytes - (size_t{1} << 20);
+
+/// Modulo the number of working nodes, in order of id: the one that clients upload this model to. Only a
+/// hint.
+inline size_t affinity_of_model(const std::string& model_id) { return std::hash<std::string>()(model_id); }
 /// Messages of the log are dropped while a connection has this much waiting. The log sends them again.
 constexpr size_t kMaxQueuedLogBytes = size_t{32} << 20;
 
