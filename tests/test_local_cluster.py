@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import PROGRAM, Cluster, children, is_running, kill, seamgrid, wait_until
+from sweeping import SMALL, Sweep
 
 
 def states(cluster: Cluster) -> list[str]:
@@ -76,6 +77,14 @@ def test_status_says_what_fewer_replicas_promise(make_cluster: Callable[..., Clu
     assert (
         "has 4 nodes, not 5" in seamgrid("up", "--nodes", 5, "--dir", cluster.directory, check=False).stderr
     )
+
+
+def test_status_counts_deleted_streams_that_few_nodes_held(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(5, "--replicas", 3)
+    report = Sweep(tmp_path / "sweep", {**SMALL, "count": 20, "max_shots": 200, "rate": 1000}).run(cluster)
+    wait_until(lambda: cluster.status()["acknowledged"] == report["acknowledged"], timeout_s=30)
 
 
 def test_up_says_how_to_get_etcd(tmp_path: Path) -> None:

@@ -129,7 +129,8 @@ std::unique_ptr<Consumer> Client::open_consumer_on_grid(const StreamName& name, 
 void Client::delete_stream(const StreamName& name) {
   const Time deadline = Clock::now() + kPatience;
   if (const auto stream = state_->find(name, deadline)) {
-    state_->hub->questions().ask_any(wire::Delete{stream->id}, stream->id, deadline);
+    // Only a replica can add the stream's rounds to the cluster's count.
+    state_->hub->questions().ask_any(wire::Delete{stream->id}, stream->id, deadline, stream->replicas);
   }
 }
 

@@ -21,7 +21,8 @@ Questions::Waiter::Waiter(Questions& questions) : questions(questions), number(+
 
 Questions::Waiter::~Waiter() { questions.waiting_.erase(number); }
 
-Questions::Answered Questions::ask_any(const wire::Question::Body& question, size_t affinity, Time deadline) {
+Questions::Answered Questions::ask_any(const wire::Question::Body& question, size_t affinity, Time deadline,
+                                       std::vector<NodeId> preferred) {
   std::unique_lock lock(mutex_);
   Waiter waiter(*this);
   std::optional<NodeId> asked;
@@ -41,7 +42,9 @@ Questions::Answered Questions::ask_any(const wire::Question::Body& question, siz
       ask_again = std::min(ask_again, asked_at + kAfterSuspicion);
     }
     if (now >= ask_again && !usable.empty()) {
-      asked = usable[affinity++ % usable.size()];
+      const auto favourite = std::ranges::find_first_of(preferred, usable);
+      asked = favourite != preferred.end() ? *favourite : usable[affinity++ % usable.size()];
+      std::erase(preferred, *asked);
       asked_at = now;
       ask_again = now + kAfterNothing;
       queue_.send(*asked, wire::Question{waiter.number, question});

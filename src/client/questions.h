@@ -31,9 +31,10 @@ class Questions {
   Questions(SendQueue& queue, std::string cluster_name, TlsContext tls)
       : queue_(queue), cluster_name_(std::move(cluster_name)), tls_(std::move(tls)) {}
 
-  /// Asks one node after another, starting from one chosen by `affinity`. The outcome is `kDone` or
-  /// `kLacksModel`. Throws `Error` on a refusal, and at the deadline.
-  Answered ask_any(const wire::Question::Body& question, size_t affinity, Time deadline);
+  /// Asks one node after another, starting from one chosen by `affinity`, but any `preferred` ones before
+  /// that. The outcome is `kDone` or `kLacksModel`. Throws `Error` on a refusal, and at the deadline.
+  Answered ask_any(const wire::Question::Body& question, size_t affinity, Time deadline,
+                   std::vector<NodeId> preferred = {});
   /// The answers that come by the deadline. It doesn't wait for nodes that are known to be down.
   std::vector<Answered> ask_all(const wire::Question::Body& question, Time deadline);
   /// On a connection of its own. Throws `Error` on a refusal.
