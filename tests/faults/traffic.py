@@ -123,6 +123,9 @@ class Traffic:
         self._started.append(self.latest[role])
 
     def _look(self) -> bool:
+        for role, process in self.latest.items():
+            if process.poll() not in (None, -signal.SIGKILL):
+                raise Stuck(f"the {role} ended by itself, with status {process.returncode}")
         for event in self._reader.news():
             if "stream" in event:
                 self._last[event["stream"], event["kind"]] = event
