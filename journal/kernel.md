@@ -56,7 +56,8 @@ component from a fixed place cures that.
 | Growth report in vectors | 4 to 13% off `grow` | yes |
 | Predict from a byte for each edge, not the model's 16 | 1% at d=15, 13% at d=51 | yes |
 | Portable masks as words, not bits | 5% | yes |
-| AVX2 gathers as plain loads (`experiments/`) | 9 to 21% slower on Intel | no |
+| AVX2 gathers as plain loads (`experiments/`) | 9 to 21% slower on Intel, 4 to 15% on an AMD EPYC | no |
+| `-O3`, or instruction scheduling, for AVX2 | 0 to 4% at best times: within the noise | no |
 
 We thought through, and didn't build, cutting a window into cache-sized blocks of time. Clusters on a seam span many rounds,
 so the overlap would cost about what the cache gives.
@@ -67,6 +68,20 @@ code only, and we checked that no shared inline function in the objects holds on
 
 **A bug that the tests missed.** The portable gather reads entry 0 for idle lanes, and the second part's cells were addressed
 from before their array. On the heap that read was harmless. It crashed a benchmark whose array had a mapping of its own.
+
+## Against PyMatching
+
+`bench/versus_pymatching.py`, one run of each point. Times include reading the file.
+
+| Machine | Shots | Our ns/defect | PyMatching's | Geometric mean | Least |
+|---|---|---|---|---|---|
+| AMD EPYC with AVX2 only, running nothing else | a tenth | 53 to 85 | 870 to 3,612 | 28.5 | 12.8, at d=15 and 0.1% |
+| Emerald Rapids with AVX-512, heavily loaded | all | 32 to 110 | 908 to 10,047 | 58.9 | 19.9 |
+
+The second row flatters us: load slows PyMatching more, since it waits on memory. The first misses both targets, 30 and 15.
+We guessed that AMD's gathers were the cause, but plain loads were slower still, and the AVX2 profile on Intel is flat. On the
+EPYC the portable path took 2.7 to 3.1 times as long as AVX2, and `correlated` 2.5 to 2.8 times as long as `plain`.
+We have no run on a quiet machine with AVX-512.
 
 ## The second pass
 
