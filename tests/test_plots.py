@@ -37,6 +37,12 @@ def test_each_other_setting_gets_a_panel() -> None:
     assert [axes.get_xlabel() for axes in figure.axes] == ["distance", "distance", "model"]
 
 
+def test_files_are_labelled_by_what_tells_them_apart() -> None:
+    points = [point(5, 0.1, file=f"rotated_d{d}_p0.001.stim") for d in (5, 7)]
+    (axes,) = error_rate_figure({"name": "", "points": points}).axes
+    assert [label.get_text() for label in axes.get_xticklabels()] == ["d5", "d7"]
+
+
 def test_a_run_that_delivered_nothing_can_be_drawn() -> None:
     report = {"name": "empty", "run": 1, "points": [point(5, 0.1, 0, "too few shots")], "timeline": {}}
     assert "1 too few shots" in error_rate_figure(report).get_supxlabel()

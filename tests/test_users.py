@@ -55,6 +55,7 @@ def test_a_user_sweeps_within_limits_until_revoked(
 
     assert sweep("allowed", count=2) == ""
     assert "grace" in sweep("as_another", user="grace")
+    assert sweep("as_another") == "", "the refused run spoiled its --out"
     assert "limit of 2 streams" in sweep("too_many", count=3)
 
     cluster.run("user", "revoke", "ada")

@@ -7,6 +7,7 @@ import argparse
 import json
 import math
 import sys
+import textwrap
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -84,6 +85,15 @@ def _draw_series(axes: Axes, points: Sequence[Point], x_key: str, label: str, **
     axes.plot(xs(bounded), highs, "v", color=style["color"], fillstyle="none", markersize=7)
 
 
+def _label_files(axes: Axes) -> None:
+    """Names such as `code_d5_p0.001.stim` are long, so this leaves out the words that all of them have."""
+    names = [label.get_text().split("_") for label in axes.get_xticklabels()]
+    shared = set(names[0]).intersection(*names)
+    labels = ["_".join([word for word in name if word not in shared] or name) for name in names]
+    wrapped = [textwrap.fill(label, 24) for label in labels]
+    axes.set_xticks(axes.get_xticks(), wrapped, rotation=45, ha="right", fontsize="small")
+
+
 def _draw_panel(axes: Axes, points: Sequence[Point], distances: Sequence[int]) -> None:
     x_key = _x_key(points)
     keys = [key for key in _SERIES_KEYS if key != x_key]
@@ -100,7 +110,9 @@ def _draw_panel(axes: Axes, points: Sequence[Point], distances: Sequence[int]) -
             marker="o" if rule == "plain" else "s",
         )
     axes.set(xlabel=_AXIS_LABELS[x_key], ylabel="logical errors per round", yscale="log")
-    if x_key != "file" and len(ticks := sorted({point[x_key] for point in points})) <= 8:
+    if x_key == "file":
+        _label_files(axes)
+    elif len(ticks := sorted({point[x_key] for point in points})) <= 8:
         axes.set_xticks(ticks)
     axes.grid(alpha=0.3)
     axes.legend(fontsize="x-small", loc="lower right" if x_key.startswith("p_") else "best")

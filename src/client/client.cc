@@ -3,6 +3,7 @@
 #include "client/consumer.h"
 #include "client/known_models.h"
 #include "client/producer.h"
+#include "control/http.h"
 
 namespace seamgrid {
 namespace {
@@ -69,8 +70,8 @@ struct Client::State {
   }
 
   [[noreturn]] void throw_no_majority(const StreamName& name) const {
-    throw Error("can't open stream \"{}\": no majority of its replicas answers{}", name.name,
-                hub->questions().troubles());
+    throw Unavailable("can't open stream \"{}\": no majority of its replicas answers{}", name.name,
+                      hub->questions().troubles());
   }
 
   const std::shared_ptr<Hub> hub;

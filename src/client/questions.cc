@@ -1,5 +1,6 @@
 #include "client/questions.h"
 
+#include "control/http.h"
 #include "protocol/node_link.h"
 
 namespace seamgrid {
@@ -51,8 +52,8 @@ Questions::Answered Questions::ask_any(const wire::Question::Body& question, siz
     }
     waiter.changed.wait_until(lock, ask_again > now ? std::min(ask_again, deadline) : deadline);
   }
-  throw Error("the cluster doesn't answer ({}{}). Check it with `seamgrid status`", last_reason,
-              describe_troubles());
+  throw Unavailable("the cluster doesn't answer ({}{}). Check it with `seamgrid status`", last_reason,
+                    describe_troubles());
 }
 
 std::vector<Questions::Answered> Questions::ask_all(const wire::Question::Body& question, Time deadline) {

@@ -61,8 +61,9 @@ Client& SweepCluster::client_of(const StreamName& stream) {
 void SweepCluster::collect_leftovers(Tallies& tallies) {
   seamgrid::collect_leftovers(service_, name_, tallies);
   if (!tallies.open_streams.empty()) {
-    spdlog::warn("an earlier run left {} streams on the cluster {}; a run there will delete them",
-                 tallies.open_streams.size(), tallies.open_streams[0].cluster);
+    spdlog::warn(
+        "an earlier run may have left {} streams on the cluster {}; their user's next run there deletes them",
+        tallies.open_streams.size(), tallies.open_streams[0].cluster);
   }
 }
 

@@ -187,7 +187,8 @@ bool SampleReader::read_dets() {
     if (index >= (is_detector ? shape_.detectors : shape_.observables)) {
       throw_wrong_size(fmt::format("the shot names {}", target));
     }
-    flip_bit(bits_, is_detector ? index : shape_.detectors + index);
+    const uint64_t bit = is_detector ? index : shape_.detectors + index;
+    if (!bit_at(bits_, bit)) flip_bit(bits_, bit);  // In Stim, repeats cancel only in the hits format.
   }
   return true;
 }

@@ -62,6 +62,11 @@ TEST_F(Samples, TextMayBeSavedAsEditorsDo) {
   EXPECT_THAT(read("dets", "SHOT\tl0  d0\r\n\nshot\r\nshot D1"), expected);
 }
 
+TEST_F(Samples, RepeatsCountAsInStim) {
+  EXPECT_THAT(read("hits", "0,0,1\n"), ElementsAre(Bytes{2, 0}));
+  EXPECT_THAT(read("dets", "shot D0 D0 D1\n"), ElementsAre(Bytes{3, 0}));
+}
+
 TEST_F(Samples, FaultsAreNamedWithTheirPlace) {
   const std::vector<std::array<std::string, 3>> cases{
       {"01", "0000000000\n000\n",

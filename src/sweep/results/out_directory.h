@@ -10,7 +10,7 @@ namespace seamgrid {
 
 /// A stream that a run may have left on its cluster.
 struct OpenStream {
-  std::string cluster;  ///< Its name, or "" for a cluster of the sweep's own, which ends with the run.
+  std::string cluster;  ///< Its name, or "" if the stream can't outlive the run, as on the sweep's own nodes.
   StreamName name;
   std::string strong_id;
   Tally counted;  ///< What the point's tally already holds of this stream.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "control/http.h"
 #include "decode/reference.h"
 #include "decode/syndrome_check.h"
 #include "rounds/codec.h"
@@ -88,6 +89,22 @@ TEST(Run, TalliesWhatDecodingTheSameNoiseDirectlyGives) {
   ASSERT_EQ(stream.failed_shots.size(), 3);
   EXPECT_EQ(stream.failed_shots[2].shot, failed[2]);
   EXPECT_EQ(cluster.stream_count(), 0);
+}
+
+TEST(Run, ALateStreamOutlastsAnOutage) {
+  FakeCluster cluster;
+  StreamService service = cluster.service();
+  std::atomic<int> attempts = 0;
+  service.open_producer = [&, open = service.open_producer](const auto&... arguments) {
+    if (++attempts < 3) throw Unavailable("no answer");
+    return open(arguments...);
+  };
+  StreamPlan plan = plan_of_shots(10, 4);
+  plan.entry.start_s = 5.01;  // Too late to be opened before the clock starts.
+  const StreamOutcome stream = run_streams({{{"user", "s"}, plan}}, service, {}).streams.at(0);
+  EXPECT_EQ(stream.failure, "");
+  EXPECT_EQ(stream.deliveries.tally.shots, 4);
+  EXPECT_EQ(attempts, 3);
 }
 
 TEST(Run, IrregularModelsPassEveryCheck) {

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/parallel.h"
+#include "control/http.h"
 
 namespace seamgrid {
 namespace {
@@ -49,6 +50,15 @@ void StreamRun::open() {
   stage_ = Stage::kOpened;
 }
 
+void StreamRun::open_late() {
+  try {
+    open();
+  } catch (const Unavailable& outage) {
+    spdlog::warn("the stream {} will be tried again: {}", name_.name, outage.what());
+    half_opened_ = true;
+  }
+}
+
 void StreamRun::start(Checker::Options options, std::optional<Time> run_stop) {
   run_start_ = options.run_start;
   Workers& workers = plan_.entry.rate ? workers_.clocked : workers_.unclocked;
@@ -85,9 +95,9 @@ void StreamRun::tick(Time now) {
   switch (stage_) {
     case Stage::kUnopened:
       if (offers_.finished) {
-        stage_ = Stage::kFinished;
+        stage_ = half_opened_ ? Stage::kDrained : Stage::kFinished;
       } else if (now + kOpenAhead >= run_start_ + from_seconds(plan_.entry.start_s)) {
-        run_chore([this] { open(); });
+        run_chore([this] { open_late(); });
       }
       break;
     case Stage::kOpened:

@@ -65,6 +65,8 @@ class StreamRun {
  private:
   enum class Stage : uint8_t { kUnopened, kOpened, kFeeding, kDraining, kDrained, kFinished };
 
+  /// Leaves the stream unopened if the cluster doesn't answer: running streams outlast an outage too.
+  void open_late();
   void feed(Time now);
   /// Nodes seal the shot of a producer that was silent for long, as when its machine slept.
   void restart(const std::string& obstacle);
@@ -89,11 +91,12 @@ class StreamRun {
   Deliveries deliveries_;
 
   std::atomic<Stage> stage_{Stage::kUnopened};
-  std::atomic<bool> in_chore_{false};  ///< While it is set, the three fields below belong to the chore.
+  std::atomic<bool> in_chore_{false};  ///< While it is set, the four fields below belong to the chore.
   std::shared_ptr<Producer> producer_;
   std::unique_ptr<Consumer> consumer_;
   std::optional<Position> restarted_at_;
-  Round sealed_end_ = 0;  ///< All of the stream that was saved. Fixed from kDraining on.
+  bool half_opened_ = false;  ///< An open got no answer, so the cluster may hold the stream.
+  Round sealed_end_ = 0;      ///< All of the stream that was saved. Fixed from kDraining on.
 
   std::once_flag failing_;
   std::string failure_;  ///< Written once, before `failed_`.
