@@ -114,7 +114,7 @@ Rounds would not: with three replicas a machine's bytes and work depend only on 
 machines would carry 150M, on 20,000 streams, from about 100 client machines. These would give way, in order:
 
 1. **The catalog has one version.** Every node commits against it and retries if another was first, so N writers do about N
-   times the work. Starting and ending a run took 3 s with 400 streams on 5 machines, and 11 to 14 s with 2,000 on 25. Each change
+   times the work. Starting and ending a run took 3 s with 400 streams on 5 machines, and 11 to 19 s with 2,000 on 25. Each change
    also makes every node copy the catalog, and each placement scans it. 20,000 opens would take many minutes. Sending changes
    through one node would batch them, 128 to a transaction.
 2. **Every client talks to every node.** A silent node is pinged every 3 ms: 250 nodes make up to 80,000 pings a second for
