@@ -3,10 +3,24 @@
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <random>
+#include <set>
 
 #include "base/error.h"
 
 namespace seamgrid {
+
+bool ports_are_free(const Member& member) {
+  asio::io_context io;
+  try {
+    for (const uint16_t port :
+         {member.port, member.control_port, member.etcd_port, member.etcd_peer_port, member.page_port}) {
+      const asio::ip::tcp::acceptor probe(io, {asio::ip::address_v4::loopback(), port});
+    }
+  } catch (const std::system_error&) {
+    return false;
+  }
+  return true;
+}
 
 std::vector<Member> free_local_members(size_t count) {
   // Below the ports that Linux gives to outgoing connections, which could take a stopped node's.
@@ -16,20 +30,13 @@ std::vector<Member> free_local_members(size_t count) {
   constexpr int kAttempts = 2000;
   std::random_device random;
   std::uniform_int_distribution<int> block(kFirstPort / kPortsEach, kLastPort / kPortsEach);
-  asio::io_context io;
-  std::vector<asio::ip::tcp::acceptor> held;
+  std::set<uint16_t> tried;
   std::vector<Member> members;
   for (int attempt = 0; members.size() < count; ++attempt) {
     if (attempt == kAttempts) throw Error("found no free ports from {} to {}", kFirstPort, kLastPort);
     const uint16_t first = block(random) * kPortsEach;
-    try {
-      for (uint16_t port = first; port < first + kPortsEach; ++port) {
-        held.emplace_back(io, asio::ip::tcp::endpoint(asio::ip::address_v4::loopback(), port));
-      }
-      members.push_back(member_at(members.size(), {"127.0.0.1", first}));
-    } catch (const std::system_error&) {
-      continue;
-    }
+    const Member member = member_at(members.size(), {"127.0.0.1", first});
+    if (tried.insert(first).second && ports_are_free(member)) members.push_back(member);
   }
   return members;
 }
