@@ -73,6 +73,17 @@ def run_faults(
     return traffic.folder
 
 
+def _kill_producers_in_outages(traffic: Traffic, seconds: float) -> None:
+    """One that lived on would send its latest rounds again, and hide that the nodes had lost them."""
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        time.sleep(0.2)
+        if traffic.seconds_without_acknowledgement() > 2:
+            traffic.kill("producer")
+            traffic.start("producer")
+            traffic.expect_service()
+
+
 def watch(
     cluster_file: Path, directory: Path, *, seed: int, seconds: float, workload: Path, scale: float
 ) -> Path:
@@ -82,7 +93,7 @@ def watch(
         print("The traffic flows.", flush=True)
         end = time.monotonic() + seconds
         while time.monotonic() < end:
-            time.sleep(rng.uniform(5, 15))
+            _kill_producers_in_outages(traffic, rng.uniform(5, 15))
             role = rng.choice(["producer", "consumer"])
             if rng.random() < 0.5:
                 traffic.kill(role)

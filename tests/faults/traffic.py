@@ -74,6 +74,10 @@ class Traffic:
                 lambda s=stream, k=kind, t=target: self._look() and self._end(s.name, k) > t,
             )
 
+    def seconds_without_acknowledgement(self) -> float:
+        self._look()
+        return time.time() - float(self._last[STREAMS[0].name, "acknowledged"]["time"])
+
     def expect_all_corrected(self) -> None:
         def is_done() -> bool:
             self._look()
