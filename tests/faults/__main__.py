@@ -10,7 +10,6 @@ from faults.hosts import Namespaces, isolate
 from faults.record import read_record
 from faults.runner import LOAD, run_faults, watch
 from faults.scenarios import FAULTS
-from faults.soak import soak
 from faults.summary import print_summary
 
 _MOST_SHOWN = 30
@@ -62,6 +61,8 @@ def main() -> None:
     if "out" in args and args.out.exists():
         sys.exit(f"{args.out} exists; give a new directory")
     if args.verb == "soak":
+        from faults.soak import soak  # It alone needs sinter, which a machine that watches may lack.
+
         args.out.mkdir(parents=True)
         broken = soak(args.out.resolve(), args.minutes)
     else:
