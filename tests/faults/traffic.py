@@ -128,7 +128,7 @@ class Traffic:
 
     def _look(self) -> bool:
         for role, process in self.latest.items():
-            if process.poll() not in (None, -signal.SIGKILL):
+            if process.poll() not in (None, 0, -signal.SIGKILL):
                 raise Stuck(f"the {role} ended by itself, with status {process.returncode}")
         for event in self._reader.news():
             if "stream" in event:
