@@ -65,7 +65,7 @@ void Hub::remove(StreamEnd& stream) {
 
 std::shared_ptr<UserWindow> Hub::window_of(const std::string& user) {
   std::erase_if(windows_, [](const auto& entry) { return entry.second.use_count() == 1; });
-  return windows_.try_emplace(user, std::make_shared<UserWindow>()).first->second;
+  return windows_.try_emplace(user, std::make_shared<UserWindow>(window_)).first->second;
 }
 
 template <class Use>

@@ -59,6 +59,7 @@ class Hub {
   ConsumerSet consumers_{queue_, health_};
   std::map<NodeId, NodeLink> links_;
   std::unordered_multimap<StreamId, StreamEnd*> streams_;
+  ClientWindow window_;
   std::map<std::string, std::shared_ptr<UserWindow>> windows_;
   Time next_slow_tick_;
   std::thread thread_;

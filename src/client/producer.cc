@@ -8,15 +8,17 @@ StreamProducer::StreamProducer(std::shared_ptr<Hub> hub, const StreamRecord& rec
   hub_->run([this] {
     writer_.emplace(session_options(), Clock::now());
     window_ = hub_->window_of(record_.user);
-    window_->producers++;
+    window_->add_producer();
     hub_->add(*this);
   });
 }
 
 StreamProducer::~StreamProducer() {
-  hub_->run([this] { hub_->remove(*this); });
-  count_in_window(0);
-  window_->producers--;
+  hub_->run([this] {
+    hub_->remove(*this);
+    count_in_window(0);
+    window_->remove_producer();
+  });
 }
 
 void StreamProducer::on_session_changed() {
@@ -32,7 +34,7 @@ void StreamProducer::on_failed() {
 }
 
 void StreamProducer::count_in_window(int64_t bytes) {
-  window_->bytes += bytes - std::exchange(in_window_, bytes);
+  window_->add_bytes(bytes - std::exchange(in_window_, bytes));
 }
 
 bool StreamProducer::wait_until_open(Duration timeout) {
@@ -59,9 +61,9 @@ std::optional<Refusal> StreamProducer::offer(const RoundBatch& batch) {
                 kMaxBatchBytes);
   }
   check_follows(*model_, writer_->end().last, batch.extent);
-  if (batch.extent.rounds != 0 && window_->stops(in_window_)) {
-    return Refusal{batch.extent.first.round,
-                   fmt::format("unacknowledged bytes of a user ({})", UserWindow::kBytes), milliseconds(5)};
+  if (const int64_t bound = window_->stopping_bound(in_window_); bound != 0 && batch.extent.rounds != 0) {
+    return Refusal{batch.extent.first.round, fmt::format("unacknowledged bytes of a user ({})", bound),
+                   milliseconds(5)};
   }
   auto refused = writer_->offer(batch, Clock::now());
   if (refused)

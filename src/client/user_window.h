@@ -3,18 +3,53 @@
 #include <atomic>
 #include <cstdint>
 
+#include "protocol/messages.h"
+
 namespace seamgrid {
+
+/// The unacknowledged bytes of all of a client's producers. They must fit in a connection's queue: what
+/// overflows it is dropped and sent again, and that work would slow a client that is already behind.
+struct ClientWindow {
+  /// Past this, users are held to equal shares of kReserve.
+  static constexpr int64_t kBytes = int64_t{48} << 20;
+  static constexpr int64_t kReserve = int64_t{8} << 20;
+  static_assert(kBytes + kReserve < int64_t{wire::kMaxQueuedLogBytes});
+
+  std::atomic<int64_t> bytes = 0;
+  std::atomic<int64_t> users = 0;
+};
 
 /// The unacknowledged bytes of one user's producers in one client. Without a bound on them, a user with many
 /// streams could fill the connections and the nodes' disk queues, where everyone waits in one line.
-struct UserWindow {
+class UserWindow {
+ public:
   static constexpr int64_t kBytes = int64_t{16} << 20;
 
-  /// Whether a producer with this much unacknowledged must wait. One with very little never does.
-  bool stops(int64_t own) const { return bytes >= kBytes && own > kBytes / 8 / producers; }
+  explicit UserWindow(ClientWindow& client) : client_(client) {}
 
-  std::atomic<int64_t> bytes = 0;
-  std::atomic<int64_t> producers = 0;
+  void add_producer() {
+    if (producers_++ == 0) client_.users++;
+  }
+  void remove_producer() {
+    if (--producers_ == 0) client_.users--;
+  }
+  void add_bytes(int64_t bytes) {
+    bytes_ += bytes;
+    client_.bytes += bytes;
+  }
+
+  /// The bound that makes a producer with this much unacknowledged wait, or 0. One with very little never
+  /// does.
+  int64_t stopping_bound(int64_t own) const {
+    const int64_t share = ClientWindow::kReserve / client_.users;
+    if (client_.bytes >= ClientWindow::kBytes && bytes_ > share && own > share / 8 / producers_) return share;
+    return bytes_ >= kBytes && own > kBytes / 8 / producers_ ? kBytes : 0;
+  }
+
+ private:
+  ClientWindow& client_;
+  std::atomic<int64_t> bytes_ = 0;
+  std::atomic<int64_t> producers_ = 0;
 };
 
 }  // namespace seamgrid

@@ -18,7 +18,7 @@ constexpr size_t kMaxModelBytes = kMaxFrameBytes - (size_t{1} << 20);
 /// hint.
 inline size_t affinity_of_model(const std::string& model_id) { return std::hash<std::string>()(model_id); }
 /// Messages of the log are dropped while a connection has this much waiting. The log sends them again.
-constexpr size_t kMaxQueuedLogBytes = size_t{32} << 20;
+constexpr size_t kMaxQueuedLogBytes = size_t{64} << 20;
 
 // Keeping a connection.
 
