@@ -78,8 +78,7 @@ Duration EtcdKeeper::step() {
   const Standing own = seen_.answers[self_.id] = own_standing();
   const SeatAction action = rules_.decide(seen_);
   const bool settled = action.kind == Kind::kNone && founded_ && (!own.serving || save_seats());
-  view_.set({own, seen_.now, settled, endpoint_, silent,
-             uint32_t(seen_.seats ? seen_.seats->size() : 0)});
+  view_.set({own, seen_.now, settled, endpoint_, silent, uint32_t(seen_.seats ? seen_.seats->size() : 0)});
   try {
     act(action);
     last_action_ = action;
