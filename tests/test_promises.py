@@ -17,6 +17,7 @@ from sweeping import SMALL, Sweep
 QUICK = [
     "kill:2",
     "pause:3",
+    "kill-all-and-keep-away:2",
     "kill-units:2",
     "old-disk:2",
     "leave-tail:2",

@@ -25,7 +25,7 @@ class Violation:
 
 
 def _within(edges: Edges, detectors: slice) -> Edges:
-    return edges[(edges[:, 0] >= detectors.start) & (edges[:, 0] < detectors.stop)]
+    return edges.compress((edges[:, 0] >= detectors.start) & (edges[:, 0] < detectors.stop), axis=0)
 
 
 def _check_shot(

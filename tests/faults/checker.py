@@ -12,13 +12,13 @@ from faults.streams import STREAMS, Stream
 
 
 def _last_round(session: list[Event], *kinds: str) -> int:
-    return max(event["round"] for event in of_kind(session, "opened", *kinds))
+    return max(int(event["round"]) for event in of_kind(session, "opened", *kinds))
 
 
 def _offered_end(session: list[Event], before: float = float("inf")) -> int:
     """The end of what the session had begun to send, or to confirm, by then."""
     sent = [event for event in of_kind(session, "offered", "confirmed") if event["time"] < before]
-    return max(event["round"] + event.get("rounds", 0) for event in [session[0], *sent])
+    return max(int(event["round"] + event.get("rounds", 0)) for event in [session[0], *sent])
 
 
 def _check_handovers(events: list[Event], role: str) -> Iterator[Violation]:

@@ -13,6 +13,7 @@ from faults.traffic import Stuck, expect
 from harness import PROGRAM, Cluster, children, is_running
 
 SIZE = 5
+SEAL_AFTER_S = 20
 
 
 def send(pids: Iterable[int], number: signal.Signals) -> None:
@@ -44,7 +45,7 @@ class Machines(Cluster):
         lines = ["version = 1", 'name = "faults"', f"nodes = [{nodes}]"]
         lines += ['credentials = "credentials"'] * hosts.needs_credentials
         lines += [f"replicas = {replicas}"] * bool(replicas)
-        self.file.write_text("\n".join([*lines, "[limits]", "seal_after_s = 20", ""]))
+        self.file.write_text("\n".join([*lines, "[limits]", f"seal_after_s = {SEAL_AFTER_S}", ""]))
         if hosts.needs_credentials:
             self.run("credentials")
 

@@ -16,7 +16,7 @@ from pathlib import Path
 
 from faults import disk_harm
 from faults.hosts import Namespaces
-from faults.machines import SIZE, Machines, pause, send
+from faults.machines import SEAL_AFTER_S, SIZE, Machines, pause, send
 from faults.traffic import Stuck, Traffic, expect
 from harness import PROGRAM
 
@@ -129,8 +129,12 @@ def disk_full(scene: Scene) -> Steps:
 
 def rolling_restart(scene: Scene) -> Steps:
     """Trusts `safe_to_stop`, and waits for nothing else."""
+
+    def is_safe(node: int) -> object:
+        return scene.machines.node(node)["safe_to_stop"]
+
     for node in scene.machines.members:
-        expect(f"node {node} to be safe to stop", lambda n=node: scene.machines.node(n)["safe_to_stop"])
+        expect(f"node {node} to be safe to stop", partial(is_safe, node))
         scene.machines.stop([node], signal.SIGTERM)
         scene.machines.start([node])
     yield
@@ -154,7 +158,8 @@ def _change_machines(scene: Scene, *verb: object, arriving: int | None = None) -
 
 def replaced(scene: Scene) -> Steps:
     """The victims die and are replaced. Then they return for a while, knowing nothing of that."""
-    old_file = shutil.copy(scene.machines.file, scene.machines.file.with_name("old.toml"))
+    old_file = scene.machines.file.with_name("old.toml")
+    shutil.copy(scene.machines.file, old_file)
     scene.machines.stop(scene.nodes)
     yield
     for node in scene.nodes:
@@ -222,6 +227,7 @@ def producer_silent(scene: Scene) -> Steps:
     pids = [scene.traffic.latest["producer"].pid]
     for _ in stopped(scene):
         pause(pids)
+        time.sleep(SEAL_AFTER_S)
         scene.traffic.expect_all_corrected()
         send(pids, signal.SIGCONT)
         yield

@@ -98,7 +98,7 @@ def soak(directory: Path, minutes: float) -> list[str]:
     os.environ["XDG_CACHE_HOME"] = str(directory / "cache")
     cluster = Cluster(directory / "cluster")
     cluster.up("--nodes", 3)
-    steady = {**SMALL, "distance": 15, "count": 4, "rate": 2000, "rounds_per_shot": 0}
+    steady: dict[str, object] = {**SMALL, "distance": 15, "count": 4, "rate": 2000, "rounds_per_shot": 0}
     resident = Sweep(directory / "resident", steady, seconds=10**6)
     samples: list[Sample] = []
     deadline, visits = time.monotonic() + 60 * minutes, 0

@@ -8,6 +8,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from faults.record import Event, Reader, Recorder
@@ -69,10 +70,8 @@ class Traffic:
         self._look()
         for stream, target in [(s, self._end(s.name, "offered")) for s in STREAMS if s.user != HOG]:
             kind = "corrected" if stream.is_kept else "saved"
-            expect(
-                f"round {target} of {stream.name} to be {kind}",
-                lambda s=stream, k=kind, t=target: self._look() and self._end(s.name, k) > t,
-            )
+            what = f"round {target} of {stream.name} to be {kind}"
+            expect(what, partial(self._has_passed, stream.name, kind, target))
 
     def seconds_without_acknowledgement(self) -> float:
         self._look()
@@ -101,8 +100,7 @@ class Traffic:
         self.kill("consumer")
         self.start("consumer")
         (self.folder / "finish").touch()
-        for role, process in self.latest.items():
-            expect(f"the {role} to end", lambda p=process: p.poll() is not None)
+        expect("the clients to end", lambda: all(p.poll() is not None for p in self.latest.values()))
         report_file = self._directory / "sweep" / "report.json"
         report = json.loads(report_file.read_text()) if report_file.exists() else {}
         keys = ("acknowledged", "delivered", "wrong", "missing", "refused", "failures", "rounds_per_s")
@@ -135,6 +133,9 @@ class Traffic:
                 self._last[event["stream"], event["kind"]] = event
                 self._counts[event["session"].split(".")[0], event["kind"]] += 1
         return True
+
+    def _has_passed(self, stream: str, kind: str, target: int) -> bool:
+        return self._look() and self._end(stream, kind) > target
 
     def _end(self, stream: str, kind: str) -> int:
         event = self._last.get((stream, kind), {"round": 0})
