@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "net/peer_name.h"
+
 namespace seamgrid {
 
 HttpClient::HttpClient(const Address& server, const TlsIdentity& tls) : server_(server) {
@@ -74,11 +76,7 @@ HttpServer::~HttpServer() {
 }
 
 std::string peer_name(const httplib::Request& request) {
-  if (request.ssl == nullptr) return {};
-  std::array<char, ub_common_name + 1> name{};
-  X509_NAME_get_text_by_NID(X509_get_subject_name(SSL_get0_peer_certificate(request.ssl)), NID_commonName,
-                            name.data(), name.size());
-  return name.data();
+  return request.ssl == nullptr ? std::string() : verified_peer_name(request.ssl);
 }
 
 }  // namespace seamgrid

@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "net/framing.h"
+#include "net/peer_name.h"
 
 namespace seamgrid {
 namespace {
@@ -30,15 +31,6 @@ void tune(int socket) {
                                              {IPPROTO_TCP, TCP_KEEPCNT, 3}}) {
     setsockopt(socket, level, option, &value, sizeof value);
   }
-}
-
-std::string common_name(SSL* session) {
-  X509* const certificate = SSL_get0_peer_certificate(session);
-  if (certificate == nullptr || SSL_get_verify_result(session) != X509_V_OK) return {};
-  std::array<char, 256> name{};
-  const int size =
-      X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(), name.size());
-  return {name.data(), static_cast<size_t>(std::max(size, 0))};
 }
 
 /// Outlives its owner's reference for as long as operations are pending, but calls no handler once closed.
@@ -116,7 +108,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
     if (!tls_) return begin();
     tls_->async_handshake(remote_ ? asio::ssl::stream_base::client : asio::ssl::stream_base::server,
                           then([this, begin] {
-                            peer_name_ = common_name(tls_->native_handle());
+                            peer_name_ = verified_peer_name(tls_->native_handle());
                             begin();
                           }));
   }
