@@ -55,6 +55,25 @@ At d=51 and 0.5%, in µs a round, on real units of a 32-core AMD EPYC with AVX2.
 
 Not cutting is the cure. Giving up bounds the damage when the data is noisier than its model says.
 
+### Over 100,000 windows
+
+**The p99.9 is 1.7 to 1.8 times the median**, against a target of 3. To save time, four instances ran side by side at `b520f49`, each
+with its own noise and 8 cores of a 32-core AMD EPYC with AVX2, for 443 s in all. Each chose `2x1x1`, and gave up no window:
+
+    taskset -c 0-7 build/seamgrid bench distance --distances 51 --p_bulk 0.005 --windows 25000 --json
+
+| seed | median, µs a round | p99 | p99.9 | slowest | p99.9 over median |
+|---|---|---|---|---|---|
+| 1132546335 | 61.1 | 86.0 | 107.1 | 309 | 1.75 |
+| 3025241286 | 59.8 | 86.1 | 101.9 | 120 | 1.71 |
+| 1211476398 | 60.3 | 86.9 | 109.5 | 185 | 1.82 |
+| 1419926879 | 60.2 | 86.0 | 101.4 | 233 | 1.68 |
+
+We have each instance's quantiles, not the pooled ones. The pooled ratio is at most the highest p99.9 over the lowest median, 1.83.
+The slowest window took 5.1 times the median. A window has 204 rounds, so the median is 12 ms, against 9 ms in the table before.
+One core was slower too, at 90 to 104 µs a round: the instances shared the machine, whose host was busy. A quiet machine's lower
+median could give a higher ratio.
+
 ## What might do better
 
 - A kernel that can take in a settled cluster in mid-growth, so that a large cluster is grown once.
