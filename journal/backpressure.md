@@ -40,6 +40,25 @@ cores, with `bench/node_faults.py night.toml --faults hog`. The first run's host
 | Before | 0 | 3,473 ms | 11,731 ms | 13,042 ms | 51M defects/s |
 | After | 0 | 15 ms | 40 ms | 82 ms | 148M defects/s |
 
+## A second collapse, with no hog
+
+On a Xeon host where fresh memory costs 2.4 s a gigabyte to touch, `night.toml` at full scale fell seconds behind in two of
+five runs, with most cores idle. The client's thread was 92% busy, and half of its profile was the kernel clearing pages under
+growing send buffers. Sixty users with 16 MiB each can have 1 GB unacknowledged. A connection queued 32 MiB and dropped the
+rest, and, as we read the code, sending that again kept the thread from the replies that would have ended the stall.
+
+A client's total is now bounded below what a connection queues, with an equal share for each user past that point.
+
+| Client's bound | Scale 1.5, 9 s: defects/s saved | Scale 1 |
+|---|---|---|
+| none | 159M | two of five runs collapsed |
+| 20 MiB, queue of 32 | 169M | both runs kept up, but refused rounds after stalls of about 230 ms |
+| 48 MiB, queue of 64 (kept) | not run | one run kept up with no refusal; three more, with units pinned or at niceness 5, fell 2 to 6 s behind |
+
+These are single runs on a host whose speed wandered, so they show no more than that the bound does no harm. That host is at
+its limit at scale 1 for another reason too: threads waited 12 to 30% of the time for a core while a fifth of the cores idled,
+since its kernel packs tasks onto few cores. Pinning the units and lowering their priority didn't help.
+
 ## What remains
 
 With the hog inside the same sweep, sharing its generator threads and its connections, nobody else was refused, but the worst
