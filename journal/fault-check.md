@@ -88,6 +88,45 @@ one wait of 1.5 s under packet loss. These machines keep direct writes through a
 To tell a leak in the node from a cache, I sped the churn up: 42,000 streams and users took it from 27 to 28 MiB, and 6,600 new models
 left it between 104 and 120 MiB from the 900th on.
 
+## The repeat on the finished product
+
+Done by a second model that wrote none of the product and edited none of it. Each half ran once, and neither found a violation.
+The two commits below have the same product code.
+
+**Six virtual machines** of 8 cores, five nodes with TLS and one client, on `dc3fe69`: `scripts/faults watch --seconds 280
+--workload bench/workloads/night.toml --scale 1`, which calls for 2 million rounds/s and 123 million defects/s. A 6 s sweep of the
+same load ran first, to see that its models were at hand. Then came eleven faults in four minutes, in this order:
+
+- power loss on one node, on all, and on all with only three returning for 18 s
+- two nodes cut off both ways, outward and inward, then a majority cut off from the client, each for 8 s
+- two paused for 8 s; power loss on two, which returned wiped
+- one slow disk; power loss on all, with every disk slow
+
+| Measured | Result |
+|---|---|
+| Swept in 302 s | 563,963,498 rounds acknowledged and as many delivered, none wrong; 15,785 checked against the reference |
+| Recorded | 507,563 rounds, read 1,722,213 times; 160 openings, 6,000 saved cursors, 2,596 refusals |
+| Errors to clients | 70, each telling a replaced client so |
+| Longest wait for a recorded correction, with a minority harmed | 1.9 s, as a one-way cut ended. Under 1 s for power loss and pauses. |
+| The same, with all nodes up | 2.0 s, 11 s after service resumed from the last outage |
+| The two wiped nodes were serving again | 8 s after they started |
+
+`majority` was judged in two of the four outages: the first loss of all power, and the cut. As before, these machines can't show
+that the `fdatasync` is there.
+
+The answers were right, but **the load was not kept up**. The cluster averaged 1.87 million rounds/s and 116 million defects/s, and 39
+million rounds were refused at least once. Of the 604 million that fell due, 40 million had not been acknowledged at the stop, nearly
+all on 23 of the 400 streams. The two furthest behind got half their clock's rate, and their lag grew to 158 s. The streams furthest
+behind each got 1.4 to 2 million defects/s, whatever they asked for, while the servers were about two thirds busy at the end. I didn't find
+out whether the limit was in the nodes or in the one client machine.
+
+The sweep also reported 1.6 cores for the servers, against 13.9 in the short sweep before it. It subtracts the nodes' CPU times at the
+start from those at the end, so **a node's restart spoils that figure**, and nothing says so.
+
+**One machine**, shared with other work, on `a575f21`: `scripts/faults run --part K 2 --seed 4 --hold_s 1 --scale 0.3` for K = 1 and 2.
+That is 87 faults, 704,152 recorded rounds read 1,470,505 times, and 7.5 million swept. With one or two nodes killed, paused or cut
+off, the longest wait for a correction was 0.19 s. A wiped or spoilt node was whole again within 3.1 s. The soak was not repeated.
+
 ## What it found
 
 | Finding | State |
