@@ -66,3 +66,15 @@ This is read from the commits between the two; we didn't time them one by one he
   the journal is written directly into reused segments (`c12b897`, `da580f5`, `061b516`, `6e1cebf`).
 - **The lag's tail.** Idle units rehearse the largest windows, and a burst's long windows start first (`ea962bf`, `140938b`).
 - **Clients.** The generator's tables are on huge pages, and its workers are woken less (`3a72a32`, `7129aae`).
+
+## Full-length runs
+
+The baseline is tagged `baseline`. `dc3fe69` ran the night's whole 300 s on the same kind of EPYC, once at each scale. At 0.25,
+with a node killed halfway, 2 of 400 streams had a p99 over 50 ms, and the worst had 52.5. The longest lag was 61 ms, and the
+burst at the stop had a p99 of 57, so that burst is the likely cause even at this length. At scale 1 it kept up, with 93
+streams over 50 ms and the worst at 73. That run's cores waited 50 s in all for their host, against under 2 s in the others.
+
+On the Xeon, the run at 0.25 had 46 streams over 50 ms, with spikes every 12 s or so. We suspected the journal's segments, but
+the period was that of a soak on the same machine. With the soak ended, 9 streams missed. In a third run, of 85 s, a real-time
+probe on each core stalled for 38 to 125 ms on most cores at once, at the time of the worst lag, 195 ms. Two smaller spikes had
+no such partner, and are unexplained.
