@@ -15,10 +15,17 @@
 
 namespace seamgrid {
 
+/// A blob's bytes that were left out of a packed value, and belong before `offset`.
+struct SharedBlob {
+  size_t offset = 0;
+  Blob blob;
+};
+
 /// Appends to a vector, which it lengthens in steps, so that most writes are one store.
 class PackSink {
  public:
-  explicit PackSink(Bytes& bytes) : bytes_(bytes), size_(bytes.size()) {}
+  PackSink(Bytes& bytes, std::vector<SharedBlob>* shared)
+      : bytes_(bytes), shared_(shared), size_(bytes.size()) {}
   PackSink(const PackSink&) = delete;
   ~PackSink() { bytes_.resize(size_); }
 
@@ -27,19 +34,36 @@ class PackSink {
     std::copy_n(data, size, reinterpret_cast<char*>(bytes_.data()) + size_);
     size_ += size;
   }
+  void write(const Blob& blob) {
+    constexpr size_t kLeastShared = 4096;  // A smaller one costs less to copy.
+    if (shared_ != nullptr && blob.size() >= kLeastShared) return shared_->push_back({size_, blob});
+    write(text_of(blob.view()).data(), blob.size());
+  }
 
  private:
   void write_past_end(const char* data, size_t size);
 
   Bytes& bytes_;
+  std::vector<SharedBlob>* shared_;
   size_t size_;  ///< What lies past this in `bytes_` is spare.
+};
+
+/// The library's packer, with a way back to its sink.
+struct Packer : msgpack::packer<PackSink> {
+  explicit Packer(Bytes& out, std::vector<SharedBlob>* shared = nullptr) : packer(&sink), sink(out, shared) {}
+  PackSink sink;
 };
 
 /// Appends `value` to `out`.
 template <class T>
 void pack(const T& value, Bytes& out) {
-  PackSink sink(out);
-  msgpack::pack(sink, value);
+  Packer(out).pack(value);
+}
+
+/// The same, but large blobs go to `shared`. They must own their bytes.
+template <class T>
+void pack(const T& value, Bytes& out, std::vector<SharedBlob>& shared) {
+  Packer(out, &shared).pack(value);
 }
 
 template <class T>
@@ -81,9 +105,11 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
 
   template <>
   struct pack<seamgrid::Blob> {
-    template <class Stream>
-    packer<Stream>& operator()(packer<Stream>& out, const seamgrid::Blob& blob) const {
-      return out.pack_bin(blob.size()).pack_bin_body(seamgrid::text_of(blob.view()).data(), blob.size());
+    packer<seamgrid::PackSink>& operator()(packer<seamgrid::PackSink>& out,
+                                           const seamgrid::Blob& blob) const {
+      out.pack_bin(blob.size());
+      static_cast<seamgrid::Packer&>(out).sink.write(blob);
+      return out;
     }
   };
 

@@ -123,14 +123,15 @@ void Hub::on_lost(NodeId node) {
 }
 
 size_t Hub::send_queued() {
-  std::vector<NodeId> nodes;
-  queue_.drain([&](NodeId node, ByteView frame, bool may_be_dropped) {
+  return queue_.drain([&](NodeId node, FrameQueue& frames) -> size_t {
     const auto link = links_.find(node);
-    if (link == links_.end()) return;
-    if (!may_be_dropped || link->second.queued_bytes() < wire::kMaxQueuedLogBytes) link->second.send(frame);
-    if (!roundlog::contains(nodes, node)) nodes.push_back(node);
+    if (link == links_.end()) {
+      frames = {};
+      return 0;
+    }
+    link->second.send(frames);
+    return link->second.queued_bytes();
   });
-  return nodes.size();
 }
 
 void Hub::tick() {

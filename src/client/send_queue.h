@@ -33,50 +33,48 @@ class SendQueue {
     detours_ = std::move(detours);
   }
 
-  /// Calls `use(node, frame, may_be_dropped)` for each message. For one thread only.
-  template <class Use>
-  void drain(const Use& use) {
-    {
-      const Lock lock(mutex_);
-      std::swap(filling_, draining_);
+  /// Calls `send(node, frames)` for each node that has messages. That must take the frames, and return how
+  /// many bytes now wait on the node's connection. Returns the number of calls. For one thread only.
+  template <class Send>
+  size_t drain(const Send& send) {
+    const Lock lock(mutex_);
+    size_t calls = 0;
+    for (auto& [node, lane] : lanes_) {
+      if (!std::exchange(lane.wanted, false)) continue;
+      lane.waiting_bytes = send(node, lane.frames);
+      calls++;
     }
-    size_t begin = 0;
-    for (const Frame& frame : draining_.frames) {
-      use(frame.node, ByteView(draining_.bytes).subspan(begin, frame.end - begin), frame.may_be_dropped);
-      begin = frame.end;
-    }
-    draining_.frames.clear();
-    draining_.bytes.clear();
+    awake_ = false;
+    return calls;
   }
 
  private:
   using Lock = std::unique_lock<std::mutex>;
-  struct Frame {
-    NodeId node;
-    size_t end;
-    bool may_be_dropped;
-  };
-  struct Buffer {
-    Bytes bytes;
-    std::vector<Frame> frames;
+  struct Lane {
+    FrameQueue frames;
+    size_t waiting_bytes = 0;  ///< On the connection, as of the last drain.
+    bool wanted = false;
   };
 
   template <class Message>
   void push(Lock lock, NodeId node, const Message& message) {
-    constexpr bool kOfTheLog =
+    // The log sends its own messages again.
+    constexpr bool kMayBeDropped =
         std::is_same_v<Message, roundlog::Request> || std::is_same_v<Message, wire::Relay>;
-    const bool was_empty = filling_.frames.empty();
-    wire::encode<wire::ToNode>(message, filling_.bytes);
-    filling_.frames.push_back({node, filling_.bytes.size(), kOfTheLog});
+    Lane& lane = lanes_[node];
+    if (!kMayBeDropped || lane.waiting_bytes + lane.frames.size() < wire::kMaxQueuedLogBytes)
+      wire::encode<wire::ToNode>(message, lane.frames);
+    lane.wanted = true;
+    const bool was_awake = std::exchange(awake_, true);
     lock.unlock();
-    if (was_empty) wake_();
+    if (!was_awake) wake_();
   }
 
   const std::function<void()> wake_;
-  std::mutex mutex_;  ///< Guards `detours_` and `filling_`.
+  std::mutex mutex_;  ///< Guards all below.
   Detours detours_;
-  Buffer filling_;
-  Buffer draining_;
+  std::map<NodeId, Lane> lanes_;
+  bool awake_ = false;
 };
 
 }  // namespace seamgrid

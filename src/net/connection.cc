@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "base/error.h"
-#include "net/framing.h"
+#include "net/frame_queue.h"
 #include "net/peer_name.h"
 #include "net/tls_session.h"
 
@@ -28,13 +28,17 @@ constexpr int kUnacknowledgedMs = 1500;
 
 void keep_from_children(int socket) { fcntl(socket, F_SETFD, FD_CLOEXEC); }
 
-void tune(int socket) {
+/// Only a caller can try again, so only it gives up early. It may go on hearing the peer while its own bytes
+/// are stuck.
+void tune(int socket, bool is_caller) {
   keep_from_children(socket);
-  for (const auto& [level, option, value] : {std::array{int{IPPROTO_TCP}, TCP_NODELAY, 1},
-                                             {SOL_SOCKET, SO_KEEPALIVE, 1},
-                                             {IPPROTO_TCP, TCP_KEEPIDLE, kProbeSeconds},
-                                             {IPPROTO_TCP, TCP_KEEPINTVL, kProbeSeconds},
-                                             {IPPROTO_TCP, TCP_KEEPCNT, 3}}) {
+  for (const auto& [level, option, value] :
+       {std::array{int{IPPROTO_TCP}, TCP_NODELAY, 1},
+        {SOL_SOCKET, SO_KEEPALIVE, 1},
+        {IPPROTO_TCP, TCP_KEEPIDLE, kProbeSeconds},
+        {IPPROTO_TCP, TCP_KEEPINTVL, kProbeSeconds},
+        {IPPROTO_TCP, TCP_KEEPCNT, 3},
+        {IPPROTO_TCP, TCP_USER_TIMEOUT, is_caller ? kUnacknowledgedMs : 0}}) {
     setsockopt(socket, level, option, &value, sizeof value);
   }
 }
@@ -52,7 +56,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
       tls_.emplace(*tls->native_handle(), remote_ ? TlsSession::Role::kCaller : TlsSession::Role::kListener);
       encrypted_.resize(kBytesPerTurn);
     }
-    append_greeting(queued_);
+    queued_.push_greeting();
   }
 
   /// The owner's reference: dropping it closes the connection.
@@ -77,11 +81,24 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
 
   void send(ByteView frame) override {
     if (closed_) return;
-    append_frame(frame, queued_);
+    queued_.push(frame);
     write_soon();
   }
 
-  size_t queued_bytes() const override { return queued_.size() + writing_.size() - written_; }
+  void send(FrameQueue& frames) override {
+    if (closed_) return void(frames = {});
+    queued_.splice(frames);
+    write_soon();
+  }
+
+  size_t queued_bytes() const override { return queued_.size(); }
+
+  void when_written(std::function<void()> action) override {
+    if (closed_) return;
+    waiting_.emplace_back(written_ + queued_.size(), std::move(action));
+    write_soon();
+  }
+
   const std::string& peer_name() const override { return peer_name_; }
 
  private:
@@ -103,10 +120,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   }
 
   void begin() {
-    tune(socket_.native_handle());
-    // Only a caller can try again. It may go on hearing the peer while its own bytes are stuck.
-    if (remote_)
-      setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &kUnacknowledgedMs, sizeof(int));
+    tune(socket_.native_handle(), remote_.has_value());
     if (tls_) guarded([&] { decrypt({}); });  // A caller speaks first.
     read();
     write();
@@ -164,30 +178,43 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   }
 
   void write() {
-    if (written_ == writing_.size()) {
-      written_ = 0;
-      writing_.clear();
-      writing_.swap(queued_);
-    }
-    const size_t size =
-        tls_ && !tls_->established() ? 0 : std::min(writing_.size() - written_, kBytesPerTurn);
-    ByteView bytes = ByteView(writing_).subspan(written_, size);
-    if (tls_ && !closed_) {
-      guarded([&] { tls_->encrypt(bytes); });
-      bytes = tls_->take_output();
+    while (!closed_ && !waiting_.empty() && waiting_.front().first <= written_) {
+      const std::function<void()> action = std::move(waiting_.front().second);
+      waiting_.pop_front();
+      action();
     }
     if (closed_) return;
-    if (bytes.empty()) {
+    const size_t size = tls_ && !tls_->established() ? 0 : std::min(queued_.size(), kBytesPerTurn);
+    queued_.peek(size, views_);
+    if (tls_) {
+      guarded([&] { tls_->encrypt(views_); });
+      if (closed_) return;
+      views_ = {tls_->take_output()};
+    }
+    buffers_.clear();
+    for (const ByteView view : views_) buffers_.emplace_back(view.data(), view.size());
+    if (asio::buffer_size(buffers_) == 0) {
       writer_busy_ = false;
-      if (queued_bytes() == 0 && handlers_.on_drained) handlers_.on_drained();
       return;
     }
-    const auto all_at_once = [](std::error_code error, size_t) { return error ? 0 : kMaxFrameBytes; };
-    asio::async_write(socket_, asio::buffer(bytes.data(), bytes.size()), all_at_once,
-                      then([this, size](size_t) {
-                        written_ += size;
-                        write();
-                      }));
+    // Asio's `async_write` would take 16 buffers and 64 KiB at a time.
+    write_buffers(0, size);
+  }
+
+  /// Writes `buffers_` from `first` on. They stand for `size` bytes of the queue.
+  void write_buffers(size_t first, size_t size) {
+    socket_.async_write_some(std::span(buffers_).subspan(first), then([this, first, size](size_t count) {
+                               size_t next = first;
+                               for (; next < buffers_.size() && count >= buffers_[next].size(); ++next)
+                                 count -= buffers_[next].size();
+                               if (next < buffers_.size()) {
+                                 buffers_[next] += count;
+                                 return write_buffers(next, size);
+                               }
+                               queued_.drop(size);
+                               written_ += size;
+                               write();
+                             }));
   }
 
   void fail(const std::string& reason) {
@@ -213,9 +240,11 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   Handlers handlers_;
   std::string peer_name_;
   FrameReader reader_;
-  Bytes queued_;
-  Bytes writing_;
-  size_t written_ = 0;
+  FrameQueue queued_;  // With what is being written.
+  std::vector<ByteView> views_;
+  std::vector<asio::const_buffer> buffers_;
+  uint64_t written_ = 0;
+  std::deque<std::pair<uint64_t, std::function<void()>>> waiting_;  // Each for a value of `written_`.
   bool writer_busy_ = true;  // A write is under way, posted, or due once the connection is made.
   bool closed_ = false;
 };

@@ -15,6 +15,8 @@ class context;
 
 namespace seamgrid {
 
+class FrameQueue;
+
 struct Address {
   std::string host;
   uint16_t port = 0;
@@ -41,8 +43,6 @@ class Connection {
     std::function<void(ByteView frame)> on_frame;
     /// Called once if the connection fails, can't be made or is closed by the peer. Never from inside `send`.
     std::function<void(const std::string& reason)> on_closed;
-    /// Optional: all that was queued has been handed to the system.
-    std::function<void()> on_drained;
   };
 
   virtual ~Connection() = default;
@@ -52,7 +52,12 @@ class Connection {
   /// Queues a frame, even before the connection is made. Frames queued in one turn of the event loop leave
   /// in one write. The caller bounds the queue, by `queued_bytes`.
   virtual void send(ByteView frame) = 0;
+  /// Queues all the frames, and leaves `frames` empty.
+  virtual void send(FrameQueue& frames) = 0;
   virtual size_t queued_bytes() const = 0;
+  /// Calls `action` once all that is queued now has been handed to the system, unless the connection closes
+  /// first. Never from inside this.
+  virtual void when_written(std::function<void()> action) = 0;
   /// The common name in the peer's verified certificate, from the first frame on. Empty without TLS.
   virtual const std::string& peer_name() const = 0;
 };

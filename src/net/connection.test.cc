@@ -5,7 +5,7 @@
 #include <asio.hpp>
 
 #include "base/error.h"
-#include "net/framing.h"
+#include "net/frame_queue.h"
 
 namespace seamgrid {
 namespace {
@@ -42,6 +42,22 @@ TEST_F(Echo, KeepsFramesWholeAndInOrder) {
   run_until([&] { return received.size() == sent.size(); });
   EXPECT_TRUE(received == sent);
   EXPECT_EQ(client->queued_bytes(), 0);
+}
+
+TEST_F(Echo, SaysWhenEarlierFramesAreWrittenThoughMoreFollow) {
+  const std::vector<Blob> blobs(3000, Blob(Bytes(5000, 7)));
+  FrameQueue frames;
+  frames.push_packed(blobs);
+  const size_t size = frames.size();
+  client->send(frames);
+  std::optional<size_t> left;
+  client->when_written([&] { left = client->queued_bytes(); });
+  frames.push_packed(blobs);
+  client->send(frames);
+  int received = 0;
+  client->start({.on_frame = [&](ByteView frame) { received += unpack<std::vector<Blob>>(frame) == blobs; }});
+  run_until([&] { return received == 2; });
+  EXPECT_THAT(left, testing::Optional(testing::AllOf(testing::Le(size), testing::Gt(size / 2))));
 }
 
 TEST_F(Echo, DroppingItInAHandlerClosesIt) {

@@ -34,10 +34,15 @@ void append_greeting(Bytes& out) {
   append(kWireVersion, out);
 }
 
-void append_frame(ByteView frame, Bytes& out) {
-  SG_CHECK(frame.size() <= kMaxFrameBytes);
-  append<uint32_t>(frame.size(), out);
-  out.insert(out.end(), frame.begin(), frame.end());
+size_t begin_frame(Bytes& out) {
+  append<uint32_t>(0, out);
+  return out.size() - sizeof(uint32_t);
+}
+
+void finish_frame(Bytes& out, size_t offset, size_t size) {
+  SG_CHECK(size - sizeof(uint32_t) <= kMaxFrameBytes);
+  const uint32_t length = size - sizeof(uint32_t);
+  std::memcpy(out.data() + offset, &length, sizeof length);
 }
 
 std::span<uint8_t> FrameReader::space() {

@@ -10,7 +10,10 @@
 namespace seamgrid {
 
 void append_greeting(Bytes& out);
-void append_frame(ByteView frame, Bytes& out);
+/// Leaves room for a frame's length, and returns its offset.
+size_t begin_frame(Bytes& out);
+/// `size` includes that room.
+void finish_frame(Bytes& out, size_t offset, size_t size);
 
 /// Cuts received bytes into frames. Its memory follows the bytes that came, not the lengths that they claim.
 class FrameReader {

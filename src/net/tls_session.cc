@@ -57,9 +57,11 @@ size_t TlsSession::decrypt(std::span<uint8_t> plain) {
   return filled;
 }
 
-void TlsSession::encrypt(ByteView plain) {
+void TlsSession::encrypt(std::span<const ByteView> parts) {
+  joined_.clear();
+  for (const ByteView part : parts) joined_.insert(joined_.end(), part.begin(), part.end());
   ERR_clear_error();
-  while (!plain.empty()) {
+  for (ByteView plain = joined_; !plain.empty();) {
     size_t count = 0;
     const int result = SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &count);
     if (result != 1) {

@@ -23,7 +23,7 @@ class TlsSession {
   /// Carries on the handshake, and returns how much of `plain` it filled. Throws `Error`.
   size_t decrypt(std::span<uint8_t> plain);
   /// Only once it is established. Throws `Error`.
-  void encrypt(ByteView plain);
+  void encrypt(std::span<const ByteView> parts);
   /// What is to be sent. It is valid until the next call of this.
   ByteView take_output();
 
@@ -36,6 +36,7 @@ class TlsSession {
   void check_lacks_input(int result) const;
 
   ByteView input_;
+  Bytes joined_;  ///< Small parts would each cost a record.
   Bytes output_;
   Bytes taken_;
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;

@@ -17,17 +17,19 @@ class Channel {
   /// A peer that lets this much pile up is asking without listening.
   static constexpr size_t kMaxQueued = 2 * kMaxFrameBytes;
 
-  Channel(asio::io_context& io, Pace& pace, Traffic& traffic, std::shared_ptr<Connection> connection)
-      : connection_(std::move(connection)), traffic_(traffic), pacer_(io, pace, [this] { return flush(); }) {}
+  /// `on_room` is called when corrections that were held back may go on.
+  Channel(asio::io_context& io, Pace& pace, Traffic& traffic, std::shared_ptr<Connection> connection,
+          std::function<void()> on_room)
+      : connection_(std::move(connection)),
+        traffic_(traffic),
+        pacer_(io, pace, [this] { return flush(); }),
+        on_room_(std::move(on_room)) {}
 
   template <class Message>
   void send(const Message& message) {
     if (queued_bytes() + model_bytes_ > kMaxQueued) close();
     if (!connection_) return;
-    const size_t begin = pending_.size();
     wire::encode<wire::FromNode>(message, pending_);
-    bytes_after_piece_ += pending_.size() - begin + sizeof(uint32_t);
-    ends_.push_back(pending_.size());
     pacer_.request();
     spoke_ = true;
   }
@@ -39,26 +41,18 @@ class Channel {
     if (queued_bytes() + model_bytes_ > kMaxQueued) close();
     if (models_.size() == 1) send_next_piece();
   }
-  /// Call it when the connection has drained.
-  void send_next_piece() {
-    if (models_.empty()) return;
-    wire::Answer piece = models_.front();
-    piece.model = wire::take_piece(models_.front().model);
-    piece.to_come = models_.front().model.size();
-    model_bytes_ -= piece.model.size();
-    if (piece.to_come == 0) models_.pop_front();
-    send(piece);
-    bytes_after_piece_ = 0;
-  }
 
   size_t queued_bytes() const { return connection_ ? connection_->queued_bytes() + pending_.size() : 0; }
   bool has_room_for_corrections() {
     const bool room = connection_ && queued_bytes() < kMaxQueuedCorrections;
-    was_full_ |= !room;
+    if (!room && !std::exchange(awaiting_room_, true)) {
+      when_written([this] {
+        awaiting_room_ = false;
+        on_room_();
+      });
+    }
     return room;
   }
-  /// Whether corrections have been held back since the last call.
-  bool take_was_full() { return std::exchange(was_full_, false); }
   /// Whether anything has been sent since the last call.
   bool take_spoke() { return std::exchange(spoke_, false); }
   void close() { connection_.reset(); }
@@ -67,28 +61,38 @@ class Channel {
 
  private:
   size_t flush() {
-    traffic_.bytes_to_clients += pending_.size() + ends_.size() * sizeof(uint32_t);
-    for (size_t begin = 0; const size_t end : ends_) {
-      if (connection_) connection_->send(ByteView(pending_).subspan(begin, end - begin));
-      begin = end;
-    }
-    ends_.clear();
-    pending_.clear();
-    // A busy connection may never drain.
-    if (queued_bytes() <= bytes_after_piece_) send_next_piece();
+    traffic_.bytes_to_clients += pending_.size();
+    if (connection_) connection_->send(pending_);
     return 1;
+  }
+
+  void when_written(std::function<void()> action) {
+    if (!connection_) return;
+    flush();
+    connection_->when_written(std::move(action));
+  }
+
+  void send_next_piece() {
+    wire::Answer piece = models_.front();
+    piece.model = wire::take_piece(models_.front().model);
+    piece.to_come = models_.front().model.size();
+    model_bytes_ -= piece.model.size();
+    send(piece);
+    when_written([this] {
+      if (models_.front().model.size() == 0) models_.pop_front();
+      if (!models_.empty()) send_next_piece();
+    });
   }
 
   std::shared_ptr<Connection> connection_;
   Traffic& traffic_;
   Pacer pacer_;
-  Bytes pending_;
-  std::vector<size_t> ends_;         ///< Of the frames in `pending_`.
+  const std::function<void()> on_room_;
+  FrameQueue pending_;
   std::deque<wire::Answer> models_;  ///< Each with what is left to send of its model.
   size_t model_bytes_ = 0;
-  size_t bytes_after_piece_ = 0;  ///< Sent since the last piece, framing included.
   bool spoke_ = false;
-  bool was_full_ = false;
+  bool awaiting_room_ = false;
 };
 
 }  // namespace seamgrid

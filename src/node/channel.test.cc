@@ -11,6 +11,26 @@ namespace {
 struct SlowConnection : Connection {
   void start(Handlers) override {}
   void send(ByteView frame) override { frames.emplace_back(frame.begin(), frame.end()); }
+  void send(FrameQueue& queue) override {
+    FrameQueue greeted;
+    greeted.push_greeting();
+    greeted.splice(queue);
+    std::vector<ByteView> views;
+    FrameReader reader;
+    for (size_t size = 0; (size = std::min(greeted.size(), reader.space().size())) != 0; greeted.drop(size)) {
+      greeted.peek(size, views);
+      auto to = reader.space().begin();
+      for (const ByteView view : views) to = std::ranges::copy(view, to).out;
+      reader.received(size);
+      while (const auto frame = reader.next()) send(*frame);
+    }
+  }
+  void when_written(std::function<void()> action) override { actions.emplace(taken + frames.size(), action); }
+  void take_frame() {
+    frames.pop_front();
+    taken++;
+    while (const auto due = actions.extract(taken)) due.mapped()();
+  }
   size_t queued_bytes() const override {
     size_t bytes = 0;
     for (const Bytes& frame : frames) bytes += frame.size() + sizeof(uint32_t);
@@ -19,6 +39,8 @@ struct SlowConnection : Connection {
   const std::string& peer_name() const override { return name; }
 
   std::deque<Bytes> frames;
+  size_t taken = 0;
+  std::multimap<size_t, std::function<void()>> actions;  ///< By the value of `taken` that they wait for.
   std::string name;
 };
 
@@ -27,7 +49,7 @@ TEST(Channel, SendsAModelOnePieceAtATimeThoughTheConnectionNeverDrains) {
   Pace pace;
   Traffic traffic;
   const auto connection = std::make_shared<SlowConnection>();
-  Channel channel(io, pace, traffic, connection);
+  Channel channel(io, pace, traffic, connection, [] {});
   const Bytes model(3 * wire::kModelPieceBytes + 5, 7);
   channel.send(wire::Ping{});
   channel.send_in_pieces({.model = Blob(Bytes(model))});
@@ -42,10 +64,29 @@ TEST(Channel, SendsAModelOnePieceAtATimeThoughTheConnectionNeverDrains) {
     const auto message = wire::decode<wire::FromNode>(connection->frames.front());
     if (const auto* answer = std::get_if<wire::Answer>(&message))
       received = pieces.add(answer->model, answer->to_come);
-    connection->frames.pop_front();
+    connection->take_frame();
     ASSERT_FALSE(connection->frames.empty());
   }
   EXPECT_TRUE(std::ranges::equal(received.value_or(Blob()).view(), model));
+}
+
+TEST(Channel, HoldsBackCorrectionsUntilItsBacklogIsWritten) {
+  asio::io_context io;
+  Pace pace;
+  Traffic traffic;
+  const auto connection = std::make_shared<SlowConnection>();
+  int calls = 0;
+  Channel channel(io, pace, traffic, connection, [&] { calls++; });
+  const Blob half(Bytes(Channel::kMaxQueuedCorrections / 2));
+  for (int i = 0; i < 2; i++) {
+    EXPECT_TRUE(channel.has_room_for_corrections());
+    channel.send(wire::Corrections{1, 2, {.edges = half}});
+  }
+  for (int i = 0; i < 2; i++) EXPECT_FALSE(channel.has_room_for_corrections());
+  connection->take_frame();
+  EXPECT_EQ(calls, 0);
+  connection->take_frame();
+  EXPECT_EQ(calls, 1);
 }
 
 }  // namespace

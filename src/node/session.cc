@@ -31,7 +31,10 @@ std::optional<StreamId> stream_of(const wire::ToNode& message) {
 Session::Session(const Parts& parts, roundlog::ClientId id, std::shared_ptr<Connection> connection)
     : parts_(parts),
       id_(id),
-      channel_(parts.io, parts.pace, parts.traffic, std::move(connection)),
+      channel_(parts.io, parts.pace, parts.traffic, std::move(connection),
+               [this] {
+                 for (auto& [stream, subscription] : subscriptions_) subscription.pump();
+               }),
       close_at_(Clock::now() + kHelloTimeout) {
   channel_.connection()->start({.on_frame = [this](ByteView frame) { guarded([&] { on_frame(frame); }); },
                                 .on_closed =
@@ -39,12 +42,6 @@ Session::Session(const Parts& parts, roundlog::ClientId id, std::shared_ptr<Conn
                                       channel_.close();
                                       subscriptions_.clear();
                                       loan_.reset();
-                                    },
-                                .on_drained =
-                                    [this] {
-                                      channel_.send_next_piece();
-                                      if (!channel_.take_was_full()) return;
-                                      for (auto& [stream, subscription] : subscriptions_) subscription.pump();
                                     }});
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/pack.h"
+#include "net/frame_queue.h"
 #include "protocol/messages.h"
 
 namespace seamgrid::wire {
@@ -21,10 +21,10 @@ struct AsAlternative {
   std::tuple<size_t, const Message&> fields() const { return {index(), message}; }
 };
 
-/// Appends the frame of a message of `ToNode` or of `FromNode`.
+/// Queues the frame of a message of `ToNode` or of `FromNode`.
 template <class Variant, class Message>
-void encode(const Message& message, Bytes& out) {
-  pack(AsAlternative<Variant, Message>{message}, out);
+void encode(const Message& message, FrameQueue& out) {
+  out.push_packed(AsAlternative<Variant, Message>{message});
 }
 
 /// The frame is valid until this thread's next call.
@@ -33,7 +33,7 @@ ByteView encode(const Message& message) {
   thread_local Bytes frame;
   if (frame.capacity() > kMaxBatchBytes) frame = Bytes();
   frame.clear();
-  encode<Variant>(message, frame);
+  pack(AsAlternative<Variant, Message>{message}, frame);
   return frame;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/clock.h"
+#include "net/frame_queue.h"
 #include "protocol/messages.h"
 
 namespace seamgrid {
@@ -20,6 +21,7 @@ class NodeLink {
   NodeLink& operator=(const NodeLink&) = delete;
 
   void send(ByteView frame);
+  void send(FrameQueue& frames) { connection_ ? connection_->send(frames) : void(frames = {}); }
   size_t queued_bytes() const { return connection_ ? connection_->queued_bytes() : 0; }
   /// Call it every 100 ms or more often.
   void tick(Time now);
