@@ -72,6 +72,15 @@ TEST_F(Backpressure, AUserCannotFillTheClientsQueues) {
   EXPECT_FALSE(offer(*hog[0]));
 }
 
+TEST_F(Backpressure, WhatAStreamHoldsBackDoesNotCountForItsUser) {
+  const auto producer = client.open_producer({"ada", "a"}, compile_model(surface_code_dem(), "test"), {});
+  for (const NodeId node : {0, 1, 2}) cluster.signal(node, SIGSTOP);
+  const Blob mebibyte(Bytes(1 << 20));
+  const auto offer = [&] { return producer->offer({{producer->next(), 12, 12}, mebibyte}); };
+  for (size_t batch = 0; batch < 32; batch++) ASSERT_FALSE(offer());
+  EXPECT_EQ(offer().value().bound, "unacknowledged bytes of a stream (33554432)");
+}
+
 TEST_F(Backpressure, AStreamWithoutRoomForTwoWindowsIsRefusedAtOpening) {
   const Model large = compile_model(surface_code_dem({.distance = 15, .p_bulk = 0.02}), "large")
                           .with_windowing({.core = 10000, .buffer = 10});

@@ -34,7 +34,9 @@ void StreamProducer::on_failed() {
 }
 
 void StreamProducer::count_in_window(int64_t bytes) {
-  window_->add_bytes(bytes - std::exchange(in_window_, bytes));
+  // What the writer holds back fills no connection.
+  constexpr int64_t kMostSent = roundlog::kWindowBytes;
+  window_->add_bytes(std::min(bytes, kMostSent) - std::min(std::exchange(in_window_, bytes), kMostSent));
 }
 
 bool StreamProducer::wait_until_open(Duration timeout) {

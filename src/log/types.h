@@ -20,8 +20,10 @@ using Index = uint64_t;
 constexpr size_t kMaxCursorBytes = 4096;
 /// What an entry is charged beyond its payload, wherever bytes are bounded.
 constexpr size_t kEntryOverhead = 160;
-/// A writer takes no new entry while this much is unacknowledged.
+/// A writer sends no entry that starts this far past its commit point.
 constexpr size_t kWindowBytes = size_t{8} << 20;
+/// It takes no new entry while this much is unacknowledged: 0.3 s of a million large rounds a second.
+constexpr size_t kMostUnacknowledgedBytes = size_t{32} << 20;
 
 inline bool contains(const std::vector<NodeId>& nodes, NodeId node) {
   return std::ranges::find(nodes, node) != nodes.end();

@@ -48,8 +48,9 @@ std::optional<Refused> Writer::offer(RoundBatch batch, Time now) {
         kMaxBatchBytes);
   }
   if (extent.rounds > 0 && refusal_) return refusal_;
-  if (extent.rounds > 0 && total_cost_ - cost_before(commit_) >= kWindowBytes) {
-    return Refused{first_round, fmt::format("unacknowledged bytes of a stream ({})", kWindowBytes), 5};
+  if (extent.rounds > 0 && total_cost_ - cost_before(commit_) >= kMostUnacknowledgedBytes) {
+    return Refused{first_round,
+                   fmt::format("unacknowledged bytes of a stream ({})", kMostUnacknowledgedBytes), 5};
   }
   push(std::move(entry));
   if (!campaigning()) feed_all(now);
@@ -156,7 +157,8 @@ void Writer::feed(Follower& follower, Time now) {
 
 Index Writer::end_of_next_append(const Follower& follower) const {
   const uint64_t answered = cost_before(std::max(follower.held.value_or(0), commit_));
-  const uint64_t limit = std::min(answered + follower.allowance, cost_before(follower.sent) + kAppendBytes);
+  const uint64_t limit = std::min({answered + follower.allowance, cost_before(follower.sent) + kAppendBytes,
+                                   cost_before(commit_) + kWindowBytes});
   Index to = follower.held ? follower.sent : std::max(follower.sent, base_);
   while (to < end_.mark.index && cost_before(to) < limit) ++to;
   return to;
@@ -230,10 +232,13 @@ void Writer::advance_commit(Time now) {
   if (reached) {
     established_ = true;
     settle_ownership();
+    const bool window_was_full = total_cost_ - cost_before(commit_) > kWindowBytes;
     commit_to(*reached, now);
     for (Follower& follower : followers_) {
       if (follower.refusal && follower.sent < commit_) {  // What is committed can't be refused.
         follower.refusal.reset();
+        feed(follower, now);
+      } else if (window_was_full) {
         feed(follower, now);
       }
       if (!follower.paused) send(follower.node, Commit{mark_at(commit_)});

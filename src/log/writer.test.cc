@@ -143,8 +143,41 @@ TEST_F(WriterTest, SealsWhileRefusedAndAbandonsTheRest) {
 TEST_F(WriterTest, BoundsWhatIsUnacknowledged) {
   for (Node& node : nodes) node.crash();
   int taken = 0;
-  while (!producer->offer(1, 1 << 20)) ASSERT_LE(++taken, 8);
+  while (!producer->offer(1, 1 << 20)) ASSERT_LE(++taken, 32);
   EXPECT_THROW(std::ignore = producer->writer.offer({{{99}, 1}}, world.now()), Error);
+}
+
+TEST_F(WriterTest, SendsWhatItHeldBackAsTheCommitPointMoves) {
+  std::map<NodeId, size_t> sent;
+  SessionOptions options{stream, {stream, {0, 1, 2}}, 1, [&](NodeId node, const Request& request) {
+                           if (const auto* append = std::get_if<Append>(&request.body))
+                             sent[node] += append->entries.size();
+                         }};
+  Writer writer(options, world.now());
+  const Epoch epoch{1, 1};
+  const auto hold = [&](NodeId node, Index held) {
+    writer.receive(node, {stream, {}, Appended{epoch, 0, held, true}}, world.now());
+  };
+  for (const NodeId node : {0, 1}) writer.receive(node, {stream, {}, Promise{epoch}}, world.now());
+  for (const NodeId node : {0, 1, 2}) hold(node, 0);
+  const Blob mebibyte(Bytes(1 << 20));
+  for (int i = 0; i < 32; ++i)
+    ASSERT_FALSE(writer.offer({{writer.end().position(), 1}, mebibyte}, world.now()));
+  for (Index held = 8; held <= 32; held += 8) {
+    hold(0, held);
+    EXPECT_EQ(sent, (std::map<NodeId, size_t>{{0, held}, {1, held}, {2, held}}));
+    hold(1, held);
+  }
+  EXPECT_TRUE(writer.all_acknowledged());
+}
+
+TEST_F(WriterTest, SavesAllThatItTookDuringAnOutage) {
+  for (Node& node : nodes) node.crash();
+  for (int i = 0; i < 32; ++i) ASSERT_FALSE(producer->offer(1, 1 << 20));
+  for (Node& node : nodes) node.start();
+  EXPECT_TRUE(producer->reaches(State::kOpen, 10s));
+  EXPECT_EQ(producer->writer.acknowledged().round, 32U);
+  EXPECT_TRUE(levels());
 }
 
 TEST_F(WriterTest, CountsRoundsPast32Bits) {
