@@ -1,5 +1,7 @@
 #include "pool/schedule/scheduler.h"
 
+#include <set>
+
 #include "base/error.h"
 
 namespace seamgrid::pool {
@@ -43,15 +45,18 @@ Duration doubled(Duration duration, uint32_t times) { return duration * (1 << st
 bool Scheduler::stalls_units(const TaskSource& source) const {
   if (roster_.responsive(WorkerKind::kPrompt) + 2 > roster_.count(WorkerKind::kPrompt)) return false;
   // A worker is on the oldest order that it hasn't answered.
-  std::map<WorkerId, bool> is_on_source;
+  std::set<WorkerId> explained;
+  size_t stalled = 0;
   for (const auto& [id, attempt] : attempts_) {
+    const size_t before = explained.size();
     for (const Member& member : attempt.members) {
       const WorkerState& worker = roster_[member.worker];
       if (!member.answered && worker.silent && worker.kind == WorkerKind::kPrompt)
-        is_on_source.try_emplace(member.worker, attempt.task->source.get() == &source);
+        explained.insert(member.worker);
     }
+    if (explained.size() != before && attempt.task->source.get() == &source) stalled++;
   }
-  return std::ranges::count_if(is_on_source, [](const auto& entry) { return entry.second; }) >= 2;
+  return stalled >= 2;
 }
 
 FairQueue<TaskPtr>& Scheduler::queue_for(const Task& task) {

@@ -69,7 +69,8 @@ class Scheduler {
   };
   using Attempts = std::map<AttemptId, Attempt>;
 
-  /// Whether several units have fallen silent on this stream's windows, which are then the likely cause.
+  /// Whether units have fallen silent on two attempts at this stream's windows, which are then the likely
+  /// cause. One attempt is too few, since one hiccup may silence several units of a grid.
   bool stalls_units(const TaskSource& source) const;
   FairQueue<TaskPtr>& queue_for(const Task& task);
   bool is_covered(const Task& task) const;

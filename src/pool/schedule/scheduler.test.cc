@@ -274,14 +274,21 @@ TEST_F(SchedulerTest, GiantAndBackgroundWindowsLeaveThePromptWorkersFree) {
   EXPECT_EQ(scheduler_.repeats(), 0);
 }
 
-TEST_F(SchedulerTest, AWindowThatSilencesTwoUnitsIsRepeatedInTheBulkLane) {
+TEST_F(SchedulerTest, AWindowThatSilencesUnitsTwiceIsRepeatedInTheBulkLane) {
   const Record& giant = submit(milliseconds(4), {}, {});
   int stopped = 0;
   for (FakeWorker& worker : workers_) worker.stopped = !worker.orders.empty() && stopped++ < 2;
   ASSERT_EQ(std::ranges::count_if(workers_, &FakeWorker::stopped), 2);
+  const std::span prompt(workers_.begin(), kUnits);
+  const auto works = [](const FakeWorker& worker) { return !worker.stopped && !worker.orders.empty(); };
+
+  // One grid counts once, since the bulk lane is cold and would take ten times as long.
   while (scheduler_.repeats() == 0) run_for(microseconds(100));
-  EXPECT_TRUE(std::all_of(workers_.begin(), workers_.begin() + kUnits,
-                          [](const FakeWorker& worker) { return worker.stopped || worker.orders.empty(); }));
+  ASSERT_EQ(std::ranges::count_if(prompt, works), 1);
+  std::ranges::find_if(prompt, works)->stopped = true;
+
+  while (scheduler_.repeats() == 1) run_for(microseconds(100));
+  EXPECT_TRUE(std::ranges::none_of(prompt, works));
   run_for(milliseconds(5));
   EXPECT_TRUE(giant.result);
 }
