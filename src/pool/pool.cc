@@ -89,6 +89,7 @@ struct Pool::State {
       if (alive.expired()) return;
       // Answers that waited for this thread don't make their workers late.
       const Time now = Clock::now();
+      scheduler.note_pause(now - ticker->expiry(), now);
       units.poll();
       scheduler.tick(now);
       for (const WorkerId worker : scheduler.roster().hung(now)) units.replace(worker);

@@ -1,6 +1,8 @@
 #include "pool/schedule/roster.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 namespace seamgrid::pool {
 namespace {
@@ -12,6 +14,10 @@ using std::chrono::microseconds;
 constexpr Duration kLookAhead = microseconds(2000);
 /// The same, with a round trip between machines.
 constexpr Duration kBorrowedLookAhead = microseconds(5000);
+/// On a full machine the pool's thread waits for a core, and workers would run dry meanwhile. So twice its
+/// recent pauses are added, each up to this long.
+constexpr Duration kLongestPause = microseconds(4000);
+constexpr double kPauseMemorySeconds = 0.5;
 constexpr uint32_t kMaxOrders = 64;
 constexpr Duration kLongestSilence = std::chrono::minutes(1);
 /// Waiting behind this little is better than waking a unit, which costs the pool's own thread dearly.
@@ -21,9 +27,16 @@ constexpr Duration kShortWait = microseconds(1000);
 
 bool WorkerState::takes_orders() const { return !silent && !pinged && orders < kMaxOrders; }
 
-bool WorkerState::has_room(Time now) const {
-  return takes_orders() && now >= rests_until &&
-         backlog <= (kind == WorkerKind::kBorrowed ? kBorrowedLookAhead : kLookAhead);
+void Roster::note_pause(Duration pause, Time now) {
+  const double fading = std::exp(-to_seconds(now - std::exchange(pause_noted_, now)) / kPauseMemorySeconds);
+  pause_ = std::max(std::min(pause, kLongestPause), from_seconds(to_seconds(pause_) * fading));
+}
+
+bool Roster::has_room(WorkerId id, Time now) const {
+  const WorkerState& worker = workers_[id];
+  return worker.takes_orders() && now >= worker.rests_until &&
+         worker.backlog <=
+             (worker.kind == WorkerKind::kBorrowed ? kBorrowedLookAhead : kLookAhead) + 2 * pause_;
 }
 
 WorkerId Roster::add(WorkerKind kind) {
@@ -48,9 +61,8 @@ uint32_t Roster::responsive(WorkerKind kind) const {
 }
 
 uint32_t Roster::idle_units(Time now) const {
-  return std::ranges::count_if(of_kind(WorkerKind::kPrompt), [&](WorkerId id) {
-    return workers_[id].has_room(now) && workers_[id].orders == 0;
-  });
+  return std::ranges::count_if(of_kind(WorkerKind::kPrompt),
+                               [&](WorkerId id) { return has_room(id, now) && workers_[id].orders == 0; });
 }
 
 std::vector<WorkerId> Roster::hung(Time now) const {
@@ -66,7 +78,7 @@ std::vector<WorkerId> Roster::with_room(WorkerKind kind, uint64_t affinity, Time
   std::vector<WorkerId> chosen;
   for (size_t i = 0; i < all.size(); i++) {
     const WorkerId id = all[(affinity + i) % all.size()];
-    if (workers_[id].has_room(now)) chosen.push_back(id);
+    if (has_room(id, now)) chosen.push_back(id);
   }
   std::ranges::stable_sort(chosen, {}, [&](WorkerId id) { return workers_[id].backlog; });
 
@@ -82,7 +94,7 @@ std::optional<WorkerId> Roster::best(WorkerKind kind, uint64_t affinity, Time no
   std::optional<WorkerId> best;
   for (size_t i = 0; i < all.size(); i++) {
     const WorkerId id = all[(affinity + i) % all.size()];
-    if (workers_[id].has_room(now) && (!best || rank(id) < rank(*best))) best = id;
+    if (has_room(id, now) && (!best || rank(id) < rank(*best))) best = id;
   }
   return best;
 }

@@ -29,7 +29,6 @@ struct WorkerState {
   Time rests_until;            ///< A borrowed worker that declined an order gets none until then.
 
   bool takes_orders() const;
-  bool has_room(Time now) const;
   void take(Duration cost) {
     orders++;
     backlog += cost;
@@ -49,6 +48,10 @@ class Roster {
   void remove(WorkerId id);
   WorkerState& operator[](WorkerId id) { return workers_[id]; }
   const WorkerState& operator[](WorkerId id) const { return workers_[id]; }
+
+  /// The pool's thread was this late.
+  void note_pause(Duration pause, Time now);
+  bool has_room(WorkerId id, Time now) const;
 
   uint32_t count(WorkerKind kind) const { return of_kind(kind).size(); }
   /// The workers of a kind that aren't silent.
@@ -70,6 +73,8 @@ class Roster {
   std::vector<WorkerState> workers_;
   std::array<std::vector<WorkerId>, 3> by_kind_;
   std::vector<WorkerId> unused_;
+  Duration pause_{};  ///< The longest, fading with time.
+  Time pause_noted_;
 };
 
 }  // namespace seamgrid::pool

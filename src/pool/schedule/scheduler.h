@@ -38,6 +38,8 @@ class Scheduler {
   void dispatch(Time now);
   /// Looks for late workers. Call it every few milliseconds while `needs_ticks`, and then `dispatch`.
   void tick(Time now);
+  /// A tick came this much later than it was due.
+  void note_pause(Duration pause, Time now) { roster_.note_pause(pause, now); }
   bool needs_ticks() const { return !attempts_.empty() || !held_.empty() || !forced_.empty(); }
 
   // For orders that other pools give to this one's units.

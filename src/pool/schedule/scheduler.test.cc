@@ -245,6 +245,19 @@ TEST_F(SchedulerTest, AHogWithManyStreamsDelaysNobodyElse) {
   EXPECT_LT(records_.back().took, milliseconds(15));
 }
 
+TEST_F(SchedulerTest, GivesOutMoreWorkAheadForAWhileAfterItsOwnPause) {
+  for (int i = 0; i < 100; i++) submit(milliseconds(1));
+  EXPECT_EQ(workers_[0].orders.size(), 3);
+  scheduler_.note_pause(milliseconds(500), now_);
+  scheduler_.dispatch(now_);
+  EXPECT_EQ(workers_[0].orders.size(), 11);
+
+  run_for(milliseconds(2000));
+  scheduler_.note_pause({}, now_);
+  for (int i = 0; i < 100; i++) submit(milliseconds(1));
+  EXPECT_EQ(workers_[0].orders.size(), 3);
+}
+
 TEST_F(SchedulerTest, TheBusiestUserDoesNotPayAloneForAHiccup) {
   // The units are 87% busy, one user makes over a quarter of that, and all units stop once for 6 ms.
   uint64_t light_owner = 1;

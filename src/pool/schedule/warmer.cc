@@ -48,7 +48,7 @@ std::optional<std::pair<TaskPtr, WorkerId>> Warmer::next(const Roster& roster, T
       if (largest.model.expired() || largest.size[measure] <= kSlack * rehearsed[measure]) continue;
       any_cold = true;
       std::shared_ptr<const PoolModel> model = largest.model.lock();
-      if (!model || roster[worker].orders != 0 || !roster[worker].has_room(now)) continue;
+      if (!model || roster[worker].orders != 0 || !roster.has_room(worker, now)) continue;
       for (size_t each = 0; each < kMeasures; each++)
         rehearsed[each] = std::max(rehearsed[each], largest.size[each]);
       const auto source =
