@@ -12,8 +12,6 @@ using namespace std::chrono_literals;
 using Outcome = wire::Answer::Outcome;
 
 constexpr Duration kPatience = 60s;
-/// For one transfer of a model, before another node is tried.
-constexpr Duration kTransferTimeout = 15s;
 
 std::shared_ptr<const Model> model_of(const std::shared_ptr<KnownModels::Entry>& entry) {
   return {entry, &entry->model};
@@ -24,47 +22,49 @@ std::shared_ptr<const Model> model_of(const std::shared_ptr<KnownModels::Entry>&
 struct Client::State {
   explicit State(const ClusterFile& cluster) : hub(std::make_shared<Hub>(cluster)) {}
 
-  std::optional<StreamRecord> find(const StreamName& name, Time deadline) const {
+  std::optional<StreamRecord> find(const StreamName& name, const Patience& patience) const {
     const size_t affinity = std::hash<std::string>()(name.name);
-    return hub->questions().ask_any(wire::Find{name.user, name.name}, affinity, deadline).answer.stream;
+    return hub->questions().ask_any(wire::Find{name.user, name.name}, affinity, patience).answer.stream;
   }
 
   /// One node gets the model, and the stream's replicas fetch it from there.
-  StreamRecord create(const StreamRecord& wanted, KnownModels::Entry& model, Time deadline) const {
+  StreamRecord create(const StreamRecord& wanted, KnownModels::Entry& model, const Patience& patience) const {
+    std::vector<NodeId> holder;
     for (size_t affinity = wire::affinity_of_model(model.id());;) {
       const Time asked = Clock::now();
-      const auto [node, answer] = hub->questions().ask_any(wire::Open{wanted}, affinity, deadline);
+      const auto [node, answer] = hub->questions().ask_any(wire::Open{wanted}, affinity, patience, holder);
       if (answer.stream) return *answer.stream;
       const std::lock_guard lock(model.uploading);
+      holder = {node};
       if (model.uploaded[node] > asked) continue;
       const wire::PutModel upload{model.id(), model.model.bytes()};
-      if (ask_apart(node, upload, deadline).outcome == Outcome::kDone) {
+      if (ask_apart(node, upload, patience).outcome == Outcome::kDone) {
         model.uploaded[node] = Clock::now();
       } else {
+        holder.clear();
         affinity++;
       }
     }
   }
 
-  std::shared_ptr<KnownModels::Entry> download_model(const StreamRecord& stream, Time deadline) {
+  std::shared_ptr<KnownModels::Entry> download_model(const StreamRecord& stream, const Patience& patience) {
     const std::lock_guard lock(downloading);
     if (auto known = models.find(stream.model_id)) return known;
     for (size_t affinity = stream.id;; affinity++) {
-      const auto [node, has] = hub->questions().ask_any(wire::HasModel{stream.id}, affinity, deadline);
+      const auto [node, has] = hub->questions().ask_any(wire::HasModel{stream.id}, affinity, patience);
       if (has.outcome != Outcome::kDone) {
         std::this_thread::sleep_for(5ms);
         continue;
       }
-      const wire::Answer answer = ask_apart(node, wire::GetModel{stream.id}, deadline);
+      const wire::Answer answer = ask_apart(node, wire::GetModel{stream.id}, patience);
       if (answer.outcome != Outcome::kDone) continue;
       auto entry = models.of(Model(answer.model));
       if (entry->id() == stream.model_id) return entry;
     }
   }
 
-  wire::Answer ask_apart(NodeId node, wire::Question::Body question, Time deadline) const {
-    wire::Answer answer = hub->questions().ask_apart(node, std::move(question),
-                                                     std::min(deadline, Clock::now() + kTransferTimeout));
+  wire::Answer ask_apart(NodeId node, wire::Question::Body question, const Patience& patience) const {
+    wire::Answer answer = hub->questions().ask_apart(node, std::move(question), patience);
     if (answer.outcome != Outcome::kDone) std::this_thread::sleep_for(20ms);
     return answer;
   }
@@ -92,7 +92,7 @@ std::unique_ptr<Producer> Client::open_producer(const StreamName& name, const Mo
         "decode it without a cluster",
         model.bytes().size(), wire::kMaxModelBytes);
   }
-  const Time deadline = Clock::now() + kPatience;
+  const Patience patience(kPatience);
   const auto known = state_->models.of(model);
   const StreamRecord wanted{.user = name.user,
                             .name = name.name,
@@ -100,12 +100,11 @@ std::unique_ptr<Producer> Client::open_producer(const StreamName& name, const Mo
                             .rule = static_cast<uint8_t>(options.rule),
                             .rule_version = kRuleVersion,
                             .background = options.background};
-  auto producer = std::make_unique<StreamProducer>(state_->hub, state_->create(wanted, *known, deadline),
+  auto producer = std::make_unique<StreamProducer>(state_->hub, state_->create(wanted, *known, patience),
                                                    model_of(known));
-  constexpr Duration kRetry = 2s;
-  while (!producer->wait_until_open(kRetry)) {
-    if (Clock::now() + kRetry >= deadline) state_->throw_no_majority(name);
-    state_->create(wanted, *known, deadline);  // The one node that had the model may have gone.
+  while (!producer->wait_until_open(patience.for_one_try())) {
+    if (patience.left() <= patience.for_one_try()) state_->throw_no_majority(name);
+    state_->create(wanted, *known, patience);  // The one node that had the model may have gone.
   }
   return producer;
 }
@@ -116,22 +115,22 @@ std::unique_ptr<Consumer> Client::open_consumer(const StreamName& name, std::fun
 
 std::unique_ptr<Consumer> Client::open_consumer_on_grid(const StreamName& name, std::optional<GridShape> grid,
                                                         std::function<void()> on_readable) {
-  const Time deadline = Clock::now() + kPatience;
-  const std::optional<StreamRecord> stream = state_->find(name, deadline);
+  const Patience patience(kPatience);
+  const std::optional<StreamRecord> stream = state_->find(name, patience);
   if (!stream) throw Error("there is no stream \"{}\": open its producer first", name.name);
   auto known = state_->models.find(stream->model_id);
-  if (!known) known = state_->download_model(*stream, deadline);
+  if (!known) known = state_->download_model(*stream, patience);
   auto consumer =
       std::make_unique<StreamConsumer>(state_->hub, *stream, model_of(known), std::move(on_readable), grid);
-  if (!consumer->wait_until_open(deadline - Clock::now())) state_->throw_no_majority(name);
+  if (!consumer->wait_until_open(patience.left())) state_->throw_no_majority(name);
   return consumer;
 }
 
 void Client::delete_stream(const StreamName& name) {
-  const Time deadline = Clock::now() + kPatience;
-  if (const auto stream = state_->find(name, deadline)) {
+  const Patience patience(kPatience);
+  if (const auto stream = state_->find(name, patience)) {
     // Only a replica can add the stream's rounds to the cluster's count.
-    state_->hub->questions().ask_any(wire::Delete{stream->id}, stream->id, deadline, stream->replicas);
+    state_->hub->questions().ask_any(wire::Delete{stream->id}, stream->id, patience, stream->replicas);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "client/questions.h"
 
+#include <set>
+
 #include "control/http.h"
 #include "protocol/node_link.h"
 
@@ -9,13 +11,9 @@ namespace {
 using namespace std::chrono_literals;
 using Outcome = wire::Answer::Outcome;
 
-/// A node that is silent this long in the middle of a model is given up.
-constexpr Duration kPatienceApart = 3s;
-
 // How long to wait before asking another node, if the last one asked...
 constexpr Duration kAfterUnavailable = 50ms;  // ...said so,
-constexpr Duration kAfterSuspicion = 100ms;   // ...has fallen silent,
-constexpr Duration kAfterNothing = 2s;        // ...or seems well.
+constexpr Duration kAfterSuspicion = 100ms;   // ...or has fallen silent.
 
 }  // namespace
 
@@ -25,11 +23,13 @@ Questions::Waiter::Waiter(Questions& questions) : questions(questions), number(+
 
 Questions::Waiter::~Waiter() { questions.waiting_.erase(number); }
 
-Questions::Answered Questions::ask_any(const wire::Question::Body& question, size_t affinity, Time deadline,
-                                       std::vector<NodeId> preferred) {
+Questions::Answered Questions::ask_any(const wire::Question::Body& question, size_t affinity,
+                                       const Patience& patience, std::vector<NodeId> preferred) {
+  const Time deadline = patience.deadline();
   std::unique_lock lock(mutex_);
   Waiter waiter(*this);
   std::optional<NodeId> asked;
+  std::set<NodeId> owing;
   Time asked_at;
   Time ask_again;
   std::string last_reason = "no answer";
@@ -38,19 +38,23 @@ Questions::Answered Questions::ask_any(const wire::Question::Body& question, siz
       if (answered.answer.outcome == Outcome::kRefused) throw Error("{}", answered.answer.reason);
       if (answered.answer.outcome != Outcome::kUnavailable) return std::move(answered);
       last_reason = answered.answer.reason;
+      owing.erase(answered.by);
       if (answered.by == asked) ask_again = now + kAfterUnavailable;
     }
     if (!nodes_.rejection.empty()) throw Error("{}", nodes_.rejection);
-    const std::vector<NodeId> usable = usable_nodes();
+    std::vector<NodeId> usable = usable_nodes();
     if (asked && std::ranges::count(usable, *asked) == 0) {
       ask_again = std::min(ask_again, asked_at + kAfterSuspicion);
     }
     if (now >= ask_again && !usable.empty()) {
+      const auto owes = [&](NodeId node) { return owing.contains(node); };
+      if (!std::ranges::all_of(usable, owes)) std::erase_if(usable, owes);
       const auto favourite = std::ranges::find_first_of(preferred, usable);
       asked = favourite != preferred.end() ? *favourite : usable[affinity++ % usable.size()];
       std::erase(preferred, *asked);
+      owing.insert(*asked);
       asked_at = now;
-      ask_again = now + kAfterNothing;
+      ask_again = now + patience.for_one_try();  // It may seem well, but be cut off from the others.
       queue_.send(*asked, wire::Question{waiter.number, question});
     }
     waiter.changed.wait_until(lock, ask_again > now ? std::min(ask_again, deadline) : deadline);
@@ -70,14 +74,15 @@ std::vector<Questions::Answered> Questions::ask_all(const wire::Question::Body& 
   return std::move(waiter.answers);
 }
 
-wire::Answer Questions::ask_apart(NodeId node, wire::Question::Body question, Time deadline) {
+wire::Answer Questions::ask_apart(NodeId node, wire::Question::Body question, const Patience& patience) {
   std::unique_lock lock(mutex_);
   const auto found = std::ranges::find(nodes_.all, node, &Node::id);
   if (found == nodes_.all.end()) return {.outcome = Outcome::kUnavailable};
   const Address address = found->address;
   lock.unlock();
   wire::Answer answer = ask_once(address, tls_, {cluster_name_, node}, std::move(question),
-                                 deadline - Clock::now(), kPatienceApart);
+                                 std::min(patience.left(), kTransferTimeout),
+                                 patience.for_one_try(kBriefPatience, kHangUpAfter));
   if (answer.outcome == Outcome::kRefused) throw Error("{}", answer.reason);
   return answer;
 }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/clock.h"
+#include "client/patience.h"
 #include "client/send_queue.h"
 
 namespace seamgrid {
@@ -32,13 +33,14 @@ class Questions {
       : queue_(queue), cluster_name_(std::move(cluster_name)), tls_(std::move(tls)) {}
 
   /// Asks one node after another, starting from one chosen by `affinity`, but any `preferred` ones before
-  /// that. The outcome is `kDone` or `kLacksModel`. Throws `Error` on a refusal, and at the deadline.
-  Answered ask_any(const wire::Question::Body& question, size_t affinity, Time deadline,
+  /// that. The first answer counts, and is `kDone` or `kLacksModel`. Throws `Error` on a refusal, and at the
+  /// deadline.
+  Answered ask_any(const wire::Question::Body& question, size_t affinity, const Patience& patience,
                    std::vector<NodeId> preferred = {});
   /// The answers that come by the deadline. It doesn't wait for nodes that are known to be down.
   std::vector<Answered> ask_all(const wire::Question::Body& question, Time deadline);
   /// On a connection of its own. Throws `Error` on a refusal.
-  wire::Answer ask_apart(NodeId node, wire::Question::Body question, Time deadline);
+  wire::Answer ask_apart(NodeId node, wire::Question::Body question, const Patience& patience);
   /// What is wrong with each node that isn't usable, for a message.
   std::string troubles() const;
 

@@ -1,14 +1,14 @@
 #pragma once
 
-#include <map>
-#include <mutex>
+#include <set>
 
+#include "base/background_loop.h"
 #include "protocol/node_link.h"
 
 namespace seamgrid {
 
 /// Fetches models from other nodes, for any number of threads. A replica holds back a stream's rounds until
-/// it has the model, so a node that falls silent, even in mid-answer, must cost little, and only once.
+/// it has the model, so a node that falls silent, even in mid-answer, must cost little.
 class ModelSearch {
  public:
   struct Holder {
@@ -16,19 +16,18 @@ class ModelSearch {
     wire::Hello hello;
   };
 
-  /// A node that is silent for `patience` is given up.
+  /// A node that is silent for `patience` is left for the next.
   ModelSearch(TlsContext tls, Duration patience) : tls_(std::move(tls)), patience_(patience) {}
 
-  /// Asks each in turn, but last those that were lately silent. Blocks.
-  std::optional<Blob> fetch(StreamId stream, std::vector<Holder> holders);
+  /// Only these are asked from now on, by the fetches under way too.
+  void set_lively(std::set<NodeId> nodes) { lively_.set(std::move(nodes)); }
+  /// Asks each in turn, and then with more patience those that it left. Blocks.
+  std::optional<Blob> fetch(StreamId stream, std::vector<Holder> holders) const;
 
  private:
-  bool was_silent(const Holder& holder);
-
   const TlsContext tls_;
   const Duration patience_;
-  std::mutex mutex_;
-  std::map<NodeId, Time> silent_at_;
+  Guarded<std::set<NodeId>> lively_;
 };
 
 }  // namespace seamgrid

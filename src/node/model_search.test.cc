@@ -17,6 +17,7 @@ class FakeHolder {
  public:
   enum class Habit : uint8_t {
     kStopsAfterOnePiece,
+    kIgnoresOneQuestion,
     kAnswersAfterManyPings,  ///< So its model comes later than a silent node is given up.
   };
 
@@ -37,10 +38,11 @@ class FakeHolder {
     if (std::holds_alternative<wire::Question>(message)) {
       questions++;
       send(wire::Answer{.model = Blob(Bytes{1}), .to_come = 1});
+      if (habit_ == Habit::kIgnoresOneQuestion && questions > 1) send(wire::Answer{.model = Blob(Bytes{2})});
     }
     if (!std::holds_alternative<wire::Ping>(message)) return;
     const bool answers = ++pings % kManyPings == 0;
-    if (habit_ == Habit::kStopsAfterOnePiece) return;
+    if (habit_ != Habit::kAnswersAfterManyPings) return;
     answers ? send(wire::Answer{.model = Blob(Bytes{2})}) : send(wire::Ping{});
   }
 
@@ -58,10 +60,11 @@ class FakeHolder {
   std::jthread thread_;
 };
 
-TEST(ModelSearch, LeavesANodeThatStopsInMidAnswerAndThenAsksItLast) {
+TEST(ModelSearch, LeavesANodeThatStopsInMidAnswerAndSkipsOneThatIsNotLively) {
   FakeHolder stopping(0, FakeHolder::Habit::kStopsAfterOnePiece);
   FakeHolder slow(1, FakeHolder::Habit::kAnswersAfterManyPings);
   ModelSearch search(nullptr, 2s);
+  search.set_lively({0, 1});
   const auto fetches = [&] {
     const Blob model = search.fetch(1, {stopping.holder(), slow.holder()}).value_or(Blob());
     return std::ranges::equal(model.view(), Bytes{1, 2});
@@ -69,9 +72,18 @@ TEST(ModelSearch, LeavesANodeThatStopsInMidAnswerAndThenAsksItLast) {
   ASSERT_TRUE(fetches());
   EXPECT_EQ(stopping.questions, 1);
   EXPECT_LT(stopping.pings, 100) << "it waited for the whole transfer's timeout";
+  search.set_lively({1});
   ASSERT_TRUE(fetches());
   EXPECT_EQ(stopping.questions, 1);
   EXPECT_EQ(slow.questions, 2);
+}
+
+TEST(ModelSearch, AsksALivelyNodeAgainIfItWasSilent) {
+  FakeHolder poor(0, FakeHolder::Habit::kIgnoresOneQuestion);
+  ModelSearch search(nullptr, kBriefPatience);
+  search.set_lively({0});
+  EXPECT_TRUE(search.fetch(1, {poor.holder()}));
+  EXPECT_EQ(poor.questions, 2);
 }
 
 }  // namespace

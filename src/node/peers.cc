@@ -42,7 +42,17 @@ void Peers::receive(NodeId from, wire::FromNode& message) {
 
 void Peers::tick(Time now) {
   std::erase_if(relaying_, [&](const auto& entry) { return entry.second.until <= now; });
-  for (auto& [id, link] : links_) link.tick(now);
+  std::set<NodeId> lively;
+  for (auto& [id, link] : links_) {
+    link.tick(now);
+    if (link.is_lively(now)) lively.insert(id);
+  }
+  search_->set_lively(std::move(lively));
+}
+
+bool Peers::is_down(NodeId node) const {
+  const auto link = links_.find(node);
+  return link == links_.end() || !link->second.trouble().empty();
 }
 
 std::vector<LenderAddress> Peers::lenders() const {
@@ -62,7 +72,7 @@ std::vector<LenderAddress> Peers::lenders() const {
 ReadyModels::Source Peers::source_of_model(const StreamRecord& record) const {
   std::vector<NodeId> ids{self_};
   for (const auto& [id, link] : links_) {
-    if (link.trouble().empty()) ids.push_back(id);
+    if (!is_down(id)) ids.push_back(id);
   }
   // The search starts where clients upload the model. That differs by model, so no node serves them all.
   std::ranges::sort(ids);

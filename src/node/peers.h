@@ -21,14 +21,14 @@ class Peers {
   void relay(const wire::Relay& relay, std::function<void(const wire::Relayed&)> on_reply);
   void tick(Time now);
 
+  /// Its connection has failed, or it is no member.
+  bool is_down(NodeId node) const;
   /// The few nodes whose spare units this one may use.
   std::vector<LenderAddress> lenders() const;
   /// Fetches a stream's model from whichever node has it.
   ReadyModels::Source source_of_model(const StreamRecord& stream) const;
 
  private:
-  static constexpr Duration kModelPatience = std::chrono::milliseconds(500);
-
   struct Relaying {
     Time until;
     std::function<void(const wire::Relayed&)> on_reply;
@@ -42,7 +42,7 @@ class Peers {
   const std::string cluster_name_;
   const NodeId self_;
   const TlsContext tls_;
-  const std::shared_ptr<ModelSearch> search_ = std::make_shared<ModelSearch>(tls_, kModelPatience);
+  const std::shared_ptr<ModelSearch> search_ = std::make_shared<ModelSearch>(tls_, kBriefPatience);
   std::map<NodeId, NodeLink> links_;
   std::map<StreamId, Relaying> relaying_;
 };

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr Duration kHelloTimeout = 30s;
 constexpr Duration kRejectionLinger = 1s;
 constexpr Duration kParkTimeout = 10s;
+/// A node that takes longer to find a stream in the catalog may be cut off from the others.
+constexpr Duration kDeclineUnknownAfter = 200ms;
 constexpr size_t kMaxParkedBytes = size_t{32} << 20;
 constexpr size_t kParkedOverhead = 512;
 constexpr size_t kMaxOpenQuestions = 4096;
@@ -103,18 +105,22 @@ bool Session::prepare(StreamId stream) {
 void Session::park(StreamId stream, wire::ToNode message, size_t bytes) {
   // Lost credit would stall a subscription. It comes only as corrections are read, so it can't pile up.
   const size_t bound = std::holds_alternative<wire::Credit>(message) ? 2 * kMaxParkedBytes : kMaxParkedBytes;
-  if (parked_bytes_ > bound) return drop(message);
+  if (parked_bytes_ > bound) {
+    decline(message);  // The log sends its own messages again.
+    return;
+  }
   Parked& parked = parked_.try_emplace(stream, Parked{Clock::now()}).first->second;
   parked.messages.push_back(std::move(message));
   parked.bytes += bytes + kParkedOverhead;
   parked_bytes_ += bytes + kParkedOverhead;
 }
 
-void Session::drop(const wire::ToNode& message) {
-  // The log sends its own messages again.
-  if (const auto* subscribe = std::get_if<wire::Subscribe>(&message)) {
+bool Session::decline(const wire::ToNode& message) {
+  const auto* const subscribe = std::get_if<wire::Subscribe>(&message);
+  if (subscribe) {
     channel_.send(wire::Declined{subscribe->stream, subscribe->subscription, "the node isn't ready for it"});
   }
+  return subscribe != nullptr;
 }
 
 void Session::retry_parked() {
@@ -141,10 +147,14 @@ void Session::tick(Time now) {
   std::erase_if(parked_, [&](const auto& entry) {
     if (now - entry.second.since < kParkTimeout) return false;
     parked_bytes_ -= entry.second.bytes;
-    for (const wire::ToNode& message : entry.second.messages) drop(message);
+    for (const wire::ToNode& message : entry.second.messages) decline(message);
     return true;
   });
   if (!parked_.empty()) retry_parked();
+  for (auto& [stream, parked] : parked_) {
+    if (now - parked.since < kDeclineUnknownAfter || parts_.control.catalog().stream(stream)) continue;
+    std::erase_if(parked.messages, std::bind_front(&Session::decline, this));
+  }
 }
 
 std::optional<std::string> Session::user() const {

@@ -45,7 +45,8 @@ class Session : public std::enable_shared_from_this<Session> {
   /// Whether messages for the stream can be handled now. If not, it sets about making it so.
   bool prepare(StreamId stream);
   void park(StreamId stream, wire::ToNode message, size_t bytes);
-  void drop(const wire::ToNode& message);
+  /// If it is a subscription, sends the consumer elsewhere and returns true.
+  bool decline(const wire::ToNode& message);
 
   void dispatch(wire::ToNode& message);
   void handle(const wire::Hello& hello);

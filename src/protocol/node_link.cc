@@ -10,10 +10,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPingAfter = 500ms;
+constexpr Duration kPingAfter = 200ms;
+constexpr Duration kLivelyWithin = 2 * kPingAfter;
+static_assert(kLivelyWithin < kBriefPatience,
+              "a transfer must not be tried again on a node that has stopped");
 constexpr Duration kPingWhileAsking = 100ms;
-/// After a partition, a new connection gets through long before TCP's next retry on the old one.
-constexpr Duration kHangUpAfter = 3s;
 constexpr Duration kLeastRedialWait = 10ms;
 constexpr Duration kMostRedialWait = 200ms;
 
@@ -43,6 +44,8 @@ void NodeLink::tick(Time now) {
     send(wire::encode<wire::ToNode>(wire::Ping{}));
   }
 }
+
+bool NodeLink::is_lively(Time now) const { return trouble_.empty() && now < last_heard_ + kLivelyWithin; }
 
 void NodeLink::dial(Time now) {
   dialled_ = pinged_ = now;

@@ -5,6 +5,10 @@
 
 namespace seamgrid {
 
+/// A node that is silent this long is given up. After a partition, a new connection gets through long before
+/// TCP's next retry on the old one.
+constexpr Duration kHangUpAfter = std::chrono::seconds(3);
+
 /// A standing connection to one node, made again whenever it fails or falls silent. What is sent while there
 /// is none is dropped. Use it from the thread that runs `io`.
 class NodeLink {
@@ -26,6 +30,8 @@ class NodeLink {
 
   const Address& address() const { return address_; }
   Time last_heard() const { return last_heard_; }
+  /// Heard about as lately as a working node must have been, since the link pings one that is quiet.
+  bool is_lively(Time now) const;
   /// Why the last connection failed. Empty once another is welcomed.
   const std::string& trouble() const { return trouble_; }
   /// Since when the node has rejected every connection that reached it.
@@ -49,6 +55,11 @@ class NodeLink {
   std::string trouble_;
   std::optional<Time> rejected_since_;
 };
+
+/// The `timeout` for one transfer of a model.
+constexpr Duration kTransferTimeout = std::chrono::seconds(15);
+/// The `patience` to start with, while another node may do instead. The most is `kHangUpAfter`.
+constexpr Duration kBriefPatience = std::chrono::milliseconds(500);
 
 /// Asks one question on a connection of its own, so that a model holds up no rounds, and cuts or joins the
 /// model's pieces. Blocks. A failure, a timeout, or a silence as long as `patience` gives `kUnavailable`.
