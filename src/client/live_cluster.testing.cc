@@ -21,9 +21,10 @@ LiveCluster::LiveCluster(const std::function<void(ClusterFile&, const Path&)>& c
 }
 
 LiveCluster::~LiveCluster() {
-  for (const NodeId node : {0, 1, 2}) signal(node, SIGCONT);
+  const std::map<NodeId, Member> members = read_cluster_file(file()).members();
+  for (const auto& [node, member] : members) signal(node, SIGCONT);
   cluster_.down();
-  for (const NodeId node : {0, 1, 2}) {
+  for (const auto& [node, member] : members) {
     const std::string log(text_of(read_file(cluster_.log(node))));
     // Failover would hide a node's own crash from the test.
     for (const char* sign : {"Sanitizer", "runtime error", "seamgrid: bug", "terminate called"}) {

@@ -9,7 +9,7 @@ namespace seamgrid {
 /// Longer than anything should take, on the slowest machine.
 constexpr Duration kAges = std::chrono::minutes(2);
 
-/// Three real node processes, which end with the test.
+/// Real node processes, three by default, which end with the test.
 class LiveCluster {
  public:
   /// `configure` may change the cluster file before the nodes start.

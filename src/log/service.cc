@@ -174,6 +174,7 @@ class Service::State {
   void take_up(Replica& replica) {
     peers.meet(replica.votes.placement);
     upkeep.on_new_placement(replica.id);
+    if (is_newcomer(replica.votes.placement, options.self)) upkeep.announce(replica);
     rejoin.begin(replica);
     store.note_change(replica);
   }
@@ -260,6 +261,11 @@ std::vector<StreamId> Service::streams() const {
   std::vector<StreamId> ids;
   for (const auto& [id, replica] : state_->store.replicas()) ids.push_back(id);
   return ids;
+}
+
+std::optional<uint64_t> Service::placement_version(StreamId stream) const {
+  const Replica* replica = state_->store.find(stream);
+  return replica == nullptr ? std::nullopt : std::optional(replica->votes.placement.version);
 }
 
 void Service::receive_from_client(ClientId client, const Request& request) {

@@ -47,6 +47,11 @@ struct ServiceOptions {
   size_t copy_bytes = size_t{1} << 20;       ///< Of committed entries in one message, or one read.
 };
 
+/// Whether the stream is moving to that node, and wasn't on it before.
+inline bool is_newcomer(const Placement& placement, NodeId node) {
+  return contains(placement.moving_to, node) && !contains(placement.replicas, node);
+}
+
 /// A stream as this node has it. Other replicas may be further on.
 struct StreamView {
   Position committed;  ///< Rounds before this are on a quorum, and can be read here.
@@ -83,7 +88,7 @@ class Service {
   ~Service();
 
   /// Tells it the catalog's record of a stream: each at the start, then each change. It ignores an old one,
-  /// and discards its copy if it is in neither list.
+  /// and discards its copy if it is in neither list. A newcomer passes the record on to the other replicas.
   void place(StreamId stream, const Placement& placement);
   /// Discards a deleted stream.
   void remove(StreamId stream);
@@ -92,6 +97,8 @@ class Service {
   void catalog_is_current(uint64_t revision);
   /// Those of which it has a copy.
   std::vector<StreamId> streams() const;
+  /// That of its copy, if it has one.
+  std::optional<uint64_t> placement_version(StreamId stream) const;
 
   void receive_from_client(ClientId client, const Request& request);
   void receive_from_peer(NodeId node, const PeerMessage& message);

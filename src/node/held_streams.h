@@ -52,6 +52,7 @@ class HeldStreams {
   void remove(StreamId id);
   /// Null if the stream isn't here. It counts as use, and starts to load the model if need be.
   std::shared_ptr<HeldStream> use(StreamId id, Time now);
+  bool has_model(StreamId id) const { return active_.contains(id); }
 
   void on_view(StreamId id, const roundlog::StreamView& view, Time now);
   void on_reading(HeldStream& stream, const wire::Reading::Stream& reading, Time now);

@@ -40,7 +40,7 @@ class Node::State final : roundlog::Host {
         streams_(
             models_, options_.cluster.limits,
             {.source_of_model = [this](const StreamRecord& stream) { return peers_.source_of_model(stream); },
-             .on_ready = [this] { for_sessions(&Session::retry_parked); }}),
+             .on_ready = [this] { on_models_ready(); }}),
         disk_(
             roundlog::open_file_disk(options_.data_dir / "journal",
                                      [&io](std::function<void()> task) { asio::post(io, std::move(task)); })),
@@ -48,6 +48,10 @@ class Node::State final : roundlog::Host {
               .run = roundlog::fresh_identity(),
               .seal_after = from_seconds(options_.cluster.limits.seal_after_s)},
              *disk_, *this),
+        moves_(options_.id, {.has_model = std::bind_front(&HeldStreams::has_model, &streams_),
+                             .is_down = std::bind_front(&Peers::is_down, &peers_),
+                             .in_force = std::bind_front(&roundlog::Service::placement_version, &log_),
+                             .place = std::bind_front(&roundlog::Service::place, &log_)}),
         parts_{io,
                options_.cluster,
                options_.id,
@@ -57,6 +61,7 @@ class Node::State final : roundlog::Host {
                models_,
                peers_,
                streams_,
+               moves_,
                traffic_,
                pace_,
                [this] { refresh_catalog(); },
@@ -122,6 +127,11 @@ class Node::State final : roundlog::Host {
     for (const auto& [id, session] : sessions_) (*session.*method)();
   }
 
+  void on_models_ready() {
+    moves_.review(now());
+    for_sessions(&Session::retry_parked);
+  }
+
   /// Those in the catalog, and those in the journal.
   std::vector<StreamId> all_streams() const {
     std::vector<StreamId> ids = log_.streams();
@@ -150,6 +160,7 @@ class Node::State final : roundlog::Host {
     const Catalog& catalog = control_.catalog();
     if (catalog.deleted(id)) {
       streams_.remove(id);
+      moves_.remove(id);
       log_.remove(id);
     } else if (const StreamRecord* const record = catalog.stream(id)) {
       const roundlog::Placement placement = placement_of(*record);
@@ -158,7 +169,8 @@ class Node::State final : roundlog::Host {
       } else {
         streams_.remove(id);
       }
-      log_.place(id, placement);
+      // The log tells a new stream from a forgotten one by what the first current catalog gave it.
+      catalog_was_current_ ? moves_.place(id, placement, now()) : log_.place(id, placement);
       on_change(id);
     }
   }
@@ -173,9 +185,10 @@ class Node::State final : roundlog::Host {
         refresh_wanted_ |= !catalog_was_current_;
         return;
       }
-      if (!std::exchange(catalog_was_current_, true)) {
+      if (!catalog_was_current_) {
         on_catalog(all_streams());
         log_.catalog_is_current(control_.catalog().revision);
+        catalog_was_current_ = true;
       }
       for_sessions(&Session::retry_parked);
     });
@@ -191,6 +204,7 @@ class Node::State final : roundlog::Host {
       for (const auto& [id, session] : sessions_) session->tick(now);
       std::erase_if(sessions_, [](const auto& entry) { return entry.second->closed(); });
       streams_.tick(now);
+      moves_.review(now);
     }
     if (ticks_ % kTicksPerCleaning == 0 && catalog_was_current_)
       models_.drop_unused(streams_.model_ids(), now);
@@ -235,6 +249,7 @@ class Node::State final : roundlog::Host {
   HeldStreams streams_;
   const std::unique_ptr<roundlog::Disk> disk_;
   roundlog::Service log_;
+  WaitingMoves moves_;
   Traffic traffic_;
   Pace pace_;
   const Parts parts_;

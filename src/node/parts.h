@@ -3,6 +3,7 @@
 #include "control/control_plane.h"
 #include "node/held_streams.h"
 #include "node/peers.h"
+#include "node/waiting_moves.h"
 #include "protocol/pacer.h"
 
 namespace seamgrid {
@@ -27,6 +28,7 @@ struct Parts {
   ReadyModels& models;
   Peers& peers;
   HeldStreams& streams;
+  WaitingMoves& moves;
   Traffic& traffic;
   Pace& pace;
   /// Asks for the catalog to be brought up to the present. Sessions hear of it through `retry_parked`.

@@ -230,6 +230,7 @@ void Session::handle(const wire::Locate& locate) {
 
 void Session::handle(const roundlog::Request& request) {
   if (parts_.control.catalog().deleted(request.stream)) return channel_.send(wire::Located{request.stream});
+  parts_.moves.on_request(request);
   parts_.log.receive_from_client(id_, request);
 }
 

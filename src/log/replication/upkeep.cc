@@ -44,6 +44,13 @@ void Upkeep::on_new_placement(StreamId stream) {
   on_change(stream);
 }
 
+void Upkeep::announce(const Replica& replica) {
+  const PeerMessage gossip = gossip_of(replica.summary(), replica.id, watches_.at(replica.id));
+  for (const NodeId node : replica.votes.placement.members()) {
+    if (node != options_.self) host_.send_to_peer(node, gossip);
+  }
+}
+
 void Upkeep::forget(StreamId stream) {
   deputies_.erase(stream);
   if (const auto watch = watches_.extract(stream)) timers_.erase({watch.mapped().due, stream});

@@ -26,6 +26,8 @@ class Upkeep {
   void on_change(StreamId stream);
   /// For a new replica too.
   void on_new_placement(StreamId stream);
+  /// Gossips at once, even to replicas that haven't been heard, so that they learn its placement.
+  void announce(const Replica& replica);
   void forget(StreamId stream);
   void on_peer_return(NodeId node);
   /// One that has the replica's own placement.

@@ -57,5 +57,17 @@ TEST_P(SlowMove, EndsWithoutItsOwners) {
 INSTANTIATE_TEST_SUITE_P(Syncs, SlowMove,
                          testing::Combine(testing::Values(10, 200, 400, 1000), testing::Values(0, 2)));
 
+struct Newcomer : Scenario {
+  Newcomer() : Scenario(4) {}
+};
+
+TEST_F(Newcomer, TellsTheOtherReplicasOfItsMoveAtOnce) {
+  const Placement move{stream + 1, {0, 1, 2}, {0, 3, 2}};
+  nodes[3].service->place(stream, move);
+  world.run_for(50ms);
+  for (const NodeId node : move.replicas)
+    EXPECT_EQ(nodes[node].service->placement_version(stream), move.version);
+}
+
 }  // namespace
 }  // namespace seamgrid::roundlog::sim
