@@ -132,8 +132,8 @@ once. `status` during a stall showed no move under way, and two streams whose ac
 its replicas. A replica holds back a stream's messages until it has the model. The search asked a short question first, so that a paused
 node would cost little, but then allowed the transfer 15 s. The 0.8 s was the repair's own timeout.
 
-On separate machines the long stall is gone too, but a power loss during a drain still costs 1.2 to 1.6 s ([fault-check.md](fault-check.md)). All four
-fetching threads can wait for the dead node at once, since the search doesn't use what the heartbeats know. That is the next thing to try.
+On separate machines the long stall is gone too, but a power loss during a drain still costs 1.2 to 1.6 s ([fault-check.md](fault-check.md)). The
+cause is [below](#a-move-that-outran-its-models).
 
 Acknowledging without the model would remove the wait, but a majority could then hold rounds that nobody can decode.
 
@@ -143,3 +143,70 @@ After a cut of just over 3 s, five of eight tries waited 3.4 s more. TCP retries
 clock. We infer that one way got through at 3.0 s, so the link heard its node and never hung up. Demanding the answer to a ping would drop
 healthy links with long queues. `TCP_USER_TIMEOUT` tells the two apart: at 1.5 s, all eight tries resumed 0.5 to 0.9 s after the mend.
 The three lucky ones had taken 0.4 s or less, so the best case is a little worse.
+
+## A move that outran its models
+
+Power loss during a drain still cost over 1 s. We traced it with temporary timestamps on five 8-core virtual machines and a client
+(AMD EPYC, TLS, `replicas = 3`, half the night), with a new cluster for each try. The first three tries cost 0.18 to 0.45 s: in two the
+power went before any move began, and in the one we read, a newcomer lacked only three models. The stall came once one node had been
+drained and added again, so that it had none.
+
+In one such try the newcomer needed 53 models, 270 MB, and had the last after 2.9 s. Its four threads spent 5.9 s fetching, 0.7 s checking,
+1.6 s saving and 2.5 s preparing. Yet all but 21 of the moves had ended by 0.41 s, on the votes of the two replicas that stayed.
+When one of those failed, each stream waited for its model's turn in the queue: the newcomer held back messages for up to 2.65 s.
+
+**Wrong guesses.** We had blamed fetches from the dead node. There were three, 1.5 s of those threads' 10.6 s, and without any fault
+the queue still takes 2.5 s. Nor was it etcd: losing its founder, and so its leader, cost no more than losing another node.
+
+| Option | Verdict |
+|---|---|
+| Never ask the dead node | It saves 0.4 s of 2.9, by the trace. |
+| More threads | Not tried. 270 MB take about 1 s at these links' speed, and more models take longer. |
+| Fetch first for the streams that are stuck | Not tried. Any one replica shares about two thirds of the newcomer's streams. |
+| Acknowledge without the model | Unsafe, as above. |
+| A "preparing" list in the catalog | A new stored field, and one more write for each move. |
+| **Replicas put off the move until the newcomer has the model** | Chosen. To the log it is a late reading of the catalog, and gossip already carries placements, so no format changes. |
+
+| The sweep's longest lag, s | Before | After |
+|---|---|---|
+| Power loss on an old replica, up to about 1 s into the drain | 2.84, 2.59, 2.69, 1.67, 1.76 | 0.50, 0.66, 0.44, 0.36, 0.46, 0.34, 0.16, 0.41 |
+| Streams over 1 s in those | 42, 43, 28, 12, 17 | none |
+| Power loss on the newcomer; an old replica paused | not run | 0.16; 0.23 |
+| The drain alone | 0.38 | 0.15, 0.13 |
+
+Nothing was wrong, missing or refused. The moves now take 2.1 to 3.0 s, as long as the models do. In the worst try, repairs waited 0.4 s
+for the dead node to stop counting as lively, which is probably what remains. A client that opens a stream during the wait reads the move
+in the catalog and so starts it, which exposes that stream as before.
+
+## Openings that took 2 s
+
+On the same machines, without load, we opened ten times a second each of: a producer with a new model, its consumer, and a producer
+and a consumer in new clients. The trace showed three separate waits of 2 s, and one mistake that doubled the first.
+
+| Cause | Change |
+|---|---|
+| A node cut off from the others still answers the client's pings, and holds a question while it waits for etcd. | Another is asked after 0.2 s, and then after as long as the call has taken. |
+| The second question could go to the same node, as the list of usable ones grew. That made 4 s. | A node that owes an answer is passed over. |
+| A consumer waited for its first replica to have the model, but that one was cut off and didn't know the stream. | The node declines after 0.2 s. |
+| The only node with a new model lost power, and the producer waited before uploading it again. | It waits as for a question. |
+
+| Longest of about 280 openings, s, by try | Before | After |
+|---|---|---|
+| An etcd follower cut off from the other nodes | 4.16, 4.17 | 0.36, 0.36 |
+| Its leader cut off from them | 4.16, 4.16 | 0.75, 0.69 |
+| Its leader cut off from the client too | 0.99, 0.98 | 0.83, 0.65 |
+| A follower paused | 0.65, 0.60 | 0.60, 0.63 |
+| The leader paused | 1.00, 1.06 | 0.58, 0.72 |
+| The leader without power | 2.81, 1.00 | 0.58, 0.75 |
+
+**Wrong guess:** that an election made up the 2 s. Reads waited under 1 s for one, and that is now most of what is left. The
+0.6 s beside a paused follower is one fetch of a model that began before the node had been silent for 0.4 s. The search now takes that
+from the standing links, which ping after 0.2 s of quiet instead of 0.5. The log's heartbeats wouldn't do: a waiting newcomer may share no
+stream with anyone.
+
+A client also leaves a silent transfer after 0.5 s at first, instead of 3 s. No try met the 3 s. With 250 ms added to the client's round
+trip, the first handshake no longer fits, and 20 openings with new models took 2.6 s each, against 1.8 to 3.9 s. Other openings there
+were unchanged, as was opening the night's 400 streams: 3.6 to 4.4 s, against 3.9 to 4.2.
+
+Asking sooner widens an old gap. A node may carry out an `Open` up to 4 s late, or later if it was paused, and so make an empty stream
+again after its deletion. No round is affected.
