@@ -46,6 +46,18 @@ TEST_F(MissingModel, AStreamSurvivesAFailureWhileItsNewcomerLacksTheModel) {
   EXPECT_EQ(read_and_check(*consumer, stream), stream.end());
 }
 
+TEST_F(MissingModel, ANodeWithRoundsButNotTheirModelIsCatchingUp) {
+  const auto producer = client.open_producer(name, stream.model(), {});
+  append(*producer, stream);
+  ASSERT_TRUE(producer->flush(kAges));
+  eventually([&] {
+    return admin.status().nodes.at(kLacking).reply.value().report.rounds_saved == stream.end().round;
+  });
+  EXPECT_EQ(admin.status().state(kLacking), NodeState::kCatchingUp);
+  std::filesystem::rename(hidden, models);
+  eventually([&] { return admin.status().healthy(kLacking); });
+}
+
 TEST_F(MissingModel, ASubscriptionWaitsLongerForAModelThanForTheCatalog) {
   constexpr StreamId kUnknown = UINT32_MAX;
   client.open_producer(name, stream.model(), {});

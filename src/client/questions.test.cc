@@ -7,6 +7,7 @@
 
 #include "client/live_cluster.testing.h"
 #include "control/http.h"
+#include "net/frame_queue.testing.h"
 
 namespace seamgrid {
 namespace {
@@ -22,7 +23,10 @@ struct QuestionsTest : testing::Test {
   }
   /// Adds to `asked` the nodes that questions have been sent to.
   void collect() {
-    queue.drain([&](NodeId node, const auto&...) { asked.push_back(node); });
+    queue.drain([&](NodeId node, FrameQueue& frames) {
+      asked.insert(asked.end(), take_frames(frames).size(), node);
+      return 0;
+    });
   }
 
   SendQueue queue{[] {}};

@@ -79,6 +79,9 @@ class Service::State {
     if (request.placement > placement.version || !placement.has(options.self)) return;
     upkeep.on_request(request);
     if (replica->standing != Standing::kVoter) return;
+    // Or a deputy could end a move with the model on a minority. An empty stream's may exist nowhere.
+    const auto* const append = std::get_if<Append>(&request.body);
+    if (append && (append->base != 0 || !append->entries.empty()) && !host.has_model(request.stream)) return;
     Vote cast = vote(store, host, *replica, request);
     if (cast.needs_repair) repair.request(*replica);
     if (!cast.reply) return;
@@ -334,7 +337,10 @@ ServiceStatus Service::status() const {
   Store& store = state_->store;
   ServiceStatus status{static_cast<uint32_t>(state_->unplaced.size()), store.journal().bytes(),
                        store.held_bytes(), store.rounds_saved(), state_->failure};
-  for (const StreamId stream : streams()) status.streams_catching_up += view(stream)->catching_up ? 1 : 0;
+  for (const auto& [stream, replica] : state_->store.replicas()) {
+    const bool lacks_model = replica.end() != 0 && !state_->host.has_model(stream);
+    status.streams_catching_up += view(stream)->catching_up || lacks_model ? 1 : 0;
+  }
   if (!status.trouble.empty()) return status;
   if (state_->disk_is_stuck()) status.trouble = "its disk is full or too slow";
   if (!store.node().knows_all_streams)

@@ -27,6 +27,8 @@ class Host {
   /// Asked for those others, by their cost, since a replica has only the sender's word for them. If the
   /// answer is no, it takes them only as another replica's copies.
   virtual bool take_on_trust(StreamId stream, uint64_t bytes) = 0;
+  /// Whether the node has saved what it takes to decode the stream. If not, it vouches for no entry.
+  virtual bool has_model(StreamId stream) const = 0;
   /// The stream's `view` has changed, or a `read` that came back empty may now succeed.
   virtual void on_change(StreamId stream) = 0;
   /// The stream is safe on `moving_to`. If its placement still has this version, the catalog should now make
@@ -72,7 +74,7 @@ struct ReadPoint {
 };
 
 struct ServiceStatus {
-  uint32_t streams_catching_up = 0;
+  uint32_t streams_catching_up = 0;  ///< Those too that have entries here, but no model.
   uint64_t journal_bytes = 0;
   uint64_t held_bytes = 0;
   uint64_t rounds_saved = 0;  ///< Since it started.

@@ -4,6 +4,8 @@
 
 #include <asio/io_context.hpp>
 
+#include "net/frame_queue.testing.h"
+
 namespace seamgrid {
 namespace {
 
@@ -11,20 +13,7 @@ namespace {
 struct SlowConnection : Connection {
   void start(Handlers) override {}
   void send(ByteView frame) override { frames.emplace_back(frame.begin(), frame.end()); }
-  void send(FrameQueue& queue) override {
-    FrameQueue greeted;
-    greeted.push_greeting();
-    greeted.splice(queue);
-    std::vector<ByteView> views;
-    FrameReader reader;
-    for (size_t size = 0; (size = std::min(greeted.size(), reader.space().size())) != 0; greeted.drop(size)) {
-      greeted.peek(size, views);
-      auto to = reader.space().begin();
-      for (const ByteView view : views) to = std::ranges::copy(view, to).out;
-      reader.received(size);
-      while (const auto frame = reader.next()) send(*frame);
-    }
-  }
+  void send(FrameQueue& queue) override { std::ranges::move(take_frames(queue), std::back_inserter(frames)); }
   void when_written(std::function<void()> action) override { actions.emplace(taken + frames.size(), action); }
   void take_frame() {
     frames.pop_front();

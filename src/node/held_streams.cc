@@ -72,6 +72,11 @@ std::shared_ptr<HeldStream> HeldStreams::use(StreamId id, Time now) {
   return found->second;
 }
 
+bool HeldStreams::has_model(StreamId id) const {
+  const auto found = streams_.find(id);
+  return found == streams_.end() || found->second->model_is_saved;
+}
+
 void HeldStreams::on_view(StreamId id, const roundlog::StreamView& view, Time now) {
   const auto found = streams_.find(id);
   if (found == streams_.end()) return;
@@ -202,6 +207,7 @@ void HeldStreams::on_loaded(const std::string& model_id, const std::shared_ptr<c
 
 void HeldStreams::activate(HeldStream& stream, std::shared_ptr<const ReadyModel> model) {
   stream.model = std::move(model);
+  stream.model_is_saved = true;
   active_.insert(stream.record.id);
   account(stream, Clock::now());
 }

@@ -24,6 +24,7 @@ struct HeldStream {
   StreamRecord record;
   /// Null until it is loaded, and again once the stream is idle.
   std::shared_ptr<const ReadyModel> model;
+  bool model_is_saved = false;  ///< It has been loaded in this run.
   roundlog::StreamView view;
   bool gone = false;  ///< Deleted, or moved to other nodes.
   Time last_used;
@@ -52,7 +53,8 @@ class HeldStreams {
   void remove(StreamId id);
   /// Null if the stream isn't here. It counts as use, and starts to load the model if need be.
   std::shared_ptr<HeldStream> use(StreamId id, Time now);
-  bool has_model(StreamId id) const { return active_.contains(id); }
+  /// On disk. True of a stream that isn't here.
+  bool has_model(StreamId id) const;
 
   void on_view(StreamId id, const roundlog::StreamView& view, Time now);
   void on_reading(HeldStream& stream, const wire::Reading::Stream& reading, Time now);

@@ -94,6 +94,8 @@ class Node::State final : roundlog::Host {
     return streams_.take_on_trust(stream, bytes);
   }
 
+  bool has_model(StreamId stream) const override { return streams_.has_model(stream); }
+
   void on_change(StreamId stream) override {
     if (const auto view = log_.view(stream)) streams_.on_view(stream, *view, now());
   }

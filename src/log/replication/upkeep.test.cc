@@ -69,5 +69,26 @@ TEST_F(Newcomer, TellsTheOtherReplicasOfItsMoveAtOnce) {
     EXPECT_EQ(nodes[node].service->placement_version(stream), move.version);
 }
 
+TEST_F(Newcomer, ADeputyEndsAMoveOnlyWithTheModelOnAMajority) {
+  ASSERT_TRUE(append(7));
+  producer.reset();
+  for (const NodeId node : {0, 3}) nodes[node].lacks_models = true;
+  cluster.move_stream(stream, {0, 3, 2});
+  const auto has_ended = [&] { return cluster.catalog.at(stream).moving_to.empty(); };
+  EXPECT_FALSE(world.run_until(1min, has_ended));
+  EXPECT_EQ(nodes[3].service->status().streams_catching_up, 1U);
+  nodes[3].lacks_models = false;
+  EXPECT_TRUE(world.run_until(10s, has_ended));
+  EXPECT_EQ(nodes[3].service->status().streams_catching_up, 0U);
+}
+
+TEST_F(Newcomer, AnEmptyStreamMovesThoughItsModelIsLost) {
+  producer.reset();
+  for (Node& node : nodes) node.lacks_models = true;
+  cluster.move_stream(stream, {0, 3, 2});
+  EXPECT_TRUE(world.run_until(10s, [&] { return cluster.catalog.at(stream).moving_to.empty(); }));
+  EXPECT_EQ(nodes[3].service->status().streams_catching_up, 0U);
+}
+
 }  // namespace
 }  // namespace seamgrid::roundlog::sim

@@ -42,6 +42,7 @@ class Node final : public Host {
   void send_to_peer(NodeId node, const PeerMessage& message) override;
   std::optional<Refused> admit(StreamId stream, const RoundBatch& batch) override;
   bool take_on_trust(StreamId stream, uint64_t bytes) override;
+  bool has_model(StreamId /*stream*/) const override { return !lacks_models; }
   void on_change(StreamId stream) override;
   void on_moved(StreamId stream, const Placement& placement) override;
   void on_disk_failure(const std::string& reason) override;
@@ -51,6 +52,7 @@ class Node final : public Host {
   std::unique_ptr<Service> service;
   Time paused_until;
   Time refusing_until;
+  bool lacks_models = false;
 
  private:
   struct Reader {
