@@ -109,6 +109,10 @@ and 1.7 visits, and polling, the largest step, is 15%.
 | `-O3`, unrolling, or tuning for Zen | under 3% at best, and 1% on average | no |
 | Gathers as scalar loads and inserts, in a loop of their own | 3.8 to 4.7 ns, against 4.0 to 4.6 | no |
 
+Two later ideas were measured before being built, and weren't. Late ticks might poll only the rounds near an active cluster, but on the
+two nights only 24 to 26% of polls come while under 30% of the rounds have one. That is at most 3% of a unit's time. And a gather made of eight
+64-bit loads of indices takes 6.9 ns against 7.6 with all 32 threads busy, which would need a path for each maker of processors.
+
 ## Against PyMatching
 
 `bench/versus_pymatching.py`, on a tenth of its shots. Times include reading the file.

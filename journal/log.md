@@ -210,3 +210,14 @@ were unchanged, as was opening the night's 400 streams: 3.6 to 4.4 s, against 3.
 
 Asking sooner widens an old gap. A node may carry out an `Open` up to 4 s late, or later if it was paused, and so make an empty stream
 again after its deletion. No round is affected.
+
+## Votes without the model
+
+Requests from clients wait at a replica until it has the model, but a deputy's didn't. So a deputy could end a move with the model on a
+minority of the new replicas, and a wiped node showed as `serving` once it had its rounds. An operator who then wiped the next could, in
+principle, have lost a model. We saw the first once, after the 30 s limit above, and lost nothing.
+
+Ignoring all of a deputy's requests would block a drain for ever on a stream whose only copy of the model died before any round came. So a
+replica without the model ignores only appends that vouch for entries, and counts as catching up only if it holds some.
+
+Found by reading, and left: threads that wait to upload one model each try a dead node in turn.

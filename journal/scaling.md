@@ -75,6 +75,10 @@ share of the load, and I didn't trace why.
 longer round trip, so I can't say whether those fixes or the hosts made its tail worse. Its build also had 15 minutes more of
 other changes than that of the 25.
 
+A later set of 25 had round trips of 3 ms, and was already 60 to 70% busy at 10M, from ten clients. It kept up, with nothing refused, but
+about half of the streams passed 50 ms: 1,028 and 965 in runs of 60 and 30 s on `352de49`, and 1,207 between them on `40d5c58`. So the
+hosts decide the tail there, and the [130 ms fix](stragglers.md#one-slow-stream-at-130-ms) couldn't show.
+
 No process sees every round. At 30M each of the 25 servers was 61 to 84% busy.
 
 ## What was in the way

@@ -103,11 +103,60 @@ behind then has little spare time to catch up with. At scale 1.3 one run of 6 s 
 The generator and the checker take 9 of a client's 11 ns a defect, and no one function over a quarter of that, so we left them but
 for one prefetch.
 
-## An untraced stall
+## A stall that fed itself
 
-`hardware-clock.toml` stalled for 167 to 294 ms in four runs of 60 s in ten, on `d920a50` (one of three) and `40d5c58` (three of seven). The
-night did once in 300 s. At about 107 MB/s that should pass a writer's 8 MB of unacknowledged rounds, and rounds were refused. A probe beside two of the
-stalls saw no pause of its own thread over 40 ms, and a slowest sync of 56 ms in one and under 40 in the other. A profiled run of 170 s had no stall.
+**Problem.** `hardware-clock.toml` stalled for 150 to 390 ms in about half of its runs, and rounds were refused. A probe beside it saw
+no long pause and no slow sync, and one profiled run of 170 s had no stall.
+
+**Wrong guesses:** the disk, and then TCP, since 200 ms is both its least timeout and BBR's pause. A trace of every system call over 15 ms
+and every disk request over 30 ms showed none during a stall. The only retransmissions were probes to a client that wasn't reading.
+
+The clue was in the reports all along: most stalls were in the first half second. Runs of 2 s then met it three times in four, which
+made it cheap to profile. The client's thread was in page faults for up to 48 ms of each 50. This virtual machine takes about 7.5 ms to
+find a fresh huge page, which is 270 MB/s. A client copied each batch twice for each of three replicas, into buffers that doubled, so a backlog
+that grew at 107 MB/s needed new memory at 640 MB/s or more. Any hiccup that outgrew the buffers therefore made itself longer.
+
+| Option | The longest lag in runs of 1 or 2 s, ms | Kept |
+|---|---|---|
+| Before | 93, 222, 282, 312, 351; four with refusals | |
+| Queues share large payloads, and keep the rest in small parts (`FrameQueue`) | 50, 66, 67, 75, 84, alternated with those | yes |
+| An idle pool rehearses on all units at once | 46 to 125, against 30 to 68 | no |
+| The sweep waits 700 ms before it starts its clock | 40 to 82, against 45 to 120 | no: it helps only the sweep |
+| That, and 200 MiB of heap touched ahead | 30 to 62 | no |
+
+One of those runs still had a batch refused, at a lag of 125 ms. A writer's 8 MiB of unacknowledged rounds are 75 ms of this stream.
+A larger window would lengthen a replica's tail, which must fit in one message, and let one user put more ahead of the others on a
+connection. So the writer takes 32 MiB and still sends only 8. In eight more short runs, with lags up to 215 ms, nothing was refused.
+
+Seven runs of 60 s then all held. What lag is left over 50 ms is in their first half second, on cold memory.
+
+## One slow stream at 130 ms
+
+In about half of the short runs of the night on a busy host, one slow d=51 stream had one window of 126 to 146 ms, which was its p99. Stamps at
+each step showed why. Two units of its chain fell silent together, probably on cold memory. The rule above took that for a giant, and
+repeated the window in the bulk lane, whose threads never rehearse: 108 to 118 ms of CPU time for an 8 ms window.
+
+Rehearsing that lane too would double the units' idle memory. Instead a grid now counts as one stall, however many of its units are silent.
+A real giant costs one more prompt unit before it yields. The worst stream of eight runs was then 27 to 37 ms.
+
+Our first trace printed nothing, and we lost some time suspecting the client. Nodes drop their privileges, and couldn't write the file.
+
+## Idle cores beside a backlog
+
+On a busy host `heavy-night.toml` fell seconds behind while 8% of the machine was idle. The nodes' threads were 68% busy and waited
+for cores like everyone else, and units ran dry, having only 2 ms of work ahead. The worst stream's p99, in ms, in alternated runs of 8 s:
+
+| Work ahead | At scale 0.95 | At scale 1 |
+|---|---|---|
+| 2 ms | 360, 105, 590 | 6,357, 2,884, 729 |
+| 5 ms | 305, 68, 446 | |
+| 10 ms | 98, 71, 108 | |
+| 2 ms and twice the thread's recent lateness, up to 10 in all (kept) | | 78, 295, 73 |
+| That, with units at niceness 6; also in the batch class | | 97, 506, 83; 297, 129, 110 |
+
+A fixed 10 ms would make everyone wait that long behind a hog. A shorter time slice for the node's thread gained nothing that we could see.
+On a Zen 3 at scale 0.6, with all three of these changes, the worst stream went from 2,441, 1,237, 2,851 and 8,413 ms to 64, 100, 92 and 4,456,
+the last pair on a busier host.
 
 ## Windows that kill units
 
