@@ -57,6 +57,16 @@ The fourth found these:
 | A unit that changes cores isn't left pinned, and may be stopped or killed meanwhile | The fourth check's light run |
 | A sweep's `stats.csv` survives a power cut on its own machine | Not by this check. The soak only kills it. |
 
+The sixth found these:
+
+| Promise | Checked by |
+|---|---|
+| A writer takes 32 MiB and has 8 in flight. It saves all that it took, and what a seal or a crash abandons is recovered then or never | The sixth check's filled writers |
+| A move waits for its newcomer's model, so one failure beside it stops no stream | The sixth check's moves. The 30 s limit: authors. |
+| A replica without the model vouches for no entry, and shows as `catching_up` | Authors. The sixth check's wiped nodes only passed through that state. |
+| Opening and deleting ask another node after 0.2 to 2 s | The sixth check's new clients |
+| A deleted stream stays deleted | Not by this check, and known to fail: see the findings |
+
 ## Method
 
 - **The truth comes from the producers' record, not from the cluster.** A producer's offers count up to the round at which its
@@ -373,6 +383,73 @@ was under 0.5 s again within 20 s of each return. Wiped nodes were serving withi
 Not checked: the fourth check's light, capped and etcd runs, links with long round trips, and all that the fourth left out. No run was
 repeated on the earlier code, so the slow disk's 4.19 s and the slow openings can't be laid to these changes, or cleared of them.
 
+## The sixth check
+
+Done on `352de49` by a sixth model that wrote none of the product and edited none of it. Since the fifth, outgoing queues share payloads,
+a writer takes 32 MiB, moves wait for models, and opening asks again sooner. **No run lost a round, or gave a wrong, repeated or misordered
+correction.** One run of `mixed` stopped on a [false alarm](#false-alarms). Each run was made once, but for one that a bug in my script cut
+short. All ran on virtual machines with 8 cores of an AMD EPYC. No node ended by itself, every unit that ended had been killed, and the
+only errors in the nodes' logs were for full disks.
+
+### Five nodes and two clients, on separate machines
+
+The method was the fourth check's, and the checker was given the times of all nine outages. Of 32 machines, 21 took under 80 MiB/s, and
+I used none of those here. The first client sent the five nodes 218 to 254 MiB/s one at a time, and 110 to 178 each at once. The second
+sent them 70 to 128 each at once. The night sends each about 84. In a power loss on all, four went together and the fifth 0.6 s later.
+
+| Run | Faults | Swept; of those, against the reference | Recorded; read |
+|---|---|---|---|
+| **Full:** `night.toml` from one client, 374 s | Those in the table below; a majority cut off; three times power loss on all (once with three returning, once on slow disks) | 711,809,290; 21,693 | 638,588; 2,187,509 |
+| **Split:** the night shared by both clients, 317 and 325 s, to look into the full run's lag | Those in the table below; a majority cut off | 641,275,274; 42,627 | 589,937; 1,950,906 |
+| **Moves:** half the night, `replicas = 3`, 257 s | A drain alone. Then eight, each onto a node whose models had been deleted, with a fault 0 to 1.7 s in | 256,673,946; 16,366 | 486,088; 1,593,420 |
+| **Fast:** `hardware-clock.toml` at half its rate, 127 s | One wiped; three cut off; four paused; power loss on four, and on all | 63,669,161; 5,712 | 249,510; 550,733 |
+
+Every round that fell due was acknowledged and delivered, except in the full run, where 37 million had not been acknowledged at the stop.
+The sweeps were refused only after a majority had been away. 3,132 further streams were opened, read and deleted, and each had the
+reference's edges. In the full run those began only with the slow disk.
+
+| Fault | Longest wait on the recorded streams, s | The sweep's longest lag, s: full | The same: split, or moves |
+|---|---|---|---|
+| One killed, or without power | 0.74 | 0.32 | 0.10 |
+| Two paused | 0.80 | **2.27** | 0.07 |
+| Two cut off, both ways or one | 0.69 | **2.57** | 0.20 |
+| One cut off from the other nodes | 0.83 | 0.43 | 0.26 |
+| One disk at 60 operations and 20 MiB a second | **1.01** | **5.02** | 0.30 to 0.54 in five tries |
+| 10% loss and 30 to 50 ms of delay on one link | 1.00 | **5.14** | 0.34 |
+| Two without power, then back wiped | 0.70 | 0.69 | 0.31 |
+| A majority cut off for 8 s | 9.47 | Never caught up: **97** after three more outages | 15.6; under 0.5 within 13 s of the mend |
+| A drain alone | 0.10 | | 0.08 |
+| Power loss during a drain: on an old replica; on the newcomer | **1.07**; 0.92 | | 0.49, 0.23, 0.43, 0.57, 0.57; 0.22 |
+| A pause of 8 s during a drain | 0.80 | | 0.36, 0.35 |
+
+Each of those waits over 0.2 s includes the start of a client that the runner was replacing. The fast stream was under 0.5 s within 9 s
+of each majority's return. Wiped nodes were serving within 15 s.
+
+### One machine
+
+`scripts/faults run --seed 13`, on separate machines.
+
+| Run | Faults | Recorded | Swept |
+|---|---|---|---|
+| Every fault: `--part K 5` | 87 | 1,322,777 | 42.7 million |
+| `--replicas 3`: `--only '*:1'`; `add-drain-remove:1` and `replace:1` 5 times | 45 | 693,161 | 21.5 million |
+| Each `add-drain-remove` and `replace` 3 times | 12 | 345,997 | 10.5 million |
+| `mixed:2`, of 12 | 9, then the false alarm | 434,290 offered | No report |
+| Majority faults under `hardware-clock.toml --scale 0.5`, which got 218,000 rounds/s | 6 | 105,467 | 9.8 million |
+| Without TLS, on loopback, under a quarter of that file: kills, pauses, wipes, `leave-tail` and others | 18 | 266,627 | 36.2 million |
+
+With one or two nodes killed, paused or cut off, the longest wait for a correction was 0.15 s. It was 0.36 s for spoilt or full disks and
+for moves, 0.76 s in `mixed`, 1.92 s when all were killed, and 6.96 s in `leave-tail`. Every node was whole again within 16.2 s.
+
+**Filled writers.** The recorded streams are too slow to have 32 MiB unacknowledged, so I wrote a producer of d=15 that fills that bound
+while a majority is killed, paused or cut off. It then carried on, sealed or was killed, either during the outage or at the first
+acknowledgement after it, and went on with other noise. In 80 such outages, half with TLS, all 46,693,000 rounds came in order, and no
+acknowledged one was lost. Each shot's edges had the hash of the reference's, but for the last 100 rounds of 28 sealed shots, which weren't
+compared. Delivery had caught up within 4.4 s of each return.
+
+Not checked: `hardware-clock` at its full rate, the late `Open`, a move that outwaits its 30 s, the fourth check's light, capped and etcd
+runs, and all that the fourth left out.
+
 ## What it found
 
 | Finding | State |
@@ -383,11 +460,13 @@ repeated on the earlier code, so the slow disk's 4.19 s and the slow openings ca
 | Units kept a mapping for each model that they had seen, long after its streams were gone. | Fixed and checked again. |
 | etcd's memory was still rising when each soak ended, and the second soak fails on it. In faster churn it reached 90 MiB after 12,000 streams, rising ever more slowly. Its retained log entries should bound it, but I didn't see it level. | Explained and halved (`control-plane.md`). A soak of 40 minutes and 195 sweeps passed, with medians of 21, 30, 34 and 35 MiB by quarter, and 35.0 to 35.4 over its last 11 minutes. **Its first 30 minutes alone would fail narrowly** (26.6, then 34.6), since etcd takes 17 minutes to fill. The third check ran no soak. |
 | In one of about 15 runs of `add-drain-remove`, acknowledgements stalled for up to 7 s while a node was being added, at a load of about 100. Nothing was lost. Eight more tries didn't repeat it, and a second cluster on the same disk didn't stall then. | Fixed, as far as can be told. During a move every replica fenced the writer and the other deputies after 300 ms, so with slow syncs none finished. With 250 ms added to each sync, adding a machine stalled three real clusters for the 30 s that they were watched; it now costs 1.25 s. Deputies wait for silence. The third check didn't see it again: the longest wait was 0.39 s in nine runs each of `add-drain-remove` and `replace`, and a drain on slow disks took 3 s. |
-| With `replicas = 3` at half the night, a node lost power half a second into the drain of another. Some streams then fell up to 4.8 s behind, where the target after a kill is 1 s, though the median lag stayed mostly under 50 ms. Nothing was refused or lost. | **Open.** The fourth check saw 1.4 to 1.8 s in four of five tries on even links, so it is the product's. A drain alone cost 0.32 s, and a power loss alone 0.07 s. The authors found one cause: a new replica holds back a stream's rounds until it has the model, and its fetch waited up to 15 s on a node that had stopped in mid-answer. With a node stopped 0.05 to 0.15 s into a drain on one machine, they measured 7.0 s, the whole stop, in 2 of 11 runs before their fix, and 0.05 to 0.78 s in 12 after. The fifth check's three pauses of 8 s cost at most 1.46 s. But **power loss still cost 1.17 to 1.59 s in five of six tries**, so something else remains. In that run 79 of the 400 streams passed 1 s, about as many at each distance. |
+| With `replicas = 3` at half the night, a node lost power half a second into the drain of another. Some streams then fell up to 4.8 s behind, where the target after a kill is 1 s, though the median lag stayed mostly under 50 ms. Nothing was refused or lost. | Fixed and checked again. The fourth check saw 1.4 to 1.8 s, and the fifth 1.17 to 1.59 s after a first fix. Moves had ended before their newcomer had the models, and now wait for it (`log.md`). In the sixth check, with a newcomer that had none, six power losses cost 0.22 to 0.57 s, and two pauses 0.36 s at most. |
 | At full load, a minority's faults left streams up to 17.5 s behind, with refusals, when the majority needed a node whose link was about as fast as the load. | Mostly the links'. On even ones the fourth check's longest lag under a minority's faults was 0.49 s, with nothing refused. With one link capped below the load it was 1.5 s, over the 1 s target for about 2 s as the majority came to need that node or as wiped nodes returned. Three slow links at once were not tried again. |
 | After all five nodes had been cut off for just over 3 s, some recorded stream waited 3.4 s more in 5 of 13 tries, and under 0.5 s in the rest. In one of the rest, `status` showed every node whole, two were cut off 0.7 s after the mend, and every recorded stream then stalled for 2.7 s. With `replicas = 3`, one stream stalled for 1.06 s when a node was cut off 2.2 s after another's cut had ended. Nothing was lost. | Fixed and checked again. The likely cause was that a link went on hearing its peer, which put off its 3 s hang-up, while TCP had backed off in the other direction. A dialled connection is now dropped when its bytes go unacknowledged for 1.5 s. In the fifth check, corrections resumed 0.62 to 0.81 s after each of nine such cuts, and 0.11 to 0.89 s after 24 cuts of 2 to 6 s. The 32 cuts of two nodes that followed cost at most 0.21 s, and 20 cuts in a row with `replicas = 3` at most 0.10 s. |
-| At full load, one slow disk left the sweep up to 4.19 s behind, with a median lag of up to 2.6 s, and 734,724 rounds were refused. It caught up while the disk was still slow. The recorded streams waited at most 0.44 s, and nothing was lost. | **Open.** Seen once, in the fifth check, and five more tries gave at most 0.52 s. The cause is unknown, and may lie in the machines. The third check saw 2.9 s, on uneven links. |
-| Opening a stream sometimes takes 2 s when one node has just failed. Three new consumers took 1.85 to 2.00 s, as nodes were cut off, were paused or lost power, where the fourth check saw at most 0.73 s. In one `mixed`, a restarted producer took 2 s longer to open two of its five streams while a node was cut off from the others. | **Open.** The cause wasn't looked for. |
+| At full load, one slow disk left the sweep up to 4.19 s behind, with a median lag of up to 2.6 s, and 734,724 rounds were refused. It caught up while the disk was still slow. The recorded streams waited at most 0.44 s, and nothing was lost. | **Open**, but perhaps the sweep's own limit, below. The fifth check saw it once in six tries. The sixth saw 5.0 s, with nothing refused, from one client, and 0.30 to 0.54 s in five tries from two. The fifth's refusals didn't recur, and remain unexplained. The third check saw 2.9 s, on uneven links. |
+| Opening a stream sometimes takes 2 s when one node has just failed. Three new consumers took 1.85 to 2.00 s, as nodes were cut off, were paused or lost power, where the fourth check saw at most 0.73 s. In one `mixed`, a restarted producer took 2 s longer to open two of its five streams while a node was cut off from the others. | Fixed for consumers and known models (`log.md`). In the sixth check's 2,284 tries with a majority up, a consumer opened within 0.68 s, and a producer with a known model within 1.07 s. **Open** for a new model: of 694 such producers, 14 took over 1 s. Beside one slow disk they took up to 3.5 s, and beside other faults 1.4 s. |
+| One 8-core client couldn't keep the night's lag down. A minority's faults left streams up to 5.1 s behind. After an outage the fastest streams never caught up, and were 97 s behind at the stop, while rounds were made up to 95 s after they were due. Nothing was lost. | **Open**, in the sweep. It makes rounds on two threads there. In a further run of 70 s they were 94 to 99% busy before any outage, with 40% of the machine idle. A build from before the shared queues did no better: 43 s behind after a cut of 8 s, against 32. Two clients on the same nodes had at most 0.54 s, and caught up. The second check's lag looks alike. |
+| A node may carry out a repeated `Open` late, as after a pause, and so make an empty stream again after its deletion. No round is affected. | **Open.** The authors found it by reading, and asking other nodes sooner widens it. The sixth check didn't try to provoke it. |
 
 ## False alarms
 
@@ -396,3 +475,6 @@ repeated on the earlier code, so the slow disk's 4.19 s and the slow openings ca
 - Three runs stopped at one instant, when the shell that had started them ended. One showed its two paused nodes dead of SIGHUP,
   and the others' paused producers never woke. Start background runs with `setsid`.
 - `silence-producer` once passed without a seal, because recorded acknowledgements trail the real ones. It now outwaits the seal.
+- A `mixed` waited 120 s for a node to report its full disk, and the run, cut short, then showed ten more violations for its unclosed
+  streams. That node had met no failed write, and was `serving` with no stream behind. Probably its journal was reusing spare segments,
+  which need no new room. The runner still assumes that a full disk is always felt.
