@@ -180,6 +180,17 @@ TEST_F(WriterTest, SavesAllThatItTookDuringAnOutage) {
   EXPECT_TRUE(levels());
 }
 
+TEST_F(WriterTest, ASealAbandonsWhatWasHeldBack) {
+  for (const NodeId node : {0, 1}) nodes[node].crash();
+  for (int i = 0; i < 32; ++i) ASSERT_FALSE(producer->offer(1, 1 << 20));
+  world.run_for(1s);
+  producer->close();
+  for (const NodeId node : {0, 1}) nodes[node].start();
+  ASSERT_TRUE(producer->reaches(State::kClosed, 10s));
+  EXPECT_LE(producer->writer.acknowledged().round, 8U);
+  EXPECT_TRUE(levels());
+}
+
 TEST_F(WriterTest, CountsRoundsPast32Bits) {
   producer->shot_length = kEndless;
   Consumer consumer(cluster, stream);

@@ -33,12 +33,20 @@ class FairQueue {
 
   Item& front() { return least(least(owners_)->second.held)->second.held.front().item; }
 
+  /// Whether the owner of `front` is past its allowance, and has had most of the time while others had some.
+  bool front_is_a_hogs() const {
+    const auto& owner = least(owners_)->second;
+    const Duration of_others = taken_ - owner.all_taken_before - owner.taken;
+    return owner.was_charged && of_others != Duration() && owner.taken > of_others;
+  }
+
   /// Removes `front`, and charges its owner and stream.
   void pop(Duration cost, Duration allowance) {
     const auto owner = least(owners_);
     Streams& streams = owner->second.held;
     const auto stream = least(streams);
     std::deque<Entry>& entries = stream->second.held;
+    taken_ += cost;
     owner->second.taken += cost;
     if (owner->second.taken > allowance) {
       owner->second.charge(cost);
@@ -67,8 +75,9 @@ class FairQueue {
     Duration served{};  ///< It starts level with the least served.
     bool was_charged = false;
     Time start_by;
-    Duration taken{};  ///< Since it started to wait. Kept for owners.
-    Held held;         ///< Never empty.
+    Duration taken{};             ///< Since it started to wait. Kept for owners.
+    Duration all_taken_before{};  ///< `taken_` at that time.
+    Held held;                    ///< Never empty.
 
     auto rank() const { return std::tuple(served, was_charged, start_by); }
     void charge(Duration cost) {
@@ -82,11 +91,12 @@ class FairQueue {
     return std::ranges::min_element(accounts, {}, [](const auto& entry) { return entry.second.rank(); });
   }
 
-  static auto& join(auto& accounts, uint64_t key, Time start_by) {
+  auto& join(auto& accounts, uint64_t key, Time start_by) {
     auto found = accounts.find(key);
     if (found == accounts.end()) {
       const Duration level = accounts.empty() ? Duration() : least(accounts)->second.served;
-      found = accounts.insert({key, {.served = level, .start_by = start_by}}).first;
+      found =
+          accounts.insert({key, {.served = level, .start_by = start_by, .all_taken_before = taken_}}).first;
     }
     found->second.start_by = std::min(found->second.start_by, start_by);
     return found->second.held;
@@ -97,6 +107,7 @@ class FairQueue {
   }
 
   std::map<uint64_t, Account<Streams>> owners_;
+  Duration taken_{};
 };
 
 }  // namespace seamgrid::pool

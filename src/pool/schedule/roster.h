@@ -51,6 +51,7 @@ class Roster {
 
   /// The pool's thread was this late.
   void note_pause(Duration pause, Time now);
+  void forget_pauses() { pause_ = {}; }
   bool has_room(WorkerId id, Time now) const;
 
   uint32_t count(WorkerKind kind) const { return of_kind(kind).size(); }

@@ -105,6 +105,8 @@ void Scheduler::drain(FairQueue<TaskPtr>& queue, Time now, const Place& place) {
     const TaskPtr task = queue.front();
     const bool needed = task->on_result && !is_covered(*task);
     if (needed) {
+      // A hog would fill the longer queues and the last idle cores, and everyone else would wait for both.
+      if (&queue == &prompt_ && queue.front_is_a_hogs()) roster_.forget_pauses();
       const std::optional<Placement> placement = std::invoke(place, placer_, *task, now);
       if (!placement) return;
       start(task, *placement, now);

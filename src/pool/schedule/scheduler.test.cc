@@ -258,6 +258,19 @@ TEST_F(SchedulerTest, GivesOutMoreWorkAheadForAWhileAfterItsOwnPause) {
   EXPECT_EQ(workers_[0].orders.size(), 3);
 }
 
+TEST_F(SchedulerTest, GivesNoMoreWorkAheadToAHogOnceItHasRivals) {
+  const auto most_orders_after_a_pause = [&] {
+    run_for(milliseconds(50));
+    scheduler_.note_pause(milliseconds(500), now_);
+    scheduler_.dispatch(now_);
+    return workers_[0].orders.size();
+  };
+  for (int i = 0; i < 1000; i++) submit(milliseconds(1), {.owner = 1});
+  EXPECT_EQ(most_orders_after_a_pause(), 11);
+  submit(milliseconds(1), {.owner = 2});
+  EXPECT_EQ(most_orders_after_a_pause(), 3);
+}
+
 TEST_F(SchedulerTest, TheBusiestUserDoesNotPayAloneForAHiccup) {
   // The units are 87% busy, one user makes over a quarter of that, and all units stop once for 6 ms.
   uint64_t light_owner = 1;
@@ -304,6 +317,25 @@ TEST_F(SchedulerTest, AWindowThatSilencesUnitsTwiceIsRepeatedInTheBulkLane) {
   EXPECT_TRUE(std::ranges::none_of(prompt, works));
   run_for(milliseconds(5));
   EXPECT_TRUE(giant.result);
+}
+
+TEST_F(SchedulerTest, AStreamWhoseWindowsSilenceTwoUnitsGoesOnInTheBulkLane) {
+  const std::shared_ptr<const TaskSource> source = submit(milliseconds(4)).task->source;
+  const auto another = [&] {
+    const auto task = std::make_shared<Task>(Task{.source = source,
+                                                  .work = records_.front().task->work,
+                                                  .cost = milliseconds(4),
+                                                  .on_result = [](const TaskResult&) {}});
+    scheduler_.submit(task);
+    scheduler_.dispatch(now_);
+  };
+  another();
+  for (FakeWorker& worker : workers_) worker.stopped = !worker.orders.empty();
+  run_for(milliseconds(50));
+  another();
+  const auto works = [](const FakeWorker& worker) { return !worker.stopped && !worker.orders.empty(); };
+  EXPECT_GE(std::ranges::find_if(workers_, works) - workers_.begin(), kUnits);
+  EXPECT_EQ(std::ranges::count_if(workers_, works), 1);
 }
 
 TEST_F(SchedulerTest, GivesUpOnAWindowThatCrashesThreeUnits) {
