@@ -109,9 +109,10 @@ and 1.7 visits, and polling, the largest step, is 15%.
 | `-O3`, unrolling, or tuning for Zen | under 3% at best, and 1% on average | no |
 | Gathers as scalar loads and inserts, in a loop of their own | 3.8 to 4.7 ns, against 4.0 to 4.6 | no |
 
-Two later ideas were measured before being built, and weren't. Late ticks might poll only the rounds near an active cluster, but on the
-two nights only 24 to 26% of polls come while under 30% of the rounds have one. That is at most 3% of a unit's time. And a gather made of eight
-64-bit loads of indices takes 6.9 ns against 7.6 with all 32 threads busy, which would need a path for each maker of processors.
+Three later ideas gained too little. Late ticks might poll only the rounds near an active cluster, but on the
+two nights only 24 to 26% of polls come while under 30% of the rounds have one. That is at most 3% of a unit's time. Prefetching the node map's groups
+took 0 to 2% off the servers' time, in three sets of sweeps run side by side. Gathers made of plain loads, with two indices to a load, took 1% more,
+and would need a path for each maker of processors.
 
 ## Against PyMatching
 

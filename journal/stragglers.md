@@ -154,7 +154,10 @@ for cores like everyone else, and units ran dry, having only 2 ms of work ahead.
 | 2 ms and twice the thread's recent lateness, up to 10 in all (kept) | | 78, 295, 73 |
 | That, with units at niceness 6; also in the batch class | | 97, 506, 83; 297, 129, 110 |
 
-A fixed 10 ms would make everyone wait that long behind a hog. A shorter time slice for the node's thread gained nothing that we could see.
+**Wrong guess:** that adapting would spare those beside a hog. A hog fills the machine, so the thread is always late, and the others' worst p99
+went from 80 and 105 ms to 137, 169 and 179. Denying the extra to anyone past the allowance would also deny it to the heavy night's busiest user, who
+needs it. So it is denied only while one user has had over half of the time, and others some. Beside the hog that gave 102 and 121 ms, and the heavy night
+kept its gain. A shorter time slice for the node's thread gained nothing that we could see.
 On a Zen 3 at scale 0.6, with all three of these changes, the worst stream went from 2,441, 1,237, 2,851 and 8,413 ms to 64, 100, 92 and 4,456,
 the last pair on a busier host.
 
