@@ -65,7 +65,7 @@ The sixth found these:
 | A move waits for its newcomer's model, so one failure beside it stops no stream | The sixth check's moves. The 30 s limit: authors. |
 | A replica without the model vouches for no entry, and shows as `catching_up` | Authors. The sixth check's wiped nodes only passed through that state. |
 | Opening and deleting ask another node after 0.2 to 2 s | The sixth check's new clients |
-| A deleted stream stays deleted | Not by this check, and known to fail: see the findings |
+| A deleted stream stays deleted | The seventh check's small streams. It fails: see the findings. |
 
 ## Method
 
@@ -450,6 +450,55 @@ compared. Delivery had caught up within 4.4 s of each return.
 Not checked: `hardware-clock` at its full rate, the late `Open`, a move that outwaits its 30 s, the fourth check's light, capped and etcd
 runs, and all that the fourth left out.
 
+## The seventh check
+
+Done on `c3bda53` by a seventh model that wrote none of the product and edited none of it. Since the sixth, a hog gets no extra work
+ahead, and a sweep makes rounds on four threads of an 8-core machine. Each run was made once, and **none lost a round, or gave a wrong,
+repeated or misordered correction**. All ran on virtual machines with 8 cores of an AMD EPYC. No node ended by itself, every unit that
+ended had been killed, and the only errors in the nodes' logs were for full disks.
+
+### Five nodes and two clients, on separate machines
+
+One client ran `scripts/faults watch --seed 17` with TLS and all of `night.toml`, for 544 s. The checker was given the times of all four
+outages. The other client only ran `status`, and opened, read and deleted small streams. The first sent the five nodes 231 to 267 MiB/s
+one at a time, and 190 to 195 each at once. That is faster than the sixth check's 110 to 178, and I didn't run the older build beside it.
+
+All 1,087,078,773 rounds that fell due were acknowledged and delivered, at 2 million rounds/s and 122 million defects/s, and 50,089 were
+checked against the reference. 990,134 more were recorded, and read 4,118,097 times. Each of the 110 errors to clients told one that it
+had been replaced. The sweep was refused only after a majority had been away. All 3,340 small streams had the reference's edges, but
+**29 were there again, empty, after their deletion**.
+
+| Fault | Longest wait on the recorded streams, s | The sweep's longest lag, s | Under 0.5 s again, s after a majority's return |
+|---|---|---|---|
+| One killed; one without power | 0.64; 0.50 | 0.55; 0.08 | |
+| Two paused | 0.40 | 0.15 | |
+| Two cut off, both ways or one | 0.54 | 0.26 | |
+| One cut off from the other nodes | 0.48 | 0.07 | |
+| One disk at 60 operations and 20 MiB a second, on three nodes in turn | 0.72 | 0.51, 0.55, 0.50 | |
+| 10% loss and 30 to 50 ms of delay on one link | 0.10 | 0.09 | |
+| Two without power, then back wiped, and serving within 10 s | 0.44 | 0.60 | |
+| A majority cut off for 8 s | 8.83 | 13.7 | 12 |
+| Power loss on all for 6 s; the same, on slow disks | 7.61; 8.88 | 12.3; 12.9 | 13; 12 |
+| The same, with only three back for 14 s | 9.44 | 19.9 | 22 |
+| None, 32 s after the majority's cut had ended | | **2.15** | |
+
+Each of those waits over 0.2 s includes the start of a client that the runner was replacing.
+
+### One machine
+
+`scripts/faults run --seed 17`, on separate machines.
+
+| Run | Faults | Recorded | Swept |
+|---|---|---|---|
+| Every fault: `--part K 5` | 87 | 1,322,010 | 42.5 million |
+| `--replicas 3 --only '*:1' --part K 2` | 35 | 450,657 | 13.4 million |
+
+With one or two nodes killed, paused or cut off, the longest wait for a correction was 0.18 s. It was 0.35 s for one or two spoilt or full
+disks and for moves, 0.43 s in `mixed`, and 6.45 s in `leave-tail`. Every node was whole again within 10.9 s.
+
+Not checked: what a hog costs others, moves on separate machines, `hardware-clock`, filled writers, clusters without TLS, the soak, and
+all that the sixth left out, but for the late `Open`.
+
 ## What it found
 
 | Finding | State |
@@ -463,10 +512,11 @@ runs, and all that the fourth left out.
 | With `replicas = 3` at half the night, a node lost power half a second into the drain of another. Some streams then fell up to 4.8 s behind, where the target after a kill is 1 s, though the median lag stayed mostly under 50 ms. Nothing was refused or lost. | Fixed and checked again. The fourth check saw 1.4 to 1.8 s, and the fifth 1.17 to 1.59 s after a first fix. Moves had ended before their newcomer had the models, and now wait for it (`log.md`). In the sixth check, with a newcomer that had none, six power losses cost 0.22 to 0.57 s, and two pauses 0.36 s at most. |
 | At full load, a minority's faults left streams up to 17.5 s behind, with refusals, when the majority needed a node whose link was about as fast as the load. | Mostly the links'. On even ones the fourth check's longest lag under a minority's faults was 0.49 s, with nothing refused. With one link capped below the load it was 1.5 s, over the 1 s target for about 2 s as the majority came to need that node or as wiped nodes returned. Three slow links at once were not tried again. |
 | After all five nodes had been cut off for just over 3 s, some recorded stream waited 3.4 s more in 5 of 13 tries, and under 0.5 s in the rest. In one of the rest, `status` showed every node whole, two were cut off 0.7 s after the mend, and every recorded stream then stalled for 2.7 s. With `replicas = 3`, one stream stalled for 1.06 s when a node was cut off 2.2 s after another's cut had ended. Nothing was lost. | Fixed and checked again. The likely cause was that a link went on hearing its peer, which put off its 3 s hang-up, while TCP had backed off in the other direction. A dialled connection is now dropped when its bytes go unacknowledged for 1.5 s. In the fifth check, corrections resumed 0.62 to 0.81 s after each of nine such cuts, and 0.11 to 0.89 s after 24 cuts of 2 to 6 s. The 32 cuts of two nodes that followed cost at most 0.21 s, and 20 cuts in a row with `replicas = 3` at most 0.10 s. |
-| At full load, one slow disk left the sweep up to 4.19 s behind, with a median lag of up to 2.6 s, and 734,724 rounds were refused. It caught up while the disk was still slow. The recorded streams waited at most 0.44 s, and nothing was lost. | **Open**, but perhaps the sweep's own limit, below. The fifth check saw it once in six tries. The sixth saw 5.0 s, with nothing refused, from one client, and 0.30 to 0.54 s in five tries from two. The fifth's refusals didn't recur, and remain unexplained. The third check saw 2.9 s, on uneven links. |
-| Opening a stream sometimes takes 2 s when one node has just failed. Three new consumers took 1.85 to 2.00 s, as nodes were cut off, were paused or lost power, where the fourth check saw at most 0.73 s. In one `mixed`, a restarted producer took 2 s longer to open two of its five streams while a node was cut off from the others. | Fixed for consumers and known models (`log.md`). In the sixth check's 2,284 tries with a majority up, a consumer opened within 0.68 s, and a producer with a known model within 1.07 s. **Open** for a new model: of 694 such producers, 14 took over 1 s. Beside one slow disk they took up to 3.5 s, and beside other faults 1.4 s. |
-| One 8-core client couldn't keep the night's lag down. A minority's faults left streams up to 5.1 s behind. After an outage the fastest streams never caught up, and were 97 s behind at the stop, while rounds were made up to 95 s after they were due. Nothing was lost. | **Open**, in the sweep. It makes rounds on two threads there. In a further run of 70 s they were 94 to 99% busy before any outage, with 40% of the machine idle. A build from before the shared queues did no better: 43 s behind after a cut of 8 s, against 32. Two clients on the same nodes had at most 0.54 s, and caught up. The second check's lag looks alike. |
-| A node may carry out a repeated `Open` late, as after a pause, and so make an empty stream again after its deletion. No round is affected. | **Open.** The authors found it by reading, and asking other nodes sooner widens it. The sixth check didn't try to provoke it. |
+| At full load, one slow disk left the sweep up to 4.19 s behind, with a median lag of up to 2.6 s, and 734,724 rounds were refused. It caught up while the disk was still slow. The recorded streams waited at most 0.44 s, and nothing was lost. | Not seen since the sweep got more threads, below: the seventh check had 0.50 to 0.55 s in three tries from one client, with nothing refused. The fifth saw it once in six tries, so three don't rule it out. The sixth saw 5.0 s, with nothing refused, from one client, and 0.30 to 0.54 s in five tries from two. The fifth's refusals didn't recur, and **remain unexplained**. The third check saw 2.9 s, on uneven links. |
+| Opening a stream sometimes takes 2 s when one node has just failed. Three new consumers took 1.85 to 2.00 s, as nodes were cut off, were paused or lost power, where the fourth check saw at most 0.73 s. In one `mixed`, a restarted producer took 2 s longer to open two of its five streams while a node was cut off from the others. | Fixed for consumers and known models (`log.md`). In the sixth check's 2,284 tries with a majority up, a consumer opened within 0.68 s, and a producer with a known model within 1.07 s. **Open** for a new model: of 694 such producers, 14 took over 1 s. Beside one slow disk they took up to 3.5 s, and beside other faults 1.4 s. In the seventh check 8 of 1,008 did: up to 3.2 s beside a slow disk, and 1.1 s beside a lossy link. |
+| One 8-core client couldn't keep the night's lag down. A minority's faults left streams up to 5.1 s behind. After an outage the fastest streams never caught up, and were 97 s behind at the stop, while rounds were made up to 95 s after they were due. Nothing was lost. | Fixed and checked again. The sweep made rounds on two threads there, which were 94 to 99% busy before any outage, with 40% of the machine idle. It now has four, whose median was 35% busy in the seventh check. From one client, on faster links, a minority's faults then left streams at most 0.60 s behind, and all were under 0.5 s within 12 to 22 s of each of four outages. The second check's lag looks alike. |
+| A node may carry out a repeated `Open` late, as after a pause, and so make an empty stream again after its deletion. No round is affected. | **Open**, and it needs no pause. The authors found it by reading, and asking other nodes sooner widens it. After the seventh check, 29 of 3,340 streams that had been deleted just after opening were there again, empty. Each opening had taken over 0.2 s: 15 beside a slow disk, 5 beside a node cut off from the others, 7 as nodes returned and 2 across outages. |
+| At full load, with no fault in force, the sweep's lag was over 0.5 s for under 3 s and reached 2.15 s. `status` showed three nodes as `catching_up`. It came 32 s after a majority's cut had ended, and 20 s after the sweep had caught up. Nothing was refused or lost. | **Open**, and unexplained. The seventh check saw it once. The nodes logged nothing then, and the client was 60% idle. The machines' own disks and links weren't being measured. |
 
 ## False alarms
 
