@@ -127,6 +127,7 @@ std::unique_ptr<Consumer> Client::open_consumer_on_grid(const StreamName& name, 
 }
 
 void Client::delete_stream(const StreamName& name) {
+  state_->hub->questions().late_openings().wait_for(name.name);
   const Patience patience(kPatience);
   if (const auto stream = state_->find(name, patience)) {
     // Only a replica can add the stream's rounds to the cluster's count.

@@ -120,5 +120,25 @@ TEST_F(Failover, NothingIsAcknowledgedWithoutAMajority) {
   finish();
 }
 
+TEST(Deleting, OutlastsAnOpeningThatAPausedNodeCarriesOutLate) {
+  const LiveCluster cluster;
+  Client client{cluster.file()};
+  const TestStream stream = mixed_stream(1);
+  client.open_producer({"ada", "kept"}, stream.model(), {});
+  for (const NodeId node : {0, 1, 2}) {  // The model decides which is asked first.
+    const StreamName name{"ada", fmt::format("brief{}", node)};
+    std::this_thread::sleep_for(1s);  // The client must trust all three.
+    cluster.signal(node, SIGSTOP);
+    client.open_producer(name, stream.model(), {});
+    const std::jthread waker([&] {
+      std::this_thread::sleep_for(1s);
+      cluster.signal(node, SIGCONT);
+    });
+    client.delete_stream(name);
+  }
+  std::this_thread::sleep_for(1s);
+  EXPECT_EQ(Administration(cluster.file()).change(NoChange{}).streams.size(), 1);
+}
+
 }  // namespace
 }  // namespace seamgrid

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/clock.h"
+#include "client/late_openings.h"
 #include "client/patience.h"
 #include "client/send_queue.h"
 
@@ -41,6 +42,7 @@ class Questions {
   std::vector<Answered> ask_all(const wire::Question::Body& question, Time deadline);
   /// On a connection of its own. Throws `Error` on a refusal.
   wire::Answer ask_apart(NodeId node, wire::Question::Body question, const Patience& patience);
+  LateOpenings& late_openings() { return late_openings_; }
   /// What is wrong with each node that isn't usable, for a message.
   std::string troubles() const;
 
@@ -67,6 +69,7 @@ class Questions {
   SendQueue& queue_;
   const std::string cluster_name_;
   const TlsContext tls_;
+  LateOpenings late_openings_;
   mutable std::mutex mutex_;
   Nodes nodes_;
   uint64_t last_number_ = 0;
