@@ -65,7 +65,7 @@ The sixth found these:
 | A move waits for its newcomer's model, so one failure beside it stops no stream | The sixth check's moves. The 30 s limit: authors. |
 | A replica without the model vouches for no entry, and shows as `catching_up` | Authors. The sixth check's wiped nodes only passed through that state. |
 | Opening and deleting ask another node after 0.2 to 2 s | The sixth check's new clients |
-| A deleted stream stays deleted | The seventh check's small streams. It fails: see the findings. |
+| A deleted stream stays deleted | The seventh and eighth checks' small streams. It fails when another client deletes: see the findings. |
 
 ## Method
 
@@ -499,6 +499,30 @@ disks and for moves, 0.43 s in `mixed`, and 6.45 s in `leave-tail`. Every node w
 Not checked: what a hog costs others, moves on separate machines, `hardware-clock`, filled writers, clusters without TLS, the soak, and
 all that the sixth left out, but for the late `Open`.
 
+## The eighth check
+
+Done on `698f9cf` by an eighth model that wrote none of the product and edited none of it. It repeats the seventh with `--seed 23`, on
+the same kind of machines, now that deleting waits for the same client's openings. Each run was made once, and **none lost a round, or
+gave a wrong, repeated or misordered correction**. The only errors in the nodes' logs were for full disks.
+
+| Run | Faults | Recorded | Swept |
+|---|---|---|---|
+| Five nodes and two clients, all of `night.toml`, 450 s | One killed; two paused; two cut off both ways, outward and inward; twice one cut off from the other nodes; twice a slow disk; power loss on one, and on two that came back wiped; a majority cut off; twice power loss on all, once with three back first | 781,353 | 900,174,829: all that fell due |
+| One machine: `--part K 5` | 87 | 1,236,472 | 40.0 million |
+| `--replicas 3 --only '*:1' --part K 2` | 35 | 450,917 | 13.3 million |
+
+On separate machines, a minority's faults cost a recorded stream at most 0.80 s and the sweep 0.66 s, with nothing refused. One wait
+with no fault in force was 1.09 s. Both waits include the start of a client that the runner was replacing. The sweep was under 0.5 s
+again about 13, 16 and 26 s after the three outages, whose times the checker was given. Before power loss on all, the nodes were stopped
+within 25 ms of each other, and then cut one by one. All 4,546 small streams had the reference's edges, but **20 came back empty after
+another client than their opener had deleted them**.
+
+On one machine, the longest wait with one or two nodes killed, paused or cut off was 0.15 s. It was 0.29 s for paused units, 0.67 s for
+two full disks and 6.84 s in `leave-tail`. Every node was whole again within 13.8 s.
+
+Not checked: a lossy link, power loss on slow disks, a deletion during a pause that outlasts its 5 s wait (none was forced), and all
+that the seventh left out.
+
 ## What it found
 
 | Finding | State |
@@ -513,9 +537,9 @@ all that the sixth left out, but for the late `Open`.
 | At full load, a minority's faults left streams up to 17.5 s behind, with refusals, when the majority needed a node whose link was about as fast as the load. | Mostly the links'. On even ones the fourth check's longest lag under a minority's faults was 0.49 s, with nothing refused. With one link capped below the load it was 1.5 s, over the 1 s target for about 2 s as the majority came to need that node or as wiped nodes returned. Three slow links at once were not tried again. |
 | After all five nodes had been cut off for just over 3 s, some recorded stream waited 3.4 s more in 5 of 13 tries, and under 0.5 s in the rest. In one of the rest, `status` showed every node whole, two were cut off 0.7 s after the mend, and every recorded stream then stalled for 2.7 s. With `replicas = 3`, one stream stalled for 1.06 s when a node was cut off 2.2 s after another's cut had ended. Nothing was lost. | Fixed and checked again. The likely cause was that a link went on hearing its peer, which put off its 3 s hang-up, while TCP had backed off in the other direction. A dialled connection is now dropped when its bytes go unacknowledged for 1.5 s. In the fifth check, corrections resumed 0.62 to 0.81 s after each of nine such cuts, and 0.11 to 0.89 s after 24 cuts of 2 to 6 s. The 32 cuts of two nodes that followed cost at most 0.21 s, and 20 cuts in a row with `replicas = 3` at most 0.10 s. |
 | At full load, one slow disk left the sweep up to 4.19 s behind, with a median lag of up to 2.6 s, and 734,724 rounds were refused. It caught up while the disk was still slow. The recorded streams waited at most 0.44 s, and nothing was lost. | Not seen since the sweep got more threads, below: the seventh check had 0.50 to 0.55 s in three tries from one client, with nothing refused. The fifth saw it once in six tries, so three don't rule it out. The sixth saw 5.0 s, with nothing refused, from one client, and 0.30 to 0.54 s in five tries from two. The fifth's refusals didn't recur, and **remain unexplained**. The third check saw 2.9 s, on uneven links. |
-| Opening a stream sometimes takes 2 s when one node has just failed. Three new consumers took 1.85 to 2.00 s, as nodes were cut off, were paused or lost power, where the fourth check saw at most 0.73 s. In one `mixed`, a restarted producer took 2 s longer to open two of its five streams while a node was cut off from the others. | Fixed for consumers and known models (`log.md`). In the sixth check's 2,284 tries with a majority up, a consumer opened within 0.68 s, and a producer with a known model within 1.07 s. **Open** for a new model: of 694 such producers, 14 took over 1 s. Beside one slow disk they took up to 3.5 s, and beside other faults 1.4 s. In the seventh check 8 of 1,008 did: up to 3.2 s beside a slow disk, and 1.1 s beside a lossy link. |
+| Opening a stream sometimes takes 2 s when one node has just failed. Three new consumers took 1.85 to 2.00 s, as nodes were cut off, were paused or lost power, where the fourth check saw at most 0.73 s. In one `mixed`, a restarted producer took 2 s longer to open two of its five streams while a node was cut off from the others. | Fixed for consumers and known models (`log.md`). In the sixth check's 2,284 tries with a majority up, a consumer opened within 0.68 s, and a producer with a known model within 1.07 s. **Open** for a new model: of 694 such producers, 14 took over 1 s. Beside one slow disk they took up to 3.5 s, and beside other faults 1.4 s. In the seventh check 8 of 1,008 did: up to 3.2 s beside a slow disk, and 1.1 s beside a lossy link. In the eighth, a new model took up to 2.9 s beside a slow disk. As two nodes were cut off inward, five producers took 2.02 to 2.09 s, and **four of them had a known model**. |
 | One 8-core client couldn't keep the night's lag down. A minority's faults left streams up to 5.1 s behind. After an outage the fastest streams never caught up, and were 97 s behind at the stop, while rounds were made up to 95 s after they were due. Nothing was lost. | Fixed and checked again. The sweep made rounds on two threads there, which were 94 to 99% busy before any outage, with 40% of the machine idle. It now has four, whose median was 35% busy in the seventh check. From one client, on faster links, a minority's faults then left streams at most 0.60 s behind, and all were under 0.5 s within 12 to 22 s of each of four outages. The second check's lag looks alike. |
-| A node may carry out a repeated `Open` late, as after a pause, and so make an empty stream again after its deletion. No round is affected. | **Open**, and it needs no pause. The authors found it by reading, and asking other nodes sooner widens it. After the seventh check, 29 of 3,340 streams that had been deleted just after opening were there again, empty. Each opening had taken over 0.2 s: 15 beside a slow disk, 5 beside a node cut off from the others, 7 as nodes returned and 2 across outages. |
+| A node may carry out a repeated `Open` late, as after a pause, and so make an empty stream again after its deletion. No round is affected. | Not seen when the client that opened deletes, which now waits up to 5 s for its openings' answers. **Open** when another client deletes, as `docs/client.md` says. Of streams deleted just after opening, the seventh check found 2 of 1,022 there again when the opener deleted, and 27 of 2,318 when another client did. The eighth found **0 of 2,785** and **20 of 1,761**. Its 2,785 include 2,079 from two added loops with a known model, 335 beside a slow disk and 129 beside a node cut off from the others, and 166 took over 0.2 s to open. Each of the 20 had too: 9 beside a slow disk, 3 beside such a cut and 8 as nodes returned. With a majority up, the opener's deletion took up to 4.8 s. |
 | At full load, with no fault in force, the sweep's lag was over 0.5 s for under 3 s and reached 2.15 s. `status` showed three nodes as `catching_up`. It came 32 s after a majority's cut had ended, and 20 s after the sweep had caught up. Nothing was refused or lost. | **Open**, and unexplained. The seventh check saw it once. The nodes logged nothing then, and the client was 60% idle. The machines' own disks and links weren't being measured. |
 
 ## False alarms
