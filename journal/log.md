@@ -211,6 +211,11 @@ were unchanged, as was opening the night's 400 streams: 3.6 to 4.4 s, against 3.
 Asking sooner widens an old gap. A node may carry out an `Open` up to 4 s late, or later if it was paused, and so make an empty stream
 again after its deletion. No round is affected.
 
+That proved common beside a fault: the seventh check saw 29 of 3,340 streams return. Deleting now waits for the client's own unanswered
+openings, and the eighth saw none of 2,785 return that way. **But 20 of 1,761 still did when another client deleted.** We had assumed that
+the opener did most of the deleting, without asking; it did 2 of the 29. A cure belongs in the catalog, which keeps no trace of a deleted
+name. One way is to keep each deletion's name and revision for a while, and to have `Open` carry a revision from before the call. It isn't built.
+
 ## Votes without the model
 
 Requests from clients wait at a replica until it has the model, but a deputy's didn't. So a deputy could end a move with the model on a
