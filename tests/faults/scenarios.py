@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import time
+import uuid
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
@@ -113,10 +114,17 @@ def all_flapping(scene: Scene) -> Steps:
 
 def disk_full(scene: Scene) -> Steps:
     fillers = [scene.machines.hosts.disk(node) / "filler" for node in scene.nodes]
+    for filler in fillers:
+        filler.mkdir()
 
     def is_felt() -> bool:
-        for filler in fillers:  # Takes what there is, and fails.
-            subprocess.run(["fallocate", "--length=5G", filler], capture_output=True, check=False)
+        for node, filler in zip(scene.nodes, fillers, strict=True):
+            # Takes what there is, and fails.
+            subprocess.run(["fallocate", "--length=5G", filler / "rest"], capture_output=True, check=False)
+            # A journal that reuses its spare segments needs no new room.
+            for spare in scene.machines.data(node).glob("journal/*.spare"):
+                with contextlib.suppress(FileNotFoundError):  # The node took it first.
+                    spare.rename(filler / uuid.uuid4().hex)
         return all(
             n["state"] == "failing" for n in scene.machines.status()["nodes"] if n["id"] in scene.nodes
         )
@@ -124,7 +132,7 @@ def disk_full(scene: Scene) -> Steps:
     expect("the nodes to report their full disks", is_felt)
     yield
     for filler in fillers:
-        filler.unlink()
+        shutil.rmtree(filler)
 
 
 def rolling_restart(scene: Scene) -> Steps:
