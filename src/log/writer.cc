@@ -235,12 +235,10 @@ void Writer::advance_commit(Time now) {
     const bool window_was_full = total_cost_ - cost_before(commit_) > kWindowBytes;
     commit_to(*reached, now);
     for (Follower& follower : followers_) {
-      if (follower.refusal && follower.sent < commit_) {  // What is committed can't be refused.
-        follower.refusal.reset();
-        feed(follower, now);
-      } else if (window_was_full) {
-        feed(follower, now);
-      }
+      // What is committed can't be refused.
+      const bool overruled = follower.refusal && follower.sent < commit_;
+      if (overruled) follower.refusal.reset();
+      if (overruled || window_was_full) feed(follower, now);
       if (!follower.paused) send(follower.node, Commit{mark_at(commit_)});
     }
     pursue_goal();

@@ -24,7 +24,9 @@ template <class Message>
 void Peers::send_unless_behind(NodeId node, const Message& message) {
   const auto link = links_.find(node);
   if (link == links_.end() || link->second.queued_bytes() >= wire::kMaxQueuedLogBytes) return;
-  link->second.send(wire::encode<wire::ToNode>(message));
+  FrameQueue frames;
+  wire::encode<wire::ToNode>(message, frames);
+  link->second.send(frames);
 }
 
 void Peers::send(NodeId node, const roundlog::PeerMessage& message) { send_unless_behind(node, message); }

@@ -6,6 +6,11 @@
 
 namespace seamgrid::pool {
 
+/// The share of a measurement that still counts at this age.
+inline double fading(Duration age, double memory_seconds) {
+  return std::exp(-to_seconds(age) / memory_seconds);
+}
+
 /// A rate of work, over about the last 100 ms.
 class RecentWork {
  public:
@@ -14,7 +19,7 @@ class RecentWork {
     updated_ = now;
   }
   /// How many units it would keep busy.
-  double units(Time now) const { return units_ * std::exp(-to_seconds(now - updated_) / kMemorySeconds); }
+  double units(Time now) const { return units_ * fading(now - updated_, kMemorySeconds); }
 
  private:
   static constexpr double kMemorySeconds = 0.1;

@@ -1,8 +1,9 @@
 #include "pool/schedule/roster.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
+
+#include "pool/schedule/recent_work.h"
 
 namespace seamgrid::pool {
 namespace {
@@ -28,8 +29,8 @@ constexpr Duration kShortWait = microseconds(1000);
 bool WorkerState::takes_orders() const { return !silent && !pinged && orders < kMaxOrders; }
 
 void Roster::note_pause(Duration pause, Time now) {
-  const double fading = std::exp(-to_seconds(now - std::exchange(pause_noted_, now)) / kPauseMemorySeconds);
-  pause_ = std::max(std::min(pause, kLongestPause), from_seconds(to_seconds(pause_) * fading));
+  const double kept = fading(now - std::exchange(pause_noted_, now), kPauseMemorySeconds);
+  pause_ = std::max(std::min(pause, kLongestPause), from_seconds(to_seconds(pause_) * kept));
 }
 
 bool Roster::has_room(WorkerId id, Time now) const {

@@ -19,7 +19,7 @@ constexpr Duration kOpenAhead = seconds(5);
 constexpr Duration kGrace = seconds(2);
 constexpr Duration kCloseAttempt = seconds(5);
 
-size_t working_threads() { return std::clamp<size_t>(2 + usable_cores() / 3, 2, 16); }
+size_t working_threads() { return std::min<size_t>(2 + usable_cores() / 3, 16); }
 
 }  // namespace
 
