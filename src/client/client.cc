@@ -28,22 +28,39 @@ struct Client::State {
   }
 
   /// One node gets the model, and the stream's replicas fetch it from there.
-  StreamRecord create(const StreamRecord& wanted, KnownModels::Entry& model, const Patience& patience) const {
-    std::vector<NodeId> holder;
+  Questions::Answered ask_with_model(const wire::Open& open, KnownModels::Entry& model,
+                                     const Patience& patience, std::vector<NodeId> holder = {}) const {
     for (size_t affinity = wire::affinity_of_model(model.id());;) {
       const Time asked = Clock::now();
-      const auto [node, answer] = hub->questions().ask_any(wire::Open{wanted}, affinity, patience, holder);
-      if (answer.stream) return *answer.stream;
-      const std::lock_guard lock(model.uploading);
-      holder = {node};
-      if (model.uploaded[node] > asked) continue;
-      const wire::PutModel upload{model.id(), model.model.bytes()};
-      if (ask_apart(node, upload, patience).outcome == Outcome::kDone) {
-        model.uploaded[node] = Clock::now();
+      Questions::Answered answered = hub->questions().ask_any(open, affinity, patience, holder);
+      if (answered.answer.outcome == Outcome::kDone) return answered;
+      if (upload(answered.by, model, asked, patience)) {
+        holder = {answered.by};
       } else {
         holder.clear();
         affinity++;
       }
+    }
+  }
+
+  /// An upload by another thread, that ended after the node was `asked`, counts as this one's.
+  bool upload(NodeId node, KnownModels::Entry& model, Time asked, const Patience& patience) const {
+    const std::lock_guard lock(model.uploading);
+    KnownModels::Upload& last = model.uploads[node];
+    if (last.ended <= asked) {
+      const wire::Answer answer = ask_apart(node, wire::PutModel{model.id(), model.model.bytes()}, patience);
+      last = {Clock::now(), answer.outcome == Outcome::kDone};
+    }
+    return last.worked;
+  }
+
+  /// Moves `open.as_of` on as far as it must.
+  StreamRecord create(wire::Open& open, KnownModels::Entry& model, const Patience& patience) const {
+    for (std::vector<NodeId> holder;;) {
+      const auto [node, answer] = ask_with_model(open, model, patience, holder);
+      if (answer.stream) return *answer.stream;
+      open.as_of = answer.revision;
+      holder = {node};
     }
   }
 
@@ -100,11 +117,12 @@ std::unique_ptr<Producer> Client::open_producer(const StreamName& name, const Mo
                             .rule = static_cast<uint8_t>(options.rule),
                             .rule_version = kRuleVersion,
                             .background = options.background};
-  auto producer = std::make_unique<StreamProducer>(state_->hub, state_->create(wanted, *known, patience),
-                                                   model_of(known));
+  wire::Open open{wanted, state_->hub->questions().revision_heard()};
+  auto producer =
+      std::make_unique<StreamProducer>(state_->hub, state_->create(open, *known, patience), model_of(known));
   while (!producer->wait_until_open(patience.for_one_try())) {
     if (patience.left() <= patience.for_one_try()) state_->throw_no_majority(name);
-    state_->create(wanted, *known, patience);  // The one node that had the model may have gone.
+    state_->ask_with_model(open, *known, patience);  // The one node that had the model may have gone.
   }
   return producer;
 }
@@ -127,7 +145,6 @@ std::unique_ptr<Consumer> Client::open_consumer_on_grid(const StreamName& name, 
 }
 
 void Client::delete_stream(const StreamName& name) {
-  state_->hub->questions().late_openings().wait_for(name.name);
   const Patience patience(kPatience);
   if (const auto stream = state_->find(name, patience)) {
     // Only a replica can add the stream's rounds to the cluster's count.

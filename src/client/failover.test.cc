@@ -123,21 +123,38 @@ TEST_F(Failover, NothingIsAcknowledgedWithoutAMajority) {
 TEST(Deleting, OutlastsAnOpeningThatAPausedNodeCarriesOutLate) {
   const LiveCluster cluster;
   Client client{cluster.file()};
+  Client other{cluster.file()};
   const TestStream stream = mixed_stream(1);
   client.open_producer({"ada", "kept"}, stream.model(), {});
   for (const NodeId node : {0, 1, 2}) {  // The model decides which is asked first.
-    const StreamName name{"ada", fmt::format("brief{}", node)};
+    const StreamName own{"ada", fmt::format("own{}", node)};
+    const StreamName shared{"ada", fmt::format("shared{}", node)};
     std::this_thread::sleep_for(1s);  // The client must trust all three.
     cluster.signal(node, SIGSTOP);
-    client.open_producer(name, stream.model(), {});
-    const std::jthread waker([&] {
-      std::this_thread::sleep_for(1s);
-      cluster.signal(node, SIGCONT);
-    });
-    client.delete_stream(name);
+    {
+      const std::jthread beside([&] { client.open_producer(shared, stream.model(), {}); });
+      client.open_producer(own, stream.model(), {});
+    }
+    client.delete_stream(own);
+    other.delete_stream(shared);
+    cluster.signal(node, SIGCONT);
   }
   std::this_thread::sleep_for(1s);
   EXPECT_EQ(Administration(cluster.file()).change(NoChange{}).streams.size(), 1);
+}
+
+TEST(Deleting, LeavesTheNameFreeForAClientThatHasNotHeardOfIt) {
+  const LiveCluster cluster;
+  Client client{cluster.file()};
+  const TestStream stream = mixed_stream(1);
+  const StreamName name{"ada", "again"};
+  {
+    const auto producer = client.open_producer(name, stream.model(), {});
+    append(*producer, stream, 0, 1);
+    ASSERT_TRUE(producer->flush(kAges));
+  }
+  Client(cluster.file()).delete_stream(name);
+  EXPECT_EQ(client.open_producer(name, stream.model(), {})->next(), Position{});
 }
 
 }  // namespace

@@ -13,14 +13,18 @@ namespace seamgrid {
 /// The models of a client's open streams, so that each is hashed, uploaded and downloaded once. Thread-safe.
 class KnownModels {
  public:
+  struct Upload {
+    Time ended;
+    bool worked = false;
+  };
   struct Entry {
     explicit Entry(Model model) : model(std::move(model)) {}
 
     const std::string& id();
 
     const Model model;
-    std::mutex uploading;             ///< Guards `uploaded`.
-    std::map<NodeId, Time> uploaded;  ///< When each upload ended.
+    std::mutex uploading;              ///< Guards `uploads`.
+    std::map<NodeId, Upload> uploads;  ///< The last to each node.
 
    private:
     std::once_flag hashed_;

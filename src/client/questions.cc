@@ -55,8 +55,6 @@ Questions::Answered Questions::ask_any(const wire::Question::Body& question, siz
       owing.insert(*asked);
       asked_at = now;
       ask_again = now + patience.for_one_try();  // It may seem well, but be cut off from the others.
-      if (const auto* open = std::get_if<wire::Open>(&question))
-        late_openings_.add(waiter.number, *asked, open->wanted.name);
       queue_.send(*asked, wire::Question{waiter.number, question});
     }
     waiter.changed.wait_until(lock, ask_again > now ? std::min(ask_again, deadline) : deadline);
@@ -102,7 +100,7 @@ void Questions::set_nodes(Nodes nodes) {
 }
 
 void Questions::on_answer(NodeId from, wire::Answer answer) {
-  late_openings_.on_answer(answer.number, from);
+  revision_heard_ = answer.revision;
   const std::lock_guard lock(mutex_);
   const auto found = waiting_.find(answer.number);
   if (found == waiting_.end()) return;

@@ -1,10 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <optional>
 
 #include "base/clock.h"
-#include "client/late_openings.h"
 #include "client/patience.h"
 #include "client/send_queue.h"
 
@@ -42,7 +42,8 @@ class Questions {
   std::vector<Answered> ask_all(const wire::Question::Body& question, Time deadline);
   /// On a connection of its own. Throws `Error` on a refusal.
   wire::Answer ask_apart(NodeId node, wire::Question::Body question, const Patience& patience);
-  LateOpenings& late_openings() { return late_openings_; }
+  /// The catalog's revision in the latest answer, or 0.
+  uint64_t revision_heard() const { return revision_heard_; }
   /// What is wrong with each node that isn't usable, for a message.
   std::string troubles() const;
 
@@ -69,7 +70,7 @@ class Questions {
   SendQueue& queue_;
   const std::string cluster_name_;
   const TlsContext tls_;
-  LateOpenings late_openings_;
+  std::atomic<uint64_t> revision_heard_ = 0;
   mutable std::mutex mutex_;
   Nodes nodes_;
   uint64_t last_number_ = 0;

@@ -4,11 +4,16 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/hash.h"
 
 namespace seamgrid {
 
 bool StreamRecord::is_on(NodeId node) const {
   return std::ranges::count(replicas, node) + std::ranges::count(moving_to, node) != 0;
+}
+
+NameGroup name_group(const StreamRecord& stream) {
+  return checksum(bytes_of(stream.name), checksum(bytes_of(stream.user)));
 }
 
 const StreamRecord* Catalog::stream(StreamId id) const {
@@ -21,6 +26,11 @@ const StreamRecord* Catalog::stream(const std::string& user, const std::string& 
     if (record.name == name && record.user == user) return &record;
   }
   return nullptr;
+}
+
+bool Catalog::may_have_deleted(const StreamRecord& stream, uint64_t after) const {
+  const auto found = vacated.find(name_group(stream));
+  return found != vacated.end() && found->second > after;
 }
 
 UserLimits Catalog::limits_of(const std::string& user, const UserLimits& defaults) const {

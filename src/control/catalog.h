@@ -34,6 +34,12 @@ struct StreamRecord {
   bool is_on(NodeId node) const;
 };
 
+/// Deleted names are remembered in 256 groups, so the memory is bounded and never needs to forget.
+using NameGroup = uint8_t;
+NameGroup name_group(const StreamRecord& stream);
+/// Later than any revision of the catalog.
+constexpr uint64_t kAnyRevision = UINT64_MAX;
+
 struct User {
   std::string name;
   /// Names the one certificate that is valid for this user. Empty without TLS.
@@ -70,7 +76,10 @@ struct Catalog {
   uint64_t deleted_streams = 0;
   /// The last 32 or more of them, which spare a node that keeps up from listing all that remain.
   std::vector<StreamId> last_deleted;
-  SG_FIELDS(revision, members, users, streams, founding, deleted_rounds, deleted_streams, last_deleted)
+  /// For each `name_group`, the revision that last deleted one of its streams.
+  std::map<NameGroup, uint64_t> vacated;
+  SG_FIELDS(revision, members, users, streams, founding, deleted_rounds, deleted_streams, last_deleted,
+            vacated)
   bool operator==(const Catalog&) const = default;
 
   uint64_t etcd_revision() const { return revision / kStreamsPerTransaction; }
@@ -79,6 +88,8 @@ struct Catalog {
   const StreamRecord* stream(const std::string& user, const std::string& name) const;
   /// Certain, however old this copy is. Nothing else justifies discarding a stream's rounds.
   bool deleted(StreamId id) const { return id <= revision && !streams.contains(id); }
+  /// False only if no stream with this one's user and name was deleted after that revision.
+  bool may_have_deleted(const StreamRecord& stream, uint64_t after) const;
   UserLimits limits_of(const std::string& user, const UserLimits& defaults) const;
 };
 

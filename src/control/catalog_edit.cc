@@ -36,13 +36,24 @@ void CatalogEdit::erase(const StreamRecord& stream, uint64_t acknowledged) {
   charter_.deleted_rounds += acknowledged;
   ++charter_.deleted_streams;
   charter_.last_deleted.push_back(stream.id);
+  vacated_.insert(name_group(stream));
 }
 
 EtcdTransaction CatalogEdit::transaction() const {
   // Every placement is made in view of the members, so none lands on a node that has begun to drain.
   EtcdTransaction result{catalog_.etcd_revision(), writes_, keys_.charter(), {keys_.members()}};
-  // Nor can two nodes each take the last stream that a user's limit allows.
-  for (const StreamRecord& stream : created_) result.unchanged_prefixes.insert(keys_.streams_of(stream.user));
+  for (const StreamRecord& stream : created_) {
+    // Nor can two nodes each take the last stream that a user's limit allows.
+    result.unchanged_prefixes.insert(keys_.streams_of(stream.user));
+    // The name's own key would show no trace of a stream that came and went meanwhile.
+    result.unchanged_prefixes.insert(keys_.of(Vacancy{name_group(stream)}));
+  }
+  for (const NameGroup group : vacated_) {
+    const Vacancy vacancy{group};
+    result.writes.push_back({.key = keys_.of(vacancy),
+                             .value = write_record(vacancy),
+                             .existed = catalog_.vacated.contains(group)});
+  }
   if (const size_t deleted = charter_.deleted_streams - catalog_.deleted_streams; deleted != 0) {
     // etcd keeps its last 5,000 writes in memory, so a small one mustn't carry a long list.
     const size_t remembered = std::clamp<size_t>(16 * deleted, 32, 4 * kStreamsPerTransaction);

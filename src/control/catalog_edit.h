@@ -47,6 +47,7 @@ class CatalogEdit {
   std::vector<EtcdWrite> writes_;
   std::set<std::string> written_keys_;
   std::vector<StreamRecord> created_;
+  std::set<NameGroup> vacated_;
   size_t writes_wanted_ = 0;
 };
 

@@ -8,7 +8,7 @@
 namespace seamgrid {
 
 CatalogKeys::CatalogKeys(const ClusterFile& cluster)
-    : prefix_(fmt::format("{:016x}/", checksum(bytes_of(cluster.name)))) {}
+    : prefix_(fmt::format("{:016x}", checksum(bytes_of(cluster.name)))) {}
 
 EtcdTransaction CatalogKeys::founding(const std::map<NodeId, Member>& members) const {
   EtcdTransaction transaction;
@@ -36,6 +36,8 @@ void CatalogKeys::apply(const EtcdEntry& entry, Catalog& catalog) const {
   } else if (entry.key.starts_with(of(User{}))) {
     const User user = read(User{});
     catalog.users[user.name] = user;
+  } else if (entry.key.starts_with(vacancies())) {
+    catalog.vacated[read(Vacancy{}).group] = entry.written * kStreamsPerTransaction;
   } else {
     StreamRecord stream = read(StreamRecord{});
     const uint64_t place = stream.id % kStreamsPerTransaction;
@@ -58,7 +60,7 @@ void CatalogKeys::retain(const std::vector<EtcdEntry>& present, Catalog& catalog
 }
 
 size_t CatalogKeys::key_count(const Catalog& catalog) {
-  return 1 + catalog.members.size() + catalog.users.size() + catalog.streams.size();
+  return 1 + catalog.members.size() + catalog.users.size() + catalog.streams.size() + catalog.vacated.size();
 }
 
 }  // namespace seamgrid

@@ -14,18 +14,28 @@ struct Charter {
   SG_FIELDS(founding, deleted_rounds, deleted_streams, last_deleted)
 };
 
-/// How a cluster's catalog lies in etcd: a key for each member, user and stream, and one for the charter.
+/// Written with each deletion in its group. Only the revision at which it was written matters.
+struct Vacancy {
+  NameGroup group = 0;
+  SG_FIELDS(group)
+};
+
+/// How a cluster's catalog lies in etcd: a key for each member, user, stream and vacancy, and one for the
+/// charter.
 class CatalogKeys {
  public:
   explicit CatalogKeys(const ClusterFile& cluster);
 
   const std::string& all() const { return prefix_; }
   /// Exists from the founding on.
-  std::string charter() const { return prefix_ + "charter"; }
-  std::string members() const { return prefix_ + "member/"; }
+  std::string charter() const { return prefix_ + "/charter"; }
+  std::string members() const { return prefix_ + "/member/"; }
   std::string of(const Member& member) const { return members() + std::to_string(member.id); }
-  std::string of(const User& user) const { return prefix_ + "user/" + user.name; }
-  std::string streams_of(const std::string& user) const { return prefix_ + "stream/" + user + "\n"; }
+  std::string of(const User& user) const { return prefix_ + "/user/" + user.name; }
+  std::string vacancies() const { return prefix_ + "+vacancy/"; }
+  /// None is a prefix of another.
+  std::string of(const Vacancy& vacancy) const { return fmt::format("{}{:02x}", vacancies(), vacancy.group); }
+  std::string streams_of(const std::string& user) const { return prefix_ + "/stream/" + user + "\n"; }
   std::string of(const StreamRecord& stream) const { return streams_of(stream.user) + stream.name; }
 
   /// The transaction that creates the catalog, unless there is one.

@@ -177,7 +177,8 @@ struct ChangePlanner {
 
 }  // namespace
 
-void plan_creation(const StreamRecord& wanted, const PlanContext& context, CatalogEdit& edit) {
+void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext& context,
+                   CatalogEdit& edit) {
   const Catalog& catalog = edit.catalog();
   if (const StreamRecord* existing = catalog.stream(wanted.user, wanted.name)) {
     const auto differs = [&](std::string_view what) {
@@ -195,6 +196,7 @@ void plan_creation(const StreamRecord& wanted, const PlanContext& context, Catal
   check_name("user's name", wanted.user);
   check_name("stream's name", wanted.name);
   check_name("model's id", wanted.model_id);
+  if (catalog.may_have_deleted(wanted, as_of)) return;
   const size_t allowed = catalog.limits_of(wanted.user, context.cluster.limits.user).streams;
   const size_t held =
       std::ranges::count(catalog.streams | std::views::values, wanted.user, &StreamRecord::user);

@@ -14,7 +14,8 @@ struct PlanContext {
   std::set<NodeId> silent;
 };
 
-void plan_creation(const StreamRecord& wanted, const PlanContext& context, CatalogEdit& edit);
+/// Creates nothing if the name may have been deleted after the revision `as_of`.
+void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext& context, CatalogEdit& edit);
 void plan_end_of_move(StreamId id, uint64_t placement, CatalogEdit& edit);
 void plan_change(const CatalogChange& change, const PlanContext& context, CatalogEdit& edit);
 

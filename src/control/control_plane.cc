@@ -87,8 +87,10 @@ class ControlPlane::State {
   CatalogStore::Plan plan(const CatalogChange& change) const {
     return [this, change](CatalogEdit& edit) { plan_change(change, {cluster_, keeper_.silent()}, edit); };
   }
-  CatalogStore::Plan plan(const StreamRecord& wanted) const {
-    return [this, wanted](CatalogEdit& edit) { plan_creation(wanted, {cluster_, keeper_.silent()}, edit); };
+  CatalogStore::Plan plan(const StreamRecord& wanted, uint64_t as_of) const {
+    return [this, wanted, as_of](CatalogEdit& edit) {
+      plan_creation(wanted, as_of, {cluster_, keeper_.silent()}, edit);
+    };
   }
 
   /// The result holds the stream that `subject` names, if there is one afterwards.
@@ -185,8 +187,8 @@ ControlPlane::~ControlPlane() = default;
 
 const Catalog& ControlPlane::catalog() const { return state_->catalog(); }
 
-void ControlPlane::create_stream(const StreamRecord& wanted, Done done) {
-  state_->submit(state_->plan(wanted), wanted, std::move(done));
+void ControlPlane::create_stream(const StreamRecord& wanted, Done done, uint64_t as_of) {
+  state_->submit(state_->plan(wanted, as_of), wanted, std::move(done));
 }
 
 void ControlPlane::find_stream(const std::string& user, const std::string& name, Done done) {

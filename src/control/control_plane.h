@@ -47,7 +47,8 @@ class ControlPlane {
   // When `done` is called with `kDone`, `catalog()` already shows the result.
 
   /// Creates the stream, choosing its id and replicas, or finds it if it exists with the same model and rule.
-  void create_stream(const StreamRecord& wanted, Done done);
+  /// If its name may have been deleted after the revision `as_of`, it isn't created, and the result has none.
+  void create_stream(const StreamRecord& wanted, Done done, uint64_t as_of = kAnyRevision);
   /// Asks the cluster, not the local copy.
   void find_stream(const std::string& user, const std::string& name, Done done);
   /// By id, so that a late retry can't delete a newer stream of the same name.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "control/catalog_edit.h"
+#include "control/credentials.h"
 #include "control/test_cluster.testing.h"
 
 namespace seamgrid {
@@ -48,6 +50,37 @@ TEST(ControlPlane, CreatesFindsAndDeletesOnce) {
   EXPECT_EQ(*catalog.stream(second.id), second);
   EXPECT_FALSE(catalog.deleted(second.id + 1000 * kStreamsPerTransaction));
   EXPECT_EQ(cluster.status().acknowledged(), 70);
+}
+
+TEST(ControlPlane, ALateCreationDoesNotUndoADeletion) {
+  ControlTestCluster cluster(3);
+  cluster.start_all();
+  ASSERT_TRUE(cluster.wait_until_running_nodes_are_healthy());
+  const StreamRecord wanted{.user = "ada", .name = "night", .model_id = "model", .replicas = {0, 1, 2}};
+  const auto create = [&](uint64_t as_of) {
+    return cluster.call(0, [&](ControlPlane& plane, ControlPlane::Done done) {
+      plane.create_stream(wanted, std::move(done), as_of);
+    });
+  };
+  for (const char* group : {"that has had no deletion", "that has had one"}) {
+    SCOPED_TRACE(group);
+    const Catalog before = cluster.catalog(0);
+    // What a node holds if it is paused between its plan and its commit.
+    const CatalogKeys keys(cluster.file);
+    CatalogEdit planned(keys, before);
+    planned.create(wanted);
+
+    const StreamRecord stream = create(before.revision).stream.value();
+    EXPECT_EQ(create(0).stream, stream);
+    ASSERT_EQ(erase(cluster, 1, stream.id, 0).outcome, Outcome::kDone);
+
+    const CatalogResult late = create(before.revision);
+    EXPECT_EQ(late.outcome, Outcome::kDone);
+    EXPECT_EQ(late.stream, std::nullopt);
+    EtcdClient etcd(cluster.file.nodes.front(), node_identity(cluster.file, 0));
+    EXPECT_FALSE(etcd.commit(planned.transaction()));
+    EXPECT_TRUE(cluster.catalog(2).streams.empty());
+  }
 }
 
 TEST(ControlPlane, OpensAndDeletesAThousandStreamsAtOnce) {

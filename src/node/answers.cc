@@ -29,18 +29,19 @@ struct Answerer {
       throw Error("the client asks for version {} of rule {}, and this node has version {} of rules 0 and 1",
                   wanted.rule_version, wanted.rule, kRuleVersion);
     }
-    parts.models.get(wanted.model_id, nullptr, [*this, wanted](const ReadyModels::Result& result) {
-      result.model ? create(wanted, *result.model) : reply({.outcome = Outcome::kLacksModel});
+    parts.models.get(wanted.model_id, nullptr, [*this, open](const ReadyModels::Result& result) {
+      result.model ? create(open, *result.model) : reply({.outcome = Outcome::kLacksModel});
     });
   }
 
-  void create(const StreamRecord& wanted, const ReadyModel& model) const {
+  void create(const wire::Open& open, const ReadyModel& model) const {
+    const StreamRecord& wanted = open.wanted;
     const Catalog& catalog = parts.control.catalog();
     const Bounds bounds = catalog.limits_of(wanted.user, parts.cluster.limits.user).bounds;
     const std::optional<std::string> no_room = parts.streams.check_room(wanted.user, bounds, model);
     if (no_room && !catalog.stream(wanted.user, wanted.name))
       return reply({.outcome = Outcome::kRefused, .reason = *no_room});
-    parts.control.create_stream(wanted, pass_on());
+    parts.control.create_stream(wanted, pass_on(), open.as_of);
   }
 
   void operator()(const wire::Find& find) const {
@@ -116,8 +117,12 @@ struct Answerer {
 
 void answer_question(const Parts& parts, const Caller& caller, wire::Question::Body question,
                      const std::function<void(wire::Answer)>& reply) {
+  const auto reply_with_revision = [&control = parts.control, reply](wire::Answer answer) {
+    answer.revision = control.catalog().revision;
+    reply(std::move(answer));
+  };
   try {
-    std::visit(Answerer{parts, caller, reply}, question);
+    std::visit(Answerer{parts, caller, reply_with_revision}, question);
   } catch (const Error& error) {
     reply({.outcome = Outcome::kRefused, .reason = error.what()});
   }

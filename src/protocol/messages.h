@@ -55,7 +55,10 @@ struct Ping {
 /// Creates the stream, or finds it. The node ignores the id and the placement.
 struct Open {
   StreamRecord wanted;
-  SG_FIELDS(wanted)
+  /// A revision that the client has heard of. If the name may have been deleted since, nothing is created. So
+  /// a node that acts on this late can't bring a deleted stream back.
+  uint64_t as_of = kAnyRevision;
+  SG_FIELDS(wanted, as_of)
 };
 
 struct Find {
@@ -113,8 +116,9 @@ struct Answer {
   std::optional<StreamRecord> stream;
   Blob model;
   double cpu_seconds = 0;
-  uint64_t to_come = 0;  ///< The bytes of the model that later answers bring.
-  SG_FIELDS(number, outcome, reason, stream, model, cpu_seconds, to_come)
+  uint64_t to_come = 0;   ///< The bytes of the model that later answers bring.
+  uint64_t revision = 0;  ///< Of the node's copy of the catalog.
+  SG_FIELDS(number, outcome, reason, stream, model, cpu_seconds, to_come, revision)
 };
 
 /// Asks what has become of a stream that a replica disowned.
