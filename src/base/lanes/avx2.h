@@ -173,6 +173,9 @@ SG_INLINE Vec gather(const uint32_t* from, Vec index, Mask mask) { return gather
 SG_INLINE Vec gather(const uint8_t* from, Vec index, Mask mask) {
   return gather_words(from, index, mask) & 0xFF;
 }
+SG_INLINE Vec load_and_gather(const uint8_t* low, const uint8_t* from, Vec index) {
+  return {_mm256_cvtepu8_epi32(_mm_loadu_si64(low)), gather(from, index, first_lanes(kLanes)).high};
+}
 
 SG_INLINE void pack_half(uint32_t* to, uint32_t bits, __m256i values) {
   const __m256i members = _mm256_cvtepu8_epi32(_mm_loadu_si64(&kLaneMembers[bits]));

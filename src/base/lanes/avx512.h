@@ -111,6 +111,13 @@ SG_INLINE Vec gather_words(const uint8_t* from, Vec offset, Mask mask) {
 SG_INLINE Vec gather(const uint8_t* from, Vec index, Mask mask) {
   return gather_words(from, index, mask) & 0xFF;
 }
+SG_INLINE Vec load_and_gather(const uint8_t* low, const uint8_t* from, Vec index) {
+  const __m512i loaded = _mm512_castsi256_si512(_mm256_cvtepu8_epi32(_mm_loadu_si64(low)));
+  const __m256i gathered =
+      _mm256_mask_i32gather_epi32(_mm256_setzero_si256(), reinterpret_cast<const int*>(from),
+                                  _mm512_extracti64x4_epi64(index.raw, 1), _mm256_set1_epi32(-1), 1);
+  return Vec(_mm512_inserti64x4(loaded, gathered, 1)) & 0xFF;
+}
 
 SG_INLINE void pack(uint32_t* to, Mask mask, Vec values) {
   // Merging into the source avoids a false dependency on the target register.

@@ -189,6 +189,11 @@ SG_INLINE Vec gather_words(const uint8_t* from, const Vec& offset, const Mask& m
   });
 }
 
+/// Eight bytes from `low`, and then a gather of the last eight lanes.
+SG_INLINE Vec load_and_gather(const uint8_t* low, const uint8_t* from, const Vec& index) {
+  return make_lanes([&](uint32_t i) -> uint32_t { return i < kLanes / 2 ? low[i] : from[index.lane[i]]; });
+}
+
 /// Stores the masked lanes side by side. The rest of the sixteen words at `to` may change.
 SG_INLINE void pack(uint32_t* to, const Mask& mask, const Vec& values) {
 #pragma GCC unroll 16

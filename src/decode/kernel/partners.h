@@ -68,11 +68,10 @@ inline void select_lowered(Run& run, GraphPart part) {
 
 /// Enters `run.applied` in `run.discounts`.
 inline void apply_discounts(Run& run) {
-  constexpr size_t kPrefetched = 32;
   const Lowered applied = run.applied;
   uint8_t* const discounts = run.discounts;
   for (size_t i = 0, size = run.applied.size; i < size; i++) {
-    __builtin_prefetch(discounts + applied.edge[i + kPrefetched], 1);
+    applied.prefetch(discounts, i);
     uint8_t& discount = discounts[applied.edge[i]];
     discount = std::max<uint8_t>(discount, applied.discount[i]);
   }
@@ -83,6 +82,7 @@ inline void discount_defects(Run& run) {
   const Nodes nodes = run.nodes;
   const StencilReader<true> reader(run);
   for (Node node = 1, last = run.defects; node <= last; node++) {
+    reader.prefetch(nodes, std::min(node + reader.kAhead, last));
     uint32_t lightest = kNoWeight;
     uint32_t stencil = nodes.site[node] >> kWeightBits;
     do {
@@ -98,7 +98,7 @@ inline void discount_direct_pairs(Run& run) {
   for (uint32_t i = 0, size = run.direct.size; i < size; i += kLanes) {
     const Vec first = load(pairs.first_and_weight + i);
     const Vec weight =
-        discounted(first & kWeightMask, discounts, load(pairs.edge + i), first_lanes(size - i));
+        discounted(first & kWeightMask, gather(discounts, load(pairs.edge + i), first_lanes(size - i)));
     store(pairs.first_and_weight + i, (first & ~kWeightMask) | weight);
   }
 }

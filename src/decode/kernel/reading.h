@@ -16,10 +16,8 @@ SG_INLINE Vec reach_of(Vec state, Vec tick) {
   return min(select(overlap(state, kActive), state + tick, state) & kClockMask, tick);
 }
 
-/// Lowers the `weights` of some `edges` to those of this run. A weight of 0 stays.
-SG_INLINE Vec discounted(Vec weights, const uint8_t* discounts, Vec edges, Mask mask) {
-  return min(weights, gather(discounts, edges, mask) ^ kWeightMask);
-}
+/// A weight of 0 stays.
+SG_INLINE Vec discounted(Vec weights, Vec discounts) { return min(weights, discounts ^ kWeightMask); }
 
 /// A stencil, placed at a node.
 struct Arcs {
@@ -37,6 +35,9 @@ struct Arcs {
 /// What reading stencils takes, in registers.
 template <bool kDiscounts>
 struct StencilReader {
+  /// How many nodes ahead to prefetch.
+  static constexpr uint32_t kAhead = 8;
+
   const Stencil* stencils;
   const uint8_t* continues;
   const uint8_t* discounts;
@@ -48,8 +49,20 @@ struct StencilReader {
     const Vec steps = load(stencils[stencil].steps);
     Arcs arcs{overlap(steps, kWeightMask), steps & kWeightMask, shift_signed(steps, kWeightBits),
               load(stencils[stencil].edges) + position * kPlaceEdges};
-    if (kDiscounts) arcs.weight = discounted(arcs.weight, discounts, arcs.edge, arcs.present);
+    if (kDiscounts) {
+      const uint8_t* const upwards = discounts + size_t{position} * kPlaceEdges + stencils[stencil].edges[0];
+      arcs.weight = discounted(arcs.weight, load_and_gather(upwards, discounts, arcs.edge));
+    }
     return arcs;
+  }
+
+  /// For a node that will soon be read. On a busy machine, a large slab's discounts are out of the cache.
+  SG_INLINE void prefetch(const Nodes& nodes, Node node) const {
+    if (!kDiscounts) return;
+    const uint8_t* const own = discounts + size_t{nodes.position[node]} * kPlaceEdges;
+    const uint32_t* const downwards = stencils[nodes.site[node] >> kWeightBits].edges + kPlaceEdges;
+#pragma GCC unroll 8
+    for (uint32_t i = 0; i < kPlaceEdges; i++) __builtin_prefetch(own + static_cast<int32_t>(downwards[i]));
   }
 
   /// Moves on to the detector's next stencil, if it has one. Most don't.

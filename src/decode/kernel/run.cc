@@ -68,7 +68,11 @@ void Run::clear_map() {
 
 void Run::clear_discounts() {
   if (uint8_t* const bytes = std::exchange(discounts, nullptr)) {
-    for (const EdgeId edge : std::span(applied.edge, applied.size)) bytes[edge] = 0;
+    const Lowered entries = applied;
+    for (size_t i = 0, size = applied.size; i < size; i++) {
+      entries.prefetch(bytes, i);
+      bytes[entries.edge[i]] = 0;
+    }
   }
   applied.size = 0;
 }

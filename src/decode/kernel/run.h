@@ -136,6 +136,13 @@ struct Lowered {
   EdgeId* edge = nullptr;
   uint32_t* discount = nullptr;
 
+  /// For a loop that writes each entry's byte of `discounts`, and has come to entry `i`.
+  [[gnu::always_inline]] void prefetch(const uint8_t* discounts, size_t i) const {
+    constexpr size_t kAhead = 96;
+    static_assert(kAhead <= Column<EdgeId>::kSlack);
+    __builtin_prefetch(discounts + edge[i + kAhead], 1);
+  }
+
   auto tie() { return std::tie(edge, discount); }
 };
 

@@ -22,7 +22,10 @@ void cross_edges(Run& run, uint32_t ringing) {
   run.crossings.reserve(size_t{ringing} * kLanes);
   Crossings crossings = run.crossings;
   uint32_t size = 0;
-  for (const Node node : std::span(run.list.at, ringing)) {
+  const Node* const list = run.list.at;
+  for (uint32_t i = 0; i < ringing; i++) {
+    reader.prefetch(nodes, list[std::min(i + reader.kAhead, ringing - 1)]);
+    const Node node = list[i];
     const uint32_t state = nodes.state[node];
     const uint32_t reach = (state + tick) & kClockMask;
     const Position position = nodes.position[node];
@@ -144,6 +147,7 @@ void look_around(Run& run, Node first) {
   Pairs pairs = run.open_other.all;
   size_t size = first_pair;
   for (Node node = first; node < end; node++) {
+    reader.prefetch(nodes, std::min(node + reader.kAhead, end - 1));
     const Position position = nodes.position[node];
     uint32_t lightest = kNoWeight;
     for (uint32_t stencil = nodes.site[node] >> kWeightBits;;) {

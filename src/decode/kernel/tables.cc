@@ -148,6 +148,7 @@ class Builder {
   Site add_stencils(std::span<const Arc> forward, std::span<const Arc> backward) {
     const size_t most = std::max({forward.size(), backward.size(), size_t{1}});
     chain_.assign((most + kPlaceEdges - 1) / kPlaceEdges, {});
+    for (size_t i = 0; i < chain_.size(); i++) chain_[i].edges[0] = i * kPlaceEdges;
     uint32_t lightest = kNoWeight;
     for (const auto& [arcs, first_lane] : {std::pair(forward, 0U), std::pair(backward, kPlaceEdges)}) {
       for (size_t i = 0; i < arcs.size(); i++) {

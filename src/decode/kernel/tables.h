@@ -37,7 +37,8 @@ struct Stencil {
   /// (The other end's position less this one's) << kWeightBits | weight. The difference is 0 for the
   /// boundary.
   uint32_t steps[kLanes];
-  /// The edge's id, less this position * kPlaceEdges.
+  /// The edge's id, less this position * kPlaceEdges. The first half's are consecutive, and lane 0 has its
+  /// own even if it is unused.
   uint32_t edges[kLanes];
 };
 static_assert(kLanes == 2 * kPlaceEdges);
