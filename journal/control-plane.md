@@ -98,3 +98,29 @@ capabilities would have left it able to write root's files.
 - Damage to etcd's database that spares every checksum, together with a total power loss, can reach a node that has no copy of
   the catalog to compare with.
 - There is no way back from a majority of voters losing their disks.
+
+## An opening that comes late
+
+**Problem.** A client repeats an `Open` at another node after 0.2 s, and the first node may act on its copy at any later time. If the
+stream had been deleted by then, it came back empty: 29 of 3,340 in the seventh fault check. etcd can't compare against a key that is gone.
+
+| Option | Verdict |
+|---|---|
+| Deleting waits for the client's own openings | Built first. 0 of 2,785 returned when the opener deleted, but 20 of 1,761 when another client did, and deleting took up to 4.8 s. Removed. |
+| A deadline in each `Open` | Needs clocks that agree, and a pause between the check and the commit defeats it. |
+| Create only if nothing at all was deleted since | One user's deletions could starve everyone's openings. |
+| List the last deleted names in the charter | The list must forget, and each creation would conflict with each deletion, since both would rest on one key. |
+| A key for each deleted name | Grows without bound, or needs a sweeper and a rule for what it has forgotten. |
+| A key for each of 256 groups of names (kept) | Bounded, and never forgets. A collision costs one more question. |
+
+Only the first and the last were built. `Open` carries a revision that the client has heard, and creates nothing if its group has had a
+deletion since. A client that is still waiting asks again with the newer revision. One that has returned doesn't, and the stream that it
+got was alive at or after every revision that it sent, so its deletion bars them all.
+
+The check is needed twice: in the plan, and as a condition of the transaction, for a node that is paused between the two. Taking out the
+condition fails one test, and sending no revision fails another.
+
+The keys are `+vacancy/`, beside the others' `/`. A node from before them takes any unknown key under `/` for a damaged stream, and
+would distrust its etcd in the middle of an upgrade.
+
+**Cost.** A new client has heard no revision, so on a cluster that has seen many deletions its first opening asks twice.

@@ -107,6 +107,7 @@ and 1.7 visits, and polling, the largest step, is 15%.
 | A node's next weight from a bit mask for each stencil | nothing | no |
 | Store only half a vector where few lanes are packed | under 1% | no |
 | `-O3`, unrolling, or tuning for Zen | under 3% at best, and 1% on average | no |
+| clang 16 in place of g++ 12 | 0.94 to 1.06 of the best time, at eleven points of twelve, and 1.44 at the other, on a busy host. clang 19 hadn't compiled the AVX-512 steps after nine minutes. | no |
 | Gathers as scalar loads and inserts, in a loop of their own | 3.8 to 4.7 ns, against 4.0 to 4.6 | no |
 
 Three later ideas gained too little. Late ticks might poll only the rounds near an active cluster, but on the
@@ -142,7 +143,26 @@ entering and clearing the weights, and 13 for gathering them. Keeping the first 
 
 On a Zen 5 the rule takes 2.55 to 2.85 times as long as `plain`. Of 120 ns a defect on the mix above, 15 go to finding each
 defect's lightest edge, 8 to listing partners and 8 to entering them. Scalar loads in place of that first gather changed nothing:
-the discounts take eight bytes a detector, and it waits for memory. A sparse table of discounts is the thing to try next.
+the discounts take eight bytes a detector, and it waits for memory.
+
+In service that wait is worse. Under the night with `correlated`, the three steps that read a node's discounts took 28% of the units'
+time, and entering and clearing them 7%. We ran builds side by side on one busy Zen 5, three times each, since its speed wandered by a factor of two:
+
+| Change, added to those above it | Servers' time against the old build |
+|---|---|
+| Load a node's eight upward discounts, and gather only the other eight | 0.94 to 0.96 |
+| Prefetch them some nodes ahead | 0.86 to 0.91 |
+| Prefetch further ahead in entering, and in clearing too (kept) | 0.88 to 0.89, where the row above had 0.91 |
+| The same, but gathering all sixteen | 0.91 to 0.92 |
+
+On a starved host it took 0.73 to 0.86. Alternated four times on a Zen 3 at scale 0.4, it took 388 to 396 ns against 406, 407, 417 and 509,
+and `plain` didn't move. **Wrong guess:** that the idea was dead because prefetching had gained `plain` nothing. On one core, with small
+windows, it gains nothing here either.
+
+We costed two other layouts from the profile, and built neither. Discounts at both ends of an edge need no gather, but twice the memory.
+Finding a lowered edge's ends in the node map avoids reading each defect's stencil. Both need the upper end, which the partner lists can't
+hold, since it may lie two rounds on. With three gathers to find it, each came to about 6%. Two whole passes can't take under twice one's time,
+so the target needs a second pass that reuses the first.
 
 ## Around the kernel
 

@@ -211,10 +211,9 @@ were unchanged, as was opening the night's 400 streams: 3.6 to 4.4 s, against 3.
 Asking sooner widens an old gap. A node may carry out an `Open` up to 4 s late, or later if it was paused, and so make an empty stream
 again after its deletion. No round is affected.
 
-That proved common beside a fault: the seventh check saw 29 of 3,340 streams return. Deleting now waits for the client's own unanswered
+That proved common beside a fault: the seventh check saw 29 of 3,340 streams return. We made deleting wait for the client's own unanswered
 openings, and the eighth saw none of 2,785 return that way. **But 20 of 1,761 still did when another client deleted.** We had assumed that
-the opener did most of the deleting, without asking; it did 2 of the 29. A cure belongs in the catalog, which keeps no trace of a deleted
-name. One way is to keep each deletion's name and revision for a while, and to have `Open` carry a revision from before the call. It isn't built.
+the opener did most of the deleting, without asking; it did 2 of the 29. The cure is in the catalog (`control-plane.md`).
 
 ## Votes without the model
 
@@ -225,4 +224,4 @@ principle, have lost a model. We saw the first once, after the 30 s limit above,
 Ignoring all of a deputy's requests would block a drain for ever on a stream whose only copy of the model died before any round came. So a
 replica without the model ignores only appends that vouch for entries, and counts as catching up only if it holds some.
 
-Found by reading, and left: threads that wait to upload one model each try a dead node in turn.
+Found by reading: threads that waited to upload one model each tried a dead node in turn. They now share a failure, as they did a success.
