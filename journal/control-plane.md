@@ -93,12 +93,6 @@ A node that root starts must work in any directory, also one under `/root` that 
 directory first, and afterwards uses `/proc/self/cwd` and `/proc/self/exe`, which need no permission on the way. Dropping only
 capabilities would have left it able to write root's files.
 
-## Known gaps
-
-- Damage to etcd's database that spares every checksum, together with a total power loss, can reach a node that has no copy of
-  the catalog to compare with.
-- There is no way back from a majority of voters losing their disks.
-
 ## An opening that comes late
 
 **Problem.** A client repeats an `Open` at another node after 0.2 s, and the first node may act on its copy at any later time. If the
@@ -124,3 +118,9 @@ The keys are `+vacancy/`, beside the others' `/`. A node from before them takes 
 would distrust its etcd in the middle of an upgrade.
 
 **Cost.** A new client has heard no revision, so on a cluster that has seen many deletions its first opening asks twice.
+
+## Known gaps
+
+- Damage to etcd's database that spares every checksum, together with a total power loss, can reach a node that has no copy of
+  the catalog to compare with.
+- There is no way back from a majority of voters losing their disks.
