@@ -30,7 +30,7 @@ Done by a model that wrote none of the product and edited none of it. `docs/test
 | Rounds past 2^32 work | One endless stream, below |
 | A shot that nothing explains gets a failure record; room is reserved for two windows; a hog hurts only itself | Authors |
 | Users touch only their own streams; malformed frames and models are refused; unreadable versions are named | Authors. The faults ran over TLS, as the administrator, on unprivileged nodes. |
-| Upgrades one node at a time | Only as restarts: there is no second version yet. |
+| Upgrades one node at a time | As restarts, and from `698f9cf` in the ninth check, where **it fails**: see the findings. |
 | Units exchange messages only with neighbours; the tree carries no cluster data | Authors |
 | 2 million rounds/s within 50 ms; flat time per round | Benchmarks, not this check |
 
@@ -65,7 +65,15 @@ The sixth found these:
 | A move waits for its newcomer's model, so one failure beside it stops no stream | The sixth check's moves. The 30 s limit: authors. |
 | A replica without the model vouches for no entry, and shows as `catching_up` | Authors. The sixth check's wiped nodes only passed through that state. |
 | Opening and deleting ask another node after 0.2 to 2 s | The sixth check's new clients |
-| A deleted stream stays deleted | The seventh and eighth checks' small streams. It fails when another client deletes: see the findings. |
+| A deleted stream stays deleted, whoever deletes it and however late a node acts | The small streams of the seventh to ninth checks. It holds from the ninth on. |
+
+The ninth found these:
+
+| Promise | Checked by |
+|---|---|
+| A deleted name can be opened again, by any client and while others delete | The ninth check's small streams, and its heavy deletion |
+| Threads that upload one model share the upload, or its failure | The ninth check opened each of some new models from four threads. It forced no failure. |
+| Losing etcd's leader costs an opening an election, of 0.5 to 1 s | The ninth check's cuts. One election took about 1.3 s. |
 
 ## Method
 
@@ -523,6 +531,56 @@ two full disks and 6.84 s in `leave-tail`. Every node was whole again within 13.
 Not checked: a lossy link, power loss on slow disks, a deletion during a pause that outlasts its 5 s wait (none was forced), and all
 that the seventh left out.
 
+## The ninth check
+
+Done on `f46609e` by a ninth model that wrote none of the product and edited none of it. It repeats the eighth with `--seed 29`, now that
+the catalog refuses a late opening. Each run was made once, and **none lost a round, or gave a wrong, repeated or misordered correction**.
+With this commit's nodes and clients no deleted stream came back, but **an upgrade from `698f9cf` fails**. In the runs of this table, the
+only errors in the nodes' logs were for full disks.
+
+| Run | Faults | Recorded | Swept |
+|---|---|---|---|
+| Five nodes and two clients, all of `night.toml`, 555 s | One killed; four pauses of one or two, for 3 to 12 s; two etcds paused; two cut off inward (four times), outward and both ways (twice); twice one cut off from the other nodes; twice a slow disk; a lossy link; power loss on one, and on two that came back wiped; a majority cut off; twice power loss on all, once with three back first | 955,922 | 1,110,019,212: all that fell due |
+| One shared machine: `--part K 3` | 87 | 1,162,592 | 41.9 million |
+| `--replicas 3 --only '*:1' --part K 3` | 35 | 482,234 | 14.5 million |
+
+The separate machines had 8 cores of an AMD EPYC. The first client sent the five nodes 190 to 222 MiB/s one at a time, and 129 to 164 each
+at once. The checker was given the times of all three outages, and the sweep was refused only after those. It was under 0.5 s again about
+22, 20 and 35 s after them. A minority's faults cost a recorded stream at most 1.56 s, which includes the start of a client that the runner
+was replacing, and **left the sweep up to 3.6 s behind**. On one machine, the longest wait with one or two nodes killed, paused or cut off
+was 0.27 s. It was 0.68 s for moves, 1.82 s in `mixed` and 7.29 s in `leave-tail`. Every node was whole again within 16.6 s.
+
+The second client opened and deleted 11,601 small streams, without an error. It filled and read 4,018 of them, under both rules, and all
+had the reference's edges. 1,081 reused a deleted name, 374 of those from a new client, and each began empty. The last two rows below
+show that the method finds a stream that comes back. They ran on one machine, with nodes and etcds paused, as did the second.
+
+| Nodes | Client | Names deleted | Came back |
+|---|---|---|---|
+| `f46609e`, on separate machines | `f46609e` | 10,520; 5,182 by another client than the opener | **0** |
+| `f46609e` | `f46609e` | 2,826 | **0** |
+| `f46609e` | `698f9cf`, which sends no revision | 1,313 | 13, one of which blocked its name for another model |
+| `698f9cf` | `f46609e`, whose deletion doesn't wait | 1,559 | 43, two of which did so |
+
+While 256 threads opened and deleted 11,175 streams in 40 s, a new and a lasting client opened a deleted name 86 times, within 3.9 s.
+
+I moved etcd's leader before each cut of a minority and each slow disk, and followed it from the second client:
+
+| Fault | Longest opening, s: with the leader harmed | With it spared | Longest deletion, s: harmed; spared |
+|---|---|---|---|
+| Two cut off inward, twice each | **2.28**, 1.01 | 0.38, 0.64 | 1.42; 0.41 |
+| Two cut off both ways | 0.79 | 0.84 | 0.73; 0.41 |
+| Two cut off outward | 0.62 | | 0.68 |
+| One cut off from the other nodes | 0.78 | 0.65 | 1.18; 0.39 |
+| One disk at 60 operations and 20 MiB a second | **3.37** | 1.21 | **4.24**; 0.48 |
+| Two etcds paused for 3 s | **2.11** | | 2.06 |
+
+Two tests had changed, and each is at least as strict as before. `full-disk` takes more room and expects the same.
+`Deleting.OutlastsAnOpeningThatAPausedNodeCarriesOutLate` adds a second client, and wakes the node only after the deletions. It failed
+four times of four on `698f9cf`, and passed 21 of 21 on `f46609e`.
+
+Not checked: power loss on slow disks, a full disk whose journal is known to hold spare segments, upgrades from any other commit, and all
+that the seventh left out.
+
 ## What it found
 
 | Finding | State |
@@ -537,10 +595,12 @@ that the seventh left out.
 | At full load, a minority's faults left streams up to 17.5 s behind, with refusals, when the majority needed a node whose link was about as fast as the load. | Mostly the links'. On even ones the fourth check's longest lag under a minority's faults was 0.49 s, with nothing refused. With one link capped below the load it was 1.5 s, over the 1 s target for about 2 s as the majority came to need that node or as wiped nodes returned. Three slow links at once were not tried again. |
 | After all five nodes had been cut off for just over 3 s, some recorded stream waited 3.4 s more in 5 of 13 tries, and under 0.5 s in the rest. In one of the rest, `status` showed every node whole, two were cut off 0.7 s after the mend, and every recorded stream then stalled for 2.7 s. With `replicas = 3`, one stream stalled for 1.06 s when a node was cut off 2.2 s after another's cut had ended. Nothing was lost. | Fixed and checked again. The likely cause was that a link went on hearing its peer, which put off its 3 s hang-up, while TCP had backed off in the other direction. A dialled connection is now dropped when its bytes go unacknowledged for 1.5 s. In the fifth check, corrections resumed 0.62 to 0.81 s after each of nine such cuts, and 0.11 to 0.89 s after 24 cuts of 2 to 6 s. The 32 cuts of two nodes that followed cost at most 0.21 s, and 20 cuts in a row with `replicas = 3` at most 0.10 s. |
 | At full load, one slow disk left the sweep up to 4.19 s behind, with a median lag of up to 2.6 s, and 734,724 rounds were refused. It caught up while the disk was still slow. The recorded streams waited at most 0.44 s, and nothing was lost. | Not seen since the sweep got more threads, below: the seventh check had 0.50 to 0.55 s in three tries from one client, with nothing refused. The fifth saw it once in six tries, so three don't rule it out. The sixth saw 5.0 s, with nothing refused, from one client, and 0.30 to 0.54 s in five tries from two. The fifth's refusals didn't recur, and **remain unexplained**. The third check saw 2.9 s, on uneven links. |
-| Opening a stream sometimes takes 2 s when one node has just failed. Three new consumers took 1.85 to 2.00 s, as nodes were cut off, were paused or lost power, where the fourth check saw at most 0.73 s. In one `mixed`, a restarted producer took 2 s longer to open two of its five streams while a node was cut off from the others. | Fixed for consumers and known models (`log.md`). In the sixth check's 2,284 tries with a majority up, a consumer opened within 0.68 s, and a producer with a known model within 1.07 s. **Open** for a new model: of 694 such producers, 14 took over 1 s. Beside one slow disk they took up to 3.5 s, and beside other faults 1.4 s. In the seventh check 8 of 1,008 did: up to 3.2 s beside a slow disk, and 1.1 s beside a lossy link. In the eighth, a new model took up to 2.9 s beside a slow disk. As two nodes were cut off inward, five producers took 2.02 to 2.09 s, and **four of them had a known model**. |
+| Opening a stream sometimes takes 2 s when one node has just failed. Three new consumers took 1.85 to 2.00 s, as nodes were cut off, were paused or lost power, where the fourth check saw at most 0.73 s. In one `mixed`, a restarted producer took 2 s longer to open two of its five streams while a node was cut off from the others. | Fixed for consumers and known models (`log.md`). In the sixth check's 2,284 tries with a majority up, a consumer opened within 0.68 s, and a producer with a known model within 1.07 s. **Open** for a new model: of 694 such producers, 14 took over 1 s. Beside one slow disk they took up to 3.5 s, and beside other faults 1.4 s. In the seventh check 8 of 1,008 did: up to 3.2 s beside a slow disk, and 1.1 s beside a lossy link. In the eighth, a new model took up to 2.9 s beside a slow disk. As two nodes were cut off inward, five producers took 2.02 to 2.09 s, and **four of them had a known model**. The ninth ties both to etcd's leader, in few tries. An inward cut cost 2.0 to 2.3 s when it took the leader and the election took about 1.3 s, 1.0 s with an election of 0.8 s, and at most 0.64 s when it spared the leader. A slow disk cost up to 3.4 s on the leader, with known models too, and 1.2 s on another node. |
 | One 8-core client couldn't keep the night's lag down. A minority's faults left streams up to 5.1 s behind. After an outage the fastest streams never caught up, and were 97 s behind at the stop, while rounds were made up to 95 s after they were due. Nothing was lost. | Fixed and checked again. The sweep made rounds on two threads there, which were 94 to 99% busy before any outage, with 40% of the machine idle. It now has four, whose median was 35% busy in the seventh check. From one client, on faster links, a minority's faults then left streams at most 0.60 s behind, and all were under 0.5 s within 12 to 22 s of each of four outages. The second check's lag looks alike. |
-| A node may carry out a repeated `Open` late, as after a pause, and so make an empty stream again after its deletion. No round is affected. | Not seen when the client that opened deletes, which now waits up to 5 s for its openings' answers. **Open** when another client deletes, as `docs/client.md` says. Of streams deleted just after opening, the seventh check found 2 of 1,022 there again when the opener deleted, and 27 of 2,318 when another client did. The eighth found **0 of 2,785** and **20 of 1,761**. Its 2,785 include 2,079 from two added loops with a known model, 335 beside a slow disk and 129 beside a node cut off from the others, and 166 took over 0.2 s to open. Each of the 20 had too: 9 beside a slow disk, 3 beside such a cut and 8 as nodes returned. With a majority up, the opener's deletion took up to 4.8 s. |
+| A node may carry out a repeated `Open` late, as after a pause, and so make an empty stream again after its deletion. No round is affected. | Fixed and checked again, once the nodes and the opening client are all of `f46609e`: the catalog refuses such an opening (`control-plane.md`), and the ninth check found **0 of 10,520**. A first fix only made the opener's own deletion wait up to 5 s. Of streams deleted just after opening, the seventh check found 2 of 1,022 there again when the opener deleted, and 27 of 2,318 when another client did. After the first fix, the eighth found 0 of 2,785 and 20 of 1,761. Its 2,785 include 2,079 from two added loops with a known model, 335 beside a slow disk and 129 beside a node cut off from the others, and 166 took over 0.2 s to open. Each of the 20 had too: 9 beside a slow disk, 3 beside such a cut and 8 as nodes returned. With a majority up, the opener's deletion took up to 4.8 s. |
 | At full load, with no fault in force, the sweep's lag was over 0.5 s for under 3 s and reached 2.15 s. `status` showed three nodes as `catching_up`. It came 32 s after a majority's cut had ended, and 20 s after the sweep had caught up. Nothing was refused or lost. | **Open**, and unexplained. The seventh check saw it once. The nodes logged nothing then, and the client was 60% idle. The machines' own disks and links weren't being measured. |
+| Restarting nodes in turn from `698f9cf` onto `f46609e` can leave a node `catching_up`, with no end in sight. It logs "etcd's keys don't match its count of them", and wipes and rejoins its etcd every 12 to 18 s. An upgraded node's deletion writes a `+vacancy/` key, which an older node skips while its saved catalog's revision moves past it. Once upgraded, that node asks only for later changes, and never gets the key. Nothing was lost, and streams went on. | **Open.** Under load it struck the second node, which hadn't recovered after 3 minutes. On an almost idle cluster, ten `predict --cluster` after each restart left two nodes so, and the fifth never became safe to stop. With no deletion during the upgrade, all five came through. Another restart doesn't help. Stopping the node and removing `control/catalog` from its directory did, on both. |
+| At full load, with 22 small streams opened and deleted each second, a minority's faults left the sweep over 1 s behind in 8 of 20 tries: up to 2.7 s for a cut of two, and 3.6 s as two wiped nodes returned. The eighth check saw 0.66 s, with 10 such streams a second. Nothing was refused or lost. | **Open**, and probably a lack of room. The lag reached 0.5 s before the first fault, and the machines were about 80% busy near the end. On one machine, at half the night and with no fault, such streams added about a quarter to the servers' CPU time on both commits. `698f9cf` took 208 ns a defect without them and 258 with, and `f46609e` 208 and 263. Their p99 lags were 18 and 39 ms, and 22 and 52 ms, in one run each. I didn't run the older build on the separate machines. |
 
 ## False alarms
 
@@ -551,4 +611,5 @@ that the seventh left out.
 - `silence-producer` once passed without a seal, because recorded acknowledgements trail the real ones. It now outwaits the seal.
 - A `mixed` waited 120 s for a node to report its full disk, and the run, cut short, then showed ten more violations for its unclosed
   streams. That node had met no failed write, and was `serving` with no stream behind. Probably its journal was reusing spare segments,
-  which need no new room. The runner still assumes that a full disk is always felt.
+  which need no new room. `full-disk` now takes those too, and the ninth check's four runs of it passed.
+- The changed `Deleting` test failed in a test program that had been linked before the last edit to the client. Built afresh, it passed.
