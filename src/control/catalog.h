@@ -76,10 +76,10 @@ struct Catalog {
   uint64_t deleted_streams = 0;
   /// The last 32 or more of them, which spare a node that keeps up from listing all that remain.
   std::vector<StreamId> last_deleted;
-  /// For each `name_group`, the revision that last deleted one of its streams.
+  /// For each `name_group`, the revision that last deleted one of its streams. Only plans need it, so it is
+  /// neither saved nor sent.
   std::map<NameGroup, uint64_t> vacated;
-  SG_FIELDS(revision, members, users, streams, founding, deleted_rounds, deleted_streams, last_deleted,
-            vacated)
+  SG_FIELDS(revision, members, users, streams, founding, deleted_rounds, deleted_streams, last_deleted)
   bool operator==(const Catalog&) const = default;
 
   uint64_t etcd_revision() const { return revision / kStreamsPerTransaction; }

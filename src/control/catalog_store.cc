@@ -84,13 +84,18 @@ void CatalogStore::follow(EtcdClient& etcd) {
     complain(regression);
     throw Unavailable(regression);
   }
-  if (charter.revision == catalog_->etcd_revision()) return;
+  if (has_vacancies_ && charter.revision == catalog_->etcd_revision()) return;
 
   const EtcdListing changes =
       etcd.list({.prefix = keys_.all(), .changed_since = catalog_->etcd_revision()}, 3s);
   auto next = catalog_->revision == 0 ? std::make_shared<Catalog>() : std::make_shared<Catalog>(*catalog_);
   next->revision = (changes.revision + 1) * kStreamsPerTransaction - 1;
   for (const EtcdEntry& entry : changes.entries) keys_.apply(entry, *next);
+  if (!has_vacancies_) {
+    const EtcdListing vacancies =
+        etcd.list({.prefix = keys_.vacancies(), .at_revision = changes.revision}, 3s);
+    for (const EtcdEntry& entry : vacancies.entries) keys_.apply(entry, *next);
+  }
   if (CatalogKeys::key_count(*next) != changes.count) {  // More was deleted than the charter names.
     const EtcdListing keys =
         etcd.list({.prefix = keys_.all(), .at_revision = changes.revision, .keys_only = true}, 3s);
@@ -103,6 +108,7 @@ void CatalogStore::follow(EtcdClient& etcd) {
   if (CatalogKeys::key_count(*next) != changes.count)
     throw Error("etcd's keys don't match its count of them");
   catalog_ = std::move(next);
+  has_vacancies_ = true;
   handlers_.on_change(catalog_);
 }
 

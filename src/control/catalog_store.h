@@ -59,6 +59,7 @@ class CatalogStore {
 
   // Only the loop's thread uses these.
   Snapshot catalog_;
+  bool has_vacancies_ = false;  ///< A saved copy has none.
   std::deque<Request> active_;  ///< Oldest first. Each arrived before the latest read began.
   std::optional<std::pair<Member, std::unique_ptr<EtcdClient>>> connection_;
   std::string last_complaint_;

@@ -83,6 +83,20 @@ TEST(ControlPlane, ALateCreationDoesNotUndoADeletion) {
   }
 }
 
+TEST(ControlPlane, ARestartedNodeKnowsOfDeletionsFromBeforeItsSavedCopy) {
+  ControlTestCluster cluster(3);
+  cluster.start_all();
+  ASSERT_TRUE(cluster.wait_until_running_nodes_are_healthy());
+  const StreamRecord stream = cluster.create(0, "night").stream.value();
+  ASSERT_EQ(erase(cluster, 0, stream.id, 0).outcome, Outcome::kDone);
+  std::this_thread::sleep_for(std::chrono::seconds(1));  // For it to save its copy.
+  cluster.stop(0);
+  cluster.start(0);
+  ASSERT_TRUE(cluster.wait_until_running_nodes_are_healthy());
+  EXPECT_TRUE(cluster.catalog(0).may_have_deleted(stream, stream.id));
+  EXPECT_EQ(erase(cluster, 0, cluster.create(0, "night").stream.value().id, 0).outcome, Outcome::kDone);
+}
+
 TEST(ControlPlane, OpensAndDeletesAThousandStreamsAtOnce) {
   static constexpr size_t kStreams = 1000;
   ControlTestCluster cluster(3);
