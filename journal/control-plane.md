@@ -115,9 +115,12 @@ The check is needed twice: in the plan, and as a condition of the transaction, f
 condition fails one test, and sending no revision fails another.
 
 The keys are `+vacancy/`, beside the others' `/`. A node from before them takes any unknown key under `/` for a damaged stream, and
-would distrust its etcd in the middle of an upgrade.
+would distrust its etcd in the middle of an upgrade. **Wrong guess:** that this made the upgrade safe. We hadn't tried one, and the ninth
+fault check did. The old node skipped those keys while its saved revision moved past them, so once upgraded it never got them, and took
+the gap for damage. The marks are now left out of the saved copy, and read whole at each start, so every restart takes the upgrade's path.
 
-**Cost.** A new client has heard no revision, so on a cluster that has seen many deletions its first opening asks twice.
+**Cost.** A new client has heard no revision, so on a cluster that has seen many deletions its first opening asks twice. With or
+without this change, churn is dear: at 50 to 60 streams opened and deleted a second, five etcds with TLS took 2.8 cores in all, on a busy host.
 
 ## Known gaps
 
