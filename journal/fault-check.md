@@ -30,7 +30,7 @@ Done by a model that wrote none of the product and edited none of it. `docs/test
 | Rounds past 2^32 work | One endless stream, below |
 | A shot that nothing explains gets a failure record; room is reserved for two windows; a hog hurts only itself | Authors |
 | Users touch only their own streams; malformed frames and models are refused; unreadable versions are named | Authors. The faults ran over TLS, as the administrator, on unprivileged nodes. |
-| Upgrades one node at a time | As restarts, and from `698f9cf` in the ninth check, where **it fails**: see the findings. |
+| Upgrades one node at a time | As restarts, and from `698f9cf` in the ninth check, where it failed, and the tenth, where it passed. |
 | Units exchange messages only with neighbours; the tree carries no cluster data | Authors |
 | 2 million rounds/s within 50 ms; flat time per round | Benchmarks, not this check |
 
@@ -65,13 +65,13 @@ The sixth found these:
 | A move waits for its newcomer's model, so one failure beside it stops no stream | The sixth check's moves. The 30 s limit: authors. |
 | A replica without the model vouches for no entry, and shows as `catching_up` | Authors. The sixth check's wiped nodes only passed through that state. |
 | Opening and deleting ask another node after 0.2 to 2 s | The sixth check's new clients |
-| A deleted stream stays deleted, whoever deletes it and however late a node acts | The small streams of the seventh to ninth checks. It holds from the ninth on. |
+| A deleted stream stays deleted, whoever deletes it and however late a node acts | The small streams of the seventh to tenth checks. It holds from the ninth on. |
 
 The ninth found these:
 
 | Promise | Checked by |
 |---|---|
-| A deleted name can be opened again, by any client and while others delete | The ninth check's small streams, and its heavy deletion |
+| A deleted name can be opened again, by any client and while others delete | The small streams of the ninth and tenth checks, and the ninth's heavy deletion |
 | Threads that upload one model share the upload, or its failure | The ninth check opened each of some new models from four threads. It forced no failure. |
 | Losing etcd's leader costs an opening an election, of 0.5 to 1 s | The ninth check's cuts. One election took about 1.3 s. |
 
@@ -581,6 +581,41 @@ four times of four on `698f9cf`, and passed 21 of 21 on `f46609e`.
 Not checked: power loss on slow disks, a full disk whose journal is known to hold spare segments, upgrades from any other commit, and all
 that the seventh left out.
 
+## The tenth check
+
+Done on `f70674b` by a tenth model that wrote none of the product and edited none of it. It repeats the ninth's runs on one machine, with
+the same seed, now that a node reads all the deletion marks when it starts. **It ran nothing on separate machines**, so the last check
+there is the ninth, of `f46609e`. Each run was made once, and **none lost a round, gave a wrong, repeated or misordered correction, or
+left a node stuck**. The machine had 32 vCPUs and was shared, at a load of 20 to 58.
+
+| Run | Faults | Recorded | Swept |
+|---|---|---|---|
+| `--part K 3` | 87 | 1,220,633 | 42.0 million |
+| `--replicas 3 --only '*:1' --part K 3` | 35 | 480,671 | 14.0 million |
+| Small streams, beside 1% of `night.toml` | Each node paused, then its etcd; one wiped | 157,355 | 1.3 million |
+| An upgrade from `698f9cf`, under load | Five restarts. The record and the sweep ended just before the last. | 175,530 | 5.3 million |
+
+In the first two, the longest wait with one or two nodes killed, paused or cut off was 0.14 s. It was 0.36 s for moves, 0.39 s in `mixed`
+and 6.49 s in `leave-tail`. Every node was whole again within 10.3 s. The only errors in the nodes' logs were for full disks.
+
+**The upgrade passes** in all three of the ninth's forms: under load, with 1,254 deletions between the first restart and the last; almost
+idle, with ten `predict --cluster` after each restart; and idle. Every node ended `serving`, a voter and safe to stop, and none logged
+"etcd's keys don't match its count of them". The three clusters ran at once, and their only errors were for the status page's ports,
+which they shared. Most of their nodes took 10 s longer to start for that.
+
+| Nodes | Client | Names deleted | Came back |
+|---|---|---|---|
+| `f70674b`, with the pauses and the wipe | `f70674b` | 1,853 | **0** |
+| Before, during and after the upgrade | `698f9cf` | 1,679 | 0, though such a client's still may |
+| After the upgrade | `f70674b` | 151 | **0** |
+
+Those 4,078 small streams met no error. All 1,437 that were filled had the reference's edges, and all 395 that reused a name began empty.
+Beside the pauses and the wipe, an opening took up to 2.42 s and a deletion 1.57 s.
+
+Not checked: all that needs separate machines, which is the full night, power loss, slow disks and lossy links; the cause of the ninth's
+lag under a minority's faults; the ninth's heavy deletion; upgrades from `f46609e`, whose saved catalog holds the marks, or from any
+commit but `698f9cf`; and all that the ninth left out.
+
 ## What it found
 
 | Finding | State |
@@ -597,10 +632,10 @@ that the seventh left out.
 | At full load, one slow disk left the sweep up to 4.19 s behind, with a median lag of up to 2.6 s, and 734,724 rounds were refused. It caught up while the disk was still slow. The recorded streams waited at most 0.44 s, and nothing was lost. | Not seen since the sweep got more threads, below: the seventh check had 0.50 to 0.55 s in three tries from one client, with nothing refused. The fifth saw it once in six tries, so three don't rule it out. The sixth saw 5.0 s, with nothing refused, from one client, and 0.30 to 0.54 s in five tries from two. The fifth's refusals didn't recur, and **remain unexplained**. The third check saw 2.9 s, on uneven links. |
 | Opening a stream sometimes takes 2 s when one node has just failed. Three new consumers took 1.85 to 2.00 s, as nodes were cut off, were paused or lost power, where the fourth check saw at most 0.73 s. In one `mixed`, a restarted producer took 2 s longer to open two of its five streams while a node was cut off from the others. | Fixed for consumers and known models (`log.md`). In the sixth check's 2,284 tries with a majority up, a consumer opened within 0.68 s, and a producer with a known model within 1.07 s. **Open** for a new model: of 694 such producers, 14 took over 1 s. Beside one slow disk they took up to 3.5 s, and beside other faults 1.4 s. In the seventh check 8 of 1,008 did: up to 3.2 s beside a slow disk, and 1.1 s beside a lossy link. In the eighth, a new model took up to 2.9 s beside a slow disk. As two nodes were cut off inward, five producers took 2.02 to 2.09 s, and **four of them had a known model**. The ninth ties both to etcd's leader, in few tries. An inward cut cost 2.0 to 2.3 s when it took the leader and the election took about 1.3 s, 1.0 s with an election of 0.8 s, and at most 0.64 s when it spared the leader. A slow disk cost up to 3.4 s on the leader, with known models too, and 1.2 s on another node. |
 | One 8-core client couldn't keep the night's lag down. A minority's faults left streams up to 5.1 s behind. After an outage the fastest streams never caught up, and were 97 s behind at the stop, while rounds were made up to 95 s after they were due. Nothing was lost. | Fixed and checked again. The sweep made rounds on two threads there, which were 94 to 99% busy before any outage, with 40% of the machine idle. It now has four, whose median was 35% busy in the seventh check. From one client, on faster links, a minority's faults then left streams at most 0.60 s behind, and all were under 0.5 s within 12 to 22 s of each of four outages. The second check's lag looks alike. |
-| A node may carry out a repeated `Open` late, as after a pause, and so make an empty stream again after its deletion. No round is affected. | Fixed and checked again, once the nodes and the opening client are all of `f46609e`: the catalog refuses such an opening (`control-plane.md`), and the ninth check found **0 of 10,520**. A first fix only made the opener's own deletion wait up to 5 s. Of streams deleted just after opening, the seventh check found 2 of 1,022 there again when the opener deleted, and 27 of 2,318 when another client did. After the first fix, the eighth found 0 of 2,785 and 20 of 1,761. Its 2,785 include 2,079 from two added loops with a known model, 335 beside a slow disk and 129 beside a node cut off from the others, and 166 took over 0.2 s to open. Each of the 20 had too: 9 beside a slow disk, 3 beside such a cut and 8 as nodes returned. With a majority up, the opener's deletion took up to 4.8 s. |
+| A node may carry out a repeated `Open` late, as after a pause, and so make an empty stream again after its deletion. No round is affected. | Fixed and checked again, once the nodes and the opening client are all of `f46609e`: the catalog refuses such an opening (`control-plane.md`), and the ninth check found **0 of 10,520**. The tenth found 0 of 2,004, on one machine. A first fix only made the opener's own deletion wait up to 5 s. Of streams deleted just after opening, the seventh check found 2 of 1,022 there again when the opener deleted, and 27 of 2,318 when another client did. After the first fix, the eighth found 0 of 2,785 and 20 of 1,761. Its 2,785 include 2,079 from two added loops with a known model, 335 beside a slow disk and 129 beside a node cut off from the others, and 166 took over 0.2 s to open. Each of the 20 had too: 9 beside a slow disk, 3 beside such a cut and 8 as nodes returned. With a majority up, the opener's deletion took up to 4.8 s. |
 | At full load, with no fault in force, the sweep's lag was over 0.5 s for under 3 s and reached 2.15 s. `status` showed three nodes as `catching_up`. It came 32 s after a majority's cut had ended, and 20 s after the sweep had caught up. Nothing was refused or lost. | **Open**, and unexplained. The seventh check saw it once. The nodes logged nothing then, and the client was 60% idle. The machines' own disks and links weren't being measured. |
-| Restarting nodes in turn from `698f9cf` onto `f46609e` can leave a node `catching_up`, with no end in sight. It logs "etcd's keys don't match its count of them", and wipes and rejoins its etcd every 12 to 18 s. An upgraded node's deletion writes a `+vacancy/` key, which an older node skips while its saved catalog's revision moves past it. Once upgraded, that node asks only for later changes, and never gets the key. Nothing was lost, and streams went on. | **Open.** Under load it struck the second node, which hadn't recovered after 3 minutes. On an almost idle cluster, ten `predict --cluster` after each restart left two nodes so, and the fifth never became safe to stop. With no deletion during the upgrade, all five came through. Another restart doesn't help. Stopping the node and removing `control/catalog` from its directory did, on both. |
-| At full load, with 22 small streams opened and deleted each second, a minority's faults left the sweep over 1 s behind in 8 of 20 tries: up to 2.7 s for a cut of two, and 3.6 s as two wiped nodes returned. The eighth check saw 0.66 s, with 10 such streams a second. Nothing was refused or lost. | **Open**, and probably a lack of room. The lag reached 0.5 s before the first fault, and the machines were about 80% busy near the end. On one machine, at half the night and with no fault, such streams added about a quarter to the servers' CPU time on both commits. `698f9cf` took 208 ns a defect without them and 258 with, and `f46609e` 208 and 263. Their p99 lags were 18 and 39 ms, and 22 and 52 ms, in one run each. I didn't run the older build on the separate machines. |
+| Restarting nodes in turn from `698f9cf` onto `f46609e` can leave a node `catching_up`, with no end in sight. It logs "etcd's keys don't match its count of them", and wipes and rejoins its etcd every 12 to 18 s. An upgraded node's deletion writes a `+vacancy/` key, which an older node skips while its saved catalog's revision moves past it. Once upgraded, that node asks only for later changes, and never gets the key. Nothing was lost, and streams went on. | Fixed and checked again. A node now reads all those keys at each start, and the tenth check's three upgrades onto `f70674b` left no node so. In the ninth, under load, it struck the second node, which hadn't recovered after 3 minutes. On an almost idle cluster, ten `predict --cluster` after each restart left two nodes so, and the fifth never became safe to stop. With no deletion during the upgrade, all five came through. Another restart didn't help. Stopping the node and removing `control/catalog` from its directory did, on both. |
+| At full load, with 22 small streams opened and deleted each second, a minority's faults left the sweep over 1 s behind in 8 of 20 tries: up to 2.7 s for a cut of two, and 3.6 s as two wiped nodes returned. The eighth check saw 0.66 s, with 10 such streams a second. Nothing was refused or lost. | **Open**, and probably a lack of room. The lag reached 0.5 s before the first fault, and the machines were about 80% busy near the end. On one machine, at half the night and with no fault, such streams added about a quarter to the servers' CPU time on both commits. `698f9cf` took 208 ns a defect without them and 258 with, and `f46609e` 208 and 263. Their p99 lags were 18 and 39 ms, and 22 and 52 ms, in one run each. Neither the ninth check nor the tenth ran the older build, or the newer without such streams, on separate machines. |
 
 ## False alarms
 
