@@ -81,6 +81,6 @@ no other user was refused, and their worst p99 was 79 ms.
 ## What remains
 
 With the hog inside the same sweep, sharing its generator threads and its connections, nobody else was refused, but the worst
-user's p99 was 255 ms. We didn't find which of the two matters more. A connection is one queue, and 16 MiB of it can be the hog's.
+user's p99 was 255 ms, and later 57, 81, 164 and 169 on a Zen 5. We didn't find which of the two matters more. A connection is one queue, and 16 MiB of it can be the hog's.
 A smaller window would refuse an honest user of 200 MB/s after a 40 ms stall of the disk, so it stays. A queue for each user,
 or a client for each, would remove that wait.

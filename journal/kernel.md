@@ -155,7 +155,7 @@ time, and entering and clearing them 7%. We ran builds side by side on one busy 
 | Prefetch further ahead in entering, and in clearing too (kept) | 0.88 to 0.89, where the row above had 0.91 |
 | The same, but gathering all sixteen | 0.91 to 0.92 |
 
-On a starved host it took 0.73 to 0.86. Alternated four times on a Zen 3 at scale 0.4, it took 388 to 396 ns against 406, 407, 417 and 509,
+The whole night then kept up on the busy Zen 5, at 214 ns, but with a p99 of 1.5 s. On a starved host the new build took 0.73 to 0.86. Alternated four times on a Zen 3 at scale 0.4, it took 388 to 396 ns against 406, 407, 417 and 509,
 and `plain` didn't move. **Wrong guess:** that the idea was dead because prefetching had gained `plain` nothing. On one core, with small
 windows, it gains nothing here either.
 
