@@ -38,9 +38,9 @@ class Plans : public testing::Test {
       }
     }
   }
-  void create(const std::string& name, const std::string& model = "model", uint64_t as_of = kAnyRevision) {
+  void create(const std::string& name, const std::string& model = "model") {
     run([&](CatalogEdit& edit) {
-      plan_creation({.user = "ada", .name = name, .model_id = model}, as_of, context_, edit);
+      plan_creation({.user = "ada", .name = name, .model_id = model}, kAnyRevision, context_, edit);
     });
   }
   void create_many(int count) {
