@@ -8,9 +8,9 @@
 #include "base/hash.h"
 #include "base/parallel.h"
 #include "bench/timed_stream.h"
+#include "noise/generator.h"
 #include "pool/planner.h"
 #include "rounds/codec.h"
-#include "sweep/noise/generator.h"
 
 namespace seamgrid {
 namespace {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "grid/window_part.h"
-#include "sweep/noise/device.h"
+#include "noise/device.h"
 
 namespace seamgrid {
 

@@ -7,7 +7,7 @@
 #include "bench/distance_report.h"
 #include "cli/allocator.h"
 #include "cli/command.h"
-#include "sweep/noise/model_cache.h"
+#include "sweep/devices/model_cache.h"
 
 namespace seamgrid {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sweep/noise/model_cache.h"
+#include "sweep/devices/model_cache.h"
 #include "sweep/results/out_directory.h"
 #include "sweep/run/run.h"
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "decode/rule.h"
-#include "sweep/noise/model_source.h"
+#include "sweep/devices/model_source.h"
 
 namespace seamgrid {
 

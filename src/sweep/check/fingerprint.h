@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "sweep/noise/random.h"
+#include "noise/random.h"
 
 namespace seamgrid {
 

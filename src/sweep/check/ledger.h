@@ -4,8 +4,8 @@
 #include <memory>
 #include <mutex>
 
+#include "noise/generator.h"
 #include "sweep/check/fingerprint.h"
-#include "sweep/noise/generator.h"
 #include "sweep/run/stream_plan.h"
 
 namespace seamgrid {

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <memory>
 
-#include "sweep/noise/device.h"
+#include "noise/device.h"
 #include "sweep/run/round_clock.h"
 
 namespace seamgrid {

@@ -1,10 +1,10 @@
-#include "sweep/noise/generator.h"
+#include "noise/generator.h"
 
 #include <algorithm>
 #include <cstring>
 #include <utility>
 
-#include "sweep/noise/list_flagged.h"
+#include "noise/list_flagged.h"
 
 namespace seamgrid {
 namespace {

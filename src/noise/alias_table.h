@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/fields.h"
-#include "sweep/noise/random.h"
+#include "noise/random.h"
 
 namespace seamgrid {
 

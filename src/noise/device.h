@@ -5,7 +5,7 @@
 
 #include "model/compile.h"
 #include "model/limits.h"
-#include "sweep/noise/noise_table.h"
+#include "noise/noise_table.h"
 
 namespace seamgrid {
 

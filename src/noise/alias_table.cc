@@ -1,4 +1,4 @@
-#include "sweep/noise/alias_table.h"
+#include "noise/alias_table.h"
 
 #include <algorithm>
 #include <cmath>

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/lanes/lanes.h"
-#include "sweep/noise/list_flagged.h"
+#include "noise/list_flagged.h"
 
 SG_BEGIN_LANES
 

@@ -1,4 +1,4 @@
-#include "sweep/noise/device.h"
+#include "noise/device.h"
 
 #include <algorithm>
 

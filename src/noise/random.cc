@@ -1,4 +1,4 @@
-#include "sweep/noise/random.h"
+#include "noise/random.h"
 
 #include "base/hash.h"
 

@@ -1,4 +1,4 @@
-#include "sweep/noise/noise_table.h"
+#include "noise/noise_table.h"
 
 #include <algorithm>
 #include <cmath>

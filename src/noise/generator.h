@@ -3,8 +3,8 @@
 #include <vector>
 
 #include "base/lanes/instruction_set.h"
+#include "noise/device.h"
 #include "rounds/batch.h"
-#include "sweep/noise/device.h"
 
 namespace seamgrid {
 

@@ -1,10 +1,10 @@
-#include "sweep/noise/generator.h"
+#include "noise/generator.h"
 
 #include <benchmark/benchmark.h>
 
 #include "rounds/codec.h"
 #include "sweep/check/ledger.h"
-#include "sweep/noise/model_cache.h"
+#include "sweep/devices/model_cache.h"
 
 namespace seamgrid {
 namespace {

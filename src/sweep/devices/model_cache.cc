@@ -1,4 +1,4 @@
-#include "sweep/noise/model_cache.h"
+#include "sweep/devices/model_cache.h"
 
 #include <fcntl.h>
 #include <fmt/ranges.h>

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "model/noise.h"
-#include "sweep/noise/alias_table.h"
+#include "noise/alias_table.h"
 
 namespace seamgrid {
 

@@ -8,8 +8,8 @@
 #include <string>
 
 #include "base/file.h"
-#include "sweep/noise/device.h"
-#include "sweep/noise/model_source.h"
+#include "noise/device.h"
+#include "sweep/devices/model_source.h"
 
 namespace seamgrid {
 

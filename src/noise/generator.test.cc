@@ -1,4 +1,4 @@
-#include "sweep/noise/generator.h"
+#include "noise/generator.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

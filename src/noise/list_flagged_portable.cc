@@ -1,0 +1,1 @@
+#include "noise/list_flagged_lanes.h"

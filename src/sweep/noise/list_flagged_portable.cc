@@ -1,1 +1,0 @@
-#include "sweep/noise/list_flagged_lanes.h"
