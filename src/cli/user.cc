@@ -1,4 +1,4 @@
-#include "base/random_name.h"
+#include "base/random.h"
 #include "cli/cluster_verbs.h"
 #include "control/certificates.h"
 #include "control/status_json.h"

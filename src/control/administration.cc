@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/random_name.h"
+#include "base/random.h"
 #include "control/certificates.h"
 
 namespace seamgrid {

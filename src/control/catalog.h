@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "control/cluster_file.h"
+#include "control/cluster_version.h"
 
 namespace seamgrid {
 
@@ -27,12 +28,21 @@ struct StreamRecord {
   uint64_t placement = 0;
   /// Not empty while the stream moves. Nothing changes it but the end of the move, which makes it `replicas`.
   std::vector<NodeId> moving_to;
-  SG_FIELDS(id, user, name, model_id, rule, rule_version, background, replicas, placement, moving_to)
+  /// Tells this stream from any other that has the same id, in another cluster or after a restore. It never
+  /// changes. It is random, or `derived_token` for a stream created at cluster version 1. It is 0 only in a
+  /// message from a node of that version.
+  uint64_t token = 0;
+  SG_FIELDS(id, user, name, model_id, rule, rule_version, background, replicas, placement, moving_to, token)
   bool operator==(const StreamRecord&) const = default;
 
   /// In either list.
   bool is_on(NodeId node) const;
 };
+
+/// Nodes of cluster version 1 drop fields that they don't know when they rewrite a record. So what was
+/// created at that version has identities that are hashes of what it did store, a random founding included.
+uint64_t derived_identity(const std::string& founding);
+uint64_t derived_token(uint64_t cluster_identity, const StreamRecord& stream);
 
 /// Deleted names are remembered in 256 groups, so the memory is bounded and never needs to forget.
 using NameGroup = uint8_t;
@@ -79,9 +89,17 @@ struct Catalog {
   /// For each `name_group`, the revision that last deleted one of its streams. Only plans need it, so it is
   /// neither saved nor sent.
   std::map<NameGroup, uint64_t> vacated;
-  SG_FIELDS(revision, members, users, streams, founding, deleted_rounds, deleted_streams, last_deleted)
+  /// Tells this cluster from any other, even of the same name. Random, and kept through a recovery. 0 if, and
+  /// only if, `revision` is.
+  uint64_t identity = 0;
+  /// `k1` while `revision` is 0.
+  ClusterVersion version = ClusterVersion::k1;
+  SG_FIELDS(revision, members, users, streams, founding, deleted_rounds, deleted_streams, last_deleted,
+            identity, version)
   bool operator==(const Catalog&) const = default;
 
+  /// Whether every node understands what came with version 2. Once true, it stays true.
+  bool upgraded() const { return version >= ClusterVersion::k2; }
   uint64_t etcd_revision() const { return revision / kStreamsPerTransaction; }
   /// Null if the stream is deleted, or newer than this copy.
   const StreamRecord* stream(StreamId id) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/random.h"
 #include "control/record.h"
 
 namespace seamgrid {
@@ -26,6 +27,7 @@ void CatalogEdit::put(const StreamRecord& stream) { put_in(catalog_.streams, str
 
 void CatalogEdit::create(StreamRecord stream) {
   stream.id = created_.size();  // Readers add the revision.
+  stream.token = catalog_.upgraded() ? random_id() : 0;
   if (add({.key = keys_.of(stream), .value = write_record(stream)})) created_.push_back(std::move(stream));
 }
 

@@ -12,9 +12,9 @@ namespace seamgrid {
 class CatalogEdit {
  public:
   CatalogEdit(const CatalogKeys& keys, const Catalog& catalog)
-      : keys_(keys),
-        catalog_(catalog),
-        charter_{catalog.founding, catalog.deleted_rounds, catalog.deleted_streams, catalog.last_deleted} {}
+      : keys_(keys), catalog_(catalog), charter_{catalog.founding,        catalog.deleted_rounds,
+                                                 catalog.deleted_streams, catalog.last_deleted,
+                                                 catalog.identity,        catalog.version} {}
 
   /// Without this edit's writes.
   const Catalog& catalog() const { return catalog_; }

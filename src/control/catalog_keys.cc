@@ -2,7 +2,7 @@
 
 #include <unordered_map>
 
-#include "base/random_name.h"
+#include "base/random.h"
 #include "control/record.h"
 
 namespace seamgrid {
@@ -10,9 +10,10 @@ namespace seamgrid {
 CatalogKeys::CatalogKeys(const ClusterFile& cluster)
     : prefix_(fmt::format("{:016x}", checksum(bytes_of(cluster.name)))) {}
 
-EtcdTransaction CatalogKeys::founding(const std::map<NodeId, Member>& members) const {
+EtcdTransaction CatalogKeys::founding(const std::map<NodeId, Member>& members, ClusterVersion version) const {
   EtcdTransaction transaction;
-  transaction.writes.push_back({charter(), write_record(Charter{.founding = random_name()})});
+  transaction.writes.push_back(
+      {charter(), write_record(Charter{.founding = random_name(), .version = version})});
   for (const auto& [id, member] : members) transaction.writes.push_back({of(member), write_record(member)});
   return transaction;
 }
@@ -25,6 +26,8 @@ void CatalogKeys::apply(const EtcdEntry& entry, Catalog& catalog) const {
   };
   if (entry.key == charter()) {
     auto charter = read_record<Charter>(entry.value);
+    catalog.identity = charter.identity != 0 ? charter.identity : derived_identity(charter.founding);
+    catalog.version = charter.version;
     catalog.founding = std::move(charter.founding);
     catalog.deleted_rounds = charter.deleted_rounds;
     catalog.deleted_streams = charter.deleted_streams;
@@ -43,6 +46,7 @@ void CatalogKeys::apply(const EtcdEntry& entry, Catalog& catalog) const {
     const uint64_t place = stream.id % kStreamsPerTransaction;
     stream.id = entry.created * kStreamsPerTransaction + place;
     stream.placement = entry.written * kStreamsPerTransaction + place;
+    if (stream.token == 0) stream.token = derived_token(catalog.identity, stream);
     catalog.streams[stream.id] = stream;
   }
 }

@@ -11,7 +11,9 @@ struct Charter {
   uint64_t deleted_rounds = 0;
   uint64_t deleted_streams = 0;
   std::vector<StreamId> last_deleted;
-  SG_FIELDS(founding, deleted_rounds, deleted_streams, last_deleted)
+  uint64_t identity = 0;  ///< 0 stands for `derived_identity`.
+  ClusterVersion version = ClusterVersion::k1;
+  SG_FIELDS(founding, deleted_rounds, deleted_streams, last_deleted, identity, version)
 };
 
 /// Written with each deletion in its group. Only the revision at which it was written matters.
@@ -39,7 +41,7 @@ class CatalogKeys {
   std::string of(const StreamRecord& stream) const { return streams_of(stream.user) + stream.name; }
 
   /// The transaction that creates the catalog, unless there is one.
-  EtcdTransaction founding(const std::map<NodeId, Member>& members) const;
+  EtcdTransaction founding(const std::map<NodeId, Member>& members, ClusterVersion version) const;
 
   /// Puts an entry into `catalog`. Throws `Error` if it is damaged.
   void apply(const EtcdEntry& entry, Catalog& catalog) const;

@@ -57,6 +57,10 @@ DataDirectory::DataDirectory(const Path& data_dir, const ClusterFile& cluster, N
   }
   if (saved && saved->catalog.revision != 0) {
     saved_ = saved->catalog;
+    if (saved_.identity == 0) {
+      saved_.identity = derived_identity(saved_.founding);
+      for (auto& [id, stream] : saved_.streams) stream.token = derived_token(saved_.identity, stream);
+    }
   } else {
     saved_.members = cluster.members();
   }

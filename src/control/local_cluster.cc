@@ -9,7 +9,7 @@
 
 #include "base/parallel.h"
 #include "base/process.h"
-#include "base/random_name.h"
+#include "base/random.h"
 #include "control/certificates.h"
 #include "control/cluster_status.h"
 #include "control/etcd/process.h"

@@ -4,7 +4,7 @@
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 
-#include "base/random_name.h"
+#include "base/random.h"
 #include "control/free_ports.h"
 
 namespace seamgrid {

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "base/error.h"
-#include "base/random_name.h"
+#include "base/random.h"
 #include "sweep/plan.h"
 #include "sweep/python.h"
 #include "sweep/results/display.h"

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace seamgrid {
 namespace {
@@ -44,6 +45,7 @@ EtcdKeeper::EtcdKeeper(ClusterFile cluster, NodeId self, const Path& directory, 
 EtcdKeeper::View EtcdKeeper::view() const {
   View view = view_.get();
   view.standing.has_data = process_.has_data();
+  view.standing.program = kProgramVersion;
   view.standing.revision = catalog_()->revision;
   if (Clock::now() - view.seen_at > kViewLifetime) {
     view.standing.lost_quorum = view.standing.serving = view.settled = false;
@@ -150,7 +152,8 @@ Standing EtcdKeeper::own_standing() {
           .lost_quorum = !endpoint_ && (!last_quorum_ || now - *last_quorum_ >= kQuorumLostAfter),
           .has_data = process_.has_data(),
           .data_damaged = now < damaged_until_,
-          .revision = catalog_()->revision};
+          .revision = catalog_()->revision,
+          .program = kProgramVersion};
 }
 
 void EtcdKeeper::act(const SeatAction& action) {
@@ -158,7 +161,8 @@ void EtcdKeeper::act(const SeatAction& action) {
     case Kind::kNone:
       if (!founded_ && std::ranges::count(*seen_.seats, false, &Seat::learner) >=
                            std::ptrdiff_t(majority_of(std::min(members_.size(), kMaxVoters)))) {
-        etcd_of(*endpoint_).commit(keys_.founding(members_));
+        const auto programs = seen_.answers | std::views::values | std::views::transform(&Standing::program);
+        etcd_of(*endpoint_).commit(keys_.founding(members_, std::ranges::min(programs)));
       }
       break;
     case Kind::kWait:

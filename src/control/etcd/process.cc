@@ -9,7 +9,7 @@
 #include <ranges>
 
 #include "base/process.h"
-#include "base/random_name.h"
+#include "base/random.h"
 
 namespace seamgrid {
 namespace {

@@ -7,6 +7,7 @@
 
 #include "base/clock.h"
 #include "control/cluster_file.h"
+#include "control/cluster_version.h"
 
 namespace seamgrid {
 
@@ -26,7 +27,8 @@ struct Standing {
   bool data_damaged = false;
   /// Of its copy of the catalog, which is as old as the rest of its disk.
   uint64_t revision = 0;
-  SG_FIELDS(running, serving, lost_quorum, has_data, data_damaged, revision)
+  ClusterVersion program = ClusterVersion::k1;
+  SG_FIELDS(running, serving, lost_quorum, has_data, data_damaged, revision, program)
 };
 
 struct Seat {

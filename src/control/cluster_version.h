@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+
+namespace seamgrid {
+
+/// What every node of a cluster understands. The catalog holds it, and it only rises: a new cluster starts at
+/// its founders' version, and an older one rises by itself once every member runs a newer program. A node
+/// writes a format, sends a message or applies a rule only if the cluster's version includes it.
+enum class ClusterVersion : uint32_t {
+  k1 = 1,  ///< The first release.
+  k2 = 2,  ///< Random identities, version 2 of the rules, and the formats and messages that came with them.
+};
+
+/// The newest that this program understands.
+constexpr ClusterVersion kProgramVersion = ClusterVersion::k2;
+
+}  // namespace seamgrid
