@@ -1,10 +1,15 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <vector>
 
 #include "base/fields.h"
 
 namespace seamgrid {
+
+/// Errors are counted for each observable in models with up to this many. A cursor's state must hold them.
+constexpr uint32_t kMaxCountedObservables = 256;
 
 /// Complete shots, counted as sinter counts them.
 struct Tally {
@@ -12,15 +17,38 @@ struct Tally {
   uint64_t errors = 0;    ///< Shots with any observable predicted wrongly.
   uint64_t discards = 0;  ///< Shots with a correction that failed a check.
   double seconds = 0;     ///< From the start of the stream to the end of its last shot.
-  SG_FIELDS(shots, errors, discards, seconds)
+  /// By observable: the shots in which it was predicted wrongly. Zeros at the end are left out. Empty if the
+  /// model has only one, or more than kMaxCountedObservables.
+  std::vector<uint64_t> observable_errors;
+  SG_FIELDS(shots, errors, discards, seconds, observable_errors)
   bool operator==(const Tally&) const = default;
+
+  void add_observable_errors(size_t observable, uint64_t count) {
+    if (count == 0) return;
+    observable_errors.resize(std::max(observable_errors.size(), observable + 1));
+    observable_errors[observable] += count;
+  }
 
   Tally& operator+=(const Tally& other) {
     shots += other.shots;
     errors += other.errors;
     discards += other.discards;
     seconds += other.seconds;
+    for (size_t i = 0; i < other.observable_errors.size(); ++i)
+      add_observable_errors(i, other.observable_errors[i]);
     return *this;
+  }
+
+  /// What has been counted since `before`. No count falls below 0.
+  Tally since(const Tally& before) const {
+    const auto gain = [](auto now, auto then) { return now - std::min(now, then); };
+    Tally gained{gain(shots, before.shots), gain(errors, before.errors), gain(discards, before.discards),
+                 gain(seconds, before.seconds)};
+    for (size_t i = 0; i < observable_errors.size(); ++i) {
+      const uint64_t then = i < before.observable_errors.size() ? before.observable_errors[i] : 0;
+      gained.add_observable_errors(i, gain(observable_errors[i], then));
+    }
+    return gained;
   }
 };
 
