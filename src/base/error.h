@@ -16,6 +16,12 @@ class Error : public std::runtime_error {
       : std::runtime_error(fmt::format(format, std::forward<Args>(args)...)) {}
 };
 
+/// No answer came, so whatever was asked may or may not have been done.
+class Unavailable : public Error {
+ public:
+  using Error::Error;
+};
+
 /// Throws "`action`: " followed by the text of `errno`.
 [[noreturn]] void throw_errno(std::string_view action);
 

@@ -82,7 +82,7 @@ void Hub::set_members(const std::vector<Member>& members) {
   });
   for (const Member& member : members) {
     const NodeId id = member.id;
-    links_.try_emplace(id, io_, member.address(), tls_, wire::Hello{cluster_name_, id},
+    links_.try_emplace(id, network_, member.address(), wire::Hello{cluster_name_, id},
                        NodeLink::Handlers{[this, id](wire::FromNode& message) { receive(id, message); },
                                           [this, id] { on_lost(id); }});
   }

@@ -11,6 +11,7 @@
 #include "client/user_window.h"
 #include "protocol/node_link.h"
 #include "protocol/pacer.h"
+#include "system/asio_loop.h"
 
 namespace seamgrid {
 
@@ -54,6 +55,7 @@ class Hub {
   const std::string cluster_name_;
   const TlsContext tls_;
   asio::io_context io_{1};
+  TcpNetwork network_{io_, tls_};
   asio::steady_timer timer_{io_};
   Pace pace_;
   Pacer pacer_{io_, pace_, [this] { return send_queued(); }};

@@ -16,12 +16,6 @@ struct Request;
 
 namespace seamgrid {
 
-/// No answer came, so whatever was asked may or may not have been done.
-class Unavailable : public Error {
- public:
-  using Error::Error;
-};
-
 struct HttpReply {
   int status = 0;
   std::string body;

@@ -97,6 +97,8 @@ struct Checkpoint {
 
   Position position() const { return last ? last->end() : Position{}; }
   bool in_mid_shot() const { return position().round_in_shot != 0; }
+  /// By the nodes, once the writer has long been silent.
+  bool may_be_sealed() const { return in_mid_shot() && !last->resumable; }
   /// Whether `entry` starts here and is within the limits on size.
   bool is_followed_by(const Entry& entry) const;
   Checkpoint after(const Entry& entry) const;

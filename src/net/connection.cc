@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "net/frame_queue.h"
+#include "net/lookup.h"
 #include "net/peer_name.h"
 #include "net/tls_session.h"
 
@@ -48,10 +49,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
  public:
   /// `remote` is where to connect to, unless the socket was accepted.
   TcpConnection(tcp::socket socket, const TlsContext& tls, std::optional<Address> remote)
-      : socket_(std::move(socket)),
-        resolver_(socket_.get_executor()),
-        deadline_(socket_.get_executor()),
-        remote_(std::move(remote)) {
+      : socket_(std::move(socket)), deadline_(socket_.get_executor()), remote_(std::move(remote)) {
     if (tls) {
       tls_.emplace(*tls->native_handle(), remote_ ? TlsSession::Role::kCaller : TlsSession::Role::kListener);
       encrypted_.resize(kBytesPerTurn);
@@ -73,10 +71,10 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
       if (!cancelled && !self->reader_.greeted()) self->fail("the peer sent no greeting");
     });
     if (!remote_) return begin();
-    resolver_.async_resolve(
-        remote_->host, std::to_string(remote_->port), then([this](const tcp::resolver::results_type& found) {
-          asio::async_connect(socket_, found, then([this](const tcp::endpoint&) { begin(); }));
-        }));
+    auto& io = static_cast<asio::io_context&>(socket_.get_executor().context());
+    lookup_.emplace(io, *remote_, then([this](const Lookup::Endpoints& found) {
+                      asio::async_connect(socket_, found, then([this](const tcp::endpoint&) { begin(); }));
+                    }));
   }
 
   void send(ByteView frame) override {
@@ -226,13 +224,14 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   void close() {
     closed_ = true;
     std::error_code ignored;
+    socket_.shutdown(tcp::socket::shutdown_send, ignored);  // A forked child may hold the socket too.
     socket_.close(ignored);
-    resolver_.cancel();
+    lookup_.reset();
     deadline_.cancel();
   }
 
   tcp::socket socket_;
-  tcp::resolver resolver_;
+  std::optional<Lookup> lookup_;
   asio::steady_timer deadline_;
   std::optional<TlsSession> tls_;
   Bytes encrypted_;  // Where TLS receives.

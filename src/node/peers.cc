@@ -15,7 +15,7 @@ void Peers::set_members(const std::map<NodeId, Member>& members) {
   });
   for (const auto& [id, member] : members) {
     if (id == self_) continue;
-    links_.try_emplace(id, io_, member.address(), tls_, wire::Hello{cluster_name_, id, self_},
+    links_.try_emplace(id, network_, member.address(), wire::Hello{cluster_name_, id, self_},
                        NodeLink::Handlers{std::bind_front(&Peers::receive, this, id)});
   }
 }

@@ -3,6 +3,7 @@
 #include "node/model_search.h"
 #include "node/ready_models.h"
 #include "protocol/node_link.h"
+#include "system/asio_loop.h"
 
 namespace seamgrid {
 
@@ -11,7 +12,7 @@ namespace seamgrid {
 class Peers {
  public:
   Peers(asio::io_context& io, std::string cluster_name, NodeId self, TlsContext tls)
-      : io_(io), cluster_name_(std::move(cluster_name)), self_(self), tls_(std::move(tls)) {}
+      : network_(io, tls), cluster_name_(std::move(cluster_name)), self_(self), tls_(std::move(tls)) {}
 
   void set_members(const std::map<NodeId, Member>& members);
   /// Drops the message if the node is unreachable or far behind.
@@ -38,7 +39,7 @@ class Peers {
   void send_unless_behind(NodeId node, const Message& message);
   void receive(NodeId from, wire::FromNode& message);
 
-  asio::io_context& io_;
+  TcpNetwork network_;
   const std::string cluster_name_;
   const NodeId self_;
   const TlsContext tls_;

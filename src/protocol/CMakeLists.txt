@@ -1,1 +1,1 @@
-seamgrid_module(protocol USES sg_log sg_control TEST_USES sg_log_testing sg_control_testing)
+seamgrid_module(protocol USES sg_system sg_log sg_control TEST_USES sg_log_testing sg_control_testing)

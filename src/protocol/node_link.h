@@ -2,7 +2,7 @@
 
 #include "base/clock.h"
 #include "net/frame_queue.h"
-#include "protocol/messages.h"
+#include "protocol/model_transfer.h"
 
 namespace seamgrid {
 
@@ -11,22 +11,25 @@ namespace seamgrid {
 constexpr Duration kHangUpAfter = std::chrono::seconds(3);
 
 /// A standing connection to one node, made again whenever it fails or falls silent. What is sent while there
-/// is none is dropped. Use it from the thread that runs `io`.
+/// is none is dropped. Use it on the loop of its `network`.
 class NodeLink {
  public:
   struct Handlers {
     std::function<void(wire::FromNode& message)> on_message;
     /// Some of what was sent may never arrive, and the node has forgotten this end.
     std::function<void()> on_lost;
+    std::function<Time()> now = Clock::now;
   };
 
-  NodeLink(asio::io_context& io, Address address, TlsContext tls, wire::Hello hello, Handlers handlers);
+  NodeLink(Network& network, Address address, wire::Hello hello, Handlers handlers);
   NodeLink(const NodeLink&) = delete;
   NodeLink& operator=(const NodeLink&) = delete;
 
   void send(ByteView frame);
   void send(FrameQueue& frames) { connection_ ? connection_->send(frames) : void(frames = {}); }
   size_t queued_bytes() const { return connection_ ? connection_->queued_bytes() : 0; }
+  /// As `Connection::when_written`.
+  void when_written(std::function<void()> action);
   /// Call it every 100 ms or more often.
   void tick(Time now);
 
@@ -44,9 +47,8 @@ class NodeLink {
   void on_frame(ByteView frame);
   void hang_up(const std::string& reason);
 
-  asio::io_context& io_;
+  Network& network_;
   const Address address_;
-  const TlsContext tls_;
   const wire::Hello hello_;
   const Handlers handlers_;
   std::shared_ptr<Connection> connection_;
@@ -57,15 +59,5 @@ class NodeLink {
   std::string trouble_;
   std::optional<Time> rejected_since_;
 };
-
-/// The `timeout` for one transfer of a model.
-constexpr Duration kTransferTimeout = std::chrono::seconds(15);
-/// The `patience` to start with, while another node may do instead. The most is `kHangUpAfter`.
-constexpr Duration kBriefPatience = std::chrono::milliseconds(500);
-
-/// Asks one question on a connection of its own, so that a model holds up no rounds, and cuts or joins the
-/// model's pieces. Blocks. A failure, a timeout, or a silence as long as `patience` gives `kUnavailable`.
-wire::Answer ask_once(const Address& address, const TlsContext& tls, const wire::Hello& hello,
-                      wire::Question::Body question, Duration timeout, Duration patience);
 
 }  // namespace seamgrid

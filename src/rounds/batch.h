@@ -27,7 +27,10 @@ struct Extent {
   Round shot_length = kEndless;
   /// After these rounds, an unfinished shot ends with an open time boundary.
   bool sealed = false;
-  SG_FIELDS(first, rounds, shot_length, sealed)
+  /// A producer that restarts can send the rest of the shot in which these rounds end. So the nodes don't
+  /// seal it, however long they wait. It is only advice, and no mark's hash covers it.
+  bool resumable = false;
+  SG_FIELDS(first, rounds, shot_length, sealed, resumable)
   bool operator==(const Extent&) const = default;
 
   /// The position `offset` rounds in, ignoring the seal.

@@ -158,7 +158,7 @@ void Upkeep::attend(Replica& replica, Watch& watch, Time now) {
   }
   if (unsettled) {
     wake(replica.id, watch, now + kInterval);
-  } else if (replica.checkpoint_at(replica.end()).in_mid_shot()) {
+  } else if (replica.checkpoint_at(replica.end()).may_be_sealed()) {
     wake(replica.id, watch, std::max(now + kInterval, watch.writer.anywhere + options_.seal_after));
   }
 }
@@ -176,7 +176,7 @@ Upkeep::Duties Upkeep::duties(const Replica& replica, const Watch& watch, Time n
   }
   const Duration silence = cutoff - watch.writer.anywhere;
   const bool moving = !placement.moving_to.empty();
-  const bool seal = silence > options_.seal_after && replica.checkpoint_at(replica.end()).in_mid_shot();
+  const bool seal = silence > options_.seal_after && replica.checkpoint_at(replica.end()).may_be_sealed();
   const bool has_tail = replica.commit() < replica.end();
   // Nobody who still speaks is fenced. On slow disks, rivals would each do that before the last had finished.
   return {

@@ -1,0 +1,74 @@
+#include "net/lookup.h"
+
+#include <asio/post.hpp>
+#include <atomic>
+#include <optional>
+#include <thread>
+
+#include "net/doorbell.h"
+
+namespace seamgrid {
+namespace {
+
+using asio::ip::tcp;
+
+struct Result {
+  std::error_code error;
+  Lookup::Endpoints found;
+};
+
+/// What the thread shares with the waiter.
+struct Search {
+  void run(const Address& address) {
+    try {
+      asio::io_context io;
+      const std::string port = std::to_string(address.port);
+      for (const auto& entry : tcp::resolver(io).resolve(address.host, port, tcp::resolver::flags())) {
+        result.found.push_back(entry.endpoint());
+      }
+    } catch (const std::system_error& failure) {
+      result.error = failure.code();
+    }
+    finished = true;
+    doorbell.ring();
+  }
+
+  Doorbell doorbell;
+  Result result;  ///< The thread's, until `finished`.
+  std::atomic<bool> finished = false;
+};
+
+}  // namespace
+
+struct Lookup::Waiter {
+  Done done;
+  std::shared_ptr<Search> search;
+  std::optional<Doorbell::Watch> watch;
+};
+
+Lookup::Lookup(asio::io_context& io, const Address& address, Done done)
+    : waiter_(std::make_shared<Waiter>()) {
+  waiter_->done = std::move(done);
+  const auto finish = [weak = std::weak_ptr(waiter_)](const Result& result) {
+    if (const auto waiter = weak.lock()) waiter->done(result.error, result.found);
+  };
+  std::error_code not_numeric;
+  if (const auto numeric = asio::ip::make_address(address.host, not_numeric); !not_numeric) {
+    asio::post(io, std::bind_front(finish, Result{.found = {{numeric, address.port}}}));
+    return;
+  }
+  try {
+    const auto search = waiter_->search = std::make_shared<Search>();
+    std::thread([search, address] { search->run(address); }).detach();
+    waiter_->watch.emplace(io, search->doorbell).wait([search, finish] {
+      if (search->finished) finish(search->result);
+    });
+  } catch (const std::runtime_error&) {  // Out of descriptors or threads.
+    asio::post(io,
+               std::bind_front(finish, Result{make_error_code(std::errc::resource_unavailable_try_again)}));
+  }
+}
+
+Lookup::~Lookup() = default;
+
+}  // namespace seamgrid

@@ -1,0 +1,82 @@
+#include "protocol/model_transfer.h"
+
+#include "protocol/frames.h"
+#include "system/asio_loop.h"
+
+namespace seamgrid {
+namespace {
+
+constexpr Duration kPingEvery = std::chrono::milliseconds(100);
+
+}  // namespace
+
+ModelTransfer::ModelTransfer(Loop& loop, Network& network, const Options& options,
+                             wire::Question::Body request, Done done)
+    : loop_(loop),
+      deadline_(loop.now() + options.timeout),
+      silence_(options.silence),
+      heard_(loop.now()),
+      done_(std::move(done)),
+      timer_(loop.make_timer([this] { ping(); })),
+      connection_(network.connect(options.address)) {
+  connection_->start({.on_frame = [this](ByteView frame) { on_frame(frame); },
+                      .on_closed = [this](const std::string& reason) { fail(reason); }});
+  FrameQueue frames;  // It shares the model's bytes, so the loop copies none.
+  wire::encode<wire::ToNode>(options.hello, frames);
+  if (auto* const get = std::get_if<wire::GetModel>(&request)) get->in_pieces = true;
+  if (auto* const put = std::get_if<wire::PutModel>(&request)) {
+    while (put->bytes.size() > wire::kModelPieceBytes) {
+      const Blob piece = wire::take_piece(put->bytes);
+      wire::encode<wire::ToNode>(wire::Question{.body = wire::PutModel{put->id, piece, put->bytes.size()}},
+                                 frames);
+    }
+  }
+  wire::encode<wire::ToNode>(wire::Question{.body = std::move(request)}, frames);
+  connection_->send(frames);
+  timer_->set(std::min(heard_ + kPingEvery, deadline_));
+}
+
+void ModelTransfer::on_frame(ByteView frame) {
+  heard_ = loop_.now();
+  auto message = wire::decode<wire::FromNode>(frame);
+  if (const auto* rejected = std::get_if<wire::Rejected>(&message)) return fail(rejected->reason);
+  auto* const answer = std::get_if<wire::Answer>(&message);
+  if (answer == nullptr) return;
+  if (const std::optional<Blob> model = pieces_.add(answer->model, answer->to_come)) {
+    answer->model = *model;
+    finish(std::move(*answer));
+  }
+}
+
+void ModelTransfer::ping() {
+  const Time now = loop_.now();
+  if (now >= deadline_ || now - heard_ >= silence_) return fail("no answer");
+  connection_->send(wire::encode<wire::ToNode>(wire::Ping{}));
+  timer_->set(std::min(now + kPingEvery, deadline_));
+}
+
+void ModelTransfer::fail(const std::string& reason) {
+  finish({.outcome = wire::Answer::Outcome::kUnavailable, .reason = reason});
+}
+
+void ModelTransfer::finish(wire::Answer answer) {
+  timer_.reset();
+  connection_.reset();
+  std::exchange(done_, nullptr)(std::move(answer));
+}
+
+wire::Answer ask_once(const Address& address, const TlsContext& tls, const wire::Hello& hello,
+                      wire::Question::Body question, Duration timeout, Duration silence) {
+  AsioLoop loop;
+  TcpNetwork network(loop.io(), tls);
+  wire::Answer result;
+  const ModelTransfer transfer(loop, network, {address, hello, timeout, silence}, std::move(question),
+                               [&](wire::Answer answer) {
+                                 result = std::move(answer);
+                                 loop.stop();
+                               });
+  loop.run();
+  return result;
+}
+
+}  // namespace seamgrid

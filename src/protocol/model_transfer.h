@@ -1,0 +1,53 @@
+#pragma once
+
+#include "protocol/messages.h"
+#include "protocol/model_pieces.h"
+#include "runtime/loop.h"
+#include "runtime/network.h"
+
+namespace seamgrid {
+
+/// The `timeout` for one transfer of a model.
+constexpr Duration kTransferTimeout = std::chrono::seconds(15);
+/// The `silence` to start with, while another node may do instead.
+constexpr Duration kBriefPatience = std::chrono::milliseconds(500);
+
+/// One `PutModel` or `GetModel`, on a connection of its own so that the model holds up no rounds. It cuts or
+/// joins the model's pieces. Destroying it ends the transfer.
+class ModelTransfer {
+ public:
+  struct Options {
+    Address address;
+    wire::Hello hello;
+    Duration timeout = kTransferTimeout;
+    Duration silence = kBriefPatience;  ///< A node that says nothing for this long is given up.
+  };
+  /// A failure or a timeout gives `kUnavailable`. It may destroy the transfer.
+  using Done = std::function<void(wire::Answer)>;
+
+  ModelTransfer(Loop& loop, Network& network, const Options& options, wire::Question::Body request,
+                Done done);
+  ModelTransfer(const ModelTransfer&) = delete;
+  ModelTransfer& operator=(const ModelTransfer&) = delete;
+
+ private:
+  void on_frame(ByteView frame);
+  void ping();
+  void fail(const std::string& reason);
+  void finish(wire::Answer answer);
+
+  Loop& loop_;
+  const Time deadline_;
+  const Duration silence_;
+  Time heard_;
+  Done done_;
+  wire::ModelPieces pieces_;
+  std::unique_ptr<Timer> timer_;
+  std::shared_ptr<Connection> connection_;
+};
+
+/// A `ModelTransfer` that blocks.
+wire::Answer ask_once(const Address& address, const TlsContext& tls, const wire::Hello& hello,
+                      wire::Question::Body question, Duration timeout, Duration silence);
+
+}  // namespace seamgrid

@@ -1,0 +1,1 @@
+seamgrid_module(runtime USES sg_base)

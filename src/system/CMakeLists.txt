@@ -1,0 +1,1 @@
+seamgrid_module(system USES sg_runtime sg_net)

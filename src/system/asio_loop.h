@@ -1,0 +1,61 @@
+#pragma once
+
+#include <vector>
+
+#include "net/connection.h"
+#include "runtime/loop.h"
+#include "runtime/network.h"
+
+namespace seamgrid {
+
+/// The real `Loop`, on Asio. Only its own thread touches the `io_context`, so it never sleeps on a lock.
+///
+/// A wake-up costs more CPU time than the work of a message. So while tasks are posted quickly, the loop
+/// turns on a clock, and nothing wakes it between turns. Otherwise it answers at once.
+class AsioLoop final : public Loop {
+ public:
+  /// `period` is that of the clock.
+  explicit AsioLoop(Duration period = std::chrono::milliseconds(1));
+  ~AsioLoop() override;
+
+  Time now() const override { return Clock::now(); }
+  void post(Task task) override;
+  void defer(Task task) override { deferred_.push_back(std::move(task)); }
+  std::unique_ptr<Timer> make_timer(Task task) override;
+  void offload(Task work, Task then) override;
+  uint64_t random() override;
+
+  asio::io_context& io();
+  /// Runs on the calling thread, until the end of a turn in which `stop` was called.
+  void run();
+  void stop() { stopped_ = true; }
+
+ private:
+  struct Inbox;
+  struct Reactor;
+
+  /// Returns how many posted tasks it ran.
+  size_t turn();
+
+  const Duration period_;
+  const std::shared_ptr<Inbox> inbox_;  ///< Shared with offloaded work, which may outlive the loop.
+  const std::unique_ptr<Reactor> reactor_;
+  std::vector<Task> deferred_;
+  bool stopped_ = false;
+};
+
+/// The real `Network`.
+class TcpNetwork final : public Network {
+ public:
+  TcpNetwork(asio::io_context& io, TlsContext tls) : io_(io), tls_(std::move(tls)) {}
+
+  std::shared_ptr<Connection> connect(const Address& address) override {
+    return connect_to(io_, address, tls_);
+  }
+
+ private:
+  asio::io_context& io_;
+  const TlsContext tls_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,61 @@
+#include "system/asio_loop.h"
+
+#include <gmock/gmock.h>
+
+#include <semaphore>
+#include <thread>
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+TEST(AsioLoop, NeverSleepsThroughAPost) {
+  AsioLoop loop;
+  const std::jthread caller([&] {
+    std::atomic<int> done = 0;
+    for (int number = 1; number <= 3000; number++) {
+      loop.post([&] { done++; });
+      while (done != number) std::this_thread::yield();
+    }
+    loop.post([&] { loop.stop(); });
+  });
+  loop.run();
+}
+
+TEST(AsioLoop, DefersToTheEndOfTheTurn) {
+  AsioLoop loop;
+  std::vector<int> order;
+  loop.post([&] { loop.defer([&] { order.push_back(2), loop.stop(); }); });
+  loop.post([&] { order.push_back(1); });
+  loop.run();
+  EXPECT_THAT(order, ElementsAre(1, 2));
+}
+
+TEST(AsioLoop, ATimerThatIsAlreadyDueCanBeMovedOrDestroyed) {
+  AsioLoop loop;
+  auto destroyed = loop.make_timer([] { ADD_FAILURE(); });
+  const auto moved = loop.make_timer([] { ADD_FAILURE(); });
+  const auto last = loop.make_timer([&] { loop.stop(); });
+  const auto first = loop.make_timer([&] {
+    destroyed.reset();
+    moved->set(loop.now() + 1h);
+    last->set(loop.now() + 5ms);
+  });
+  first->set(loop.now() - 1s);
+  destroyed->set(loop.now());
+  moved->set(loop.now());
+  loop.run();
+}
+
+TEST(AsioLoop, TurnsWhileOffloadedWorkBlocks) {
+  AsioLoop loop;
+  const auto turned = std::make_shared<std::binary_semaphore>(0);
+  loop.offload([turned] { turned->acquire(); }, [&] { loop.stop(); });
+  loop.post([&] { turned->release(); });
+  loop.run();
+}
+
+}  // namespace
+}  // namespace seamgrid
