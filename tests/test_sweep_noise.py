@@ -1,6 +1,7 @@
 """The generator against Stim's own sampler, and the cache of models."""
 
 import os
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -73,3 +74,22 @@ def test_the_cache_is_shared_by_runs_at_once_and_mends_itself(tmp_path: Path) ->
     for (file, content), damage in zip(cached.items(), (b"", b"\xff" * 9), strict=True):
         file.write_bytes(content[:100] + damage + (content[109:] if damage else b""))
     assert check() == cached
+
+
+def test_a_circuit_that_is_rewritten_during_a_sweep_spoils_no_cached_model(tmp_path: Path) -> None:
+    file, other = tmp_path / "circuit.stim", tmp_path / "other.stim"
+    modular_memory(distance=3, rounds=3, p_bulk=0.001).to_file(file)
+    modular_memory(distance=3, rounds=3, p_bulk=0.01).to_file(other)
+    sweep = Sweep(tmp_path, *({"circuit": file.name, "user": user, "max_shots": 10} for user in ("a", "b")))
+    rewriting = tmp_path / "python"
+    rewriting.write_text(f'#!/bin/sh\ncp "{other}" "{file}"\nexec "{sys.executable}" "$@"\n')
+    rewriting.chmod(0o700)
+
+    def cached(cache: Path, python: object) -> dict[str, bytes]:
+        environment = {**os.environ, "XDG_CACHE_HOME": str(cache), "SEAMGRID_PYTHON": str(python)}
+        seamgrid("sweep", sweep.workload, "--check", env=environment)
+        return {device.name: device.read_bytes() for device in cache.rglob("*.device")}
+
+    undisturbed = cached(tmp_path / "first", sys.executable)
+    assert len(undisturbed) == 1
+    assert cached(tmp_path / "second", rewriting) == undisturbed

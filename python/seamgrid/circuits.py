@@ -8,11 +8,14 @@ As a program, this prints a circuit or its model:
 """
 
 import argparse
+import hashlib
 import sys
 from collections.abc import Sequence
 from pathlib import Path
 
 import stim
+
+from seamgrid import _exact_noise, _probes
 
 __all__ = ["error_model", "modular_memory"]
 
@@ -138,6 +141,16 @@ def error_model(circuit: stim.Circuit) -> stim.DetectorErrorModel:
     return circuit.detector_error_model(decompose_errors=True, approximate_disjoint_errors=True)
 
 
+def _device(circuit: stim.Circuit) -> str:
+    """All that a sweep needs of a circuit, as src/sweep/devices/model_cache.cc reads it."""
+    sources = b"".join(
+        Path(file).read_bytes() for file in (__file__, _exact_noise.__file__, _probes.__file__)
+    )
+    text = f"# {stim.__version__} {hashlib.sha256(sources).hexdigest()}\n{error_model(circuit)}"
+    noise = _exact_noise.exact_noise(circuit)
+    return text if noise is None else f"{text}\n# Exact noise\n{noise}"
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         prog="python -m seamgrid.circuits", description=__doc__, formatter_class=argparse.RawTextHelpFormatter
@@ -151,6 +164,7 @@ def main() -> None:
     parser.add_argument("--p_seam", type=float, default=0.1)
     parser.add_argument("--basis", type=str.upper, choices=list(_STEPS), default="Z")
     parser.add_argument("--dem", action="store_true", help="print the detector error model")
+    parser.add_argument("--device", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
     try:
         if args.circuit:
@@ -164,7 +178,10 @@ def main() -> None:
                 modules=(args.modules[0], args.modules[1]),
                 basis=args.basis,
             )
-        print(f"{error_model(circuit)}\n# Made by Stim {stim.__version__}" if args.dem else circuit)
+        if args.device:
+            print(_device(circuit))
+        else:
+            print(f"{error_model(circuit)}\n# Made by Stim {stim.__version__}" if args.dem else circuit)
     except (OSError, ValueError, IndexError) as error:
         sys.exit(str(error))
 

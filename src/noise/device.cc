@@ -3,24 +3,30 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "base/pack.h"
 #include "decode/kernel/columns.h"
 
 namespace seamgrid {
 namespace {
 
-/// How many rounds after its own a mechanism can flip a detector in.
-Round reach_of(const Model& model, const std::vector<NoiseTable>& noise) {
-  const Folding& folding = model.folding();
-  Round reach = 0;
-  // The source's length may be vast. This one has the same rounds on the way into the body and out of it.
-  Round length = model.source_length();
-  const Round long_enough = 2 * noise.size() + 16;
-  if (length > long_enough) length -= (length - long_enough) / folding.period * folding.period;
-  for (Round round = 0; round < length; ++round) {
-    const uint64_t end = model.first_detector(round, length) + noise[folding.slot(round, length)].target_span;
-    while (round + reach + 1 < length && model.first_detector(round + reach + 1, length) < end) ++reach;
-  }
-  return reach;
+/// How many rounds after its own an error can flip a detector in.
+Round reach_of(const Device& device) {
+  const Model& model = device.model;
+  const auto reach_in_shot = [&](Round length) {
+    Round reach = 0;
+    for (Round round = 0; round < length; ++round) {
+      const uint32_t span = device.noise[device.folding.slot(round, length)].target_span;
+      const uint64_t end = model.first_detector(round, length) + span;
+      while (round + reach + 1 < length && model.first_detector(round + reach + 1, length) < end) ++reach;
+    }
+    return reach;
+  };
+  // The source's length may be vast. No error spans the body of this one, so longer ones add nothing new.
+  const Folding& folding = device.folding;
+  const Round periods = 2 + std::ranges::max(device.noise, {}, &NoiseTable::target_span).target_span /
+                                std::max(folding.period, 1U);
+  const Round long_enough = folding.slots() + periods * folding.period;
+  return std::max(reach_in_shot(long_enough), reach_in_shot(std::min(long_enough, model.source_length())));
 }
 
 Blob ends_of(const RoundKind& kind) {
@@ -56,11 +62,38 @@ Blob SharedTables::copy_to_huge_pages(ByteView table) {
   return {block_, std::exchange(free_, free_.subspan(size)).first(table.size())};
 }
 
-Device::Device(const NoisyModel& compiled)
-    : Device(compiled.model, {compiled.noise.slots.begin(), compiled.noise.slots.end()}) {}
+struct Device::Stored {
+  Blob model;
+  std::string noise_id;
+  std::array<uint32_t, 3> folding{};
+  std::vector<uint64_t> observable_sets;
+  std::vector<NoiseTable> noise;
+  SG_FIELDS(model, noise_id, folding, observable_sets, noise)
+};
 
-Device::Device(Model model_, std::vector<NoiseTable> noise_)
-    : model(std::move(model_)), noise(std::move(noise_)), reach(reach_of(model, noise)) {
+Device::Device(const NoisyModel& compiled) : Device(compiled.model, independent_noise(compiled)) {}
+
+Device::Device(const Model& model_, const CircuitNoise& noise_)
+    : Device(Stored{model_.bytes(),
+                    seamgrid::noise_id(noise_),
+                    {noise_.folding.head, noise_.folding.period, noise_.folding.tail},
+                    noise_.observable_sets,
+                    {noise_.slots.begin(), noise_.slots.end()}}) {}
+
+Device::Device(ByteView stored) : Device(unpack<Stored>(stored)) {}
+
+Bytes Device::stored_form() const {
+  return pack(
+      Stored{model.bytes(), noise_id, {folding.head, folding.period, folding.tail}, observable_sets, noise});
+}
+
+Device::Device(Stored stored)
+    : model(stored.model),
+      noise_id(std::move(stored.noise_id)),
+      folding{stored.folding[0], stored.folding[1], stored.folding[2]},
+      observable_sets(std::move(stored.observable_sets)),
+      noise(std::move(stored.noise)) {
+  reach = reach_of(*this);
   for (const NoiseTable& table : noise) target_span = std::max(target_span, table.target_span);
   for (const RoundKind& kind : model.kinds()) {
     target_span = std::max(target_span, kind.detectors);

@@ -38,7 +38,12 @@ static_assert(kMaxRoundDetectors <= 1 << 22 && kMaxObservableSets <= 1 << 18);
 /// A simulated device: the graph that nodes decode, and the noise that a `Generator` draws.
 struct Device {
   explicit Device(const NoisyModel& compiled);
-  Device(Model model, std::vector<NoiseTable> noise);
+  Device(const Model& model, const CircuitNoise& noise);
+  /// From its `stored_form`.
+  explicit Device(ByteView stored);
+
+  /// For a cache that only this build reads.
+  Bytes stored_form() const;
 
   void share_tables(SharedTables& tables);
   /// By edge, for a `Model::kind_index`.
@@ -47,12 +52,25 @@ struct Device {
     return {reinterpret_cast<const EdgeEnds*>(table.data()), table.size() / sizeof(EdgeEnds)};
   }
 
+  /// A set of observables that errors flip.
+  std::span<const uint64_t> observables(uint32_t set) const {
+    const size_t words = (model.observable_count() + 63) / 64;
+    return std::span(observable_sets).subspan(set * words, words);
+  }
+
   Model model;
+  std::string noise_id;  ///< Differs for any two devices whose errors do.
+  Folding folding;       ///< Of the noise.
+  std::vector<uint64_t> observable_sets;
   std::vector<NoiseTable> noise;  ///< By `Folding::slot`.
   std::vector<Blob> edge_tables;
   uint32_t target_span = 0;  ///< Above every target and every round's detector count.
   Round reach = 0;           ///< No mechanism flips a detector more rounds than this after its own.
   double peak_defects = 0;   ///< Expected in the busiest round.
+
+ private:
+  struct Stored;
+  explicit Device(Stored stored);
 };
 
 }  // namespace seamgrid

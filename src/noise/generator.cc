@@ -36,7 +36,7 @@ void Generator::generate(const Device& device, const NoiseKey& key, const Extent
     draw(device, key, drawn, offset);
     const uint8_t* const* events = events_.data();
     for (DrawnRound& round : rounds_) {
-      apply(device.model, round, events, sample.observables.data() + offset * words);
+      apply(device, round, events, sample.observables.data() + offset * words);
       events += round.events;
       take_defects(round.detectors, device.target_span, sample.defects);
       if (++offset <= lead) sample.defects.clear();
@@ -49,7 +49,7 @@ void Generator::draw(const Device& device, const NoiseKey& key, const Extent& ex
   rounds_.clear();
   Round in_shot = extent.at(offset).round_in_shot;
   for (size_t used = 0; offset < extent.rounds && used < kEventsAhead && rounds_.size() < kRoundsAhead;) {
-    const NoiseTable& table = device.noise[device.model.folding().slot(in_shot, extent.shot_length)];
+    const NoiseTable& table = device.noise[device.folding.slot(in_shot, extent.shot_length)];
     RoundRandom random(key, extent.first.round + offset);
     const uint32_t count = table.event_count.draw(random.next());
     if (events_.size() < used + count) events_.resize(2 * (used + count));
@@ -68,7 +68,7 @@ void Generator::draw(const Device& device, const NoiseKey& key, const Extent& ex
   }
 }
 
-void Generator::apply(const Model& model, DrawnRound& round, const uint8_t* const* events,
+void Generator::apply(const Device& device, DrawnRound& round, const uint8_t* const* events,
                       uint64_t* observables) {
   const RoundNoise& listed = round.table->listed;
   uint8_t* const flags = flags_.data();
@@ -76,7 +76,7 @@ void Generator::apply(const Model& model, DrawnRound& round, const uint8_t* cons
     Flips flips;
     std::memcpy(&flips, event, sizeof flips);
     if (flips[0] == NoiseTable::kListed) [[unlikely]] {
-      apply_listed(model, listed, flips[2] | uint32_t{flips[3]} << 16, observables);
+      apply_listed(device, listed, flips[2] | uint32_t{flips[3]} << 16, observables);
       continue;
     }
 #pragma GCC unroll 4
@@ -85,21 +85,30 @@ void Generator::apply(const Model& model, DrawnRound& round, const uint8_t* cons
   for (uint32_t set = 1; set <= round.table->last_flagged_set; ++set) {
     const uint64_t flipped = std::exchange(flags[NoiseTable::kSetFlags + set], 0);
     uint64_t* sum = observables;
-    for (const uint64_t word : model.observables(set)) *sum++ ^= word * flipped;
+    for (const uint64_t word : device.observables(set)) *sum++ ^= word * flipped;
   }
   for (const uint32_t mechanism : round.table->frequent) {
     if (round.random.next() <= chance_threshold(listed.probabilities[mechanism])) {
-      apply_listed(model, listed, mechanism, observables);
+      apply_listed(device, listed, mechanism, observables);
     }
+  }
+  const auto& [independent, cases, first_case] = round.table->exclusive;
+  for (size_t group = 0; group + 1 < first_case.size(); ++group) {
+    const uint64_t drawn = round.random.next();
+    double sum = 0;
+    uint32_t chosen = first_case[group];
+    while (chosen < first_case[group + 1] && drawn > chance_threshold(sum += cases.probabilities[chosen]))
+      ++chosen;
+    if (chosen < first_case[group + 1]) apply_listed(device, cases, chosen, observables);
   }
 }
 
-void Generator::apply_listed(const Model& model, const RoundNoise& list, uint32_t mechanism,
+void Generator::apply_listed(const Device& device, const RoundNoise& list, uint32_t mechanism,
                              uint64_t* observables) {
   for (uint32_t i = list.first_target[mechanism]; i < list.first_target[mechanism + 1]; ++i) {
     flags_[kMargin + list.targets[i]] ^= 1;
   }
-  for (const uint64_t word : model.observables(list.observables[mechanism])) *observables++ ^= word;
+  for (const uint64_t word : device.observables(list.observables[mechanism])) *observables++ ^= word;
 }
 
 void Generator::take_defects(uint32_t detectors, uint32_t target_span, RoundLists& defects) {

@@ -8,6 +8,9 @@
 
 namespace seamgrid {
 
+/// Raised whenever a key comes to give other noise. Results record it, and cached devices are named by it.
+constexpr uint32_t kGeneratorVersion = 2;
+
 /// What a device did in some consecutive rounds.
 struct Sample {
   RoundLists defects;
@@ -37,8 +40,8 @@ class Generator {
 
   /// Chooses the events of a few rounds from `offset` on, and starts to fetch their mechanisms.
   void draw(const Device& device, const NoiseKey& key, const Extent& extent, Round offset);
-  void apply(const Model& model, DrawnRound& round, const uint8_t* const* events, uint64_t* observables);
-  void apply_listed(const Model& model, const RoundNoise& list, uint32_t mechanism, uint64_t* observables);
+  void apply(const Device& device, DrawnRound& round, const uint8_t* const* events, uint64_t* observables);
+  void apply_listed(const Device& device, const RoundNoise& list, uint32_t mechanism, uint64_t* observables);
   /// Moves the round's flipped detectors to `defects`, and goes on to the next round.
   void take_defects(uint32_t detectors, uint32_t target_span, RoundLists& defects);
 

@@ -100,6 +100,21 @@ TEST(Generator, RoundsAreTheSameHoweverTheyAreCutIntoBatches) {
   }
 }
 
+TEST(Generator, ABatchHasTheDefectsOfErrorsThatBeganManyRoundsBefore) {
+  const Device device(
+      compile_noisy_model("repeat 200 {\nerror(0.01) D0 D1\nerror(0.2) D0 ^ D60\nshift_detectors 1\n}\n"
+                          "repeat 60 {\nerror(0.01) D0 D1\nshift_detectors 1\n}",
+                          "test"));
+  const Round length = device.model.source_length();
+  const Extent shot{{}, static_cast<uint32_t>(length), length};
+  ASSERT_GT(length, 200);
+  const Sample whole = generate(device, shot);
+  for (uint32_t round = 0; round < length; ++round) {
+    EXPECT_TRUE(
+        std::ranges::equal(generate(device, {shot.at(round), 1, length}).defects[0], whole.defects[round]));
+  }
+}
+
 TEST(Generator, EveryInstructionSetDrawsTheSameNoise) {
   const Device device(compile_noisy_model(surface_code_dem({.distance = 11, .p_bulk = 0.05}), "test"));
   const Extent extent{{}, 300, 100};

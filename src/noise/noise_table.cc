@@ -13,19 +13,9 @@ constexpr double kFrequent = 0.25;
 /// Probabilities that differ only in these last bits, by rounding, are of one class. 36 bits still count.
 constexpr int kRoundingBits = 16;
 
-std::span<const uint32_t> targets_of(const RoundNoise& noise, uint32_t mechanism) {
-  return {noise.targets.data() + noise.first_target[mechanism],
-          noise.targets.data() + noise.first_target[mechanism + 1]};
-}
-
-/// Copies a mechanism to `list`, and returns its index there.
 uint32_t copy_mechanism(const RoundNoise& noise, uint32_t mechanism, RoundNoise& list) {
-  const auto targets = targets_of(noise, mechanism);
-  list.probabilities.push_back(noise.probabilities[mechanism]);
-  list.observables.push_back(noise.observables[mechanism]);
-  list.targets.insert(list.targets.end(), targets.begin(), targets.end());
-  list.first_target.push_back(list.targets.size());
-  return list.probabilities.size() - 1;
+  return add_error(list, noise.probabilities[mechanism], noise.observables[mechanism],
+                   targets_of(noise, mechanism));
 }
 
 NoiseTable::Flips flips_of(const RoundNoise& noise, uint32_t mechanism, NoiseTable& table) {
@@ -46,7 +36,9 @@ NoiseTable::Flips flips_of(const RoundNoise& noise, uint32_t mechanism, NoiseTab
 
 }  // namespace
 
-NoiseTable::NoiseTable(const RoundNoise& noise) {
+NoiseTable::NoiseTable(const RoundErrors& errors)
+    : exclusive{.cases = errors.cases, .first_case = errors.first_case} {
+  const RoundNoise& noise = errors.independent;
   listed.first_target = {0};
   // Classes are numbered as they are first met, which is the same at every noise level.
   std::map<uint64_t, size_t> class_of;
@@ -74,6 +66,7 @@ NoiseTable::NoiseTable(const RoundNoise& noise) {
   event_count = PoissonTable(std::accumulate(mean_events.begin(), mean_events.end(), 0.0));
   if (!classes.empty()) event_class = AliasTable(mean_events);
   if (!noise.targets.empty()) target_span = std::ranges::max(noise.targets) + 1;
+  for (const uint32_t target : errors.cases.targets) target_span = std::max(target_span, target + 1);
 }
 
 }  // namespace seamgrid

@@ -3,8 +3,8 @@
 #include <array>
 #include <vector>
 
-#include "model/noise.h"
 #include "noise/alias_table.h"
+#include "noise/circuit_noise.h"
 
 namespace seamgrid {
 
@@ -31,7 +31,7 @@ struct NoiseTable {
   };
 
   NoiseTable() = default;
-  explicit NoiseTable(const RoundNoise& noise);
+  explicit NoiseTable(const RoundErrors& errors);
 
   PoissonTable event_count;
   AliasTable event_class;
@@ -41,9 +41,11 @@ struct NoiseTable {
   RoundNoise listed;
   /// Those of `listed` that are too likely for events, and are drawn one by one.
   std::vector<uint32_t> frequent;
+  RoundErrors exclusive;     ///< Drawn group by group.
   uint32_t target_span = 0;  ///< Above every target.
   uint32_t last_flagged_set = 0;
-  SG_FIELDS(event_count, event_class, classes, flips, listed, frequent, target_span, last_flagged_set)
+  SG_FIELDS(event_count, event_class, classes, flips, listed, frequent, exclusive, target_span,
+            last_flagged_set)
 };
 
 template <class T>

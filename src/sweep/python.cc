@@ -31,17 +31,21 @@ std::string contents(const Fd& file) {
 
 }  // namespace
 
-std::string run_python(const std::string& module, const std::vector<std::string>& arguments) {
+std::string run_python(const std::string& module, const std::vector<std::string>& arguments, ByteView input) {
   std::vector<std::string> words{interpreter(), "-P", "-m", module};
   words.insert(words.end(), arguments.begin(), arguments.end());
   std::vector<char*> argv(words.size() + 1);
   for (size_t i = 0; i < words.size(); ++i) argv[i] = words[i].data();
 
+  const Fd given(memfd_create("stdin", MFD_CLOEXEC));
   const Fd output(memfd_create("stdout", MFD_CLOEXEC));
   const Fd complaints(memfd_create("stderr", MFD_CLOEXEC));
-  if (output.get() < 0 || complaints.get() < 0) throw_errno("can't make a file for Python's output");
+  if (given.get() < 0 || output.get() < 0 || complaints.get() < 0) throw_errno("can't make files for Python");
+  write_all(given, input, "Python's input");
+  lseek(given.get(), 0, SEEK_SET);
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, given.get(), STDIN_FILENO);
   posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
   posix_spawn_file_actions_adddup2(&actions, complaints.get(), STDERR_FILENO);
   pid_t child = 0;

@@ -3,11 +3,14 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
+
 namespace seamgrid {
 
-/// Runs a module of our Python package, and returns what it printed. Throws `Error` with what it complained
-/// of. The interpreter is $SEAMGRID_PYTHON, which an installed package sets, or else that of the checkout's
-/// .venv.
-std::string run_python(const std::string& module, const std::vector<std::string>& arguments);
+/// Runs a module of our Python package on `input`, and returns what it printed. Throws `Error` with what it
+/// complained of. The interpreter is $SEAMGRID_PYTHON, which an installed package sets, or else that of the
+/// checkout's .venv.
+std::string run_python(const std::string& module, const std::vector<std::string>& arguments,
+                       ByteView input = {});
 
 }  // namespace seamgrid

@@ -10,9 +10,11 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/error.h"
 #include "base/hash.h"
-#include "base/pack.h"
 #include "base/parallel.h"
+#include "noise/compile.h"
+#include "noise/generator.h"
 #include "sweep/python.h"
 
 namespace seamgrid {
@@ -26,17 +28,11 @@ constexpr uintmax_t kCacheBytes = uintmax_t{4} << 30;
 /// Stim and the compiler take about a third of this at distance 51.
 constexpr uint64_t kBytesPerBuild = uint64_t{3} << 29;
 
-struct StoredDevice {
-  Blob model;
-  std::vector<NoiseTable> noise;
-  SG_FIELDS(model, noise)
-};
-
-/// A checksum, then the `StoredDevice`. The file's name covers the format's version.
+/// A checksum, then the device. The file's name covers the format's version.
 Bytes stored_form(const Device& device) {
-  Bytes bytes(sizeof(uint64_t));
-  pack(StoredDevice{device.model.bytes(), device.noise}, bytes);
-  const uint64_t sum = checksum(ByteView(bytes).subspan(sizeof sum));
+  Bytes bytes = device.stored_form();
+  const uint64_t sum = checksum(bytes);
+  bytes.insert(bytes.begin(), sizeof sum, 0);
   std::memcpy(bytes.data(), &sum, sizeof sum);
   return bytes;
 }
@@ -49,8 +45,7 @@ std::optional<Device> read_device(const Path& file) {
   std::memcpy(&sum, bytes.data(), sizeof sum);
   const ByteView body = ByteView(bytes).subspan(sizeof sum);
   if (checksum(body) != sum) return std::nullopt;
-  auto stored = unpack<StoredDevice>(body);
-  return Device(Model(stored.model), std::move(stored.noise));
+  return Device(body);
 }
 
 /// Removes the files that were used longest ago. Another process may be removing them too.
@@ -81,10 +76,26 @@ std::vector<std::string> arguments_for(const ModularCircuit& circuit, Round roun
           fmt::format("--basis={}", circuit.basis)};
 }
 
-std::string error_model(std::vector<std::string> arguments, const std::string& name) {
-  arguments.emplace_back("--dem");
+/// What `python -m seamgrid.circuits --device` prints: a comment with the versions of Stim and of that
+/// module, the error model, and then the exact noise if the model only approximates it.
+std::string describe_device(std::vector<std::string> arguments, const std::string& name,
+                            ByteView input = {}) {
+  arguments.emplace_back("--device");
   try {
-    return run_python("seamgrid.circuits", arguments);
+    return run_python("seamgrid.circuits", arguments, input);
+  } catch (const Error& error) {
+    throw Error("{}: {}", name, error.what());
+  }
+}
+
+Device compile_device(std::string_view description, const std::string& name) {
+  const size_t noise = description.find("\n# Exact noise\n");
+  const std::string_view dem = description.substr(0, noise);
+  const std::string dem_name = "the error model of " + name;
+  if (noise == std::string_view::npos) return Device(compile_noisy_model(dem, dem_name));
+  const Model model = compile_model(dem, dem_name);
+  try {
+    return {model, compile_noise(description.substr(noise), model)};
   } catch (const Error& error) {
     throw Error("{}: {}", name, error.what());
   }
@@ -109,14 +120,7 @@ ModelCache::ModelCache(Path directory) : directory_(std::move(directory)) {
 }
 
 std::shared_ptr<const Device> ModelCache::load(const ModelSource& source) {
-  if (const auto* file = std::get_if<StimFile>(&source)) {
-    const Bytes content = read_file(file->path);
-    if (file->kind == StimFile::Kind::kCircuit) {
-      return from_stim({"--circuit=" + fs::absolute(file->path).string()}, file->path, content);
-    }
-    return once(content_id(content),
-                [&] { return Device(compile_noisy_model(text_of(content), file->path.native())); });
-  }
+  if (const auto* file = std::get_if<StimFile>(&source)) return from_file(*file);
   const auto& circuit = std::get<ModularCircuit>(source);
   const std::string name = fmt::format("the circuit of distance {}, p_bulk {} and p_seam {}",
                                        circuit.distance, circuit.p_bulk, circuit.p_seam);
@@ -162,6 +166,16 @@ std::vector<std::shared_ptr<const Device>> ModelCache::load_all(
   return devices;
 }
 
+std::shared_ptr<const Device> ModelCache::from_file(const StimFile& file) {
+  // The file may be rewritten at any time, so its key and its device both come from this one reading.
+  return once(fmt::format("{} {}", static_cast<int>(file.kind), file.path.native()), [&] {
+    const Bytes content = read_file(file.path);
+    if (file.kind == StimFile::Kind::kCircuit) return from_stim({"--circuit=/dev/stdin"}, file.path, content);
+    return once(content_id(content),
+                [&] { return share(Device(compile_noisy_model(text_of(content), file.path.native()))); });
+  });
+}
+
 std::shared_ptr<const Device> ModelCache::from_stim(const std::vector<std::string>& arguments,
                                                     const std::string& name, ByteView content) {
   const std::string key =
@@ -174,38 +188,41 @@ std::shared_ptr<const Device> ModelCache::from_stim(const std::vector<std::strin
       if (errno != EINTR) throw_errno("can't lock " + file.string());
     }
     futimens(held.get(), nullptr);
-    if (auto device = read_device(file)) return std::move(*device);
-    Device device(compile_noisy_model(error_model(arguments, name), "the error model of " + name));
+    if (auto device = read_device(file)) return share(std::move(*device));
+    Device device = compile_device(describe_device(arguments, name, content), name);
     if (ftruncate(held.get(), 0) != 0) throw_errno("can't write " + file.string());
     write_all(held, stored_form(device), file);
     trim(directory_);
-    return device;
+    return share(std::move(device));
   });
 }
 
-std::shared_ptr<const Device> ModelCache::once(const std::string& key, const std::function<Device()>& make) {
+std::shared_ptr<const Device> ModelCache::once(const std::string& key,
+                                               const std::function<std::shared_ptr<const Device>()>& make) {
   std::unique_lock all(entries_mutex_);
   Entry& entry = entries_[key];
   all.unlock();
   const std::lock_guard one(entry.mutex);
-  if (!entry.device) {
-    Device device = make();
-    device.share_tables(tables_);
-    entry.device = std::make_shared<const Device>(std::move(device));
-  }
+  if (!entry.device) entry.device = make();
   return entry.device;
 }
 
-/// Names the versions of Stim, the circuit, the compiler and the stored form, by what they make of one small
-/// circuit. No one has to remember to raise a number.
+std::shared_ptr<const Device> ModelCache::share(Device device) {
+  device.share_tables(tables_);
+  return std::make_shared<const Device>(std::move(device));
+}
+
+/// Names the versions of Stim, of the Python that runs it, and of the generator. The compiler and the stored
+/// form are named by what they make of one small circuit, so no one has to remember to raise a number for
+/// them.
 const std::string& ModelCache::toolchain() {
   const std::lock_guard lock(toolchain_mutex_);
   if (toolchain_.empty()) {
-    const std::string dem = error_model(arguments_for({.distance = 5}, kFoldedRounds), "Stim");
-    const size_t version = dem.rfind(' ') + 1;
-    stim_version_ = dem.substr(version, dem.find('\n', version) - version);
-    const Device probe(compile_noisy_model(dem, "the probe circuit"));
-    toolchain_ = fmt::format("{} {} {}", SEAMGRID_VERSION, stim_version_, content_id(stored_form(probe)));
+    const std::string probe = describe_device(arguments_for({.distance = 5}, kFoldedRounds), "Stim");
+    const std::string versions = probe.substr(2, probe.find('\n') - 2);
+    stim_version_ = versions.substr(0, versions.find(' '));
+    toolchain_ = fmt::format("{} {} {} {}", SEAMGRID_VERSION, kGeneratorVersion, versions,
+                             content_id(compile_device(probe, "the probe circuit").stored_form()));
   }
   return toolchain_;
 }

@@ -24,6 +24,7 @@ class ModelCache {
   explicit ModelCache(Path directory = default_directory());
 
   /// A device that allows the source's shot length. Sources that differ only in that length share one.
+  /// A file is read only once, however many sources name it.
   std::shared_ptr<const Device> load(const ModelSource& source);
   /// The same for many sources, on as many cores as memory allows. `on_progress` gets the number done.
   std::vector<std::shared_ptr<const Device>> load_all(const std::vector<ModelSource>& sources,
@@ -38,10 +39,13 @@ class ModelCache {
     std::shared_ptr<const Device> device;
   };
 
-  /// The device that `seamgrid.circuits` describes with these arguments. `content` is that of any file named.
+  std::shared_ptr<const Device> from_file(const StimFile& file);
+  /// The device that `seamgrid.circuits` describes, given these arguments and `content` as its input.
   std::shared_ptr<const Device> from_stim(const std::vector<std::string>& arguments, const std::string& name,
                                           ByteView content = {});
-  std::shared_ptr<const Device> once(const std::string& key, const std::function<Device()>& make);
+  std::shared_ptr<const Device> once(const std::string& key,
+                                     const std::function<std::shared_ptr<const Device>()>& make);
+  std::shared_ptr<const Device> share(Device device);
   const std::string& toolchain();
 
   Path directory_;
