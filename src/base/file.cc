@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace seamgrid {
@@ -19,7 +21,7 @@ Fd open_file(const Path& path, int flags, int mode) {
   return file;
 }
 
-Bytes read_file(const Path& path) {
+Bytes read_file(const Path& path, size_t most_bytes) {
   const Fd file = open_file(path, O_RDONLY);
   Bytes bytes(size_t{1} << 16);
   size_t size = 0;
@@ -27,7 +29,8 @@ Bytes read_file(const Path& path) {
     if (count < 0 && errno == EINTR) continue;
     if (count < 0) throw_errno("can't read " + path.string());
     size += count;
-    if (size == bytes.size()) bytes.resize(2 * size);
+    if (size > most_bytes) throw Error("{} has more than the limit of {} bytes", path.string(), most_bytes);
+    if (size == bytes.size()) bytes.resize(size + std::min(size - 1, most_bytes - size) + 1);
   }
   bytes.resize(size);
   return bytes;

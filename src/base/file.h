@@ -32,8 +32,8 @@ class Fd {
 
 /// `flags` are those of open(2); O_CLOEXEC is added.
 Fd open_file(const Path& path, int flags, int mode = 0644);
-/// Reads to the end. Pipes work too.
-Bytes read_file(const Path& path);
+/// Reads to the end. Pipes work too. Stops and throws at more than `most_bytes`.
+Bytes read_file(const Path& path, size_t most_bytes = SIZE_MAX);
 /// Maps a regular file, read-only and shared between processes.
 Blob map_file(const Path& path);
 void write_all(const Fd& file, ByteView bytes, const Path& path);

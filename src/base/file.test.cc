@@ -25,6 +25,14 @@ TEST(File, ErrorsNameThePath) {
               testing::ThrowsMessage<Error>(testing::HasSubstr("absent: No such file")));
 }
 
+TEST(File, StopsReadingAtTheLimit) {
+  EXPECT_THROW(read_file("/dev/zero", 1 << 20), Error);
+  const TemporaryDirectory top;
+  replace_file(top.path() / "file", Bytes(1 << 17));
+  EXPECT_EQ(read_file(top.path() / "file", 1 << 17).size(), 1 << 17);
+  EXPECT_THROW(read_file(top.path() / "file", (1 << 17) - 1), Error);
+}
+
 TEST(File, MakesMissingDirectories) {
   const TemporaryDirectory top;
   for (int turn = 0; turn < 2; turn++) make_directories(top.path() / "a/../b/c/");

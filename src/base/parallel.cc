@@ -31,7 +31,11 @@ void parallel_for(size_t count, size_t threads, const std::function<void(size_t)
     }
   };
   std::vector<std::jthread> helpers;
-  while (helpers.size() + 1 < std::min(threads, count)) helpers.emplace_back(work);
+  try {
+    while (helpers.size() + 1 < std::min(threads, count)) helpers.emplace_back(work);
+  } catch (const std::system_error&) {
+    // The system has no more threads to give. Those that started do all the work.
+  }
   work();
   helpers.clear();
   if (failure) std::rethrow_exception(failure);

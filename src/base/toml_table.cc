@@ -13,7 +13,36 @@ namespace {
 
 constexpr size_t kMaxFileBytes = size_t{16} << 20;
 /// toml++ recurses once for each dot in a key, and has no limit of its own.
-constexpr ptrdiff_t kMaxDots = 10'000;
+constexpr size_t kMaxDotsInKey = 16;
+
+/// The place of the last character of the string that starts at `at`.
+size_t end_of_string(std::string_view text, size_t at) {
+  const char quote = text[at];
+  const std::string fence(text.substr(at, 3) == std::string(3, quote) ? 3 : 1, quote);
+  for (at += fence.size(); at < text.size() && !text.substr(at).starts_with(fence); ++at) {
+    if (quote == '"' && text[at] == '\\') ++at;
+  }
+  // Quotes just before a triple one belong to the string.
+  return fence.size() == 1 ? at : std::min(text.find_first_not_of(quote, at), text.size()) - 1;
+}
+
+void check_key_depth(std::string_view text, const Path& file) {
+  for (size_t at = 0, dots = 0; at < text.size(); ++at) {
+    const char c = text[at];
+    if (c == '"' || c == '\'') at = end_of_string(text, at);
+    if (c == '#') at = std::min(text.find('\n', at), text.size()) - 1;
+    if (c == ',' || c == '=' || c == '\n') dots = 0;
+    if (c == '.' && ++dots > kMaxDotsInKey) {
+      throw Error("{}:{}: a key may have at most {} full stops; does a text lack its quotes?", file.string(),
+                  1 + std::ranges::count(text.substr(0, at), '\n'), kMaxDotsInKey);
+    }
+  }
+}
+
+struct Document {
+  std::string text;
+  toml::table table;
+};
 
 std::string lower_case(std::string_view text) {
   std::string result(text);
@@ -24,7 +53,7 @@ std::string lower_case(std::string_view text) {
 }  // namespace
 
 struct TomlValue::Place {
-  std::shared_ptr<const toml::table> document;  ///< Owns `node`.
+  std::shared_ptr<const Document> document;  ///< Owns `node`.
   std::string file;
   const toml::node* node;
   std::string key;
@@ -39,6 +68,13 @@ TomlValue::TomlValue(Place place) : place_(std::make_shared<const Place>(std::mo
 
 bool TomlValue::is_text() const { return place_->node->is_string(); }
 bool TomlValue::is_list() const { return place_->node->is_array(); }
+bool TomlValue::is_table() const { return place_->node->is_table(); }
+
+std::string TomlValue::json() const {
+  std::ostringstream out;
+  out << toml::json_formatter(*place_->node);
+  return out.str();
+}
 
 std::string TomlValue::text() const {
   if (!is_text()) fail("must be a string in quotes");
@@ -96,17 +132,11 @@ void TomlValue::fail(std::string_view cause) const {
 }
 
 TomlValue TomlTable::parse(const Path& file) {
-  std::error_code not_regular;
-  if (const auto size = std::filesystem::file_size(file, not_regular); !not_regular && size > kMaxFileBytes) {
-    throw Error("{} has {} bytes, but a TOML file may have at most {}", file.string(), size, kMaxFileBytes);
-  }
-  const Bytes bytes = read_file(file);
-  if (const ptrdiff_t dots = std::ranges::count(bytes, '.'); dots > kMaxDots) {
-    throw Error("{} has {} full stops, but a TOML file may have at most {}", file.string(), dots, kMaxDots);
-  }
+  const std::string text(text_of(read_file(file, kMaxFileBytes)));
+  check_key_depth(text, file);
   try {
-    const auto document = std::make_shared<const toml::table>(toml::parse(text_of(bytes)));
-    return TomlValue({document, file.string(), document.get(), ""});
+    const auto document = std::make_shared<const Document>(Document{text, toml::parse(text)});
+    return TomlValue({document, file.string(), &document->table, ""});
   } catch (const toml::parse_error& error) {
     throw Error("{}:{}: {}", file.string(), error.source().begin.line, error.description());
   }
@@ -137,6 +167,8 @@ TomlValue TomlTable::at(std::string_view key) const {
   if (!value) fail(fmt::format("`{}` is missing", key));
   return *value;
 }
+
+const std::string& TomlTable::file_text() const { return value_.place_->document->text; }
 
 void TomlTable::fail(std::string_view cause) const { throw Error("{}: {}", value_.place_->where(), cause); }
 

@@ -19,6 +19,7 @@ class TomlValue {
  public:
   bool is_text() const;
   bool is_list() const;
+  bool is_table() const;
 
   std::string text() const;
   bool flag() const;
@@ -26,6 +27,8 @@ class TomlValue {
   /// Takes integers too.
   double number(double least, double most) const;
   std::vector<TomlValue> list() const;
+  /// Any value, as JSON.
+  std::string json() const;
   /// Refuses any key that isn't among `keys`, which are in lower case.
   TomlTable table(std::initializer_list<std::string_view> keys) const;
 
@@ -51,6 +54,8 @@ class TomlTable {
   std::optional<TomlValue> find(std::string_view key) const;
   /// Throws if the key is missing.
   TomlValue at(std::string_view key) const;
+  /// The whole file, as it was read.
+  const std::string& file_text() const;
 
   /// Throws "FILE:LINE: " followed by `cause`.
   [[noreturn]] void fail(std::string_view cause) const;

@@ -25,6 +25,26 @@ TEST(TomlTable, ConvertsNumbersOnlyWithoutLoss) {
   }
 }
 
+std::string repeated(const std::string& text, int times) {
+  std::string all;
+  while (times-- > 0) all += text;
+  return all;
+}
+
+TEST(TomlTable, TakesAnyNumberOfFullStopsOutsideKeys) {
+  const std::string items = fmt::format(R"(0.5, "\"{0}", '''{0}'''', '{0}\', )", std::string(20, '.'));
+  const TomlTable table =
+      table_of("# It's" + std::string(20, '.') + "\nrate = [" + repeated(items, 20000) + "]");
+  EXPECT_EQ(table.at("rate").list().size(), 80000);
+}
+
+TEST(TomlTable, RefusesKeysDeepEnoughToOverflowTheStack) {
+  for (const char* part : {"a.", "1.", "','.", R"("=#" . )"}) {
+    EXPECT_THAT([&] { table_of("rate = '''a''''\n" + repeated(part, 200000) + "b = 1"); },
+                ThrowsMessage<Error>(HasSubstr("a.toml:2: a key may have at most 16 full stops")));
+  }
+}
+
 TEST(TomlTable, RefusesAKeyGivenInTwoLetterCases) {
   EXPECT_THAT([] { table_of("rate = 1\nRate = 2"); }, ThrowsMessage<Error>(HasSubstr("is given twice")));
 }

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/printable.h"
 #include "cli/command.h"
 
 namespace seamgrid {
@@ -40,7 +41,7 @@ int main(int argc, char** argv) {
   try {
     return seamgrid::run(argc, argv);
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "seamgrid: %s\n", error.what());
+    std::fprintf(stderr, "seamgrid: %s\n", seamgrid::printable(error.what()).c_str());
     return 1;
   }
 }

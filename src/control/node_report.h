@@ -57,8 +57,10 @@ struct NodeReport {
   std::vector<StreamReport> streams;
   /// Further counts that only grow, by names in lower case with underscores.
   std::map<std::string, uint64_t> counters;
+  /// The names of the clients that are connected and gave one. A sweep's run is alive while a node lists it.
+  std::vector<std::string> clients;
   SG_FIELDS(streams_catching_up, trouble, unit_pids, cpu_seconds, journal_bytes, rounds_saved, rounds_decoded,
-            refusals, streams, counters)
+            refusals, streams, counters, clients)
 };
 
 }  // namespace seamgrid

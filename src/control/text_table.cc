@@ -2,12 +2,14 @@
 
 #include <fmt/format.h>
 
+#include "base/printable.h"
+
 namespace seamgrid {
 namespace {
 
 std::string cell_text(const nlohmann::ordered_json& value) {
   if (value.is_null()) return "-";
-  if (value.is_string()) return value;
+  if (value.is_string()) return printable(value.get<std::string>());
   if (value.is_boolean()) return value ? "yes" : "no";
   if (value.is_number_float()) return fmt::format("{:.1f}", value.get<double>());
   return value.dump();
