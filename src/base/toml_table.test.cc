@@ -55,7 +55,7 @@ TEST(TomlTable, RefusesDeepNesting) {
   EXPECT_THROW(table_of(dotted + " = 1").at("rate").text(), Error);
   EXPECT_THROW(table_of("[" + dotted + "]").at("rate").text(), Error);
   for (int doubling = 0; doubling < 5; ++doubling) dotted += "." + dotted;
-  EXPECT_THAT([&] { table_of(dotted + " = 1"); }, ThrowsMessage<Error>(HasSubstr("at most 10000")));
+  EXPECT_THAT([&] { table_of(dotted + " = 1"); }, ThrowsMessage<Error>(HasSubstr("at most 16")));
   EXPECT_THROW(table_of("rate = " + std::string(200'000, '[')), Error);
 }
 
