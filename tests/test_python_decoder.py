@@ -15,6 +15,7 @@ import sinter
 
 import seamgrid as sg
 from harness import seamgrid
+from seamgrid._core import RULES
 from seamgrid.circuits import error_model, modular_memory
 
 CIRCUIT = modular_memory(distance=5, rounds=25, p_bulk=0.001, p_seam=0.03)
@@ -23,13 +24,13 @@ EVENTS, OBSERVABLES = CIRCUIT.compile_detector_sampler(seed=1).sample(500, separ
 PACKED = np.packbits(EVENTS, axis=1, bitorder="little")
 
 
-@pytest.mark.parametrize("correlated", [False, True])
-def test_gives_the_command_lines_answers(tmp_path: Path, correlated: bool) -> None:
+@pytest.mark.parametrize("rule", RULES)
+def test_gives_the_command_lines_answers(tmp_path: Path, rule: str) -> None:
     DEM.to_file(tmp_path / "dem")
     PACKED.tofile(tmp_path / "b8")
-    flags = ["--edges_out", tmp_path / "edges", *["--enable_correlations"] * correlated]
+    flags = ["--edges_out", tmp_path / "edges", "--rule", rule]
     printed = seamgrid("predict", "--dem", tmp_path / "dem", "--in", tmp_path / "b8", *flags).stdout
-    decoder = sg.Decoder.from_detector_error_model_file(tmp_path / "dem", enable_correlations=correlated)
+    decoder = sg.Decoder.from_detector_error_model_file(tmp_path / "dem", rule=rule)
     expected = [[int(line)] for line in printed.split()]
     for shots in (EVENTS, EVENTS.astype(int), np.asfortranarray(EVENTS), EVENTS.tolist()):
         assert decoder.decode_batch(shots).tolist() == expected
@@ -38,6 +39,21 @@ def test_gives_the_command_lines_answers(tmp_path: Path, correlated: bool) -> No
     )
     for shot, line in zip(EVENTS, (tmp_path / "edges").read_text().splitlines(), strict=True):
         assert " ".join(f"{u}:{v}" for u, v in decoder.decode_to_edges_array(shot)) == line
+
+
+def test_enable_correlations_picks_a_rule() -> None:
+    answers = {
+        rule: sg.Decoder.from_detector_error_model(DEM, rule=rule).decode_batch(EVENTS) for rule in RULES
+    }
+    assert not np.array_equal(answers["plain"], answers["correlated"])
+    for is_enabled, rule, other in ((False, "plain", "correlated"), (True, "correlated", "plain")):
+        assert sg.Decoder.from_detector_error_model(DEM, enable_correlations=is_enabled).rule == rule
+        overridden = sg.Decoder.from_detector_error_model(DEM, rule=other)
+        assert np.array_equal(overridden.decode_batch(EVENTS, enable_correlations=is_enabled), answers[rule])
+        with pytest.raises(ValueError, match="contradicts"):
+            sg.Decoder.from_detector_error_model(DEM, rule=other, enable_correlations=is_enabled)
+    with pytest.raises(ValueError, match="unknown rule"):
+        sg.Decoder.from_detector_error_model(DEM, rule="best")
 
 
 def test_returns_what_pymatching_returns() -> None:
@@ -107,7 +123,7 @@ def test_decoding_releases_the_gil() -> None:
 def test_sinter_collect(place: str, tmp_path: Path, request: pytest.FixtureRequest) -> None:
     cluster = request.getfixturevalue("cluster_file") if place == "seamgrid-cluster" else ""
     CIRCUIT.to_file(tmp_path / "memory.stim")
-    names = [f"{place}-correlated", f"{place}-plain"]
+    names = [f"{place}-{rule}-{sg.RULE_VERSION}" for rule in sorted(RULES)]
     command = [Path(sys.executable).parent / "sinter", "collect", "--circuits", tmp_path / "memory.stim"]
     command += ["--decoders", *names, "--custom_decoders_module_function", "seamgrid.sinter:decoders"]
     command += ["--max_shots", "5000", "--max_errors", "5000", "--processes", "2", "--quiet"]

@@ -7,6 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 RULE_VERSION: int
+RULES: list[str]
+DEFAULT_RULE: str
 MAX_CURSOR_STATE: int
 
 class Error(ValueError): ...

@@ -15,8 +15,22 @@ from seamgrid._arrays import as_bytes, packing, unpack
 from seamgrid.model import Model
 
 
+def _choose_rule(rule: str | None, enable_correlations: bool | None) -> str:
+    if enable_correlations is None:
+        return _core.DEFAULT_RULE if rule is None else rule.lower()
+    if rule is None:
+        return "correlated" if enable_correlations else "plain"
+    if enable_correlations == (rule.lower() == "plain"):
+        raise _core.Error(
+            f"rule={rule!r} contradicts enable_correlations={enable_correlations}; give only one"
+        )
+    return rule.lower()
+
+
 class Decoder:
     """Decodes whole shots in this process, or on a cluster.
+
+    `rule` is "plain", "correlated" (the default) or "accurate". `enable_correlations=False` picks "plain".
 
     Any number of threads may share one. They run in parallel, since decoding releases the GIL. Each method
     raises `seamgrid.Error`, a `ValueError`, for a shot that no errors of the model explain, and takes
@@ -27,7 +41,8 @@ class Decoder:
         self,
         model: Model,
         *,
-        enable_correlations: bool = False,
+        rule: str | None = None,
+        enable_correlations: bool | None = None,
         cluster_file: str | os.PathLike[str] | None = None,
     ) -> None:
         if not isinstance(model, Model):
@@ -35,34 +50,50 @@ class Decoder:
                 f"expected a seamgrid.Model, but got {type(model).__name__}; use from_detector_error_model"
             )
         self.model = model
-        self._enable_correlations = enable_correlations
+        self.rule = _choose_rule(rule, enable_correlations)
         self._cluster_file = cluster_file
-        self._idle_engines: dict[str, list[_core.Engine]] = {"plain": [], "correlated": []}
+        self._idle_engines: dict[str, list[_core.Engine]] = {}
         with self._engine(None):
             pass  # The first call to decode shouldn't pay for the tables.
 
     @classmethod
     def from_detector_error_model(
-        cls, model: stim.DetectorErrorModel | str, *, enable_correlations: bool = False
+        cls,
+        model: stim.DetectorErrorModel | str,
+        *,
+        rule: str | None = None,
+        enable_correlations: bool | None = None,
     ) -> Self:
-        return cls(Model.from_detector_error_model(model), enable_correlations=enable_correlations)
+        return cls(Model.from_detector_error_model(model), rule=rule, enable_correlations=enable_correlations)
 
     @classmethod
     def from_detector_error_model_file(
-        cls, dem_path: str | os.PathLike[str], *, enable_correlations: bool = False
+        cls,
+        dem_path: str | os.PathLike[str],
+        *,
+        rule: str | None = None,
+        enable_correlations: bool | None = None,
     ) -> Self:
-        return cls(Model.from_detector_error_model_file(dem_path), enable_correlations=enable_correlations)
+        return cls(
+            Model.from_detector_error_model_file(dem_path), rule=rule, enable_correlations=enable_correlations
+        )
 
     @classmethod
-    def from_stim_circuit(cls, circuit: stim.Circuit, *, enable_correlations: bool = False) -> Self:
-        return cls(Model.from_stim_circuit(circuit), enable_correlations=enable_correlations)
+    def from_stim_circuit(
+        cls, circuit: stim.Circuit, *, rule: str | None = None, enable_correlations: bool | None = None
+    ) -> Self:
+        return cls(Model.from_stim_circuit(circuit), rule=rule, enable_correlations=enable_correlations)
 
     @classmethod
     def from_stim_circuit_file(
-        cls, stim_circuit_path: str | os.PathLike[str], *, enable_correlations: bool = False
+        cls,
+        stim_circuit_path: str | os.PathLike[str],
+        *,
+        rule: str | None = None,
+        enable_correlations: bool | None = None,
     ) -> Self:
         circuit = stim.Circuit(Path(stim_circuit_path).read_text(encoding="utf-8-sig"))
-        return cls.from_stim_circuit(circuit, enable_correlations=enable_correlations)
+        return cls.from_stim_circuit(circuit, rule=rule, enable_correlations=enable_correlations)
 
     @property
     def num_detectors(self) -> int:
@@ -104,18 +135,20 @@ class Decoder:
     @contextmanager
     def _engine(self, enable_correlations: bool | None) -> Iterator[_core.Engine]:
         """An engine that no other thread is using."""
-        is_correlated = self._enable_correlations if enable_correlations is None else enable_correlations
-        rule = "correlated" if is_correlated else "plain"
+        rule = self.rule
+        if enable_correlations is not None and enable_correlations == (rule == "plain"):
+            rule = _choose_rule(None, enable_correlations)
+        idle = self._idle_engines.setdefault(rule, [])
         try:
-            engine = self._idle_engines[rule].pop()
+            engine = idle.pop()
         except IndexError:
             engine = _core.Engine(self.model._compiled, rule, self._cluster_file)
         yield engine
         # After an exception it isn't kept, since a stream may have been left in mid-batch.
-        self._idle_engines[rule].append(engine)
+        idle.append(engine)
 
     def __getstate__(self) -> dict[str, Any]:
-        return {**vars(self), "_idle_engines": {rule: [] for rule in self._idle_engines}}
+        return {**vars(self), "_idle_engines": {}}
 
 
 #: PyMatching's name for it, so that `import seamgrid as pymatching` works.

@@ -1,6 +1,6 @@
 """Decoders for sinter.
 
-    sinter collect --circuits *.stim --decoders seamgrid-plain \\
+    sinter collect --circuits *.stim --decoders seamgrid-correlated-2 \\
         --custom_decoders_module_function seamgrid.sinter:decoders ...
 """
 
@@ -13,6 +13,7 @@ import sinter
 import stim
 from numpy.typing import NDArray
 
+from seamgrid._core import RULE_VERSION, RULES
 from seamgrid.decoder import Decoder
 from seamgrid.model import Model
 
@@ -35,27 +36,33 @@ class _Compiled(sinter.CompiledDecoder):  # type: ignore[misc]
 class SinterDecoder(sinter.Decoder):  # type: ignore[misc]
     """Decodes in sinter's workers or, given a cluster file, on that cluster."""
 
-    enable_correlations: bool = False
+    rule: str | None = None
+    enable_correlations: bool | None = None
     cluster_file: Path | None = None
 
     def compile_decoder_for_dem(self, *, dem: stim.DetectorErrorModel) -> sinter.CompiledDecoder:
         model = Model.from_detector_error_model(dem)
         return _Compiled(
-            Decoder(model, enable_correlations=self.enable_correlations, cluster_file=self.cluster_file)
+            Decoder(
+                model,
+                rule=self.rule,
+                enable_correlations=self.enable_correlations,
+                cluster_file=self.cluster_file,
+            )
         )
 
 
 def decoders(cluster_file: str | os.PathLike[str] | None = None) -> dict[str, sinter.Decoder]:
-    """`seamgrid-plain` and `seamgrid-correlated`, for sinter's `custom_decoders`.
+    """`seamgrid-correlated-2` and its like for the other rules, for sinter's `custom_decoders`.
 
-    With a cluster file, given here or in $SEAMGRID_CLUSTER, there are also `seamgrid-cluster-plain` and
-    `seamgrid-cluster-correlated`. The names hold the rule because sinter adds up results of the same name.
+    With a cluster file, given here or in $SEAMGRID_CLUSTER, there are also `seamgrid-cluster-correlated-2`
+    and its like. The names hold the rule and its version, because sinter adds up results of the same name.
     """
     places: dict[str, Path | None] = {"seamgrid": None}
     if cluster_file := cluster_file or os.environ.get("SEAMGRID_CLUSTER"):
         places["seamgrid-cluster"] = Path(cluster_file).resolve(strict=True)
     return {
-        f"{prefix}-{rule}": SinterDecoder(enable_correlations=rule == "correlated", cluster_file=place)
+        f"{prefix}-{rule}-{RULE_VERSION}": SinterDecoder(rule=rule, cluster_file=place)
         for prefix, place in places.items()
-        for rule in ("plain", "correlated")
+        for rule in RULES
     }

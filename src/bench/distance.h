@@ -16,7 +16,7 @@ struct DistanceOptions {
   std::optional<GridProtocol> protocol;
   Cuts cuts = Cuts::kBalanced;
   Effort effort = Effort::kBounded;
-  Rule rule = Rule::kPlain;
+  Rule rule = kDefaultRule;
   uint64_t seed = 0;
 };
 

@@ -18,7 +18,7 @@ struct DistanceFlags {
   DistanceOptions options;
   std::string grid;
   std::string protocol;
-  std::string rule = "plain";
+  std::string rule{rule_name(kDefaultRule)};
   bool even_cuts = false;
   bool never_give_up = false;
   bool json = false;
@@ -90,7 +90,7 @@ Command::Action configure(CLI::App& bench) {
                "Keep a window on its grid however long regrowing takes");
   app.add_option("--protocol", flags->protocol,
                  "chain, settle-alone or lock-step. The default is the quickest for the grid");
-  app.add_option("--rule", flags->rule, "plain or correlated");
+  app.add_option("--rule", flags->rule, "plain, correlated or accurate")->capture_default_str();
   app.add_option("--seed", options.seed, "Of the noise")->default_str("fresh");
   app.add_flag("--json", flags->json, "Print a JSON list, which python -m seamgrid.distance_plot draws");
   app.footer("Example:\n  seamgrid bench distance --p_bulk 0.003");

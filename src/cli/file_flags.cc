@@ -26,7 +26,8 @@ FileFlags::FileFlags(CLI::App& app, std::string default_format) : format_(std::m
   app.add_flag("--in_includes_appended_observables", options_.has_observables,
                "Each shot ends with its observables");
   app.add_option("--out", out_, "Where the result goes (default: standard output)");
-  app.add_flag("--enable_correlations", is_correlated_, "Use the correlated rule: slower, with fewer errors");
+  app.add_option("--rule", rule_, "plain, correlated (the default) or accurate");
+  app.add_flag("--enable_correlations", is_correlated_, "PyMatching's name for the correlated rule");
   app.add_option("--edges_out", options_.edges_out,
                  "Write each shot's correction as a line of u:v detector pairs");
   app.add_flag("--time", prints_time_, "Print the time spent reading and decoding the shots");
@@ -51,7 +52,10 @@ FileOptions FileFlags::options(const Path& other_input) const {
   refuse_overwrite(out_, options_.edges_out);
   FileOptions options = options_;
   options.format = parse_sample_format(format_);
-  options.engine.rule = is_correlated_ ? Rule::kCorrelated : Rule::kPlain;
+  if (is_correlated_) options.engine.rule = Rule::kCorrelated;
+  if (!rule_.empty()) options.engine.rule = parse_rule(rule_);
+  if (is_correlated_ && options.engine.rule == Rule::kPlain)
+    throw Error("the plain rule uses no correlations: give --rule plain or --enable_correlations, not both");
   if (!grid_.empty()) options.engine.grid = parse_grid_shape(grid_);
   if (!protocol_.empty()) options.engine.protocol = parse_grid_protocol(protocol_);
   return options;

@@ -26,6 +26,7 @@ class FileFlags {
   std::string format_;
   std::string grid_;
   std::string protocol_;
+  std::string rule_;
   bool is_correlated_ = false;
   bool prints_time_ = false;
 };

@@ -37,7 +37,7 @@ void print_window(const Model& model) {
 }
 
 void print_grids(const Model& model, uint32_t units) {
-  for (const Rule rule : {Rule::kPlain, Rule::kCorrelated}) {
+  for (const Rule rule : kRules) {
     fmt::print("grid         {} of {} idle units for the {} rule; a window takes one unit about {:.2g} ms\n",
                to_string(plan_grid(model, rule, units)), units, rule_name(rule),
                to_seconds(window_cost(model, rule)) * 1e3);

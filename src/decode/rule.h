@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <compare>
 #include <string_view>
 
@@ -10,6 +11,9 @@ namespace seamgrid {
 
 /// The decode rules of docs/rule.md.
 enum class Rule : uint8_t { kPlain, kCorrelated };
+
+inline constexpr std::array kRules{Rule::kPlain, Rule::kCorrelated};
+constexpr Rule kDefaultRule = Rule::kPlain;
 
 /// Recorded with each stream. Any change to a rule's edges raises it.
 constexpr uint32_t kRuleVersion = 1;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
 #include <vector>
 
@@ -12,6 +13,7 @@ namespace seamgrid {
 struct DetectorPair {
   int64_t low;
   int64_t high;  ///< -1 for the boundary.
+  auto operator<=>(const DetectorPair&) const = default;
 };
 
 /// Appends the edges of `corrections`, which are rounds of one shot from round `first`. They come out sorted.

@@ -24,7 +24,7 @@ struct Shot {
 
 /// What decodes the shots. Each choice gives the same edges.
 struct EngineOptions {
-  Rule rule = Rule::kPlain;
+  Rule rule = kDefaultRule;
   bool use_reference = false;
   uint32_t threads = 1;
   std::optional<GridShape> grid;

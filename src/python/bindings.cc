@@ -46,6 +46,10 @@ NB_MODULE(_core, module) {
   const nb::exception<ShotSealed> shot_sealed(module, "ShotSealed", error);
 
   module.attr("RULE_VERSION") = kRuleVersion;
+  nb::list rules;
+  for (const Rule rule : kRules) rules.append(rule_name(rule));
+  module.attr("RULES") = rules;
+  module.attr("DEFAULT_RULE") = rule_name(kDefaultRule);
   nb::enum_<BitRows::Packing>(module, "Packing")
       .value("ONE_BIT_A_BYTE", BitRows::Packing::kOneBitAByte)
       .value("EIGHT_BITS_A_BYTE", BitRows::Packing::kEightBitsAByte);

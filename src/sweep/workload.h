@@ -35,7 +35,7 @@ struct StreamEntry {
   ModelSource source;
   /// What `rounds_per_shot` says beside a `StimFile`, to be checked against it.
   std::optional<Round> stated_length;
-  Rule rule = Rule::kPlain;
+  Rule rule = kDefaultRule;
   std::optional<double> rate;  ///< Rounds a second. Without it, as fast as the cluster accepts.
   Burst burst;
   double start_s = 0;
