@@ -107,7 +107,7 @@ NoisyModel compile_noisy_model(std::string_view dem, std::string_view source_nam
 Model compile_model_file(const Path& path) {
   // A mapping lets a file that is past the size limit be refused unread.
   const bool is_mappable = std::filesystem::is_regular_file(path) && !std::filesystem::is_empty(path);
-  const Blob text = is_mappable ? map_file(path) : Blob(read_file(path));
+  const Blob text = is_mappable ? map_file(path) : Blob(read_file(path, kMaxDemBytes));
   return compile_model(text_of(text.view()), path.string());
 }
 

@@ -1,5 +1,7 @@
 #include "python/bindings.h"
 
+#include <nanobind/stl/string_view.h>
+
 #include "base/error.h"
 #include "client/client.h"
 #include "decode/rule.h"
