@@ -26,15 +26,18 @@ def main() -> None:
         "--shots", type=int, default=200_000, help=f"rounded up to a multiple of {BATCH_SHOTS}"
     )
     parser.add_argument("--enable_correlations", action="store_true")
+    parser.add_argument("--basis", default="Z")
     parser.add_argument("--threads", type=int, default=4)
     args = parser.parse_args()
 
     d = args.distance
-    circuit = modular_memory(distance=d, rounds=12 * d, p_bulk=args.p_bulk, p_seam=args.p_seam)
+    device = {"distance": d, "p_bulk": args.p_bulk, "p_seam": args.p_seam, "basis": args.basis}
+    core = Model.from_stim_circuit(modular_memory(rounds=9, **device)).core
+    circuit = modular_memory(rounds=3 * core, **device)
     model = Model.from_stim_circuit(circuit)
     models = {
         "whole shots": model.with_window(core=0),
-        f"buffer {d}": model.with_window(buffer=d),
+        f"buffer {2 * model.buffer}": model.with_window(buffer=2 * model.buffer),
         f"buffer {model.buffer} (default)": model,
         f"buffer {model.buffer // 2}": model.with_window(buffer=model.buffer // 2),
     }

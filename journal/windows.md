@@ -3,8 +3,8 @@
 **Problem.** An endless shot must be corrected as it arrives, a backlog must drain on many cores, and any replica must be
 able to take over a stream without a checkpoint.
 
-**Decision.** Independent windows with a core of about 4d rounds and a buffer of d/2 on each side, and single-round
-junctions between them.
+**Decision.** Independent windows with single-round junctions between them. Their sizes come from sums over walks ([below](#sizes-from-the-probabilities)).
+The first version used a core of about 4d rounds and a buffer of d/2, which the next table chose.
 
 | Option | Errors in the design study, d=15, 0.1% (whole shot: 1915) | Work | Why not |
 |---|---|---|---|
@@ -13,8 +13,39 @@ junctions between them.
 | Independent, buffer d/2 | 1936 | 1.25 | Chosen. At low error rates it adds under 1%. |
 | Independent, buffer d | 1917 | 1.5 | A fifth more work for under 1% fewer errors. |
 
-The work is for a core of 4d; the study's errors were for 2d. A longer core would waste less, but a d=51 window at 0.5%
-already holds 120,000 defects, and such windows make the worst lags that we see.
+The work is for a core of 4d; the study's errors were for 2d. 
+
+## Sizes from the probabilities
+
+**How we knew.** Agreement with our own reference could not show it, since both cut the same windows. Decoding the same shots whole did: two
+modules at d=15 and 0.5% in the X basis made 389 errors against 197, and 15% readout noise made 14 times as many. Our guess that d/2 rounds
+are as far as d/2 hops in space was wrong wherever edges in time are cheap, and a seam is such a place.
+
+**Options,** from a prototype. Work is over whole shots' on the night's streams. The last two columns are added errors in %.
+
+| Design | Work | p99 age, ms | X, d=15, 0.5% | 15% readout, d=7 |
+|---|---|---|---|---|
+| Hops in space | 1.111 | 199 | 92 | 118 |
+| **Sums over walks** | 1.082 | 242 | 0.0 | 0.2 |
+| The same, with a core of 16 buffers and not 10 | 1.050 | 329 | | |
+| Shortest logical path over the cheapest edge in time | | | 16 | 1.2 |
+| Stitch the two windows' paths, with 0.7 of the buffer | 1.057 | 251 | 0.0 | 1.1 |
+| Decode the shared rounds again, closed, at the old sizes | | | 53 | 80 |
+| Double a buffer while a cluster crosses it | 1.719 | 214 | 37 | 12 |
+| Decode two windows again as one if they disagree | 1.162 | 436 | 1.1 | 1.9 |
+
+Shortest paths miss how many paths a seam has. Stitching saves 2% of the work and needs another rule. Growing fires often and harmlessly, and still misses
+the harmful cases. Merging is the runner-up: it has a seventh of the delay in the X basis, but every segment waits for the next window.
+A shorter buffer for the part without the observable, or off the seam, saved at most 5% and added 2 to 7%.
+
+On 107 models the prototype's worst well-measured point added 1.2%, where the old sizes' worst added 3,700%. Forty of those were drawn after the constants were fixed.
+Without the damping μ a 2x2 circuit added 4%, and without the bias ρ a repetition code with a gap in each round added 5%.
+
+**The price is delay across a seam.** Two modules at d=15 and 0.5% in the X basis get a core of 1,940 where it was 124.
+
+**A short core** added 24 to 55% with the buffer left alone: n times as many junctions, each as likely to be wrong. Wrong strings fade by e^−4.8 or
+more over the default overlap, so multiplying the buffer by 1 + ln(n) / 4.8 makes up for them. That bound needs nothing but the model's own windows,
+so it works on a compiled model, which has no probabilities.
 
 ## Traps found on paper
 

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import reduce
 from itertools import pairwise, permutations
 
@@ -16,7 +16,7 @@ class Graph:
     starts: list[int]  # Each round's first detector, and then the total.
     edges: dict[Ends, tuple[int, frozenset[int], bool]]  # Weight, observables, and whether it is likely.
     partners: dict[tuple[Ends, Ends], int]
-    window: tuple[int, int]
+    window: tuple[int, int] = field(compare=False)
 
 
 def combined(chances: list[float]) -> float:
@@ -67,6 +67,7 @@ def cost(p: float) -> int:
 
 
 def window(graph: Graph) -> tuple[int, int]:
+    """Not the default: a core and a buffer that give short shots several junctions, if they can have any."""
     depths, observed = [], []
     for begin, end in pairwise(graph.starts[2:-1]):
         edges = [(u, v) for (u, v), edge in graph.edges.items() if begin <= u < end and v < end and edge[0]]

@@ -46,7 +46,7 @@ def edges_of(dem: stim.DetectorErrorModel) -> dict[tuple[int, ...], bool]:
 @pytest.mark.parametrize(("distance", "buffer"), [(3, None), (5, None), (7, None), (9, None), (9, 1)])
 def test_default_windows_keep_the_code_distance(distance: int, buffer: int | None) -> None:
     """Every set of fewer than d/2 edges on a short logical path near a junction must be corrected."""
-    circuit = modular_memory(distance=distance, rounds=7 * distance, p_bulk=0.001, modules=(1, 1))
+    circuit = modular_memory(distance=distance, rounds=64 + 3 * distance, p_bulk=0.001, modules=(1, 1))
     # With equal weights, a failure can only be the windows' fault.
     edges = edges_of(error_model(circuit))
     lines = [

@@ -20,9 +20,11 @@ def compare(directory: Path, dem: stim.DetectorErrorModel, shots: list[str] | No
         shots = ["".join(map(str, row)) for row in dem.compile_sampler(seed=1).sample(8)[0].astype(int)]
     model, edges = directory / "model.dem", directory / "edges"
     dem.to_file(model)
-    decoder = Decoder(compile_graph(dem))
+    graph = compile_graph(dem)
+    decoder, (core, buffer) = Decoder(graph), graph.window
     for rule in ([], ["--enable_correlations"]):
         flags = ["--dem", model, "--in_format", "01", "--edges_out", edges, *rule]
+        flags += ["--core", core, "--buffer", buffer]
         seamgrid("predict", *flags, stdin="".join(f"{shot}\n" for shot in shots))
         for shot, line in zip(shots, edges.read_text().splitlines(), strict=True):
             fired = {detector for detector, bit in enumerate(shot) if bit == "1"}

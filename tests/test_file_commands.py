@@ -31,7 +31,7 @@ class Experiment:
 def experiment(tmp_path_factory: pytest.TempPathFactory) -> Experiment:
     """Shots that span three windows."""
     folder = tmp_path_factory.mktemp("experiment")
-    circuit = modular_memory(distance=5, rounds=50, p_bulk=0.002, p_seam=0.05)
+    circuit = modular_memory(distance=5, rounds=140, p_bulk=0.002, p_seam=0.05)
     events, observables = circuit.compile_detector_sampler(seed=1).sample(SHOTS, separate_observables=True)
     error_model(circuit).to_file(folder / "model.dem")
     np.packbits(events, axis=1, bitorder="little").tofile(folder / "shots.b8")
@@ -151,7 +151,7 @@ def test_inspect_shows_a_billion_rounds(tmp_path: Path) -> None:
     shown = seamgrid("inspect", tmp_path / "model.dem").stdout
     for fact in (
         r"rounds +1000000000\n",
-        "core of 28 rounds, buffer of 4",
+        "core of 64 rounds, buffer of 5",
         r"endless +allowed",
         r"grid +1x1x1",
     ):

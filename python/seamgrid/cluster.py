@@ -41,7 +41,8 @@ class Cluster:
         Args:
             source: What is decoded. Raw measurements need a circuit.
             rounds_per_shot: By default the source's. If its rounds repeat, it may be another, or `ENDLESS`.
-            core: The rounds that each window corrects. Fewer cut the delay, and cost more work.
+            core: The rounds that each window corrects. Fewer cut the delay, and cost more work: unless
+                it is given too, the buffer grows to keep the accuracy.
             buffer: The rounds read on either side of a core. Fewer cut the delay, and cost accuracy.
             when_full: Whether appending waits or raises `BacklogFull` while the cluster refuses rounds.
             background: The stream has no clock to keep up with, and yields to those that have.

@@ -58,11 +58,11 @@ class Model:
         return self._compiled.buffer
 
     def with_window(self, *, core: int | None = None, buffer: int | None = None) -> Self:
-        """The same graph with other windows. A core of 0 decodes shots whole."""
-        core = self.core if core is None else core
-        if buffer is None:
-            buffer = self.buffer if core else 0
-        if not (0 <= core < 2**32 and 0 <= buffer < 2**32):
+        """The same graph with other windows. A core of 0 decodes shots whole.
+
+        If only a shorter core is given, the buffer grows with it, so that the windows stay as accurate.
+        """
+        if not all(size is None or 0 <= size < 2**32 for size in (core, buffer)):
             raise _core.Error(f"a core of {core} rounds with a buffer of {buffer} is no window")
         return type(self)(self._compiled.with_windowing(core, buffer))
 

@@ -28,6 +28,10 @@ FileFlags::FileFlags(CLI::App& app, std::string default_format) : format_(std::m
   app.add_option("--out", out_, "Where the result goes (default: standard output)");
   app.add_option("--rule", rule_, "plain, correlated (the default) or accurate");
   app.add_flag("--enable_correlations", is_correlated_, "PyMatching's name for the correlated rule");
+  app.add_option("--core", options_.windows.core,
+                 "The rounds that each window corrects, or 0 for whole shots (default: from the model)");
+  app.add_option("--buffer", options_.windows.buffer,
+                 "The rounds read on either side of a core (default: enough to add no errors)");
   app.add_option("--edges_out", options_.edges_out,
                  "Write each shot's correction as a line of u:v detector pairs");
   app.add_flag("--time", prints_time_, "Print the time spent reading and decoding the shots");

@@ -76,7 +76,7 @@ TEST(Reference, CorrectionsCancelAndDependOnlyOnNearbyRounds) {
     std::mt19937_64 random(seed);
     const NoisyModel noisy = compile_noisy_model(
         seed % 4 == 0 ? surface_code_dem({.distance = 3, .p_bulk = 0.02}) : random_graph_dem(seed), "test");
-    const Model& model = noisy.model;
+    const Model model = with_short_windows(noisy.model);
     const Round longer = model.source_length() + Round{model.folding().period} * (random() % 50);
     const Round length = model.allows_length(longer) ? longer : model.source_length();
     const RoundLists defects = sample_shot(noisy, length, random).defects;

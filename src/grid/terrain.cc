@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "grid/disjoint_sets.h"
+#include "base/disjoint_sets.h"
 
 namespace seamgrid {
 namespace {

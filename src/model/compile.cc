@@ -83,7 +83,8 @@ NoisyModel compile(std::string_view text, Wanted wanted) {
       noise.slots.push_back(noise_kinds.distinct[noise_kinds.of_round[round]]);
   }
   const Model whole_shots = Model::trusted(store_model(parts));
-  return {whole_shots.with_windowing(default_windowing(whole_shots)), std::move(noise)};
+  return {whole_shots.with_windowing(default_windowing(whole_shots, sample.dem.mechanisms, sample.layers)),
+          std::move(noise)};
 }
 
 NoisyModel compile_named(std::string_view text, std::string_view source_name, Wanted wanted) {

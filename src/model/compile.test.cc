@@ -120,7 +120,7 @@ TEST(Compile, RoundsComeFromWhicheverCoordinateRises) {
 TEST(Compile, WithoutCoordinatesRoundsAndPlacesComeFromEdges) {
   const Model model = compile(surface_code_dem({.distance = 9, .rounds = 20, .spelling = Spelling::kBare}));
   EXPECT_EQ(model.source_length(), 20);
-  EXPECT_EQ(model.windowing(), (Windowing{36, 5}));
+  EXPECT_EQ(model.windowing(), compile(surface_code_dem({.distance = 9, .rounds = 20})).windowing());
   std::array<int, 4> quarters{};
   for (const Point& point : model.kind(10, 20).points) quarters[(point.x < 0.5) * 2 + (point.y < 0.5)]++;
   EXPECT_THAT(quarters, testing::Each(testing::Gt(144 / 10)));

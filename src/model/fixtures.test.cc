@@ -16,9 +16,9 @@ TEST(Fixtures, CodesHaveTheirRoundsAndWindows) {
       EXPECT_EQ(model->allows_length(100) || rounds < 8, true);
     }
     EXPECT_EQ(toric.windowing(), Windowing{});
-    if (rounds < 4) continue;
-    EXPECT_EQ(surface.windowing(), (Windowing{20, 3}));
-    EXPECT_EQ(repetition.windowing(), (Windowing{28, 4}));
+    if (rounds < 8) continue;
+    EXPECT_EQ(surface.windowing(), (Windowing{64, 5}));
+    EXPECT_EQ(repetition.windowing(), (Windowing{64, 6}));
   }
 }
 

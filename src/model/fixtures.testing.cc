@@ -6,6 +6,8 @@
 #include <functional>
 #include <random>
 
+#include "model/windowing.h"
+
 namespace seamgrid {
 namespace {
 
@@ -180,6 +182,10 @@ std::string random_graph_dem(uint64_t seed) {
     }
     return layer;
   });
+}
+
+Model with_short_windows(const Model& model) {
+  return can_be_windowed(model) ? model.with_windowing({.core = 12, .buffer = 2}) : model;
 }
 
 }  // namespace seamgrid

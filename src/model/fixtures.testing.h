@@ -7,6 +7,8 @@
 #include <cstdint>
 #include <string>
 
+#include "model/model.h"
+
 namespace seamgrid {
 
 enum class Spelling {
@@ -37,5 +39,8 @@ std::string toric_code_dem(uint32_t distance, uint32_t rounds, double p);
 /// A small irregular graph with `^` errors and up to three observables. By the seed, it has or lacks a loop,
 /// coordinates, a boundary, windows, isolated detectors, and errors that are likely or certain.
 std::string random_graph_dem(uint64_t seed);
+
+/// The model with windows of a few rounds if it can have any, so that short shots have many junctions.
+Model with_short_windows(const Model& model);
 
 }  // namespace seamgrid

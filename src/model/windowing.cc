@@ -5,30 +5,21 @@
 
 #include "base/error.h"
 #include "model/limits.h"
+#include "model/portable_math.h"
 #include "model/round_graph.h"
+#include "model/windows/overlap.h"
 
 namespace seamgrid {
 namespace {
 
-/// The most edges that lie between a detector and the boundary, within its round.
-struct Depth {
-  uint32_t of_any = 0;       ///< RoundGraph::kUnreached if some detector has no path.
-  uint32_t of_observed = 0;  ///< In components with an edge that flips an observable.
-};
-
-/// Hops from the `from` ends of some of a round's edges, which count as 1.
-template <class Chosen>
-std::vector<uint32_t> hops_from(const RoundKind& kind, const RoundGraph& graph, const Chosen& is_chosen) {
-  std::vector<uint32_t> hops(kind.detectors, RoundGraph::kUnreached);
-  std::vector<DetectorIndex> sources;
-  for (const Edge& edge : kind.edges) {
-    if (edge.far == Far::kNextRound || edge.weight == 0 || !is_chosen(edge)) continue;
-    hops[edge.from] = 1;
-    sources.push_back(edge.from);
-  }
-  graph.spread(std::move(sources), hops);
-  return hops;
-}
+/// Two windows share this many times the rounds that `needed_overlap` estimates.
+constexpr double kOverlapMargin = 1.2;
+/// So that decoding the buffers adds at most a fifth to the work.
+constexpr double kCoreInBuffers = 10;
+/// However deep its buffers, a junction can add up to one round's errors.
+constexpr double kShortestCore = 64;
+constexpr uint32_t kMostObservablesTried = 16;
+constexpr double kMostWindowDetectors = 1 << 26;
 
 /// The kinds of all rounds but the first two and the last, at any length.
 std::set<uint32_t> junction_kinds(const Model& model) {
@@ -42,19 +33,21 @@ std::set<uint32_t> junction_kinds(const Model& model) {
   return kinds;
 }
 
-Depth junction_depth(const Model& model) {
-  Depth depth;
+/// The most edges that lie between a detector of a junction and the boundary, within its round.
+/// RoundGraph::kUnreached if some detector has no path.
+uint32_t junction_depth(const Model& model) {
+  uint32_t depth = 0;
   for (const uint32_t index : junction_kinds(model)) {
     const RoundKind& kind = model.kinds()[index];
-    const RoundGraph graph(kind.detectors, kind.edges);
-    const auto to_boundary =
-        hops_from(kind, graph, [](const Edge& edge) { return edge.far == Far::kBoundary; });
-    const auto to_observable = hops_from(kind, graph, [](const Edge& edge) { return edge.observables != 0; });
-    for (DetectorIndex detector = 0; detector < kind.detectors; detector++) {
-      depth.of_any = std::max(depth.of_any, to_boundary[detector]);
-      if (to_observable[detector] == RoundGraph::kUnreached) continue;
-      depth.of_observed = std::max(depth.of_observed, to_boundary[detector]);
+    std::vector<uint32_t> hops(kind.detectors, RoundGraph::kUnreached);
+    std::vector<DetectorIndex> sources;
+    for (const Edge& edge : kind.edges) {
+      if (edge.far != Far::kBoundary || edge.weight == 0) continue;
+      hops[edge.from] = 1;
+      sources.push_back(edge.from);
     }
+    RoundGraph(kind.detectors, kind.edges).spread(std::move(sources), hops);
+    for (const uint32_t count : hops) depth = std::max(depth, count);
   }
   return depth;
 }
@@ -63,16 +56,72 @@ bool is_within_limit(const Windowing& windowing) {
   return windowing.core + 2 * uint64_t{windowing.buffer} <= kMaxWindowRounds;
 }
 
+/// The first few observables that some piece flips.
+std::vector<uint32_t> flipped_observables(const Model& model, const Mechanisms& errors) {
+  std::vector<bool> is_used(model.observable_set_count());
+  for (const Piece& piece : errors.pieces) is_used[piece.observables] = true;
+  std::vector<uint64_t> flipped(model.observables(0).size());
+  for (uint32_t set = 0; set < is_used.size(); set++) {
+    if (is_used[set]) std::ranges::transform(flipped, model.observables(set), flipped.begin(), std::bit_or());
+  }
+  std::vector<uint32_t> found;
+  for (uint32_t k = 0; k < model.observable_count() && found.size() < kMostObservablesTried; k++) {
+    if ((flipped[k / 64] >> k % 64 & 1) != 0) found.push_back(k);
+  }
+  return found;
+}
+
+/// The shortest windows that share `overlap` rounds. No junction lies in the head or the tail, whose noise
+/// may be other than the period's.
+Windowing windows_sharing(double overlap, const Folding& folding, uint32_t round_detectors) {
+  const double buffer = std::max<double>(std::ceil(kOverlapMargin * overlap / 2) + 1, folding.tail);
+  const double most_rounds =
+      std::min<double>(kMaxWindowRounds, std::floor(kMostWindowDetectors / (round_detectors + 1)));
+  const double wanted = std::max({kCoreInBuffers * buffer, kShortestCore, folding.head + buffer});
+  const double core = std::min(wanted, most_rounds - 2 * buffer);
+  if (!(core >= std::max(2 * buffer, folding.head + buffer))) return {};
+  return {.core = static_cast<uint32_t>(core), .buffer = static_cast<uint32_t>(buffer)};
+}
+
+/// Junctions that come n times as often must each be n times less likely to be wrong.
+uint32_t buffer_following(uint32_t core, const Windowing& safe) {
+  if (core == 0) return 0;
+  if (core >= safe.core) return safe.buffer;
+  const double more_fading = logarithm(static_cast<double>(safe.core) / core);
+  return std::ceil(safe.buffer * (1 + more_fading / (kOverlapMargin * kLeastLogicalCost)));
+}
+
 }  // namespace
 
-Windowing default_windowing(const Model& model) {
-  const Depth depths = junction_depth(model);
-  if (depths.of_any == 0 || depths.of_any == RoundGraph::kUnreached) return {};
-  const uint32_t depth = depths.of_observed != 0 ? depths.of_observed : depths.of_any;
-  const uint32_t distance = 2 * depth + 1;
-  const Windowing windowing{.core = 4 * distance, .buffer = depth + 1};
-  return is_within_limit(windowing) ? windowing : Windowing{};
+Windowing default_windowing(const Model& model, const Mechanisms& errors, const Layers& layers) {
+  const uint32_t depth = junction_depth(model);
+  if (depth == 0 || depth == RoundGraph::kUnreached) return {};
+  const std::vector<uint32_t> observables = flipped_observables(model, errors);
+  if (observables.empty()) {
+    // There is no logical error to keep rare, so the windows only follow the graph's width.
+    const Windowing windowing{.core = 4 * (2 * depth + 1), .buffer = depth + 1};
+    return is_within_limit(windowing) ? windowing : Windowing{};
+  }
+  const Folding& folding = model.folding();
+  if (folding.period == 0) return {};
+  const PeriodErrors period(errors, layers, folding);
+  double overlap = 0;
+  for (const uint32_t k : observables) {
+    const auto flips = [&](uint32_t set) { return (model.observables(set)[k / 64] >> k % 64 & 1) != 0; };
+    const std::optional<double> needed = needed_overlap(period.seen_by(flips));
+    if (!needed) return {};
+    overlap = std::max(overlap, *needed);
+  }
+  return windows_sharing(overlap, folding, period.detectors() / folding.period);
 }
+
+Model with_chosen_windows(const Model& model, const WindowChoice& choice) {
+  const uint32_t core = choice.core.value_or(model.windowing().core);
+  const Windowing chosen{core, choice.buffer.value_or(buffer_following(core, model.windowing()))};
+  return chosen == model.windowing() ? model : model.with_windowing(chosen);
+}
+
+bool can_be_windowed(const Model& model) { return junction_depth(model) != RoundGraph::kUnreached; }
 
 void check_windowing(const Model& model) {
   const Windowing& windowing = model.windowing();
@@ -83,11 +132,10 @@ void check_windowing(const Model& model) {
         "the core with both buffers at most {}. Set both to 0 to decode shots whole",
         windowing.core, windowing.buffer, kMaxWindowRounds);
   }
-  if (junction_depth(model).of_any == RoundGraph::kUnreached) {
+  if (!can_be_windowed(model)) {
     throw Error(
         "this model can't be windowed, since a detector has no path to the boundary within its round. Set "
-        "the "
-        "core and the buffer to 0 to decode shots whole");
+        "the core and the buffer to 0 to decode shots whole");
   }
 }
 

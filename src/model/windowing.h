@@ -1,11 +1,29 @@
 #pragma once
 
+#include <optional>
+
+#include "model/graph/layers.h"
 #include "model/model.h"
 
 namespace seamgrid {
 
-/// The windows that docs/models.md derives from the graph, whatever the model has now.
-Windowing default_windowing(const Model& model);
+/// The windows that docs/models.md derives from the errors, whatever the model has now. `errors` and `layers`
+/// are those that it was compiled from.
+Windowing default_windowing(const Model& model, const Mechanisms& errors, const Layers& layers);
+
+/// What a user says of the windows.
+struct WindowChoice {
+  std::optional<uint32_t> core;
+  std::optional<uint32_t> buffer;
+  auto operator<=>(const WindowChoice&) const = default;
+};
+
+/// The model with those windows. A buffer that isn't given follows the core, so that the windows stay as
+/// accurate as the model's own. Throws `Error` if the model can't be windowed so.
+Model with_chosen_windows(const Model& model, const WindowChoice& choice);
+
+/// Whether every junction would have a correction.
+bool can_be_windowed(const Model& model);
 
 /// Throws `Error` if the model's windows are malformed, or a junction could be left with no correction.
 void check_windowing(const Model& model);

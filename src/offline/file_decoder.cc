@@ -9,7 +9,7 @@
 
 namespace seamgrid {
 FileDecoder::FileDecoder(const FileOptions& options)
-    : model_(compile_model_file(options.dem)),
+    : model_(with_chosen_windows(compile_model_file(options.dem), options.windows)),
       shape_{whole_shot_detectors(model_), options.has_observables ? model_.observable_count() : 0},
       reader_(options.shots, options.format, shape_),
       engine_(make_engine(model_, options.engine)) {

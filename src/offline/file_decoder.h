@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "model/windowing.h"
 #include "offline/engine.h"
 #include "rounds/samples/reader.h"
 
@@ -16,6 +17,7 @@ struct FileOptions {
   SampleFormat format = SampleFormat::kB8;
   bool has_observables = false;  ///< Each shot has them after its detectors.
   Path edges_out;                ///< Empty for none.
+  WindowChoice windows;
   EngineOptions engine;
 };
 

@@ -1,9 +1,11 @@
 #include <nanobind/stl/filesystem.h>
+#include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/string_view.h>
 
 #include "base/error.h"
 #include "model/compile.h"
+#include "model/windowing.h"
 #include "python/bindings.h"
 
 namespace seamgrid {
@@ -37,10 +39,10 @@ void bind_model(nb::module_& module) {
       .def("first_detector", &first_detector)
       .def(
           "with_windowing",
-          [](const Model& model, uint32_t core, uint32_t buffer) {
-            return model.with_windowing({core, buffer});
+          [](const Model& model, std::optional<uint32_t> core, std::optional<uint32_t> buffer) {
+            return with_chosen_windows(model, {core, buffer});
           },
-          WithoutGil());
+          nb::arg().none(), nb::arg().none(), WithoutGil());
 }
 
 }  // namespace seamgrid

@@ -17,6 +17,13 @@ Round shot_length_of(const StreamEntry& entry, const Model& model) {
   return model.source_length();
 }
 
+std::shared_ptr<const Device> with_windows(std::shared_ptr<const Device> device, const WindowChoice& choice) {
+  if (choice == WindowChoice{}) return device;
+  Device changed = *device;
+  changed.model = with_chosen_windows(device->model, choice);
+  return std::make_shared<const Device>(std::move(changed));
+}
+
 std::string counted(size_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
@@ -30,14 +37,24 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
   for (const StreamEntry& entry : workload.entries) sources.push_back(entry.source);
   const std::vector<std::shared_ptr<const Device>> devices = cache.load_all(sources, on_progress);
 
-  std::map<const Device*, std::string> model_ids;
+  struct Windowed {
+    std::shared_ptr<const Device> device;
+    std::string model_id;
+  };
+  std::map<std::pair<const Device*, WindowChoice>, Windowed> distinct;
   std::vector<PreparedEntry> prepared;
   for (size_t i = 0; i < devices.size(); ++i) {
     const StreamEntry& entry = workload.entries[i];
-    const Model& model = devices[i]->model;
-    std::string& id = model_ids[devices[i].get()];
-    if (id.empty()) id = model.id();
-    prepared.push_back({entry, devices[i], point_of(entry, model, id, shot_length_of(entry, model))});
+    auto& [device, id] = distinct[{devices[i].get(), entry.windows}];
+    if (!device) {
+      device = with_windows(devices[i], entry.windows);
+      id = device->model.id();
+    }
+    const Model& model = device->model;
+    const Round length = shot_length_of(entry, model);
+    if (length == kEndless && !model.allows_length(kEndless))
+      throw Error("endless shots need windows, so `core` can't be 0; set `rounds_per_shot`");
+    prepared.push_back({entry, device, point_of(entry, model, id, length)});
   }
   return prepared;
 }

@@ -143,6 +143,8 @@ StreamEntry read_timing(const TomlTable& table, double scale) {
     entry.stop_s = stop->number(0, kMaxSweepSeconds);
     if (*entry.stop_s <= entry.start_s) stop->fail("must be after `start_s`");
   }
+  if (const auto core = table.find("core")) entry.windows.core = core->integer(0, kMaxWindowRounds);
+  if (const auto buffer = table.find("buffer")) entry.windows.buffer = buffer->integer(0, kMaxWindowRounds);
   if (const auto shots = table.find("max_shots")) entry.stop_rules.max_shots = shots->integer(1, INT64_MAX);
   if (const auto errors = table.find("max_errors"))
     entry.stop_rules.max_errors = errors->integer(1, INT64_MAX);
@@ -198,9 +200,10 @@ Workload read_workload(const Path& file, const WorkloadChanges& changes) {
 
   size_t streams = 0;
   for (const TomlValue& value : choices(top.at("streams"))) {
-    const TomlTable table = value.table({"user", "count", "distance", "modules", "p_bulk", "p_seam", "basis",
-                                         "circuit", "dem", "rounds_per_shot", "rate", "start_s", "stop_s",
-                                         "max_shots", "max_errors", "rule", "burst", "consumer_stall"});
+    const TomlTable table = value.table({"user",   "count",   "distance", "modules",   "p_bulk",
+                                         "p_seam", "basis",   "circuit",  "dem",       "rounds_per_shot",
+                                         "rate",   "start_s", "stop_s",   "max_shots", "max_errors",
+                                         "rule",   "core",    "buffer",   "burst",     "consumer_stall"});
     for (StreamEntry& entry : read_entries(table, file.parent_path(), changes.scale)) {
       if (!workload.seconds && !stops_by_itself(entry)) {
         table.fail(

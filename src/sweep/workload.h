@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "decode/rule.h"
+#include "model/limits.h"
+#include "model/windowing.h"
 #include "sweep/devices/model_source.h"
 
 namespace seamgrid {
@@ -36,6 +38,7 @@ struct StreamEntry {
   /// What `rounds_per_shot` says beside a `StimFile`, to be checked against it.
   std::optional<Round> stated_length;
   Rule rule = kDefaultRule;
+  WindowChoice windows;
   std::optional<double> rate;  ///< Rounds a second. Without it, as fast as the cluster accepts.
   Burst burst;
   double start_s = 0;

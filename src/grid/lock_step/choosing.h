@@ -2,7 +2,7 @@
 
 #include <unordered_map>
 
-#include "grid/disjoint_sets.h"
+#include "base/disjoint_sets.h"
 #include "grid/lock_step/region.h"
 #include "grid/stage.h"
 

@@ -3,7 +3,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "grid/disjoint_sets.h"
+#include "base/disjoint_sets.h"
 #include "grid/lock_step/region.h"
 #include "grid/stage.h"
 

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numbers>
+
+#include "model/portable_math.h"
 
 namespace seamgrid {
 namespace {
@@ -10,20 +11,6 @@ namespace {
 constexpr uint32_t kCostUnit = 1024;
 /// Edges rarer than about one in a billion say nothing about the weights that matter.
 constexpr uint32_t kNegligibleCost = 21 * kCostUnit;
-
-/// The natural logarithm from IEEE arithmetic alone: libraries differ in its last digit.
-double logarithm(double x) {
-  int exponent = 0;
-  double mantissa = std::frexp(x, &exponent);
-  if (mantissa < std::numbers::sqrt2 / 2) {
-    mantissa *= 2;
-    exponent--;
-  }
-  const double z = (mantissa - 1) / (mantissa + 1);
-  double series = 0;
-  for (int power = 21; power > 0; power -= 2) series = series * (z * z) + 1.0 / power;
-  return exponent * std::numbers::ln2 + 2 * z * series;
-}
 
 }  // namespace
 

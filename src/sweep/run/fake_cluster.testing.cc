@@ -123,8 +123,10 @@ class Handle : public Producer, public Consumer {
 }  // namespace
 
 StreamPlan small_plan(Round shot_length, std::optional<double> rate, const LatticeOptions& lattice) {
+  NoisyModel noisy = compile_noisy_model(surface_code_dem(lattice), "test");
+  noisy.model = noisy.model.with_windowing({.core = 20, .buffer = 3});
   return {.entry = {.rate = rate},
-          .device = std::make_shared<Device>(compile_noisy_model(surface_code_dem(lattice), "test")),
+          .device = std::make_shared<Device>(noisy),
           .shot_length = shot_length,
           .key = NoiseKey("test")};
 }

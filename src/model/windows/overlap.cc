@@ -1,0 +1,171 @@
+#include "model/windows/overlap.h"
+
+#include <algorithm>
+#include <queue>
+
+#include "model/portable_math.h"
+
+namespace seamgrid {
+namespace {
+
+using Link = PeriodGraph::Link;
+
+constexpr int kIterations = 1000;
+/// Walks count each chance twice, so this is a rate of about 1e-15 a round.
+constexpr double kNegligibleCost = 70;
+
+/// The terms of sums over walks that never step straight back.
+struct Walks {
+  explicit Walks(const PeriodGraph& graph_) : graph(graph_), diagonal(graph.detectors, 1) {
+    for (const Link& link : graph.links) {
+      steps.push_back(link.chance / (1 - link.chance * link.chance));
+      for (const uint32_t end : {link.u, link.v}) diagonal[end] += steps.back() * link.chance;
+    }
+  }
+
+  const PeriodGraph& graph;
+  std::vector<double> steps;     ///< By link.
+  std::vector<double> diagonal;  ///< By detector.
+};
+
+/// The pattern of long walks through time that fades most slowly.
+struct SlowestMode {
+  double in_space = 0;  ///< What one step within a round multiplies it by.
+  double in_time = 0;
+  double width = 1;  ///< The detectors of a round that it is spread over.
+
+  /// The hyperbolic cosine of its decay in a round.
+  double stretch() const { return in_time > 0 ? std::clamp((1 - in_space) / in_time, 1.0, 1e100) : 1; }
+};
+
+/// By power iteration.
+SlowestMode slowest_mode(const Walks& walks) {
+  const PeriodGraph& graph = walks.graph;
+  std::vector<double> shape(graph.detectors, 1);
+  std::vector<double> next;
+  SlowestMode mode;
+  for (int iteration = 0; iteration < kIterations; iteration++) {
+    double norm = 0;
+    double squares = 0;
+    double fourths = 0;
+    for (uint32_t v = 0; v < graph.detectors; v++) {
+      const double square = shape[v] * shape[v];
+      norm += walks.diagonal[v] * square;
+      squares += square;
+      fourths += square * square;
+    }
+    double in_space = 0;
+    double in_time = 0;
+    for (size_t i = 0; i < graph.links.size(); i++) {
+      const Link& link = graph.links[i];
+      (link.crosses_rounds ? in_time : in_space) += 2 * walks.steps[i] * shape[link.u] * shape[link.v];
+    }
+    mode = {in_space / norm, in_time / norm, squares * squares / fourths / graph.rounds};
+
+    const double stretch = mode.stretch();
+    next.assign(graph.detectors, 0);
+    for (size_t i = 0; i < graph.links.size(); i++) {
+      const Link& link = graph.links[i];
+      const double step = link.crosses_rounds ? walks.steps[i] * stretch : walks.steps[i];
+      next[link.u] += step * shape[link.v];
+      next[link.v] += step * shape[link.u];
+    }
+    const double length = std::sqrt(squares);
+    for (uint32_t v = 0; v < graph.detectors; v++)
+      shape[v] = std::max((shape[v] + next[v] / walks.diagonal[v]) / length, 1e-60);
+  }
+  return mode;
+}
+
+/// Walks overcount on a seam near its threshold, and may not fade at all. A strip of finite width still does.
+double least_decay(const PeriodGraph& graph, const SlowestMode& mode) {
+  double likeliest = 1e-30;
+  for (const Link& link : graph.links) {
+    if (link.crosses_rounds) likeliest = std::max(likeliest, link.chance);
+  }
+  const double growth = std::max(1.0, mode.in_space + mode.in_time);
+  return -logarithm(likeliest) * std::min(1.0, 2 / mode.width) *
+         exponential(-0.6 * mode.width * logarithm(growth));
+}
+
+/// The sum, for one round, of the walks between boundaries that flip the observable.
+double logical_walks(const Walks& walks, double damping) {
+  const PeriodGraph& graph = walks.graph;
+  std::vector<double> to_boundary(graph.exits.size());  // Numbered as `exits` is.
+  std::vector<double> next;
+  for (int iteration = 0; iteration < kIterations; iteration++) {
+    next = graph.exits;
+    for (size_t i = 0; i < graph.links.size(); i++) {
+      const Link& link = graph.links[i];
+      for (const bool parity : {false, true}) {
+        next[2 * link.u + parity] += walks.steps[i] * to_boundary[2 * link.v + (parity != link.flips)];
+        next[2 * link.v + parity] += walks.steps[i] * to_boundary[2 * link.u + (parity != link.flips)];
+      }
+    }
+    for (size_t i = 0; i < next.size(); i++)
+      to_boundary[i] = next[i] > 0 ? std::max(next[i] / (damping * walks.diagonal[i / 2]), 1e-200) : 0;
+  }
+  double total = 0;
+  for (size_t i = 0; i < to_boundary.size(); i++) total += to_boundary[i] * graph.exits[i ^ 1] / 2;
+  return total / graph.rounds;
+}
+
+enum class Reach { kOwnRound, kAllRounds };
+
+/// The least costs to the boundary, numbered as `exits` is.
+std::vector<double> boundary_costs(const PeriodGraph& graph, Reach reach) {
+  std::vector<std::vector<const Link*>> around(graph.detectors);
+  for (const Link& link : graph.links) {
+    if (reach == Reach::kOwnRound && link.crosses_rounds) continue;
+    for (const uint32_t end : {link.u, link.v}) around[end].push_back(&link);
+  }
+  using Entry = std::pair<double, uint32_t>;
+  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> nearest;
+  for (uint32_t i = 0; i < graph.exits.size(); i++) {
+    if (graph.exits[i] > 0) nearest.emplace(-logarithm(std::min(graph.exits[i], 0.9999)), i);
+  }
+  std::vector<double> costs(graph.exits.size(), INFINITY);
+  while (!nearest.empty()) {
+    const auto [cost, i] = nearest.top();
+    nearest.pop();
+    if (costs[i] != INFINITY) continue;
+    costs[i] = cost;
+    for (const Link* link : around[i / 2]) {
+      const uint32_t other = link->u ^ link->v ^ (i / 2);
+      nearest.emplace(cost - logarithm(link->chance), 2 * other + ((i % 2) ^ link->flips));
+    }
+  }
+  return costs;
+}
+
+/// From 1 to 2. It is above 1 if a junction, which keeps to its round, would send some detector to one
+/// boundary though the other is near by way of other rounds.
+double junction_bias(const PeriodGraph& graph) {
+  const std::vector<double> anyhow = boundary_costs(graph, Reach::kAllRounds);
+  const std::vector<double> in_round = boundary_costs(graph, Reach::kOwnRound);
+  double logical = INFINITY;
+  double wrong = INFINITY;
+  for (size_t even = 0; even < anyhow.size(); even += 2) {
+    logical = std::min(logical, anyhow[even] + anyhow[even + 1]);
+    wrong = std::min(wrong, anyhow[even + (in_round[even] < in_round[even + 1])]);
+  }
+  return std::max(1.0, 2 - 2 * wrong / logical);
+}
+
+}  // namespace
+
+std::optional<double> needed_overlap(const PeriodGraph& graph) {
+  if (graph.detectors == 0) return std::nullopt;
+  const Walks walks(graph);
+  const SlowestMode mode = slowest_mode(walks);
+  const double stretch = mode.stretch();
+  const double decay = logarithm(stretch + std::sqrt(stretch * stretch - 1));
+  const double floor = least_decay(graph, mode);
+  const double floor_stretch = (exponential(floor) + exponential(-floor)) / 2;
+  const double rate = logical_walks(walks, std::max(1.0, mode.in_space + floor_stretch * mode.in_time));
+  if (!(rate > 0)) return std::nullopt;
+  const double cost = std::max(-logarithm(std::min(rate, 1.0)), kLeastLogicalCost);
+  return junction_bias(graph) * std::min(cost / decay, std::min(cost, kNegligibleCost) / floor);
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,70 @@
+"""Windows add next to no errors to those of whole shots, and users can choose them."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+import stim
+
+from harness import seamgrid
+from seamgrid import Decoder, Model
+from seamgrid.circuits import modular_memory
+from sweeping import SMALL, Sweep
+
+
+def errors(circuit: stim.Circuit, shots: int, *models: Model) -> list[int]:
+    sampler = circuit.compile_detector_sampler(seed=5)
+    events, flips = sampler.sample(shots, separate_observables=True, bit_packed=True)
+    return [
+        int(np.sum(Decoder(each).decode_batch(events, bit_packed_shots=True) != flips)) for each in models
+    ]
+
+
+def noisy_readout(code: str, distance: int, rounds: int, data: float, readout: float) -> stim.Circuit:
+    circuit = stim.Circuit.generated(
+        code, distance=distance, rounds=rounds, before_round_data_depolarization=data
+    )
+    return stim.Circuit(str(circuit).replace("MR ", f"MR({readout}) "))
+
+
+@pytest.mark.parametrize(
+    "circuit",
+    [
+        pytest.param(modular_memory(distance=5, rounds=500, p_bulk=0.002, basis="X"), id="across a seam"),
+        pytest.param(noisy_readout("repetition_code:memory", 7, 700, 0.005, 0.25), id="repetition"),
+        pytest.param(noisy_readout("surface_code:rotated_memory_x", 5, 400, 0.001, 0.12), id="surface"),
+    ],
+)
+def test_default_windows_add_few_errors_where_time_is_cheap(circuit: stim.Circuit) -> None:
+    model = Model.from_stim_circuit(circuit)
+    assert 0 < model.core < model.rounds - model.buffer
+    shallow = model.with_window(core=20, buffer=3)
+    default, whole, careless = errors(circuit, 4000, model, model.with_window(core=0), shallow)
+    assert default <= 1.02 * whole + whole**0.5
+    assert careless > 1.2 * whole
+
+
+def test_the_buffer_follows_a_short_core() -> None:
+    circuit = modular_memory(distance=5, rounds=80, p_bulk=0.002, p_seam=0.04)
+    model = Model.from_stim_circuit(circuit)
+    assert model.with_window(core=3).buffer > model.buffer == model.with_window(core=2 * model.core).buffer
+    assert model.with_window(core=3, buffer=2).buffer == 2
+    short, whole = errors(circuit, 5000, model.with_window(core=3), model.with_window(core=0))
+    assert short <= 1.05 * whole + whole**0.5
+
+
+def test_a_model_whose_errors_are_no_rate_is_decoded_whole() -> None:
+    """Only a path through all the rounds flips this observable."""
+    rounds = "error(0.01) D0\nerror(0.01) D0 D1\nshift_detectors 1\n"
+    model = Model.from_detector_error_model(f"error(0.1) D0 D1 L0\nrepeat 200 {{\n{rounds}}}\nerror(0.1) D0")
+    assert model.core == 0
+
+
+def test_a_workload_chooses_windows(tmp_path: Path) -> None:
+    stream = SMALL | {"rounds_per_shot": 30, "max_shots": 50}
+    sweep = Sweep(tmp_path, stream, stream | {"core": 6, "buffer": 2}, stream | {"core": 0})
+    sweep.run(None)
+    assert len({row.strong_id for row in sweep.stats()}) == 3
+
+    endless = Sweep(tmp_path / "endless", SMALL | {"rounds_per_shot": 0, "core": 0}, seconds=1)
+    assert "endless shots need windows" in seamgrid("sweep", endless.workload, "--check", check=False).stderr
