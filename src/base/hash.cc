@@ -2,7 +2,11 @@
 
 #include <fmt/format.h>
 #include <openssl/sha.h>
+#define XXH_STATIC_LINKING_ONLY  // For a state on the stack.
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // The same hashes, by the widest vectors that the processor has.
+#endif
 
 #include <array>
 
@@ -10,6 +14,14 @@ namespace seamgrid {
 
 uint64_t checksum(ByteView bytes, uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+uint64_t checksum(std::span<const ByteView> pieces) {
+  XXH3_state_t state;
+  XXH3_INITSTATE(&state);
+  XXH3_64bits_reset(&state);
+  for (const ByteView piece : pieces) XXH3_64bits_update(&state, piece.data(), piece.size());
+  return XXH3_64bits_digest(&state);
 }
 
 std::string content_id(ByteView bytes) {

@@ -97,6 +97,49 @@ TEST(Framing, RefusesOtherVersionsAndOversizedFrames) {
               ThrowsMessage<Error>(HasSubstr("version 99, and this program speaks 1")));
 }
 
+TEST(Framing, NoFlippedBitIsDelivered) {
+  const auto frames_in = [](ByteView bytes) {
+    FrameReader reader;
+    std::ranges::copy(bytes, reader.space().begin());
+    reader.received(bytes.size());
+    std::vector<Bytes> frames;
+    try {
+      while (const auto frame = reader.next()) frames.emplace_back(frame->begin(), frame->end());
+    } catch (const Error&) {
+      return frames;  // The connection ends here.
+    }
+    return frames;
+  };
+  FrameQueue queue;
+  queue.push_greeting();
+  queue.push(bytes_of("hello"));
+  const size_t second = queue.size();
+  const std::tuple message{7, Blob(Bytes(5000, 1)), Blob(Bytes(16))};
+  queue.push_packed(message);
+  std::vector<ByteView> views;
+  queue.peek(queue.size(), views);
+  Bytes bytes;
+  for (const ByteView view : views) bytes.insert(bytes.end(), view.begin(), view.end());
+  ASSERT_EQ(frames_in(bytes).at(1), pack(message));
+  for (size_t at = second; at < bytes.size(); at += at < second + 32 || at + 64 > bytes.size() ? 1 : 31) {
+    for (int bit = 0; bit < 8; bit++) {
+      bytes[at] ^= 1 << bit;
+      ASSERT_EQ(frames_in(bytes).size(), 1) << at;
+      bytes[at] ^= 1 << bit;
+    }
+  }
+}
+
+TEST(Framing, ReadsASenderThatGivesNoChecksums) {
+  Bytes bytes;
+  append_greeting(bytes);
+  bytes.insert(bytes.end(), {9, 0, 0, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9});
+  FrameReader reader;
+  std::ranges::copy(bytes, reader.space().begin());
+  reader.received(bytes.size());
+  EXPECT_EQ(reader.next().value_or(ByteView()).size(), 9);
+}
+
 TEST(Address, ParsesAndPrints) {
   for (const char* text : {"localhost:80", "[::1]:65535"}) EXPECT_EQ(to_string(parse_address(text)), text);
   for (const char* text : {"", "host", "host:", ":80", "host:65536", "host:8x"}) {

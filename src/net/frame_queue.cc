@@ -20,10 +20,7 @@ void FrameQueue::push(ByteView frame) {
 }
 
 void FrameQueue::end_frame(size_t begin, size_t shared_before) {
-  size_t size = open_.size() - begin;
-  for (const SharedBlob& shared : std::span(shared_).subspan(shared_before)) size += shared.blob.size();
-  finish_frame(open_, begin, size);
-  size_ += size;
+  size_ += finish_frame(open_, begin, std::span(shared_).subspan(shared_before));
   if (open_.size() >= kPartBytes) close_open_part();
 }
 

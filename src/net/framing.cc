@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "net/connection.h"
 
 namespace seamgrid {
@@ -39,10 +40,27 @@ size_t begin_frame(Bytes& out) {
   return out.size() - sizeof(uint32_t);
 }
 
-void finish_frame(Bytes& out, size_t offset, size_t size) {
-  SG_CHECK(size - sizeof(uint32_t) <= kMaxFrameBytes);
-  const uint32_t length = size - sizeof(uint32_t);
+size_t finish_frame(Bytes& out, size_t offset, std::span<const SharedBlob> shared) {
+  size_t from = offset + sizeof(uint32_t);
+  size_t size = out.size() - from + sizeof(uint64_t);
+  if (shared.empty()) {
+    append(checksum(ByteView(out).subspan(from)), out);
+  } else {
+    std::vector<ByteView> pieces;
+    pieces.reserve(2 * shared.size() + 1);
+    for (const auto& [before, blob] : shared) {
+      pieces.push_back(ByteView(out).subspan(from, before - from));
+      pieces.push_back(blob.view());
+      from = before;
+      size += blob.size();
+    }
+    pieces.push_back(ByteView(out).subspan(from));
+    append(checksum(pieces), out);
+  }
+  SG_CHECK(size <= kMaxFrameBytes);
+  const uint32_t length = size;
   std::memcpy(out.data() + offset, &length, sizeof length);
+  return sizeof length + size;
 }
 
 std::span<uint8_t> FrameReader::space() {
@@ -75,7 +93,19 @@ std::optional<ByteView> FrameReader::next() {
   if (size > kMaxFrameBytes) throw Error("a frame of {} bytes is over the limit of {}", size, kMaxFrameBytes);
   if (end_ - begin_ < sizeof(uint32_t) + size) return std::nullopt;
   begin_ += sizeof(uint32_t) + size;
-  return ByteView(buffer_.data() + begin_ - size, size);
+  return verified({buffer_.data() + begin_ - size, size});
+}
+
+ByteView FrameReader::verified(ByteView frame) {
+  if (frame.size() >= sizeof(uint64_t)) {
+    const ByteView message = frame.first(frame.size() - sizeof(uint64_t));
+    if (checksum(message) == load<uint64_t>(message.data() + message.size())) {
+      has_checksums_ = true;
+      return message;
+    }
+  }
+  if (has_checksums_) throw Error("a frame was damaged on its way");
+  return frame;
 }
 
 }  // namespace seamgrid

@@ -1,19 +1,23 @@
 #pragma once
 
 // Each direction of a connection is "SEAMGR", a 2-byte wire version, and then frames, each after its 4-byte
-// length. Integers are little-endian.
+// length. A frame ends in the 8-byte checksum of its other bytes. Integers are little-endian.
+//
+// The checksum is optional in wire version 1, whose readers ignore what follows a message. A sender that has
+// given one must go on doing so.
 
 #include <optional>
 
-#include "base/bytes.h"
+#include "base/pack.h"
 
 namespace seamgrid {
 
 void append_greeting(Bytes& out);
 /// Leaves room for a frame's length, and returns its offset.
 size_t begin_frame(Bytes& out);
-/// `size` includes that room.
-void finish_frame(Bytes& out, size_t offset, size_t size);
+/// Adds the length and the checksum. `shared` are the frame's bytes that were left out of `out`. Returns the
+/// size of it all.
+size_t finish_frame(Bytes& out, size_t offset, std::span<const SharedBlob> shared);
 
 /// Cuts received bytes into frames. Its memory follows the bytes that came, not the lengths that they claim.
 class FrameReader {
@@ -21,15 +25,19 @@ class FrameReader {
   /// Where to receive into. Invalidates the frames returned so far.
   std::span<uint8_t> space();
   void received(size_t count) { end_ += count; }
-  /// The next whole frame. Throws `Error` for a foreign greeting or an oversized frame.
+  /// The next whole frame, without its checksum. Throws `Error` for a foreign greeting, or a frame that is
+  /// oversized or damaged.
   std::optional<ByteView> next();
   bool greeted() const { return greeted_; }
 
  private:
+  ByteView verified(ByteView frame);
+
   Bytes buffer_;
   size_t begin_ = 0;  ///< The unread bytes are begin_ up to end_.
   size_t end_ = 0;
   bool greeted_ = false;
+  bool has_checksums_ = false;
 };
 
 }  // namespace seamgrid
