@@ -15,6 +15,7 @@ struct Options {
   std::optional<uint32_t> streams;
   std::optional<uint32_t> undecoded_mib;
   std::optional<uint32_t> unread_mib;
+  std::optional<uint32_t> model_mib;
 };
 
 void add(const Options& options, const Administration& cluster) {
@@ -39,12 +40,15 @@ void limit(const Options& options, const Administration& cluster) {
   const auto bytes = [](std::optional<uint32_t> mib) {
     return mib ? std::optional(uint64_t{*mib} << 20) : std::nullopt;
   };
-  const UserLimits limits = cluster
-                                .change(LimitUser{options.name, bytes(options.undecoded_mib),
-                                                  bytes(options.unread_mib), options.streams})
-                                .limits_of(options.name, cluster.cluster().limits.user);
-  fmt::print("{} may have {} streams, and on each node {} MiB undecoded and {} MiB unread.\n", options.name,
-             limits.streams, limits.bounds.undecoded_bytes >> 20, limits.bounds.unread_bytes >> 20);
+  const UserLimits limits =
+      cluster
+          .change(LimitUser{options.name, bytes(options.undecoded_mib), bytes(options.unread_mib),
+                            options.streams, bytes(options.model_mib)})
+          .limits_of(options.name, cluster.cluster().limits.user);
+  fmt::print(
+      "{} may have {} streams, and on each node {} MiB undecoded, {} MiB unread and {} MiB of models.\n",
+      options.name, limits.streams, limits.bounds.undecoded_bytes >> 20, limits.bounds.unread_bytes >> 20,
+      limits.model_bytes >> 20);
 }
 
 void revoke(const Options& options, const Administration& cluster) {
@@ -72,7 +76,7 @@ Command::Action configure(CLI::App& app) {
     return &verbs.add(name, summary, [=](const Administration& cluster) { run(*options, cluster); });
   };
   CLI::App* const adding = verb("add", "Issue a user's certificate", add);
-  CLI::App* const limiting = verb("limit", "Set a user's limits; 0 restores the cluster file's", limit);
+  CLI::App* const limiting = verb("limit", "Set a user's limits; 0 restores the default", limit);
   CLI::App* const revoking = verb("revoke", "Shut a user out, at once", revoke);
   for (CLI::App* const named : {adding, limiting, revoking}) {
     named->add_option("name", options->name, "The user's name")->required();
@@ -83,6 +87,7 @@ Command::Action configure(CLI::App& app) {
   limiting->add_option("--streams", options->streams, "Most streams");
   limiting->add_option("--undecoded_mib", options->undecoded_mib, "Most undecoded rounds on a node");
   limiting->add_option("--unread_mib", options->unread_mib, "Most unread rounds on a node");
+  limiting->add_option("--model_mib", options->model_mib, "Most models on a node, closed streams' included");
   verb("list", "List users and their limits", list)->add_flag("--json", options->json, "Print JSON");
   return verbs.action();
 }

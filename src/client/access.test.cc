@@ -109,6 +109,16 @@ TEST_F(Access, AUserCannotPassAsANodeOrSendNonsense) {
   expect_ada_unharmed();
 }
 
+TEST_F(Access, ANodeSpeaksOnlyUnderItsOwnNumber) {
+  const ClusterFile& file = administration.cluster();
+  const auto ask_as = [&](NodeId claimed) {
+    return ask_once(file.node(0).address(), node_tls(file, 1), {file.name, 0, claimed}, wire::GetCpuTime{},
+                    kAges, kAges);
+  };
+  EXPECT_EQ(ask_as(1).outcome, Outcome::kDone);
+  EXPECT_THAT(ask_as(2).reason, HasSubstr("isn't that of node 2"));
+}
+
 TEST_F(Access, MegabytesPassThroughTlsUnchanged) {
   Bytes bytes(3'000'001);
   for (size_t i = 0; i < bytes.size(); i++) bytes[i] = i % 251;

@@ -49,7 +49,8 @@ UserLimits Catalog::limits_of(const std::string& user, const UserLimits& default
   const auto either = [](auto set, auto usual) { return set != 0 ? set : usual; };
   return {{either(own.bounds.undecoded_bytes, defaults.bounds.undecoded_bytes),
            either(own.bounds.unread_bytes, defaults.bounds.unread_bytes)},
-          either(own.streams, defaults.streams)};
+          either(own.streams, defaults.streams),
+          either(own.model_bytes, defaults.model_bytes)};
 }
 
 void check_name(std::string_view what, std::string_view name) {

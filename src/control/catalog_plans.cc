@@ -88,6 +88,7 @@ struct ChangePlanner {
     bounds.undecoded_bytes = change.undecoded_bytes.value_or(bounds.undecoded_bytes);
     bounds.unread_bytes = change.unread_bytes.value_or(bounds.unread_bytes);
     limited.limits.streams = change.streams.value_or(limited.limits.streams);
+    limited.limits.model_bytes = change.model_bytes.value_or(limited.limits.model_bytes);
     edit.put(limited);
   }
 

@@ -47,7 +47,8 @@ struct Bounds {
 struct UserLimits {
   Bounds bounds{uint64_t{128} << 20, uint64_t{2} << 30};
   uint32_t streams = 4096;
-  SG_FIELDS(bounds, streams)
+  uint64_t model_bytes = uint64_t{4} << 30;  ///< Of all the user's streams on a node, closed ones included.
+  SG_FIELDS(bounds, streams, model_bytes)
   bool operator==(const UserLimits&) const = default;
 };
 

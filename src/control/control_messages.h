@@ -30,7 +30,8 @@ struct LimitUser {
   std::optional<uint64_t> undecoded_bytes;
   std::optional<uint64_t> unread_bytes;
   std::optional<uint32_t> streams;
-  SG_FIELDS(name, undecoded_bytes, unread_bytes, streams)
+  std::optional<uint64_t> model_bytes;
+  SG_FIELDS(name, undecoded_bytes, unread_bytes, streams, model_bytes)
 };
 struct RevokeUser {
   std::string name;

@@ -62,7 +62,8 @@ Json users_json(const ClusterFile& cluster, const Catalog& catalog,
                       {"refusals", totals.refusals},
                       {"max_streams", limits.streams},
                       {"max_undecoded_bytes", limits.bounds.undecoded_bytes},
-                      {"max_unread_bytes", limits.bounds.unread_bytes}});
+                      {"max_unread_bytes", limits.bounds.unread_bytes},
+                      {"max_model_bytes", limits.model_bytes}});
   }
   return result;
 }

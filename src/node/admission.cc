@@ -21,35 +21,60 @@ struct SharedBound {
   uint64_t bound;
   uint64_t total;
   size_t sharers;
-  bool overloaded;
+  bool of_work;
+  bool overloaded;  ///< With work.
 
   bool stops(uint64_t own) const {
-    return total >= bound || ((overloaded || nearly_full(total, bound)) && own > bound / 4 / sharers);
+    if (!of_work && total >= bound) return true;
+    return ((of_work && overloaded) || nearly_full(total, bound)) && own > bound / 4 / sharers;
   }
 };
 
 }  // namespace
 
-std::optional<std::string> Admission::check_room(const std::string& user, const Bounds& user_bounds,
-                                                 uint64_t reserve) const {
-  const auto account = users_.find(user);
-  const uint64_t user_held = account == users_.end() ? 0 : account->second.held.unread_bytes;
+std::optional<NoRoom> Admission::check_room(const StreamRecord& stream, const UserLimits& limits,
+                                            uint64_t reserve, uint64_t model_bytes) const {
+  uint64_t user_held = 0;
+  if (const auto user = users_.find(stream.user); user != users_.end()) {
+    user_held = user->second.held.unread_bytes;
+    for (const auto& [id, model] : user->second.models) model_bytes += model.bytes;
+    if (user->second.models.contains(stream.model_id)) model_bytes = 0;
+  }
+  if (model_bytes > limits.model_bytes) {
+    return NoRoom{
+        fmt::format("the models of this user's streams would take {} bytes, over the limit of {}. "
+                    "Delete streams, closed ones too, or raise the user's model_mib",
+                    model_bytes, limits.model_bytes)};
+  }
   for (const auto& [whose, held, bound] : {std::tuple{"stream", uint64_t{0}, limits_.stream.unread_bytes},
-                                           {"user", user_held, user_bounds.unread_bytes},
+                                           {"user", user_held, limits.bounds.unread_bytes},
                                            {"node", node_held_.unread_bytes, limits_.node.unread_bytes}}) {
     if (held + reserve <= bound) continue;
-    return fmt::format(
+    return NoRoom{fmt::format(
         "no room for the stream's two windows of {} bytes: the {} holds {} of its {} unread_bytes. Read or "
         "delete other streams, or raise the limit",
-        reserve, whose, held, bound);
+        reserve, whose, held, bound)};
   }
-  return std::nullopt;
+  if (std::max(node_held_.unread_bytes + reserve, model_bytes) <= disk_bound_) return std::nullopt;
+  return NoRoom{"the node's disk is too full for another stream. Delete streams, or free some of it", true};
 }
+
+void Admission::set_disk_room(uint64_t bytes) {
+  // Unfinished windows may pass the bound twice over, and half of a journal may be rounds that have been
+  // read.
+  disk_bound_ = bytes / 4;
+}
+
+void Admission::set_model_bytes(StreamId id, uint64_t bytes) { streams_.at(id).model->second.bytes = bytes; }
 
 void Admission::add(const StreamRecord& stream, const Bounds& user_bounds) {
   const auto user = users_.try_emplace(stream.user).first;
   user->second.bounds = user_bounds;
-  if (streams_.try_emplace(stream.id, Stream{user, stream.background}).second) user->second.streams++;
+  if (streams_.contains(stream.id)) return;
+  const auto model = user->second.models.try_emplace(stream.model_id).first;
+  streams_.emplace(stream.id, Stream{user, model, stream.background});
+  model->second.streams++;
+  user->second.streams++;
 }
 
 void Admission::remove(StreamId id) {
@@ -58,6 +83,7 @@ void Admission::remove(StreamId id) {
   Stream& stream = removed.mapped();
   count(stream, -1);
   forgive(stream);
+  if (--stream.model->second.streams == 0) stream.user->second.models.erase(stream.model);
   if (--stream.user->second.streams == 0) users_.erase(stream.user);
 }
 
@@ -109,7 +135,7 @@ std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes) const 
   const Account& user = stream.user->second;
   const bool has_leeway = stream.holding.unread_bytes + bytes <= stream.holding.reserved_bytes ||
                           (user.held.unread_bytes / 2 < user.bounds.unread_bytes &&
-                           node_held_.unread_bytes / 2 < limits_.node.unread_bytes);
+                           node_held_.unread_bytes / 2 < node_bounds().unread_bytes);
   if (stream.holding.within_reserve && has_leeway) return std::nullopt;
   if (const auto whose = shared_bound(stream, &Bounds::unread_bytes)) return unread(*whose);
   if (stream.holding.undecoded_bytes == 0) return std::nullopt;
@@ -126,14 +152,14 @@ std::optional<std::string> Admission::shared_bound(const Stream& stream, Measure
   const uint64_t part = stream.background && of_work ? 4 : 1;
   const Account& user = stream.user->second;
   const uint64_t own = stream.held().*measure;
-  const SharedBound of_user{user.bounds.*measure / part, user.held.*measure, user.streams,
-                            of_work && user.overloaded};
+  const SharedBound of_user{user.bounds.*measure / part, user.held.*measure, user.streams, of_work,
+                            user.overloaded};
   if (of_user.stops(own)) return fmt::format("user ({})", of_user.bound);
-  const SharedBound of_node{limits_.node.*measure / part, node_held_.*measure, users_.size(),
-                            of_work && node_overloaded_};
+  const SharedBound of_node{node_bounds().*measure / part, node_held_.*measure, users_.size(), of_work,
+                            node_overloaded_};
   // A user's streams are judged as if they all held as much as this one, so that its light ones pass.
   if (of_node.stops(std::min(of_user.total, own * user.streams)))
-    return fmt::format("node ({})", of_node.bound);
+    return fmt::format("node{} ({})", of_node.bound == disk_bound_ ? "'s disk" : "", of_node.bound);
   return std::nullopt;
 }
 

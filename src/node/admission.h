@@ -26,12 +26,20 @@ struct BoundReached {
   Duration retry_after{};
 };
 
+struct NoRoom {
+  std::string reason;
+  bool on_this_disk = false;  ///< Another node may have room.
+};
+
 /// Decides whether a node takes more rounds. Pure bookkeeping.
 ///
 /// A bound that many share starts to refuse when three quarters full, but only those who hold more than an
 /// equal part of the last quarter. So the others can't be crowded out. A bound on undecoded work then goes on
 /// refusing those until it is nearly empty. That gives each stream of a hog a limit of its own, on which its
 /// replicas agree; at the brim, each would give the freed room to a different stream.
+///
+/// Only a bound on unread bytes refuses everyone when it is full. Work can pass its bound in a moment, when a
+/// stalled consumer returns for rounds that are on disk already.
 class Admission {
  public:
   /// A stream without a clock needs only enough backlog to keep the units busy.
@@ -41,14 +49,18 @@ class Admission {
 
   explicit Admission(const Limits& limits) : limits_(limits) {}
 
-  /// Why a new stream of this user can't have `reserve` bytes set aside, if it can't.
-  std::optional<std::string> check_room(const std::string& user, const Bounds& user_bounds,
-                                        uint64_t reserve) const;
+  /// The journal may grow to this size. The node's bound on unread bytes is lowered to fit it.
+  void set_disk_room(uint64_t bytes);
+
+  /// Why this new stream can't have `reserve` bytes set aside and its model kept, if it can't.
+  std::optional<NoRoom> check_room(const StreamRecord& stream, const UserLimits& limits, uint64_t reserve,
+                                   uint64_t model_bytes) const;
 
   /// Adds a stream, or changes its user's bounds.
   void add(const StreamRecord& stream, const Bounds& user_bounds);
   void remove(StreamId id);
   void hold(StreamId id, const Holding& holding);
+  void set_model_bytes(StreamId id, uint64_t bytes);
 
   /// Nothing if the stream may append a batch of that size.
   std::optional<BoundReached> judge(StreamId id, uint64_t bytes) const;
@@ -57,6 +69,11 @@ class Admission {
   bool take_on_trust(StreamId id, uint64_t bytes);
 
  private:
+  struct KeptModel {
+    size_t streams = 0;
+    uint64_t bytes = 0;
+  };
+  using KeptModels = std::map<std::string, KeptModel>;
   /// Its `unread_bytes` include what is reserved.
   struct Account {
     Bounds held;
@@ -64,10 +81,12 @@ class Admission {
     size_t streams = 0;
     bool overloaded = false;
     uint64_t trusted_bytes = 0;
+    KeptModels models;  ///< By id.
   };
   using Users = std::map<std::string, Account>;
   struct Stream {
     Users::iterator user;
+    KeptModels::iterator model;
     bool background = false;
     Holding holding;
     uint64_t trusted_bytes = 0;
@@ -78,12 +97,16 @@ class Admission {
   };
   using Measure = uint64_t Bounds::*;
 
+  Bounds node_bounds() const {
+    return {limits_.node.undecoded_bytes, std::min(limits_.node.unread_bytes, disk_bound_)};
+  }
   static void forgive(Stream& stream);
   void count(const Stream& stream, int64_t sign);
   /// Whose bound on this measure stops the stream, with its value.
   std::optional<std::string> shared_bound(const Stream& stream, Measure measure) const;
 
   const Limits limits_;
+  uint64_t disk_bound_ = UINT64_MAX;  ///< The unread bytes that the disk has room for.
   Bounds node_held_;
   bool node_overloaded_ = false;
   Users users_;  ///< Those with a stream here.

@@ -16,6 +16,10 @@ struct AdmissionTest : testing::Test {
     admission.hold(id, {.undecoded_bytes = undecoded, .unread_bytes = unread, .within_reserve = false});
   }
   std::string bound(StreamId id) const { return admission.judge(id, 1).value_or(BoundReached{}).bound; }
+  std::string refusal(const StreamRecord& stream, uint64_t reserve, uint64_t model_bytes = 0) const {
+    const UserLimits limits{.bounds = kUser, .model_bytes = 500};
+    return admission.check_room(stream, limits, reserve, model_bytes).value_or(NoRoom{}).reason;
+  }
 
   Admission admission{{.stream = {100, 1000}, .node = {1000, 10'000}}};
 };
@@ -115,13 +119,51 @@ TEST_F(AdmissionTest, AUserWhoClaimsEverythingGetsOnlySoFar) {
 
 TEST_F(AdmissionTest, OpeningNeedsRoomBesideOthersReserves) {
   for (StreamId id = 1; id <= 4; id++) {
-    EXPECT_EQ(admission.check_room("ada", kUser, 900), std::nullopt);
+    EXPECT_EQ(refusal({.user = "ada"}, 900), "");
     admission.add({.id = id, .user = "ada"}, kUser);
     admission.hold(id, {.reserved_bytes = 900});
   }
-  EXPECT_THAT(admission.check_room("ada", kUser, 900), Optional(HasSubstr("user holds 3600 of its 4000")));
-  EXPECT_EQ(admission.check_room("bob", kUser, 900), std::nullopt);
-  EXPECT_THAT(admission.check_room("bob", kUser, 1001), Optional(HasSubstr("stream")));
+  EXPECT_THAT(refusal({.user = "ada"}, 900), HasSubstr("user holds 3600 of its 4000"));
+  EXPECT_EQ(refusal({.user = "bob"}, 900), "");
+  EXPECT_THAT(refusal({.user = "bob"}, 1001), HasSubstr("stream"));
+}
+
+TEST_F(AdmissionTest, EachModelOfAUserCountsOnceUntilItsLastStreamIsDeleted) {
+  for (StreamId id = 1; id <= 4; id++) {
+    admission.add({.id = id, .user = "ada", .model_id = id <= 2 ? "a" : "b"}, kUser);
+    admission.set_model_bytes(id, 200);
+  }
+  EXPECT_EQ(refusal({.user = "ada", .model_id = "c"}, 0, 100), "");
+  EXPECT_EQ(refusal({.user = "ada", .model_id = "a"}, 0, 200), "");
+  EXPECT_EQ(refusal({.user = "bob", .model_id = "c"}, 0, 200), "");
+  admission.remove(1);
+  EXPECT_THAT(refusal({.user = "ada", .model_id = "c"}, 0, 200),
+              HasSubstr("600 bytes, over the limit of 500"));
+  admission.remove(2);
+  EXPECT_EQ(refusal({.user = "ada", .model_id = "c"}, 0, 200), "");
+}
+
+TEST_F(AdmissionTest, ASmallDiskStopsAHogFirstAndSendsOpenersElsewhere) {
+  add(1, "hog", 0, 800);
+  add(2, "ada", 0, 50);
+  EXPECT_EQ(bound(1), "");
+  admission.set_disk_room(4000);
+  EXPECT_EQ(bound(1), "unread_bytes of the node's disk (1000)");
+  EXPECT_EQ(bound(2), "");
+  EXPECT_THAT(admission.check_room({.user = "bob"}, {kUser}, 200, 0),
+              Optional(testing::Field(&NoRoom::on_this_disk, true)));
+  admission.set_disk_room(1 << 20);
+  EXPECT_EQ(bound(1), "");
+}
+
+TEST_F(AdmissionTest, AStalledConsumerThatReturnsGetsNobodyElseRefused) {
+  add(1, "stalled", 900, 900);
+  add(2, "stalled", 900, 900);
+  add(3, "stalled", 5, 5);
+  add(4, "ada", 20, 20);
+  EXPECT_NE(bound(1), "");
+  EXPECT_EQ(bound(3), "");
+  EXPECT_EQ(bound(4), "");
 }
 
 TEST_F(AdmissionTest, BackgroundStreamsYieldFirst) {

@@ -37,10 +37,11 @@ struct Answerer {
   void create(const wire::Open& open, const ReadyModel& model) const {
     const StreamRecord& wanted = open.wanted;
     const Catalog& catalog = parts.control.catalog();
-    const Bounds bounds = catalog.limits_of(wanted.user, parts.cluster.limits.user).bounds;
-    const std::optional<std::string> no_room = parts.streams.check_room(wanted.user, bounds, model);
+    const UserLimits limits = catalog.limits_of(wanted.user, parts.cluster.limits.user);
+    const std::optional<NoRoom> no_room = parts.streams.check_room(wanted, limits, model);
     if (no_room && !catalog.stream(wanted.user, wanted.name))
-      return reply({.outcome = Outcome::kRefused, .reason = *no_room});
+      return reply({.outcome = no_room->on_this_disk ? Outcome::kUnavailable : Outcome::kRefused,
+                    .reason = no_room->reason});
     parts.control.create_stream(wanted, pass_on(), open.as_of);
   }
 

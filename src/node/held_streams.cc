@@ -15,7 +15,6 @@ constexpr Duration kConsumerSilence = 2s;
 constexpr Duration kLeastRetryWait = 50ms;
 constexpr Duration kMostRetryWait = 1s;
 constexpr uint64_t kReservedWindows = 2;
-constexpr uint64_t kMaxModelBytesOfUser = uint64_t{4} << 30;
 
 Holding holding_of(const HeldStream& stream, Time now) {
   const roundlog::StreamView& view = stream.view;
@@ -74,7 +73,15 @@ std::shared_ptr<HeldStream> HeldStreams::use(StreamId id, Time now) {
 
 bool HeldStreams::has_model(StreamId id) const {
   const auto found = streams_.find(id);
-  return found == streams_.end() || found->second->model_is_saved;
+  return found == streams_.end() || found->second->model_bytes != 0;
+}
+
+void HeldStreams::on_model_lost(const std::string& model_id) {
+  for (const auto& [id, stream] : streams_) {
+    if (stream->record.model_id != model_id || stream->model) continue;
+    stream->model_bytes = 0;
+    want_model(*stream);
+  }
 }
 
 void HeldStreams::on_view(StreamId id, const roundlog::StreamView& view, Time now) {
@@ -121,22 +128,10 @@ bool HeldStreams::take_on_trust(StreamId id, uint64_t bytes) {
   return !streams_.contains(id) || admission_.take_on_trust(id, bytes);
 }
 
-std::optional<std::string> HeldStreams::check_room(const std::string& user, const Bounds& user_bounds,
-                                                   const ReadyModel& model) const {
-  std::set<const ReadyModel*> models{&model};
-  uint64_t bytes = model.model.bytes().size();
-  for (const StreamId id : active_) {
-    const HeldStream& stream = *streams_.at(id);
-    if (stream.record.user == user && models.insert(stream.model.get()).second)
-      bytes += stream.model->model.bytes().size();
-  }
-  if (bytes > kMaxModelBytesOfUser) {
-    return fmt::format(
-        "the models of this user's active streams would take {} bytes, over the limit of {}: run fewer at "
-        "once",
-        bytes, kMaxModelBytesOfUser);
-  }
-  return admission_.check_room(user, user_bounds, kReservedWindows * model.window_bytes);
+std::optional<NoRoom> HeldStreams::check_room(const StreamRecord& wanted, const UserLimits& limits,
+                                              const ReadyModel& model) const {
+  return admission_.check_room(wanted, limits, kReservedWindows * model.window_bytes,
+                               model.model.bytes().size());
 }
 
 void HeldStreams::tick(Time now) {
@@ -207,7 +202,8 @@ void HeldStreams::on_loaded(const std::string& model_id, const std::shared_ptr<c
 
 void HeldStreams::activate(HeldStream& stream, std::shared_ptr<const ReadyModel> model) {
   stream.model = std::move(model);
-  stream.model_is_saved = true;
+  stream.model_bytes = stream.model->model.bytes().size();
+  admission_.set_model_bytes(stream.record.id, stream.model_bytes);
   active_.insert(stream.record.id);
   account(stream, Clock::now());
 }

@@ -24,7 +24,7 @@ struct HeldStream {
   StreamRecord record;
   /// Null until it is loaded, and again once the stream is idle.
   std::shared_ptr<const ReadyModel> model;
-  bool model_is_saved = false;  ///< It has been loaded in this run.
+  uint64_t model_bytes = 0;  ///< 0 until the model is known to be on this node's disk.
   roundlog::StreamView view;
   bool gone = false;  ///< Deleted, or moved to other nodes.
   Time last_used;
@@ -55,14 +55,18 @@ class HeldStreams {
   std::shared_ptr<HeldStream> use(StreamId id, Time now);
   /// On disk. True of a stream that isn't here.
   bool has_model(StreamId id) const;
+  /// Its file has gone, so it must be fetched again.
+  void on_model_lost(const std::string& model_id);
 
   void on_view(StreamId id, const roundlog::StreamView& view, Time now);
   void on_reading(HeldStream& stream, const wire::Reading::Stream& reading, Time now);
   std::optional<roundlog::Refused> admit(StreamId id, const RoundBatch& batch);
   bool take_on_trust(StreamId id, uint64_t bytes);
   /// Why a new stream can't be opened here, if it can't.
-  std::optional<std::string> check_room(const std::string& user, const Bounds& user_bounds,
-                                        const ReadyModel& model) const;
+  std::optional<NoRoom> check_room(const StreamRecord& wanted, const UserLimits& limits,
+                                   const ReadyModel& model) const;
+  /// See `Admission::set_disk_room`.
+  void set_disk_room(uint64_t bytes) { admission_.set_disk_room(bytes); }
 
   /// Call it every 100 ms or so.
   void tick(Time now);

@@ -25,10 +25,15 @@ class ModelFiles {
 
   /// Saves it durably.
   void save(const std::string& id, const Model& model);
+  /// The same, for one whose file has been removed, perhaps with the whole directory.
+  void restore(const std::string& id, const Model& model);
   /// Nothing if the model is absent or its file is damaged.
   std::optional<Model> load(const std::string& id);
   /// Removes the models that aren't `in_use` and that nobody has saved or loaded after `idle_since`.
+  /// Other files stay.
   void remove_unused(const std::set<std::string>& in_use, Time idle_since);
+  /// Those of these models that have no file.
+  std::set<std::string> missing(std::set<std::string> ids) const;
 
  private:
   /// Notes the use, and returns the model's path.

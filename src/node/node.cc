@@ -5,6 +5,7 @@
 #include <asio/steady_timer.hpp>
 
 #include "control/credentials.h"
+#include "node/machine.h"
 #include "node/peers.h"
 #include "node/session.h"
 #include "protocol/placement.h"
@@ -16,8 +17,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTick = 10ms;
 constexpr uint64_t kTicksPerSlowTick = 10;
+constexpr uint64_t kTicksPerDiskGauge = 50;
 constexpr uint64_t kTicksPerCleaning = 500;
-constexpr size_t kMaxSessions = 4096;
 
 Address listen_address(const Member& member) { return {member.listen_host(), member.port}; }
 
@@ -68,6 +69,8 @@ class Node::State final : roundlog::Host {
                [this] { return cpu_seconds(); }},
         listener_(io, listen_address(options_.cluster.node(options_.id)), tls_,
                   [this](std::shared_ptr<Connection> connection) { accept(std::move(connection)); }),
+        disk_gauge_(io, options_.data_dir,
+                    [this](uint64_t free) { streams_.set_disk_room(free + log_.status().journal_bytes); }),
         timer_(io) {
     on_catalog(all_streams());
     refresh_catalog();
@@ -109,20 +112,21 @@ class Node::State final : roundlog::Host {
   }
 
   void accept(std::shared_ptr<Connection> connection) {
-    if (sessions_.size() >= kMaxSessions) drop_one_session();
+    if (sessions_.size() >= most_sessions_) drop_one_session();
     const roundlog::ClientId id = ++last_session_;
     sessions_.emplace(id, std::make_shared<Session>(parts_, id, std::move(connection)));
   }
 
-  /// The oldest of the user who has most, with strangers counted as one, so that nobody can lock others out.
+  /// The idlest of the user who has most, with strangers counted as one, so that nobody can lock others out.
   void drop_one_session() {
-    std::map<std::string, std::vector<roundlog::ClientId>> by_user;
+    std::map<std::string, std::vector<std::pair<Time, roundlog::ClientId>>> by_user;
     for (const auto& [id, session] : sessions_) {
-      if (const auto user = session->user()) by_user[*user].push_back(id);
+      if (session->closed()) return void(sessions_.erase(roundlog::ClientId{id}));
+      if (const auto user = session->user()) by_user[*user].emplace_back(session->last_used(), id);
     }
     const auto most =
         std::ranges::max_element(by_user, {}, [](const auto& entry) { return entry.second.size(); });
-    if (most != by_user.end()) sessions_.erase(std::ranges::min(most->second));
+    if (most != by_user.end()) sessions_.erase(std::ranges::min(most->second).second);
   }
 
   void for_sessions(void (Session::*method)()) {
@@ -208,8 +212,9 @@ class Node::State final : roundlog::Host {
       streams_.tick(now);
       moves_.review(now);
     }
+    if (ticks_ % kTicksPerDiskGauge == 1) disk_gauge_.measure();
     if (ticks_ % kTicksPerCleaning == 0 && catalog_was_current_)
-      models_.drop_unused(streams_.model_ids(), now);
+      models_.clean(streams_.model_ids(), now, std::bind_front(&HeldStreams::on_model_lost, &streams_));
     timer_.expires_after(kTick);
     timer_.async_wait([this](std::error_code cancelled) {
       if (!cancelled) tick();
@@ -230,6 +235,7 @@ class Node::State final : roundlog::Host {
                       .rounds_saved = log.rounds_saved,
                       .rounds_decoded = traffic_.rounds_decoded};
     const PoolStats units = pool_.stats();
+    if (report.trouble.empty()) report.trouble = units.trouble;
     report.counters = {{"bytes_from_clients", traffic_.bytes_from_clients},
                        {"bytes_to_clients", traffic_.bytes_to_clients},
                        {"defects_decoded", traffic_.defects_decoded},
@@ -257,7 +263,9 @@ class Node::State final : roundlog::Host {
   const Parts parts_;
   std::unordered_map<roundlog::ClientId, std::shared_ptr<Session>> sessions_;
   Listener listener_;
+  DiskGauge disk_gauge_;
   asio::steady_timer timer_;
+  const size_t most_sessions_ = most_connections();
 
   roundlog::ClientId last_session_ = 0;
   uint64_t ticks_ = 0;

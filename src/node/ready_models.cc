@@ -127,17 +127,26 @@ void ReadyModels::bound_unused_memory() {
   }
 }
 
-void ReadyModels::drop_unused(std::set<std::string> needed_on_disk, Time now) {
+void ReadyModels::clean(std::set<std::string> needed_on_disk, Time now,
+                        std::function<void(const std::string& id)> on_lost) {
+  std::map<std::string, Model> in_memory;
   for (auto& [id, entry] : entries_) {
     if (entry.model.use_count() != 1) entry.last_used = now;
+    if (entry.model) in_memory.emplace(id, entry.model->model);
     needed_on_disk.insert(id);
   }
   std::erase_if(entries_, [&](const auto& item) { return now - item.second.last_used > kKeepUnused; });
-  asio::post(workers_, [this, needed = std::move(needed_on_disk), now] {
+  asio::post(workers_, [this, needed = std::move(needed_on_disk), in_memory = std::move(in_memory), now,
+                        on_lost = std::move(on_lost)] {
     try {
+      for (const std::string& id : files_.missing(needed)) {
+        const auto kept = in_memory.find(id);
+        kept != in_memory.end() ? files_.restore(id, kept->second)
+                                : asio::post(io_, std::bind_front(on_lost, id));
+      }
       files_.remove_unused(needed, now - kKeepUnused);
     } catch (const std::exception& error) {
-      spdlog::warn("can't remove unused models: {}", error.what());
+      spdlog::warn("can't look after the models' files: {}", error.what());
     }
   });
 }

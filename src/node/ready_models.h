@@ -43,8 +43,10 @@ class ReadyModels {
   /// Whether so many models are being worked on that uploads should wait.
   bool busy() const;
   /// Frees the memory of models that nobody has referred to for a while, and the files of those that no
-  /// stream has needed for a while.
-  void drop_unused(std::set<std::string> needed_on_disk, Time now);
+  /// stream has needed for a while. A needed model whose file has gone is saved again from memory, or else
+  /// given to `on_lost`.
+  void clean(std::set<std::string> needed_on_disk, Time now,
+             std::function<void(const std::string& id)> on_lost);
 
  private:
   struct Waiter {

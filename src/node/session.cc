@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/credentials.h"
 #include "node/answers.h"
 
 namespace seamgrid {
@@ -75,6 +76,7 @@ void Session::on_frame(ByteView frame) {
   if (caller_.has_value() == std::holds_alternative<wire::Hello>(message)) {
     throw Error("a connection must start with one Hello");
   }
+  if (caller_ && !std::holds_alternative<wire::Ping>(message)) last_used_ = Clock::now();
   if (const std::optional<StreamId> stream = stream_of(message)) {
     authorise(*stream);
     if (parked_.contains(*stream) || !prepare(*stream))
@@ -182,6 +184,9 @@ void Session::handle(const wire::Hello& hello) {
   }
   if ((hello.from || hello.borrows_units) && caller.role != Caller::Role::kNode)
     throw Error("only a node may speak as one");
+  const std::string& certified = channel_.connection()->peer_name();
+  if (hello.from && !certified.empty() && certified != node_common_name(*hello.from))
+    throw Error("the certificate of \"{}\" isn't that of node {}", certified, *hello.from);
   caller_ = caller;
   peer_ = hello.from;
   if (hello.borrows_units) loan_ = parts_.pool.lend_to(channel_.connection());

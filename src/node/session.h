@@ -14,6 +14,8 @@ class Session : public std::enable_shared_from_this<Session> {
   bool closed() const { return channel_.connection() == nullptr; }
   /// Whose connection it is: empty until it is admitted, and nothing if it is another node's.
   std::optional<std::string> user() const;
+  /// When the caller last did more than keep in touch. Long ago, if it never has.
+  Time last_used() const { return last_used_; }
   /// Drops it if the caller is far behind.
   template <class Reply>
   void send_log_reply(const Reply& reply) {
@@ -68,6 +70,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::optional<NodeId> peer_;    ///< If the caller is a node.
   /// Unless the caller is admitted by then. A rejection needs a moment to leave.
   Time close_at_;
+  Time last_used_;
   bool rejected_ = false;
   bool heard_ = false;  ///< Since the last tick.
   size_t open_questions_ = 0;

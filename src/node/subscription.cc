@@ -1,5 +1,7 @@
 #include "node/subscription.h"
 
+#include <spdlog/spdlog.h>
+
 #include "protocol/readiness.h"
 
 namespace seamgrid {
@@ -20,11 +22,13 @@ Subscription::Subscription(const Parts& parts, Channel& channel, std::shared_ptr
       next_(request.from),
       credit_(std::clamp(request.credit, -kMostCredit, kMostCredit)) {
   stream_->watchers.push_back(this);
+  if (const uint32_t version = stream_->record.rule_version; version > kRuleVersion) {
+    const std::string reason = fmt::format(
+        "it was opened under version {} of its rule, and this node has version {}", version, kRuleVersion);
+    decline({.reason = reason, .cannot_decode = true});
+    return;
+  }
   try {
-    if (const uint32_t version = stream_->record.rule_version; version != kRuleVersion) {
-      throw Error("it was opened under version {} of its rule, and this node has version {}", version,
-                  kRuleVersion);
-    }
     // As doubles, since the product may not fit an integer.
     if (const double units = grid_ ? double(grid_->x) * grid_->y * grid_->t : 1;
         units < 1 || units > kMaxGridUnits) {
@@ -72,7 +76,11 @@ void Subscription::feed() {
                                 .from = next_,
                                 .background = record.background,
                                 .owner = std::hash<std::string>()(record.user),
-                                .grid = grid_};
+                                .grid = grid_,
+                                .on_crash = [this](const std::string& reason) {
+                                  spdlog::error("stream {}: {}", stream_->record.id, reason);
+                                  decline({.reason = reason, .cannot_decode = true});
+                                }};
     parts_.traffic.decoders_opened++;
     decoder_ = parts_.pool.open(model_->prepared, options,
                                 [this](CorrectionBatch batch) { deliver(std::move(batch)); });

@@ -15,6 +15,8 @@ namespace {
 
 /// Between tries to start a unit that can't start.
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
+/// Consumers leave a node whose units crash, so it may get no job with which to clear its name.
+constexpr Duration kCrashMemory = std::chrono::minutes(1);
 
 bool is_crash(int status) {
   constexpr std::array kFaults{SIGABRT, SIGSEGV, SIGBUS, SIGILL, SIGFPE};
@@ -55,6 +57,10 @@ void LocalUnits::on_exit(uint32_t unit, int status) {
   spdlog::warn("unit {} (pid {}) ended with {} {}; restarting it", unit, process->pid(),
                WIFSIGNALED(status) ? "signal" : "status",
                WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status));
+  if (is_crash(status)) {
+    crashes_in_a_row_++;
+    last_crash_ = Clock::now();
+  }
   for (const Lane lane : kLanes) {
     const WorkerId worker = backplane_.worker(unit, lane);
     handlers_.on_death(worker, {backplane_.running_attempt(worker).load(), is_crash(status)});
@@ -62,7 +68,8 @@ void LocalUnits::on_exit(uint32_t unit, int status) {
   }
   handlers_.on_quiet();
   const bool killed = WIFSIGNALED(status) && !is_crash(status);
-  restart_after(unit, units_[unit].heard || killed ? Duration() : kRetryDelay);
+  units_[unit].failed_to_start = !units_[unit].heard && !killed;
+  restart_after(unit, units_[unit].failed_to_start ? kRetryDelay : Duration());
 }
 
 void LocalUnits::restart_after(uint32_t unit, Duration delay) {
@@ -74,6 +81,7 @@ void LocalUnits::restart_after(uint32_t unit, Duration delay) {
       restarts_++;
     } catch (const Error& error) {
       spdlog::error("{}", error.what());
+      units_[unit].failed_to_start = true;
       restart_after(unit, kRetryDelay);
     }
   });
@@ -121,9 +129,18 @@ void LocalUnits::poll() {
 bool LocalUnits::serve(WorkerId worker) {
   RingLink* const link = links_.link(worker);
   return link != nullptr && link->serve([&](ByteView frame) {
-    units_[worker % units_.size()].heard = true;
-    handlers_.on_message(worker, unpack<FromWorker>(frame));
+    Unit& unit = units_[worker % units_.size()];
+    unit.heard = true;
+    unit.failed_to_start = false;
+    FromWorker message = unpack<FromWorker>(frame);
+    if (const auto* answer = std::get_if<Answer>(&message); answer && answer->outcome) crashes_in_a_row_ = 0;
+    handlers_.on_message(worker, std::move(message));
   });
+}
+
+std::string LocalUnits::trouble() const {
+  if (!units_.empty() && std::ranges::all_of(units_, &Unit::failed_to_start)) return "its units can't start";
+  return crashes_in_a_row_ > 1 && Clock::now() - last_crash_ < kCrashMemory ? "its units crash" : "";
 }
 
 std::vector<pid_t> LocalUnits::pids() const {

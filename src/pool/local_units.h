@@ -31,12 +31,15 @@ class LocalUnits {
 
   std::vector<pid_t> pids() const;
   double cpu_seconds() const;
+  /// See `PoolStats::trouble`.
+  std::string trouble() const;
   uint64_t restarts() const { return restarts_; }
 
  private:
   struct Unit {
     std::unique_ptr<UnitProcess> process;  ///< Null between a death and the restart.
     bool heard = false;                    ///< Since it was started.
+    bool failed_to_start = false;          ///< At its last try.
     asio::steady_timer restart;
   };
 
@@ -60,6 +63,8 @@ class LocalUnits {
   std::vector<Unit> units_;
   double ended_cpu_seconds_ = 0;
   uint64_t restarts_ = 0;
+  uint32_t crashes_in_a_row_ = 0;  ///< Since any unit last finished an order.
+  Time last_crash_;
   /// Lets handlers that are already queued tell that this is gone.
   std::shared_ptr<uint64_t> rings_ = std::make_shared<uint64_t>();
 };

@@ -121,9 +121,14 @@ std::unique_ptr<StreamDecoder> Pool::open(std::shared_ptr<const PoolModel> model
                                           const DecodeOptions& options, Deliver deliver) {
   if (options.grid && options.protocol) check_protocol(*options.protocol, *options.grid);
   if (!options.background && !options.grid) state_->expect(model, options.rule);
-  return std::make_unique<OrderedStream>(
-      state_->scheduler, std::bind_front(&State::dispatch, state_.get()),
-      TaskSource{std::move(model), options, {options.owner, ++state_->streams_opened}}, std::move(deliver));
+  TaskSource source{std::move(model), options, {options.owner, ++state_->streams_opened}};
+  if (!options.on_crash) {
+    source.options.on_crash = [&io = state_->io](const std::string& reason) {
+      asio::post(io, [reason] { throw Error("{}", reason); });
+    };
+  }
+  return std::make_unique<OrderedStream>(state_->scheduler, std::bind_front(&State::dispatch, state_.get()),
+                                         std::move(source), std::move(deliver));
 }
 
 void Pool::borrow_from(const std::vector<LenderAddress>& lenders) {
@@ -159,7 +164,8 @@ PoolStats Pool::stats() const {
           .borrowed_units = roster.responsive(WorkerKind::kBorrowed),
           .borrowed_orders = state_->borrowed_orders,
           .restarts = state_->units.restarts(),
-          .repeated_windows = state_->scheduler.repeats()};
+          .repeated_windows = state_->scheduler.repeats(),
+          .trouble = state_->units.trouble()};
 }
 
 }  // namespace seamgrid

@@ -42,6 +42,7 @@ struct PoolStats {
   uint64_t borrowed_orders = 0;   ///< Jobs and boxes sent to those.
   uint64_t restarts = 0;          ///< Of units that died.
   uint64_t repeated_windows = 0;  ///< Given out again, because a unit was late or died, or a grid failed.
+  std::string trouble;            ///< Why the units can't do their work. Empty if they can.
 };
 
 /// A model made ready for the units of a pool. They share one copy, which goes with the last reference.
@@ -62,6 +63,9 @@ struct DecodeOptions {
   Cuts cuts = Cuts::kBalanced;
   /// A grid that gives up leaves its window to one unit.
   Effort effort = Effort::kBounded;
+  /// Units keep crashing on the next window, so nothing more is delivered. That says nothing of the window:
+  /// another machine may decode it. It may destroy the decoder. Unset, an `Error` leaves the event loop.
+  std::function<void(const std::string& reason)> on_crash;
   /// Optional: told what each job cost, before it is delivered. The counts are 0 on one unit.
   std::function<void(uint32_t units, const GridCounts&)> on_window;
 };

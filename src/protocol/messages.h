@@ -190,7 +190,10 @@ struct Declined {
   uint32_t subscription = 0;
   std::string reason;
   bool everywhere = false;  ///< No replica could serve it.
-  SG_FIELDS(stream, subscription, reason, everywhere)
+  /// This node can't decode the next window, and waiting won't help. A consumer that every replica has told
+  /// so gives up.
+  bool cannot_decode = false;
+  SG_FIELDS(stream, subscription, reason, everywhere, cannot_decode)
 };
 
 /// Consumers tell every replica how far they have got. That is how a node knows a stream's undecoded work

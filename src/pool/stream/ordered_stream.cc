@@ -1,6 +1,6 @@
 #include "pool/stream/ordered_stream.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
 namespace seamgrid::pool {
 namespace {
@@ -107,7 +107,8 @@ void OrderedStream::submit(uint64_t number, Work work, Duration cost) {
       std::holds_alternative<Job>(work) ? &OrderedStream::on_job : &OrderedStream::on_junction;
   const auto on_result = [this, handler, number](TaskResult result) {
     entry(number).task = nullptr;
-    (this->*handler)(number, std::move(result));
+    entry(number).crashes_units = !result.outcome;
+    if (result.outcome) (this->*handler)(number, std::move(result));
     deliver_ready();
   };
   const uint32_t units = scheduler_.roster().count(WorkerKind::kPrompt);
@@ -124,16 +125,10 @@ void OrderedStream::submit(uint64_t number, Work work, Duration cost) {
 void OrderedStream::on_job(uint64_t number, TaskResult result) {
   Entry& done = entry(number);
   results_ = std::min(results_ + 1, kResultsRemembered - 1);
-  if (result.outcome) {
-    const double seconds = to_seconds(result.cpu) / (result.units > 1 ? kGridWork : 1);
-    seconds_per_weight_ += (std::max(seconds / done.weight, 1e-9) - seconds_per_weight_) / (results_ + 1);
-    if (source_->options.on_window) source_->options.on_window(result.units, result.counts);
-    done.outcome = std::move(result.outcome);
-  } else {
-    spdlog::error("rounds {} to {} of a stream crash every unit, so they fail; please report this as a bug",
-                  done.extent.first.round, done.extent.end().round - 1);
-    done.outcome = Outcome{.batches = {failed_batch(done.extent, done.input_end)}};
-  }
+  const double seconds = to_seconds(result.cpu) / (result.units > 1 ? kGridWork : 1);
+  seconds_per_weight_ += (std::max(seconds / done.weight, 1e-9) - seconds_per_weight_) / (results_ + 1);
+  if (source_->options.on_window) source_->options.on_window(result.units, result.counts);
+  done.outcome = std::move(result.outcome);
   close_junction_if_ready(number);
   if (number + 1 < first_number_ + entries_.size()) carry_into(number + 1, done.outcome->carried_out);
   if (results_ == 1) submit_jobs();
@@ -144,7 +139,7 @@ void OrderedStream::carry_into(uint64_t number, const std::vector<EdgeIndex>& ed
   if (next.carried_in) return;
   next.carried_in = edges;
   // If the job hasn't left yet, it can close its own junction.
-  if (!next.outcome) std::get<Job>(next.task->work).carried_in = edges;
+  if (!next.outcome && next.task) std::get<Job>(next.task->work).carried_in = edges;
   close_junction_if_ready(number);
 }
 
@@ -160,7 +155,7 @@ void OrderedStream::on_junction(uint64_t number, TaskResult result) {
   Outcome& outcome = *entry(number).outcome;
   outcome.open.reset();
   CorrectionBatch& batch = outcome.batches.front();
-  if (!result.outcome || result.outcome->batches.front().failed) {
+  if (result.outcome->batches.front().failed) {
     batch = failed_batch(batch.extent, batch.depends_until);
     return;
   }
@@ -187,6 +182,11 @@ void OrderedStream::deliver_ready() {
       if (deliver.use_count() == 1) return;  // The call destroyed this stream.
     }
   }
+  if (entries_.empty() || !std::exchange(entries_.front().crashes_units, false)) return;
+  const Extent extent = entries_.front().extent;
+  const auto source = source_;
+  source->options.on_crash(
+      fmt::format("rounds {} to {} keep crashing units", extent.first.round, extent.end().round - 1));
 }
 
 }  // namespace seamgrid::pool

@@ -29,6 +29,7 @@ class OrderedStream final : public StreamDecoder {
     TaskPtr task;  ///< The job, or later its junction. Null while neither is under way.
     std::optional<std::vector<EdgeIndex>> carried_in;
     std::optional<Outcome> outcome;
+    bool crashes_units = false;  ///< It will never be delivered, and `on_crash` has yet to be called.
   };
 
   bool awaits_first_result() const;

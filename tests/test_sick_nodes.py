@@ -1,0 +1,147 @@
+"""Nodes whose units crash, whose files vanish, or that run short of descriptors."""
+
+import itertools
+import os
+import resource
+import shutil
+import subprocess
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+import seamgrid as sg
+from harness import PROGRAM, Cluster, kill, wait_until
+from seamgrid.circuits import modular_memory
+
+TIMEOUT = 120
+CIRCUIT = modular_memory(distance=3, rounds=10, p_bulk=0.003, p_seam=0.03)
+SHOTS = CIRCUIT.compile_detector_sampler(seed=1).sample(200)
+
+
+def store(client: sg.Cluster, name: str) -> None:
+    producer = client.open_producer(name, CIRCUIT)
+    producer.append_shots(SHOTS)
+    producer.close(TIMEOUT)
+
+
+def read(client: sg.Cluster, name: str) -> list[tuple[int, bool, bytes]]:
+    consumer = client.open_consumer(name)
+    return [
+        (each.shot, each.failed, each.edges.tobytes()) for each in iter(lambda: consumer.read(TIMEOUT), None)
+    ]
+
+
+def states(cluster: Cluster) -> list[str]:
+    return [node["state"] for node in cluster.status()["nodes"]]
+
+
+@pytest.fixture
+def frail(cluster: Cluster, tmp_path: Path) -> Iterator[Cluster]:
+    """Three nodes that run with sick_units.c, each in its own directory."""
+    library = tmp_path / "sick_units.so"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("sick_units.c")], check=True
+    )
+    cluster.down()
+    with ExitStack() as nodes:
+        for number in range(3):
+            data = cluster.directory / f"node{number}"
+            command = [
+                PROGRAM,
+                "node",
+                "--cluster",
+                cluster.file,
+                "--id",
+                str(number),
+                "--dir",
+                data,
+                "--units",
+                "2",
+            ]
+            shutil.copy(library, data)  # A node that leaves root can read little else.
+            node = subprocess.Popen(command, cwd=data, env={**os.environ, "LD_PRELOAD": f"./{library.name}"})
+            nodes.enter_context(node)
+            nodes.callback(node.terminate)
+        wait_until(lambda: states(cluster) == ["serving"] * 3)
+        yield cluster
+
+
+def test_a_node_whose_units_crash_declines_and_says_so(frail: Cluster) -> None:
+    client = sg.Cluster(frail.file)
+    store(client, "stream")
+    calm = read(client, "stream")
+    assert not any(failed for _, failed, _ in calm)
+    for number in (0, 1):
+        (frail.directory / f"node{number}/crash").touch()
+    names = (f"stream {number}" for number in itertools.count())
+
+    def both_are_found_out() -> bool:
+        name = next(names)  # Streams prefer each node in turn.
+        store(client, name)
+        assert read(client, name) == calm
+        return states(frail) == ["failing", "failing", "serving"]
+
+    wait_until(both_are_found_out)
+    assert "its units crash" in frail.run("status", check=False).stdout
+
+
+def test_a_node_whose_units_cannot_start_says_so(frail: Cluster) -> None:
+    mark = frail.directory / "node1/stillborn"
+    mark.touch()
+    for pid in frail.node(1)["unit_pids"]:
+        kill(pid)
+    wait_until(lambda: states(frail) == ["serving", "failing", "serving"])
+    assert "units can't start" in frail.run("status", check=False).stdout
+    mark.unlink()
+    wait_until(lambda: states(frail) == ["serving"] * 3)
+
+
+def test_removed_models_come_back(cluster: Cluster) -> None:
+    store(sg.Cluster(cluster.file), "stream")
+    folders = [cluster.directory / f"node{number}/models" for number in range(3)]
+    wait_until(lambda: all([len(file.name) for file in folder.iterdir()] == [64] for folder in folders))
+    files = [next(folder.iterdir()) for folder in folders]
+    for file in files:
+        file.unlink()
+    wait_until(lambda: all(file.exists() for file in files))
+    cluster.down()
+    cluster.up()
+    assert len(read(sg.Cluster(cluster.file), "stream")) == len(SHOTS)
+
+
+def test_idle_clients_leave_a_node_its_descriptors(tmp_path: Path) -> None:
+    def few_descriptors() -> None:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (160, 160))
+
+    cluster = Cluster(tmp_path / "cluster")
+    try:
+        command = [PROGRAM, "up", "--nodes", "1", "--units", "1", "--dir", cluster.directory]
+        subprocess.run(command, check=True, preexec_fn=few_descriptors)
+        node = cluster.node(0)["pid"]
+        idle = [sg.Cluster(cluster.file) for _ in range(150)]
+        client = sg.Cluster(cluster.file)
+        store(client, "stream")
+        assert len(read(client, "stream")) == len(SHOTS)
+        assert len(os.listdir(f"/proc/{node}/fd")) < 150
+        idle.clear()
+    finally:
+        cluster.destroy()
+
+
+def test_the_models_of_closed_streams_count_against_their_user(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(1)
+    client = sg.Cluster(cluster.file)
+    store(client, "first")
+    user = cluster.status()["streams"][0]["user"]
+    cluster.run("user", "limit", user, "--model_mib", 1)
+
+    def fill() -> None:
+        for point in range(100):
+            circuit = modular_memory(distance=9, rounds=9, p_bulk=0.001 + point * 1e-5, p_seam=0.03)
+            client.open_producer(f"point {point}", circuit).close(TIMEOUT)
+
+    with pytest.raises(sg.Error, match="model_mib"):
+        fill()
+    store(client, "the same model as the first")
