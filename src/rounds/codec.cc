@@ -10,6 +10,7 @@
 #include "rounds/codec.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <utility>
 
@@ -25,12 +26,27 @@ constexpr size_t kBlockItems = 2048;  // A block ends with the round that brings
 
 [[noreturn]] void malformed(const char* why) { throw Error("malformed rounds: {}", why); }
 
-void put_varint(uint32_t value, Bytes& out) {
-  for (; value >= 0x80; value >>= 7) out.push_back(value | 0x80);
-  out.push_back(value);
+constexpr size_t kMaxVarintBytes = 5;
+
+// A round's count is as often above 127 as below in some models, so one byte or two are told apart by
+// arithmetic.
+
+/// It may change one byte past its end.
+uint8_t* put_varint(uint32_t value, uint8_t* to) {
+  for (; value >= 1 << 14; value >>= 7) *to++ = value | 0x80;
+  const uint32_t is_long = value >= 0x80;
+  to[0] = (value & 0x7F) | is_long << 7;
+  to[1] = value >> 7;
+  return to + 1 + is_long;
 }
 
-uint32_t take_varint(ByteView& code) {
+[[gnu::always_inline]] inline uint32_t take_varint(ByteView& code) {
+  if (code.size() >= 2 && (code[0] & code[1] & 0x80) == 0) [[likely]] {
+    const uint32_t is_long = code[0] >> 7;
+    const uint32_t value = (code[0] & 0x7F) | (code[1] << 7 & -is_long);
+    code = code.subspan(1 + is_long);
+    return value;
+  }
   uint32_t value = 0;
   for (unsigned shift = 0; shift < 32 && !code.empty(); shift += 7) {
     const uint8_t byte = code.front();
@@ -48,10 +64,17 @@ void encode_block(RoundsView lists, Bytes& out, InstructionSet instructions) {
     if (!lists[r].empty()) gaps += uint64_t{lists[r].back()} + 1 - lists[r].size();
   }
   const unsigned k = count == 0 ? 0 : std::min<unsigned>(std::bit_width(gaps / count / 2), kMaxLowBits);
-  out.push_back(k);
-  for (size_t r = 0; r < lists.rounds(); r++) put_varint(lists[r].size(), out);
 
-  SG_FOR_INSTRUCTION_SET(instructions, write_rice)(lists, k, out);
+  thread_local Bytes scratch;
+  std::array<uint8_t, 2 * kMaxVarintBytes + 1> header{};
+  const size_t most_bits = count * (k + 1) + (gaps >> k);
+  const size_t most_bytes = header.size() + 1 + lists.rounds() * kMaxVarintBytes + most_bits / 8 + kRiceSlack;
+  uint8_t* const body = room_in(scratch, most_bytes) + header.size();
+  uint8_t* end = put_varint(k, body);
+  for (size_t r = 0; r < lists.rounds(); r++) end = put_varint(lists[r].size(), end);
+  end = SG_FOR_INSTRUCTION_SET(instructions, write_rice)(lists, k, end);
+  uint8_t* const header_end = put_varint(end - body, put_varint(lists.rounds(), header.data()));
+  out.insert(out.end(), std::copy_backward(header.data(), header_end, body), end);
 }
 
 struct Block {
@@ -72,34 +95,27 @@ void decode_block(const Block& block, size_t skip, size_t count, RoundLists& out
   const uint32_t k = take_varint(code);
   if (k > kMaxLowBits) malformed("the gaps are too wide");
   if (code.size() > kMaxRiceBytes) malformed("a block is too large");
-  thread_local std::vector<uint32_t> sizes;
-  sizes.clear();
-  uint64_t skipped = 0;
-  uint64_t total = 0;
-  for (size_t r = 0; r < block.rounds; r++) {
-    const uint32_t size = take_varint(code);
-    total += size;
-    if (r < skip) skipped += size;
-    if (r >= skip && r < skip + count) sizes.push_back(size);
-  }
+  if (block.rounds > code.size()) malformed("a count is cut off or too long");
+  thread_local std::vector<uint32_t> start_scratch;
+  uint32_t* const starts = room_in(start_scratch, block.rounds + 1);
+  uint64_t total = starts[0] = 0;
+  for (size_t r = 0; r < block.rounds; r++) starts[r + 1] = total += take_varint(code);
   if (total > 8 * code.size() / (k + 1)) malformed("the gaps are cut off");
-  if (!SG_FOR_INSTRUCTION_SET(instructions, read_rice)({code, k, static_cast<uint32_t>(total)}, skipped,
-                                                       sizes, out)) {
+
+  thread_local Bytes byte_scratch;
+  uint8_t* const padded = room_in(byte_scratch, code.size() + kRiceSlack);
+  std::fill_n(std::ranges::copy(code, padded).out, kRiceSlack, 0);
+  const RiceCode streams{{padded, code.size()}, k, static_cast<uint32_t>(total)};
+  if (!SG_FOR_INSTRUCTION_SET(instructions, read_rice)(streams, {starts + skip, count + 1}, out))
     malformed("the gaps are cut off, or an index is too large");
-  }
 }
 
 }  // namespace
 
 void encode_rounds(RoundsView lists, Bytes& out, InstructionSet instructions) {
-  thread_local Bytes body;
   for (size_t first = 0, end = 0; first < lists.rounds(); first = end) {
     while (end < lists.rounds() && lists.starts[end] - lists.starts[first] < kBlockItems) end++;
-    body.clear();
-    encode_block(lists.slice(first, end - first), body, instructions);
-    put_varint(end - first, out);
-    put_varint(body.size(), out);
-    out.insert(out.end(), body.begin(), body.end());
+    encode_block(lists.slice(first, end - first), out, instructions);
   }
 }
 

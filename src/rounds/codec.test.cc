@@ -3,9 +3,11 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <optional>
 #include <random>
 
 #include "base/error.h"
+#include "base/hash.h"
 
 namespace seamgrid {
 namespace {
@@ -66,6 +68,54 @@ TEST(Codec, EveryInstructionSetWritesAndReadsTheSameBytes) {
       decode_rounds(code, 0, lists.rounds(), got, set);
       ASSERT_EQ(got, lists);
     }
+  }
+}
+
+/// Dense clusters far apart give long unary parts, as heralds and seams do.
+RoundLists clustered_lists(std::mt19937_64& random) {
+  RoundLists lists;
+  const uint32_t jump = 1U << (random() % 20);
+  const uint32_t usual = 1U << (random() % 12);
+  for (size_t rounds = random() % 50; lists.rounds() < rounds; lists.end_round()) {
+    for (uint32_t left = random() % 300, item = 0; left != 0; left--) {
+      item += random() % (random() % 100 == 0 ? jump : usual);
+      lists.items.push_back(item++);
+    }
+  }
+  return lists;
+}
+
+TEST(Codec, TheBytesAreThoseOfFormatVersion1) {
+  for (const InstructionSet set : supported_instruction_sets()) {
+    std::mt19937_64 random(5);
+    Bytes code;
+    for (int trial = 0; trial < 300; trial++) encode_rounds(clustered_lists(random), code, set);
+    EXPECT_EQ(checksum(code), 18274589621983771858U) << instruction_set_name(set);
+  }
+}
+
+TEST(Codec, EveryInstructionSetReadsWholeAndDamagedCodesAlike) {
+  std::mt19937_64 random(6);
+  for (int trial = 0; trial < 1500; trial++) {
+    const RoundLists lists = clustered_lists(random);
+    Bytes code = encoded(lists);
+    const bool is_damaged = trial % 3 != 0 && !code.empty();
+    if (is_damaged)
+      code[random() % (trial % 2 == 0 ? std::min<size_t>(20, code.size()) : code.size())] = random();
+    const size_t skip = random() % (lists.rounds() + 1);
+    const auto read = [&](InstructionSet set) -> std::optional<RoundLists> {
+      RoundLists got;
+      try {
+        decode_rounds(code, skip, lists.rounds() - skip, got, set);
+      } catch (const Error&) {
+        return std::nullopt;
+      }
+      return got;
+    };
+    std::optional<RoundLists> expected = RoundLists();
+    expected->add_rounds(RoundsView(lists).slice(skip, lists.rounds() - skip));
+    if (is_damaged) expected = read(InstructionSet::kPortable);
+    for (const InstructionSet set : supported_instruction_sets()) ASSERT_TRUE(read(set) == expected) << trial;
   }
 }
 

@@ -1,2 +1,2 @@
 #define SG_LANES_AVX2
-#include "rounds/rice/streams.h"
+#include "rounds/rice/rice_lanes.h"

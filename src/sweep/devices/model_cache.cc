@@ -169,7 +169,7 @@ std::vector<std::shared_ptr<const Device>> ModelCache::load_all(
 std::shared_ptr<const Device> ModelCache::from_file(const StimFile& file) {
   // The file may be rewritten at any time, so its key and its device both come from this one reading.
   return once(fmt::format("{} {}", static_cast<int>(file.kind), file.path.native()), [&] {
-    const Bytes content = read_file(file.path);
+    const Bytes content = read_file(file.path, kMaxDemBytes);
     if (file.kind == StimFile::Kind::kCircuit) return from_stim({"--circuit=/dev/stdin"}, file.path, content);
     return once(content_id(content),
                 [&] { return share(Device(compile_noisy_model(text_of(content), file.path.native()))); });
