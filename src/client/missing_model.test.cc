@@ -53,7 +53,8 @@ TEST_F(MissingModel, ANodeWithRoundsButNotTheirModelIsCatchingUp) {
   eventually([&] {
     return admin.status().nodes.at(kLacking).reply.value().report.rounds_saved == stream.end().round;
   });
-  EXPECT_EQ(admin.status().state(kLacking), NodeState::kCatchingUp);
+  // A stream that has just opened gets a few seconds for its model.
+  eventually([&] { return admin.status().state(kLacking) == NodeState::kCatchingUp; });
   std::filesystem::rename(hidden, models);
   eventually([&] { return admin.status().healthy(kLacking); });
 }

@@ -23,7 +23,7 @@ class CursorKeeper final : public Session {
   void save(SavedCursor cursor, Time now);
 
  private:
-  decltype(Request::body) bid() const override { return ClaimCursor{epoch()}; }
+  decltype(Request::body) bid() const override { return ClaimCursor{epoch(), is_opening()}; }
   void on_reply(NodeId from, const Reply& reply, Time now) override;
   void on_rejoined(NodeId node, Time now) override;
   void on_deadline(Time now) override;

@@ -18,24 +18,32 @@ struct Location {
   bool operator==(const Location&) const = default;
 };
 
+enum class ReadFrom : uint8_t {
+  kAnywhere,
+  kMedium,  ///< Not from the system's cache, which may hide damage or keep a bad read.
+};
+
 /// Numbered segment files. Callbacks run on the caller's thread, never from inside a method, and not after
 /// the disk is destroyed.
 class Disk {
  public:
   virtual ~Disk() = default;
 
-  // These two block, and are for starting up. What they return is durable.
+  // These three block, and are for starting up. What they return is durable.
 
   /// In increasing order.
   virtual std::vector<uint64_t> segments() = 0;
-  /// Shorter than asked for if the segment is, or can't be read.
+  /// Shorter than asked for only if the segment is. Throws `Error` if it can't be read.
   virtual Blob read_now(const Location& location) = 0;
+  /// Moves all segments to where no run will find them, and deletes nothing. Only before the first write.
+  virtual void set_aside() = 0;
 
   /// Writes and syncs, one write at a time; offset 0 creates the segment, which may hold a removed
   /// segment's bytes beyond those written. The error is empty on success.
   virtual void write(const Location& location, Blob bytes, std::function<void(std::string error)> done) = 0;
-  /// As `read_now`, for each location.
-  virtual void read(std::vector<Location> locations, std::function<void(std::vector<Blob>)> done) = 0;
+  /// A location that can't be read comes back short.
+  virtual void read(std::vector<Location> locations, ReadFrom source,
+                    std::function<void(std::vector<Blob>)> done) = 0;
   /// Unfinished reads of it may return anything.
   virtual void remove(uint64_t segment) = 0;
 };

@@ -8,12 +8,19 @@
 
 namespace seamgrid::roundlog {
 
+/// The running hash after a message's last entry, by which the receiver checks them all. The first release
+/// sends none.
+using EndHash = std::optional<uint64_t>;
+
 // From a writer or a cursor keeper to a replica.
 
 /// Fences lesser epochs, and asks for the uncommitted tail.
 struct Prepare {
   Epoch epoch;
-  SG_FIELDS(epoch)
+  /// The sender doesn't own the stream yet, so it must not fence one who has opened it in the same
+  /// generation.
+  bool is_opening = false;
+  SG_FIELDS(epoch, is_opening)
 };
 
 /// With no entries, it asks how much the replica holds.
@@ -25,7 +32,8 @@ struct Append {
   Index base = 0;    ///< The length of the log that this epoch recovered.
   Index commit = 0;  ///< So many entries are on a quorum.
   Index oldest = 0;  ///< The first entry that the writer can still send.
-  SG_FIELDS(epoch, pass, after, entries, base, commit, oldest)
+  EndHash end_hash;
+  SG_FIELDS(epoch, pass, after, entries, base, commit, oldest, end_hash)
 };
 
 /// A quorum of the request's placement has saved this prefix. There is no reply.
@@ -37,7 +45,8 @@ struct Commit {
 /// Fences lesser epochs of the cursor, and asks for it.
 struct ClaimCursor {
   Epoch epoch;
-  SG_FIELDS(epoch)
+  bool is_opening = false;  ///< As in `Prepare`.
+  SG_FIELDS(epoch, is_opening)
 };
 
 struct SaveCursor {
@@ -56,7 +65,8 @@ struct Request {
   StreamId stream = 0;
   uint64_t placement = 0;  ///< Its version.
   std::variant<Prepare, Append, Commit, ClaimCursor, SaveCursor, Release> body;
-  SG_FIELDS(stream, placement, body)
+  Token token = 0;
+  SG_FIELDS(stream, placement, body, token)
 };
 
 // From a replica, back.
@@ -66,7 +76,8 @@ struct Promise {
   Epoch accepted;  ///< The log is a prefix of this epoch's, and holds all that the epoch recovered.
   Checkpoint committed;
   std::vector<Entry> tail;
-  SG_FIELDS(epoch, accepted, committed, tail)
+  EndHash end_hash;
+  SG_FIELDS(epoch, accepted, committed, tail, end_hash)
 };
 
 struct Appended {
@@ -83,7 +94,8 @@ struct Appended {
 struct Fenced {
   Epoch epoch;  ///< The request's.
   Epoch promised;
-  SG_FIELDS(epoch, promised)
+  Epoch accepted;  ///< The log's or the cursor's: an epoch that won a quorum.
+  SG_FIELDS(epoch, promised, accepted)
 };
 
 struct CursorClaimed {
@@ -118,7 +130,7 @@ struct Reply {
 
 // Between nodes.
 
-/// How much a node had written, as of one of its runs.
+/// How far a node's disk had got, as of one of its runs.
 struct Stamp {
   uint64_t run = 0;
   uint64_t count = 0;
@@ -131,7 +143,11 @@ struct Hello {
   Stamp mine;  ///< The count is 0 until the sender has checked its disk against the receiver's memory.
   uint64_t your_run = 0;  ///< From the last Hello that the sender got.
   Stamp yours;
-  SG_FIELDS(mine, your_run, yours)
+  ClusterId cluster = 0;   ///< 0 from the first release, which has none of the fields from here on.
+  bool hears_you = false;  ///< Lately, and not through a third node.
+  /// The sender's peers to which it can't forward a message.
+  std::vector<NodeId> unreached;
+  SG_FIELDS(mine, your_run, yours, cluster, hears_you, unreached)
 };
 
 /// How far a replica's word can be taken.
@@ -170,7 +186,8 @@ struct Inquire {
   StreamId stream = 0;
   uint64_t nonce = 0;
   Incarnation incarnation = 0;  ///< The sender's new one, or 0 while it finds out its last.
-  SG_FIELDS(stream, nonce, incarnation)
+  Token token = 0;
+  SG_FIELDS(stream, nonce, incarnation, token)
 };
 
 struct Testimony {
@@ -185,7 +202,8 @@ struct Testimony {
 struct Fetch {
   StreamId stream = 0;
   Index from = 0;
-  SG_FIELDS(stream, from)
+  Token token = 0;
+  SG_FIELDS(stream, from, token)
 };
 
 /// Some committed entries, or all the rest of the log.
@@ -195,10 +213,19 @@ struct Copy {
   Checkpoint after;
   bool trimmed = false;  ///< Nothing before `after` is needed any more.
   std::vector<Entry> entries;
-  SG_FIELDS(stream, summary, after, trimmed, entries)
+  EndHash end_hash;
+  SG_FIELDS(stream, summary, after, trimmed, entries, end_hash)
+};
+
+/// A message that goes round a cut link, through one other node. All three must have sent a `Hello::cluster`.
+struct Forwarded {
+  NodeId from = 0;
+  NodeId to = 0;
+  Blob message;  ///< A packed `PeerMessage`.
+  SG_FIELDS(from, to, message)
 };
 
 /// A node that acts for a silent writer sends requests too.
-using PeerMessage = std::variant<Hello, Gossip, Inquire, Testimony, Fetch, Copy, Request, Reply>;
+using PeerMessage = std::variant<Hello, Gossip, Inquire, Testimony, Fetch, Copy, Request, Reply, Forwarded>;
 
 }  // namespace seamgrid::roundlog

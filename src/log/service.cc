@@ -1,45 +1,93 @@
 #include "log/service.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/error.h"
+#include "base/pack.h"
+#include "log/replication/mender.h"
 #include "log/replication/upkeep.h"
 #include "log/replication/voter.h"
 #include "log/storage/reclaimer.h"
+#include "log/storage/scrubber.h"
 
 namespace seamgrid::roundlog {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLongestSync = 3s;
+/// A replica of a new stream may take this long to get the model and the first rounds, and still be healthy.
+constexpr Duration kOpeningGrace = 5s;
+/// A healthy replica has by then what a peer said was committed.
+constexpr Duration kLongestLag = 1s;
+
+/// Of a peer's message about one stream.
+template <class Message>
+Token token_of(const Message& message) {
+  if constexpr (requires { message.summary; }) {
+    return message.summary.placement.token;
+  } else {
+    return message.token;
+  }
+}
+
+}  // namespace
 
 /// Routes each message to the part that deals with it. A turn is one call from outside, the disk's included.
 class Service::State {
  public:
-  State(const ServiceOptions& service_options, Disk& disk, Host& service_host)
+  State(const ServiceOptions& service_options, Disk& service_disk, Host& service_host)
       : options(service_options),
+        disk(service_disk),
         host(service_host),
         store(options, disk,
               {.after_disk = [this] { after_disk(); },
-               .on_damage = [this](Replica& replica) { rejoin.begin(replica); },
                .on_failure = [this](const std::string& reason) { host.on_disk_failure(failure = reason); }}),
         reclaimer(options, store),
+        scrubber(options, store, host.now()),
         peers(options, store, host,
               {.on_return = [this](NodeId node) { upkeep.on_peer_return(node); },
                .on_old_disk = [this] { on_old_disk(); }}),
         repair(options, store, host, peers),
-        rejoin(options, store, host, peers, repair),
+        mender(options, store, peers),
+        rejoin(options, store, peers, repair),
         upkeep(options, store, host, peers, repair, rejoin,
                [this](NodeId to, const Request& request) { send_to_node(to, request); }) {
     for (const auto& [id, replica] : store.replicas()) upkeep.on_new_placement(id);
   }
 
+  /// Whether the journal is known to be this cluster's. Until then nothing is read from it or written to it.
+  bool is_at_home() { return cluster.identity != 0 && store.node().cluster == cluster.identity; }
+
+  void set_cluster(const ClusterInfo& info) {
+    if (info == cluster) return;
+    SG_CHECK(cluster.identity == 0 || cluster.identity == info.identity);
+    cluster = info;
+    peers.set_members(info.members);
+    // The first release's journal has no identity. It is the cluster's whose catalog lies beside it.
+    const bool is_new = store.journal().synced_frame() == 0;
+    if (store.node().cluster == 0 && info.identity != 0 && (is_new || !info.upgraded)) {
+      store.node().cluster = info.identity;
+      store.save_node();
+    }
+  }
+
+  /// Null unless it may be served.
+  Replica* find(StreamId stream) { return is_at_home() ? store.find(stream) : nullptr; }
+
   /// A disk far behind would make every queue grow, so the node is deaf until it recovers.
-  bool is_deaf() const {
-    return store.journal().failed() || store.journal().unsynced_bytes() > 2 * options.unsynced_bytes;
+  bool is_deaf() {
+    return !is_at_home() || store.journal().failed() ||
+           store.journal().unsynced_bytes() > 2 * options.unsynced_bytes;
   }
 
   bool disk_is_stuck() const {
-    constexpr Duration kLongestSync = std::chrono::seconds(3);
     return store.backlogged() || (started && host.now() - disk_progress.seen > kLongestSync);
   }
 
   void place(StreamId stream, const Placement& placement) {
-    Replica* replica = store.find(stream);
+    Replica* replica = find(stream);
+    if (replica != nullptr && !take_token(*replica, placement.token)) replica = nullptr;
     if (replica != nullptr && placement.version < replica->votes.placement.version) return;
     if (!placement.has(options.self)) return remove(stream);
     if (replica != nullptr) return learn_placement(*replica, placement);
@@ -53,6 +101,7 @@ class Service::State {
 
   void remove(StreamId stream) {
     unplaced.erase(stream);
+    if (!is_at_home()) return;
     rejoin.forget(stream);
     upkeep.forget(stream);
     if (Replica* replica = store.find(stream)) {
@@ -73,7 +122,8 @@ class Service::State {
   template <class Respond>
   void serve(const Request& request, Respond respond) {
     Replica* replica = store.find(request.stream);
-    if (replica == nullptr) return respond(Reply{request.stream, {}, NotHere{}});
+    if (replica == nullptr || !may_be_same(request.token, replica->votes.placement.token))
+      return respond(Reply{request.stream, {}, NotHere{}});
     const Placement& placement = replica->votes.placement;
     if (request.placement < placement.version) return respond(Reply{request.stream, {}, Moved{placement}});
     if (request.placement > placement.version || !placement.has(options.self)) return;
@@ -89,6 +139,40 @@ class Service::State {
     store.when_saved(*replica, [respond, reply = std::move(reply)] { respond(reply); });
   }
 
+  /// Whether a peer's message is about this cluster, and the stream that this node has under that id.
+  template <class Message>
+  bool is_ours(const Message& message) {
+    const auto matches = [&](uint64_t theirs, uint64_t ours) {
+      return theirs == 0 ? !cluster.upgraded : theirs == ours;
+    };
+    if constexpr (std::is_same_v<Message, Hello>) {
+      return matches(message.cluster, cluster.identity);
+    } else if constexpr (std::is_same_v<Message, Request> || std::is_same_v<Message, Reply> ||
+                         std::is_same_v<Message, Forwarded>) {
+      return true;  // `serve` checks a request, a reply answers a checked one, and the last holds another.
+    } else {
+      const Replica* replica = store.find(message.stream);
+      return replica != nullptr && matches(token_of(message), replica->votes.placement.token);
+    }
+  }
+
+  void receive(NodeId from, const PeerMessage& message, bool directly) {
+    if (from == options.self || !std::visit([&](const auto& body) { return is_ours(body); }, message)) return;
+    peers.heard(from, directly);
+    if (!is_deaf() || std::holds_alternative<Hello>(message) || std::holds_alternative<Forwarded>(message))
+      dispatch(from, message);
+  }
+
+  void on(NodeId from, const Forwarded& forwarded) {
+    if (forwarded.to != options.self) {
+      if (forwarded.from == from && peers.takes_forwarded(forwarded.to))
+        host.send_to_peer(forwarded.to, forwarded);
+      return;
+    }
+    const auto message = unpack<PeerMessage>(forwarded.message.view());
+    if (peers.is_known(forwarded.from) && !std::holds_alternative<Forwarded>(message))
+      receive(forwarded.from, message, false);
+  }
   void on(NodeId from, const Request& request) {
     serve(request, [this, from](const Reply& reply) { send_to_node(from, reply); });
   }
@@ -100,13 +184,14 @@ class Service::State {
     if (Replica* replica = absorb(gossip.stream, gossip.summary)) upkeep.on_gossip(from, *replica, gossip);
   }
   void on(NodeId from, const Testimony& testimony) {
-    peers.check_disk(testimony.yours);
+    peers.check_disk(from, testimony.yours);
     if (Replica* replica = absorb(testimony.stream, testimony.summary))
       rejoin.on_testimony(from, *replica, testimony);
   }
   void on(NodeId from, const Copy& copy) {
     Replica* replica = absorb(copy.stream, copy.summary);
     if (replica == nullptr) return;
+    mender.on_copy(from, *replica, copy);
     repair.on_copy(from, *replica, copy);
     rejoin.advance(*replica);
   }
@@ -126,11 +211,13 @@ class Service::State {
     if (is_deaf()) return;
     repair.tick();
     upkeep.tick();
+    mender.tick(host.now());
+    scrubber.tick(host.now());
     reclaimer.step();
   }
 
   void end_turn() {
-    if (std::exchange(ending_turn, true)) return;
+    if (!is_at_home() || std::exchange(ending_turn, true)) return;
     for (bool more = true; more;) {
       for (const PeerMessage& message : std::exchange(to_self, {})) dispatch(options.self, message);
       store.journal().submit();
@@ -143,14 +230,40 @@ class Service::State {
     ending_turn = false;
   }
 
+  bool is_catching_up(const Replica& replica) const {
+    const Time now = host.now();
+    if (replica.standing != Standing::kVoter || !replica.unreadable.empty()) return true;
+    if (replica.opened_at > now - kOpeningGrace) return false;
+    const auto& [commit, since] = replica.peers_commit;
+    return repair.is_repairing(replica.id) || (replica.end() != 0 && !host.has_model(replica.id)) ||
+           (replica.commit() < commit && now - since > kLongestLag);
+  }
+
+  std::string trouble() {
+    if (!failure.empty()) return failure;
+    if (!is_at_home() && store.journal().synced_frame() != 0)
+      return "its journal may be another cluster's, and it has yet to read the catalog";
+    if (disk_is_stuck()) return "its disk is full or too slow";
+    if (!store.node().knows_all_streams)
+      return "its journal is new or damaged, and it has yet to read the catalog";
+    if (const auto stream = mender.stuck_stream())
+      return fmt::format("its disk can't give rounds of stream {}, and no peer has sent a good copy",
+                         *stream);
+    return {};
+  }
+
   const ServiceOptions options;
+  Disk& disk;
   Host& host;
   Store store;
   Reclaimer reclaimer;
+  Scrubber scrubber;
   Peers peers;
   Repair repair;
+  Mender mender;
   Rejoin rejoin;
   Upkeep upkeep;
+  ClusterInfo cluster;
   /// The catalog's, at some moment of this run. No earlier run can have voted on anything placed after it.
   std::optional<uint64_t> current_revision;
   std::map<StreamId, Placement> unplaced;  ///< Waiting for `current_revision`.
@@ -164,12 +277,27 @@ class Service::State {
   }
 
   void send_to_node(NodeId node, PeerMessage message) {
-    if (node != options.self) return host.send_to_peer(node, message);
+    if (node != options.self) return peers.send(node, message);
     to_self.push_back(std::move(message));
   }
 
+  /// False if the replica is of another stream with the same id.
+  bool take_token(Replica& replica, Token token) {
+    Token& held = replica.votes.placement.token;
+    if (held != 0 || token == 0) return may_be_same(held, token);
+    held = token;
+    store.save_state(replica);
+    return true;
+  }
+
   void adopt(StreamId stream, const Placement& placement, Standing standing) {
+    if (store.find(stream) != nullptr) {
+      spdlog::warn("the journal's stream {} isn't the catalog's; this node will copy the catalog's", stream);
+      remove(stream);
+      standing = Standing::kLost;
+    }
     Replica& replica = store.create(stream, placement, standing);
+    if (standing == Standing::kVoter && placement.version == stream) replica.opened_at = host.now();
     take_up(replica);
     if (placement.version != stream) repair.request(replica);
   }
@@ -184,7 +312,9 @@ class Service::State {
 
   void learn_placement(Replica& replica, const Placement& placement) {
     if (placement.version <= replica.votes.placement.version) return;
+    const Token token = replica.votes.placement.token;  // A node of the first release sends none.
     replica.votes.placement = placement;
+    replica.votes.placement.token = token;
     peers.part();
     store.save_state(replica);
     take_up(replica);
@@ -221,6 +351,8 @@ class Service::State {
       store.note_change(*replica);
     }
     if (replica->holds(other.commit)) store.commit(*replica, other.commit.index);
+    if (replica->commit() >= replica->peers_commit.first)
+      replica->peers_commit = {other.commit.index, host.now()};
     store.release(*replica, other.released);
     // An earlier run began to rejoin under a higher number, so that writers would ignore this one's votes.
     if (replica->standing == Standing::kVoter && votes.incarnations.of(options.self) > incarnation) {
@@ -245,6 +377,11 @@ Service::Service(const ServiceOptions& options, Disk& disk, Host& host)
 
 Service::~Service() = default;
 
+void Service::set_cluster(const ClusterInfo& cluster) {
+  state_->set_cluster(cluster);
+  state_->end_turn();
+}
+
 void Service::place(StreamId stream, const Placement& placement) {
   state_->place(stream, placement);
   state_->end_turn();
@@ -256,18 +393,27 @@ void Service::remove(StreamId stream) {
 }
 
 void Service::catalog_is_current(uint64_t revision) {
+  if (!state_->is_at_home()) {
+    SG_CHECK(state_->cluster.identity != 0);
+    state_->disk.set_aside();
+    const std::unique_ptr<State> foreign = std::move(state_);
+    state_ = std::make_unique<State>(foreign->options, foreign->disk, foreign->host);
+    state_->set_cluster(foreign->cluster);
+    state_->unplaced = foreign->unplaced;
+  }
   state_->catalog_is_current(revision);
   state_->end_turn();
 }
 
 std::vector<StreamId> Service::streams() const {
   std::vector<StreamId> ids;
+  if (!state_->is_at_home()) return ids;
   for (const auto& [id, replica] : state_->store.replicas()) ids.push_back(id);
   return ids;
 }
 
 std::optional<uint64_t> Service::placement_version(StreamId stream) const {
-  const Replica* replica = state_->store.find(stream);
+  const Replica* replica = state_->find(stream);
   return replica == nullptr ? std::nullopt : std::optional(replica->votes.placement.version);
 }
 
@@ -279,21 +425,19 @@ void Service::receive_from_client(ClientId client, const Request& request) {
 }
 
 void Service::receive_from_peer(NodeId node, const PeerMessage& message) {
-  if (node == state_->options.self) return;
-  state_->peers.heard(node);
-  if (state_->is_deaf()) return;
-  state_->dispatch(node, message);
+  if (!state_->is_at_home() || state_->store.journal().failed()) return;
+  state_->receive(node, message, true);
   state_->end_turn();
 }
 
 void Service::tick() {
-  if (state_->store.journal().failed()) return;
+  if (!state_->is_at_home() || state_->store.journal().failed()) return;
   state_->tick();
   state_->end_turn();
 }
 
 std::optional<StreamView> Service::view(StreamId stream) const {
-  const Replica* replica = state_->store.find(stream);
+  const Replica* replica = state_->find(stream);
   if (replica == nullptr) return std::nullopt;
   const Checkpoint committed = replica->checkpoint_at(replica->commit());
   return StreamView{
@@ -303,13 +447,14 @@ std::optional<StreamView> Service::view(StreamId stream) const {
       .released = replica->votes.released,
       .first_round = replica->start().position().round,
       .held_bytes = replica->cost_from(replica->first()),
-      .catching_up = replica->standing != Standing::kVoter || state_->repair.is_repairing(stream),
+      .catching_up = replica->standing != Standing::kVoter || state_->repair.is_repairing(stream) ||
+                     !replica->unreadable.empty(),
   };
 }
 
 std::optional<RoundBatch> Service::read(ReadPoint& point) {
   Store& store = state_->store;
-  Replica* replica = store.find(point.stream);
+  Replica* replica = state_->find(point.stream);
   if (replica == nullptr) throw Error("this node has no copy of stream {}", point.stream);
   const Round first_round = replica->start().position().round;
   if (point.next ? *point.next < replica->first() : point.from < first_round) {
@@ -323,6 +468,8 @@ std::optional<RoundBatch> Service::read(ReadPoint& point) {
     point.next = index + 1;
     return RoundBatch{slot.extent, *slot.payload};
   }
+  if (replica->unreadable.contains(index))
+    throw Error("this node's disk can't give round {} just now", slot.extent.first.round);
   const std::pair wanted(point.stream, index);
   if (state_->loading_for_readers.insert(wanted).second) {
     store.load(*replica, index, [state = state_.get(), wanted] {
@@ -335,17 +482,28 @@ std::optional<RoundBatch> Service::read(ReadPoint& point) {
 
 ServiceStatus Service::status() const {
   Store& store = state_->store;
-  ServiceStatus status{static_cast<uint32_t>(state_->unplaced.size()), store.journal().bytes(),
-                       store.held_bytes(), store.rounds_saved(), state_->failure};
-  for (const auto& [stream, replica] : state_->store.replicas()) {
-    const bool lacks_model = replica.end() != 0 && !state_->host.has_model(stream);
-    status.streams_catching_up += view(stream)->catching_up || lacks_model ? 1 : 0;
-  }
-  if (!status.trouble.empty()) return status;
-  if (state_->disk_is_stuck()) status.trouble = "its disk is full or too slow";
-  if (!store.node().knows_all_streams)
-    status.trouble = "its journal is new or damaged, and it has yet to read the catalog";
+  ServiceStatus status{static_cast<uint32_t>(state_->unplaced.size()),
+                       store.journal().bytes(),
+                       store.held_bytes(),
+                       store.rounds_saved(),
+                       state_->trouble(),
+                       state_->rejoin.streams_in_doubt()};
+  for (const auto& [stream, replica] : store.replicas())
+    status.streams_catching_up += state_->is_catching_up(replica) ? 1 : 0;
   return status;
+}
+
+DiskAge Service::disk_age() const { return state_->is_at_home() ? state_->peers.disk_age() : DiskAge{}; }
+
+void Service::forget_old_disk() {
+  if (!state_->is_at_home() || !std::exchange(state_->store.node().known_old, false)) return;
+  state_->store.save_node();
+  state_->end_turn();
+}
+
+void Service::accept_losses() {
+  state_->rejoin.accept_losses();
+  state_->end_turn();
 }
 
 }  // namespace seamgrid::roundlog

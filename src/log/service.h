@@ -47,6 +47,28 @@ struct ServiceOptions {
   size_t segment_bytes = size_t{64} << 20;
   size_t unsynced_bytes = size_t{64} << 20;  ///< With more than this waiting for the disk, it refuses.
   size_t copy_bytes = size_t{1} << 20;       ///< Of committed entries in one message, or one read.
+  /// The node kept streams before, as its copy of the catalog shows. So an empty journal has been lost.
+  bool had_streams = false;
+  // Stored entries are read back at this rate, with this rest after each pass.
+  size_t scrub_bytes_per_s = size_t{2} << 20;
+  Duration scrub_rest = std::chrono::seconds(30);
+};
+
+/// What the catalog says of the whole cluster.
+struct ClusterInfo {
+  ClusterId identity = 0;
+  /// Every node knows identities, so a journal or a peer without one is foreign.
+  bool upgraded = false;
+  std::vector<NodeId> members;
+  bool operator==(const ClusterInfo&) const = default;
+};
+
+/// What a node's peers have told it of its data directory.
+struct DiskAge {
+  /// A peer saw it write more than it holds. This lasts, through restarts, until `forget_old_disk`.
+  bool known_old = false;
+  /// The peers that have told this run what they remember. One that doesn't know its cluster never does.
+  std::vector<NodeId> compared_with;
 };
 
 /// Whether the stream is moving to that node, and wasn't on it before.
@@ -74,21 +96,28 @@ struct ReadPoint {
 };
 
 struct ServiceStatus {
-  uint32_t streams_catching_up = 0;  ///< Those too that have entries here, but no model.
+  /// Those of which it lacks the vote, rounds or model. A stream that was just opened gets a few seconds.
+  uint32_t streams_catching_up = 0;
   uint64_t journal_bytes = 0;
   uint64_t held_bytes = 0;
   uint64_t rounds_saved = 0;  ///< Since it started.
   std::string trouble;        ///< Empty, or why the disk can't do its part.
+  /// Those that wait for `accept_losses`, since too few replicas are whole. They may have lost rounds.
+  std::vector<StreamId> streams_in_doubt;
 };
 
 /// One node's replicas of many streams, in one journal. Single-threaded; only the constructor blocks.
 /// Messages may hold anything, but the host decides who may send them.
 class Service {
  public:
-  /// Replays the journal. Damage is survived, but a format that it can't read throws `Error`.
+  /// Replays the journal. Damage is survived, but a format or a disk that it can't read throws `Error`.
   Service(const ServiceOptions& options, Disk& disk, Host& host);
   ~Service();
 
+  /// Call it at the start and after each change, before `place`. The identity may change only from 0. The
+  /// service is silent until its journal is known to be that cluster's. Another's is set aside once the
+  /// catalog is current.
+  void set_cluster(const ClusterInfo& cluster);
   /// Tells it the catalog's record of a stream: each at the start, then each change. It ignores an old one,
   /// and discards its copy if it is in neither list. A newcomer passes the record on to the other replicas.
   void place(StreamId stream, const Placement& placement);
@@ -109,9 +138,15 @@ class Service {
 
   std::optional<StreamView> view(StreamId stream) const;
   /// The next committed batch. If there is none in memory, `on_change` says when to try again. Throws `Error`
-  /// if the stream isn't here, or the rounds are discarded.
+  /// if the stream isn't here, the rounds are discarded, or the disk can't give them just now.
   std::optional<RoundBatch> read(ReadPoint& point);
   ServiceStatus status() const;
+
+  DiskAge disk_age() const;
+  void forget_old_disk();
+  /// An operator's order, for every node: each stream that is now in doubt goes on from the best log and
+  /// cursor that any of its replicas holds, as soon as all of them answer.
+  void accept_losses();
 
  private:
   class State;

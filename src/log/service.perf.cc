@@ -15,6 +15,7 @@ namespace {
 class Bench final : public Host {
  public:
   Bench(size_t streams, size_t batch_bytes) : payload_(Bytes(batch_bytes, 1)) {
+    service_.set_cluster({.identity = 1});
     service_.catalog_is_current(0);
     for (StreamId stream = 1; stream <= streams; ++stream) {
       service_.place(stream, {stream, {0}});

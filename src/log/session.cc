@@ -37,8 +37,9 @@ void Session::receive(NodeId from, const Reply& reply, Time now) {
     doubt_ = true;
     return;
   }
+  if (is_opening() && epoch_of(reply).owner == options_.identity) note_predecessor(from, reply);
   if (epoch_of(reply) != epoch_) return;
-  if (const auto* fenced = std::get_if<Fenced>(&reply.body)) return on_fenced(fenced->promised, now);
+  if (const auto* fenced = std::get_if<Fenced>(&reply.body)) return on_fenced(*fenced, now);
   for (const auto& [node, count] : reply.incarnations.counts) {
     if (!incarnations_.raise(node, count)) continue;
     std::erase(voters_, node);
@@ -58,7 +59,10 @@ void Session::tick(Time now) {
 
 void Session::set_placement(const Placement& placement, Time now) {
   if (superseded_ || placement.version <= options_.placement.version) return;
+  const Token token = options_.placement.token;
+  if (!may_be_same(placement.token, token)) return;
   options_.placement = placement;
+  options_.placement.token = std::max(placement.token, token);
   campaign(now);
 }
 
@@ -68,7 +72,7 @@ void Session::campaign(Time now) {
   if (options_.deputy_for) {
     epoch_.attempt++;
     epoch_.proposer = static_cast<uint32_t>(options_.identity) | 1U;
-  } else if (epoch_.generation > 0 && epoch_.owner == options_.identity) {
+  } else if (epoch_.generation > 0 && epoch_.owner == options_.identity && !generation_is_taken_) {
     epoch_.attempt++;
     epoch_.proposer = 0;
   } else {
@@ -78,7 +82,7 @@ void Session::campaign(Time now) {
   voters_.clear();
   incarnations_ = {};
   campaigning_ = true;
-  backing_off_ = false;
+  backing_off_ = generation_is_taken_ = false;
   bid_interval_ = kFirstBidInterval;
   deadline_ = Time::max();
   send_bids(now);
@@ -103,14 +107,28 @@ void Session::settle_ownership() {
   defeats_ = 0;
 }
 
-void Session::on_fenced(const Epoch& promised, Time now) {
-  if (promised <= epoch_) return;
-  if (options_.deputy_for || (owns_ && !promised.same_owner(epoch_))) {
+void Session::note_predecessor(NodeId from, const Reply& reply) {
+  if (placement().has_quorum([&](NodeId node) { return contains(first_answers_, node); })) return;
+  if (!contains(first_answers_, from)) first_answers_.push_back(from);
+  const auto* fenced = std::get_if<Fenced>(&reply.body);
+  if (fenced != nullptr) predecessor_ = std::max(predecessor_, fenced->promised);
+}
+
+bool Session::is_successor(const Epoch& accepted) const {
+  return accepted > predecessor_ && !accepted.same_owner(predecessor_) && accepted.owner != options_.identity;
+}
+
+void Session::on_fenced(const Fenced& fenced, Time now) {
+  const Epoch& promised = fenced.promised;
+  // A replica may deny an opener that is too late, but that matters only while it has no quorum.
+  if (promised <= epoch_ && !(campaigning_ && is_opening())) return;
+  if (options_.deputy_for || (owns_ ? !promised.same_owner(epoch_) : is_successor(fenced.accepted))) {
     superseded_ = true;
     return;
   }
   greatest_seen_ = std::max(greatest_seen_, promised);
   if (backing_off_) return;
+  generation_is_taken_ = promised <= epoch_;
   if (defeats_++ < 2) return campaign(now);
   // Two rivals that outbid each other at once might never finish, so wait for a time of our own.
   const uint64_t longest_ms = uint64_t{4} << std::min(defeats_, kMostDoublings);
@@ -119,11 +137,11 @@ void Session::on_fenced(const Epoch& promised, Time now) {
 }
 
 void Session::send(NodeId to, decltype(Request::body) body) const {
-  options_.send(to, {options_.stream, placement().version, std::move(body)});
+  options_.send(to, {options_.stream, placement().version, std::move(body), placement().token});
 }
 
 void Session::broadcast(decltype(Request::body) body) const {
-  const Request request{options_.stream, placement().version, std::move(body)};
+  const Request request{options_.stream, placement().version, std::move(body), placement().token};
   for (const NodeId node : placement().members()) options_.send(node, request);
 }
 

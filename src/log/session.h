@@ -39,7 +39,7 @@ class Session {
   void set_placement(const Placement& placement, Time now);
   /// True, once, after a replica disowned the stream. Ask the catalog whether it has moved or was deleted.
   bool take_doubt() { return std::exchange(doubt_, false); }
-  /// A newer owner has opened the stream. This is for good.
+  /// A newer owner has opened the stream, perhaps while this session was still opening. This is for good.
   bool superseded() const { return superseded_; }
 
  protected:
@@ -58,6 +58,7 @@ class Session {
   void wake_at(Time time) { deadline_ = std::min(deadline_, time); }
   bool campaigning() const { return campaigning_; }
   const Epoch& epoch() const { return epoch_; }
+  bool is_opening() const { return !owns_ && !options_.deputy_for; }
 
  private:
   virtual decltype(Request::body) bid() const = 0;
@@ -68,12 +69,18 @@ class Session {
   /// Only while it holds an epoch. It must call `wake_at` for whatever is still due.
   virtual void on_deadline(Time now) = 0;
 
-  void on_fenced(const Epoch& promised, Time now);
+  void note_predecessor(NodeId from, const Reply& reply);
+  bool is_successor(const Epoch& accepted) const;
+  void on_fenced(const Fenced& fenced, Time now);
   void send_bids(Time now);
 
   SessionOptions options_;
   Epoch epoch_;
   Epoch greatest_seen_;
+  /// The first replicas to answer, up to a quorum, and the greatest epoch that they had seen. Whoever had
+  /// opened the stream before this session began is no greater.
+  std::vector<NodeId> first_answers_;
+  Epoch predecessor_;
   Incarnations incarnations_;  ///< From the replies in this epoch.
   std::vector<NodeId> voters_;
   Time deadline_ = Time::max();
@@ -81,6 +88,8 @@ class Session {
   uint32_t defeats_ = 0;  ///< In a row.
   bool campaigning_ = true;
   bool backing_off_ = false;  ///< `epoch_` is beaten, and the next campaign starts at the deadline.
+  bool generation_is_taken_ =
+      false;  ///< `epoch_` is the greatest, but a rival opened first in its generation.
   bool owns_ = false;
   bool superseded_ = false;
   bool doubt_ = false;

@@ -1,10 +1,9 @@
 #include "log/types.h"
 
 #include <array>
-#include <chrono>
-#include <random>
 
 #include "base/hash.h"
+#include "base/random.h"
 
 namespace seamgrid::roundlog {
 
@@ -16,12 +15,7 @@ std::vector<NodeId> Placement::members() const {
   return all;
 }
 
-uint64_t fresh_identity() {
-  constexpr int kRandomBits = 32;
-  const auto since_1970 = std::chrono::system_clock::now().time_since_epoch();
-  const uint64_t seconds = std::chrono::duration_cast<std::chrono::seconds>(since_1970).count();
-  return seconds << kRandomBits | std::random_device()();
-}
+uint64_t fresh_identity() { return random_id(); }
 
 Mark Mark::after(const Entry& entry) const {
   const Extent& extent = entry.batch.extent;

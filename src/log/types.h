@@ -14,6 +14,11 @@ namespace seamgrid::roundlog {
 using NodeId = uint32_t;
 /// The catalog's revision when the stream was created.
 using StreamId = uint64_t;
+/// Random, and never 0, which stands for none.
+using ClusterId = uint64_t;
+/// Tells a stream from any other with its id, in another cluster or after a restore. The first release sends
+/// none, which is 0.
+using Token = uint64_t;
 /// Counts a stream's entries from 0.
 using Index = uint64_t;
 
@@ -29,14 +34,23 @@ inline bool contains(const std::vector<NodeId>& nodes, NodeId node) {
   return std::ranges::find(nodes, node) != nodes.end();
 }
 
-/// Which nodes keep a stream.
+template <class Predicate>
+bool is_majority(const std::vector<NodeId>& nodes, Predicate agrees) {
+  return 2 * static_cast<size_t>(std::ranges::count_if(nodes, agrees)) > nodes.size();
+}
+
+/// Whether two streams with one id may be the same.
+inline bool may_be_same(Token one, Token other) { return one == other || one == 0 || other == 0; }
+
+/// Which stream has an id, and which nodes keep it.
 struct Placement {
   /// The catalog's revision when the lists last changed. At first it equals the stream's id.
   uint64_t version = 0;
   std::vector<NodeId> replicas;
   /// Not empty while the stream moves. A quorum is then a majority of each list.
   std::vector<NodeId> moving_to;
-  SG_FIELDS(version, replicas, moving_to)
+  Token token = 0;
+  SG_FIELDS(version, replicas, moving_to, token)
   bool operator==(const Placement&) const = default;
 
   /// Both lists, without repeats.
@@ -45,10 +59,7 @@ struct Placement {
   /// Whether the members for which `agrees` is true make a quorum.
   template <class Predicate>
   bool has_quorum(Predicate agrees) const {
-    const auto majority = [&](const std::vector<NodeId>& list) {
-      return 2 * static_cast<size_t>(std::ranges::count_if(list, agrees)) > list.size();
-    };
-    return majority(replicas) && (moving_to.empty() || majority(moving_to));
+    return is_majority(replicas, agrees) && (moving_to.empty() || is_majority(moving_to, agrees));
   }
 };
 
@@ -64,7 +75,7 @@ struct Epoch {
   bool same_owner(const Epoch& other) const { return generation == other.generation && owner == other.owner; }
 };
 
-/// Differs for each writer and keeper, and tends to grow with time.
+/// Random, and so different for each writer, keeper and run of a node.
 uint64_t fresh_identity();
 
 struct Entry {

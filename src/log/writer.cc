@@ -22,6 +22,12 @@ std::pair<Epoch, Index> rank(const Promise& promise) {
   return {promise.accepted, promise.committed.mark.index + promise.tail.size()};
 }
 
+Mark end_of(const Promise& promise) {
+  Mark end = promise.committed.mark;
+  for (const Entry& entry : promise.tail) end = end.after(entry);
+  return end;
+}
+
 }  // namespace
 
 Writer::Writer(SessionOptions options, Time now) : Session(std::move(options)) { campaign(now); }
@@ -95,7 +101,7 @@ Mark Writer::mark_at(Index index) const {
 
 void Writer::on_reply(NodeId from, const Reply& reply, Time now) {
   if (const auto* promise = std::get_if<Promise>(&reply.body)) {
-    if (!campaigning()) return;
+    if (!campaigning() || (promise->end_hash && promise->end_hash != end_of(*promise).hash)) return;
     promises_[from] = *promise;
     if (count_promise(from)) recover(now);
   } else if (const auto* appended = std::get_if<Appended>(&reply.body)) {
@@ -109,8 +115,7 @@ void Writer::recover(Time now) {
   for (const NodeId node : voters()) {
     if (rank(promises_.at(node)) > rank(*best)) best = &promises_.at(node);
   }
-  Mark recovered = best->committed.mark;
-  for (const Entry& entry : best->tail) recovered = recovered.after(entry);
+  const Mark recovered = end_of(*best);
   base_ = recovered.index;
 
   if (goal_ == Goal::kAppend && (base_ < commit_ || base_ > end_.mark.index || mark_at(base_) != recovered)) {
@@ -170,7 +175,7 @@ uint64_t Writer::cost_before(Index index) const {
 }
 
 void Writer::send_append(const Follower& follower, Index from, Index to) const {
-  Append append{epoch(), follower.pass, mark_at(from), {}, base_, commit_, oldest()};
+  Append append{epoch(), follower.pass, mark_at(from), {}, base_, commit_, oldest(), mark_at(to).hash};
   append.entries.reserve(to - from);
   for (Index index = from; index < to; ++index) append.entries.push_back(slots_[index - oldest()].entry);
   send(follower.node, std::move(append));

@@ -66,7 +66,7 @@ class Writer final : public Session {
     Time due = Time::max();          ///< Of the next probe or offer.
   };
 
-  decltype(Request::body) bid() const override { return Prepare{epoch()}; }
+  decltype(Request::body) bid() const override { return Prepare{epoch(), is_opening()}; }
   void on_reply(NodeId from, const Reply& reply, Time now) override;
   void on_rejoined(NodeId node, Time now) override;
   void on_deadline(Time now) override;

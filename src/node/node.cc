@@ -47,7 +47,8 @@ class Node::State final : roundlog::Host {
                                      [&io](std::function<void()> task) { asio::post(io, std::move(task)); })),
         log_({.self = options_.id,
               .run = roundlog::fresh_identity(),
-              .seal_after = from_seconds(options_.cluster.limits.seal_after_s)},
+              .seal_after = from_seconds(options_.cluster.limits.seal_after_s),
+              .had_streams = !control_.catalog().streams.empty()},
              *disk_, *this),
         moves_(options_.id, {.has_model = std::bind_front(&HeldStreams::has_model, &streams_),
                              .is_down = std::bind_front(&Peers::is_down, &peers_),
@@ -147,6 +148,7 @@ class Node::State final : roundlog::Host {
 
   void on_catalog(const std::vector<StreamId>& changed) {
     const Catalog& catalog = control_.catalog();
+    log_.set_cluster(cluster_info_of(catalog));
     if (catalog.members != members_) {
       members_ = catalog.members;
       peers_.set_members(members_);

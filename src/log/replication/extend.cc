@@ -6,6 +6,20 @@ namespace {
 /// Beyond any honest writer's window, and small enough for one message.
 constexpr size_t kMostTailBytes = 3 * kWindowBytes;
 
+/// The mark after each entry, or nothing if the excerpt was damaged on its way.
+std::optional<std::vector<Mark>> checked_marks(const Excerpt& excerpt) {
+  std::vector<Mark> marks;
+  marks.reserve(excerpt.entries.size());
+  Mark mark = excerpt.after;
+  for (const Entry& entry : excerpt.entries) marks.push_back(mark = mark.after(entry));
+  const auto is_missed = [&](const Mark& known) {
+    const Index from = excerpt.after.index;
+    return known.index > from && known.index <= mark.index && marks[known.index - from - 1] != known;
+  };
+  if (std::ranges::any_of(excerpt.known, is_missed)) return std::nullopt;
+  return marks;
+}
+
 }  // namespace
 
 Extended extend(Store& store, Replica& replica, const Excerpt& excerpt, const Gate& gate) {
@@ -16,10 +30,13 @@ Extended extend(Store& store, Replica& replica, const Excerpt& excerpt, const Ga
   const Index last = from + excerpt.entries.size();
   if (last < replica.first()) return Extended::kJoined;
   const auto entry_at = [&](Index index) -> const Entry& { return excerpt.entries[index - from]; };
+  const std::optional<std::vector<Mark>> marks = checked_marks(excerpt);
+  if (!marks) return Extended::kInvalid;
+  const auto mark_after = [&](Index index) { return (*marks)[index - from]; };
 
   Mark shared = excerpt.after;
   while (shared.index < std::min(last, replica.end())) {
-    const Mark next = shared.after(entry_at(shared.index));
+    const Mark next = mark_after(shared.index);
     if (next.index >= replica.first() && !replica.holds(next)) break;
     shared = next;
   }
@@ -32,7 +49,6 @@ Extended extend(Store& store, Replica& replica, const Excerpt& excerpt, const Ga
 
   const Index vouched = std::max(excerpt.base, commit);
   uint64_t vouched_bytes = 0;
-  std::vector<Mark> marks;
   Checkpoint checkpoint = replica.checkpoint_at(shared.index);
   const Index tail_from = std::clamp(commit, std::min(replica.commit(), shared.index), shared.index);
   size_t tail_bytes = replica.cost_from(tail_from) - replica.cost_from(shared.index);
@@ -40,18 +56,16 @@ Extended extend(Store& store, Replica& replica, const Excerpt& excerpt, const Ga
     if (index >= commit) tail_bytes += entry_at(index).cost();
     if (!checkpoint.is_followed_by(entry_at(index)) || tail_bytes > kMostTailBytes) return Extended::kInvalid;
     if (index < vouched && entry_at(index).batch.extent.rounds != 0) vouched_bytes += entry_at(index).cost();
-    checkpoint = checkpoint.after(entry_at(index));
-    marks.push_back(checkpoint.mark);
+    checkpoint = {mark_after(index), entry_at(index).batch.extent, entry_at(index).closes};
   }
   if (vouched_bytes != 0 && !gate.trust(vouched_bytes)) return Extended::kDoubted;
 
   const bool truncates = shared.index < replica.end() && (adopts || shared.index < limit);
   if (truncates) store.truncate(replica, shared.index);
   store.commit(replica, std::min(commit, shared.index));
-  for (const Mark& mark : marks) {
-    const Entry& entry = entry_at(mark.index - 1);
-    if (mark.index > vouched && !gate.admit(entry)) break;
-    store.append(replica, entry, mark, commit);
+  for (Index index = shared.index; index < limit; ++index) {
+    if (index >= vouched && !gate.admit(entry_at(index))) break;
+    store.append(replica, entry_at(index), mark_after(index), commit);
   }
   store.commit(replica, replica.commit());  // Trims what was released before it came.
   if (adopts) {

@@ -11,12 +11,14 @@ struct Excerpt {
   Index commit = 0;
   Mark after;
   std::span<const Entry> entries;
+  /// Marks of the sender's log. The entries must lead to each one that lies among them.
+  std::span<const Mark> known;
 };
 
 enum class Extended : uint8_t {
   kJoined,   ///< The excerpt starts within the replica's log, which has taken what it may.
   kGap,      ///< The replica lacks the mark where it starts.
-  kInvalid,  ///< Malformed, too long, or at odds with what is committed. Nothing changed.
+  kInvalid,  ///< Damaged, malformed, too long, or at odds with what is committed. Nothing changed.
   kDoubted,  ///< `Gate::trust` said no. Nothing changed.
 };
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/pack.h"
+
 namespace seamgrid::roundlog {
 namespace {
 
@@ -10,6 +12,10 @@ using namespace std::chrono_literals;
 constexpr Duration kBeatInterval = 100ms;
 constexpr Duration kLivelyWithin = 400ms;
 constexpr Duration kAbsentAfter = 1s;
+/// A stamp is written this long before the heartbeat that should carry it.
+constexpr Duration kStampLead = 20ms;
+/// A node that writes nothing else still writes stamps, or a copy of its disk would never be seen to age.
+constexpr Duration kQuietStampInterval = 3 * kBeatInterval - kStampLead;
 
 }  // namespace
 
@@ -18,89 +24,139 @@ Peers::Peers(const ServiceOptions& options, Store& store, Host& host, Handlers h
       store_(store),
       host_(host),
       handlers_(std::move(handlers)),
-      count_at_start_(store.node().stamp_offset + store.journal().synced_frame()),
-      synced_count_(count_at_start_),
       listening_since_(host.now()),
-      last_beat_(host.now() - kBeatInterval) {}
+      last_beat_(host.now() - kBeatInterval) {
+  NodeRecord& node = store.node();
+  if (node.stamp == 0) node.stamp = node.told_others = node.stamp_offset + store.journal().synced_frame();
+  node.stamp++;
+}
 
-Peers::Peer& Peers::peer(NodeId node) { return peers_.try_emplace(node, Peer{host_.now()}).first->second; }
+void Peers::set_members(const std::vector<NodeId>& members) {
+  members_ = members;
+  for (const NodeId node : members) meet(node);
+  part();
+}
 
 void Peers::meet(const Placement& placement) {
-  for (const NodeId node : placement.members()) {
-    if (node != options_.self && !std::exchange(peer(node).shares_streams, true)) greet(node, peer(node));
-  }
+  for (const NodeId node : placement.members()) meet(node);
+}
+
+void Peers::meet(NodeId node) {
+  if (node != options_.self && !is_known(node)) peers_.emplace(node, Peer{host_.now()});
 }
 
 /// A stamp from before two nodes parted would later make a whole disk look old.
 void Peers::forget_strangers() {
-  std::set<NodeId> sharing;
+  std::set<NodeId> wanted(members_.begin(), members_.end());
   for (const auto& [id, replica] : store_.replicas()) {
     const Placement& placement = replica.votes.placement;
-    sharing.insert(placement.replicas.begin(), placement.replicas.end());
-    sharing.insert(placement.moving_to.begin(), placement.moving_to.end());
+    wanted.insert(placement.replicas.begin(), placement.replicas.end());
+    wanted.insert(placement.moving_to.begin(), placement.moving_to.end());
   }
-  const auto is_stranger = [&](const auto& known) { return !sharing.contains(known.first); };
+  const auto is_stranger = [&](const auto& known) { return !wanted.contains(known.first); };
   std::erase_if(peers_, is_stranger);
-  stamps_changed_ |= std::erase_if(store_.node().witnessed, is_stranger) > 0;
+  std::erase_if(store_.node().witnessed, is_stranger);
 }
 
 void Peers::tick() {
   const Time now = host_.now();
+  if (now - last_beat_ < kBeatInterval - kStampLead) return;
+  if (last_stamp_ <= last_beat_) advance_stamp(now);
   if (now - last_beat_ < kBeatInterval) return;
   if (now - last_beat_ > kLivelyWithin) listening_since_ = now;  // The silence was this node's own pause.
   last_beat_ = now;
 
   if (std::exchange(may_have_parted_, false)) forget_strangers();
-  if (!store_.backlogged() && std::exchange(stamps_changed_, false)) store_.save_node();
-  // Frames that only record others' stamps don't count, or idle nodes would keep each other writing.
-  const uint64_t synced = store_.journal().synced_frame();
-  if (synced >= offset_frame_) {
-    synced_count_ = store_.node().stamp_offset + std::min(synced, store_.last_vote_frame());
-  }
+  for (const auto& [node, known] : peers_) greet(node, known);
+}
+
+/// A peer's count grows only once it has compared it with its memory. Or an old disk that ran for long enough
+/// out of its hearing would look new.
+void Peers::advance_stamp(Time now) {
+  Journal& journal = store_.journal();
+  const bool is_quiet = store_.last_vote_frame() < stamp_frame_;
+  if (journal.synced_frame() < stamp_frame_ || (is_quiet && now - last_stamp_ < kQuietStampInterval)) return;
+  last_stamp_ = now;
+  NodeRecord& record = store_.node();
+  record.stamp++;
+  std::vector<NodeId> told;
   for (const auto& [node, known] : peers_) {
-    if (known.shares_streams) greet(node, known);
+    if (known.has_checked) record.told[told.emplace_back(node)] = record.stamp;
   }
+  stamp_frame_ = journal.open_frame();
+  store_.save_node();
+  journal.when_synced(stamp_frame_, [this, told = std::move(told), stamp = record.stamp] {
+    for (const NodeId node : told) {
+      if (is_known(node)) peers_.at(node).stamp = stamp;
+    }
+  });
 }
 
 void Peers::greet(NodeId node, const Peer& peer) {
-  const Stamp mine{options_.run, peer.has_checked ? synced_count_ : 0};
-  host_.send_to_peer(node, Hello{mine, peer.run, witnessed(node)});
+  Hello hello{.mine = {options_.run, peer.stamp},
+              .your_run = peer.hello.mine.run,
+              .yours = witnessed(node),
+              .cluster = store_.node().cluster,
+              .hears_you = is_recent(peer.last_heard_directly)};
+  for (const auto& [other, known] : peers_) {
+    if (!reaches(other)) hello.unreached.push_back(other);
+  }
+  const PeerMessage message = std::move(hello);
+  host_.send_to_peer(node, message);
+  send_round(node, message);
 }
 
-void Peers::heard(NodeId node) {
+void Peers::send(NodeId node, const PeerMessage& message) {
+  if (!send_round(node, message)) host_.send_to_peer(node, message);
+}
+
+bool Peers::send_round(NodeId node, const PeerMessage& message) {
+  if (reaches(node)) return false;
+  const auto via = std::ranges::find_if(peers_, [&](const auto& other) {
+    return reaches(other.first) && !contains(other.second.hello.unreached, node);
+  });
+  if (via == peers_.end()) return false;
+  host_.send_to_peer(via->first, Forwarded{options_.self, node, Blob(pack(message))});
+  return true;
+}
+
+void Peers::heard(NodeId node, bool directly) {
   const bool returns = !is_lively(node);
-  peer(node).last_heard = host_.now();
+  meet(node);
+  Peer& sender = peers_.at(node);
+  sender.last_heard = host_.now();
+  if (directly) sender.last_heard_directly = sender.last_heard;
   if (returns) handlers_.on_return(node);
 }
 
 void Peers::on_hello(NodeId node, const Hello& hello) {
-  Peer& sender = peer(node);
-  check_disk(hello.yours);
+  Peer& sender = peers_.at(node);
+  check_disk(node, hello.yours);
   sender.has_checked |= hello.your_run == options_.run;
-  if (sender.shares_streams && hello.mine.count > witnessed(node).count) {
+  if (hello.mine.count > witnessed(node).count) {
     auto& stamps = store_.node().witnessed;
     std::erase_if(stamps, [&](const auto& stamp) { return stamp.first == node; });
     stamps.emplace_back(node, hello.mine);
-    stamps_changed_ = true;
   }
-  if (std::exchange(sender.run, hello.mine.run) != hello.mine.run) {
+  if (std::exchange(sender.hello, hello).mine.run != hello.mine.run) {
     greet(node, sender);
     handlers_.on_return(node);
   }
 }
 
-void Peers::check_disk(const Stamp& remembered) {
-  if (remembered.run == options_.run || remembered.count <= count_at_start_) return;
+void Peers::check_disk(NodeId node, const Stamp& remembered) {
+  NodeRecord& record = store_.node();
+  const auto told = record.told.find(node);
+  if (remembered.count <= std::max(record.told_others, told != record.told.end() ? told->second : 0)) return;
+  // All that was lost up to that stamp is now accounted for, whoever else remembers it.
+  record.told_others = remembered.count;
+  record.stamp = std::max(record.stamp, remembered.count);
   if (!std::exchange(disk_was_old_, true)) {
     spdlog::warn("the journal has less than this node once wrote; it will catch up before it votes");
+    record.known_old = true;
     handlers_.on_old_disk();
   }
-  NodeRecord& node = store_.node();
-  if (node.stamp_offset + store_.last_vote_frame() <= remembered.count) {
-    node.stamp_offset = remembered.count + 1;
-    offset_frame_ = store_.journal().open_frame();
-    store_.save_node();
-  }
+  store_.save_node();
 }
 
 Stamp Peers::witnessed(NodeId node) const {
@@ -109,10 +165,20 @@ Stamp Peers::witnessed(NodeId node) const {
   return found == stamps.end() ? Stamp{} : found->second;
 }
 
+DiskAge Peers::disk_age() const {
+  DiskAge age{store_.node().known_old};
+  for (const auto& [node, known] : peers_) {
+    if (known.has_checked) age.compared_with.push_back(node);
+  }
+  return age;
+}
+
+bool Peers::is_recent(const std::optional<Time>& heard) const { return heard > host_.now() - kLivelyWithin; }
+
 bool Peers::is_lively(NodeId node) const {
   if (node == options_.self) return true;
   const auto found = peers_.find(node);
-  return found != peers_.end() && found->second.last_heard > host_.now() - kLivelyWithin;
+  return found != peers_.end() && is_recent(found->second.last_heard);
 }
 
 bool Peers::is_absent(NodeId node) const {
@@ -121,6 +187,12 @@ bool Peers::is_absent(NodeId node) const {
   if (found == peers_.end() || now - last_beat_ > kLivelyWithin) return false;
   const Peer& known = found->second;
   return now - std::max(listening_since_, known.last_heard.value_or(known.known_since)) > kAbsentAfter;
+}
+
+bool Peers::reaches(NodeId node) const {
+  const auto found = peers_.find(node);
+  return found != peers_.end() && found->second.hello.hears_you &&
+         is_recent(found->second.last_heard_directly);
 }
 
 }  // namespace seamgrid::roundlog

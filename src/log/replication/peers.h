@@ -4,8 +4,8 @@
 
 namespace seamgrid::roundlog {
 
-/// The nodes that share streams with this one: who is heard, and how far each one's disk had got. A node
-/// can't recognise an old copy of its own disk, but its peers can.
+/// The cluster's other nodes: who is heard, by which way each is reached, and how far each one's disk had
+/// got. A node can't recognise an old copy of its own disk, but its peers can.
 class Peers {
  public:
   struct Handlers {
@@ -15,45 +15,59 @@ class Peers {
 
   Peers(const ServiceOptions& options, Store& store, Host& host, Handlers handlers);
 
+  /// Its peers are these, and the replicas of its streams.
+  void set_members(const std::vector<NodeId>& members);
   void meet(const Placement& placement);
   /// A stream has gone or moved.
   void part() { may_have_parted_ = true; }
   void tick();
+
+  /// Through a third node, if the link is cut and there is one.
+  void send(NodeId node, const PeerMessage& message);
   /// For every message from a peer.
-  void heard(NodeId node);
+  void heard(NodeId node, bool directly);
   void on_hello(NodeId node, const Hello& hello);
   /// Compares this node's disk with what a peer remembers of it.
-  void check_disk(const Stamp& remembered);
+  void check_disk(NodeId node, const Stamp& remembered);
   Stamp witnessed(NodeId node) const;
+  DiskAge disk_age() const;
 
+  bool is_known(NodeId node) const { return peers_.contains(node); }
   /// Heard within the last few heartbeats, or this node itself.
   bool is_lively(NodeId node) const;
   /// Not heard for long, through which this node was listening.
   bool is_absent(NodeId node) const;
+  bool takes_forwarded(NodeId node) const { return is_known(node) && peers_.at(node).hello.cluster != 0; }
 
  private:
   struct Peer {
     Time known_since;
     std::optional<Time> last_heard;
-    uint64_t run = 0;
+    std::optional<Time> last_heard_directly;
+    Hello hello;               ///< Its last.
     bool has_checked = false;  ///< It has told this run what it remembers.
-    bool shares_streams = false;
+    uint64_t stamp = 0;        ///< What it is told. The disk will show at least this at the next start.
   };
 
-  Peer& peer(NodeId node);
+  void meet(NodeId node);
   void forget_strangers();
+  void advance_stamp(Time now);
   void greet(NodeId node, const Peer& peer);
+  /// Whether the link to it works both ways, and it takes forwarded messages.
+  bool reaches(NodeId node) const;
+  bool is_recent(const std::optional<Time>& heard) const;
+  /// False if there is no need or no way.
+  bool send_round(NodeId node, const PeerMessage& message);
 
   const ServiceOptions& options_;
   Store& store_;
   Host& host_;
   Handlers handlers_;
+  std::vector<NodeId> members_;
   std::map<NodeId, Peer> peers_;
-  const uint64_t count_at_start_;
-  uint64_t synced_count_;      ///< What it tells others. The disk will show at least this at the next start.
-  uint64_t offset_frame_ = 0;  ///< Holds the latest change to the stamp offset.
   bool disk_was_old_ = false;
-  bool stamps_changed_ = false;  ///< Since the journal last got them.
+  uint64_t stamp_frame_ = 0;  ///< Holds the latest stamp.
+  Time last_stamp_;
   Time listening_since_;
   Time last_beat_;
   bool may_have_parted_ = true;

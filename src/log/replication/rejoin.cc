@@ -6,6 +6,10 @@ namespace seamgrid::roundlog {
 namespace {
 
 constexpr int kIncarnationBits = 20;
+/// About 3 s. A node may be heard and yet never answer, as with a full disk, or without the catalog.
+constexpr uint32_t kMostUnanswered = 20;
+
+size_t meeting_every_majority(size_t replicas) { return replicas - replicas / 2; }
 
 bool is_blank(const Summary& summary) {
   return summary.accepted == Epoch{} && summary.end.index == 0 &&
@@ -26,16 +30,26 @@ uint64_t Rejoin::fresh_nonce() { return checksum({}, checksum({}, options_.run) 
 void Rejoin::retry(Replica& replica) {
   const auto attempt = attempts_.find(replica.id);
   if (attempt == attempts_.end()) return;
-  std::erase_if(attempt->second.testimonies,
-                [&](const auto& given) { return peers_.is_absent(given.first); });
+  count_unanswered(replica, attempt->second);
+  std::erase_if(attempt->second.testimonies, [&](const auto& given) {
+    return peers_.is_absent(given.first) || attempt->second.unanswered[given.first] >= kMostUnanswered;
+  });
   inquire(replica, attempt->second);
   advance(replica);
+}
+
+void Rejoin::count_unanswered(const Replica& replica, Attempt& attempt) const {
+  const std::vector<NodeId> answered = std::exchange(attempt.lately_answered, {});
+  const auto has_answered = [&](NodeId node) { return node == options_.self || contains(answered, node); };
+  const Placement& placement = replica.votes.placement;
+  if (!is_majority(placement.replicas, has_answered)) return;
+  for (const NodeId node : placement.members()) attempt.unanswered[node] += has_answered(node) ? 0 : 1;
 }
 
 void Rejoin::inquire(const Replica& replica, const Attempt& attempt) {
   for (const NodeId node : replica.votes.placement.members()) {
     if (node == options_.self || peers_.is_absent(node)) continue;
-    host_.send_to_peer(node, Inquire{replica.id, attempt.nonce, attempt.incarnation});
+    peers_.send(node, Inquire{replica.id, attempt.nonce, attempt.incarnation, replica.votes.placement.token});
   }
 }
 
@@ -47,14 +61,42 @@ void Rejoin::on_inquire(NodeId from, const Inquire& inquire) {
   for (const NodeId node : replica->votes.placement.members()) {
     if (peers_.is_absent(node)) testimony.unheard.push_back(node);
   }
-  store_.when_saved(*replica, [this, from, testimony] { host_.send_to_peer(from, testimony); });
+  store_.when_saved(*replica, [this, from, testimony] { peers_.send(from, testimony); });
 }
 
 void Rejoin::on_testimony(NodeId from, Replica& replica, const Testimony& testimony) {
   const auto attempt = attempts_.find(replica.id);
   if (attempt == attempts_.end() || attempt->second.nonce != testimony.nonce) return;
   attempt->second.testimonies[from] = testimony;
+  attempt->second.lately_answered.push_back(from);
+  attempt->second.unanswered[from] = 0;
   advance(replica);
+}
+
+Rejoin::Tally Rejoin::tally(const Replica& replica, const Attempt& attempt) const {
+  const auto is_absent = [&](NodeId node) {
+    const auto misses = [&](const auto& given) { return contains(given.second.unheard, node); };
+    const auto unanswered = attempt.unanswered.find(node);
+    return (peers_.is_absent(node) && std::ranges::all_of(attempt.testimonies, misses)) ||
+           (unanswered != attempt.unanswered.end() && unanswered->second >= kMostUnanswered);
+  };
+  Tally tally;
+  const auto count = [&](const Summary& summary) {
+    tally.answered++;
+    tally.voters += summary.standing == Standing::kVoter ? 1 : 0;
+    tally.whole += summary.standing != Standing::kLost ? 1 : 0;
+    tally.all_blank &= is_blank(summary);
+  };
+  for (const NodeId node : replica.votes.placement.replicas) {
+    if (node == options_.self) {
+      count(replica.full_summary());
+    } else if (const auto given = attempt.testimonies.find(node); given != attempt.testimonies.end()) {
+      count(given->second.summary);
+    } else {
+      tally.rest_are_absent &= is_absent(node);
+    }
+  }
+  return tally;
 }
 
 /// Whether the testimony covers every quorum that this replica may have been part of.
@@ -62,39 +104,37 @@ bool Rejoin::suffices(const Replica& replica, const Attempt& attempt) const {
   // During a move each quorum has a majority of the old replicas, so they are enough, even for a newcomer.
   // But only the catalog can say that the move hadn't ended when this node last voted.
   if (!replica.votes.placement.moving_to.empty() && !catalog_is_current_) return false;
-  const std::vector<NodeId>& list = replica.votes.placement.replicas;
-  const size_t majority = list.size() / 2 + 1;
-  const size_t needed = list.size() - majority + 1;  // So many meet every majority.
-  const auto absent_to_all = [&](NodeId node) {
-    const auto misses = [&](const auto& given) { return contains(given.second.unheard, node); };
-    return peers_.is_absent(node) && std::ranges::all_of(attempt.testimonies, misses);
-  };
-
-  size_t answered = contains(list, options_.self) ? 1 : 0;
-  size_t voters = 0;
-  size_t whole = answered;
-  bool blank = is_blank(replica.full_summary());
-  bool rest_are_absent = true;
-  for (const NodeId node : list) {
-    if (node == options_.self) continue;
-    const auto given = attempt.testimonies.find(node);
-    if (given == attempt.testimonies.end()) {
-      rest_are_absent &= absent_to_all(node);
-      continue;
-    }
-    const Summary& summary = given->second.summary;
-    answered++;
-    voters += summary.standing == Standing::kVoter ? 1 : 0;
-    whole += summary.standing != Standing::kLost ? 1 : 0;
-    blank &= is_blank(summary);
-  }
-  if (voters >= needed) return true;
+  const size_t replicas = replica.votes.placement.replicas.size();
+  const Tally found = tally(replica, attempt);
+  if (found.voters >= meeting_every_majority(replicas)) return true;
   // No better evidence can be had, as after a power loss everywhere, and a majority says so itself.
-  if (replica.standing == Standing::kRestarted && whole >= needed && answered >= majority &&
-      rest_are_absent) {
+  if (replica.standing == Standing::kRestarted && found.whole >= meeting_every_majority(replicas) &&
+      2 * found.answered > replicas && found.rest_are_absent) {
     return true;
   }
-  return answered == list.size() && blank;
+  // A stream that was opened before its replicas had ever read the catalog is empty on all of them.
+  const bool is_new = found.all_blank && !store_.node().has_lost_data;
+  return found.answered == replicas && (is_new || attempt.accepts_losses);
+}
+
+std::vector<StreamId> Rejoin::streams_in_doubt() const {
+  std::vector<StreamId> streams;
+  for (const auto& [stream, attempt] : attempts_) {
+    const Replica& replica = *store_.find(stream);
+    const size_t replicas = replica.votes.placement.replicas.size();
+    const Tally found = tally(replica, attempt);
+    const size_t lost = found.answered - found.whole;
+    if (replicas - lost < meeting_every_majority(replicas) && !suffices(replica, attempt))
+      streams.push_back(stream);
+  }
+  return streams;
+}
+
+void Rejoin::accept_losses() {
+  for (const StreamId stream : streams_in_doubt()) {
+    attempts_.at(stream).accepts_losses = true;
+    advance(*store_.find(stream));
+  }
 }
 
 void Rejoin::advance(Replica& replica) {
@@ -111,7 +151,9 @@ void Rejoin::advance(Replica& replica) {
   const Incarnation last = std::max(votes.incarnations.of(options_.self),
                                     (votes.placement.version - replica.id) << kIncarnationBits);
   if (attempt.incarnation == 0 || attempt.incarnation < last) {
-    attempt = {fresh_nonce(), last + 1};
+    attempt.nonce = fresh_nonce();
+    attempt.incarnation = last + 1;
+    attempt.testimonies.clear();
     votes.incarnations.raise(options_.self, attempt.incarnation);
     inquire(replica, attempt);
     return advance(replica);

@@ -8,8 +8,8 @@ namespace seamgrid::roundlog {
 /// incarnation, which voids its votes still in flight, and then copies the best of what its peers hold.
 class Rejoin {
  public:
-  Rejoin(const ServiceOptions& options, Store& store, Host& host, Peers& peers, Repair& repair)
-      : options_(options), store_(store), host_(host), peers_(peers), repair_(repair) {}
+  Rejoin(const ServiceOptions& options, Store& store, Peers& peers, Repair& repair)
+      : options_(options), store_(store), peers_(peers), repair_(repair) {}
 
   /// Starts afresh, if the replica is a member of its placement and doesn't vote.
   void begin(Replica& replica);
@@ -20,6 +20,11 @@ class Rejoin {
   /// Goes as far as the testimony so far, and the replica's log, allow.
   void advance(Replica& replica);
 
+  /// The streams that wait although their replicas answer, since too few of those are whole.
+  std::vector<StreamId> streams_in_doubt() const;
+  /// Lets each replica that now waits go on from the best that any replica holds, once all have answered.
+  void accept_losses();
+
   void on_inquire(NodeId from, const Inquire& inquire);
   /// The replica must have absorbed the testimony's summary.
   void on_testimony(NodeId from, Replica& replica, const Testimony& testimony);
@@ -29,15 +34,29 @@ class Rejoin {
     uint64_t nonce = 0;
     Incarnation incarnation = 0;  ///< 0 while it finds out the last.
     std::map<NodeId, Testimony> testimonies;
+    std::vector<NodeId> lately_answered;  ///< Since the last retry.
+    /// For each replica, how many requests in a row it has left unanswered while a majority answered.
+    std::map<NodeId, uint32_t> unanswered;
+    bool accepts_losses = false;
+  };
+
+  /// What the replicas that answered amount to, this one included.
+  struct Tally {
+    size_t answered = 0;
+    size_t whole = 0;
+    size_t voters = 0;
+    bool all_blank = true;
+    bool rest_are_absent = true;
   };
 
   uint64_t fresh_nonce();
+  void count_unanswered(const Replica& replica, Attempt& attempt) const;
+  Tally tally(const Replica& replica, const Attempt& attempt) const;
   void inquire(const Replica& replica, const Attempt& attempt);
   bool suffices(const Replica& replica, const Attempt& attempt) const;
 
   const ServiceOptions& options_;
   Store& store_;
-  Host& host_;
   Peers& peers_;
   Repair& repair_;
   std::map<StreamId, Attempt> attempts_;

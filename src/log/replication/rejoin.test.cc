@@ -7,11 +7,6 @@ class RejoinTest : public Scenario {
  protected:
   using Scenario::Scenario;
 
-  void restart_with(NodeId node, Platter platter) {
-    nodes[node].crash();
-    nodes[node].platter = std::move(platter);
-    nodes[node].start();
-  }
   /// Rounds that only nodes 0 and 1 hold, though node 2 hears their heartbeats for a while.
   void append_without_node_2() {
     cut_off_clients(2);
@@ -60,13 +55,65 @@ TEST_F(RejoinTest, AnEmptyOrOldDiskNeverMakesAMajorityWithALaggard) {
   EXPECT_EQ(successor.writer.acknowledged().round, 7U);
 }
 
-TEST_F(RejoinTest, ARestartedNodeWaitsForAPeerThatAnotherStillHears) {
+TEST_F(RejoinTest, HearsAPeerAcrossACutLinkBeforeItVotes) {
+  const Platter old = nodes[1].platter;
+  cut_off_clients(2);
+  ASSERT_TRUE(append(7));
+  producer.reset();
   world.cuts = {{0, 1}, {1, 0}};
-  restart_with(1, nodes[1].platter);
-  world.run_for(10s);
+  restart_with(1, old);
+  ASSERT_TRUE(world.run_until(1s, [&] { return !view(1).catching_up; }));
+  EXPECT_EQ(view(1).end.round, 7U);
+}
+
+TEST_F(RejoinTest, WaitsAWhileForAPeerThatOnlyAnotherHears) {
+  world.cuts = {{0, 1}, {1, 0}, {2, 0}};
+  restart(1);
+  world.run_for(2500ms);
   EXPECT_TRUE(view(1).catching_up);
-  world.cuts.clear();
-  EXPECT_TRUE(world.run_until(1s, [&] { return !view(1).catching_up; }));
+  EXPECT_TRUE(world.run_until(2s, [&] { return !view(1).catching_up; }));
+}
+
+TEST_F(RejoinTest, AFullDiskBlocksNoRestart) {
+  ASSERT_TRUE(append(7));
+  nodes[2].disk_is_full = true;
+  for (const NodeId node : {0, 1, 2}) restart(node);
+  EXPECT_TRUE(append(1, 5s));
+  EXPECT_EQ(nodes[2].service->status().trouble, "its disk is full or too slow");
+}
+
+TEST_F(RejoinTest, JournalsThatWereAllRemovedMakeNoEmptyStream) {
+  ASSERT_TRUE(append(7));
+  for (const NodeId node : {0, 1, 2}) restart_with(node, {});
+  EXPECT_EQ(reopen(), std::nullopt);
+  EXPECT_EQ(nodes[0].service->status().streams_in_doubt, std::vector{stream});
+}
+
+TEST_F(RejoinTest, OnAnOperatorsOrderGoesOnFromTheBestThatAnyDiskHolds) {
+  std::vector<Platter> backups;
+  for (const NodeId node : {0, 1, 2}) {
+    ASSERT_TRUE(append(7));
+    world.run_for(1s);
+    backups.push_back(nodes[node].platter);
+  }
+  producer.reset();
+  for (Node& node : nodes) node.crash();
+  for (const NodeId node : {0, 1}) restart_with(node, backups[node]);
+  nodes[2].platter = backups[2];
+  const auto order = [&] {
+    for (Node& node : nodes) node.run([&] { node.service->accept_losses(); });
+  };
+  world.run_for(2s);
+  order();
+  EXPECT_EQ(reopen(), std::nullopt) << "the absent disk may be the best";
+  nodes[2].start();
+  EXPECT_EQ(reopen(), std::nullopt) << "it never happens by itself";
+  EXPECT_EQ(nodes[2].service->status().streams_in_doubt, std::vector{stream});
+  order();
+  EXPECT_EQ(reopen(), 21U);
+  EXPECT_TRUE(levels());
+  for (const NodeId node : {0, 1, 2}) restart(node);
+  EXPECT_EQ(reopen(), 21U);
 }
 
 TEST_F(RejoinTest, AVoteCastBeforeAWipeNoLongerCounts) {
@@ -103,10 +150,11 @@ TEST_F(RejoinTest, ANodeThatWasCutOffIsRepairedWithNoWriterLeft) {
   EXPECT_TRUE(levels());
   world.run_for(1s);
   const uint64_t messages = cluster.peer_messages;
-  const Platter platter = nodes[2].platter;
+  const uint64_t writes = world.counters["write"];
   world.run_for(20s);
   EXPECT_EQ(cluster.peer_messages, messages);
-  EXPECT_EQ(nodes[2].platter, platter);
+  EXPECT_LE(world.counters["write"] - writes, nodes.size() * 20 * 5)
+      << "only stamps are written, and reclaimed";
 }
 
 class MoveTest : public RejoinTest {

@@ -48,7 +48,7 @@ void Repair::fetch_more() {
     }
     const NodeId source = sources[turn_++ % sources.size()];
     fetching_[stream] = {source, host_.now() + kFetchTimeout};
-    host_.send_to_peer(source, Fetch{stream, replica->commit()});
+    peers_.send(source, Fetch{stream, replica->commit(), replica->votes.placement.token});
   }
 }
 
@@ -57,7 +57,7 @@ void Repair::on_fetch(NodeId from, const Fetch& fetch) {
   if (replica == nullptr) return;
   const Index first = std::clamp(fetch.from, replica->first(), replica->commit());
   if (first < replica->end() && !replica->slot(first).payload) {
-    if (!loading_for_.emplace(fetch.stream, from).second) return;
+    if (replica->unreadable.contains(first) || !loading_for_.emplace(fetch.stream, from).second) return;
     return store_.load(*replica, first, [this, from, fetch] {
       loading_for_.erase({fetch.stream, from});
       on_fetch(from, fetch);
@@ -69,7 +69,8 @@ void Repair::on_fetch(NodeId from, const Fetch& fetch) {
     if (index < replica->commit() && bytes >= options_.copy_bytes) break;
     bytes += copy.entries.emplace_back(replica->slot(index).entry()).cost();
   }
-  host_.send_to_peer(from, std::move(copy));
+  copy.end_hash = replica->mark_at(first + copy.entries.size()).hash;
+  peers_.send(from, std::move(copy));
 }
 
 void Repair::on_copy(NodeId from, Replica& replica, const Copy& copy) {
@@ -80,8 +81,10 @@ void Repair::on_copy(NodeId from, Replica& replica, const Copy& copy) {
       store_.restart_at(replica, copy.after);
       store_.save_state(replica);
     }
+    std::vector known{other.commit, other.end};
+    if (copy.end_hash) known.push_back({copy.after.mark.index + copy.entries.size(), *copy.end_hash});
     extend(store_, replica,
-           {other.accepted, other.end.index, other.commit.index, copy.after.mark, copy.entries});
+           {other.accepted, other.end.index, other.commit.index, copy.after.mark, copy.entries, known});
   }
   if (fetching_.erase(replica.id) > 0) wanted_.erase(replica.id);
   const bool gained = before != std::pair(replica.commit(), replica.rank());

@@ -7,7 +7,7 @@ namespace seamgrid::roundlog {
 /// Copies entries between replicas in the background, a few streams and a bounded piece at a time.
 class Repair {
  public:
-  Repair(const ServiceOptions& options, Store& store, Host& host, const Peers& peers)
+  Repair(const ServiceOptions& options, Store& store, Host& host, Peers& peers)
       : options_(options), store_(store), host_(host), peers_(peers) {}
 
   /// Brings the replica level with `source`, or with any lively peer. It gives up if the peer doesn't answer.
@@ -30,7 +30,7 @@ class Repair {
   const ServiceOptions& options_;
   Store& store_;
   Host& host_;
-  const Peers& peers_;
+  Peers& peers_;
   /// Each stream here is in either `queue_` or `fetching_`.
   std::map<StreamId, std::optional<NodeId>> wanted_;
   std::deque<StreamId> queue_;

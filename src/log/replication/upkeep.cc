@@ -47,7 +47,7 @@ void Upkeep::on_new_placement(StreamId stream) {
 void Upkeep::announce(const Replica& replica) {
   const PeerMessage gossip = gossip_of(replica.summary(), replica.id, watches_.at(replica.id));
   for (const NodeId node : replica.votes.placement.members()) {
-    if (node != options_.self) host_.send_to_peer(node, gossip);
+    if (node != options_.self) peers_.send(node, gossip);
   }
 }
 
@@ -104,7 +104,7 @@ void Upkeep::on_gossip(NodeId from, Replica& replica, const Gossip& gossip) {
   if (!is_fed && is_behind(replica, gossip.summary) && replica.votes.placement.has(options_.self)) {
     repair_.request(replica, from);
   }
-  if (gossip.wants_reply) host_.send_to_peer(from, gossip_of(replica.full_summary(), replica.id, watch));
+  if (gossip.wants_reply) peers_.send(from, gossip_of(replica.full_summary(), replica.id, watch));
 }
 
 void Upkeep::tick() {
@@ -152,7 +152,7 @@ void Upkeep::attend(Replica& replica, Watch& watch, Time now) {
     for (const NodeId node : placement.members()) {
       if (node == options_.self || !peers_.is_lively(node)) continue;
       if (contains(watch.agreeing, node) && !watch.has_asked_around) continue;
-      host_.send_to_peer(node, message);
+      peers_.send(node, message);
       unsettled = true;
     }
   }

@@ -13,7 +13,7 @@ namespace seamgrid::roundlog {
 class Upkeep {
  public:
   /// `send` takes a deputy's requests, those for this node included.
-  Upkeep(const ServiceOptions& options, Store& store, Host& host, const Peers& peers, Repair& repair,
+  Upkeep(const ServiceOptions& options, Store& store, Host& host, Peers& peers, Repair& repair,
          Rejoin& rejoin, SendRequest send)
       : options_(options),
         store_(store),
@@ -77,7 +77,7 @@ class Upkeep {
   const ServiceOptions& options_;
   Store& store_;
   Host& host_;
-  const Peers& peers_;
+  Peers& peers_;
   Repair& repair_;
   Rejoin& rejoin_;
   SendRequest send_;

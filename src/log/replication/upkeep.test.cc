@@ -62,7 +62,7 @@ struct Newcomer : Scenario {
 };
 
 TEST_F(Newcomer, TellsTheOtherReplicasOfItsMoveAtOnce) {
-  const Placement move{stream + 1, {0, 1, 2}, {0, 3, 2}};
+  const Placement move{stream + 1, {0, 1, 2}, {0, 3, 2}, cluster.catalog.at(stream).token};
   nodes[3].service->place(stream, move);
   world.run_for(50ms);
   for (const NodeId node : move.replicas)

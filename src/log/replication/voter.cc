@@ -7,33 +7,53 @@ namespace {
 
 constexpr uint32_t kSlowDiskRetryMs = 50;
 
+/// Honest epochs grow by one. Without a bound, one request could take the last epoch and block its stream for
+/// ever. A replica that is really so far behind learns the promise from its peers.
+bool is_within_reach(const Epoch& epoch, const Epoch& promised) {
+  constexpr uint64_t kLongestStep = 1024;
+  const uint64_t attempt = epoch.same_owner(promised) ? promised.attempt : 0;
+  return epoch <= promised ||
+         (epoch.generation <= promised.generation + kLongestStep && epoch.attempt <= attempt + kLongestStep);
+}
+
+template <class Bid>
+bool comes_too_late(const Bid& bid, const Epoch& accepted) {
+  return bid.is_opening && bid.epoch.generation == accepted.generation && !bid.epoch.same_owner(accepted);
+}
+
 struct Voter {
   Store& store;
   Host& host;
   Replica& replica;
 
-  /// False if a greater epoch has the promise.
-  bool promise(Epoch& promised, const Epoch& epoch) const {
+  /// Nothing if `epoch` now has the promise, or else the answer.
+  std::optional<Vote> promise(Epoch& promised, const Epoch& accepted, const Epoch& epoch,
+                              bool too_late = false) const {
+    if (!is_within_reach(epoch, promised)) return Vote{.needs_repair = true};
+    if (epoch < promised || too_late) return Vote{Fenced{epoch, promised, accepted}};
     if (epoch > promised) {
       promised = epoch;
       store.save_state(replica);
+      store.note_change(replica);
     }
-    return epoch == promised;
+    return std::nullopt;
   }
 
   Vote operator()(const Prepare& prepare) const {
     Votes& votes = replica.votes;
-    if (!promise(votes.promised, prepare.epoch)) return {Fenced{prepare.epoch, votes.promised}};
+    const bool too_late = comes_too_late(prepare, votes.accepted);
+    if (auto denial = promise(votes.promised, votes.accepted, prepare.epoch, too_late)) return *denial;
     Promise reply{prepare.epoch, votes.accepted, replica.checkpoint_at(replica.commit())};
     for (Index index = replica.commit(); index < replica.end(); ++index) {
       reply.tail.push_back(replica.slot(index).entry());
     }
+    reply.end_hash = replica.mark_at(replica.end()).hash;
     return {std::move(reply)};
   }
 
   Vote operator()(const Append& append) const {
     Votes& votes = replica.votes;
-    if (!promise(votes.promised, append.epoch)) return {Fenced{append.epoch, votes.promised}};
+    if (auto denial = promise(votes.promised, votes.accepted, append.epoch)) return *denial;
     // A slow disk can't refuse what is committed, so it plays deaf and is repaired later.
     if (store.backlogged() && std::max(append.base, append.commit) > replica.end()) return {};
 
@@ -46,9 +66,11 @@ struct Voter {
       return !reply.refused;
     };
     const auto trust = [&](uint64_t bytes) { return host.take_on_trust(replica.id, bytes); };
-    const Extended extended =
-        extend(store, replica, {append.epoch, append.base, append.commit, append.after, append.entries},
-               {trust, admit});
+    const Mark end{append.after.index + append.entries.size(), append.end_hash.value_or(0)};
+    const std::span known(&end, append.end_hash ? 1 : 0);
+    const Extended extended = extend(
+        store, replica, {append.epoch, append.base, append.commit, append.after, append.entries, known},
+        {trust, admit});
     if (extended == Extended::kInvalid) return {};
     // If a quorum did take them, a peer has them. An answer would only make the writer send them again.
     if (extended == Extended::kDoubted) return {.needs_repair = true};
@@ -66,14 +88,15 @@ struct Voter {
 
   Vote operator()(const ClaimCursor& claim) const {
     CursorCopy& copy = replica.votes.cursor;
-    if (!promise(copy.promised, claim.epoch)) return {Fenced{claim.epoch, copy.promised}};
+    const bool too_late = comes_too_late(claim, copy.version.epoch);
+    if (auto denial = promise(copy.promised, copy.version.epoch, claim.epoch, too_late)) return *denial;
     return {CursorClaimed{claim.epoch, copy.version, copy.cursor}};
   }
 
   Vote operator()(const SaveCursor& save) const {
     CursorCopy& copy = replica.votes.cursor;
     if (save.cursor.state.size() > kMaxCursorBytes) return {};
-    if (save.version.epoch < copy.promised) return {Fenced{save.version.epoch, copy.promised}};
+    if (auto denial = promise(copy.promised, copy.version.epoch, save.version.epoch)) return *denial;
     if (save.version > copy.version) {
       copy = {save.version.epoch, save.version, save.cursor};
       store.save_state(replica);

@@ -7,13 +7,15 @@ namespace seamgrid::roundlog::sim {
 Cluster::Cluster(uint64_t seed, const ClusterOptions& cluster_options)
     : world(seed), options(cluster_options) {
   spdlog::set_level(spdlog::level::off);
-  for (NodeId id = 0; id < options.nodes; ++id) nodes.emplace_back(*this, id);
+  info = {.identity = 1 + world.below(UINT64_MAX), .upgraded = true};
+  for (NodeId id = 0; id < options.nodes; ++id) nodes.emplace_back(*this, info.members.emplace_back(id));
   for (Node& node : nodes) node.start();
 }
 
 StreamId Cluster::create_stream(std::vector<NodeId> replicas) {
   const StreamId stream = ++revision;
-  catalog[stream] = {stream, std::move(replicas)};
+  catalog[stream] = {
+      .version = stream, .replicas = std::move(replicas), .token = 1 + world.below(UINT64_MAX)};
   checkers[stream];
   announce();
   return stream;
@@ -22,7 +24,7 @@ StreamId Cluster::create_stream(std::vector<NodeId> replicas) {
 void Cluster::move_stream(StreamId stream, std::vector<NodeId> to) {
   Placement& placement = catalog.at(stream);
   if (!placement.moving_to.empty()) return;
-  placement = {++revision, placement.replicas, std::move(to)};
+  placement = {++revision, placement.replicas, std::move(to), placement.token};
   announce();
 }
 
@@ -30,7 +32,7 @@ void Cluster::finish_move(StreamId stream, uint64_t version) {
   const auto found = catalog.find(stream);
   if (found == catalog.end() || found->second.version != version) return;
   world.count("stream moved");
-  found->second = {++revision, found->second.moving_to};
+  found->second = {++revision, found->second.moving_to, {}, found->second.token};
   announce();
 }
 

@@ -53,6 +53,10 @@ class Node final : public Host {
   Time paused_until;
   Time refusing_until;
   bool lacks_models = false;
+  bool reads = true;          ///< Now and then, every stream that it has.
+  ClusterInfo saved_cluster;  ///< By the copy of the catalog that lies beside its journal.
+  bool reaches_catalog = true;
+  bool disk_is_full = false;  ///< From its next start.
 
  private:
   struct Reader {
@@ -81,7 +85,9 @@ struct ClusterOptions {
                          .cache_bytes = 16 << 10,
                          .segment_bytes = 64 << 10,
                          .unsynced_bytes = 32 << 10,
-                         .copy_bytes = 4 << 10};
+                         .copy_bytes = 4 << 10,
+                         .scrub_bytes_per_s = 32 << 10,
+                         .scrub_rest = 2s};
   Duration longest_catalog_delay = 5ms;
   Bug bug = Bug::kNone;
 };
@@ -103,6 +109,7 @@ class Cluster {
   World world;
   const ClusterOptions options;
   std::deque<Node> nodes;
+  ClusterInfo info;
   uint64_t revision = 1;
   std::map<StreamId, Placement> catalog;
   std::map<StreamId, Checker> checkers;

@@ -24,6 +24,7 @@ void SimulatedDisk::put(const Location& location, size_t offset, ByteView bytes)
 void SimulatedDisk::write(const Location& location, Blob bytes, std::function<void(std::string)> done) {
   require(location.offset % kDiskBlock == 0 && location.size % kDiskBlock == 0, "an unaligned write");
   require(unsynced_.empty() || reports_before_sync, "two writes at once");
+  world_.counters["write"]++;
   unsynced_.emplace_back(location, Blob(Bytes(bytes.view().begin(), bytes.view().end())));
   const auto sync = [this, alive = std::weak_ptr(alive_)] {
     if (alive.expired() || unsynced_.empty()) return false;
@@ -36,6 +37,7 @@ void SimulatedDisk::write(const Location& location, Blob bytes, std::function<vo
     unsynced_.pop_front();
     return true;
   };
+  if (stalled_until == Time::max()) return;
   const Duration delay = std::max(stalled_until - world_.now(), Duration{}) + slowness +
                          world_.between(200us, world_.chance(0.02) ? 30ms : 4ms);
   if (std::exchange(fails_next_sync, false)) {
@@ -50,13 +52,25 @@ void SimulatedDisk::write(const Location& location, Blob bytes, std::function<vo
   }
 }
 
-void SimulatedDisk::read(std::vector<Location> locations, std::function<void(std::vector<Blob>)> done) {
+void SimulatedDisk::read(std::vector<Location> locations, ReadFrom /*source*/,
+                         std::function<void(std::vector<Blob>)> done) {
   world_.count("read from disk");
   std::vector<Blob> payloads;
   payloads.reserve(locations.size());
-  for (const Location& location : locations) payloads.push_back(read_now(location));
+  for (const Location& location : locations) {
+    Blob& payload = payloads.emplace_back(read_now(location));
+    if (world_.now() >= unreadable_until || payload.size() == 0) continue;
+    world_.count("read error");
+    payload = world_.chance(0.7) ? Blob() : with_flipped_bit(world_, payload);
+  }
   world_.after(world_.between(100us, 5ms),
                [post = post_, done, payloads] { post([done, payloads] { done(payloads); }); });
+}
+
+void SimulatedDisk::set_aside() {
+  world_.count("journal set aside");
+  platter_.clear();
+  removed_.clear();
 }
 
 void SimulatedDisk::remove(uint64_t segment) {
@@ -77,6 +91,12 @@ void SimulatedDisk::lose_power() {
   for (auto& segment : std::exchange(removed_, {})) {
     if (world_.chance(0.5)) platter_.insert(std::move(segment));
   }
+}
+
+Blob with_flipped_bit(World& world, const Blob& blob) {
+  Bytes bytes(blob.view().begin(), blob.view().end());
+  bytes[world.below(bytes.size())] ^= 1U << world.below(8);
+  return Blob(std::move(bytes));
 }
 
 Replayed replay_copy(World& world, Platter copy) {

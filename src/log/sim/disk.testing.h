@@ -20,7 +20,9 @@ class SimulatedDisk final : public Disk {
   std::vector<uint64_t> segments() override;
   Blob read_now(const Location& location) override;
   void write(const Location& location, Blob bytes, std::function<void(std::string)> done) override;
-  void read(std::vector<Location> locations, std::function<void(std::vector<Blob>)> done) override;
+  void read(std::vector<Location> locations, ReadFrom source,
+            std::function<void(std::vector<Blob>)> done) override;
+  void set_aside() override;
   void remove(uint64_t segment) override;
 
   /// Each unsynced write is kept, lost or torn, and each recent removal may be undone.
@@ -28,7 +30,8 @@ class SimulatedDisk final : public Disk {
   bool is_idle() const { return unsynced_.empty(); }
 
   Time stalled_until;
-  Duration slowness{};  ///< Added to each write.
+  Time unreadable_until;  ///< Reads fail, or give wrong bytes.
+  Duration slowness{};    ///< Added to each write.
   bool fails_next_sync = false;
   bool reports_before_sync = false;  ///< A planted bug.
 
@@ -42,6 +45,8 @@ class SimulatedDisk final : public Disk {
   Platter removed_;  ///< Since the directory was last synced.
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 };
+
+Blob with_flipped_bit(World& world, const Blob& blob);
 
 /// What a node would find on the platter, which stays as it is.
 Replayed replay_copy(World& world, Platter copy);

@@ -1,6 +1,25 @@
 #include "log/sim/faults.testing.h"
 
+#include "log/sim/clients.testing.h"
+
 namespace seamgrid::roundlog::sim {
+namespace {
+
+using PlacedFrame = std::pair<uint64_t, Frame>;  ///< With its segment.
+
+/// With `spare_last`, only those before the last sound one.
+std::vector<PlacedFrame> frames_before_last(const Platter& platter, bool spare_last) {
+  std::vector<PlacedFrame> frames;
+  for (const auto& [number, bytes] : platter) {
+    for (Frame& frame : find_frames(number, Blob(nullptr, bytes)))
+      frames.emplace_back(number, std::move(frame));
+  }
+  for (bool is_spared = !spare_last; !is_spared && !frames.empty(); frames.pop_back())
+    is_spared = frames.back().second.condition == Frame::Condition::kSound;
+  return frames;
+}
+
+}  // namespace
 
 void Faults::note_recoveries() {
   std::erase_if(troubled_, [&](const auto& trouble) {
@@ -23,12 +42,14 @@ void Faults::strike() {
   const NodeId id = world_.below(cluster_.nodes.size());
   const Duration span = world_.between(1ms, world_.chance(0.5) ? 100ms : 2500ms);
   if (world_.chance(0.3) || copies_[id].empty()) copies_[id] = cluster_.nodes[id].platter;
+  if (world_.chance(0.15)) fail_reads(id, span);
+  for (int i = 0; reach_ == Reach::kBatches && i < 4; ++i) damage_batch(id);
   if (reach_ == Reach::kMinority && !troubled_.contains(id) && troubled_.size() >= minority_) return;
 
-  if (reach_ == Reach::kEverywhere && world_.chance(0.08)) {
+  if (reach_ != Reach::kMinority && world_.chance(0.08)) {
     world_.count("power loss everywhere");
     for (NodeId each = 0; each < cluster_.nodes.size(); ++each) restart(each, world_.between(1ms, 2 * span));
-  } else if (reach_ == Reach::kEverywhere && world_.chance(0.15)) {
+  } else if (reach_ != Reach::kMinority && world_.chance(0.15)) {
     set_trap(id);
   } else if (world_.chance(0.35) && may_lose_data(id)) {
     lose_data(id, span);
@@ -118,17 +139,22 @@ void Faults::cut(NodeId id, Duration span, double share) {
 void Faults::lose_data(NodeId id, Duration span) {
   Node& node = cluster_.nodes[id];
   forgetful_.insert(id);
-  const uint64_t kind = world_.below(6);
+  const uint64_t kind = world_.below(8);
   if (kind == 0) {
-    world_.count("bit flipped while running");
-    flip_bit(node.platter);
+    world_.count("frame damaged while running");
+    damage_frame(node.platter);
     trouble(id, span);
     return world_.after(span, [this, id] { restart(id, 1ms); });
   }
   restart(id, span);
   if (kind == 1) {
-    world_.count("bit flipped");
-    flip_bit(node.platter);
+    world_.count("frame damaged");
+    damage_frame(node.platter);
+  } else if (kind == 6 && node.platter.size() > 2) {
+    world_.count("file removed");
+    node.platter.erase(std::next(node.platter.begin(), world_.below(node.platter.size() - 2)));
+  } else if (kind == 7) {
+    give_foreign_disk(id);
   } else if (kind == 2 && reach_ == Reach::kMinority && !node.platter.empty()) {
     world_.count("truncated disk");
     Bytes& segment =
@@ -140,25 +166,130 @@ void Faults::lose_data(NodeId id, Duration span) {
   } else {
     world_.count("wiped disk");
     node.platter.clear();
+    if (world_.chance(0.5)) node.saved_cluster = {};
   }
 }
 
-/// Damage to the last frame looks like a torn write, so it counts as an old disk that nobody has seen.
-void Faults::flip_bit(Platter& platter) {
-  std::vector<ByteView> frames;
-  for (const auto& [number, bytes] : platter) {
-    for (const Frame& frame : find_frames(number, bytes)) frames.push_back(frame.records);
+/// On one node, or on all at once.
+void Faults::fail_reads(NodeId id, Duration span) {
+  const bool everywhere = world_.chance(0.5);
+  for (NodeId each = 0; each < cluster_.nodes.size(); ++each) {
+    Node& node = cluster_.nodes[each];
+    if ((each == id || everywhere) && node.is_up()) node.disk->unreadable_until = world_.now() + span;
   }
-  if (reach_ == Reach::kEverywhere && !frames.empty()) frames.pop_back();
+}
+
+/// Flips a bit, or loses a block. Damage to the last frame looks like a torn write, so it counts as an old
+/// disk that nobody has seen.
+void Faults::damage_frame(Platter& platter) {
+  std::vector<PlacedFrame> frames = frames_before_last(platter, reach_ != Reach::kMinority);
   if (frames.empty()) return;
-  const ByteView frame = frames[world_.below(frames.size())];
-  const_cast<uint8_t&>(frame[world_.below(frame.size())]) ^= 1U << world_.below(8);
+  const auto& [segment, frame] = frames[world_.below(frames.size())];
+  const size_t at = frame.offset + world_.below(frame.bytes.size());
+  if (world_.chance(0.5)) {
+    platter[segment][at] ^= 1U << world_.below(8);
+  } else {
+    std::fill_n(platter[segment].begin() + at / kDiskBlock * kDiskBlock, kDiskBlock, 0);
+  }
+}
+
+/// One committed batch of this node's, on as many nodes as leaves a good copy, and a frame's header too.
+void Faults::damage_batch(NodeId id) {
+  const Replayed here = replay_copy(world_, cluster_.nodes[id].platter);
+  if (here.replicas.empty() || minority_ == 0) return;
+  const auto& [stream, replica] = *std::next(here.replicas.begin(), world_.below(here.replicas.size()));
+  if (replica.first() == replica.commit()) return;
+  const Index index = replica.first() + world_.below(replica.commit() - replica.first());
+  if (!damaged_batches_.emplace(stream, index).second) return;
+
+  // A move may drop any one copy, so only a stream that is on every node can spare all the others.
+  const bool spares_one = replica.votes.placement.replicas.size() == cluster_.nodes.size();
+  for (NodeId each = 0; each < cluster_.nodes.size(); ++each) {
+    if ((each == id) == spares_one) continue;
+    Platter& platter = cluster_.nodes[each].platter;
+    const Replayed there = replay_copy(world_, platter);
+    const auto copy = there.replicas.find(stream);
+    if (copy == there.replicas.end() || index < copy->second.first() || index >= copy->second.commit())
+      continue;
+    const Location location = copy->second.slot(index).location;
+    for (const auto& [segment, frame] : frames_before_last(platter, true)) {
+      if (segment != location.segment || location.offset - frame.offset >= frame.bytes.size()) continue;
+      if (location.size == 0) continue;
+      world_.count("batch damaged");
+      platter[segment][location.offset + world_.below(location.size)] ^= 1U << world_.below(8);
+      if (world_.chance(0.3)) platter[segment][frame.offset + world_.below(40)] ^= 1;
+    }
+  }
+}
+
+/// That of another cluster, whose streams have the same ids, and greater epochs.
+void Faults::give_foreign_disk(NodeId id) {
+  world_.count("foreign disk");
+  Cluster other(world_.below(UINT64_MAX), {.nodes = static_cast<uint32_t>(cluster_.nodes.size())});
+  other.world.run_for(300ms);
+  const StreamId stream = other.create_stream(other.info.members);
+  for (int i = 0; i < 5; ++i) {
+    Producer producer(other, stream);
+    Consumer consumer(other, stream);
+    require(producer.reaches(Writer::State::kOpen) && !producer.offer(1) &&
+                producer.reaches(Writer::State::kOpen) && consumer.saves(),
+            "a calm cluster doesn't serve");
+    consumer.confirm();
+    consumer.saves();
+  }
+  cluster_.nodes[id].platter = other.nodes[id].platter;
+  cluster_.nodes[id].saved_cluster = world_.chance(0.7) ? other.info : cluster_.info;
+}
+
+void Faults::strike_for_good() {
+  const size_t count = cluster_.nodes.size();
+  const NodeId first = world_.below(count);
+  const bool restarts_all = world_.chance(0.7);
+  for (NodeId id = 0; restarts_all && id < count; ++id) restart(id, world_.between(1ms, 300ms));
+  if (minority_ > 0 && world_.chance(0.3)) {
+    world_.count("link cut for good");
+    world_.cuts.emplace(first, (first + 1) % count);
+    if (world_.chance(0.5)) world_.cuts.emplace((first + 1) % count, first);
+    return;
+  }
+  for (size_t i = 0; i < minority_; ++i) harm_for_good((first + i) % count);
+}
+
+void Faults::harm_for_good(NodeId id) {
+  Node& node = cluster_.nodes[id];
+  const uint64_t kind = world_.below(4);
+  if (kind == 0) {
+    world_.count("disk full for good");
+    node.disk_is_full = true;
+    if (node.is_up()) node.disk->stalled_until = Time::max();
+  } else if (kind == 1) {
+    world_.count("catalog out of reach for good");
+    node.reaches_catalog = false;
+    restart(id, 1ms);
+    if (world_.chance(0.5)) node.platter.clear();
+  } else {
+    world_.count("cut off for good");
+    for (NodeId other = 0; other < cluster_.nodes.size(); ++other) {
+      const Endpoint end = other == id ? kFirstClient : other;
+      if (kind == 2 || world_.chance(0.5)) world_.cuts.emplace(end, id);
+      if (world_.chance(0.5)) world_.cuts.emplace(id, end);
+    }
+  }
+}
+
+void Faults::heal() {
+  world_.cuts.clear();
+  for (NodeId id = 0; id < cluster_.nodes.size(); ++id) {
+    Node& node = cluster_.nodes[id];
+    const bool was_full = std::exchange(node.disk_is_full, false);
+    if (!std::exchange(node.reaches_catalog, true) || was_full) restart(id, 1ms);
+  }
 }
 
 bool Faults::all_peers_would_expose(NodeId id, Platter copy) {
   const Replayed old = replay_copy(world_, std::move(copy));
   const auto exposes = [&](const auto& stamp) {
-    return stamp.first == id && stamp.second.count > old.node.stamp_offset + old.extent.last_frame;
+    return stamp.first == id && stamp.second.count > old.node.stamp;
   };
   return std::ranges::all_of(cluster_.nodes, [&](const Node& peer) {
     return &peer == &cluster_.nodes[id] ||

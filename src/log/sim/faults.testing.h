@@ -12,6 +12,8 @@ class Faults {
     /// Crashes, pauses and cuts on any number of nodes, and on a minority any loss of data that can be
     /// noticed.
     kEverywhere,
+    /// As that, but the loss is of single batches, on any number of nodes. One good copy of each is left.
+    kBatches,
   };
 
   Faults(Cluster& cluster, Reach reach, size_t minority)
@@ -24,6 +26,9 @@ class Faults {
   /// Starts a fault, if one is allowed now. It ends by itself.
   void strike();
   bool are_over();
+  /// Harms a minority, or cuts one link, until `heal`. Every node may restart meanwhile.
+  void strike_for_good();
+  void heal();
 
  private:
   void trouble(NodeId id, Duration span);
@@ -32,9 +37,15 @@ class Faults {
   /// `share` of its links, each way by itself.
   void cut(NodeId id, Duration span, double share);
   void set_trap(NodeId first);
-  bool may_lose_data(NodeId id) const { return forgetful_.contains(id) || forgetful_.size() < minority_; }
+  bool may_lose_data(NodeId id) const {
+    return reach_ != Reach::kBatches && (forgetful_.contains(id) || forgetful_.size() < minority_);
+  }
   void restart(NodeId id, Duration span);
-  void flip_bit(Platter& platter);
+  void fail_reads(NodeId id, Duration span);
+  void damage_frame(Platter& platter);
+  void damage_batch(NodeId id);
+  void harm_for_good(NodeId id);
+  void give_foreign_disk(NodeId id);
   bool all_peers_would_expose(NodeId id, Platter copy);
   void note_recoveries();
 
@@ -46,6 +57,7 @@ class Faults {
   std::map<NodeId, Time> troubled_;
   std::set<NodeId> forgetful_;  ///< Those of them that have lost data.
   std::vector<Platter> copies_;
+  std::set<std::pair<StreamId, Index>> damaged_batches_;
   bool founded_ = false;
   Time trap_springs_;
 };

@@ -4,10 +4,33 @@
 namespace seamgrid::roundlog::sim {
 namespace {
 
+/// Now and then flips a bit in the rounds that a message carries.
+template <class Message>
+void garble(World& world, Message& message) {
+  const auto garble_one = [&](std::vector<Entry>& entries) {
+    if (entries.empty() || !world.chance(world.mishap)) return;
+    Blob& payload = entries[world.below(entries.size())].batch.defects;
+    if (payload.size() == 0) return;
+    world.count("bit flipped on a link");
+    payload = with_flipped_bit(world, payload);
+  };
+  if constexpr (requires { message.entries; }) {
+    garble_one(message.entries);
+  } else if constexpr (requires { message.tail; }) {
+    garble_one(message.tail);
+  } else if constexpr (requires { message.body; }) {
+    garble(world, message.body);
+  } else if constexpr (requires { message.index(); }) {
+    std::visit([&](auto& held) { garble(world, held); }, message);
+  }
+}
+
 /// Sends some messages through their wire format.
 template <class Message>
 Message carried(World& world, const Message& message) {
-  return world.chance(0.05) ? unpack<Message>(pack(message)) : message;
+  Message copy = world.chance(0.05) ? unpack<Message>(pack(message)) : message;
+  garble(world, copy);
+  return copy;
 }
 
 void count_peer_message(World& world, const PeerMessage& message) {
@@ -18,6 +41,8 @@ void count_peer_message(World& world, const PeerMessage& message) {
   } else if (const auto* testimony = std::get_if<Testimony>(&message)) {
     if (testimony->summary.standing == Standing::kLost) world.count("testimony of a lost replica");
     if (!testimony->unheard.empty()) world.count("testimony with a node absent");
+  } else if (std::holds_alternative<Forwarded>(message)) {
+    world.count("message forwarded");
   } else if (const auto* request = std::get_if<Request>(&message)) {
     if (std::holds_alternative<Prepare>(request->body)) world.count("deputy for a writer");
     if (std::holds_alternative<ClaimCursor>(request->body)) world.count("deputy for a consumer");
@@ -48,10 +73,13 @@ void Node::start() {
     if (run_ == started) run(action);
   });
   disk->reports_before_sync = cluster_.options.bug == Bug::kAcknowledgeBeforeSync;
+  if (disk_is_full) disk->stalled_until = Time::max();
   ServiceOptions options = cluster_.options.service;
   options.self = id_;
   options.run = run_;
+  options.had_streams = saved_cluster.identity != 0 && !cluster_.catalog.empty();
   service = std::make_unique<Service>(options, *disk, *this);
+  service->set_cluster(saved_cluster);
   world_.after(world_.between(0s, cluster_.options.longest_catalog_delay),
                in_this_run([this] { read_catalog(); }));
   tick();
@@ -88,7 +116,8 @@ std::function<void()> Node::in_this_run(std::function<void()> action) {
 void Node::tick() {
   service->tick();
   // A reader that starts late finds its rounds on the disk.
-  for (const StreamId stream : world_.chance(0.05) ? service->streams() : std::vector<StreamId>{}) {
+  const bool reads_now = reads && world_.chance(0.05) && saved_cluster.identity == cluster_.info.identity;
+  for (const StreamId stream : reads_now ? service->streams() : std::vector<StreamId>{}) {
     if (world_.chance(0.02)) readers_.erase(stream);
     read(stream);
   }
@@ -96,6 +125,13 @@ void Node::tick() {
 }
 
 void Node::read_catalog() {
+  if (!reaches_catalog) return;
+  if (saved_cluster.identity != 0 && saved_cluster.identity != cluster_.info.identity) {
+    crash();
+    saved_cluster = {};
+    return start();
+  }
+  service->set_cluster(saved_cluster = cluster_.info);
   for (const auto& [stream, placement] : cluster_.catalog) service->place(stream, placement);
   for (const auto& [stream, checker] : cluster_.checkers) {
     if (!cluster_.catalog.contains(stream)) service->remove(stream);
@@ -125,8 +161,11 @@ void Node::read(StreamId stream) {
       reader.reached = batch->extent.end();
     }
   } catch (const Error&) {
-    require(reader.reached.round <= view.first_round, "round {} can't be read", reader.reached.round);
-    reader = fresh;
+    const bool is_declined = service->view(stream)->catching_up;
+    require(is_declined || reader.reached.round <= view.first_round, "round {} can't be read",
+            reader.reached.round);
+    if (is_declined) world_.count("read declined");
+    if (reader.reached.round <= view.first_round) reader = fresh;
   }
 }
 
@@ -142,7 +181,7 @@ void Node::receive(Endpoint client, Request request) {
     request.body =
         Prepare{};  // Its `Fenced` names the present promise, which `send_to_client` then asks with.
   }
-  service->receive_from_client(client, request);
+  service->receive_from_client(client, carried(world_, request));
 }
 
 void Node::send_to_client(ClientId client, const Reply& sent) {
@@ -176,8 +215,10 @@ void Node::receive(NodeId peer, PeerMessage message) {
 void Node::send_to_peer(NodeId node, const PeerMessage& message) {
   const auto* inquire = std::get_if<Inquire>(&message);
   if (inquire != nullptr && cluster_.options.bug == Bug::kTrustOldDisk) {
-    const Testimony nothing_new{
-        inquire->stream, inquire->nonce, {.standing = Standing::kVoter, .incarnations = {{{node, 1000}}}}};
+    const Summary summary{.placement = {.token = inquire->token},
+                          .standing = Standing::kVoter,
+                          .incarnations = {{{node, 1000}}}};
+    const Testimony nothing_new{inquire->stream, inquire->nonce, summary};
     return world_.after(
         0s, in_this_run([this, node, nothing_new] { service->receive_from_peer(node, nothing_new); }));
   }

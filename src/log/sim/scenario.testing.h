@@ -29,6 +29,21 @@ class Scenario : public testing::Test {
     return world.run_until(limit, [&] { return is_level(cluster, stream); });
   }
   StreamView view(NodeId node) { return nodes[node].service->view(stream).value(); }
+  void restart_with(NodeId node, Platter platter) {
+    nodes[node].crash();
+    nodes[node].platter = std::move(platter);
+    nodes[node].start();
+  }
+  void restart(NodeId node) {
+    nodes[node].crash();
+    nodes[node].start();
+  }
+  /// Where a new producer starts, if it can open the stream within `limit`.
+  std::optional<Round> reopen(Duration limit = 10s) {
+    producer.emplace(cluster, stream);
+    return producer->reaches(State::kOpen, limit) ? std::optional(producer->writer.acknowledged().round)
+                                                  : std::nullopt;
+  }
   void cut_off_clients(NodeId node) { world.cuts.emplace(kFirstClient, node); }
 
   Cluster cluster;

@@ -20,6 +20,9 @@ struct Shape {
 };
 constexpr std::array<Shape, 8> kShapes{{{3, 3}, {3, 3}, {3, 3}, {5, 5}, {5, 5}, {5, 3}, {6, 4}, {2, 1}}};
 
+constexpr std::array kReaches{Faults::Reach::kMinority, Faults::Reach::kMinority, Faults::Reach::kEverywhere,
+                              Faults::Reach::kEverywhere, Faults::Reach::kBatches};
+
 /// One stream's clients. The last of each list is the newest; the others don't know that they are fenced.
 struct Load {
   std::list<Producer> producers;
@@ -37,8 +40,7 @@ class Simulation {
       : cluster_(cluster),
         world_(cluster.world),
         replicas_(replicas),
-        faults_(cluster, world_.chance(0.5) ? Faults::Reach::kMinority : Faults::Reach::kEverywhere,
-                (replicas - 1) / 2) {}
+        faults_(cluster, kReaches[world_.below(kReaches.size())], (replicas - 1) / 2) {}
 
   void run() {
     world_.mishap = std::array{0.0, 0.002, 0.02, 0.06}[world_.below(4)];
@@ -53,6 +55,7 @@ class Simulation {
     world_.mishap = 0;
     await("the nodes to recover", [&] { return faults_.are_over(); });
     finish_clients();
+    outlast_faults();
     close_streams();
     check_rest();
   }
@@ -155,6 +158,23 @@ class Simulation {
                        ->end.round_in_shot == 0;
       });
     }
+  }
+
+  /// Under faults that don't end, the healthy majority must serve every stream, and a new one.
+  void outlast_faults() {
+    faults_.strike_for_good();
+    add_stream();
+    for (const auto& [stream, load] : loads_) {
+      Producer producer(cluster_, stream);
+      Consumer consumer(cluster_, stream);
+      const Writer& writer = producer.writer;
+      await("a majority to open a stream", [&] { return writer.state() != Writer::State::kOpening; });
+      if (writer.state() == Writer::State::kOpen) std::ignore = producer.offer(producer.shot_length);
+      await("a majority to save", [&] { return writer.all_acknowledged() && consumer.keeper.all_saved(); });
+    }
+    faults_.heal();
+    for (const auto& [stream, load] : loads_)
+      await("the minority to catch up", [&] { return faults_.are_over() && is_level(cluster_, stream); });
   }
 
   void close_streams() {

@@ -51,7 +51,7 @@ TEST_F(FileDiskTest, ReadsPiecesAndReusesRemovedFiles) {
   reopen();
   ASSERT_EQ(write(1, 0, small), "");
   std::vector<Blob> got;
-  disk->read({{1, 7, 10}, {1, 0, 0}, {5, 0, 10}},
+  disk->read({{1, 7, 10}, {1, 0, 0}, {5, 0, 10}}, ReadFrom::kMedium,
              [&](std::vector<Blob> payloads) { got = std::move(payloads); });
   while (got.empty()) io.run_one();
   EXPECT_EQ(got, (std::vector<Blob>{small.slice(7, 10), {}, {}}));
@@ -62,6 +62,30 @@ TEST_F(FileDiskTest, ReadsPiecesAndReusesRemovedFiles) {
   ASSERT_EQ(write(5, 0, large), "");
   EXPECT_EQ(disk->read_now({5, 0, static_cast<uint32_t>(large.size())}), large);
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(path), {}), 2);
+}
+
+TEST_F(FileDiskTest, PutsBackFilesThatSomethingRemoved) {
+  reopen();
+  ASSERT_EQ(write(1, 0, large), "");
+  ASSERT_EQ(write(2, 0, small), "");
+  std::filesystem::remove_all(path);
+  ASSERT_EQ(write(2, kDiskBlock, small), "");
+  ASSERT_EQ(write(2, 2 * kDiskBlock, small), "");
+  reopen();
+  EXPECT_EQ(disk->read_now({1, 0, static_cast<uint32_t>(large.size())}), large);
+  EXPECT_EQ(disk->read_now({2, 0, 3 * kDiskBlock}), Blob(Bytes(3 * kDiskBlock, 1)));
+}
+
+TEST_F(FileDiskTest, SetsSegmentsAsideWithoutDeletingThem) {
+  reopen();
+  ASSERT_EQ(write(1, 0, small), "");
+  reopen();
+  disk->set_aside();
+  reopen();
+  EXPECT_TRUE(disk->segments().empty());
+  path = std::filesystem::directory_iterator(path)->path();
+  reopen();
+  EXPECT_EQ(disk->read_now({1, 0, kDiskBlock}), small);
 }
 
 TEST_F(FileDiskTest, ReportsAWriteThatFails) {

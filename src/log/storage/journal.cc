@@ -11,20 +11,20 @@ Journal::Journal(Disk& disk, JournalExtent extent, const ServiceOptions& options
       handlers_(std::move(handlers)),
       segments_(std::move(extent.segments)),
       last_segment_(extent.last_segment),
+      condemned_through_(extent.last_damaged_segment),
       synced_frame_(extent.last_frame) {
   for (const Segment& segment : segments_) bytes_ += segment.bytes;
 }
 
 Location Journal::add(const Record& record, ByteView payload) {
-  if (open_->empty()) {
-    begin_frame(*open_);
-    if (std::exchange(segment_is_full_, false)) start_segment();
-  }
+  if (open_->bytes().empty() &&
+      (std::exchange(segment_is_full_, false) || last_segment_ <= condemned_through_))
+    start_segment();
   Segment& segment = segments_.back();
   if (const auto* entry = std::get_if<EntryRecord>(&record)) {
     segment.entries.emplace_back(entry->stream, entry->mark.index - 1);
   }
-  const uint64_t offset = segment.bytes + add_record(*open_, record, payload);
+  const uint64_t offset = segment.bytes + open_->add(record, payload);
   SG_CHECK(offset + payload.size() < UINT32_MAX - kDiskBlock);
   return {segment.number, static_cast<uint32_t>(offset), static_cast<uint32_t>(payload.size())};
 }
@@ -38,8 +38,8 @@ void Journal::start_segment() {
 }
 
 void Journal::submit() {
-  if (writing_ || open_->empty()) return;
-  finish_frame(*open_, segments_.back().number, open_frame(), segments_.front().first_frame);
+  if (writing_ || open_->bytes().empty()) return;
+  open_->finish(segments_.back().number, open_frame(), segments_.front().first_frame);
   std::swap(open_, written_);
   std::swap(after_open_, after_written_);
   open_->clear();
@@ -47,11 +47,12 @@ void Journal::submit() {
 
   Segment& segment = segments_.back();
   const Location location{segment.number, static_cast<uint32_t>(segment.bytes),
-                          static_cast<uint32_t>(written_->size())};
+                          static_cast<uint32_t>(written_->bytes().size())};
   segment.bytes += location.size;
   bytes_ += location.size;
   segment_is_full_ = segment.bytes >= options_.segment_bytes;
-  disk_.write(location, {written_, *written_}, [this](const std::string& error) { finish_write(error); });
+  disk_.write(location, {written_, written_->bytes()},
+              [this](const std::string& error) { finish_write(error); });
 }
 
 void Journal::finish_write(const std::string& error) {
@@ -75,7 +76,7 @@ void Journal::when_synced(uint64_t frame, std::function<void()> action) {
 
 size_t Journal::unsynced_bytes() const {
   constexpr size_t kActionBytes = 256;
-  return open_->size() + (writing_ ? written_->size() : 0) +
+  return open_->bytes().size() + (writing_ ? written_->bytes().size() : 0) +
          kActionBytes * (after_open_.size() + after_written_.size());
 }
 
@@ -84,7 +85,7 @@ Segment* Journal::oldest_segment() {
 }
 
 void Journal::retire_oldest_segment() {
-  SG_CHECK(oldest_segment() != nullptr && !open_->empty());
+  SG_CHECK(oldest_segment() != nullptr && !open_->bytes().empty());
   when_synced(open_frame(), [this, number = segments_.front().number] { disk_.remove(number); });
   bytes_ -= segments_.front().bytes;
   segments_.pop_front();

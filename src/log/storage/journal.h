@@ -20,6 +20,7 @@ struct JournalExtent {
   std::deque<Segment> segments;
   uint64_t last_segment = 0;
   uint64_t last_frame = 0;
+  uint64_t last_damaged_segment = 0;
 };
 
 /// Group commit: while one frame is being synced, the next collects all records that come.
@@ -49,6 +50,12 @@ class Journal {
   bool is_writing() const { return writing_; }
   bool failed() const { return failed_; }
 
+  /// The segment has bad bytes, so it should go, after those before it. No further frame starts in it.
+  void condemn(uint64_t segment) { condemned_through_ = std::max(condemned_through_, segment); }
+  bool has_condemned_segment() const {
+    return !segments_.empty() && segments_.front().number <= condemned_through_;
+  }
+
   /// Null while that segment is still being written.
   Segment* oldest_segment();
   /// Removes it once the open frame, which must have a record, is synced.
@@ -63,12 +70,13 @@ class Journal {
   Handlers handlers_;
   std::deque<Segment> segments_;
   uint64_t last_segment_;
+  uint64_t condemned_through_;
   bool segment_is_full_ = true;  ///< The next frame starts a new one.
   uint64_t bytes_ = 0;           ///< Of `segments_`.
   uint64_t synced_frame_;
-  // The two buffers take turns. The open one is empty until it has a record.
-  std::shared_ptr<Bytes> open_ = std::make_shared<Bytes>();
-  std::shared_ptr<Bytes> written_ = std::make_shared<Bytes>();
+  // The two buffers take turns.
+  std::shared_ptr<FrameBuffer> open_ = std::make_shared<FrameBuffer>();
+  std::shared_ptr<FrameBuffer> written_ = std::make_shared<FrameBuffer>();
   std::vector<std::function<void()>> after_open_;
   std::vector<std::function<void()>> after_written_;
   bool writing_ = false;  ///< Stays true after a failure.

@@ -40,18 +40,15 @@ class JournalTest : public testing::Test {
   sim::Platter platter;
   sim::SimulatedDisk disk{world, platter, [](const auto& action) { action(); }};
   ServiceOptions options{.cache_bytes = 8 << 10, .segment_bytes = 16 * kDiskBlock, .copy_bytes = 8 << 10};
-  int damages = 0;
   std::string failure;
-  Store store{options,
-              disk,
-              {[this] { store.flush(); }, [this](Replica&) { damages++; },
-               [this](const std::string& reason) { failure = reason; }}};
+  Store store{
+      options, disk, {[this] { store.flush(); }, [this](const std::string& reason) { failure = reason; }}};
 };
 
 TEST_F(JournalTest, ReplaysWhatWasSynced) {
   for (int i = 0; i < 40; ++i) append(1 + i % 2);
   const Replayed replayed = replay();
-  EXPECT_FALSE(replayed.damaged);
+  EXPECT_FALSE(replayed.lost_frames);
   EXPECT_GT(replayed.extent.segments.size(), 2U);
   for (const auto& [stream, replica] : replayed.replicas) {
     EXPECT_EQ(replica.standing, Standing::kRestarted);
@@ -60,18 +57,33 @@ TEST_F(JournalTest, ReplaysWhatWasSynced) {
   }
 }
 
-TEST_F(JournalTest, TellsATornTailFromDamage) {
+TEST_F(JournalTest, TellsATornTailFromALostFrame) {
   for (int i = 0; i < 4; ++i) append(1);
   const sim::Platter whole = platter;
-  first_segment()[4 * kDiskBlock + 60] ^= 1;
-  EXPECT_FALSE(replay().damaged);
+  first_segment()[store.find(1)->slot(3).location.offset] ^= 1;
+  EXPECT_FALSE(replay().lost_frames);
   EXPECT_EQ(replay().replicas.at(1).end(), 3U);
 
-  for (size_t byte = 0; byte < 150; ++byte) {  // The header, the record and the payload.
-    platter = whole;
-    first_segment()[2 * kDiskBlock + byte] ^= 1;
-    EXPECT_TRUE(replay().damaged) << byte;
-    EXPECT_EQ(replay().replicas.at(1).standing, Standing::kLost) << byte;
+  platter = whole;
+  std::fill_n(first_segment().begin() + 3 * kDiskBlock, kDiskBlock, 0);
+  const Replayed replayed = replay();
+  EXPECT_TRUE(replayed.lost_frames);
+  EXPECT_EQ(replayed.replicas.at(1).standing, Standing::kLost);
+  EXPECT_EQ(replayed.replicas.at(1).commit(), 2U) << "what came before is kept";
+}
+
+TEST_F(JournalTest, AFlippedBitCostsAtMostThePayloadThatItHits) {
+  for (int i = 0; i < 4; ++i) append(1);
+  const Location payload = store.find(1)->slot(1).location;
+  for (size_t byte = 2 * kDiskBlock; byte < 3 * kDiskBlock; ++byte) {
+    first_segment()[byte] ^= 1;
+    const Replayed replayed = replay();
+    const Replica& replica = replayed.replicas.at(1);
+    ASSERT_FALSE(replayed.lost_frames) << byte;
+    ASSERT_EQ(replica.standing, Standing::kRestarted) << byte;
+    ASSERT_EQ(replica.summary().commit, store.find(1)->mark_at(4)) << byte;
+    ASSERT_EQ(replica.unreadable.size(), byte - payload.offset < payload.size ? 1U : 0U) << byte;
+    first_segment()[byte] ^= 1;
   }
 }
 
@@ -81,7 +93,7 @@ TEST_F(JournalTest, NoticesAMissingSegment) {
   for (const int segment : {0, 1}) {
     platter = whole;
     platter.erase(std::next(platter.begin(), segment));
-    EXPECT_TRUE(replay().damaged) << segment;
+    EXPECT_TRUE(replay().lost_frames) << segment;
   }
 }
 
@@ -116,9 +128,16 @@ TEST_F(JournalTest, ChecksPayloadsThatItReadsBack) {
   platter[location.segment][location.offset + 5] ^= 1;
   store.load(replica, 0, [] {});
   sync();
-  EXPECT_EQ(damages, 1);
-  EXPECT_EQ(replica.end(), 2U);
-  EXPECT_EQ(replica.standing, Standing::kLost);
+
+  EXPECT_FALSE(replica.slot(2).payload);
+  EXPECT_EQ(store.damaged(), std::set<StreamId>{1});
+  store.mend(replica, 2, Blob(Bytes(3000, 3)));
+  EXPECT_FALSE(replica.slot(2).payload);
+  store.mend(replica, 2, Blob(Bytes(3000, 2)));
+  sync();
+  EXPECT_TRUE(store.damaged().empty());
+  EXPECT_EQ(replica.end(), 8U);
+  EXPECT_EQ(disk.read_now(replay().replicas.at(1).slot(2).location), Blob(Bytes(3000, 2)));
 }
 
 TEST_F(JournalTest, AnUnreadStreamDoesNotPinTheOthersSpace) {
@@ -135,7 +154,7 @@ TEST_F(JournalTest, AnUnreadStreamDoesNotPinTheOthersSpace) {
   }
   EXPECT_GT(world.counters["segment reused"], 50U);
   const Replayed replayed = replay();
-  EXPECT_FALSE(replayed.damaged);
+  EXPECT_FALSE(replayed.lost_frames);
   const Replica& unread = replayed.replicas.at(1);
   ASSERT_EQ(unread.commit() - unread.first(), 20U);
   for (Index index = 0; index < 20; ++index) {

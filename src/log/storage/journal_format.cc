@@ -24,43 +24,124 @@ struct FrameHeader {
 };
 constexpr size_t kChecksummedFrom = offsetof(FrameHeader, size);
 
+constexpr uint32_t kTrailerMagic = 0x544a4753;  // "SGJT"
+
+/// Ends the frame's last block, and follows the repeated records. The first release wrote none.
+struct FrameTrailer {
+  FrameHeader header;
+  uint32_t magic;
+  uint32_t repeated_size;
+  uint64_t checksum;  ///< From the repeated records up to here, seeded as the header's.
+};
+
 using RecordSize = uint32_t;
 
 size_t padded(size_t size) { return (size + kDiskBlock - 1) / kDiskBlock * kDiskBlock; }
 
+template <class Plain>
+Plain read_plain(ByteView bytes) {
+  Plain value{};
+  std::memcpy(&value, bytes.data(), sizeof(value));
+  return value;
+}
+
+bool checks_out(const FrameHeader& header, uint64_t segment, ByteView frame) {
+  return header.magic == kMagic && header.size >= sizeof(header) && header.size <= frame.size() &&
+         header.checksum ==
+             checksum(frame.first(header.size).subspan(kChecksummedFrom), header.version + segment);
+}
+
+/// Of the frame that ends with these bytes.
+uint64_t trailer_checksum(uint64_t segment, ByteView bytes, size_t repeated_size) {
+  const ByteView covered = bytes.last(repeated_size + sizeof(FrameTrailer));
+  return checksum(covered.first(covered.size() - sizeof(FrameTrailer::checksum)), kJournalVersion + segment);
+}
+
+ByteView take(ByteView& rest, size_t size) {
+  if (size > rest.size()) throw Error("a record runs past the end of its journal frame");
+  return std::exchange(rest, rest.subspan(size)).first(size);
+}
+
+Record take_record(ByteView& rest) {
+  const auto size = read_plain<RecordSize>(take(rest, sizeof(RecordSize)));
+  return unpack<Record>(take(rest, size));
+}
+
+size_t payload_size(const Record& record) {
+  const auto* entry = std::get_if<EntryRecord>(&record);
+  return entry != nullptr ? entry->payload_size : 0;
+}
+
+/// The frame that `bytes` ends with, if it has a sound trailer, with all that the trailer repeats put back.
+std::optional<Frame> restore_frame(uint64_t segment, ByteView bytes) {
+  const auto trailer = read_plain<FrameTrailer>(bytes.last(sizeof(FrameTrailer)));
+  const FrameHeader& header = trailer.header;
+  if (trailer.magic != kTrailerMagic || header.size < sizeof(header) || header.size > bytes.size()) return {};
+  const size_t size = padded(header.size + trailer.repeated_size + sizeof(trailer));
+  if (size > bytes.size() || trailer.checksum != trailer_checksum(segment, bytes, trailer.repeated_size))
+    return {};
+
+  const ByteView damaged = bytes.last(size).first(header.size);
+  Bytes frame(damaged.begin(), damaged.end());
+  std::memcpy(frame.data(), &header, sizeof(header));
+  ByteView repeated = bytes.last(trailer.repeated_size + sizeof(trailer)).first(trailer.repeated_size);
+  for (ByteView rest = ByteView(frame).subspan(sizeof(header)); !repeated.empty();) {
+    const ByteView before = repeated;
+    const size_t payload = payload_size(take_record(repeated));
+    const ByteView record = before.first(before.size() - repeated.size());
+    std::ranges::copy(record, frame.begin() + (take(rest, record.size() + payload).data() - frame.data()));
+  }
+  const auto condition =
+      checks_out(header, segment, frame) ? Frame::Condition::kRestored : Frame::Condition::kBadPayloads;
+  return Frame{header.number, header.first_live, bytes.size() - size, Blob(std::move(frame)), condition};
+}
+
 }  // namespace
 
-void begin_frame(Bytes& frame) { frame.assign(sizeof(FrameHeader), 0); }
-
-size_t add_record(Bytes& frame, const Record& record, ByteView payload) {
-  const size_t start = frame.size();
-  frame.resize(start + sizeof(RecordSize));
-  pack(record, frame);
-  const size_t payload_offset = frame.size();
+size_t FrameBuffer::add(const Record& record, ByteView payload) {
+  const size_t start = std::max(bytes_.size(), sizeof(FrameHeader));
+  bytes_.resize(start + sizeof(RecordSize));
+  pack(record, bytes_);
+  const size_t payload_offset = bytes_.size();
   const RecordSize size = payload_offset - start - sizeof(RecordSize);
-  std::memcpy(&frame[start], &size, sizeof(size));
-  frame.insert(frame.end(), payload.begin(), payload.end());
+  std::memcpy(&bytes_[start], &size, sizeof(size));
+  repeated_.insert(repeated_.end(), bytes_.begin() + start, bytes_.end());
+  bytes_.insert(bytes_.end(), payload.begin(), payload.end());
   return payload_offset;
 }
 
-void finish_frame(Bytes& frame, uint64_t segment, uint64_t number, uint64_t first_live) {
-  FrameHeader header{kMagic, kJournalVersion, 0, frame.size(), number, first_live};
-  std::memcpy(frame.data(), &header, sizeof(header));
-  header.checksum = checksum(ByteView(frame).subspan(kChecksummedFrom), kJournalVersion + segment);
-  std::memcpy(frame.data(), &header, sizeof(header));
-  frame.resize(padded(frame.size()));
+void FrameBuffer::finish(uint64_t segment, uint64_t number, uint64_t first_live) {
+  FrameHeader header{kMagic, kJournalVersion, 0, bytes_.size(), number, first_live};
+  std::memcpy(bytes_.data(), &header, sizeof(header));
+  header.checksum = checksum(ByteView(bytes_).subspan(kChecksummedFrom), kJournalVersion + segment);
+  std::memcpy(bytes_.data(), &header, sizeof(header));
+
+  FrameTrailer trailer{header, kTrailerMagic, static_cast<uint32_t>(repeated_.size()), 0};
+  bytes_.resize(padded(bytes_.size() + repeated_.size() + sizeof(trailer)));
+  uint8_t* const at = &bytes_[bytes_.size() - sizeof(trailer)];
+  std::ranges::copy(repeated_, at - repeated_.size());
+  std::memcpy(at, &trailer, sizeof(trailer));
+  trailer.checksum = trailer_checksum(segment, bytes_, repeated_.size());
+  std::memcpy(at, &trailer, sizeof(trailer));
 }
 
-std::vector<Frame> find_frames(uint64_t segment, ByteView bytes) {
+void FrameBuffer::clear() {
+  bytes_.clear();
+  repeated_.clear();
+}
+
+std::vector<Frame> find_frames(uint64_t segment, const Blob& bytes) {
   std::vector<Frame> frames;
   for (size_t offset = 0; offset + sizeof(FrameHeader) <= bytes.size();) {
-    const ByteView rest = bytes.subspan(offset);
-    FrameHeader header{};
-    std::memcpy(&header, rest.data(), sizeof(header));
-    if (header.magic != kMagic || header.size < sizeof(header) || header.size > rest.size() ||
-        header.checksum !=
-            checksum(rest.first(header.size).subspan(kChecksummedFrom), header.version + segment)) {
+    const ByteView rest = bytes.view().subspan(offset);
+    const auto header = read_plain<FrameHeader>(rest);
+    if (!checks_out(header, segment, rest)) {
       offset += kDiskBlock;
+      if (offset > bytes.size()) break;
+      // A trailer may take a block of its own, after a frame that was sound.
+      std::optional<Frame> frame = restore_frame(segment, bytes.view().first(offset));
+      if (frame && (frames.empty() || frames.back().offset < frame->offset))
+        frames.push_back(std::move(*frame));
       continue;
     }
     if (header.version != kJournalVersion) {
@@ -69,24 +150,18 @@ std::vector<Frame> find_frames(uint64_t segment, ByteView bytes) {
           "wrote it, or empty the data directory and let the other nodes refill it",
           header.version, kJournalVersion);
     }
-    frames.push_back({header.number, header.first_live, rest.first(header.size).subspan(sizeof(header))});
+    frames.push_back({header.number, header.first_live, offset, bytes.slice(offset, header.size)});
     offset += padded(header.size);
   }
   return frames;
 }
 
-void for_each_record(const Frame& frame, const std::function<void(Record&, ByteView payload)>& visit) {
-  ByteView rest = frame.records;
-  const auto take = [&](size_t size) {
-    if (size > rest.size()) throw Error("a record runs past the end of journal frame {}", frame.number);
-    return std::exchange(rest, rest.subspan(size)).first(size);
-  };
-  while (!rest.empty()) {
-    RecordSize size = 0;
-    std::memcpy(&size, take(sizeof(size)).data(), sizeof(size));
-    auto record = unpack<Record>(take(size));
-    const auto* entry = std::get_if<EntryRecord>(&record);
-    visit(record, take(entry != nullptr ? entry->payload_size : 0));
+void for_each_record(const Frame& frame,
+                     const std::function<void(Record&, size_t offset, size_t size)>& visit) {
+  for (ByteView rest = frame.bytes.view().subspan(sizeof(FrameHeader)); !rest.empty();) {
+    Record record = take_record(rest);
+    const ByteView payload = take(rest, payload_size(record));
+    visit(record, payload.data() - frame.bytes.view().data(), payload.size());
   }
 }
 

@@ -1,9 +1,12 @@
 #pragma once
 
-// A segment is a run of frames, and a frame is what one sync writes: a header, records, and zeros up to a
-// block's end. A frame counts whole or not at all. docs/log.md has the layout.
+// A segment is a run of frames, and a frame is what one sync writes: a header, records with their payloads,
+// and a trailer that ends at a block's end. The trailer repeats all but the payloads, so that damage in one
+// place costs at most the payloads there, which peers can replace (protocol-aware recovery, as in CTRL).
+// docs/log.md has the layout.
 
 #include <functional>
+#include <map>
 #include <utility>
 
 #include "log/storage/replica.h"
@@ -42,31 +45,60 @@ struct DropRecord {
 struct NodeRecord {
   /// The journal has a state, if only a lost one, for each stream on which this node has a vote that matters.
   bool knows_all_streams = false;
-  /// Added to a frame's number to make a stamp, so that stamps keep growing after a disk is lost.
+  /// Only in a record without a `stamp`, which is then this plus the number of the journal's last frame.
   uint64_t stamp_offset = 0;
   std::vector<std::pair<NodeId, Stamp>> witnessed;
   /// Frames missing before this one have been noticed, and all streams marked lost for them.
   uint64_t damage_known_until = 0;
-  SG_FIELDS(knows_all_streams, stamp_offset, witnessed, damage_known_until)
+  ClusterId cluster = 0;  ///< 0 in a new journal, and in one from before clusters had identities.
+  /// Grows a few times a second. Invariant: `told_others`, and each count in `told`, <= `stamp`.
+  uint64_t stamp = 0;
+  /// The greatest stamp that each peer may have heard from this disk, if it is above `told_others`.
+  std::map<NodeId, uint64_t> told;
+  uint64_t told_others = 0;
+  bool known_old = false;      ///< See `DiskAge`.
+  bool has_lost_data = false;  ///< Ever. So a replica that is empty may not always have been.
+  SG_FIELDS(knows_all_streams, stamp_offset, witnessed, damage_known_until, cluster, stamp, told, told_others,
+            known_old, has_lost_data)
 };
 
 using Record = std::variant<EntryRecord, StateRecord, DropRecord, NodeRecord>;
 
 struct Frame {
+  enum class Condition : uint8_t {
+    kSound,
+    kRestored,     ///< It was damaged, but is whole with what its trailer repeats.
+    kBadPayloads,  ///< Damaged or torn. Its records are right, but not all of their payloads.
+  };
+
   uint64_t number = 0;      ///< Counts from 1 without gaps, over all segments.
   uint64_t first_live = 0;  ///< Frames before this one are no longer needed.
-  ByteView records;
+  size_t offset = 0;        ///< In its segment.
+  Blob bytes;               ///< The header and the records.
+  Condition condition = Condition::kSound;
 };
 
-/// Makes `frame` an empty frame, keeping its capacity.
-void begin_frame(Bytes& frame);
-/// Returns the payload's offset in the frame.
-size_t add_record(Bytes& frame, const Record& record, ByteView payload);
-void finish_frame(Bytes& frame, uint64_t segment, uint64_t number, uint64_t first_live);
+/// A frame that is being filled, or written.
+class FrameBuffer {
+ public:
+  /// Returns the payload's offset in the frame.
+  size_t add(const Record& record, ByteView payload);
+  void finish(uint64_t segment, uint64_t number, uint64_t first_live);
+  /// Keeps the capacity.
+  void clear();
 
-/// The sound frames of a segment, skipping all else. Throws `Error` on a sound frame of another version.
-std::vector<Frame> find_frames(uint64_t segment, ByteView bytes);
-/// `payload` lies within the segment. Throws `Error` if the records are malformed.
-void for_each_record(const Frame& frame, const std::function<void(Record&, ByteView payload)>& visit);
+  /// Empty until it has a record.
+  const Bytes& bytes() const { return bytes_; }
+
+ private:
+  Bytes bytes_;
+  Bytes repeated_;  ///< The records without their payloads.
+};
+
+/// The frames of a segment, skipping all else. Throws `Error` on a sound frame of another version.
+std::vector<Frame> find_frames(uint64_t segment, const Blob& bytes);
+/// Gives each payload's place in the frame. Throws `Error` if the records are malformed.
+void for_each_record(const Frame& frame,
+                     const std::function<void(Record&, size_t offset, size_t size)>& visit);
 
 }  // namespace seamgrid::roundlog

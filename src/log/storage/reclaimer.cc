@@ -7,6 +7,9 @@ constexpr uint64_t kSpareSegments = 2;
 /// More than a `StateRecord` takes. Without it, reclaiming might never get the journal within its bound.
 constexpr uint64_t kBytesForEachStream = 2 * kMaxCursorBytes;
 constexpr int kEntriesInOneStep = 2048;
+/// Bytes that were read wrong so often, with no good copy to be had, are wrong on the disk. They are moved as
+/// they are, or one bad batch would keep every later segment.
+constexpr uint32_t kFailuresOfLastingDamage = 40;
 
 }  // namespace
 
@@ -14,7 +17,8 @@ void Reclaimer::step() {
   Journal& journal = store_.journal();
   const uint64_t allowed = 2 * store_.held_bytes() + kSpareSegments * options_.segment_bytes +
                            kBytesForEachStream * store_.replicas().size();
-  if (loading_ || journal.bytes() <= allowed || store_.backlogged()) return;
+  const bool is_due = journal.bytes() > allowed || journal.has_condemned_segment();
+  if (loading_ || !is_due || store_.backlogged()) return;
   Segment* segment = journal.oldest_segment();
   if (segment == nullptr || !move_entries(*segment)) return;
   for (auto& [id, replica] : store_.replicas()) {
@@ -31,17 +35,23 @@ bool Reclaimer::move_entries(Segment& segment) {
     Replica* replica = store_.find(stream);
     const Slot* slot = replica != nullptr ? replica->find(index) : nullptr;
     if (slot != nullptr && slot->location.segment == segment.number) {
-      if (store_.journal().unsynced_bytes() >= stop_at) return false;
-      if (!slot->payload) {
-        loading_ = true;
-        store_.load(*replica, index, [this] { loading_ = false; });
-        return false;
-      }
-      store_.rewrite(*replica, index);
+      if (store_.journal().unsynced_bytes() >= stop_at || !move_entry(*replica, index)) return false;
     }
     segment.entries.pop_front();
   }
   return segment.entries.empty();
+}
+
+bool Reclaimer::move_entry(Replica& replica, Index index) {
+  std::optional<Blob> bytes = replica.slot(index).payload;
+  if (const auto bad = replica.unreadable.find(index); bad != replica.unreadable.end()) {
+    if (bad->second.failures >= kFailuresOfLastingDamage) bytes = bad->second.garbled;
+  } else if (!bytes) {
+    loading_ = true;
+    store_.load(replica, index, [this] { loading_ = false; });
+  }
+  if (bytes) store_.rewrite(replica, index, *bytes);
+  return bytes.has_value();
 }
 
 }  // namespace seamgrid::roundlog

@@ -6,6 +6,7 @@ namespace seamgrid::roundlog {
 
 /// Keeps the journal within twice what the replicas hold, plus a few segments. It frees the oldest segment
 /// first, after writing again whatever in it is still wanted, so that no stream pins the others' space.
+/// Damaged segments go in the same way.
 class Reclaimer {
  public:
   Reclaimer(const ServiceOptions& options, Store& store) : options_(options), store_(store) {}
@@ -16,6 +17,9 @@ class Reclaimer {
  private:
   /// True once the segment has no payload that is still wanted.
   bool move_entries(Segment& segment);
+
+  /// False if the entry must wait, for the disk or for a good copy.
+  bool move_entry(Replica& replica, Index index);
 
   const ServiceOptions& options_;
   Store& store_;

@@ -1,24 +1,31 @@
 #include "log/storage/replay.h"
 
+#include <set>
+
 #include "base/error.h"
 
 namespace seamgrid::roundlog {
 namespace {
 
-Blob read_segment(Disk& disk, uint64_t number) { return disk.read_now({number, 0, UINT32_MAX}); }
+struct Piece {
+  Slot slot;
+  Index commit = 0;  ///< So many entries were committed, of the log that this one ended.
+};
 
 /// One stream's records so far. Entries that were copied forward come out of order.
 struct Pieces {
   std::optional<StateRecord> state;  ///< Its `commit` and `end` follow the entries that come after it.
   uint64_t state_segment = 0;
-  std::map<Index, Slot> slots;
+  std::map<Index, Piece> slots;
 
   void add(const EntryRecord& entry, const Location& location) {
+    const Index commit = entry.mark.index - std::min(entry.uncommitted, entry.mark.index);
     slots[entry.mark.index - 1] = {
-        .extent = entry.extent, .closes = entry.closes, .hash = entry.mark.hash, .location = location};
+        {.extent = entry.extent, .closes = entry.closes, .hash = entry.mark.hash, .location = location},
+        commit};
     if (!state) return;
     if (entry.mark.index > state->end.index) state->end = entry.mark;
-    state->commit = std::max(state->commit, entry.mark.index - std::min(entry.uncommitted, entry.mark.index));
+    state->commit = std::max(state->commit, commit);
   }
 
   void add(StateRecord record, uint64_t segment) {
@@ -31,50 +38,65 @@ struct Pieces {
 
 class Replayer {
  public:
-  explicit Replayer(Disk& disk) : disk_(disk) {}
+  explicit Replayer(Disk& disk) : disk_(disk), numbers_(disk.segments()) {}
 
   Replayed run() {
-    const std::vector<uint64_t> numbers = disk_.segments();
-    if (!numbers.empty()) result_.extent.last_segment = numbers.back();
-    next_frame_ = first_live_frame(numbers);
-    for (const uint64_t number : numbers) replay_segment(number);
+    if (!numbers_.empty()) result_.extent.last_segment = numbers_.back();
+    next_frame_ = first_live_frame();
+    for (size_t at = 0; at < numbers_.size(); ++at) replay_segment(at);
     result_.extent.last_frame = next_frame_ - 1;
-    result_.damaged = last_gap_ > result_.node.damage_known_until;
+    if (!damaged_.empty()) result_.extent.last_damaged_segment = *damaged_.rbegin();
+    result_.lost_frames = last_gap_ > result_.node.damage_known_until;
     for (auto& [id, pieces] : streams_) {
       if (pieces.state) assemble(id, pieces);
     }
+    for (const uint64_t number : unneeded_) disk_.remove(number);
     return std::move(result_);
   }
 
  private:
-  uint64_t first_live_frame(const std::vector<uint64_t>& numbers) {
-    for (auto number = numbers.rbegin(); number != numbers.rend(); ++number) {
-      const Blob bytes = read_segment(disk_, *number);
-      const std::vector<Frame> frames = find_frames(*number, bytes.view());
+  Blob read_segment(size_t at) { return disk_.read_now({numbers_[at], 0, UINT32_MAX}); }
+
+  /// A frame with bad payloads was synced only if the journal went on after it. A run that finds it torn
+  /// starts a segment with the same frame number.
+  std::vector<Frame> synced_frames(size_t at, const Blob& bytes) {
+    std::vector<Frame> frames = find_frames(numbers_[at], bytes);
+    if (frames.empty() || frames.back().condition != Frame::Condition::kBadPayloads) return frames;
+    const std::vector<Frame> next =
+        at + 1 < numbers_.size() ? find_frames(numbers_[at + 1], read_segment(at + 1)) : std::vector<Frame>{};
+    if (next.empty() || next[0].offset != 0 || next[0].number != frames.back().number + 1) frames.pop_back();
+    return frames;
+  }
+
+  uint64_t first_live_frame() {
+    for (size_t at = numbers_.size(); at-- > 0;) {
+      const std::vector<Frame> frames = synced_frames(at, read_segment(at));
       if (!frames.empty())
         return std::max<uint64_t>(std::min(frames.back().first_live, frames.back().number), 1);
     }
     return 1;
   }
 
-  void replay_segment(uint64_t number) {
-    const Blob bytes = read_segment(disk_, number);
+  void replay_segment(size_t at) {
+    const uint64_t number = numbers_[at];
+    const Blob bytes = read_segment(at);
     Segment segment{.number = number, .bytes = bytes.size()};
-    for (const Frame& frame : find_frames(number, bytes.view())) {
+    for (const Frame& frame : synced_frames(at, bytes)) {
       if (frame.number < next_frame_) continue;
       if (frame.number > next_frame_) last_gap_ = frame.number;
       if (segment.first_frame == 0) segment.first_frame = frame.number;
       next_frame_ = frame.number + 1;
       try {
-        for_each_record(frame, [&](Record& record, ByteView payload) {
-          const auto offset = static_cast<uint32_t>(payload.data() - bytes.view().data());
-          apply(record, {number, offset, static_cast<uint32_t>(payload.size())}, segment);
+        for_each_record(frame, [&](Record& record, size_t offset, size_t size) {
+          apply(record, {number, static_cast<uint32_t>(frame.offset + offset), static_cast<uint32_t>(size)},
+                segment);
         });
       } catch (const Error&) {
         last_gap_ = next_frame_;
       }
+      if (last_gap_ >= frame.number || frame.condition != Frame::Condition::kSound) damaged_.insert(number);
     }
-    if (segment.first_frame == 0) return disk_.remove(number);
+    if (segment.first_frame == 0) return unneeded_.push_back(number);
     result_.extent.segments.push_back(std::move(segment));
   }
 
@@ -98,27 +120,41 @@ class Replayer {
     replica.votes = state.votes;
     replica.standing = state.lost ? Standing::kLost : Standing::kRestarted;
     replica.state_segment = pieces.state_segment;
+    // With a frame missing, an entry may be one that the frame replaced; only its running hash can tell.
+    Index commit = last_gap_ == 0 ? state.commit : 0;
     for (auto at = pieces.slots.find(replica.end()); at != pieces.slots.end() && at->first == replica.end();
          ++at) {
-      // With a frame missing, an entry may be one that the frame replaced; only its running hash can tell.
-      const bool uncommitted = at->first >= state.commit;
-      if ((uncommitted || last_gap_ != 0) && !load(at->second, replica.mark_at(replica.end()))) break;
-      if (!uncommitted) at->second.payload.reset();
-      replica.push(std::move(at->second));
+      replica.push(std::move(at->second.slot));
+      if (!check_last_entry(replica, at->first < state.commit)) break;
+      commit = std::max(commit, at->second.commit);
     }
     pieces.slots.clear();
     if (replica.mark_at(replica.end()) == state.end) return replica.commit_to(state.commit);
-    replica.restart_at(state.start);
+    replica.commit_to(commit);
+    replica.truncate(replica.commit());
     replica.votes.accepted = {};
     replica.standing = Standing::kLost;
   }
 
-  bool load(Slot& slot, const Mark& before) {
-    slot.payload = disk_.read_now(slot.location);
-    return before.after(slot.entry()).hash == slot.hash;
+  /// Loads its payload if it is uncommitted. False, with the entry dropped, if the log must end before it.
+  bool check_last_entry(Replica& replica, bool committed) {
+    const Index index = replica.end() - 1;
+    Slot& slot = *replica.find(index);
+    const bool is_certain = committed && last_gap_ == 0;
+    if (is_certain && !damaged_.contains(slot.location.segment)) return true;
+    Blob payload = disk_.read_now(slot.location);
+    if (replica.is_payload(index, payload)) {
+      if (!committed) slot.payload = std::move(payload);
+      return true;
+    }
+    is_certain ? void(replica.unreadable[index]) : replica.truncate(index);
+    return is_certain;
   }
 
   Disk& disk_;
+  const std::vector<uint64_t> numbers_;
+  std::set<uint64_t> damaged_;
+  std::vector<uint64_t> unneeded_;
   Replayed result_;
   std::map<StreamId, Pieces> streams_;
   uint64_t next_frame_ = 1;

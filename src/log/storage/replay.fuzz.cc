@@ -16,7 +16,10 @@ class OneSegment final : public Disk {
     return bytes_.slice(location.offset, std::min<size_t>(location.size, bytes_.size() - location.offset));
   }
   void write(const Location&, Blob, std::function<void(std::string)>) override { SG_CHECK(false); }
-  void read(std::vector<Location>, std::function<void(std::vector<Blob>)>) override { SG_CHECK(false); }
+  void set_aside() override { SG_CHECK(false); }
+  void read(std::vector<Location>, ReadFrom, std::function<void(std::vector<Blob>)>) override {
+    SG_CHECK(false);
+  }
   void remove(uint64_t) override {}
 
  private:
@@ -42,11 +45,9 @@ void replay(Bytes segment) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace seamgrid;
   roundlog::replay({data, data + size});
-  Bytes frame;
-  roundlog::begin_frame(frame);
-  roundlog::add_record(frame, roundlog::StateRecord{}, {});
-  frame.insert(frame.end(), data, data + size);
-  roundlog::finish_frame(frame, 1, 1 + size % 2, 1);
-  roundlog::replay(std::move(frame));
+  roundlog::FrameBuffer frame;
+  frame.add(roundlog::StateRecord{}, {data, size});
+  frame.finish(1, 1 + size % 2, 1);
+  roundlog::replay(frame.bytes());
   return 0;
 }

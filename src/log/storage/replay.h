@@ -12,11 +12,12 @@ struct Replayed {
   NodeRecord node;
   /// Each is `kRestarted`, or `kLost` if it was before or its entries don't add up.
   std::map<StreamId, Replica> replicas;
-  /// A frame is missing that was once synced, as a later one shows. A torn last frame is not damage.
-  bool damaged = false;
+  /// A frame is missing that was once synced, as a later one shows. A torn last frame doesn't count.
+  bool lost_frames = false;
 };
 
-/// Reads all segments, and removes those that aren't needed. Throws `Error` only for an unknown version.
+/// Reads all segments, and removes those that aren't needed. Throws `Error` for an unknown version, or if the
+/// disk can't be read.
 Replayed replay_journal(Disk& disk);
 
 }  // namespace seamgrid::roundlog

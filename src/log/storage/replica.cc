@@ -17,6 +17,11 @@ bool Replica::holds(const Mark& mark) const {
   return mark.index >= first() && mark.index <= end() && mark_at(mark.index) == mark;
 }
 
+bool Replica::is_payload(Index index, const Blob& bytes) const {
+  const Slot& held = slot(index);
+  return mark_at(index).after({{held.extent, bytes}, held.closes}).hash == held.hash;
+}
+
 Index Replica::index_of(Round round) const {
   const auto is_before = [&](const Slot& slot) {
     return slot.extent.first.round + slot.extent.rounds <= round;
@@ -44,6 +49,7 @@ void Replica::push(Slot slot) {
 void Replica::truncate(Index new_end) {
   SG_CHECK(new_end >= first() && new_end <= end());
   slots_.resize(new_end - first());
+  unreadable.erase(unreadable.lower_bound(new_end), unreadable.end());
   commit_ = std::min(commit_, new_end);
 }
 
@@ -52,6 +58,7 @@ void Replica::trim() {
   while (first() < commit_ && start_.position().round < needed) {
     const Extent& extent = slots_.front().extent;
     if (extent.first.round + extent.rounds > needed) break;
+    unreadable.erase(first());
     cost_before_start_ = slots_.front().cost_through;
     start_ = checkpoint_at(first() + 1);
     slots_.pop_front();
@@ -61,6 +68,7 @@ void Replica::trim() {
 
 void Replica::restart_at(const Checkpoint& start) {
   slots_.clear();
+  unreadable.clear();
   start_ = start;
   commit_ = first();
 }

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
+#include "base/clock.h"
 #include "log/disk.h"
 #include "log/messages.h"
 
@@ -34,6 +36,12 @@ struct Slot {
   Entry entry() const { return {{extent, *payload}, closes}; }
 };
 
+/// A committed entry whose payload the disk didn't give back.
+struct Unreadable {
+  uint32_t failures = 0;
+  std::optional<Blob> garbled;  ///< What the last read gave, unless it failed outright.
+};
+
 /// One node's copy of one stream, in memory. It has no gaps. `Store` makes every change to it.
 class Replica {
  public:
@@ -47,6 +55,11 @@ class Replica {
   uint64_t state_segment = 0;   ///< Holds its latest `StateRecord`.
   bool state_is_stale = false;  ///< It has trimmed or committed since, which needn't be saved at once.
   bool change_noted = false;
+  std::optional<Time> opened_at;  ///< Only if this run saw the stream open.
+  /// A commit point that a peer had before this replica, and when it said so. It may have been reached since.
+  std::pair<Index, Time> peers_commit;
+  /// Invariant: each is from `first` to before `commit`, and has no payload in memory.
+  std::map<Index, Unreadable> unreadable;
 
   const Checkpoint& start() const { return start_; }
   Index first() const { return start_.mark.index; }
@@ -64,6 +77,8 @@ class Replica {
   uint64_t cost_from(Index index) const { return cost_before(end()) - cost_before(index); }
 
   bool holds(const Mark& mark) const;
+  /// Whether these are the bytes of that entry, which must be here.
+  bool is_payload(Index index, const Blob& bytes) const;
   /// The first committed entry that ends after `round`, or else `commit`.
   Index index_of(Round round) const;
   /// Without the cursor.

@@ -20,10 +20,18 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
       cache({id, index, replica.slot(index).entry().cost()});
     }
     if (replica.standing == Standing::kLost) save_state(replica);
+    if (!replica.unreadable.empty()) damaged_.insert(id);
+    node_.has_lost_data |= replica.standing == Standing::kLost && journal_.has_condemned_segment();
   }
-  if (replayed.damaged) {
-    spdlog::warn("the journal is damaged; this node will catch up from the others before it votes");
+  node_.has_lost_data |= options.had_streams && journal_.synced_frame() == 0;
+  if (journal_.has_condemned_segment())
+    spdlog::warn("the journal is damaged; this node will copy what it lacks from the others");
+  if (replayed.lost_frames) {
     node_.damage_known_until = journal_.open_frame();
+    for (auto& [id, replica] : replicas_) {  // The frames may have replaced a tail, or its epoch.
+      truncate(replica, replica.commit());
+      replica.votes.accepted = {};
+    }
     distrust();
   }
 }
@@ -69,20 +77,20 @@ void Store::append(Replica& replica, const Entry& entry, const Mark& mark, Index
                 .location = {.size = static_cast<uint32_t>(payload.size())},
                 .payload = payload});
   replica.commit_to(commit);
-  rewrite(replica, mark.index - 1);
+  rewrite(replica, mark.index - 1, payload);
   cache({replica.id, mark.index - 1, entry.cost()});
   held_bytes_ += entry.cost();
   rounds_saved_ += entry.batch.extent.rounds;
   note_change(replica);
 }
 
-void Store::rewrite(Replica& replica, Index index) {
+void Store::rewrite(Replica& replica, Index index, const Blob& payload) {
   Slot& slot = *replica.find(index);
   const Mark mark = replica.mark_at(index + 1);
   const Index uncommitted = mark.index - std::min(mark.index, replica.commit());
   slot.location =
       add(replica, EntryRecord{replica.id, mark, uncommitted, slot.extent, slot.closes, slot.location.size},
-          slot.payload->view());
+          payload.view());
   slot.frame = replica.last_frame;
 }
 
@@ -120,56 +128,97 @@ void Store::release(Replica& replica, const Progress& progress) {
   note_change(replica);
 }
 
-void Store::mark_lost(Replica& replica) {
-  truncate(replica, replica.commit());
-  replica.votes.accepted = {};
-  replica.standing = Standing::kLost;
-  save_state(replica);
-}
-
 void Store::distrust() {
   for (auto& [id, replica] : replicas_) {
-    if (replica.standing != Standing::kVoter) mark_lost(replica);
+    if (replica.standing == Standing::kVoter) continue;
+    replica.standing = Standing::kLost;
+    save_state(replica);
   }
   node_.knows_all_streams = false;
+  node_.has_lost_data = true;
   save_node();
 }
 
-void Store::load(Replica& replica, Index from, std::function<void()> done) {
+Index Store::read(Replica& replica, Index from, ReadFrom source,
+                  const std::function<bool(const Slot&)>& wanted, void (Store::*take)(Replica&, Index, Blob),
+                  std::function<void()> done) {
   std::vector<Location> locations;
-  size_t bytes = 0;
-  for (Index index = from; index < replica.end() && bytes < options_.copy_bytes; ++index) {
-    const Slot& slot = replica.slot(index);
-    if (slot.payload) break;
-    locations.push_back(slot.location);
-    bytes += slot.location.size + kEntryOverhead;
+  Index index = from;
+  for (size_t bytes = 0; index < replica.end() && bytes < options_.copy_bytes && wanted(replica.slot(index));
+       ++index) {
+    bytes += locations.emplace_back(replica.slot(index).location).size + kEntryOverhead;
   }
-  auto finish = [this, stream = replica.id, from, locations,
+  auto finish = [this, stream = replica.id, from, locations, take,
                  done = std::move(done)](std::vector<Blob> payloads) {
-    finish_load(stream, from, locations, std::move(payloads));
+    Replica* const still_here = find(stream);
+    for (size_t i = 0; still_here != nullptr && i < locations.size(); ++i) {
+      const Slot* slot = still_here->find(from + i);
+      if (slot != nullptr && slot->location == locations[i])
+        (this->*take)(*still_here, from + i, std::move(payloads[i]));
+    }
     done();
     handlers_.after_disk();
   };
-  disk_.read(std::move(locations), std::move(finish));
+  disk_.read(std::move(locations), source, std::move(finish));
+  return index;
 }
 
-void Store::finish_load(StreamId stream, Index from, const std::vector<Location>& locations,
-                        std::vector<Blob> payloads) {
-  Replica* replica = find(stream);
-  if (replica == nullptr) return;
-  for (Index index = from; index < from + locations.size(); ++index) {
-    Slot* slot = replica->find(index);
-    if (slot == nullptr || slot->payload || slot->location != locations[index - from]) continue;
-    slot->payload = std::move(payloads[index - from]);
-    if (replica->mark_at(index).after(slot->entry()).hash != slot->hash) {
-      spdlog::warn("journal segment {} is damaged; stream {} will be copied again from the other nodes",
-                   slot->location.segment, stream);
-      truncate(*replica, index);
-      mark_lost(*replica);
-      return handlers_.on_damage(*replica);
-    }
-    cache({stream, index, slot->entry().cost()});
+void Store::load(Replica& replica, Index from, std::function<void()> done) {
+  const ReadFrom source = replica.unreadable.contains(from) ? ReadFrom::kMedium : ReadFrom::kAnywhere;
+  const auto is_on_disk_only = [](const Slot& slot) { return !slot.payload; };
+  read(replica, from, source, is_on_disk_only, &Store::take_loaded, std::move(done));
+}
+
+void Store::take_loaded(Replica& replica, Index index, Blob bytes) {
+  if (replica.slot(index).payload) return;
+  if (!replica.is_payload(index, bytes)) return mark_unreadable(replica, index, std::move(bytes));
+  keep_in_memory(replica, index, std::move(bytes));
+}
+
+Index Store::scrub(Replica& replica, Index from, std::function<void()> done) {
+  const auto is_synced = [&](const Slot& slot) { return slot.frame <= journal_.synced_frame(); };
+  return read(replica, from, ReadFrom::kMedium, is_synced, &Store::take_scrubbed, std::move(done));
+}
+
+void Store::take_scrubbed(Replica& replica, Index index, Blob bytes) {
+  if (replica.is_payload(index, bytes)) return;
+  if (replica.slot(index).payload) return replace_on_disk(replica, index);
+  mark_unreadable(replica, index, std::move(bytes));
+}
+
+void Store::mark_unreadable(Replica& replica, Index index, Blob bytes) {
+  const Location& location = replica.slot(index).location;
+  if (replica.unreadable.empty()) {
+    spdlog::warn("journal segment {} is damaged or can't be read; stream {} will be mended from a good copy",
+                 location.segment, replica.id);
   }
+  Unreadable& unreadable = replica.unreadable[index];
+  unreadable.failures++;
+  unreadable.garbled = bytes.size() == location.size ? std::optional(std::move(bytes)) : std::nullopt;
+  damaged_.insert(replica.id);
+}
+
+void Store::mend(Replica& replica, Index index, const Blob& payload) {
+  if (!replica.unreadable.contains(index) || !replica.is_payload(index, payload)) return;
+  keep_in_memory(replica, index, payload);
+  replace_on_disk(replica, index);
+}
+
+void Store::keep_in_memory(Replica& replica, Index index, Blob payload) {
+  Slot& slot = *replica.find(index);
+  slot.payload = std::move(payload);
+  cache({replica.id, index, slot.entry().cost()});
+  if (replica.unreadable.erase(index) != 0) note_change(replica);
+}
+
+void Store::replace_on_disk(Replica& replica, Index index) {
+  journal_.condemn(replica.slot(index).location.segment);
+  rewrite(replica, index, *replica.slot(index).payload);
+}
+
+const std::set<StreamId>& Store::damaged() {
+  std::erase_if(damaged_, [&](StreamId stream) { return !find(stream) || find(stream)->unreadable.empty(); });
+  return damaged_;
 }
 
 void Store::cache(const Cached& cached) {

@@ -15,8 +15,6 @@ class Store {
  public:
   struct Handlers {
     std::function<void()> after_disk;  ///< The disk has finished something, and the store has acted on it.
-    /// A payload on the disk was bad. The replica has been cut short there and marked lost.
-    std::function<void(Replica&)> on_damage;
     std::function<void(const std::string& reason)> on_failure;
   };
 
@@ -37,8 +35,6 @@ class Store {
   void restart_at(Replica& replica, const Checkpoint& start);
   void commit(Replica& replica, Index index);
   void release(Replica& replica, const Progress& progress);
-  /// Gives up the replica's vote, and all that it holds but doesn't know to be committed.
-  void mark_lost(Replica& replica);
   /// For a disk that has lost something: marks lost every replica that doesn't vote yet.
   void distrust();
 
@@ -46,10 +42,17 @@ class Store {
   void when_saved(const Replica& replica, std::function<void()> action) {
     journal_.when_synced(replica.last_frame, std::move(action));
   }
-  /// Brings payloads into memory from this entry on. `done` may find that the entry has gone.
+  /// Brings payloads into memory from this entry on, or marks them unreadable. `done` may find that the entry
+  /// has gone.
   void load(Replica& replica, Index from, std::function<void()> done);
-  /// Writes a payload that is in memory again, so that its old segment can go.
-  void rewrite(Replica& replica, Index index);
+  /// Checks what the disk holds of some entries from this one on, and returns the entry after them.
+  Index scrub(Replica& replica, Index from, std::function<void()> done);
+  /// Takes another copy of an unreadable entry's payload, if it is the right one.
+  void mend(Replica& replica, Index index, const Blob& payload);
+  /// The streams that have unreadable entries.
+  const std::set<StreamId>& damaged();
+  /// Writes an entry again, so that its old segment can go.
+  void rewrite(Replica& replica, Index index, const Blob& payload);
 
   NodeRecord& node() { return node_; }
   void save_node() { journal_.add(node_); }
@@ -77,8 +80,14 @@ class Store {
 
   Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Replayed replayed);
   Location add(Replica& replica, const Record& record, ByteView payload = {});
-  void finish_load(StreamId stream, Index from, const std::vector<Location>& locations,
-                   std::vector<Blob> payloads);
+  /// Reads the entries that `wanted` accepts, up to a bound, and hands each that is still there to `take`.
+  Index read(Replica& replica, Index from, ReadFrom source, const std::function<bool(const Slot&)>& wanted,
+             void (Store::*take)(Replica&, Index, Blob), std::function<void()> done);
+  void take_loaded(Replica& replica, Index index, Blob bytes);
+  void take_scrubbed(Replica& replica, Index index, Blob bytes);
+  void mark_unreadable(Replica& replica, Index index, Blob bytes);
+  void keep_in_memory(Replica& replica, Index index, Blob payload);
+  void replace_on_disk(Replica& replica, Index index);
   void cache(const Cached& cached);
   /// Runs `change`, and accounts for what it drops from the replica.
   template <class Change>
@@ -91,6 +100,7 @@ class Store {
   NodeRecord node_;
   std::map<StreamId, Replica> replicas_;
   std::vector<StreamId> changes_;
+  std::set<StreamId> damaged_;  ///< At least those that are.
   /// Payloads in the order in which they came into memory. Those trimmed since are counted until their turn.
   std::deque<Cached> cached_;
   size_t cached_bytes_ = 0;

@@ -1,0 +1,80 @@
+#include <gmock/gmock.h>
+
+#include "log/sim/scenario.testing.h"
+
+namespace seamgrid::roundlog::sim {
+namespace {
+
+/// 40 batches, of which few fit a node's memory.
+class MenderTest : public Scenario {
+ protected:
+  explicit MenderTest(const std::vector<NodeId>& replicas = {0, 1, 2}) : Scenario(3, replicas) {
+    for (int i = 0; i < 40; ++i) EXPECT_TRUE(!producer->offer(7, 3000) && append(0));
+    world.run_for(1s);
+  }
+
+  void flip(NodeId node, Index index) {
+    const Location at = on_disk(node).replicas.at(stream).slot(index).location;
+    nodes[node].platter[at.segment][at.offset + 100] ^= 1;
+  }
+  Replayed on_disk(NodeId node) { return replay_copy(world, nodes[node].platter); }
+  bool is_spotless(NodeId node) { return on_disk(node).extent.last_damaged_segment == 0; }
+  bool all_read_everything() {
+    for (Node& node : nodes) node.reread();
+    return levels(10s) && view(0).committed.round == 280;
+  }
+};
+
+TEST_F(MenderTest, AReadErrorOnEveryNodeLosesNothing) {
+  for (Node& node : nodes) {
+    node.disk->unreadable_until = world.now() + 5s;
+    node.reread();
+  }
+  world.run_for(4500ms);
+  EXPECT_GT(world.counters["read declined"], 0U);
+  EXPECT_THAT(nodes[0].service->status().trouble, testing::HasSubstr("can't give rounds of stream 2"));
+  EXPECT_TRUE(all_read_everything());
+  for (const NodeId node : {0, 1, 2}) restart(node);
+  EXPECT_TRUE(all_read_everything());
+}
+
+TEST_F(MenderTest, OneGoodCopyOfEachBatchIsEnoughEvenAfterAPowerLoss) {
+  for (const NodeId node : {0, 1, 2}) {
+    nodes[node].crash();
+    for (const Index index : {0, 1, 2}) {
+      if (index != node) flip(node, 10 * index);
+    }
+  }
+  for (Node& node : nodes) node.start();
+  EXPECT_TRUE(all_read_everything());
+}
+
+TEST_F(MenderTest, DamageThatNobodyReadsIsFoundAndLeavesTheDisk) {
+  for (Node& node : nodes) node.reads = false;
+  flip(0, 3);
+  flip(0, 39);  // This one is still in memory.
+  ASSERT_FALSE(is_spotless(0));
+  ASSERT_TRUE(world.run_until(15s, [&] { return world.chance(0.05) && is_spotless(0); }));
+  nodes[1].crash();
+  nodes[2].crash();
+  nodes[0].reads = true;
+  restart(0);
+  EXPECT_TRUE(world.run_until(2s, [&] { return nodes[0].has_read_all(stream); }));
+  EXPECT_EQ(view(0).committed.round, 280U);
+}
+
+struct LoneReplica : MenderTest {
+  LoneReplica() : MenderTest({0}) {}
+};
+
+TEST_F(LoneReplica, ABatchWithNoGoodCopyIsNamedAndPinsNoSegments) {
+  flip(0, 3);
+  restart(0);
+  world.run_for(20s);
+  EXPECT_THAT(nodes[0].service->status().trouble, testing::HasSubstr("can't give rounds of stream 2"));
+  EXPECT_TRUE(is_spotless(0));
+  EXPECT_EQ(view(0).committed.round, 280U);
+}
+
+}  // namespace
+}  // namespace seamgrid::roundlog::sim

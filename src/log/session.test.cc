@@ -1,0 +1,100 @@
+#include "log/sim/scenario.testing.h"
+
+namespace seamgrid::roundlog::sim {
+namespace {
+
+class SessionTest : public Scenario {
+ protected:
+  /// Sends each node a request of the test's own making.
+  void send_to_all(const Request& request) {
+    const SendRequest send =
+        cluster.session_options(cluster.add_client([](NodeId, const Reply&) {}), stream).send;
+    for (const NodeId node : {0, 1, 2}) send(node, request);
+    world.run_for(100ms);
+  }
+};
+
+/// The parameter is how long the opener runs, in steps of 0.5 ms, before it stops for a while.
+struct PausedOpener : SessionTest, testing::WithParamInterface<int> {};
+
+TEST_P(PausedOpener, NeverEvictsItsSuccessor) {
+  ASSERT_TRUE(append(7));
+  // Its messages wait in both directions, as they do in a socket.
+  std::vector<std::function<void()>> waiting;
+  bool paused = false;
+  const auto unless_paused = [&](const std::function<void()>& action) {
+    paused ? waiting.push_back(action) : action();
+  };
+  std::optional<Writer> opener;
+  SessionOptions options = cluster.session_options(cluster.add_client([&](NodeId from, const Reply& reply) {
+    unless_paused([&, from, reply] { opener->receive(from, reply, world.now()); });
+  }),
+                                                   stream);
+  options.identity = UINT64_MAX;  // It would win a tie.
+  options.send = [&, send = options.send](NodeId to, const Request& request) {
+    unless_paused([=] { send(to, request); });
+  };
+  opener.emplace(options, world.now());
+  world.run_for(GetParam() * 500us);
+  paused = true;
+  world.run_for(50ms);
+  ASSERT_EQ(reopen(), 7U);
+  paused = false;
+  for (const auto& action : std::exchange(waiting, {})) action();
+  for (int i = 0; i < 100; ++i) {
+    opener->tick(world.now());
+    ASSERT_TRUE(append(1));
+  }
+  if (opener->state() == State::kOpen)
+    std::ignore = opener->offer({{opener->end().position(), 1, 7}}, world.now());
+  world.run_for(100ms);
+  EXPECT_EQ(opener->state(), State::kSuperseded);
+}
+
+INSTANTIATE_TEST_SUITE_P(Moments, PausedOpener, testing::Range(0, 30, 2));
+
+TEST_F(SessionTest, TheLastEpochBlocksNoStream) {
+  Consumer consumer(cluster, stream);
+  ASSERT_TRUE(consumer.saves());
+  for (const Epoch& last : {Epoch{UINT32_MAX, UINT64_MAX}, Epoch{1, UINT64_MAX, UINT32_MAX, UINT32_MAX}}) {
+    send_to_all({stream, stream, Prepare{last}});
+    send_to_all({stream, stream, Append{last}});
+    send_to_all({stream, stream, ClaimCursor{last}});
+    send_to_all({stream, stream, SaveCursor{{last}}});
+  }
+  EXPECT_TRUE(append(7));
+  EXPECT_EQ(reopen(), 7U);
+  EXPECT_TRUE(Consumer(cluster, stream).saves());
+}
+
+TEST_F(SessionTest, AReplicaThatMissedThousandsOfOwnersStillVotes) {
+  producer.reset();
+  for (const Endpoint other : {Endpoint{0}, Endpoint{1}, kFirstClient}) world.cuts.emplace(other, 2);
+  for (const uint32_t generation : {1000, 2000, 3000})
+    send_to_all({stream, stream, Prepare{{generation, 1}}});
+  world.cuts.clear();
+  cut_off_clients(0);
+  EXPECT_EQ(reopen(), 0U);
+}
+
+TEST_F(SessionTest, AnotherStreamWithTheSameIdIsNotTouched) {
+  Placement& placement = cluster.catalog.at(stream);
+  const Token token = placement.token++;
+  Producer stranger(cluster, stream);
+  Consumer strangers_consumer(cluster, stream);
+  placement.token = token;
+  EXPECT_FALSE(stranger.reaches(State::kOpen));
+  EXPECT_FALSE(strangers_consumer.keeper.open());
+  EXPECT_TRUE(append(1));
+}
+
+TEST_F(SessionTest, AClientThatKnowsNoTokensIsServed) {
+  const Token token = std::exchange(cluster.catalog.at(stream).token, 0);
+  producer.emplace(cluster, stream);
+  cluster.catalog.at(stream).token = token;
+  ASSERT_TRUE(producer->reaches(State::kOpen));
+  EXPECT_TRUE(append(1));
+}
+
+}  // namespace
+}  // namespace seamgrid::roundlog::sim

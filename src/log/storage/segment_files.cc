@@ -1,0 +1,215 @@
+#include "log/storage/segment_files.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <cstring>
+#include <thread>
+
+#include "base/error.h"
+#include "base/random.h"
+
+namespace seamgrid::roundlog {
+namespace {
+
+constexpr auto kShortageRetry = std::chrono::milliseconds(100);
+/// Removed segments are kept for reuse: freeing a file can stall the whole disk for tens of milliseconds.
+constexpr int kSpareFiles = 2;
+/// A sync is much cheaper when the file's size doesn't change.
+constexpr size_t kReserveAhead = size_t{4} << 20;
+
+void sync_data(const Fd& file, const Path& path) {
+  if (fdatasync(file.get()) != 0) throw_errno("can't sync " + path.string());
+}
+
+struct stat status_of(const Fd& file, const Path& path) {
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0) throw_errno("can't examine " + path.string());
+  return status;
+}
+
+}  // namespace
+
+Blob read_at(const Fd& file, const Location& location, int& error) {
+  Bytes bytes(location.size);
+  size_t size = 0;
+  while (size < bytes.size()) {
+    const ssize_t count = pread(file.get(), &bytes[size], bytes.size() - size, location.offset + size);
+    if (count < 0 && errno == EINTR) continue;
+    if (count < 0) error = errno;
+    if (count <= 0) break;
+    size += count;
+  }
+  bytes.resize(size);
+  return Blob(std::move(bytes));
+}
+
+/// Waits out a lack of room or of descriptors, which loses nothing. `call` is a system call.
+template <class Call>
+auto SegmentFiles::persist(const Path& path, Call call) const {
+  for (bool warned = false;;) {
+    const auto result = call();
+    if (result >= 0) return result;
+    if (errno == EINTR) continue;
+    const bool is_full = errno == ENOSPC || errno == EDQUOT;
+    if ((!is_full && errno != EMFILE && errno != ENFILE) || closing_)
+      throw_errno("can't write " + path.string());
+    if (!std::exchange(warned, true)) {
+      is_full ? spdlog::error("the disk of {} is full; waiting for room", path.string())
+              : spdlog::error("no file descriptor is left for {}; waiting for one", path.string());
+    }
+    std::this_thread::sleep_for(kShortageRetry);
+  }
+}
+
+SegmentFiles::SegmentFiles(Path directory, const std::atomic<bool>& closing)
+    : directory_(std::move(directory)), closing_(closing) {
+  std::error_code error;
+  std::filesystem::create_directories(directory_, error);
+  for (const auto& file : std::filesystem::directory_iterator(directory_, error)) {
+    const std::string name = file.path().filename();
+    uint64_t number = 0;
+    std::from_chars(name.data(), name.data() + name.size(), number);
+    if (file.path() != path_of(number)) continue;
+    open_for_reading(number);
+    // A killed process leaves unsynced frames that can be read now, but wouldn't survive a power loss.
+    sync_data(*find(number), file.path());
+    // After a failed sync, Linux keeps the pages as if they were written. Replay must see only the disk.
+    posix_fadvise(find(number)->get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+  if (error) throw Error("can't use {} for the journal: {}", directory_.string(), error.message());
+  sync_directory(directory_);
+  sync_directory(directory_ / "..");
+}
+
+Path SegmentFiles::path_of(uint64_t segment) const {
+  return directory_ / fmt::format("{:020}.segment", segment);
+}
+
+Path SegmentFiles::path_of_spare(int spare) const { return directory_ / fmt::format("{}.spare", spare); }
+
+std::vector<uint64_t> SegmentFiles::numbers() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<uint64_t> numbers;
+  numbers.reserve(files_.size());
+  for (const auto& [number, file] : files_) numbers.push_back(number);
+  return numbers;
+}
+
+std::shared_ptr<const Fd> SegmentFiles::find(uint64_t segment) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = files_.find(segment);
+  return found == files_.end() ? nullptr : found->second;
+}
+
+/// File by file, since the directory may be a disk of its own.
+void SegmentFiles::set_aside() {
+  const Path aside = directory_ / ("aside-" + random_name());
+  make_directories(aside);
+  for (const uint64_t segment : numbers()) {
+    const Path path = path_of(segment);
+    if (rename(path.c_str(), (aside / path.filename()).c_str()) != 0)
+      throw_errno("can't move " + path.string());
+    release(segment);
+  }
+  sync_directory(aside);
+  sync_directory(directory_);
+  spdlog::warn("the journal isn't this cluster's; it is now in {}, and this node starts a new one",
+               aside.string());
+}
+
+std::shared_ptr<const Fd> SegmentFiles::release(uint64_t segment) {
+  const std::scoped_lock lock(mutex_);
+  auto file = files_.extract(segment);
+  return file ? std::move(file.mapped()) : nullptr;
+}
+
+void SegmentFiles::recycle(uint64_t segment) const {
+  const Path path = path_of(segment);
+  for (int spare = 0; spare < kSpareFiles; ++spare) {
+    if (renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, path_of_spare(spare).c_str(), RENAME_NOREPLACE) == 0)
+      return;
+  }
+  unlink(path.c_str());
+}
+
+Fd SegmentFiles::open_patiently(const Path& path, int flags) const {
+  return Fd(persist(path, [&] { return open(path.c_str(), flags | O_CLOEXEC, 0600); }));
+}
+
+void SegmentFiles::sync_names(const Path& directory) const {
+  if (fsync(open_patiently(directory, O_RDONLY).get()) != 0) throw_errno("can't sync " + directory.string());
+}
+
+void SegmentFiles::open_for_reading(uint64_t segment) {
+  auto file = std::make_shared<const Fd>(open_patiently(path_of(segment), O_RDONLY));
+  // Reading ahead could cache blocks that a direct write is about to fill.
+  posix_fadvise(file->get(), 0, 0, POSIX_FADV_RANDOM);
+  const std::scoped_lock lock(mutex_);
+  files_[segment].swap(file);
+}
+
+void SegmentFiles::open_for_writing(uint64_t segment) {
+  current_segment_ = segment;
+  current_ = open_patiently(path_of(segment), O_WRONLY | O_CREAT);
+  reserved_ = status_of(current_, path_of(segment)).st_size;
+  fcntl(current_.get(), F_SETFL, O_DIRECT);  // This and `fallocate` only save time, so they may fail.
+}
+
+void SegmentFiles::write_at(const Fd& file, const Path& path, size_t offset, ByteView bytes) {
+  for (size_t done = 0; done < bytes.size();) {
+    const size_t size = std::min(bytes.size() - done, staging_->bytes.size());
+    std::memcpy(staging_->bytes.data(), &bytes[done], size);
+    done += persist(path, [&] { return pwrite(file.get(), staging_->bytes.data(), size, offset + done); });
+  }
+}
+
+void SegmentFiles::write(const Location& location, ByteView bytes) {
+  const Path path = path_of(location.segment);
+  if (location.offset == 0) {
+    put_back_removed();
+    for (int spare = 0; spare < kSpareFiles; ++spare) {
+      if (rename(path_of_spare(spare).c_str(), path.c_str()) == 0) break;
+    }
+    open_for_writing(location.segment);
+    open_for_reading(location.segment);
+    sync_names(directory_);
+  }
+  if (location.offset + bytes.size() > reserved_) {
+    reserved_ = location.offset + bytes.size() + kReserveAhead;
+    fallocate(current_.get(), 0, location.offset, static_cast<off_t>(reserved_ - location.offset));
+  }
+  write_at(current_, path, location.offset, bytes);
+  sync_data(current_, path);
+  if (status_of(current_, path).st_nlink == 0) put_back_removed();
+}
+
+void SegmentFiles::put_back_removed() {
+  for (const uint64_t segment : numbers()) {
+    if (access(path_of(segment).c_str(), F_OK) == 0 || errno != ENOENT) continue;
+    if (const auto removed = find(segment)) put_back(segment, *removed);  // Unless it was just released.
+  }
+}
+
+void SegmentFiles::put_back(uint64_t segment, const Fd& removed) {
+  const Path path = path_of(segment);
+  spdlog::warn("something removed {}, which this node needs; writing it again", path.string());
+  if (mkdir(directory_.c_str(), 0700) == 0) sync_names(directory_ / "..");
+  const Path partial = directory_ / "partial";
+  const Fd copy = open_patiently(partial, O_WRONLY | O_CREAT | O_TRUNC);
+  const auto size = static_cast<uint32_t>(status_of(removed, path).st_size);
+  int error = 0;
+  const Blob bytes = read_at(removed, {segment, 0, size}, error);
+  if (error != 0) throw Error("can't read {}, which was removed: {}", path.string(), std::strerror(error));
+  write_at(copy, partial, 0, bytes.view());
+  sync_data(copy, partial);
+  persist(path, [&] { return rename(partial.c_str(), path.c_str()); });
+  sync_names(directory_);
+  if (segment == current_segment_) open_for_writing(segment);
+  open_for_reading(segment);
+}
+
+}  // namespace seamgrid::roundlog

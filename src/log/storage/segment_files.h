@@ -1,0 +1,66 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <map>
+#include <mutex>
+
+#include "log/disk.h"
+
+namespace seamgrid::roundlog {
+
+/// The journal's directory. It holds every segment open, so that reading needs no new descriptor, and a file
+/// that something else removes can be put back. All but `find` and `release` block, and throw `Error`.
+class SegmentFiles {
+ public:
+  /// Creates the directory if need be. Waiting for room ends when `closing` is set.
+  SegmentFiles(Path directory, const std::atomic<bool>& closing);
+
+  Path path_of(uint64_t segment) const;
+  std::vector<uint64_t> numbers() const;
+  /// For reading. Null if there is no such segment.
+  std::shared_ptr<const Fd> find(uint64_t segment) const;
+  /// Moves the segments into a folder of their own.
+  void set_aside();
+
+  /// Forgets the segment. Hold the result until after `recycle`: closing a removed file can take long.
+  std::shared_ptr<const Fd> release(uint64_t segment);
+  void recycle(uint64_t segment) const;
+
+  // One thread at a time.
+
+  /// Writes and syncs. Offset 0 starts the segment that later writes go to.
+  void write(const Location& location, ByteView bytes);
+  /// Writes again each segment whose file is no longer in the directory.
+  void put_back_removed();
+
+ private:
+  /// Direct writes need aligned memory.
+  struct alignas(kDiskBlock) Staging {
+    std::array<uint8_t, size_t{4} << 20> bytes;
+  };
+
+  Path path_of_spare(int spare) const;
+  template <class Call>
+  auto persist(const Path& path, Call call) const;
+  Fd open_patiently(const Path& path, int flags) const;
+  void sync_names(const Path& directory) const;
+  void open_for_reading(uint64_t segment);
+  void open_for_writing(uint64_t segment);
+  void write_at(const Fd& file, const Path& path, size_t offset, ByteView bytes);
+  void put_back(uint64_t segment, const Fd& removed);
+
+  const Path directory_;
+  const std::atomic<bool>& closing_;
+  mutable std::mutex mutex_;  ///< For `files_`. No system call is made under it.
+  std::map<uint64_t, std::shared_ptr<const Fd>> files_;
+  uint64_t current_segment_ = 0;
+  Fd current_;
+  size_t reserved_ = 0;
+  std::unique_ptr<Staging> staging_ = std::make_unique<Staging>();
+};
+
+/// Reads up to the file's end. On an error it stops there, and sets `error` to `errno`.
+Blob read_at(const Fd& file, const Location& location, int& error);
+
+}  // namespace seamgrid::roundlog
