@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 _NAMES_BY_MODULE = {
     "_core": ("RULE_VERSION", "Error", "ShotSealed"),
     "cluster": ("Cluster",),
-    "consumer": ("Consumer", "Correction", "Cursor"),
+    "consumer": ("Consumer", "Correction", "Cursor", "Predictions"),
     "decoder": ("Decoder", "Matching"),
     "model": ("ENDLESS", "Model", "Position"),
     "producer": ("BacklogFull", "Producer"),
@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     from seamgrid.consumer import Consumer as Consumer
     from seamgrid.consumer import Correction as Correction
     from seamgrid.consumer import Cursor as Cursor
+    from seamgrid.consumer import Predictions as Predictions
     from seamgrid.decoder import Decoder as Decoder
     from seamgrid.decoder import Matching as Matching
     from seamgrid.model import ENDLESS as ENDLESS

@@ -1,32 +1,36 @@
 """The streaming client."""
 
 import os
-from typing import Literal, get_args
+from typing import get_args
 
 import stim
 
 from seamgrid import _core
 from seamgrid._core import Error
+from seamgrid._saving import SavedOnLeaving, save_at_exit
 from seamgrid.consumer import Consumer
 from seamgrid.model import ENDLESS, Model
 from seamgrid.producer import Producer, WhenFull
 
 
-class Cluster:
+class Cluster(SavedOnLeaving):
     """Connections to a running cluster, shared by any number of streams and threads.
 
     Streams belong to the user that the cluster file names. An administrator may give another `user`.
+    In a forked child it connects again, while its producers and consumers stay with the parent.
     """
 
+    _handle: _core.Client
+
     def __init__(self, cluster_file: str | os.PathLike[str]) -> None:
-        self._client = _core.Client(cluster_file)
+        self._handle = _core.Client(cluster_file)
 
     def open_producer(
         self,
         name: str,
         source: Model | stim.DetectorErrorModel | stim.Circuit,
         *,
-        rule: Literal["plain", "correlated"] = "plain",
+        rule: str | None = None,
         rounds_per_shot: int | None = None,
         core: int | None = None,
         buffer: int | None = None,
@@ -40,7 +44,9 @@ class Cluster:
 
         Args:
             source: What is decoded. Raw measurements need a circuit.
-            rounds_per_shot: By default the source's. If its rounds repeat, it may be another, or `ENDLESS`.
+            rule: By default the stream's own, or the default rule for a new stream.
+            rounds_per_shot: By default the source's, or that of the shot under way. If the source's rounds
+                repeat, it may be another, or `ENDLESS`.
             core: The rounds that each window corrects. Fewer cut the delay, and cost more work: unless
                 it is given too, the buffer grows to keep the accuracy.
             buffer: The rounds read on either side of a core. Fewer cut the delay, and cost accuracy.
@@ -66,13 +72,18 @@ class Cluster:
             raise Error(
                 f"a model made for {model.rounds} rounds doesn't allow {shots}; see `seamgrid inspect`"
             )
-        opened = _core.Producer(self._client, _core.StreamName(user, name), model._compiled, rule, background)
-        return Producer(opened, model, circuit=circuit, rounds_per_shot=length, when_full=when_full)
+        save_at_exit()
+        stream, blocks = _core.StreamName(user, name), when_full == "block"
+        opened = _core.Producer(
+            self._handle, stream, model._compiled, rule, background, rounds_per_shot, blocks
+        )
+        return Producer(opened, model, circuit)
 
     def open_consumer(self, name: str, *, user: str = "") -> Consumer:
         """Starts to read a stream from its saved cursor. Any earlier consumer of it is fenced off."""
-        return Consumer(_core.Consumer(self._client, _core.StreamName(user, name)))
+        save_at_exit()
+        return Consumer(_core.Consumer(self._handle, _core.StreamName(user, name)))
 
     def delete_stream(self, name: str, *, user: str = "") -> None:
         """Discards a stream, unread rounds included. Does nothing if there is none."""
-        self._client.delete_stream(_core.StreamName(user, name))
+        self._handle.delete_stream(_core.StreamName(user, name))

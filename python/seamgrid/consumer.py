@@ -1,21 +1,14 @@
 """Reading a stream's corrections."""
 
-from collections import deque
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
 
 from seamgrid import _core
-from seamgrid._arrays import unpack
-from seamgrid._core import Error
-from seamgrid._waiting import slices
+from seamgrid._saving import SavedOnLeaving
 from seamgrid.model import Model, Position
-
-# A saved state is this version, whether the shot under way has failed, its packed observables so far, and
-# then the user's own bytes.
-_STATE_VERSION = 1
 
 
 @dataclass(frozen=True, eq=False)
@@ -32,11 +25,29 @@ class Correction:
     sealed: bool  #: The shot was ended here, unfinished.
     failed: bool  #: No errors of the model explain these rounds, or earlier ones of the shot.
     end: Position  #: Where the next correction starts.
+    _receipt: bytes = field(default=b"", repr=False)  # What `confirm` saves.
 
     @property
     def completes_shot(self) -> bool:
         """Whether `observables` is the prediction for a whole shot."""
         return self.end.round == 0 and not self.sealed and not self.failed
+
+
+@dataclass(frozen=True, eq=False)
+class Predictions:
+    """A row for each shot that ends among some consecutive corrections. With long shots, there may be none."""
+
+    shots: NDArray[np.int64]  #: Their numbers.
+    observables: NDArray[np.uint8]
+    sealed: NDArray[np.bool_]
+    failed: NDArray[np.bool_]
+    end: Position  #: Where the next correction starts.
+    _receipt: bytes = field(default=b"", repr=False)
+
+    @property
+    def complete(self) -> NDArray[np.bool_]:
+        """Whether each row of `observables` is the prediction for a whole shot."""
+        return ~(self.sealed | self.failed)
 
 
 @dataclass(frozen=True)
@@ -47,79 +58,67 @@ class Cursor:
     state: bytes
 
 
-class Consumer:
+class Consumer(SavedOnLeaving):
     """The one reader of a stream, from `Cluster.open_consumer`. Use it from one thread at a time.
 
-    Reading starts at `saved.position`. Iterating gives each correction until the stream is closed.
+    Reading starts at `saved.position`. Iterating gives each correction until the stream is closed. A read
+    that Ctrl-C ends takes nothing.
     """
+
+    _handle: _core.Consumer
 
     def __init__(self, core: _core.Consumer) -> None:
         self.model = Model(core.model())
-        self._core = core
-        self._unread: deque[_core.Part] = deque()
-        self._header_size = 2 + (self.model.num_observables + 7) // 8
-        if state := core.saved()[1]:
-            if state[0] != _STATE_VERSION or len(state) < self._header_size:
-                raise Error(
-                    f"the stream's cursor has format {state[0]}, but this package reads {_STATE_VERSION}"
-                )
-            core.resume(state[2 : self._header_size], bool(state[1]))
+        self._handle = core
 
     @property
     def saved(self) -> Cursor:
         """The latest cursor that is known to be saved on a majority."""
-        position, state = self._core.saved()
-        return Cursor(Position._of(position), state[self._header_size :])
+        position, state = self._handle.saved()
+        return Cursor(Position(*position), state)
 
     @property
     def finished(self) -> bool:
         """Whether the stream is closed, and all of it has been read."""
-        return not self._unread and self._core.finished()
+        return self._handle.finished()
 
     def read(self, timeout: float | None = None) -> Correction | None:
         """The next correction, or None once the stream is finished. Raises `TimeoutError`."""
-        for seconds in slices(timeout):
-            if not self._unread and not self._core.finished():
-                self._unread.extend(self._core.read(seconds))
-            if self._unread:
-                return self._to_correction(self._unread.popleft())
-            if self._core.finished():
-                return None
-        raise TimeoutError(f"no correction came in {timeout} s")
+        peeked = self._handle.peek(timeout)
+        if peeked is None:
+            self._check_finished(timeout)
+            return None
+        fields, end, receipt = peeked
+        correction = Correction(*fields, Position(*end), receipt)
+        # `take` is a property: Python looks for Ctrl-C after a call, but not between here and the caller.
+        return correction if self._handle.take else None
+
+    def read_shots(self, timeout: float | None = None) -> Predictions | None:
+        """Like `read`, but far quicker: it takes all the corrections that have come, and gives no edges."""
+        peeked = self._handle.peek_shots(timeout)
+        if peeked is None:
+            self._check_finished(timeout)
+            return None
+        fields, end, receipt = peeked
+        predictions = Predictions(*fields, Position(*end), receipt)
+        return predictions if self._handle.take else None
 
     def __iter__(self) -> Iterator[Correction]:
         return iter(self.read, None)
 
-    def confirm(self, correction: Correction, state: bytes = b"") -> None:
+    def confirm(self, correction: Correction | Predictions, state: bytes = b"") -> None:
         """Starts to save a cursor after `correction`, together with `state`, such as a tally. Never blocks.
 
         After a crash, the next consumer gets the last pair that was saved, so nothing is counted twice. The
         cluster discards what lies before the cursor: a consumer that never confirms will stop its producer.
         """
-        room = _core.MAX_CURSOR_STATE - self._header_size
-        if len(state) > room:
-            raise Error(f"the state has {len(state)} bytes, but at most {room} can be saved")
-        observables = np.packbits(correction.observables, bitorder="little").tobytes()
-        end = correction.end
-        header = bytes([_STATE_VERSION, correction.failed]) + observables
-        self._core.confirm(_core.Position(end.stream_round, end.shot, end.round), header + state)
+        self._handle.confirm(correction._receipt, b"" + state)  # Any bytes-like state will do.
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits until the last cursor is saved, or raises `TimeoutError`."""
-        if not any(self._core.flush(seconds) for seconds in slices(timeout)):
+        if not self._handle.flush(timeout):
             raise TimeoutError(f"the cursor wasn't saved in {timeout} s")
 
-    def _to_correction(self, part: _core.Part) -> Correction:
-        first = part.first
-        edge_counts = np.diff(part.round_starts)
-        return Correction(
-            shot=first.shot,
-            round=first.round_in_shot,
-            rounds=len(edge_counts),
-            edges=part.edges(),
-            edge_rounds=first.round_in_shot + np.repeat(np.arange(len(edge_counts)), edge_counts),
-            observables=unpack(np.frombuffer(part.observables, np.uint8), self.model.num_observables),
-            sealed=part.sealed,
-            failed=part.failed,
-            end=Position._of(part.end),
-        )
+    def _check_finished(self, timeout: float | None) -> None:
+        if not self.finished:
+            raise TimeoutError(f"no correction came in {timeout} s")

@@ -96,7 +96,3 @@ class Position:
     shot: int
     round: int  #: Within the shot.
     stream_round: int  #: Counted over all shots.
-
-    @classmethod
-    def _of(cls, position: _core.Position) -> Self:
-        return cls(position.shot, position.round_in_shot, position.round)

@@ -1,1 +1,1 @@
-seamgrid_module(client USES sg_protocol sg_decode TEST_USES sg_protocol_testing sg_pool_testing)
+seamgrid_module(client USES sg_protocol sg_decode TEST_USES sg_runtime_testing sg_protocol_testing sg_pool_testing)

@@ -21,7 +21,7 @@ struct Backpressure : testing::Test {
   }
 
   const LiveCluster cluster{set_limits};
-  Client client{cluster.file()};
+  Client client{cluster.file(), {.saves_when_dropped = false}};
 };
 
 TEST_F(Backpressure, AStalledConsumerStopsOnlyItsOwnStreamAndLosesNothing) {

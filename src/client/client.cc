@@ -1,130 +1,152 @@
 #include "client/client.h"
 
 #include "client/consumer.h"
-#include "client/known_models.h"
 #include "client/producer.h"
-#include "control/http.h"
 
 namespace seamgrid {
 namespace {
 
-using namespace std::chrono_literals;
-using Outcome = wire::Answer::Outcome;
+using Response = Requests::Response;
 
-constexpr Duration kPatience = 60s;
+class ClusterProducer final : public Producer {
+ public:
+  explicit ClusterProducer(const std::shared_ptr<ProducerHandle>& handle) : handle_(handle) {}
+
+  Position next() const override { return handle_->next(); }
+  std::optional<Refusal> offer(const RoundBatch& batch) override { return handle_->offer(batch); }
+  Round acknowledged() const override { return handle_->acknowledged(); }
+  Round refused() const override { return handle_->refused(); }
+  bool flush(Duration timeout) override { return handle_->flush(timeout); }
+  void abandon() override { handle_->abandon(); }
+  std::optional<Position> seal(Duration timeout) override { return handle_->seal(false, timeout); }
+  std::optional<Position> close(Duration timeout) override { return handle_->seal(true, timeout); }
+
+ private:
+  OwnedHandle<ProducerHandle> handle_;
+};
+
+class ClusterConsumer final : public Consumer {
+ public:
+  explicit ClusterConsumer(const std::shared_ptr<ConsumerHandle>& handle) : handle_(handle) {}
+
+  const Model& model() const override { return handle_->model(); }
+  Cursor saved() const override { return handle_->saved(); }
+  std::optional<CorrectionBatch> read(Duration timeout) override { return handle_->read(timeout); }
+  bool finished() const override { return handle_->finished(); }
+  void confirm(Cursor cursor) override { handle_->confirm(std::move(cursor)); }
+  bool flush(Duration timeout) override { return handle_->flush(timeout); }
+
+ private:
+  OwnedHandle<ConsumerHandle> handle_;
+};
 
 std::shared_ptr<const Model> model_of(const std::shared_ptr<KnownModels::Entry>& entry) {
   return {entry, &entry->model};
 }
 
+Response ask(ClientState& state, const Requests::Request& request) {
+  const Call<Response> call(state.first_thread(), [&](ClientCore& core, Callback<Response> done) {
+    return core.requests().ask_any(request, std::move(done));
+  });
+  return call.get(state.options().check_interrupt);
+}
+
+std::optional<StreamRecord> find(ClientState& state, const StreamName& name, const Timeout& timeout) {
+  return ask(state, {wire::Find{name.user, name.name}, timeout, std::hash<std::string>()(name.name)})
+      .answer.stream;
+}
+
+std::shared_ptr<KnownModels::Entry> model_of_stream(ClientState& state, const StreamRecord& stream,
+                                                    const Timeout& timeout) {
+  const std::function<void()>& check_interrupt = state.options().check_interrupt;
+  const auto download = [&] {
+    const Call<Model> call(state.first_thread(), [&](ClientCore& core, Callback<Model> done) {
+      return core.catalog().download_model(stream, timeout, std::move(done));
+    });
+    return call.get(check_interrupt);
+  };
+  return state.models().find_or_fetch(stream.model_id, download, check_interrupt);
+}
+
+template <class Handle>
+void wait_until_open(ClientState& state, Handle& handle, const Timeout& timeout) {
+  if (handle.wait_until_open(timeout.deadline - Clock::now())) return;
+  std::string troubles;
+  state.first_thread().run([&] { troubles = state.first_thread().core().links().troubles(); });
+  throw Unavailable("can't open {}: no majority of its replicas answers{}", handle.title(), troubles);
+}
+
+std::shared_ptr<ProducerHandle> open_as(const std::shared_ptr<ClientState>& state, StreamRecord wanted,
+                                        const Model& model, const Timeout& timeout) {
+  const auto known = state->models().of(model);
+  wanted.model_id = known->id();
+  const Call<StreamRecord> creation(
+      state->first_thread(), [&](ClientCore& core, Callback<StreamRecord> done) {
+        return core.catalog().create(wanted, model.bytes(), timeout, std::move(done));
+      });
+  const StreamRecord stream = creation.get(state->options().check_interrupt);
+  auto handle = std::make_shared<ProducerHandle>(state, stream, model_of(known));
+  wait_until_open(*state, *handle, timeout);
+  return handle;
+}
+
 }  // namespace
 
-struct Client::State {
-  explicit State(const ClusterFile& cluster) : hub(std::make_shared<Hub>(cluster)) {}
-
-  std::optional<StreamRecord> find(const StreamName& name, const Patience& patience) const {
-    const size_t affinity = std::hash<std::string>()(name.name);
-    return hub->questions().ask_any(wire::Find{name.user, name.name}, affinity, patience).answer.stream;
-  }
-
-  /// One node gets the model, and the stream's replicas fetch it from there.
-  Questions::Answered ask_with_model(const wire::Open& open, KnownModels::Entry& model,
-                                     const Patience& patience, std::vector<NodeId> holder = {}) const {
-    for (size_t affinity = wire::affinity_of_model(model.id());;) {
-      const Time asked = Clock::now();
-      Questions::Answered answered = hub->questions().ask_any(open, affinity, patience, holder);
-      if (answered.answer.outcome == Outcome::kDone) return answered;
-      if (upload(answered.by, model, asked, patience)) {
-        holder = {answered.by};
-      } else {
-        holder.clear();
-        affinity++;
-      }
-    }
-  }
-
-  /// An upload by another thread, that ended after the node was `asked`, counts as this one's.
-  bool upload(NodeId node, KnownModels::Entry& model, Time asked, const Patience& patience) const {
-    const std::lock_guard lock(model.uploading);
-    KnownModels::Upload& last = model.uploads[node];
-    if (last.ended <= asked) {
-      const wire::Answer answer = ask_apart(node, wire::PutModel{model.id(), model.model.bytes()}, patience);
-      last = {Clock::now(), answer.outcome == Outcome::kDone};
-    }
-    return last.worked;
-  }
-
-  /// Moves `open.as_of` on as far as it must.
-  StreamRecord create(wire::Open& open, KnownModels::Entry& model, const Patience& patience) const {
-    for (std::vector<NodeId> holder;;) {
-      const auto [node, answer] = ask_with_model(open, model, patience, holder);
-      if (answer.stream) return *answer.stream;
-      open.as_of = answer.revision;
-      holder = {node};
-    }
-  }
-
-  std::shared_ptr<KnownModels::Entry> download_model(const StreamRecord& stream, const Patience& patience) {
-    const std::lock_guard lock(downloading);
-    if (auto known = models.find(stream.model_id)) return known;
-    for (size_t affinity = stream.id;; affinity++) {
-      const auto [node, has] = hub->questions().ask_any(wire::HasModel{stream.id}, affinity, patience);
-      if (has.outcome != Outcome::kDone) {
-        std::this_thread::sleep_for(5ms);
-        continue;
-      }
-      const wire::Answer answer = ask_apart(node, wire::GetModel{stream.id}, patience);
-      if (answer.outcome != Outcome::kDone) continue;
-      auto entry = models.of(Model(answer.model));
-      if (entry->id() == stream.model_id) return entry;
-    }
-  }
-
-  wire::Answer ask_apart(NodeId node, wire::Question::Body question, const Patience& patience) const {
-    wire::Answer answer = hub->questions().ask_apart(node, std::move(question), patience);
-    if (answer.outcome != Outcome::kDone) std::this_thread::sleep_for(20ms);
-    return answer;
-  }
-
-  [[noreturn]] void throw_no_majority(const StreamName& name) const {
-    throw Unavailable("can't open stream \"{}\": no majority of its replicas answers{}", name.name,
-                      hub->questions().troubles());
-  }
-
-  const std::shared_ptr<Hub> hub;
-  KnownModels models;
-  std::mutex downloading;
+/// The client in one process. A forked child makes its own, and leaks its parent's.
+struct Client::InProcess {
+  ProcessLocal<ClientState> state;
 };
 
-Client::Client(const Path& cluster_file) : state_(std::make_shared<State>(read_cluster_file(cluster_file))) {}
+Client::Client(const Path& cluster_file, ClientOptions options)
+    : cluster_(read_cluster_file(std::filesystem::absolute(cluster_file))),
+      options_(std::move(options)),
+      in_process_(connect()) {}
 
-Client::~Client() = default;
+Client::~Client() { delete in_process_.load(); }
+
+Client::InProcess* Client::connect() const {
+  return new InProcess{ProcessLocal(std::make_shared<ClientState>(cluster_, options_))};
+}
+
+const std::shared_ptr<ClientState>& Client::state() {
+  // No lock, since another thread might hold it during a fork.
+  if (InProcess* seen = in_process_; seen->state.inherited()) {
+    InProcess* const own = connect();
+    if (!in_process_.compare_exchange_strong(seen, own)) delete own;
+  }
+  return in_process_.load()->state.get();
+}
 
 std::unique_ptr<Producer> Client::open_producer(const StreamName& name, const Model& model,
                                                 const StreamOptions& options) {
+  return std::make_unique<ClusterProducer>(open_producer_handle(name, model, options));
+}
+
+std::shared_ptr<ProducerHandle> Client::open_producer_handle(const StreamName& name, const Model& model,
+                                                             const StreamOptions& options) {
   if (model.bytes().size() > wire::kMaxModelBytes) {
     throw Error(
         "the compiled model has {} bytes, and a cluster takes at most {}: let its rounds repeat in a loop, "
-        "or "
-        "decode it without a cluster",
+        "or decode it without a cluster",
         model.bytes().size(), wire::kMaxModelBytes);
   }
-  const Patience patience(kPatience);
-  const auto known = state_->models.of(model);
-  const StreamRecord wanted{.user = name.user,
-                            .name = name.name,
-                            .model_id = known->id(),
-                            .rule = static_cast<uint8_t>(options.rule),
-                            .rule_version = kRuleVersion,
-                            .background = options.background};
-  wire::Open open{wanted, state_->hub->questions().revision_heard()};
-  auto producer =
-      std::make_unique<StreamProducer>(state_->hub, state_->create(open, *known, patience), model_of(known));
-  while (!producer->wait_until_open(patience.for_one_try())) {
-    if (patience.left() <= patience.for_one_try()) state_->throw_no_majority(name);
-    state_->ask_with_model(open, *known, patience);  // The one node that had the model may have gone.
+  const Timeout timeout(Clock::now(), kCatalogTimeout);
+  StreamRecord wanted{.user = name.user,
+                      .name = name.name,
+                      .rule = static_cast<uint8_t>(options.rule.value_or(kDefaultRule)),
+                      .rule_version = kRuleVersion,
+                      .background = options.background};
+  try {
+    return open_as(state(), wanted, model, timeout);
+  } catch (const Unavailable&) {
+    throw;
+  } catch (const Error&) {
+    // The stream may exist, with another rule than the default.
+    const std::optional<StreamRecord> existing = options.rule ? std::nullopt : find(*state(), name, timeout);
+    if (!existing || existing->rule == wanted.rule) throw;
+    wanted.rule = existing->rule;
   }
-  return producer;
+  return open_as(state(), wanted, model, timeout);
 }
 
 std::unique_ptr<Consumer> Client::open_consumer(const StreamName& name, std::function<void()> on_readable) {
@@ -133,31 +155,44 @@ std::unique_ptr<Consumer> Client::open_consumer(const StreamName& name, std::fun
 
 std::unique_ptr<Consumer> Client::open_consumer_on_grid(const StreamName& name, std::optional<GridShape> grid,
                                                         std::function<void()> on_readable) {
-  const Patience patience(kPatience);
-  const std::optional<StreamRecord> stream = state_->find(name, patience);
-  if (!stream) throw Error("there is no stream \"{}\": open its producer first", name.name);
-  auto known = state_->models.find(stream->model_id);
-  if (!known) known = state_->download_model(*stream, patience);
-  auto consumer =
-      std::make_unique<StreamConsumer>(state_->hub, *stream, model_of(known), std::move(on_readable), grid);
-  if (!consumer->wait_until_open(patience.left())) state_->throw_no_majority(name);
-  return consumer;
+  return std::make_unique<ClusterConsumer>(open_consumer_handle(name, grid, std::move(on_readable)));
 }
 
-void Client::delete_stream(const StreamName& name) {
-  const Patience patience(kPatience);
-  if (const auto stream = state_->find(name, patience)) {
+std::shared_ptr<ConsumerHandle> Client::open_consumer_handle(const StreamName& name,
+                                                             std::optional<GridShape> grid,
+                                                             std::function<void()> on_readable) {
+  const std::shared_ptr<ClientState>& state = this->state();
+  const Timeout timeout(Clock::now(), kCatalogTimeout);
+  const std::optional<StreamRecord> stream = find(*state, name, timeout);
+  if (!stream) throw Error("there is no stream \"{}\": open its producer first", name.name);
+  auto handle = std::make_shared<ConsumerHandle>(
+      state, *stream, model_of(model_of_stream(*state, *stream, timeout)), std::move(on_readable), grid);
+  wait_until_open(*state, *handle, timeout);
+  return handle;
+}
+
+void Client::delete_stream(const StreamName& name, Duration in_all) {
+  const Timeout timeout(Clock::now(), in_all);
+  if (const auto stream = find(*state(), name, timeout)) {
     // Only a replica can add the stream's rounds to the cluster's count.
-    state_->hub->questions().ask_any(wire::Delete{stream->id}, stream->id, patience, stream->replicas);
+    ask(*state(), {wire::Delete{stream->id}, timeout, stream->id, stream->replicas});
   }
+}
+
+std::vector<std::shared_ptr<StreamHandle>> Client::handles() {
+  const ProcessLocal<ClientState>& state = in_process_.load()->state;
+  if (state.inherited()) return {};
+  return StreamHandle::enrolled(state.get().get());
 }
 
 std::map<NodeId, double> Client::server_cpu_seconds() {
-  Questions& questions = state_->hub->questions();
+  using Responses = std::vector<Response>;
+  const Call<Responses> call(state()->first_thread(), [](ClientCore& core, Callback<Responses> done) {
+    return core.requests().ask_all(wire::GetCpuTime{}, core.loop().now() + std::chrono::seconds(1),
+                                   std::move(done));
+  });
   std::map<NodeId, double> seconds;
-  for (const auto& [node, answer] : questions.ask_all(wire::GetCpuTime{}, Clock::now() + 1s)) {
-    seconds[node] = answer.cpu_seconds;
-  }
+  for (const auto& [node, answer] : call.get(options_.check_interrupt)) seconds[node] = answer.cpu_seconds;
   return seconds;
 }
 

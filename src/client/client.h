@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -22,9 +23,21 @@ struct StreamName {
 };
 
 struct StreamOptions {
-  Rule rule = Rule::kPlain;
+  /// Unset, a new stream gets `kDefaultRule`, and one that exists keeps its own.
+  std::optional<Rule> rule;
   /// The stream has no clock, and yields to those that have.
   bool background = false;
+};
+
+struct ClientOptions {
+  /// Threads, each with its own connections and a share of the streams. One serves about 30,000 batches a
+  /// second.
+  size_t loops = 1;
+  /// Whether a producer or a consumer that is dropped, or that is still open at exit, first waits until what
+  /// it has taken is saved. Turn it off only if you count the lost rounds yourself, as a sweep does.
+  bool saves_when_dropped = true;
+  /// A thread that waits in any call runs this at least ten times a second. What it throws ends the wait.
+  std::function<void()> check_interrupt;
 };
 
 struct Refusal {
@@ -40,6 +53,9 @@ class ShotSealed : public Error {
 };
 
 /// The one writer of a stream. Opening another fences this one, whose calls then throw `Error`.
+///
+/// Dropping it, or exiting, first waits until what it has taken is saved. If that makes no progress for 10 s,
+/// it says on standard error how many rounds weren't. It neither seals nor closes.
 class Producer {
  public:
   virtual ~Producer() = default;
@@ -56,9 +72,11 @@ class Producer {
   virtual Round refused() const = 0;
   /// Waits until all that was taken is acknowledged. False on a timeout.
   virtual bool flush(Duration timeout) = 0;
-  /// Stops offering unacknowledged rounds, of which a prefix may yet turn out to be saved, and seals the
-  /// unfinished shot if there is one. Never refused. Returns the stream's end, all acknowledged, where
-  /// appending may go on; or nothing on a timeout.
+  /// Lets the next `seal` or `close` give up what is unacknowledged now, of which a prefix may yet turn out
+  /// to be saved. Catching `ShotSealed` does the same.
+  virtual void abandon() = 0;
+  /// Flushes, and seals the unfinished shot if there is one. Returns the stream's end, all acknowledged,
+  /// where appending may go on; or nothing on a timeout, and then nothing is lost.
   virtual std::optional<Position> seal(Duration timeout) = 0;
   /// Seals, and ends the stream for good. Its unread corrections stay readable.
   virtual std::optional<Position> close(Duration timeout) = 0;
@@ -71,7 +89,8 @@ struct Cursor {
 };
 constexpr size_t kMaxCursorState = 4096;
 
-/// The one reader of a stream. Opening another fences this one, whose calls then throw `Error`.
+/// The one reader of a stream. Opening another fences this one, whose calls then throw `Error`. Dropping it
+/// waits for its last cursor, as a producer does for its rounds.
 class Consumer {
  public:
   virtual ~Consumer() = default;
@@ -90,12 +109,23 @@ class Consumer {
   virtual bool flush(Duration timeout) = 0;
 };
 
-/// Connections to a cluster's nodes, and one thread that serves them, shared by any number of streams. All
-/// methods here and above are safe to call from any thread. Those without a timeout that need the cluster
-/// block, retry through failures, and throw `Error` if refused or if no majority answers for long.
+class ClientState;
+class ConsumerHandle;
+class ProducerHandle;
+class StreamHandle;
+
+/// Connections to a cluster's nodes, and the threads that serve them, shared by any number of streams. All
+/// methods here and above are safe to call from any thread. Those here block, retry through failures, and
+/// throw `Error` if refused, or `Unavailable` if no majority answers for `kCatalogTimeout`.
+///
+/// In a forked child it connects again. Producers and consumers stay with the parent, and throw in the child.
 class Client {
  public:
-  explicit Client(const Path& cluster_file);
+  static constexpr Duration kCatalogTimeout = std::chrono::seconds(60);
+
+  explicit Client(const Path& cluster_file, ClientOptions options = {});
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
   ~Client();
 
   /// Creates the stream, or resumes it if it exists with the same model and rule.
@@ -108,14 +138,34 @@ class Client {
   std::unique_ptr<Consumer> open_consumer_on_grid(const StreamName& name, std::optional<GridShape> grid,
                                                   std::function<void()> on_readable = {});
   /// Discards the stream, unread rounds included. Does nothing if there is none.
-  void delete_stream(const StreamName& name);
+  void delete_stream(const StreamName& name, Duration timeout = kCatalogTimeout);
 
   /// CPU time used so far by each node that answers, its units and etcd included. A restart sets it back.
   std::map<NodeId, double> server_cpu_seconds();
 
+  // For bindings to other languages, which put each handle in an `OwnedHandle` (client/stream_handle.h).
+
+  std::shared_ptr<ProducerHandle> open_producer_handle(const StreamName& name, const Model& model,
+                                                       const StreamOptions& options);
+  std::shared_ptr<ConsumerHandle> open_consumer_handle(const StreamName& name,
+                                                       std::optional<GridShape> grid = {},
+                                                       std::function<void()> on_readable = {});
+  /// Those that are open.
+  std::vector<std::shared_ptr<StreamHandle>> handles();
+
  private:
-  struct State;
-  std::shared_ptr<State> state_;
+  struct InProcess;
+
+  InProcess* connect() const;
+  const std::shared_ptr<ClientState>& state();
+
+  const ClusterFile cluster_;
+  const ClientOptions options_;
+  std::atomic<InProcess*> in_process_;
 };
+
+/// Does for each producer and consumer of this process what dropping it would, but leaves it open. It runs at
+/// exit.
+void save_all_streams();
 
 }  // namespace seamgrid

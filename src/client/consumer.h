@@ -1,77 +1,65 @@
 #pragma once
 
-#include <deque>
-
-#include "client/balance.h"
 #include "client/client.h"
-#include "client/hub.h"
-#include "client/route.h"
-#include "log/cursor_keeper.h"
+#include "client/core/consumer_core.h"
+#include "client/stream_handle.h"
+#include "runtime/latest.h"
+#include "runtime/mailbox.h"
 
 namespace seamgrid {
 
-/// A queue of corrections, filled from whichever replica its `Route` chooses, and the keeper of the cursor.
-class StreamConsumer final : public Consumer, public StreamEnd {
+/// The users' side of a `ConsumerCore`. It holds the unread corrections, and checks each cursor.
+class ConsumerHandle final : public StreamHandle {
  public:
-  /// The `cost_of` unread corrections at which the nodes stop decoding the stream.
-  static constexpr int64_t kRoom = int64_t{4} << 20;
+  ConsumerHandle(std::shared_ptr<ClientState> client, const StreamRecord& record,
+                 std::shared_ptr<const Model> model, std::function<void()> on_readable,
+                 std::optional<GridShape> grid);
+  ~ConsumerHandle() override;
 
-  StreamConsumer(std::shared_ptr<Hub> hub, const StreamRecord& record, std::shared_ptr<const Model> model,
-                 std::function<void()> on_readable, std::optional<GridShape> grid);
-  ~StreamConsumer() override;
-
-  /// Waits until it has fenced earlier consumers and found the cursor, and starts to read there. False on a
-  /// timeout.
+  /// Waits until it has fenced earlier consumers and found the cursor. False on a timeout.
   bool wait_until_open(Duration timeout);
 
-  const Model& model() const override { return *model_; }
-  Cursor saved() const override;
-  std::optional<CorrectionBatch> read(Duration timeout) override;
-  bool finished() const override;
-  void confirm(Cursor cursor) override;
-  bool flush(Duration timeout) override;
+  // As in `Consumer`.
 
-  // For the client's thread.
+  const Model& model() const { return *model_; }
+  Cursor saved();
+  std::optional<CorrectionBatch> read(Duration timeout);
+  bool finished();
+  void confirm(Cursor cursor);
+  bool flush(Duration timeout);
 
-  void on_corrections(NodeId from, wire::Corrections& corrections, Health& health, Time now);
-  void on_declined(NodeId from, const wire::Declined& declined, Health& health, Time now);
-  void on_saved(NodeId from, const wire::Saved::Stream& saved, Time now);
-  void on_lost(NodeId node);
-  void review(Health& health, Time now);
-  /// The node that is late with this stream, if one is.
-  std::optional<NodeId> late_node(Time now) const;
-  /// Adds the stream to the report for each of its replicas.
-  void report(std::map<NodeId, wire::Reading>& reports);
-  /// Call it at even intervals. Nothing while no node serves the stream.
-  std::optional<StreamLoad> measure_load(const Health& health, Time now);
-  void move_soon(NodeId node);
+  /// Differs for any two streams, of any clusters.
+  uint64_t stream_identity() const { return stream_identity_; }
+  /// Throws `Error` if the stream has failed.
+  void check_alive();
 
  private:
-  roundlog::Session& session() override { return *keeper_; }
-  std::string_view role() const override { return "consumer"; }
-  void on_failed() override { announce(); }
+  struct Status : ConsumerCore::Status {
+    std::string failure;
+    bool deleted = false;
+  };
 
-  void announce();
-  void follow_route();
-  bool all_received() const { return end_ && route_->next() >= *end_; }
-  wire::Reading::Stream progress();
+  /// On the loop.
+  void publish();
+  Unsaved unsaved() override;
 
-  const std::shared_ptr<Hub> hub_;
   const std::shared_ptr<const Model> model_;
+  const uint64_t stream_identity_;
+  /// Invariant: corrections come here before any status that counts them.
+  Mailbox<CorrectionBatch> unread_;
+  Latest<Status> status_;
+
+  // The loop's.
   const std::function<void()> on_readable_;
-  const std::optional<GridShape> grid_;
-  std::optional<roundlog::CursorKeeper> keeper_;  ///< Made once its replies can reach it.
-  std::optional<Route> route_;                    ///< Made once the cursor is known.
-  uint64_t placement_ = 0;                        ///< The version that the route has.
-  bool served_ = false;                           ///< A node that it subscribed at has been ready.
-  std::deque<CorrectionBatch> unread_;
-  int64_t credit_ = kRoom;       ///< What the serving node has, once all in flight has arrived.
-  int64_t freed_ = 0;            ///< By reading, and not yet added to the credit.
-  int64_t unreported_ = 0;       ///< Received since the replicas were told of the progress.
-  Position read_until_;          ///< The end of the last batch that the user read.
-  std::optional<Position> end_;  ///< Of a closed stream.
-  double fresh_work_ = 0;        ///< Since the load was last measured.
-  double work_ = 0;              ///< For each interval, smoothed.
+  std::unique_ptr<ConsumerCore> core_;
+  bool arrived_ = false;  ///< Corrections came in this turn.
+  bool told_end_ = false;
+
+  // The users'.
+  Position read_until_;  ///< The end of the last batch that was read.
+  Position confirmed_;
+  uint64_t confirms_ = 0;
+  int64_t freed_ = 0;  ///< By reading, and not yet given back to the nodes as credit.
 };
 
 }  // namespace seamgrid

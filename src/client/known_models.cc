@@ -16,6 +16,20 @@ std::shared_ptr<KnownModels::Entry> KnownModels::of(const Model& model) {
   return entry;
 }
 
+std::shared_ptr<KnownModels::Entry> KnownModels::find_or_fetch(const std::string& id,
+                                                               const std::function<Model()>& fetch,
+                                                               const std::function<void()>& check_interrupt) {
+  std::shared_ptr<Entry> entry;
+  fetched_.wait(
+      Duration::max(), [&] { return (entry = find(id)) || !fetching_.exchange(true); }, check_interrupt);
+  if (entry) return entry;
+  const std::shared_ptr<void> turn(nullptr, [this](void*) {
+    fetching_ = false;
+    fetched_.notify();
+  });
+  return of(fetch());
+}
+
 std::shared_ptr<KnownModels::Entry> KnownModels::find(const std::string& id) {
   std::vector<std::shared_ptr<Entry>> live;
   {

@@ -2,122 +2,202 @@
 
 namespace seamgrid {
 
-StreamProducer::StreamProducer(std::shared_ptr<Hub> hub, const StreamRecord& record,
+using std::chrono::milliseconds;
+
+ProducerHandle::ProducerHandle(std::shared_ptr<ClientState> client, const StreamRecord& record,
                                std::shared_ptr<const Model> model)
-    : StreamEnd(hub->queue(), record), hub_(std::move(hub)), model_(std::move(model)) {
-  hub_->run([this] {
-    writer_.emplace(session_options(), Clock::now());
-    window_ = hub_->window_of(record_.user);
-    window_->add_producer();
-    hub_->add(*this);
+    : StreamHandle(std::move(client), record), model_(std::move(model)) {
+  thread_.run([&] {
+    window_.emplace(thread_.window_of(record.user));
+    core_ = std::make_unique<ProducerCore>(thread_.core(), record, [this] { publish(); });
   });
 }
 
-StreamProducer::~StreamProducer() {
-  hub_->run([this] {
-    hub_->remove(*this);
-    count_in_window(0);
-    window_->remove_producer();
+ProducerHandle::~ProducerHandle() {
+  thread_.run([this] {
+    core_.reset();
+    window_.reset();
   });
 }
 
-void StreamProducer::on_session_changed() {
-  const Round saved = writer_->all_acknowledged() ? UINT64_MAX : writer_->acknowledged().round;
-  for (; !unsaved_.empty() && unsaved_.front().end <= saved; unsaved_.pop_front()) {
-    count_in_window(in_window_ - unsaved_.front().bytes);
+void ProducerHandle::publish() {
+  const ProducerCore::Status& status = core_->status();
+  if (core_->failure().empty()) {
+    window_->add(-int64_t(status.settled_cost - std::exchange(released_cost_, status.settled_cost)));
+  } else {
+    window_->clear();
   }
+  status_.publish({status, core_->failure()});
+  changed_.notify();
 }
 
-void StreamProducer::on_failed() {
+const ProducerHandle::Status& ProducerHandle::status() {
+  const Status& status = status_.read();
+  if (!knows_last_ && status.state != State::kOpening && !sealing(status)) {
+    last_ = status.last;
+    knows_last_ = true;
+  }
+  return status;
+}
+
+const ProducerHandle::Status& ProducerHandle::status_for_appending() {
+  const Status& status = this->status();
+  check(status.failure);
+  if (status.state == State::kInterrupted && !sealing(status)) {
+    abandoned_ = true;
+    throw ShotSealed(
+        "{}: the nodes sealed the shot, having heard nothing from this producer for long. Seal, and go on "
+        "from the position that gives",
+        title());
+  }
+  return status;
+}
+
+bool ProducerHandle::wait_until_open(Duration timeout) {
+  return wait(timeout, [&] {
+    check(status().failure);
+    return knows_last_;
+  });
+}
+
+Position ProducerHandle::next() {
   const Lock lock(mutex_);
-  count_in_window(0);
+  check(status().failure);
+  return end();
 }
 
-void StreamProducer::count_in_window(int64_t bytes) {
-  // What the writer holds back fills no connection.
-  constexpr int64_t kMostSent = roundlog::kWindowBytes;
-  window_->add_bytes(std::min(bytes, kMostSent) - std::min(std::exchange(in_window_, bytes), kMostSent));
+std::optional<Extent> ProducerHandle::last() {
+  const Lock lock(mutex_);
+  status();
+  return last_;
 }
 
-bool StreamProducer::wait_until_open(Duration timeout) {
-  Lock lock = enter();
-  return wait(lock, timeout,
-              [&] { return writer_->state() != State::kOpening && writer_->state() != State::kSuperseded; });
+bool ProducerHandle::abandoned() {
+  const Lock lock(mutex_);
+  return abandoned_;
 }
 
-Position StreamProducer::next() const {
-  const Lock lock = enter();
-  return writer_->end().position();
+Round ProducerHandle::acknowledged() {
+  const Lock lock(mutex_);
+  return status().acknowledged;
 }
 
-std::optional<Refusal> StreamProducer::offer(const RoundBatch& batch) {
-  using std::chrono::milliseconds;
-  const Lock lock = enter();
-  check_not_interrupted();
-  if (writer_->state() == State::kClosed) throw Error("{} is closed, and takes no more rounds", title());
-  if (writer_->state() != State::kOpen) {
-    return Refusal{batch.extent.first.round, "a seal isn't yet acknowledged", milliseconds(10)};
+Round ProducerHandle::refused() {
+  const Lock lock(mutex_);
+  return status().refused;
+}
+
+std::optional<Refusal> ProducerHandle::refusal() {
+  const Status& status = status_for_appending();
+  if (closing_ || status.state == State::kClosed)
+    throw Error("{} is closed, and takes no more rounds", title());
+  if (sealing(status)) return Refusal{end().round, "a seal isn't yet acknowledged", milliseconds(10)};
+  if (const auto& refused = status.refusal) {
+    return Refusal{refused->first_round, refused->bound, milliseconds(refused->retry_after_ms)};
   }
-  if (batch.defects.size() > kMaxBatchBytes) {
-    throw Error("a batch has {} bytes, over the limit of {}: put fewer rounds in it", batch.defects.size(),
-                kMaxBatchBytes);
+  std::string bound = window_->bound_reached();
+  if (bound.empty()) return std::nullopt;
+  return Refusal{end().round, std::move(bound), milliseconds(5)};
+}
+
+std::optional<Refusal> ProducerHandle::wait_for_room(Duration timeout) {
+  std::optional<Refusal> refused;
+  wait(timeout, [&] { return !(refused = refusal()); });
+  return refused;
+}
+
+void ProducerHandle::check_batch(const std::optional<Extent>& previous, const RoundBatch& batch) const {
+  const size_t most = batch.extent.rounds == 0 ? roundlog::kEntryOverhead - 1 : kMaxBatchBytes;
+  if (batch.defects.size() > most) {
+    throw Error("a batch of {} rounds has {} bytes, over the limit of {}", batch.extent.rounds,
+                batch.defects.size(), most);
   }
-  check_follows(*model_, writer_->end().last, batch.extent);
-  if (const int64_t bound = window_->stopping_bound(in_window_); bound != 0 && batch.extent.rounds != 0) {
-    return Refusal{batch.extent.first.round, fmt::format("unacknowledged bytes of a user ({})", bound),
-                   milliseconds(5)};
-  }
-  auto refused = writer_->offer(batch, Clock::now());
-  if (refused)
-    return Refusal{refused->first_round, std::move(refused->bound), milliseconds(refused->retry_after_ms)};
-  unsaved_.push_back({batch.extent.end().round, int64_t(batch.defects.size())});
-  count_in_window(in_window_ + unsaved_.back().bytes);
+  check_follows(*model_, previous, batch.extent);
+}
+
+std::optional<Refusal> ProducerHandle::offer(const RoundBatch& batch) {
+  const Lock lock(mutex_);
+  std::optional<Refusal> refused = refusal();
+  if (!knows_last_) return refused;
+  check_batch(last_, batch);
+  if (refused && batch.extent.rounds != 0) return refused;  // A bare seal is never refused.
+  send(batch, ProducerCore::Code::kUnchecked);
   return std::nullopt;
 }
 
-Round StreamProducer::acknowledged() const {
+void ProducerHandle::take(const std::deque<RoundBatch>& batches, uint64_t held_back) {
   const Lock lock(mutex_);
-  return writer_->acknowledged().round;
+  const std::optional<Refusal> refused = refusal();
+  if (!knows_last_) throw Error("{}: {}", title(), refused->bound);
+  std::optional<Extent> previous = last_;
+  for (const RoundBatch& batch : batches) check_batch(std::exchange(previous, batch.extent), batch);
+  for (const RoundBatch& batch : batches) send(batch, ProducerCore::Code::kExact);
+  held_back_ = held_back;
 }
 
-Round StreamProducer::refused() const {
-  const Lock lock(mutex_);
-  return writer_->refused_rounds();
+void ProducerHandle::send(const RoundBatch& batch, ProducerCore::Code code) {
+  last_ = batch.extent;
+  abandoned_ = false;
+  taken_cost_ += ProducerCore::cost_of(batch);
+  window_->add(ProducerCore::cost_of(batch));
+  thread_.post([this, batch = batch, code]() mutable { core_->append(std::move(batch), code); });
 }
 
-bool StreamProducer::flush(Duration timeout) {
-  Lock lock = enter();
-  const bool done = wait(lock, timeout, [&] {
-    return writer_->state() != State::kSuperseded &&
-           (writer_->all_acknowledged() || writer_->state() == State::kInterrupted);
+bool ProducerHandle::flush(Duration timeout) {
+  return wait(timeout, [&] {
+    const Status& status = status_for_appending();
+    return status.settled_cost == taken_cost_ && !sealing(status);
   });
-  check_not_interrupted();
-  return done;
 }
 
-std::optional<Position> StreamProducer::seal(Duration timeout) {
-  Lock lock = enter();
-  if (writer_->state() != State::kClosed && writer_->state() != State::kSealing) writer_->seal(Clock::now());
-  return wait_until_sealed(lock, timeout);
+void ProducerHandle::abandon() {
+  const Lock lock(mutex_);
+  abandoned_ = true;
 }
 
-std::optional<Position> StreamProducer::close(Duration timeout) {
-  Lock lock = enter();
-  if (writer_->state() != State::kClosed) writer_->close(Clock::now());
-  return wait_until_sealed(lock, timeout);
+std::optional<Position> ProducerHandle::seal(bool and_close, Duration timeout) {
+  bool asked = false;
+  std::optional<Position> sealed_at;
+  wait(timeout, [&] {
+    if (!asked && (status().state != State::kClosed || sealing(status()))) {
+      const Status& status = abandoned_ ? this->status() : status_for_appending();
+      check(status.failure);
+      if (!abandoned_ && status.settled_cost != taken_cost_) return false;
+      asked = true;
+      seals_++;
+      knows_last_ = false;
+      closing_ |= and_close;
+      held_back_ = 0;
+      thread_.post([this, and_close] { core_->seal(and_close); });
+    }
+    const Status& status = this->status();
+    if (sealing(status)) {
+      check(status.failure);
+    } else {
+      sealed_at = end();
+      abandoned_ = false;
+    }
+    return sealed_at.has_value();
+  });
+  return sealed_at;
 }
 
-std::optional<Position> StreamProducer::wait_until_sealed(Lock& lock, Duration timeout) {
-  const auto sealed = [&] { return writer_->state() == State::kOpen || writer_->state() == State::kClosed; };
-  return wait(lock, timeout, sealed) ? std::optional(writer_->end().position()) : std::nullopt;
+StreamHandle::Unsaved ProducerHandle::unsaved() {
+  const Status& status = this->status();
+  if (status.settled_cost == taken_cost_ || (abandoned_ && status.state != State::kInterrupted)) return {};
+  const Round rounds = end().round - std::min(status.acknowledged, end().round);
+  return {.what = fmt::format("{} rounds, from round {} on, aren't saved", rounds, end().round - rounds),
+          .obstacle = status.state == State::kInterrupted ? "the nodes sealed their shot" : status.failure,
+          .taken = taken_cost_,
+          .saved = status.settled_cost};
 }
 
-void StreamProducer::check_not_interrupted() const {
-  if (writer_->state() != State::kInterrupted) return;
-  throw ShotSealed(
-      "{}: the nodes sealed the shot, having heard nothing from this producer for long. Seal, and go on from "
-      "the position that gives",
-      title());
+std::string ProducerHandle::take_held_back() {
+  if (held_back_ == 0) return {};
+  return fmt::format(
+      "the last {} detection events aren't saved, since they are part of a round or may be the end of an "
+      "endless shot. A new producer goes on from round {} of shot {}",
+      std::exchange(held_back_, 0), end().round_in_shot, end().shot);
 }
 
 }  // namespace seamgrid

@@ -3,50 +3,84 @@
 #include <deque>
 
 #include "client/client.h"
-#include "client/hub.h"
-#include "log/writer.h"
+#include "client/core/producer_core.h"
+#include "client/stream_handle.h"
+#include "runtime/latest.h"
 
 namespace seamgrid {
 
-/// Gives the log's writer a lock, a clock and the client's connections.
-class StreamProducer final : public Producer, public StreamEnd {
+/// The users' side of a `ProducerCore`. It checks each batch, and bounds what is unacknowledged.
+class ProducerHandle final : public StreamHandle {
  public:
-  StreamProducer(std::shared_ptr<Hub> hub, const StreamRecord& record, std::shared_ptr<const Model> model);
-  ~StreamProducer() override;
+  ProducerHandle(std::shared_ptr<ClientState> client, const StreamRecord& record,
+                 std::shared_ptr<const Model> model);
+  ~ProducerHandle() override;
 
   /// Waits until it has fenced earlier producers and found the stream's end. False on a timeout.
   bool wait_until_open(Duration timeout);
 
-  Position next() const override;
-  std::optional<Refusal> offer(const RoundBatch& batch) override;
-  Round acknowledged() const override;
-  Round refused() const override;
-  bool flush(Duration timeout) override;
-  std::optional<Position> seal(Duration timeout) override;
-  std::optional<Position> close(Duration timeout) override;
+  // As in `Producer`.
+
+  Position next();
+  std::optional<Refusal> offer(const RoundBatch& batch);
+  Round acknowledged();
+  Round refused();
+  bool flush(Duration timeout);
+  void abandon();
+  std::optional<Position> seal(bool and_close, Duration timeout);
+
+  // For a caller that encodes the rounds itself, and must hand over several batches at once.
+
+  /// The last batch that the stream has or that was taken. It is unchanged until a seal is acknowledged.
+  std::optional<Extent> last();
+  /// Whether the next seal will drop what is unacknowledged.
+  bool abandoned();
+  /// Waits until `offer` would take a batch. On a timeout, says why it wouldn't.
+  std::optional<Refusal> wait_for_room(Duration timeout);
+  /// Takes all the batches whatever the bounds, or throws `Error` and takes none. Each code must hold just
+  /// its batch's rounds. The caller still has `held_back` detection events that it can't send yet.
+  void take(const std::deque<RoundBatch>& batches, uint64_t held_back);
 
  private:
-  using State = roundlog::Writer::State;
-  struct Unsaved {
-    Round end;
-    int64_t bytes;
+  using State = ProducerCore::State;
+  struct Status : ProducerCore::Status {
+    std::string failure;
   };
 
-  roundlog::Session& session() override { return *writer_; }
-  std::string_view role() const override { return "producer"; }
-  void on_session_changed() override;
-  void on_failed() override;
-  void count_in_window(int64_t bytes);
-  /// Throws `Error` if the nodes have sealed the shot.
-  void check_not_interrupted() const;
-  std::optional<Position> wait_until_sealed(Lock& lock, Duration timeout);
+  /// On the loop.
+  void publish();
 
-  const std::shared_ptr<Hub> hub_;
+  // These are called with the lock.
+
+  /// The latest, with `last_` brought up to date.
+  const Status& status();
+  /// The same, but throws unless rounds can be appended, now or later.
+  const Status& status_for_appending();
+  bool sealing(const Status& status) const { return status.seals != seals_; }
+  Position end() const { return last_ ? last_->end() : Position{}; }
+  std::optional<Refusal> refusal();
+  void check_batch(const std::optional<Extent>& previous, const RoundBatch& batch) const;
+  void send(const RoundBatch& batch, ProducerCore::Code code);
+  Unsaved unsaved() override;
+  std::string take_held_back() override;
+
   const std::shared_ptr<const Model> model_;
-  std::optional<roundlog::Writer> writer_;  ///< Made once its replies can reach it.
-  std::shared_ptr<UserWindow> window_;
-  std::deque<Unsaved> unsaved_;
-  int64_t in_window_ = 0;  ///< The bytes of `unsaved_`, or 0 once the stream has failed.
+  std::optional<StreamWindow> window_;
+  Latest<Status> status_;
+
+  // The loop's.
+  std::unique_ptr<ProducerCore> core_;
+  uint64_t released_cost_ = 0;  ///< From the window.
+
+  // The users'.
+  std::optional<Extent> last_;
+  bool knows_last_ = false;  ///< False while opening or sealing.
+  uint64_t taken_cost_ = 0;  ///< Invariant: at least the status's `settled_cost`.
+  uint64_t seals_ = 0;
+  bool closing_ = false;
+  /// The user knows that what is unacknowledged now may be lost, so the next seal needn't wait for it.
+  bool abandoned_ = false;
+  uint64_t held_back_ = 0;
 };
 
 }  // namespace seamgrid

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "base/error.h"
 #include "protocol/messages.h"
 
 namespace seamgrid {
@@ -50,6 +51,41 @@ class UserWindow {
   ClientWindow& client_;
   std::atomic<int64_t> bytes_ = 0;
   std::atomic<int64_t> producers_ = 0;
+};
+
+/// One producer's unacknowledged bytes. Users' threads add to them, and the loop takes them off.
+class StreamWindow {
+ public:
+  explicit StreamWindow(std::shared_ptr<UserWindow> user) : user_(std::move(user)) { user_->add_producer(); }
+  StreamWindow(const StreamWindow&) = delete;
+  StreamWindow& operator=(const StreamWindow&) = delete;
+  ~StreamWindow() {
+    clear();
+    user_->remove_producer();
+  }
+
+  void add(int64_t bytes) {
+    const int64_t before = bytes_.fetch_add(bytes);
+    user_->add_bytes(in_flight(before + bytes) - in_flight(before));
+  }
+  void clear() { user_->add_bytes(-in_flight(bytes_.exchange(0))); }
+
+  /// The bound that makes the producer wait, or empty.
+  std::string bound_reached() const {
+    const int64_t own = bytes_;
+    if (const int64_t bound = user_->stopping_bound(own)) {
+      return fmt::format("unacknowledged bytes of a user ({})", bound);
+    }
+    if (own < int64_t{roundlog::kMostUnacknowledgedBytes}) return {};
+    return fmt::format("unacknowledged bytes of a stream ({})", roundlog::kMostUnacknowledgedBytes);
+  }
+
+ private:
+  /// What the writer holds back fills no connection.
+  static int64_t in_flight(int64_t bytes) { return std::min<int64_t>(bytes, roundlog::kWindowBytes); }
+
+  const std::shared_ptr<UserWindow> user_;
+  std::atomic<int64_t> bytes_ = 0;
 };
 
 }  // namespace seamgrid

@@ -37,6 +37,8 @@ struct StreamRecord {
 
   /// In either list.
   bool is_on(NodeId node) const;
+  /// False if the token is known to be another stream's.
+  bool has_token(uint64_t other) const { return other == token || other == 0 || token == 0; }
 };
 
 /// Nodes of cluster version 1 drop fields that they don't know when they rewrite a record. So what was

@@ -33,6 +33,8 @@ class Writer final : public Session {
   bool all_acknowledged() const { return goal_ == Goal::kAppend ? commit_ == end_.mark.index : settled(); }
   /// Of the rounds taken, those that the nodes refused at least once.
   Round refused_rounds() const { return refused_rounds_; }
+  /// What `offer` answers while the nodes refuse.
+  const std::optional<Refused>& refusal() const { return refusal_; }
 
   /// Only when `kOpen`. Takes the batch, or says why not. Throws `Error` if it doesn't start at `end`.
   [[nodiscard]] std::optional<Refused> offer(RoundBatch batch, Time now);

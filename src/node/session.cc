@@ -238,7 +238,8 @@ void Session::handle(const roundlog::Request& request) {
 
 void Session::handle(const wire::Subscribe& subscribe) {
   subscriptions_.erase(subscribe.stream);
-  if (auto stream = parts_.streams.use(subscribe.stream, Clock::now())) {
+  auto stream = parts_.streams.use(subscribe.stream, Clock::now());
+  if (stream && stream->record.has_token(subscribe.token)) {
     subscriptions_.try_emplace(subscribe.stream, parts_, channel_, std::move(stream), subscribe);
     return;
   }
@@ -266,7 +267,7 @@ void Session::handle(const wire::Reading& reading) {
   for (const wire::Reading::Stream& progress : reading.streams) {
     authorise(progress.id);
     const auto stream = parts_.streams.use(progress.id, now);
-    if (!stream || !stream->model) continue;
+    if (!stream || !stream->model || !stream->record.has_token(progress.token)) continue;
     parts_.streams.on_reading(*stream, progress, now);
     saved.streams.push_back({progress.id, stream->view.committed, stream->view.closed});
   }

@@ -1,39 +1,39 @@
 #include <spdlog/spdlog.h>
 
-#include <random>
-
 #include "base/error.h"
+#include "base/random.h"
 #include "client/client.h"
+#include "client/process_local.h"
 #include "offline/stream_engine.h"
 
 namespace seamgrid {
 namespace {
 
-class ClusterEngine final : public StreamEngine {
+/// A program that is done shouldn't wait for a cluster that is down.
+constexpr Duration kDeleteTimeout = std::chrono::milliseconds(500);
+
+/// A stream of its own, which it deletes in the end.
+class OwnStream final : public StreamEngine {
  public:
-  ClusterEngine(const Model& model, const EngineOptions& options)
+  OwnStream(const Model& model, const EngineOptions& options)
       : StreamEngine(model),
-        client_(options.cluster_file),
-        name_{.name = fresh_name()},
+        client_(options.cluster_file,
+                {.saves_when_dropped = false, .check_interrupt = options.check_interrupt}),
+        name_{.name = "predict-" + random_name()},
         producer_(client_.open_producer(name_, model, {.rule = options.rule, .background = true})),
         consumer_(client_.open_consumer_on_grid(name_, options.grid)) {}
 
-  ~ClusterEngine() override {
+  ~OwnStream() override {
     producer_.reset();
     consumer_.reset();
     try {
-      client_.delete_stream(name_);
-    } catch (const Error& error) {
-      spdlog::warn("stream {} is left on the cluster: {}", name_.name, error.what());
+      client_.delete_stream(name_, kDeleteTimeout);
+    } catch (const std::exception& error) {
+      spdlog::debug("stream {} is left on the cluster: {}", name_.name, error.what());
     }
   }
 
  private:
-  static std::string fresh_name() {
-    std::random_device random;
-    return fmt::format("predict-{:08x}{:08x}", random(), random());
-  }
-
   bool offer(const RoundBatch& batch) override { return !producer_->offer(batch).has_value(); }
 
   std::optional<CorrectionBatch> receive() override {
@@ -46,6 +46,34 @@ class ClusterEngine final : public StreamEngine {
   StreamName name_;
   std::unique_ptr<Producer> producer_;
   std::unique_ptr<Consumer> consumer_;
+};
+
+/// A forked child opens a stream of its own.
+class ClusterEngine final : public Engine {
+ public:
+  ClusterEngine(Model model, EngineOptions options) : model_(std::move(model)), options_(std::move(options)) {
+    options_.cluster_file = std::filesystem::absolute(options_.cluster_file);
+    open();
+  }
+
+  size_t batch_size() const override { return batch_size_; }
+
+  void decode(std::span<Shot> shots) override {
+    if (stream_->inherited()) open();
+    stream_->get()->decode(shots);
+  }
+
+ private:
+  void open() {
+    const auto stream = std::make_shared<OwnStream>(model_, options_);
+    batch_size_ = stream->batch_size();
+    stream_.emplace(stream);
+  }
+
+  const Model model_;
+  EngineOptions options_;
+  std::optional<ProcessLocal<OwnStream>> stream_;
+  size_t batch_size_ = 0;
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -31,6 +32,7 @@ struct EngineOptions {
   std::optional<GridProtocol> protocol;
   Path program = "/proc/self/exe";  ///< Runs a grid's units.
   Path cluster_file;
+  std::function<void()> check_interrupt;  ///< As in `ClientOptions`.
 };
 
 /// Decodes whole shots. Use it from one thread at a time.

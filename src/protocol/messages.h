@@ -156,7 +156,8 @@ struct Subscribe {
   Position from;       ///< It starts a segment.
   int64_t credit = 0;  ///< The node starts no more decoding once it has sent batches of this `cost_of`.
   std::optional<GridShape> grid;  ///< Unset, the node chooses.
-  SG_FIELDS(stream, subscription, from, credit, grid)
+  uint64_t token = 0;             ///< The stream's, as the client knows it.
+  SG_FIELDS(stream, subscription, from, credit, grid, token)
 };
 
 struct Credit {
@@ -203,7 +204,8 @@ struct Reading {
     StreamId id = 0;
     Position next;
     bool waiting = false;  ///< The consumer has room for more.
-    SG_FIELDS(id, next, waiting)
+    uint64_t token = 0;
+    SG_FIELDS(id, next, waiting, token)
   };
   std::vector<Stream> streams;
   SG_FIELDS(streams)

@@ -30,13 +30,6 @@ ByteView BitRows::row(size_t index, Bytes& scratch) const {
   return scratch;
 }
 
-PairArray to_array(std::vector<DetectorPair> pairs) {
-  auto* owned = new std::vector<DetectorPair>(std::move(pairs));
-  const nb::capsule owner(
-      owned, [](void* vector) noexcept { delete static_cast<std::vector<DetectorPair>*>(vector); });
-  return {owned->data(), {owned->size(), 2}, owner};
-}
-
 }  // namespace seamgrid
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): the signature is nanobind's.
@@ -46,6 +39,12 @@ NB_MODULE(_core, module) {
   nb::set_leak_warnings(false);
   const nb::exception<Error> error(module, "Error", PyExc_ValueError);
   const nb::exception<ShotSealed> shot_sealed(module, "ShotSealed", error);
+  nb::register_exception_translator([](const std::exception_ptr& thrown, void*) {
+    try {
+      std::rethrow_exception(thrown);
+    } catch (const Interrupted&) {  // The signal handler's exception is already set.
+    }
+  });
 
   module.attr("RULE_VERSION") = kRuleVersion;
   nb::list rules;

@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "offline/detector_pairs.h"
+#include "python/gil.h"
 
 namespace seamgrid {
 
@@ -19,7 +20,7 @@ void bind_model(nb::module_& module);
 void bind_engine(nb::module_& module);
 void bind_streams(nb::module_& module);
 
-using WithoutGil = nb::call_guard<nb::gil_scoped_release>;
+using WithoutGil = nb::call_guard<GilReleased>;
 
 /// Rows of bytes, each of which is one bit or eight.
 using ByteRows = nb::ndarray<const uint8_t, nb::ndim<2>, nb::c_contig, nb::device::cpu>;
@@ -41,8 +42,26 @@ class BitRows {
   Packing packing_;
 };
 
-using PairArray = nb::ndarray<nb::numpy, int64_t, nb::shape<-1, 2>>;
-PairArray to_array(std::vector<DetectorPair> pairs);
+/// An array that owns the items, seen as numbers of another type.
+template <class Number, class Item>
+nb::ndarray<nb::numpy, Number> to_array(std::vector<Item> items, std::initializer_list<size_t> shape) {
+  auto* owned = new std::vector<Item>(std::move(items));
+  const nb::capsule owner(owned,
+                          [](void* vector) noexcept { delete static_cast<std::vector<Item>*>(vector); });
+  return {owned->data(), shape, owner};
+}
+
+template <class Number, class Item>
+nb::ndarray<nb::numpy, Number> to_array(std::vector<Item> items) {
+  const size_t size = items.size();
+  return to_array<Number>(std::move(items), {size});
+}
+
+using PairArray = nb::ndarray<nb::numpy, int64_t>;
+inline PairArray to_array(std::vector<DetectorPair> pairs) {
+  const size_t size = pairs.size();
+  return to_array<int64_t>(std::move(pairs), {size, 2});
+}
 
 inline nb::bytes to_python(ByteView bytes) { return nb::bytes(bytes.data(), bytes.size()); }
 inline ByteView view_of(const nb::bytes& bytes) { return bytes_of({bytes.c_str(), bytes.size()}); }

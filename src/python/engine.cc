@@ -6,7 +6,6 @@
 
 #include <algorithm>
 
-#include "base/clock.h"
 #include "base/error.h"
 #include "python/bindings.h"
 #include "rounds/samples/bits.h"
@@ -22,8 +21,9 @@ class ArrayEngine {
  public:
   ArrayEngine(const Model& model, std::string_view rule, const std::optional<Path>& cluster_file)
       : model_(model),
-        engine_(
-            make_engine(model, {.rule = parse_rule(rule), .cluster_file = cluster_file.value_or(Path())})) {}
+        engine_(make_engine(model, {.rule = parse_rule(rule),
+                                    .cluster_file = cluster_file.value_or(Path()),
+                                    .check_interrupt = check_interrupt})) {}
 
   /// Fills `predictions` with packed observables.
   void predict(const ByteRows& detectors, BitRows::Packing packing, const PredictionRows& predictions) {
@@ -46,10 +46,9 @@ class ArrayEngine {
   template <class OnShot>
   void decode(const ByteRows& detectors, BitRows::Packing packing, const Shot& blank, const OnShot& on_shot) {
     const BitRows rows(detectors, packing, whole_shot_detectors(model_));
-    const nb::gil_scoped_release release;
+    const GilReleased released;
     std::vector<Shot> shots(std::min(engine_->batch_size(), rows.size()), blank);
     std::vector<Bytes> scratch(shots.size());
-    Time checked = Clock::now();
     for (size_t first = 0; first < rows.size(); first += shots.size()) {
       shots.resize(std::min(shots.size(), rows.size() - first));
       for (size_t at = 0; at < shots.size(); at++) shots[at].detectors = rows.row(first + at, scratch[at]);
@@ -58,17 +57,8 @@ class ArrayEngine {
         if (!shots[at].is_explained) throw Error("row {}: {}", first + at, kUnexplained);
         on_shot(first + at, shots[at]);
       }
-      allow_interrupt(checked);
+      check_interrupt();
     }
-  }
-
-  /// Lets Ctrl-C end a long batch.
-  static void allow_interrupt(Time& checked) {
-    const Time now = Clock::now();
-    if (now - checked < std::chrono::milliseconds(200)) return;
-    checked = now;
-    const nb::gil_scoped_acquire acquire;
-    if (PyErr_CheckSignals() != 0) throw nb::python_error();
   }
 
   Model model_;

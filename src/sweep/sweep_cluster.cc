@@ -48,7 +48,9 @@ const StreamService& SweepCluster::connect(const std::vector<PreparedEntry>& ent
     cluster_file_ = local_->cluster_file();
   }
   const size_t count = clients_for(read_cluster_file(cluster_file_), entries);
-  while (clients_.size() < count) clients_.emplace_back(cluster_file_);
+  while (clients_.size() < count) {
+    clients_.emplace_back(cluster_file_, ClientOptions{.saves_when_dropped = false});
+  }
   service_ = {[this](const StreamName& stream, const Model& model, const StreamOptions& options) {
                 return client_of(stream).open_producer(stream, model, options);
               },

@@ -93,6 +93,7 @@ class Handle : public Producer, public Consumer {
   Round acknowledged() const override { return next().round; }
   Round refused() const override { return 0; }
   bool flush(Duration) override { return true; }
+  void abandon() override {}
   std::optional<Position> seal(Duration) override {
     const auto held = lock();
     if (stream_->end().round_in_shot != 0) {
@@ -136,7 +137,7 @@ StreamService FakeCluster::service() {
               [this](const StreamName& name, const Model& model, const StreamOptions& options) {
                 const std::lock_guard lock(mutex_);
                 return std::make_unique<Handle>(streams_[name.name] =
-                                                    std::make_shared<Stream>(*this, model, options.rule));
+                                                    std::make_shared<Stream>(*this, model, *options.rule));
               },
           .open_consumer =
               [this](const StreamName& name, std::function<void()> on_readable) {

@@ -144,6 +144,7 @@ void StreamRun::feed(Time now) {
 }
 
 void StreamRun::restart(const std::string& obstacle) {
+  producer_->abandon();
   const std::optional<Position> end = producer_->seal(kCloseAttempt);
   if (!end) return;
   if (std::exchange(restarted_at_, end) == end) throw Error("{}", obstacle);
@@ -153,6 +154,7 @@ void StreamRun::restart(const std::string& obstacle) {
 }
 
 void StreamRun::close() {
+  producer_->abandon();
   const std::optional<Position> end = producer_->close(kCloseAttempt);
   if (!end) return;
   sealed_end_ = end->round;

@@ -2,22 +2,21 @@
 
 #include <unordered_map>
 
-#include "client/health.h"
-#include "client/send_queue.h"
+#include "client/core/links.h"
 
 namespace seamgrid {
 
-class StreamConsumer;
+class ConsumerCore;
 
 /// Watches over all of a client's consumers: passes on what the nodes send them, reports their progress, and
-/// spreads their work. Use it from the client's thread.
+/// spreads their work.
 class ConsumerSet {
  public:
-  ConsumerSet(SendQueue& queue, Health& health) : queue_(queue), health_(health) {}
+  explicit ConsumerSet(Links& links) : links_(links) {}
 
   /// It fails this client's earlier consumer of the stream.
-  void add(StreamConsumer& consumer, Time now);
-  void remove(StreamConsumer& consumer);
+  void add(ConsumerCore& consumer, Time now);
+  void remove(ConsumerCore& consumer);
 
   void receive(NodeId from, wire::Corrections& corrections, Time now);
   void receive(NodeId from, const wire::Declined& declined, Time now);
@@ -31,15 +30,13 @@ class ConsumerSet {
   bool flowing(Time now) const;
 
  private:
-  StreamConsumer* find(StreamId stream) const;
+  ConsumerCore* find(StreamId stream) const;
   void rebalance(Time now);
 
-  SendQueue& queue_;
-  Health& health_;
-  std::unordered_map<StreamId, StreamConsumer*> consumers_;
+  Links& links_;
+  std::unordered_map<StreamId, ConsumerCore*> consumers_;
   Time last_delivery_;
   Time next_report_;
-  Time next_rebalance_;
 };
 
 }  // namespace seamgrid

@@ -1,4 +1,4 @@
-#include "client/route.h"
+#include "client/core/route.h"
 
 #include <algorithm>
 
@@ -10,6 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kShunAfterDecline = 200ms;
+/// Each try costs the node some units.
+constexpr Duration kShunAfterCrashes = 2s;
 
 }  // namespace
 
@@ -107,6 +109,14 @@ bool Route::on_declined(NodeId node, uint32_t subscription, Time now) {
   return true;
 }
 
+bool Route::on_cannot_decode(NodeId node, Health& health, Time now) {
+  Replica& replica = *find(node);
+  replica.undecodable = next_;
+  replica.shunned_until = now + kShunAfterCrashes;
+  health.blame(node, now);
+  return std::ranges::all_of(replicas_, [&](const Replica& each) { return each.undecodable == next_; });
+}
+
 void Route::move_to(NodeId node) {
   Replica* const replica = find(node);
   if (!replica) return;
@@ -170,7 +180,8 @@ Route::Replica* Route::find(NodeId node) {
 
 Route::Replica* Route::spare(const Health& health, Time now) {
   const auto faults = [&](const Replica& replica) {
-    return std::tuple(replica.behind, !health.prompt(replica.node), !health.trusted(replica.node, now));
+    return std::tuple(replica.undecodable == next_, replica.behind, !health.prompt(replica.node),
+                      !health.trusted(replica.node, now));
   };
   Replica* best = nullptr;
   for (Replica& replica : replicas_) {

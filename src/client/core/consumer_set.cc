@@ -1,6 +1,6 @@
-#include "client/consumer_set.h"
+#include "client/core/consumer_set.h"
 
-#include "client/consumer.h"
+#include "client/core/consumer_core.h"
 
 namespace seamgrid {
 namespace {
@@ -8,30 +8,28 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kReportEvery = 100ms;
-constexpr Duration kRebalanceEvery = 100ms;
 
 }  // namespace
 
-void ConsumerSet::add(StreamConsumer& consumer, Time now) {
-  if (StreamConsumer* const earlier = std::exchange(consumers_[consumer.id()], &consumer)) {
+void ConsumerSet::add(ConsumerCore& consumer, Time now) {
+  if (ConsumerCore* const earlier = std::exchange(consumers_[consumer.id()], &consumer)) {
     earlier->fail("a newer consumer has opened it");
-    earlier->review(health_, now);
+    earlier->review(now);
   }
-  consumer.review(health_, now);
+  consumer.review(now);
 }
 
-void ConsumerSet::remove(StreamConsumer& consumer) {
+void ConsumerSet::remove(ConsumerCore& consumer) {
   if (find(consumer.id()) == &consumer) consumers_.erase(consumer.id());
 }
 
 void ConsumerSet::receive(NodeId from, wire::Corrections& corrections, Time now) {
   last_delivery_ = now;
-  if (auto* const consumer = find(corrections.stream))
-    consumer->on_corrections(from, corrections, health_, now);
+  if (auto* const consumer = find(corrections.stream)) consumer->on_corrections(from, corrections, now);
 }
 
 void ConsumerSet::receive(NodeId from, const wire::Declined& declined, Time now) {
-  if (auto* const consumer = find(declined.stream)) consumer->on_declined(from, declined, health_, now);
+  if (auto* const consumer = find(declined.stream)) consumer->on_declined(from, declined, now);
 }
 
 void ConsumerSet::receive(NodeId from, const wire::Saved& saved, Time now) {
@@ -41,11 +39,11 @@ void ConsumerSet::receive(NodeId from, const wire::Saved& saved, Time now) {
 }
 
 void ConsumerSet::on_lost(NodeId node) {
-  for (const auto& [id, consumer] : consumers_) consumer->on_lost(node);
+  for (const auto& [id, consumer] : consumers_) consumer->route().on_lost(node);
 }
 
 void ConsumerSet::review(Time now) {
-  for (const auto& [id, consumer] : consumers_) consumer->review(health_, now);
+  for (const auto& [id, consumer] : consumers_) consumer->review(now);
 }
 
 void ConsumerSet::tick(Time now) {
@@ -53,32 +51,32 @@ void ConsumerSet::tick(Time now) {
   next_report_ = now + kReportEvery;
   std::map<NodeId, size_t> late;
   for (const auto& [id, consumer] : consumers_) {
-    if (const std::optional<NodeId> node = consumer->late_node(now)) late[*node]++;
+    const Route& route = consumer->route();
+    if (route.late(now) && route.serving()) late[*route.serving()]++;
   }
-  health_.set_late_streams(std::move(late), now);
+  links_.health().set_late_streams(std::move(late), now);
   review(now);
   std::map<NodeId, wire::Reading> reports;
   for (const auto& [id, consumer] : consumers_) consumer->report(reports);
   for (const auto& [node, reading] : reports) {
-    if (health_.usable(node)) queue_.send(node, reading);
+    if (links_.health().usable(node)) links_.send(node, reading);
   }
-  if (now >= next_rebalance_) rebalance(now);
+  rebalance(now);
 }
 
 bool ConsumerSet::flowing(Time now) const { return !consumers_.empty() && now - last_delivery_ < 2s; }
 
-StreamConsumer* ConsumerSet::find(StreamId stream) const {
+ConsumerCore* ConsumerSet::find(StreamId stream) const {
   const auto found = consumers_.find(stream);
   return found == consumers_.end() ? nullptr : found->second;
 }
 
 void ConsumerSet::rebalance(Time now) {
-  next_rebalance_ = now + kRebalanceEvery;
   std::vector<StreamLoad> loads;
   for (const auto& [id, consumer] : consumers_) {
-    if (auto load = consumer->measure_load(health_, now)) loads.push_back(std::move(*load));
+    if (auto load = consumer->measure_load(now)) loads.push_back(std::move(*load));
   }
-  for (const Move& move : balance(loads)) find(move.stream)->move_soon(move.to);
+  for (const Move& move : balance(loads)) find(move.stream)->route().move_soon(move.to);
 }
 
 }  // namespace seamgrid

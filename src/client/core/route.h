@@ -4,7 +4,7 @@
 #include <utility>
 #include <vector>
 
-#include "client/health.h"
+#include "client/core/health.h"
 #include "control/catalog.h"
 #include "rounds/batch.h"
 
@@ -60,6 +60,8 @@ class Route {
   void on_lost(NodeId node);
   /// The node can't serve this subscription. Returns whether it was a live one.
   bool on_declined(NodeId node, uint32_t subscription, Time now);
+  /// The node's units can't decode the next segment. Returns whether every replica has now said so.
+  bool on_cannot_decode(NodeId node, Health& health, Time now);
   /// Moves just after the next delivery, when least work is under way and the next window is furthest off.
   void move_soon(NodeId node) { moving_to_ = node; }
   void cancel_all();
@@ -75,6 +77,7 @@ class Route {
     bool behind = false;  ///< It lacked delivered rounds when last asked, or hasn't said since it was lost.
     std::optional<Position> saved;  ///< How far it last said that it has the stream.
     Time shunned_until;
+    std::optional<Position> undecodable;  ///< The last segment that it said it can't decode.
   };
   /// A replica had the stream up to `saved` at `since`, and that holds a segment not yet delivered.
   struct Awaited {

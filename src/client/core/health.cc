@@ -1,4 +1,4 @@
-#include "client/health.h"
+#include "client/core/health.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,4 +1,4 @@
-#include "client/route.h"
+#include "client/core/route.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "client/balance.h"
+#include "client/core/balance.h"
 
 #include <gtest/gtest.h>
 

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/clock.h"
-#include "client/detours.h"
+#include "client/core/detours.h"
 #include "control/cluster_file.h"
 
 namespace seamgrid {

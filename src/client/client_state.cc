@@ -1,0 +1,18 @@
+#include "client/client_state.h"
+
+#include "base/hash.h"
+#include "control/credentials.h"
+
+namespace seamgrid {
+
+ClientState::ClientState(const ClusterFile& cluster, ClientOptions options) : options_(std::move(options)) {
+  const TlsContext tls = client_tls(cluster);
+  const wire::Hello hello{.cluster = cluster.name};
+  while (threads_.size() < std::max<size_t>(options_.loops, 1)) threads_.emplace_back(cluster, tls, hello);
+}
+
+ClientThread& ClientState::thread_of(StreamId stream) {
+  return threads_[checksum({}, stream) % threads_.size()];  // Most ids are multiples of a power of two.
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <thread>
+
+#include "client/change_signal.h"
+#include "client/core/client_core.h"
+#include "client/user_window.h"
+#include "system/asio_loop.h"
+
+namespace seamgrid {
+
+/// A `ClientCore` on a real loop, with a thread of its own.
+class ClientThread {
+ public:
+  ClientThread(const ClusterFile& cluster, TlsContext tls, const wire::Hello& hello);
+  /// Lingers briefly to send the last commit points and releases, which save the nodes some waiting.
+  ~ClientThread();
+
+  // For other threads.
+
+  void post(Loop::Task task) { loop_.post(std::move(task)); }
+  /// Waits for the task, which never takes long.
+  void run(const Loop::Task& task);
+
+  // For tasks.
+
+  ClientCore& core() { return core_; }
+  std::shared_ptr<UserWindow> window_of(const std::string& user);
+
+ private:
+  AsioLoop loop_;
+  TcpNetwork network_;
+  ClientCore core_;
+  ClientWindow window_;
+  std::map<std::string, std::shared_ptr<UserWindow>> windows_;
+  std::thread thread_;
+};
+
+/// An operation of the core, for which another thread waits. Destroying the call cancels it.
+template <class Value>
+class Call {
+ public:
+  Call(ClientThread& thread, std::function<Pending(ClientCore&, Callback<Value>)> start) : thread_(thread) {
+    thread.post([&thread, state = state_, start = std::move(start)] {
+      state->pending = start(thread.core(), [&state = *state](Result<Value> result) {
+        state.result = std::move(result);
+        state.done = true;
+        state.signal.notify();
+      });
+    });
+  }
+  Call(const Call&) = delete;
+  Call& operator=(const Call&) = delete;
+  ~Call() {
+    thread_.run([this] { state_->pending.reset(); });
+  }
+
+  /// Throws the operation's `Error`, or what `check_interrupt` throws.
+  Value get(const std::function<void()>& check_interrupt) const {
+    state_->signal.wait(
+        Duration::max(), [&] { return state_->done.load(); }, check_interrupt);
+    if (state_->result->index() != 0) std::rethrow_exception(std::get<1>(*state_->result));
+    return std::get<0>(*state_->result);
+  }
+
+ private:
+  struct State {
+    Pending pending;
+    std::optional<Result<Value>> result;  ///< The loop's, until `done`.
+    std::atomic<bool> done = false;
+    ChangeSignal signal;
+  };
+
+  ClientThread& thread_;
+  const std::shared_ptr<State> state_ = std::make_shared<State>();
+};
+
+}  // namespace seamgrid

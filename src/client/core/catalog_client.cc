@@ -1,0 +1,186 @@
+#include "client/core/catalog_client.h"
+
+#include "base/error.h"
+#include "base/hash.h"
+
+namespace seamgrid {
+namespace {
+
+using Outcome = wire::Answer::Outcome;
+using Response = Requests::Response;
+
+constexpr Duration kAfterFailedTransfer = std::chrono::milliseconds(20);
+
+/// An operation that asks a node, perhaps moves a model, and may have to start over at another node.
+template <class Value>
+class Retrying {
+ public:
+  Retrying(const Retrying&) = delete;
+  Retrying& operator=(const Retrying&) = delete;
+  virtual ~Retrying() = default;
+
+ protected:
+  Retrying(Loop& loop, Requests& requests, Timeout timeout, size_t affinity, Callback<Value> done)
+      : loop_(loop),
+        timeout_(timeout),
+        requests_(requests),
+        affinity_(affinity),
+        done_(std::move(done)),
+        timer_(loop.make_timer([this] { start(); })) {
+    start_after({});
+  }
+
+  void start_after(Duration wait) { timer_->set(loop_.now() + wait); }
+
+  void ask(wire::Question::Body body, std::vector<NodeId> preferred = {}) {
+    step_ = requests_.ask_any({std::move(body), timeout_, affinity_, std::move(preferred)},
+                              [this](Result<Response> result) {
+                                if (result.index() == 0) return on_response(std::get<0>(result));
+                                finish(std::get<1>(result));
+                              });
+  }
+
+  /// The node didn't do what was asked.
+  void try_elsewhere(const wire::Answer& answer) {
+    if (answer.outcome == Outcome::kRefused)
+      return finish(std::make_exception_ptr(Error("{}", answer.reason)));
+    affinity_++;
+    start_after(kAfterFailedTransfer);
+  }
+
+  bool finished() const { return !done_; }
+  void finish(Result<Value> result) {
+    if (!finished()) std::exchange(done_, nullptr)(std::move(result));
+  }
+
+  Loop& loop_;
+  const Timeout timeout_;
+  Pending step_;
+
+ private:
+  virtual void start() = 0;
+  virtual void on_response(const Response& response) = 0;
+
+  Requests& requests_;
+  size_t affinity_;
+  Callback<Value> done_;
+  const std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace
+
+class CatalogClient::Creation final : public Retrying<StreamRecord> {
+ public:
+  Creation(CatalogClient& client, StreamRecord wanted, Blob model, Timeout timeout,
+           Callback<StreamRecord> done)
+      : Retrying(client.loop_, client.requests_, timeout, wire::affinity_of_model(wanted.model_id),
+                 std::move(done)),
+        client_(client),
+        model_{wanted.model_id, std::move(model)},
+        open_{std::move(wanted), client.requests_.revision_heard()} {}
+
+ private:
+  void start() override { ask(open_, std::exchange(holder_, {})); }
+
+  void on_response(const Response& response) override {
+    const wire::Answer& answer = response.answer;
+    if (answer.outcome == Outcome::kLacksModel) {
+      step_ =
+          client_.upload(response.from, model_, timeout_, [this, node = response.from](const auto& uploaded) {
+            uploaded.outcome == Outcome::kDone ? start_at(node) : try_elsewhere(uploaded);
+          });
+    } else if (answer.stream) {
+      start_after(timeout_.for_attempt(loop_.now()));
+      finish(*answer.stream);
+    } else if (!finished()) {  // Once the stream has existed, its deletion must stand.
+      open_.as_of = answer.revision;
+      start_at(response.from);
+    }
+  }
+
+  void start_at(NodeId holder) {
+    holder_ = {holder};
+    start();
+  }
+
+  CatalogClient& client_;
+  const wire::PutModel model_;
+  wire::Open open_;
+  std::vector<NodeId> holder_;  ///< The node that is known to have the model, if any.
+};
+
+class CatalogClient::Download final : public Retrying<Model> {
+ public:
+  Download(CatalogClient& client, const StreamRecord& stream, Timeout timeout, Callback<Model> done)
+      : Retrying(client.loop_, client.requests_, timeout, stream.id, std::move(done)),
+        links_(client.links_),
+        stream_(stream.id),
+        model_id_(stream.model_id) {}
+
+ private:
+  void start() override { ask(wire::HasModel{stream_}); }
+
+  void on_response(const Response& response) override {
+    if (response.answer.outcome != Outcome::kDone) return try_elsewhere(response.answer);
+    step_ =
+        links_.transfer(response.from, wire::GetModel{stream_}, timeout_, [this](const wire::Answer& answer) {
+          answer.outcome == Outcome::kDone ? check(answer.model) : try_elsewhere(answer);
+        });
+  }
+
+  /// Off the loop, since a large model takes long.
+  void check(const Blob& bytes) {
+    const auto checked = std::make_shared<std::optional<Result<Model>>>();
+    const auto work = [checked, bytes, id = model_id_] {
+      try {
+        if (content_id(bytes.view()) == id) checked->emplace(Model(bytes));
+      } catch (const Error&) {
+        checked->emplace(std::current_exception());
+      }
+    };
+    step_ = std::make_shared<bool>();
+    loop_.offload(work, [this, checked, wanted = std::weak_ptr(step_)] {
+      if (wanted.expired()) return;
+      *checked ? finish(std::move(**checked)) : try_elsewhere({.outcome = Outcome::kUnavailable});
+    });
+  }
+
+  Links& links_;
+  const StreamId stream_;
+  const std::string model_id_;
+};
+
+struct CatalogClient::Upload {
+  Pending transfer;
+  std::vector<std::weak_ptr<ModelTransfer::Done>> waiters;
+};
+
+Pending CatalogClient::create(StreamRecord wanted, Blob model, Timeout timeout, Callback<StreamRecord> done) {
+  return std::make_shared<Creation>(*this, std::move(wanted), std::move(model), timeout, std::move(done));
+}
+
+Pending CatalogClient::download_model(const StreamRecord& stream, Timeout timeout, Callback<Model> done) {
+  return std::make_shared<Download>(*this, stream, timeout, std::move(done));
+}
+
+Pending CatalogClient::upload(NodeId node, const wire::PutModel& model, const Timeout& timeout,
+                              ModelTransfer::Done done) {
+  std::erase_if(uploads_, [](const auto& entry) { return entry.second.expired(); });
+  const std::pair key(node, model.id);
+  std::shared_ptr<Upload> upload = uploads_[key].lock();
+  if (!upload) {
+    uploads_[key] = upload = std::make_shared<Upload>();
+    upload->transfer = links_.transfer(node, model, timeout, [this, key](const wire::Answer& answer) {
+      const std::shared_ptr<Upload> ended = uploads_.extract(key).mapped().lock();
+      for (const auto& waiter : ended->waiters) {
+        if (const auto tell = waiter.lock()) (*tell)(answer);
+      }
+    });
+  }
+  const auto share =
+      std::make_shared<std::pair<std::shared_ptr<Upload>, ModelTransfer::Done>>(upload, std::move(done));
+  upload->waiters.emplace_back(std::shared_ptr<ModelTransfer::Done>(share, &share->second));
+  return share;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "client/core/requests.h"
+#include "model/model.h"
+
+namespace seamgrid {
+
+/// Creates streams and fetches their models. Both take several requests, and retry until the timeout.
+class CatalogClient {
+ public:
+  CatalogClient(Loop& loop, Links& links, Requests& requests)
+      : loop_(loop), links_(links), requests_(requests) {}
+
+  /// Creates the stream, or finds it. One node gets the model, and the replicas fetch it from there. That
+  /// node may fail first, so this goes on seeing that some node has it: keep it until the stream's producer
+  /// is open.
+  Pending create(StreamRecord wanted, Blob model, Timeout timeout, Callback<StreamRecord> done);
+  Pending download_model(const StreamRecord& stream, Timeout timeout, Callback<Model> done);
+
+ private:
+  class Creation;
+  class Download;
+  struct Upload;
+
+  /// Streams that want the same model on the same node share one transfer.
+  Pending upload(NodeId node, const wire::PutModel& model, const Timeout& timeout, ModelTransfer::Done done);
+
+  Loop& loop_;
+  Links& links_;
+  Requests& requests_;
+  std::map<std::pair<NodeId, std::string>, std::weak_ptr<Upload>>
+      uploads_;  ///< Under way, by the model's id.
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "client/core/catalog_client.h"
+#include "client/core/consumer_set.h"
+
+namespace seamgrid {
+
+class StreamEnd;
+
+/// A client on one loop: its connections, requests and streams. Nothing here or below blocks, takes a lock or
+/// reads a clock of its own. It must outlive its stream ends and its pending operations.
+///
+/// In a turn of the loop, messages and calls only change state. At the turn's end, each stream that was
+/// touched tells its owner once, and each connection is written once.
+class ClientCore {
+ public:
+  ClientCore(Loop& loop, Network& network, const std::vector<Member>& members, wire::Hello hello);
+  ClientCore(const ClientCore&) = delete;
+  ClientCore& operator=(const ClientCore&) = delete;
+
+  Loop& loop() { return loop_; }
+  Links& links() { return links_; }
+  Requests& requests() { return requests_; }
+  CatalogClient& catalog() { return catalog_; }
+  ConsumerSet& consumers() { return consumers_; }
+
+  // For `StreamEnd`.
+
+  void add(StreamEnd& stream);
+  void remove(StreamEnd& stream);
+  /// Has `stream.end_turn` called. Once a turn is enough.
+  void touch(StreamEnd& stream);
+
+ private:
+  void receive(NodeId from, wire::FromNode& message, Time now);
+  void defer_end_of_turn();
+  void end_turn();
+  void stop_idling();
+  void tick();
+  template <class Use>
+  void for_stream(StreamId id, const Use& use);
+
+  Loop& loop_;
+  Links links_;
+  Requests requests_;
+  CatalogClient catalog_{loop_, links_, requests_};
+  ConsumerSet consumers_{links_};
+  std::unordered_multimap<StreamId, StreamEnd*> streams_;
+  std::vector<StreamEnd*> touched_;  ///< In this turn. Null for one that has gone since.
+  /// Set while an end of turn is deferred. The task holds it weakly, in case this is destroyed first.
+  std::shared_ptr<ClientCore*> ending_turn_;
+  const std::unique_ptr<Timer> timer_;
+  Time next_slow_tick_;
+  bool idle_ = false;  ///< The timer is set for `kIdleTick`.
+};
+
+}  // namespace seamgrid

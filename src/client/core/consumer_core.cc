@@ -1,0 +1,136 @@
+#include "client/core/consumer_core.h"
+
+#include "base/error.h"
+
+namespace seamgrid {
+namespace {
+
+/// A fast stream reports by bytes as well as by time, so that its backlog is never much overestimated.
+constexpr int64_t kReportEveryBytes = int64_t{256} << 10;
+
+}  // namespace
+
+ConsumerCore::ConsumerCore(ClientCore& core, StreamRecord record, Options options)
+    : StreamEnd(core, std::move(record), options.on_change),
+      options_(std::move(options)),
+      keeper_(session_options(), core.loop().now()) {}
+
+// NOLINTNEXTLINE(bugprone-exception-escape): packing throws only for sizes that these messages can't have.
+ConsumerCore::~ConsumerCore() {
+  if (!route_) return;
+  core_.consumers().remove(*this);
+  route_->cancel_all();
+  follow_route();
+}
+
+void ConsumerCore::make_room(int64_t cost) {
+  credit_ += cost;
+  for (const NodeId node : route_->subscribed()) core_.links().send(node, wire::Credit{id(), uint32_t(cost)});
+}
+
+void ConsumerCore::confirm(roundlog::SavedCursor cursor) {
+  confirms_++;
+  next_cursor_ = std::move(cursor);
+  touch();
+}
+
+void ConsumerCore::advance(Time now) {
+  if (!keeper_.open()) return;
+  if (!route_) {
+    status_.start = keeper_.saved().progress.position;
+    route_.emplace(record_, options_.windowing, *status_.start);
+    core_.consumers().add(*this, now);
+  }
+  status_.ended = all_received();
+  status_.saved = keeper_.saved();
+  if (!keeper_.all_saved()) return;
+  status_.confirmed = std::exchange(saving_, confirms_);
+  try {
+    if (next_cursor_) keeper_.save(*std::exchange(next_cursor_, std::nullopt), now);
+  } catch (const Error& error) {
+    fail(error.what());
+  }
+}
+
+void ConsumerCore::on_corrections(NodeId from, wire::Corrections& corrections, Time now) {
+  CorrectionBatch& batch = corrections.batch;
+  const bool wanted =
+      route_->on_corrections(from, corrections.subscription, batch.extent, core_.links().health(), now);
+  if (wanted) credit_ -= wire::cost_of(batch);
+  follow_route();
+  if (!wanted) return;
+  unreported_ += wire::cost_of(batch);
+  fresh_work_ += batch.defects + batch.extent.rounds;
+  if (credit_ <= 0) route_->on_full();
+  if (unreported_ >= kReportEveryBytes) {
+    const wire::Reading reading{{progress()}};
+    for (const NodeId node : keeper_.placement().members()) core_.links().send(node, reading);
+  }
+  options_.on_corrections(std::move(batch));
+  touch();
+}
+
+void ConsumerCore::on_declined(NodeId from, const wire::Declined& declined, Time now) {
+  if (!route_->on_declined(from, declined.subscription, now)) return;
+  if (declined.everywhere) fail(declined.reason);
+  if (declined.cannot_decode && route_->on_cannot_decode(from, core_.links().health(), now)) {
+    status_.undecodable =
+        fmt::format("no replica can decode round {}: {}", route_->next().round, declined.reason);
+    touch();
+  }
+  review(now);
+}
+
+void ConsumerCore::on_saved(NodeId from, const wire::Saved::Stream& saved, Time now) {
+  route_->on_saved(from, saved.until, now);
+  if (credit_ <= 0) route_->on_full();
+  if (!status_.served && roundlog::contains(route_->subscribed(), from)) {
+    status_.served = true;
+    touch();
+  }
+  if (saved.closed && !end_) {
+    end_ = saved.until;
+    touch();
+  }
+}
+
+void ConsumerCore::review(Time now) {
+  if (const roundlog::Placement& placement = keeper_.placement(); placement.version != placement_) {
+    placement_ = placement.version;
+    route_->set_replicas(placement.members());
+  }
+  wants_more() ? route_->review(core_.links().health(), now) : route_->cancel_all();
+  follow_route();
+}
+
+void ConsumerCore::report(std::map<NodeId, wire::Reading>& reports) {
+  if (!wants_more()) return;
+  route_->on_asked();
+  const wire::Reading::Stream stream = progress();
+  for (const NodeId node : keeper_.placement().members()) reports[node].streams.push_back(stream);
+}
+
+wire::Reading::Stream ConsumerCore::progress() {
+  unreported_ = 0;
+  return {id(), route_->next(), credit_ > 0, record_.token};
+}
+
+std::optional<StreamLoad> ConsumerCore::measure_load(Time now) {
+  work_ += (std::exchange(fresh_work_, 0) - work_) / 20;
+  const std::optional<NodeId> node = route_->destination();
+  if (!node) return std::nullopt;
+  return StreamLoad{id(), work_, *node, route_->alternatives(core_.links().health(), now)};
+}
+
+void ConsumerCore::follow_route() {
+  for (const Route::Step& step : route_->take_steps()) {
+    if (step.kind == Route::Step::Kind::kSubscribe) {
+      core_.links().send(step.node, wire::Subscribe{id(), step.subscription, route_->next(), credit_,
+                                                    options_.grid, record_.token});
+    } else {
+      core_.links().send(step.node, wire::Cancel{id(), step.subscription});
+    }
+  }
+}
+
+}  // namespace seamgrid

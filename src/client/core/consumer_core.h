@@ -1,0 +1,83 @@
+#pragma once
+
+#include "client/core/balance.h"
+#include "client/core/route.h"
+#include "client/core/stream_end.h"
+#include "log/cursor_keeper.h"
+
+namespace seamgrid {
+
+/// A consumer on a loop: corrections from whichever replica its `Route` chooses, and the keeper of the
+/// cursor.
+class ConsumerCore final : public StreamEnd {
+ public:
+  /// The `wire::cost_of` unread corrections at which the nodes stop decoding the stream.
+  static constexpr int64_t kRoom = int64_t{4} << 20;
+
+  struct Options {
+    Windowing windowing;
+    std::optional<GridShape> grid;
+    /// Gets the corrections from the saved cursor on, in order. It must not destroy anything.
+    std::function<void(CorrectionBatch)> on_corrections;
+    std::function<void()> on_change;
+  };
+
+  struct Status {
+    /// Where the corrections start. Set once earlier consumers are fenced, and the cursor is found.
+    std::optional<Position> start;
+    bool served = false;      ///< A node that it subscribed at has been ready.
+    bool ended = false;       ///< The stream is closed, and all its corrections have come.
+    std::string undecodable;  ///< Why no more will come, if no replica can decode the next window.
+    roundlog::SavedCursor saved;
+    uint64_t confirmed = 0;  ///< The calls of `confirm` that `saved` covers.
+  };
+
+  ConsumerCore(ClientCore& core, StreamRecord record, Options options);
+  ~ConsumerCore() override;  // NOLINT(bugprone-exception-escape)
+
+  const Status& status() const { return status_; }
+
+  /// Corrections of this `wire::cost_of` have been read.
+  void make_room(int64_t cost);
+  /// Only after `start` is set, and never before the last cursor.
+  void confirm(roundlog::SavedCursor cursor);
+
+  // For `ConsumerSet`.
+
+  void on_corrections(NodeId from, wire::Corrections& corrections, Time now);
+  void on_declined(NodeId from, const wire::Declined& declined, Time now);
+  void on_saved(NodeId from, const wire::Saved::Stream& saved, Time now);
+  void review(Time now);
+  /// Adds the stream to the report for each of its replicas.
+  void report(std::map<NodeId, wire::Reading>& reports);
+  /// Call it at even intervals. Nothing while no node serves the stream.
+  std::optional<StreamLoad> measure_load(Time now);
+  Route& route() { return *route_; }
+
+ private:
+  roundlog::Session& session() override { return keeper_; }
+  std::string_view role() const override { return "consumer"; }
+  void advance(Time now) override;
+
+  void follow_route();
+  bool all_received() const { return end_ && route_->next() >= *end_; }
+  bool wants_more() const { return !all_received() && failure().empty() && status_.undecodable.empty(); }
+  wire::Reading::Stream progress();
+
+  const Options options_;
+  roundlog::CursorKeeper keeper_;
+  std::optional<Route> route_;   ///< Made once the cursor is known. Only then is this in the `ConsumerSet`.
+  uint64_t placement_ = 0;       ///< The version that the route has.
+  int64_t credit_ = kRoom;       ///< What the serving node has, once all in flight has arrived.
+  int64_t unreported_ = 0;       ///< Received since the replicas were told of the progress.
+  std::optional<Position> end_;  ///< Of a closed stream.
+  double fresh_work_ = 0;        ///< Since the load was last measured.
+  double work_ = 0;              ///< For each interval, smoothed.
+  std::optional<roundlog::SavedCursor>
+      next_cursor_;  ///< The latest, until the keeper has saved the one before.
+  uint64_t confirms_ = 0;
+  uint64_t saving_ = 0;  ///< The calls of `confirm` that the keeper has been given.
+  Status status_;
+};
+
+}  // namespace seamgrid

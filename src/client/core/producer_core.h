@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+
+#include "client/core/stream_end.h"
+#include "log/writer.h"
+
+namespace seamgrid {
+
+/// A producer on a loop: the log's writer, and a queue of the batches that it hasn't yet taken.
+class ProducerCore final : public StreamEnd {
+ public:
+  using State = roundlog::Writer::State;
+
+  /// How a batch is coded.
+  enum class Code : uint8_t {
+    kUnchecked,
+    kExact,  ///< It holds just the batch's rounds, so it can be joined to its neighbours' without harming
+             ///< them.
+  };
+
+  struct Status {
+    State state = State::kOpening;
+    /// The end of the stream when it was opened or last sealed. The caller knows what it has appended since.
+    std::optional<Extent> last;
+    uint64_t seals = 0;  ///< The calls of `seal` that are acknowledged.
+    Round acknowledged = 0;
+    Round refused = 0;
+    /// The `cost_of` all batches that were saved, or dropped by a seal.
+    uint64_t settled_cost = 0;
+    /// While the nodes refuse.
+    std::optional<roundlog::Refused> refusal;
+  };
+
+  static uint64_t cost_of(const RoundBatch& batch) { return batch.defects.size() + roundlog::kEntryOverhead; }
+
+  ProducerCore(ClientCore& core, StreamRecord record, std::function<void()> on_change);
+
+  const Status& status() const { return status_; }
+
+  /// Takes any batch that follows the last. The caller bounds them, by `settled_cost`.
+  void append(RoundBatch batch, Code code);
+  /// Drops what is unacknowledged, of which a prefix may yet turn out to be saved, and seals an unfinished
+  /// shot. Append nothing until `seals` counts it.
+  void seal(bool and_close);
+
+ private:
+  struct Queued {
+    RoundBatch batch;
+    Code code;
+  };
+  struct Unsettled {
+    Position end;
+    uint64_t cost;
+  };
+
+  roundlog::Session& session() override { return *writer_; }
+  std::string_view role() const override { return "producer"; }
+  void send(NodeId to, const roundlog::Request& request) override;
+  void overhear(NodeId from, const roundlog::Reply& reply) override;
+  void advance(Time now) override;
+
+  /// Small batches that came in one turn, or that wait behind a refusal, travel as one.
+  void join_first_batches();
+  roundlog::Index& held_by(NodeId node);
+
+  /// How many entries each replica last said that it has.
+  std::vector<std::pair<NodeId, roundlog::Index>> held_;
+  std::optional<roundlog::Writer> writer_;  ///< Always set, but it can send only once the rest is made.
+  std::deque<Queued> queued_;
+  std::deque<Unsettled> unsettled_;  ///< One for each batch in `queued_` or unacknowledged, before joining.
+  uint64_t seals_asked_ = 0;
+  Status status_;
+};
+
+}  // namespace seamgrid

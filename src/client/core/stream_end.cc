@@ -1,0 +1,90 @@
+#include "client/core/stream_end.h"
+
+#include "base/error.h"
+#include "protocol/placement.h"
+
+namespace seamgrid {
+namespace {
+
+constexpr Duration kLocateEvery = std::chrono::milliseconds(100);
+/// All the replicas that this end knows may have been replaced while it was idle.
+constexpr Duration kSilenceRaisesDoubt = std::chrono::seconds(1);
+
+bool expects_reply(const roundlog::Request& request) {
+  return !std::holds_alternative<roundlog::Commit>(request.body) &&
+         !std::holds_alternative<roundlog::Release>(request.body);
+}
+
+}  // namespace
+
+StreamEnd::StreamEnd(ClientCore& core, StreamRecord record, std::function<void()> on_change)
+    : core_(core), record_(std::move(record)), on_change_(std::move(on_change)) {
+  core_.add(*this);
+}
+
+StreamEnd::~StreamEnd() { core_.remove(*this); }
+
+roundlog::SessionOptions StreamEnd::session_options() {
+  return {.stream = record_.id,
+          .placement = placement_of(record_),
+          .identity = core_.loop().random(),
+          .send = [this](NodeId to, const roundlog::Request& request) {
+            unanswered_ |= expects_reply(request);
+            send(to, request);
+          }};
+}
+
+void StreamEnd::on_reply(NodeId from, const roundlog::Reply& reply, Time now) {
+  if (!failure_.empty()) return;
+  unanswered_ = false;
+  silent_since_.reset();
+  overhear(from, reply);
+  session().receive(from, reply, now);
+  touch();
+}
+
+void StreamEnd::on_located(const std::optional<StreamRecord>& record, Time now) {
+  if (!failure_.empty()) return;
+  deleted_ = !record || !record->has_token(record_.token);
+  if (deleted_) return fail("it was deleted");
+  session().set_placement(placement_of(*record), now);
+  touch();
+}
+
+void StreamEnd::tick(Time now) {
+  if (!failure_.empty()) return;
+  if (unanswered_ && !silent_since_) silent_since_ = now;
+  if (now - silent_since_.value_or(now) >= kSilenceRaisesDoubt ||
+      (now >= may_locate_ && session().take_doubt())) {
+    locate(now);
+  }
+  if (now < session().deadline()) return;
+  session().tick(now);
+  touch();
+}
+
+void StreamEnd::locate(Time now) {
+  may_locate_ = now + kLocateEvery;
+  silent_since_.reset();
+  const std::vector<NodeId> nodes = core_.links().usable();
+  if (!nodes.empty()) core_.links().send(nodes[locates_++ % nodes.size()], wire::Locate{record_.id});
+}
+
+void StreamEnd::fail(const std::string& reason) {
+  if (!failure_.empty()) return;
+  failure_ = reason;
+  touch();
+}
+
+void StreamEnd::touch() {
+  if (!std::exchange(touched_, true)) core_.touch(*this);
+}
+
+void StreamEnd::end_turn() {
+  if (session().superseded()) fail(fmt::format("a newer {} has opened it", role()));
+  if (failure_.empty()) advance(core_.loop().now());
+  touched_ = false;
+  on_change_();
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "client/core/client_core.h"
+#include "log/session.h"
+
+namespace seamgrid {
+
+/// What a producer and a consumer share: a session with the stream's replicas, the search for them when they
+/// have moved, and a way to fail for good.
+class StreamEnd {
+ public:
+  StreamEnd(const StreamEnd&) = delete;
+  StreamEnd& operator=(const StreamEnd&) = delete;
+  virtual ~StreamEnd();
+
+  StreamId id() const { return record_.id; }
+  /// Why it has failed for good, or empty.
+  const std::string& failure() const { return failure_; }
+  bool deleted() const { return deleted_; }
+
+  // For `ClientCore`.
+
+  void on_reply(NodeId from, const roundlog::Reply& reply, Time now);
+  void on_located(const std::optional<StreamRecord>& record, Time now);
+  void tick(Time now);
+  /// The first reason counts.
+  void fail(const std::string& reason);
+  void end_turn();
+
+ protected:
+  /// `on_change` is called at the end of each turn in which anything may have changed. It must not destroy
+  /// this.
+  StreamEnd(ClientCore& core, StreamRecord record, std::function<void()> on_change);
+
+  roundlog::SessionOptions session_options();
+  void touch();
+
+  ClientCore& core_;
+  const StreamRecord record_;  ///< As it was on opening.
+
+ private:
+  virtual roundlog::Session& session() = 0;
+  /// "producer" or "consumer".
+  virtual std::string_view role() const = 0;
+  virtual void send(NodeId to, const roundlog::Request& request) { core_.links().send(to, request); }
+  /// Sees each reply before the session does.
+  virtual void overhear(NodeId /*from*/, const roundlog::Reply& /*reply*/) {}
+  /// The work that is done once a turn, unless the stream has failed.
+  virtual void advance(Time now) = 0;
+
+  void locate(Time now);
+
+  const std::function<void()> on_change_;
+  std::string failure_;
+  bool deleted_ = false;
+  bool touched_ = false;
+  bool unanswered_ = false;           ///< A request has gone out since the last reply of any replica.
+  std::optional<Time> silent_since_;  ///< The first tick that found it so.
+  Time may_locate_;
+  size_t locates_ = 0;
+};
+
+}  // namespace seamgrid

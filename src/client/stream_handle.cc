@@ -1,0 +1,131 @@
+#include "client/stream_handle.h"
+
+#include <pthread.h>
+
+#include <cstdio>
+
+namespace seamgrid {
+namespace {
+
+/// After Ctrl-C has ended one wait, or one has timed out, all the others together get this long to make
+/// progress.
+constexpr Duration kAfterGivingUp = std::chrono::milliseconds(500);
+/// For so long, that is taken to be the same outage and the same exit.
+constexpr Duration kGivingUpLasts = std::chrono::seconds(3);
+
+/// The process's handles. It is never destroyed, since threads may outlive `main`.
+struct Registry {
+  static Registry& get() {
+    static Registry* const registry = [] {
+      std::atexit(save_all_streams);
+      pthread_atfork([] { get().mutex.lock(); }, [] { get().mutex.unlock(); },
+                     [] {
+                       get().handles.clear();
+                       get().mutex.unlock();
+                     });
+      return new Registry;
+    }();
+    return *registry;
+  }
+
+  std::mutex mutex;
+  std::vector<std::weak_ptr<StreamHandle>> handles;
+};
+
+void report(const std::string& message) { std::fprintf(stderr, "seamgrid: %s\n", message.c_str()); }
+
+}  // namespace
+
+void save_all_streams() {
+  for (const auto& handle : StreamHandle::enrolled()) handle->leave();
+}
+
+StreamHandle::StreamHandle(std::shared_ptr<ClientState> client, const StreamRecord& record)
+    : client_(std::move(client)),
+      thread_(client_->thread_of(record.id)),
+      title_(fmt::format("stream \"{}\" of user \"{}\"", record.name, record.user)) {}
+
+void StreamHandle::enrol(const std::shared_ptr<StreamHandle>& handle) {
+  Registry& registry = Registry::get();
+  const Lock lock(registry.mutex);
+  if (registry.handles.size() == registry.handles.capacity()) {
+    std::erase_if(registry.handles, [](const auto& each) { return each.expired(); });
+  }
+  registry.handles.push_back(handle);
+}
+
+std::vector<std::shared_ptr<StreamHandle>> StreamHandle::enrolled(const ClientState* client) {
+  std::vector<std::shared_ptr<StreamHandle>> live;
+  Registry& registry = Registry::get();
+  Lock lock(registry.mutex);
+  live.reserve(registry.handles.size());
+  for (const auto& handle : registry.handles) live.push_back(handle.lock());
+  lock.unlock();
+  std::erase_if(live, [&](const auto& each) { return !each || (client && each->client_.get() != client); });
+  return live;
+}
+
+void StreamHandle::save() {
+  const Time gave_up = client_->gave_up;
+  const Time start = Clock::now();
+  const bool hurried = start - gave_up < kGivingUpLasts;
+  Lock lock(mutex_);
+  Unsaved left = unsaved();
+  lock.unlock();
+  const auto done = [&, goal = left.taken] { return left.what.empty() || left.saved >= goal; };
+  for (Duration timeout = hurried ? gave_up + kAfterGivingUp - start : kSaveTimeout;
+       !done() && left.obstacle.empty(); timeout = kSaveTimeout) {
+    const auto changed = [&, before = left.saved] {
+      left = unsaved();
+      return left.saved != before || done() || !left.obstacle.empty();
+    };
+    if (wait(timeout, changed)) continue;
+    client_->gave_up = Clock::now() - kAfterGivingUp;
+    left.obstacle = "the cluster has stopped taking any, since it is down or the stream is full";
+  }
+  if (done()) return;
+  lock.lock();
+  reported_ = left.what;
+  throw Error("{}: {}: {}", title_, left.what, left.obstacle);
+}
+
+void StreamHandle::save_or_report() noexcept {
+  const auto unreported = [&] {
+    const Lock lock(mutex_);
+    const std::string what = unsaved().what;
+    return what == reported_ ? std::string() : what;
+  };
+  try {
+    if (!unreported().empty()) save();
+  } catch (const Error& error) {
+    report(error.what());
+  } catch (...) {
+    const std::string what = unreported();
+    if (what.empty()) return;
+    report(fmt::format("{}: {}: the wait was interrupted", title_, what));
+    const Lock lock(mutex_);
+    reported_ = what;
+  }
+}
+
+void StreamHandle::leave() noexcept {
+  if (!client_->options().saves_when_dropped) return;
+  save_or_report();
+  const Lock lock(mutex_);
+  if (const std::string held = take_held_back(); !held.empty()) report(fmt::format("{}: {}", title_, held));
+}
+
+void StreamHandle::check(const std::string& failure) const {
+  if (!failure.empty()) throw Error("{}: {}", title_, failure);
+}
+
+void StreamHandle::check_interrupt() {
+  try {
+    if (const auto& check = client_->options().check_interrupt) check();
+  } catch (...) {
+    client_->gave_up = Clock::now();
+    throw;
+  }
+}
+
+}  // namespace seamgrid

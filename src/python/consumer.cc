@@ -1,0 +1,268 @@
+#include "client/consumer.h"
+
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/tuple.h>
+
+#include "base/pack.h"
+#include "offline/shot_tracker.h"
+#include "python/streams.h"
+#include "rounds/samples/bits.h"
+
+namespace seamgrid {
+namespace {
+
+/// A cursor's state is this version, whether the shot under way has failed, its packed observables so far,
+/// and then the user's own bytes.
+constexpr uint8_t kStateVersion = 1;
+
+/// `peek_shots` takes no further batch once it has this many parts.
+constexpr size_t kMostParts = 1 << 16;
+
+/// All that confirming a correction saves. Python holds it as bytes, which the user's changes to the
+/// correction's arrays can't reach.
+struct Receipt {
+  uint64_t stream = 0;
+  Position end;
+  Blob header;  ///< Of the cursor's state.
+  SG_FIELDS(stream, end, header)
+};
+
+/// A batch of corrections, cut into parts that each lie in one shot.
+struct Parts {
+  struct Part {
+    Extent extent;
+    size_t first_round;  ///< In `edges`.
+    bool failed;
+  };
+
+  std::vector<Part> parts;
+  RoundLists edges;
+  Bytes observables;  ///< Packed, for each part: those of its shot so far.
+  size_t taken = 0;
+};
+
+std::tuple<uint64_t, Round, Round> to_tuple(const Position& at) {
+  return {at.shot, at.round_in_shot, at.round};
+}
+
+/// A consumer that gives corrections shot by shot. Reading has two steps, so that an interrupt loses nothing:
+/// a `peek` makes the result and leaves it in place, and `take` removes it.
+class PartConsumer {
+ public:
+  PartConsumer(Client& client, const StreamName& name)
+      : consumer_(client.open_consumer_handle(name)),
+        model_(handle().model()),
+        width_((model_.observable_count() + 7) / 8),
+        tracker_(model_, total_in(handle().saved().state)),
+        taken_until_(handle().saved().position) {}
+  PartConsumer(const PartConsumer&) = delete;
+  PartConsumer& operator=(const PartConsumer&) = delete;
+  ~PartConsumer() {
+    wait_without_raising([this] { consumer_.reset(); });
+  }
+
+  ConsumerHandle& handle() const { return **consumer_; }
+  const Model& model() const { return model_; }
+  bool finished() const { return handle().finished() && unread_.empty(); }
+
+  auto saved() const {
+    const Cursor cursor = handle().saved();
+    const ByteView state = cursor.state;
+    return std::tuple(to_tuple(cursor.position),
+                      to_python(state.subspan(std::min(header_size(), state.size()))));
+  }
+
+  /// The fields of the next `Correction`. None on a timeout, or at the end.
+  nb::object peek(Seconds timeout) {
+    if (!has_unread(timeout)) return nb::none();
+    const Parts& batch = unread_.front();
+    const Parts::Part& part = batch.parts[batch.taken];
+    const Extent& extent = part.extent;
+    const RoundsView edges = RoundsView(batch.edges).slice(part.first_round, extent.rounds);
+    std::vector<DetectorPair> pairs;
+    append_detector_pairs(model_, extent.shot_length, extent.first.round_in_shot, edges, pairs);
+    std::vector<int64_t> edge_rounds;
+    edge_rounds.reserve(pairs.size());
+    for (size_t round = 0; round < edges.rounds(); round++) {
+      edge_rounds.insert(edge_rounds.end(), edges[round].size(), extent.first.round_in_shot + round);
+    }
+    Bytes observables;
+    append_observables(batch, batch.taken, observables);
+    peeked_ = 1;
+    return nb::make_tuple(
+        nb::make_tuple(extent.first.shot, extent.first.round_in_shot, extent.rounds,
+                       to_array(std::move(pairs)), to_array<int64_t>(std::move(edge_rounds)),
+                       to_array<uint8_t>(std::move(observables)), extent.sealed, part.failed),
+        to_tuple(extent.end()), receipt_of(batch, batch.taken));
+  }
+
+  /// The same for `Predictions`, of all that has come.
+  nb::object peek_shots(Seconds timeout) {
+    if (!has_unread(timeout)) return nb::none();
+    peeked_ = 0;
+    std::vector<int64_t> shots;
+    Bytes observables;
+    Bytes sealed;
+    Bytes failed;
+    size_t batches = 0;
+    while (peeked_ < kMostParts && (batches < unread_.size() || has_more())) {
+      const Parts& batch = unread_[batches++];
+      for (size_t at = batch.taken; at < batch.parts.size(); at++, peeked_++) {
+        const Parts::Part& part = batch.parts[at];
+        if (part.extent.end().round_in_shot != 0) continue;
+        shots.push_back(part.extent.first.shot);
+        append_observables(batch, at, observables);
+        sealed.push_back(part.extent.sealed);
+        failed.push_back(part.failed);
+      }
+    }
+    const Parts& last = unread_[batches - 1];
+    const size_t count = shots.size();
+    return nb::make_tuple(
+        nb::make_tuple(to_array<int64_t>(std::move(shots)),
+                       to_array<uint8_t>(std::move(observables), {count, model_.observable_count()}),
+                       to_array<bool>(std::move(sealed)), to_array<bool>(std::move(failed))),
+        to_tuple(last.parts.back().extent.end()), receipt_of(last, last.parts.size() - 1));
+  }
+
+  /// Removes what was last peeked at.
+  void take() {
+    for (; peeked_ != 0; peeked_--) {
+      Parts& batch = unread_.front();
+      taken_until_ = batch.parts[batch.taken++].extent.end();
+      if (batch.taken == batch.parts.size()) unread_.pop_front();
+    }
+  }
+
+  void confirm(const nb::bytes& packed_receipt, const nb::bytes& own_state) const {
+    ConsumerHandle& stream = handle();
+    const auto receipt = unpack<Receipt>(view_of(packed_receipt));
+    if (receipt.stream != stream.stream_identity()) {
+      throw Error("{}: can't confirm a correction of another stream", stream.title());
+    }
+    if (receipt.end > taken_until_) {
+      throw Error("{}: can't confirm round {}, having read up to round {}", stream.title(), receipt.end.round,
+                  taken_until_.round);
+    }
+    if (const size_t room = kMaxCursorState - std::min(header_size(), kMaxCursorState);
+        own_state.size() > room) {
+      throw Error("the state has {} bytes, but at most {} can be saved", own_state.size(), room);
+    }
+    Bytes state;
+    for (const ByteView part : {receipt.header.view(), view_of(own_state)}) {
+      state.insert(state.end(), part.begin(), part.end());
+    }
+    stream.confirm({receipt.end, std::move(state)});
+  }
+
+ private:
+  size_t header_size() const { return 2 + width_; }
+
+  ShotTotal total_in(const Bytes& state) const {
+    if (state.empty()) return {};
+    if (state[0] != kStateVersion || state.size() < header_size()) {
+      throw Error("the stream's cursor has format {}, but this package reads {}", state[0], kStateVersion);
+    }
+    ShotTotal total{std::vector<uint64_t>((width_ + 7) / 8), state[1] != 0};
+    std::copy_n(state.data() + 2, width_, reinterpret_cast<uint8_t*>(total.observables.data()));
+    return total;
+  }
+
+  ByteView observables_of(const Parts& batch, size_t part) const {
+    return ByteView(batch.observables).subspan(part * width_, width_);
+  }
+
+  void append_observables(const Parts& batch, size_t part, Bytes& out) const {
+    const ByteView bits = observables_of(batch, part);
+    for (uint32_t bit = 0; bit < model_.observable_count(); bit++) out.push_back(bit_at(bits, bit));
+  }
+
+  nb::bytes receipt_of(const Parts& batch, size_t part) const {
+    Bytes header{kStateVersion, batch.parts[part].failed};
+    std::ranges::copy(observables_of(batch, part), std::back_inserter(header));
+    return to_python(
+        pack(Receipt{handle().stream_identity(), batch.parts[part].extent.end(), Blob(std::move(header))}));
+  }
+
+  bool has_unread(Seconds timeout) {
+    ConsumerHandle& stream = handle();
+    const Exclusive exclusive(busy_, stream);
+    stream.check_alive();
+    while (unread_.empty()) {
+      if (damage_) std::rethrow_exception(damage_);
+      std::optional<CorrectionBatch> batch;
+      wait_for(timeout, [&](Duration time) { return (batch = stream.read(time)) || stream.finished(); });
+      if (!batch) return false;
+      add(*batch);
+    }
+    return true;
+  }
+
+  /// Whether another batch was there to add. An error waits until what came before it is read.
+  bool has_more() {
+    const size_t before = unread_.size();
+    try {
+      if (const auto batch = damage_ ? std::nullopt : handle().read(Duration::zero())) add(*batch);
+    } catch (const Error&) {
+      return false;
+    }
+    return unread_.size() > before;
+  }
+
+  void add(const CorrectionBatch& corrections) {
+    Parts batch;
+    try {
+      tracker_.add(corrections, [&](const ShotPart& part) {
+        batch.parts.push_back({part.extent, batch.edges.rounds(), part.total.failed});
+        batch.edges.add_rounds(part.edges);
+        std::ranges::copy(bits_of(part.total.observables).first(width_),
+                          std::back_inserter(batch.observables));
+      });
+    } catch (const Error&) {
+      damage_ = std::current_exception();
+    }
+    if (!batch.parts.empty()) unread_.push_back(std::move(batch));
+  }
+
+  std::optional<OwnedHandle<ConsumerHandle>> consumer_;
+  const Model model_;
+  const size_t width_;  ///< Of packed observables.
+  ShotTracker tracker_;
+  std::deque<Parts> unread_;  ///< Invariant: each has a part that isn't taken.
+  size_t peeked_ = 0;         ///< In parts.
+  Position taken_until_;
+  std::exception_ptr damage_;  ///< A batch was malformed, so nothing may follow it.
+  bool busy_ = false;
+};
+
+}  // namespace
+
+void bind_consumer(nb::module_& module) {
+  nb::class_<PartConsumer>(module, "Consumer")
+      .def(nb::init<Client&, const StreamName&>(), WithoutGil())
+      .def("model", [](const PartConsumer& self) { return self.model(); })
+      .def("finished", &PartConsumer::finished)
+      .def("saved", [](const PartConsumer& self) { return self.saved(); })
+      .def("peek", &PartConsumer::peek, nb::arg().none())
+      .def("peek_shots", &PartConsumer::peek_shots, nb::arg().none())
+      .def_prop_ro("take",
+                   [](PartConsumer& self) {
+                     self.take();
+                     return true;
+                   })
+      .def("confirm", &PartConsumer::confirm)
+      .def(
+          "flush",
+          [](const PartConsumer& self, Seconds timeout) {
+            return wait_for(timeout, [&](Duration time) { return self.handle().flush(time); });
+          },
+          nb::arg().none())
+      .def(
+          "save",
+          [](const PartConsumer& self, bool already_raising) {
+            save_streams({self.handle().shared_from_this()}, already_raising);
+          },
+          nb::arg("already_raising"));
+}
+
+}  // namespace seamgrid

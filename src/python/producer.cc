@@ -1,0 +1,180 @@
+#include "client/producer.h"
+
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/string_view.h>
+#include <nanobind/stl/tuple.h>
+
+#include "offline/event_cutter.h"
+#include "python/streams.h"
+
+namespace seamgrid {
+namespace {
+
+/// Bytes in any shape, each a detection event.
+using Events = nb::ndarray<const uint8_t, nb::c_contig, nb::device::cpu>;
+
+/// Smaller arrays are encoded with the GIL held, in less time than handing it over could take.
+constexpr size_t kLargeArray = 64 << 10;
+
+/// A producer that takes arrays. Each call takes all of its array, or nothing.
+class ArrayProducer {
+ public:
+  struct Options {
+    StreamOptions stream;
+    std::optional<Round> rounds_per_shot;
+    bool blocks;  ///< While there is no room. Otherwise the call gives a refusal.
+  };
+
+  ArrayProducer(Client& client, const StreamName& name, const Model& model, const Options& options)
+      : producer_(client.open_producer_handle(name, model, options.stream)),
+        cutter_(model, options.rounds_per_shot.value_or(length_under_way().value_or(model.source_length()))),
+        blocks_(options.blocks) {}
+  ArrayProducer(const ArrayProducer&) = delete;
+  ArrayProducer& operator=(const ArrayProducer&) = delete;
+  ~ArrayProducer() {
+    wait_without_raising([this] { producer_.reset(); });
+  }
+
+  ProducerHandle& handle() const { return **producer_; }
+  const EventCutter& cutter() const { return cutter_; }
+  std::pair<Position, uint64_t> next() const { return cutter_.next(handle().last(), held_.size()); }
+
+  std::optional<Refusal> append(const Events& events) {
+    check_no_observables(events);
+    return add(events.size(), [&](const auto& last) { return cutter_.cut_events(last, after_held(events)); });
+  }
+
+  std::optional<Refusal> end_shot(const Events& events) {
+    return add(events.size(),
+               [&](const auto& last) { return cutter_.cut_end_of_shot(last, after_held(events)); });
+  }
+
+  std::optional<Refusal> append_shots(const ByteRows& shots, BitRows::Packing packing) {
+    const Round length = cutter_.shot_length();
+    if (length == kEndless) throw Error("this stream's shots are endless; use append and end_shot");
+    if (shots.shape(0) == 0) return std::nullopt;
+    const BitRows rows(shots, packing, cutter_.model().first_detector(length, length));
+    const auto row = [&](size_t index) {
+      if (index % 1024 == 0) check_interrupt();
+      return rows.row(index, scratch_);
+    };
+    return add(shots.size(), [&](const auto& last) { return cutter_.cut_shots(last, rows.size(), row); });
+  }
+
+  bool seal(Seconds timeout, bool and_close) {
+    ProducerHandle& stream = handle();
+    const Exclusive exclusive(busy_, stream);
+    if (!held_.empty() && !stream.abandoned()) take(cutter_.cut_before_seal(stream.last(), held_));
+    held_.clear();
+    return wait_for(timeout, [&](Duration time) { return stream.seal(and_close, time).has_value(); });
+  }
+
+ private:
+  std::optional<Round> length_under_way() const {
+    const std::optional<Extent> last = handle().last();
+    return last && last->end().round_in_shot != 0 ? std::optional(last->shot_length) : std::nullopt;
+  }
+
+  /// Stim can append the observables to each shot. Taken as events, they would shift all later shots.
+  void check_no_observables(const Events& events) const {
+    const Model& model = cutter_.model();
+    const Round length = cutter_.shot_length();
+    if (length == kEndless || model.observable_count() == 0 || events.ndim() == 0) return;
+    const uint64_t detectors = model.first_detector(length, length);
+    if (events.shape(events.ndim() - 1) != detectors + model.observable_count()) return;
+    if (events.ndim() == 1 && next().second != 0) return;  // A piece that only happens to be as long.
+    throw Error(
+        "a row has {} bits, as many as a shot's {} detectors and {} observables together. Leave the "
+        "observables "
+        "out, as `separate_observables=True` does",
+        detectors + model.observable_count(), detectors, model.observable_count());
+  }
+
+  ByteView after_held(const Events& events) {
+    const ByteView given(events.data(), events.size());
+    if (held_.empty()) return given;
+    scratch_ = held_;
+    scratch_.insert(scratch_.end(), given.begin(), given.end());
+    return scratch_;
+  }
+
+  /// Waiting for room before taking keeps what waits in memory to one call's rounds.
+  template <class MakeCut>
+  std::optional<Refusal> add(size_t bytes, const MakeCut& make_cut) {
+    ProducerHandle& stream = handle();
+    const Exclusive exclusive(busy_, stream);
+    std::optional<Refusal> refusal;
+    const auto has_room = [&](Duration time) { return !(refusal = stream.wait_for_room(time)); };
+    if (!wait_for(blocks_ ? Seconds() : 0.0, has_room)) return refusal;
+    std::optional<GilReleased> released;
+    if (bytes >= kLargeArray) released.emplace();
+    EventCutter::Cut cut = make_cut(stream.last());
+    released.reset();
+    take(std::move(cut));
+    if (scratch_.capacity() > kLargeArray) scratch_ = Bytes();
+    if (blocks_) wait_for(Seconds(), has_room);
+    return std::nullopt;
+  }
+
+  void take(EventCutter::Cut cut) {
+    handle().take(cut.batches, cut.held.size());
+    held_ = std::move(cut.held);
+  }
+
+  std::optional<OwnedHandle<ProducerHandle>> producer_;
+  EventCutter cutter_;
+  const bool blocks_;
+  Bytes held_;  ///< Invariant: these events follow the handle's last batch.
+  Bytes scratch_;
+  bool busy_ = false;
+};
+
+}  // namespace
+
+void bind_producer(nb::module_& module) {
+  nb::class_<Refusal>(module, "Refusal")
+      .def_ro("first_round", &Refusal::first_round)
+      .def_ro("bound", &Refusal::bound)
+      .def_prop_ro("retry_after", [](const Refusal& refusal) { return to_seconds(refusal.retry_after); });
+  nb::class_<ArrayProducer>(module, "Producer")
+      .def(
+          "__init__",
+          [](ArrayProducer* self, Client& client, const StreamName& name, const Model& model,
+             std::optional<std::string_view> rule, bool background, std::optional<Round> rounds_per_shot,
+             bool blocks) {
+            const StreamOptions stream{.rule = rule ? std::optional(parse_rule(*rule)) : std::nullopt,
+                                       .background = background};
+            new (self) ArrayProducer(client, name, model, {stream, rounds_per_shot, blocks});
+          },
+          nb::arg(), nb::arg(), nb::arg(), nb::arg().none(), nb::arg(), nb::arg().none(), nb::arg(),
+          WithoutGil())
+      .def_prop_ro("position",
+                   [](const ArrayProducer& self) {
+                     self.handle().next();  // It throws if the stream has failed.
+                     const Position next = self.next().first;
+                     return std::tuple(next.shot, next.round_in_shot, next.round);
+                   })
+      .def_prop_ro("next_detector", [](const ArrayProducer& self) { return self.next().second; })
+      .def_prop_ro("rounds_per_shot", [](const ArrayProducer& self) { return self.cutter().shot_length(); })
+      .def_prop_ro("lookahead", [](const ArrayProducer& self) { return self.cutter().lookahead(); })
+      .def_prop_ro("acknowledged", [](const ArrayProducer& self) { return self.handle().acknowledged(); })
+      .def("append", &ArrayProducer::append)
+      .def("append_shots", &ArrayProducer::append_shots)
+      .def("end_shot", &ArrayProducer::end_shot)
+      .def(
+          "flush",
+          [](const ArrayProducer& self, Seconds timeout) {
+            return wait_for(timeout, [&](Duration time) { return self.handle().flush(time); });
+          },
+          nb::arg().none())
+      .def("seal", &ArrayProducer::seal, nb::arg().none(), nb::arg("and_close"))
+      .def(
+          "save",
+          [](const ArrayProducer& self, bool already_raising) {
+            save_streams({self.handle().shared_from_this()}, already_raising);
+          },
+          nb::arg("already_raising"));
+}
+
+}  // namespace seamgrid
