@@ -9,25 +9,38 @@
 namespace seamgrid {
 
 /// Draws from any discrete distribution in constant time, without a branch (Walker's alias method).
+///
+/// A random word's top `bits` pick a column. Column i gives outcome i if the rest of the word is below its
+/// threshold, and otherwise its alias.
 class AliasTable {
  public:
   AliasTable() = default;
-  /// Outcome i has a chance in proportion to `weights[i]`. Their sum must be above 0.
-  explicit AliasTable(std::span<const double> weights);
+  /// Outcome i has a chance in proportion to `weights[i]`. Their sum must be above 0. There are at least
+  /// 2^`least_bits` columns.
+  explicit AliasTable(std::span<const double> weights, uint32_t least_bits = 1);
 
-  uint32_t draw(uint64_t random) const {
-    const Scaled scaled(random, thresholds_.size());
-    const uint32_t own = scaled.choice;
-    const uint32_t use_alias = -static_cast<uint32_t>(scaled.fraction >= thresholds_[own]);
-    return own ^ ((own ^ aliases_[own]) & use_alias);
-  }
+  /// A copy of what `draw` reads, which a loop can keep in registers.
+  struct View {
+    const uint64_t* columns;
+    uint32_t bits;
 
-  SG_FIELDS(thresholds_, aliases_)
+    uint32_t draw(uint64_t random) const {
+      const uint64_t own = random >> (64 - bits);
+      const uint64_t column = columns[own];
+      const uint64_t alias_mask = (uint64_t{1} << bits) - 1;
+      const uint64_t use_alias = -static_cast<uint64_t>((random << bits | alias_mask) >= column);
+      return own ^ ((own ^ column) & alias_mask & use_alias);
+    }
+  };
+  View view() const { return {columns_.data(), bits_}; }
+  uint32_t draw(uint64_t random) const { return view().draw(random); }
+
+  SG_FIELDS(columns_, bits_)
 
  private:
-  /// Column i gives outcome i with a chance of thresholds_[i] / 2^64, and otherwise aliases_[i].
-  std::vector<uint64_t> thresholds_;
-  std::vector<uint32_t> aliases_;
+  /// The threshold as a fraction of 2^64, with the alias in place of its low `bits_`.
+  std::vector<uint64_t> columns_;
+  uint32_t bits_ = 0;
 };
 
 /// Draws counts from a Poisson distribution in constant time.

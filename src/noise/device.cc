@@ -15,7 +15,7 @@ Round reach_of(const Device& device) {
   const auto reach_in_shot = [&](Round length) {
     Round reach = 0;
     for (Round round = 0; round < length; ++round) {
-      const uint32_t span = device.noise[device.folding.slot(round, length)].target_span;
+      const uint32_t span = device.noise_of(round, length).target_span;
       const uint64_t end = model.first_detector(round, length) + span;
       while (round + reach + 1 < length && model.first_detector(round + reach + 1, length) < end) ++reach;
     }
@@ -27,16 +27,6 @@ Round reach_of(const Device& device) {
                                 std::max(folding.period, 1U);
   const Round long_enough = folding.slots() + periods * folding.period;
   return std::max(reach_in_shot(long_enough), reach_in_shot(std::min(long_enough, model.source_length())));
-}
-
-Blob ends_of(const RoundKind& kind) {
-  std::vector<EdgeEnds> ends;
-  ends.reserve(kind.edges.size());
-  for (const Edge& edge : kind.edges) {
-    ends.push_back(
-        {edge.from, edge.to, edge.far == Far::kSameRound, edge.far == Far::kNextRound, edge.observables});
-  }
-  return blob_of(ends);
 }
 
 }  // namespace
@@ -68,23 +58,39 @@ struct Device::Stored {
   std::array<uint32_t, 3> folding{};
   std::vector<uint64_t> observable_sets;
   std::vector<NoiseTable> noise;
-  SG_FIELDS(model, noise_id, folding, observable_sets, noise)
+  std::vector<uint32_t> slot_tables;
+  SG_FIELDS(model, noise_id, folding, observable_sets, noise, slot_tables)
 };
 
 Device::Device(const NoisyModel& compiled) : Device(compiled.model, independent_noise(compiled)) {}
 
-Device::Device(const Model& model_, const CircuitNoise& noise_)
-    : Device(Stored{model_.bytes(),
-                    seamgrid::noise_id(noise_),
-                    {noise_.folding.head, noise_.folding.period, noise_.folding.tail},
-                    noise_.observable_sets,
-                    {noise_.slots.begin(), noise_.slots.end()}}) {}
+Device::Device(const Model& model_, const CircuitNoise& noise_) : Device(build(model_, noise_)) {}
+
+Device::Stored Device::build(const Model& model, const CircuitNoise& noise) {
+  const auto [head, period, tail] = noise.folding;
+  Stored stored{model.bytes(), seamgrid::noise_id(noise), {head, period, tail}, noise.observable_sets};
+  const Round length = model.source_length();
+  std::map<std::string, uint32_t> by_content;
+  for (uint32_t slot = 0; slot < noise.slots.size(); ++slot) {
+    const Round round = slot < head + period ? slot : length - (noise.slots.size() - slot);
+    const uint32_t detectors = model.kind(round, length).detectors;
+    const std::string content = content_id(pack(std::tie(detectors, noise.slots[slot])));
+    const auto [entry, is_new] = by_content.try_emplace(content, stored.noise.size());
+    if (is_new) stored.noise.emplace_back(noise.slots[slot], detectors);
+    stored.slot_tables.push_back(entry->second);
+  }
+  return stored;
+}
 
 Device::Device(ByteView stored) : Device(unpack<Stored>(stored)) {}
 
 Bytes Device::stored_form() const {
-  return pack(
-      Stored{model.bytes(), noise_id, {folding.head, folding.period, folding.tail}, observable_sets, noise});
+  return pack(Stored{model.bytes(),
+                     noise_id,
+                     {folding.head, folding.period, folding.tail},
+                     observable_sets,
+                     noise,
+                     slot_tables});
 }
 
 Device::Device(Stored stored)
@@ -92,19 +98,23 @@ Device::Device(Stored stored)
       noise_id(std::move(stored.noise_id)),
       folding{stored.folding[0], stored.folding[1], stored.folding[2]},
       observable_sets(std::move(stored.observable_sets)),
-      noise(std::move(stored.noise)) {
+      noise(std::move(stored.noise)),
+      slot_tables(std::move(stored.slot_tables)),
+      edge_ends(model) {
   reach = reach_of(*this);
   for (const NoiseTable& table : noise) target_span = std::max(target_span, table.target_span);
   for (const RoundKind& kind : model.kinds()) {
     target_span = std::max(target_span, kind.detectors);
     peak_defects = std::max(peak_defects, expected_defects(kind));
-    edge_tables.push_back(ends_of(kind));
   }
 }
 
 void Device::share_tables(SharedTables& tables) {
-  for (NoiseTable& table : noise) table.flips = tables.share(table.flips);
-  for (Blob& table : edge_tables) table = tables.share(table);
+  for (NoiseTable& table : noise) {
+    for (Blob* array : {&table.classes, &table.members, &table.lane_classes, &table.lane_aliases})
+      *array = tables.share(*array);
+  }
+  for (Blob& table : edge_ends.packed) table = tables.share(table);
 }
 
 }  // namespace seamgrid

@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "model/compile.h"
-#include "model/limits.h"
+#include "noise/edge_ends.h"
 #include "noise/noise_table.h"
 
 namespace seamgrid {
@@ -25,16 +25,6 @@ class SharedTables {
   std::map<uint64_t, Blob> by_checksum_;
 };
 
-/// What checking a correction needs of an `Edge`: nothing that changes with the noise.
-struct EdgeEnds {
-  uint64_t from : 22;
-  uint64_t to : 22;
-  uint64_t to_this_round : 1;
-  uint64_t to_next_round : 1;
-  uint64_t observables : 18;
-};
-static_assert(kMaxRoundDetectors <= 1 << 22 && kMaxObservableSets <= 1 << 18);
-
 /// A simulated device: the graph that nodes decode, and the noise that a `Generator` draws.
 struct Device {
   explicit Device(const NoisyModel& compiled);
@@ -46,12 +36,10 @@ struct Device {
   Bytes stored_form() const;
 
   void share_tables(SharedTables& tables);
-  /// By edge, for a `Model::kind_index`.
-  std::span<const EdgeEnds> edge_ends(uint32_t kind) const {
-    const ByteView table = edge_tables[kind].view();
-    return {reinterpret_cast<const EdgeEnds*>(table.data()), table.size() / sizeof(EdgeEnds)};
-  }
 
+  const NoiseTable& noise_of(Round round, Round shot_length) const {
+    return noise[slot_tables[folding.slot(round, shot_length)]];
+  }
   /// A set of observables that errors flip.
   std::span<const uint64_t> observables(uint32_t set) const {
     const size_t words = (model.observable_count() + 63) / 64;
@@ -62,14 +50,16 @@ struct Device {
   std::string noise_id;  ///< Differs for any two devices whose errors do.
   Folding folding;       ///< Of the noise.
   std::vector<uint64_t> observable_sets;
-  std::vector<NoiseTable> noise;  ///< By `Folding::slot`.
-  std::vector<Blob> edge_tables;
+  std::vector<NoiseTable> noise;      ///< The distinct ones.
+  std::vector<uint32_t> slot_tables;  ///< By `Folding::slot`: the index of its `noise`.
+  EdgeEnds edge_ends;
   uint32_t target_span = 0;  ///< Above every target and every round's detector count.
   Round reach = 0;           ///< No mechanism flips a detector more rounds than this after its own.
   double peak_defects = 0;   ///< Expected in the busiest round.
 
  private:
   struct Stored;
+  static Stored build(const Model& model, const CircuitNoise& noise);
   explicit Device(Stored stored);
 };
 

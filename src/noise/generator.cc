@@ -1,24 +1,23 @@
 #include "noise/generator.h"
 
 #include <algorithm>
-#include <cstring>
-#include <utility>
 
-#include "noise/list_flagged.h"
+#include "base/scratch.h"
+#include "noise/bitmap.h"
 
 namespace seamgrid {
 namespace {
 
-using Flips = NoiseTable::Flips;
-constexpr size_t kMargin = NoiseTable::kMargin;
-/// Events are drawn this far ahead of their use, to hide the wait for mechanisms that aren't in cache.
-constexpr size_t kEventsAhead = 192;
-constexpr size_t kRoundsAhead = 64;
-constexpr size_t kSlack = 64;  ///< For `list_flagged`.
+/// So that the scratch of rounds with few detectors stays in the first-level cache.
+constexpr size_t kMostPlannedRounds = 256;
+/// Frequent errors take the random words from here on, which no count of events reaches.
+constexpr uint64_t kFirstFrequentWord = uint64_t{1} << 32;
+
+void flip_observables(const Device& device, uint32_t set, uint64_t* observables) {
+  for (const uint64_t word : device.observables(set)) *observables++ ^= word;
+}
 
 }  // namespace
-
-Generator::Generator(InstructionSet set) : list_flagged_(SG_FOR_INSTRUCTION_SET(set, list_flagged)) {}
 
 void Generator::generate(const Device& device, const NoiseKey& key, const Extent& extent, Sample& sample) {
   // Errors of the rounds just before flip detectors of ours, so those are drawn again and then dropped.
@@ -29,92 +28,93 @@ void Generator::generate(const Device& device, const NoiseKey& key, const Extent
   const size_t words = observable_words(device.model);
   sample.defects.clear();
   sample.observables.assign(drawn.rounds * words, 0);
-  flags_.assign(kMargin + device.target_span + kSlack, 0);
-  if (found_.size() < device.target_span + kSlack) found_.resize(device.target_span + kSlack);
-
-  for (Round offset = 0; offset < drawn.rounds;) {
-    draw(device, key, drawn, offset);
-    const uint8_t* const* events = events_.data();
-    for (DrawnRound& round : rounds_) {
-      apply(device, round, events, sample.observables.data() + offset * words);
-      events += round.events;
-      take_defects(round.detectors, device.target_span, sample.defects);
-      if (++offset <= lead) sample.defects.clear();
-    }
+  bitmap_.assign((kPlaceTopBit + device.target_span) / 64 + 2, 0);
+  next_bit_ = 0;
+  for (Round offset = 0; offset < drawn.rounds; offset += rounds_.size()) {
+    plan_rounds(device, key, drawn, offset);
+    flip_errors(device, sample.observables.data() + offset * words);
+    list_defects(std::min<size_t>(lead - std::min<Round>(offset, lead), rounds_.size()), sample.defects);
+    slide_bitmap(device.target_span);
   }
   sample.observables.erase(sample.observables.begin(), sample.observables.begin() + lead * words);
 }
 
-void Generator::draw(const Device& device, const NoiseKey& key, const Extent& extent, Round offset) {
-  rounds_.clear();
+void Generator::plan_rounds(const Device& device, const NoiseKey& key, const Extent& extent, Round offset) {
+  const size_t most = std::min<Round>(extent.rounds - offset, kMostPlannedRounds);
+  PlannedRound* const rounds = room_in(plan_scratch_, most);
   Round in_shot = extent.at(offset).round_in_shot;
-  for (size_t used = 0; offset < extent.rounds && used < kEventsAhead && rounds_.size() < kRoundsAhead;) {
-    const NoiseTable& table = device.noise[device.folding.slot(in_shot, extent.shot_length)];
-    RoundRandom random(key, extent.first.round + offset);
-    const uint32_t count = table.event_count.draw(random.next());
-    if (events_.size() < used + count) events_.resize(2 * (used + count));
-    const uint8_t* flips = table.flips.view().data();
-    for (const uint8_t*& event : std::span(events_).subspan(used, count)) {
-      const NoiseTable::Class& chosen = table.classes[table.event_class.draw(random.next())];
-      const uint8_t* mechanism =
-          flips + (chosen.first + Scaled(random.next(), chosen.count).choice) * sizeof(Flips);
-      __builtin_prefetch(mechanism);
-      event = mechanism;
-    }
-    used += count;
-    rounds_.push_back({&table, device.model.kind(in_shot, extent.shot_length).detectors, count, random});
-    ++offset;
+  uint32_t bit = next_bit_;
+  uint16_t count = 0;
+  for (; count < most && bit < kPlaceTopBit; ++count) {
+    const NoiseTable& table = device.noise_of(in_shot, extent.shot_length);
+    const RoundRandom random(key, extent.first.round + offset + count);
+    rounds[count] = {&table, random, table.event_count.draw(random.word(0)), static_cast<uint16_t>(bit),
+                     count};
+    bit += table.detectors;
     if (++in_shot == extent.shot_length) in_shot = 0;
   }
+  next_bit_ = bit;
+  rounds_ = {rounds, count};
 }
 
-void Generator::apply(const Device& device, DrawnRound& round, const uint8_t* const* events,
-                      uint64_t* observables) {
+void Generator::flip_errors(const Device& device, uint64_t* observables) {
+  const size_t words = observable_words(device.model);
+  size_t all_events = kChoiceSlack;
+  for (const PlannedRound& round : rounds_) all_events += round.events;
+  Chosen chosen{room_in(flipped_bits_, kPlaces * all_events), room_in(specials_, all_events)};
+  for (auto first = rounds_.begin(), end = first; first != rounds_.end(); first = end) {
+    const NoiseTable& table = *first->table;
+    size_t events = 0;
+    for (; end != rounds_.end() && end->table == &table; ++end) events += end->events;
+    if (events != 0) SG_FOR_INSTRUCTION_SET(set_, choose_errors)({first, end}, events, choices_, chosen);
+    for (uint32_t group = 0, begin = 0; group < table.frequent_ends.size();
+         begin = table.frequent_ends[group++]) {
+      const auto thresholds =
+          std::span(table.frequent_thresholds).first(table.frequent_ends[group]).subspan(begin);
+      for (const PlannedRound& round : std::span(first, end)) {
+        const auto picked =
+            std::ranges::lower_bound(thresholds, round.random.word(kFirstFrequentWord + group));
+        if (picked != thresholds.end())
+          flip_listed(device, round, begin + (picked - thresholds.begin()), observables);
+      }
+    }
+  }
+  SG_FOR_INSTRUCTION_SET(set_, flip_bits)({flipped_bits_.data(), chosen.bits}, bitmap_.data());
+  for (const auto& [flips, round] : std::span(specials_.data(), chosen.specials)) {
+    if (const Special special = special_of(flips); special.is_listed) {
+      flip_listed(device, rounds_[round], special.number, observables);
+    } else {
+      flip_observables(device, special.number, observables + round * words);
+    }
+  }
+}
+
+void Generator::flip_listed(const Device& device, const PlannedRound& round, uint32_t error,
+                            uint64_t* observables) {
   const RoundNoise& listed = round.table->listed;
-  uint8_t* const flags = flags_.data();
-  for (const uint8_t* event : std::span(events, round.events)) {
-    Flips flips;
-    std::memcpy(&flips, event, sizeof flips);
-    if (flips[0] == NoiseTable::kListed) [[unlikely]] {
-      apply_listed(device, listed, flips[2] | uint32_t{flips[3]} << 16, observables);
-      continue;
-    }
-#pragma GCC unroll 4
-    for (const uint16_t place : flips) flags[place] ^= 1;
+  for (const uint32_t target : targets_of(listed, error)) {
+    const uint32_t bit = round.offset + target;
+    bitmap_[bit / 64] ^= uint64_t{1} << bit % 64;
   }
-  for (uint32_t set = 1; set <= round.table->last_flagged_set; ++set) {
-    const uint64_t flipped = std::exchange(flags[NoiseTable::kSetFlags + set], 0);
-    uint64_t* sum = observables;
-    for (const uint64_t word : device.observables(set)) *sum++ ^= word * flipped;
-  }
-  for (const uint32_t mechanism : round.table->frequent) {
-    if (round.random.next() <= chance_threshold(listed.probabilities[mechanism])) {
-      apply_listed(device, listed, mechanism, observables);
-    }
-  }
-  const auto& [independent, cases, first_case] = round.table->exclusive;
-  for (size_t group = 0; group + 1 < first_case.size(); ++group) {
-    const uint64_t drawn = round.random.next();
-    double sum = 0;
-    uint32_t chosen = first_case[group];
-    while (chosen < first_case[group + 1] && drawn > chance_threshold(sum += cases.probabilities[chosen]))
-      ++chosen;
-    if (chosen < first_case[group + 1]) apply_listed(device, cases, chosen, observables);
-  }
+  flip_observables(device, listed.observables[error],
+                   observables + round.index * observable_words(device.model));
 }
 
-void Generator::apply_listed(const Device& device, const RoundNoise& list, uint32_t mechanism,
-                             uint64_t* observables) {
-  for (uint32_t i = list.first_target[mechanism]; i < list.first_target[mechanism + 1]; ++i) {
-    flags_[kMargin + list.targets[i]] ^= 1;
-  }
-  for (const uint64_t word : device.observables(list.observables[mechanism])) *observables++ ^= word;
+void Generator::list_defects(size_t skipped, RoundLists& defects) {
+  const std::span<const PlannedRound> listed = rounds_.subspan(skipped);
+  uint32_t* const found = room_in(found_, next_bit_ + 64);
+  const size_t first_end = defects.starts.size();
+  defects.starts.resize(first_end + listed.size());
+  const size_t count = SG_FOR_INSTRUCTION_SET(set_, list_rounds)(listed, bitmap_.data(), defects.items.size(),
+                                                                 found, defects.starts.data() + first_end);
+  defects.items.insert(defects.items.end(), found, found + count);
 }
 
-void Generator::take_defects(uint32_t detectors, uint32_t target_span, RoundLists& defects) {
-  uint8_t* const flags = flags_.data() + kMargin;
-  defects.add_round({found_.data(), list_flagged_(flags, detectors, found_.data())});
-  std::fill_n(std::copy(flags + detectors, flags + target_span, flags), detectors, 0);
+void Generator::slide_bitmap(uint32_t target_span) {
+  const auto later = bitmap_.begin() + next_bit_ / 64;
+  const auto untouched = bitmap_.begin() + (rounds_.back().offset + target_span) / 64 + 1;
+  if (later != bitmap_.begin()) std::fill(std::copy(later, untouched, bitmap_.begin()), untouched, 0);
+  next_bit_ %= 64;
 }
 
 }  // namespace seamgrid

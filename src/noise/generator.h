@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "base/lanes/instruction_set.h"
+#include "noise/choose.h"
 #include "noise/device.h"
 #include "rounds/batch.h"
 
@@ -25,31 +25,32 @@ inline size_t observable_words(const Model& model) { return (model.observable_co
 /// rounds of a stream, in any order and again. The object holds only scratch space: one for each thread.
 class Generator {
  public:
-  explicit Generator(InstructionSet set = default_instruction_set());
+  explicit Generator(InstructionSet set = default_instruction_set()) : set_(set) {}
 
   /// Replaces `sample` with the extent's rounds.
   void generate(const Device& device, const NoiseKey& key, const Extent& extent, Sample& sample);
 
  private:
-  struct DrawnRound {
-    const NoiseTable* table;
-    uint32_t detectors;
-    uint32_t events;
-    RoundRandom random;
-  };
+  /// Draws the counts of the rounds from `offset` on that start within the reach of a place.
+  void plan_rounds(const Device& device, const NoiseKey& key, const Extent& extent, Round offset);
+  /// Flips the planned rounds' detectors in the bitmap, and their observables in `observables`.
+  void flip_errors(const Device& device, uint64_t* observables);
+  void flip_listed(const Device& device, const PlannedRound& round, uint32_t error, uint64_t* observables);
+  /// Appends the planned rounds, but for the first `skipped`.
+  void list_defects(size_t skipped, RoundLists& defects);
+  /// Drops the planned rounds from the bitmap, and moves what their errors flipped in later ones to its
+  /// front.
+  void slide_bitmap(uint32_t target_span);
 
-  /// Chooses the events of a few rounds from `offset` on, and starts to fetch their mechanisms.
-  void draw(const Device& device, const NoiseKey& key, const Extent& extent, Round offset);
-  void apply(const Device& device, DrawnRound& round, const uint8_t* const* events, uint64_t* observables);
-  void apply_listed(const Device& device, const RoundNoise& list, uint32_t mechanism, uint64_t* observables);
-  /// Moves the round's flipped detectors to `defects`, and goes on to the next round.
-  void take_defects(uint32_t detectors, uint32_t target_span, RoundLists& defects);
-
-  uint32_t* (*list_flagged_)(const uint8_t*, uint32_t, uint32_t*);
-  std::vector<DrawnRound> rounds_;
-  std::vector<const uint8_t*> events_;  ///< The `NoiseTable::Flips` of all of `rounds_`.
-  /// After the margin, a byte for each detector from the current round's first: 1 if it is flipped.
-  std::vector<uint8_t> flags_;
+  InstructionSet set_;
+  std::vector<PlannedRound> plan_scratch_;
+  std::span<const PlannedRound> rounds_;
+  /// A bit for each detector of the planned rounds and of those that they reach: 1 if it is flipped.
+  std::vector<uint64_t> bitmap_;
+  uint32_t next_bit_ = 0;  ///< Of the first round that is not yet planned.
+  ChoiceScratch choices_;
+  std::vector<uint16_t> flipped_bits_;
+  std::vector<SpecialEvent> specials_;
   std::vector<uint32_t> found_;
 };
 

@@ -7,7 +7,10 @@
 #include <map>
 #include <random>
 
+#include "base/hash.h"
+#include "base/pack.h"
 #include "model/fixtures.testing.h"
+#include "model/probability.h"
 
 namespace seamgrid {
 namespace {
@@ -116,12 +119,58 @@ TEST(Generator, ABatchHasTheDefectsOfErrorsThatBeganManyRoundsBefore) {
 }
 
 TEST(Generator, EveryInstructionSetDrawsTheSameNoise) {
-  const Device device(compile_noisy_model(surface_code_dem({.distance = 11, .p_bulk = 0.05}), "test"));
-  const Extent extent{{}, 300, 100};
-  for (const InstructionSet set : supported_instruction_sets()) {
-    Sample sample;
-    Generator(set).generate(device, NoiseKey("key"), extent, sample);
-    EXPECT_EQ(sample.defects, generate(device, extent).defects) << instruction_set_name(set);
+  // About 700,000 events, so that the top bits of some random words leave the choice open.
+  std::vector<std::string> models{surface_code_dem({.distance = 11, .p_bulk = 0.05})};
+  for (uint64_t seed = 0; seed < 20; ++seed) models.push_back(random_graph_dem(seed));
+  for (const std::string& dem : models) {
+    const Device device(compile_noisy_model(dem, "test"));
+    ASSERT_TRUE(dem != models[0] || device.noise_of(5, 100).lane_classes.size() != 0);
+    const Extent extent{{}, 5000, device.model.source_length()};
+    Sample expected;
+    Generator(InstructionSet::kPortable).generate(device, NoiseKey("key"), extent, expected);
+    for (const InstructionSet set : supported_instruction_sets()) {
+      Sample sample;
+      Generator(set).generate(device, NoiseKey("key"), extent, sample);
+      EXPECT_TRUE(sample.defects == expected.defects) << instruction_set_name(set);
+      EXPECT_TRUE(sample.observables == expected.observables) << instruction_set_name(set);
+    }
+  }
+}
+
+TEST(Generator, AKeyGivesTheSameNoiseUntilTheVersionIsRaised) {
+  const Device device(compile_noisy_model(
+      "repeat 20 {\nerror(0.1) D0 D1\nerror(0.05) D1 D2 L0\nerror(0.4) D0 D2\n"
+      "detector(0, 0) D0\ndetector(1, 0) D1\nshift_detectors(0, 1) 2\n}\ndetector(0, 0) D0",
+      "test"));
+  const Sample sample = generate(device, {{}, 1000, device.model.source_length()});
+  EXPECT_EQ(kGeneratorVersion, 2);
+  EXPECT_EQ(checksum(pack(std::tie(sample.defects.items, sample.defects.starts, sample.observables))),
+            11272401376045859509U);
+}
+
+TEST(Generator, ARoundsFrequentErrorsAreItsOwnThoughItsOthersAreThoseOfTheRoundBefore) {
+  const Device device(compile_noisy_model(
+      "error(0.1) D0 D1\nerror(0.1) D1 D2\nerror(0.1) D2 D3\nerror(0.1) D3 D4\nerror(1) D2 L0\n", "test"));
+  const Round length = device.model.source_length();
+  const Sample sample = generate(device, {{}, static_cast<uint32_t>(100 * length), length});
+  EXPECT_EQ(std::ranges::count(sample.observables, 1), 100);
+}
+
+TEST(Generator, FlipsAnyOfManySetsOfObservables) {
+  constexpr uint32_t kObservables = 200;  // Their pairs are more sets than a place can hold.
+  constexpr uint32_t kShots = 3000;
+  std::string dem = "error(0.1) D0\n";
+  for (uint32_t a = 0; a < kObservables; ++a) {
+    for (uint32_t b = 0; b < a; ++b) dem += fmt::format("error(0.0005) L{} L{}\n", a, b);
+  }
+  const Device device(compile_noisy_model(dem, "test"));
+  const Sample sample = generate(device, {{}, kShots, 1});
+  for (uint32_t i = 0; i < kObservables; ++i) {
+    double count = 0;
+    for (uint32_t shot = 0; shot < kShots; ++shot)
+      count += static_cast<double>(
+          sample.observables[shot * observable_words(device.model) + i / 64] >> i % 64 & 1);
+    expect_chance(count, kShots, odd_times(0.0005, kObservables - 1));
   }
 }
 
@@ -146,8 +195,8 @@ TEST(Device, NoiseLevelsOfOneCircuitShareTheirLargeTables) {
   const RoundLists before = generate(high, {{}, 100}).defects;
   low.share_tables(tables);
   high.share_tables(tables);
-  EXPECT_EQ(low.noise[1].flips.view().data(), high.noise[1].flips.view().data());
-  EXPECT_EQ(low.edge_ends(1).data(), high.edge_ends(1).data());
+  EXPECT_EQ(low.noise[1].members.view().data(), high.noise[1].members.view().data());
+  EXPECT_EQ(low.edge_ends.packed.at(1).view().data(), high.edge_ends.packed.at(1).view().data());
   EXPECT_EQ(generate(high, {{}, 100}).defects, before);
 }
 
@@ -155,11 +204,11 @@ TEST(PoissonTable, HasTheRightMeanAndVariance) {
   constexpr int kDraws = 200000;
   for (const double mean : {0.0, 0.01, 3.7, 2500.0}) {
     const PoissonTable table(mean);
-    RoundRandom random(NoiseKey("key"), 0);
+    const RoundRandom random(NoiseKey("key"), 0);
     double sum = 0;
     double squares = 0;
     for (int i = 0; i < kDraws; ++i) {
-      const double deviation = table.draw(random.next()) - mean;
+      const double deviation = table.draw(random.word(i)) - mean;
       sum += deviation;
       squares += deviation * deviation;
     }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <bit>
 #include <cstdint>
 #include <string_view>
 
@@ -21,36 +20,30 @@ class NoiseKey {
   std::array<uint64_t, 4> words_{};
 };
 
-/// The random numbers of one round: xoshiro256++, seeded from the key and the round's number. With 256 bits
-/// of state, no two rounds of any sweep run into each other's numbers, as they would with 64.
-class RoundRandom {
- public:
-  RoundRandom(const NoiseKey& key, Round round) {
-    for (size_t i = 0; i < state_.size(); ++i) state_[i] = mix(key.words()[i] + round * 0x9e3779b97f4a7c15);
-  }
+/// The random words of one round: SplitMix64, whose words can be had in any order, and so many at once. Its
+/// one cycle of 2^64 would let rounds of a long sweep run into each other's words, so each round also has a
+/// salt.
+struct RoundRandom {
+  /// 2^64 over the golden ratio.
+  static constexpr uint64_t kGolden = 0x9e3779b97f4a7c15;
 
-  uint64_t next() {
-    auto& [a, b, c, d] = state_;
-    const uint64_t result = std::rotl(a + d, 23) + a;
-    const uint64_t shifted = b << 17;
-    c ^= a;
-    d ^= b;
-    b ^= c;
-    a ^= d;
-    c ^= shifted;
-    d = std::rotl(d, 45);
-    return result;
-  }
+  RoundRandom() = default;
+  RoundRandom(const NoiseKey& key, Round round)
+      : seed(mix(key.words()[0] + round * kGolden, key.words()[1])),
+        salt(mix(key.words()[2] + round * kGolden, key.words()[3])) {}
 
-  /// A bijection that scatters every input bit over the output (SplitMix64's).
-  static constexpr uint64_t mix(uint64_t value) {
-    value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-    value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
+  uint64_t word(uint64_t index) const { return mix(seed + index * kGolden, salt); }
+
+  /// A bijection that scatters every input bit over the output. choose_avx512.cc has it for vectors.
+  static constexpr uint64_t mix(uint64_t value, uint64_t salt = 0) {
+    value = (value ^ (value >> 30)) * kMultipliers[0];
+    value = (value ^ (value >> 27) ^ salt) * kMultipliers[1];
     return value ^ (value >> 31);
   }
+  static constexpr std::array<uint64_t, 2> kMultipliers{0xbf58476d1ce4e5b9, 0x94d049bb133111eb};
 
- private:
-  std::array<uint64_t, 4> state_{};
+  uint64_t seed = 0;
+  uint64_t salt = 0;
 };
 
 /// `random`, read as a fraction, times `count`: a uniform choice below `count`, and the fraction left over.

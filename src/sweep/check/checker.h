@@ -55,6 +55,8 @@ class Checker {
   /// Decodes a segment with the reference, and compares every edge. False if no segment is waiting. The one
   /// that waits comes from the first batch to arrive after the last call.
   bool compare_with_reference();
+  /// Lets a segment of the next batch take the place of the one that waits.
+  void renew_sample() { sample_wanted_ = true; }
 
   Deliveries deliveries() const;
   Delays delays() const;
@@ -90,7 +92,7 @@ class Checker {
   size_t faults_ = 0;
   // Of the shot under way:
   std::vector<uint64_t> mistakes_;
-  uint64_t carried_ = 0;
+  Fingerprint carried_ = 0;
   /// A window was cut short there, which only a seal there excuses.
   std::optional<Round> seal_owed_;
   bool spoilt_ = false;  ///< One of its corrections was wrong or missing.

@@ -20,7 +20,7 @@ CorrectionBatch send_shot(const StreamPlan& plan, Checker& checker) {
   for (Round first = 0; first < shot.rounds; first += 10) {
     const Extent extent{shot.at(first), 10, shot.shot_length};
     Generator().generate(*plan.device, plan.key, extent, sample);
-    checker.expect({extent, Time::max(), Digest(sample)});
+    checker.expect({extent, Time::max(), Digest(*plan.device, extent, sample)});
   }
   Generator().generate(*plan.device, plan.key, shot, sample);
   Bytes code;

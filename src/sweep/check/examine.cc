@@ -8,38 +8,6 @@
 namespace seamgrid {
 namespace {
 
-/// Fingerprints of the detectors that one round's edges flip.
-struct Flipped {
-  uint64_t here = 0;
-  uint64_t next = 0;
-};
-
-void flip(const Model& model, uint32_t set, std::span<uint64_t> observables) {
-  for (size_t word = 0; word < observables.size(); ++word) observables[word] ^= model.observables(set)[word];
-}
-
-/// Edges are fetched this far ahead, on the guess that their round is of the same kind.
-constexpr size_t kEdgesAhead = 48;
-
-/// Of the first `count` of `edges`; the rest come next. Also flips their observables in `observables`, unless
-/// that is empty.
-Flipped flipped_by(const Device& device, uint32_t kind, std::span<const EdgeIndex> edges, size_t count,
-                   std::span<uint64_t> observables) {
-  const std::span<const EdgeEnds> table = device.edge_ends(kind);
-  Flipped flipped;
-  for (size_t i = 0; i < count; ++i) {
-    const EdgeIndex later = edges[std::min(i + kEdgesAhead, edges.size() - 1)];
-    __builtin_prefetch(table.data() + std::min<size_t>(later, table.size()));
-    if (edges[i] >= table.size()) throw Error("there is no edge {}", edges[i]);
-    const EdgeEnds ends = table[edges[i]];
-    const uint64_t far_end = fingerprint(ends.to);
-    flipped.here ^= fingerprint(ends.from) ^ (far_end & -static_cast<uint64_t>(ends.to_this_round));
-    flipped.next ^= far_end & -static_cast<uint64_t>(ends.to_next_round);
-    if (ends.observables != 0) flip(device.model, ends.observables, observables);
-  }
-  return flipped;
-}
-
 /// A batch's own `depends_until` is that of its last segment, which would flatter the others.
 void time_segments(const Model& model, const CorrectionBatch& batch, const LedgerPage& page,
                    Findings& findings) {
@@ -61,33 +29,33 @@ void time_segments(const Model& model, const CorrectionBatch& batch, const Ledge
   }
 }
 
-void check_rounds(const Device& device, const CorrectionBatch& batch, const Digest& sent,
+void check_rounds(const Device& device, const CorrectionBatch& batch, LedgerPage& sent,
                   const RoundLists& edges, Findings& findings) {
   const Model& model = device.model;
+  const Extent& extent = batch.extent;
+  const Round length = extent.shot_length;
+  const Position last = extent.at(extent.rounds - 1);
+  if (last.shot - extent.first.shot + 1 != sent.shots) throw Error("it spans other shots than were sent");
+  if (const auto [round, shot, in_shot] = extent.first; in_shot > 0)
+    findings.carried_in =
+        fingerprint_carried(device, {round - 1, shot, in_shot - 1}, length, batch.carried_in);
+
   const size_t words = observable_words(model);
-  const Round length = batch.extent.shot_length;
-  Round in_shot = batch.extent.first.round_in_shot;
-  if (in_shot > 0) {
-    findings.carried_in = flipped_by(device, model.kind_index(in_shot - 1, length), batch.carried_in,
-                                     batch.carried_in.size(), {})
-                              .next;
+  findings.mistakes = std::move(sent.observables);
+  Fingerprint flipped = 0;
+  Position first = extent.first;
+  for (Round offset = 0; offset < extent.rounds; first = {extent.first.round + offset, first.shot + 1, 0}) {
+    const std::span mistakes =
+        std::span(findings.mistakes).subspan((first.shot - extent.first.shot) * words, words);
+    for (size_t word = 0; word < words && first.round_in_shot == 0; ++word)
+      mistakes[word] ^= model.observables(model.constant_observables())[word];
+    const Round rounds = first.shot == last.shot ? extent.rounds - offset : length - first.round_in_shot;
+    flipped ^= fingerprint_edges(device, first, length, RoundsView(edges).slice(offset, rounds), mistakes);
+    offset += rounds;
   }
-  uint64_t carried = findings.carried_in;
-  for (size_t round = 0; round < edges.rounds(); ++round) {
-    if (round == 0 || in_shot == 0) findings.mistakes.resize(findings.mistakes.size() + words);
-    const std::span mistakes = std::span(findings.mistakes).last(words);
-    for (size_t word = 0; word < words; ++word) mistakes[word] ^= sent.observables[round * words + word];
-    if (in_shot == 0) flip(model, model.constant_observables(), mistakes);
-    const uint32_t kind = model.kind_index(in_shot, length);
-    const Flipped flipped = flipped_by(device, kind, std::span(edges.items).subspan(edges.starts[round]),
-                                       edges[round].size(), mistakes);
-    if ((flipped.here ^ carried) != sent.syndromes[round].fingerprint) {
-      throw Error("round {} doesn't cancel its syndrome", batch.extent.first.round + round);
-    }
-    carried = flipped.next;
-    if (++in_shot == length) in_shot = 0;
-  }
-  findings.carried_out = carried;
+  findings.carried_out = fingerprint_carried(device, last, length, edges[extent.rounds - 1]);
+  if ((flipped ^ findings.carried_in ^ findings.carried_out) != sent.fingerprint)
+    throw Error("it doesn't cancel its syndrome");
 }
 
 }  // namespace
@@ -103,7 +71,7 @@ Findings examine(const StreamPlan& plan, const Ledger& ledger, const CorrectionB
     std::optional<LedgerPage> page = ledger.page(extent.first.round, extent.rounds, model.windowing().buffer);
     if (!page) throw Error("no such rounds await corrections");
     findings.due.assign(page->due.begin(), page->due.begin() + extent.rounds);
-    for (const Digest::Syndrome& syndrome : page->digest.syndromes) findings.defects += syndrome.defects;
+    findings.defects = page->defects;
     findings.multi_unit_defects = std::min(batch.multi_unit_defects, findings.defects);
     if (extent.first != page->first) throw Error("it names another shot than was sent");
     if (extent.shot_length != page->shot_length && extent.shot_length != plan.shot_length) {
@@ -112,7 +80,7 @@ Findings examine(const StreamPlan& plan, const Ledger& ledger, const CorrectionB
     time_segments(model, batch, *page, findings);
     if (batch.failed) throw Error("the cluster found no correction, though the errors drawn are one");
     decode_rounds(batch.edges.view(), 0, extent.rounds, edges);
-    check_rounds(*plan.device, batch, page->digest, edges, findings);
+    check_rounds(*plan.device, batch, *page, edges, findings);
   } catch (const Error& error) {
     findings.fault = error.what();
   }

@@ -19,8 +19,8 @@ struct Findings {
   Time arrived;
   std::string fault;  ///< What is wrong, if anything.
   /// Fingerprints of what is carried into the first round, and out of the last.
-  uint64_t carried_in = 0;
-  uint64_t carried_out = 0;
+  Fingerprint carried_in = 0;
+  Fingerprint carried_out = 0;
   /// For each shot that the batch touches: its true observables plus the predicted ones, over these rounds.
   std::vector<uint64_t> mistakes;
   std::vector<SegmentLag> segments;

@@ -1,26 +1,30 @@
 #pragma once
 
-#include <array>
+// A set of detectors is known by the XOR of a 64-bit hash of each one's *site*: its round in the stream,
+// shifted left by `EdgeEnds::detector_bits`, plus its index, modulo 2^32. Flipping a detector twice cancels,
+// as it does in a syndrome, and two different sets agree with a chance of about 2^-64.
 
-#include "noise/random.h"
+#include "base/lanes/instruction_set.h"
+#include "noise/device.h"
+#include "rounds/batch.h"
 
 namespace seamgrid {
 
-constexpr uint64_t computed_fingerprint(DetectorIndex detector) {
-  return RoundRandom::mix(uint64_t{detector} + 1);
-}
+using Fingerprint = uint64_t;
 
-inline constexpr auto kFirstFingerprints = [] {
-  std::array<uint64_t, 8192> table{};
-  for (DetectorIndex detector = 0; detector < table.size(); ++detector)
-    table[detector] = computed_fingerprint(detector);
-  return table;
-}();
+/// Of the defects of the rounds from `first` on, in any order.
+Fingerprint fingerprint_defects(const Device& device, Round first, RoundsView defects,
+                                InstructionSet set = default_instruction_set());
 
-/// A set of detectors is known by the XOR of these. Flipping a detector twice cancels, as it does in a
-/// syndrome, and two different sets agree with a chance of 2^-64.
-inline uint64_t fingerprint(DetectorIndex detector) {
-  return detector < kFirstFingerprints.size() ? kFirstFingerprints[detector] : computed_fingerprint(detector);
-}
+/// Of both ends of the edges of the rounds from `first` on, which are in one shot. Also flips their
+/// observables in `observables`. Throws `Error` if the model lacks a round's last edge.
+Fingerprint fingerprint_edges(const Device& device, const Position& first, Round shot_length,
+                              RoundsView edges, std::span<uint64_t> observables,
+                              InstructionSet set = default_instruction_set());
+
+/// Of the ends that some edges of the round `at` have in the next round. Throws `Error` if the model lacks
+/// one.
+Fingerprint fingerprint_carried(const Device& device, const Position& at, Round shot_length,
+                                std::span<const EdgeIndex> edges);
 
 }  // namespace seamgrid

@@ -9,20 +9,42 @@ Round end_of(const std::shared_ptr<const SentBatch>& batch) {
   return batch->extent.first.round + batch->extent.rounds;
 }
 
-void append(const Digest& from, size_t first, size_t count, size_t words, Digest& to) {
-  const auto syndromes = std::span(from.syndromes).subspan(first, count);
-  const auto observables = std::span(from.observables).subspan(first * words, count * words);
-  to.syndromes.insert(to.syndromes.end(), syndromes.begin(), syndromes.end());
-  to.observables.insert(to.observables.end(), observables.begin(), observables.end());
+/// Adds parts `first` up to `end` of a digest whose first round is in `shot`.
+void add_parts(const Digest& digest, size_t first, size_t end, uint64_t shot, size_t words,
+               LedgerPage& page) {
+  page.shots = shot + digest.parts[end - 1].shot - page.first.shot + 1;
+  page.observables.resize(page.shots * words);
+  for (size_t i = first; i < end; ++i) {
+    const Digest::Part& part = digest.parts[i];
+    page.fingerprint ^= part.fingerprint;
+    page.defects += part.defects;
+    uint64_t* const of_shot = page.observables.data() + (shot + part.shot - page.first.shot) * words;
+    for (size_t word = 0; word < words; ++word) of_shot[word] ^= digest.observables[i * words + word];
+  }
 }
 
 }  // namespace
 
-Digest::Digest(const Sample& sample) : syndromes(sample.defects.rounds()), observables(sample.observables) {
-  for (size_t round = 0; round < syndromes.size(); ++round) {
-    uint64_t sum = 0;
-    for (const DetectorIndex defect : sample.defects[round]) sum ^= fingerprint(defect);
-    syndromes[round] = {sum, sample.defects[round].size()};
+Digest::Digest(const Device& device, const Extent& extent, const Sample& sample) {
+  const Round core = device.model.windowing().core;
+  const size_t words = observable_words(device.model);
+  Round in_shot = extent.first.round_in_shot;
+  for (uint32_t begin = 0, shot = 0; begin < extent.rounds; begin = parts.back().end) {
+    Round rounds = extent.rounds - begin;
+    if (core != 0) rounds = std::min(rounds, core - in_shot % core);
+    if (extent.shot_length != kEndless) rounds = std::min(rounds, extent.shot_length - in_shot);
+    const RoundsView defects = RoundsView(sample.defects).slice(begin, rounds);
+    parts.push_back({static_cast<uint32_t>(begin + rounds), shot,
+                     fingerprint_defects(device, extent.first.round + begin, defects),
+                     defects.all_items().size()});
+    for (size_t word = 0; word < words; ++word) {
+      uint64_t flipped = 0;
+      for (Round round = begin; round < begin + rounds; ++round)
+        flipped ^= sample.observables[round * words + word];
+      observables.push_back(flipped);
+    }
+    in_shot += rounds;
+    if (in_shot == extent.shot_length) in_shot = 0, ++shot;
   }
 }
 
@@ -51,26 +73,36 @@ std::optional<LedgerPage> Ledger::page(Round first, Round count, Round beyond) c
   }
   page.first = touched[0]->extent.at(first - touched[0]->extent.first.round);
   page.due.reserve(count + beyond);
-  const size_t words = observable_words(plan_.device->model);
   for (const auto& batch : touched) {
     const Extent& extent = batch->extent;
     const Round begin = std::max(first, extent.first.round);
     for (Round round = begin; round < std::min(end_of(batch), first + count + beyond); ++round) {
       page.due.push_back(clock_ ? std::min(clock_->due(round), batch->made) : batch->made);
     }
-    if (begin >= first + count) continue;
-    const uint32_t rounds = std::min(end_of(batch), first + count) - begin;
-    const Round offset = begin - extent.first.round;
-    if (batch->digest.syndromes.empty()) {
-      thread_local Generator generator;
-      thread_local Sample sample;
-      generator.generate(*plan_.device, plan_.key, {extent.at(offset), rounds, extent.shot_length}, sample);
-      append(Digest(sample), 0, rounds, words, page.digest);
-    } else {
-      append(batch->digest, offset, rounds, words, page.digest);
-    }
+    if (begin < first + count)
+      add_to_page(*batch, begin - extent.first.round, std::min(end_of(batch), first + count) - begin, page);
   }
   return page;
+}
+
+void Ledger::add_to_page(const SentBatch& batch, uint32_t offset, uint32_t count, LedgerPage& page) const {
+  const Device& device = *plan_.device;
+  const size_t words = observable_words(device.model);
+  const std::vector<Digest::Part>& parts = batch.digest.parts;
+  const auto first = std::ranges::upper_bound(parts, offset, {}, &Digest::Part::end);
+  const auto last = std::ranges::lower_bound(parts, offset + count, {}, &Digest::Part::end);
+  if (last != parts.end() && last->end == offset + count &&
+      offset == (first == parts.begin() ? 0 : first[-1].end))
+    return add_parts(batch.digest, first - parts.begin(), last - parts.begin() + 1, batch.extent.first.shot,
+                     words, page);
+
+  // There was no room for the digest, or a seal has cut one of its parts.
+  thread_local Generator generator;
+  thread_local Sample sample;
+  const Extent extent{batch.extent.at(offset), count, batch.extent.shot_length};
+  generator.generate(device, plan_.key, extent, sample);
+  const Digest digest(device, extent, sample);
+  add_parts(digest, 0, digest.parts.size(), extent.first.shot, words, page);
 }
 
 void Ledger::forget_from(Round round) {

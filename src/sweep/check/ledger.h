@@ -10,18 +10,21 @@
 
 namespace seamgrid {
 
-/// What checking needs to know of some rounds, in a few bytes for each.
+/// What checking needs to know of some rounds, in a few bytes for each segment.
 struct Digest {
-  struct Syndrome {
-    uint64_t fingerprint = 0;
-    uint64_t defects = 0;
+  /// Rounds that corrections don't cut: it ends where a core or a shot does, or the batch.
+  struct Part {
+    uint32_t end;   ///< Counted from the first round of the digest.
+    uint32_t shot;  ///< Counted from that round's.
+    Fingerprint fingerprint;
+    uint64_t defects;
   };
 
   Digest() = default;
-  explicit Digest(const Sample& sample);
+  Digest(const Device& device, const Extent& extent, const Sample& sample);
 
-  std::vector<Syndrome> syndromes;    ///< By round.
-  std::vector<uint64_t> observables;  ///< As in `Sample`.
+  std::vector<Part> parts;
+  std::vector<uint64_t> observables;  ///< `observable_words` for each part.
 };
 
 struct SentBatch {
@@ -33,8 +36,11 @@ struct SentBatch {
 /// What the ledger knows of consecutive rounds.
 struct LedgerPage {
   Position first;
-  Digest digest;
-  /// By round, and on past the digest's rounds, since a correction depends on later ones.
+  Fingerprint fingerprint = 0;
+  uint64_t defects = 0;
+  uint64_t shots = 0;                 ///< That they touch.
+  std::vector<uint64_t> observables;  ///< `observable_words` for each of those, over these rounds.
+  /// By round, and on past these, since a correction depends on later ones.
   std::vector<Time> due;
   /// As the producer has it so far: an endless shot's is declared late.
   Round shot_length = kEndless;
@@ -55,6 +61,9 @@ class Ledger {
   void forget_from(Round round);
 
  private:
+  /// Adds `count` rounds of a batch, from `offset`.
+  void add_to_page(const SentBatch& batch, uint32_t offset, uint32_t count, LedgerPage& page) const;
+
   const StreamPlan& plan_;
   const std::optional<RoundClock> clock_;
   const Round kept_rounds_;

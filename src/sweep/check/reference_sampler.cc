@@ -1,17 +1,17 @@
 #include "sweep/check/reference_sampler.h"
 
-#include <algorithm>
 #include <ctime>
-
-#include "base/parallel.h"
 
 namespace seamgrid {
 namespace {
 
-constexpr Duration kIdleRest = std::chrono::milliseconds(10);
+// As `kMethod` says. The seconds let a short sweep compare a segment of every stream.
+constexpr double kShareOfCpu = 0.03;
+constexpr double kFreeSeconds = 0.5;
 
-/// The share of one core's time that it works.
-double duty() { return std::clamp(static_cast<double>(usable_cores()) / 128, 0.1, 1.0); }
+constexpr Duration kRest = std::chrono::milliseconds(50);
+/// A stream's sample is renewed this many turns before its own, or a slow lap would see only the run's start.
+constexpr size_t kTurnsAhead = 4;
 
 }  // namespace
 
@@ -22,33 +22,38 @@ double cpu_seconds_of(clockid_t clock) {
 }
 
 ReferenceSampler::ReferenceSampler(std::vector<Checker*> checkers)
-    : checkers_(std::move(checkers)), workers_("reference", 1, Workers::Priority::kLow) {
+    : checkers_(std::move(checkers)),
+      process_seconds_at_start_(cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID)),
+      workers_("reference", 1, Workers::Priority::kLow) {
   workers_.post([this] { take_turn(); });
 }
 
 void ReferenceSampler::take_turn() {
-  const Time start = Clock::now();
-  bool found = false;
-  for (size_t tried = 0; tried < checkers_.size() && !found; ++tried) {
-    found = compare(*checkers_[next_++ % checkers_.size()]);
-  }
-  const Duration with_rest = from_seconds(to_seconds(Clock::now() - start) / duty());
-  workers_.post_at(start + (found ? with_rest : std::max(with_rest, kIdleRest)), [this] { take_turn(); });
+  const bool found = has_time_left() && compare_next();
+  workers_.post_at(Clock::now() + (found ? Duration::zero() : kRest), [this] { take_turn(); });
 }
 
-bool ReferenceSampler::compare(Checker& checker) {
+bool ReferenceSampler::has_time_left() const {
+  const double process_seconds = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - process_seconds_at_start_;
+  return cpu_seconds_ < kFreeSeconds + kShareOfCpu * process_seconds;
+}
+
+bool ReferenceSampler::compare_next() {
   const double before = cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID);
-  if (!checker.compare_with_reference()) return false;
+  bool found = false;
+  for (size_t tried = 0; tried < checkers_.size() && !found; ++tried) {
+    checkers_[(next_ + kTurnsAhead) % checkers_.size()]->renew_sample();
+    found = checkers_[next_++ % checkers_.size()]->compare_with_reference();
+  }
   cpu_seconds_ += cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID) - before;
-  return true;
+  return found;
 }
 
 void ReferenceSampler::finish(Duration time) {
   workers_.stop();
   const Time deadline = Clock::now() + time;
-  parallel_for(checkers_.size(), (usable_cores() + 1) / 2, [&](size_t turn) {
-    if (Clock::now() < deadline) compare(*checkers_[(next_ + turn) % checkers_.size()]);
-  });
+  while (Clock::now() < deadline && has_time_left() && compare_next()) {
+  }
 }
 
 }  // namespace seamgrid

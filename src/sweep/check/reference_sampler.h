@@ -9,24 +9,28 @@
 namespace seamgrid {
 
 /// Compares one segment of each stream in turn with the reference decoder, which is far too slow for all of
-/// them. It runs at a low priority, on about a hundredth of a large machine.
+/// them. It runs at a low priority, within a share of the CPU time of the process.
 class ReferenceSampler {
  public:
   /// How the sample is chosen, for reports.
-  static constexpr const char* kMethod = "one random segment of each stream in turn, for the whole run";
+  static constexpr const char* kMethod =
+      "one random segment of each stream in turn, for the whole run, in 0.5 s and 3% of the sweep's CPU time";
 
   /// The checkers must outlive this.
   explicit ReferenceSampler(std::vector<Checker*> checkers);
 
-  /// Stops, after a last turn through the streams of about `time`.
+  /// Stops, after a last turn through the streams, for up to about `time`.
   void finish(Duration time);
   double cpu_seconds() const { return cpu_seconds_; }
 
  private:
   void take_turn();
-  bool compare(Checker& checker);
+  bool has_time_left() const;
+  /// Compares the segment of the next stream that has one waiting. False if none has.
+  bool compare_next();
 
   const std::vector<Checker*> checkers_;
+  const double process_seconds_at_start_;
   size_t next_ = 0;
   std::atomic<double> cpu_seconds_{0};
   Workers workers_;

@@ -148,12 +148,12 @@ void stages(benchmark::State& state) {
       watch.time("draw", defects, [&] { generator.generate(*plan.device, plan.key, extent, sample); });
       code.clear();
       watch.time("encode", defects, [&] { encode_rounds(sample.defects, code); });
-      watch.time("digest", defects, [&] { benchmark::DoNotOptimize(Digest(sample)); });
+      watch.time("digest", defects, [&] { benchmark::DoNotOptimize(Digest(*plan.device, extent, sample)); });
 
       Checker& checker = checkers[batch.stream];
       const Round beyond = batch.corrections.depends_until - extent.end().round;
       checker.withdraw_from(extent.first.round);
-      checker.expect({extent, Time::max(), Digest(batch.syndrome)});
+      checker.expect({extent, Time::max(), Digest(*plan.device, extent, batch.syndrome)});
       if (beyond != 0) checker.expect({{extent.end(), static_cast<uint32_t>(beyond), plan.shot_length}});
       empty_cache();
       CorrectionBatch arrived = batch.corrections;

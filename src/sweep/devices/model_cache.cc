@@ -13,6 +13,7 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/parallel.h"
+#include "model/limits.h"
 #include "noise/compile.h"
 #include "noise/generator.h"
 #include "sweep/python.h"

@@ -116,7 +116,9 @@ Feeder::Made Feeder::make(const Extent& extent, Time now) const {
   generator.generate(*plan_.device, plan_.key, extent, sample);
   code.clear();
   encode_rounds(sample.defects, code);
-  return {{extent, Blob(code)}, SentBatch{extent, now, Digest(sample)}, sample.defects.items.size()};
+  return {{extent, Blob(code)},
+          SentBatch{extent, now, Digest(*plan_.device, extent, sample)},
+          sample.defects.items.size()};
 }
 
 void Feeder::offer_made() try {

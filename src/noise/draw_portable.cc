@@ -1,0 +1,2 @@
+#include "noise/bitmap_lanes.h"
+#include "noise/choose_lanes.h"

@@ -1,2 +1,0 @@
-#define SG_LANES_AVX2
-#include "noise/list_flagged_lanes.h"

@@ -1,1 +1,0 @@
-#include "noise/list_flagged_lanes.h"

@@ -1,0 +1,1 @@
+#include "sweep/check/hash_sites_lanes.h"
