@@ -48,9 +48,11 @@ class Guarded {
     const std::lock_guard lock(mutex_);
     return value_;
   }
-  void set(T value) {
+  void set(T value) { exchange(std::move(value)); }
+  T exchange(T value) {
     const std::lock_guard lock(mutex_);
     std::swap(value_, value);
+    return value;
   }
 
  private:

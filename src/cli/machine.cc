@@ -45,7 +45,7 @@ Command::Action configure(CLI::App& app) {
   ClusterVerbs verbs(app);
   const auto verb = [&](const char* name, const char* summary, auto run) {
     CLI::App& added = verbs.add(name, summary, [=](Administration& cluster) {
-      cluster.patience = std::chrono::seconds(options->timeout_s);
+      cluster.timeout = std::chrono::seconds(options->timeout_s);
       run(*options, cluster);
     });
     added.add_option("--timeout_s", options->timeout_s, "How long to wait for each step")

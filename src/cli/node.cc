@@ -28,20 +28,30 @@ void allow_all_descriptors() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-int serve(Arguments& arguments) {
-  NodeOptions& options = arguments.node;
-  options.cluster = read_cluster_file(arguments.cluster_file);
-  leave_root(options.cluster, options.id, options.data_dir);
-  const std::string address = to_string(options.cluster.node(options.id).address());
-  allow_all_descriptors();
-  std::signal(SIGPIPE, SIG_IGN);
-  keep_heap_warm();
+/// False if the node is to be made again.
+bool run_node(const NodeOptions& options) {
   asio::io_context io(1);
   asio::signal_set stop(io, SIGTERM, SIGINT);
   stop.async_wait([&](std::error_code, int) { io.stop(); });
   const Node node(io, options);
-  spdlog::info("node {} serves at {} with {} units", options.id, address, options.pool.units);
-  io.run();
+  spdlog::info("node {} serves at {} with {} units", options.id,
+               to_string(options.cluster.node(options.id).address()), options.pool.units);
+  try {
+    io.run();
+  } catch (const RestartNeeded&) {
+    return false;
+  }
+  return true;
+}
+
+int serve(Arguments& arguments) {
+  NodeOptions& options = arguments.node;
+  options.cluster = read_cluster_file(arguments.cluster_file);
+  leave_root(options.cluster, options.id, options.data_dir);
+  allow_all_descriptors();
+  std::signal(SIGPIPE, SIG_IGN);
+  keep_heap_warm();
+  while (!run_node(options)) spdlog::info("node {} starts again", options.id);
   spdlog::info("node {} stops", options.id);
   return 0;
 }

@@ -41,11 +41,12 @@ ClusterStatus Administration::status() const {
 Catalog Administration::change(const CatalogChange& change) const {
   Catalog catalog = client_.change(cluster_.members(), change);
   const auto behind = [&](const auto& node) {
-    const std::optional<Standing>& standing = node.second.reply;
-    return standing && !standing->lost_quorum && standing->revision < catalog.revision;
+    const std::optional<EtcdReport>& etcd_report = node.second.reply;
+    return etcd_report && !etcd_report->lost_quorum && etcd_report->revision < catalog.revision;
   };
   for (const Time deadline = Clock::now() + 10s; Clock::now() < deadline; std::this_thread::sleep_for(50ms)) {
-    if (std::ranges::none_of(client_.ask_all<Standing>(catalog.members, AskStanding{}, 1s), behind)) break;
+    if (std::ranges::none_of(client_.ask_all<EtcdReport>(catalog.members, EtcdReportRequest{}, 1s), behind))
+      break;
   }
   return catalog;
 }
@@ -89,21 +90,21 @@ void Administration::remove_machine(NodeId id) {
   const bool listed = cluster_.members().contains(id);
   if (!listed || change(NoChange{}).members.contains(id)) drain_machine(id);
   record_members(change(RemoveNode{id}));
-  // Until its seat in etcd is given up, the machine may still be needed for a quorum.
+  // Until its member of etcd is removed, the machine may still be needed for a quorum.
   wait_for(fmt::format("node {} to leave etcd", id), [&] {
     const ClusterStatus now = status();
     return !now.nodes.contains(id) &&
            std::ranges::none_of(now.nodes | std::views::values, [&](const auto& node) {
-             return node.reply && node.reply->seats > std::min(now.nodes.size(), kMaxVoters);
+             return node.reply && node.reply->etcd_members > std::min(now.nodes.size(), kMaxVoters);
            });
   });
 }
 
 void Administration::wait_for(std::string_view what, const std::function<bool()>& done) const {
   spdlog::info("waiting for {}", what);
-  for (const Time deadline = Clock::now() + patience; !done(); std::this_thread::sleep_for(200ms)) {
+  for (const Time deadline = Clock::now() + timeout; !done(); std::this_thread::sleep_for(200ms)) {
     if (Clock::now() > deadline) {
-      throw Error("waited {} s for {}; run the same command again to carry on", to_seconds(patience), what);
+      throw Error("waited {} s for {}; run the same command again to carry on", to_seconds(timeout), what);
     }
   }
 }

@@ -31,13 +31,17 @@ class Administration {
   /// Drains it first.
   void remove_machine(NodeId id);
 
-  /// How long each step of those may take.
-  Duration patience = std::chrono::minutes(30);
+  /// For orders that aren't changes to the catalog.
+  const ControlClient& client() const { return client_; }
+  /// Throws `Error` after `timeout`.
+  void wait_for(std::string_view what, const std::function<bool()>& done) const;
+
+  /// How long each step may take.
+  Duration timeout = std::chrono::minutes(30);
 
  private:
   Administration(const Path& cluster_file, NodeId as_node);
 
-  void wait_for(std::string_view what, const std::function<bool()>& done) const;
   void move_streams(const CatalogChange& cause) const;
   void record_members(const Catalog& catalog);
 

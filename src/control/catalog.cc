@@ -30,16 +30,14 @@ const StreamRecord* Catalog::stream(StreamId id) const {
   return found == streams.end() ? nullptr : &found->second;
 }
 
-const StreamRecord* Catalog::stream(const std::string& user, const std::string& name) const {
-  for (const auto& [id, record] : streams) {
-    if (record.name == name && record.user == user) return &record;
-  }
-  return nullptr;
+bool Catalog::deleted(StreamId id) const {
+  const auto holds_it = [&](const auto& gap) { return gap.first <= id && id <= gap.second; };
+  return id <= revision && !streams.contains(id) && std::ranges::none_of(lineage.gaps, holds_it);
 }
 
 bool Catalog::may_have_deleted(const StreamRecord& stream, uint64_t after) const {
-  const auto found = vacated.find(name_group(stream));
-  return found != vacated.end() && found->second > after;
+  const auto found = last_deletion.find(name_group(stream));
+  return found != last_deletion.end() && found->second > after;
 }
 
 UserLimits Catalog::limits_of(const std::string& user, const UserLimits& defaults) const {

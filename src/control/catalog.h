@@ -73,6 +73,30 @@ struct Caller {
   bool may_touch(const std::string& owner) const { return role != Role::kUser || owner == user; }
 };
 
+/// The writes that one leader of etcd committed. Two histories that part, as when etcd goes back to old
+/// disks, soon have the same revisions and term numbers, but never the same `id`.
+struct Term {
+  uint64_t number = 0;
+  uint64_t id = 0;  ///< Random.
+  uint64_t first_revision = 0;
+  SG_FIELDS(number, id, first_revision)
+  bool operator==(const Term&) const = default;
+};
+
+/// Where a catalog comes from. It is empty at cluster version 1.
+struct Lineage {
+  static constexpr size_t kMaxTerms = 32;
+
+  /// Added to etcd's revisions. Each recovery raises it past every revision that any node can have seen.
+  uint64_t base = 0;
+  /// The first and last revision of each stretch of which a recovery found no record.
+  std::vector<std::pair<uint64_t, uint64_t>> gaps;
+  /// The latest terms that wrote anything, oldest first.
+  std::vector<Term> terms;
+  SG_FIELDS(base, gaps, terms)
+  bool operator==(const Lineage&) const = default;
+};
+
 /// What the cluster has agreed on, as of one moment.
 struct Catalog {
   /// 0 until the node has first heard from etcd.
@@ -80,34 +104,34 @@ struct Catalog {
   std::map<NodeId, Member> members;
   std::map<std::string, User> users;
   std::map<StreamId, StreamRecord> streams;
-  /// Drawn when the catalog was founded. Revisions of different foundings can't be compared.
+  /// Drawn when the catalog was founded or recovered, and so names one etcd cluster.
   std::string founding;
   /// Acknowledged rounds of the streams that have been deleted.
   uint64_t deleted_rounds = 0;
   /// How many those are. A stream that vanishes without raising this was lost by etcd, not deleted.
   uint64_t deleted_streams = 0;
-  /// The last 32 or more of them, which spare a node that keeps up from listing all that remain.
+  /// The last 32 or more of them, for nodes of cluster version 1. Empty at later versions.
   std::vector<StreamId> last_deleted;
   /// For each `name_group`, the revision that last deleted one of its streams. Only plans need it, so it is
   /// neither saved nor sent.
-  std::map<NameGroup, uint64_t> vacated;
+  std::map<NameGroup, uint64_t> last_deletion;
   /// Tells this cluster from any other, even of the same name. Random, and kept through a recovery. 0 if, and
   /// only if, `revision` is.
   uint64_t identity = 0;
   /// `k1` while `revision` is 0.
   ClusterVersion version = ClusterVersion::k1;
+  Lineage lineage;
   SG_FIELDS(revision, members, users, streams, founding, deleted_rounds, deleted_streams, last_deleted,
-            identity, version)
+            identity, version, lineage)
   bool operator==(const Catalog&) const = default;
 
   /// Whether every node understands what came with version 2. Once true, it stays true.
   bool upgraded() const { return version >= ClusterVersion::k2; }
-  uint64_t etcd_revision() const { return revision / kStreamsPerTransaction; }
+  uint64_t etcd_revision() const { return (revision - lineage.base) / kStreamsPerTransaction; }
   /// Null if the stream is deleted, or newer than this copy.
   const StreamRecord* stream(StreamId id) const;
-  const StreamRecord* stream(const std::string& user, const std::string& name) const;
   /// Certain, however old this copy is. Nothing else justifies discarding a stream's rounds.
-  bool deleted(StreamId id) const { return id <= revision && !streams.contains(id); }
+  bool deleted(StreamId id) const;
   /// False only if no stream with this one's user and name was deleted after that revision.
   bool may_have_deleted(const StreamRecord& stream, uint64_t after) const;
   UserLimits limits_of(const std::string& user, const UserLimits& defaults) const;

@@ -21,48 +21,66 @@ void CatalogEdit::put_in(const Map& existing, const typename Map::key_type& id, 
   add({.key = keys_.of(record), .value = write_record(record), .existed = found != existing.end()});
 }
 
-void CatalogEdit::put(const Member& member) { put_in(catalog_.members, member.id, member); }
-void CatalogEdit::put(const User& user) { put_in(catalog_.users, user.name, user); }
-void CatalogEdit::put(const StreamRecord& stream) { put_in(catalog_.streams, stream.id, stream); }
+void CatalogEdit::put(const Member& member) { put_in(catalog_->members, member.id, member); }
+void CatalogEdit::put(const User& user) { put_in(catalog_->users, user.name, user); }
+void CatalogEdit::put(const StreamRecord& stream) { put_in(catalog_->streams, stream.id, stream); }
 
 void CatalogEdit::create(StreamRecord stream) {
-  stream.id = created_.size();  // Readers add the revision.
-  stream.token = catalog_.upgraded() ? random_id() : 0;
-  if (add({.key = keys_.of(stream), .value = write_record(stream)})) created_.push_back(std::move(stream));
+  stream.id = created_;  // Readers add the revision.
+  stream.token = catalog_->upgraded() ? random_id() : 0;
+  if (!add({.key = keys_.of(stream), .value = write_record(stream)})) return;
+  ++created_;
+  created_counts_.add(stream);
+  // The name's own key would show no trace of a stream that came and went meanwhile.
+  unchanged_.insert(keys_.of(Tombstone{name_group(stream)}));
 }
 
 void CatalogEdit::erase(const Member& member) { add({.key = keys_.of(member), .existed = true}); }
 
 void CatalogEdit::erase(const StreamRecord& stream, uint64_t acknowledged) {
   if (!add({.key = keys_.of(stream), .existed = true})) return;
-  charter_.deleted_rounds += acknowledged;
-  ++charter_.deleted_streams;
-  charter_.last_deleted.push_back(stream.id);
-  vacated_.insert(name_group(stream));
+  metadata_.deleted_rounds += acknowledged;
+  ++metadata_.deleted_streams;
+  metadata_.last_deleted.push_back(stream.id);
+  deleted_groups_.insert(name_group(stream));
+}
+
+void CatalogEdit::raise_version(ClusterVersion version) {
+  if (version <= catalog_->version) return;
+  ++writes_wanted_;
+  metadata_.version = version;
+}
+
+ClusterMetadata CatalogEdit::next_metadata() const {
+  ClusterMetadata next = metadata_;
+  const auto keep_last = [](auto& list, size_t count) {
+    list.erase(list.begin(), list.end() - std::min(list.size(), count));
+  };
+  if (next.version >= ClusterVersion::k2) {
+    next.last_deleted.clear();
+    std::vector<Term>& terms = next.lineage.terms;
+    if (terms.empty() || terms.back().number != term_) terms.push_back({.number = term_, .id = random_id()});
+    keep_last(terms, Lineage::kMaxTerms);
+  } else if (const size_t deleted = next.deleted_streams - catalog_->deleted_streams; deleted != 0) {
+    // etcd keeps its last 5,000 writes in memory, so a small one mustn't carry a long list.
+    keep_last(next.last_deleted, std::clamp<size_t>(16 * deleted, 32, 4 * kStreamsPerTransaction));
+  }
+  return next;
 }
 
 EtcdTransaction CatalogEdit::transaction() const {
+  EtcdTransaction result{catalog_->etcd_revision(), writes_, keys_.metadata(), unchanged_};
   // Every placement is made in view of the members, so none lands on a node that has begun to drain.
-  EtcdTransaction result{catalog_.etcd_revision(), writes_, keys_.charter(), {keys_.members()}};
-  for (const StreamRecord& stream : created_) {
-    // Nor can two nodes each take the last stream that a user's limit allows.
-    result.unchanged_prefixes.insert(keys_.streams_of(stream.user));
-    // The name's own key would show no trace of a stream that came and went meanwhile.
-    result.unchanged_prefixes.insert(keys_.of(Vacancy{name_group(stream)}));
+  result.unchanged_prefixes.insert(keys_.members());
+  for (const NameGroup group : deleted_groups_) {
+    const Tombstone tombstone{group};
+    result.writes.push_back({.key = keys_.of(tombstone),
+                             .value = write_record(tombstone),
+                             .existed = catalog_->last_deletion.contains(group)});
   }
-  for (const NameGroup group : vacated_) {
-    const Vacancy vacancy{group};
-    result.writes.push_back({.key = keys_.of(vacancy),
-                             .value = write_record(vacancy),
-                             .existed = catalog_.vacated.contains(group)});
-  }
-  if (const size_t deleted = charter_.deleted_streams - catalog_.deleted_streams; deleted != 0) {
-    // etcd keeps its last 5,000 writes in memory, so a small one mustn't carry a long list.
-    const size_t remembered = std::clamp<size_t>(16 * deleted, 32, 4 * kStreamsPerTransaction);
-    Charter charter = charter_;
-    std::vector<StreamId>& last = charter.last_deleted;
-    last.erase(last.begin(), last.end() - std::min(last.size(), remembered));
-    result.writes.push_back({.key = keys_.charter(), .value = write_record(charter), .existed = true});
+  if (const ClusterMetadata next = next_metadata(); next != ClusterMetadata::of(*catalog_)) {
+    result.writes.push_back(
+        {.key = keys_.metadata(), .value = write_record(next, next.version), .existed = true});
   }
   return result;
 }

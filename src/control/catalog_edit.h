@@ -11,15 +11,14 @@ namespace seamgrid {
 /// afterwards.
 class CatalogEdit {
  public:
-  CatalogEdit(const CatalogKeys& keys, const Catalog& catalog)
-      : keys_(keys), catalog_(catalog), charter_{catalog.founding,        catalog.deleted_rounds,
-                                                 catalog.deleted_streams, catalog.last_deleted,
-                                                 catalog.identity,        catalog.version} {}
+  /// `term` is that of etcd's leader, which has just confirmed that the catalog is current.
+  CatalogEdit(const CatalogKeys& keys, const IndexedCatalog& catalog, uint64_t term)
+      : keys_(keys), catalog_(catalog), term_(term), metadata_(ClusterMetadata::of(*catalog)) {}
 
   /// Without this edit's writes.
-  const Catalog& catalog() const { return catalog_; }
+  const IndexedCatalog& catalog() const { return catalog_; }
   /// The streams that this edit creates.
-  const std::vector<StreamRecord>& created() const { return created_; }
+  const StreamCounts& created() const { return created_counts_; }
 
   // A write of what the catalog already holds does nothing.
   void put(const Member& member);
@@ -28,6 +27,10 @@ class CatalogEdit {
   void create(StreamRecord stream);
   void erase(const Member& member);
   void erase(const StreamRecord& stream, uint64_t acknowledged);
+  void raise_version(ClusterVersion version);
+  /// Lets the edit commit only if no other node has created a stream of this user's meanwhile. etcd reads all
+  /// the user's streams to tell.
+  void hold_streams_of(const std::string& user) { unchanged_.insert(keys_.streams_of(user)); }
   /// Asks to be asked again after this edit.
   void defer() { ++writes_wanted_; }
 
@@ -40,14 +43,18 @@ class CatalogEdit {
   bool add(EtcdWrite write);
   template <class Map, class Record>
   void put_in(const Map& existing, const typename Map::key_type& id, const Record& record);
+  ClusterMetadata next_metadata() const;
 
   const CatalogKeys& keys_;
-  const Catalog& catalog_;
-  Charter charter_;
+  const IndexedCatalog& catalog_;
+  const uint64_t term_;
+  ClusterMetadata metadata_;
   std::vector<EtcdWrite> writes_;
   std::set<std::string> written_keys_;
-  std::vector<StreamRecord> created_;
-  std::set<NameGroup> vacated_;
+  std::set<std::string> unchanged_;
+  size_t created_ = 0;
+  StreamCounts created_counts_;
+  std::set<NameGroup> deleted_groups_;
   size_t writes_wanted_ = 0;
 };
 

@@ -1,70 +1,134 @@
 #include "control/catalog_keys.h"
 
-#include <unordered_map>
+#include <algorithm>
+#include <charconv>
 
 #include "base/random.h"
 #include "control/record.h"
 
 namespace seamgrid {
+namespace {
+
+/// The first of the catalog's revisions that one of etcd's spans.
+uint64_t first_of(uint64_t etcd_revision, const Lineage& lineage) {
+  return lineage.base + etcd_revision * kStreamsPerTransaction;
+}
+
+uint64_t last_of(uint64_t etcd_revision, const Lineage& lineage) {
+  return first_of(etcd_revision + 1, lineage) - 1;
+}
+
+// A writer can't know its write's revision, so it leaves the fields that hold one for readers to fill in.
+
+ClusterMetadata completed(ClusterMetadata metadata, const EtcdEntry& entry) {
+  if (metadata.identity == 0) metadata.identity = derived_identity(metadata.founding);
+  for (Term& term : metadata.lineage.terms) {
+    if (term.first_revision == 0) term.first_revision = first_of(entry.written, metadata.lineage);
+  }
+  return metadata;
+}
+
+StreamRecord completed(StreamRecord stream, const EtcdEntry& entry, const Catalog& origin) {
+  const uint64_t place = stream.id % kStreamsPerTransaction;
+  const bool has_id = stream.id != place;
+  if (!has_id) stream.id = first_of(entry.created, origin.lineage) + place;
+  const bool restored = has_id && entry.created == entry.written;
+  if (!restored) stream.placement = first_of(entry.written, origin.lineage) + place;
+  if (stream.token == 0) stream.token = derived_token(origin.identity, stream);
+  return stream;
+}
+
+}  // namespace
 
 CatalogKeys::CatalogKeys(const ClusterFile& cluster)
     : prefix_(fmt::format("{:016x}", checksum(bytes_of(cluster.name)))) {}
 
+std::string CatalogKeys::of(const Tombstone& tombstone) const {
+  return fmt::format("{}{:02x}", tombstones(), tombstone.group);
+}
+
 EtcdTransaction CatalogKeys::founding(const std::map<NodeId, Member>& members, ClusterVersion version) const {
   EtcdTransaction transaction;
   transaction.writes.push_back(
-      {charter(), write_record(Charter{.founding = random_name(), .version = version})});
+      {metadata(), write_record(ClusterMetadata{.founding = random_name(), .version = version}, version)});
   for (const auto& [id, member] : members) transaction.writes.push_back({of(member), write_record(member)});
   return transaction;
 }
 
-void CatalogKeys::apply(const EtcdEntry& entry, Catalog& catalog) const {
+std::vector<EtcdTransaction> CatalogKeys::restoring(const Catalog& catalog) const {
+  std::vector<EtcdTransaction> transactions(1);
+  const auto add_all = [&](const auto& records) {
+    for (const auto& [id, record] : records) {
+      if (transactions.back().writes.size() == kStreamsPerTransaction) transactions.emplace_back();
+      transactions.back().writes.push_back({of(record), write_record(record)});
+    }
+  };
+  add_all(catalog.members);
+  add_all(catalog.users);
+  add_all(catalog.streams);
+  transactions.back().writes.push_back(
+      {metadata(), write_record(ClusterMetadata::of(catalog), catalog.version)});
+  return transactions;
+}
+
+CatalogWrite CatalogKeys::decode(const EtcdEntry& entry, const Catalog& origin) const {
   const auto read = [&]<class T>(T record) {
     record = read_record<T>(entry.value);
     if (of(record) != entry.key) throw Error("a record is under the wrong key");
     return record;
   };
-  if (entry.key == charter()) {
-    auto charter = read_record<Charter>(entry.value);
-    catalog.identity = charter.identity != 0 ? charter.identity : derived_identity(charter.founding);
-    catalog.version = charter.version;
-    catalog.founding = std::move(charter.founding);
-    catalog.deleted_rounds = charter.deleted_rounds;
-    catalog.deleted_streams = charter.deleted_streams;
-    catalog.last_deleted = std::move(charter.last_deleted);
-    for (const StreamId id : catalog.last_deleted) catalog.streams.erase(id);
-  } else if (entry.key.starts_with(members())) {
-    const Member member = read(Member{});
-    catalog.members[member.id] = member;
-  } else if (entry.key.starts_with(of(User{}))) {
-    const User user = read(User{});
-    catalog.users[user.name] = user;
-  } else if (entry.key.starts_with(vacancies())) {
-    catalog.vacated[read(Vacancy{}).group] = entry.written * kStreamsPerTransaction;
-  } else {
-    StreamRecord stream = read(StreamRecord{});
-    const uint64_t place = stream.id % kStreamsPerTransaction;
-    stream.id = entry.created * kStreamsPerTransaction + place;
-    stream.placement = entry.written * kStreamsPerTransaction + place;
-    if (stream.token == 0) stream.token = derived_token(catalog.identity, stream);
-    catalog.streams[stream.id] = stream;
+  if (entry.deleted) return decode_deletion(entry.key);
+  if (entry.key == metadata()) return completed(read_record<ClusterMetadata>(entry.value), entry);
+  if (entry.key.starts_with(members())) return read(Member{});
+  if (entry.key.starts_with(of(User{}))) return read(User{});
+  if (entry.key.starts_with(tombstones())) {
+    return Tombstone{read(Tombstone{}).group, first_of(entry.written, origin.lineage)};
   }
+  return completed(read(StreamRecord{}), entry, origin);
 }
 
-void CatalogKeys::retain(const std::vector<EtcdEntry>& present, Catalog& catalog) const {
-  std::unordered_map<std::string_view, uint64_t> created;
-  for (const EtcdEntry& entry : present) created[entry.key] = entry.created;
-  const auto gone = [&](const auto& item) { return !created.contains(of(item.second)); };
-  std::erase_if(catalog.members, gone);
-  std::erase_if(catalog.users, gone);
-  std::erase_if(catalog.streams, [&](const auto& item) {
-    const auto found = created.find(of(item.second));
-    return found == created.end() || found->second != item.first / kStreamsPerTransaction;
-  });
+CatalogWrite CatalogKeys::decode_deletion(const std::string& key) const {
+  if (key.starts_with(members())) {
+    MemberRemoval removal;
+    std::from_chars(&key[members().size()], key.data() + key.size(), removal.id);
+    return removal;
+  }
+  const size_t user = streams().size();
+  const size_t line_end = key.find('\n');
+  if (!key.starts_with(streams()) || line_end == std::string::npos) {
+    throw Error("etcd lacks a record that is never deleted");
+  }
+  return StreamDeletion{key.substr(user, line_end - user), key.substr(line_end + 1)};
 }
 
-size_t CatalogKeys::key_count(const Catalog& catalog) {
-  return 1 + catalog.members.size() + catalog.users.size() + catalog.streams.size() + catalog.vacated.size();
+Catalog CatalogKeys::read(const EtcdListing& listing) const {
+  Catalog origin;
+  CatalogUpdate all;
+  if (const auto found = std::ranges::find(listing.entries, metadata(), &EtcdEntry::key);
+      found != listing.entries.end()) {
+    std::get<ClusterMetadata>(decode(*found, origin)).put_in(origin);
+    all.revision = last_of(listing.revision, origin.lineage);
+  }
+  for (const EtcdEntry& entry : listing.entries) all.writes.push_back(decode(entry, origin));
+  IndexedCatalog catalog;
+  catalog.apply(all);
+  return *catalog;
+}
+
+CatalogUpdate CatalogKeys::update(const Catalog& before, const std::vector<EtcdEntry>& changes,
+                                  uint64_t etcd_revision) const {
+  CatalogUpdate update{last_of(etcd_revision, before.lineage)};
+  uint64_t seen_deleted = before.deleted_streams;
+  uint64_t counted_deleted = before.deleted_streams;
+  for (const EtcdEntry& entry : changes) {
+    const CatalogWrite& write = update.writes.emplace_back(decode(entry, before));
+    seen_deleted += std::holds_alternative<StreamDeletion>(write) ? 1 : 0;
+    if (const auto* const metadata = std::get_if<ClusterMetadata>(&write)) {
+      counted_deleted = metadata->deleted_streams;
+    }
+  }
+  if (seen_deleted != counted_deleted) throw Error("etcd lacks a stream that nobody deleted");
+  return update;
 }
 
 }  // namespace seamgrid

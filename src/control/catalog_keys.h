@@ -1,55 +1,78 @@
 #pragma once
 
-#include "control/catalog.h"
-#include "control/etcd/client.h"
+#include <optional>
+#include <set>
+
+#include "control/catalog_index.h"
 
 namespace seamgrid {
 
-/// The fields of `Catalog` that belong to no member, user or stream.
-struct Charter {
-  std::string founding;
-  uint64_t deleted_rounds = 0;
-  uint64_t deleted_streams = 0;
-  std::vector<StreamId> last_deleted;
-  uint64_t identity = 0;  ///< 0 stands for `derived_identity`.
-  ClusterVersion version = ClusterVersion::k1;
-  SG_FIELDS(founding, deleted_rounds, deleted_streams, last_deleted, identity, version)
+struct EtcdEntry {
+  std::string key;
+  std::string value;
+  uint64_t created = 0;  ///< The revision that created the key.
+  uint64_t written = 0;  ///< The revision that last wrote or deleted it.
+  bool deleted = false;  ///< Only among changes.
 };
 
-/// Written with each deletion in its group. Only the revision at which it was written matters.
-struct Vacancy {
-  NameGroup group = 0;
-  SG_FIELDS(group)
+struct EtcdListing {
+  uint64_t revision = 0;  ///< The store's latest.
+  uint64_t term = 0;      ///< Raft's.
+  std::vector<EtcdEntry> entries;
 };
 
-/// How a cluster's catalog lies in etcd: a key for each member, user, stream and vacancy, and one for the
-/// charter.
+struct EtcdWrite {
+  std::string key;
+  std::optional<std::string> value;  ///< Nothing deletes the key.
+  bool existed = false;              ///< As of the transaction's `revision`.
+};
+
+/// Writes that all take effect, or none if something that they were based on has changed since `revision`.
+struct EtcdTransaction {
+  uint64_t revision = 0;
+  std::vector<EtcdWrite> writes;
+  /// A key that must exist, or empty.
+  std::string required_key;
+  /// Nothing may have been written under these.
+  std::set<std::string> unchanged_prefixes;
+};
+
+/// How a cluster's catalog lies in etcd: a key for each member, user, stream and tombstone, and one for the
+/// metadata.
 class CatalogKeys {
  public:
   explicit CatalogKeys(const ClusterFile& cluster);
 
   const std::string& all() const { return prefix_; }
   /// Exists from the founding on.
-  std::string charter() const { return prefix_ + "/charter"; }
+  std::string metadata() const { return prefix_ + "/charter"; }
   std::string members() const { return prefix_ + "/member/"; }
   std::string of(const Member& member) const { return members() + std::to_string(member.id); }
   std::string of(const User& user) const { return prefix_ + "/user/" + user.name; }
-  std::string vacancies() const { return prefix_ + "+vacancy/"; }
   /// None is a prefix of another.
-  std::string of(const Vacancy& vacancy) const { return fmt::format("{}{:02x}", vacancies(), vacancy.group); }
-  std::string streams_of(const std::string& user) const { return prefix_ + "/stream/" + user + "\n"; }
+  std::string of(const Tombstone& tombstone) const;
+  std::string streams_of(const std::string& user) const { return streams() + user + "\n"; }
   std::string of(const StreamRecord& stream) const { return streams_of(stream.user) + stream.name; }
 
   /// The transaction that creates the catalog, unless there is one.
   EtcdTransaction founding(const std::map<NodeId, Member>& members, ClusterVersion version) const;
+  /// Those that write a recovered catalog into an empty etcd. It exists from the last one on.
+  std::vector<EtcdTransaction> restoring(const Catalog& catalog) const;
 
-  /// Puts an entry into `catalog`. Throws `Error` if it is damaged.
-  void apply(const EtcdEntry& entry, Catalog& catalog) const;
-  /// Drops from `catalog` whatever isn't in `present`. A stream must also still be the same one.
-  void retain(const std::vector<EtcdEntry>& present, Catalog& catalog) const;
-  static size_t key_count(const Catalog& catalog);
+  // These throw `Error` if what etcd gave is damaged.
+
+  /// The part of the catalog that is listed. Its revision is 0 unless that includes the metadata.
+  Catalog read(const EtcdListing& listing) const;
+  /// What takes `before` to `etcd_revision`, from all the changes in between.
+  CatalogUpdate update(const Catalog& before, const std::vector<EtcdEntry>& changes,
+                       uint64_t etcd_revision) const;
 
  private:
+  std::string streams() const { return prefix_ + "/stream/"; }
+  std::string tombstones() const { return prefix_ + "+vacancy/"; }
+  CatalogWrite decode(const EtcdEntry& entry, const Catalog& origin) const;
+  CatalogWrite decode_deletion(const std::string& key) const;
+
   std::string prefix_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/error.h"
 #include "base/hash.h"
 
 namespace seamgrid {
@@ -12,34 +13,23 @@ namespace {
 /// it.
 std::vector<NodeId> rank_members(const StreamRecord& stream, const PlanContext& context,
                                  const CatalogEdit& edit) {
-  struct Load {
-    size_t decoding_same_model = 0;  ///< Models differ in cost a hundredfold, so each is spread by itself.
-    size_t decoding = 0;
-    size_t holding = 0;
-  };
-  std::map<NodeId, Load> loads;
-  const auto count = [&](const StreamRecord& other) {
-    Load& decoder = loads[other.replicas.front()];
-    ++decoder.decoding;
-    decoder.decoding_same_model += other.model_id == stream.model_id;
-    if (context.cluster.replicas == 0) return;
-    for (const NodeId id : other.replicas) ++loads[id].holding;
-  };
-  std::ranges::for_each(edit.catalog().streams | std::views::values, count);
-  std::ranges::for_each(edit.created(), count);
-
+  const StreamCounts& existing = edit.catalog().counts();
+  const StreamCounts& created = edit.created();
   std::vector<NodeId> ranked;
-  for (const auto& [id, member] : edit.catalog().members) {
+  for (const auto& [id, member] : edit.catalog()->members) {
     if (!member.draining) ranked.push_back(id);
   }
   // Nodes that place streams at the same moment see the same loads, so ties are broken by the stream's name.
   const auto lot = [&](NodeId id) { return checksum(bytes_of(stream.name), id); };
   std::ranges::sort(ranked, {}, [&](NodeId id) {
-    return std::tuple(context.silent.contains(id), loads[id].decoding_same_model, loads[id].decoding,
-                      lot(id));
+    // Models differ in cost a hundredfold, so each is spread by itself.
+    return std::tuple(context.silent.contains(id),
+                      existing.decoded_by(id, stream.model_id) + created.decoded_by(id, stream.model_id),
+                      existing.decoded_by(id) + created.decoded_by(id), lot(id));
   });
   std::ranges::sort(ranked | std::views::drop(1), {}, [&](NodeId id) {
-    return std::tuple(context.silent.contains(id), loads[id].holding, lot(id));
+    const size_t held = context.cluster.replicas == 0 ? 0 : existing.held_by(id) + created.held_by(id);
+    return std::tuple(context.silent.contains(id), held, lot(id));
   });
   return ranked;
 }
@@ -47,7 +37,7 @@ std::vector<NodeId> rank_members(const StreamRecord& stream, const PlanContext& 
 struct ChangePlanner {
   const PlanContext& context;
   CatalogEdit& edit;
-  const Catalog& catalog = edit.catalog();
+  const Catalog& catalog = *edit.catalog();
 
   User user(const std::string& name) const {
     check_name("user's name", name);
@@ -180,8 +170,8 @@ struct ChangePlanner {
 
 void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext& context,
                    CatalogEdit& edit) {
-  const Catalog& catalog = edit.catalog();
-  if (const StreamRecord* existing = catalog.stream(wanted.user, wanted.name)) {
+  const Catalog& catalog = *edit.catalog();
+  if (const StreamRecord* existing = edit.catalog().stream(wanted.user, wanted.name)) {
     const auto differs = [&](std::string_view what) {
       return Error("stream {} of {} exists with another {}; delete it, or choose another name", wanted.name,
                    wanted.user, what);
@@ -199,17 +189,18 @@ void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext
   check_name("model's id", wanted.model_id);
   if (catalog.may_have_deleted(wanted, as_of)) return;
   const size_t allowed = catalog.limits_of(wanted.user, context.cluster.limits.user).streams;
-  const size_t held =
-      std::ranges::count(catalog.streams | std::views::values, wanted.user, &StreamRecord::user);
+  const size_t held = edit.catalog().counts().of_user(wanted.user);
   if (held >= allowed) {
     throw Error("user {} has reached the limit of {} streams; delete some, or have the limit raised",
                 wanted.user, allowed);
   }
   // The streams already in this edit may use up the rest, but only if it commits.
-  if (held + std::ranges::count(edit.created(), wanted.user, &StreamRecord::user) >= allowed) {
+  if (held + edit.created().of_user(wanted.user) >= allowed) {
     edit.defer();
     return;
   }
+  // So may a transaction of each other node.
+  if (held + catalog.members.size() * kStreamsPerTransaction > allowed) edit.hold_streams_of(wanted.user);
   StreamRecord stream = wanted;
   stream.moving_to.clear();
   stream.replicas = rank_members(stream, context, edit);
@@ -220,11 +211,18 @@ void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext
 }
 
 void plan_end_of_move(StreamId id, uint64_t placement, CatalogEdit& edit) {
-  const StreamRecord* moving = edit.catalog().stream(id);
+  const StreamRecord* moving = edit.catalog()->stream(id);
   if (moving == nullptr || moving->placement != placement || moving->moving_to.empty()) return;
   StreamRecord moved = *moving;
   moved.replicas = std::exchange(moved.moving_to, {});
   edit.put(moved);
+}
+
+void plan_upgrade(const std::set<NodeId>& upgraded, CatalogEdit& edit) {
+  const auto is_upgraded = [&](NodeId id) { return upgraded.contains(id); };
+  if (std::ranges::all_of(edit.catalog()->members | std::views::keys, is_upgraded)) {
+    edit.raise_version(kProgramVersion);
+  }
 }
 
 void plan_change(const CatalogChange& change, const PlanContext& context, CatalogEdit& edit) {

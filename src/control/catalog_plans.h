@@ -17,6 +17,8 @@ struct PlanContext {
 /// Creates nothing if the name may have been deleted after the revision `as_of`.
 void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext& context, CatalogEdit& edit);
 void plan_end_of_move(StreamId id, uint64_t placement, CatalogEdit& edit);
+/// Raises the cluster's version, if these nodes, which run this program, are all the members.
+void plan_upgrade(const std::set<NodeId>& upgraded, CatalogEdit& edit);
 void plan_change(const CatalogChange& change, const PlanContext& context, CatalogEdit& edit);
 
 }  // namespace seamgrid

@@ -19,23 +19,23 @@ class Plans : public testing::Test {
  protected:
   void found(NodeId nodes, uint32_t replicas) {
     cluster_.replicas = replicas;
-    for (NodeId id = 0; id < nodes; ++id) catalog_.members[id] = member(id);
+    for (NodeId id = 0; id < nodes; ++id) catalog_.apply({.writes = {member(id)}});
   }
   static Member member(NodeId id) { return member_at(id, {"127.0.0.1", uint16_t(7000 + 5 * id)}); }
 
   void run(const std::function<void(CatalogEdit&)>& plan) {
     while (true) {
-      CatalogEdit edit(keys_, catalog_);
+      CatalogEdit edit(keys_, catalog_, /*term=*/1);
       plan(edit);
       if (edit.writes_wanted() == 0) return;
       ++revision_;
+      std::vector<EtcdEntry> changes;
       for (const EtcdWrite& write : edit.transaction().writes) {
         const uint64_t created = write.existed ? stored_[write.key] : revision_;
         stored_[write.key] = created;
-        if (write.value) keys_.apply({write.key, *write.value, created, revision_}, catalog_);
-        if (!write.value)
-          std::erase_if(catalog_.members, [&](const auto& it) { return keys_.of(it.second) == write.key; });
+        changes.push_back({write.key, write.value.value_or(""), created, revision_, !write.value});
       }
+      catalog_.apply(keys_.update(*catalog_, changes, revision_));
     }
   }
   void create(const std::string& name, const std::string& model = "model") {
@@ -51,7 +51,7 @@ class Plans : public testing::Test {
     run([&](CatalogEdit& edit) { plan_change(wanted, context_, edit); });
   }
   void finish_moves() {
-    for (const auto& item : std::map(catalog_.streams)) {
+    for (const auto& item : std::map(catalog_->streams)) {
       run([&](CatalogEdit& edit) { plan_end_of_move(item.first, item.second.placement, edit); });
     }
   }
@@ -59,7 +59,7 @@ class Plans : public testing::Test {
   ClusterFile cluster_;
   PlanContext context_{cluster_};
   CatalogKeys keys_{cluster_};
-  Catalog catalog_;
+  IndexedCatalog catalog_;
   std::map<std::string, uint64_t> stored_;
   uint64_t revision_ = 0;
 };
@@ -68,7 +68,7 @@ TEST_F(Plans, SpreadCopiesAndEachModelsDecodingEvenly) {
   found(25, 3);
   create_many(500);
   std::map<NodeId, int> held, large_decoded;
-  for (const auto& [id, stream] : catalog_.streams) {
+  for (const auto& [id, stream] : catalog_->streams) {
     ASSERT_THAT(std::set(stream.replicas.begin(), stream.replicas.end()), SizeIs(3));
     EXPECT_EQ(stream.placement, id);
     for (const NodeId node : stream.replicas) ++held[node];
@@ -84,7 +84,7 @@ TEST_F(Plans, AvoidSilentNodes) {
   found(5, 3);
   context_.silent = {1, 2};
   create_many(20);
-  for (const auto& [id, stream] : catalog_.streams) EXPECT_FALSE(stream.is_on(1) || stream.is_on(2));
+  for (const auto& [id, stream] : catalog_->streams) EXPECT_FALSE(stream.is_on(1) || stream.is_on(2));
 }
 
 TEST_F(Plans, RefuseBadNamesAndTooManyStreams) {
@@ -107,8 +107,8 @@ TEST_F(Plans, RemoveAMachineOnlyOnceItsStreamsHaveMoved) {
   EXPECT_FALSE(catalog_.stream("ada", "later")->is_on(4));
   finish_moves();
   change(RemoveNode{4});
-  EXPECT_THAT(catalog_.members, SizeIs(4));
-  for (const auto& [id, stream] : catalog_.streams)
+  EXPECT_THAT(catalog_->members, SizeIs(4));
+  for (const auto& [id, stream] : catalog_->streams)
     EXPECT_THAT(stream.replicas, AllOf(SizeIs(3), Not(Contains(4))));
   change(DrainNode{3});
   EXPECT_THAT([&] { change(DrainNode{2}); }, ThrowsMessage<Error>(HasSubstr("streams need 3")));
@@ -124,20 +124,20 @@ TEST_F(Plans, NeverRedirectAMove) {
   EXPECT_THAT(moving.moving_to, testing::UnorderedElementsAre(1, 2, 3));
   change(AdmitNode{4});
   run([&](CatalogEdit& edit) { plan_end_of_move(moving.id, moving.placement - 1, edit); });
-  EXPECT_EQ(*catalog_.stream(moving.id), moving);
+  EXPECT_EQ(*catalog_->stream(moving.id), moving);
   finish_moves();
   change(AdmitNode{4});
   finish_moves();
-  EXPECT_THAT(catalog_.stream(moving.id)->replicas, testing::UnorderedElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(catalog_->stream(moving.id)->replicas, testing::UnorderedElementsAre(1, 2, 3, 4));
 }
 
 TEST(Record, TellsDamageFromAnotherFormat) {
   std::string record = write_record(User{.name = "ada"});
   record[record.find("ada")] = 'i';
   EXPECT_THAT([&] { read_record<User>(record); }, ThrowsMessage<Error>(HasSubstr("checksum")));
-  const Bytes newer = pack(RecordEnvelope{.format = 2, .checksum = checksum({}, 2)});
+  const Bytes newer = pack(RecordEnvelope{.format = 9, .checksum = checksum({}, 9)});
   EXPECT_THAT([&] { read_record<User>(text_of(newer)); },
-              ThrowsMessage<UnreadableFormat>(HasSubstr("format 2, but this program reads format 1")));
+              ThrowsMessage<UnreadableFormat>(HasSubstr("format 9, but this program reads up to format 2")));
 }
 
 }  // namespace

@@ -40,13 +40,19 @@ void ClusterStatus::check_any_answers() const {
 NodeState ClusterStatus::state(NodeId id) const {
   const std::optional<NodeStatus>& node = nodes.at(id).reply;
   if (!node) return NodeState::kUnreachable;
-  if (!node->report.trouble.empty()) return NodeState::kFailing;
+  if (!node->report.trouble.empty() || node->etcd.failing) return NodeState::kFailing;
   if (node->etcd.lost_quorum) return NodeState::kNoQuorum;
   if (!node->settled || node->report.streams_catching_up != 0 ||
       !knows_its_placements(id, node->catalog, catalog)) {
     return NodeState::kCatchingUp;
   }
   return catalog.members.at(id).draining ? NodeState::kDraining : NodeState::kServing;
+}
+
+std::string ClusterStatus::problem(NodeId id) const {
+  const auto& [node, failure] = nodes.at(id);
+  if (!node) return failure;
+  return node->report.trouble.empty() ? node->etcd.problem : node->report.trouble;
 }
 
 bool ClusterStatus::healthy(NodeId id) const {
@@ -103,12 +109,14 @@ uint64_t ClusterStatus::acknowledged() const {
 
 ClusterStatus gather_status(const ClusterFile& cluster, const ControlClient& client, Duration timeout) {
   ClusterStatus status{.catalog = {.members = cluster.members()}};
+  std::pair<bool, uint64_t> best;  // A node that hasn't settled may have another cluster's directory.
   while (true) {
     std::map<NodeId, Member> unasked = status.catalog.members;
     std::erase_if(unasked, [&](const auto& member) { return status.nodes.contains(member.first); });
     if (unasked.empty()) break;
     for (auto& [id, answer] : client.ask_all<NodeStatus>(unasked, AskStatus{}, timeout)) {
-      if (answer.reply && answer.reply->catalog.revision > status.catalog.revision) {
+      if (answer.reply && std::pair(answer.reply->settled, answer.reply->catalog.revision) > best) {
+        best = {answer.reply->settled, answer.reply->catalog.revision};
         status.catalog = answer.reply->catalog;
       }
       status.nodes[id] = std::move(answer);

@@ -30,6 +30,8 @@ struct ClusterStatus {
   /// Throws `Error` unless some node answered.
   void check_any_answers() const;
   NodeState state(NodeId id) const;
+  /// What is wrong with it, or what it waits for. It may be empty.
+  std::string problem(NodeId id) const;
   /// It answers, and is a full replica of every stream that it should hold.
   bool healthy(NodeId id) const;
   /// Why the cluster or some stream would lose its majority without this node. Empty if it can safely stop.

@@ -17,9 +17,9 @@ Catalog ControlClient::change(const std::map<NodeId, Member>& nodes, const Catal
   while (true) {
     std::string failure = "no node answers; is the cluster running?";
     bool any_answers = false;
-    for (const auto& [id, standing] : ask_all<Standing>(nodes, AskStanding{}, seconds(1))) {
-      if (!standing.reply) {
-        if (!any_answers) failure = standing.failure;
+    for (const auto& [id, etcd_report] : ask_all<EtcdReport>(nodes, EtcdReportRequest{}, seconds(1))) {
+      if (!etcd_report.reply) {
+        if (!any_answers) failure = etcd_report.failure;
         continue;
       }
       any_answers = true;

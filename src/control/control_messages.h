@@ -5,14 +5,14 @@
 #include <optional>
 #include <variant>
 
-#include "control/etcd/seat_rules.h"
+#include "control/etcd/report.h"
 #include "control/node_report.h"
 
 namespace seamgrid {
 
 constexpr uint32_t kControlVersion = 1;
 
-struct AskStanding {
+struct EtcdReportRequest {
   SG_FIELDS()
 };
 struct AskStatus {
@@ -69,9 +69,21 @@ struct NoChange {
 using CatalogChange = std::variant<NoChange, AddUser, LimitUser, RevokeUser, DeleteStreams, RegisterNode,
                                    AdmitNode, DrainNode, RemoveNode>;
 
+/// Stops the node's etcd for good, since a recovery will found another at this `Lineage::base`. The node that
+/// is given the catalog founds it.
+struct RebuildCatalog {
+  uint64_t base = 0;
+  std::optional<Catalog> catalog;
+  SG_FIELDS(base, catalog)
+};
+/// Lets the node's streams that wait for copies that are lost go on from the best that remain.
+struct AcceptLosses {
+  SG_FIELDS()
+};
+
 struct ControlRequest {
   std::string cluster;  ///< The cluster's name.
-  std::variant<AskStanding, AskStatus, CatalogChange> body;
+  std::variant<EtcdReportRequest, AskStatus, CatalogChange, RebuildCatalog, AcceptLosses> body;
   SG_FIELDS(cluster, body)
 };
 
@@ -80,13 +92,13 @@ struct NodeStatus {
   std::string version;
   int pid = 0;
   std::string data_dir;
-  Standing etcd;
-  /// It follows the catalog, and holds its seat in etcd or is rightly without one.
+  EtcdReport etcd;
+  /// It follows the catalog, and is a voter in etcd or rightly isn't.
   bool settled = false;
   NodeReport report;
   Catalog catalog;
-  uint32_t seats = 0;  ///< How many etcd has, as far as this node knows.
-  SG_FIELDS(version, pid, data_dir, etcd, settled, report, catalog, seats)
+  uint32_t etcd_members = 0;  ///< How many etcd has, as far as this node knows.
+  SG_FIELDS(version, pid, data_dir, etcd, settled, report, catalog, etcd_members)
 };
 
 }  // namespace seamgrid

@@ -6,11 +6,15 @@
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
 
+#include "control/catalog_follower.h"
+#include "control/catalog_history.h"
+#include "control/catalog_log.h"
 #include "control/catalog_plans.h"
-#include "control/catalog_store.h"
 #include "control/control_service.h"
 #include "control/data_directory.h"
-#include "control/etcd/keeper.h"
+#include "control/etcd/gateway.h"
+#include "control/etcd/process.h"
+#include "control/etcd/supervisor.h"
 #include "control/free_ports.h"
 #include "control/monitor/page_server.h"
 
@@ -19,19 +23,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using Outcome = CatalogResult::Outcome;
-using Snapshot = CatalogStore::Snapshot;
-
-std::vector<StreamId> changed_streams(const Catalog& before, const Catalog& after) {
-  std::vector<StreamId> changed;
-  for (const auto& [id, stream] : before.streams) {
-    if (!after.streams.contains(id)) changed.push_back(id);
-  }
-  for (const auto& [id, stream] : after.streams) {
-    const StreamRecord* old = before.stream(id);
-    if (old == nullptr || old->placement != stream.placement) changed.push_back(id);
-  }
-  return changed;
-}
 
 /// A killed node lets go of its directory some time before it and its etcd close their sockets.
 DataDirectory take_over(const Path& data_dir, const ClusterFile& cluster, NodeId self) {
@@ -57,124 +48,224 @@ class ControlPlane::State {
   State(asio::io_context& io, ClusterFile cluster_file, NodeId self, const Path& data_dir, Handlers handlers)
       : io_(io),
         cluster_(std::move(cluster_file)),
+        tls_(node_identity(cluster_, self)),
         handlers_(std::move(handlers)),
         directory_(take_over(data_dir, cluster_, self)),
-        catalog_(directory_.saved_catalog()),
-        latest_(std::make_shared<const Catalog>(catalog_)),
-        saved_revision_(catalog_.revision),
+        catalog_(directory_.load_catalog()),
+        copy_(*catalog_, {.on_update = std::bind_front(&State::on_update, this),
+                          .on_replace = std::bind_front(&State::on_replace, this)}),
+        peers_(cluster_, tls_),
+        etcd_(cluster_.node(self), tls_, directory_.path()),
+        supervisors_gateway_(tls_),
+        followers_gateway_(tls_),
+        supervisor_(cluster_, self, directory_.strangers(), supervisors_gateway_, etcd_, copy_,
+                    supervisors_host()),
+        follower_(cluster_, followers_gateway_, copy_, followers_host()),
         saver_([this] { return save(); }),
-        keeper_(cluster_, self, directory_.path(), [this] { return latest_.get(); }),
-        store_(cluster_, node_identity(cluster_, self), latest_.get(),
-               {.on_change = [this](const Snapshot& catalog) { publish(catalog); },
-                .endpoint = [this] { return keeper_.view().endpoint; },
-                .on_silence = [this] { keeper_.look_again(); },
-                .on_damage = [this](NodeId node) { keeper_.distrust(node); }}),
-        service_(cluster_, self,
-                 {.identify = [this](const std::string& name) { return identify(name); },
-                  .standing = [this] { return keeper_.view().standing; },
-                  .status = [this] { return status(); },
-                  .change = [this](const CatalogChange& wanted) { return change(wanted); }}),
+        supervisor_loop_([this] { return supervisor_.step(); }),
+        follower_loop_([this] { return follower_.step(); }),
+        service_(cluster_, self, services_backend()),
         page_(cluster_, self, [this] { return status(); }) {}
 
-  const Catalog& catalog() const { return catalog_; }
-  double etcd_cpu_seconds() const { return keeper_.cpu_seconds(); }
+  ~State() { save(); }
 
-  Caller identify(const std::string& peer_name) const {
+  const IndexedCatalog& catalog() const { return catalog_; }
+  double etcd_cpu_seconds() const { return etcd_.cpu_seconds(); }
+
+  void observe(const DiskAge& disk, std::set<NodeId> down) {
+    down_.set(std::move(down));
+    if (disk_.exchange(disk) != disk) supervisor_loop_.wake();
+  }
+
+  Caller identify(const Catalog& catalog, const std::string& peer_name) const {
     if (cluster_.credentials.empty()) return {Caller::Role::kNode, "default"};
-    return identify_caller(*latest_.get(), peer_name);
+    return identify_caller(catalog, peer_name);
   }
 
-  CatalogStore::Plan plan(const CatalogChange& change) const {
-    return [this, change](CatalogEdit& edit) { plan_change(change, {cluster_, keeper_.silent()}, edit); };
+  CatalogFollower::Plan plan(const CatalogChange& change) const {
+    return [this, change](CatalogEdit& edit) { plan_change(change, {cluster_, down_.get()}, edit); };
   }
-  CatalogStore::Plan plan(const StreamRecord& wanted, uint64_t as_of) const {
+  CatalogFollower::Plan plan(const StreamRecord& wanted, uint64_t as_of) const {
     return [this, wanted, as_of](CatalogEdit& edit) {
-      plan_creation(wanted, as_of, {cluster_, keeper_.silent()}, edit);
+      plan_creation(wanted, as_of, {cluster_, down_.get()}, edit);
     };
   }
 
   /// The result holds the stream that `subject` names, if there is one afterwards.
-  void submit(CatalogStore::Plan plan, const std::optional<StreamRecord>& subject, Done done) {
-    store_.submit(std::move(plan),
-                  [this, subject, done = std::move(done)](CatalogResult result, const Snapshot& catalog) {
-                    if (subject && result.outcome == Outcome::kDone) {
-                      if (const StreamRecord* stream = catalog->stream(subject->user, subject->name))
-                        result.stream = *stream;
-                    }
-                    on_io([done, result = std::move(result)] { done(result); });
-                  });
+  void submit(CatalogFollower::Plan plan, const std::optional<StreamRecord>& subject, Done done) {
+    follower_.submit(std::move(plan), [this, subject, done = std::move(done)](CatalogResult result,
+                                                                              const IndexedCatalog* catalog) {
+      if (subject && result.outcome == Outcome::kDone) {
+        if (const StreamRecord* stream = catalog->stream(subject->user, subject->name))
+          result.stream = *stream;
+      }
+      on_io([done, result = std::move(result)] { done(result); });
+    });
+    follower_loop_.wake();
   }
 
  private:
-  /// Runs `work` on `io`'s thread, unless the control plane is destroyed first.
+  EtcdSupervisor::Host supervisors_host() {
+    return {.now = Clock::now,
+            .survey = std::bind_front(&State::survey, this),
+            .disk_age = [this] { return disk_.get(); },
+            .on_disk_current = [this] { on_io(handlers_.on_disk_current); },
+            .adopt = std::bind_front(&State::adopt, this),
+            .on_foreign =
+                [this] {
+                  directory_.mark_foreign();
+                  on_io(handlers_.on_restart_needed);
+                },
+            .on_upgraded =
+                [this](const std::set<NodeId>& nodes) {
+                  follower_.submit([nodes](CatalogEdit& edit) { plan_upgrade(nodes, edit); },
+                                   [](auto&&...) {});
+                }};
+  }
+
+  CatalogFollower::Host followers_host() {
+    return {.now = Clock::now,
+            .endpoint = [this] { return supervisor_.endpoint(); },
+            .on_silence = [this] { supervisor_loop_.wake(); },
+            .on_damage =
+                [this](NodeId node) {
+                  supervisor_.suspect(node);
+                  supervisor_loop_.wake();
+                }};
+  }
+
+  ControlService::Backend services_backend() {
+    return {.identify =
+                [this](const std::string& name) {
+                  return copy_.read([&](const IndexedCatalog& catalog) { return identify(*catalog, name); });
+                },
+            .etcd_report = [this] { return supervisor_.view().report; },
+            .status = [this] { return status(); },
+            .change = [this](const CatalogChange& wanted) { return change(wanted); },
+            .rebuild =
+                [this](const RebuildCatalog& order) {
+                  order.catalog ? supervisor_.restore(*order.catalog) : supervisor_.stand_down(order.base);
+                  supervisor_loop_.wake();
+                },
+            .accept_losses = [this] { on_io(handlers_.on_losses_accepted); }};
+  }
+
+  /// Runs `work` on `io`'s thread, unless the control plane is destroyed first, or is about to be.
   void on_io(std::function<void()> work) {
+    if (retired_) return;
     asio::post(io_, [alive = std::weak_ptr(alive_), work = std::move(work)] {
-      if (!alive.expired()) work();
+      if (!alive.expired() && work) work();
     });
   }
 
-  void publish(const Snapshot& next) {
-    std::vector<StreamId> changed = changed_streams(*latest_.get(), *next);
-    latest_.set(next);
-    on_io([this, copy = *next, changed = std::move(changed)]() mutable {
-      catalog_ = std::move(copy);
-      if (handlers_.on_change) handlers_.on_change(changed);
-    });
+  void announce(const std::vector<StreamId>& changed) const {
+    if (handlers_.on_change) handlers_.on_change(changed);
+  }
+
+  void on_update(const Catalog& before, const CatalogUpdate& update) {
+    if (log_changes(before, update)) saver_.wake();
+    unsaved_ = true;
+    on_io([this, update] { announce(catalog_.apply(update)); });
+  }
+
+  void on_replace(const Catalog& before, const Catalog& after) {
+    log_changes(before, after);
+    unsaved_ = true;
+    saver_.wake();
+    on_io([this, copy = after]() mutable { announce(catalog_.replace(std::move(copy))); });
+  }
+
+  bool adopt(const Catalog& offered) {
+    const Catalog own = copy_.read([](const IndexedCatalog& catalog) { return *catalog; });
+    const bool goes_on = ancestry(own, offered) == Ancestry::kRecovered && accounts_for_streams(own, offered);
+    spdlog::warn("catalog: taking the cluster's in place of this node's, which is kept in {}",
+                 directory_.keep_aside(own).string());
+    if (!goes_on) retired_ = true;
+    while (!copy_.replace(copy_.revision(), offered)) {
+    }
+    save();
+    if (!goes_on) asio::post(io_, handlers_.on_restart_needed);
+    return goes_on;
+  }
+
+  std::map<NodeId, EtcdReport> survey(const std::map<NodeId, Member>& nodes) const {
+    std::map<NodeId, EtcdReport> reports;
+    for (auto& [id, answer] : peers_.ask_all<EtcdReport>(nodes, EtcdReportRequest{}, 1s)) {
+      if (answer.reply) reports[id] = std::move(*answer.reply);
+    }
+    return reports;
   }
 
   Duration save() {
-    const Snapshot catalog = latest_.get();
+    constexpr int kRestsPerEffort = 20;  // So that saving takes a fixed share of the time, whatever the size.
+    const std::lock_guard lock(save_mutex_);
+    if (!unsaved_.exchange(false)) return 200ms;
+    const Time start = Clock::now();
+    const std::string record =
+        copy_.read([&](const IndexedCatalog& catalog) { return directory_.record_of(*catalog); });
+    const Duration effort = Clock::now() - start;
     try {
-      if (catalog->revision != saved_revision_) directory_.save(*catalog);
-      saved_revision_ = catalog->revision;
-      return 200ms;
+      directory_.save(record);
+      return std::clamp<Duration>(kRestsPerEffort * effort, 200ms, 2s);
     } catch (const Error& error) {
       spdlog::warn("{}", error.what());
+      unsaved_ = true;
       return 10s;
     }
   }
 
   NodeStatus status() {
-    const EtcdKeeper::View view = keeper_.view();
+    const EtcdSupervisor::View view = supervisor_.view();
     auto [report, catalog] =
         await<std::pair<NodeReport, Catalog>>(2s, "it is too busy to report", [this](const auto& deliver) {
-          on_io([this, deliver] { deliver({handlers_.report(), catalog_}); });
+          on_io([this, deliver] { deliver({handlers_.report(), *catalog_}); });
         });
     return {.version = SEAMGRID_VERSION,
             .pid = getpid(),
             .data_dir = directory_.real_data_dir(),
-            .etcd = view.standing,
-            .settled = view.settled && store_.following() && catalog.revision != 0,
+            .etcd = view.report,
+            .settled = view.settled && follower_.following() && catalog.revision != 0,
             .report = std::move(report),
             .catalog = std::move(catalog),
-            .seats = view.seats};
+            .etcd_members = view.etcd_members};
   }
 
   Catalog change(const CatalogChange& wanted) {
-    using Reply = std::pair<CatalogResult, Snapshot>;
-    const auto [result, catalog] =
-        await<Reply>(8s, "the change is still under way", [&](const auto& deliver) {
-          store_.submit(plan(wanted), [deliver](CatalogResult end, const Snapshot& after) {
-            deliver({std::move(end), after});
-          });
-        });
+    using Reply = std::pair<CatalogResult, Catalog>;
+    auto [result, catalog] = await<Reply>(8s, "the change is still under way", [&](const auto& deliver) {
+      follower_.submit(plan(wanted), [deliver](CatalogResult end, const IndexedCatalog* after) {
+        deliver({std::move(end), after != nullptr ? **after : Catalog()});
+      });
+      follower_loop_.wake();
+    });
     if (result.outcome == Outcome::kUnavailable) throw Unavailable("{}", result.reason);
     if (result.outcome == Outcome::kRefused) throw Error("{}", result.reason);
-    return *catalog;
+    return std::move(catalog);
   }
 
   asio::io_context& io_;
   const ClusterFile cluster_;
+  const TlsIdentity tls_;
   const Handlers handlers_;
   const std::shared_ptr<int> alive_ = std::make_shared<int>();
-  const DataDirectory directory_;
-  Catalog catalog_;           ///< For `io`'s thread.
-  Guarded<Snapshot> latest_;  ///< For the others. Never behind `catalog_`.
-  uint64_t saved_revision_;   ///< For the saver's thread.
+  DataDirectory directory_;
+  IndexedCatalog catalog_;  ///< For `io`'s thread.
+  CatalogCopy copy_;        ///< For the others. Never behind `catalog_`.
+  Guarded<DiskAge> disk_;
+  Guarded<std::set<NodeId>> down_;
+  std::atomic<bool> unsaved_ = false;
+  std::atomic<bool> retired_ = false;  ///< `copy_` holds a catalog that this run of the node must not see.
+  std::mutex save_mutex_;
+  const ControlClient peers_;
+  EtcdProcess etcd_;
+  EtcdGateway supervisors_gateway_;
+  EtcdGateway followers_gateway_;
+  EtcdSupervisor supervisor_;
+  CatalogFollower follower_;
   // Each of these has threads, which use only what is above it.
   BackgroundLoop saver_;
-  EtcdKeeper keeper_;
-  CatalogStore store_;
+  BackgroundLoop supervisor_loop_;
+  BackgroundLoop follower_loop_;
   ControlService service_;
   PageServer page_;
 };
@@ -185,7 +276,15 @@ ControlPlane::ControlPlane(asio::io_context& io, const ClusterFile& cluster, Nod
 
 ControlPlane::~ControlPlane() = default;
 
-const Catalog& ControlPlane::catalog() const { return state_->catalog(); }
+const Catalog& ControlPlane::catalog() const { return *state_->catalog(); }
+
+const StreamRecord* ControlPlane::stream(const std::string& user, const std::string& name) const {
+  return state_->catalog().stream(user, name);
+}
+
+void ControlPlane::observe(const DiskAge& disk, std::set<NodeId> down) {
+  state_->observe(disk, std::move(down));
+}
 
 void ControlPlane::create_stream(const StreamRecord& wanted, Done done, uint64_t as_of) {
   state_->submit(state_->plan(wanted, as_of), wanted, std::move(done));
@@ -208,7 +307,9 @@ void ControlPlane::refresh(Done done) {
   state_->submit(state_->plan(NoChange{}), std::nullopt, std::move(done));
 }
 
-Caller ControlPlane::identify(const std::string& peer_name) const { return state_->identify(peer_name); }
+Caller ControlPlane::identify(const std::string& peer_name) const {
+  return state_->identify(catalog(), peer_name);
+}
 
 double ControlPlane::etcd_cpu_seconds() const { return state_->etcd_cpu_seconds(); }
 

@@ -3,24 +3,13 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 
-#include "control/catalog.h"
+#include "control/catalog_result.h"
+#include "control/etcd/report.h"
 #include "control/node_report.h"
 
 namespace seamgrid {
-
-/// The end of a call on the catalog.
-struct CatalogResult {
-  enum class Outcome : uint8_t {
-    kDone,
-    kRefused,      ///< For good: tell the client.
-    kUnavailable,  ///< It may or may not have taken effect. Try again, here or on another node.
-  };
-  Outcome outcome = Outcome::kDone;
-  std::string reason;
-  /// The stream that was created or found, if there was one.
-  std::optional<StreamRecord> stream;
-};
 
 /// A node's share of the control plane. It runs and heals the node's etcd member, keeps a copy of the catalog
 /// on disk, and answers the operator's commands. Use it from the thread that runs `io`, on which it also
@@ -31,6 +20,13 @@ class ControlPlane {
     /// `catalog()` has changed. `streams` were created, deleted or given other replicas.
     std::function<void(const std::vector<StreamId>& streams)> on_change;
     std::function<NodeReport()> report;
+    /// The control plane no longer needs to be told that the disk is `known_old`.
+    std::function<void()> on_disk_current;
+    /// An operator has accepted the loss of what the streams in doubt are waiting for.
+    std::function<void()> on_losses_accepted;
+    /// The node's state can't follow the cluster's catalog, as when its directory is another cluster's.
+    /// Destroy the node, this included, and make it again.
+    std::function<void()> on_restart_needed;
   };
   using Done = std::function<void(const CatalogResult&)>;
 
@@ -43,6 +39,12 @@ class ControlPlane {
   /// The local copy, which may be behind but never goes back. After a restart it is the copy last saved. With
   /// none, `revision` is 0 and the members are the cluster file's. Pointers into it last until `on_change`.
   const Catalog& catalog() const;
+  /// In that copy.
+  const StreamRecord* stream(const std::string& user, const std::string& name) const;
+
+  /// Tells it what the node has heard from its peers. Call it every 100 ms or so. Those that are `down` are
+  /// the last choice for a replica.
+  void observe(const DiskAge& disk, std::set<NodeId> down);
 
   // When `done` is called with `kDone`, `catalog()` already shows the result.
 

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "control/catalog_edit.h"
-#include "control/credentials.h"
+#include "control/etcd/gateway.h"
 #include "control/test_cluster.testing.h"
 
 namespace seamgrid {
@@ -67,7 +67,11 @@ TEST(ControlPlane, ALateCreationDoesNotUndoADeletion) {
     const Catalog before = cluster.catalog(0);
     // What a node holds if it is paused between its plan and its commit.
     const CatalogKeys keys(cluster.file);
-    CatalogEdit planned(keys, before);
+    const IndexedCatalog indexed(before);
+    EtcdGateway etcd({});
+    const Member& first = cluster.file.nodes.front();
+    CatalogEdit planned(keys, indexed,
+                        etcd.list(first, {.prefix = keys.all(), .timeout = std::chrono::seconds(60)}).term);
     planned.create(wanted);
 
     const StreamRecord stream = create(before.revision).stream.value();
@@ -77,8 +81,7 @@ TEST(ControlPlane, ALateCreationDoesNotUndoADeletion) {
     const CatalogResult late = create(before.revision);
     EXPECT_EQ(late.outcome, Outcome::kDone);
     EXPECT_EQ(late.stream, std::nullopt);
-    EtcdClient etcd(cluster.file.nodes.front(), node_identity(cluster.file, 0));
-    EXPECT_FALSE(etcd.commit(planned.transaction()));
+    EXPECT_FALSE(etcd.commit(first, planned.transaction()));
     EXPECT_TRUE(cluster.catalog(2).streams.empty());
   }
 }
@@ -126,7 +129,7 @@ TEST(ControlPlane, OpensAndDeletesAThousandStreamsAtOnce) {
   for (const auto& [id, stream] : catalog.streams) ++decoded[stream.replicas.front()];
   for (NodeId id = 0; id < nodes.size(); ++id) EXPECT_NEAR(decoded[id], kStreams / 3.0, 10);
 
-  cluster.stop(2);  // It will miss more deletions than the charter names.
+  cluster.stop(2);  // It will miss all these deletions.
   DeleteStreams all_but_one;
   for (const auto& [id, stream] : catalog.streams) all_but_one.acknowledged[id] = 1;
   all_but_one.acknowledged.erase(all_but_one.acknowledged.begin());

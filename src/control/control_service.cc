@@ -50,8 +50,14 @@ Bytes ControlService::answer(const httplib::Request& http) const {
   const auto request = unpack<ControlRequest>(bytes_of(http.body));
   if (request.cluster != cluster_) throw Unavailable("it belongs to cluster \"{}\"", cluster_);
 
-  if (std::holds_alternative<AskStanding>(request.body)) return pack(backend_.standing());
+  if (std::holds_alternative<EtcdReportRequest>(request.body)) return pack(backend_.etcd_report());
   if (const auto* wanted = std::get_if<CatalogChange>(&request.body)) return pack(change(caller, *wanted));
+  if (!std::holds_alternative<AskStatus>(request.body)) {
+    if (caller.role == Caller::Role::kUser) throw Error("only the administrator may recover the cluster");
+    const auto* const order = std::get_if<RebuildCatalog>(&request.body);
+    order != nullptr ? backend_.rebuild(*order) : backend_.accept_losses();
+    return pack(true);
+  }
   NodeStatus status = backend_.status();
   hide_others(caller, status.catalog);
   std::erase_if(status.report.streams,

@@ -11,9 +11,11 @@ class ControlService {
   /// Called on the service's threads. They may block, and throw `Error` or `Unavailable`.
   struct Backend {
     std::function<Caller(const std::string& peer_name)> identify;
-    std::function<Standing()> standing;
+    std::function<EtcdReport()> etcd_report;
     std::function<NodeStatus()> status;
     std::function<Catalog(const CatalogChange&)> change;
+    std::function<void(const RebuildCatalog&)> rebuild;
+    std::function<void()> accept_losses;
   };
 
   ControlService(const ClusterFile& cluster, NodeId self, Backend backend);

@@ -28,6 +28,7 @@ struct TlsIdentity {
   Path users_authority;  ///< Only for an end that also serves.
 
   bool enabled() const { return !certificate_and_key.empty(); }
+  const char* scheme() const { return enabled() ? "https://" : "http://"; }
   /// Requires TLS 1.3 and the peer's certificate. Throws `Error` if a file can't be used.
   void configure(ssl_ctx_st& context) const;
 };

@@ -2,7 +2,7 @@
 #include <httplib.h>
 
 #include "control/certificates.h"
-#include "control/etcd/client.h"
+#include "control/etcd/gateway.h"
 #include "control/test_cluster.testing.h"
 
 namespace seamgrid {
@@ -50,7 +50,7 @@ TEST_F(Credentials, AreMadeOnceAndKeptPrivate) {
 TEST_F(Credentials, OnlyNodesOpenEtcd) {
   start();
   const auto list_as = [&](const TlsIdentity& tls) {
-    return EtcdClient(ada_.node(0), tls).list({.prefix = "0"}, 30s);
+    return EtcdGateway(tls).list(ada_.node(0), {.prefix = "0", .timeout = 30s});
   };
   const auto peer_port_as = [&](const TlsIdentity& tls) {
     return HttpClient({ada_.node(0).host, ada_.node(0).etcd_peer_port}, tls)

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "control/catalog.h"
 
 namespace seamgrid {
@@ -15,16 +17,31 @@ class DataDirectory {
   /// The node's directory, as others can find it.
   Path real_data_dir() const;
 
-  /// As last saved. If there was none, or it was damaged, it has only the cluster file's members.
-  const Catalog& saved_catalog() const { return saved_; }
-  void save(const Catalog& catalog) const;
+  /// As last saved. If there was none, or it was damaged, it has only the cluster file's members. Call it
+  /// once.
+  Catalog load_catalog() { return std::move(loaded_); }
+  /// The nodes that the cluster file names, and that were never members as far as this disk knows. They
+  /// suggest that it is a copy from before they came.
+  const std::set<NodeId>& strangers() const { return strangers_; }
+
+  /// What `save` takes, for a catalog that was read from etcd since the node started.
+  std::string record_of(const Catalog& catalog) const;
+  void save(const std::string& record) const;
+  /// Saves a catalog where nothing reads or replaces it, and returns where.
+  Path keep_aside(const Catalog& catalog) const;
+  /// Has the next start move the catalog, etcd's data and the journal out of the way.
+  void mark_foreign() const;
 
  private:
+  void set_foreign_data_aside() const;
+
   Path path_;
   std::string cluster_;
   NodeId self_;
   Fd lock_;
-  Catalog saved_;
+  Catalog loaded_;
+  std::set<NodeId> strangers_;
+  std::vector<NodeId> known_nodes_;  ///< The cluster file's, and all that the disk knew at the start.
 };
 
 }  // namespace seamgrid

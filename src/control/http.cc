@@ -37,10 +37,35 @@ HttpReply HttpClient::post(const std::string& path, const std::string& body, con
   return {result->status, std::move(result->body)};
 }
 
+void HttpClient::post_for_lines(const std::string& path, const std::string& body,
+                                const std::function<bool(std::string_view)>& on_line) {
+  client_->set_connection_timeout(std::chrono::seconds(1));
+  client_->set_read_timeout(std::chrono::hours(1));
+  httplib::Request request;
+  request.method = "POST";
+  request.path = path;
+  request.body = body;
+  request.set_header("Content-Type", "application/json");
+  std::string line;
+  request.content_receiver = [&](const char* data, size_t size, uint64_t, uint64_t) {
+    for (const char c : std::string_view(data, size)) {
+      if (c != '\n') {
+        line += c;
+      } else if (!on_line(std::exchange(line, {}))) {
+        return false;
+      }
+    }
+    return true;
+  };
+  client_->send(request);
+}
+
+void HttpClient::interrupt() { client_->stop(); }
+
 HttpServer::HttpServer(const Address& address, const TlsIdentity& tls,
                        const std::function<void(httplib::Server&)>& add_routes) {
   constexpr size_t kThreads = 8;
-  constexpr size_t kMaxRequestBytes = 1 << 20;
+  constexpr size_t kMaxRequestBytes = 32 << 20;  // A recovered catalog is the largest.
   if (tls.enabled()) {
     server_ = std::make_unique<httplib::SSLServer>([&](SSL_CTX& context) {
       tls.configure(context);

@@ -30,6 +30,11 @@ class HttpClient {
   /// Throws `Unavailable`. The timeout holds for each of connecting, writing and reading.
   HttpReply post(const std::string& path, const std::string& body, const char* content_type,
                  Duration timeout);
+  /// Gives `on_line` each line of a JSON request's endless reply, until that returns false, the connection
+  /// fails, or another thread calls `interrupt`.
+  void post_for_lines(const std::string& path, const std::string& body,
+                      const std::function<bool(std::string_view)>& on_line);
+  void interrupt();
 
  private:
   Address server_;

@@ -59,8 +59,10 @@ struct NodeReport {
   std::map<std::string, uint64_t> counters;
   /// The names of the clients that are connected and gave one. A sweep's run is alive while a node lists it.
   std::vector<std::string> clients;
+  /// Streams that wait because too few whole copies of them answer, and so may have lost rounds.
+  std::vector<StreamId> streams_in_doubt;
   SG_FIELDS(streams_catching_up, trouble, unit_pids, cpu_seconds, journal_bytes, rounds_saved, rounds_decoded,
-            refusals, streams, counters, clients)
+            refusals, streams, counters, clients, streams_in_doubt)
 };
 
 }  // namespace seamgrid

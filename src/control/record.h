@@ -4,10 +4,9 @@
 
 #include "base/hash.h"
 #include "base/pack.h"
+#include "control/cluster_version.h"
 
 namespace seamgrid {
-
-constexpr uint32_t kCatalogFormat = 1;
 
 struct RecordEnvelope {
   uint32_t format = 0;
@@ -22,11 +21,12 @@ class UnreadableFormat : public Error {
   using Error::Error;
 };
 
+/// Programs older than `needs` refuse the record, where they would otherwise drop the fields that they lack.
 template <class T>
-std::string write_record(const T& value) {
+std::string write_record(const T& value, ClusterVersion needs = ClusterVersion::k1) {
+  const auto format = static_cast<uint32_t>(needs);
   const Blob body(pack(value));
-  return std::string(
-      text_of(pack(RecordEnvelope{kCatalogFormat, checksum(body.view(), kCatalogFormat), body})));
+  return std::string(text_of(pack(RecordEnvelope{format, checksum(body.view(), format), body})));
 }
 
 /// Throws `Error` if the record is damaged.
@@ -36,9 +36,9 @@ T read_record(std::string_view record) {
   if (checksum(envelope.body.view(), envelope.format) != envelope.checksum) {
     throw Error("a record's checksum is wrong");
   }
-  if (envelope.format != kCatalogFormat) {
-    throw UnreadableFormat("the catalog has format {}, but this program reads format {}", envelope.format,
-                           kCatalogFormat);
+  if (constexpr auto kNewest = static_cast<uint32_t>(kProgramVersion); envelope.format > kNewest) {
+    throw UnreadableFormat("the catalog has format {}, but this program reads up to format {}",
+                           envelope.format, kNewest);
   }
   return unpack<T>(envelope.body.view());
 }

@@ -12,7 +12,7 @@ Json node_json(const ClusterStatus& status, const Member& member) {
   const std::string why_needed = status.why_needed(member.id);
   return {{"id", member.id},
           {"state", state_name(status.state(member.id))},
-          {"problem", answer.reply ? node.report.trouble : answer.failure},
+          {"problem", status.problem(member.id)},
           {"address", to_string(member.address())},
           {"page_port", member.page_port},
           {"version", if_known(node.version)},
@@ -73,6 +73,7 @@ Json users_json(const ClusterFile& cluster, const Catalog& catalog,
 Json status_json(const ClusterFile& cluster, const ClusterStatus& status) {
   const std::vector<StreamStatus> streams = status.streams();
   Json result = {{"cluster", cluster.name},
+                 {"cluster_version", status.catalog.version},
                  {"promise", describe_promise(cluster, status.catalog)},
                  {"acknowledged", status.acknowledged()},
                  {"nodes", Json::array()},

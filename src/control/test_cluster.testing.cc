@@ -36,11 +36,21 @@ void ControlTestCluster::on_io(const std::function<void()>& work) {
 }
 
 void ControlTestCluster::start(NodeId id) {
-  on_io([&] {
-    planes_.emplace(
-        id, std::make_unique<ControlPlane>(io_, file, id, data_dir(id),
-                                           ControlPlane::Handlers{.report = [this] { return report; }}));
-  });
+  on_io([&] { start_here(id); });
+}
+
+void ControlTestCluster::start_here(NodeId id) {
+  planes_.emplace(id,
+                  std::make_unique<ControlPlane>(io_, file, id, data_dir(id),
+                                                 ControlPlane::Handlers{.report = [this] { return report; },
+                                                                        .on_restart_needed =
+                                                                            [this, id] {
+                                                                              planes_.erase(id);
+                                                                              start_here(id);
+                                                                            }}));
+  DiskAge disk;  // There is no journal here, so no disk is ever found to be old.
+  for (const Member& member : file.nodes) disk.compared_with.push_back(member.id);
+  planes_.at(id)->observe(disk, {});
 }
 
 void ControlTestCluster::start_all() {

@@ -41,6 +41,7 @@ class ControlTestCluster {
 
  private:
   void on_io(const std::function<void()>& work);
+  void start_here(NodeId id);
 
   asio::io_context io_;
   std::map<NodeId, std::unique_ptr<ControlPlane>> planes_;

@@ -39,7 +39,7 @@ struct Answerer {
     const Catalog& catalog = parts.control.catalog();
     const UserLimits limits = catalog.limits_of(wanted.user, parts.cluster.limits.user);
     const std::optional<NoRoom> no_room = parts.streams.check_room(wanted, limits, model);
-    if (no_room && !catalog.stream(wanted.user, wanted.name))
+    if (no_room && !parts.control.stream(wanted.user, wanted.name))
       return reply({.outcome = no_room->on_this_disk ? Outcome::kUnavailable : Outcome::kRefused,
                     .reason = no_room->reason});
     parts.control.create_stream(wanted, pass_on(), open.as_of);

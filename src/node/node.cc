@@ -34,7 +34,10 @@ class Node::State final : roundlog::Host {
         tls_(node_tls(options_.cluster, options_.id)),
         control_(io, options_.cluster, options_.id, options_.data_dir,
                  {.on_change = [this](const std::vector<StreamId>& changed) { on_catalog(changed); },
-                  .report = [this] { return report(); }}),
+                  .report = [this] { return report(); },
+                  .on_disk_current = [this] { log_.forget_old_disk(); },
+                  .on_losses_accepted = [this] { log_.accept_losses(); },
+                  .on_restart_needed = [] { throw RestartNeeded(); }}),
         pool_(io, options_.pool),
         models_(io, pool_, options_.data_dir / "models"),
         peers_(io, options_.cluster.name, options_.id, tls_),
@@ -213,6 +216,7 @@ class Node::State final : roundlog::Host {
       std::erase_if(sessions_, [](const auto& entry) { return entry.second->closed(); });
       streams_.tick(now);
       moves_.review(now);
+      inform_control_plane();
     }
     if (ticks_ % kTicksPerDiskGauge == 1) disk_gauge_.measure();
     if (ticks_ % kTicksPerCleaning == 0 && catalog_was_current_)
@@ -221,6 +225,15 @@ class Node::State final : roundlog::Host {
     timer_.async_wait([this](std::error_code cancelled) {
       if (!cancelled) tick();
     });
+  }
+
+  void inform_control_plane() {
+    std::set<NodeId> down;
+    for (const auto& [id, member] : members_) {
+      if (id != options_.id && peers_.is_down(id)) down.insert(id);
+    }
+    const roundlog::DiskAge disk = log_.disk_age();
+    control_.observe({disk.known_old, disk.compared_with}, std::move(down));
   }
 
   double cpu_seconds() const {
@@ -235,7 +248,8 @@ class Node::State final : roundlog::Host {
                       .cpu_seconds = cpu_seconds(),
                       .journal_bytes = log.journal_bytes,
                       .rounds_saved = log.rounds_saved,
-                      .rounds_decoded = traffic_.rounds_decoded};
+                      .rounds_decoded = traffic_.rounds_decoded,
+                      .streams_in_doubt = log.streams_in_doubt};
     const PoolStats units = pool_.stats();
     if (report.trouble.empty()) report.trouble = units.trouble;
     report.counters = {{"bytes_from_clients", traffic_.bytes_from_clients},

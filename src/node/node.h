@@ -14,6 +14,9 @@ struct NodeOptions {
   PoolOptions pool;
 };
 
+/// `io.run()` throws this when the node can't go on with the catalog that the cluster has. Make a new node.
+struct RestartNeeded {};
+
 /// One machine's share of the cluster: its replicas, its units and its etcd member. It serves for as long as
 /// `io` runs, on that one thread, which never waits for the disk, etcd or a model. If the disk fails,
 /// `io.run()` throws `Error`.

@@ -6,8 +6,12 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
+#include <nlohmann/json.hpp>
 #include <ranges>
+#include <sstream>
 
+#include "base/error.h"
 #include "base/process.h"
 #include "base/random.h"
 
@@ -15,7 +19,41 @@ namespace seamgrid {
 namespace {
 
 std::string url(const std::string& host, uint16_t port, const TlsIdentity& tls) {
-  return (tls.enabled() ? "https://" : "http://") + to_string(Address{host, port});
+  return tls.scheme() + to_string(Address{host, port});
+}
+
+EtcdVersion version_of(const Path& program, const Path& log) {
+  try {
+    std::filesystem::remove(log);
+    reap_child(spawn({.program = program, .arguments = {"--version"}, .log = log}), 0);
+    std::istringstream text{std::string(text_of(read_file(log)))};  // "etcd Version: 3.5.21"
+    std::string word;
+    EtcdVersion major = 0;
+    EtcdVersion minor = 0;
+    char dot = 0;
+    return text >> word >> word >> major >> dot >> minor ? 100 * major + minor : 0;
+  } catch (const Error&) {
+    return 0;  // As on a full disk, which the node must outlive.
+  }
+}
+
+/// etcd's log is JSON, but Go's runtime writes plain text: the cause, and then many lines of stack.
+std::string cause_in(const Path& log) {
+  std::string cause;
+  std::ifstream lines(log);
+  for (std::string line; std::getline(lines, line);) {
+    const auto entry = nlohmann::json::parse(line, nullptr, /*allow_exceptions=*/false);
+    if (entry.is_object()) {
+      cause = entry.value("msg", "") + (entry.contains("error") ? ": " + entry["error"].dump() : "");
+      if (entry.value("level", "") == "fatal" || entry.value("level", "") == "panic") return cause;
+    } else if (line.starts_with("panic:") || line.starts_with("fatal error:") ||
+               line.starts_with("runtime")) {
+      return line;
+    } else if (cause.empty() && !line.starts_with("[WARNING]")) {
+      cause = line;
+    }
+  }
+  return cause.empty() ? "it was killed, or gave no reason" : cause;
 }
 
 }  // namespace
@@ -32,32 +70,34 @@ Path find_etcd() {
       "`sudo apt-get install etcd-server`");
 }
 
-std::string etcd_peer_url(const Member& member, const TlsIdentity& tls) {
-  return url(member.host, member.etcd_peer_port, tls);
-}
-
 EtcdProcess::EtcdProcess(Member self, TlsIdentity tls, const Path& directory)
-    : self_(std::move(self)), tls_(std::move(tls)), data_(directory / "etcd"), log_(directory / "etcd.log") {}
+    : self_(std::move(self)),
+      tls_(std::move(tls)),
+      data_(directory / "etcd"),
+      log_(directory / "etcd.log"),
+      version_(version_of(program_, log_)) {}
+
+std::string EtcdProcess::alone() const {
+  return fmt::format("node{}={}{}", self_.id, tls_.scheme(), etcd_peer_address(self_));
+}
 
 void EtcdProcess::found() {
   wipe();
-  start(fmt::format("node{}={}", self_.id, etcd_peer_url(self_, tls_)), "new");
+  start(alone(), "new");
 }
 
-void EtcdProcess::join(const std::vector<EtcdSeat>& seats) {
+void EtcdProcess::join(const std::vector<EtcdMember>& members) {
   wipe();
-  std::vector<std::string> names;
-  for (const EtcdSeat& seat : seats) {
-    const bool own = seat.peer_url == etcd_peer_url(self_, tls_);
-    names.push_back(fmt::format("{}{}={}", own ? "node" : "seat", own ? self_.id : seat.id, seat.peer_url));
+  std::string names = alone();
+  for (const EtcdMember& member : members) {
+    if (member.peer_address == etcd_peer_address(self_)) continue;
+    names += fmt::format(",member{}={}{}", member.id, tls_.scheme(), member.peer_address);
   }
-  start(fmt::to_string(fmt::join(names, ",")), "existing");
+  start(names, "existing");
 }
 
 // With no peer to ask, etcd fails rather than start afresh if it finds its data unusable.
-void EtcdProcess::resume() {
-  start(fmt::format("node{}={}", self_.id, etcd_peer_url(self_, tls_)), "existing");
-}
+void EtcdProcess::restart() { start(alone(), "existing"); }
 
 void EtcdProcess::start(const std::string& initial_cluster, const std::string& cluster_state) {
   std::vector<std::string> arguments = {
@@ -66,14 +106,14 @@ void EtcdProcess::start(const std::string& initial_cluster, const std::string& c
       "--listen-client-urls=" + url(self_.listen_host(), self_.etcd_port, tls_),
       "--advertise-client-urls=" + url(self_.host, self_.etcd_port, tls_),
       "--listen-peer-urls=" + url(self_.listen_host(), self_.etcd_peer_port, tls_),
-      "--initial-advertise-peer-urls=" + etcd_peer_url(self_, tls_),
+      "--initial-advertise-peer-urls=" + url(self_.host, self_.etcd_peer_port, tls_),
       "--initial-cluster=" + initial_cluster,
       "--initial-cluster-state=" + cluster_state,
       "--initial-cluster-token=" + random_name(),
       "--heartbeat-interval=50",
       "--election-timeout=500",
       "--pre-vote=true",
-      // etcd's check refuses any change while one voter is unreachable. `SeatRules` has checks of its own.
+      // etcd's check refuses any change while one voter is unreachable. `MembershipRules` has its own.
       "--strict-reconfig-check=false",
       "--max-txn-ops=1024",
       // These keep its memory and its disk level. Past a snapshot it keeps 5,000 writes in memory regardless.
@@ -117,18 +157,27 @@ void EtcdProcess::stop() {
   reap(0);
 }
 
-void EtcdProcess::wipe() {
+void EtcdProcess::rename_data(const Path& to) {
   stop();
+  if (!std::filesystem::exists(data_)) return;
+  std::filesystem::rename(data_, to);
+  sync_directory(data_.parent_path());
+}
+
+void EtcdProcess::wipe() {
   const Path discarded = Path(data_).replace_extension("discarded");
   std::filesystem::remove_all(discarded);
-  if (!std::filesystem::exists(data_)) return;
-  std::filesystem::rename(data_, discarded);  // So that a crash can't leave half of the data.
-  sync_directory(data_.parent_path());
+  rename_data(discarded);  // So that a crash can't leave half of the data.
   std::filesystem::remove_all(discarded);
 }
 
+void EtcdProcess::set_aside() { rename_data(Path(data_).replace_extension("aside-" + random_name())); }
+
 bool EtcdProcess::running() {
-  if (pid_ != 0 && reap(WNOHANG)) spdlog::warn("etcd ended: {}", last_log_line(log_));
+  if (pid_ != 0 && reap(WNOHANG)) {
+    failure_ = cause_in(log_);
+    spdlog::warn("etcd ended: {}", failure_);
+  }
   return pid_ != 0;
 }
 

@@ -4,44 +4,47 @@
 
 #include <atomic>
 
-#include "control/etcd/client.h"
+#include "control/credentials.h"
+#include "control/etcd/etcd.h"
 
 namespace seamgrid {
 
 /// Looks on the PATH. Throws `Error`, saying how to get etcd, if it isn't there.
 Path find_etcd();
 
-std::string etcd_peer_url(const Member& member, const TlsIdentity& tls);
-
-/// A node's etcd and its data directory. The process dies with the thread that started it.
-class EtcdProcess {
+/// A node's etcd as a child process, which dies with the thread that started it.
+class EtcdProcess final : public EtcdServer {
  public:
   EtcdProcess(Member self, TlsIdentity tls, const Path& directory);
-  ~EtcdProcess() { stop(); }
+  ~EtcdProcess() override { stop(); }
 
-  /// Discards the data, and starts as the only member of a new cluster.
-  void found();
-  /// Discards the data, and starts in the seat that was just added.
-  void join(const std::vector<EtcdSeat>& seats);
-  /// Starts from the data.
-  void resume();
-  void stop();
-  void wipe();
+  void found() override;
+  void join(const std::vector<EtcdMember>& members) override;
+  void restart() override;
+  void stop() override;
+  void wipe() override;
+  void set_aside() override;
+  bool running() override;
+  std::string failure() const override { return failure_; }
+  EtcdVersion version() const override { return version_; }
 
-  bool running();
-  bool has_data() const;
-  /// The one method that any thread may call.
+  // Any thread may call these.
+  bool has_data() const override;
   double cpu_seconds() const;
 
  private:
   void start(const std::string& initial_cluster, const std::string& cluster_state);
+  std::string alone() const;
   bool reap(int wait_options);
+  void rename_data(const Path& to);
 
   const Path program_ = find_etcd();
   const Member self_;
   const TlsIdentity tls_;
   const Path data_;
   const Path log_;
+  const EtcdVersion version_;
+  std::string failure_;
   std::atomic<pid_t> pid_ = 0;  ///< 0 unless there is a child to reap.
   std::atomic<double> ended_cpu_seconds_ = 0;
 };

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <fstream>
 
-#include "control/catalog_keys.h"
+#include "control/etcd/gateway.h"
 #include "control/test_cluster.testing.h"
 
 namespace seamgrid {
@@ -145,34 +145,45 @@ TEST_F(EtcdFaults, ResumesAroundADamagedDisk) {
 TEST_F(EtcdFaults, AStreamThatEtcdLosesDoesNotCountAsDeleted) {
   found(1);
   const StreamRecord lost = created_.begin()->second;
-  EtcdClient etcd(cluster_->file.node(0), {});
-  ASSERT_TRUE(etcd.commit({.revision = cluster_->catalog(0).etcd_revision(),
-                           .writes = {{.key = CatalogKeys(cluster_->file).of(lost), .existed = true}}}));
+  EtcdGateway etcd({});
+  const Member& at = cluster_->file.node(0);
+  ASSERT_TRUE(etcd.commit(at, {.revision = cluster_->catalog(0).etcd_revision(),
+                               .writes = {{.key = CatalogKeys(cluster_->file).of(lost), .existed = true}}}));
   ASSERT_TRUE(cluster_->wait_until([](const ClusterStatus& status) { return !status.healthy(0); }));
   EXPECT_EQ(cluster_->status().catalog.streams, created_);
 }
 
 TEST_F(EtcdFaults, ATransactionFailsIfWhatItRestsOnHasChanged) {
   found(1);
-  EtcdClient etcd(cluster_->file.node(0), {});
-  const auto revision = [&] { return etcd.list({.prefix = "test/"}, std::chrono::seconds(60)).revision; };
+  EtcdGateway etcd({});
+  const Member& at = cluster_->file.node(0);
+  const auto revision = [&] {
+    return etcd.list(at, {.prefix = "test/", .timeout = std::chrono::seconds(60)}).revision;
+  };
   const uint64_t before = revision();
-  ASSERT_TRUE(etcd.commit({before, {{"test/a", "1"}}}));
-  EXPECT_FALSE(etcd.commit({revision(), {{"test/a", "2"}}}));
-  EXPECT_FALSE(etcd.commit({before, {{.key = "test/a", .value = "2", .existed = true}}}));
+  ASSERT_TRUE(etcd.commit(at, {before, {{"test/a", "1"}}}));
+  EXPECT_FALSE(etcd.commit(at, {revision(), {{"test/a", "2"}}}));
+  EXPECT_FALSE(etcd.commit(at, {before, {{.key = "test/a", .value = "2", .existed = true}}}));
   EXPECT_FALSE(
-      etcd.commit({.revision = before, .writes = {{"other", "1"}}, .unchanged_prefixes = {"test/"}}));
-  EXPECT_FALSE(etcd.commit({.revision = revision(), .writes = {{"other", "1"}}, .required_key = "test/b"}));
-  ASSERT_TRUE(etcd.commit({revision(), {{"test/b", "1"}}, "test/a", {"test/"}}));
+      etcd.commit(at, {.revision = before, .writes = {{"other", "1"}}, .unchanged_prefixes = {"test/"}}));
+  EXPECT_FALSE(
+      etcd.commit(at, {.revision = revision(), .writes = {{"other", "1"}}, .required_key = "test/b"}));
+  ASSERT_TRUE(etcd.commit(at, {revision(), {{"test/b", "1"}}, "test/a", {"test/"}}));
 
-  const auto keys = [&](const EtcdQuery& query) {
+  ASSERT_TRUE(etcd.commit(at, {revision(), {{.key = "test/a", .existed = true}}}));
+
+  const auto changes = [&](uint64_t after, uint64_t through) {
+    std::optional<std::vector<EtcdEntry>> entries;
+    for (int attempt = 0; !entries && attempt < 30; ++attempt)
+      entries = etcd.changes(at, "test/", after, through);
     std::string found;
-    for (const EtcdEntry& entry : etcd.list(query, std::chrono::seconds(60)).entries)
-      found += entry.key + "=" + entry.value + " ";
+    for (const EtcdEntry& entry : entries.value())
+      found += entry.key + (entry.deleted ? " gone " : "=" + entry.value + " ");
     return found;
   };
-  EXPECT_EQ(keys({.prefix = "test/", .changed_since = before + 1}), "test/b=1 ");
-  EXPECT_EQ(keys({.prefix = "test/", .at_revision = before + 1, .keys_only = true}), "test/a= ");
+  EXPECT_EQ(changes(before, before + 2), "test/a=1 test/b=1 ");
+  EXPECT_EQ(changes(before + 2, before + 3), "test/a gone ");
+  EXPECT_FALSE(etcd.may_have_changes());
 }
 
 TEST_F(EtcdFaults, FiveOfSevenNodesVoteAndASpareReplacesOne) {

@@ -1,0 +1,94 @@
+#include <fmt/format.h>
+
+#include "base/printable.h"
+#include "cli/command.h"
+#include "control/recovery.h"
+
+namespace seamgrid {
+namespace {
+
+struct Options {
+  std::string cluster_file;
+  bool yes = false;
+  uint32_t timeout_s = 240;
+};
+
+void print_stream(const StreamRecord& stream) {
+  fmt::print("  {} of {}\n", printable(stream.name), printable(stream.user));
+}
+
+void print_catalog(const RebuiltCatalog& rebuilt) {
+  const Catalog& catalog = rebuilt.catalog;
+  fmt::print("The catalog is to be rebuilt from the nodes' copies, of which node {}'s is the newest.\n",
+             rebuilt.source);
+  fmt::print("It keeps {} machines and {} streams. Streams opened after that copy was made are lost.\n",
+             catalog.members.size(), catalog.streams.size());
+  std::vector<std::string> admitted;
+  for (const auto& [name, user] : catalog.users) {
+    if (!user.key_id.empty() && !user.revoked) admitted.push_back(printable(name));
+  }
+  if (!admitted.empty()) {
+    fmt::print("These users' certificates are valid; revoke any that were revoked since: {}\n",
+               fmt::join(admitted, ", "));
+  }
+  if (!rebuilt.left_out.empty()) fmt::print("These streams can't be kept, since others have their ids:\n");
+  std::ranges::for_each(rebuilt.left_out, print_stream);
+}
+
+int recover(const Options& options) {
+  Administration cluster(options.cluster_file);
+  cluster.timeout = std::chrono::seconds(options.timeout_s);
+  const Recovery recovery(cluster);
+  RecoveryReport report = recovery.examine();
+  if (!report.has_work()) {
+    fmt::print("The cluster needs no recovery, and nothing was changed.\n");
+    return 0;
+  }
+  if (!report.absent.empty()) {
+    fmt::print(
+        "No answer from node {}. If a disk there is intact, start its node instead: it may have the newest "
+        "data.\n",
+        fmt::join(report.absent, ", "));
+  }
+  if (report.rebuilt) print_catalog(*report.rebuilt);
+  std::set<StreamId> named;
+  const auto name_doubts = [&] {
+    if (report.in_doubt.size() == named.size()) return;
+    fmt::print(
+        "These streams go on from the best copy that is left, and may have lost rounds or a cursor:\n");
+    for (const auto& [id, stream] : report.in_doubt) {
+      if (named.insert(id).second) print_stream(stream);
+    }
+    std::fflush(stdout);
+  };
+  name_doubts();
+  if (!options.yes) {
+    fmt::print("Nothing was changed. Add --yes to recover.\n");
+    return 0;
+  }
+  try {
+    recovery.run(report);
+  } catch (const Error&) {
+    name_doubts();
+    throw;
+  }
+  name_doubts();
+  fmt::print("The cluster serves.\n");
+  return 0;
+}
+
+Command::Action configure(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.add_option("--cluster", options->cluster_file, "The cluster file")->required();
+  app.add_flag("--yes", options->yes, "Recover; without this it only says what it would do");
+  app.add_option("--timeout_s", options->timeout_s, "How long to wait for each step")->capture_default_str();
+  app.footer(
+      "For nodes that run but wait, because most of their disks are old or gone. It deletes nothing, and\n"
+      "changes nothing on a healthy cluster.\n\nExample:\n  seamgrid recover --cluster cluster.toml --yes");
+  return [options] { return recover(*options); };
+}
+
+const Command kRecover("recover", "Bring back a cluster whose majority has lost its data", configure);
+
+}  // namespace
+}  // namespace seamgrid

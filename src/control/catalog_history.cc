@@ -1,0 +1,64 @@
+#include "control/catalog_history.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace seamgrid {
+namespace {
+
+// Raft's log matching: the copy's last term must be in the history, and have lasted up to the copy's
+// revision.
+bool has_copys_last_term(const Catalog& copy, const std::vector<Term>& terms) {
+  auto next = terms.begin();
+  if (!copy.lineage.terms.empty()) {
+    const auto same = std::ranges::find(terms, copy.lineage.terms.back());
+    if (same != terms.end()) {
+      next = same + 1;
+    } else if (terms.size() < Lineage::kMaxTerms) {
+      return false;  // None has been forgotten.
+    }
+  }
+  return next == terms.end() || next->first_revision > copy.revision;
+}
+
+}  // namespace
+
+Ancestry ancestry(const Catalog& copy, const Catalog& offered) {
+  if (copy.revision == 0) return Ancestry::kDescendant;
+  if (offered.identity != copy.identity) return Ancestry::kForeign;
+  if (offered.lineage.base > copy.lineage.base) return Ancestry::kRecovered;
+  const bool descends = offered.founding == copy.founding && offered.revision >= copy.revision &&
+                        has_copys_last_term(copy, offered.lineage.terms);
+  return descends ? Ancestry::kDescendant : Ancestry::kDiverged;
+}
+
+void check_records_agree(const Catalog& one, const Catalog& other) {
+  const Catalog& older = one.revision <= other.revision ? one : other;
+  const Catalog& newer = &older == &one ? other : one;
+  size_t kept = 0;
+  for (const auto& [id, stream] : newer.streams) {
+    if (id > newer.revision) throw Error("etcd has a stream from a revision that is yet to come");
+    if (id > older.revision) continue;
+    const StreamRecord* const known = older.stream(id);
+    if (known == nullptr || known->token != stream.token ||
+        (stream.placement <= older.revision && *known != stream)) {
+      throw Error("etcd's record of stream {} isn't the one that this node has seen", id);
+    }
+    ++kept;
+  }
+  if (older.deleted_streams + (older.streams.size() - kept) > newer.deleted_streams) {
+    throw Error("etcd lacks a stream that nobody deleted");
+  }
+  const auto is_kept = [&](const auto& user) { return newer.users.contains(user.first); };
+  if (!std::ranges::all_of(older.users, is_kept)) throw Error("etcd lacks a user");
+}
+
+bool accounts_for_streams(const Catalog& copy, const Catalog& offered) {
+  return std::ranges::all_of(copy.streams, [&](const auto& known) {
+    const StreamRecord* const stream = offered.stream(known.first);
+    return stream != nullptr ? stream->token == known.second.token : offered.deleted(known.first);
+  });
+}
+
+}  // namespace seamgrid

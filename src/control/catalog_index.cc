@@ -1,0 +1,105 @@
+#include "control/catalog_index.h"
+
+#include "base/overloaded.h"
+
+namespace seamgrid {
+namespace {
+
+template <class Map>
+size_t count_in(const Map& counts, const typename Map::key_type& key) {
+  const auto found = counts.find(key);
+  return found == counts.end() ? 0 : found->second;
+}
+
+template <class Map>
+void count(Map& counts, const typename Map::key_type& key, int by) {
+  size_t& total = counts[key];
+  total += by;
+  if (total == 0) counts.erase(key);
+}
+
+}  // namespace
+
+ClusterMetadata ClusterMetadata::of(const Catalog& catalog) {
+  return {catalog.founding, catalog.deleted_rounds, catalog.deleted_streams, catalog.last_deleted,
+          catalog.identity, catalog.version,        catalog.lineage};
+}
+
+void ClusterMetadata::put_in(Catalog& catalog) const {
+  std::tie(catalog.founding, catalog.deleted_rounds, catalog.deleted_streams, catalog.last_deleted,
+           catalog.identity, catalog.version, catalog.lineage) = fields();
+}
+
+void StreamCounts::change(const StreamRecord& stream, int by) {
+  count(of_user_, stream.user, by);
+  for (const NodeId node : stream.replicas) count(held_, node, by);
+  if (stream.replicas.empty()) return;
+  count(decoded_, stream.replicas.front(), by);
+  count(decoded_of_model_, {stream.replicas.front(), stream.model_id}, by);
+}
+
+size_t StreamCounts::of_user(const std::string& user) const { return count_in(of_user_, user); }
+size_t StreamCounts::held_by(NodeId node) const { return count_in(held_, node); }
+size_t StreamCounts::decoded_by(NodeId node) const { return count_in(decoded_, node); }
+size_t StreamCounts::decoded_by(NodeId node, const std::string& model_id) const {
+  return count_in(decoded_of_model_, {node, model_id});
+}
+
+IndexedCatalog::IndexedCatalog(Catalog catalog) : catalog_(std::move(catalog)) {
+  for (const auto& [id, stream] : catalog_.streams) index(stream);
+}
+
+const StreamRecord* IndexedCatalog::stream(const std::string& user, const std::string& name) const {
+  const auto found = by_name_.find({user, name});
+  return found == by_name_.end() ? nullptr : catalog_.stream(found->second);
+}
+
+void IndexedCatalog::index(const StreamRecord& stream) {
+  by_name_[{stream.user, stream.name}] = stream.id;
+  counts_.add(stream);
+}
+
+void IndexedCatalog::erase(StreamId id) {
+  const auto removed = catalog_.streams.extract(id);
+  if (!removed) return;
+  by_name_.erase({removed.mapped().user, removed.mapped().name});
+  counts_.remove(removed.mapped());
+}
+
+std::vector<StreamId> IndexedCatalog::apply(const CatalogUpdate& update) {
+  std::vector<StreamId> changed;
+  const Overloaded apply_one{
+      [&](const ClusterMetadata& metadata) { metadata.put_in(catalog_); },
+      [&](const Member& member) { catalog_.members[member.id] = member; },
+      [&](const MemberRemoval& removal) { catalog_.members.erase(removal.id); },
+      [&](const User& user) { catalog_.users[user.name] = user; },
+      [&](const Tombstone& tombstone) { catalog_.last_deletion[tombstone.group] = tombstone.revision; },
+      [&](const StreamRecord& record) {
+        erase(record.id);
+        index(catalog_.streams[record.id] = record);
+        changed.push_back(record.id);
+      },
+      [&](const StreamDeletion& deletion) {
+        if (const StreamRecord* const record = stream(deletion.user, deletion.name)) {
+          erase(changed.emplace_back(record->id));
+        }
+      }};
+  for (const CatalogWrite& write : update.writes) std::visit(apply_one, write);
+  catalog_.revision = update.revision;
+  return changed;
+}
+
+std::vector<StreamId> IndexedCatalog::replace(Catalog catalog) {
+  std::vector<StreamId> changed;
+  for (const auto& [id, stream] : catalog_.streams) {
+    if (!catalog.streams.contains(id)) changed.push_back(id);
+  }
+  for (const auto& [id, stream] : catalog.streams) {
+    const StreamRecord* const old = catalog_.stream(id);
+    if (old == nullptr || *old != stream) changed.push_back(id);
+  }
+  *this = IndexedCatalog(std::move(catalog));
+  return changed;
+}
+
+}  // namespace seamgrid

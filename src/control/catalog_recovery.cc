@@ -1,0 +1,98 @@
+#include "control/catalog_recovery.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/error.h"
+#include "base/random.h"
+#include "control/catalog_history.h"
+#include "control/catalog_index.h"
+
+namespace seamgrid {
+namespace {
+
+/// The nodes whose copies are of the commonest identity.
+std::vector<NodeId> own_clusters_nodes(const std::map<NodeId, Catalog>& copies) {
+  std::map<uint64_t, std::vector<NodeId>> by_identity;
+  for (const auto& [node, copy] : copies) {
+    if (copy.revision != 0) by_identity[copy.identity].push_back(node);
+  }
+  if (by_identity.empty()) throw Error("no node that answers has a copy of the catalog");
+  std::vector<std::vector<NodeId>> groups;
+  std::ranges::copy(by_identity | std::views::values, std::back_inserter(groups));
+  std::ranges::sort(groups, std::greater(), [](const auto& group) { return group.size(); });
+  if (groups.size() > 1 && groups[0].size() == groups[1].size()) {
+    throw Error(
+        "nodes {} and {} hold the data of different clusters; start the one that is wrong with an empty "
+        "directory",
+        groups[0].front(), groups[1].front());
+  }
+  return groups.front();
+}
+
+/// Takes in what a copy has seen that the newest never did.
+void merge(const Catalog& copy, const Catalog& newest, IndexedCatalog& merged, RebuiltCatalog& result) {
+  const auto put = [&](const CatalogWrite& write) { merged.apply({merged->revision, {write}}); };
+  for (const auto& [name, user] : copy.users) {
+    if (!merged->users.contains(name)) put(user);
+  }
+  for (auto [id, stream] : copy.streams) {
+    if (const StreamRecord* const same_id = merged->stream(id)) {
+      if (same_id->token != stream.token && std::ranges::count(result.left_out, stream) == 0) {
+        result.left_out.push_back(stream);
+      }
+    } else if (copy.lineage.base == newest.lineage.base || !newest.deleted(id)) {
+      if (merged.stream(stream.user, stream.name)) stream.name = fmt::format("recovered-{}", id);
+      put(stream);
+    }
+  }
+}
+
+}  // namespace
+
+uint64_t recovery_base(uint64_t newest) {
+  constexpr uint64_t kLeap = uint64_t{1} << 32;  // 33 million transactions.
+  return (newest / kLeap + 2) * kLeap;
+}
+
+RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t base) {
+  const std::vector<NodeId> nodes = own_clusters_nodes(copies);
+  RebuiltCatalog result;
+  result.source = std::ranges::max(nodes, {}, [&](NodeId node) { return copies.at(node).revision; });
+  const Catalog& newest = copies.at(result.source);
+  SG_CHECK(base > newest.revision);
+  IndexedCatalog merged(newest);
+  for (const NodeId node : nodes) {
+    if (ancestry(copies.at(node), newest) != Ancestry::kDescendant)
+      merge(copies.at(node), newest, merged, result);
+  }
+
+  Catalog& catalog = result.catalog = *merged;
+  for (const NodeId node : nodes) {
+    for (const std::string& name : revived_users(copies.at(node), catalog))
+      catalog.users[name].revoked = true;
+  }
+  catalog.founding = random_name();
+  catalog.version = kProgramVersion;
+  catalog.last_deleted.clear();
+  catalog.lineage.terms.clear();
+  catalog.lineage.gaps.emplace_back(newest.revision + 1, base);
+  catalog.lineage.base = catalog.revision = base;
+  return result;
+}
+
+std::vector<std::string> revived_users(const Catalog& copy, const Catalog& catalog) {
+  std::vector<std::string> names;
+  for (const auto& [name, user] : catalog.users) {
+    const auto known = copy.users.find(name);
+    if (!user.revoked && known != copy.users.end() && known->second.revoked &&
+        known->second.key_id == user.key_id) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "control/catalog.h"
+
+namespace seamgrid {
+
+/// A catalog that is rebuilt from the copies that nodes keep. It reuses no id, revives no certificate that
+/// any copy has revoked, and calls no stream deleted that was created after the copies were made.
+struct RebuiltCatalog {
+  Catalog catalog;
+  /// The node with the newest copy.
+  NodeId source = 0;
+  /// Streams of a history that parted from the newest, whose ids the newest has given to others.
+  std::vector<StreamRecord> left_out;
+};
+
+/// A `Lineage::base` for a recovery: far past `newest`, the highest revision or base that any node has named.
+uint64_t recovery_base(uint64_t newest);
+
+/// The copies of other clusters than most belong to are ignored. Throws `Error` if there is no copy, or no
+/// cluster has most.
+RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t base);
+
+/// The users whose certificate `copy` has revoked, and `catalog` accepts.
+std::vector<std::string> revived_users(const Catalog& copy, const Catalog& catalog);
+
+}  // namespace seamgrid

@@ -1,0 +1,88 @@
+#pragma once
+
+// The seam between the control plane and etcd. `EtcdGateway` and `EtcdProcess` are the real thing, and
+// control/sim has a simulated one.
+
+#include <optional>
+#include <set>
+
+#include "base/clock.h"
+#include "control/catalog_keys.h"
+#include "control/etcd/report.h"
+
+namespace seamgrid {
+
+constexpr Duration kWholeCatalogTimeout = std::chrono::seconds(10);
+
+struct EtcdQuery {
+  std::string prefix;
+  /// Read the member's own store as it is. Otherwise the read is linearizable, and so needs a quorum.
+  bool local = false;
+  Duration timeout = std::chrono::seconds(1);
+};
+
+/// One of etcd's own members. A node that joins again gets a new id.
+struct EtcdMember {
+  uint64_t id = 0;
+  std::string peer_address;  ///< See `etcd_peer_address`.
+  bool learner = false;
+};
+
+inline std::string etcd_peer_address(const Member& node) {
+  return to_string(Address{node.host, node.etcd_peer_port});
+}
+
+/// Requests to the etcd of node `at`, for one thread. Each blocks, and throws `Unavailable` on any failure.
+class Etcd {
+ public:
+  virtual ~Etcd() = default;
+
+  virtual EtcdListing list(const Member& at, const EtcdQuery& query) = 0;
+  /// False if the transaction's conditions didn't hold.
+  virtual bool commit(const Member& at, const EtcdTransaction& transaction) = 0;
+  /// Commits a log entry that changes nothing.
+  virtual void barrier(const Member& at) = 0;
+
+  /// The writes under `prefix` after one revision and up to another, in order. Nothing if etcd no longer has
+  /// them. It goes on watching, so that a call that starts where this one ends is cheap.
+  virtual std::optional<std::vector<EtcdEntry>> changes(const Member& at, const std::string& prefix,
+                                                        uint64_t after, uint64_t through) = 0;
+  /// False if the watch is alive, and has seen nothing since the last `changes`. It doesn't block.
+  virtual bool may_have_changes() = 0;
+  virtual void stop_watching() = 0;
+
+  /// It answers once the member, learner or not, has started and applied the log up to its own arrival.
+  virtual bool has_leader(const Member& at) = 0;
+  /// As that member knows them, so `list` first to bring it up to date.
+  virtual std::vector<EtcdMember> members(const Member& at) = 0;
+  /// Returns all the members, the new one included.
+  virtual std::vector<EtcdMember> add_learner(const Member& at, const Member& node) = 0;
+  virtual void promote(const Member& at, uint64_t id) = 0;
+  virtual void remove(const Member& at, uint64_t id) = 0;
+};
+
+/// This node's etcd, and its data.
+class EtcdServer {
+ public:
+  virtual ~EtcdServer() = default;
+
+  // The first two need that there is no data.
+  /// Starts as the only member of a new cluster.
+  virtual void found() = 0;
+  /// Starts as the member that was just added.
+  virtual void join(const std::vector<EtcdMember>& members) = 0;
+  /// Starts from the data.
+  virtual void restart() = 0;
+  virtual void stop() = 0;
+  /// Each stops it, and leaves no data. The second keeps the files under another name.
+  virtual void wipe() = 0;
+  virtual void set_aside() = 0;
+
+  virtual bool running() = 0;
+  virtual bool has_data() const = 0;
+  /// Why it last ended by itself.
+  virtual std::string failure() const = 0;
+  virtual EtcdVersion version() const = 0;
+};
+
+}  // namespace seamgrid

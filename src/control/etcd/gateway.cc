@@ -1,0 +1,226 @@
+#include "control/etcd/gateway.h"
+
+#include <openssl/evp.h>
+
+#include <condition_variable>
+#include <deque>
+#include <nlohmann/json.hpp>
+
+// The gateway leaves out fields that are false, zero or empty, writes 64-bit integers as strings, and ignores
+// request fields that it doesn't know. So every field sent from here is exercised by a test on a real etcd.
+
+namespace seamgrid {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr Duration kWriteTimeout = std::chrono::seconds(2);
+
+std::string to_base64(std::string_view text) {
+  Bytes out((text.size() + 2) / 3 * 4 + 1);
+  const size_t size = EVP_EncodeBlock(out.data(), bytes_of(text).data(), text.size());
+  return std::string(text_of(out).substr(0, size));
+}
+
+std::string from_base64(const std::string& text) {
+  Bytes out(text.size());
+  const int size = EVP_DecodeBlock(out.data(), bytes_of(text).data(), text.size());
+  const int padding = int{text.ends_with("=")} + int{text.ends_with("==")};
+  if (size < padding) throw Unavailable("etcd sent malformed base64");
+  return std::string(text_of(out).substr(0, size - padding));
+}
+
+uint64_t number(const Json& object, const char* field) { return std::stoull(object.value(field, "0")); }
+
+Json range_of(const std::string& prefix) {
+  std::string end = prefix;
+  ++end.back();
+  return {{"key", to_base64(prefix)}, {"range_end", to_base64(end)}};
+}
+
+Json not_written_since(Json keys, uint64_t revision) {
+  keys.update({{"target", "MOD"}, {"result", "LESS"}, {"mod_revision", std::to_string(revision + 1)}});
+  return keys;
+}
+
+Json version_is(const std::string& key, const char* relation_to_zero) {
+  return {{"key", to_base64(key)}, {"target", "VERSION"}, {"result", relation_to_zero}, {"version", "0"}};
+}
+
+EtcdEntry entry_in(const Json& pair) {
+  return {from_base64(pair.value("key", "")), from_base64(pair.value("value", "")),
+          number(pair, "create_revision"), number(pair, "mod_revision")};
+}
+
+std::vector<EtcdMember> members_in(const Json& reply) {
+  std::vector<EtcdMember> members;
+  for (const Json& member : reply.at("members")) {
+    const std::string url = member.at("peerURLs").at(0);
+    members.push_back(
+        {number(member, "ID"), url.substr(url.find("//") + 2), member.value("isLearner", false)});
+  }
+  return members;
+}
+
+Address client_address(const Member& node) { return {node.host, node.etcd_port}; }
+
+}  // namespace
+
+/// Collects the writes that one etcd streams to it, on a thread of its own.
+class EtcdGateway::Watch {
+ public:
+  Watch(const Address& server, const TlsIdentity& tls, const std::string& prefix, uint64_t after)
+      : server_(server), taken_(after), received_(after), http_(server, tls) {
+    Json request = range_of(prefix);
+    request["start_revision"] = std::to_string(after + 1);
+    thread_ = std::jthread([this, body = Json{{"create_request", request}}.dump()] {
+      http_.post_for_lines("/v3/watch", body, [this](std::string_view line) { return receive(line); });
+      const std::lock_guard lock(mutex_);
+      ended_ = true;
+      signal_.notify_all();
+    });
+  }
+
+  ~Watch() {
+    // An interruption that comes before the request has begun does nothing.
+    for (std::unique_lock lock(mutex_); !ended_; signal_.wait_for(lock, std::chrono::milliseconds(5))) {
+      http_.interrupt();
+    }
+  }
+
+  bool continues(const Address& server, uint64_t after) {
+    const std::lock_guard lock(mutex_);
+    return !ended_ && server == server_ && after == taken_;
+  }
+
+  bool is_quiet() {
+    const std::lock_guard lock(mutex_);
+    return !ended_ && writes_.empty();
+  }
+
+  std::optional<std::vector<EtcdEntry>> take(uint64_t through) {
+    std::unique_lock lock(mutex_);
+    signal_.wait_for(lock, kWriteTimeout, [&] { return ended_ || received_ >= through; });
+    if (received_ < through) return std::nullopt;
+    std::vector<EtcdEntry> taken;
+    for (; !writes_.empty() && writes_.front().written <= through; writes_.pop_front()) {
+      taken.push_back(std::move(writes_.front()));
+    }
+    taken_ = through;
+    return taken;
+  }
+
+ private:
+  /// A line holds whole transactions. Returns whether to go on.
+  bool receive(std::string_view line) {
+    try {
+      Json result = std::move(Json::parse(line).at("result"));
+      std::vector<EtcdEntry> writes;
+      for (const Json& event : result["events"]) {
+        writes.push_back(entry_in(event.at("kv")));
+        writes.back().deleted = event.value("type", "") == "DELETE";
+      }
+      const std::lock_guard lock(mutex_);
+      if (!writes.empty()) received_ = writes.back().written;
+      std::ranges::move(writes, std::back_inserter(writes_));
+      signal_.notify_all();
+      return !result.value("canceled", false);
+    } catch (const std::exception&) {
+      return false;
+    }
+  }
+
+  const Address server_;
+  std::mutex mutex_;
+  std::condition_variable signal_;
+  // Invariant: `writes_` holds all after the first of these revisions and up to the second.
+  uint64_t taken_;
+  uint64_t received_;
+  std::deque<EtcdEntry> writes_;
+  bool ended_ = false;
+  HttpClient http_;
+  std::jthread thread_;
+};
+
+EtcdGateway::EtcdGateway(TlsIdentity tls) : tls_(std::move(tls)) {}
+
+EtcdGateway::~EtcdGateway() = default;
+
+Json EtcdGateway::call(const Member& at, const std::string& method, const Json& request, Duration timeout) {
+  HttpClient& http = connections_.try_emplace(client_address(at), client_address(at), tls_).first->second;
+  const HttpReply reply = http.post("/v3/" + method, request.dump(), "application/json", timeout);
+  Json body = Json::parse(reply.body, nullptr, /*allow_exceptions=*/false);
+  if (!body.is_object())
+    throw Unavailable("etcd's answer to {} isn't JSON (status {})", method, reply.status);
+  if (reply.status != 200 || !body.contains("header")) {
+    throw Unavailable("etcd refused {}: {}", method, body.value("message", "no reason given"));
+  }
+  return body;
+}
+
+EtcdListing EtcdGateway::list(const Member& at, const EtcdQuery& query) {
+  Json request = range_of(query.prefix);
+  request["serializable"] = query.local;
+  Json reply = call(at, "kv/range", request, query.timeout);
+  EtcdListing listing{number(reply["header"], "revision"), number(reply["header"], "raft_term"), {}};
+  for (const Json& pair : reply["kvs"]) listing.entries.push_back(entry_in(pair));
+  return listing;
+}
+
+bool EtcdGateway::commit(const Member& at, const EtcdTransaction& transaction) {
+  Json conditions = Json::array();
+  Json operations = Json::array();
+  if (!transaction.required_key.empty())
+    conditions.push_back(version_is(transaction.required_key, "GREATER"));
+  for (const std::string& prefix : transaction.unchanged_prefixes) {
+    conditions.push_back(not_written_since(range_of(prefix), transaction.revision));
+  }
+  for (const EtcdWrite& write : transaction.writes) {
+    Json key = {{"key", to_base64(write.key)}};
+    conditions.push_back(version_is(write.key, write.existed ? "GREATER" : "EQUAL"));
+    if (write.existed) conditions.push_back(not_written_since(key, transaction.revision));
+    if (write.value) key["value"] = to_base64(*write.value);
+    operations.push_back({{write.value ? "request_put" : "request_delete_range", key}});
+  }
+  return call(at, "kv/txn", {{"compare", conditions}, {"success", operations}}, kWriteTimeout)
+      .value("succeeded", false);
+}
+
+void EtcdGateway::barrier(const Member& at) {
+  call(at, "kv/deleterange", {{"key", to_base64("never written")}}, kWriteTimeout);
+}
+
+std::optional<std::vector<EtcdEntry>> EtcdGateway::changes(const Member& at, const std::string& prefix,
+                                                           uint64_t after, uint64_t through) {
+  if (!watch_ || !watch_->continues(client_address(at), after)) {
+    watch_ = std::make_unique<Watch>(client_address(at), tls_, prefix, after);
+  }
+  return watch_->take(through);
+}
+
+bool EtcdGateway::may_have_changes() { return !watch_ || !watch_->is_quiet(); }
+
+void EtcdGateway::stop_watching() { watch_.reset(); }
+
+bool EtcdGateway::has_leader(const Member& at) {
+  return number(call(at, "maintenance/status", Json::object(), std::chrono::seconds(1)), "leader") != 0;
+}
+
+std::vector<EtcdMember> EtcdGateway::members(const Member& at) {
+  return members_in(call(at, "cluster/member/list", Json::object(), kWriteTimeout));
+}
+
+std::vector<EtcdMember> EtcdGateway::add_learner(const Member& at, const Member& node) {
+  const Json urls = Json::array({tls_.scheme() + etcd_peer_address(node)});
+  return members_in(call(at, "cluster/member/add", {{"peerURLs", urls}, {"isLearner", true}}, kWriteTimeout));
+}
+
+void EtcdGateway::promote(const Member& at, uint64_t id) {
+  call(at, "cluster/member/promote", {{"ID", std::to_string(id)}}, kWriteTimeout);
+}
+
+void EtcdGateway::remove(const Member& at, uint64_t id) {
+  call(at, "cluster/member/remove", {{"ID", std::to_string(id)}}, kWriteTimeout);
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+
+#include "control/etcd/etcd.h"
+#include "control/http.h"
+
+namespace seamgrid {
+
+/// Speaks to etcd through its JSON gateway, on connections that it keeps.
+class EtcdGateway final : public Etcd {
+ public:
+  explicit EtcdGateway(TlsIdentity tls);
+  ~EtcdGateway() override;
+
+  EtcdListing list(const Member& at, const EtcdQuery& query) override;
+  bool commit(const Member& at, const EtcdTransaction& transaction) override;
+  void barrier(const Member& at) override;
+  std::optional<std::vector<EtcdEntry>> changes(const Member& at, const std::string& prefix, uint64_t after,
+                                                uint64_t through) override;
+  bool may_have_changes() override;
+  void stop_watching() override;
+  bool has_leader(const Member& at) override;
+  std::vector<EtcdMember> members(const Member& at) override;
+  std::vector<EtcdMember> add_learner(const Member& at, const Member& node) override;
+  void promote(const Member& at, uint64_t id) override;
+  void remove(const Member& at, uint64_t id) override;
+
+ private:
+  class Watch;
+
+  nlohmann::json call(const Member& at, const std::string& method, const nlohmann::json& request,
+                      Duration timeout);
+
+  const TlsIdentity tls_;
+  std::map<Address, HttpClient> connections_;
+  std::unique_ptr<Watch> watch_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,260 @@
+#include "control/etcd/membership_rules.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+namespace seamgrid {
+namespace {
+
+using Kind = MembershipAction::Kind;
+
+size_t wanted_voters(const Observation& seen) { return std::min(seen.nodes.size(), kMaxVoters); }
+
+size_t voters(const Observation& seen) {
+  return std::ranges::count(*seen.membership, false, &RaftMember::learner);
+}
+
+bool answers(const Observation& seen, const RaftMember& member) {
+  return member.node && seen.answers.contains(*member.node);
+}
+
+bool serves(const Observation& seen, const RaftMember& member) {
+  return answers(seen, member) && seen.answers.at(*member.node).serving;
+}
+
+/// Whether the other voters would make a quorum among themselves.
+bool can_spare(const Observation& seen, const RaftMember& leaving) {
+  if (leaving.learner) return true;
+  const size_t serving = std::ranges::count_if(*seen.membership, [&](const RaftMember& member) {
+    return member.id != leaving.id && !member.learner && serves(seen, member);
+  });
+  return serving >= majority_of(voters(seen) - 1);
+}
+
+template <class Predicate>
+size_t count_answers(const Observation& seen, Predicate predicate) {
+  return std::ranges::count_if(seen.answers | std::views::values, predicate);
+}
+
+/// How many nodes below `limit` could join.
+size_t spares_before(const Observation& seen, NodeId limit) {
+  return std::ranges::count_if(seen.answers, [&](const auto& answer) {
+    return answer.first < limit && !answer.second.failing &&
+           std::ranges::count(*seen.membership, std::optional(answer.first), &RaftMember::node) == 0;
+  });
+}
+
+bool can_vote(const EtcdReport& node) { return node.running || (node.has_data && !node.data_unusable); }
+
+/// Whether `node` has heard what `peer` remembers of its disk, or else never will.
+bool has_compared(const Observation& seen, NodeId node, NodeId peer) {
+  const auto keeps_stamps = [&](NodeId id) { return seen.answers.at(id).identity != 0; };
+  return node == peer || !keeps_stamps(node) || !keeps_stamps(peer) ||
+         std::ranges::count(seen.answers.at(node).compared_with, peer) != 0;
+}
+
+bool is_blank(const EtcdReport& node) { return !node.running && !node.has_data && node.revision == 0; }
+
+/// A majority of blank disks isn't enough: one of them may have been wiped, and the absent node hold the
+/// data. The oldest etcd founds, since it couldn't join a newer one.
+std::optional<NodeId> founder(const Observation& seen) {
+  const auto first = seen.nodes | std::views::take(kMaxVoters);
+  if (count_answers(seen, is_blank) != seen.answers.size() ||
+      !std::ranges::all_of(first, [&](NodeId id) { return seen.answers.contains(id); })) {
+    return std::nullopt;
+  }
+  const NodeId oldest =
+      std::ranges::min(first, {}, [&](NodeId id) { return seen.answers.at(id).etcd_version; });
+  return seen.answers.at(oldest).etcd_version != 0 ? oldest : *seen.nodes.begin();
+}
+
+/// etcd's cluster takes the oldest version among its members, and admits none older.
+std::optional<MembershipAction> refusal_of_version(const Observation& seen, NodeId self) {
+  std::set<EtcdVersion> others;
+  for (const RaftMember& member : *seen.membership) {
+    if (member.node != self && answers(seen, member))
+      others.insert(seen.answers.at(*member.node).etcd_version);
+  }
+  const EtcdVersion own = seen.answers.at(self).etcd_version;
+  if (own == 0 || others.empty() || *others.begin() <= own) return std::nullopt;
+  const auto text = [](EtcdVersion version) { return fmt::format("{}.{}", version / 100, version % 100); };
+  return MembershipAction{
+      .kind = Kind::kFail,
+      .reason = fmt::format(
+          "its etcd {0} can't join the others' etcd {1}; install etcd {1} here, and restart the node",
+          text(own), text(*others.begin()))};
+}
+
+/// Says which nodes can't help to make a quorum, and why.
+MembershipAction wait_for_quorum(const Observation& seen) {
+  const bool is_new = count_answers(seen, is_blank) == seen.answers.size();
+  std::vector<std::string> causes;
+  size_t unusable = 0;
+  for (const NodeId id : seen.nodes) {
+    const auto answer = seen.answers.find(id);
+    if (answer == seen.answers.end()) {
+      causes.push_back(fmt::format("node {} doesn't answer", id));
+    } else if (!is_new && !can_vote(answer->second)) {
+      causes.push_back(
+          fmt::format("node {} has {} data", id, answer->second.has_data ? "old or damaged" : "no"));
+      ++unusable;
+    }
+  }
+  if (causes.empty()) return {Kind::kWait};
+  const bool hopeless = seen.nodes.size() - unusable < majority_of(wanted_voters(seen));
+  return {
+      .kind = Kind::kWait,
+      .reason = fmt::format("waiting for {}: {}{}", is_new ? "the founders" : "a majority with intact disks",
+                            fmt::join(causes, ", "),
+                            hopeless ? "; `seamgrid recover` brings back what the disks hold" : "")};
+}
+
+}  // namespace
+
+MembershipAction MembershipRules::decide(const Observation& seen) {
+  track_members(seen);
+  const bool running = seen.answers.at(self_).running;
+  if (!running) blocked_by_.reset();
+  if (running && seen.data_is_old) return {Kind::kStop};
+  if (!seen.membership) return without_quorum(seen);
+  all_lost_since_.reset();
+  const auto own = std::ranges::find(*seen.membership, std::optional(self_), &RaftMember::node);
+  if (own == seen.membership->end()) return as_spare(seen);
+  if (!running) return as_stopped_member(seen, *own);
+  return own->learner ? as_learner(seen, *own) : as_voter(seen, *own);
+}
+
+MembershipAction MembershipRules::without_quorum(const Observation& seen) {
+  if (const std::optional<NodeId> first = founder(seen))
+    return {self_ == *first ? Kind::kFound : Kind::kWait};
+
+  const size_t majority = majority_of(seen.nodes.size());
+  if (count_answers(seen, &EtcdReport::serving) != 0 ||
+      count_answers(seen, &EtcdReport::lost_quorum) < majority) {
+    all_lost_since_.reset();
+    return wait_for_quorum(seen);
+  }
+  if (!all_lost_since_) all_lost_since_ = seen.now;
+  const Duration waited = seen.now - *all_lost_since_;
+
+  const EtcdReport& own = seen.answers.at(self_);
+  // An etcd that has just been told that its data is old stops before this one may vote with it.
+  const auto is_stopping = [](const EtcdReport& node) { return node.running && node.data_unusable; };
+  if (own.running || !can_vote(own) || !own.lost_quorum || count_answers(seen, is_stopping) != 0) {
+    return wait_for_quorum(seen);
+  }
+  const size_t compared = std::ranges::count_if(seen.answers | std::views::keys, [&](NodeId peer) {
+    return has_compared(seen, self_, peer) && has_compared(seen, peer, self_);
+  });
+  if (compared < majority) {
+    return {.kind = Kind::kWait,
+            .reason = "waiting to compare disks with a majority, on the port for rounds"};
+  }
+  const bool gathered =
+      compared == seen.answers.size() && (compared >= seen.nodes.size() || waited >= kArrivalGrace);
+  if ((gathered && among_freshest(seen)) || waited >= kResumeAllAfter) return {Kind::kResume};
+  return wait_for_quorum(seen);
+}
+
+// For an old disk that no peer knows of. When exactly a quorum resumes, its leader needs every vote, and so
+// has every write that any of them has. With more, that disk and a lagging one could outvote the only current
+// one.
+bool MembershipRules::among_freshest(const Observation& seen) const {
+  const size_t quorum = majority_of(wanted_voters(seen));
+  if (count_answers(seen, can_vote) < quorum) return false;
+  const uint64_t revision = seen.answers.at(self_).revision;
+  const size_t ahead = std::ranges::count_if(seen.answers, [&](const auto& answer) {
+    const auto& [id, other] = answer;
+    return can_vote(other) &&
+           (other.running || other.revision > revision || (other.revision == revision && id < self_));
+  });
+  return ahead < quorum;
+}
+
+// The write before a restart puts every earlier entry on a majority of the others, so nothing is lost even if
+// this disk has forgotten some. The comparison is for old disks that remember a smaller cluster, in which
+// they would be a quorum by themselves.
+MembershipAction MembershipRules::as_stopped_member(const Observation& seen, const RaftMember& own) const {
+  if (!own.learner && can_vote(seen.answers.at(self_)) && seen.store != StoreCheck::kDamaged) {
+    const size_t compared = std::ranges::count_if(
+        seen.answers | std::views::keys, [&](NodeId peer) { return has_compared(seen, self_, peer); });
+    if (compared >= majority_of(seen.nodes.size())) return {Kind::kRestart};
+    if (idle_for(seen, own) < kStuckAfter) return {Kind::kWait};
+  }
+  if (own.learner) return {Kind::kRemove, own.id};
+  return refusal_of_version(seen, self_).value_or(MembershipAction{Kind::kRemove, own.id});
+}
+
+MembershipAction MembershipRules::as_voter(const Observation& seen, const RaftMember& own) const {
+  if (!seen.answers.at(self_).serving) {
+    const bool unfit = seen.store == StoreCheck::kDamaged || idle_for(seen, own) >= kStuckAfter;
+    return {unfit && can_spare(seen, own) ? Kind::kStop : Kind::kWait};
+  }
+  const bool has_successor = voters(seen) == seen.membership->size() && voters(seen) >= wanted_voters(seen) &&
+                             spares_before(seen, kMaxNodeId + 1) != 0;
+  for (const RaftMember& member : *seen.membership) {
+    const bool abandoned = has_successor && idle_for(seen, member) >= kAbandonedAfter;
+    if ((!member.node || abandoned) && can_spare(seen, member)) return {Kind::kRemove, member.id};
+  }
+  return {Kind::kNone};
+}
+
+// A starting etcd asks every voter for its version, and waits for ever for one that is paused. The only way
+// past is to remove that voter and start again.
+MembershipAction MembershipRules::as_learner(const Observation& seen, const RaftMember& own) {
+  const bool unblocked =
+      blocked_by_ && std::ranges::count(*seen.membership, *blocked_by_, &RaftMember::id) == 0;
+  if (unblocked || seen.store == StoreCheck::kDamaged || voters(seen) >= wanted_voters(seen) ||
+      idle_for(seen, own) >= kLearnerLimit) {
+    return {Kind::kStop};
+  }
+  if (seen.store == StoreCheck::kSound) return {Kind::kPromote, own.id};
+  for (const RaftMember& member : *seen.membership) {
+    if (!member.learner && std::min(idle_for(seen, own), idle_for(seen, member)) >= kBlockedAfter &&
+        can_spare(seen, member)) {
+      blocked_by_ = member.id;
+      return {Kind::kRemove, member.id};
+    }
+  }
+  return {Kind::kWait};
+}
+
+MembershipAction MembershipRules::as_spare(const Observation& seen) const {
+  const EtcdReport& own = seen.answers.at(self_);
+  // A machine that has left the cluster may still be needed for the quorum that removes its member.
+  if (!seen.nodes.contains(self_)) return {Kind::kNone};
+  if (own.running) return {Kind::kStop};
+  if (own.has_data) return {Kind::kWipe};
+
+  for (const RaftMember& member : *seen.membership) {
+    if (!member.learner) continue;
+    const bool stuck = idle_for(seen, member) >= (answers(seen, member) ? kLearnerLimit : kStuckAfter);
+    return stuck ? MembershipAction{Kind::kRemove, member.id} : MembershipAction{Kind::kWait};
+  }
+  if (!short_since_) return {Kind::kNone};
+  const bool own_turn = seen.now - *short_since_ >= kJoinStagger * spares_before(seen, self_);
+  return refusal_of_version(seen, self_).value_or(MembershipAction{own_turn ? Kind::kJoin : Kind::kWait});
+}
+
+void MembershipRules::track_members(const Observation& seen) {
+  const bool running = seen.answers.at(self_).running;
+  const bool started = !std::exchange(was_running_, running) && running;
+  std::map<RaftMember, Time> idle_since;
+  for (const RaftMember& member : seen.membership.value_or(std::vector<RaftMember>{})) {
+    if (serves(seen, member)) continue;
+    idle_since[member] = started && member.node == self_ ? seen.now : seen.now - idle_for(seen, member);
+  }
+  idle_since_ = std::move(idle_since);
+  const bool is_short =
+      seen.membership && voters(seen) == seen.membership->size() && voters(seen) < wanted_voters(seen);
+  short_since_ = is_short ? std::optional(short_since_.value_or(seen.now)) : std::nullopt;
+}
+
+Duration MembershipRules::idle_for(const Observation& seen, const RaftMember& member) const {
+  const auto found = idle_since_.find(member);
+  return found == idle_since_.end() ? Duration::zero() : seen.now - found->second;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "base/clock.h"
+#include "control/etcd/report.h"
+
+namespace seamgrid {
+
+/// One of etcd's members, and the node that runs it.
+struct RaftMember {
+  uint64_t id = 0;
+  std::optional<NodeId> node;  ///< Nothing if its machine has left the cluster.
+  bool learner = false;
+  auto operator<=>(const RaftMember&) const = default;
+};
+
+/// The result of reading all that this node's etcd holds, since it last started.
+enum class StoreCheck : uint8_t { kPending, kSound, kDamaged };
+
+/// All that one node has just found out.
+struct Observation {
+  Time now;
+  /// The cluster's. Without a quorum, also any that the cluster file names and this disk never knew.
+  std::set<NodeId> nodes;
+  /// The nodes of this cluster that answered, this one included. Silence says nothing.
+  std::map<NodeId, EtcdReport> answers;
+  /// etcd's membership, if a quorum stood behind it whose catalog has all that this node has seen.
+  std::optional<std::vector<RaftMember>> membership;
+  /// This node's etcd data is older than what it once held, or from before a recovery.
+  bool data_is_old = false;
+  StoreCheck store = StoreCheck::kPending;
+};
+
+struct MembershipAction {
+  enum class Kind : uint8_t {
+    kNone,     ///< All is as it should be.
+    kWait,     ///< Look again soon.
+    kFail,     ///< The same, but waiting alone won't help.
+    kFound,    ///< Start a new etcd cluster of one.
+    kResume,   ///< Start etcd from its data, to make a quorum.
+    kRestart,  ///< Have the quorum commit a write, and then start etcd from its data.
+    kStop,     ///< Stop etcd, and keep its data.
+    kRemove,   ///< Remove `member`.
+    kWipe,     ///< Discard the data, which belongs to no member.
+    kJoin,     ///< Add a learner, and start an empty etcd as it.
+    kPromote,  ///< Make `member`, our own, a voter.
+  };
+  Kind kind = Kind::kNone;
+  uint64_t member = 0;
+  /// For `kWait` and `kFail`: for an operator to read. Empty for a wait that is part of a normal start.
+  std::string reason;
+  bool operator==(const MembershipAction&) const = default;
+};
+
+/// Decides what a node does about its etcd member. It does no input or output.
+///
+/// Raft assumes that a member's disk never goes back, and a node can't tell that its own has. So etcd starts
+/// from its data only after a majority of the nodes have compared the disk with what they remember of it.
+/// Data that is old or damaged is replaced: the node removes its member, and joins as a learner. That needs a
+/// quorum of the others, and without one the node waits, with its data untouched.
+class MembershipRules {
+ public:
+  /// How long absent nodes get to arrive before a resumption, so that the freshest disks are among those
+  /// used.
+  static constexpr Duration kArrivalGrace = std::chrono::seconds(2);
+  /// After this, the freshest having failed to make a quorum, every node with usable data resumes.
+  static constexpr Duration kResumeAllAfter = std::chrono::seconds(10);
+  /// How long a voter may go without serving, or a learner's node without answering, while there is a quorum.
+  static constexpr Duration kStuckAfter = std::chrono::seconds(10);
+  /// How long a learner may take to start before a voter that isn't serving is blamed.
+  static constexpr Duration kBlockedAfter = std::chrono::seconds(4);
+  /// How long any learner may hold the one place for learners.
+  static constexpr Duration kLearnerLimit = std::chrono::seconds(60);
+  /// How long a voter may be away before it makes way for a spare node.
+  static constexpr Duration kAbandonedAfter = std::chrono::seconds(20);
+  /// Nodes take turns at a free place, since etcd leaves the second of two changes at once unanswered.
+  static constexpr Duration kJoinStagger = std::chrono::milliseconds(300);
+
+  explicit MembershipRules(NodeId self) : self_(self) {}
+
+  MembershipAction decide(const Observation& seen);
+  /// For a look that found every voter serving, and so needed no decision.
+  void reset() { *this = MembershipRules(self_); }
+
+ private:
+  MembershipAction without_quorum(const Observation& seen);
+  MembershipAction as_stopped_member(const Observation& seen, const RaftMember& own) const;
+  MembershipAction as_voter(const Observation& seen, const RaftMember& own) const;
+  MembershipAction as_learner(const Observation& seen, const RaftMember& own);
+  MembershipAction as_spare(const Observation& seen) const;
+  bool among_freshest(const Observation& seen) const;
+  void track_members(const Observation& seen);
+  Duration idle_for(const Observation& seen, const RaftMember& member) const;
+
+  NodeId self_;
+  /// Since when a majority have said that they lost their quorum.
+  std::optional<Time> all_lost_since_;
+  /// For each member that isn't serving, since when it hasn't, while there was a quorum throughout. A
+  /// promotion or a start of our own etcd starts the count again.
+  std::map<RaftMember, Time> idle_since_;
+  bool was_running_ = false;
+  /// Since when a voter has been wanted, and no learner on the way.
+  std::optional<Time> short_since_;
+  /// The member that we chose to remove while our present etcd was starting.
+  std::optional<uint64_t> blocked_by_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,209 @@
+#include "control/etcd/membership_rules.h"
+
+#include <gmock/gmock.h>
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = MembershipAction::Kind;
+using testing::HasSubstr;
+
+const EtcdReport kBlank{.lost_quorum = true};
+const EtcdReport kServing{.running = true, .serving = true, .has_data = true, .revision = 9};
+const EtcdReport kElecting{.running = true, .has_data = true, .revision = 9};
+const EtcdReport kStranded{.running = true, .lost_quorum = true, .has_data = true, .revision = 9};
+
+EtcdReport restarted(uint64_t revision = 9) {
+  return {.lost_quorum = true, .has_data = true, .revision = revision};
+}
+
+/// A node's member has the id 100 more than its own.
+RaftMember voter(NodeId node) { return {100 + node, node}; }
+RaftMember learner(NodeId node) { return {.id = 100 + node, .node = node, .learner = true}; }
+
+Observation cluster_of(NodeId size, std::map<NodeId, EtcdReport> answers,
+                       std::optional<std::vector<RaftMember>> membership = {}) {
+  Observation seen{
+      .answers = std::move(answers), .membership = std::move(membership), .store = StoreCheck::kSound};
+  for (NodeId id = 0; id < size; ++id) seen.nodes.insert(id);
+  return seen;
+}
+
+/// What `self` does when it has seen the same for `duration`.
+MembershipAction after(Duration duration, NodeId self, Observation seen) {
+  MembershipRules rules(self);
+  rules.decide(seen);
+  seen.now += duration;
+  return rules.decide(seen);
+}
+
+TEST(MembershipRules, OnlyTheFirstNodeFoundsAndOnlyWhenAllAreBlank) {
+  const Observation all_blank = cluster_of(3, {{0, kBlank}, {1, kBlank}, {2, kBlank}});
+  EXPECT_EQ(after(0s, 0, all_blank).kind, Kind::kFound);
+  EXPECT_EQ(after(1h, 1, all_blank).kind, Kind::kWait);
+  EXPECT_EQ(after(1h, 0, cluster_of(3, {{0, kBlank}, {1, kBlank}})).kind, Kind::kWait);
+  EXPECT_EQ(after(1h, 0, cluster_of(3, {{0, kBlank}, {1, kBlank}, {2, restarted()}})).kind, Kind::kWait);
+}
+
+TEST(MembershipRules, TheOldestEtcdFounds) {
+  Observation seen = cluster_of(3, {{0, kBlank}, {1, kBlank}, {2, kBlank}});
+  for (auto& [id, node] : seen.answers) node.etcd_version = id == 1 ? 304 : 305;
+  EXPECT_EQ(after(0s, 0, seen).kind, Kind::kWait);
+  EXPECT_EQ(after(0s, 1, seen).kind, Kind::kFound);
+}
+
+TEST(MembershipRules, AnIntactMemberRestartsOnceAMajorityHasComparedItsDisk) {
+  Observation seen =
+      cluster_of(3, {{0, kServing}, {1, kServing}, {2, restarted()}}, {{voter(0), voter(1), voter(2)}});
+  for (auto& [id, node] : seen.answers) node.identity = 7;
+  EXPECT_EQ(after(1s, 2, seen).kind, Kind::kWait);
+  EXPECT_EQ(after(MembershipRules::kStuckAfter, 2, seen).kind, Kind::kRemove);
+  seen.answers[2].compared_with = {1};
+  EXPECT_EQ(after(0s, 2, seen).kind, Kind::kRestart);
+}
+
+TEST(MembershipRules, AnEtcdThatCouldNotReturnKeepsItsMemberAndSaysWhy) {
+  Observation seen =
+      cluster_of(3, {{0, kServing}, {1, kServing}, {2, restarted()}}, {{voter(0), voter(1), voter(2)}});
+  for (auto& [id, node] : seen.answers) node.etcd_version = id == 2 ? 304 : 305;
+  EXPECT_EQ(after(0s, 2, seen).kind, Kind::kRestart);
+  seen.answers[2].data_unusable = true;
+  EXPECT_EQ(after(1h, 2, seen).kind, Kind::kFail);
+  EXPECT_THAT(after(1h, 2, seen).reason, HasSubstr("its etcd 3.4 can't join the others' etcd 3.5"));
+}
+
+TEST(MembershipRules, AnOldDiskNeverResumesAndTheWaitIsExplained) {
+  Observation seen = cluster_of(3, {{0, restarted()}, {2, restarted()}});
+  seen.answers[0].data_unusable = true;
+  EXPECT_EQ(after(1h, 0, seen).kind, Kind::kWait);
+  EXPECT_THAT(after(1h, 0, seen).reason, HasSubstr("node 0 has old or damaged data, node 1 doesn't answer"));
+}
+
+TEST(MembershipRules, ANodeWithUnusableDataLeavesWipesAndLearns) {
+  MembershipRules rules(2);
+  Observation seen =
+      cluster_of(3, {{0, kServing}, {1, kServing}, {2, restarted()}}, {{voter(0), voter(1), voter(2)}});
+  seen.answers[2].data_unusable = true;
+  EXPECT_EQ(rules.decide(seen), (MembershipAction{Kind::kRemove, 102}));
+  seen.membership->pop_back();
+  EXPECT_EQ(rules.decide(seen).kind, Kind::kWipe);
+  seen.answers[2] = {};
+  EXPECT_EQ(rules.decide(seen).kind, Kind::kJoin);
+  seen.membership->push_back(learner(2));
+  seen.answers[2] = kElecting;
+  for (const auto& [store, kind] :
+       {std::pair{StoreCheck::kPending, Kind::kWait}, {StoreCheck::kDamaged, Kind::kStop}}) {
+    seen.store = store;
+    EXPECT_EQ(rules.decide(seen).kind, kind);
+  }
+  seen.store = StoreCheck::kSound;
+  EXPECT_EQ(rules.decide(seen), (MembershipAction{Kind::kPromote, 102}));
+  seen.membership->back() = voter(2);
+  seen.answers[2] = kServing;
+  EXPECT_EQ(rules.decide(seen).kind, Kind::kNone);
+}
+
+TEST(MembershipRules, NeverResumesOnSilenceOrDuringAnElection) {
+  EXPECT_EQ(after(1h, 0, cluster_of(3, {{0, restarted()}})).kind, Kind::kWait);
+  EXPECT_EQ(after(1h, 0, cluster_of(5, {{0, restarted()}, {1, restarted()}})).kind, Kind::kWait);
+  EXPECT_EQ(after(1h, 0, cluster_of(3, {{0, restarted()}, {1, kElecting}})).kind, Kind::kWait);
+  EXPECT_EQ(after(1h, 0, cluster_of(3, {{0, restarted()}, {1, kStranded}, {2, kServing}})).kind, Kind::kWait);
+}
+
+TEST(MembershipRules, ResumesWhenAMajoritySayThatTheyLostTheirQuorum) {
+  for (const EtcdReport& other : {restarted(), kStranded}) {
+    const Observation seen = cluster_of(3, {{0, other}, {2, restarted()}});
+    EXPECT_EQ(after(0s, 2, seen).kind, Kind::kWait);
+    EXPECT_EQ(after(MembershipRules::kArrivalGrace, 2, seen).kind, Kind::kResume);
+  }
+}
+
+TEST(MembershipRules, TheOldestDiskSitsOutAResumptionUnlessItIsNeeded) {
+  Observation seen = cluster_of(3, {{0, restarted(2)}, {1, restarted(8)}, {2, restarted(9)}});
+  EXPECT_EQ(after(0s, 1, seen).kind, Kind::kResume);
+  EXPECT_EQ(after(0s, 2, seen).kind, Kind::kResume);
+  EXPECT_EQ(after(MembershipRules::kResumeAllAfter - 1s, 0, seen).kind, Kind::kWait);
+  EXPECT_EQ(after(MembershipRules::kResumeAllAfter, 0, seen).kind, Kind::kResume);
+  seen.answers[2].data_unusable = true;
+  EXPECT_EQ(after(0s, 0, seen).kind, Kind::kResume);
+  EXPECT_EQ(after(1h, 2, seen).kind, Kind::kWait);
+}
+
+TEST(MembershipRules, NodesTakeTurnsAtTheOnePlaceForLearners) {
+  Observation seen = cluster_of(5, {{0, kServing}, {1, kServing}, {2, kServing}, {3, {}}, {4, {}}},
+                                {{voter(0), voter(1), voter(2)}});
+  EXPECT_EQ(after(0s, 3, seen).kind, Kind::kJoin);
+  EXPECT_EQ(after(0s, 4, seen).kind, Kind::kWait);
+  EXPECT_EQ(after(MembershipRules::kJoinStagger, 4, seen).kind, Kind::kJoin);
+  seen.membership->push_back(learner(3));
+  EXPECT_EQ(after(MembershipRules::kStuckAfter, 4, seen).kind, Kind::kWait);
+  EXPECT_EQ(after(MembershipRules::kLearnerLimit, 4, seen), (MembershipAction{Kind::kRemove, 103}));
+  seen.answers.erase(3);
+  EXPECT_EQ(after(MembershipRules::kStuckAfter, 4, seen), (MembershipAction{Kind::kRemove, 103}));
+}
+
+TEST(MembershipRules, AnAbsentVoterMakesWayOnlyForASpareAndIfItCanBeSpared) {
+  Observation seen =
+      cluster_of(25, {{0, kServing}, {1, kServing}, {2, kServing}, {3, kServing}, {4, kServing}, {9, {}}},
+                 {{voter(0), voter(1), voter(2), voter(3), voter(4)}});
+  EXPECT_EQ(after(1h, 0, seen).kind, Kind::kNone);
+  seen.answers.erase(4);
+  EXPECT_EQ(after(MembershipRules::kAbandonedAfter - 1s, 0, seen).kind, Kind::kNone);
+  EXPECT_EQ(after(MembershipRules::kAbandonedAfter, 0, seen), (MembershipAction{Kind::kRemove, 104}));
+  seen.answers.erase(9);
+  EXPECT_EQ(after(1h, 0, seen).kind, Kind::kNone);
+  seen.answers[9] = {};
+  // There is a quorum, so one of the three silent voters is alive, and removing it would end the quorum.
+  seen.answers.erase(3);
+  seen.answers.erase(2);
+  EXPECT_EQ(after(1h, 0, seen).kind, Kind::kNone);
+}
+
+TEST(MembershipRules, ALearnerThatAPausedVoterBlocksRemovesItAndStartsAgain) {
+  MembershipRules rules(4);
+  Observation seen = cluster_of(5, {{0, kServing}, {1, kServing}, {2, kServing}, {4, kElecting}},
+                                {{voter(0), voter(1), voter(2), learner(4), voter(3)}});
+  seen.store = StoreCheck::kPending;
+  EXPECT_EQ(rules.decide(seen).kind, Kind::kWait);
+  seen.now += MembershipRules::kBlockedAfter;
+  EXPECT_EQ(rules.decide(seen), (MembershipAction{Kind::kRemove, 103}));
+  seen.membership->pop_back();
+  EXPECT_EQ(rules.decide(seen).kind, Kind::kStop);
+}
+
+TEST(MembershipRules, ASlowLearnerIsNotAStuckVoter) {
+  MembershipRules rules(2);
+  Observation seen =
+      cluster_of(3, {{0, kServing}, {1, kServing}, {2, kElecting}}, {{voter(0), voter(1), learner(2)}});
+  rules.decide(seen);
+  seen.now += 2 * MembershipRules::kStuckAfter;
+  EXPECT_EQ(rules.decide(seen).kind, Kind::kPromote);
+  seen.membership->back() = voter(2);
+  EXPECT_EQ(rules.decide(seen).kind, Kind::kWait);
+}
+
+TEST(MembershipRules, ASixthVoterIsNeverPromoted) {
+  const Observation seen =
+      cluster_of(25, {{9, kElecting}}, {{voter(0), voter(1), voter(2), voter(3), voter(4), learner(9)}});
+  EXPECT_EQ(after(0s, 9, seen).kind, Kind::kStop);
+}
+
+TEST(MembershipRules, AStuckVoterStartsOverIfTheOthersSuffice) {
+  Observation seen =
+      cluster_of(3, {{0, kServing}, {1, kServing}, {2, kElecting}}, {{voter(0), voter(1), voter(2)}});
+  EXPECT_EQ(after(1s, 2, seen).kind, Kind::kWait);
+  EXPECT_EQ(after(MembershipRules::kStuckAfter, 2, seen).kind, Kind::kStop);
+  seen.answers.erase(1);
+  EXPECT_EQ(after(1h, 2, seen).kind, Kind::kWait);
+}
+
+TEST(MembershipRules, ARemovedMachineLosesItsMemberAndDoesNotComeBack) {
+  const std::map<NodeId, EtcdReport> answers{{0, kServing}, {1, kServing}, {2, kServing}, {3, {}}};
+  EXPECT_EQ(after(0s, 0, cluster_of(3, answers, {{voter(0), voter(1), voter(2), {.id = 103}}})),
+            (MembershipAction{Kind::kRemove, 103}));
+  EXPECT_EQ(after(1h, 3, cluster_of(3, answers, {{voter(0), voter(1)}})).kind, Kind::kNone);
+}
+
+}  // namespace
+}  // namespace seamgrid

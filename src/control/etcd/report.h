@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "control/cluster_file.h"
+#include "control/cluster_version.h"
+
+namespace seamgrid {
+
+constexpr size_t kMaxVoters = 5;
+
+constexpr size_t majority_of(size_t count) { return count / 2 + 1; }
+
+/// Major and minor: 305 is 3.5. 0 is unknown.
+using EtcdVersion = uint32_t;
+
+/// What peers have told a node of its own disk. See "Restarts" in docs/log.md.
+struct DiskAge {
+  bool known_old = false;
+  std::vector<NodeId> compared_with;
+  bool operator==(const DiskAge&) const = default;
+};
+
+/// What a node says of its own etcd when it is asked. Version 1 of the program ends at `revision`.
+struct EtcdReport {
+  bool running = false;
+  /// Its etcd has just answered with a quorum behind it, and its store has been checked.
+  bool serving = false;
+  /// It has seen no quorum since it started, or none for longer than an election takes.
+  bool lost_quorum = false;
+  bool has_data = false;
+  /// The data is known to be old, or etcd lately failed to start from it.
+  bool data_unusable = false;
+  /// Of its copy of the catalog, like `identity` and `members`.
+  uint64_t revision = 0;
+  ClusterVersion program = ClusterVersion::k1;
+  uint64_t identity = 0;
+  std::map<NodeId, Member> members;
+  /// The highest `Lineage::base` that it has heard of. Data from a lower one never votes again.
+  uint64_t newest_base = 0;
+  /// The peers that have told it, since it started, how far they saw its disk get. `data_unusable` allows for
+  /// what they said.
+  std::vector<NodeId> compared_with;
+  EtcdVersion etcd_version = 0;
+  /// How often in a row etcd has ended before it served.
+  uint32_t failed_starts = 0;
+  /// What it waits for, or what is wrong. Empty if all is well.
+  std::string problem;
+  /// The problem needs an operator.
+  bool failing = false;
+  /// Its copy of the catalog has changes that the quorum has lost.
+  bool diverged = false;
+  SG_FIELDS(running, serving, lost_quorum, has_data, data_unusable, revision, program, identity, members,
+            newest_base, compared_with, etcd_version, failed_starts, problem, failing, diverged)
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,477 @@
+#include "control/etcd/supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "control/catalog_edit.h"
+#include "control/catalog_history.h"
+#include "control/catalog_recovery.h"
+#include "control/record.h"
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = MembershipAction::Kind;
+
+constexpr Duration kVoterRest = 1500ms;
+constexpr Duration kSpareRest = 4s;
+/// A view older than this, as after a pause, says nothing about the quorum.
+constexpr Duration kViewLifetime = 8s;
+static_assert(kViewLifetime >= 2 * kSpareRest);
+/// Several elections' worth. A shorter gap isn't reported as a lost quorum.
+constexpr Duration kQuorumLostAfter = 3s;
+constexpr Duration kVotersCheckPeriod = 4s;
+constexpr Duration kStoreCheckPeriod = 60s;
+/// So that an etcd that can't start, as on a full disk, doesn't flood the others with changes of membership.
+constexpr Duration kStartSpacing = 2s;
+constexpr Duration kRetryDataAfter = 15s;
+constexpr std::string_view kDiverged =
+    "etcd lacks changes to the catalog that this node has seen; `seamgrid recover` puts them back";
+
+}  // namespace
+
+EtcdSupervisor::EtcdSupervisor(ClusterFile cluster, NodeId self, std::set<NodeId> strangers, Etcd& etcd,
+                               EtcdServer& server, const CatalogCopy& copy, Host host)
+    : cluster_(std::move(cluster)),
+      self_(cluster_.node(self)),
+      keys_(cluster_),
+      etcd_(etcd),
+      server_(server),
+      copy_(copy),
+      host_(std::move(host)),
+      rules_(self),
+      nodes_(copy.head().members),
+      nodes_revision_(copy.revision()),
+      strangers_(std::move(strangers)),
+      newest_base_(copy.head().lineage.base),
+      endpoint_turn_(self),
+      data_base_(newest_base_) {
+  view_.set({.report = own_report()});
+}
+
+EtcdSupervisor::View EtcdSupervisor::view() const {
+  View view = view_.get();
+  view.report.revision = copy_.revision();
+  if (host_.now() - view.seen_at > kViewLifetime) {
+    view.report.lost_quorum = view.report.serving = view.settled = false;
+  }
+  return view;
+}
+
+Duration EtcdSupervisor::step() {
+  if (halted_) return kSpareRest;
+  newest_base_ = std::max(newest_base_, ordered_base_.load());
+  MembershipAction action{Kind::kWait};
+  try {
+    if (const std::shared_ptr<const Catalog> catalog = to_restore_.get()) continue_restoring(*catalog);
+    look();
+    if (halted_) return kSpareRest;
+    action = decide();
+    publish(action);
+    act(action);
+  } catch (const Unavailable& error) {
+    spdlog::debug("{}", error.what());  // Such as a learner that hasn't caught up. The next step looks again.
+  } catch (const std::exception& error) {
+    publish({.kind = Kind::kFail, .reason = error.what()});
+    return kVoterRest;
+  }
+  if (!unsettled_since_) return server_.running() ? kVoterRest : kSpareRest;
+  // Each of these steps asks every node.
+  const bool drags_on = host_.now() - *unsettled_since_ > 2 * MembershipRules::kResumeAllAfter;
+  return std::max<Duration>(drags_on ? 300ms : 50ms, 10ms * nodes_.size());
+}
+
+void EtcdSupervisor::look() {
+  disk_ = host_.disk_age();
+  answers_.reset();
+  fault_.clear();
+  std::optional<Quorum> previous = std::exchange(quorum_, std::nullopt);
+  if (previous) last_quorum_ = host_.now();  // A loss counts from when it is noticed.
+  if (const std::optional<NodeId> suspect = suspect_.exchange(std::nullopt)) {
+    if (suspect == self_.id) next_store_check_ = {};
+    previous.reset();
+    ++endpoint_turn_;
+  }
+
+  if (server_.running() && !learning_ && !data_is_old() && read_quorum(self_)) {
+    check_store();
+    if (store_ != StoreCheck::kSound) quorum_.reset();
+  }
+  if (!quorum_ && previous && previous->endpoint.id != self_.id) read_quorum(previous->endpoint);
+  if (!quorum_) {
+    survey();
+    std::vector<Member> serving;
+    for (const auto& [id, report] : *answers_) {
+      if (report.serving) serving.push_back(nodes_.contains(id) ? nodes_.at(id) : cluster_.node(id));
+    }
+    for (size_t tried = 0; tried < serving.size() && !quorum_ && !halted_; ++tried) {
+      read_quorum(serving[(endpoint_turn_ + tried) % serving.size()]);
+    }
+  }
+  if (quorum_ && learning_ && server_.running()) check_store();
+}
+
+void EtcdSupervisor::survey() {
+  // An old disk may know no node that is still there, and an old cluster file likewise.
+  std::map<NodeId, Member> asked = nodes_;
+  if (!quorum_) asked.merge(cluster_.members());
+  asked.erase(self_.id);
+  answers_ = host_.survey(asked);
+  if (!quorum_ && is_outnumbered(*answers_)) {
+    halted_ = true;
+    server_.stop();
+    host_.on_foreign();
+  }
+
+  const uint64_t identity = copy_.head().identity;
+  std::erase_if(*answers_, [&](const auto& answer) {
+    return identity != 0 && answer.second.identity != 0 && answer.second.identity != identity;
+  });
+  for (const auto& [id, report] : *answers_) {
+    if (identity == 0 || report.identity == 0) continue;
+    newest_base_ = std::max(newest_base_, report.newest_base);
+    if (quorum_ || report.revision <= nodes_revision_) continue;
+    nodes_ = report.members;
+    nodes_revision_ = report.revision;
+  }
+  std::erase_if(*answers_, [&](const auto& answer) {
+    return !nodes_.contains(answer.first) && !cluster_.members().contains(answer.first);
+  });
+}
+
+/// Whether most of the cluster file's nodes are a working cluster of another identity.
+bool EtcdSupervisor::is_outnumbered(const std::map<NodeId, EtcdReport>& answers) const {
+  const uint64_t own = copy_.head().identity;
+  return own != 0 && std::ranges::any_of(answers | std::views::values, [&](const EtcdReport& other) {
+           const auto agrees = [&](const Member& node) {
+             return answers.contains(node.id) && answers.at(node.id).identity == other.identity;
+           };
+           return other.serving && other.identity != 0 && other.identity != own &&
+                  size_t(std::ranges::count_if(cluster_.nodes, agrees)) >= majority_of(cluster_.nodes.size());
+         });
+}
+
+bool EtcdSupervisor::read_quorum(const Member& node) {
+  const Catalog own = copy_.head();  // Before the read, so that the follower can't have passed it.
+  Quorum quorum{node};
+  std::vector<EtcdMember> members;
+  try {
+    // In this order: the first read brings the membership up to date, and every member is younger than its
+    // node.
+    quorum.head = keys_.read(etcd_.list(node, {keys_.metadata()}));
+    members = etcd_.members(node);
+    quorum.head.members = keys_.read(etcd_.list(node, {keys_.members()})).members;
+    if (!accept(node, own, quorum.head)) return false;
+  } catch (const Unavailable&) {
+    return false;
+  } catch (const UnreadableFormat& error) {
+    fault_ = error.what();
+    return false;
+  } catch (const Error& error) {
+    if (node.id == self_.id) std::tie(store_, damage_) = std::pair(StoreCheck::kDamaged, error.what());
+    return false;
+  }
+  if (quorum.head.revision != 0) {
+    nodes_ = quorum.head.members;
+    nodes_revision_ = quorum.head.revision;
+    strangers_.clear();
+  }
+  for (const EtcdMember& listed : members) {
+    RaftMember& member =
+        quorum.membership.emplace_back(RaftMember{.id = listed.id, .learner = listed.learner});
+    for (const auto& [id, known] : nodes_) {
+      if (etcd_peer_address(known) == listed.peer_address) member.node = id;
+    }
+    if (member.node == self_.id) learning_ = member.learner;
+    // A learner may be sent this member's store.
+    if (member.learner && std::exchange(last_learner_, member.id) != member.id) next_store_check_ = {};
+  }
+  std::ranges::sort(quorum.membership);
+  quorum_ = std::move(quorum);
+  fault_.clear();
+  return true;
+}
+
+bool EtcdSupervisor::accept(const Member& node, const Catalog& own, const Catalog& head) {
+  if (head.revision == 0)
+    return nodes_revision_ == 0 && own.revision == 0;  // Else another's etcd has the port.
+  if (head.lineage.base < newest_base_) return false;
+  const Ancestry found = ancestry(own, head);
+  if (found == Ancestry::kForeign) return false;
+  if (found == Ancestry::kDiverged && (!disk_.known_old || node.id == self_.id)) {
+    fault_ = kDiverged;
+    return false;
+  }
+  newest_base_ = head.lineage.base;
+  return found == Ancestry::kDescendant || adopt_catalog_of(node, head.founding);
+}
+
+bool EtcdSupervisor::adopt_catalog_of(const Member& node, const std::string& founding) {
+  const EtcdListing listing = etcd_.list(node, {.prefix = keys_.all(), .timeout = kWholeCatalogTimeout});
+  const IndexedCatalog whole(keys_.read(listing));
+  if (whole->founding != founding) return false;
+  // This node may have been away during the recovery, and be the only one that knows of a revocation.
+  CatalogEdit revocations(keys_, whole, listing.term);
+  for (const std::string& name :
+       copy_.read([&](const IndexedCatalog& copy) { return revived_users(*copy, *whole); })) {
+    User user = whole->users.at(name);
+    user.revoked = true;
+    revocations.put(user);
+  }
+  if (revocations.writes_wanted() != 0) {
+    etcd_.commit(node, revocations.transaction());
+    return false;
+  }
+  if (node.id != self_.id) {  // First, or after a crash the old data would pass for the new catalog's.
+    starting_ = false;
+    server_.set_aside();
+  }
+  halted_ = !host_.adopt(*whole);
+  return !halted_;
+}
+
+// Each record has a checksum, and the node's copy shows what is missing.
+void EtcdSupervisor::check_store() {
+  if (store_ != StoreCheck::kPending && host_.now() < next_store_check_) return;
+  try {
+    const Catalog whole = keys_.read(
+        etcd_.list(self_, {.prefix = keys_.all(), .local = true, .timeout = kWholeCatalogTimeout}));
+    if (learning_ && whole.revision < joined_at_revision_) return;
+    copy_.read([&](const IndexedCatalog& copy) { check_records_agree(*copy, whole); });
+    store_ = StoreCheck::kSound;
+  } catch (const Unavailable&) {
+    return;
+  } catch (const Error& error) {
+    store_ = StoreCheck::kDamaged;
+    damage_ = error.what();
+  }
+  next_store_check_ = host_.now() + kStoreCheckPeriod;
+}
+
+bool EtcdSupervisor::data_is_old() const {
+  return server_.has_data() && ((disk_.known_old && !data_is_new_) || data_base_ < newest_base_);
+}
+
+bool EtcdSupervisor::is_at_rest() {
+  if (!quorum_ || !quorum_->head.upgraded() || answers_) return false;
+  const std::vector<RaftMember>& membership = quorum_->membership;
+  const auto is_unusual = [](const RaftMember& member) { return member.learner || !member.node; };
+  if (membership.size() != std::min(nodes_.size(), kMaxVoters) ||
+      std::ranges::any_of(membership, is_unusual)) {
+    return false;
+  }
+  if (std::ranges::count(membership, std::optional(self_.id), &RaftMember::node) == 0) {
+    return !server_.has_data() && !server_.running();
+  }
+  if (quorum_->endpoint.id != self_.id) return false;
+  if (host_.now() < next_voters_check_) return true;
+  try {
+    const auto follows = [&](const RaftMember& member) { return etcd_.has_leader(nodes_.at(*member.node)); };
+    if (!std::ranges::all_of(membership, follows)) return false;
+  } catch (const Unavailable&) {
+    return false;
+  }
+  next_voters_check_ = host_.now() + kVotersCheckPeriod;
+  return true;
+}
+
+EtcdReport EtcdSupervisor::own_report() {
+  const Time now = host_.now();
+  const bool running = server_.running();
+  const bool serving = running && quorum_ && quorum_->endpoint.id == self_.id;
+  if (serving) {
+    starting_ = founding_ = false;
+    failed_starts_ = 0;
+  } else if (starting_ && !running) {
+    starting_ = false;
+    ++failed_starts_;
+    unusable_until_ = now + kRetryDataAfter;
+    if (std::exchange(founding_, false)) server_.wipe();
+  }
+  Catalog own = copy_.head();
+  return {.running = running,
+          .serving = serving,
+          .lost_quorum = !quorum_ && (!last_quorum_ || now - *last_quorum_ >= kQuorumLostAfter),
+          .has_data = server_.has_data(),
+          .data_unusable = data_is_old() || (!running && now < unusable_until_),
+          .revision = own.revision,
+          .program = kProgramVersion,
+          .identity = own.identity,
+          .members = std::move(own.members),
+          .newest_base = newest_base_,
+          .compared_with = disk_.compared_with,
+          .etcd_version = server_.version(),
+          .failed_starts = failed_starts_};
+}
+
+MembershipAction EtcdSupervisor::decide() {
+  if (const auto own = nodes_.find(self_.id);
+      own != nodes_.end() && etcd_peer_address(own->second) != etcd_peer_address(self_)) {
+    throw Error("the cluster knows node {} at {}; to move it, use `seamgrid machine replace`", self_.id,
+                to_string(own->second.address()));
+  }
+  if (is_at_rest()) {
+    rules_.reset();
+    return {Kind::kNone};
+  }
+  if (!answers_) survey();
+  Observation seen{.nodes = strangers_, .data_is_old = data_is_old(), .store = store_};
+  for (const auto& [id, node] : nodes_) seen.nodes.insert(id);
+  for (const auto& [id, report] : *answers_) {
+    if (seen.nodes.contains(id)) seen.answers[id] = report;
+  }
+  seen.answers[self_.id] = own_report();
+  if (quorum_ && quorum_->head.lineage.base >= newest_base_) seen.membership = quorum_->membership;
+  seen.now = host_.now();
+  return rules_.decide(seen);
+}
+
+void EtcdSupervisor::publish(const MembershipAction& action) {
+  View view{.report = own_report()};
+  EtcdReport& report = view.report;
+  endpoint_.set(quorum_ ? std::optional(quorum_->endpoint) : std::nullopt);
+  if (quorum_) {
+    view.etcd_members = quorum_->membership.size();
+    view.settled =
+        action.kind == Kind::kNone && quorum_->head.revision != 0 && (!report.serving || save_membership());
+  }
+  if (view.settled && disk_.known_old && !data_is_old()) host_.on_disk_current();
+  view.settled &= !disk_.known_old;
+  if (view.settled) failed_starts_ = 0;
+
+  report.diverged = fault_ == kDiverged;
+  report.failing = true;
+  if (action.kind == Kind::kFail) {
+    report.problem = action.reason;
+  } else if (!fault_.empty()) {
+    report.problem = fault_;
+  } else if (store_ == StoreCheck::kDamaged && report.running) {
+    report.problem = fmt::format(
+        "etcd's store is damaged ({}); if no other node has a sound one, run `seamgrid recover`", damage_);
+  } else if (failed_starts_ > 1) {
+    report.problem = "etcd can't start: " + server_.failure();
+  } else {
+    report.problem = action.reason;
+    report.failing = false;
+  }
+  if (std::exchange(last_problem_, report.problem) != report.problem && !report.problem.empty()) {
+    spdlog::log(report.failing ? spdlog::level::err : spdlog::level::info, "catalog: {}", report.problem);
+  }
+  view.seen_at = host_.now();
+  unsettled_since_ = view.settled ? std::nullopt : std::optional(unsettled_since_.value_or(view.seen_at));
+  view_.set(std::move(view));
+}
+
+// A member saves how much of its log is committed only with its next write, so without one it would restart
+// with the membership before the last change.
+bool EtcdSupervisor::save_membership() {
+  try {
+    if (saved_membership_ != quorum_->membership) etcd_.barrier(self_);
+  } catch (const Unavailable&) {
+    return false;
+  }
+  saved_membership_ = quorum_->membership;
+  return true;
+}
+
+void EtcdSupervisor::begin_start(bool from_data) {
+  starting_ = true;
+  learning_ = founding_ = false;
+  store_ = StoreCheck::kPending;
+  unusable_until_ = {};
+  if (from_data) return;
+  data_is_new_ = true;
+  data_base_ = newest_base_;
+  next_start_ = host_.now() + kStartSpacing;
+}
+
+void EtcdSupervisor::act(const MembershipAction& action) {
+  switch (action.kind) {
+    case Kind::kNone:
+      if (quorum_->head.upgraded()) break;
+      if (std::set<NodeId> upgraded{self_.id}; quorum_->head.revision != 0) {
+        for (const auto& [id, report] : *answers_) {
+          if (report.program >= kProgramVersion) upgraded.insert(id);
+        }
+        if (upgraded.size() >= nodes_.size()) host_.on_upgraded(upgraded);
+      } else if (size_t(std::ranges::count(quorum_->membership, false, &RaftMember::learner)) >=
+                 majority_of(std::min(nodes_.size(), kMaxVoters))) {
+        ClusterVersion version = kProgramVersion;
+        for (const auto& [id, report] : *answers_) version = std::min(version, report.program);
+        etcd_.commit(quorum_->endpoint, keys_.founding(nodes_, version));
+      }
+      break;
+    case Kind::kWait:
+    case Kind::kFail:
+      break;
+    case Kind::kFound:
+      if (host_.now() < next_start_) break;
+      spdlog::info("etcd: founding a new cluster");
+      begin_start(/*from_data=*/false);
+      founding_ = true;
+      server_.found();
+      break;
+    case Kind::kRestart:
+      etcd_.barrier(quorum_->endpoint);
+      [[fallthrough]];
+    case Kind::kResume:
+      spdlog::info("etcd: starting from this disk{}", quorum_ ? "" : ", since a majority have no quorum");
+      begin_start(/*from_data=*/true);
+      server_.restart();
+      break;
+    case Kind::kStop:
+      spdlog::info("etcd: stopping, since {}", data_is_old() ? "its data is old"
+                                               : store_ == StoreCheck::kDamaged
+                                                   ? "its store is damaged: " + damage_
+                                                   : "it isn't doing its part");
+      if (std::exchange(starting_, false)) unusable_until_ = host_.now() + kRetryDataAfter;
+      server_.stop();
+      break;
+    case Kind::kRemove:
+      etcd_.remove(quorum_->endpoint, action.member);
+      spdlog::info("etcd: removed member {:x}", action.member);
+      break;
+    case Kind::kWipe:
+      server_.wipe();
+      break;
+    case Kind::kJoin: {
+      if (host_.now() < next_start_) break;
+      next_start_ = host_.now() + kStartSpacing;
+      const std::vector<EtcdMember> members = etcd_.add_learner(quorum_->endpoint, self_);
+      begin_start(/*from_data=*/false);
+      learning_ = true;
+      joined_at_revision_ = quorum_->head.revision;
+      server_.join(members);
+      spdlog::info("etcd: joined as a learner");
+      break;
+    }
+    case Kind::kPromote:
+      etcd_.has_leader(self_);  // etcd itself only checks that the log has arrived, not that it has started.
+      etcd_.promote(quorum_->endpoint, action.member);
+      spdlog::info("etcd: caught up, and now a voter");
+      break;
+  }
+}
+
+void EtcdSupervisor::continue_restoring(const Catalog& catalog) {
+  if (!founding_ || data_base_ != catalog.lineage.base) {
+    spdlog::warn("etcd: founding a new cluster with the recovered catalog");
+    newest_base_ = catalog.lineage.base;
+    quorum_.reset();
+    server_.set_aside();
+    begin_start(/*from_data=*/false);
+    founding_ = true;
+    server_.found();
+  }
+  publish({.kind = Kind::kWait, .reason = "writing the recovered catalog"});
+  // One that fails its conditions was committed by an earlier attempt.
+  if (founding_) {
+    for (const EtcdTransaction& transaction : keys_.restoring(catalog)) etcd_.commit(self_, transaction);
+  }
+  to_restore_.set(nullptr);
+}
+
+}  // namespace seamgrid

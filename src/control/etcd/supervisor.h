@@ -1,0 +1,133 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/background_loop.h"
+#include "control/catalog_copy.h"
+#include "control/etcd/etcd.h"
+#include "control/etcd/membership_rules.h"
+
+namespace seamgrid {
+
+/// Keeps a node's etcd member healthy: each step looks, asks `MembershipRules`, and acts. While every voter
+/// serves, a look takes a few reads on connections that stay open, and asks no other node.
+class EtcdSupervisor {
+ public:
+  struct Host {
+    std::function<Time()> now;
+    /// Asks them all at once, and leaves out those that don't answer.
+    std::function<std::map<NodeId, EtcdReport>(const std::map<NodeId, Member>&)> survey;
+    std::function<DiskAge()> disk_age;
+    /// Nothing is left of what made the disk `known_old`.
+    std::function<void()> on_disk_current;
+    /// Replaces the copy with a catalog that doesn't descend from it. False if the node must now start again.
+    std::function<bool(const Catalog&)> adopt;
+    /// The node's directory is another cluster's. The node must set it aside, and start again.
+    std::function<void()> on_foreign;
+    /// These nodes run this program, and the cluster's version is lower.
+    std::function<void(const std::set<NodeId>&)> on_upgraded;
+  };
+
+  struct View {
+    EtcdReport report;
+    Time seen_at;
+    /// It is a voter, or rightly isn't.
+    bool settled = false;
+    uint32_t etcd_members = 0;
+  };
+
+  /// `strangers` are the nodes of the cluster file that the disk has never known.
+  EtcdSupervisor(ClusterFile cluster, NodeId self, std::set<NodeId> strangers, Etcd& etcd, EtcdServer& server,
+                 const CatalogCopy& copy, Host host);
+
+  /// Blocks while it asks etcd and other nodes. Returns how long to rest before the next step.
+  Duration step();
+
+  // Any thread may call these. Orders take effect at the next step.
+
+  View view() const;
+  /// A node whose etcd is serving: this one if it can be.
+  std::optional<Member> endpoint() const { return endpoint_.get(); }
+  /// That node's etcd gave a catalog that can't be right.
+  void suspect(NodeId node) { suspect_.set(node); }
+  /// A recovery to that `Lineage::base` has begun, so the present etcd must stop for good.
+  void stand_down(uint64_t base) { ordered_base_ = base; }
+  /// Founds a new etcd cluster that holds this catalog.
+  void restore(Catalog catalog) { to_restore_.set(std::make_shared<const Catalog>(std::move(catalog))); }
+
+ private:
+  /// What one node's etcd said, with a quorum behind it.
+  struct Quorum {
+    Member endpoint;
+    Catalog head;  ///< As `CatalogCopy::head`. Its revision is 0 until the catalog is founded.
+    std::vector<RaftMember> membership;
+  };
+
+  void look();
+  void survey();
+  bool is_outnumbered(const std::map<NodeId, EtcdReport>& answers) const;
+  bool read_quorum(const Member& node);
+  bool accept(const Member& node, const Catalog& own, const Catalog& head);
+  bool adopt_catalog_of(const Member& node, const std::string& founding);
+  void check_store();
+  bool is_at_rest();
+  bool data_is_old() const;
+  EtcdReport own_report();
+  MembershipAction decide();
+  void publish(const MembershipAction& action);
+  bool save_membership();
+  void act(const MembershipAction& action);
+  void begin_start(bool from_data);
+  void continue_restoring(const Catalog& catalog);
+
+  const ClusterFile cluster_;
+  const Member self_;
+  const CatalogKeys keys_;
+  Etcd& etcd_;
+  EtcdServer& server_;
+  const CatalogCopy& copy_;
+  const Host host_;
+  Guarded<View> view_;
+  Guarded<std::optional<Member>> endpoint_;
+  Guarded<std::optional<NodeId>> suspect_;
+  std::atomic<uint64_t> ordered_base_ = 0;
+  Guarded<std::shared_ptr<const Catalog>> to_restore_;
+
+  // Only `step` uses the rest. First, what the latest look found.
+  MembershipRules rules_;
+  DiskAge disk_;
+  std::optional<Quorum> quorum_;
+  std::optional<std::map<NodeId, EtcdReport>> answers_;  ///< The other nodes', if it asked them.
+  std::string fault_;                                    ///< Why a quorum that answered was of no use.
+
+  // The cluster, as best known.
+  std::map<NodeId, Member> nodes_;
+  uint64_t nodes_revision_ = 0;
+  std::set<NodeId> strangers_;  ///< Emptied by the first quorum.
+  uint64_t newest_base_ = 0;    ///< Invariant: at least `data_base_`.
+  std::optional<Time> last_quorum_;
+  std::optional<Time> unsettled_since_;
+  size_t endpoint_turn_ = 0;  ///< Spreads the nodes that have no etcd over those that have.
+  Time next_voters_check_;
+
+  // This node's etcd.
+  uint64_t data_base_ = 0;    ///< The `Lineage::base` of the etcd cluster that the data belongs to.
+  bool data_is_new_ = false;  ///< It was made since the node started, and so isn't from an old disk.
+  bool starting_ = false;     ///< It was started, and hasn't served since.
+  bool learning_ = false;     ///< It was started as a learner, and hasn't been seen as a voter.
+  bool founding_ = false;     ///< It was started as a new cluster's first member, and hasn't served.
+  uint32_t failed_starts_ = 0;
+  Time next_start_;
+  Time unusable_until_;
+  StoreCheck store_ = StoreCheck::kPending;
+  std::string damage_;               ///< With `kDamaged`, what the check found.
+  uint64_t joined_at_revision_ = 0;  ///< A learner has its copy once it has reached this.
+  Time next_store_check_;
+  std::vector<RaftMember> saved_membership_;  ///< What it would restart with.
+  uint64_t last_learner_ = 0;
+
+  std::string last_problem_;
+  bool halted_ = false;  ///< The node is about to start again.
+};
+
+}  // namespace seamgrid

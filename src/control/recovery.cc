@@ -1,0 +1,169 @@
+#include "control/recovery.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "control/etcd/membership_rules.h"
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRequestTimeout = 15s;
+constexpr Duration kPollPeriod = 250ms;
+
+template <class Predicate>
+size_t count_nodes(const ClusterStatus& status, Predicate predicate) {
+  return std::ranges::count_if(status.nodes | std::views::values, [&](const Answer<NodeStatus>& node) {
+    return node.reply && predicate(*node.reply);
+  });
+}
+
+bool has_intact_disk(const NodeStatus& node) {
+  return node.catalog.revision != 0 && !node.etcd.data_unusable;
+}
+
+bool catalog_is_sound(const ClusterStatus& status) {
+  return count_nodes(status, [](const NodeStatus& node) { return node.etcd.serving; }) != 0 &&
+         count_nodes(status, [](const NodeStatus& node) { return node.etcd.diverged; }) == 0;
+}
+
+bool may_resume_by_itself(const ClusterStatus& status) {
+  const auto can_vote = [](const NodeStatus& node) {
+    return node.etcd.has_data && !node.etcd.data_unusable && !node.etcd.failing;
+  };
+  return count_nodes(status, can_vote) >= majority_of(std::min(status.nodes.size(), kMaxVoters));
+}
+
+RebuiltCatalog rebuild_from(const ClusterStatus& status, uint64_t base) {
+  std::map<NodeId, Catalog> copies;
+  for (const auto& [id, node] : status.nodes) {
+    if (!node.reply) continue;
+    if (node.reply->etcd.program < kProgramVersion)
+      throw Error("node {} runs an older program; upgrade it first", id);
+    copies[id] = node.reply->catalog;
+  }
+  // Or the rest might go on as a second cluster.
+  if (copies.size() < majority_of(status.nodes.size())) {
+    throw Error(
+        "only {} of the {} nodes answer; start a majority, with empty directories where a disk is gone",
+        copies.size(), status.nodes.size());
+  }
+  return rebuild_catalog(copies, base);
+}
+
+uint64_t next_base(const ClusterStatus& status) {
+  uint64_t newest = 0;
+  for (const auto& [id, node] : status.nodes) {
+    if (node.reply) newest = std::max({newest, node.reply->catalog.revision, node.reply->etcd.newest_base});
+  }
+  return recovery_base(newest);
+}
+
+/// Adds the streams that nodes say are in doubt, and returns them.
+std::set<StreamId> note_doubts(const ClusterStatus& status, const Catalog& catalog, RecoveryReport& report) {
+  std::set<StreamId> found;
+  for (const auto& [id, node] : status.nodes) {
+    if (!node.reply) continue;
+    for (const StreamId stream : node.reply->report.streams_in_doubt) {
+      if (catalog.stream(stream) && found.insert(stream).second)
+        report.in_doubt[stream] = *catalog.stream(stream);
+    }
+  }
+  return found;
+}
+
+}  // namespace
+
+ClusterStatus Recovery::status() const {
+  ClusterStatus status = gather_status(cluster_.cluster(), cluster_.client(), 5s);
+  status.check_any_answers();
+  return status;
+}
+
+RecoveryReport Recovery::examine() const {
+  ClusterStatus now = status();
+  // A cluster that has only just started mustn't be taken for one that is stuck.
+  for (const Time deadline = Clock::now() + 2 * MembershipRules::kResumeAllAfter; Clock::now() < deadline;
+       now = status()) {
+    if (catalog_is_sound(now) || !may_resume_by_itself(now) ||
+        count_nodes(now, [](const NodeStatus& node) { return node.etcd.diverged; }) != 0)
+      break;
+    std::this_thread::sleep_for(kPollPeriod);
+  }
+
+  RecoveryReport report;
+  for (const auto& [id, node] : now.nodes) {
+    if (!node.reply) report.absent.push_back(id);
+  }
+  if (!catalog_is_sound(now)) report.rebuilt = rebuild_from(now, next_base(now));
+  note_doubts(now, report.rebuilt ? report.rebuilt->catalog : now.catalog, report);
+  if (!report.rebuilt) return report;
+  // A node without a catalog can't yet say what it lacks.
+  for (const auto& [id, stream] : report.rebuilt->catalog.streams) {
+    const size_t others = std::ranges::count_if(stream.replicas, [&](NodeId node) {
+      return !now.nodes.contains(node) || !now.nodes.at(node).reply ||
+             !has_intact_disk(*now.nodes.at(node).reply);
+    });
+    if (others >= majority_of(stream.replicas.size())) report.in_doubt[id] = stream;
+  }
+  return report;
+}
+
+void Recovery::run(RecoveryReport& report) const {
+  if (report.rebuilt) rebuild_catalog(report);
+  resume_streams(report);
+}
+
+void Recovery::rebuild_catalog(RecoveryReport& report) const {
+  const uint64_t base = report.rebuilt->catalog.lineage.base;
+  // The old etcd stops first, so that no change is made after the copies are read.
+  ClusterStatus now;
+  cluster_.wait_for("the nodes to stop their etcd", [&] {
+    cluster_.client().ask_all<bool>(report.rebuilt->catalog.members, RebuildCatalog{base}, kRequestTimeout);
+    now = status();
+    return count_nodes(now, [&](const NodeStatus& node) {
+             return node.etcd.running || node.etcd.newest_base < base;
+           }) == 0;
+  });
+  const RebuiltCatalog& rebuilt = report.rebuilt.emplace(rebuild_from(now, base));
+  cluster_.client().ask<bool>(now.catalog.members.at(rebuilt.source), RebuildCatalog{base, rebuilt.catalog},
+                              kRequestTimeout);
+}
+
+void Recovery::resume_streams(RecoveryReport& report) const {
+  const auto is_absent = [&](NodeId node) { return std::ranges::count(report.absent, node) != 0; };
+  const uint64_t base = report.rebuilt ? report.rebuilt->catalog.lineage.base : 0;
+  cluster_.wait_for("the nodes to serve", [&] {
+    const ClusterStatus now = status();
+    const auto all_present = [&](const auto& predicate) {
+      return std::ranges::all_of(now.nodes | std::views::keys,
+                                 [&](NodeId id) { return is_absent(id) || predicate(id); });
+    };
+    if (!all_present([&](NodeId id) {
+          const std::optional<NodeStatus>& node = now.nodes.at(id).reply;
+          return node && node->settled && node->catalog.lineage.base >= base;
+        })) {
+      return false;
+    }
+    const std::set<StreamId> doubts = note_doubts(now, now.catalog, report);
+    if (doubts.empty()) return all_present([&](NodeId id) { return now.healthy(id); });
+    cluster_.client().ask_all<bool>(now.catalog.members, AcceptLosses{}, kRequestTimeout);
+    const auto awaits_absent = [&](StreamId id) {
+      return std::ranges::any_of(now.catalog.stream(id)->replicas, is_absent);
+    };
+    if (std::ranges::all_of(doubts, awaits_absent)) {
+      throw Error(
+          "the catalog serves, but {} streams wait for node {}; start it, with an empty directory if its "
+          "disk is "
+          "gone, and run this again",
+          doubts.size(), fmt::join(report.absent, " or "));
+    }
+    return false;
+  });
+}
+
+}  // namespace seamgrid

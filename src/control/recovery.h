@@ -1,0 +1,38 @@
+#pragma once
+
+#include "control/administration.h"
+#include "control/catalog_recovery.h"
+
+namespace seamgrid {
+
+/// What a recovery would do, or has done.
+struct RecoveryReport {
+  std::vector<NodeId> absent;
+  /// Nothing if the catalog is sound.
+  std::optional<RebuiltCatalog> rebuilt;
+  /// The streams that may have lost rounds or cursors.
+  std::map<StreamId, StreamRecord> in_doubt;
+
+  bool has_work() const { return rebuilt || !in_doubt.empty(); }
+};
+
+/// `seamgrid recover`: brings a cluster back with what its disks hold, when a majority's data is old or gone.
+/// It deletes nothing, and can be interrupted and run again.
+class Recovery {
+ public:
+  explicit Recovery(const Administration& cluster) : cluster_(cluster) {}
+
+  /// Changes nothing. Throws `Error` if the nodes that answer are too few, or have nothing to recover from.
+  RecoveryReport examine() const;
+  /// Returns once the nodes that answered serve. `report` gains what it finds on the way.
+  void run(RecoveryReport& report) const;
+
+ private:
+  ClusterStatus status() const;
+  void rebuild_catalog(RecoveryReport& report) const;
+  void resume_streams(RecoveryReport& report) const;
+
+  const Administration& cluster_;
+};
+
+}  // namespace seamgrid
