@@ -28,11 +28,14 @@ TEST_P(UnitFaults, AStreamFinishesWhileUnitsStayStopped) {
   const std::vector<pid_t> pids = pool_.unit_pids();
   kill(pids[0], SIGSTOP);
   kill(pids[3], SIGSTOP);
-  const TestReader reader(pool_, stream_, {.grid = GetParam()});
-  run_until(io_, [&] { return reader.segments_read() > 20; });
-  kill(pids[5], SIGSTOP);
-  run_until(io_, [&] { return reader.done(); });
-  EXPECT_GT(pool_.stats().repeated_windows, 0);
+  // Only a unit that is stopped while it holds an order causes a retry.
+  while (pool_.stats().repeated_windows == 0 && !HasFailure()) {
+    kill(pids[1], SIGCONT);
+    const TestReader reader(pool_, stream_, {.grid = GetParam()});
+    run_until(io_, [&] { return reader.segments_read() > random_() % 20; });
+    kill(pids[1], SIGSTOP);
+    run_until(io_, [&] { return reader.done(); });
+  }
 
   for (const pid_t pid : pids) kill(pid, SIGCONT);
   run_until(io_, [&] { return pool_.stats().responsive_units == kUnits; });

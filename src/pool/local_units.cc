@@ -1,97 +1,280 @@
 #include "pool/local_units.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
-#include <sys/wait.h>
 
+#include <asio/io_context.hpp>
 #include <asio/post.hpp>
-#include <csignal>
 
 #include "base/pack.h"
+#include "pool/schedule/policy.h"
 
 namespace seamgrid::pool {
 namespace {
 
-/// Between tries to start a unit that can't start.
-constexpr Duration kRetryDelay = std::chrono::seconds(1);
-/// Consumers leave a node whose units crash, so it may get no job with which to clear its name.
-constexpr Duration kCrashMemory = std::chrono::minutes(1);
-
-bool is_crash(int status) {
-  constexpr std::array kFaults{SIGABRT, SIGSEGV, SIGBUS, SIGILL, SIGFPE};
-  return WIFSIGNALED(status) && std::ranges::count(kFaults, WTERMSIG(status)) != 0;
-}
+/// The rest of a queue still names the takers of the last entries, whose neighbours look them up.
+constexpr size_t kMostOpenEntries = WorkQueue::kCapacity / 4;
+static_assert(kMaxUnits <= kMostOpenEntries);
 
 }  // namespace
 
-LocalUnits::LocalUnits(asio::io_context& io, PoolOptions options, std::shared_ptr<const ModelStore> store,
+LocalUnits::LocalUnits(asio::io_context& io, const PoolOptions& options, const ModelStore& models,
                        Handlers handlers)
     : io_(io),
-      options_(std::move(options)),
-      store_(std::move(store)),
+      spin_(options.spin),
       handlers_(std::move(handlers)),
-      backplane_(options_.units),
+      backplane_(options.units),
       doorbell_(io, fcntl(backplane_.pool_eventfd().get(), F_DUPFD_CLOEXEC, 0)),
-      links_(backplane_.pool_doorbell()) {
-  for (uint32_t unit = 0; unit < options_.units; unit++) {
-    units_.push_back({.restart = asio::steady_timer(io)});
-    start(unit);
-  }
+      links_(backplane_.pool_doorbell()),
+      workers_(backplane_.workers()),
+      supervisor_(io, options, {backplane_, models, orders_},
+                  {.before_start =
+                       [this](uint32_t unit) {
+                         for (const Lane lane : kLanes) {
+                           const uint32_t worker = backplane_.worker(unit, lane);
+                           links_.set_link(worker, backplane_.fresh_link_to_worker(worker));
+                         }
+                       },
+                   .on_death = std::bind_front(&LocalUnits::on_death, this)}) {
   listen();
 }
 
-void LocalUnits::start(uint32_t unit) {
-  for (const Lane lane : kLanes) {
-    const WorkerId worker = backplane_.worker(unit, lane);
-    links_.set_link(worker, backplane_.fresh_link_to_worker(worker));
+uint32_t LocalUnits::responsive() const {
+  const Sleepers& sleepers = backplane_.sleepers(Lane::kPrompt);
+  uint32_t count = 0;
+  for (uint32_t unit = 0; unit < backplane_.units(); unit++) {
+    const WorkerState& worker = workers_[unit];
+    count += worker.is_running && (!worker.unresponsive_since || sleepers.has(unit)) ? 1 : 0;
   }
-  units_[unit].heard = false;
-  units_[unit].process = std::make_unique<UnitProcess>(io_, options_, unit, backplane_, *store_,
-                                                       std::bind_front(&LocalUnits::on_exit, this, unit));
+  return count;
 }
 
-void LocalUnits::on_exit(uint32_t unit, int status) {
-  const std::unique_ptr<UnitProcess> process = std::move(units_[unit].process);
-  ended_cpu_seconds_ += process->cpu_seconds();
-  spdlog::warn("unit {} (pid {}) ended with {} {}; restarting it", unit, process->pid(),
-               WIFSIGNALED(status) ? "signal" : "status",
-               WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status));
-  if (is_crash(status)) {
-    crashes_in_a_row_++;
-    last_crash_ = Clock::now();
-  }
-  for (const Lane lane : kLanes) {
-    const WorkerId worker = backplane_.worker(unit, lane);
-    handlers_.on_death(worker, {backplane_.running_attempt(worker).load(), is_crash(status)});
-    links_.set_link(worker, nullptr);
-  }
-  handlers_.on_quiet();
-  const bool killed = WIFSIGNALED(status) && !is_crash(status);
-  units_[unit].failed_to_start = !units_[unit].heard && !killed;
-  restart_after(unit, units_[unit].failed_to_start ? kRetryDelay : Duration());
+Duration LocalUnits::backlog(Priority priority) const {
+  return queues_[static_cast<size_t>(priority)].backlog;
 }
 
-void LocalUnits::restart_after(uint32_t unit, Duration delay) {
-  units_[unit].restart.expires_after(delay);
-  units_[unit].restart.async_wait([this, unit, alive = std::weak_ptr(rings_)](auto) {
-    if (alive.expired()) return;
-    try {
-      start(unit);
-      restarts_++;
-    } catch (const Error& error) {
-      spdlog::error("{}", error.what());
-      units_[unit].failed_to_start = true;
-      restart_after(unit, kRetryDelay);
+void LocalUnits::start(std::vector<Order> orders, Priority priority, Time now) {
+  const AttemptId attempt = orders.front().attempt;
+  Gang& gang =
+      gangs_[attempt] = {.attempt = attempt, .priority = priority, .first_box = orders.front().box()};
+  Queue& queue = queue_of(priority);
+  gang.entries.reserve(orders.size());
+  for (const Order& order : orders) {
+    frame_.clear();
+    pack(order, frame_);
+    gang.entries.push_back({orders_.add(frame_), std::chrono::nanoseconds(order.expected_ns)});
+    queue.backlog += gang.entries.back().cost;
+  }
+  if (queue.gangs.empty()) queue.last_moved = now;
+  queue.gangs.push_back(&gang);
+  push_waiting(priority);
+}
+
+void LocalUnits::push_waiting(Priority priority) {
+  Queue& queue = queue_of(priority);
+  std::vector<OrderPlace> places;
+  for (; queue.pushed < queue.gangs.size(); queue.pushed++) {
+    Gang& gang = *queue.gangs[queue.pushed];
+    const WorkQueue::Ticket oldest = queue.gangs.front()->first_ticket.value_or(queue.next_ticket);
+    if (queue.next_ticket + gang.entries.size() > oldest + kMostOpenEntries) return;
+    gang.first_ticket = queue.next_ticket;
+    if (gang.cancelled) continue;
+    places.clear();
+    for (const Entry& entry : gang.entries) places.push_back(entry.order);
+    backplane_.queue(priority).push(queue.next_ticket, places);
+    queue.next_ticket += places.size();
+  }
+}
+
+std::optional<Time> LocalUnits::started(AttemptId attempt) const {
+  const auto gang = gangs_.find(attempt);
+  return gang == gangs_.end() ? std::nullopt : gang->second.started;
+}
+
+void LocalUnits::cancel(AttemptId attempt, Time now) {
+  const auto found = gangs_.find(attempt);
+  if (found == gangs_.end() || found->second.cancelled) return;
+  Gang& gang = found->second;
+  gang.cancelled = now;
+  for (BoxIndex index = 0; index < gang.entries.size(); index++) {
+    Entry& entry = gang.entries[index];
+    if (!entry.is_open) continue;
+    if (gang.first_ticket && !backplane_.queue(gang.priority).withdraw(*gang.first_ticket + index)) continue;
+    close(gang, entry);
+    withdrawn_.push_back({.attempt = attempt, .box = gang.first_box + index});
+  }
+  note_takers(gang, now);
+  for (const Entry& entry : gang.entries) {
+    if (entry.worker && !entry.answered) send(*entry.worker, Cancel{attempt});
+  }
+}
+
+void LocalUnits::relay(Relay relay) {
+  const auto found = gangs_.find(relay.header.attempt);
+  if (found == gangs_.end() || found->second.cancelled) return;
+  Gang& gang = found->second;
+  const size_t index = size_t{relay.header.to} - gang.first_box;
+  if (index >= gang.entries.size() || gang.entries[index].answered) return;
+  const std::optional<uint32_t> worker = gang.entries[index].worker;
+  worker ? send(*worker, std::move(relay)) : gang.unsent.push_back(std::move(relay));
+}
+
+void LocalUnits::note_takers(Time now) {
+  for (const Priority priority : kPriorities) {
+    Queue& queue = queue_of(priority);
+    while (queue.pushed != 0 && !note_takers(*queue.gangs.front(), now)) {
+      Gang& gang = *queue.gangs.front();
+      queue.gangs.pop_front();
+      queue.pushed--;
+      queue.last_moved = now;
+      gang.is_queued = false;
+      erase_if_done(gang);
     }
-  });
+    push_waiting(priority);
+  }
 }
 
-void LocalUnits::send(WorkerId worker, ByteView frame) {
-  if (!links_.post(worker, frame)) return;
-  asio::post(io_, [this, alive = std::weak_ptr(rings_)] {
-    if (!alive.expired()) links_.confirm();
-  });
+bool LocalUnits::note_takers(Gang& gang, Time now) {
+  bool any_open = false;
+  for (BoxIndex index = 0; index < gang.entries.size(); index++) {
+    Entry& entry = gang.entries[index];
+    if (!entry.is_open) continue;
+    entry.worker = backplane_.queue(gang.priority).taker(*gang.first_ticket + index);
+    any_open |= !entry.worker;
+    if (!entry.worker) continue;
+    close(gang, entry);
+    gang.started = queue_of(gang.priority).last_moved = now;
+    WorkerState& worker = workers_[*entry.worker];
+    worker.held++;
+    worker.free_at = now + entry.cost;
+    worker.unresponsive_since.reset();
+  }
+  for (Relay& frame : std::exchange(gang.unsent, {})) relay(std::move(frame));
+  return any_open;
+}
+
+void LocalUnits::close(Gang& gang, Entry& entry) {
+  entry.is_open = false;
+  queue_of(gang.priority).backlog -= entry.cost;
+}
+
+void LocalUnits::finish(Answer answer, Time now) {
+  Gang& gang = gangs_.at(answer.attempt);
+  Entry& entry = gang.entries.at(answer.box - gang.first_box);
+  if (entry.is_open) note_takers(gang, now);
+  SG_CHECK(!entry.is_open && !entry.answered);
+  entry.answered = true;
+  orders_.release(entry.order);
+  if (entry.worker) {
+    WorkerState& worker = workers_[*entry.worker];
+    if (--worker.held == 0) worker.free_at = now;
+    worker.unresponsive_since.reset();
+  }
+  if (answer.outcome) supervisor_.on_outcome();
+  erase_if_done(gang);
+  handlers_.on_answer(std::move(answer));
+}
+
+void LocalUnits::erase_if_done(const Gang& gang) {
+  if (!gang.is_queued && std::ranges::all_of(gang.entries, &Entry::answered))
+    gangs_.erase(AttemptId{gang.attempt});
+}
+
+void LocalUnits::wake_units(Time now) {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  for (const Lane lane : kLanes) wake_lane(lane, now);
+}
+
+void LocalUnits::wake_lane(Lane lane, Time now) {
+  // Each box needs a unit at once. Whole jobs can share one, or wait a moment for one that is awake.
+  const uint32_t units = backplane_.units();
+  uint32_t for_boxes = 0;
+  Duration of_jobs{};
+  const auto for_jobs = [&] {
+    return static_cast<uint32_t>((of_jobs + policy::kShortWait - Duration(1)) / policy::kShortWait);
+  };
+  for (const Priority priority : kPriorities) {
+    if (lane_of(priority) != lane) continue;
+    for (const Gang* gang : queue_of(priority).gangs) {
+      if (for_boxes + for_jobs() >= units) break;
+      for (const Entry& entry : gang->entries) {
+        if (!entry.is_open) continue;
+        gang->entries.size() > 1 ? void(for_boxes++)
+                                 : void(of_jobs += std::clamp(entry.cost, Duration(1), policy::kShortWait));
+      }
+    }
+  }
+  uint32_t wanted = for_boxes + for_jobs();
+  Sleepers& sleepers = backplane_.sleepers(lane);
+  for (uint32_t unit = 0; unit < units && wanted != 0; unit++) {
+    const WorkerState& worker = workers_[backplane_.worker(unit, lane)];
+    const bool comes_soon =
+        worker.is_running && !sleepers.has(unit) && abs(worker.free_at - now) < policy::kShortWait;
+    if (comes_soon && (worker.held == 0 || wanted > for_boxes)) wanted--;
+  }
+  // Always the lowest, whose caches and memory are warm.
+  for (uint32_t unit = 0; unit < units && wanted != 0; unit++) {
+    if (!sleepers.has(unit)) continue;
+    sleepers.remove(unit);
+    const uint32_t worker = backplane_.worker(unit, lane);
+    workers_[worker].free_at = now;
+    workers_[worker].unresponsive_since.reset();
+    BellPush(backplane_.doorbell(worker), Backplane::kPoolSource).ring();
+    wanted--;
+  }
+}
+
+void LocalUnits::tick(Time now) {
+  const auto suspect = [&](uint32_t worker) {
+    if (!workers_[worker].unresponsive_since) workers_[worker].unresponsive_since = now;
+  };
+  for (const auto& [attempt, gang] : gangs_) {
+    if (!gang.cancelled || now - *gang.cancelled < policy::kTimeout) continue;
+    for (const Entry& entry : gang.entries) {
+      if (entry.worker && !entry.answered) suspect(*entry.worker);
+    }
+  }
+  const Queue& queue = queue_of(Priority::kPrompt);
+  const bool is_stuck = !queue.gangs.empty() && now - queue.last_moved > policy::kTimeout;
+  for (uint32_t unit = 0; unit < backplane_.units(); unit++) {
+    WorkerState& worker = workers_[unit];
+    if (!worker.is_running || backplane_.sleepers(Lane::kPrompt).has(unit)) {
+      worker.unresponsive_since.reset();
+    } else if (is_stuck && worker.held == 0 && now - worker.free_at > policy::kTimeout) {
+      suspect(unit);
+    }
+    if (worker.unresponsive_since && now - *worker.unresponsive_since > policy::kHungAfter)
+      supervisor_.replace(unit);
+  }
+}
+
+void LocalUnits::on_death(uint32_t unit, Mishap mishap) {
+  const Time now = Clock::now();
+  for (const Lane lane : kLanes) {
+    const uint32_t worker = backplane_.worker(unit, lane);
+    serve(worker);
+    links_.set_link(worker, nullptr);
+    backplane_.sleepers(lane).remove(unit);
+    workers_[worker].is_running = false;
+  }
+  note_takers(now);
+  std::vector<Answer> lost;
+  for (const auto& [attempt, gang] : gangs_) {
+    for (BoxIndex index = 0; index < gang.entries.size(); index++) {
+      const Entry& entry = gang.entries[index];
+      if (entry.worker && *entry.worker % backplane_.units() == unit && !entry.answered)
+        lost.push_back({.attempt = attempt, .box = gang.first_box + index, .mishap = mishap});
+    }
+  }
+  for (Answer& answer : lost) finish(std::move(answer), now);
+  handlers_.on_quiet();
+}
+
+void LocalUnits::send(uint32_t worker, const ToWorker& message) {
+  if (!links_.link(worker)) return;
+  frame_.clear();
+  pack(message, frame_);
+  links_.link(worker)->send(frame_);
 }
 
 void LocalUnits::listen() {
@@ -112,49 +295,32 @@ void LocalUnits::spin() {
     last_heard_ = Clock::now();
     handlers_.on_quiet();
   }
-  if (options_.spin == Duration::zero() || Clock::now() - last_heard_ > options_.spin) return listen();
+  if (spin_ == Duration::zero() || Clock::now() - last_heard_ > spin_) return listen();
   seat_.take();
   asio::post(io_, [this, alive = std::weak_ptr(rings_)] {
     if (!alive.expired()) spin();
   });
 }
 
-void LocalUnits::poll() {
+void LocalUnits::poll(Time now) {
   // The event loop may be asleep on the doorbell, so no link may stay watched.
   const auto serve = std::bind_front(&LocalUnits::serve, this);
   links_.poll(serve);
   links_.stop_watching(serve);
+  for (Answer& answer : std::exchange(withdrawn_, {})) finish(std::move(answer), now);
+  note_takers(now);
 }
 
-bool LocalUnits::serve(WorkerId worker) {
+bool LocalUnits::serve(uint32_t worker) {
   RingLink* const link = links_.link(worker);
   return link != nullptr && link->serve([&](ByteView frame) {
-    Unit& unit = units_[worker % units_.size()];
-    unit.heard = true;
-    unit.failed_to_start = false;
-    FromWorker message = unpack<FromWorker>(frame);
-    if (const auto* answer = std::get_if<Answer>(&message); answer && answer->outcome) crashes_in_a_row_ = 0;
-    handlers_.on_message(worker, std::move(message));
+    auto message = unpack<FromWorker>(frame);
+    if (auto* const answer = std::get_if<Answer>(&message)) return finish(std::move(*answer), Clock::now());
+    if (auto* const relay = std::get_if<Relay>(&message)) return handlers_.on_relay(std::move(*relay));
+    workers_[worker].is_running = true;
+    workers_[worker].unresponsive_since.reset();
+    supervisor_.on_started(worker % backplane_.units());
   });
-}
-
-std::string LocalUnits::trouble() const {
-  if (!units_.empty() && std::ranges::all_of(units_, &Unit::failed_to_start)) return "its units can't start";
-  return crashes_in_a_row_ > 1 && Clock::now() - last_crash_ < kCrashMemory ? "its units crash" : "";
-}
-
-std::vector<pid_t> LocalUnits::pids() const {
-  std::vector<pid_t> pids;
-  for (const Unit& unit : units_) {
-    if (unit.process) pids.push_back(unit.process->pid());
-  }
-  return pids;
-}
-
-double LocalUnits::cpu_seconds() const {
-  double seconds = ended_cpu_seconds_;
-  for (const Unit& unit : units_) seconds += unit.process ? unit.process->cpu_seconds() : 0;
-  return seconds;
 }
 
 }  // namespace seamgrid::pool

@@ -1,72 +1,105 @@
 #pragma once
 
-#include <asio/steady_timer.hpp>
+#include <deque>
+#include <unordered_map>
 
-#include "pool/schedule/scheduler.h"
 #include "pool/shm/switchboard.h"
-#include "pool/unit_process.h"
+#include "pool/supervisor.h"
 
 namespace seamgrid::pool {
 
-/// Keeps this machine's units running, and carries messages to and from their workers.
-class LocalUnits {
+/// This machine's units. It fills their queues, wakes as few as will do, and follows who has taken what.
+class LocalUnits final : public Units {
  public:
-  struct Handlers {
-    std::function<void(WorkerId, FromWorker)> on_message;
-    std::function<void(WorkerId, const Death&)> on_death;
-    /// After each run of the others.
-    std::function<void()> on_quiet;
-  };
+  LocalUnits(asio::io_context& io, const PoolOptions& options, const ModelStore& models, Handlers handlers);
 
-  LocalUnits(asio::io_context& io, PoolOptions options, std::shared_ptr<const ModelStore> store,
-             Handlers handlers);
+  uint32_t count() const override { return backplane_.units(); }
+  uint32_t responsive() const override;
+  Duration backlog(Priority priority) const override;
+  bool accept(const PoolModel&, Time) override { return true; }
+  void start(std::vector<Order> orders, Priority priority, Time now) override;
+  std::optional<Time> started(AttemptId attempt) const override;
+  void cancel(AttemptId attempt, Time now) override;
+  void relay(Relay relay) override;
 
-  const Backplane& backplane() const { return backplane_; }
-  /// The worker must have been heard since it last died.
-  void send(WorkerId worker, ByteView frame);
   /// Passes on whatever has arrived, without waiting for the event loop or calling `on_quiet`.
-  void poll();
-  /// Kills a running unit, which is then restarted like any other.
-  void replace(uint32_t unit) { units_[unit].process->kill(); }
-
-  std::vector<pid_t> pids() const;
-  double cpu_seconds() const;
-  /// See `PoolStats::trouble`.
-  std::string trouble() const;
-  uint64_t restarts() const { return restarts_; }
+  void poll(Time now);
+  /// Brings `backlog` and `started` up to date.
+  void note_takers(Time now);
+  /// Wakes units for what has been started. Call it before the thread sleeps.
+  void wake_units(Time now);
+  /// Looks for units that have stopped. Call it every few milliseconds while `has_work`.
+  void tick(Time now);
+  bool has_work() const { return !gangs_.empty(); }
+  const Supervisor& supervisor() const { return supervisor_; }
 
  private:
-  struct Unit {
-    std::unique_ptr<UnitProcess> process;  ///< Null between a death and the restart.
-    bool heard = false;                    ///< Since it was started.
-    bool failed_to_start = false;          ///< At its last try.
-    asio::steady_timer restart;
+  struct Entry {
+    OrderPlace order;
+    Duration cost{};
+    std::optional<uint32_t> worker;
+    bool is_open = true;  ///< Neither seen to be taken, nor withdrawn.
+    bool answered = false;
+  };
+  /// The orders of one attempt. It lasts until all are answered and it has left its queue.
+  struct Gang {
+    AttemptId attempt = 0;
+    Priority priority = Priority::kPrompt;
+    BoxIndex first_box = 0;
+    std::vector<Entry> entries;
+    std::optional<WorkQueue::Ticket> first_ticket;  ///< Unset while the queue is too full for it.
+    std::optional<Time> started;
+    std::optional<Time> cancelled;
+    bool is_queued = true;
+    std::vector<Relay> unsent;  ///< Frames for boxes that no unit has taken yet.
+  };
+  struct Queue {
+    std::deque<Gang*> gangs;  ///< Up to the last with an open entry.
+    size_t pushed = 0;        ///< Of `gangs`, those in shared memory.
+    WorkQueue::Ticket next_ticket = 0;
+    Duration backlog{};  ///< Of the open entries.
+    Time last_moved;     ///< When its first gang became so, or last had an entry taken.
+  };
+  struct WorkerState {
+    bool is_running = false;  ///< Its process has started.
+    uint32_t held = 0;        ///< Entries that it has taken and not answered.
+    Time free_at;             ///< When it should next look at its queues, as long as it is awake.
+    /// It didn't take an order or give one up when it should have, and has shown no life since.
+    std::optional<Time> unresponsive_since;
   };
 
-  void start(uint32_t unit);
-  void on_exit(uint32_t unit, int status);
-  void restart_after(uint32_t unit, Duration delay);
+  Queue& queue_of(Priority priority) { return queues_[static_cast<size_t>(priority)]; }
+  void push_waiting(Priority priority);
+  /// Returns whether any entry is still open.
+  bool note_takers(Gang& gang, Time now);
+  void close(Gang& gang, Entry& entry);
+  void finish(Answer answer, Time now);
+  void erase_if_done(const Gang& gang);
+  void wake_lane(Lane lane, Time now);
+  void on_death(uint32_t unit, Mishap mishap);
+  void send(uint32_t worker, const ToWorker& message);
   void listen();
   /// Polls until `PoolOptions::spin` has passed without news, and then listens.
   void spin();
-  bool serve(WorkerId worker);
+  bool serve(uint32_t worker);
 
   asio::io_context& io_;
-  PoolOptions options_;
-  std::shared_ptr<const ModelStore> store_;
-  Handlers handlers_;
+  const Duration spin_;
+  const Handlers handlers_;
   Backplane backplane_;
+  OrderStore orders_;
   Seat seat_ = backplane_.pool_seat();
   asio::posix::stream_descriptor doorbell_;
   Switchboard links_;  ///< By worker. It has none while its unit is dead.
+  std::vector<WorkerState> workers_;
+  std::unordered_map<AttemptId, Gang> gangs_;
+  std::array<Queue, kPriorities.size()> queues_;
+  std::vector<Answer> withdrawn_;  ///< For orders that no unit took. They are passed on in `poll`.
+  Bytes frame_;
   Time last_heard_;
-  std::vector<Unit> units_;
-  double ended_cpu_seconds_ = 0;
-  uint64_t restarts_ = 0;
-  uint32_t crashes_in_a_row_ = 0;  ///< Since any unit last finished an order.
-  Time last_crash_;
   /// Lets handlers that are already queued tell that this is gone.
   std::shared_ptr<uint64_t> rings_ = std::make_shared<uint64_t>();
+  Supervisor supervisor_;  ///< Last, so that units die before what they read is released.
 };
 
 }  // namespace seamgrid::pool

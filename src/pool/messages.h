@@ -10,9 +10,9 @@
 namespace seamgrid::pool {
 
 /// Covers the messages here and in pool/remote, and the layout of the `Backplane`.
-constexpr uint32_t kPoolVersion = 2;
+constexpr uint32_t kPoolVersion = 3;
 
-/// Names one try at a task. A pool's ids rise from 1, and each worker gets its orders in that order.
+/// Names one try at a task. A pool's ids rise from 1.
 using AttemptId = uint64_t;
 
 /// Where a model and its tables lie in the pool's `ModelStore`. No offset is ever used twice.
@@ -24,9 +24,6 @@ struct ModelPlace {
   SG_FIELDS(offset, model_bytes, kernel_bytes)
 };
 
-/// In `BoxJob::units`, any number beyond the pool's own units is a unit of another machine.
-constexpr uint32_t kElsewhere = UINT32_MAX;
-
 /// One box's part in a job of one segment.
 struct BoxJob {
   Job job;
@@ -35,33 +32,37 @@ struct BoxJob {
   GridProtocol protocol = GridProtocol::kSettleAlone;
   Effort effort = Effort::kBounded;
   BoxIndex box = 0;
-  std::vector<uint32_t> units;  ///< By box.
-  SG_FIELDS(job, shape, cuts, protocol, effort, box, units)
+  SG_FIELDS(job, shape, cuts, protocol, effort, box)
 };
 
-/// A made-up window, which only readies the unit's memory.
-struct Rehearsal {
-  SG_FIELDS()
-};
-
-/// Gets exactly one `Answer`, unless the worker dies.
+/// Gets exactly one `Answer`.
 struct Order {
   AttemptId attempt = 0;
   ModelPlace model;
   Rule rule = Rule::kPlain;
-  std::variant<Job, Junction, BoxJob, Rehearsal> work;
+  std::variant<Job, Junction, BoxJob> work;
   uint64_t expected_ns = 0;
   SG_FIELDS(attempt, model, rule, work, expected_ns)
+
+  BoxIndex box() const { return std::holds_alternative<BoxJob>(work) ? std::get<BoxJob>(work).box : 0; }
+};
+
+/// Why an order has no outcome.
+enum class Mishap : uint8_t {
+  kGaveUp,    ///< It was cancelled, or a box found the window malformed or without a correction.
+  kDeclined,  ///< Another machine wouldn't or couldn't run it.
+  kKilled,    ///< Its unit ended, by no fault of its own.
+  kCrashed,   ///< Its unit broke an invariant or faulted.
 };
 
 struct Answer {
   AttemptId attempt = 0;
-  /// Unset if the order was cancelled or declined, or if a box found the window malformed or without a
-  /// correction.
   std::optional<Outcome> outcome;
   uint64_t cpu_ns = 0;
   GridCounts counts;
-  SG_FIELDS(attempt, outcome, cpu_ns, counts)
+  BoxIndex box = 0;
+  Mishap mishap = Mishap::kGaveUp;
+  SG_FIELDS(attempt, outcome, cpu_ns, counts, box, mishap)
 };
 
 struct Cancel {
@@ -69,8 +70,8 @@ struct Cancel {
   SG_FIELDS(attempt)
 };
 
-/// A worker sends one when it starts, and one in return for each.
-struct Ping {
+/// A worker's first message.
+struct Started {
   SG_FIELDS()
 };
 
@@ -94,7 +95,8 @@ struct Relay {
   SG_FIELDS(header, body)
 };
 
-using ToWorker = std::variant<Order, Cancel, Ping, Relay>;
-using FromWorker = std::variant<Answer, Ping, Relay>;
+/// Orders reach workers through the queues.
+using ToWorker = std::variant<Cancel, Relay>;
+using FromWorker = std::variant<Answer, Started, Relay>;
 
 }  // namespace seamgrid::pool

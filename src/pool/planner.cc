@@ -1,17 +1,15 @@
 #include "pool/planner.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "decode/kernel.h"
+#include "pool/schedule/policy.h"
 
 namespace seamgrid {
 namespace {
 
-/// Above this load, windows are only split into shares of kBusyShare, and only those of twice that.
-constexpr double kBusyLoad = 0.2;
-constexpr Duration kBusyShare = std::chrono::milliseconds(2);
-/// Above this, none is.
-constexpr double kHeavyLoad = 0.5;
+using namespace pool::policy;
 
 // What a chain costs, in the time that one unit takes for a defect.
 constexpr double kDefectsForEachBox = 150;  ///< Handing it out and taking its answer.
@@ -46,12 +44,22 @@ WindowSize::WindowSize(const Model& model) {
 
 Planner::Planner(const Model& model) : window_(model), graph_parts_(seamgrid::graph_parts(model)) {}
 
-GridShape Planner::plan(Rule rule, Duration cost, const Spare& spare) const {
-  if (cost <= kJobTarget || spare.load > kHeavyLoad) return {};
-  const Duration share = spare.load > kBusyLoad ? kBusyShare : kJobTarget / 2;
-  const auto wanted = static_cast<uint32_t>(std::min<int64_t>(cost / share, spare.idle_units));
-  const GridShape shape = quickest(to_seconds(cost) / to_seconds(defect_cost(rule)), wanted);
-  return spare.runs_in_step ? shape : GridShape{shape.x};
+GridShape Planner::plan(Rule rule, Duration cost, uint32_t units, double load) const {
+  const double idleness = std::max(1 - load / kBusyLoad, 0.0);
+  const double box_seconds = std::lerp(to_seconds(kBusyBox), to_seconds(kIdleBox), idleness);
+  const double wanted =
+      std::min(to_seconds(cost) / box_seconds, std::max<double>(std::round(idleness * units), kNarrowGrid));
+  const GridShape needed = narrowest(rule, cost, units);
+  return wanted < needed.units() + 1 ? needed
+                                     : quickest(rule, cost, std::min(static_cast<uint32_t>(wanted), units));
+}
+
+GridShape Planner::narrowest(Rule rule, Duration cost, uint32_t units) const {
+  return quickest(rule, cost, static_cast<uint32_t>(std::min<int64_t>(cost / kLongBox + 1, units)));
+}
+
+GridShape Planner::quickest(Rule rule, Duration cost, uint32_t units) const {
+  return units > 1 ? quickest(to_seconds(cost) / to_seconds(defect_cost(rule)), units) : GridShape{};
 }
 
 GridShape Planner::quickest(double defects, uint32_t units) const {
@@ -71,7 +79,7 @@ GridShape Planner::quickest(double defects, uint32_t units) const {
 }
 
 GridShape plan_grid(const Model& model, Rule rule, uint32_t units) {
-  return Planner(model).plan(rule, window_cost(model, rule), {.idle_units = units});
+  return Planner(model).plan(rule, window_cost(model, rule), units, 0);
 }
 
 }  // namespace seamgrid

@@ -6,9 +6,6 @@
 
 namespace seamgrid {
 
-/// A job should take one unit about this long: less wastes wake-ups, and more adds lag.
-constexpr Duration kJobTarget = std::chrono::milliseconds(1);
-
 /// A first guess at what one defect in a window costs a unit, all steps included. Streams then measure it.
 Duration defect_cost(Rule rule);
 
@@ -29,23 +26,16 @@ struct WindowSize {
 
 inline Duration window_cost(const Model& model, Rule rule) { return WindowSize(model).cost(rule); }
 
-/// What a pool has to spare.
-struct Spare {
-  uint32_t idle_units = 0;
-  double load = 0;  ///< The share of the units' recent time that unsplit windows would have taken.
-  /// Whether units that got work together have lately run together. Slices need that, since they wait for
-  /// each other in every tick.
-  bool runs_in_step = true;
-};
-
 /// Picks the grid for each window of one model. All its grids are chains.
 class Planner {
  public:
   explicit Planner(const Model& model);
 
-  /// For the service. `cost` is the window's time on one unit. Splitting shortens a window but adds work, so
-  /// it stops at about kJobTarget, and sooner under load.
-  GridShape plan(Rule rule, Duration cost, const Spare& spare) const;
+  /// For the service. `cost` is the window's time on one unit, and `load` the share of their time that the
+  /// pool's `units` are busy. Cuts add work, so a grid is wide on an idle pool, and narrow on a busy one.
+  GridShape plan(Rule rule, Duration cost, uint32_t units, double load) const;
+  /// The fewest units that finish the window in good time.
+  GridShape narrowest(Rule rule, Duration cost, uint32_t units) const;
   /// The quickest grid of at most `units` for a window with so many defects, whatever work that takes.
   GridShape quickest(double defects, uint32_t units) const;
 
@@ -53,6 +43,8 @@ class Planner {
   const WindowSize& window() const { return window_; }
 
  private:
+  GridShape quickest(Rule rule, Duration cost, uint32_t units) const;
+
   WindowSize window_;
   uint32_t graph_parts_;
 };

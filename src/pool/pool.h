@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -23,26 +24,36 @@ namespace seamgrid {
 /// What becomes of a window whose unit is silent.
 enum class LateWindows : uint8_t {
   kRepeat,  ///< Other units get it too, and the first answer wins.
-  kWait,    ///< Only for measuring what repeating gains.
+  /// Saves the work of retries, and lets a benchmark time a grid's own tail. It is off because one stopped
+  /// unit then stops its streams. Turn it on only to measure. See journal/stragglers.md.
+  kWait,
 };
 
 struct PoolOptions {
   uint32_t units = 1;
   /// The `seamgrid` program, which runs each unit. The default is this process's, even after an upgrade.
   Path program = "/proc/self/exe";
-  /// How long a unit with nothing to do polls before it sleeps, and the pool's thread likewise. It buys
-  /// latency with CPU time.
+  /// How long a unit with nothing to do polls before it sleeps, and the pool's thread likewise. It saves a
+  /// wake-up of 10 to 40 µs on each window. It is off because it fills every core at any load. Turn it on to
+  /// time single windows, with a core for each unit. See journal/flat-time.md.
   Duration spin{};
   LateWindows late_windows = LateWindows::kRepeat;
 };
 
+/// An owner's claim on a pool's CPU time.
+struct CpuShare {
+  uint32_t weight = 1;  ///< Owners who all want more get time in proportion to this. At least 1.
+  double cores = 0;     ///< The most that it may use, or 0 for no limit.
+};
+
 struct PoolStats {
-  uint32_t responsive_units = 0;  ///< Started, and not silent.
-  uint32_t borrowed_units = 0;    ///< Offered by other pools, and not silent.
-  uint64_t borrowed_orders = 0;   ///< Jobs and boxes sent to those.
-  uint64_t restarts = 0;          ///< Of units that died.
-  uint64_t repeated_windows = 0;  ///< Given out again, because a unit was late or died, or a grid failed.
-  std::string trouble;            ///< Why the units can't do their work. Empty if they can.
+  uint32_t responsive_units = 0;     ///< Started, and not found to have stopped.
+  uint32_t borrowed_units = 0;       ///< Offered by other pools.
+  uint64_t borrowed_orders = 0;      ///< Jobs and boxes sent to those.
+  uint64_t restarts = 0;             ///< Of units that died.
+  uint64_t repeated_windows = 0;     ///< Given out again, because a unit was late or died, or a grid failed.
+  std::string trouble;               ///< Why the units can't do their work. Empty if they can.
+  std::map<uint64_t, double> cores;  ///< That each owner has used over the last few seconds.
 };
 
 /// A model made ready for the units of a pool. They share one copy, which goes with the last reference.
@@ -54,7 +65,7 @@ struct DecodeOptions {
   Position from;
   /// Yields to the streams that have a clock to keep up with.
   bool background = false;
-  /// Units are shared equally among owners, and then among each owner's streams.
+  /// Units are shared among owners, and then equally among each owner's streams.
   uint64_t owner = 0;
   /// Unset, the planner chooses. A grid larger than the pool takes borrowed units too. If it finds too few
   /// for ten seconds, its windows go to one unit.
@@ -115,6 +126,9 @@ class Pool {
   /// Cheap. Throws `Error` if the protocol can't run on the grid.
   std::unique_ptr<StreamDecoder> open(std::shared_ptr<const PoolModel> model, const DecodeOptions& options,
                                       Deliver deliver);
+
+  /// It reaches running streams.
+  void set_share(uint64_t owner, const CpuShare& share);
 
   /// Sets the pools whose spare units get the windows of a stream that outgrows this one. It keeps a
   /// connection to each. Repeating an address costs nothing.

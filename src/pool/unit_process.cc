@@ -39,7 +39,7 @@ pid_t spawn(const Path& program, std::vector<std::string> words, std::initialize
 }  // namespace
 
 UnitProcess::UnitProcess(asio::io_context& io, const PoolOptions& options, uint32_t index,
-                         const Backplane& backplane, const ModelStore& store, OnExit on_exit) {
+                         const UnitFiles& files, OnExit on_exit) {
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC) != 0) throw_errno("starting a unit");
   const Fd held_by_unit(ends[1]);
@@ -47,7 +47,8 @@ UnitProcess::UnitProcess(asio::io_context& io, const PoolOptions& options, uint3
   const auto spin_us = std::chrono::duration_cast<std::chrono::microseconds>(options.spin).count();
   pid_ = spawn(options.program,
                {"seamgrid", "unit", std::to_string(index), std::to_string(getpid()), std::to_string(spin_us)},
-               {&backplane.memory(), &backplane.pool_eventfd(), &store.file(), &held_by_unit});
+               {&files.backplane.memory(), &files.backplane.pool_eventfd(), &files.models.file(),
+                &files.orders.file(), &held_by_unit});
   lifeline_->async_wait(asio::posix::stream_descriptor::wait_read,
                         [this, alive = std::weak_ptr(lifeline_), on_exit = std::move(on_exit)](auto) {
                           if (!alive.expired()) on_exit(reap());

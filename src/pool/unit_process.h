@@ -9,6 +9,13 @@
 
 namespace seamgrid::pool {
 
+/// What a unit shares with its pool.
+struct UnitFiles {
+  const Backplane& backplane;
+  const ModelStore& models;
+  const OrderStore& orders;
+};
+
 /// One running unit, as its pool sees it. Destroying it kills the process.
 class UnitProcess {
  public:
@@ -16,8 +23,8 @@ class UnitProcess {
   using OnExit = std::function<void(int status)>;
 
   /// Throws `Error` if the program can't be started.
-  UnitProcess(asio::io_context& io, const PoolOptions& options, uint32_t index, const Backplane& backplane,
-              const ModelStore& store, OnExit on_exit);
+  UnitProcess(asio::io_context& io, const PoolOptions& options, uint32_t index, const UnitFiles& files,
+              OnExit on_exit);
   UnitProcess(const UnitProcess&) = delete;
   UnitProcess& operator=(const UnitProcess&) = delete;
   ~UnitProcess();

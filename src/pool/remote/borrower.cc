@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/pack.h"
+#include "pool/pool_model.h"
+#include "pool/schedule/policy.h"
 
 namespace seamgrid::pool {
 namespace {
@@ -15,20 +17,15 @@ constexpr size_t kMaxSharedModelBytes = kMaxFrameBytes / 2;
 
 }  // namespace
 
-Borrower::Borrower(asio::io_context& io, LenderAddress lender, Scheduler& scheduler, Handlers handlers)
-    : io_(io),
-      lender_(std::move(lender)),
-      scheduler_(scheduler),
-      handlers_(std::move(handlers)),
-      reconnect_(io) {}
+Borrower::Borrower(asio::io_context& io, LenderAddress lender, Handlers handlers)
+    : io_(io), lender_(std::move(lender)), handlers_(std::move(handlers)), reconnect_(io) {}
 
 void Borrower::connect() {
-  const std::shared_ptr<Connection> connection = connect_to(io_, lender_.address, lender_.tls);
-  link_ = std::make_unique<TcpLink>(connection);
+  connection_ = connect_to(io_, lender_.address, lender_.tls);
   const auto on_frame = [this](ByteView frame) {
     const std::shared_ptr<Borrower> self = shared_from_this();
     for (ToBorrower& message : unpack<std::vector<ToBorrower>>(frame)) {
-      if (link_) std::visit([&](auto& held) { on_message(std::move(held)); }, message);
+      if (connection_) std::visit([&](auto& held) { on_message(std::move(held)); }, message);
     }
     handlers_.on_quiet();
   };
@@ -41,15 +38,18 @@ void Borrower::connect() {
     disconnect();
     handlers_.on_quiet();
   };
-  connection->start({.on_frame = on_frame, .on_closed = on_closed});
-  link_->send(lender_.greeting);
+  connection_->start({.on_frame = on_frame, .on_closed = on_closed});
+  connection_->send(lender_.greeting);
 }
 
 void Borrower::disconnect() {
-  link_ = nullptr;
-  for (const WorkerId worker : workers_) scheduler_.retire_worker(worker, Clock::now());
-  workers_.clear();
+  connection_ = nullptr;
+  units_ = 0;
   models_.clear();
+  while (!unanswered_.empty()) {
+    const auto [attempt, box] = unanswered_.begin()->first;
+    on_message(Answer{.attempt = attempt, .box = box, .mishap = Mishap::kDeclined});
+  }
   outgoing_.clear();
 }
 
@@ -58,24 +58,27 @@ void Borrower::on_message(const Offer& offer) {
     throw Error("its units have version {} and rule version {}, and ours have {} and {}", offer.pool_version,
                 offer.rule_version, kPoolVersion, kRuleVersion);
   }
-  if (!workers_.empty() || offer.units > kMaxGridUnits) throw Error("it made a malformed offer of units");
-  while (workers_.size() < offer.units) {
-    workers_.push_back(scheduler_.add_worker(WorkerKind::kBorrowed));
-    scheduler_.heard(workers_.back(), Clock::now());
-  }
+  if (units_ != 0 || offer.units > kMaxGridUnits) throw Error("it made a malformed offer of units");
+  units_ = offer.units;
 }
 
 void Borrower::on_message(const ModelReady& ready) {
   if (const auto model = models_.find(ready.key); model != models_.end()) model->second.ready = true;
 }
 
-void Borrower::on_message(OfUnit<FromWorker> report) {
-  if (report.unit >= workers_.size())
-    throw Error("it spoke for unit {}, which it never offered", report.unit);
-  handlers_.on_message(workers_[report.unit], std::move(report.message));
+void Borrower::on_message(Answer answer) {
+  const auto sent = unanswered_.extract({answer.attempt, answer.box});
+  if (!sent) throw Error("it answered attempt {}, which it never got", answer.attempt);
+  backlog_ -= sent.mapped().cost;
+  if (!answer.outcome && answer.mishap != Mishap::kGaveUp) {
+    answer.mishap = Mishap::kDeclined;  // Its units' deaths say nothing of the task.
+    rests_until_ = Clock::now() + policy::kRestAfterDecline;
+  }
+  handlers_.on_answer(std::move(answer));
 }
 
-bool Borrower::offer_model(const PoolModel& model, Time now) {
+bool Borrower::accept(const PoolModel& model, Time now) {
+  if (units_ == 0 || now < rests_until_) return false;
   const uint64_t key = model.place().offset;
   if (const auto shared = models_.find(key); shared != models_.end()) {
     shared->second.used = now;
@@ -96,22 +99,34 @@ bool Borrower::offer_model(const PoolModel& model, Time now) {
   return false;
 }
 
-void Borrower::send(WorkerId worker, ToWorker message) {
-  const auto unit_of = [&](WorkerId id) {
-    const auto found = std::ranges::find(workers_, id);
-    return found == workers_.end() ? kElsewhere : static_cast<uint32_t>(found - workers_.begin());
-  };
-  Order* order = std::get_if<Order>(&message);
-  if (BoxJob* box = order != nullptr ? std::get_if<BoxJob>(&order->work) : nullptr) {
-    std::ranges::transform(box->units, box->units.begin(), unit_of);
+void Borrower::start(std::vector<Order> orders, Priority, Time now) {
+  for (const Order& order : orders) {
+    const Duration cost = std::chrono::nanoseconds(order.expected_ns);
+    unanswered_[{order.attempt, order.box()}] = {now, cost};
+    backlog_ += cost;
   }
-  outgoing_.emplace_back(OfUnit<ToWorker>{unit_of(worker), std::move(message)});
+  outgoing_orders_ += orders.size();
+  outgoing_.emplace_back(Gang{std::move(orders)});
 }
 
-void Borrower::flush() {
-  if (outgoing_.empty() || !link_) return;
-  link_->send(pack(outgoing_));
+const Borrower::Sent* Borrower::find(AttemptId attempt) const {
+  const auto sent = unanswered_.lower_bound({attempt, 0});
+  return sent != unanswered_.end() && sent->first.first == attempt ? &sent->second : nullptr;
+}
+
+std::optional<Time> Borrower::started(AttemptId attempt) const {
+  const Sent* const sent = find(attempt);
+  return sent != nullptr ? std::optional(sent->at) : std::nullopt;
+}
+
+void Borrower::cancel(AttemptId attempt, Time) {
+  if (find(attempt) != nullptr) outgoing_.emplace_back(Cancel{attempt});
+}
+
+size_t Borrower::flush() {
+  if (!outgoing_.empty() && connection_) connection_->send(pack(outgoing_));
   outgoing_.clear();
+  return std::exchange(outgoing_orders_, 0);
 }
 
 }  // namespace seamgrid::pool

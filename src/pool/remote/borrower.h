@@ -1,56 +1,67 @@
 #pragma once
 
 #include <asio/steady_timer.hpp>
+#include <map>
 
+#include "pool/pool.h"
 #include "pool/remote/peer_messages.h"
-#include "pool/schedule/scheduler.h"
+#include "pool/units.h"
 
 namespace seamgrid::pool {
 
-/// Makes the units of another machine's pool appear as workers of this one. It reconnects for as long as it
-/// lives, and while it can't, those workers are silent.
-class Borrower final : public std::enable_shared_from_this<Borrower> {
+/// The units of another machine's pool. It reconnects for as long as it lives.
+class Borrower final : public Units, public std::enable_shared_from_this<Borrower> {
  public:
-  struct Handlers {
-    std::function<void(WorkerId, FromWorker)> on_message;
-    /// After each run of messages or losses.
-    std::function<void()> on_quiet;
-  };
-
-  Borrower(asio::io_context& io, LenderAddress lender, Scheduler& scheduler, Handlers handlers);
+  Borrower(asio::io_context& io, LenderAddress lender, Handlers handlers);
 
   void connect();
-  /// Gives the workers back.
+  /// Declines all orders under way.
   void disconnect();
-
   const Address& address() const { return lender_.address; }
-  bool has(WorkerId worker) const { return std::ranges::count(workers_, worker) != 0; }
-  /// Whether the lender has the model. If not, this may start to send it.
-  bool offer_model(const PoolModel& model, Time now);
-  /// Messages leave in `flush`, so that all of a grid's orders arrive together.
-  void send(WorkerId worker, ToWorker message);
-  void flush();
+
+  uint32_t count() const override { return units_; }
+  uint32_t responsive() const override { return units_; }
+  /// All that is unanswered, since the other's queue can't be seen.
+  Duration backlog(Priority) const override { return backlog_; }
+  bool accept(const PoolModel& model, Time now) override;
+  void start(std::vector<Order> orders, Priority priority, Time now) override;
+  std::optional<Time> started(AttemptId attempt) const override;
+  void cancel(AttemptId attempt, Time now) override;
+  void relay(Relay relay) override { outgoing_.emplace_back(std::move(relay)); }
+  /// Sends what the others have queued, and returns how many orders that was.
+  size_t flush();
 
  private:
   struct Shared {
     bool ready = false;
     Time used;
   };
+  struct Sent {
+    Time at;
+    Duration cost{};
+  };
+  using Unanswered = std::map<std::pair<AttemptId, BoxIndex>, Sent>;
 
+  /// Any of the attempt's, or null.
+  const Sent* find(AttemptId attempt) const;
   void on_message(const Offer& offer);
   void on_message(const ModelReady& ready);
-  void on_message(OfUnit<FromWorker> report);
+  void on_message(Answer answer);
+  void on_message(Relay relay) const { handlers_.on_relay(std::move(relay)); }
 
   asio::io_context& io_;
-  LenderAddress lender_;
-  Scheduler& scheduler_;
-  Handlers handlers_;
+  const LenderAddress lender_;
+  const Handlers handlers_;
   asio::steady_timer reconnect_;
-  std::unique_ptr<Link> link_;
-  std::vector<WorkerId> workers_;  ///< By the lender's unit.
+  std::shared_ptr<Connection> connection_;
+  uint32_t units_ = 0;  ///< 0 without a connection.
   std::map<uint64_t, Shared> models_;
   Time next_replacement_;
+  Time rests_until_;
+  Unanswered unanswered_;
+  Duration backlog_{};  ///< Of `unanswered_`.
   std::vector<ToLender> outgoing_;
+  size_t outgoing_orders_ = 0;
 };
 
 }  // namespace seamgrid::pool

@@ -6,6 +6,7 @@
 #include <asio/post.hpp>
 
 #include "base/pack.h"
+#include "pool/schedule/policy.h"
 
 namespace seamgrid::pool {
 
@@ -13,10 +14,10 @@ class Lender::OpenLoan final : public Loan {
  public:
   OpenLoan(Lender& lender, SessionPtr session) : lender_(lender), session_(std::move(session)) {
     lender_.sessions_.insert(session_);
-    session_->tell(Offer{.units = lender_.units_});
+    session_->tell(Offer{.units = lender_.units_.count()});
   }
   ~OpenLoan() override {
-    for (const auto& [theirs, ours] : session_->attempts) lender_.cancel(ours);
+    for (const auto& [theirs, ours] : session_->attempts) lender_.units_.cancel(ours, Clock::now());
     lender_.sessions_.erase(session_);
   }
 
@@ -24,6 +25,7 @@ class Lender::OpenLoan final : public Loan {
     for (ToLender& message : unpack<std::vector<ToLender>>(frame)) {
       std::visit([&](auto& held) { lender_.on_message(session_, std::move(held)); }, message);
     }
+    lender_.hooks_.on_quiet();
   }
 
  private:
@@ -31,13 +33,16 @@ class Lender::OpenLoan final : public Loan {
   SessionPtr session_;
 };
 
-void Lender::Session::tell(ToBorrower message) const { link->send(pack(std::tuple(std::move(message)))); }
+void Lender::Session::tell(ToBorrower message) const {
+  connection->send(pack(std::tuple(std::move(message))));
+}
 
-Lender::Lender(asio::io_context& io, Scheduler& scheduler, uint32_t units, Hooks hooks)
+Lender::Lender(asio::io_context& io, Scheduler& scheduler, Units& units, Hooks hooks)
     : io_(io), scheduler_(scheduler), units_(units), hooks_(std::move(hooks)) {}
 
-std::unique_ptr<Loan> Lender::lend(std::unique_ptr<Link> borrower) {
-  return std::make_unique<OpenLoan>(*this, std::make_shared<Session>(Session{.link = std::move(borrower)}));
+std::unique_ptr<Loan> Lender::lend(std::shared_ptr<Connection> borrower) {
+  return std::make_unique<OpenLoan>(*this,
+                                    std::make_shared<Session>(Session{.connection = std::move(borrower)}));
 }
 
 void Lender::on_message(const SessionPtr& session, const ShareModel& share) {
@@ -60,87 +65,62 @@ void Lender::on_message(const SessionPtr& session, const ShareModel& share) {
   });
 }
 
-void Lender::on_message(const SessionPtr& session, OfUnit<ToWorker> request) {
-  const WorkerId worker = request.unit;
-  if (worker >= units_) throw Error("a borrower named unit {}, but there are {}", worker, units_);
-  if (Order* order = std::get_if<Order>(&request.message)) return host(session, worker, std::move(*order));
-  if (std::holds_alternative<Ping>(request.message)) {
-    // A silent unit will be heard from anyway, once it runs.
-    session->pinged.insert(worker);
-    if (!scheduler_.roster()[worker].silent) hooks_.send(worker, Ping{});
+void Lender::on_message(const SessionPtr& session, Gang gang) {
+  std::vector<Order>& orders = gang.orders;
+  if (orders.empty() || session->attempts.contains(orders.front().attempt))
+    throw Error("a borrower of units sent an attempt twice, or one without orders");
+  const Time now = Clock::now();
+  const AttemptId theirs = orders.front().attempt;
+  const auto model = session->models.find(orders.front().model.offset);
+  const uint32_t units = units_.responsive();
+  if (model == session->models.end() || !model->second || orders.size() > units ||
+      scheduler_.load(now) > policy::kMostLoadToLend ||
+      units_.backlog(Priority::kPrompt) > 2 * policy::kBorrowedPerUnit * units) {
+    for (const Order& order : orders)
+      session->tell(Answer{.attempt = theirs, .box = order.box(), .mishap = Mishap::kDeclined});
     return;
   }
-  Relay* relay = std::get_if<Relay>(&request.message);
-  AttemptId& attempt = relay != nullptr ? relay->header.attempt : std::get<Cancel>(request.message).attempt;
-  const auto ours = session->attempts.find(attempt);
-  if (ours == session->attempts.end() || !guests_.at(ours->second).unanswered.contains(worker)) return;
-  attempt = ours->second;
-  hooks_.send(worker, std::move(request.message));
+  const AttemptId ours = session->attempts[theirs] = scheduler_.new_attempt_id();
+  guests_[ours] = {session, theirs, model->second, orders.size()};
+  for (Order& order : orders) {
+    order.attempt = ours;
+    order.model = model->second->place();
+  }
+  units_.start(std::move(orders), Priority::kPrompt, now);
 }
 
-void Lender::host(const SessionPtr& session, WorkerId worker, Order order) {
-  const auto model = session->models.find(order.model.offset);
-  const Duration cost = std::chrono::nanoseconds(order.expected_ns);
-  if (model == session->models.end() || !model->second || !scheduler_.reserve(worker, cost, Clock::now())) {
-    return session->tell(OfUnit<FromWorker>{worker, Answer{.attempt = order.attempt}});
-  }
-  const auto [ours, is_new] = session->attempts.try_emplace(order.attempt);
-  if (is_new) {
-    ours->second = scheduler_.new_attempt_id();
-    guests_[ours->second] = {session, order.attempt, model->second};
-  }
-  Guest& guest = guests_.at(ours->second);
-  if (!guest.workers.insert(worker).second) {
-    scheduler_.unreserve(worker, cost);
-    throw Error("a borrower sent unit {} two orders for one attempt", worker);
-  }
-  guest.unanswered[worker] = cost;
-  order.attempt = ours->second;
-  order.model = guest.model->place();
-  hooks_.send(worker, std::move(order));
+void Lender::on_message(const SessionPtr& session, const Cancel& cancel) {
+  const auto ours = session->attempts.find(cancel.attempt);
+  if (ours != session->attempts.end()) units_.cancel(ours->second, Clock::now());
 }
 
-bool Lender::take(WorkerId worker, FromWorker& message) {
-  for (const SessionPtr& session : sessions_) {
-    if (session->pinged.erase(worker) != 0) session->tell(OfUnit<FromWorker>{worker, Ping{}});
+void Lender::on_message(const SessionPtr& session, Relay relay) {
+  const auto ours = session->attempts.find(relay.header.attempt);
+  if (ours == session->attempts.end()) return;
+  relay.header.attempt = ours->second;
+  units_.relay(std::move(relay));
+}
+
+bool Lender::take(Answer& answer) {
+  const auto found = guests_.find(answer.attempt);
+  if (found == guests_.end()) return false;
+  Guest& guest = found->second;
+  const bool is_last = --guest.unanswered == 0;
+  if (const SessionPtr session = guest.session.lock()) {
+    answer.attempt = guest.theirs;
+    session->tell(std::move(answer));
+    if (is_last) session->attempts.erase(guest.theirs);
   }
-  if (Answer* held = std::get_if<Answer>(&message); held != nullptr && guests_.contains(held->attempt)) {
-    answer(worker, std::move(*held));
-    return true;
-  }
-  Relay* relay = std::get_if<Relay>(&message);
-  const auto guest = relay != nullptr ? guests_.find(relay->header.attempt) : guests_.end();
-  if (guest == guests_.end()) return false;
-  relay->header.attempt = guest->second.theirs;
-  if (const SessionPtr session = guest->second.session.lock()) {
-    session->tell(OfUnit<FromWorker>{worker, std::move(*relay)});
-  }
+  if (is_last) guests_.erase(found);
   return true;
 }
 
-void Lender::answer(WorkerId worker, Answer answer) {
-  const AttemptId ours = answer.attempt;
-  Guest& guest = guests_.at(ours);
-  scheduler_.unreserve(worker, guest.unanswered.extract(worker).mapped());
-  if (const SessionPtr session = guest.session.lock()) {
-    answer.attempt = guest.theirs;
-    session->tell(OfUnit<FromWorker>{worker, std::move(answer)});
-    if (guest.unanswered.empty()) session->attempts.erase(guest.theirs);
-  }
-  if (guest.unanswered.empty()) guests_.erase(ours);
-}
-
-void Lender::cancel(AttemptId ours) {
-  for (const auto& [worker, cost] : guests_.at(ours).unanswered) hooks_.send(worker, Cancel{ours});
-}
-
-void Lender::lost(WorkerId worker) {
-  for (auto next = guests_.begin(); next != guests_.end();) {
-    const auto& [ours, guest] = *next++;
-    if (!guest.workers.contains(worker)) continue;
-    cancel(ours);
-    if (guest.unanswered.contains(worker)) answer(worker, {.attempt = ours});
-  }
+bool Lender::take(Relay& relay) {
+  const auto guest = guests_.find(relay.header.attempt);
+  if (guest == guests_.end()) return false;
+  relay.header.attempt = guest->second.theirs;
+  if (const SessionPtr session = guest->second.session.lock()) session->tell(std::move(relay));
+  return true;
 }
 
 }  // namespace seamgrid::pool

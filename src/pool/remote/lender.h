@@ -13,28 +13,28 @@ namespace seamgrid::pool {
 class Lender {
  public:
   struct Hooks {
-    Scheduler::Send send;
+    /// After each frame from a borrower.
+    std::function<void()> on_quiet;
     /// Called on another thread.
     std::function<std::shared_ptr<const PoolModel>(const Model&)> prepare;
   };
 
-  Lender(asio::io_context& io, Scheduler& scheduler, uint32_t units, Hooks hooks);
+  Lender(asio::io_context& io, Scheduler& scheduler, Units& units, Hooks hooks);
 
   /// The loan must be destroyed before this is.
-  std::unique_ptr<Loan> lend(std::unique_ptr<Link> borrower);
+  std::unique_ptr<Loan> lend(std::shared_ptr<Connection> borrower);
 
-  /// Returns whether the message was for a borrower alone, and is dealt with.
-  bool take(WorkerId worker, FromWorker& message);
-  void lost(WorkerId worker);
+  /// Each returns whether the message was for a borrower, and is dealt with.
+  bool take(Answer& answer);
+  bool take(Relay& relay);
 
  private:
   class OpenLoan;
 
   struct Session {
-    std::unique_ptr<Link> link;
+    std::shared_ptr<Connection> connection;
     std::map<uint64_t, std::shared_ptr<const PoolModel>> models;  ///< Null while being prepared.
     std::map<AttemptId, AttemptId> attempts;                      ///< Ours, by the borrower's.
-    std::set<WorkerId> pinged;
 
     void tell(ToBorrower message) const;
   };
@@ -43,20 +43,18 @@ class Lender {
     std::weak_ptr<Session> session;
     AttemptId theirs = 0;
     std::shared_ptr<const PoolModel> model;
-    std::set<WorkerId> workers;               ///< All that got an order.
-    std::map<WorkerId, Duration> unanswered;  ///< With what is reserved on each.
+    size_t unanswered = 0;
   };
   using SessionPtr = std::shared_ptr<Session>;
 
   void on_message(const SessionPtr& session, const ShareModel& share);
-  void on_message(const SessionPtr& session, OfUnit<ToWorker> request);
-  void host(const SessionPtr& session, WorkerId worker, Order order);
-  void answer(WorkerId worker, Answer answer);
-  void cancel(AttemptId ours);
+  void on_message(const SessionPtr& session, Gang gang);
+  void on_message(const SessionPtr& session, const Cancel& cancel);
+  void on_message(const SessionPtr& session, Relay relay);
 
   asio::io_context& io_;
   Scheduler& scheduler_;
-  uint32_t units_;
+  Units& units_;
   Hooks hooks_;
   std::set<SessionPtr> sessions_;
   std::map<AttemptId, Guest> guests_;  ///< By our id.

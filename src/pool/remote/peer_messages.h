@@ -1,10 +1,8 @@
 #pragma once
 
 // What a pool that borrows units says to the pool that lends them, and back. Each frame is a list of
-// messages, taken in one go. A lent unit speaks as a local one does, in the borrower's attempt ids.
+// messages, taken in one go. Attempts have the borrower's ids.
 
-#include "net/connection.h"
-#include "pool/link.h"
 #include "pool/messages.h"
 
 namespace seamgrid::pool {
@@ -33,23 +31,13 @@ struct ModelReady {
 /// The most models that a lender keeps for one borrower.
 constexpr size_t kMaxSharedModels = 8;
 
-template <class Message>
-struct OfUnit {
-  uint32_t unit = 0;  ///< The lender's number for it.
-  Message message;
-  SG_FIELDS(unit, message)
+/// As for `Units::start`.
+struct Gang {
+  std::vector<Order> orders;
+  SG_FIELDS(orders)
 };
 
-using ToLender = std::variant<ShareModel, OfUnit<ToWorker>>;
-using ToBorrower = std::variant<Offer, ModelReady, OfUnit<FromWorker>>;
-
-class TcpLink final : public Link {
- public:
-  explicit TcpLink(std::shared_ptr<Connection> connection) : connection_(std::move(connection)) {}
-  void send(ByteView frame) override { connection_->send(frame); }
-
- private:
-  std::shared_ptr<Connection> connection_;
-};
+using ToLender = std::variant<ShareModel, Gang, Cancel, Relay>;
+using ToBorrower = std::variant<Offer, ModelReady, Answer, Relay>;
 
 }  // namespace seamgrid::pool

@@ -1,113 +1,65 @@
 #pragma once
 
-#include <algorithm>
 #include <deque>
 #include <map>
-#include <tuple>
+#include <set>
+#include <unordered_map>
 
-#include "base/clock.h"
+#include "pool/schedule/task.h"
 
 namespace seamgrid::pool {
 
-/// Whose work an item is.
-struct Share {
-  uint64_t owner = 0;
-  uint64_t stream = 0;
-};
-
-/// Serves items in the order of their `start_by`, which keeps the longest wait least, until an owner has
-/// taken an allowance of time without its queue running empty. Such backlogs go behind everyone else, and get
-/// equal time: first by owner, and within an owner by stream. Nobody gains credit by idling.
-template <class Item>
+/// Start-time fair queueing of CPU time, among owners by weight and then equally among an owner's streams.
+/// Work that never waits here is charged too, so this can tell who is past their share. Nobody gains credit
+/// by idling, and all debts end when nobody waits.
 class FairQueue {
  public:
-  bool empty() const { return owners_.empty(); }
+  void set_share(uint64_t owner, const CpuShare& share) { owners_[owner].share = share; }
 
-  void push_back(const Share& share, Item item, Time start_by) {
-    entries_of(share, start_by).push_back({std::move(item), start_by});
-  }
-  /// Ahead of the same stream's other items.
-  void push_front(const Share& share, Item item, Time start_by) {
-    entries_of(share, start_by).push_front({std::move(item), start_by});
-  }
+  /// A negative cost corrects an estimate.
+  void charge(uint64_t owner, Duration cost, Time now);
+  /// Counts the clocked work that an owner has in the pool.
+  void add_unfinished(uint64_t owner, Duration cost) { owners_[owner].unfinished += cost; }
+  /// Whether the owner is under its limit, has less than `allowance` unfinished, and is no more than that
+  /// ahead of those who wait.
+  bool is_within_share(uint64_t owner, Duration allowance, Time now);
+  bool is_under_limit(uint64_t owner, Time now) const;
 
-  Item& front() { return least(least(owners_)->second.held)->second.held.front().item; }
+  bool empty() const { return waiting_.empty(); }
+  /// A task that has been tried goes ahead of its stream's others.
+  void push(TaskPtr task);
+  /// Null if all who wait are at their limits. The caller charges it.
+  TaskPtr pop(Time now);
+  /// Call it before judging shares.
+  void update_level(Time now);
 
-  /// Whether the owner of `front` is past its allowance, and has had most of the time while others had some.
-  bool front_is_a_hogs() const {
-    const auto& owner = least(owners_)->second;
-    const Duration of_others = taken_ - owner.all_taken_before - owner.taken;
-    return owner.was_charged && of_others != Duration() && owner.taken > of_others;
-  }
-
-  /// Removes `front`, and charges its owner and stream.
-  void pop(Duration cost, Duration allowance) {
-    const auto owner = least(owners_);
-    Streams& streams = owner->second.held;
-    const auto stream = least(streams);
-    std::deque<Entry>& entries = stream->second.held;
-    taken_ += cost;
-    owner->second.taken += cost;
-    if (owner->second.taken > allowance) {
-      owner->second.charge(cost);
-      stream->second.charge(cost);
-    }
-    entries.pop_front();
-    if (entries.empty()) {
-      streams.erase(stream);
-    } else {
-      stream->second.start_by = entries.front().start_by;
-    }
-    if (streams.empty()) {
-      owners_.erase(owner);
-    } else {
-      owner->second.start_by = least(streams)->second.start_by;
-    }
-  }
+  /// The cores that each owner has lately used.
+  std::map<uint64_t, double> usage(Time now) const;
 
  private:
-  struct Entry {
-    Item item;
-    Time start_by;
+  struct Stream {
+    Duration served{};
+    std::deque<TaskPtr> tasks;  ///< Never empty.
   };
-  template <class Held>
-  struct Account {
-    Duration served{};  ///< It starts level with the least served.
-    bool was_charged = false;
-    Time start_by;
-    Duration taken{};             ///< Since it started to wait. Kept for owners.
-    Duration all_taken_before{};  ///< `taken_` at that time.
-    Held held;                    ///< Never empty.
+  struct Owner {
+    CpuShare share;
+    Duration served{};  ///< Divided by the weight. It counts as at least `level_`.
+    Duration unfinished{};
+    Time allowed_at;  ///< By its limit.
+    WorkRate<3000> usage;
+    std::unordered_map<uint64_t, Stream> streams;
+    std::set<std::pair<Duration, uint64_t>> turns;  ///< Each of `streams`, by `served`.
 
-    auto rank() const { return std::tuple(served, was_charged, start_by); }
-    void charge(Duration cost) {
-      served += cost;
-      was_charged = true;
-    }
+    bool is_allowed(Time now) const { return share.cores == 0 || now >= allowed_at; }
   };
-  using Streams = std::map<uint64_t, Account<std::deque<Entry>>>;
 
-  static auto least(auto& accounts) {
-    return std::ranges::min_element(accounts, {}, [](const auto& entry) { return entry.second.rank(); });
-  }
+  /// Of those who wait and are under their limits.
+  Owner* least_served(Time now) const;
 
-  auto& join(auto& accounts, uint64_t key, Time start_by) {
-    auto found = accounts.find(key);
-    if (found == accounts.end()) {
-      const Duration level = accounts.empty() ? Duration() : least(accounts)->second.served;
-      found =
-          accounts.insert({key, {.served = level, .start_by = start_by, .all_taken_before = taken_}}).first;
-    }
-    found->second.start_by = std::min(found->second.start_by, start_by);
-    return found->second.held;
-  }
-
-  std::deque<Entry>& entries_of(const Share& share, Time start_by) {
-    return join(join(owners_, share.owner, start_by), share.stream, start_by);
-  }
-
-  std::map<uint64_t, Account<Streams>> owners_;
-  Duration taken_{};
+  std::unordered_map<uint64_t, Owner> owners_;
+  std::vector<Owner*> waiting_;  ///< Those with streams.
+  Duration level_{};             ///< The virtual time. Invariant: it only grows, up to `most_served_`.
+  Duration most_served_{};
 };
 
 }  // namespace seamgrid::pool

@@ -6,26 +6,26 @@
 
 namespace seamgrid::pool {
 
-/// The share of a measurement that still counts at this age.
-inline double fading(Duration age, double memory_seconds) {
-  return std::exp(-to_seconds(age) / memory_seconds);
-}
-
-/// A rate of work, over about the last 100 ms.
-class RecentWork {
+/// A rate of work, over about the last `kMemoryMs`.
+template <int kMemoryMs>
+class WorkRate {
  public:
   void add(Duration cost, Time now) {
     units_ = units(now) + to_seconds(cost) / kMemorySeconds;
     updated_ = now;
   }
   /// How many units it would keep busy.
-  double units(Time now) const { return units_ * fading(now - updated_, kMemorySeconds); }
+  double units(Time now) const {
+    return now == updated_ ? units_ : units_ * std::exp(-to_seconds(now - updated_) / kMemorySeconds);
+  }
 
  private:
-  static constexpr double kMemorySeconds = 0.1;
+  static constexpr double kMemorySeconds = kMemoryMs / 1e3;
 
   double units_ = 0;
   Time updated_;
 };
+
+using RecentWork = WorkRate<100>;
 
 }  // namespace seamgrid::pool

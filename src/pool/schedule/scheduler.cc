@@ -1,314 +1,258 @@
 #include "pool/schedule/scheduler.h"
 
-#include <set>
+#include <algorithm>
 
 #include "base/error.h"
+#include "pool/schedule/policy.h"
 
 namespace seamgrid::pool {
 namespace {
 
-using std::chrono::milliseconds;
-
-/// A longer job would hold a prompt worker past the lag that other streams are promised.
-constexpr Duration kGiantCost = milliseconds(50);
-/// Jobs longer than this yield too, if their stream could fill the pool with them.
-constexpr Duration kLongCost = milliseconds(10);
-/// After a hiccup, the busiest user would wait until everyone else had caught up, which on a busy pool takes
-/// many times the hiccup. So a user counts as a hog only once it has taken this much without a break.
-constexpr Duration kAllowancePerUnit = milliseconds(15);
-/// A task that was late this often is probably a giant that didn't look like one.
-constexpr uint32_t kMaxPromptAttempts = 3;
-/// When the whole machine is short of cores every unit is late, and repeating makes it worse. So repeats get
-/// one part in this many of the units' time, and may run this far ahead of that.
-constexpr uint32_t kWorkPerRepeat = 20;
-constexpr Duration kRepeatCredit = milliseconds(500);
-/// A grid that was asked for starts again from nothing, so it waits longer for a silent unit.
-constexpr Duration kForcedGridPatience = milliseconds(100);
-constexpr uint32_t kMaxCrashes = 3;
-/// Being killed isn't a task's fault, unless it exhausts memory. So it is only slowed down, from this count.
-constexpr uint32_t kDeathsBeforeHolding = 3;
-constexpr double kMaxLoadToLend = 0.5;
-constexpr Duration kMaxLentBacklog = milliseconds(10);
-/// A lender that declines is busy, and each order offered to it costs the network a window.
-constexpr Duration kRestAfterDecline = milliseconds(100);
-
-/// How long a worker may take beyond its backlog before it is pinged, and then to return the ping.
-Duration grace(WorkerKind kind) {
-  if (kind == WorkerKind::kBulk) return milliseconds(250);
-  return milliseconds(kind == WorkerKind::kPrompt ? 4 : 8);
-}
+using namespace policy;
 
 Duration doubled(Duration duration, uint32_t times) { return duration * (1 << std::min(times, 12U)); }
 
+bool may_use_a_grid(const Task& task) { return !task.needs_one_unit && task.is_one_window(); }
+
+bool may_travel(const Task& task) {
+  const Job* const job = std::get_if<Job>(&task.work);
+  return job == nullptr || job->input_bytes() <= kMostBorrowedBytes;
+}
+
 }  // namespace
 
-bool Scheduler::stalls_units(const TaskSource& source) const {
-  if (roster_.responsive(WorkerKind::kPrompt) + 2 > roster_.count(WorkerKind::kPrompt)) return false;
-  // A worker is on the oldest order that it hasn't answered.
-  std::set<WorkerId> explained;
-  size_t stalled = 0;
-  for (const auto& [id, attempt] : attempts_) {
-    const size_t before = explained.size();
-    for (const Member& member : attempt.members) {
-      const WorkerState& worker = roster_[member.worker];
-      if (!member.answered && worker.silent && worker.kind == WorkerKind::kPrompt)
-        explained.insert(member.worker);
+void Scheduler::set_lenders(std::vector<Units*> lenders) {
+  lenders_ = std::move(lenders);
+  for (auto& [id, attempt] : attempts_) {
+    for (Part& part : attempt.parts) {
+      if (std::ranges::count(lenders_, part.units) == 0) part.units = &local_;  // They ignore others' boxes.
     }
-    if (explained.size() != before && attempt.task->source.get() == &source) stalled++;
   }
-  return stalled >= 2;
 }
 
-FairQueue<TaskPtr>& Scheduler::queue_for(const Task& task) {
-  const DecodeOptions& options = task.source->options;
-  if (options.grid && options.grid->units() > 1 && !task.needs_one_unit && task.is_one_window())
-    return forced_;
-  const bool yields = options.background || task.cost > (task.crowds_pool ? kLongCost : kGiantCost) ||
-                      task.attempts >= kMaxPromptAttempts ||
-                      (task.cost > 2 * kJobTarget && stalls_units(*task.source));
-  return yields ? bulk_ : prompt_;
+uint32_t Scheduler::units() const {
+  uint32_t units = local_.count();
+  for (const Units* lender : lenders_) units += lender->count();
+  return units;
 }
 
-void Scheduler::submit(const TaskPtr& task) {
+void Scheduler::submit(const TaskPtr& task, Time now) {
+  place(task, now);
+  if (!task->options().background) bulk_.add_unfinished(task->options().owner, task->cost);
+}
+
+void Scheduler::place(const TaskPtr& task, Time now) {
+  const DecodeOptions& options = task->options();
   task->waiting = true;
-  // In a burst long windows go first, so that none starts last and ends long after the rest.
-  const Time start_by = task->made - task->cost;
-  // A junction is tiny, and holds up a finished window.
-  if (std::holds_alternative<Junction>(task->work) || task->attempts != 0) {
-    queue_for(*task).push_front(task->source->share, task, start_by);
-  } else {
-    queue_for(*task).push_back(task->source->share, task, start_by);
+  if (options.grid && options.grid->units() > 1 && may_use_a_grid(*task))
+    return task->attempts == 0 ? forced_.push_back(task) : forced_.push_front(task);
+  if (Units* const lender = lender_for(*task, now))
+    return start(task, {}, {{lender, 1}}, Priority::kPrompt, now);
+  if (std::holds_alternative<Junction>(task->work))
+    return start(task, {}, {{&local_, 1}}, Priority::kUrgent, now);
+
+  if (options.background || task->attempts >= kMostPromptAttempts ||
+      !bulk_.is_within_share(options.owner, kAllowancePerUnit * units(), now)) {
+    return bulk_.push(task);
   }
-}
-
-void Scheduler::cancel(Task& task) {
-  task.on_result = nullptr;
-  while (!task.live.empty()) abandon(task.live.back());
-}
-
-bool Scheduler::is_covered(const Task& task) const {
-  return std::ranges::any_of(task.live, [&](AttemptId id) {
-    return std::ranges::none_of(attempts_.at(id).members,
-                                [&](const Member& member) { return roster_[member.worker].silent; });
-  });
-}
-
-bool Scheduler::requeue(const TaskPtr& task) {
-  if (!task->on_result || task->waiting || is_covered(*task)) return false;
-  submit(task);
-  return true;
-}
-
-template <class Place>
-void Scheduler::drain(FairQueue<TaskPtr>& queue, Time now, const Place& place) {
-  while (!queue.empty()) {
-    const TaskPtr task = queue.front();
-    const bool needed = task->on_result && !is_covered(*task);
-    if (needed) {
-      // A hog would fill the longer queues and the last idle cores, and everyone else would wait for both.
-      if (&queue == &prompt_ && queue.front_is_a_hogs()) roster_.forget_pauses();
-      const std::optional<Placement> placement = std::invoke(place, placer_, *task, now);
-      if (!placement) return;
-      start(task, *placement, now);
-    }
-    task->waiting = false;
-    queue.pop(needed ? task->cost : Duration(), kAllowancePerUnit * roster_.count(WorkerKind::kPrompt));
+  GridShape shape;
+  if (task->cost >= 2 * kIdleBox && !options.grid && may_use_a_grid(*task)) {
+    const Planner& planner = task->source->model->planner();
+    const uint32_t units = std::max(local_.responsive(), 1U);
+    // A retry follows a stall, so it needs as few units as will do.
+    shape = task->attempts == 0 ? planner.plan(options.rule, task->cost, units, load(now))
+                                : planner.narrowest(options.rule, task->cost, units);
   }
+  if (task->cost > kLongestBox * shape.units()) return bulk_.push(task);
+  const Priority priority = task->attempts != 0 && shape.units() == 1 ? Priority::kUrgent : Priority::kPrompt;
+  start(task, shape, {{&local_, shape.units()}}, priority, now);
+}
+
+Units* Scheduler::lender_for(const Task& task, Time now) const {
+  if (lenders_.empty() || task.options().background) return nullptr;
+  if (const uint32_t units = local_.responsive(); units != 0) {
+    // When many streams overload a node, the others are as busy, and moving windows only adds to it.
+    const bool outgrows =
+        local_.backlog(Priority::kPrompt) + local_.backlog(Priority::kBulk) > kOutgrownPerUnit * units &&
+        2 * task.source->recent_work.units(now) > recent_work_.units(now);
+    if (!outgrows || task.attempts != 0 || std::holds_alternative<Junction>(task.work)) return nullptr;
+  }
+  if (!may_travel(task) || !bulk_.is_under_limit(task.options().owner, now)) return nullptr;
+  for (Units* const lender : lenders_) {
+    const bool has_room = lender->backlog(Priority::kPrompt) < kBorrowedPerUnit * lender->responsive();
+    if (has_room && lender->accept(*task.source->model, now)) return lender;
+  }
+  return nullptr;
 }
 
 void Scheduler::dispatch(Time now) {
-  drain(prompt_, now, &Placer::place_prompt);
-  drain(forced_, now, &Placer::place_forced);
-  drain(bulk_, now, &Placer::place_bulk);
-  while (const auto rehearsal = warmer_.next(roster_, now))
-    start(rehearsal->first, {.workers = {rehearsal->second}}, now);
-}
-
-void Scheduler::start(const TaskPtr& task, const Placement& placement, Time now) {
-  const std::vector<WorkerId>& workers = placement.workers;
-  const AttemptId id = new_attempt_id();
-  Attempt& attempt = attempts_[id];
-  attempt = {
-      .task = task, .share = task->cost / workers.size(), .started = now, .unanswered = workers.size()};
-  attempt.cuts_time = placement.shape.t > 1;
-  attempt.outcomes.resize(workers.size());
-  attempt.result.units = workers.size();
-  task->live.push_back(id);
-  if (task->attempts++ != 0) repeats_++;
-  for (BoxIndex box = 0; box < workers.size(); box++) {
-    attempt.members.push_back({workers[box]});
-    roster_[workers[box]].take(attempt.share);
-    send_(workers[box], make_order(*task, id, placement, box));
+  const Duration ahead = kBulkAheadPerUnit * local_.count();
+  for (auto next = forced_.begin(); next != forced_.end() && local_.backlog(Priority::kPrompt) < ahead;)
+    next = start_forced(*next, now) ? forced_.erase(next) : std::next(next);
+  while (local_.backlog(Priority::kBulk) < ahead) {
+    const TaskPtr task = bulk_.pop(now);
+    if (!task) break;
+    if (task->on_result) start(task, {}, {{&local_, 1}}, Priority::kBulk, now);
   }
+  bulk_.update_level(now);
 }
 
-bool Scheduler::reserve(WorkerId worker, Duration cost, Time now) {
-  WorkerState& state = roster_[worker];
-  if (!prompt_.empty() || placer_.load(now) > kMaxLoadToLend || state.silent ||
-      state.backlog > kMaxLentBacklog)
-    return false;
-  state.take(cost);
+bool Scheduler::start_forced(const TaskPtr& task, Time now) {
+  if (!task->on_result) return true;
+  if (!bulk_.is_under_limit(task->options().owner, now)) return false;
+  const GridShape& shape = *task->options().grid;
+  std::vector<Part> parts;
+  BoxIndex placed = 0;
+  const auto use = [&](Units& machine) {
+    if (placed == shape.units() || machine.responsive() == 0 || !machine.accept(*task->source->model, now))
+      return;
+    placed = std::min(placed + machine.responsive(), shape.units());
+    parts.push_back({&machine, placed});
+  };
+  use(local_);
+  for (Units* const lender : lenders_) {
+    if (may_travel(*task)) use(*lender);
+  }
+  std::optional<Time>& short_since = task->source->short_since;
+  if (placed == shape.units()) {
+    short_since.reset();
+    start(task, shape, std::move(parts), Priority::kPrompt, now);
+    return true;
+  }
+  if (!short_since) short_since = now;
+  if (now - *short_since < kForcedGridWait) return false;
+  bulk_.push(task);
   return true;
 }
 
-void Scheduler::release(Attempt& attempt, Member& member) {
-  member.answered = true;
-  attempt.unanswered--;
-  roster_[member.worker].give_back(attempt.share);
+void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<Part> parts, Priority priority,
+                      Time now) {
+  const uint32_t boxes = shape.units();
+  const bool is_slow = priority == Priority::kBulk || (boxes > 1 && task->options().grid);
+  Duration timeout = (is_slow ? kLongTimeout : kTimeout) + 2 * task->cost / boxes;
+  if (parts.back().units != &local_)
+    timeout += 2 * kBorrowedPerUnit;  // Its wait in their queue can't be seen.
+  const AttemptId id = new_attempt_id();
+  Attempt& attempt = attempts_[id] = {.task = task,
+                                      .parts = std::move(parts),
+                                      .timeout = doubled(timeout, task->attempts),
+                                      .queued = now,
+                                      .unanswered = boxes,
+                                      .result = {.units = boxes}};
+  if (boxes > 1) attempt.outcomes.resize(boxes);
+  task->waiting = false;
+  task->live.push_back(id);
+  if (task->attempts++ != 0) retries_++;
+  bulk_.charge(task->options().owner, task->cost, now);
+  if (!task->options().background) {
+    recent_work_.add(task->cost, now);
+    task->source->recent_work.add(task->cost, now);
+  }
+  BoxIndex box = 0;
+  for (const Part& part : attempt.parts) {
+    std::vector<Order> orders;
+    orders.reserve(part.end - box);
+    for (; box < part.end; box++)
+      orders.push_back(make_order(*task, id, shape, box, attempt.parts.size() > 1));
+    part.units->start(std::move(orders), priority, now);
+  }
 }
 
 void Scheduler::relay(Relay relay) {
   const auto attempt = attempts_.find(relay.header.attempt);
-  if (attempt == attempts_.end() || relay.header.to >= attempt->second.members.size()) return;
-  const Member& member = attempt->second.members[relay.header.to];
-  if (attempt->second.live && !member.answered) send_(member.worker, std::move(relay));
+  if (attempt == attempts_.end() || !attempt->second.live) return;
+  const std::vector<Part>& parts = attempt->second.parts;
+  const auto part = std::ranges::upper_bound(parts, relay.header.to, {}, &Part::end);
+  if (part != parts.end()) part->units->relay(std::move(relay));
 }
 
-void Scheduler::abandon(AttemptId id) {
+void Scheduler::answered(Answer answer, Time now) {
+  const AttemptId id = answer.attempt;
   Attempt& attempt = attempts_.at(id);
-  if (!std::exchange(attempt.live, false)) return;
-  std::erase(attempt.task->live, id);
-  for (const Member& member : attempt.members) {
-    if (!member.answered) send_(member.worker, Cancel{id});
-  }
-}
-
-void Scheduler::finish(Task& task, TaskResult result) {
-  const auto on_result = std::move(task.on_result);
-  cancel(task);
-  if (on_result) on_result(std::move(result));
-}
-
-void Scheduler::heard(WorkerId worker, Time now) {
-  WorkerState& state = roster_[worker];
-  state.silent = false;
-  state.heard = now;
-  state.pinged.reset();
-}
-
-void Scheduler::answered(WorkerId worker, Answer answer, Time now) {
-  roster_[worker].idle_pings = 0;
-  const auto found = attempts_.find(answer.attempt);
-  if (found == attempts_.end()) throw Error("a unit answered attempt {}, which it never got", answer.attempt);
-  Attempt& attempt = found->second;
   const TaskPtr task = attempt.task;
-  const auto member = std::ranges::find_if(
-      attempt.members, [&](const Member& m) { return m.worker == worker && !m.answered; });
-  if (member == attempt.members.end()) throw Error("a unit answered for another, or twice");
-  release(attempt, *member);
-
-  if (attempt.live && answer.outcome) {
-    attempt.outcomes[member - attempt.members.begin()] = std::move(*answer.outcome);
-    attempt.result.cpu += std::chrono::nanoseconds(answer.cpu_ns);
-    attempt.result.counts.add(answer.counts);
+  attempt.result.cpu += std::chrono::nanoseconds(answer.cpu_ns);
+  attempt.result.counts.add(answer.counts);
+  if (answer.outcome) {
+    (attempt.outcomes.empty() ? attempt.result.outcome.emplace() : attempt.outcomes.at(answer.box)) =
+        std::move(*answer.outcome);
   } else if (attempt.live) {
-    // One unit decides what fails, so that failures don't depend on the grid.
-    task->needs_one_unit = true;
-    if (roster_[worker].kind == WorkerKind::kBorrowed) roster_[worker].rests_until = now + kRestAfterDecline;
-    abandon(answer.attempt);
-    requeue(task);
+    on_mishap(id, answer.mishap, now);
   }
-  if (attempt.unanswered != 0) return;
+  if (--attempt.unanswered != 0) return;
 
-  Attempt ended = std::move(attempts_.extract(found).mapped());
+  Attempt ended = std::move(attempts_.extract(id).mapped());
+  bulk_.charge(task->options().owner, ended.result.cpu - task->cost, now);
   if (!ended.live) return;
-  if (ended.cuts_time) placer_.note_grid(*task, now - ended.started, now);
-  std::erase(task->live, answer.attempt);
-  ended.result.outcome = ended.outcomes.size() == 1
-                             ? std::move(ended.outcomes.front())
-                             : join_outcomes(std::get<Job>(task->work), ended.outcomes);
-  finish(*task, std::move(ended.result));
+  std::erase(task->live, id);
+  if (!ended.outcomes.empty())
+    ended.result.outcome = join_outcomes(std::get<Job>(task->work), ended.outcomes);
+  finish(*task, std::move(ended.result), now);
 }
 
-void Scheduler::lost(WorkerId worker, const Death& death, Time now) {
-  roster_[worker].silent = true;
-  roster_[worker].pinged.reset();
-  warmer_.forget(worker);
-  std::vector<TaskPtr> orphans;
-  for (auto next = attempts_.begin(); next != attempts_.end();) {
-    const auto entry = next++;
-    Attempt& attempt = entry->second;
-    const auto member = std::ranges::find(attempt.members, worker, &Member::worker);
-    if (member == attempt.members.end()) continue;
-    // Even a member that has answered may have taken messages for its neighbours with it.
-    if (!member->answered) release(attempt, *member);
-    abandon(entry->first);
-    Task& task = *orphans.emplace_back(attempt.task);
-    if (entry->first == death.running) {
-      task.deaths++;
-      task.crashes += death.crashed ? 1 : 0;
-      task.needs_one_unit |= death.crashed;
-      if (std::holds_alternative<Rehearsal>(task.work)) warmer_.note_death(death);
-    }
-    if (attempt.unanswered == 0) attempts_.erase(entry);
-  }
-  for (const TaskPtr& task : orphans) {
-    if (task->crashes >= kMaxCrashes) {
-      finish(*task, {});
-    } else if (task->deaths >= kDeathsBeforeHolding && !std::exchange(task->waiting, true)) {
-      held_.emplace(now + doubled(milliseconds(10), task->deaths - kDeathsBeforeHolding), task);
-    } else {
-      requeue(task);
-    }
-  }
+void Scheduler::on_mishap(AttemptId id, Mishap mishap, Time now) {
+  const TaskPtr task = attempts_.at(id).task;
+  abandon(id, now);
+  // One unit decides what fails, so that failures don't depend on the grid.
+  task->needs_one_unit |= mishap == Mishap::kGaveUp || mishap == Mishap::kCrashed;
+  task->deaths += mishap == Mishap::kKilled || mishap == Mishap::kCrashed ? 1 : 0;
+  if (mishap == Mishap::kCrashed && ++task->crashes >= kMostCrashes) return finish(*task, {}, now);
+  const bool is_covered =
+      std::ranges::any_of(task->live, [&](AttemptId other) { return !attempts_.at(other).retried; });
+  if (task->waiting || is_covered) return;
+  if (task->deaths < kDeathsBeforeBackoff) return place(task, now);
+  task->waiting = true;
+  held_.emplace(now + doubled(kTimeout, task->deaths - kDeathsBeforeBackoff), task);
 }
 
-void Scheduler::retire_worker(WorkerId worker, Time now) {
-  lost(worker, {}, now);
-  roster_.remove(worker);
+void Scheduler::abandon(AttemptId id, Time now) {
+  Attempt& attempt = attempts_.at(id);
+  SG_CHECK(attempt.live);
+  attempt.live = false;
+  std::erase(attempt.task->live, id);
+  for (const Part& part : attempt.parts) part.units->cancel(id, now);
 }
 
-void Scheduler::watch(const Attempt& attempt, WorkerId id, Time now) {
-  WorkerState& worker = roster_[id];
-  if (worker.silent) return;
-  if (worker.pinged) {
-    worker.silent = now - *worker.pinged > grace(worker.kind);
-    return;
-  }
-  // A box that waits for a neighbour returns its pings, and is then asked ever less often.
-  const Duration patience = doubled(grace(worker.kind), std::min(worker.idle_pings, 6U)) +
-                            doubled(worker.backlog * 3 / 2, attempt.task->attempts - 1);
-  if (now - std::max(worker.heard, attempt.started) <= patience) return;
-  worker.pinged = now;
-  worker.idle_pings++;
-  send_(id, Ping{});
+void Scheduler::cancel(Task& task, Time now) {
+  if (std::exchange(task.on_result, nullptr) && !task.options().background)
+    bulk_.add_unfinished(task.options().owner, -task.cost);
+  while (!task.live.empty()) abandon(task.live.back(), now);
+}
+
+void Scheduler::finish(Task& task, TaskResult result, Time now) {
+  const auto on_result = task.on_result;
+  cancel(task, now);
+  on_result(std::move(result));
+}
+
+bool Scheduler::is_late(AttemptId id, const Attempt& attempt, Time now) const {
+  if (!attempt.live || attempt.retried || now - attempt.queued < attempt.timeout) return false;
+  if (const std::optional<Time> started = attempt.parts.front().units->started(id))
+    return now - *started >= attempt.timeout;
+  // It is still in the queue, where a retry would gain nothing.
+  return local_.responsive() == 0 && lender_for(*attempt.task, now) != nullptr;
 }
 
 void Scheduler::tick(Time now) {
-  while (!held_.empty() && held_.begin()->first <= now) submit(held_.extract(held_.begin()).mapped());
+  while (!held_.empty() && held_.begin()->first <= now) {
+    const TaskPtr task = held_.extract(held_.begin()).mapped();
+    if (task->on_result) place(task, now);
+  }
   if (late_windows_ == LateWindows::kWait) return;
+  std::vector<AttemptId> late;
   for (const auto& [id, attempt] : attempts_) {
-    for (const Member& member : attempt.members) {
-      if (attempt.live || !member.answered) watch(attempt, member.worker, now);
-    }
+    if (is_late(id, attempt, now)) late.push_back(id);
   }
-  repeat_late_windows(now);
-  abandon_stalled_grids(now);
-}
-
-void Scheduler::abandon_stalled_grids(Time now) {
-  for (const auto& [id, attempt] : attempts_) {
-    if (!attempt.live || attempt.members.size() == 1 || !attempt.task->waiting) continue;
-    const Task& task = *attempt.task;
-    const Duration patience =
-        task.source->options.grid ? doubled(kForcedGridPatience, task.attempts - 1) : Duration();
-    const auto stalls = [&](const Member& member) {
-      const WorkerState& worker = roster_[member.worker];
-      return worker.silent && worker.pinged && now - *worker.pinged > patience;
-    };
-    if (std::ranges::none_of(attempt.members, stalls)) continue;
-    if (attempt.cuts_time) placer_.note_grid(task, now - attempt.started, now);
-    abandon(id);
-  }
-}
-
-void Scheduler::repeat_late_windows(Time now) {
-  const uint32_t units = std::max(roster_.count(WorkerKind::kPrompt), 1U);
-  repeats_paid_at_ = std::max(repeats_paid_at_, now);
-  for (const auto& [id, attempt] : attempts_) {
-    if (repeats_paid_at_ > now + kRepeatCredit) return;
-    if (requeue(attempt.task))
-      repeats_paid_at_ += std::min(attempt.task->cost, kGiantCost) * kWorkPerRepeat / units;
+  std::ranges::sort(late);
+  retries_paid_at_ = std::max(retries_paid_at_, now);
+  for (const AttemptId id : late) {
+    if (retries_paid_at_ > now + kRetryCredit) return;
+    Attempt& attempt = attempts_.at(id);
+    const TaskPtr task = attempt.task;
+    retries_paid_at_ += std::min(task->cost, kLongestBox) * kWorkPerRetry / units();
+    attempt.retried = true;
+    // The boxes of a grid would hold their units while they wait.
+    if (attempt.result.units > 1) abandon(id, now);
+    if (!task->waiting) place(task, now);
   }
 }
 

@@ -7,8 +7,8 @@ bool Task::is_one_window() const {
   return job != nullptr && job->is_one_segment(source->model->model().windowing());
 }
 
-Order make_order(const Task& task, AttemptId attempt, const Placement& placement, BoxIndex box) {
-  const GridShape& shape = placement.shape;
+Order make_order(const Task& task, AttemptId attempt, const GridShape& shape, BoxIndex box,
+                 bool spans_machines) {
   const DecodeOptions& options = task.source->options;
   const PoolModel& model = *task.source->model;
   Order order{
@@ -26,8 +26,8 @@ Order make_order(const Task& task, AttemptId attempt, const Placement& placement
   const bool has_junction = own_rounds(shape, box, window).contains(segment.begin - window.begin);
   const uint32_t parts = options.cuts == Cuts::kEven ? 1 : model.planner().graph_parts();
   // A chain's hundreds of exchanges would each take a trip over the network.
-  const GridProtocol protocol = options.protocol.value_or(
-      placement.spans_machines ? GridProtocol::kSettleAlone : default_protocol(shape, parts));
+  const GridProtocol protocol =
+      options.protocol.value_or(spans_machines ? GridProtocol::kSettleAlone : default_protocol(shape, parts));
   const RoundRange rounds = input_rounds(shape, protocol, box, window);
   const Round start = job.shot_start(0) + window.begin;
   order.work = BoxJob{.job = {job.extent, slice_pieces(job.input, start + rounds.begin, start + rounds.end),
@@ -36,8 +36,7 @@ Order make_order(const Task& task, AttemptId attempt, const Placement& placement
                       .cuts = options.cuts,
                       .protocol = protocol,
                       .effort = options.effort,
-                      .box = box,
-                      .units = placement.workers};
+                      .box = box};
   return order;
 }
 

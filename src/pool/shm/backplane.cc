@@ -11,8 +11,8 @@
 namespace seamgrid::pool {
 namespace {
 
-constexpr size_t kHeaderBytes = size_t{512} << 10;
-/// Holds the orders for a few of the largest usual windows, so that a worker needn't wait for the pool.
+constexpr size_t kHeaderBytes = size_t{2} << 20;
+/// Holds the answers for a few of the largest usual windows, so that a worker needn't wait for the pool.
 constexpr size_t kWorkerRingBytes = size_t{256} << 10;
 constexpr size_t kUnitRingBytes = size_t{32} << 10;
 
@@ -27,14 +27,11 @@ size_t total_bytes(size_t units) { return unit_rings_offset(units) + units * uni
 }  // namespace
 
 struct Backplane::Header {
-  struct Worker {
-    Doorbell doorbell;
-    alignas(64) std::atomic<uint64_t> running_attempt;
-  };
-
   Label label;
   Doorbell pool_doorbell;
-  std::array<Worker, kMaxUnits * kLanes.size()> workers;
+  std::array<Doorbell, kMaxUnits * kLanes.size()> doorbells;
+  std::array<WorkQueue, kPriorities.size()> queues;
+  std::array<Sleepers, kLanes.size()> sleepers;
   std::array<ShownCore, kMaxUnits + 1> cores;  ///< Of the prompt workers, and then of the pool.
 };
 
@@ -68,10 +65,11 @@ void Backplane::map() { mapping_ = map_shared(memory_, 0, total_bytes(units_), P
 
 Backplane::Header& Backplane::header() const { return *reinterpret_cast<Header*>(mapping_.get()); }
 Doorbell& Backplane::pool_doorbell() const { return header().pool_doorbell; }
-Doorbell& Backplane::doorbell(uint32_t worker) const { return header().workers[worker].doorbell; }
-std::atomic<uint64_t>& Backplane::running_attempt(uint32_t worker) const {
-  return header().workers[worker].running_attempt;
+Doorbell& Backplane::doorbell(uint32_t worker) const { return header().doorbells[worker]; }
+WorkQueue& Backplane::queue(Priority priority) const {
+  return header().queues[static_cast<size_t>(priority)];
 }
+Sleepers& Backplane::sleepers(Lane lane) const { return header().sleepers[static_cast<size_t>(lane)]; }
 
 std::span<ShownCore> Backplane::cores() const { return {header().cores.data(), units_ + 1}; }
 Seat Backplane::pool_seat() const { return {cores(), units_}; }
@@ -94,7 +92,6 @@ std::unique_ptr<RingLink> Backplane::fresh_link_to_worker(uint32_t worker) const
   Ring reports = worker_ring(2 * worker + 1);
   orders.reset();
   reports.reset();
-  running_attempt(worker) = 0;
   doorbell(worker).stop_watching();
   return std::make_unique<RingLink>(orders, reports, BellPush(doorbell(worker), kPoolSource));
 }

@@ -7,6 +7,8 @@
 #include "pool/shm/doorbell.h"
 #include "pool/shm/ring_link.h"
 #include "pool/shm/seat.h"
+#include "pool/shm/work_queue.h"
+#include "pool/units.h"
 
 namespace seamgrid::pool {
 
@@ -14,14 +16,34 @@ constexpr uint32_t kMaxUnits = 512;
 
 /// Each unit process runs two workers, on threads of their own.
 enum class Lane : uint8_t {
-  kPrompt,  ///< Windows that have a clock to keep up with, and boxes of grids.
-  kBulk,    ///< Background and giant windows, at a low priority, so that they yield at any instruction.
+  kPrompt,  ///< Takes from `Priority::kUrgent`, and then from `kPrompt`.
+  kBulk,  ///< Takes from `Priority::kBulk`, and runs at a low priority, so that it yields at any instruction.
 };
 constexpr std::array kLanes{Lane::kPrompt, Lane::kBulk};
 
-/// The memory that a pool shares with its units: doorbells, rings between the pool and each worker, and rings
-/// between any two units. It is an anonymous sparse file, so only rings in use take memory, and nothing
-/// outlives the processes.
+constexpr Lane lane_of(Priority priority) {
+  return priority == Priority::kBulk ? Lane::kBulk : Lane::kPrompt;
+}
+
+/// The units whose worker in one lane sleeps for want of work. A worker adds itself and then looks at its
+/// queues once more. The pool fills a queue and then removes those that it wakes.
+class Sleepers {
+ public:
+  void add(uint32_t unit) { words_[unit / 64].fetch_or(bit_of(unit)); }
+  void remove(uint32_t unit) {
+    if (has(unit)) words_[unit / 64].fetch_and(~bit_of(unit));
+  }
+  bool has(uint32_t unit) const { return (words_[unit / 64].load() & bit_of(unit)) != 0; }
+
+ private:
+  static uint64_t bit_of(uint32_t unit) { return uint64_t{1} << unit % 64; }
+
+  alignas(64) std::array<std::atomic<uint64_t>, kMaxUnits / 64> words_;
+};
+
+/// The memory that a pool shares with its units: queues of orders, doorbells, rings between the pool and each
+/// worker, and rings between any two units. It is an anonymous sparse file, so only rings in use take memory,
+/// and nothing outlives the processes.
 class Backplane {
  public:
   /// The source that the pool rings a worker's doorbell as. Units ring as their numbers.
@@ -39,12 +61,13 @@ class Backplane {
   uint32_t workers() const { return units_ * kLanes.size(); }
   /// A unit's prompt worker has the unit's number.
   uint32_t worker(uint32_t unit, Lane lane) const { return lane == Lane::kPrompt ? unit : units_ + unit; }
+  Lane lane(uint32_t worker) const { return worker < units_ ? Lane::kPrompt : Lane::kBulk; }
 
   /// Its sources are workers.
   Doorbell& pool_doorbell() const;
   Doorbell& doorbell(uint32_t worker) const;
-  /// The attempt that a worker is computing, or 0. It names the suspect after a crash.
-  std::atomic<uint64_t>& running_attempt(uint32_t worker) const;
+  WorkQueue& queue(Priority priority) const;
+  Sleepers& sleepers(Lane lane) const;
   Seat pool_seat() const;
   /// A bulk worker gives way to any other thread, so it has none.
   std::optional<Seat> seat(uint32_t worker) const;

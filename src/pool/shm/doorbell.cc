@@ -36,9 +36,11 @@ bool Doorbell::try_sleep() {
   return !has_news();
 }
 
-void Doorbell::wait() {
+void Doorbell::wait(std::optional<std::chrono::microseconds> most) {
+  const auto microseconds = most.value_or(std::chrono::microseconds()).count();
+  const timespec timeout{microseconds / 1'000'000, microseconds % 1'000'000 * 1000};
   const uint32_t wakes = wake_count_.load();
-  if (try_sleep()) syscall(SYS_futex, &wake_count_, FUTEX_WAIT, wakes, nullptr);
+  if (try_sleep()) syscall(SYS_futex, &wake_count_, FUTEX_WAIT, wakes, most ? &timeout : nullptr);
   wake_up();
 }
 

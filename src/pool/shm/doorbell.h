@@ -3,7 +3,9 @@
 #include <array>
 #include <atomic>
 #include <bit>
+#include <chrono>
 #include <cstdint>
+#include <optional>
 
 namespace seamgrid::pool {
 
@@ -27,8 +29,8 @@ class alignas(64) Doorbell {
   void watch(uint32_t source) { watched_[source / 64].fetch_or(bit_of(source)); }
   /// The owner must then poll the watched sources once more.
   void stop_watching();
-  /// Sleeps until there may be news.
-  void wait();
+  /// Sleeps until there may be news, or for `most` if that is given.
+  void wait(std::optional<std::chrono::microseconds> most = {});
   /// Asks sources to wake the owner from now on. False if there is news already.
   bool try_sleep();
   void wake_up() { asleep_.store(0); }

@@ -1,8 +1,6 @@
 #include "pool/shm/model_store.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
-#include <unistd.h>
 
 #include "base/error.h"
 #include "pool/shm/shared_file.h"
@@ -10,23 +8,8 @@
 namespace seamgrid::pool {
 namespace {
 
-/// A multiple of every page size.
-uint64_t aligned(uint64_t size) {
-  constexpr uint64_t kAlignment = 1 << 16;
-  return (size + kAlignment - 1) / kAlignment * kAlignment;
-}
-
-uint64_t kernel_offset(const ModelPlace& place) { return aligned(place.model_bytes); }
-uint64_t room_of(const ModelPlace& place) { return kernel_offset(place) + aligned(place.kernel_bytes); }
-
-void write_at(const Fd& file, uint64_t offset, ByteView bytes) {
-  while (!bytes.empty()) {
-    const ssize_t written = pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
-    if (written < 0) throw_errno("sharing a model with the units");
-    offset += written;
-    bytes = bytes.subspan(written);
-  }
-}
+uint64_t kernel_offset(const ModelPlace& place) { return page_aligned(place.model_bytes); }
+uint64_t room_of(const ModelPlace& place) { return kernel_offset(place) + page_aligned(place.kernel_bytes); }
 
 }  // namespace
 
@@ -37,8 +20,8 @@ ModelPlace ModelStore::add(const Model& model) {
   ModelPlace place{0, model.bytes().size(), kernel.size()};
   place.offset = end_.fetch_add(room_of(place));
   try {
-    write_at(file_, place.offset, model.bytes().view());
-    write_at(file_, place.offset + kernel_offset(place), kernel.view());
+    write_shared(file_, place.offset, model.bytes().view());
+    write_shared(file_, place.offset + kernel_offset(place), kernel.view());
   } catch (const Error&) {
     release(place);
     throw;
@@ -46,10 +29,7 @@ ModelPlace ModelStore::add(const Model& model) {
   return place;
 }
 
-void ModelStore::release(const ModelPlace& place) {
-  fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(place.offset),
-            static_cast<off_t>(room_of(place)));
-}
+void ModelStore::release(const ModelPlace& place) { free_shared(file_, place.offset, room_of(place)); }
 
 KernelModel ModelStore::map(const ModelPlace& place) const {
   const std::shared_ptr<uint8_t> mapping = map_shared(file_, place.offset, room_of(place), PROT_READ);

@@ -2,18 +2,17 @@
 
 #include <utility>
 
-#include "pool/link.h"
 #include "pool/shm/doorbell.h"
 #include "pool/shm/ring.h"
 
 namespace seamgrid::pool {
 
 /// One end of a pair of rings.
-class RingLink final : public Link {
+class RingLink {
  public:
   RingLink(Ring out, Ring in, BellPush peer) : out_(out), in_(in), peer_(peer) {}
 
-  void send(ByteView frame) override {
+  void send(ByteView frame) {
     out_.write(frame);
     peer_.ring();
   }

@@ -1,15 +1,32 @@
 #include "pool/shm/shared_file.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include "base/error.h"
 
 namespace seamgrid::pool {
 
-Fd create_shared_file(const char* name) {
+Fd create_shared_file(const char* name, uint64_t size) {
   Fd file(memfd_create(name, MFD_CLOEXEC));
-  if (file.get() < 0) throw_errno("creating shared memory");
+  if (file.get() < 0 || ftruncate(file.get(), static_cast<off_t>(size)) != 0)
+    throw_errno("creating shared memory");
   return file;
+}
+
+void write_shared(const Fd& file, uint64_t offset, ByteView bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written = pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (written < 0) throw_errno("sharing memory with the units");
+    offset += written;
+    bytes = bytes.subspan(written);
+  }
+}
+
+void free_shared(const Fd& file, uint64_t offset, uint64_t size) {
+  fallocate(file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
+            static_cast<off_t>(size));
 }
 
 std::shared_ptr<uint8_t> map_shared(const Fd& file, uint64_t offset, size_t size, int protection) {

@@ -2,22 +2,19 @@
 
 #include <fmt/format.h>
 
+#include "pool/schedule/policy.h"
+
 namespace seamgrid::pool {
 namespace {
 
+using namespace policy;
+
 constexpr Duration kJunctionCost = std::chrono::microseconds(20);
-/// A stream may have this much undelivered work for each unit, so that one late window idles no unit.
-constexpr Duration kUndeliveredPerUnit = std::chrono::milliseconds(15);
-/// With this much for each of the pool's own units, it may borrow those of other machines.
-constexpr Duration kOutgrownPerUnit = std::chrono::milliseconds(4);
-/// Until a stream's first result its costs are a guess, which may be twenty times too low. So it gets only
-/// this much, or two jobs.
-constexpr Duration kWorkOnTrust = std::chrono::milliseconds(3);
 /// The estimate of costs is a mean over about this many results.
 constexpr uint32_t kResultsRemembered = 8;
 constexpr size_t kMaxEntries = 4096;
 /// A grid does about this many times the work of one unit.
-constexpr double kGridWork = 1.5;
+constexpr double kGridWork = 1.2;
 
 /// Stands in for a count of defects, which take about a byte each. Empty rounds cost something too.
 double weight_of(size_t bytes, Round rounds) { return static_cast<double>(bytes + 2 * rounds); }
@@ -35,16 +32,16 @@ OrderedStream::OrderedStream(Scheduler& scheduler, std::function<void()> dispatc
 
 OrderedStream::~OrderedStream() {
   for (const Entry& each : entries_) {
-    if (each.task) scheduler_.cancel(*each.task);
+    if (each.task) scheduler_.cancel(*each.task, Clock::now());
   }
 }
 
 bool OrderedStream::wants_more() const {
   if (awaits_first_result()) return false;
-  const Roster& roster = scheduler_.roster();
-  const size_t units = roster.responsive(WorkerKind::kPrompt) + roster.responsive(WorkerKind::kBorrowed);
+  if (entries_.size() < 2) return true;
+  const size_t units = scheduler_.units();
   return entries_.size() < 2 * units + 2 ||
-         (entries_.size() < kMaxEntries && undelivered_ < kUndeliveredPerUnit * units);
+         (entries_.size() < kMaxEntries && undelivered_ < kReadAheadPerUnit * units);
 }
 
 bool OrderedStream::awaits_first_result() const {
@@ -79,7 +76,7 @@ Duration OrderedStream::cost_of(const Job& job, double weight) const {
   const Round rounds = std::min(job.input_end - job.extent.first.round, window.rounds);
   const Duration by_model =
       window.cost(source_->options.rule) * static_cast<int64_t>(rounds) / static_cast<int64_t>(window.rounds);
-  return by_model > Warmer::kMostCost ? std::max(by_model, by_bytes) : by_bytes;
+  return std::max(by_model, by_bytes);
 }
 
 bool OrderedStream::submit_jobs() {
@@ -89,37 +86,25 @@ bool OrderedStream::submit_jobs() {
     if (!job->carried_in && entries_.back().outcome) job->carried_in = entries_.back().outcome->carried_out;
     const double weight = weight_of(job->input_bytes(), job->extent.rounds);
     const Duration cost = cost_of(*job, weight);
-    entries_.push_back({job->extent, job->input_end, weight, cost, Clock::now(), nullptr, job->carried_in});
+    entries_.push_back({job->extent, job->input_end, weight, cost, nullptr, job->carried_in});
     undelivered_ += cost;
     submit(first_number_ + entries_.size() - 1, std::move(*job), cost);
   }
   return entries_.size() != before;
 }
 
-bool OrderedStream::crowds_pool(Duration cost, uint32_t units) const {
-  const bool has_giants = source_->model->planner().window().cost(source_->options.rule) > Warmer::kMostCost;
-  if (has_giants && cost > Warmer::kMostCost && (results_ == 0 || entries_.size() > 1)) return true;
-  return entries_.size() > 1 + units / 3 || undelivered_ - cost > kOutgrownPerUnit * units;
-}
-
 void OrderedStream::submit(uint64_t number, Work work, Duration cost) {
-  const auto handler =
-      std::holds_alternative<Job>(work) ? &OrderedStream::on_job : &OrderedStream::on_junction;
-  const auto on_result = [this, handler, number](TaskResult result) {
-    entry(number).task = nullptr;
-    entry(number).crashes_units = !result.outcome;
-    if (result.outcome) (this->*handler)(number, std::move(result));
+  const auto on_result = [this, number](TaskResult result) {
+    Entry& done = entry(number);
+    done.task = nullptr;
+    done.crashes_units = !result.outcome;
+    if (result.outcome)
+      done.outcome ? on_junction(number, std::move(result)) : on_job(number, std::move(result));
     deliver_ready();
   };
-  const uint32_t units = scheduler_.roster().count(WorkerKind::kPrompt);
-  entry(number).task = std::make_shared<Task>(Task{.source = source_,
-                                                   .work = std::move(work),
-                                                   .cost = cost,
-                                                   .made = entry(number).made,
-                                                   .outgrows_pool = undelivered_ > kOutgrownPerUnit * units,
-                                                   .crowds_pool = crowds_pool(cost, units),
-                                                   .on_result = on_result});
-  scheduler_.submit(entry(number).task);
+  entry(number).task = std::make_shared<Task>(
+      Task{.source = source_, .work = std::move(work), .cost = cost, .on_result = on_result});
+  scheduler_.submit(entry(number).task, Clock::now());
 }
 
 void OrderedStream::on_job(uint64_t number, TaskResult result) {

@@ -25,7 +25,6 @@ class OrderedStream final : public StreamDecoder {
     Round input_end = 0;
     double weight = 0;
     Duration cost{};
-    Time made;
     TaskPtr task;  ///< The job, or later its junction. Null while neither is under way.
     std::optional<std::vector<EdgeIndex>> carried_in;
     std::optional<Outcome> outcome;
@@ -37,8 +36,6 @@ class OrderedStream final : public StreamDecoder {
   Duration cost_of(const Job& job, double weight) const;
   /// Returns whether there were any.
   bool submit_jobs();
-  /// See `Task::crowds_pool`, for a job of this cost.
-  bool crowds_pool(Duration cost, uint32_t units) const;
   void submit(uint64_t number, Work work, Duration cost);
   void on_job(uint64_t number, TaskResult result);
   void on_junction(uint64_t number, TaskResult result);

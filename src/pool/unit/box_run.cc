@@ -9,8 +9,7 @@ namespace seamgrid::pool {
 BoxRun::BoxRun(Order order, Send send) : order_(std::move(order)), send_(std::move(send)) {}
 
 void BoxRun::send(BoxIndex to, ByteView message) {
-  send_(box_job().units[to],
-        {order_.attempt, static_cast<uint16_t>(box_job().box), static_cast<uint16_t>(to)}, message);
+  send_({order_.attempt, static_cast<uint16_t>(box_job().box), static_cast<uint16_t>(to)}, message);
 }
 
 void BoxRun::receive(const BoxHeader& header, ByteView body) {
@@ -77,8 +76,7 @@ void BoxRun::share_edges() {
     if (other == box.box) {
       edges_.insert(edges_.end(), wanted.data(), wanted.data() + count);
     } else {
-      send_(box.units[other],
-            {order_.attempt, static_cast<uint16_t>(box.box), static_cast<uint16_t>(other),
+      send_({order_.attempt, static_cast<uint16_t>(box.box), static_cast<uint16_t>(other),
              BoxHeader::Kind::kEdges},
             {reinterpret_cast<const uint8_t*>(wanted.data()), count * sizeof(SlabEdge)});
     }

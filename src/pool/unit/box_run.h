@@ -13,7 +13,7 @@ namespace seamgrid::pool {
 class BoxRun final : private Outbox {
  public:
   /// Sends a frame to the unit that has box `header.to`.
-  using Send = std::function<void(uint32_t unit, const BoxHeader& header, ByteView body)>;
+  using Send = std::function<void(const BoxHeader& header, ByteView body)>;
 
   /// `order` holds a `BoxJob`.
   BoxRun(Order order, Send send);
@@ -23,8 +23,6 @@ class BoxRun final : private Outbox {
   bool is_ready() const { return ready_; }
   /// Does some work, and returns the box's answer once there is one.
   std::optional<Answer> advance(MappedModels& cache, Corrector& corrector);
-
-  Duration cpu{};  ///< Spent on it so far.
 
  private:
   void send(BoxIndex to, ByteView message) override;

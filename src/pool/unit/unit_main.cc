@@ -17,10 +17,10 @@ namespace {
 constexpr int kBulkNiceness = 10;
 
 /// An exception, such as for lack of memory, isn't the window's fault. So it ends the unit without a signal.
-[[noreturn]] void run_worker(const Backplane& backplane, const ModelStore& store, uint32_t id,
-                             Duration spin) {
+[[noreturn]] void run_worker(const Backplane& backplane, const ModelStore& store, const OrderStore& orders,
+                             uint32_t id, Duration spin) {
   try {
-    Worker(backplane, store, id, spin).run();
+    Worker(backplane, store, orders, id, spin).run();
   } catch (const std::exception& error) {
     spdlog::error("a unit stops: {}", error.what());
   }
@@ -32,6 +32,7 @@ constexpr int kBulkNiceness = 10;
 void run_unit(const UnitArguments& arguments) {
   const Backplane backplane{Fd(kBackplaneFd), Fd(kPoolDoorbellFd)};
   const ModelStore store{Fd(kModelStoreFd)};
+  const OrderStore orders{Fd(kOrderStoreFd)};
   if (arguments.index >= backplane.units()) {
     throw Error("there is no unit {} in a pool of {}", arguments.index, backplane.units());
   }
@@ -43,9 +44,9 @@ void run_unit(const UnitArguments& arguments) {
 
   std::thread([&] {
     [[maybe_unused]] const int niceness = nice(kBulkNiceness);  // On Linux, of this thread only.
-    run_worker(backplane, store, backplane.worker(arguments.index, Lane::kBulk), {});
+    run_worker(backplane, store, orders, backplane.worker(arguments.index, Lane::kBulk), {});
   }).detach();
-  run_worker(backplane, store, backplane.worker(arguments.index, Lane::kPrompt),
+  run_worker(backplane, store, orders, backplane.worker(arguments.index, Lane::kPrompt),
              std::chrono::microseconds(arguments.spin_us));
 }
 

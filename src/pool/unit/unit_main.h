@@ -11,6 +11,7 @@ enum UnitDescriptor : int {
   kBackplaneFd = 3,
   kPoolDoorbellFd,
   kModelStoreFd,
+  kOrderStoreFd,
   kLifelineFd,  ///< A pipe that the unit never writes. The pool sees it close.
   kUnitDescriptorsEnd,
 };

@@ -5,13 +5,14 @@
 #include <thread>
 
 #include "base/pack.h"
-#include "pool/unit/rehearsal.h"
 
 namespace seamgrid::pool {
 namespace {
 
 /// A neighbour on a core of its own answers within microseconds, and waking from sleep takes ten or more.
 constexpr Duration kSpinForNeighbours = std::chrono::microseconds(40);
+/// Nobody rings when a box is taken.
+constexpr auto kSleepForUntakenBox = std::chrono::microseconds(50);
 constexpr int kPollsBetweenClocks = 32;
 constexpr uint32_t kTurnsBetweenConfirms = 64;
 
@@ -28,90 +29,139 @@ Duration thread_cpu_time() {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-/// Shows the pool which attempt is being computed.
-class Running {
- public:
-  Running(std::atomic<uint64_t>& shown, AttemptId attempt) : shown_(shown) {
-    shown_.store(attempt, std::memory_order_relaxed);
-  }
-  Running(const Running&) = delete;
-  Running& operator=(const Running&) = delete;
-  ~Running() {
-    if (std::uncaught_exceptions() == 0) shown_.store(0, std::memory_order_relaxed);
-  }
-
- private:
-  std::atomic<uint64_t>& shown_;
-};
-
 }  // namespace
 
-Worker::Worker(const Backplane& backplane, const ModelStore& store, uint32_t id, Duration spin)
+Worker::Worker(const Backplane& backplane, const ModelStore& models, const OrderStore& orders, uint32_t id,
+               Duration spin)
     : backplane_(backplane),
+      orders_(orders),
       id_(id),
       spin_(spin),
       seat_(backplane.seat(id)),
       links_(backplane.doorbell(id)),
-      cache_(store) {
+      cache_(models) {
+  for (const Priority priority : kPriorities) {
+    if (lane_of(priority) == backplane.lane(id)) queues_.push_back(&backplane.queue(priority));
+  }
   links_.set_link(Backplane::kPoolSource, backplane.link_to_pool(id));
 }
 
 void Worker::run() {
-  tell_pool(Ping{});
-  for (uint32_t turn = 1;; turn++) {
-    if (turn % kTurnsBetweenConfirms == 0) links_.confirm();
-    links_.poll(std::bind_front(&Worker::serve, this));
-    keep_seat();
-    const bool advanced = advance_boxes();
-    if (is_job_due()) {
-      run_next_job();
-    } else if (!advanced && !poll_for_news()) {
-      jobs_.empty() ? sleep() : run_next_job();
-    }
+  tell_pool(Started{});
+  while (true) {
+    poll_links();
+    links_.confirm();
+    if (!run_next_order()) wait_for_orders();
   }
 }
 
-void Worker::keep_seat() {
-  if (!seat_) return;
-  const bool polls = !boxes_.empty() || spin_ != Duration::zero();
-  polls ? seat_->avoid_others() : seat_->take();
+bool Worker::has_orders() const { return std::ranges::any_of(queues_, &WorkQueue::has_entries); }
+
+bool Worker::run_next_order() {
+  for (WorkQueue* const queue : queues_) {
+    const std::optional<WorkQueue::Taken> taken = queue->take(id_, backplane_.units());
+    if (!taken) continue;
+    const Duration start = thread_cpu_time();
+    auto order = unpack<Order>(orders_.read(taken->order).view());
+    const BoxIndex box = order.box();
+    Duration polled{};
+    if (seat_) seat_->take();
+    Answer answer = std::holds_alternative<BoxJob>(order.work)
+                        ? run_box(std::move(order), *queue, *taken, polled)
+                        : run_whole(order);
+    answer.box = box;
+    answer.cpu_ns =
+        std::chrono::nanoseconds(std::max(thread_cpu_time() - start - polled, Duration())).count();
+    tell_pool(std::move(answer));
+    return true;
+  }
+  return false;
 }
 
-bool Worker::is_job_due() const {
-  if (jobs_.empty()) return false;
-  const Order& next = jobs_.front();
-  return boxes_.empty() || next.attempt < boxes_.begin()->first ||
-         std::holds_alternative<Junction>(next.work);
+Answer Worker::run_whole(const Order& order) {
+  const std::shared_ptr<const KernelModel> model = cache_.model(order.model);
+  if (const Job* job = std::get_if<Job>(&order.work))
+    return {order.attempt, corrector_.run(*model, order.rule, *job)};
+  return {order.attempt, corrector_.run(*model, std::get<Junction>(order.work))};
 }
 
-bool Worker::poll_for_news() {
-  const Duration spin = boxes_.empty()  ? spin_
-                        : jobs_.empty() ? std::max(spin_, kSpinForNeighbours)
-                                        : kSpinForNeighbours;
+Answer Worker::run_box(Order order, const WorkQueue& queue, const WorkQueue::Taken& taken, Duration& polled) {
+  box_.attempt = order.attempt;
+  box_.queue = &queue;
+  box_.first_ticket = taken.first;
+  box_.first_box = order.box() - taken.index;
+  box_.units.assign(taken.gang_size, std::nullopt);
+  BoxRun run(std::move(order), std::bind_front(&Worker::send_box_frame, this));
+  box_.run = &run;
+  seat_->avoid_others();
+  std::optional<Answer> answer;
+  for (uint32_t turn = 1; box_.run && !(answer && box_.unsent.empty()); turn++) {
+    if (!answer && run.is_ready()) {
+      answer = run.advance(cache_, corrector_);
+      poll_links();
+    } else {
+      wait_for_neighbours(polled);
+    }
+    if (!box_.unsent.empty() && find_units()) {
+      for (const Relay& frame : std::exchange(box_.unsent, {}))
+        send_box_frame(frame.header, frame.body.view());
+    }
+    if (turn % kTurnsBetweenConfirms == 0) links_.confirm();
+  }
+  box_.run = nullptr;
+  box_.unsent.clear();
+  return answer ? std::move(*answer) : Answer{.attempt = box_.attempt};
+}
+
+template <class IsDone>
+bool Worker::poll_for(Duration spin, Duration& polled, const IsDone& is_done) {
   if (spin == Duration::zero()) return false;
-  for (Time until{};; links_.confirm()) {
+  for (Time start{}, last{};; links_.confirm()) {
     for (int polls = 0; polls < kPollsBetweenClocks; polls++, relax()) {
-      if (links_.poll(std::bind_front(&Worker::serve, this))) return true;
+      if (poll_links() || is_done()) return true;
     }
     const Time now = Clock::now();
-    if (until == Time()) until = now + spin;
-    if (now >= until) return false;
+    if (start == Time()) {
+      start = last = now;
+      seat_->avoid_others();  // A worker that polls would hold up another on its core.
+    }
+    polled += std::min(now - std::exchange(last, now), kSpinForNeighbours);  // Any more was another thread's.
+    if (now - start >= spin) return false;
     // The unit that this one waits for may be waiting for this core.
-    if (now > until - spin + kSpinForNeighbours) std::this_thread::yield();
+    if (now - start > kSpinForNeighbours) std::this_thread::yield();
   }
 }
 
-void Worker::sleep() {
+void Worker::wait_for_orders() {
+  if (Duration polled{}; poll_for(spin_, polled, [this] { return has_orders(); })) return;
   if (links_.stop_watching(std::bind_front(&Worker::serve, this))) return;
   if (seat_) seat_->leave();
-  backplane_.doorbell(id_).wait();
+  Sleepers& sleepers = backplane_.sleepers(backplane_.lane(id_));
+  const uint32_t unit = id_ % backplane_.units();
+  sleepers.add(unit);
+  if (!has_orders()) backplane_.doorbell(id_).wait();
+  sleepers.remove(unit);
+}
+
+void Worker::wait_for_neighbours(Duration& polled) {
+  const auto has_new_neighbour = [this] {
+    return !box_.unsent.empty() &&
+           box_.queue->taker(box_.first_ticket + box_.unsent.front().header.to - box_.first_box);
+  };
+  if (poll_for(std::max(spin_, kSpinForNeighbours), polled, has_new_neighbour)) return;
+  if (links_.stop_watching(std::bind_front(&Worker::serve, this))) return;
+  seat_->leave();
+  backplane_.doorbell(id_).wait(box_.unsent.empty() ? std::nullopt : std::optional(kSleepForUntakenBox));
+  seat_->take();
 }
 
 bool Worker::serve(uint32_t source) {
   if (source == Backplane::kPoolSource) {
     return links_.link(source)->serve([&](ByteView frame) {
-      std::visit([&](auto&& message) { on_message(std::forward<decltype(message)>(message)); },
-                 unpack<ToWorker>(frame));
+      const auto message = unpack<ToWorker>(frame);
+      if (const Relay* relay = std::get_if<Relay>(&message))
+        return on_box_frame(relay->header, relay->body.view());
+      if (std::get<Cancel>(message).attempt == box_.attempt) box_.run = nullptr;
     });
   }
   return neighbour(source).serve([&](ByteView frame) {
@@ -121,46 +171,31 @@ bool Worker::serve(uint32_t source) {
   });
 }
 
-void Worker::on_message(Order order) {
-  latest_ = order.attempt;
-  if (std::holds_alternative<BoxJob>(order.work)) {
-    boxes_.try_emplace(latest_, std::move(order), std::bind_front(&Worker::send_box_frame, this));
-  } else if (std::holds_alternative<Junction>(order.work)) {
-    jobs_.push_front(std::move(order));
-  } else {
-    jobs_.push_back(std::move(order));
-  }
-  const auto later = early_.upper_bound(latest_);
-  for (auto frame = early_.begin(); frame != later; frame = early_.erase(frame)) on_message(frame->second);
-}
-
-void Worker::on_message(const Cancel& cancel) {
-  const size_t dropped = boxes_.erase(cancel.attempt) + std::erase_if(jobs_, [&](const Order& job) {
-                           return job.attempt == cancel.attempt;
-                         });
-  if (dropped != 0) tell_pool(Answer{.attempt = cancel.attempt});
-}
-
-void Worker::on_message(const Ping& ping) { tell_pool(ping); }
-
-void Worker::on_message(const Relay& relay) { on_box_frame(relay.header, relay.body.view()); }
-
+// A frame is sent only to a unit that has taken its box, and the unit reads none between taking and starting.
 void Worker::on_box_frame(const BoxHeader& header, ByteView body) {
-  if (header.attempt > latest_) {
-    early_.emplace(header.attempt, Relay{header, Blob(Bytes(body.begin(), body.end()))});
-  } else if (const auto box = boxes_.find(header.attempt); box != boxes_.end()) {
-    const Running running(backplane_.running_attempt(id_), header.attempt);
-    box->second.receive(header, body);
-  }
+  if (box_.run && header.attempt == box_.attempt) box_.run->receive(header, body);
 }
 
-void Worker::send_box_frame(uint32_t unit, const BoxHeader& header, ByteView body) {
-  if (unit >= backplane_.units()) return tell_pool(Relay{header, Blob(nullptr, body)});
+void Worker::send_box_frame(const BoxHeader& header, ByteView body) {
+  const size_t index = size_t{header.to} - box_.first_box;
+  if (index >= box_.units.size()) return tell_pool(Relay{header, Blob(nullptr, body)});
+  if (!box_.units[index] && box_.unsent.empty()) find_units();
+  if (!box_.units[index]) return box_.unsent.push_back({header, Blob(Bytes(body.begin(), body.end()))});
   const auto* start = reinterpret_cast<const uint8_t*>(&header);
   frame_.assign(start, start + sizeof header);
   frame_.insert(frame_.end(), body.begin(), body.end());
-  neighbour(unit);
-  links_.post(unit, frame_);
+  neighbour(*box_.units[index]);
+  links_.post(*box_.units[index], frame_);
+}
+
+bool Worker::find_units() {
+  bool found = false;
+  for (size_t index = 0; index < box_.units.size(); index++) {
+    if (box_.units[index]) continue;
+    box_.units[index] = box_.queue->taker(box_.first_ticket + index);
+    found |= box_.units[index].has_value();
+  }
+  return found;
 }
 
 RingLink& Worker::neighbour(uint32_t unit) {
@@ -172,45 +207,6 @@ void Worker::tell_pool(const FromWorker& message) {
   frame_.clear();
   pack(message, frame_);
   links_.post(Backplane::kPoolSource, frame_);
-}
-
-bool Worker::advance_boxes() {
-  bool advanced = false;
-  for (auto next = boxes_.begin(); next != boxes_.end();) {
-    const auto entry = next++;
-    BoxRun& box = entry->second;
-    if (!box.is_ready()) continue;
-    advanced = true;
-    const Running running(backplane_.running_attempt(id_), entry->first);
-    // A box takes hundreds of short turns, too many to ask the system for its CPU time.
-    const Time start = Clock::now();
-    std::optional<Answer> answer = box.advance(cache_, corrector_);
-    box.cpu += Clock::now() - start;
-    if (!answer) continue;
-    answer->cpu_ns = std::chrono::nanoseconds(box.cpu).count();
-    tell_pool(std::move(*answer));
-    boxes_.erase(entry);
-  }
-  return advanced;
-}
-
-void Worker::run_next_job() {
-  links_.confirm();
-  const Order order = std::move(jobs_.front());
-  jobs_.pop_front();
-  const Running running(backplane_.running_attempt(id_), order.attempt);
-  const std::shared_ptr<const KernelModel> model = cache_.model(order.model);
-  const Duration start = thread_cpu_time();
-  Answer answer{.attempt = order.attempt};
-  if (const Job* job = std::get_if<Job>(&order.work)) {
-    answer.outcome = corrector_.run(*model, order.rule, *job);
-  } else if (const Junction* junction = std::get_if<Junction>(&order.work)) {
-    answer.outcome = corrector_.run(*model, *junction);
-  } else {
-    rehearse(*model, order.rule, corrector_);
-  }
-  answer.cpu_ns = std::chrono::nanoseconds(thread_cpu_time() - start).count();
-  tell_pool(std::move(answer));
 }
 
 }  // namespace seamgrid::pool

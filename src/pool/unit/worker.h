@@ -1,61 +1,66 @@
 #pragma once
 
-#include <deque>
-#include <map>
-
 #include "pool/shm/backplane.h"
 #include "pool/shm/switchboard.h"
 #include "pool/unit/box_run.h"
 
 namespace seamgrid::pool {
 
-/// One thread of a unit. It runs whole jobs in the order given, and between them advances any number of
-/// boxes. It never waits for one particular neighbour, so a stopped neighbour delays only the shared windows.
+/// One thread of a unit. It takes one order at a time from the pool's queues: a whole job, or a box of a
+/// grid.
 class Worker {
  public:
   /// When it has nothing to do, it polls for `spin` and then sleeps.
-  Worker(const Backplane& backplane, const ModelStore& store, uint32_t id, Duration spin);
+  Worker(const Backplane& backplane, const ModelStore& models, const OrderStore& orders, uint32_t id,
+         Duration spin);
 
   [[noreturn]] void run();
 
  private:
+  /// The box under way.
+  struct Box {
+    AttemptId attempt = 0;
+    BoxRun* run = nullptr;  ///< Null if there is none, or it has been cancelled.
+    const WorkQueue* queue = nullptr;
+    WorkQueue::Ticket first_ticket = 0;
+    BoxIndex first_box = 0;                      ///< Of those on this machine.
+    std::vector<std::optional<uint32_t>> units;  ///< From `first_box` on, as far as they are known.
+    std::vector<Relay> unsent;                   ///< Frames for boxes that no unit had taken yet.
+  };
+
+  /// Returns whether there was one.
+  bool run_next_order();
+  bool has_orders() const;
+  Answer run_whole(const Order& order);
+  /// Adds the time that it spends polling to `polled`.
+  Answer run_box(Order order, const WorkQueue& queue, const WorkQueue::Taken& taken, Duration& polled);
+
   /// Returns whether anything had come from the pool or neighbour `source`.
   bool serve(uint32_t source);
-  /// Returns whether any came in time.
-  bool poll_for_news();
-  /// A worker that polls would hold up another on its core, so it leaves.
-  void keep_seat();
-  void sleep();
-  void on_message(Order order);
-  void on_message(const Cancel& cancel);
-  void on_message(const Ping& ping);
-  void on_message(const Relay& relay);
+  bool poll_links() { return links_.poll(std::bind_front(&Worker::serve, this)); }
+  /// Polls the links until anything comes or `is_done`, for at most `spin`. Returns whether either happened.
+  template <class IsDone>
+  bool poll_for(Duration spin, Duration& polled, const IsDone& is_done);
+  void wait_for_orders();
+  void wait_for_neighbours(Duration& polled);
   void on_box_frame(const BoxHeader& header, ByteView body);
-  void send_box_frame(uint32_t unit, const BoxHeader& header, ByteView body);
+  void send_box_frame(const BoxHeader& header, ByteView body);
+  /// Returns whether any box that had no unit now has one.
+  bool find_units();
   RingLink& neighbour(uint32_t unit);
   void tell_pool(const FromWorker& message);
 
-  /// Returns whether it did any work.
-  bool advance_boxes();
-  /// Otherwise the next job, which would hold up a whole grid, waits until the boxes end or pause.
-  bool is_job_due() const;
-  void run_next_job();
-
   const Backplane& backplane_;
-  uint32_t id_;
-  Duration spin_;
+  const OrderStore& orders_;
+  const uint32_t id_;
+  const Duration spin_;
+  std::vector<WorkQueue*> queues_;  ///< The most pressing first.
   std::optional<Seat> seat_;
   Switchboard links_;  ///< Those to other units are made on first use.
   MappedModels cache_;
   Corrector corrector_;
   Bytes frame_;
-
-  // The pool bounds these, by the orders that it leaves unanswered.
-  std::deque<Order> jobs_;
-  std::map<AttemptId, BoxRun> boxes_;
-  /// Frames from neighbours that got their order first. All are for attempts after `latest_`.
-  std::multimap<AttemptId, Relay> early_;
-  AttemptId latest_ = 0;
+  Box box_;
 };
 
 }  // namespace seamgrid::pool

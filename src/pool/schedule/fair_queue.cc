@@ -1,0 +1,77 @@
+#include "pool/schedule/fair_queue.h"
+
+#include <algorithm>
+
+namespace seamgrid::pool {
+namespace {
+
+/// An owner with a limit may use at once what the limit gives it in this time.
+constexpr Duration kBurst = std::chrono::milliseconds(100);
+
+}  // namespace
+
+void FairQueue::charge(uint64_t id, Duration cost, Time now) {
+  Owner& owner = owners_[id];
+  owner.served = std::max(owner.served, level_) + cost / owner.share.weight;
+  most_served_ = std::max(most_served_, owner.served);
+  owner.usage.add(cost, now);
+  if (owner.share.cores != 0)
+    owner.allowed_at =
+        std::max(owner.allowed_at, now - kBurst) + from_seconds(to_seconds(cost) / owner.share.cores);
+}
+
+bool FairQueue::is_within_share(uint64_t id, Duration allowance, Time now) {
+  const Owner& owner = owners_[id];
+  return owner.is_allowed(now) && owner.unfinished < allowance && owner.served - level_ < allowance;
+}
+
+bool FairQueue::is_under_limit(uint64_t id, Time now) const {
+  const auto owner = owners_.find(id);
+  return owner == owners_.end() || owner->second.is_allowed(now);
+}
+
+void FairQueue::push(TaskPtr task) {
+  Owner& owner = owners_[task->options().owner];
+  if (owner.streams.empty()) waiting_.push_back(&owner);
+  const auto [stream, is_new] = owner.streams.try_emplace(task->source->stream);
+  if (is_new) {
+    if (!owner.turns.empty()) stream->second.served = owner.turns.begin()->first;
+    owner.turns.emplace(stream->second.served, stream->first);
+  }
+  std::deque<TaskPtr>& tasks = stream->second.tasks;
+  task->attempts == 0 ? tasks.push_back(std::move(task)) : tasks.push_front(std::move(task));
+}
+
+TaskPtr FairQueue::pop(Time now) {
+  Owner* const owner = least_served(now);
+  if (owner == nullptr) return nullptr;
+  const auto stream = owner->streams.find(owner->turns.extract(owner->turns.begin()).value().second);
+  auto& [served, tasks] = stream->second;
+  TaskPtr task = std::move(tasks.front());
+  tasks.pop_front();
+  served += task->cost;
+  tasks.empty() ? void(owner->streams.erase(stream)) : void(owner->turns.emplace(served, stream->first));
+  if (owner->streams.empty()) std::erase(waiting_, owner);
+  return task;
+}
+
+void FairQueue::update_level(Time now) {
+  const Owner* const owner = least_served(now);
+  level_ = owner != nullptr ? std::max(level_, owner->served) : most_served_;
+}
+
+FairQueue::Owner* FairQueue::least_served(Time now) const {
+  Owner* least = nullptr;
+  for (Owner* const owner : waiting_) {
+    if (owner->is_allowed(now) && (least == nullptr || owner->served < least->served)) least = owner;
+  }
+  return least;
+}
+
+std::map<uint64_t, double> FairQueue::usage(Time now) const {
+  std::map<uint64_t, double> cores;
+  for (const auto& [id, owner] : owners_) cores[id] = std::max(owner.usage.units(now), 0.0);
+  return cores;
+}
+
+}  // namespace seamgrid::pool

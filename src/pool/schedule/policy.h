@@ -1,0 +1,84 @@
+#pragma once
+
+// Every figure by which a pool schedules. journal/scheduler.md says what each gains.
+
+#include "base/clock.h"
+
+namespace seamgrid::pool::policy {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+// Sizes of work.
+
+/// A job of several windows should take one unit about this long: less wastes messages, and more adds lag.
+constexpr Duration kJobTarget = milliseconds(1);
+/// A stream may have this much undelivered work for each unit, so that one late window idles no unit.
+constexpr Duration kReadAheadPerUnit = milliseconds(20);
+/// Until a stream's first result its costs are a guess, which may be twenty times too low. So it gets only
+/// this much, or two jobs.
+constexpr Duration kWorkOnTrust = milliseconds(3);
+
+// Shares.
+
+/// How much clocked work a user may put ahead of the others, and how far it may get ahead of a user who
+/// waits.
+constexpr Duration kAllowancePerUnit = milliseconds(15);
+static_assert(kAllowancePerUnit < kReadAheadPerUnit,
+              "one stream that floods the pool must pass the allowance");
+/// Work beyond a share is handed out only this far ahead, so that a user who has had less can still pass it.
+constexpr Duration kBulkAheadPerUnit = milliseconds(3);
+
+// Grids.
+
+/// The least box of a window on an idle pool, and on a busy one. A cut costs a fixed amount of work.
+constexpr Duration kIdleBox = microseconds(100);
+constexpr Duration kBusyBox = microseconds(1000);
+/// The share of the units' time from which a pool is busy.
+constexpr double kBusyLoad = 0.1;
+/// A busy pool cuts a window into this many boxes at most, unless they would be longer than `kLongBox`.
+constexpr uint32_t kNarrowGrid = 2;
+constexpr Duration kLongBox = milliseconds(8);
+/// A window that all units together can't finish in this time would keep others past their lag. It is bulk.
+constexpr Duration kLongestBox = milliseconds(25);
+static_assert(kIdleBox < kBusyBox && kBusyBox < kLongBox && kLongBox < kLongestBox);
+/// How long a grid that was asked for waits for enough units, before its windows go to one.
+constexpr Duration kForcedGridWait = std::chrono::seconds(10);
+
+// Waking.
+
+/// Waiting this long for a unit that is awake is better than waking another, which costs both sides 27 µs.
+constexpr Duration kShortWait = microseconds(300);
+
+// Late and dead units.
+
+/// An attempt is late after twice its expected time and this much. Both double with each attempt.
+constexpr Duration kTimeout = milliseconds(10);
+/// The same where the system may starve a worker, or a grid that was asked for would start from nothing.
+constexpr Duration kLongTimeout = milliseconds(250);
+/// A task that was late this often is probably a giant that didn't look like one. It is then bulk.
+constexpr uint32_t kMostPromptAttempts = 3;
+/// When the whole machine is short of cores every unit is late, and retrying makes it worse. So retries get
+/// one part in this many of the units' time, and may run this far ahead of that.
+constexpr uint32_t kWorkPerRetry = 20;
+constexpr Duration kRetryCredit = milliseconds(500);
+constexpr uint32_t kMostCrashes = 3;
+/// Being killed isn't a task's fault, unless it exhausts memory. So it is only slowed down, from this count.
+constexpr uint32_t kDeathsBeforeBackoff = 3;
+/// A unit that is unresponsive for this long is replaced.
+constexpr Duration kHungAfter = std::chrono::minutes(1);
+
+// Other machines.
+
+/// With this much waiting for each unit, a stream that makes most of a pool's work spreads to other machines.
+constexpr Duration kOutgrownPerUnit = milliseconds(2);
+/// Another machine is given this much for each of its units, which covers a round trip.
+constexpr Duration kBorrowedPerUnit = milliseconds(5);
+/// A pool lends only while its own streams take less than this share of its units' time.
+constexpr double kMostLoadToLend = 0.5;
+/// A lender that declines is busy, and each order offered to it costs the network a window.
+constexpr Duration kRestAfterDecline = milliseconds(100);
+/// Larger windows stay at home, which keeps the frames between machines small.
+constexpr size_t kMostBorrowedBytes = size_t{512} << 10;
+
+}  // namespace seamgrid::pool::policy

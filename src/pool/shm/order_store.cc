@@ -1,0 +1,53 @@
+#include "pool/shm/order_store.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "pool/shm/shared_file.h"
+
+namespace seamgrid::pool {
+namespace {
+
+int block_bits(uint64_t size) { return std::bit_width(std::max<uint64_t>(size, 1024) - 1); }
+
+}  // namespace
+
+OrderStore::OrderStore()
+    : file_(create_shared_file("seamgrid-orders", kMappedBytes)),
+      mapping_(map_shared(file_, 0, kMappedBytes, PROT_READ | PROT_WRITE)) {}
+
+OrderStore::OrderStore(Fd file)
+    : file_(std::move(file)), mapping_(map_shared(file_, 0, kMappedBytes, PROT_READ)) {}
+
+OrderPlace OrderStore::add(ByteView order) {
+  if (const int bits = block_bits(order.size()); bits <= kLargestBlockBits) {
+    std::vector<uint64_t>& blocks = free_blocks_[bits];
+    const uint64_t end = mapped_end_ + (uint64_t{1} << bits);
+    if (blocks.empty() && end <= kMappedBytes) blocks.push_back(std::exchange(mapped_end_, end));
+    if (!blocks.empty()) {
+      const OrderPlace place{blocks.back(), order.size()};
+      blocks.pop_back();
+      std::ranges::copy(order, mapping_.get() + place.offset);
+      return place;
+    }
+  }
+  const OrderPlace place{unmapped_end_, order.size()};
+  unmapped_end_ += page_aligned(order.size());
+  write_shared(file_, place.offset, order);
+  return place;
+}
+
+void OrderStore::release(const OrderPlace& place) {
+  if (place.offset >= kMappedBytes) return free_shared(file_, place.offset, page_aligned(place.size));
+  free_blocks_[block_bits(place.size)].push_back(place.offset);
+}
+
+Blob OrderStore::read(const OrderPlace& place) const {
+  if (place.offset < kMappedBytes) return {nullptr, {mapping_.get() + place.offset, place.size}};
+  const std::shared_ptr<uint8_t> mapping = map_shared(file_, place.offset, place.size, PROT_READ);
+  return {mapping, {mapping.get(), place.size}};
+}
+
+}  // namespace seamgrid::pool

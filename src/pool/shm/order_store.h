@@ -1,0 +1,45 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "base/file.h"
+
+namespace seamgrid::pool {
+
+struct OrderPlace {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
+/// The packed orders of a pool, in a sparse file in memory that its units read. Usual orders lie in a mapped
+/// part, whose blocks are reused while they are warm. The rest lie past that, and their memory is freed.
+class OrderStore {
+ public:
+  /// For the pool.
+  OrderStore();
+  /// For a unit.
+  explicit OrderStore(Fd file);
+
+  const Fd& file() const { return file_; }
+
+  OrderPlace add(ByteView order);
+  /// No unit may still read it.
+  void release(const OrderPlace& place);
+  /// Valid until the place is released.
+  Blob read(const OrderPlace& place) const;
+
+ private:
+  static constexpr uint64_t kMappedBytes = uint64_t{128} << 20;
+  /// Blocks are powers of two, up to this one.
+  static constexpr int kLargestBlockBits = 21;
+
+  Fd file_;
+  std::shared_ptr<uint8_t> mapping_;
+  std::array<std::vector<uint64_t>, kLargestBlockBits + 1> free_blocks_;  ///< Offsets, by `block_bits`.
+  uint64_t mapped_end_ = 0;
+  uint64_t unmapped_end_ = kMappedBytes;
+};
+
+}  // namespace seamgrid::pool
