@@ -35,7 +35,7 @@ class Correction:
 
 @dataclass(frozen=True, eq=False)
 class Predictions:
-    """A row for each shot that ends among some consecutive corrections. With long shots, there may be none."""
+    """A row for each shot that ends among some consecutive corrections. Long shots may give none."""
 
     shots: NDArray[np.int64]  #: Their numbers.
     observables: NDArray[np.uint8]
