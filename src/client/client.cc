@@ -135,7 +135,8 @@ std::shared_ptr<ProducerHandle> Client::open_producer_handle(const StreamName& n
                       .name = name.name,
                       .rule = static_cast<uint8_t>(options.rule.value_or(kDefaultRule)),
                       .rule_version = kRuleVersion,
-                      .background = options.background};
+                      .background = options.background,
+                      .temporary = options.temporary};
   try {
     return open_as(state(), wanted, model, timeout);
   } catch (const Unavailable&) {

@@ -27,6 +27,9 @@ struct StreamOptions {
   std::optional<Rule> rule;
   /// The stream has no clock, and yields to those that have.
   bool background = false;
+  /// A new stream is deleted, unread rounds included, if any replica has neither heard from its producer or
+  /// consumer nor seen it grow for 10 s. That can happen to a live client, so it must be able to start over.
+  bool temporary = false;
 };
 
 struct ClientOptions {
@@ -49,6 +52,10 @@ struct Refusal {
 /// The nodes sealed the shot of a producer that had long been silent. Its unacknowledged rounds weren't
 /// saved. `Producer::seal` says where to go on.
 class ShotSealed : public Error {
+  using Error::Error;
+};
+
+class StreamDeleted : public Error {
   using Error::Error;
 };
 

@@ -34,7 +34,7 @@ ConsumerHandle::~ConsumerHandle() {
 
 void ConsumerHandle::publish() {
   const ConsumerCore::Status& status = core_->status();
-  status_.publish({status, core_->failure(), core_->deleted()});
+  status_.publish({status, core_->failure()});
   changed_.notify();
   const bool over = status.ended || !status.undecodable.empty() || !core_->failure().empty();
   const bool news = std::exchange(arrived_, false) || over != told_end_;
@@ -133,7 +133,7 @@ bool ConsumerHandle::flush(Duration timeout) {
 
 StreamHandle::Unsaved ConsumerHandle::unsaved() {
   const Status& status = status_.read();
-  if (status.confirmed == confirms_ || status.deleted) return {};
+  if (status.confirmed == confirms_ || status.failure == StreamEnd::kDeleted) return {};
   return {.what = fmt::format("the cursor at round {} isn't saved", confirmed_.round),
           .obstacle = status.failure,
           .taken = confirms_,

@@ -36,7 +36,6 @@ class ConsumerHandle final : public StreamHandle {
  private:
   struct Status : ConsumerCore::Status {
     std::string failure;
-    bool deleted = false;
   };
 
   /// On the loop.

@@ -4,6 +4,8 @@
 
 #include <cstdio>
 
+#include "client/core/stream_end.h"
+
 namespace seamgrid {
 namespace {
 
@@ -116,6 +118,7 @@ void StreamHandle::leave() noexcept {
 }
 
 void StreamHandle::check(const std::string& failure) const {
+  if (failure == StreamEnd::kDeleted) throw StreamDeleted("{}: {}", title_, failure);
   if (!failure.empty()) throw Error("{}: {}", title_, failure);
 }
 

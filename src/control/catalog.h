@@ -32,7 +32,10 @@ struct StreamRecord {
   /// changes. It is random, or `derived_token` for a stream created at cluster version 1. It is 0 only in a
   /// message from a node of that version.
   uint64_t token = 0;
-  SG_FIELDS(id, user, name, model_id, rule, rule_version, background, replicas, placement, moving_to, token)
+  /// A replica deletes it once its client seems to be gone. That client must be able to start over.
+  bool temporary = false;
+  SG_FIELDS(id, user, name, model_id, rule, rule_version, background, replicas, placement, moving_to, token,
+            temporary)
   bool operator==(const StreamRecord&) const = default;
 
   /// In either list.

@@ -35,6 +35,8 @@ Holding holding_of(const HeldStream& stream, Time now) {
   }
   return holding;
 }
+/// About 10 s. An open consumer reports to every replica ten times a second.
+constexpr uint32_t kTicksToExpiry = 100;
 
 }  // namespace
 
@@ -49,6 +51,7 @@ void HeldStreams::place(const StreamRecord& record, const Bounds& user_bounds) {
     return;
   }
   stream = std::make_shared<HeldStream>(HeldStream{.record = record, .last_used = Clock::now()});
+  if (record.temporary) temporary_.insert(record.id);
   want_model(*stream);
 }
 
@@ -57,6 +60,7 @@ void HeldStreams::remove(StreamId id) {
   if (!removed) return;
   admission_.remove(id);
   active_.erase(id);
+  temporary_.erase(id);
   const auto wanted = wanted_.find(removed.mapped()->record.model_id);
   if (wanted != wanted_.end()) wanted->second.streams.erase(id);
   removed.mapped()->gone = true;
@@ -67,6 +71,7 @@ std::shared_ptr<HeldStream> HeldStreams::use(StreamId id, Time now) {
   const auto found = streams_.find(id);
   if (found == streams_.end()) return nullptr;
   found->second->last_used = now;
+  found->second->idle_ticks = 0;
   if (!found->second->model) want_model(*found->second);
   return found->second;
 }
@@ -88,6 +93,7 @@ void HeldStreams::on_view(StreamId id, const roundlog::StreamView& view, Time no
   const auto found = streams_.find(id);
   if (found == streams_.end()) return;
   HeldStream& stream = *found->second;
+  if (view.committed != stream.view.committed) stream.idle_ticks = 0;
   stream.view = view;
   account(stream, now);
   for (StreamWatcher* watcher : stream.watchers) watcher->on_stream_changed();
@@ -142,6 +148,10 @@ void HeldStreams::tick(Time now) {
     account(stream, now);
     return !stream.model;
   });
+  for (const StreamId id : temporary_) {
+    HeldStream& stream = *streams_.at(id);
+    if (++stream.idle_ticks % kTicksToExpiry == 0) handlers_.on_expired(stream);
+  }
   std::erase_if(wanted_,
                 [](const auto& entry) { return entry.second.streams.empty() && !entry.second.loading; });
   for (const auto& [model_id, wanted] : wanted_) {

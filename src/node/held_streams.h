@@ -28,6 +28,9 @@ struct HeldStream {
   roundlog::StreamView view;
   bool gone = false;  ///< Deleted, or moved to other nodes.
   Time last_used;
+  /// Of a temporary stream: the ticks since it was last used here or changed anywhere. Unlike time, they
+  /// don't pass while this node is paused.
+  uint32_t idle_ticks = 0;
   std::vector<StreamWatcher*> watchers;
 
   Position delivered;  ///< The consumer's last word, whichever node serves it.
@@ -44,6 +47,8 @@ class HeldStreams {
     std::function<ReadyModels::Source(const StreamRecord&)> source_of_model;
     /// Some streams have got their models.
     std::function<void()> on_ready;
+    /// A temporary stream should be deleted. It is called again later, if the stream is still here.
+    std::function<void(const HeldStream&)> on_expired;
   };
 
   HeldStreams(ReadyModels& models, const Limits& limits, Handlers handlers);
@@ -93,6 +98,7 @@ class HeldStreams {
   Admission admission_;
   std::unordered_map<StreamId, std::shared_ptr<HeldStream>> streams_;
   std::set<StreamId> active_;  ///< Those with a model. The others cost no time.
+  std::set<StreamId> temporary_;
   std::map<std::string, WantedModel> wanted_;
   uint64_t refusals_ = 0;
 };

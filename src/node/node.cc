@@ -44,7 +44,12 @@ class Node::State final : roundlog::Host {
         streams_(
             models_, options_.cluster.limits,
             {.source_of_model = [this](const StreamRecord& stream) { return peers_.source_of_model(stream); },
-             .on_ready = [this] { on_models_ready(); }}),
+             .on_ready = [this] { on_models_ready(); },
+             .on_expired =
+                 [this](const HeldStream& stream) {
+                   control_.delete_stream(
+                       stream.record.id, [](const CatalogResult&) {}, stream.view.committed.round);
+                 }}),
         disk_(
             roundlog::open_file_disk(options_.data_dir / "journal",
                                      [&io](std::function<void()> task) { asio::post(io, std::move(task)); })),

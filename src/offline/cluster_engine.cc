@@ -9,7 +9,7 @@
 namespace seamgrid {
 namespace {
 
-/// A program that is done shouldn't wait for a cluster that is down.
+/// A program that is done shouldn't wait for a cluster that is down. The stream expires in any case.
 constexpr Duration kDeleteTimeout = std::chrono::milliseconds(500);
 
 /// A stream of its own, which it deletes in the end.
@@ -20,7 +20,8 @@ class OwnStream final : public StreamEngine {
         client_(options.cluster_file,
                 {.saves_when_dropped = false, .check_interrupt = options.check_interrupt}),
         name_{.name = "predict-" + random_name()},
-        producer_(client_.open_producer(name_, model, {.rule = options.rule, .background = true})),
+        producer_(client_.open_producer(name_, model,
+                                        {.rule = options.rule, .background = true, .temporary = true})),
         consumer_(client_.open_consumer_on_grid(name_, options.grid)) {}
 
   ~OwnStream() override {
@@ -48,7 +49,8 @@ class OwnStream final : public StreamEngine {
   std::unique_ptr<Consumer> consumer_;
 };
 
-/// A forked child opens a stream of its own.
+/// It opens another stream in a forked child, and if the first has expired, as it does while a process is
+/// stopped.
 class ClusterEngine final : public Engine {
  public:
   ClusterEngine(Model model, EngineOptions options) : model_(std::move(model)), options_(std::move(options)) {
@@ -60,7 +62,12 @@ class ClusterEngine final : public Engine {
 
   void decode(std::span<Shot> shots) override {
     if (stream_->inherited()) open();
-    stream_->get()->decode(shots);
+    try {
+      stream_->get()->decode(shots);
+    } catch (const StreamDeleted&) {
+      open();
+      stream_->get()->decode(shots);
+    }
   }
 
  private:

@@ -45,8 +45,7 @@ void StreamEnd::on_reply(NodeId from, const roundlog::Reply& reply, Time now) {
 
 void StreamEnd::on_located(const std::optional<StreamRecord>& record, Time now) {
   if (!failure_.empty()) return;
-  deleted_ = !record || !record->has_token(record_.token);
-  if (deleted_) return fail("it was deleted");
+  if (!record || !record->has_token(record_.token)) return fail(std::string(kDeleted));
   session().set_placement(placement_of(*record), now);
   touch();
 }

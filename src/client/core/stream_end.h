@@ -16,7 +16,8 @@ class StreamEnd {
   StreamId id() const { return record_.id; }
   /// Why it has failed for good, or empty.
   const std::string& failure() const { return failure_; }
-  bool deleted() const { return deleted_; }
+  static constexpr std::string_view kDeleted =
+      "it was deleted";  ///< A node's `Declined` says it in these words too.
 
   // For `ClientCore`.
 
@@ -52,7 +53,6 @@ class StreamEnd {
 
   const std::function<void()> on_change_;
   std::string failure_;
-  bool deleted_ = false;
   bool touched_ = false;
   bool unanswered_ = false;           ///< A request has gone out since the last reply of any replica.
   std::optional<Time> silent_since_;  ///< The first tick that found it so.

@@ -1,0 +1,183 @@
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+#include "client/core/consumer_core.h"
+#include "client/core/producer_core.h"
+#include "client/core/simulated_cluster.testing.h"
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Response = Requests::Response;
+
+struct CoreTest : testing::Test {
+  Pending ask(Duration timeout, std::vector<NodeId> preferred = {}) {
+    return cluster.core.requests().ask_any(
+        {wire::Find{}, {cluster.loop.now(), timeout}, 0, std::move(preferred)},
+        [this](Result<Response> given) { result = std::move(given); });
+  }
+
+  /// The node's log requests of one kind, each with its place among all messages.
+  template <class Body>
+  std::vector<std::pair<size_t, Body>> requests_at(NodeId node, StreamId of_stream) const {
+    std::vector<std::pair<size_t, Body>> found;
+    for (size_t at = 0; at < cluster.received.size(); at++) {
+      const auto* request = std::get_if<roundlog::Request>(&cluster.received[at].message);
+      if (!request || cluster.received[at].node != node || request->stream != of_stream) continue;
+      if (const auto* body = std::get_if<Body>(&request->body)) found.emplace_back(at, *body);
+    }
+    return found;
+  }
+
+  static RoundBatch shot(uint64_t number, size_t bytes = 10) {
+    return {{{number, number, 0}, 1, 1}, Blob(Bytes(bytes))};
+  }
+
+  SimulatedCluster cluster{4};
+  const StreamRecord stream{.id = 7, .replicas = {0, 1, 2}, .placement = 7, .token = 99};
+  std::optional<Result<Response>> result;
+};
+
+TEST_F(CoreTest, ANodeThatOwesAnAnswerIsPassedOverAndMayStillGiveIt) {
+  const Pending pending = ask(1min, {0});
+  cluster.loop.run_for(300ms);
+  EXPECT_THAT(cluster.receivers_of<wire::Question>(), ElementsAre(0, 1));
+  cluster.send(0, wire::Answer{.number = 1});
+  cluster.loop.run_for(1ms);
+  EXPECT_EQ(std::get<Response>(result.value()).from, 0);
+}
+
+TEST_F(CoreTest, EvenAShortRequestGoesToASecondNodeAndTheWaitsGrow) {
+  const Pending pending = ask(2s);
+  cluster.loop.run_for(2s);
+  EXPECT_THROW(std::rethrow_exception(std::get<1>(result.value())), Unavailable);
+  EXPECT_EQ(cluster.receivers_of<wire::Question>().size(), 5);  // After 0, 0.2, 0.4, 0.8 and 1.6 s.
+}
+
+TEST_F(CoreTest, ADroppedRequestIsNotRepeatedOrAnswered) {
+  Pending pending = ask(1min);
+  cluster.loop.run_for(1ms);
+  pending.reset();
+  cluster.send(0, wire::Answer{.number = 1});
+  cluster.loop.run_for(2min);
+  EXPECT_EQ(cluster.receivers_of<wire::Question>().size(), 1);
+  EXPECT_FALSE(result);
+}
+
+TEST_F(CoreTest, AFirstTransferSoonLeavesASilentNode) {
+  cluster.hears = [](NodeId, const wire::ToNode&) { return false; };
+  std::optional<wire::Answer::Outcome> outcome;
+  const Pending transfer =
+      cluster.core.links().transfer(0, wire::GetModel{}, {cluster.loop.now(), 1min},
+                                    [&](const wire::Answer& answer) { outcome = answer.outcome; });
+  cluster.loop.run_for(kBriefPatience);
+  EXPECT_EQ(outcome, wire::Answer::Outcome::kUnavailable);
+}
+
+TEST_F(CoreTest, StreamsThatOpenTogetherUploadTheirModelOnce) {
+  std::vector<Pending> creations;
+  for (const char* name : {"a", "b"}) {
+    creations.push_back(cluster.core.catalog().create({.name = name, .model_id = "m"}, Blob(Bytes(5)),
+                                                      {cluster.loop.now(), 1min}, [](const auto&) {}));
+  }
+  cluster.loop.run_for(1ms);
+  const NodeId asked = cluster.receivers_of<wire::Question>().at(0);
+  for (const uint64_t number : {1, 2})
+    cluster.send(asked, wire::Answer{number, wire::Answer::Outcome::kLacksModel});
+  const size_t dials = cluster.dials;
+  cluster.loop.run_for(1ms);
+  EXPECT_EQ(cluster.dials, dials + 1);
+}
+
+TEST_F(CoreTest, AnIdleClientHardlySpeaks) {
+  cluster.loop.run_for(1min);
+  EXPECT_LT(cluster.received.size(), 4 * 2 * 62);
+}
+
+TEST_F(CoreTest, AProducerWhoseReplicasAreAllSilentAsksAnyNode) {
+  ProducerCore producer(cluster.core, stream, [] {});
+  cluster.loop.run_for(1min);
+  EXPECT_THAT(cluster.receivers_of<wire::Locate>(), IsEmpty());
+
+  cluster.hears = [](NodeId node, const wire::ToNode&) { return node == 3; };
+  producer.append(shot(0), ProducerCore::Code::kExact);
+  cluster.loop.run_for(1500ms);
+  ASSERT_THAT(cluster.receivers_of<wire::Locate>(), ElementsAre(3));
+  StreamRecord moved = stream;
+  moved.replicas = {3};
+  moved.placement++;
+  cluster.send(3, wire::Located{stream.id, moved});
+  cluster.loop.run_for(100ms);
+  EXPECT_EQ(producer.status().acknowledged, 1);
+}
+
+TEST_F(CoreTest, AStreamThatHasComeToHaveTheSameIdIsNotTakenForOurs) {
+  const ConsumerCore consumer(cluster.core, stream, {.on_change = [] {}});
+  cluster.loop.run_for(1ms);
+  const auto subscribe = std::ranges::find_if(cluster.received, [](const auto& each) {
+    return std::holds_alternative<wire::Subscribe>(each.message);
+  });
+  ASSERT_NE(subscribe, cluster.received.end());
+  EXPECT_EQ(std::get<wire::Subscribe>(subscribe->message).token, stream.token);
+
+  StreamRecord other = stream;
+  other.token++;
+  cluster.send(0, wire::Located{stream.id, other});
+  cluster.loop.run_for(1ms);
+  EXPECT_EQ(consumer.failure(), StreamEnd::kDeleted);
+}
+
+TEST_F(CoreTest, AConsumerGivesUpOnlyWhenEveryReplicaCannotDecode) {
+  const ConsumerCore consumer(cluster.core, stream, {.on_change = [] {}});
+  for (uint32_t subscription = 1; subscription <= 3; subscription++) {
+    cluster.loop.run_for(1ms);
+    EXPECT_EQ(consumer.status().undecodable, "");
+    cluster.send(cluster.receivers_of<wire::Subscribe>().at(subscription - 1),
+                 wire::Declined{stream.id, subscription, "its units crash", false, true});
+  }
+  cluster.loop.run_for(1min);
+  EXPECT_THAT(consumer.status().undecodable, HasSubstr("its units crash"));
+  EXPECT_THAT(cluster.receivers_of<wire::Subscribe>(), testing::UnorderedElementsAre(0, 1, 2));
+}
+
+TEST_F(CoreTest, OnlyExactBatchesOfOneTurnAreJoined) {
+  ProducerCore producer(cluster.core, stream, [] {});
+  cluster.loop.run_for(1ms);
+  for (uint64_t number = 0; number < 5; number++) {
+    producer.append(shot(number), number == 3 ? ProducerCore::Code::kUnchecked : ProducerCore::Code::kExact);
+  }
+  cluster.loop.run_for(1ms);
+  std::vector<uint32_t> rounds;
+  for (const auto& [at, append] : requests_at<roundlog::Append>(0, stream.id)) {
+    for (const roundlog::Entry& entry : append.entries) rounds.push_back(entry.batch.extent.rounds);
+  }
+  EXPECT_THAT(rounds, ElementsAre(3, 1, 1));
+  EXPECT_EQ(producer.status().settled_cost, 5 * ProducerCore::cost_of(shot(0)));
+}
+
+TEST_F(CoreTest, ACommitPassesOtherStreamsRoundsButNotItsOwn) {
+  StreamRecord other = stream;
+  other.id++;
+  ProducerCore small(cluster.core, stream, [] {});
+  ProducerCore large(cluster.core, other, [] {});
+  cluster.loop.run_for(1ms);
+  cluster.choke(2, true);
+  small.append(shot(0), ProducerCore::Code::kUnchecked);
+  for (uint64_t number = 0; number < 40; number++)
+    large.append(shot(number, 100'000), ProducerCore::Code::kUnchecked);
+  cluster.loop.run_for(1ms);
+  cluster.choke(2, false);
+  cluster.loop.run_for(1ms);
+
+  EXPECT_LT(requests_at<roundlog::Commit>(1, stream.id).back().first,
+            requests_at<roundlog::Append>(1, other.id).back().first);
+  EXPECT_GT(requests_at<roundlog::Commit>(2, other.id).back().first,
+            requests_at<roundlog::Append>(2, other.id).back().first);
+}
+
+}  // namespace
+}  // namespace seamgrid
