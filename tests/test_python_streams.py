@@ -2,6 +2,7 @@
 
 import json
 import multiprocessing
+import pickle
 import re
 import subprocess
 import sys
@@ -15,8 +16,8 @@ import pytest
 import stim
 
 import seamgrid as sg
-from harness import Cluster
-from seamgrid.circuits import modular_memory
+from harness import Cluster, wait_until
+from seamgrid.circuits import error_model, modular_memory
 
 TIMEOUT = 120
 
@@ -233,3 +234,158 @@ def test_a_producer_goes_on_after_the_nodes_seal_its_shot(cluster: Cluster) -> N
     parts = read_all(sg.Cluster(cluster.file).open_consumer("slept"))
     assert [(part.shot, part.sealed) for part in parts if part.sealed] == [(0, True)]
     assert parts[-1].shot == 2
+
+
+def test_a_producer_that_returns_long_after_its_death_finishes_its_shot(cluster: Cluster) -> None:
+    cluster.seal_after(1)
+    cluster.down()
+    cluster.file.write_text(
+        re.sub(r"stream_unread_mib = .*", "stream_unread_mib = 1", cluster.file.read_text())
+    )
+    cluster.up()
+    circuit = modular_memory(distance=3, rounds=100_000, p_bulk=0.01, p_seam=0.03)
+    events = circuit.compile_detector_sampler(seed=1).sample(12)
+    client = sg.Cluster(cluster.file)
+    first = multiprocessing.get_context("spawn").Process(
+        target=append_all, args=[cluster.file, circuit, events]
+    )
+    first.start()
+
+    def streams() -> list[dict[str, int]]:
+        return json.loads(cluster.run("stream", "list", "--json").stdout)
+
+    wait_until(lambda: any(stream["refusals"] for stream in streams()))
+    first.kill()
+    first.join()
+    witness = client.open_producer(
+        "witness", memory(9)
+    )  # Its shot is sealed no sooner than the other would be.
+    witness.append(np.zeros(witness.model.first_detector(2), bool))
+    del witness
+    assert client.open_consumer("witness").read(TIMEOUT).sealed
+
+    threading.Thread(target=append_all, args=[cluster.file, circuit, events], daemon=True).start()
+    consumer, counted = client.open_consumer("long"), []
+    while predictions := consumer.read_shots(TIMEOUT):
+        assert predictions.complete.all()
+        counted += zip(predictions.shots, predictions.observables[:, 0], strict=True)
+        consumer.confirm(predictions)
+    assert counted == list(enumerate(sg.Decoder.from_stim_circuit(circuit).decode_batch(events)[:, 0]))
+
+
+def append_all(cluster_file: Path, circuit: stim.Circuit, events: np.ndarray) -> None:
+    producer = sg.Cluster(cluster_file).open_producer("long", circuit)
+    producer.append_shots(events[producer.position.shot :])
+    producer.close(TIMEOUT)
+
+
+def test_a_refused_call_takes_nothing(client: sg.Cluster, name: str) -> None:
+    rows = memory(9).compile_detector_sampler(seed=1).sample(3, append_observables=True)
+    producer = client.open_producer(name, memory(9))
+    for wrong in (rows, rows[0], rows[np.newaxis]):
+        with pytest.raises(sg.Error, match="observables"):
+            producer.append(wrong)
+    with pytest.raises(sg.Error, match="0 or 1"):
+        producer.append([*rows[0, :-1], 0, 0, 2])
+    assert (producer.position, producer.next_detector) == (sg.Position(0, 0, 0), 0)
+    producer.append(rows[0, : producer.model.first_detector(4)])
+    producer.flush(TIMEOUT)
+
+    longer = client.open_producer(name, memory(9), rounds_per_shot=12)
+    shots = memory(12).compile_detector_sampler(seed=1).sample(2)
+    for call in (longer.append, longer.append_shots, longer.end_shot):
+        with pytest.raises(sg.Error, match="seal it first"):
+            call(shots)
+    assert longer.position == sg.Position(0, 4, 4)
+    longer.seal(TIMEOUT)
+    longer.append_shots(shots)
+    longer.close(TIMEOUT)
+    predictions = [
+        (c.shot, c.rounds_per_shot) for c in read_all(client.open_consumer(name)) if c.completes_shot
+    ]
+    assert predictions == [(1, 12), (2, 12)]
+
+
+@pytest.mark.parametrize("length", [sg.ENDLESS, 80])
+@pytest.mark.parametrize("rounds_before", [5, 50])
+def test_a_reopened_stream_keeps_its_rule_and_its_shots_length(
+    client: sg.Cluster, name: str, length: int, rounds_before: int
+) -> None:
+    events = memory(80).compile_detector_sampler(seed=1).sample(1)[0]
+    decoder = sg.Decoder.from_stim_circuit(memory(80), rule="correlated")
+    with client.open_producer(name, memory(9), rounds_per_shot=length, rule="correlated") as first:
+        first.append(events[: decoder.model.first_detector(rounds_before)])
+        assert first.position.round == rounds_before
+    second = client.open_producer(name, memory(9))
+    assert second.rounds_per_shot == length
+    second.append(events[second.next_detector : -5])
+    second.end_shot(events[-5:])
+    second.close(TIMEOUT)
+    assert edges_of(read_all(client.open_consumer(name)), 0) == decoder.decode_to_edges_array(events).tolist()
+
+
+def test_an_endless_shot_may_end_in_wider_rounds(client: sg.Cluster, name: str) -> None:
+    def model(rounds: int) -> sg.Model:
+        chain = "\n".join(f"error(0.1) D{k} D{k + 1}\ndetector({k}, 0) D{k}" for k in range(8))
+        body = "error(0.1) D0 L0\nerror(0.1) D0 D1\ndetector(0, 0) D0\nshift_detectors(0, 1) 1"
+        text = f"repeat {rounds} {{\n{body}\n}}\n{chain}\ndetector(8, 0) D8\nerror(0.1) D8"
+        return sg.Model.from_detector_error_model(text).with_window(core=10, buffer=5)
+
+    events = np.random.default_rng(1).random(model(100).num_detectors) < 0.2
+    producer = client.open_producer(name, model(30), rounds_per_shot=sg.ENDLESS)
+    for event in events[:-1]:
+        producer.append([event])
+    producer.end_shot(events[-1:])
+    producer.close(TIMEOUT)
+    wanted = sg.Decoder(model(100)).decode_to_edges_array(events)
+    assert edges_of(read_all(client.open_consumer(name)), 0) == wanted.tolist()
+
+
+def test_confirm_saves_only_what_this_stream_has_delivered(client: sg.Cluster, name: str) -> None:
+    model = sg.Model.from_stim_circuit(memory(60)).with_window(core=10, buffer=5)
+    events = memory(60).compile_detector_sampler(seed=1).sample(2)
+    other = client.open_producer(f"{name}-other", model)
+    other.append(events)
+    other.close(TIMEOUT)
+    foreign = read_all(client.open_consumer(f"{name}-other"))
+    client.delete_stream(f"{name}-other")
+
+    producer = client.open_producer(name, model)
+    producer.append(events[0, : model.first_detector(30)])
+    with client.open_consumer(name) as consumer:
+        own = consumer.read(TIMEOUT)
+        with pytest.raises(sg.Error, match="another stream"):
+            consumer.confirm(foreign[0])
+        own.observables[:] ^= 1
+        consumer.confirm(pickle.loads(pickle.dumps(own)), bytearray(b"tally"))
+    producer.append_shots(events)
+    producer.close(TIMEOUT)
+
+    consumer = client.open_consumer(name)
+    assert consumer.saved == sg.Cursor(own.end, b"tally")
+    rest = read_all(consumer)
+    assert np.array_equal(
+        [c.observables for c in rest if c.completes_shot], sg.Decoder(model).decode_batch(events)
+    )
+    with pytest.raises(sg.Error, match="having read up to"):
+        client.open_consumer(name).confirm(rest[-1])
+
+
+def test_each_edges_observables_are_those_of_stims_errors(client: sg.Cluster, name: str) -> None:
+    flips = {}
+    for error in error_model(memory(30)).flattened():
+        for piece in error.target_groups() if error.type == "error" else ():
+            detectors = sorted(target.val for target in piece if target.is_relative_detector_id())
+            flips[(*detectors, -1)[:2]] = [len(piece) - len(detectors)]
+    producer = client.open_producer(name, memory(9), rounds_per_shot=30)
+    assert producer.model.edge_observables(list(flips), rounds_per_shot=30).tolist() == list(flips.values())
+    with pytest.raises(sg.Error, match="no edge"):
+        producer.model.edge_observables([[0, 100]])
+
+    producer.append_shots(memory(30).compile_detector_sampler(seed=1).sample(50))
+    producer.close(TIMEOUT)
+    consumer, total = client.open_consumer(name), 0
+    for part in read_all(consumer):
+        total += consumer.model.edge_observables(part.edges, rounds_per_shot=part.rounds_per_shot).sum()
+        assert total % 2 == part.observables[0]
+        total *= not part.completes_shot

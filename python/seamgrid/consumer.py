@@ -24,6 +24,7 @@ class Correction:
     observables: NDArray[np.uint8]  #: Flipped by the shot's corrections so far, these included.
     sealed: bool  #: The shot was ended here, unfinished.
     failed: bool  #: No errors of the model explain these rounds, or earlier ones of the shot.
+    rounds_per_shot: int  #: `ENDLESS`, while the shot's end isn't known.
     end: Position  #: Where the next correction starts.
     _receipt: bytes = field(default=b"", repr=False)  # What `confirm` saves.
 

@@ -4,7 +4,9 @@ import os
 from dataclasses import dataclass
 from typing import Self
 
+import numpy as np
 import stim
+from numpy.typing import ArrayLike, NDArray
 
 from seamgrid import _core
 from seamgrid.circuits import error_model
@@ -74,6 +76,13 @@ class Model:
         """The number of a round's first detector in its shot. The round after the last gives the total."""
         return self._compiled.first_detector(
             round, self.rounds if rounds_per_shot is None else rounds_per_shot
+        )
+
+    def edge_observables(self, edges: ArrayLike, *, rounds_per_shot: int | None = None) -> NDArray[np.uint8]:
+        """A row of the observables that each edge flips. An edge is two detectors, or one and -1."""
+        pairs = np.ascontiguousarray(edges, np.int64).reshape(-1, 2)
+        return self._compiled.edge_observables(
+            pairs, self.rounds if rounds_per_shot is None else rounds_per_shot
         )
 
     def __getstate__(self) -> bytes:

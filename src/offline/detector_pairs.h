@@ -20,4 +20,8 @@ struct DetectorPair {
 void append_detector_pairs(const Model& model, Round shot_length, Round first, RoundsView corrections,
                            std::vector<DetectorPair>& pairs);
 
+/// The model's edge for each pair, whose detectors may come in either order. Throws `Error` if there is none.
+std::vector<const Edge*> find_edges(const Model& model, Round shot_length,
+                                    std::span<const DetectorPair> pairs);
+
 }  // namespace seamgrid

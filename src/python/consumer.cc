@@ -92,7 +92,8 @@ class PartConsumer {
     return nb::make_tuple(
         nb::make_tuple(extent.first.shot, extent.first.round_in_shot, extent.rounds,
                        to_array(std::move(pairs)), to_array<int64_t>(std::move(edge_rounds)),
-                       to_array<uint8_t>(std::move(observables)), extent.sealed, part.failed),
+                       to_array<uint8_t>(std::move(observables)), extent.sealed, part.failed,
+                       extent.shot_length),
         to_tuple(extent.end()), receipt_of(batch, batch.taken));
   }
 

@@ -7,6 +7,7 @@
 #include "model/compile.h"
 #include "model/windowing.h"
 #include "python/bindings.h"
+#include "rounds/samples/bits.h"
 
 namespace seamgrid {
 namespace {
@@ -16,6 +17,19 @@ uint64_t first_detector(const Model& model, Round round, Round shot_length) {
     throw Error("this model has no round {} in shots of {} rounds", round, shot_length);
   }
   return model.first_detector(round, shot_length);
+}
+
+auto edge_observables(const Model& model,
+                      const nb::ndarray<const int64_t, nb::shape<-1, 2>, nb::c_contig>& edges,
+                      Round shot_length) {
+  first_detector(model, 0, shot_length);
+  const std::span pairs(reinterpret_cast<const DetectorPair*>(edges.data()), edges.shape(0));
+  Bytes flips;
+  for (const Edge* edge : find_edges(model, shot_length, pairs)) {
+    const ByteView bits = bits_of(model.observables(edge->observables));
+    for (uint32_t bit = 0; bit < model.observable_count(); bit++) flips.push_back(bit_at(bits, bit));
+  }
+  return to_array<uint8_t>(std::move(flips), {pairs.size(), model.observable_count()});
 }
 
 }  // namespace
@@ -37,6 +51,7 @@ void bind_model(nb::module_& module) {
       .def_prop_ro("buffer", [](const Model& model) { return model.windowing().buffer; })
       .def("allows_length", &Model::allows_length)
       .def("first_detector", &first_detector)
+      .def("edge_observables", &edge_observables)
       .def(
           "with_windowing",
           [](const Model& model, std::optional<uint32_t> core, std::optional<uint32_t> buffer) {
