@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import ROOT, Cluster, seamgrid
+from seamgrid._core import DEFAULT_RULE, RULE_VERSION
 from seamgrid.circuits import modular_memory
 from sweeping import SMALL, Sweep
 
@@ -42,7 +43,7 @@ def test_a_sweep_on_its_own_nodes_writes_everything_and_leaves_nothing_else(tmp_
         "basis": "Z",
     }
     (point,) = (stat for stat in sweep.stats() if stat.json_metadata == wanted)
-    assert point.decoder == "seamgrid-plain"
+    assert point.decoder == f"seamgrid-{DEFAULT_RULE}-{RULE_VERSION}"
     assert 0 < point.errors < point.shots <= 300
     assert "endless" in sweep.printed
     files = "error_rates.png report.json run.json stats.csv tallies.json timeline.png workload.toml"
@@ -125,7 +126,7 @@ def test_stim_files_are_found_beside_the_workload(tmp_path: Path, cluster: Clust
     sweep = Sweep(tmp_path, {"circuit": name, "max_shots": 100}, {"dem": "one.dem", "max_shots": 40000})
     sweep.run(cluster)
     stats = {stat.json_metadata["file"]: stat for stat in sweep.stats()}
-    assert (stats[name].shots, stats[name].json_metadata["rounds"]) == (100, 12)
+    assert (stats[name].shots, stats[name].json_metadata["rounds"]) == (100, None)
     assert stats["one.dem"].errors == pytest.approx(4000, abs=300)
 
 
@@ -141,13 +142,15 @@ def test_the_examples_pass_the_check(example: Path) -> None:
         ({"user": "two\nlines", **SMALL}, "workload.toml:3: "),
         ({"circuit": "bad.stim"}, "bad.stim"),
         ({"dem": "bad.dem"}, "bad.dem: line 2"),
-        ({"dem": "good.dem", "rounds_per_shot": 5}, "leave that key out"),
+        ({"dem": "blind.dem"}, "blind.dem has no observable"),
+        ({**SMALL, "count": 4097}, "4097 streams at once, and the cluster allows 4096"),
+        ({"dem": "\x1b[2J.dem"}, r"\x1b[2J.dem, which is no file"),
     ],
 )
 def test_the_check_names_mistakes(tmp_path: Path, stream: dict[str, object], complaint: str) -> None:
     (tmp_path / "bad.stim").write_text("H 0\nNOT_A_GATE 1\n")
     (tmp_path / "bad.dem").write_text("error(0.1) D0\nerror(2) D1\n")
-    (tmp_path / "good.dem").write_text("error(0.1) D0\n")
+    (tmp_path / "blind.dem").write_text("error(0.1) D0\n")
     result = seamgrid("sweep", Sweep(tmp_path, stream, seconds=1).workload, "--check", check=False)
     assert result.returncode == 1
     assert complaint in result.stderr

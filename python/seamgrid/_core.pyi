@@ -94,3 +94,17 @@ class Consumer:
     def confirm(self, receipt: bytes, state: bytes, /) -> None: ...
     def flush(self, timeout: float | None, /) -> bool: ...
     def save(self, *, already_raising: bool) -> None: ...
+
+class Estimate:
+    value: float
+    low: float
+    high: float
+
+class ErrorRate:
+    flag: str
+    per_shot: Estimate
+    per_round: Estimate | None
+
+def error_rate(
+    shots: int, errors: int, observable_errors: list[int], rounds: int | None, observables: int, /
+) -> ErrorRate: ...

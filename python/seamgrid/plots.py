@@ -1,26 +1,30 @@
-"""Draws a sweep's plots from its report.json: `python -m seamgrid.plots OUT_DIRECTORY`.
+"""Draws a sweep's plots, also while it runs: `python -m seamgrid.plots OUT_DIRECTORY`.
 
-error_rates.png has the logical error rate per round of each point, and timeline.png the backlog and lag.
+error_rates.png has the logical error rates of stats.csv per shot and per round, and timeline.png the
+backlog and lag of report.json.
 """
 
 import argparse
 import json
 import math
+import re
 import sys
 import textwrap
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+import sinter
 from matplotlib import colormaps
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
-from matplotlib.ticker import EngFormatter
+from matplotlib.ticker import EngFormatter, NullFormatter
+
+from seamgrid._points import Panel, Point, families, grouped, panels, swept_key, values_of
 
 __all__ = ["error_rate_figure", "timeline_figure"]
-
-Point = dict[str, Any]
 
 _AXIS_LABELS = {
     "p_bulk": "bulk noise",
@@ -29,10 +33,8 @@ _AXIS_LABELS = {
     "rounds": "rounds per shot",
     "file": "model",
 }
-_PANEL_KEYS = ("file", "modules", "basis", "p_seam", "p_bulk")
-_SERIES_KEYS = ("d", "rule")
-_LINE_STYLES = {"plain": "-", "correlated": "--"}
-_MOST_PANELS = 24
+_DECODER_STYLES = (("-", "o"), ("--", "s"), (":", "D"), ("-.", "^"))
+_MOST_PANELS = 12
 _LINEAR_LAG_MS = 200
 
 
@@ -41,117 +43,121 @@ def _literal(text: object) -> str:
     return str(text).replace("$", r"\$")
 
 
-def _grouped(points: Iterable[Point], keys: Sequence[str]) -> dict[tuple[Any, ...], list[Point]]:
-    groups = defaultdict(list)
-    for point in points:
-        groups[tuple(point.get(key) for key in keys)].append(point)
-    return dict(sorted(groups.items(), key=lambda group: [(value is None, value) for value in group[0]]))
-
-
-def _label(keys: Sequence[str], values: Sequence[object]) -> str:
-    named = zip(keys, values, strict=True)
-    words = (value if key == "rule" else f"{key} = {value}" for key, value in named if value is not None)
-    return _literal(", ".join(map(str, words)))
-
-
-def _x_key(points: Sequence[Point]) -> str:
-    """What the sweep varies: the noise if it does, or else the distance."""
-    if any(point.get("file") for point in points):
-        return "file"
-    noise = max(("p_bulk", "p_seam"), key=lambda key: len({point[key] for point in points}))
-    return next((key for key in (noise, "d", "rounds") if len({p[key] for p in points}) > 1), noise)
-
-
-def _draw_series(axes: Axes, points: Sequence[Point], x_key: str, label: str, **style: Any) -> None:
-    def xs(chosen: Sequence[Point]) -> list[Any]:
-        return [_literal(point["file"]) if x_key == "file" else point[x_key] for point in chosen]
-
-    # Users and shot lengths may repeat a setting. The line takes the best measured, and the others are dots.
-    repeats = _grouped(points, [x_key]).values()
-    best = [
-        min(alike, key=lambda point: point["per_round_high"] - point["per_round_low"]) for alike in repeats
-    ]
-    others = [point for point in points if point not in best and point["errors"] > 0]
-    axes.plot(xs(others), [point["per_round"] for point in others], ".", color=style["color"], alpha=0.3)
-    measured = [point for point in best if point["errors"] > 0]
-    bounded = [point for point in best if point["errors"] == 0]
-    rates = [point["per_round"] for point in measured]
-    below = [point["per_round"] - point["per_round_low"] for point in measured]
-    above = [point["per_round_high"] - point["per_round"] for point in measured]
-    if x_key == "file":
-        style["linestyle"] = "none"
-    axes.errorbar(xs(measured), rates, [below, above], capsize=2, markersize=4, label=label, **style)
-    highs = [point["per_round_high"] for point in bounded]
-    axes.plot(xs(bounded), highs, "v", color=style["color"], fillstyle="none", markersize=7)
-
-
-def _label_files(axes: Axes) -> None:
+def _file_labels(points: Sequence[Point]) -> dict[Point, str]:
     """Names such as `code_d5_p0.001.stim` are long, so this leaves out the words that all of them have."""
-    names = [label.get_text().split("_") for label in axes.get_xticklabels()]
-    shared = set(names[0]).intersection(*names)
-    labels = ["_".join([word for word in name if word not in shared] or name) for name in names]
-    wrapped = [textwrap.fill(label, 24) for label in labels]
-    axes.set_xticks(axes.get_xticks(), wrapped, rotation=45, ha="right", fontsize="small")
+    words = {point: re.split("[_/,]", str(point.metadata.get("file", "?"))) for point in points}
+    shared = set.intersection(*map(set, words.values()))
+    labels = {
+        point: "_".join([word for word in name if word not in shared] or name)
+        for point, name in words.items()
+    }
+    for alike in grouped(points, labels.get).values():
+        for key in ("noise_id", "rounds"):
+            if len(values_of(alike, key)) > 1:
+                labels |= {point: f"{labels[point]} {key}={point.metadata.get(key)}" for point in alike}
+    return {point: _literal(textwrap.fill(label, 24)) for point, label in labels.items()}
 
 
-def _draw_panel(axes: Axes, points: Sequence[Point], distances: Sequence[int]) -> None:
-    x_key = _x_key(points)
-    keys = [key for key in _SERIES_KEYS if key != x_key]
-    for values, series in _grouped(points, keys).items():
-        rule, distance = series[0]["rule"], series[0]["d"]
-        shade = distances.index(distance) / max(len(distances) - 1, 1) if "d" in keys and distance else 0
-        _draw_series(
-            axes,
-            series,
-            x_key,
-            _label(keys, values),
-            color=colormaps["viridis"](0.85 * shade),
-            linestyle=_LINE_STYLES.get(rule, ":"),
-            marker="o" if rule == "plain" else "s",
+def _draw_curve(axes: Axes, xs: dict[Point, Any], unit: str, label: str, **style: Any) -> None:
+    rates = {point: rate for point in xs if (rate := point.estimate(unit))}
+    # Users may repeat a setting. The line takes the best measured, and the others are dots.
+    best = [max(alike, key=lambda point: point.shots) for alike in grouped(rates, xs.get).values()]
+    others = [point for point in rates if point not in best and point.errors > 0]
+    measured = [point for point in best if point.errors > 0]
+    bounded = [point for point in best if point.errors == 0]
+    color = style["color"]
+    axes.plot([xs[p] for p in others], [rates[p].value for p in others], ".", color=color, alpha=0.3)
+    bars = [
+        [rates[p].value - rates[p].low for p in measured],
+        [rates[p].high - rates[p].value for p in measured],
+    ]
+    ys = [rates[p].value for p in measured]
+    axes.errorbar(
+        [xs[p] for p in measured], ys, bars, capsize=2, markersize=4, label=_literal(label), **style
+    )
+    highs = [rates[p].high for p in bounded]
+    axes.plot([xs[p] for p in bounded], highs, "v", color=color, fillstyle="none", markersize=7)
+
+
+def draw_panel(axes: Axes, panel: Panel, unit: str) -> dict[str, Any]:
+    """Draws the rates per "shot" or "round". A colour stands for a setting, and a line's style for a decoder.
+
+    Returns each curve's colour.
+    """
+    points = [point for curve in panel.curves.values() for point in curve]
+    is_numeric = panel.x not in ("file", "decoder")
+    xs: dict[Point, Any] = {point: point.metadata.get(panel.x, _literal(point.decoder)) for point in points}
+    if panel.x == "file":
+        xs = _file_labels(points)
+    decoders = sorted({point.decoder for point in points})
+    setting_of = {label: label.removesuffix(curve[0].decoder) for label, curve in panel.curves.items()}
+    settings = list(dict.fromkeys(setting_of.values()))
+    colors = {}
+    for label, curve in panel.curves.items():
+        line, marker = _DECODER_STYLES[decoders.index(curve[0].decoder) % len(_DECODER_STYLES)]
+        colors[label] = colormaps["viridis"](
+            0.85 * settings.index(setting_of[label]) / max(len(settings) - 1, 1)
         )
-    axes.set(xlabel=_AXIS_LABELS[x_key], ylabel="logical errors per round", yscale="log")
-    if x_key == "file":
-        _label_files(axes)
-    elif len(ticks := sorted({point[x_key] for point in points})) <= 8:
-        axes.set_xticks(ticks)
+        style = {"color": colors[label], "linestyle": line if is_numeric else "none", "marker": marker}
+        _draw_curve(axes, {point: xs[point] for point in curve}, unit, label, **style)
+    axes.set_title(_literal(textwrap.fill(panel.title, 60)), fontsize="medium")
+    axes.set(
+        xlabel=_literal(_AXIS_LABELS.get(panel.x, panel.x)), ylabel=f"logical errors per {unit}", yscale="log"
+    )
+    ticks = sorted(set(xs.values()))
+    if not is_numeric:
+        axes.tick_params(axis="x", labelrotation=45, labelsize="small")
+    elif panel.x != "d" and 0 < 10 * ticks[0] <= ticks[-1]:
+        axes.set_xscale("log")
+    if is_numeric and len(ticks) <= 8:
+        axes.set_xticks(ticks, [f"{tick:g}" for tick in ticks])
+        axes.xaxis.set_minor_formatter(NullFormatter())
     axes.grid(alpha=0.3)
-    axes.legend(fontsize="x-small", loc="lower right" if x_key.startswith("p_") else "best")
+    axes.legend(fontsize="x-small", ncols=1 + len(panel.curves) // 12)
+    return colors
 
 
-def _panels(points: Sequence[Point]) -> dict[str, list[Point]]:
-    """Points that differ only along the x axis and in their series, by the title that they share."""
-    circuits = [point for point in points if not point.get("file")]
-    keys = [key for key in _PANEL_KEYS if circuits and key != _x_key(circuits)]
-    panels = {_label(keys, values): group for values, group in _grouped(circuits, keys).items()}
-    if files := [point for point in points if point.get("file")]:
-        panels["Stim files"] = files
-    return panels
-
-
-def error_rate_figure(report: dict[str, Any]) -> Figure:
-    """Rates per round with their 95% intervals. Points that give no rate are counted in the footnote."""
-    drawn = [point for point in report["points"] if point["flag"] in ("", "no errors")]
-    left_off = Counter(point["flag"] for point in report["points"] if point["flag"] not in ("", "no errors"))
-    panels = list(_panels(drawn).items())
-    if unshown := sum(len(points) for _, points in panels[_MOST_PANELS:]):
-        left_off["beyond the last panel"] = unshown
-    del panels[_MOST_PANELS:]
-    columns = max(math.ceil(math.sqrt(len(panels))), 1)
-    rows = max(math.ceil(len(panels) / columns), 1)
+def make_axes(count: int, per_group: int = 1) -> tuple[Figure, list[Axes]]:
+    """Room for `count` groups of axes that belong side by side."""
+    columns = per_group * max(round(math.sqrt(count / per_group)), 1)
+    rows = max(math.ceil(count * per_group / columns), 1)
     figure = Figure(figsize=(max(5.2 * columns, 7), 4.2 * rows + 0.6), layout="constrained")
-    distances = sorted({point["d"] for point in drawn if point["d"]})
-    for index, (title, points) in enumerate(panels):
-        axes = figure.add_subplot(rows, columns, index + 1)
-        axes.set_title(title, fontsize="medium")
-        _draw_panel(axes, points, distances)
+    return figure, [figure.add_subplot(rows, columns, index + 1) for index in range(count * per_group)]
+
+
+def error_rate_figure(name: str, points: Sequence[Point]) -> Figure:
+    """Rates per shot and per round with their 95% intervals. A footnote counts those that give none."""
+    drawn = [point for point in points if point.estimate("shot")]
+    left_off = Counter(point.rate.flag for point in points if not point.estimate("shot"))
+    no_rounds = Counter(
+        point.rate.flag if point.rounds else "of unknown length"
+        for point in drawn
+        if not point.estimate("round")
+    )
+    shown = [panel for family in families(drawn) for panel in panels(family, swept_key(family))]
+    if beyond := sum(len(curve) for panel in shown[_MOST_PANELS:] for curve in panel.curves.values()):
+        left_off["beyond the last panel"] = beyond
+    del shown[_MOST_PANELS:]
+    units = ("shot", "round") if no_rounds.total() < len(drawn) else ("shot",)
+    figure, all_axes = make_axes(len(shown), len(units))
+    for axes, (panel, unit) in zip(
+        all_axes, ((panel, unit) for panel in shown for unit in units), strict=True
+    ):
+        if any(point.estimate(unit) for curve in panel.curves.values() for point in curve):
+            draw_panel(axes, panel, unit)
+        else:
+            axes.remove()
     note = "Bars are 95% intervals. \N{WHITE DOWN-POINTING TRIANGLE} is an upper bound: no errors were seen."
-    if len(_grouped(drawn, (*_PANEL_KEYS, *_SERIES_KEYS))) < len(drawn):
-        note += "\nFaint dots are the same setting with another user or shot length."
-    if left_off:
-        note += (
-            "\nLeft off: " + ", ".join(f"{count} {flag}" for flag, count in sorted(left_off.items())) + "."
-        )
-    figure.suptitle(_literal(report["name"]))
+    if any(
+        line.get_marker() == "." and np.size(line.get_xydata()) for axes in figure.axes for line in axes.lines
+    ):
+        note += "\nFaint dots are the same setting from another user or file."
+    for heading, counts in (("Left off", left_off), ("Only per shot", no_rounds)):
+        if counts:
+            note += (
+                f"\n{heading}: " + ", ".join(f"{count} {why}" for why, count in sorted(counts.items())) + "."
+            )
+    figure.suptitle(_literal(name))
     figure.supxlabel(note, fontsize="small")
     return figure
 
@@ -193,9 +199,13 @@ def main() -> None:
     parser.add_argument("out", type=Path, help="a sweep's output directory")
     out = parser.parse_args().out
     try:
-        report = json.loads((out / "report.json").read_bytes())
-        error_rate_figure(report).savefig(out / "error_rates.png", dpi=130)
-        timeline_figure(report).savefig(out / "timeline.png", dpi=130)
+        points = [Point.from_row(row) for row in sinter.read_stats_from_csv_files(out / "stats.csv")]
+        runs = json.loads((out / "run.json").read_bytes())["runs"]
+        error_rate_figure(runs[-1]["name"] if runs else "", points).savefig(out / "error_rates.png", dpi=130)
+        if (out / "report.json").exists():
+            timeline_figure(json.loads((out / "report.json").read_bytes())).savefig(
+                out / "timeline.png", dpi=130
+            )
     except (OSError, ValueError) as error:
         sys.exit(f"can't plot {out}: {error}")
 

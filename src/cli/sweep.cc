@@ -35,14 +35,12 @@ void on_stop_request(int number) {
 void take_over_signals() {
   std::signal(SIGINT, on_stop_request);
   std::signal(SIGTERM, on_stop_request);
-  std::signal(SIGHUP, SIG_IGN);
-  std::signal(SIGPIPE, SIG_IGN);
 }
 
 /// Goes on in a child that has no terminal.
 void detach(const Path& out) {
   const Path log_path = out / "sweep.log";
-  const Fd log = open_file(log_path, O_WRONLY | O_CREAT | O_APPEND);
+  const Fd log = open_file(log_path, O_WRONLY | O_CREAT | O_APPEND, 0666);
   const Fd nothing = open_file("/dev/null", O_RDONLY);
   const pid_t child = fork();
   if (child < 0) throw_errno("can't detach");
@@ -71,6 +69,9 @@ int run(Arguments& arguments) {
     return 0;
   }
   if (sweep.out.empty()) throw Error("say where the results go with --out DIR, or only --check the workload");
+  // A closed terminal stops nothing, not the Python that builds the models either.
+  std::signal(SIGHUP, SIG_IGN);
+  std::signal(SIGPIPE, SIG_IGN);
   sweep.on_ready = [&] {
     take_over_signals();
     if (arguments.detach) detach(sweep.out);

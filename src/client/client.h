@@ -41,6 +41,8 @@ struct ClientOptions {
   bool saves_when_dropped = true;
   /// A thread that waits in any call runs this at least ten times a second. What it throws ends the wait.
   std::function<void()> check_interrupt;
+  /// Optional. Each node's status lists it for as long as this client is connected there.
+  std::string name;
 };
 
 struct Refusal {

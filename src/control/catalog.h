@@ -72,6 +72,7 @@ struct Caller {
   Role role = Role::kUser;
   /// Whose streams an empty user name means.
   std::string user;
+  SG_FIELDS(role, user)
 
   bool may_touch(const std::string& owner) const { return role != Role::kUser || owner == user; }
 };

@@ -98,7 +98,8 @@ struct NodeStatus {
   NodeReport report;
   Catalog catalog;
   uint32_t etcd_members = 0;  ///< How many etcd has, as far as this node knows.
-  SG_FIELDS(version, pid, data_dir, etcd, settled, report, catalog, etcd_members)
+  Caller caller;              ///< Whom the node took the asker for.
+  SG_FIELDS(version, pid, data_dir, etcd, settled, report, catalog, etcd_members, caller)
 };
 
 }  // namespace seamgrid

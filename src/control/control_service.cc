@@ -59,6 +59,7 @@ Bytes ControlService::answer(const httplib::Request& http) const {
     return pack(true);
   }
   NodeStatus status = backend_.status();
+  status.caller = caller;
   hide_others(caller, status.catalog);
   std::erase_if(status.report.streams,
                 [&](const StreamReport& stream) { return !status.catalog.streams.contains(stream.id); });

@@ -265,6 +265,10 @@ class Node::State final : roundlog::Host {
                        {"repeated_windows", units.repeated_windows},
                        {"borrowed_orders", units.borrowed_orders}};
     streams_.add_to(report);
+    for (const auto& [id, session] : sessions_) {
+      if (!session->closed() && !session->client_name().empty())
+        report.clients.push_back(session->client_name());
+    }
     return report;
   }
 

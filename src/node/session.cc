@@ -189,6 +189,8 @@ void Session::handle(const wire::Hello& hello) {
     throw Error("the certificate of \"{}\" isn't that of node {}", certified, *hello.from);
   caller_ = caller;
   peer_ = hello.from;
+  if (!hello.client.empty()) check_name("client name", hello.client);
+  client_name_ = hello.client;
   if (hello.borrows_units) loan_ = parts_.pool.lend_to(channel_.connection());
   on_members_changed();
 }

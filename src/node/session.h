@@ -16,6 +16,8 @@ class Session : public std::enable_shared_from_this<Session> {
   std::optional<std::string> user() const;
   /// When the caller last did more than keep in touch. Long ago, if it never has.
   Time last_used() const { return last_used_; }
+  /// As in `wire::Hello`.
+  const std::string& client_name() const { return client_name_; }
   /// Drops it if the caller is far behind.
   template <class Reply>
   void send_log_reply(const Reply& reply) {
@@ -68,6 +70,7 @@ class Session : public std::enable_shared_from_this<Session> {
   Channel channel_;
   std::optional<Caller> caller_;  ///< From Hello until a rejection.
   std::optional<NodeId> peer_;    ///< If the caller is a node.
+  std::string client_name_;
   /// Unless the caller is admitted by then. A rejection needs a moment to leave.
   Time close_at_;
   Time last_used_;

@@ -29,7 +29,9 @@ struct Hello {
   std::optional<NodeId> from;  ///< Set by a node.
   /// The node wants this one's spare units. All later frames, both ways, are those of pool/remote.
   bool borrows_units = false;
-  SG_FIELDS(cluster, to, from, borrows_units)
+  /// Optional. A client that gives a name is known to be alive for as long as a node has its connection.
+  std::string client;
+  SG_FIELDS(cluster, to, from, borrows_units, client)
 };
 
 /// The answer to Hello. It comes again when the members change.

@@ -56,5 +56,6 @@ NB_MODULE(_core, module) {
       .value("EIGHT_BITS_A_BYTE", BitRows::Packing::kEightBitsAByte);
   bind_model(module);
   bind_engine(module);
+  bind_rates(module);
   bind_streams(module);
 }

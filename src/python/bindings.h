@@ -18,6 +18,7 @@ namespace nb = nanobind;
 
 void bind_model(nb::module_& module);
 void bind_engine(nb::module_& module);
+void bind_rates(nb::module_& module);
 void bind_streams(nb::module_& module);
 
 using WithoutGil = nb::call_guard<GilReleased>;

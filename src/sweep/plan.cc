@@ -3,18 +3,34 @@
 #include <set>
 
 #include "base/error.h"
+#include "protocol/messages.h"
 #include "sweep/results/display.h"
+#include "sweep/shot_shares.h"
 
 namespace seamgrid {
 namespace {
 
 Round shot_length_of(const StreamEntry& entry, const Model& model) {
   if (const auto* circuit = std::get_if<ModularCircuit>(&entry.source)) return circuit->shot_length;
-  if (entry.stated_length.value_or(model.source_length()) != model.source_length()) {
-    throw Error("{} has shots of {} rounds, but `rounds_per_shot` is {}; leave that key out",
-                std::get<StimFile>(entry.source).path.string(), model.source_length(), *entry.stated_length);
-  }
   return model.source_length();
+}
+
+/// Throws `Error` if a sweep of this model could give no error rate.
+void check_model(const StreamEntry& entry, const Model& model, Round shot_length) {
+  const auto* circuit = std::get_if<ModularCircuit>(&entry.source);
+  const std::string name =
+      circuit != nullptr ? fmt::format("the circuit of distance {}", circuit->distance) : entry.file_label;
+  if (shot_length == kEndless && !model.allows_length(kEndless))
+    throw Error("endless shots need windows, so `core` can't be 0; set `rounds_per_shot`");
+  if (model.observable_count() == 0)
+    throw Error("{} has no observable, so no shot could fail; add an OBSERVABLE_INCLUDE, or L0 to its errors",
+                name);
+  if (model.bytes().size() > wire::kMaxModelBytes) {
+    throw Error(
+        "{} compiles to {} MiB, and a cluster takes at most {}: let its rounds repeat in a loop, or decode "
+        "it with `seamgrid count_mistakes`",
+        name, model.bytes().size() >> 20, wire::kMaxModelBytes >> 20);
+  }
 }
 
 std::shared_ptr<const Device> with_windows(std::shared_ptr<const Device> device, const WindowChoice& choice) {
@@ -52,40 +68,41 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
     }
     const Model& model = device->model;
     const Round length = shot_length_of(entry, model);
-    if (length == kEndless && !model.allows_length(kEndless))
-      throw Error("endless shots need windows, so `core` can't be 0; set `rounds_per_shot`");
-    prepared.push_back({entry, device, point_of(entry, model, id, length)});
+    check_model(entry, model, length);
+    prepared.push_back({entry, device, length, point_of(entry, *device, id)});
   }
   return prepared;
 }
 
-std::vector<NamedPlan> plan_streams(const std::vector<PreparedEntry>& entries, const RunIdentity& run,
-                                    Tallies& tallies) {
-  struct PointStreams {
-    std::shared_ptr<PointCounts> counts = std::make_shared<PointCounts>();
-    size_t streams = 0;
-  };
-  std::map<std::string, PointStreams> by_point;
+std::vector<NamedPlan> plan_streams(const std::vector<PreparedEntry>& entries, const OpenRun& run,
+                                    std::optional<double> seconds, Tallies& tallies) {
+  const RunIdentity& identity = run.identity;
+  tallies.open_runs[identity.tag] = run;
   std::vector<NamedPlan> plans;
-  for (const auto& [entry, device, point] : entries) {
-    const Tally& earlier = tallies.points.try_emplace(point.strong_id, point).first->second.tally;
-    PointStreams& shared = by_point[point.strong_id];
-    shared.counts->shots_started = earlier.shots;
-    shared.counts->errors = earlier.errors;
+  std::map<std::string, uint32_t> places;
+  for (const auto& [entry, device, shot_length, point] : entries) {
     for (uint32_t i = 0; i < entry.count; ++i) {
-      const StreamName name{entry.user, fmt::format("sweep-{}-{}", run.tag, plans.size())};
-      // Shots are added up only within a point, where the run's number and the stream's place differ.
-      const NoiseKey key(fmt::format("{} {} {} {}", run.seed, run.number, point.strong_id, shared.streams++));
-      plans.push_back({name, {entry, device, point.rounds(), key, shared.counts}, point.strong_id});
-      tallies.open_streams.push_back({run.cluster, name, point.strong_id});
+      const StreamName name{entry.user, fmt::format("sweep-{}-{}", identity.tag, plans.size())};
+      const uint32_t place = places[point.strong_id]++;
+      plans.push_back(
+          {name, {entry, device, shot_length, identity.noise_key(point.strong_id, place)}, point.strong_id});
+      tallies.open_streams.push_back({identity.tag, name, point.strong_id, place});
     }
+  }
+  std::map<std::string, std::vector<StreamPlan*>> by_point;
+  for (NamedPlan& named : plans) by_point[named.strong_id].push_back(&named.plan);
+  for (const auto& [strong_id, streams] : by_point) {
+    const Tally& earlier = tallies.points.at(strong_id).tally;
+    streams[0]->point->errors = earlier.errors;
+    for (StreamPlan* plan : streams) plan->point = streams[0]->point;
+    divide_max_shots(streams, earlier.shots, seconds);
   }
   return plans;
 }
 
 double clocked_defects_per_s(const std::vector<PreparedEntry>& entries) {
   double defects = 0;
-  for (const auto& [entry, device, point] : entries) {
+  for (const auto& [entry, device, shot_length, point] : entries) {
     const Round length = device->model.source_length();
     defects +=
         entry.count * entry.rate.value_or(0) * expected_defects(device->model.kind(length / 2, length));
@@ -99,7 +116,7 @@ std::string describe(const Workload& workload, const std::vector<PreparedEntry>&
   size_t streams = 0;
   size_t unclocked = 0;
   double rounds = 0;
-  for (const auto& [entry, device, point] : entries) {
+  for (const auto& [entry, device, shot_length, point] : entries) {
     points.insert(point.strong_id);
     users.insert(entry.user);
     streams += entry.count;

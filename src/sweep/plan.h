@@ -1,7 +1,7 @@
 #pragma once
 
 #include "sweep/devices/model_cache.h"
-#include "sweep/results/out_directory.h"
+#include "sweep/results/tallies.h"
 #include "sweep/run/run.h"
 
 namespace seamgrid {
@@ -10,6 +10,7 @@ namespace seamgrid {
 struct PreparedEntry {
   StreamEntry entry;
   std::shared_ptr<const Device> device;
+  Round shot_length = kEndless;  ///< In the model's rounds.
   SweepPoint point;
 };
 
@@ -17,18 +18,10 @@ struct PreparedEntry {
 std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache& cache,
                                            const std::function<void(size_t)>& on_progress);
 
-/// What sets one run apart from the others that it is added to.
-struct RunIdentity {
-  uint64_t seed = 0;
-  uint32_t number = 1;  ///< Within its output directory.
-  std::string tag;      ///< Keeps its streams' names apart from any other sweep's.
-  std::string cluster;  ///< As in `OpenStream`.
-};
-
-/// Gives each stream its name and noise. Adds the entries' points to `tallies`, and the streams, in the same
-/// order, to the end of its `open_streams`.
-std::vector<NamedPlan> plan_streams(const std::vector<PreparedEntry>& entries, const RunIdentity& run,
-                                    Tallies& tallies);
+/// Gives each stream its name, its noise and its share of `max_shots`. `tallies` must have the entries'
+/// points. It gains the run, and the streams, in the same order, at the end of its `open_streams`.
+std::vector<NamedPlan> plan_streams(const std::vector<PreparedEntry>& entries, const OpenRun& run,
+                                    std::optional<double> seconds, Tallies& tallies);
 
 /// What the entries with a clock are expected to send.
 double clocked_defects_per_s(const std::vector<PreparedEntry>& entries);

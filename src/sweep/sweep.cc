@@ -7,10 +7,14 @@
 
 #include "base/error.h"
 #include "base/random.h"
+#include "sweep/cluster_limits.h"
 #include "sweep/plan.h"
 #include "sweep/python.h"
 #include "sweep/results/display.h"
+#include "sweep/results/leftovers.h"
+#include "sweep/results/progress_text.h"
 #include "sweep/results/report.h"
+#include "sweep/results/status_line.h"
 #include "sweep/sweep_cluster.h"
 
 namespace seamgrid {
@@ -18,16 +22,14 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-/// Tallies are saved every second at first, and less often as a run grows long.
-constexpr double kLongestUnsavedSeconds = 10;
-
 /// Below 2^53, so that TOML and every JSON reader keep it whole.
 uint64_t fresh_seed() {
   std::random_device entropy;
   return std::uniform_int_distribution<uint64_t>(0, (uint64_t{1} << 53) - 1)(entropy);
 }
 
-std::vector<PreparedEntry> prepare(const Workload& workload, ModelCache& cache, StatusLine& status) {
+std::vector<PreparedEntry> prepare(const Workload& workload, ModelCache& cache) {
+  StatusLine status;
   const auto show = [&](size_t done) {
     status.show(fmt::format("Building models: {} of {} ready", done, workload.entries.size()));
   };
@@ -39,33 +41,65 @@ std::vector<PreparedEntry> prepare(const Workload& workload, ModelCache& cache, 
 
 Json run_record(const SweepOptions& options, const Workload& workload, uint64_t seed,
                 const ModelCache& cache) {
-  return {
-      {"name", workload.name},
-      {"started", fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr)))},
-      {"seed", seed},
-      {"seconds", workload.seconds ? Json(*workload.seconds) : Json()},
-      {"scale", options.changes.scale},
-      {"source", std::filesystem::absolute(options.workload)},
-      {"versions", {{"seamgrid", SEAMGRID_VERSION}, {"rule", kRuleVersion}, {"stim", cache.stim_version()}}}};
+  return {{"name", workload.name},
+          {"started", fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr)))},
+          {"seed", seed},
+          {"seconds", workload.seconds ? Json(*workload.seconds) : Json()},
+          {"scale", options.changes.scale},
+          {"source", std::filesystem::absolute(options.workload)},
+          {"versions",
+           {{"seamgrid", SEAMGRID_VERSION},
+            {"rule", kRuleVersion},
+            {"generator", kGeneratorVersion},
+            {"stim", cache.stim_version()}}}};
 }
 
 /// This run's streams are the last of the open ones.
 template <class State>
-void count_shots(const std::vector<State>& streams, Tallies& tallies) {
-  const std::span ours = std::span(tallies.open_streams).last(streams.size());
-  for (size_t i = 0; i < streams.size(); ++i) tallies.count(ours[i], streams[i].deliveries.tally);
+void count_shots(const std::vector<State>& streams, Recorder& recorder) {
+  const std::span ours = std::span(recorder.tallies().open_streams).last(streams.size());
+  for (size_t i = 0; i < streams.size(); ++i) recorder.count(ours[i], streams[i].count());
 }
 
 void forget_deleted(const std::vector<StreamOutcome>& streams, Tallies& tallies) {
-  const size_t first = tallies.open_streams.size() - streams.size();
-  for (size_t i = streams.size(); i-- > 0;) {
-    if (!streams[i].on_cluster) tallies.open_streams.erase(tallies.open_streams.begin() + first + i);
+  std::vector<bool> gone(tallies.open_streams.size() - streams.size());
+  for (const StreamOutcome& stream : streams) gone.push_back(!stream.on_cluster);
+  tallies.forget(gone);
+}
+
+/// The run can do without it.
+void try_to_collect_leftovers(const StreamService& service, const RunIdentity& run, Recorder& recorder) {
+  try {
+    collect_leftovers(service, run, recorder);
+    recorder.save();
+  } catch (const std::exception& error) {
+    spdlog::warn("streams that are left on the cluster must wait for a later run: {}", error.what());
+  }
+}
+
+void warn_of_other_clusters(const Tallies& tallies, const RunIdentity& own) {
+  for (const auto& [tag, run] : tallies.open_runs) {
+    if (run.identity.cluster == own.cluster) continue;
+    spdlog::warn(
+        "an earlier run may have left streams on the cluster {}; their user's next run there deletes them",
+        run.identity.cluster);
+  }
+}
+
+/// Returns why it couldn't, or "".
+std::string try_to_save(Recorder& recorder, const OutDirectory& out, const Json& report) {
+  try {
+    recorder.save();
+    out.write_report(report);
+    return "";
+  } catch (const std::exception& error) {
+    return error.what();
   }
 }
 
 void draw_plots(const Path& out) {
   try {
-    run_python("seamgrid.plots", {std::filesystem::absolute(out)});
+    run_python("seamgrid.plots", {out});
   } catch (const Error& error) {
     spdlog::warn("the results are saved, but not their plots: {}", error.what());
   }
@@ -75,71 +109,87 @@ void draw_plots(const Path& out) {
 
 void check_sweep(const SweepOptions& options) {
   const Workload workload = read_workload(options.workload, options.changes);
-  StatusLine status;
+  options.failures.sample_format();
+  if (!options.cluster_file.empty()) read_cluster_file(options.cluster_file);
   ModelCache cache;
-  const SweepCluster cluster(options.cluster_file, options.out);
-  prepare(workload, cache, status);
-  status.say("The workload can run, and its models are ready.");
+  check_cluster_limits(prepare(workload, cache), options.cluster_file);
+  StatusLine().say("The workload can run, and its models are ready.");
 }
 
 bool run_sweep(const SweepOptions& options) {
   const Workload workload = read_workload(options.workload, options.changes);
   options.failures.sample_format();
-  const OutDirectory out(options.out);
-  SweepCluster cluster(options.cluster_file, options.out);
-  Tallies tallies = out.read_tallies();
-  StatusLine status;
+  OutDirectory out(options.out);
+  std::optional<StatusLine> status;  // It must outlast the cluster's threads.
+  SweepCluster cluster(options.cluster_file, out);
+  Tallies earlier = out.read_tallies();
   ModelCache cache;
-  const std::vector<PreparedEntry> entries = prepare(workload, cache, status);
+  const std::vector<PreparedEntry> entries = prepare(workload, cache);
+  if (options.cluster_file.empty()) check_cluster_limits(entries, {});
   options.on_ready();
 
-  status.show("Opening the streams");
-  const StreamService& service = cluster.connect(entries);
-  cluster.collect_leftovers(tallies);
-  RunIdentity run{
-      .seed = workload.seed.value_or(fresh_seed()), .tag = random_name(), .cluster = cluster.name()};
-  run.number = out.add_run(run_record(options, workload, run.seed, cache), workload.text);
-  if (run.number > 1)
-    status.say(fmt::format("Adding run {} to the results in {}.", run.number, out.path().string()));
-  const std::vector<NamedPlan> plans = plan_streams(entries, run, tallies);
-  out.write_tallies(tallies);
+  status.emplace().show("Opening the streams");
+  const RunIdentity run{workload.seed.value_or(fresh_seed()), out.next_run(), random_name(), cluster.name()};
+  const StreamService& service = cluster.connect(entries, run.tag, [&] {
+    if (options.stop_requests() >= 2) throw Error("the sweep was told to stop waiting for the cluster");
+  });
+  Recorder recorder(out, std::move(earlier), entries);
+  Tallies& tallies = recorder.tallies();
+  try_to_collect_leftovers(service, run, recorder);
+  warn_of_other_clusters(tallies, run);
+  const std::vector<NamedPlan> plans =
+      plan_streams(entries, {run, kGeneratorVersion, options.failures}, workload.seconds, tallies);
+  recorder.save();
 
   ProgressText progress_text(plans, workload.seconds);
-  double next_save = 0;
-  const RunOptions run_options{.seconds = workload.seconds,
-                               .kept_failed_shots = options.failures.per_point,
-                               .stop_requests = options.stop_requests,
-                               .on_progress = [&](const RunProgress& progress) {
-                                 status.show(progress_text(progress));
-                                 if (progress.seconds < next_save) return;
-                                 next_save = progress.seconds +
-                                             std::min(progress.seconds / 60, kLongestUnsavedSeconds);
-                                 count_shots(progress.streams, tallies);
-                                 out.write_tallies(tallies);
-                               }};
+  const RunOptions run_options{
+      .seconds = workload.seconds,
+      .kept_failed_shots = options.failures.per_point,
+      .stop_requests = options.stop_requests,
+      .on_start =
+          [&] {
+            out.add_run(run_record(options, workload, run.seed, cache), workload.text);
+            if (run.number > 1)
+              status->say(
+                  fmt::format("Adding run {} to the results in {}.", run.number, options.out.string()));
+          },
+      .store =
+          [&](const std::vector<StreamState>& streams) {
+            count_shots(streams, recorder);
+            recorder.save();
+          },
+      .on_progress = [&](const RunProgress& progress) { status->show(progress_text(progress)); }};
   RunOutcome outcome;
   try {
     outcome = run_streams(plans, service, run_options);
-  } catch (const Error&) {
-    cluster.try_to_collect_leftovers(tallies);
-    out.write_tallies(tallies);
+  } catch (const std::exception&) {
+    if (cluster.unreachable_seconds() == 0) try_to_collect_leftovers(service, run, recorder);
     throw;
   }
-  count_shots(outcome.streams, tallies);
-  forget_deleted(outcome.streams, tallies);
-  out.write_tallies(tallies);
+  count_shots(outcome.streams, recorder);
 
-  Json report{
-      {"name", workload.name}, {"run", run.number}, {"seed", run.seed}, {"scale", options.changes.scale}};
+  Json report{{"name", workload.name},
+              {"run", run.number},
+              {"seed", run.seed},
+              {"scale", options.changes.scale},
+              {"unreachable_seconds", cluster.unreachable_seconds()}};
   report.update(make_report(plans, outcome, tallies));
-  out.write_report(report);
-  status.say("");
+  forget_deleted(outcome.streams, tallies);
+  std::string unsaved = try_to_save(recorder, out, report);
+  if (is_sound(report) || !unsaved.empty()) cluster.discard_files();
+  if (!unsaved.empty()) unsaved = try_to_save(recorder, out, report);  // The nodes may have filled the disk.
+  status->say("");
+  status->flush();
   std::fputs(report_text(report).c_str(), stdout);
   std::fflush(stdout);
-  if (is_sound(report)) cluster.discard_files();
-  save_failed_shots(plans, outcome, options.failures, out.path() / "failed_shots", run.number);
+  if (!unsaved.empty()) {
+    throw Error("the results above aren't all saved: {}.{}", unsaved,
+                run.cluster.empty()
+                    ? ""
+                    : " The cluster keeps the tallies: mend that, and run again to collect them");
+  }
   draw_plots(out.path());
-  status.say(fmt::format("The results are in {}.", out.path().string()));
+  status->say(fmt::format("The results are in {}.", std::filesystem::proximate(out.path()).string()));
   return is_sound(report);
 }
 

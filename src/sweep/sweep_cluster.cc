@@ -3,10 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <regex>
 
 #include "base/error.h"
 #include "base/parallel.h"
-#include "sweep/results/leftovers.h"
+#include "control/administration.h"
 
 namespace seamgrid {
 namespace {
@@ -23,10 +24,22 @@ size_t clients_for(const ClusterFile& cluster, const std::vector<PreparedEntry>&
       std::min<double>(1 + clocked_defects_per_s(entries) / kDefectsPerSecondEach, most));
 }
 
+/// The nodes of killed sweeps died with them. Their tallies are saved up to the last seconds, which aren't
+/// worth a recovery.
+void remove_local_nodes(const Path& out) {
+  const std::regex ours("sweep-nodes(-[0-9a-f]{16})?");
+  for (const Path& path : std::vector<Path>(std::filesystem::directory_iterator(out), {})) {
+    if (!std::regex_match(path.filename().string(), ours)) continue;
+    const LocalCluster cluster(path);
+    if (std::filesystem::exists(cluster.cluster_file()) && cluster.pids(0).empty())
+      std::filesystem::remove_all(path);
+  }
+}
+
 }  // namespace
 
-SweepCluster::SweepCluster(Path cluster_file, const Path& out)
-    : cluster_file_(std::move(cluster_file)), local_directory_(out / "sweep-nodes") {
+SweepCluster::SweepCluster(Path cluster_file, const OutDirectory& out)
+    : cluster_file_(std::move(cluster_file)), out_(out) {
   if (!cluster_file_.empty()) name_ = read_cluster_file(cluster_file_).name;
 }
 
@@ -38,19 +51,20 @@ SweepCluster::~SweepCluster() {
   }
 }
 
-const StreamService& SweepCluster::connect(const std::vector<PreparedEntry>& entries) {
+const StreamService& SweepCluster::connect(const std::vector<PreparedEntry>& entries, const std::string& tag,
+                                           std::function<void()> check_interrupt) {
   if (cluster_file_.empty()) {
-    // Whatever a killed sweep left here has been counted up to its last seconds, and isn't worth recovering.
-    local_.emplace(local_directory_);
-    if (std::filesystem::exists(local_->cluster_file())) local_->down();
-    std::filesystem::remove_all(local_directory_);
+    remove_local_nodes(out_.path());
+    // With the tag, a sweep that takes over the name of a renamed `out` can't take these nodes for its own.
+    local_.emplace(out_.path() / ("sweep-nodes-" + tag));
     local_->up({.nodes = 3, .detached = false});
     cluster_file_ = local_->cluster_file();
   }
-  const size_t count = clients_for(read_cluster_file(cluster_file_), entries);
-  while (clients_.size() < count) {
-    clients_.emplace_back(cluster_file_, ClientOptions{.saves_when_dropped = false});
-  }
+  const ClusterFile cluster = read_cluster_file(cluster_file_);
+  const size_t count = clients_for(cluster, entries);
+  const ClientOptions options{
+      .saves_when_dropped = false, .check_interrupt = std::move(check_interrupt), .name = tag};
+  while (clients_.size() < count) clients_.emplace_back(cluster_file_, options);
   service_ = {[this](const StreamName& stream, const Model& model, const StreamOptions& options) {
                 return client_of(stream).open_producer(stream, model, options);
               },
@@ -58,7 +72,13 @@ const StreamService& SweepCluster::connect(const std::vector<PreparedEntry>& ent
                 return client_of(stream).open_consumer(stream, std::move(on_readable));
               },
               [this](const StreamName& stream) { client_of(stream).delete_stream(stream); },
-              [this] { return clients_.front().server_cpu_seconds(); }};
+              [this, nodes = cluster.nodes.size()] {
+                ServerCpuMeter::Readings readings = clients_.front().server_cpu_seconds();
+                watch(readings.size(), nodes);
+                return readings;
+              },
+              [this] { return survey(); }};
+  last_reached_ = Clock::now();
   return service_;
 }
 
@@ -66,27 +86,38 @@ Client& SweepCluster::client_of(const StreamName& stream) {
   return clients_[std::hash<std::string>()(stream.name) % clients_.size()];
 }
 
-void SweepCluster::collect_leftovers(Tallies& tallies) {
-  seamgrid::collect_leftovers(service_, name_, tallies);
-  if (!tallies.open_streams.empty()) {
-    spdlog::warn(
-        "an earlier run may have left {} streams on the cluster {}; their user's next run there deletes them",
-        tallies.open_streams.size(), tallies.open_streams[0].cluster);
+ClusterSurvey SweepCluster::survey() const {
+  const ClusterStatus status = Administration(cluster_file_).current_status();
+  ClusterSurvey survey;
+  for (const auto& [id, stream] : status.catalog.streams)
+    survey.streams.push_back({stream.user, stream.name});
+  for (const auto& [id, node] : status.nodes) {
+    if (!node.reply) continue;
+    survey.sees_all_users |= node.reply->caller.role != Caller::Role::kUser;
+    survey.clients.insert(node.reply->report.clients.begin(), node.reply->report.clients.end());
   }
+  return survey;
 }
 
-void SweepCluster::try_to_collect_leftovers(Tallies& tallies) {
-  try {
-    collect_leftovers(tallies);
-  } catch (const Error& error) {
-    spdlog::debug("streams are left for the next run to delete: {}", error.what());
-  }
+void SweepCluster::watch(size_t answering, size_t nodes) {
+  constexpr Duration kBriefSilence = std::chrono::seconds(3);
+  const Time now = Clock::now();
+  const bool reached = 2 * answering > nodes;
+  if (!reached && reachable_ && now < last_reached_ + kBriefSilence) return;
+  const Duration since = now - std::exchange(last_reached_, now);
+  if (!reached || !reachable_) unreachable_ += since;
+  if (std::exchange(reachable_, reached) == reached) return;
+  if (reached) return spdlog::info("the cluster answers again");
+  spdlog::warn(
+      "the cluster of {} is unreachable: {} of its {} nodes answer. Waiting for it; `seamgrid status` says "
+      "more",
+      cluster_file_.string(), answering, nodes);
 }
 
 void SweepCluster::discard_files() {
   const bool ours = local_.has_value();
   disconnect();
-  if (ours) std::filesystem::remove_all(local_directory_);
+  if (ours) remove_local_nodes(out_.path());
 }
 
 void SweepCluster::disconnect() {

@@ -12,35 +12,39 @@ namespace seamgrid {
 /// The cluster that a sweep runs on: the user's, or three local nodes that end with this process.
 class SweepCluster {
  public:
-  /// Reads `cluster_file`, unless it is empty, and starts nothing yet.
-  SweepCluster(Path cluster_file, const Path& out);
+  /// Reads `cluster_file`, unless it is empty, and starts nothing yet. `out` must outlive this.
+  SweepCluster(Path cluster_file, const OutDirectory& out);
   SweepCluster(const SweepCluster&) = delete;
   SweepCluster& operator=(const SweepCluster&) = delete;
   ~SweepCluster();
 
-  /// As in `OpenStream`.
+  /// As in `RunIdentity`.
   const std::string& name() const { return name_; }
-  /// Call it on the main thread, with the output directory held.
-  const StreamService& connect(const std::vector<PreparedEntry>& entries);
-
-  /// See results/leftovers.h. Warns of streams that were left on other clusters.
-  void collect_leftovers(Tallies& tallies);
-  /// The same, but what fails is left for the next run.
-  void try_to_collect_leftovers(Tallies& tallies);
+  /// Call it on the main thread. `tag` is the run's, and `check_interrupt` as in `ClientOptions`.
+  const StreamService& connect(const std::vector<PreparedEntry>& entries, const std::string& tag,
+                               std::function<void()> check_interrupt);
+  /// For how long most nodes didn't answer. The log says when that starts and ends.
+  double unreachable_seconds() const { return to_seconds(unreachable_); }
   /// Stops the local nodes, if any, and removes their journals and logs, which otherwise stay for a
   /// diagnosis.
   void discard_files();
 
  private:
   Client& client_of(const StreamName& stream);
+  ClusterSurvey survey() const;
+  void watch(size_t answering, size_t nodes);
   void disconnect();
 
   Path cluster_file_;
-  const Path local_directory_;
+  const OutDirectory& out_;
   std::string name_;
   std::optional<LocalCluster> local_;
   std::deque<Client> clients_;
   StreamService service_;
+  // These belong to the caller of `StreamService::cpu_seconds`.
+  Time last_reached_;
+  bool reachable_ = true;
+  Duration unreachable_{};
 };
 
 }  // namespace seamgrid

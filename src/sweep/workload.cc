@@ -1,10 +1,14 @@
 #include "sweep/workload.h"
 
+#include <glob.h>
+
 #include <charconv>
+#include <regex>
 
 #include "base/error.h"
 #include "base/toml_table.h"
 #include "control/catalog.h"
+#include "sweep/metadata.h"
 
 namespace seamgrid {
 namespace {
@@ -21,15 +25,19 @@ std::vector<TomlValue> choices(const TomlValue& value) {
   return value.list();
 }
 
-/// Gives `parse`'s complaint the value's line.
-template <class Parse>
-auto parse_text(const TomlValue& value, Parse parse) {
-  const std::string text = value.text();
+/// Gives `step`'s complaint the value's line.
+template <class Step>
+auto blaming(const TomlValue& value, Step step) {
   try {
-    return parse(text);
+    return step();
   } catch (const Error& error) {
     value.fail(fmt::format("is wrong: {}", error.what()));
   }
+}
+
+template <class Parse>
+auto parse_text(const TomlValue& value, Parse parse) {
+  return blaming(value, [&, text = value.text()] { return parse(text); });
 }
 
 std::string checked_user(const std::string& name) {
@@ -50,18 +58,36 @@ void multiply(std::vector<StreamEntry>& entries, const std::vector<TomlValue>& v
   entries = std::move(product);
 }
 
-/// A number of rounds, or a multiple of the distance such as "3d".
-Round read_shot_length(const TomlValue& value, uint32_t distance) {
+/// A number of rounds, or a multiple of one of `known`, such as "3d".
+Round read_shot_length(const TomlValue& value, const nlohmann::json& known) {
   if (!value.is_text()) return value.integer(0, kMaxShotLength);
   const std::string text = value.text();
   uint32_t multiple = 1;
-  const char* rest = std::from_chars(text.data(), text.data() + text.size(), multiple).ptr;
-  const std::string_view unit = text.c_str() + (rest - text.data());
-  if ((unit != "d" && unit != "D") || multiple == 0 || text.size() > 9) {
-    value.fail(fmt::format("is {}; expected a number of rounds without quotes, or a multiple such as \"3d\"",
-                           toml_quoted(text)));
+  const auto [rest, failure] = std::from_chars(text.data(), text.data() + text.size(), multiple);
+  const std::string key = text.substr(rest - text.data());
+  const nlohmann::json unit = known.value(key == "D" && !known.contains(key) ? "d" : key, nlohmann::json());
+  if (!unit.is_number_integer() || unit < 1 || multiple == 0 || unit > kMaxShotLength / multiple ||
+      failure == std::errc::result_out_of_range) {
+    value.fail(
+        fmt::format("is {}; expected a number of rounds without quotes, or a multiple of the distance or of "
+                    "a whole number in the metadata, such as \"3d\"",
+                    toml_quoted(text)));
   }
-  return Round{multiple} * distance;
+  return multiple * unit.get<Round>();
+}
+
+/// `file` is empty for the built-in circuit.
+nlohmann::json read_metadata(const TomlTable& table, const Path& file) {
+  const std::optional<TomlValue> value = table.find("metadata");
+  if (!value) return nlohmann::json::object();
+  if (!value->is_table() && (file.empty() || !value->is_text() || value->text() != "auto"))
+    value->fail(R"(must be a table such as {p = 0.01}, or "auto" to read a Stim file's name)");
+  return blaming(*value, [&] {
+    nlohmann::json metadata =
+        value->is_table() ? nlohmann::json::parse(value->json()) : metadata_in_name(file);
+    check_metadata(metadata, file.empty());
+    return metadata;
+  });
 }
 
 void read_modules(ModularCircuit& circuit, const TomlValue& value) {
@@ -84,6 +110,7 @@ void multiply_by_circuits(std::vector<StreamEntry>& entries, const TomlTable& ta
       read(std::get<ModularCircuit>(entry.source), value);
     });
   };
+  entries.at(0).metadata = read_metadata(table, {}).dump();
   if (const auto modules = table.find("modules")) {
     const bool several = choices(*modules)[0].is_list();
     vary(several ? modules->list() : std::vector{*modules}, read_modules);
@@ -103,8 +130,43 @@ void multiply_by_circuits(std::vector<StreamEntry>& entries, const TomlTable& ta
   }
   if (const auto basis = table.find("basis")) vary(choices(*basis), read_basis);
   vary(choices(table.at("rounds_per_shot")), [](ModularCircuit& circuit, const TomlValue& value) {
-    circuit.shot_length = read_shot_length(value, circuit.distance);
+    circuit.shot_length = read_shot_length(value, {{"d", circuit.distance}});
   });
+}
+
+/// The file that `value` names, or else those that it matches as a glob.
+std::vector<Path> files_named(const TomlValue& value, const Path& folder) {
+  const Path path = folder / value.text();
+  if (std::filesystem::is_regular_file(path)) return {path};
+  const Path pattern =
+      Path(std::regex_replace(folder.string(), std::regex(R"([*?[\\])"), R"(\$&)")) / value.text();
+  glob_t matches{};
+  glob(pattern.c_str(), 0, nullptr, &matches);
+  std::vector<Path> files(matches.gl_pathv, matches.gl_pathv + matches.gl_pathc);
+  globfree(&matches);
+  std::erase_if(files, [](const Path& file) { return !std::filesystem::is_regular_file(file); });
+  if (files.empty())
+    value.fail(
+        fmt::format("names {}, which is no file; paths start at the workload's folder", path.string()));
+  return files;
+}
+
+/// Puts `rounds_per_shot` in place of the metadata's `rounds`, with which it must agree.
+std::optional<Round> take_stated_rounds(const TomlTable& table, nlohmann::json& metadata) {
+  std::optional<Round> rounds;
+  if (const auto value = table.find("rounds_per_shot")) {
+    rounds = read_shot_length(*value, metadata);
+    if (rounds == kEndless) value->fail("is 0, but a Stim file's shot ends; say how many rounds it has");
+  }
+  const nlohmann::json named = metadata.value("rounds", nlohmann::json());
+  if (named.is_null()) return rounds;
+  if (!named.is_number_integer() || named < 1 || (rounds && named != *rounds)) {
+    table.at("metadata")
+        .fail(fmt::format("has rounds = {}; expected 1 or more, and the same as any `rounds_per_shot`",
+                          named.dump()));
+  }
+  metadata.erase("rounds");
+  return named.get<Round>();
 }
 
 void multiply_by_files(std::vector<StreamEntry>& entries, const TomlTable& table, const Path& folder) {
@@ -113,18 +175,18 @@ void multiply_by_files(std::vector<StreamEntry>& entries, const TomlTable& table
        {"distance", "modules", "p_bulk", "p_seam", "basis", is_circuit ? "dem" : "circuit"}) {
     if (const auto value = table.find(key)) value->fail("can't go with a Stim file, which fixes the model");
   }
-  multiply(entries, choices(table.at(is_circuit ? "circuit" : "dem")),
-           [&](StreamEntry& entry, const TomlValue& value) {
-             const Path path = folder / value.text();
-             if (!std::filesystem::is_regular_file(path)) {
-               value.fail(fmt::format("names {}, which is no file; paths start at the workload's folder",
-                                      path.string()));
-             }
-             entry.source = StimFile{is_circuit ? StimFile::Kind::kCircuit : StimFile::Kind::kDem, path};
-             if (const auto length = table.find("rounds_per_shot")) {
-               entry.stated_length = length->integer(0, kMaxShotLength);
-             }
-           });
+  const StreamEntry common = entries.at(0);
+  entries.clear();
+  for (const TomlValue& value : choices(table.at(is_circuit ? "circuit" : "dem"))) {
+    for (const Path& path : files_named(value, folder)) {
+      StreamEntry& entry = entries.emplace_back(common);
+      entry.source = StimFile{is_circuit ? StimFile::Kind::kCircuit : StimFile::Kind::kDem, path};
+      entry.file_label = path.lexically_normal().lexically_proximate(folder.lexically_normal());
+      nlohmann::json metadata = read_metadata(table, path);
+      entry.stated_rounds = take_stated_rounds(table, metadata);
+      entry.metadata = metadata.dump();
+    }
+  }
 }
 
 /// The keys that take no lists.
@@ -191,20 +253,22 @@ Workload read_workload(const Path& file, const WorkloadChanges& changes) {
   }
   if (!(changes.scale > 0)) throw Error("--scale is {}; expected more than 0", changes.scale);
   const TomlTable top = TomlTable::read(file, {"name", "seconds", "seed", "streams"});
-  Workload workload{.name = file.stem(), .text = std::string(text_of(read_file(file)))};
+  Workload workload{.name = file.stem(), .text = top.file_text()};
   if (const auto name = top.find("name")) workload.name = name->text();
   if (const auto seconds = top.find("seconds")) workload.seconds = seconds->number(1e-3, kMaxSweepSeconds);
   if (const auto seed = top.find("seed")) workload.seed = seed->integer(0, INT64_MAX);
   if (changes.seconds) workload.seconds = changes.seconds;
   if (changes.seed) workload.seed = changes.seed;
 
+  const Path folder = std::filesystem::absolute(file).parent_path();
   size_t streams = 0;
   for (const TomlValue& value : choices(top.at("streams"))) {
-    const TomlTable table = value.table({"user",   "count",   "distance", "modules",   "p_bulk",
-                                         "p_seam", "basis",   "circuit",  "dem",       "rounds_per_shot",
-                                         "rate",   "start_s", "stop_s",   "max_shots", "max_errors",
-                                         "rule",   "core",    "buffer",   "burst",     "consumer_stall"});
-    for (StreamEntry& entry : read_entries(table, file.parent_path(), changes.scale)) {
+    const TomlTable table = value.table({"user",    "count",   "distance", "modules",   "p_bulk",
+                                         "p_seam",  "basis",   "circuit",  "dem",       "rounds_per_shot",
+                                         "rate",    "start_s", "stop_s",   "max_shots", "max_errors",
+                                         "rule",    "core",    "buffer",   "burst",     "consumer_stall",
+                                         "metadata"});
+    for (StreamEntry& entry : read_entries(table, folder, changes.scale)) {
       if (!workload.seconds && !stops_by_itself(entry)) {
         table.fail(
             "these streams would never stop; give the workload `seconds`, or give them `stop_s`, or shots "

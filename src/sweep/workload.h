@@ -35,8 +35,10 @@ struct StreamEntry {
   std::string user;  ///< Empty for the client's own.
   uint32_t count = 1;
   ModelSource source;
-  /// What `rounds_per_shot` says beside a `StimFile`, to be checked against it.
-  std::optional<Round> stated_length;
+  std::string file_label;  ///< A `StimFile`'s path, from the workload's folder.
+  /// How many rounds a `StimFile`'s shot has, if the user says. The model's own may be other.
+  std::optional<Round> stated_rounds;
+  std::string metadata = "{}";  ///< The user's, as a JSON object.
   Rule rule = kDefaultRule;
   WindowChoice windows;
   std::optional<double> rate;  ///< Rounds a second. Without it, as fast as the cluster accepts.

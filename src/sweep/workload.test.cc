@@ -13,6 +13,9 @@ Workload read_text(const std::string& text, const WorkloadChanges& changes = {})
   const TemporaryDirectory directory;
   replace_file(directory.path() / "w.toml", bytes_of(text));
   replace_file(directory.path() / "m.dem", {});
+  make_directories(directory.path() / "own");
+  for (const char* name : {"d=3,p=1e-3,b=X.stim", "d=5,p=0.02,rounds=15.stim", "notes.txt"})
+    replace_file(directory.path() / "own" / name, {});
   return read_workload(directory.path() / "w.toml", changes);
 }
 
@@ -83,6 +86,28 @@ TEST(Workload, RefusesShotLengthsItCannotRead) {
                 HasSubstr("w.toml:5:"))
         << length;
   }
+}
+
+TEST(Workload, GlobsFindFilesAndTheirNamesGiveMetadata) {
+  const std::string entry = "seconds = 1\n[[streams]]\ncircuit = './own/*.stim'\n";
+  const Workload workload = read_text(entry + "metadata = 'auto'");
+  ASSERT_EQ(workload.entries.size(), 2);
+  EXPECT_EQ(workload.entries[0].file_label, "own/d=3,p=1e-3,b=X.stim");
+  EXPECT_EQ(workload.entries[0].metadata, R"({"b":"X","d":3,"p":0.001})");
+  EXPECT_EQ(workload.entries[0].stated_rounds, std::nullopt);
+  EXPECT_EQ(workload.entries[1].stated_rounds, 15);
+  EXPECT_EQ(read_text(entry + "metadata = 'auto'\nrounds_per_shot = '3d'").entries[0].stated_rounds, 9);
+  EXPECT_EQ(read_text(with("metadata = {Lab = 'B', t = [0.1, 2]}")).entries[0].metadata,
+            R"({"Lab":"B","t":[0.1,2]})");
+
+  EXPECT_THAT(complaint(entry + "metadata = 'auto'\nrounds_per_shot = 9"), HasSubstr("has rounds = 15"));
+  EXPECT_THAT(complaint(entry + "rounds_per_shot = '3d'"), HasSubstr("w.toml:4:"));
+  EXPECT_THAT(complaint(entry + "rounds_per_shot = 0"), HasSubstr("w.toml:4:"));
+  EXPECT_THAT(complaint("seconds = 1\n[[streams]]\ndem = 'm.dem'\nmetadata = 'auto'"),
+              HasSubstr("not of the form"));
+  for (const char* line :
+       {"metadata = 'auto'", "metadata = {d = 3}", "metadata = {shots = 1}", "metadata = 5"})
+    EXPECT_THAT(complaint(with(line)), HasSubstr("w.toml:6:")) << line;
 }
 
 TEST(Workload, RefusesToRunForever) {

@@ -60,6 +60,10 @@ OutputFile::OutputFile(const Path& path)
     : name_(path.empty() ? "standard output" : path.string()),
       file_(path.empty() ? copy_of(STDOUT_FILENO) : open_file(path, O_WRONLY | O_CREAT | O_TRUNC)) {}
 
+OutputFile OutputFile::appending_to(const Path& path) {
+  return {path.string(), open_file(path, O_WRONLY | O_CREAT | O_APPEND, 0666)};
+}
+
 void OutputFile::write(std::string_view text) {
   buffer_ += text;
   if (buffer_.size() >= kBufferBytes) flush();

@@ -41,6 +41,8 @@ class OutputFile {
  public:
   /// An empty path is standard output.
   explicit OutputFile(const Path& path);
+  /// Keeps what the file holds.
+  static OutputFile appending_to(const Path& path);
 
   const std::string& name() const { return name_; }
 
@@ -49,6 +51,8 @@ class OutputFile {
   void flush();
 
  private:
+  OutputFile(std::string name, Fd file) : name_(std::move(name)), file_(std::move(file)) {}
+
   std::string name_;
   Fd file_;
   std::string buffer_;

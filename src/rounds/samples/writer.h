@@ -12,6 +12,8 @@ class SampleWriter {
  public:
   /// An empty path is standard output.
   SampleWriter(const Path& path, SampleFormat format, SampleShape shape);
+  SampleWriter(OutputFile file, SampleFormat format, SampleShape shape)
+      : file_(std::move(file)), format_(format), shape_(shape) {}
 
   /// `bits` are packed. Those past the shape are ignored.
   void write(ByteView bits);

@@ -1,11 +1,13 @@
 #include "sweep/results/display.h"
 
 #include <fmt/format.h>
-#include <sys/ioctl.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <set>
+
+#include "base/printable.h"
 
 namespace seamgrid {
 namespace {
@@ -13,10 +15,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 using Row = std::vector<std::string>;
 
-constexpr Duration kLogEvery = std::chrono::seconds(10);
 constexpr double kBehindSeconds = 1;
-constexpr double kUnknown = INFINITY;
-constexpr const char* kClearLine = "\r\033[K";
 
 std::string cell(const Json& value) {
   if (value.is_null()) return "-";
@@ -26,41 +25,72 @@ std::string cell(const Json& value) {
   return value.is_string() ? text.substr(1, text.size() - 2) : text;
 }
 
-std::string rate_cell(const Json& point) {
+/// `unit` is "shot" or "round".
+std::string rate_cell(const Json& point, const std::string& unit) {
+  const std::string key = "per_" + unit;
   std::string flag = point.at("flag");
-  const double high = point.at("per_round_high");
+  // A shot's rate is what was counted. It is the step to a round's that fails near saturation.
+  const bool has_meaning = flag.empty() || flag == "no errors" || (flag == "saturated" && unit == "shot");
+  if (!has_meaning) return unit == "shot" || !point.at("rounds").is_null() ? flag : "-";
+  if (point.at(key).is_null()) return "-";
+  const double high = point.at(key + "_high");
   if (flag == "no errors") return fmt::format("< {:.2e}", high);
-  if (!flag.empty()) return flag;
-  return fmt::format("{:.2e}  ({:.2e} to {:.2e})", point.at("per_round").get<double>(),
-                     point.at("per_round_low").get<double>(), high);
+  return fmt::format("{:.2e} ({:.2e} to {:.2e})", point.at(key).get<double>(),
+                     point.at(key + "_low").get<double>(), high);
 }
 
 /// Leaves out the columns that have nothing in them.
 std::string aligned(const std::vector<Row>& rows) {
   std::vector<std::string> lines(rows.size());
-  for (size_t column = 0; column + 1 < rows[0].size(); ++column) {
+  for (size_t column = 0; column < rows[0].size(); ++column) {
     if (std::all_of(rows.begin() + 1, rows.end(), [&](const Row& row) { return row[column] == "-"; }))
       continue;
     size_t width = 0;
     for (const Row& row : rows) width = std::max(width, row[column].size());
-    for (size_t i = 0; i < rows.size(); ++i) lines[i] += fmt::format("{:>{}}  ", rows[i][column], width);
+    for (size_t i = 0; i < rows.size(); ++i) lines[i] += fmt::format("  {:>{}}", rows[i][column], width);
   }
   std::string text;
-  for (size_t i = 0; i < rows.size(); ++i) text += lines[i] + rows[i].back() + '\n';
+  for (const std::string& line : lines) text += line.substr(std::min<size_t>(2, line.size())) + '\n';
   return text;
 }
 
+/// The usual keys of the metadata, and any other that isn't the same for all points.
+Row columns_of(const Json& points) {
+  Row keys{"user", "file", "d", "modules", "p_bulk", "p_seam", "basis", "rounds"};
+  std::map<std::string, std::set<Json>> noises_of_file;
+  for (const Json& point : points) {
+    if (point.contains("noise_id")) noises_of_file[point.at("file")].insert(point.at("noise_id"));
+    for (const auto& [key, value] : point.items()) {
+      if (key == "rule") break;  // The metadata comes first.
+      const auto differs = [&, &key = key, &value = value](const Json& other) {
+        return other.value(key, Json()) != value;
+      };
+      if (key != "noise_id" && std::ranges::find(keys, key) == keys.end() &&
+          std::ranges::any_of(points, differs))
+        keys.push_back(key);
+    }
+  }
+  if (std::ranges::any_of(noises_of_file, [](const auto& file) { return file.second.size() > 1; }))
+    keys.emplace_back("noise_id");
+  return keys;
+}
+
 std::string points_table(const Json& points) {
-  const Row keys{"user",  "file",   "d",    "modules", "p_bulk", "p_seam",
-                 "basis", "rounds", "rule", "shots",   "errors"};
+  const Row keys = columns_of(points);
   std::vector<Row> rows{keys};
-  rows[0].emplace_back("logical errors per round (95% interval)");
+  rows[0].insert(rows[0].end(),
+                 {"rule", "shots", "errors", "per shot (95% interval)", "per round (95% interval)"});
+  std::string notes;
   for (const Json& point : points) {
     Row& row = rows.emplace_back();
     for (const std::string& key : keys) row.push_back(cell(point.value(key, Json())));
-    row.push_back(rate_cell(point));
+    const bool superseded = point.at("superseded");
+    row.insert(row.end(), {cell(point.at("rule")) + (superseded ? "*" : ""), cell(point.at("shots")),
+                           cell(point.at("errors")), rate_cell(point, "shot"), rate_cell(point, "round")});
+    if (superseded)
+      notes = "* Counted by an earlier version, and kept apart. CHANGELOG.md says what to run again.\n";
   }
-  return aligned(rows);
+  return aligned(rows) + notes;
 }
 
 }  // namespace
@@ -113,81 +143,9 @@ std::string report_text(const Json& report) {
   const Json& failures = report.at("failures");
   if (!failures.empty())
     text += fmt::format("failed   {} streams, such as {}\n", failures.size(), cell(failures[0]));
-  return text;
-}
-
-StatusLine::StatusLine() : on_terminal_(isatty(STDERR_FILENO) != 0) {}
-
-void StatusLine::show(const std::string& text) {
-  winsize size{};
-  if (on_terminal_ && ioctl(STDERR_FILENO, TIOCGWINSZ, &size) == 0) {
-    std::fputs((kClearLine + text.substr(0, size_t{size.ws_col} - 1)).c_str(), stderr);
-  } else if (Clock::now() >= last_shown_ + kLogEvery) {
-    say(text);
-  }
-}
-
-void StatusLine::say(const std::string& text) {
-  last_shown_ = Clock::now();
-  std::fputs(((on_terminal_ ? kClearLine : "") + text + '\n').c_str(), stderr);
-}
-
-ProgressText::ProgressText(const std::vector<NamedPlan>& plans, std::optional<double> seconds)
-    : plans_(plans), seconds_(seconds) {
-  for (const NamedPlan& named : plans) {
-    const PointCounts& point = *named.plan.point;
-    earlier_[&point] = {.shots = point.shots_started, .errors = point.errors};
-  }
-}
-
-std::string ProgressText::operator()(const RunProgress& progress) {
-  Offers offers;
-  Deliveries now;
-  for (const StreamState& stream : progress.streams) {
-    offers += stream.offers;
-    now += stream.deliveries;
-  }
-  const auto undelivered = [&](Round rounds) {
-    return short_count(rounds - std::min(rounds, now.delivered));
-  };
-  if (progress.draining) {
-    return fmt::format("Finishing: {} saved rounds to decode, {} streams to delete",
-                       undelivered(offers.acknowledged),
-                       std::ranges::count_if(progress.streams, &StreamState::on_cluster));
-  }
-
-  const double interval = std::max(progress.seconds - std::exchange(last_seconds_, progress.seconds), 1e-3);
-  const Deliveries before = std::exchange(last_, now);
-  const double left = seconds_left(progress);
-  return fmt::format(
-      "{}, {} left | {} rounds/s, {} defects/s | lag p99 {:.1f} ms, backlog {} | refused {}, wrong {}",
-      short_time(progress.seconds), std::isinf(left) ? "unknown time" : short_time(left),
-      short_count((now.delivered - before.delivered) / interval),
-      short_count((now.defects - before.defects) / interval), to_seconds(progress.lag_p99) * 1e3,
-      undelivered(offers.due), short_count(offers.refused), now.wrong);
-}
-
-double ProgressText::seconds_left(const RunProgress& progress) const {
-  std::map<const PointCounts*, Tally> gained;
-  for (size_t i = 0; i < plans_.size(); ++i) {
-    gained[plans_[i].plan.point.get()] += progress.streams[i].deliveries.tally;
-  }
-  double longest = 0;
-  for (size_t i = 0; i < plans_.size(); ++i) {
-    if (progress.streams[i].offers.finished) continue;
-    const StreamEntry& entry = plans_[i].plan.entry;
-    const PointCounts* point = plans_[i].plan.point.get();
-    const auto time_to = [&](std::optional<uint64_t> goal, uint64_t Tally::*count) {
-      const uint64_t so_far = gained[point].*count;
-      if (!goal || so_far == 0) return kUnknown;
-      const uint64_t to_go = *goal - std::min(*goal, earlier_.at(point).*count + so_far);
-      return (progress.seconds - entry.start_s) * static_cast<double>(to_go) / static_cast<double>(so_far);
-    };
-    longest = std::max(longest, std::min({entry.stop_s.value_or(kUnknown) - progress.seconds,
-                                          time_to(entry.stop_rules.max_shots, &Tally::shots),
-                                          time_to(entry.stop_rules.max_errors, &Tally::errors)}));
-  }
-  return std::min(longest, seconds_.value_or(kUnknown) - progress.seconds);
+  if (const double away = number("/unreachable_seconds"); away > 0)
+    text += fmt::format("outage   most of the cluster didn't answer for {}\n", short_time(away));
+  return printable(text);
 }
 
 }  // namespace seamgrid

@@ -1,7 +1,9 @@
 #include "sweep/results/failed_shots.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
-#include <map>
 
 #include "base/error.h"
 #include "rounds/samples/writer.h"
@@ -9,15 +11,14 @@
 namespace seamgrid {
 namespace {
 
-SampleShape shape_of(const StreamPlan& plan) {
-  const Model& model = plan.device->model;
-  return {model.first_detector(plan.shot_length, plan.shot_length), model.observable_count()};
+SampleShape shape_of(const Model& model, Round length) {
+  return {model.first_detector(length, length), model.observable_count()};
 }
 
-Bytes packed_shot(const StreamPlan& plan, const Position& shot) {
-  const Model& model = plan.device->model;
-  const Round length = plan.shot_length;
-  const SampleShape shape = shape_of(plan);
+Bytes packed_shot(const Device& device, Round length, const FailedShot& failed) {
+  const Model& model = device.model;
+  const Position& shot = failed.start;
+  const SampleShape shape = shape_of(model, length);
   const size_t words = observable_words(model);
   Bytes bits(shape.bytes());
   const auto toggle = [&](uint64_t bit) { bits[bit / 8] ^= 1U << (bit % 8); };
@@ -25,8 +26,7 @@ Bytes packed_shot(const StreamPlan& plan, const Position& shot) {
   Sample sample;
   for (Round first = 0; first < length; first += sample.defects.rounds()) {
     const auto rounds = static_cast<uint32_t>(std::min<Round>(length - first, kMaxBatchRounds));
-    generator.generate(*plan.device, plan.key, {{shot.round + first, shot.shot, first}, rounds, length},
-                       sample);
+    generator.generate(device, failed.key, {{shot.round + first, shot.shot, first}, rounds, length}, sample);
     for (size_t round = 0; round < rounds; ++round) {
       const uint64_t first_detector = model.first_detector(first + round, length);
       for (const DetectorIndex defect : sample.defects[round]) toggle(first_detector + defect);
@@ -47,22 +47,22 @@ SampleFormat FailureSaving::sample_format() const {
   return parsed;
 }
 
-void save_failed_shots(const std::vector<NamedPlan>& plans, const RunOutcome& outcome,
-                       const FailureSaving& saving, const Path& directory, uint32_t run) {
-  std::map<std::string, std::vector<std::pair<const StreamPlan*, Position>>> by_point;
-  for (size_t i = 0; i < plans.size(); ++i) {
-    for (const Position& shot : outcome.streams[i].failed_shots) {
-      auto& shots = by_point[plans[i].strong_id];
-      if (shots.size() < saving.per_point) shots.emplace_back(&plans[i].plan, shot);
-    }
-  }
-  for (const auto& [strong_id, shots] : by_point) {
-    std::filesystem::create_directories(directory);
-    SampleWriter writer(directory / fmt::format("{:.16}-run{}.{}", strong_id, run, saving.format),
-                        saving.sample_format(), shape_of(*shots[0].first));
-    for (const auto& [plan, shot] : shots) writer.write(packed_shot(*plan, shot));
-    writer.finish();
-  }
+void FailedShotsFile::trim(const Path& path) const {
+  if (std::filesystem::exists(path) && std::filesystem::file_size(path) > bytes)
+    std::filesystem::resize_file(path, bytes);
+}
+
+void FailedShotsFile::append(const Path& path, SampleFormat format, const Device& device, Round shot_length,
+                             std::span<const FailedShot> failed) {
+  make_directories(path.parent_path());
+  trim(path);
+  SampleWriter writer(OutputFile::appending_to(path), format, shape_of(device.model, shot_length));
+  for (const FailedShot& shot : failed) writer.write(packed_shot(device, shot_length, shot));
+  writer.finish();
+  if (fsync(open_file(path, O_RDONLY).get()) != 0) throw_errno("can't save " + path.string());
+  if (shots == 0) sync_directory(path.parent_path());
+  shots += failed.size();
+  bytes = std::filesystem::file_size(path);
 }
 
 }  // namespace seamgrid

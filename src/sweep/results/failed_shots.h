@@ -1,7 +1,7 @@
 #pragma once
 
+#include "noise/generator.h"
 #include "rounds/samples/format.h"
-#include "sweep/run/run.h"
 
 namespace seamgrid {
 
@@ -14,9 +14,22 @@ struct FailureSaving {
   SampleFormat sample_format() const;
 };
 
-/// Draws the streams' failed shots again, and writes each point's to a file in `directory`, with their true
-/// observables appended. A file is named for the start of its point's `strong_id`, and the run.
-void save_failed_shots(const std::vector<NamedPlan>& plans, const RunOutcome& outcome,
-                       const FailureSaving& saving, const Path& directory, uint32_t run);
+/// All that it takes to draw a shot again.
+struct FailedShot {
+  NoiseKey key;
+  Position start;
+};
+
+/// How much of one point's file is whole. A killed run may have written more.
+struct FailedShotsFile {
+  uint64_t shots = 0;
+  uint64_t bytes = 0;
+
+  /// Cuts off the rest.
+  void trim(const Path& path) const;
+  /// Draws the shots again and adds them durably, each with its true observables appended.
+  void append(const Path& path, SampleFormat format, const Device& device, Round shot_length,
+              std::span<const FailedShot> failed);
+};
 
 }  // namespace seamgrid

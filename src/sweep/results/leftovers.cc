@@ -2,36 +2,84 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "base/error.h"
 #include "base/parallel.h"
 #include "control/http.h"
 
 namespace seamgrid {
+namespace {
 
-void collect_leftovers(const StreamService& service, const std::string& cluster, Tallies& tallies) {
-  constexpr size_t kThreads = 32;
-  std::mutex mutex;
-  parallel_for(tallies.open_streams.size(), kThreads, [&](size_t i) {
-    OpenStream& stream = tallies.open_streams[i];
-    if (stream.cluster.empty() || stream.cluster != cluster) return;
-    try {
-      const Tally saved = tally_in(service.open_consumer(stream.name, {})->saved());
-      const std::lock_guard lock(mutex);
-      tallies.count(stream, saved);
-    } catch (const Error& error) {
-      // It was never opened, or is gone. If the cluster is at fault, deleting will fail too.
-      spdlog::debug("{}", error.what());
+constexpr size_t kThreads = 32;
+
+struct Leftover {
+  size_t index = 0;  ///< In `Tallies::open_streams`.
+  StreamName name;   ///< With its user spelt out.
+  std::optional<StreamCount> count;
+};
+
+/// Finds the streams of ended runs that the cluster has, and sets `gone` for those that it surely hasn't.
+std::vector<Leftover> find_leftovers(const ClusterSurvey& survey, const RunIdentity& own,
+                                     const Tallies& tallies, std::vector<bool>& gone) {
+  std::map<std::string, StreamName> by_name;  // A run's tag makes its names unique across users.
+  for (const StreamName& stream : survey.streams) by_name[stream.name] = stream;
+  std::set<std::pair<std::string, std::string>> visible;  // Runs, each with a user as its streams name them.
+  for (const OpenStream& stream : tallies.open_streams) {
+    if (by_name.contains(stream.name.name)) visible.emplace(stream.run, stream.name.user);
+  }
+  std::vector<Leftover> found;
+  for (size_t i = 0; i < tallies.open_streams.size(); ++i) {
+    const OpenStream& stream = tallies.open_streams[i];
+    const bool is_own = stream.run == own.tag;
+    if (tallies.open_runs.at(stream.run).identity.cluster != own.cluster) continue;
+    if (!is_own && survey.clients.contains(stream.run)) continue;
+    if (const auto there = by_name.find(stream.name.name); there != by_name.end()) {
+      found.push_back({i, there->second});
+    } else {
+      gone[i] = is_own || survey.sees_all_users || visible.contains({stream.run, stream.name.user});
     }
+  }
+  return found;
+}
+
+/// An outage is thrown, since each other stream would wait for it in turn. Any other failure is one stream's.
+void for_each_leftover(std::vector<Leftover>& leftovers, const std::function<void(Leftover&)>& step) {
+  parallel_for(leftovers.size(), kThreads, [&](size_t i) {
     try {
-      service.delete_stream(stream.name);
-      stream.cluster.clear();
+      step(leftovers[i]);
     } catch (const Unavailable&) {
       throw;
-    } catch (const Error& refusal) {
-      spdlog::debug("{}", refusal.what());  // Another user's, which must not stop this one's run.
+    } catch (const Error& error) {
+      leftovers[i].count.reset();
+      spdlog::warn("the stream {} is left for a later run: {}", leftovers[i].name.name, error.what());
     }
   });
-  std::erase_if(tallies.open_streams, [](const OpenStream& stream) { return stream.cluster.empty(); });
+  std::erase_if(leftovers, [](const Leftover& leftover) { return !leftover.count; });
+}
+
+}  // namespace
+
+void collect_leftovers(const StreamService& service, const RunIdentity& run, Recorder& recorder) {
+  Tallies& tallies = recorder.tallies();
+  std::vector<bool> gone;
+  bool any_here = false;
+  for (const OpenStream& stream : tallies.open_streams) {
+    const std::string& cluster = tallies.open_runs.at(stream.run).identity.cluster;
+    gone.push_back(cluster.empty());
+    any_here |= !cluster.empty() && cluster == run.cluster;
+  }
+  std::vector<Leftover> leftovers;
+  if (any_here) leftovers = find_leftovers(service.survey(), run, tallies, gone);
+  for_each_leftover(leftovers, [&](Leftover& leftover) {
+    leftover.count = StreamCount::in(service.open_consumer(leftover.name, {})->saved());
+  });
+  for (const Leftover& leftover : leftovers)
+    recorder.count(tallies.open_streams[leftover.index], *leftover.count);
+  recorder.save();
+  for_each_leftover(leftovers, [&](const Leftover& leftover) { service.delete_stream(leftover.name); });
+  for (const Leftover& leftover : leftovers) gone[leftover.index] = true;
+  tallies.forget(gone);
 }
 
 }  // namespace seamgrid

@@ -1,13 +1,16 @@
 #pragma once
 
-#include "sweep/results/out_directory.h"
+#include "sweep/results/recorder.h"
 #include "sweep/run/stream_run.h"
 
 namespace seamgrid {
 
-/// Deletes the streams that earlier runs left on the cluster of this name. First it counts the shots that
-/// were saved with their cursors and not yet in `tallies`. It can be killed and repeated at any point.
-/// Streams that the cluster won't let this user delete stay in `tallies`.
-void collect_leftovers(const StreamService& service, const std::string& cluster, Tallies& tallies);
+/// Clears up after the runs that have ended on the cluster of `run`, which is the caller's. It counts the
+/// shots that were saved with their streams' cursors, saves them, and only then deletes the streams, so it
+/// can be killed and repeated at any point.
+///
+/// The streams of a run that is alive are left alone, as when the results are a copy of its own. They stay in
+/// the tallies for a later run, and so do those that this user can't see, or that can't be read now.
+void collect_leftovers(const StreamService& service, const RunIdentity& run, Recorder& recorder);
 
 }  // namespace seamgrid

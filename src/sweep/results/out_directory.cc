@@ -1,71 +1,91 @@
 #include "sweep/results/out_directory.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <csignal>
 
 #include "base/error.h"
 
 namespace seamgrid {
-
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, shots, errors, discards, seconds)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SweepPoint, strong_id, rule, metadata, tally)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamName, user, name)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenStream, cluster, name, strong_id, counted)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tallies, points, open_streams)
-
 namespace {
 
-constexpr int kFormatVersion = 1;
+namespace fs = std::filesystem;
+
+constexpr int kFormatVersion = 2;
 constexpr const char* kTallies = "tallies.json";
 constexpr const char* kRuns = "run.json";
 constexpr const char* kStats = "stats.csv";
 constexpr const char* kReport = "report.json";
+constexpr const char* kLock = ".sweep-lock";
 
-std::string csv_quoted(std::string_view text) {
-  std::string quoted = "\"";
-  for (const char c : text) quoted.append(c == '"' ? 2 : 1, c);
-  return quoted + '"';
+/// Linux grants no lease for reading while anyone has the file open for writing.
+bool is_open_for_writing(const Path& path) {
+  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  fcntl(file.get(), F_SETSIG, SIGURG);  // The default for a broken lease, SIGIO, would end this process.
+  return fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
+}
+
+bool is_at(const Fd& file, const Path& path) {
+  struct stat held {};
+  struct stat named {};
+  return fstat(file.get(), &held) == 0 && stat(path.c_str(), &named) == 0 && held.st_ino == named.st_ino;
 }
 
 }  // namespace
 
-void Tallies::count(OpenStream& stream, const Tally& tally) {
-  const Tally& before = stream.counted;
-  if (tally.shots <= before.shots) return;
-  points.at(stream.strong_id).tally += {tally.shots - before.shots, tally.errors - before.errors,
-                                        tally.discards - before.discards, tally.seconds - before.seconds};
-  stream.counted = tally;
-}
-
-OutDirectory::OutDirectory(Path path) : path_(std::move(path)) {
+OutDirectory::OutDirectory(const Path& path) {
   std::error_code failure;
-  std::filesystem::create_directories(path_, failure);
-  if (failure) throw Error("can't make the directory {}: {}", path_.string(), failure.message());
-  lock_ = open_file(path_, O_RDONLY | O_DIRECTORY);
-  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
-    throw Error("another sweep is writing to {}; stop it, or choose another --out", path_.string());
-  }
-  const auto has = [&](const char* name) { return std::filesystem::exists(path_ / name); };
+  fs::create_directories(path, failure);
+  if (failure) throw Error("can't make the directory {}: {}", path.string(), failure.message());
+  directory_ = open_file(path, O_RDONLY | O_DIRECTORY);
+  const auto has = [&](const char* name) { return fs::exists(path / name); };
   for (const char* result : {kStats, kReport}) {
     if (has(result) && !has(kTallies)) {
-      throw Error("{} has a {} but no {}, so it can't be extended; choose another --out", path_.string(),
+      throw Error("{} has a {} but no {}, so it can't be extended; choose another --out", path.string(),
                   result, kTallies);
     }
   }
   if (has(kTallies) && !has(kRuns)) {
     throw Error("{} has lost its {}, so a new run could repeat the noise of an old one; choose another --out",
-                path_.string(), kRuns);
+                path.string(), kRuns);
   }
+  lock();
+}
+
+OutDirectory::~OutDirectory() { unlinkat(directory_.get(), kLock, 0); }
+
+void OutDirectory::lock() {
+  const auto take = [&](const Fd& file) {
+    if (flock(file.get(), LOCK_EX | LOCK_NB) == 0) return;
+    if (errno != EWOULDBLOCK) throw_errno("can't lock " + path().string());
+    throw Error("another sweep is writing to {}; stop it, or choose another --out", path().string());
+  };
+  take(directory_);
+  // On NFS, only a lock on a file reaches other machines. A colleague's killed run may have left that file.
+  const Path file = path() / kLock;
+  do {
+    const bool is_anothers = access(file.c_str(), W_OK) != 0 && errno == EACCES;
+    lock_ = open_file(file, is_anothers ? O_RDONLY : O_RDWR | O_CREAT, 0666);
+    take(lock_);
+  } while (!is_at(lock_, file));  // Its last holder has removed it meanwhile.
+}
+
+Path OutDirectory::path() const {
+  return fs::read_symlink(fmt::format("/proc/self/fd/{}", directory_.get()));
 }
 
 nlohmann::ordered_json OutDirectory::read_json(const std::string& name) const {
-  const Path file = path_ / name;
-  if (!std::filesystem::exists(file)) return nullptr;
+  const Path file = path() / name;
+  if (!fs::exists(file)) return nullptr;
   try {
     auto json = nlohmann::ordered_json::parse(read_file(file));
-    if (json.at("version") != kFormatVersion) {
-      throw Error("{} has format version {}, and this program reads version {}", file.string(),
-                  json.at("version").dump(), kFormatVersion);
+    if (const int version = json.at("version"); version < 1 || version > kFormatVersion) {
+      throw Error("{} has format version {}, and this program reads up to version {}", file.string(), version,
+                  kFormatVersion);
     }
     return json;
   } catch (const nlohmann::json::exception& error) {
@@ -73,55 +93,91 @@ nlohmann::ordered_json OutDirectory::read_json(const std::string& name) const {
   }
 }
 
-Tallies OutDirectory::read_tallies() const {
-  const nlohmann::json json = read_json(kTallies);
+Tallies OutDirectory::read_tallies() {
+  Tallies tallies;
   try {
-    return json.is_null() ? Tallies{} : json.get<Tallies>();
+    if (const nlohmann::json json = read_json(kTallies); !json.is_null()) tallies = tallies_from(json);
   } catch (const nlohmann::json::exception& error) {
-    throw Error("{} is damaged: {}", (path_ / kTallies).string(), error.what());
+    throw Error("{} is damaged: {}", (path() / kTallies).string(), error.what());
   }
+  for (const auto& [strong_id, point] : tallies.points) listed_[strong_id] = point.tally;
+  const std::map<std::string, Tally> stored = listed_;
+  read_stats(tallies);
+  // In a copy of a running sweep, stats.csv may be the newer file. Its extra shots are then those that the
+  // streams' cursors hold too, so nothing more is taken from those.
+  for (OpenStream& stream : tallies.open_streams) {
+    if (listed_.at(stream.strong_id) != stored.at(stream.strong_id)) stream.counted.shots = UINT64_MAX;
+  }
+  return tallies;
 }
 
-void OutDirectory::write_tallies(const Tallies& tallies) const {
-  nlohmann::json json = tallies;
+StatsRows OutDirectory::read_stats(Tallies& tallies) {
+  const Path file = path() / kStats;
+  if (!fs::exists(file)) return {};
+  std::optional<StatsRows> rows = parse_stats(text_of(read_file(file)), tallies.points);
+  if (!rows) {
+    const std::string aside = free_name(fmt::format("unread-{}", kStats));
+    fs::rename(file, path() / aside);
+    spdlog::warn("{} is no longer in sinter's format; it is kept as {}, and written anew", file.string(),
+                 aside);
+    return {};
+  }
+  for (const auto& [strong_id, sum] : rows->ours) {
+    Tally& listed = listed_[strong_id];
+    if (sum.shots > listed.shots) tallies.points.at(strong_id).tally += sum.since(std::exchange(listed, sum));
+  }
+  return std::move(*rows);
+}
+
+void OutDirectory::write_tallies(Tallies& tallies) {
+  if (!fs::exists(path() / kRuns))
+    write(kRuns, fmt::format(R"({{"version": {}, "runs": []}})", kFormatVersion));
+  // Whatever a running `sinter collect` wrote to a file that we had replaced would be lost, so then we
+  // append.
+  const bool append = is_open_for_writing(path() / kStats);
+  StatsRows rows = read_stats(tallies);
+  nlohmann::json json = stored_form(tallies);
   json["version"] = kFormatVersion;
   write(kTallies, json.dump() + '\n');
-  write(kStats, stats_csv(tallies));
+
+  const Path file = path() / kStats;
+  const bool only_gains = append && fs::exists(file) && !fs::is_empty(file);
+  std::string ours;
+  for (const auto& [strong_id, point] : tallies.points) {
+    listed_[strong_id] = point.tally;
+    ours += stats_row(point, only_gains ? point.tally.since(rows.ours[strong_id]) : point.tally);
+  }
+  if (only_gains) return write_all(open_file(file, O_WRONLY | O_APPEND), bytes_of(ours), file);
+  write(kStats, fmt::format("{}\n{}{}", kStatsHeader, ours, rows.others));
 }
 
-uint32_t OutDirectory::add_run(nlohmann::ordered_json record, std::string_view workload) const {
+uint32_t OutDirectory::next_run() const { return read_json(kRuns)["runs"].size() + 1; }
+
+void OutDirectory::add_run(nlohmann::ordered_json record, std::string_view workload) const {
   nlohmann::ordered_json json = read_json(kRuns);
   json["version"] = kFormatVersion;
   const uint32_t number = json["runs"].size() + 1;
-  std::string copy = number == 1 ? "workload.toml" : fmt::format("workload-{}.toml", number);
-  // The user's own workloads may lie here too.
-  while (std::filesystem::exists(path_ / copy)) copy.insert(0, "copy-of-");
+  const std::string copy = free_name(number == 1 ? "workload.toml" : fmt::format("workload-{}.toml", number));
   record["run"] = number;
   record["workload"] = copy;
   json["runs"].push_back(std::move(record));
   write(copy, workload);
   write(kRuns, json.dump(2) + '\n');
-  std::filesystem::remove(path_ / kReport);
-  return number;
+  if (fs::exists(path() / kReport))
+    fs::rename(path() / kReport, path() / free_name(fmt::format("report-{}.json", number - 1)));
 }
 
 void OutDirectory::write_report(const nlohmann::ordered_json& report) const {
-  write(kReport, report.dump(1) + '\n');
+  write(kReport, report.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n');
 }
 
 void OutDirectory::write(const std::string& name, std::string_view text) const {
-  replace_file(path_ / name, bytes_of(text));
+  replace_file(path() / name, bytes_of(text), 0666);
 }
 
-std::string stats_csv(const Tallies& tallies) {
-  std::string csv = "shots,errors,discards,seconds,decoder,strong_id,json_metadata,custom_counts\n";
-  for (const auto& [strong_id, point] : tallies.points) {
-    const Tally& tally = point.tally;
-    if (tally.shots == 0) continue;
-    csv += fmt::format("{},{},{},{:.3f},seamgrid-{},{},{},\n", tally.shots, tally.errors, tally.discards,
-                       tally.seconds, point.rule, strong_id, csv_quoted(point.metadata.dump()));
-  }
-  return csv;
+std::string OutDirectory::free_name(std::string name) const {
+  while (fs::exists(path() / name)) name.insert(0, "copy-of-");
+  return name;
 }
 
 }  // namespace seamgrid

@@ -1,55 +1,48 @@
 #pragma once
 
-#include <map>
-
 #include "base/file.h"
-#include "client/client.h"
-#include "sweep/results/point.h"
+#include "sweep/results/stats_csv.h"
+#include "sweep/results/tallies.h"
 
 namespace seamgrid {
 
-/// A stream that a run may have left on its cluster.
-struct OpenStream {
-  std::string cluster;  ///< Its name, or "" if the stream can't outlive the run, as on the sweep's own nodes.
-  StreamName name;
-  std::string strong_id;
-  Tally counted;  ///< What the point's tally already holds of this stream.
-};
-
-/// All that has been counted in an output directory. It is saved whole, so no shot can be in it twice.
-struct Tallies {
-  std::map<std::string, SweepPoint> points;  ///< By `strong_id`.
-  std::vector<OpenStream> open_streams;
-
-  /// Brings a stream's part of its point up to `tally`. An older tally changes nothing.
-  void count(OpenStream& stream, const Tally& tally);
-};
-
-/// A sweep's `--out`, which one process has at a time. Each file in it is replaced whole.
+/// A sweep's `--out`, which one process has at a time. Each file in it is replaced whole. This holds the
+/// directory and not its name, so the results follow it if it is renamed.
 class OutDirectory {
  public:
   /// Creates it if need be. Throws `Error` if it is in use, or holds results that can't be extended.
-  explicit OutDirectory(Path path);
+  explicit OutDirectory(const Path& path);
+  OutDirectory(const OutDirectory&) = delete;
+  OutDirectory& operator=(const OutDirectory&) = delete;
+  ~OutDirectory();
 
-  const Path& path() const { return path_; }
-  Tallies read_tallies() const;
-  /// Writes tallies.json, and stats.csv from it.
-  void write_tallies(const Tallies& tallies) const;
-  /// Adds a run to run.json with a copy of its workload, and returns its number, from 1. No number is given
-  /// twice, even if the run is then killed.
-  uint32_t add_run(nlohmann::ordered_json record, std::string_view workload) const;
+  /// Where it is now.
+  Path path() const;
+  Tallies read_tallies();
+  /// Writes tallies.json, and then stats.csv. That keeps the rows that others have put there, and those of
+  /// our own points are added to `tallies`, as sinter would add them.
+  void write_tallies(Tallies& tallies);
+
+  /// From 1.
+  uint32_t next_run() const;
+  /// Adds that run to run.json with a copy of its workload. The last run's report becomes report-N.json.
+  void add_run(nlohmann::ordered_json record, std::string_view workload) const;
   void write_report(const nlohmann::ordered_json& report) const;
 
  private:
+  void lock();
+  /// Also adds to `tallies` the shots that stats.csv has beyond `listed_`.
+  StatsRows read_stats(Tallies& tallies);
   void write(const std::string& name, std::string_view text) const;
+  /// `name`, with `copy-of-` before it for as long as it is taken. The user's own files may lie here too.
+  std::string free_name(std::string name) const;
   /// Null if there is no such file.
   nlohmann::ordered_json read_json(const std::string& name) const;
 
-  Path path_;
+  Fd directory_;
   Fd lock_;
+  /// By `strong_id`. Invariant: at least what our own rows in stats.csv sum to.
+  std::map<std::string, Tally> listed_;
 };
-
-/// The points with shots, in sinter's format.
-std::string stats_csv(const Tallies& tallies);
 
 }  // namespace seamgrid

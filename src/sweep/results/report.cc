@@ -88,32 +88,39 @@ Json timeline_json(const Timeline& timeline) {
   return json;
 }
 
+void add_estimate(Json& row, const std::string& key, const std::optional<Estimate>& estimate) {
+  row[key] = estimate ? Json(estimate->value) : Json();
+  row[key + "_low"] = estimate ? Json(estimate->low) : Json();
+  row[key + "_high"] = estimate ? Json(estimate->high) : Json();
+}
+
 Json points_json(const Tallies& tallies) {
   std::vector<const SweepPoint*> points;
   points.reserve(tallies.points.size());
   for (const auto& [strong_id, point] : tallies.points) points.push_back(&point);
   std::ranges::sort(points, {}, [](const SweepPoint* point) {
-    nlohmann::json order;
-    for (const char* key : {"user", "file", "modules", "basis", "p_seam", "p_bulk", "d", "rounds"}) {
+    auto order = nlohmann::json::array({!point->superseded});
+    for (const char* key : {"user", "modules", "basis", "p_seam", "p_bulk", "d", "rounds", "file"}) {
       order.push_back(point->metadata.value(key, nlohmann::json()));
     }
-    order.push_back(point->rule);
+    order.insert(order.end(), {point->metadata, point->decoder});
     return order;
   });
   Json json = Json::array();
   for (const SweepPoint* point : points) {
-    const ErrorRate rate = error_rate(*point);
+    const ErrorRate rate = point->rate();
     Json& row = json.emplace_back(point->metadata);
     row.update({{"rule", point->rule},
+                {"decoder", point->decoder},
+                {"superseded", point->superseded},
                 {"strong_id", point->strong_id},
                 {"shots", point->tally.shots},
                 {"errors", point->tally.errors},
                 {"discards", point->tally.discards},
-                {"flag", flag_name(rate.flag)},
-                {"per_shot", rate.per_shot},
-                {"per_round", rate.per_round},
-                {"per_round_low", rate.low},
-                {"per_round_high", rate.high}});
+                {"observable_errors", point->tally.observable_errors},
+                {"flag", flag_name(rate.flag)}});
+    add_estimate(row, "per_shot", rate.per_shot);
+    add_estimate(row, "per_round", rate.per_round);
   }
   return json;
 }
@@ -133,7 +140,7 @@ Json make_report(const std::vector<NamedPlan>& plans, const RunOutcome& outcome,
     if (!stream.failure.empty()) failures.push_back(plans[i].name.name + ": " + stream.failure);
   }
   const auto defects = static_cast<double>(all.deliveries.defects);
-  Json report{{"version", 1}, {"seconds", outcome.clocked_seconds}, {"interrupted", outcome.interrupted}};
+  Json report{{"version", 2}, {"seconds", outcome.clocked_seconds}, {"interrupted", outcome.interrupted}};
   report.update(all.json(outcome.clocked_seconds));
   report["delivered_by_stop"] = outcome.delivered_by_stop;
   report["drain_seconds"] = outcome.drain_seconds;

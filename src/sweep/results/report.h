@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sweep/results/out_directory.h"
+#include "sweep/results/tallies.h"
 #include "sweep/run/run.h"
 
 namespace seamgrid {

@@ -36,7 +36,7 @@ Agenda::Agenda(const StreamPlan& plan, Time run_start, std::optional<Time> run_s
 void Agenda::restart(const Position& sealed_end) {
   const Round saved = sealed_end.round - origin_.round;
   const uint64_t complete = plan_.shot_length == kEndless ? 0 : saved / plan_.shot_length;
-  plan_.point->shots_started -= shots_started_ - complete;
+  shots_before_origin_ += complete;
   origin_ = sealed_end;
   next_ = abandoned_ = shots_started_ = 0;
   end_ = UINT64_MAX;
@@ -149,14 +149,9 @@ void Agenda::start_shots(Round end) {
   const uint64_t wanted = (length == kEndless ? 1 : (end + length - 1) / length) - shots_started_;
   if (wanted == 0) return;
   const StopRules& rules = plan_.entry.stop_rules;
-  PointCounts& point = *plan_.point;
-  const uint64_t most =
-      point.errors < rules.max_errors.value_or(UINT64_MAX) ? rules.max_shots.value_or(UINT64_MAX) : 0;
-  uint64_t before = point.shots_started;
-  uint64_t granted = 0;
-  do {
-    granted = std::min(wanted, most - std::min(most, before));
-  } while (!point.shots_started.compare_exchange_weak(before, before + granted));
+  const bool wants_errors = plan_.point->errors < rules.max_errors.value_or(UINT64_MAX);
+  const uint64_t left = rules.max_shots.value_or(UINT64_MAX) - shots_before_origin_ - shots_started_;
+  const uint64_t granted = wants_errors ? std::min(wanted, left) : 0;
   shots_started_ += granted;
   if (granted < wanted) end_at(shots_started_ * length);
 }

@@ -66,6 +66,7 @@ class Agenda {
   Round abandoned_ = 0;     ///< Rounds past `end_` that were due when the clock stopped.
   bool length_declared_ = false;
   uint64_t shots_started_ = 0;
+  uint64_t shots_before_origin_ = 0;  ///< Complete ones. Invariant: with those started, at most `max_shots`.
 };
 
 }  // namespace seamgrid

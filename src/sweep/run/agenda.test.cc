@@ -104,16 +104,17 @@ TEST(Agenda, AStreamThatStartsAfterTheRunHasNoRounds) {
   }
 }
 
-TEST(Agenda, StreamsOfAPointShareItsShots) {
+TEST(Agenda, AStreamTakesItsShareOfShotsThroughASeal) {
   StreamPlan plan = small_plan(10, 1000);
-  plan.entry.stop_rules.max_shots = 100;
-  plan.point->shots_started = 30;
-  Agenda first(plan, kStart, std::nullopt);
+  plan.entry.stop_rules.max_shots = 70;
+  EXPECT_EQ(all_claims(plan, std::nullopt).back().end(), 700);
+  Agenda sealed(plan, kStart, std::nullopt);
   std::vector<Claim> claims;
-  follow(first, plan, claims, at(0.255));
-  EXPECT_EQ(all_claims(plan, std::nullopt).back().end(), 450);
-  follow(first, plan, claims);
-  EXPECT_EQ(claims.back().end(), 250);
+  follow(sealed, plan, claims, at(0.255));
+  sealed.restart({205, 21, 0});
+  std::optional<Extent> last;
+  while (const std::optional<Extent> extent = sealed.claim(at(10), 0)) last = extent;
+  EXPECT_EQ(last.value().end(), (Position{705, 71, 0}));
 }
 
 TEST(Agenda, StartsNoShotOnceThereAreEnoughErrors) {

@@ -151,7 +151,16 @@ StreamService FakeCluster::service() {
                 const std::lock_guard lock(mutex_);
                 if (streams_.contains(name.name)) streams_[name.name]->deleted = true;
               },
-          .cpu_seconds = [] { return ServerCpuMeter::Readings(); }};
+          .cpu_seconds = [] { return ServerCpuMeter::Readings(); },
+          .survey =
+              [this] {
+                const std::lock_guard lock(mutex_);
+                ClusterSurvey survey{.clients = clients};
+                for (const auto& [name, stream] : streams_) {
+                  if (!stream->deleted) survey.streams.push_back({"", name});
+                }
+                return survey;
+              }};
 }
 
 size_t FakeCluster::stream_count() const {

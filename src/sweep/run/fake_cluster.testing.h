@@ -23,6 +23,8 @@ class FakeCluster {
   /// The offer that would pass this round seals the stream there instead, as nodes do after a silence.
   std::optional<Round> seal_at;
 
+  std::set<std::string> clients;  ///< Those that are said to be connected.
+
   StreamService service();
 
   size_t stream_count() const;

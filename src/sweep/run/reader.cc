@@ -1,7 +1,5 @@
 #include "sweep/run/reader.h"
 
-#include "base/pack.h"
-
 namespace seamgrid {
 namespace {
 
@@ -13,8 +11,6 @@ constexpr Duration kConfirmEvery = std::chrono::seconds(1);
 constexpr uint64_t kConfirmEveryDefects = 8 << 20;
 
 }  // namespace
-
-Tally tally_in(const Cursor& cursor) { return cursor.state.empty() ? Tally{} : unpack<Tally>(cursor.state); }
 
 Reader::Reader(Checker& checker, Workers& workers, std::function<void(const std::exception&)> on_error)
     : checker_(checker), workers_(workers), on_error_(std::move(on_error)) {}
@@ -78,11 +74,17 @@ void Reader::confirm(Time now) {
   confirm_locked(now);
 }
 
+void Reader::flush(Time deadline) {
+  const std::lock_guard lock(mutex_);
+  confirm_locked(confirmed_at_ + kConfirmEvery);
+  if (consumer_) consumer_->flush(deadline - Clock::now());
+}
+
 void Reader::confirm_locked(Time now) {
   const Deliveries seen = checker_.deliveries();
   if (!consumer_ || seen.position == confirmed_.position) return;
   if (now < confirmed_at_ + kConfirmEvery && seen.defects < confirmed_.defects + kConfirmEveryDefects) return;
-  consumer_->confirm({seen.position, pack(seen.tally)});
+  consumer_->confirm(StreamCount{seen.tally, checker_.failed_shots()}.cursor_at(seen.position));
   confirmed_ = seen;
   confirmed_at_ = now;
 }

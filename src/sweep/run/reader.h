@@ -7,14 +7,13 @@
 #include "client/client.h"
 #include "sweep/check/checker.h"
 #include "sweep/run/in_order.h"
+#include "sweep/run/stream_count.h"
 #include "sweep/run/workers.h"
 
 namespace seamgrid {
 
-/// The tally that a `Reader` saved with a cursor.
-Tally tally_in(const Cursor& cursor);
-
-/// Reads a stream's corrections as they come, has them checked on any workers, and saves the cursor.
+/// Reads a stream's corrections as they come, has them checked on any workers, and saves the cursor with a
+/// `StreamCount`.
 class Reader {
  public:
   /// All must outlive the tasks of `workers`. `on_error` is told when the stream can't go on.
@@ -26,6 +25,8 @@ class Reader {
   void set_stalled(bool stalled);
   /// Saves the cursor, if it has moved and wasn't saved a moment ago.
   void confirm(Time now);
+  /// Saves it now, and waits until the cluster has it or the deadline passes.
+  void flush(Time deadline);
   /// Reads nothing more, and lets go of the consumer.
   void abandon();
 

@@ -21,26 +21,35 @@ constexpr Duration kProgressEvery = milliseconds(1000);
 constexpr Duration kHeadStart = milliseconds(50);
 /// Slow streams send their last round a little before a planned stop, which does not shorten the run.
 constexpr Duration kNearlyOver = milliseconds(1000);
+constexpr Duration kLongestUnstored = std::chrono::seconds(10);
+constexpr Duration kLastCursors = std::chrono::seconds(5);
 constexpr Duration kLastComparisons = milliseconds(500);
 /// All ledgers together keep the digests of this many rounds, at 24 bytes each.
 constexpr Round kKeptRounds = 16 << 20;
 
+struct Snapshot {
+  std::vector<StreamState> streams;
+  std::vector<size_t> drained;  ///< The streams whose tallies are final in it.
+};
+
 class Run {
  public:
   Run(const std::vector<NamedPlan>& plans, const StreamService& service, const RunOptions& options)
-      : service_(service), options_(options) {
+      : service_(service), options_(options), workers_(plans.size()), stored_(plans.size()) {
     for (const NamedPlan& named : plans) streams_.emplace_back(named.name, named.plan, service, workers_);
   }
   ~Run() {
     workers_.stop();
-    reporter_.stop();
+    storer_.stop();
   }
 
   RunOutcome run() {
+    ServerCpuMeter servers(service_.cpu_seconds);
     parallel_for(streams_.size(), kOpeningThreads, [&](size_t i) {
       if (streams_[i].opens_early() && options_.stop_requests() == 0) streams_[i].open();
     });
-    ServerCpuMeter servers(service_.cpu_seconds);
+    options_.on_start();
+    servers.reset();
     const double clients_before = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID);
     ReferenceSampler sampler(start_clock());
     run_clock();
@@ -48,11 +57,15 @@ class Run {
     outcome_.server_cpu_seconds = servers.finish();
     outcome_.client_cpu_seconds = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - clients_before;
     outcome_.reference_cpu_seconds = sampler.cpu_seconds();
+    storer_.stop();
+    next_store_ = Time::max();
     deleting_ = true;
-    if (drained) wait_for_all(&StreamRun::finished);
+    if (store(snapshot()) && drained) wait_for_all(&StreamRun::finished);
     sampler.finish(kLastComparisons);
     workers_.stop();
+    const Time deadline = Clock::now() + (options_.stop_requests() < 2 ? kLastCursors : Duration());
     for (StreamRun& stream : streams_) {
+      stream.leave(deadline);
       outcome_.making_delays.add(stream.feeder().making_delays());
       for (const auto& [lag, rounds] : stream.checker().take_recent_lags())
         outcome_.lag_after_stop.add(lag, rounds);
@@ -121,25 +134,41 @@ class Run {
   }
 
   void tick(Time now) {
-    for (StreamRun& stream : streams_) {
-      stream.tick(now);
-      if (deleting_) stream.delete_if_drained();
+    for (size_t i = 0; i < streams_.size(); ++i) {
+      streams_[i].tick(now);
+      if (deleting_ && stored_[i]) streams_[i].delete_if_drained();
     }
-    if (now < next_report_ || reporting_.exchange(true)) return;
+    if (now < next_report_) return;
     next_report_ = now + kProgressEvery;
-    RunProgress progress{.seconds = to_seconds(now - start_), .draining = draining_};
-    for (const StreamRun& stream : streams_) {
-      progress.streams.push_back({stream.offers(), stream.deliveries(), stream.on_cluster()});
-    }
-    progress.lag_p99 = std::exchange(recent_lags_, {}).quantile(0.99);
-    reporter_.post([this, progress = std::move(progress)] {
-      try {
-        options_.on_progress(progress);
-      } catch (const std::exception& error) {
-        spdlog::warn("{}", error.what());
-      }
-      reporting_ = false;
+    Snapshot taken = snapshot();
+    options_.on_progress(
+        {to_seconds(now - start_), draining_, taken.streams, std::exchange(recent_lags_, {}).quantile(0.99)});
+    if (now < next_store_ || storing_.exchange(true)) return;
+    next_store_ = now + std::min((now - start_) / 60, kLongestUnstored - kProgressEvery);
+    storer_.post([this, taken = std::move(taken)] {
+      store(taken);
+      storing_ = false;
     });
+  }
+
+  Snapshot snapshot() {
+    Snapshot taken;
+    for (StreamRun& stream : streams_) {
+      if (stream.drained()) taken.drained.push_back(taken.streams.size());
+      taken.streams.push_back(state_of(stream));
+    }
+    return taken;
+  }
+
+  bool store(const Snapshot& taken) try {
+    options_.store(taken.streams);
+    for (const size_t i : taken.drained) stored_[i] = true;
+    if (!std::exchange(store_failure_, "").empty()) spdlog::info("the results are being saved again");
+    return true;
+  } catch (const std::exception& error) {
+    if (std::exchange(store_failure_, error.what()) != error.what())
+      spdlog::warn("the results can't be saved for now: {}", error.what());
+    return false;
   }
 
   void record_timeline(Time now) {
@@ -156,12 +185,13 @@ class Run {
     outcome_.timeline.record(counts);
   }
 
+  static StreamState state_of(StreamRun& stream) {
+    return {stream.offers(), stream.deliveries(), stream.on_cluster(), stream.checker().failed_shots()};
+  }
+
   static StreamOutcome outcome_of(StreamRun& stream) {
     stream.look(Clock::now());
-    StreamOutcome outcome{{stream.offers(), stream.deliveries(), stream.on_cluster()},
-                          stream.checker().delays(),
-                          stream.checker().failed_shots(),
-                          stream.failure()};
+    StreamOutcome outcome{state_of(stream), stream.checker().delays(), stream.failure()};
     if (!stream.drained()) outcome.failure = "the sweep stopped waiting for the cluster";
     return outcome;
   }
@@ -169,7 +199,7 @@ class Run {
   const StreamService& service_;
   const RunOptions& options_;
   RunWorkers workers_;
-  Workers reporter_{"progress", 1};  ///< A slow disk or terminal must not hold up the streams.
+  Workers storer_{"tallies", 1};  ///< A slow disk must not hold up the streams.
   std::deque<StreamRun> streams_;
   Time start_;
   std::optional<Time> planned_stop_;
@@ -177,7 +207,11 @@ class Run {
   bool deleting_ = false;  ///< Not around the stop, where that would delay the last corrections.
   Time next_report_;
   Histogram recent_lags_;  ///< Since the last report.
-  std::atomic<bool> reporting_{false};
+  Time next_store_;
+  std::atomic<bool> storing_{false};
+  std::string store_failure_;  ///< Of the last try, or "". It belongs to whoever stores.
+  /// By stream: whether its last tally has been stored.
+  std::vector<std::atomic<bool>> stored_;
   RunOutcome outcome_;
 };
 

@@ -16,11 +16,13 @@ struct StreamState {
   Offers offers;
   Deliveries deliveries;
   bool on_cluster = true;  ///< Until it is known to be deleted.
+  std::vector<Position> failed_shots;
+
+  StreamCount count() const { return {deliveries.tally, failed_shots}; }
 };
 
 struct StreamOutcome : StreamState {
   Delays delays;
-  std::vector<Position> failed_shots;
   std::string failure;  ///< Why it could not go on, or "".
 
   /// Rounds that were saved and got no correction.
@@ -55,7 +57,12 @@ struct RunOptions {
   Duration patience = std::chrono::seconds(60);
   /// How many times the user has asked to stop. Once stops the clock, and twice ends the wait.
   std::function<int()> stop_requests = [] { return 0; };
-  /// Called about once a second, on a thread of its own.
+  /// Called once the streams are open, before any round is made. What it throws ends the run.
+  std::function<void()> on_start = [] {};
+  /// Stores the tallies, or throws. It is called every second at first, every ten in a long run, and at the
+  /// end, never twice at once. A stream is deleted only after its last tally was stored.
+  std::function<void(const std::vector<StreamState>&)> store = [](const std::vector<StreamState>&) {};
+  /// Called about once a second. It must not block.
   std::function<void(const RunProgress&)> on_progress = [](const RunProgress&) {};
 };
 

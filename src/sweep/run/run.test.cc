@@ -204,6 +204,29 @@ TEST(Run, AStreamThatCannotOpenEndsTheRunBeforeItStarts) {
   EXPECT_THROW(run_streams({{{"", "s"}, plan_of_shots(20, 1)}}, service, {}), Error);
 }
 
+TEST(Run, AStreamWhoseTallyCannotBeStoredStaysOnTheClusterWithIt) {
+  FakeCluster cluster;
+  const StreamOutcome stream = run_one(cluster, plan_of_shots(20, 300),
+                                       {.store = [](const auto&) { throw Error("the disk is full"); }});
+  EXPECT_TRUE(stream.on_cluster);
+  ASSERT_EQ(cluster.stream_count(), 1);
+  EXPECT_EQ(StreamCount::in(cluster.service().open_consumer({"user", "s"}, {})->saved()).shots, 300);
+}
+
+TEST(Run, AStreamThatEndsEarlyIsStoredBeforeItIsDeleted) {
+  FakeCluster cluster;
+  StreamService service = cluster.service();
+  std::atomic<uint64_t> stored = 0;
+  std::atomic<int> requests = 0;
+  service.delete_stream = [&](const StreamName&) {
+    EXPECT_EQ(stored, 30);
+    requests = 1;
+  };
+  run_streams({{{"", "early"}, plan_of_shots(20, 30)}, {{"", "late"}, small_plan(20, 100)}}, service,
+              {.stop_requests = [&] { return requests.load(); },
+               .store = [&](const auto& streams) { stored = streams[0].deliveries.tally.shots; }});
+}
+
 TEST(PlantedFault, NoneIsSeenWhereNoneIsPlanted) {
   const StreamOutcome stream = run_tampered([](CorrectionBatch batch) { return Batches{std::move(batch)}; });
   EXPECT_EQ(stream.deliveries.wrong + stream.missing() + stream.deliveries.tally.discards, 0);

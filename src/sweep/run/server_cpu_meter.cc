@@ -1,6 +1,10 @@
 #include "sweep/run/server_cpu_meter.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
+
+#include "base/error.h"
 
 namespace seamgrid {
 
@@ -9,13 +13,20 @@ ServerCpuMeter::ServerCpuMeter(Ask ask, Duration interval) : ask_(std::move(ask)
   read_later();
 }
 
+void ServerCpuMeter::reset() {
+  read();
+  const std::lock_guard lock(mutex_);
+  seconds_ = 0;
+}
+
 double ServerCpuMeter::finish() {
   workers_.stop();
   read();
   return seconds_;
 }
 
-void ServerCpuMeter::read() {
+void ServerCpuMeter::read() try {
+  const std::lock_guard lock(mutex_);
   for (const auto& [node, seconds] : ask_()) {
     // A node that is first heard late may have been running for long, so it counts only from then.
     const double before = std::exchange(last_.try_emplace(node, seconds).first->second, seconds);
@@ -23,6 +34,8 @@ void ServerCpuMeter::read() {
     const bool restarted = seconds < before / 2;
     seconds_ += restarted ? seconds : seconds - before;
   }
+} catch (const Error& error) {
+  spdlog::debug("the nodes' CPU time is unknown: {}", error.what());
 }
 
 void ServerCpuMeter::read_later() {

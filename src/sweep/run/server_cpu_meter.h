@@ -17,6 +17,8 @@ class ServerCpuMeter {
 
   explicit ServerCpuMeter(Ask ask, Duration interval = std::chrono::seconds(1));
 
+  /// Counts from now instead.
+  void reset();
   /// Asks a last time, and gives the seconds used.
   double finish();
 
@@ -26,6 +28,7 @@ class ServerCpuMeter {
 
   const Ask ask_;
   const Duration interval_;
+  std::mutex mutex_;  ///< Guards the two below, and `ask_`.
   Readings last_;
   double seconds_ = 0;
   Workers workers_{"cpu-meter", 1};

@@ -8,15 +8,14 @@
 
 namespace seamgrid {
 
-/// What the stop rules of one point look at. Its streams share it.
+/// What a point's `max_errors` looks at. Its streams share it.
 struct PointCounts {
-  std::atomic<uint64_t> shots_started{0};
   std::atomic<uint64_t> errors{0};
 };
 
 /// All that is fixed about one stream of a run.
 struct StreamPlan {
-  StreamEntry entry;
+  StreamEntry entry;  ///< Its `max_shots` is this stream's share of the point's.
   std::shared_ptr<const Device> device;
   Round shot_length = kEndless;
   NoiseKey key;

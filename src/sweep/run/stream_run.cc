@@ -23,10 +23,10 @@ size_t working_threads() { return std::min<size_t>(2 + usable_cores() / 3, 16); 
 
 }  // namespace
 
-RunWorkers::RunWorkers()
+RunWorkers::RunWorkers(size_t streams)
     : clocked("clocked", working_threads()),
       unclocked("unclocked", working_threads(), Workers::Priority::kLow),
-      chores("chores", kChoreThreads) {}
+      chores("chores", std::min(streams, kChoreThreads)) {}
 
 void RunWorkers::stop() {
   clocked.stop();
@@ -124,6 +124,10 @@ void StreamRun::delete_if_drained() {
     service_.delete_stream(name_);
     stage_ = Stage::kFinished;
   });
+}
+
+void StreamRun::leave(Time deadline) try { reader_->flush(deadline); } catch (const Error& error) {
+  spdlog::debug("the last tally of {} isn't on the cluster: {}", name_.name, error.what());
 }
 
 void StreamRun::feed(Time now) {

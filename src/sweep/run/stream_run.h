@@ -1,10 +1,19 @@
 #pragma once
 
+#include <set>
+
 #include "sweep/run/feeder.h"
 #include "sweep/run/reader.h"
 #include "sweep/run/server_cpu_meter.h"
 
 namespace seamgrid {
+
+/// What a cluster holds, as far as this user may see.
+struct ClusterSurvey {
+  std::vector<StreamName> streams;
+  bool sees_all_users = false;
+  std::set<std::string> clients;  ///< The names of those that are connected, whoever's they are.
+};
 
 /// The streams of a cluster, as a sweep uses them. `Client` provides these; tests provide their own.
 struct StreamService {
@@ -13,11 +22,12 @@ struct StreamService {
   std::function<std::unique_ptr<Consumer>(const StreamName&, std::function<void()>)> open_consumer;
   std::function<void(const StreamName&)> delete_stream;
   ServerCpuMeter::Ask cpu_seconds;
+  std::function<ClusterSurvey()> survey;
 };
 
 /// The threads that all streams of a run share.
 struct RunWorkers {
-  RunWorkers();
+  explicit RunWorkers(size_t streams);
   void stop();
 
   Workers clocked;    ///< Makes and checks rounds that have a clock.
@@ -42,8 +52,10 @@ class StreamRun {
   void look(Time now);
   /// Looks, and takes the next step in the stream's life, if one is due. Call it every few milliseconds.
   void tick(Time now);
-  /// The last step, which `tick` leaves to its caller.
+  /// The last step, which `tick` leaves to its caller. The stream's tally must have been stored elsewhere.
   void delete_if_drained();
+  /// For a stream that stays on the cluster: saves its tally there, if that can be done by the deadline.
+  void leave(Time deadline);
 
   const StreamName& name() const { return name_; }
   const StreamPlan& plan() const { return plan_; }

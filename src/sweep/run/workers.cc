@@ -6,6 +6,8 @@
 
 #include <utility>
 
+#include "base/error.h"
+
 namespace seamgrid {
 namespace {
 
@@ -16,12 +18,18 @@ constexpr int kLowNice = 10;
 }  // namespace
 
 Workers::Workers(const char* name, size_t threads, Priority priority) {
-  for (size_t i = 0; i < threads; ++i) {
-    threads_.emplace_back([this, name, priority] {
-      pthread_setname_np(pthread_self(), name);
-      if (priority == Priority::kLow) setpriority(PRIO_PROCESS, gettid(), kLowNice);
-      work();
-    });
+  try {
+    for (size_t i = 0; i < threads; ++i) {
+      threads_.emplace_back([this, name, priority] {
+        pthread_setname_np(pthread_self(), name);
+        if (priority == Priority::kLow) setpriority(PRIO_PROCESS, gettid(), kLowNice);
+        work();
+      });
+    }
+  } catch (const std::system_error& error) {
+    stop();
+    throw Error("can't start a thread: {}. Raise `ulimit -u`, or the container's limit on processes",
+                error.what());
   }
 }
 

@@ -1,0 +1,30 @@
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/string_view.h>
+#include <nanobind/stl/vector.h>
+
+#include "python/bindings.h"
+#include "sweep/results/error_rate.h"
+
+namespace seamgrid {
+
+void bind_rates(nb::module_& module) {
+  nb::class_<Estimate>(module, "Estimate")
+      .def_ro("value", &Estimate::value)
+      .def_ro("low", &Estimate::low)
+      .def_ro("high", &Estimate::high);
+  nb::class_<ErrorRate>(module, "ErrorRate")
+      .def_prop_ro("flag", [](const ErrorRate& rate) { return flag_name(rate.flag); })
+      .def_ro("per_shot", &ErrorRate::per_shot)
+      .def_ro("per_round", &ErrorRate::per_round);
+  module.def(
+      "error_rate",
+      [](uint64_t shots, uint64_t errors, std::vector<uint64_t> observable_errors,
+         std::optional<Round> rounds, uint32_t observables) {
+        return error_rate(
+            {.shots = shots, .errors = errors, .observable_errors = std::move(observable_errors)}, rounds,
+            observables);
+      },
+      nb::arg(), nb::arg(), nb::arg(), nb::arg().none(), nb::arg());
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "sweep/plan.h"
+
+namespace seamgrid {
+
+/// Throws `Error` if a cluster would refuse the entries' users, or so many streams. An empty `cluster_file`
+/// stands for the sweep's own nodes. A cluster that doesn't answer is judged by its file, with a warning.
+void check_cluster_limits(const std::vector<PreparedEntry>& entries, const Path& cluster_file);
+
+}  // namespace seamgrid

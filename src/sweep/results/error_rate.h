@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "model/model.h"
+#include "sweep/check/tally.h"
+
+namespace seamgrid {
+
+/// A chance, with its 95% confidence interval.
+struct Estimate {
+  double value = 0;
+  double low = 0;
+  double high = 0;
+};
+
+struct ErrorRate {
+  enum class Flag : uint8_t {
+    kNone,
+    kTooFewShots,
+    kNoErrors,   ///< Only the intervals' `high` means anything.
+    kEndless,    ///< One long shot tells nothing of a rate.
+    kSaturated,  ///< Some observable may be a coin's toss, which any rate per round above `low` would
+                 ///< explain.
+  };
+  Flag flag = Flag::kNone;
+  Estimate per_shot;
+  /// The chance that a round flips any observable. Nothing if a shot's rounds aren't known.
+  std::optional<Estimate> per_round;
+};
+
+/// `rounds` are those of a shot, or kEndless. journal/sweep-results.md derives the rate per round.
+ErrorRate error_rate(const Tally& tally, std::optional<Round> rounds, uint32_t observables);
+std::string_view flag_name(ErrorRate::Flag flag);
+
+}  // namespace seamgrid

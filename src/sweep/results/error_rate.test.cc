@@ -1,0 +1,70 @@
+#include "sweep/results/error_rate.h"
+
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <random>
+
+namespace seamgrid {
+namespace {
+
+using Flag = ErrorRate::Flag;
+
+ErrorRate rate_of(uint64_t shots, uint64_t errors, std::optional<Round> rounds) {
+  return error_rate({shots, errors}, rounds, 1);
+}
+
+TEST(ErrorRate, HasIntervalsAndFlags) {
+  // The Wilson interval of 10 in 100 is 5.52% to 17.44%.
+  EXPECT_NEAR(rate_of(100, 10, 1).per_round.value().low, 0.0552, 1e-4);
+  EXPECT_NEAR(rate_of(100, 10, {}).per_shot.high, 0.1744, 1e-4);
+  EXPECT_FALSE(rate_of(100, 10, {}).per_round);
+  EXPECT_NEAR(rate_of(1000, 180, 2).per_round.value().value, 0.1, 1e-12);
+  EXPECT_EQ(rate_of(1000, 0, 10).flag, Flag::kNoErrors);
+  EXPECT_NEAR(rate_of(1000, 0, 10).per_round.value().high, 3.84e-4, 1e-6);
+  EXPECT_EQ(rate_of(1000, 490, 10).flag, Flag::kSaturated);
+  EXPECT_EQ(rate_of(1000, 1000, 10).flag, Flag::kSaturated);
+  EXPECT_EQ(rate_of(3, 1, kEndless).flag, Flag::kEndless);
+  EXPECT_EQ(rate_of(0, 0, 10).flag, Flag::kTooFewShots);
+  EXPECT_EQ(rate_of(3, 0, 10).flag, Flag::kTooFewShots);
+  EXPECT_EQ(rate_of(4, 1, 10).flag, Flag::kTooFewShots);
+}
+
+/// In each of 20 rounds, each set of observables is flipped with its chance.
+using Flips = std::vector<std::pair<uint32_t, double>>;
+
+ErrorRate simulate(const Flips& flips, uint64_t shots, std::mt19937_64& random) {
+  Tally tally{shots};
+  for (uint64_t shot = 0; shot < shots; ++shot) {
+    uint32_t wrong = 0;
+    for (const auto& [set, chance] : flips) {
+      if (std::binomial_distribution(20, chance)(random) % 2 == 1) wrong ^= set;
+    }
+    tally.errors += wrong != 0;
+    for (; wrong != 0; wrong &= wrong - 1) tally.add_observable_errors(std::countr_zero(wrong), 1);
+  }
+  return error_rate(tally, 20, 6);
+}
+
+TEST(ErrorRate, ThePerRoundIntervalCoversTheTruthForSeveralObservables) {
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test repeats.
+  const Flips six_alike{{1, 0.01}, {2, 0.01}, {4, 0.01}, {8, 0.01}, {16, 0.01}, {32, 0.01}};
+  const Flips unequal{{1, 0.03}, {2, 0.001}};
+  const Flips together{{7, 0.03}};
+  const Flips depolarizing{{1, 0.008}, {2, 0.008}, {3, 0.008}};
+  for (const Flips& flips : {six_alike, unequal, together, depolarizing}) {
+    double none = 1;
+    for (const auto& [set, chance] : flips) none *= 1 - chance;
+    int covered = 0;
+    for (int turn = 0; turn < 100; ++turn) {
+      const ErrorRate rate = simulate(flips, 2000, random);
+      EXPECT_EQ(rate.flag, Flag::kNone);
+      covered += rate.per_round.value().low < 1 - none && 1 - none < rate.per_round.value().high;
+    }
+    EXPECT_GE(covered, 88) << flips.size();
+  }
+  EXPECT_EQ(simulate({{1, 0.2}, {2, 0.001}}, 2000, random).flag, Flag::kSaturated);
+}
+
+}  // namespace
+}  // namespace seamgrid

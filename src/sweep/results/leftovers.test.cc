@@ -1,0 +1,134 @@
+#include "sweep/results/leftovers.h"
+
+#include <gmock/gmock.h>
+
+#include "control/http.h"
+#include "sweep/run/fake_cluster.testing.h"
+
+namespace seamgrid {
+namespace {
+
+/// A run of four streams that was killed after it had saved 100 shots and 10 errors of each.
+class KilledRun : public testing::Test {
+ protected:
+  KilledRun() {
+    const auto device = small_plan(10, std::nullopt).device;
+    entries = {{{.count = 4}, device, 10, point_of({}, *device, "m")}};
+    Recorder recorder = open();
+    const OpenRun run{{.tag = "killed", .cluster = "c"}, kGeneratorVersion, {.per_point = 42}};
+    const auto plans = plan_streams(entries, run, {}, recorder.tallies());
+    for (OpenStream& stream : recorder.tallies().open_streams) recorder.count(stream, counted(100, 10));
+    recorder.save();
+    // One cursor is ahead of the file, one behind, one was never saved, and one stream is gone.
+    cluster.plant(plans[0].name.name, device->model, counted(150, 13).cursor_at({}));
+    cluster.plant(plans[1].name.name, device->model, counted(60, 5).cursor_at({}));
+    cluster.plant(plans[2].name.name, device->model, {});
+  }
+
+  static StreamCount counted(uint64_t shots, uint64_t errors) {
+    StreamCount count{{.shots = shots, .errors = errors}};
+    for (uint64_t shot = 0; shot < errors; ++shot) count.failed_shots.push_back({10 * shot, shot, 0});
+    return count;
+  }
+
+  Recorder open() { return {out, out.read_tallies(), entries}; }
+  /// Returns the streams that the results still list.
+  size_t collect(const std::string& cluster_name = "c") {
+    Recorder recorder = open();
+    collect_leftovers(service, {.tag = "next", .cluster = cluster_name}, recorder);
+    recorder.save();
+    return recorder.tallies().open_streams.size();
+  }
+  Tally stored() { return out.read_tallies().points.begin()->second.tally; }
+
+  const TemporaryDirectory directory;
+  OutDirectory out{directory.path()};
+  std::vector<PreparedEntry> entries;
+  FakeCluster cluster;
+  StreamService service = cluster.service();
+  const Tally whole{.shots = 450, .errors = 43};
+};
+
+TEST_F(KilledRun, TheNextCountsEachShotOnceAndLeavesNoStream) {
+  EXPECT_EQ(collect("another"), 4);
+  EXPECT_EQ(collect(), 0);
+  EXPECT_EQ(stored(), whole);
+  EXPECT_EQ(cluster.stream_count(), 0);
+}
+
+TEST_F(KilledRun, ItsFailedShotsAreCompletedAndATornOneIsCutOff) {
+  const Path file = std::filesystem::directory_iterator(directory.path() / "failed_shots")->path();
+  const std::string saved(text_of(read_file(file)));
+  ASSERT_EQ(std::ranges::count(saved, '\n'), 40);
+  replace_file(file, bytes_of(saved + "shot D1 torn"));
+  collect();
+  const std::string all(text_of(read_file(file)));
+  EXPECT_TRUE(all.starts_with(saved));
+  EXPECT_EQ(std::ranges::count(all, '\n'), 42);
+  EXPECT_THAT(all, testing::Not(testing::HasSubstr("torn")));
+}
+
+TEST_F(KilledRun, NothingIsTouchedWhileItIsAlive) {
+  cluster.clients = {"killed"};
+  EXPECT_EQ(collect(), 4);
+  EXPECT_EQ(cluster.stream_count(), 3);
+}
+
+TEST_F(KilledRun, AColleagueWhoCannotSeeItsStreamsLeavesThemListed) {
+  service.survey = [] { return ClusterSurvey(); };
+  EXPECT_EQ(collect(), 4);
+}
+
+TEST_F(KilledRun, NoStreamIsDeletedWhoseTallyCouldNotBeRead) {
+  const auto open_consumer = service.open_consumer;
+  service.open_consumer = [](auto&&...) -> std::unique_ptr<Consumer> { throw Unavailable("no majority"); };
+  EXPECT_THROW(collect(), Unavailable);
+  service.open_consumer = [](auto&&...) -> std::unique_ptr<Consumer> { throw Error("no model"); };
+  EXPECT_EQ(collect(), 3);
+  EXPECT_EQ(cluster.stream_count(), 3);
+  service.open_consumer = open_consumer;
+  collect();
+  EXPECT_EQ(stored(), whole);
+}
+
+TEST_F(KilledRun, NoStreamIsDeletedBeforeItsTallyIsStored) {
+  Recorder recorder = open();
+  std::filesystem::remove(directory.path() / "tallies.json");
+  make_directories(directory.path() / "tallies.json/in the way");
+  EXPECT_THROW(collect_leftovers(service, {.cluster = "c"}, recorder), Error);
+  EXPECT_EQ(cluster.stream_count(), 3);
+}
+
+TEST_F(KilledRun, AnOutageInMidDeletionLosesNoTally) {
+  const auto delete_stream = service.delete_stream;
+  service.delete_stream = [&](const StreamName& name) {
+    delete_stream(name);
+    throw Unavailable("no answer");
+  };
+  EXPECT_THROW(collect(), Unavailable);
+  EXPECT_EQ(stored(), whole);
+}
+
+TEST_F(KilledRun, ACopyWithANewerStatsFileCountsNoShotTwice) {
+  const std::string row = stats_row(entries[0].point, {.shots = 430, .errors = 42});
+  replace_file(directory.path() / "stats.csv", bytes_of(std::string(kStatsHeader) + "\n" + row));
+  EXPECT_EQ(collect(), 0);
+  EXPECT_EQ(stored().shots, 430);
+}
+
+TEST(StreamCount, TheLargestFitsInACursor) {
+  StreamCount count{
+      {UINT64_MAX, UINT64_MAX, UINT64_MAX, 0.1, std::vector(kMaxCountedObservables, UINT64_MAX)},
+      std::vector(1000, Position{UINT64_MAX, UINT64_MAX, 0})};
+  const Cursor cursor = count.cursor_at({});
+  EXPECT_LE(cursor.state.size(), kMaxCursorState);
+  EXPECT_EQ(StreamCount::in(cursor).first_failed + StreamCount::in(cursor).failed_shots.size(), 1000);
+}
+
+TEST(StreamCount, ReadsTheCursorsOfFormatVersion1) {
+  const StreamCount count = StreamCount::in({.state = pack(std::tuple(150, 13, 1, 2.5))});
+  EXPECT_EQ(Tally(count), (Tally{150, 13, 1, 2.5}));
+}
+
+}  // namespace
+}  // namespace seamgrid

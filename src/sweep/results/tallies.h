@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "client/client.h"
+#include "sweep/results/failed_shots.h"
+#include "sweep/results/point.h"
+
+namespace seamgrid {
+
+/// What sets one run apart from the others that it is added to.
+struct RunIdentity {
+  uint64_t seed = 0;
+  uint32_t number = 1;  ///< Within its output directory.
+  /// Random. It is in the names of the run's streams, and it is the name of its clients: the run is alive for
+  /// as long as a node has a connection of that name.
+  std::string tag;
+  std::string cluster;  ///< Its name, or "" if streams can't outlive the run, as on the sweep's own nodes.
+
+  /// Shots are added up only within a point, where the run's number and the stream's place differ.
+  NoiseKey noise_key(const std::string& strong_id, uint32_t place) const;
+};
+
+/// A run that may still have streams.
+struct OpenRun {
+  RunIdentity identity;
+  uint32_t generator = 0;  ///< The version that drew its noise.
+  FailureSaving failures;
+  std::map<std::string, FailedShotsFile> failed_shots;  ///< By `strong_id`.
+};
+
+/// A stream that a run may have left on its cluster.
+struct OpenStream {
+  std::string run;  ///< Its tag. Invariant: a key of `Tallies::open_runs`.
+  StreamName name;
+  std::string strong_id;
+  uint32_t place = 0;  ///< Among the run's streams of that point.
+  Tally counted;       ///< What the point's tally already holds of this stream.
+};
+
+/// All that has been counted in an output directory. It is saved whole, so no shot can be in it twice.
+struct Tallies {
+  std::map<std::string, SweepPoint> points;  ///< By `strong_id`.
+  std::map<std::string, OpenRun> open_runs;  ///< By tag.
+  std::vector<OpenStream> open_streams;
+
+  /// Adds the points that are new, and marks as superseded any other that has the labels of one of them.
+  void add_points(const std::vector<SweepPoint>& current);
+  /// Brings a stream's part of its point up to `tally`. An older tally changes nothing.
+  void count(OpenStream& stream, const Tally& tally);
+  /// Forgets the open streams whose `gone`, by index, is set, and the runs that are left with none.
+  void forget(const std::vector<bool>& gone);
+};
+
+/// The contents of tallies.json, but for its `version`.
+nlohmann::json stored_form(const Tallies& tallies);
+/// Reads any released version. Throws a JSON exception if it is damaged.
+Tallies tallies_from(nlohmann::json stored);
+
+}  // namespace seamgrid
