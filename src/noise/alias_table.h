@@ -35,6 +35,11 @@ class AliasTable {
   View view() const { return {columns_.data(), bits_}; }
   uint32_t draw(uint64_t random) const { return view().draw(random); }
 
+  /// What `draw` reads, for prefetching.
+  ByteView bytes() const {
+    return {reinterpret_cast<const uint8_t*>(columns_.data()), columns_.size() * sizeof(uint64_t)};
+  }
+
   SG_FIELDS(columns_, bits_)
 
  private:
@@ -50,6 +55,8 @@ class PoissonTable {
   explicit PoissonTable(double mean);
 
   uint32_t draw(uint64_t random) const { return least_ + above_least_.draw(random); }
+
+  ByteView bytes() const { return above_least_.bytes(); }
 
   SG_FIELDS(least_, above_least_)
 

@@ -37,9 +37,9 @@ struct Chosen {
 struct ChoiceScratch {
   std::vector<uint64_t> words;
   std::vector<uint16_t> halves;
-  /// By group: the `stamp` of the last round in which it had an event.
+  /// By group: the stamp of the last round in which it had an event.
   std::vector<uint64_t> taken;
-  uint64_t stamp = 0;
+  uint64_t stamps = 0;  ///< Each round gets the next, from 1.
 };
 
 /// For rounds of one table, with `events` in all. Every instruction set chooses the same errors.

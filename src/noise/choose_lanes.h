@@ -2,44 +2,64 @@
 
 // `choose_errors`, one event at a time. Each draw_*.cc compiles it for an instruction set.
 
+#include <utility>
+
 #include "base/lanes/lanes.h"
 #include "base/scratch.h"
 #include "noise/choose.h"
 
 SG_BEGIN_LANES
 
-/// Stores the class and the member of each event that counts, and its place in `rounds`, and starts to fetch
-/// the member. Returns how many count.
-template <bool kHasGroups>
-size_t pick_errors(std::span<const PlannedRound> rounds, ChoiceScratch& scratch, uint64_t* picked,
-                   uint16_t* in_round) {
-  const NoiseTable& table = *rounds[0].table;
+// The work on an event is one long chain, so it is cut into passes whose steps the processor can overlap.
+
+/// Stores each event's random word, and its place in `rounds`.
+inline void draw_words(std::span<const PlannedRound> rounds, uint64_t* words, uint16_t* in_round) {
+  constexpr uint32_t kAtOnce = 4;
+  for (size_t round = 0; round < rounds.size(); ++round) {
+    const RoundRandom random = rounds[round].random;
+    const uint32_t events = rounds[round].events;
+    for (uint64_t first = 0; first < events; first += kAtOnce) {
+#pragma GCC unroll 4
+      for (uint64_t i = first; i < first + kAtOnce; ++i) words[i] = random.word(1 + i);
+      store_unaligned(in_round + first, round * kEachPlace);
+    }
+    words += events;
+    in_round += events;
+  }
+}
+
+/// Replaces each word with its class, above its member, and starts to fetch that.
+inline void pick_members(const NoiseTable& table, std::span<uint64_t> words) {
   const AliasTable::View event_class = table.event_class.view();
   const auto* const classes = array_in<NoiseTable::Class>(table.classes);
   const auto* const members = array_in<Flips>(table.members);
-  const uint32_t* const first_groups = table.first_groups.data();
-  uint64_t* const taken = kHasGroups ? room_in(scratch.taken, table.groups + 1) : nullptr;
-  size_t count = 0;
-  for (size_t round = 0; round < rounds.size(); ++round) {
-    const RoundRandom random = rounds[round].random;
-    const uint64_t stamp = ++scratch.stamp;
-    for (uint64_t event = 1, last = rounds[round].events; event <= last; ++event) {
-      const uint64_t word = random.word(event);
-      const uint32_t chosen = event_class.draw(word);
-      const uint32_t in_class = NoiseTable::member_of(word, classes[chosen].count);
-      const uint32_t member = classes[chosen].first + in_class;
-      __builtin_prefetch(members + member);
-      picked[count] = uint64_t{chosen} << 32 | member;
-      in_round[count] = round;
-      if constexpr (kHasGroups) {
-        const uint32_t group = (first_groups[chosen] + in_class) & -uint32_t{first_groups[chosen] != 0};
-        count += (std::exchange(taken[group], stamp) != stamp) | (group == 0);
-      } else {
-        ++count;
-      }
-    }
+#pragma GCC unroll 2
+  for (uint64_t& word : words) {
+    const uint64_t chosen = event_class.draw(word);
+    const uint32_t member = classes[chosen].first + NoiseTable::member_of(word, classes[chosen].count);
+    __builtin_prefetch(members + member);
+    word = chosen << 32 | member;
   }
-  return count;
+}
+
+/// Drops each event that is not its group's first in its round. Returns how many are left.
+inline size_t keep_first_of_each_group(const NoiseTable& table, size_t rounds, std::span<uint64_t> picked,
+                                       uint16_t* in_round, ChoiceScratch& scratch) {
+  const auto* const classes = array_in<NoiseTable::Class>(table.classes);
+  const uint32_t* const first_groups = table.first_groups.data();
+  uint64_t* const taken = room_in(scratch.taken, table.groups + 1);
+  const uint64_t first_stamp = std::exchange(scratch.stamps, scratch.stamps + rounds) + 1;
+  size_t kept = 0;
+  for (size_t i = 0; i < picked.size(); ++i) {
+    const uint32_t chosen = picked[i] >> 32;
+    const uint32_t in_class = static_cast<uint32_t>(picked[i]) - classes[chosen].first;
+    const uint32_t group = (first_groups[chosen] + in_class) & -uint32_t{first_groups[chosen] != 0};
+    const uint64_t stamp = first_stamp + in_round[i];
+    picked[kept] = picked[i];
+    in_round[kept] = in_round[i];
+    kept += (std::exchange(taken[group], stamp) != stamp) | (group == 0);
+  }
+  return kept;
 }
 
 void choose_errors(std::span<const PlannedRound> rounds, size_t events, ChoiceScratch& scratch,
@@ -50,24 +70,27 @@ void choose_errors(std::span<const PlannedRound> rounds, size_t events, ChoiceSc
   if (table.lane_classes.size() != 0 && events >= kLeastForLanes)
     return choose_in_lanes(rounds, events, scratch, chosen);
 #endif
-  uint64_t* const picked = room_in(scratch.words, events);
-  uint16_t* const in_round = room_in(scratch.halves, events);
-  const size_t count =
-      (table.groups != 0 ? pick_errors<true> : pick_errors<false>)(rounds, scratch, picked, in_round);
+  uint64_t* const picked = room_in(scratch.words, events + kChoiceSlack);
+  uint16_t* const in_round = room_in(scratch.halves, events + kChoiceSlack);
+  draw_words(rounds, picked, in_round);
+  pick_members(table, {picked, events});
+  if (table.groups != 0)
+    events = keep_first_of_each_group(table, rounds.size(), {picked, events}, in_round, scratch);
 
   const auto* const classes = array_in<NoiseTable::Class>(table.classes);
   const auto* const members = array_in<Flips>(table.members);
-  auto [bits, specials] = chosen;
-  for (size_t i = 0; i < count; ++i) {
+  uint16_t* bits = chosen.bits;
+#pragma GCC unroll 2
+  for (size_t i = 0; i < events; ++i) {
     const Flips flips = members[static_cast<uint32_t>(picked[i])] + classes[picked[i] >> 32].shape;
     const PlannedRound& round = rounds[in_round[i]];
     // An unused place may carry into the next, which is unused too.
     store_unaligned(bits, (flips & ~Flips{kPlaceTopBit}) + round.offset * kEachPlace);
     bits += used_places(flips);
-    *specials = {flips, round.index};
-    specials += flips / kPlaceTopBit % 2;
+    if ((flips & kPlaceTopBit) != 0) [[unlikely]]
+      *chosen.specials++ = {flips, round.index};
   }
-  chosen = {bits, specials};
+  chosen.bits = bits;
 }
 
 SG_END_LANES

@@ -17,6 +17,17 @@ void flip_observables(const Device& device, uint32_t set, uint64_t* observables)
   for (const uint64_t word : device.observables(set)) *observables++ ^= word;
 }
 
+/// A batch starts with its device out of cache, and would otherwise wait for these lines one after another.
+[[gnu::always_inline]] inline void prefetch_small_tables(const NoiseTable& table, InstructionSet set) {
+  const bool in_lanes = set == InstructionSet::kAvx512 && table.lane_classes.size() != 0;
+  constexpr size_t kMostBytes = 4096;
+  for (const ByteView bytes :
+       {table.event_count.bytes(), in_lanes ? table.lane_aliases.view() : table.event_class.bytes(),
+        (in_lanes ? table.lane_classes : table.classes).view()}) {
+    for (size_t i = 0; i < std::min(bytes.size(), kMostBytes); i += 64) __builtin_prefetch(&bytes[i]);
+  }
+}
+
 }  // namespace
 
 void Generator::generate(const Device& device, const NoiseKey& key, const Extent& extent, Sample& sample) {
@@ -26,6 +37,8 @@ void Generator::generate(const Device& device, const NoiseKey& key, const Extent
   const Extent drawn{
       {first.round - lead, first.shot, first.round_in_shot - lead}, extent.rounds + lead, extent.shot_length};
   const size_t words = observable_words(device.model);
+  prefetch_small_tables(device.noise_of(extent.at(extent.rounds / 2).round_in_shot, extent.shot_length),
+                        set_);
   sample.defects.clear();
   sample.observables.assign(drawn.rounds * words, 0);
   bitmap_.assign((kPlaceTopBit + device.target_span) / 64 + 2, 0);

@@ -104,7 +104,7 @@ void decode_block(const Block& block, size_t skip, size_t count, RoundLists& out
 
   thread_local Bytes byte_scratch;
   uint8_t* const padded = room_in(byte_scratch, code.size() + kRiceSlack);
-  std::fill_n(std::ranges::copy(code, padded).out, kRiceSlack, 0);
+  std::fill_n(std::copy(code.begin(), code.end(), padded), kRiceSlack, 0);
   const RiceCode streams{{padded, code.size()}, k, static_cast<uint32_t>(total)};
   if (!SG_FOR_INSTRUCTION_SET(instructions, read_rice)(streams, {starts + skip, count + 1}, out))
     malformed("the gaps are cut off, or an index is too large");

@@ -16,8 +16,10 @@ Sites sites_from(const Device& device, Round round) {
   return {static_cast<uint32_t>(round << bits), bits};
 }
 
+[[noreturn]] void throw_no_edge(EdgeIndex edge) { throw Error("there is no edge {}", edge); }
+
 void check_exists(EdgeIndex edge, const RoundKind& kind) {
-  if (edge >= kind.edges.size()) throw Error("there is no edge {}", edge);
+  if (edge >= kind.edges.size()) throw_no_edge(edge);
 }
 
 // These two take rounds of one kind.

@@ -1,11 +1,11 @@
 #pragma once
 
-// The functions of hash_sites.h. Each hash_sites_*.cc compiles them for an instruction set.
+// The functions of hash_sites.h, for AVX2 and AVX-512.
 
 #include <array>
 
-#include "base/lanes/lanes.h"
 #include "sweep/check/hash_sites.h"
+#include "sweep/check/site_hash.h"
 
 SG_BEGIN_LANES
 
@@ -23,14 +23,10 @@ struct HashSum {
 
   SG_INLINE HashSum() : low(0), high(0) {}
 
-  /// `c` is a bijection of the site. `d` takes in `a` again: from `c` alone, the two had only 53 good bits.
   SG_INLINE void add(Vec site, Mask live) {
-    const Vec a = site * 0x9e3779b9;
-    const Vec b = (a ^ (a >> 16) ^ 0x1ce4e5b9) * 0xbf58476d;
-    const Vec c = (b ^ (b >> 15) ^ 0x133111eb) * 0x94d049bb;
-    const Vec d = (c ^ (c >> 16) ^ a) * 0x7f4a7c15;
-    low = select(live, low ^ c, low);
-    high = select(live, high ^ d, high);
+    const SiteHash<Vec> hash = hash_site(site);
+    low = select(live, low ^ hash.low, low);
+    high = select(live, high ^ hash.high, high);
   }
   SG_INLINE uint64_t total() const { return xor_of_lanes(low) | uint64_t{xor_of_lanes(high)} << 32; }
 };
