@@ -9,6 +9,7 @@ import numpy as np
 import stim
 
 from harness import Cluster, seamgrid
+from seamgrid import Decoder
 from seamgrid.circuits import error_model, modular_memory
 from sweeping import SMALL, Sweep
 
@@ -93,3 +94,19 @@ def test_a_circuit_that_is_rewritten_during_a_sweep_spoils_no_cached_model(tmp_p
     undisturbed = cached(tmp_path / "first", sys.executable)
     assert len(undisturbed) == 1
     assert cached(tmp_path / "second", rewriting) == undisturbed
+
+
+def test_a_workload_gets_the_seams_and_noise_that_it_names(tmp_path: Path, cluster: Cluster) -> None:
+    shots = 20000
+    settings = {"distance": 3, "p_bulk": 0.001, "p_seam": 0.02, "noise": "si1000", "seam": "teleported"}
+    points = {"p_wait": [0, 0.02], "rounds_per_shot": 12, "rule": "correlated", "max_shots": shots}
+    sweep = Sweep(tmp_path, {**settings, **points}, seed=1)
+    sweep.run(cluster)
+    assert sorted(point.json_metadata["p_wait"] for point in sweep.stats()) == [0, 0.02]
+    for point in sweep.stats():
+        assert (point.json_metadata["noise"], point.json_metadata["seam"]) == ("si1000", "teleported")
+        circuit = modular_memory(**settings, rounds=12, p_wait=point.json_metadata["p_wait"])
+        events, flips = circuit.compile_detector_sampler(seed=1).sample(shots, separate_observables=True)
+        decoder = Decoder.from_stim_circuit(circuit, enable_correlations=True)
+        theirs = (decoder.decode_batch(events) != flips).sum()
+        assert abs(point.errors - theirs) < 5 * (point.errors + theirs) ** 0.5

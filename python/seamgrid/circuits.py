@@ -10,7 +10,8 @@ As a program, this prints a circuit or its model:
 import argparse
 import hashlib
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
 import stim
@@ -53,30 +54,107 @@ class _Layout:
         qubit = (check[0] + step[0], check[1] + step[1])
         return qubit if qubit in self.index else None
 
+    def pairs(self, step: int) -> tuple[list[_Qubit], list[_Qubit]]:
+        """The control and the target of each CX in one step of a round: within modules, and across them."""
+        within: list[_Qubit] = []
+        across: list[_Qubit] = []
+        for check, basis in self.checks.items():
+            if data := self.neighbour(check, _STEPS[basis][step]):
+                pairs = within if self.module(check) == self.module(data) else across
+                pairs += (check, data) if basis == "X" else (data, check)
+        return within, across
+
     def gate(self, name: str, qubits: Sequence[_Qubit]) -> list[str]:
         """A line of circuit text, which Stim reads much faster than it takes `append` calls."""
         return [" ".join([name, *(str(self.index[qubit]) for qubit in qubits)])] if qubits else []
 
 
-def _round(layout: _Layout, p_bulk: float, p_seam: float) -> list[str]:
-    """Measures and resets every check once."""
-    checks = list(layout.checks)
-    x_checks = [check for check, basis in layout.checks.items() if basis == "X"]
-    hadamards = [*layout.gate("H", x_checks), *layout.gate(f"DEPOLARIZE1({p_bulk})", x_checks), "TICK"]
-    lines = ["TICK", *layout.gate(f"DEPOLARIZE1({p_bulk})", layout.data), *hadamards]
-    for step in range(4):
-        within: list[_Qubit] = []
-        across: list[_Qubit] = []
-        for check, basis in layout.checks.items():
-            if data := layout.neighbour(check, _STEPS[basis][step]):
-                pairs = within if layout.module(check) == layout.module(data) else across
-                pairs += (check, data) if basis == "X" else (data, check)
-        lines += layout.gate("CX", within + across)
-        lines += layout.gate(f"DEPOLARIZE2({p_bulk})", within)
-        lines += layout.gate(f"DEPOLARIZE2({p_seam})", across)
-        lines.append("TICK")
-    flips = layout.gate(f"X_ERROR({p_bulk})", checks)
-    return [*lines, *hadamards, *flips, *layout.gate("MR", checks), *flips]
+@dataclass(frozen=True)
+class _Noise:
+    """The strength of each kind of noise. None means that a model has no such noise."""
+
+    one_qubit: float
+    two_qubit: float
+    reset: float
+    measure: float
+    #: On data qubits before every round, the first included.
+    before_round: float | None = None
+    #: On each qubit that a layer of gates leaves out.
+    idle: float | None = None
+    #: More on data qubits while the checks are measured, and again while they are reset.
+    readout_idle: float | None = None
+
+
+_NOISE_MODELS: dict[str, Callable[[float], _Noise]] = {
+    "uniform": lambda p: _Noise(p, p, p, p, before_round=p),
+    "si1000": lambda p: _Noise(p / 10, p, 2 * p, 5 * p, idle=p / 10, readout_idle=2 * p),
+}
+_SEAMS = ("direct", "teleported")
+
+
+class _Rounds:
+    """Writes the rounds of a memory. Each measures and resets every check once, and the checks come last."""
+
+    def __init__(
+        self, layout: _Layout, noise: _Noise, p_seam: float, p_wait: float, teleported: bool
+    ) -> None:
+        self._layout = layout
+        self._noise = noise
+        self._p_seam = p_seam
+        self._p_wait = p_wait
+        self._teleported = teleported
+        self._steps = [layout.pairs(step) for step in range(4)]
+        #: In each round. A teleported gate makes two.
+        self.measurements = len(layout.checks) + teleported * sum(len(across) for _, across in self._steps)
+
+    def round(self, *, is_first: bool) -> list[str]:
+        layout, noise = self._layout, self._noise
+        checks = list(layout.checks)
+        x_checks = [check for check, basis in layout.checks.items() if basis == "X"]
+        hadamards = [*layout.gate("H", x_checks), *self._depolarize(noise.one_qubit, x_checks)]
+        hadamards += [*self._idle(x_checks), "TICK"]
+        # The data qubits' wait for the round before is counted here, since the last round measures them too.
+        waits = [noise.before_round, self._p_wait or None]
+        waits += [] if is_first else [noise.idle, noise.readout_idle] * 2
+        lines = ["TICK", *(line for p in waits for line in self._depolarize(p, layout.data)), *hadamards]
+        for within, across in self._steps:
+            lines += layout.gate("CX", within if self._teleported else within + across)
+            lines += layout.gate(f"DEPOLARIZE2({noise.two_qubit})", within)
+            if self._teleported:
+                lines += self._teleport(across)
+            else:
+                lines += layout.gate(f"DEPOLARIZE2({self._p_seam})", across)
+            lines += [*self._idle(within + across), "TICK"]
+        lines += hadamards + layout.gate(f"X_ERROR({noise.measure})", checks) + layout.gate("MR", checks)
+        return lines + layout.gate(f"X_ERROR({noise.reset})", checks)
+
+    def _depolarize(self, p: float | None, qubits: Sequence[_Qubit]) -> list[str]:
+        return [] if p is None else self._layout.gate(f"DEPOLARIZE1({p})", qubits)
+
+    def _idle(self, busy: Sequence[_Qubit]) -> list[str]:
+        left_out = self._layout.index.keys() - set(busy)
+        return self._depolarize(self._noise.idle, sorted(left_out, key=self._layout.index.__getitem__))
+
+    def _teleport(self, pairs: Sequence[_Qubit]) -> list[str]:
+        """A CX for each control and target, through a Bell pair that has a half beside each."""
+        index = self._layout.index
+        controls, targets = ([index[qubit] for qubit in pairs[end::2]] for end in (0, 1))
+        count = len(controls)
+        near, far = (range(len(index) + end, len(index) + 2 * count, 2) for end in (0, 1))
+        results = [f"rec[{k}]" for k in range(-2 * count, 0)]
+
+        def gate(name: str, *columns: Sequence[object]) -> str:
+            return " ".join([name, *(str(target) for row in zip(*columns, strict=True) for target in row)])
+
+        lines = [
+            *(gate("RX", near), gate("R", far), gate("CX", near, far)),
+            gate(f"DEPOLARIZE2({self._p_seam})", near, far),
+            gate("CX", controls, near, far, targets),
+            gate(f"DEPOLARIZE2({self._noise.two_qubit})", controls, near, far, targets),
+            *(gate(f"M({self._noise.measure})", near), gate(f"MX({self._noise.measure})", far)),
+            *(gate("CX", results[:count], targets), gate("CZ", results[count:], controls)),
+        ]
+        return lines if pairs else []
 
 
 def _records(offsets: Sequence[int]) -> str:
@@ -91,16 +169,24 @@ def modular_memory(
     p_seam: float = 0.1,
     modules: tuple[int, int] = (2, 1),
     basis: str = "Z",
+    noise: str = "uniform",
+    seam: str = "direct",
+    p_wait: float = 0,
 ) -> stim.Circuit:
     """A memory experiment on square patches that are merged into one rotated surface code.
 
     Args:
         distance: The side of one module's patch.
         rounds: How often the checks are measured.
-        p_bulk: The noise on every gate, reset, measurement and idle round, as in Stim's own circuits.
-        p_seam: The two-qubit depolarizing noise on gates between modules, in place of `p_bulk`.
+        p_bulk: The strength of `noise`.
+        p_seam: The two-qubit depolarizing noise of each `seam` gate.
         modules: Columns and rows of modules.
         basis: "X" or "Z". With one row of modules, Z fails along the seams.
+        noise: "uniform" has `p_bulk` on every gate, reset, measurement and idle round, as Stim's own circuits
+            do. "si1000" is the superconducting-inspired model, with `p_bulk` on two-qubit gates.
+        seam: "direct" gates between modules have `p_seam` in place of `p_bulk`. "teleported" ones each use
+            a Bell pair that has it, and two local gates and measurements.
+        p_wait: Depolarizing noise on every data qubit before each round, while modules wait for their links.
 
     Detector coordinates are (x, y, round).
     """
@@ -108,10 +194,15 @@ def modular_memory(
         raise ValueError(f"distance {distance}, rounds {rounds} and modules {modules} must all be 1 or more")
     if basis not in _STEPS:
         raise ValueError(f"the basis is {basis!r}; expected 'X' or 'Z'")
+    if noise not in _NOISE_MODELS:
+        raise ValueError(f"the noise is {noise!r}; expected 'uniform' or 'si1000'")
+    if seam not in _SEAMS:
+        raise ValueError(f"the seam is {seam!r}; expected 'direct' or 'teleported'")
     layout = _Layout(distance, modules)
     checks = list(layout.checks)
-    one_round = _round(layout, p_bulk, p_seam)
-    data_flips = layout.gate(f"{'Z' if basis == 'X' else 'X'}_ERROR({p_bulk})", layout.data)
+    rates = _NOISE_MODELS[noise](p_bulk)
+    writer = _Rounds(layout, rates, p_seam, p_wait, seam == "teleported")
+    data_flip = "Z_ERROR" if basis == "X" else "X_ERROR"
     # Each qubit's place in the measurement record, just after all of its kind were measured.
     record = {qubit: k - len(group) for group in (checks, layout.data) for k, qubit in enumerate(group)}
     basis_checks = [check for check in checks if layout.checks[check] == basis]
@@ -120,14 +211,16 @@ def modular_memory(
         return f"DETECTOR({check[0]}, {check[1]}, {time}) {_records(offsets)}"
 
     lines = [f"QUBIT_COORDS({x}, {y}) {k}" for (x, y), k in layout.index.items()]
-    lines += layout.gate(f"R{basis}", layout.data) + data_flips
-    lines += layout.gate("R", checks) + layout.gate(f"X_ERROR({p_bulk})", checks)
-    lines += one_round + [detector(check, 0, [record[check]]) for check in basis_checks]
+    lines += layout.gate(f"R{basis}", layout.data) + layout.gate(f"{data_flip}({rates.reset})", layout.data)
+    lines += layout.gate("R", checks) + layout.gate(f"X_ERROR({rates.reset})", checks)
+    lines += writer.round(is_first=True) + [detector(check, 0, [record[check]]) for check in basis_checks]
     if rounds > 1:
-        lines += [f"REPEAT {rounds - 1} {{", *one_round, "SHIFT_COORDS(0, 0, 1)"]
-        lines += [detector(check, 0, [record[check], record[check] - len(checks)]) for check in checks]
+        lines += [f"REPEAT {rounds - 1} {{", *writer.round(is_first=False), "SHIFT_COORDS(0, 0, 1)"]
+        lines += [
+            detector(check, 0, [record[check], record[check] - writer.measurements]) for check in checks
+        ]
         lines.append("}")
-    lines += data_flips + layout.gate(f"M{basis}", layout.data)
+    lines += layout.gate(f"{data_flip}({rates.measure})", layout.data) + layout.gate(f"M{basis}", layout.data)
     for check in basis_checks:
         support = [record[data] for step in _STEPS["X"] if (data := layout.neighbour(check, step))]
         lines.append(detector(check, 1, [*support, record[check] - len(layout.data)]))
@@ -163,6 +256,9 @@ def main() -> None:
     parser.add_argument("--p_bulk", type=float, default=0.001)
     parser.add_argument("--p_seam", type=float, default=0.1)
     parser.add_argument("--basis", type=str.upper, choices=list(_STEPS), default="Z")
+    parser.add_argument("--noise", type=str.lower, choices=list(_NOISE_MODELS), default="uniform")
+    parser.add_argument("--seam", type=str.lower, choices=_SEAMS, default="direct")
+    parser.add_argument("--p_wait", type=float, default=0, help="on data qubits, before each round")
     parser.add_argument("--dem", action="store_true", help="print the detector error model")
     parser.add_argument("--device", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
@@ -177,6 +273,9 @@ def main() -> None:
                 p_seam=args.p_seam,
                 modules=(args.modules[0], args.modules[1]),
                 basis=args.basis,
+                noise=args.noise,
+                seam=args.seam,
+                p_wait=args.p_wait,
             )
         if args.device:
             print(_device(circuit))

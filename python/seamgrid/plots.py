@@ -29,6 +29,7 @@ __all__ = ["error_rate_figure", "timeline_figure"]
 _AXIS_LABELS = {
     "p_bulk": "bulk noise",
     "p_seam": "seam noise",
+    "p_wait": "noise while waiting",
     "d": "distance",
     "rounds": "rounds per shot",
     "file": "model",

@@ -40,7 +40,8 @@ void check_metadata(const nlohmann::json& metadata, bool of_built_in_circuit) {
   const std::set<std::string> ours{"user",   "file",   "noise_id", "observables",       "core",
                                    "buffer", "rule",   "decoder",  "superseded",        "strong_id",
                                    "shots",  "errors", "discards", "observable_errors", "flag"};
-  const std::set<std::string> circuits{"d", "modules", "rounds", "p_bulk", "p_seam", "basis"};
+  const std::set<std::string> circuits{"d",     "modules", "rounds", "p_bulk", "p_seam",
+                                       "basis", "noise",   "seam",   "p_wait"};
   for (const auto& [key, value] : metadata.items()) {
     if (ours.contains(key) || key.starts_with("per_shot") || key.starts_with("per_round") ||
         (of_built_in_circuit && circuits.contains(key))) {

@@ -1,6 +1,7 @@
 #include "sweep/workload.h"
 
 #include <glob.h>
+#include <strings.h>
 
 #include <charconv>
 #include <regex>
@@ -96,12 +97,22 @@ void read_modules(ModularCircuit& circuit, const TomlValue& value) {
   circuit.rows = value.list()[1].integer(1, 1000);
 }
 
-void read_basis(ModularCircuit& circuit, const TomlValue& value) {
-  const std::string text = value.text();
-  circuit.basis = text.size() == 1 ? static_cast<char>(std::toupper(static_cast<uint8_t>(text[0]))) : '?';
-  if (circuit.basis != 'X' && circuit.basis != 'Z') {
-    value.fail(fmt::format(R"(is {}; expected "X" or "Z")", toml_quoted(text)));
+/// One of two words, in any letter case.
+std::string read_either(const TomlValue& value, const std::string& first, const std::string& second) {
+  for (const std::string& word : {first, second}) {
+    if (strcasecmp(value.text().c_str(), word.c_str()) == 0) return word;
   }
+  value.fail(fmt::format(R"(is {}; expected "{}" or "{}")", toml_quoted(value.text()), first, second));
+}
+
+void read_basis(ModularCircuit& circuit, const TomlValue& value) {
+  circuit.basis = read_either(value, "X", "Z")[0];
+}
+
+void read_noise(ModularCircuit& circuit, const TomlValue& value) {
+  circuit.noise = read_either(value, "uniform", "si1000");
+  if (circuit.noise == "si1000" && circuit.p_bulk > 0.1)
+    value.fail("flips measurements with 5 times `p_bulk`, so that may be at most 0.1");
 }
 
 void multiply_by_circuits(std::vector<StreamEntry>& entries, const TomlTable& table) {
@@ -129,6 +140,16 @@ void multiply_by_circuits(std::vector<StreamEntry>& entries, const TomlTable& ta
          [](ModularCircuit& circuit, const TomlValue& value) { circuit.p_seam = value.number(0, 0.9); });
   }
   if (const auto basis = table.find("basis")) vary(choices(*basis), read_basis);
+  if (const auto noise = table.find("noise")) vary(choices(*noise), read_noise);
+  if (const auto seam = table.find("seam")) {
+    vary(choices(*seam), [](ModularCircuit& circuit, const TomlValue& value) {
+      circuit.seam = read_either(value, "direct", "teleported");
+    });
+  }
+  if (const auto p_wait = table.find("p_wait")) {
+    vary(choices(*p_wait),
+         [](ModularCircuit& circuit, const TomlValue& value) { circuit.p_wait = value.number(0, 0.75); });
+  }
   vary(choices(table.at("rounds_per_shot")), [](ModularCircuit& circuit, const TomlValue& value) {
     circuit.shot_length = read_shot_length(value, {{"d", circuit.distance}});
   });
@@ -171,8 +192,8 @@ std::optional<Round> take_stated_rounds(const TomlTable& table, nlohmann::json& 
 
 void multiply_by_files(std::vector<StreamEntry>& entries, const TomlTable& table, const Path& folder) {
   const bool is_circuit = table.find("circuit").has_value();
-  for (const char* key :
-       {"distance", "modules", "p_bulk", "p_seam", "basis", is_circuit ? "dem" : "circuit"}) {
+  for (const char* key : {"distance", "modules", "p_bulk", "p_seam", "basis", "noise", "seam", "p_wait",
+                          is_circuit ? "dem" : "circuit"}) {
     if (const auto value = table.find(key)) value->fail("can't go with a Stim file, which fixes the model");
   }
   const StreamEntry common = entries.at(0);
@@ -263,11 +284,11 @@ Workload read_workload(const Path& file, const WorkloadChanges& changes) {
   const Path folder = std::filesystem::absolute(file).parent_path();
   size_t streams = 0;
   for (const TomlValue& value : choices(top.at("streams"))) {
-    const TomlTable table = value.table({"user",    "count",   "distance", "modules",   "p_bulk",
-                                         "p_seam",  "basis",   "circuit",  "dem",       "rounds_per_shot",
-                                         "rate",    "start_s", "stop_s",   "max_shots", "max_errors",
-                                         "rule",    "core",    "buffer",   "burst",     "consumer_stall",
-                                         "metadata"});
+    const TomlTable table = value.table({"user",     "count",   "distance", "modules",   "p_bulk",
+                                         "p_seam",   "basis",   "circuit",  "dem",       "rounds_per_shot",
+                                         "rate",     "start_s", "stop_s",   "max_shots", "max_errors",
+                                         "rule",     "core",    "buffer",   "burst",     "consumer_stall",
+                                         "metadata", "noise",   "seam",     "p_wait"});
     for (StreamEntry& entry : read_entries(table, folder, changes.scale)) {
       if (!workload.seconds && !stops_by_itself(entry)) {
         table.fail(

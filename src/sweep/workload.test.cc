@@ -66,9 +66,10 @@ TEST(Workload, TheCommandLineWins) {
 }
 
 TEST(Workload, MistakesAreNamedWithTheirLine) {
-  for (const char* line : {"rat = 5", "rate = 0", "rate = nan", "rate = 'fast'", "count = 0", "modules = [2]",
-                           "basis = 'Y'", "p_seam = 10", "p_seam = []", "rule = 'mwpm'", "stop_s = 0",
-                           "burst = {every_s = 1, for_s = 1, factor = 2}", "consumer_stall = {at_s = 1}"}) {
+  for (const char* line :
+       {"rat = 5", "rate = 0", "rate = nan", "rate = 'fast'", "count = 0", "modules = [2]", "basis = 'Y'",
+        "noise = 'sd6'", "seam = 1", "p_wait = 0.8", "p_seam = 10", "p_seam = []", "rule = 'mwpm'",
+        "stop_s = 0", "burst = {every_s = 1, for_s = 1, factor = 2}", "consumer_stall = {at_s = 1}"}) {
     EXPECT_THAT(complaint(with(line)), HasSubstr("w.toml:6:")) << line;
   }
   EXPECT_THAT(complaint(with("dem = 'm.dem'")), HasSubstr("w.toml:3: `distance` can't go with a Stim file"));

@@ -67,14 +67,18 @@ void trim(const Path& directory) {
 }
 
 std::vector<std::string> arguments_for(const ModularCircuit& circuit, Round rounds) {
-  return {fmt::format("--distance={}", circuit.distance),
-          "--modules",
-          fmt::to_string(circuit.columns),
-          fmt::to_string(circuit.rows),
-          fmt::format("--rounds={}", rounds),
-          fmt::format("--p_bulk={}", circuit.p_bulk),
-          fmt::format("--p_seam={}", circuit.p_seam),
-          fmt::format("--basis={}", circuit.basis)};
+  std::vector<std::string> arguments{fmt::format("--distance={}", circuit.distance),
+                                     "--modules",
+                                     fmt::to_string(circuit.columns),
+                                     fmt::to_string(circuit.rows),
+                                     fmt::format("--rounds={}", rounds),
+                                     fmt::format("--p_bulk={}", circuit.p_bulk),
+                                     fmt::format("--p_seam={}", circuit.p_seam),
+                                     fmt::format("--basis={}", circuit.basis)};
+  if (circuit.noise) arguments.push_back("--noise=" + *circuit.noise);
+  if (circuit.seam) arguments.push_back("--seam=" + *circuit.seam);
+  if (circuit.p_wait) arguments.push_back(fmt::format("--p_wait={}", *circuit.p_wait));
+  return arguments;
 }
 
 /// What `python -m seamgrid.circuits --device` prints: a comment with the versions of Stim and of that

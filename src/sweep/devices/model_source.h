@@ -1,6 +1,7 @@
 #pragma once
 
 #include <compare>
+#include <optional>
 #include <variant>
 
 #include "base/file.h"
@@ -17,6 +18,10 @@ struct ModularCircuit {
   double p_seam = 0.1;
   char basis = 'Z';
   Round shot_length = kEndless;
+  // These are set, and label the results, only where a workload names them.
+  std::optional<std::string> noise;
+  std::optional<std::string> seam;
+  std::optional<double> p_wait;
   auto operator<=>(const ModularCircuit&) const = default;
 };
 

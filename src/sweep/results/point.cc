@@ -17,6 +17,9 @@ nlohmann::json metadata_of(const StreamEntry& entry, const Device& device) {
                      {"p_bulk", circuit->p_bulk},
                      {"p_seam", circuit->p_seam},
                      {"basis", std::string(1, circuit->basis)}});
+    if (circuit->noise) metadata["noise"] = *circuit->noise;
+    if (circuit->seam) metadata["seam"] = *circuit->seam;
+    if (circuit->p_wait) metadata["p_wait"] = *circuit->p_wait;
   } else {
     for (const char* key : {"d", "modules", "rounds", "p_bulk", "p_seam", "basis"}) metadata[key] = nullptr;
     // The model's rounds are only layers of detectors, so nobody but the user knows the circuit's.
