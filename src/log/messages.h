@@ -87,7 +87,10 @@ struct Appended {
   bool counts = false;             ///< They are on its disk under this epoch, and count toward a majority.
   bool missing = false;            ///< It lacks something before or in the Append. Send again from `held`.
   std::optional<Refused> refused;  ///< Of the entry at `held`.
-  SG_FIELDS(epoch, pass, held, counts, missing, refused)
+  std::optional<Refused> full;     ///< It refused nothing, but would refuse the entry at `held`.
+  /// Unasked, after `refused` or `full`: the writer may go on. Only `epoch` is set beside this.
+  bool has_room = false;
+  SG_FIELDS(epoch, pass, held, counts, missing, refused, full, has_room)
 };
 
 /// A writer and a keeper never share an epoch, since their identities differ.

@@ -7,6 +7,7 @@
 #include "log/replication/mender.h"
 #include "log/replication/upkeep.h"
 #include "log/replication/voter.h"
+#include "log/replication/waiting_writers.h"
 #include "log/storage/reclaimer.h"
 #include "log/storage/scrubber.h"
 
@@ -49,6 +50,7 @@ class Service::State {
               {.on_return = [this](NodeId node) { upkeep.on_peer_return(node); },
                .on_old_disk = [this] { on_old_disk(); }}),
         repair(options, store, host, peers),
+        waiting_writers(store, host),
         mender(options, store, peers),
         rejoin(options, store, peers, repair),
         upkeep(options, store, host, peers, repair, rejoin,
@@ -135,6 +137,8 @@ class Service::State {
     Vote cast = vote(store, host, *replica, request);
     if (cast.needs_repair) repair.request(*replica);
     if (!cast.reply) return;
+    if (const auto* told = std::get_if<Appended>(&*cast.reply); told != nullptr && (told->refused || told->full))
+      waiting_writers.add(request.stream, *told, respond);
     Reply reply{request.stream, replica->votes.incarnations, std::move(*cast.reply)};
     store.when_saved(*replica, [respond, reply = std::move(reply)] { respond(reply); });
   }
@@ -211,6 +215,7 @@ class Service::State {
     if (is_deaf()) return;
     repair.tick();
     upkeep.tick();
+    waiting_writers.tick();
     mender.tick(host.now());
     scrubber.tick(host.now());
     reclaimer.step();
@@ -230,9 +235,18 @@ class Service::State {
     ending_turn = false;
   }
 
-  bool is_catching_up(const Replica& replica) const {
+  uint32_t count_catching_up() {
+    const bool is_cut_off = !is_majority(cluster.members, [&](NodeId node) { return !peers.is_absent(node); });
+    const auto counts = [&](const auto& entry) { return is_catching_up(entry.second, is_cut_off); };
+    return unplaced.size() + std::ranges::count_if(store.replicas(), counts);
+  }
+
+  bool is_catching_up(const Replica& replica, bool is_cut_off) const {
     const Time now = host.now();
     if (replica.standing != Standing::kVoter || !replica.unreadable.empty()) return true;
+    // Cut off from the others, it can't know what it lacks.
+    const auto is_heard = [&](NodeId node) { return !peers.is_absent(node); };
+    if (is_cut_off && !replica.votes.placement.has_quorum(is_heard)) return true;
     if (replica.opened_at > now - kOpeningGrace) return false;
     const auto& [commit, since] = replica.peers_commit;
     return repair.is_repairing(replica.id) || (replica.end() != 0 && !host.has_model(replica.id)) ||
@@ -260,6 +274,7 @@ class Service::State {
   Scrubber scrubber;
   Peers peers;
   Repair repair;
+  WaitingWriters waiting_writers;
   Mender mender;
   Rejoin rejoin;
   Upkeep upkeep;
@@ -482,15 +497,8 @@ std::optional<RoundBatch> Service::read(ReadPoint& point) {
 
 ServiceStatus Service::status() const {
   Store& store = state_->store;
-  ServiceStatus status{static_cast<uint32_t>(state_->unplaced.size()),
-                       store.journal().bytes(),
-                       store.held_bytes(),
-                       store.rounds_saved(),
-                       state_->trouble(),
-                       state_->rejoin.streams_in_doubt()};
-  for (const auto& [stream, replica] : store.replicas())
-    status.streams_catching_up += state_->is_catching_up(replica) ? 1 : 0;
-  return status;
+  return {state_->count_catching_up(), store.journal().bytes(), store.held_bytes(), store.rounds_saved(), store.bytes_saved(),
+          state_->trouble(), state_->rejoin.streams_in_doubt()};
 }
 
 DiskAge Service::disk_age() const { return state_->is_at_home() ? state_->peers.disk_age() : DiskAge{}; }

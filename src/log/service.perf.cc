@@ -45,6 +45,7 @@ class Bench final : public Host {
   }
   void send_to_peer(NodeId, const PeerMessage&) override {}
   std::optional<Refused> admit(StreamId, const RoundBatch&) override { return std::nullopt; }
+  std::optional<Refused> lack_of_room(StreamId) override { return std::nullopt; }
   bool has_model(StreamId) const override { return true; }
   bool take_on_trust(StreamId, uint64_t) override { return true; }
   void on_change(StreamId) override {}

@@ -90,6 +90,17 @@ TEST_F(StatusTest, ANewStreamGetsAFewSecondsForItsModel) {
   EXPECT_TRUE(world.run_until(2s, [&] { return catching_up(2) != 0; }));
 }
 
+TEST_F(StatusTest, AReplicaThatNothingReachesIsNotHealthy) {
+  for (const Endpoint other : {Endpoint{0}, Endpoint{1}, kFirstClient}) world.cuts.emplace(other, 2);
+  ASSERT_TRUE(append(7));
+  world.run_for(1500ms);
+  EXPECT_EQ(catching_up(2), 1U);
+  EXPECT_EQ(catching_up(0), 0U);
+  world.cuts.erase({0, 2});
+  ASSERT_TRUE(levels());
+  EXPECT_EQ(catching_up(2), 0U);
+}
+
 TEST_F(StatusTest, AReplicaThatKnowsItIsBehindSaysSoThroughout) {
   world.run_for(5s);
   cut_off_clients(2);

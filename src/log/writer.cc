@@ -17,6 +17,8 @@ constexpr Duration kKeepAliveInterval = 1s;
 constexpr Duration kRetainFor = 500ms;
 constexpr size_t kRetainBytes = size_t{4} << 20;
 constexpr size_t kAppendBytes = size_t{512} << 10;
+/// A replica is sent at most one byte that it refuses for so many that it takes.
+constexpr uint64_t kTakenPerRefused = 8;
 
 std::pair<Epoch, Index> rank(const Promise& promise) {
   return {promise.accepted, promise.committed.mark.index + promise.tail.size()};
@@ -59,7 +61,9 @@ std::optional<Refused> Writer::offer(RoundBatch batch, Time now) {
                    fmt::format("unacknowledged bytes of a stream ({})", kMostUnacknowledgedBytes), 5};
   }
   push(std::move(entry));
-  if (!campaigning()) feed_all(now);
+  if (campaigning()) return std::nullopt;
+  feed_all(now);
+  check_refusals();
   return std::nullopt;
 }
 
@@ -147,7 +151,7 @@ void Writer::feed_all(Time now) {
 }
 
 void Writer::feed(Follower& follower, Time now) {
-  if (!follower.paused && !follower.refusal) {
+  if (!follower.paused) {
     if (follower.held && follower.sent == end_.mark.index) return;
     follower.sent = std::max(follower.sent, oldest());
     // A replica that hasn't yet moved to this epoch is told even if there is nothing to send.
@@ -165,7 +169,10 @@ Index Writer::end_of_next_append(const Follower& follower) const {
   const uint64_t limit = std::min({answered + follower.allowance, cost_before(follower.sent) + kAppendBytes,
                                    cost_before(commit_) + kWindowBytes});
   Index to = follower.held ? follower.sent : std::max(follower.sent, base_);
-  while (to < end_.mark.index && cost_before(to) < limit) ++to;
+  const auto would_refuse = [&](Index index) {
+    return follower.refusal && index >= std::max(commit_, base_) && slots_[index - oldest()].entry.batch.extent.rounds != 0;
+  };
+  while (to < end_.mark.index && cost_before(to) < limit && !would_refuse(to)) ++to;
   return to;
 }
 
@@ -187,9 +194,13 @@ void Writer::expect_answer(Follower& follower, Time due) {
 }
 
 void Writer::on_appended(Follower& follower, const Appended& appended, Time now) {
+  if (appended.has_room) {
+    follower.refusal.reset();
+    return feed(follower, now);
+  }
   const Index held = std::min(appended.held, end_.mark.index);
   if (appended.counts && follower.held < held) {
-    follower.allowance += cost_before(held) - cost_before(follower.held.value_or(held));
+    follower.allowance += (cost_before(held) - cost_before(follower.held.value_or(held))) / kTakenPerRefused;
     follower.held = held;
   }
   if (appended.pass == follower.pass) {
@@ -197,7 +208,7 @@ void Writer::on_appended(Follower& follower, const Appended& appended, Time now)
     // If going back didn't help, going back again at once might spin.
     follower.paused = appended.missing && (held < oldest() || follower.went_back_to == held);
     follower.went_back_to = appended.missing && !follower.paused ? std::optional(held) : std::nullopt;
-    follower.refusal = held >= commit_ && held < end_.mark.index ? appended.refused : std::nullopt;
+    follower.refusal = appended.refused ? appended.refused : appended.full;
     follower.due = Time::max();
     if (appended.missing || appended.refused) {
       follower.pass++;
@@ -207,16 +218,13 @@ void Writer::on_appended(Follower& follower, const Appended& appended, Time now)
     follower.sent = std::max(follower.sent, held);
     if (follower.paused) {
       expect_answer(follower, now + kLaggardProbeInterval);
-    } else if (follower.refusal) {
-      expect_answer(follower,
-                    now + std::clamp<Duration>(1ms * follower.refusal->retry_after_ms, 1ms, kPatience));
-      check_refusals();
     } else {
       if (follower.held != follower.sent) expect_answer(follower, now + kPatience);
       feed(follower, now);
     }
   }
   advance_commit(now);
+  if (follower.refusal) check_refusals();
 }
 
 void Writer::on_rejoined(NodeId node, Time now) {
@@ -240,10 +248,7 @@ void Writer::advance_commit(Time now) {
     const bool window_was_full = total_cost_ - cost_before(commit_) > kWindowBytes;
     commit_to(*reached, now);
     for (Follower& follower : followers_) {
-      // What is committed can't be refused.
-      const bool overruled = follower.refusal && follower.sent < commit_;
-      if (overruled) follower.refusal.reset();
-      if (overruled || window_was_full) feed(follower, now);
+      if (follower.refusal || window_was_full) feed(follower, now);  // What is committed can't be refused.
       if (!follower.paused) send(follower.node, Commit{mark_at(commit_)});
     }
     pursue_goal();
@@ -275,7 +280,7 @@ void Writer::forget_old_entries(Time now) {
 
 void Writer::check_refusals() {
   const auto may_take = [&](NodeId node) { return !follower_of(node).refusal && !follower_of(node).paused; };
-  if (goal_ != Goal::kAppend || placement().has_quorum(may_take)) return;
+  if (goal_ != Goal::kAppend || campaigning() || placement().has_quorum(may_take)) return;
   const Refused* latest = nullptr;
   for (const Follower& follower : followers_) {
     if (follower.refusal && (latest == nullptr || follower.refusal->first_round > latest->first_round)) {
@@ -283,9 +288,10 @@ void Writer::check_refusals() {
     }
   }
   const Round end = end_.position().round;
-  if (latest == nullptr || latest->first_round >= end) return;
+  if (latest == nullptr || std::max(latest->first_round, acknowledged_.round) >= end) return;
   refusal_ = *latest;
-  refused_rounds_ += end - std::max(refused_until_, latest->first_round);
+  refusal_->first_round = std::max(latest->first_round, acknowledged_.round);
+  refused_rounds_ += end - std::max(refused_until_, refusal_->first_round);
   refused_until_ = end;
 }
 
@@ -301,11 +307,9 @@ void Writer::on_deadline(Time now) {
 
 void Writer::probe(Follower& follower, Time now) {
   follower.due = now + kPatience;
-  if (follower.refusal && follower.unanswered_probes++ == 0) {
-    return send_append(follower, follower.sent, follower.sent + 1);
-  }
-  follower.refusal.reset();
-  follower.paused = true;
+  // A replica without room owes no answer yet, and is asked only in case its word of room was lost.
+  if (follower.unanswered_probes != 0) follower.refusal.reset();
+  follower.paused = !follower.refusal;
   follower.sent = std::max(follower.sent, oldest());
   send_append(follower, follower.sent, follower.sent);
   if (++follower.unanswered_probes >= kMostIdleProbes && settled()) follower.due = Time::max();

@@ -58,14 +58,14 @@ class Writer final : public Session {
     std::optional<Index> held;  ///< Set once the replica's copy counts toward a quorum.
     uint32_t pass = 0;
     /// It is sent uncommitted entries while less than this is in flight. A refusal cuts it to one entry, and
-    /// it then grows by what the replica takes, so that little is sent only to be refused.
+    /// it then grows by a small part of what the replica takes. That part bounds what is sent in vain.
     uint64_t allowance = 2 * kWindowBytes;
     /// It gets only probes, being silent or too far behind, until it says where to go on.
     bool paused = false;
     std::optional<Index> went_back_to;  ///< On its last answer.
     uint32_t unanswered_probes = 0;
-    std::optional<Refused> refusal;  ///< Of the entry at `sent`.
-    Time due = Time::max();          ///< Of the next probe or offer.
+    std::optional<Refused> refusal;  ///< Until it has room, it is sent only what it can't refuse.
+    Time due = Time::max();          ///< Of the next probe.
   };
 
   decltype(Request::body) bid() const override { return Prepare{epoch(), is_opening()}; }

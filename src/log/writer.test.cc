@@ -95,30 +95,39 @@ TEST_F(WriterTest, OffersRefusedBytesAgain) {
   EXPECT_EQ(producer->writer.refused_rounds(), 3U);
 }
 
-TEST_F(WriterTest, SendsLittleThatIsThenRefused) {
-  constexpr size_t kBatches = 200;
-  size_t sent = 0;
-  SessionOptions options{stream, {stream, {0}}, 1, [&](NodeId, const Request& request) {
-                           if (const auto* append = std::get_if<Append>(&request.body))
-                             sent += append->entries.size();
-                         }};
-  Writer writer(options, world.now());
-  const Epoch epoch{1, 1};
-  const auto reply = [&](decltype(Reply::body) body) {
-    writer.receive(0, {stream, {}, std::move(body)}, world.now());
+/// The parameter is the room that each node frees in a tick.
+struct Overloaded : WriterTest, testing::WithParamInterface<int64_t> {};
+
+TEST_P(Overloaded, ANodeReceivesLittleMoreThanItTakesAndStaysFull) {
+  constexpr int64_t kBatch = 500;
+  int64_t freed = 0;
+  const auto run = [&](int ticks) {
+    for (int tick = 0; tick < ticks; ++tick) {
+      for (Node& node : nodes) node.room = std::min(node.room.value_or(0) + GetParam(), 8 * GetParam());
+      freed += GetParam();
+      for (int i = 0; i < 40 && !producer->offer(1, kBatch);) ++i;
+      world.run_for(10ms);
+    }
   };
-  reply(Promise{epoch});
-  reply(Appended{epoch, 0, 0, true});
-  for (size_t i = 0; i < kBatches; ++i)
-    ASSERT_FALSE(writer.offer({{writer.end().position(), 1}}, world.now()));
-  sent = 0;
-  for (uint32_t taken = 0; taken < kBatches; ++taken) {  // The replica takes one batch after each refusal.
-    reply(Appended{epoch, taken, taken, true, false, Refused{taken, "the backlog", 1}});
-    writer.tick(world.now() + 1s);
-    reply(Appended{epoch, taken + 1, taken + 1, true});
-  }
-  EXPECT_EQ(writer.acknowledged().round, kBatches);
-  EXPECT_LE(sent, 3 * kBatches);
+  run(50);
+  const int64_t before = static_cast<int64_t>(view(0).end.round);
+  freed = nodes[0].bytes_received = 0;
+  run(1000);
+  const int64_t taken = (static_cast<int64_t>(view(0).end.round) - before) * kBatch;
+  EXPECT_LE(nodes[0].bytes_received, 1.2 * taken);
+  EXPECT_GE(taken, 0.8 * freed);
+  EXPECT_GT(producer->writer.refused_rounds(), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Rates, Overloaded, testing::Values(20, 300, 2000));
+
+TEST_F(WriterTest, ACommitThatOvertakesItsEntryCounts) {
+  const SendRequest send = cluster.session_options(cluster.add_client([](NodeId, const Reply&) {}), stream).send;
+  const Entry entry{cluster.checkers.at(stream).make_batch(0, {{}, 1, 7}, 100)};
+  send(0, {stream, stream, Commit{Mark{}.after(entry)}});
+  send(0, {stream, stream, Append{.epoch = {.generation = 9}, .entries = {entry}}});
+  world.run_for(10ms);
+  EXPECT_EQ(view(0).committed.round, 1U);
 }
 
 TEST_F(WriterTest, AMinorityThatRefusesIsOverruled) {

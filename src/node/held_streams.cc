@@ -118,16 +118,28 @@ std::optional<roundlog::Refused> HeldStreams::admit(StreamId id, const RoundBatc
   }
   if (!reached) {
     stream.last_admitted = batch.extent;
+    stream.is_refused = false;
     // The log tells of the change only after the whole message, which may hold many batches.
     stream.view.end = batch.extent.end();
     stream.view.held_bytes += batch.defects.size() + roundlog::kEntryOverhead;
     account(stream, Clock::now());
     return std::nullopt;
   }
-  stream.refusals++;
-  refusals_++;
-  return roundlog::Refused{.bound = std::move(reached->bound),
-                           .retry_after_ms = static_cast<uint32_t>(reached->retry_after / 1ms)};
+  return refuse(stream, std::move(*reached));
+}
+
+std::optional<roundlog::Refused> HeldStreams::lack_of_room(StreamId id) {
+  const auto found = streams_.find(id);
+  std::optional<BoundReached> reached = found == streams_.end() ? std::nullopt : admission_.judge(id, 0);
+  return reached ? std::optional(refuse(*found->second, std::move(*reached))) : std::nullopt;
+}
+
+roundlog::Refused HeldStreams::refuse(HeldStream& stream, BoundReached reached) {
+  if (!std::exchange(stream.is_refused, true)) {
+    stream.refusals++;
+    refusals_++;
+  }
+  return {.bound = std::move(reached.bound), .retry_after_ms = static_cast<uint32_t>(reached.retry_after / 1ms)};
 }
 
 bool HeldStreams::take_on_trust(StreamId id, uint64_t bytes) {

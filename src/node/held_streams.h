@@ -36,6 +36,7 @@ struct HeldStream {
   Position delivered;  ///< The consumer's last word, whichever node serves it.
   Time awaited_until;  ///< While this is ahead, a consumer is waiting for corrections.
   std::optional<Extent> last_admitted;
+  bool is_refused = false;  ///< Its writer was told so, and no batch has been admitted since.
   uint64_t refusals = 0;
   Duration lag{};  ///< Of the latest correction that this node timed.
 };
@@ -66,6 +67,7 @@ class HeldStreams {
   void on_view(StreamId id, const roundlog::StreamView& view, Time now);
   void on_reading(HeldStream& stream, const wire::Reading::Stream& reading, Time now);
   std::optional<roundlog::Refused> admit(StreamId id, const RoundBatch& batch);
+  std::optional<roundlog::Refused> lack_of_room(StreamId id);
   bool take_on_trust(StreamId id, uint64_t bytes);
   /// Why a new stream can't be opened here, if it can't.
   std::optional<NoRoom> check_room(const StreamRecord& wanted, const UserLimits& limits,
@@ -79,6 +81,7 @@ class HeldStreams {
   std::set<std::string> model_ids() const;
 
  private:
+  roundlog::Refused refuse(HeldStream& stream, BoundReached reached);
   /// A model that some streams are waiting for.
   struct WantedModel {
     std::set<StreamId> streams;

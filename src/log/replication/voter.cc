@@ -5,7 +5,7 @@
 namespace seamgrid::roundlog {
 namespace {
 
-constexpr uint32_t kSlowDiskRetryMs = 50;
+Refused slow_disk() { return {.bound = "bytes waiting for a node's disk", .retry_after_ms = 50}; }
 
 /// Honest epochs grow by one. Without a bound, one request could take the last epoch and block its stream for
 /// ever. A replica that is really so far behind learns the promise from its peers.
@@ -60,8 +60,7 @@ struct Voter {
     Appended reply{append.epoch, append.pass};
     const auto admit = [&](const Entry& entry) {
       if (entry.batch.extent.rounds == 0) return true;
-      reply.refused = store.backlogged() ? Refused{0, "bytes waiting for a node's disk", kSlowDiskRetryMs}
-                                         : host.admit(replica.id, entry.batch);
+      reply.refused = store.backlogged() ? slow_disk() : host.admit(replica.id, entry.batch);
       if (reply.refused) reply.refused->first_round = entry.batch.extent.first.round;
       return !reply.refused;
     };
@@ -77,12 +76,16 @@ struct Voter {
     reply.counts = votes.accepted == append.epoch;
     reply.held = reply.counts ? replica.end() : replica.commit();
     reply.missing = extended == Extended::kGap || !reply.counts;
+    if (replica.holds(replica.early_commit)) store.commit(replica, replica.early_commit.index);
+    if (!reply.missing && !reply.refused) reply.full = lack_of_room(store, host, replica.id);
+    if (reply.full) reply.full->first_round = replica.checkpoint_at(replica.end()).position().round;
     const bool needs_repair = reply.missing && reply.held < append.oldest;
     return {std::move(reply), needs_repair};
   }
 
   Vote operator()(const Commit& commit) const {
     if (replica.holds(commit.mark)) store.commit(replica, commit.mark.index);
+    if (commit.mark.index > replica.end()) replica.early_commit = commit.mark;
     return {};
   }
 
@@ -112,6 +115,10 @@ struct Voter {
 };
 
 }  // namespace
+
+std::optional<Refused> lack_of_room(const Store& store, Host& host, StreamId stream) {
+  return store.backlogged() ? slow_disk() : host.lack_of_room(stream);
+}
 
 Vote vote(Store& store, Host& host, Replica& replica, const Request& request) {
   return std::visit(Voter{store, host, replica}, request.body);

@@ -11,6 +11,9 @@ struct Vote {
   bool needs_repair = false;  ///< It lacks entries that it can't get from the writer.
 };
 
+/// Why a replica would refuse any new batch just now.
+std::optional<Refused> lack_of_room(const Store& store, Host& host, StreamId stream);
+
 /// A voting replica's answer to a writer or a cursor keeper that has the same placement.
 Vote vote(Store& store, Host& host, Replica& replica, const Request& request);
 

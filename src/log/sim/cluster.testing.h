@@ -41,6 +41,7 @@ class Node final : public Host {
   void send_to_client(ClientId client, const Reply& reply) override;
   void send_to_peer(NodeId node, const PeerMessage& message) override;
   std::optional<Refused> admit(StreamId stream, const RoundBatch& batch) override;
+  std::optional<Refused> lack_of_room(StreamId stream) override;
   bool take_on_trust(StreamId stream, uint64_t bytes) override;
   bool has_model(StreamId /*stream*/) const override { return !lacks_models; }
   void on_change(StreamId stream) override;
@@ -52,6 +53,8 @@ class Node final : public Host {
   std::unique_ptr<Service> service;
   Time paused_until;
   Time refusing_until;
+  std::optional<int64_t> room;  ///< It takes batches while this many bytes are above 0.
+  uint64_t bytes_received = 0;  ///< Of batches, from clients.
   bool lacks_models = false;
   bool reads = true;          ///< Now and then, every stream that it has.
   ClusterInfo saved_cluster;  ///< By the copy of the catalog that lies beside its journal.

@@ -56,7 +56,8 @@ void count_reply(World& world, const Reply& reply) {
     if (!promise->tail.empty()) world.count("promise with a tail");
   } else if (const auto* appended = std::get_if<Appended>(&reply.body)) {
     if (appended->missing) world.count("gap");
-    if (appended->refused) world.count("refused: " + appended->refused->bound);
+    if (const auto& refused = appended->refused ? appended->refused : appended->full)
+ world.count("refused: " + refused->bound);
   }
 }
 
@@ -175,6 +176,9 @@ bool Node::has_read_all(StreamId stream) const {
 }
 
 void Node::receive(Endpoint client, Request request) {
+  if (const auto* append = std::get_if<Append>(&request.body)) {
+    for (const Entry& entry : append->entries) bytes_received += entry.batch.defects.size();
+  }
   const auto* prepare = std::get_if<Prepare>(&request.body);
   if (prepare != nullptr && cluster_.options.bug == Bug::kSkipFence) {
     unrecorded_prepares_[{client, request.stream}] = prepare->epoch;
@@ -229,8 +233,14 @@ void Node::send_to_peer(NodeId node, const PeerMessage& message) {
   });
 }
 
-std::optional<Refused> Node::admit(StreamId /*stream*/, const RoundBatch& /*batch*/) {
-  if (now() >= refusing_until) return std::nullopt;
+std::optional<Refused> Node::admit(StreamId stream, const RoundBatch& batch) {
+  std::optional<Refused> refused = lack_of_room(stream);
+  if (room && !refused) *room -= static_cast<int64_t>(batch.defects.size());
+  return refused;
+}
+
+std::optional<Refused> Node::lack_of_room(StreamId /*stream*/) {
+  if (now() >= refusing_until && room.value_or(1) > 0) return std::nullopt;
   return Refused{0, "the backlog", 20};
 }
 

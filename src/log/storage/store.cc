@@ -81,6 +81,7 @@ void Store::append(Replica& replica, const Entry& entry, const Mark& mark, Index
   cache({replica.id, mark.index - 1, entry.cost()});
   held_bytes_ += entry.cost();
   rounds_saved_ += entry.batch.extent.rounds;
+  bytes_saved_ += payload.size();
   note_change(replica);
 }
 

@@ -70,6 +70,7 @@ class Store {
   uint64_t last_vote_frame() const { return last_vote_frame_; }
   uint64_t held_bytes() const { return held_bytes_; }
   uint64_t rounds_saved() const { return rounds_saved_; }
+  uint64_t bytes_saved() const { return bytes_saved_; }
 
  private:
   struct Cached {
@@ -107,6 +108,7 @@ class Store {
   uint64_t last_vote_frame_;
   uint64_t held_bytes_ = 0;
   uint64_t rounds_saved_ = 0;
+  uint64_t bytes_saved_ = 0;
 };
 
 }  // namespace seamgrid::roundlog
