@@ -137,7 +137,8 @@ class Service::State {
     Vote cast = vote(store, host, *replica, request);
     if (cast.needs_repair) repair.request(*replica);
     if (!cast.reply) return;
-    if (const auto* told = std::get_if<Appended>(&*cast.reply); told != nullptr && (told->refused || told->full))
+    if (const auto* told = std::get_if<Appended>(&*cast.reply);
+        told != nullptr && (told->refused || told->full))
       waiting_writers.add(request.stream, *told, respond);
     Reply reply{request.stream, replica->votes.incarnations, std::move(*cast.reply)};
     store.when_saved(*replica, [respond, reply = std::move(reply)] { respond(reply); });
@@ -236,7 +237,8 @@ class Service::State {
   }
 
   uint32_t count_catching_up() {
-    const bool is_cut_off = !is_majority(cluster.members, [&](NodeId node) { return !peers.is_absent(node); });
+    const bool is_cut_off =
+        !is_majority(cluster.members, [&](NodeId node) { return !peers.is_absent(node); });
     const auto counts = [&](const auto& entry) { return is_catching_up(entry.second, is_cut_off); };
     return unplaced.size() + std::ranges::count_if(store.replicas(), counts);
   }
@@ -497,8 +499,13 @@ std::optional<RoundBatch> Service::read(ReadPoint& point) {
 
 ServiceStatus Service::status() const {
   Store& store = state_->store;
-  return {state_->count_catching_up(), store.journal().bytes(), store.held_bytes(), store.rounds_saved(), store.bytes_saved(),
-          state_->trouble(), state_->rejoin.streams_in_doubt()};
+  return {state_->count_catching_up(),
+          store.journal().bytes(),
+          store.held_bytes(),
+          store.rounds_saved(),
+          store.bytes_saved(),
+          state_->trouble(),
+          state_->rejoin.streams_in_doubt()};
 }
 
 DiskAge Service::disk_age() const { return state_->is_at_home() ? state_->peers.disk_age() : DiskAge{}; }

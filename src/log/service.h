@@ -25,6 +25,7 @@ class Host {
   /// reader must still check what it reads against the model.
   virtual std::optional<Refused> admit(StreamId stream, const RoundBatch& batch) = 0;
   /// Why `admit` would refuse any batch just now. Asked after each append, and on each tick while it would.
+  /// Otherwise the writer is told to go on, so its next batch should be admitted.
   virtual std::optional<Refused> lack_of_room(StreamId stream) = 0;
   /// Asked for those others, by their cost, since a replica has only the sender's word for them. If the
   /// answer is no, it takes them only as another replica's copies.
@@ -98,13 +99,13 @@ struct ReadPoint {
 };
 
 struct ServiceStatus {
-  /// Those of which it lacks the vote, rounds or model, or doesn't hear a quorum. A stream that was just opened
-  /// gets a few seconds for its rounds and model.
+  /// Those of which it lacks the vote, rounds or model, or doesn't hear a quorum. A stream that was just
+  /// opened gets a few seconds for its rounds and model.
   uint32_t streams_catching_up = 0;
   uint64_t journal_bytes = 0;
   uint64_t held_bytes = 0;
   uint64_t rounds_saved = 0;  ///< Since it started.
-  uint64_t bytes_saved = 0;  ///< Of those rounds.
+  uint64_t bytes_saved = 0;   ///< Of those rounds.
   std::string trouble;        ///< Empty, or why the disk can't do its part.
   /// Those that wait for `accept_losses`, since too few replicas are whole. They may have lost rounds.
   std::vector<StreamId> streams_in_doubt;

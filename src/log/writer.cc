@@ -18,7 +18,7 @@ constexpr Duration kRetainFor = 500ms;
 constexpr size_t kRetainBytes = size_t{4} << 20;
 constexpr size_t kAppendBytes = size_t{512} << 10;
 /// A replica is sent at most one byte that it refuses for so many that it takes.
-constexpr uint64_t kTakenPerRefused = 8;
+constexpr uint64_t kTakenPerRefused = 12;
 
 std::pair<Epoch, Index> rank(const Promise& promise) {
   return {promise.accepted, promise.committed.mark.index + promise.tail.size()};
@@ -170,7 +170,8 @@ Index Writer::end_of_next_append(const Follower& follower) const {
                                    cost_before(commit_) + kWindowBytes});
   Index to = follower.held ? follower.sent : std::max(follower.sent, base_);
   const auto would_refuse = [&](Index index) {
-    return follower.refusal && index >= std::max(commit_, base_) && slots_[index - oldest()].entry.batch.extent.rounds != 0;
+    return follower.is_full && index >= std::max(commit_, base_) &&
+           slots_[index - oldest()].entry.batch.extent.rounds != 0;
   };
   while (to < end_.mark.index && cost_before(to) < limit && !would_refuse(to)) ++to;
   return to;
@@ -195,7 +196,7 @@ void Writer::expect_answer(Follower& follower, Time due) {
 
 void Writer::on_appended(Follower& follower, const Appended& appended, Time now) {
   if (appended.has_room) {
-    follower.refusal.reset();
+    follower.is_full = false;
     return feed(follower, now);
   }
   const Index held = std::min(appended.held, end_.mark.index);
@@ -208,13 +209,14 @@ void Writer::on_appended(Follower& follower, const Appended& appended, Time now)
     // If going back didn't help, going back again at once might spin.
     follower.paused = appended.missing && (held < oldest() || follower.went_back_to == held);
     follower.went_back_to = appended.missing && !follower.paused ? std::optional(held) : std::nullopt;
-    follower.refusal = appended.refused ? appended.refused : appended.full;
+    follower.is_full = appended.refused || appended.full;
+    if (follower.is_full) follower.refusal = appended.refused ? appended.refused : appended.full;
     follower.due = Time::max();
     if (appended.missing || appended.refused) {
       follower.pass++;
       follower.sent = held;
     }
-    if (appended.refused) follower.allowance = 1;
+    if (appended.refused || (appended.full && follower.allowance >= kWindowBytes)) follower.allowance = 1;
     follower.sent = std::max(follower.sent, held);
     if (follower.paused) {
       expect_answer(follower, now + kLaggardProbeInterval);
@@ -248,7 +250,7 @@ void Writer::advance_commit(Time now) {
     const bool window_was_full = total_cost_ - cost_before(commit_) > kWindowBytes;
     commit_to(*reached, now);
     for (Follower& follower : followers_) {
-      if (follower.refusal || window_was_full) feed(follower, now);  // What is committed can't be refused.
+      if (follower.is_full || window_was_full) feed(follower, now);  // What is committed can't be refused.
       if (!follower.paused) send(follower.node, Commit{mark_at(commit_)});
     }
     pursue_goal();
@@ -278,12 +280,20 @@ void Writer::forget_old_entries(Time now) {
   }
 }
 
+/// A refusal lasts while the replica's allowance is far below what waits, or the producer would queue more.
+bool Writer::is_refusing(const Follower& follower) const {
+  return follower.is_full ||
+         (follower.refusal && total_cost_ - cost_before(commit_) > follower.allowance + kAppendBytes);
+}
+
 void Writer::check_refusals() {
-  const auto may_take = [&](NodeId node) { return !follower_of(node).refusal && !follower_of(node).paused; };
+  const auto may_take = [&](NodeId node) {
+    return !is_refusing(follower_of(node)) && !follower_of(node).paused;
+  };
   if (goal_ != Goal::kAppend || campaigning() || placement().has_quorum(may_take)) return;
   const Refused* latest = nullptr;
   for (const Follower& follower : followers_) {
-    if (follower.refusal && (latest == nullptr || follower.refusal->first_round > latest->first_round)) {
+    if (is_refusing(follower) && (latest == nullptr || follower.refusal->first_round > latest->first_round)) {
       latest = &*follower.refusal;
     }
   }
@@ -308,8 +318,8 @@ void Writer::on_deadline(Time now) {
 void Writer::probe(Follower& follower, Time now) {
   follower.due = now + kPatience;
   // A replica without room owes no answer yet, and is asked only in case its word of room was lost.
-  if (follower.unanswered_probes != 0) follower.refusal.reset();
-  follower.paused = !follower.refusal;
+  if (follower.unanswered_probes != 0) follower.is_full = false;
+  follower.paused = !follower.is_full;
   follower.sent = std::max(follower.sent, oldest());
   send_append(follower, follower.sent, follower.sent);
   if (++follower.unanswered_probes >= kMostIdleProbes && settled()) follower.due = Time::max();

@@ -57,14 +57,16 @@ class Writer final : public Session {
     Index sent = 0;
     std::optional<Index> held;  ///< Set once the replica's copy counts toward a quorum.
     uint32_t pass = 0;
-    /// It is sent uncommitted entries while less than this is in flight. A refusal cuts it to one entry, and
+    /// It is sent uncommitted entries while less than this is in flight. A refusal cuts it to one entry, as
+    /// does a lack of room while it has no real limit, and
     /// it then grows by a small part of what the replica takes. That part bounds what is sent in vain.
     uint64_t allowance = 2 * kWindowBytes;
     /// It gets only probes, being silent or too far behind, until it says where to go on.
     bool paused = false;
     std::optional<Index> went_back_to;  ///< On its last answer.
     uint32_t unanswered_probes = 0;
-    std::optional<Refused> refusal;  ///< Until it has room, it is sent only what it can't refuse.
+    bool is_full = false;            ///< Until it has room, it is sent only what it can't refuse.
+    std::optional<Refused> refusal;  ///< Its last. Invariant: set if `is_full`.
     Time due = Time::max();          ///< Of the next probe.
   };
 
@@ -84,6 +86,7 @@ class Writer final : public Session {
   void advance_commit(Time now);
   void forget_old_entries(Time now);
   void commit_to(Index index, Time now);
+  bool is_refusing(const Follower& follower) const;
   void check_refusals();
   void probe(Follower& follower, Time now);
   void keep_alive(Time now);

@@ -122,7 +122,8 @@ TEST_P(Overloaded, ANodeReceivesLittleMoreThanItTakesAndStaysFull) {
 INSTANTIATE_TEST_SUITE_P(Rates, Overloaded, testing::Values(20, 300, 2000));
 
 TEST_F(WriterTest, ACommitThatOvertakesItsEntryCounts) {
-  const SendRequest send = cluster.session_options(cluster.add_client([](NodeId, const Reply&) {}), stream).send;
+  const SendRequest send =
+      cluster.session_options(cluster.add_client([](NodeId, const Reply&) {}), stream).send;
   const Entry entry{cluster.checkers.at(stream).make_batch(0, {{}, 1, 7}, 100)};
   send(0, {stream, stream, Commit{Mark{}.after(entry)}});
   send(0, {stream, stream, Append{.epoch = {.generation = 9}, .entries = {entry}}});

@@ -110,6 +110,9 @@ std::optional<roundlog::Refused> HeldStreams::admit(StreamId id, const RoundBatc
   if (found == streams_.end()) return std::nullopt;
   HeldStream& stream = *found->second;
   std::optional<BoundReached> reached = admission_.judge(id, batch.defects.size());
+  if (std::exchange(stream.room_is_promised, false) && reached &&
+      admission_.take_on_trust(id, batch.defects.size()))
+    reached.reset();
   try {
     if (stream.model) check_batch(stream.model->model, stream.last_admitted, batch.extent);
   } catch (const Error& error) {
@@ -130,7 +133,9 @@ std::optional<roundlog::Refused> HeldStreams::admit(StreamId id, const RoundBatc
 
 std::optional<roundlog::Refused> HeldStreams::lack_of_room(StreamId id) {
   const auto found = streams_.find(id);
-  std::optional<BoundReached> reached = found == streams_.end() ? std::nullopt : admission_.judge(id, 0);
+  if (found == streams_.end()) return std::nullopt;
+  std::optional<BoundReached> reached = admission_.judge(id, 0);
+  found->second->room_is_promised |= !reached;
   return reached ? std::optional(refuse(*found->second, std::move(*reached))) : std::nullopt;
 }
 
@@ -139,7 +144,8 @@ roundlog::Refused HeldStreams::refuse(HeldStream& stream, BoundReached reached) 
     stream.refusals++;
     refusals_++;
   }
-  return {.bound = std::move(reached.bound), .retry_after_ms = static_cast<uint32_t>(reached.retry_after / 1ms)};
+  return {.bound = std::move(reached.bound),
+          .retry_after_ms = static_cast<uint32_t>(reached.retry_after / 1ms)};
 }
 
 bool HeldStreams::take_on_trust(StreamId id, uint64_t bytes) {

@@ -36,7 +36,8 @@ struct HeldStream {
   Position delivered;  ///< The consumer's last word, whichever node serves it.
   Time awaited_until;  ///< While this is ahead, a consumer is waiting for corrections.
   std::optional<Extent> last_admitted;
-  bool is_refused = false;  ///< Its writer was told so, and no batch has been admitted since.
+  bool is_refused = false;        ///< Its writer was told so, and no batch has been admitted since.
+  bool room_is_promised = false;  ///< For one batch, though a shared bound may have filled since.
   uint64_t refusals = 0;
   Duration lag{};  ///< Of the latest correction that this node timed.
 };

@@ -102,7 +102,9 @@ class Node::State final : roundlog::Host {
     return streams_.admit(stream, batch);
   }
 
-  std::optional<roundlog::Refused> lack_of_room(StreamId stream) override { return streams_.lack_of_room(stream); }
+  std::optional<roundlog::Refused> lack_of_room(StreamId stream) override {
+    return streams_.lack_of_room(stream);
+  }
 
   bool take_on_trust(StreamId stream, uint64_t bytes) override {
     return streams_.take_on_trust(stream, bytes);
@@ -259,14 +261,11 @@ class Node::State final : roundlog::Host {
                       .streams_in_doubt = log.streams_in_doubt};
     const PoolStats units = pool_.stats();
     if (report.trouble.empty()) report.trouble = units.trouble;
-    report.counters = {{"bytes_from_clients", traffic_.bytes_from_clients},
-                       {"bytes_of_rounds_saved", log.bytes_saved},
-{"bytes_to_clients", traffic_.bytes_to_clients},
-                       {"defects_decoded", traffic_.defects_decoded},
-                       {"decoders_opened", traffic_.decoders_opened},
-                       {"unit_restarts", units.restarts},
-                       {"repeated_windows", units.repeated_windows},
-                       {"borrowed_orders", units.borrowed_orders}};
+    report.counters = {
+        {"bytes_from_clients", traffic_.bytes_from_clients}, {"bytes_of_rounds_saved", log.bytes_saved},
+        {"bytes_to_clients", traffic_.bytes_to_clients},     {"defects_decoded", traffic_.defects_decoded},
+        {"decoders_opened", traffic_.decoders_opened},       {"unit_restarts", units.restarts},
+        {"repeated_windows", units.repeated_windows},        {"borrowed_orders", units.borrowed_orders}};
     streams_.add_to(report);
     for (const auto& [id, session] : sessions_) {
       if (!session->closed() && !session->client_name().empty())

@@ -4,8 +4,8 @@
 
 namespace seamgrid::roundlog {
 
-/// Writers that were told of a lack of room. Each is told when there is room again, so that it needn't find out
-/// by sending batches.
+/// Writers that were told of a lack of room. Each is told when there is room again, so that it needn't find
+/// out by sending batches.
 class WaitingWriters {
  public:
   using Respond = std::function<void(const Reply&)>;
@@ -23,9 +23,13 @@ class WaitingWriters {
     Respond respond;
   };
 
+  /// False while it must wait.
+  bool tell(const Replica& replica, const Waiting& writer);
+
   Store& store_;
   Host& host_;
   std::map<StreamId, Waiting> waiting_;
+  StreamId last_told_ = 0;  ///< They take turns.
 };
 
 }  // namespace seamgrid::roundlog

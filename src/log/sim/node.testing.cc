@@ -57,7 +57,7 @@ void count_reply(World& world, const Reply& reply) {
   } else if (const auto* appended = std::get_if<Appended>(&reply.body)) {
     if (appended->missing) world.count("gap");
     if (const auto& refused = appended->refused ? appended->refused : appended->full)
- world.count("refused: " + refused->bound);
+      world.count("refused: " + refused->bound);
   }
 }
 

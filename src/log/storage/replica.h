@@ -55,7 +55,7 @@ class Replica {
   uint64_t state_segment = 0;   ///< Holds its latest `StateRecord`.
   bool state_is_stale = false;  ///< It has trimmed or committed since, which needn't be saved at once.
   bool change_noted = false;
-  Mark early_commit;  ///< Committed, by a message that overtook its entries.
+  Mark early_commit;              ///< Committed, by a message that overtook its entries.
   std::optional<Time> opened_at;  ///< Only if this run saw the stream open.
   /// A commit point that a peer had before this replica, and when it said so. It may have been reached since.
   std::pair<Index, Time> peers_commit;
