@@ -30,14 +30,14 @@ void allow_all_descriptors() {
 
 /// False if the node is to be made again.
 bool run_node(const NodeOptions& options) {
-  asio::io_context io(1);
-  asio::signal_set stop(io, SIGTERM, SIGINT);
-  stop.async_wait([&](std::error_code, int) { io.stop(); });
-  const Node node(io, options);
+  AsioLoop loop;
+  asio::signal_set stop(loop.io(), SIGTERM, SIGINT);
+  stop.async_wait([&](std::error_code, int) { loop.stop(); });
+  const Node node(loop, options);
   spdlog::info("node {} serves at {} with {} units", options.id,
                to_string(options.cluster.node(options.id).address()), options.pool.units);
   try {
-    io.run();
+    loop.run();
   } catch (const RestartNeeded&) {
     return false;
   }

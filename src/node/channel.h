@@ -5,11 +5,10 @@
 #include "node/parts.h"
 #include "protocol/frames.h"
 #include "protocol/model_pieces.h"
-#include "protocol/pacer.h"
 
 namespace seamgrid {
 
-/// The node's sending side of one accepted connection.
+/// The node's sending side of one accepted connection. It writes once in each turn of the loop.
 class Channel {
  public:
   /// Nothing more is decoded for a connection that has this much waiting.
@@ -18,19 +17,19 @@ class Channel {
   static constexpr size_t kMaxQueued = 2 * kMaxFrameBytes;
 
   /// `on_room` is called when corrections that were held back may go on.
-  Channel(asio::io_context& io, Pace& pace, Traffic& traffic, std::shared_ptr<Connection> connection,
-          std::function<void()> on_room)
-      : connection_(std::move(connection)),
-        traffic_(traffic),
-        pacer_(io, pace, [this] { return flush(); }),
-        on_room_(std::move(on_room)) {}
+  Channel(Loop& loop, Traffic& traffic, std::shared_ptr<Connection> connection, std::function<void()> on_room)
+      : loop_(loop), connection_(std::move(connection)), traffic_(traffic), on_room_(std::move(on_room)) {}
 
   template <class Message>
   void send(const Message& message) {
     if (queued_bytes() + model_bytes_ > kMaxQueued) close();
     if (!connection_) return;
+    if (pending_.size() == 0) {
+      loop_.defer([this, alive = std::weak_ptr(alive_)] {
+        if (!alive.expired()) flush();
+      });
+    }
     wire::encode<wire::FromNode>(message, pending_);
-    pacer_.request();
     spoke_ = true;
   }
 
@@ -60,10 +59,9 @@ class Channel {
   const std::shared_ptr<Connection>& connection() const { return connection_; }
 
  private:
-  size_t flush() {
+  void flush() {
     traffic_.bytes_to_clients += pending_.size();
     if (connection_) connection_->send(pending_);
-    return 1;
   }
 
   void when_written(std::function<void()> action) {
@@ -84,15 +82,16 @@ class Channel {
     });
   }
 
+  Loop& loop_;
   std::shared_ptr<Connection> connection_;
   Traffic& traffic_;
-  Pacer pacer_;
   const std::function<void()> on_room_;
   FrameQueue pending_;
   std::deque<wire::Answer> models_;  ///< Each with what is left to send of its model.
   size_t model_bytes_ = 0;
   bool spoke_ = false;
   bool awaiting_room_ = false;
+  const std::shared_ptr<int> alive_ = std::make_shared<int>();
 };
 
 }  // namespace seamgrid

@@ -2,9 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include <asio/io_context.hpp>
-
 #include "net/frame_queue.testing.h"
+#include "system/asio_loop.h"
 
 namespace seamgrid {
 namespace {
@@ -34,11 +33,10 @@ struct SlowConnection : Connection {
 };
 
 TEST(Channel, SendsAModelOnePieceAtATimeThoughTheConnectionNeverDrains) {
-  asio::io_context io;
-  Pace pace;
+  AsioLoop loop;
   Traffic traffic;
   const auto connection = std::make_shared<SlowConnection>();
-  Channel channel(io, pace, traffic, connection, [] {});
+  Channel channel(loop, traffic, connection, [] {});
   const Bytes model(3 * wire::kModelPieceBytes + 5, 7);
   channel.send(wire::Ping{});
   channel.send_in_pieces({.model = Blob(Bytes(model))});
@@ -47,8 +45,8 @@ TEST(Channel, SendsAModelOnePieceAtATimeThoughTheConnectionNeverDrains) {
   std::optional<Blob> received;
   for (int turn = 0; turn < 50 && !received; turn++) {
     channel.send(wire::Ping{});
-    io.restart();
-    io.run();
+    loop.defer([&] { loop.stop(); });
+    loop.run();
     EXPECT_LT(connection->queued_bytes(), wire::kModelPieceBytes + 1000);
     const auto message = wire::decode<wire::FromNode>(connection->frames.front());
     if (const auto* answer = std::get_if<wire::Answer>(&message))
@@ -60,12 +58,11 @@ TEST(Channel, SendsAModelOnePieceAtATimeThoughTheConnectionNeverDrains) {
 }
 
 TEST(Channel, HoldsBackCorrectionsUntilItsBacklogIsWritten) {
-  asio::io_context io;
-  Pace pace;
+  AsioLoop loop;
   Traffic traffic;
   const auto connection = std::make_shared<SlowConnection>();
   int calls = 0;
-  Channel channel(io, pace, traffic, connection, [&] { calls++; });
+  Channel channel(loop, traffic, connection, [&] { calls++; });
   const Blob half(Bytes(Channel::kMaxQueuedCorrections / 2));
   for (int i = 0; i < 2; i++) {
     EXPECT_TRUE(channel.has_room_for_corrections());

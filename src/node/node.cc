@@ -8,6 +8,7 @@
 #include "node/machine.h"
 #include "node/peers.h"
 #include "node/session.h"
+#include "node/turn_clock.h"
 #include "protocol/placement.h"
 
 namespace seamgrid {
@@ -28,8 +29,9 @@ double own_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER
 
 class Node::State final : roundlog::Host {
  public:
-  State(asio::io_context& io, NodeOptions options)
-      : io_(io),
+  State(AsioLoop& loop, asio::io_context& io, NodeOptions options)
+      : loop_(loop),
+        io_(io),
         options_(std::move(options)),
         tls_(node_tls(options_.cluster, options_.id)),
         control_(io, options_.cluster, options_.id, options_.data_dir,
@@ -50,9 +52,7 @@ class Node::State final : roundlog::Host {
                    control_.delete_stream(
                        stream.record.id, [](const CatalogResult&) {}, stream.view.committed.round);
                  }}),
-        disk_(
-            roundlog::open_file_disk(options_.data_dir / "journal",
-                                     [&io](std::function<void()> task) { asio::post(io, std::move(task)); })),
+        disk_(roundlog::open_file_disk(options_.data_dir / "journal", std::bind_front(&Loop::post, &loop))),
         log_({.self = options_.id,
               .run = roundlog::fresh_identity(),
               .seal_after = from_seconds(options_.cluster.limits.seal_after_s),
@@ -62,7 +62,7 @@ class Node::State final : roundlog::Host {
                              .is_down = std::bind_front(&Peers::is_down, &peers_),
                              .in_force = std::bind_front(&roundlog::Service::placement_version, &log_),
                              .place = std::bind_front(&roundlog::Service::place, &log_)}),
-        parts_{io,
+        parts_{loop,
                options_.cluster,
                options_.id,
                control_,
@@ -73,7 +73,6 @@ class Node::State final : roundlog::Host {
                streams_,
                moves_,
                traffic_,
-               pace_,
                [this] { refresh_catalog(); },
                [this] { return cpu_seconds(); }},
         listener_(io, listen_address(options_.cluster.node(options_.id)), tls_,
@@ -99,6 +98,7 @@ class Node::State final : roundlog::Host {
   }
 
   std::optional<roundlog::Refused> admit(StreamId stream, const RoundBatch& batch) override {
+    turn_clock_.count_batch();
     return streams_.admit(stream, batch);
   }
 
@@ -224,6 +224,7 @@ class Node::State final : roundlog::Host {
       for (const auto& [id, session] : sessions_) session->tick(now);
       std::erase_if(sessions_, [](const auto& entry) { return entry.second->closed(); });
       streams_.tick(now);
+      loop_.set_least_period(turn_clock_.period(now));
       moves_.review(now);
       inform_control_plane();
     }
@@ -274,6 +275,7 @@ class Node::State final : roundlog::Host {
     return report;
   }
 
+  AsioLoop& loop_;
   asio::io_context& io_;
   const NodeOptions options_;
   const TlsContext tls_;
@@ -286,7 +288,7 @@ class Node::State final : roundlog::Host {
   roundlog::Service log_;
   WaitingMoves moves_;
   Traffic traffic_;
-  Pace pace_;
+  TurnClock turn_clock_;
   const Parts parts_;
   std::unordered_map<roundlog::ClientId, std::shared_ptr<Session>> sessions_;
   Listener listener_;
@@ -303,8 +305,8 @@ class Node::State final : roundlog::Host {
   bool catalog_was_current_ = false;
 };
 
-Node::Node(asio::io_context& io, NodeOptions options)
-    : state_(std::make_unique<State>(io, std::move(options))) {}
+Node::Node(AsioLoop& loop, NodeOptions options)
+    : state_(std::make_unique<State>(loop, loop.io(), std::move(options))) {}
 
 Node::~Node() = default;
 

@@ -4,6 +4,7 @@
 
 #include "control/cluster_file.h"
 #include "pool/pool.h"
+#include "system/asio_loop.h"
 
 namespace seamgrid {
 
@@ -14,16 +15,17 @@ struct NodeOptions {
   PoolOptions pool;
 };
 
-/// `io.run()` throws this when the node can't go on with the catalog that the cluster has. Make a new node.
+/// `loop.run()` throws this when the node can't go on with the catalog that the cluster has. Make a new node.
 struct RestartNeeded {};
 
 /// One machine's share of the cluster: its replicas, its units and its etcd member. It serves for as long as
-/// `io` runs, on that one thread, which never waits for the disk, etcd or a model. If the disk fails,
-/// `io.run()` throws `Error`.
+/// `loop` runs, on that one thread, which never waits for the disk, etcd or a model. If the disk fails,
+/// `loop.run()` throws `Error`.
 class Node {
  public:
-  /// Replays the journal, and starts to listen. Throws `Error`. `io` must not run again once it is destroyed.
-  Node(asio::io_context& io, NodeOptions options);
+  /// Replays the journal, and starts to listen. Throws `Error`. `loop` must not run again once it is
+  /// destroyed.
+  Node(AsioLoop& loop, NodeOptions options);
   ~Node();
 
  private:

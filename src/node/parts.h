@@ -4,7 +4,7 @@
 #include "node/held_streams.h"
 #include "node/peers.h"
 #include "node/waiting_moves.h"
-#include "protocol/pacer.h"
+#include "runtime/loop.h"
 
 namespace seamgrid {
 
@@ -19,7 +19,7 @@ struct Traffic {
 
 /// The parts of a node that its sessions use. All belong to the node's one thread, and outlive the sessions.
 struct Parts {
-  asio::io_context& io;
+  Loop& loop;
   const ClusterFile& cluster;
   NodeId self;
   ControlPlane& control;
@@ -30,7 +30,6 @@ struct Parts {
   HeldStreams& streams;
   WaitingMoves& moves;
   Traffic& traffic;
-  Pace& pace;
   /// Asks for the catalog to be brought up to the present. Sessions hear of it through `retry_parked`.
   std::function<void()> refresh_catalog;
   std::function<double()> cpu_seconds;

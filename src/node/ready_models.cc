@@ -6,6 +6,7 @@
 #include <asio/post.hpp>
 
 #include "base/error.h"
+#include "pool/pool_model.h"
 
 namespace seamgrid {
 namespace {
@@ -17,7 +18,8 @@ constexpr size_t kMostJobs = 16;
 constexpr Duration kKeepUnused = 30s;
 constexpr size_t kMostUnusedBytes = size_t{512} << 20;
 
-ReadyModel with_window_size(Model model, std::shared_ptr<const PoolModel> prepared) {
+ReadyModel with_window_size(std::shared_ptr<const PoolModel> prepared) {
+  const Model& model = prepared->model();
   const Windowing& windowing = model.windowing();
   const Round rounds = windowing.core == 0 ? model.source_length() : windowing.core + 2 * windowing.buffer;
   double defects = 0;
@@ -26,7 +28,7 @@ ReadyModel with_window_size(Model model, std::shared_ptr<const PoolModel> prepar
   }
   constexpr double kBytesPerDefect = 2;
   const auto bytes = static_cast<uint64_t>(std::min(rounds * (1 + defects) * kBytesPerDefect, 1e15));
-  return {std::move(model), std::move(prepared), rounds, bytes};
+  return {model, std::move(prepared), rounds, bytes};
 }
 
 }  // namespace
@@ -91,7 +93,7 @@ ReadyModels::Result ReadyModels::make_ready(const std::string& id, const Source&
       }
       files_.save(id, *model);
     }
-    return {std::make_shared<const ReadyModel>(with_window_size(*model, pool_.prepare(*model))), {}};
+    return {std::make_shared<const ReadyModel>(with_window_size(pool_.prepare(*model))), {}};
   } catch (const std::exception& error) {
     spdlog::error("can't make model {} ready: {}", id, error.what());
     return {};

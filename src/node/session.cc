@@ -34,7 +34,7 @@ std::optional<StreamId> stream_of(const wire::ToNode& message) {
 Session::Session(const Parts& parts, roundlog::ClientId id, std::shared_ptr<Connection> connection)
     : parts_(parts),
       id_(id),
-      channel_(parts.io, parts.pace, parts.traffic, std::move(connection),
+      channel_(parts.loop, parts.traffic, std::move(connection),
                [this] {
                  for (auto& [stream, subscription] : subscriptions_) subscription.pump();
                }),

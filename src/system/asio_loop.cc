@@ -63,12 +63,14 @@ struct AsioLoop::Reactor {
     watch.wait([this] { listen(); });
   }
   void poll() {
-    for (int count = 0; count < kMostHandlersInARow && io.poll_one() != 0; count++) {
-    }
+    int count = 0;
+    while (count < kMostHandlersInARow && io.poll_one() != 0) count++;
+    is_drained = count < kMostHandlersInARow;
   }
 
   asio::io_context io{1};
   Doorbell::Watch watch;
+  bool is_drained = true;  ///< By the last `poll`.
 };
 
 AsioLoop::AsioLoop(Duration period)
@@ -100,8 +102,10 @@ uint64_t AsioLoop::random() { return random_id(); }
 void AsioLoop::run() {
   for (stopped_ = false; !stopped_;) {
     const Time start = Clock::now();
-    if (turn() >= kBusyTurn) {
-      std::this_thread::sleep_until(start + period_);
+    const Duration period = std::max(turn() >= kBusyTurn ? period_ : Duration(), least_period_);
+    if (!reactor_->is_drained) continue;
+    if (period != Duration()) {
+      std::this_thread::sleep_until(start + period);
     } else if (!stopped_ && deferred_.empty()) {
       inbox_->asleep = true;
       if (inbox_->tasks.empty()) reactor_->io.run_one();

@@ -26,6 +26,9 @@ class AsioLoop final : public Loop {
   uint64_t random() override;
 
   asio::io_context& io();
+  /// From now on turns start at least this far apart, whatever is posted. For a loop whose work comes from
+  /// sockets, and whose owner can count it.
+  void set_least_period(Duration period) { least_period_ = period; }
   /// Runs on the calling thread, until the end of a turn in which `stop` was called.
   void run();
   void stop() { stopped_ = true; }
@@ -38,6 +41,7 @@ class AsioLoop final : public Loop {
   size_t turn();
 
   const Duration period_;
+  Duration least_period_{};
   const std::shared_ptr<Inbox> inbox_;  ///< Shared with offloaded work, which may outlive the loop.
   const std::unique_ptr<Reactor> reactor_;
   std::vector<Task> deferred_;

@@ -17,8 +17,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kReaderThreads = 2;
-/// A busy journal gathers records for this long. Each frame wastes half a block, and a disk operation.
-constexpr Duration kLeastSyncInterval = 1ms;
 constexpr Duration kDirectoryCheckInterval = 1s;
 /// A start waits this long for a read error to pass.
 constexpr Duration kReadErrorTimeout = 5s;
@@ -64,15 +62,13 @@ class FileDisk final : public Disk {
       std::string failure;
       try {
         files_.write(location, bytes.view());
-        if (last_reported_ >= next_directory_check_) {
+        if (const Time now = Clock::now(); now >= next_directory_check_) {
           files_.put_back_removed();
-          next_directory_check_ = last_reported_ + kDirectoryCheckInterval;
+          next_directory_check_ = now + kDirectoryCheckInterval;
         }
       } catch (const Error& error) {
         failure = error.what();
       }
-      std::this_thread::sleep_until(last_reported_ + kLeastSyncInterval);
-      last_reported_ = Clock::now();
       finish([done, failure] { done(failure); });
     });
   }
@@ -123,7 +119,6 @@ class FileDisk final : public Disk {
   SegmentFiles files_;
   std::atomic<int> last_read_error_ = 0;
   // Only for the writer's thread.
-  Time last_reported_;
   Time next_directory_check_;
 
   asio::thread_pool writer_{1};

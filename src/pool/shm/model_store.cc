@@ -29,7 +29,14 @@ ModelPlace ModelStore::add(const Model& model) {
   return place;
 }
 
-void ModelStore::release(const ModelPlace& place) { free_shared(file_, place.offset, room_of(place)); }
+Model ModelStore::own(const std::shared_ptr<const ModelStore>& store, const ModelPlace& place) {
+  std::shared_ptr<uint8_t> mapping = map_shared(store->file_, place.offset, place.model_bytes, PROT_READ);
+  const ByteView bytes(mapping.get(), place.model_bytes);
+  const auto release = [store, place, mapping = std::move(mapping)](const void*) { store->release(place); };
+  return Model::trusted({std::shared_ptr<const void>(bytes.data(), release), bytes});
+}
+
+void ModelStore::release(const ModelPlace& place) const { free_shared(file_, place.offset, room_of(place)); }
 
 KernelModel ModelStore::map(const ModelPlace& place) const {
   const std::shared_ptr<uint8_t> mapping = map_shared(file_, place.offset, room_of(place), PROT_READ);

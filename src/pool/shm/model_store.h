@@ -21,11 +21,14 @@ class ModelStore {
 
   /// Builds the kernel's tables.
   ModelPlace add(const Model& model);
-  /// No unit may still have an order that names the place.
-  void release(const ModelPlace& place);
+  /// Maps the model without its tables. The place is released with the last reference to its bytes, when no
+  /// unit may still have an order that names it.
+  static Model own(const std::shared_ptr<const ModelStore>& store, const ModelPlace& place);
   KernelModel map(const ModelPlace& place) const;
 
  private:
+  void release(const ModelPlace& place) const;
+
   Fd file_;
   std::atomic<uint64_t> end_ = 0;
 };

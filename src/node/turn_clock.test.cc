@@ -1,0 +1,24 @@
+#include "node/turn_clock.h"
+
+#include <gtest/gtest.h>
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(TurnClock, RunsOnlyWhileBatchesComeQuickly) {
+  TurnClock clock;
+  Time now;
+  const auto period_at = [&](int batches_per_second) {
+    for (int batch = 0; batch < batches_per_second; batch++) clock.count_batch();
+    return clock.period(now += 1s);
+  };
+  EXPECT_EQ(period_at(1000), 0ms);
+  EXPECT_EQ(period_at(16'000), 1ms);
+  EXPECT_EQ(period_at(500'000), TurnClock::kLongestPeriod);
+  EXPECT_EQ(period_at(0), 0ms);
+}
+
+}  // namespace
+}  // namespace seamgrid
