@@ -49,7 +49,7 @@ void CursorKeeper::recover(Time now) {
   for (const NodeId node : voters()) {
     if (claims_.at(node).version > latest->version) latest = &claims_.at(node);
   }
-  // Once it is open, nobody has saved a cursor later than its own: a deputy only copies.
+  // Once it is open, nobody has saved a cursor later than its own: a recovery coordinator only copies.
   start_saving(open_ ? saving_.value_or(saved_) : latest->cursor, now);
   claims_.clear();
 }

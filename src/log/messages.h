@@ -185,7 +185,7 @@ struct Gossip {
 };
 
 /// From a replica that may not vote yet.
-struct Inquire {
+struct RecoveryRequest {
   StreamId stream = 0;
   uint64_t nonce = 0;
   Incarnation incarnation = 0;  ///< The sender's new one, or 0 while it finds out its last.
@@ -193,7 +193,7 @@ struct Inquire {
   SG_FIELDS(stream, nonce, incarnation, token)
 };
 
-struct Testimony {
+struct RecoveryResponse {
   StreamId stream = 0;
   uint64_t nonce = 0;
   Summary summary;
@@ -229,6 +229,7 @@ struct Forwarded {
 };
 
 /// A node that acts for a silent writer sends requests too.
-using PeerMessage = std::variant<Hello, Gossip, Inquire, Testimony, Fetch, Copy, Request, Reply, Forwarded>;
+using PeerMessage =
+    std::variant<Hello, Gossip, RecoveryRequest, RecoveryResponse, Fetch, Copy, Request, Reply, Forwarded>;
 
 }  // namespace seamgrid::roundlog

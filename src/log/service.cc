@@ -4,8 +4,8 @@
 
 #include "base/error.h"
 #include "base/pack.h"
-#include "log/replication/mender.h"
-#include "log/replication/upkeep.h"
+#include "log/health.h"
+#include "log/replication/anti_entropy.h"
 #include "log/replication/voter.h"
 #include "log/replication/waiting_writers.h"
 #include "log/storage/reclaimer.h"
@@ -13,14 +13,6 @@
 
 namespace seamgrid::roundlog {
 namespace {
-
-using namespace std::chrono_literals;
-
-constexpr Duration kLongestSync = 3s;
-/// A replica of a new stream may take this long to get the model and the first rounds, and still be healthy.
-constexpr Duration kOpeningGrace = 5s;
-/// A healthy replica has by then what a peer said was committed.
-constexpr Duration kLongestLag = 1s;
 
 /// Of a peer's message about one stream.
 template <class Message>
@@ -47,15 +39,16 @@ class Service::State {
         reclaimer(options, store),
         scrubber(options, store, host.now()),
         peers(options, store, host,
-              {.on_return = [this](NodeId node) { upkeep.on_peer_return(node); },
+              {.on_return = [this](NodeId node) { anti_entropy.on_peer_return(node); },
                .on_old_disk = [this] { on_old_disk(); }}),
         repair(options, store, host, peers),
         waiting_writers(store, host),
         mender(options, store, peers),
         rejoin(options, store, peers, repair),
-        upkeep(options, store, host, peers, repair, rejoin,
-               [this](NodeId to, const Request& request) { send_to_node(to, request); }) {
-    for (const auto& [id, replica] : store.replicas()) upkeep.on_new_placement(id);
+        anti_entropy(options, store, host, peers, repair, rejoin,
+                     [this](NodeId to, const Request& request) { send_to_node(to, request); }),
+        health(store, host, peers, repair, mender) {
+    for (const auto& [id, replica] : store.replicas()) anti_entropy.on_new_placement(id);
   }
 
   /// Whether the journal is known to be this cluster's. Until then nothing is read from it or written to it.
@@ -83,10 +76,6 @@ class Service::State {
            store.journal().unsynced_bytes() > 2 * options.unsynced_bytes;
   }
 
-  bool disk_is_stuck() const {
-    return store.backlogged() || (started && host.now() - disk_progress.seen > kLongestSync);
-  }
-
   void place(StreamId stream, const Placement& placement) {
     Replica* replica = find(stream);
     if (replica != nullptr && !take_token(*replica, placement.token)) replica = nullptr;
@@ -105,7 +94,7 @@ class Service::State {
     unplaced.erase(stream);
     if (!is_at_home()) return;
     rejoin.forget(stream);
-    upkeep.forget(stream);
+    anti_entropy.forget(stream);
     if (Replica* replica = store.find(stream)) {
       store.drop(*replica);
       peers.part();
@@ -129,9 +118,10 @@ class Service::State {
     const Placement& placement = replica->votes.placement;
     if (request.placement < placement.version) return respond(Reply{request.stream, {}, Moved{placement}});
     if (request.placement > placement.version || !placement.has(options.self)) return;
-    upkeep.on_request(request);
+    anti_entropy.on_request(request);
     if (replica->standing != Standing::kVoter) return;
-    // Or a deputy could end a move with the model on a minority. An empty stream's may exist nowhere.
+    // Or a recovery coordinator could end a move with the model on a minority. An empty stream's may exist
+    // nowhere.
     const auto* const append = std::get_if<Append>(&request.body);
     if (append && (append->base != 0 || !append->entries.empty()) && !host.has_model(request.stream)) return;
     Vote cast = vote(store, host, *replica, request);
@@ -181,17 +171,18 @@ class Service::State {
   void on(NodeId from, const Request& request) {
     serve(request, [this, from](const Reply& reply) { send_to_node(from, reply); });
   }
-  void on(NodeId from, const Reply& reply) { upkeep.on_reply(from, reply); }
+  void on(NodeId from, const Reply& reply) { anti_entropy.on_reply(from, reply); }
   void on(NodeId from, const Hello& hello) { peers.on_hello(from, hello); }
-  void on(NodeId from, const Inquire& inquire) { rejoin.on_inquire(from, inquire); }
+  void on(NodeId from, const RecoveryRequest& request) { rejoin.on_request(from, request); }
   void on(NodeId from, const Fetch& fetch) { repair.on_fetch(from, fetch); }
   void on(NodeId from, const Gossip& gossip) {
-    if (Replica* replica = absorb(gossip.stream, gossip.summary)) upkeep.on_gossip(from, *replica, gossip);
+    if (Replica* replica = absorb(gossip.stream, gossip.summary))
+      anti_entropy.on_gossip(from, *replica, gossip);
   }
-  void on(NodeId from, const Testimony& testimony) {
-    peers.check_disk(from, testimony.yours);
-    if (Replica* replica = absorb(testimony.stream, testimony.summary))
-      rejoin.on_testimony(from, *replica, testimony);
+  void on(NodeId from, const RecoveryResponse& response) {
+    peers.check_disk(from, response.yours);
+    if (Replica* replica = absorb(response.stream, response.summary))
+      rejoin.on_response(from, *replica, response);
   }
   void on(NodeId from, const Copy& copy) {
     Replica* replica = absorb(copy.stream, copy.summary);
@@ -208,14 +199,11 @@ class Service::State {
     if (!std::exchange(started, true)) {
       for (auto& [id, replica] : store.replicas()) take_up(replica);
     }
-    const Journal& journal = store.journal();
-    if (!journal.is_writing() || journal.synced_frame() != disk_progress.frame) {
-      disk_progress = {journal.synced_frame(), host.now()};
-    }
+    health.tick();
     peers.tick();
     if (is_deaf()) return;
     repair.tick();
-    upkeep.tick();
+    anti_entropy.tick();
     waiting_writers.tick();
     mender.tick(host.now());
     scrubber.tick(host.now());
@@ -228,7 +216,7 @@ class Service::State {
       for (const PeerMessage& message : std::exchange(to_self, {})) dispatch(options.self, message);
       store.journal().submit();
       const std::vector<StreamId> changes = store.take_changes();
-      for (const StreamId stream : changes) upkeep.on_change(stream);
+      for (const StreamId stream : changes) anti_entropy.on_change(stream);
       for (const StreamId stream : changes) host.on_change(stream);
       more = !changes.empty() || !to_self.empty();
     }
@@ -236,36 +224,11 @@ class Service::State {
     ending_turn = false;
   }
 
-  uint32_t count_catching_up() {
-    const bool is_cut_off =
-        !is_majority(cluster.members, [&](NodeId node) { return !peers.is_absent(node); });
-    const auto counts = [&](const auto& entry) { return is_catching_up(entry.second, is_cut_off); };
-    return unplaced.size() + std::ranges::count_if(store.replicas(), counts);
-  }
-
-  bool is_catching_up(const Replica& replica, bool is_cut_off) const {
-    const Time now = host.now();
-    if (replica.standing != Standing::kVoter || !replica.unreadable.empty()) return true;
-    // Cut off from the others, it can't know what it lacks.
-    const auto is_heard = [&](NodeId node) { return !peers.is_absent(node); };
-    if (is_cut_off && !replica.votes.placement.has_quorum(is_heard)) return true;
-    if (replica.opened_at > now - kOpeningGrace) return false;
-    const auto& [commit, since] = replica.peers_commit;
-    return repair.is_repairing(replica.id) || (replica.end() != 0 && !host.has_model(replica.id)) ||
-           (replica.commit() < commit && now - since > kLongestLag);
-  }
-
   std::string trouble() {
     if (!failure.empty()) return failure;
     if (!is_at_home() && store.journal().synced_frame() != 0)
       return "its journal may be another cluster's, and it has yet to read the catalog";
-    if (disk_is_stuck()) return "its disk is full or too slow";
-    if (!store.node().knows_all_streams)
-      return "its journal is new or damaged, and it has yet to read the catalog";
-    if (const auto stream = mender.stuck_stream())
-      return fmt::format("its disk can't give rounds of stream {}, and no peer has sent a good copy",
-                         *stream);
-    return {};
+    return health.trouble();
   }
 
   const ServiceOptions options;
@@ -279,7 +242,8 @@ class Service::State {
   WaitingWriters waiting_writers;
   Mender mender;
   Rejoin rejoin;
-  Upkeep upkeep;
+  AntiEntropy anti_entropy;
+  Health health;
   ClusterInfo cluster;
   /// The catalog's, at some moment of this run. No earlier run can have voted on anything placed after it.
   std::optional<uint64_t> current_revision;
@@ -321,8 +285,8 @@ class Service::State {
 
   void take_up(Replica& replica) {
     peers.meet(replica.votes.placement);
-    upkeep.on_new_placement(replica.id);
-    if (is_newcomer(replica.votes.placement, options.self)) upkeep.announce(replica);
+    anti_entropy.on_new_placement(replica.id);
+    if (is_newcomer(replica.votes.placement, options.self)) anti_entropy.announce(replica);
     rejoin.begin(replica);
     store.note_change(replica);
   }
@@ -380,10 +344,6 @@ class Service::State {
     return replica;
   }
 
-  struct {
-    uint64_t frame = 0;
-    Time seen;
-  } disk_progress;  ///< The last tick at which the disk was idle or had got further.
   std::vector<PeerMessage> to_self;
   bool started = false;  ///< The constructor sends nothing, since the host may not be ready.
   bool ending_turn = false;
@@ -499,7 +459,9 @@ std::optional<RoundBatch> Service::read(ReadPoint& point) {
 
 ServiceStatus Service::status() const {
   Store& store = state_->store;
-  return {state_->count_catching_up(),
+  const uint32_t catching_up =
+      state_->unplaced.size() + state_->health.streams_catching_up(state_->cluster.members);
+  return {catching_up,
           store.journal().bytes(),
           store.held_bytes(),
           store.rounds_saved(),

@@ -28,7 +28,7 @@ Epoch epoch_of(const Reply& reply) {
 }  // namespace
 
 Session::Session(SessionOptions options)
-    : options_(std::move(options)), greatest_seen_(options_.deputy_for.value_or(Epoch{})) {}
+    : options_(std::move(options)), greatest_seen_(options_.coordinates_for.value_or(Epoch{})) {}
 
 void Session::receive(NodeId from, const Reply& reply, Time now) {
   if (superseded_ || reply.stream != options_.stream || !placement().has(from)) return;
@@ -69,7 +69,7 @@ void Session::set_placement(const Placement& placement, Time now) {
 void Session::campaign(Time now) {
   if (superseded_) return;
   epoch_ = greatest_seen_;
-  if (options_.deputy_for) {
+  if (options_.coordinates_for) {
     epoch_.attempt++;
     epoch_.proposer = static_cast<uint32_t>(options_.identity) | 1U;
   } else if (epoch_.generation > 0 && epoch_.owner == options_.identity && !generation_is_taken_) {
@@ -122,7 +122,7 @@ void Session::on_fenced(const Fenced& fenced, Time now) {
   const Epoch& promised = fenced.promised;
   // A replica may deny an opener that is too late, but that matters only while it has no quorum.
   if (promised <= epoch_ && !(campaigning_ && is_opening())) return;
-  if (options_.deputy_for || (owns_ ? !promised.same_owner(epoch_) : is_successor(fenced.accepted))) {
+  if (options_.coordinates_for || (owns_ ? !promised.same_owner(epoch_) : is_successor(fenced.accepted))) {
     superseded_ = true;
     return;
   }

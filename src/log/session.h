@@ -17,7 +17,7 @@ struct SessionOptions {
   uint64_t identity = 0;  ///< `fresh_identity()`.
   SendRequest send;
   /// Set by a node that acts in the owner's place: the greatest epoch that it has seen.
-  std::optional<Epoch> deputy_for;
+  std::optional<Epoch> coordinates_for;
 };
 
 /// What a writer and a cursor keeper share: winning an epoch from a quorum, and winning another after being
@@ -58,7 +58,7 @@ class Session {
   void wake_at(Time time) { deadline_ = std::min(deadline_, time); }
   bool campaigning() const { return campaigning_; }
   const Epoch& epoch() const { return epoch_; }
-  bool is_opening() const { return !owns_ && !options_.deputy_for; }
+  bool is_opening() const { return !owns_ && !options_.coordinates_for; }
 
  private:
   virtual decltype(Request::body) bid() const = 0;

@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// A replica that owes an answer for this long gets nothing but probes. Nodes wait longer for a writer.
-constexpr Duration kPatience = 200ms;
+constexpr Duration kResponseTimeout = 200ms;
 constexpr Duration kLaggardProbeInterval = 30ms;
 /// Once all is committed, a replica that ignores so many probes is left to its peers.
 constexpr uint32_t kMostIdleProbes = 4;
@@ -147,7 +147,7 @@ void Writer::recover(Time now) {
 void Writer::feed_all(Time now) {
   for (Follower& follower : followers_) feed(follower, now);
   last_heard_by_all_ = now;
-  wake_at(now + kPatience);
+  wake_at(now + kResponseTimeout);
 }
 
 void Writer::feed(Follower& follower, Time now) {
@@ -161,7 +161,7 @@ void Writer::feed(Follower& follower, Time now) {
       send_append(follower, std::exchange(follower.sent, to), to);
     }
   }
-  if (follower.due == Time::max()) expect_answer(follower, now + kPatience);
+  if (follower.due == Time::max()) expect_answer(follower, now + kResponseTimeout);
 }
 
 Index Writer::end_of_next_append(const Follower& follower) const {
@@ -221,7 +221,7 @@ void Writer::on_appended(Follower& follower, const Appended& appended, Time now)
     if (follower.paused) {
       expect_answer(follower, now + kLaggardProbeInterval);
     } else {
-      if (follower.held != follower.sent) expect_answer(follower, now + kPatience);
+      if (follower.held != follower.sent) expect_answer(follower, now + kResponseTimeout);
       feed(follower, now);
     }
   }
@@ -316,7 +316,7 @@ void Writer::on_deadline(Time now) {
 }
 
 void Writer::probe(Follower& follower, Time now) {
-  follower.due = now + kPatience;
+  follower.due = now + kResponseTimeout;
   // A replica without room owes no answer yet, and is asked only in case its word of room was lost.
   if (follower.unanswered_probes != 0) follower.is_full = false;
   follower.paused = !follower.is_full;
@@ -328,7 +328,7 @@ void Writer::probe(Follower& follower, Time now) {
 /// Nodes take over from a silent writer that leaves a tail, or a shot unfinished.
 void Writer::keep_alive(Time now) {
   if (settled() && !end_.in_mid_shot()) return;
-  const Duration interval = settled() ? kKeepAliveInterval : kPatience;
+  const Duration interval = settled() ? kKeepAliveInterval : kResponseTimeout;
   if (now - last_heard_by_all_ >= interval) {
     last_heard_by_all_ = now;
     for (const Follower& follower : followers_) {

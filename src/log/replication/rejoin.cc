@@ -21,7 +21,7 @@ bool is_blank(const Summary& summary) {
 void Rejoin::begin(Replica& replica) {
   forget(replica.id);
   if (replica.standing == Standing::kVoter || !replica.votes.placement.has(options_.self)) return;
-  inquire(replica, attempts_[replica.id] = {fresh_nonce()});
+  send_requests(replica, attempts_[replica.id] = {fresh_nonce()});
   advance(replica);
 }
 
@@ -31,10 +31,10 @@ void Rejoin::retry(Replica& replica) {
   const auto attempt = attempts_.find(replica.id);
   if (attempt == attempts_.end()) return;
   count_unanswered(replica, attempt->second);
-  std::erase_if(attempt->second.testimonies, [&](const auto& given) {
+  std::erase_if(attempt->second.responses, [&](const auto& given) {
     return peers_.is_absent(given.first) || attempt->second.unanswered[given.first] >= kMostUnanswered;
   });
-  inquire(replica, attempt->second);
+  send_requests(replica, attempt->second);
   advance(replica);
 }
 
@@ -46,28 +46,29 @@ void Rejoin::count_unanswered(const Replica& replica, Attempt& attempt) const {
   for (const NodeId node : placement.members()) attempt.unanswered[node] += has_answered(node) ? 0 : 1;
 }
 
-void Rejoin::inquire(const Replica& replica, const Attempt& attempt) {
+void Rejoin::send_requests(const Replica& replica, const Attempt& attempt) {
   for (const NodeId node : replica.votes.placement.members()) {
     if (node == options_.self || peers_.is_absent(node)) continue;
-    peers_.send(node, Inquire{replica.id, attempt.nonce, attempt.incarnation, replica.votes.placement.token});
+    peers_.send(
+        node, RecoveryRequest{replica.id, attempt.nonce, attempt.incarnation, replica.votes.placement.token});
   }
 }
 
-void Rejoin::on_inquire(NodeId from, const Inquire& inquire) {
-  Replica* replica = store_.find(inquire.stream);
+void Rejoin::on_request(NodeId from, const RecoveryRequest& request) {
+  Replica* replica = store_.find(request.stream);
   if (replica == nullptr) return;
-  if (replica->votes.incarnations.raise(from, inquire.incarnation)) store_.save_state(*replica);
-  Testimony testimony{inquire.stream, inquire.nonce, replica->full_summary(), peers_.witnessed(from)};
+  if (replica->votes.incarnations.raise(from, request.incarnation)) store_.save_state(*replica);
+  RecoveryResponse response{request.stream, request.nonce, replica->full_summary(), peers_.witnessed(from)};
   for (const NodeId node : replica->votes.placement.members()) {
-    if (peers_.is_absent(node)) testimony.unheard.push_back(node);
+    if (peers_.is_absent(node)) response.unheard.push_back(node);
   }
-  store_.when_saved(*replica, [this, from, testimony] { peers_.send(from, testimony); });
+  store_.when_saved(*replica, [this, from, response] { peers_.send(from, response); });
 }
 
-void Rejoin::on_testimony(NodeId from, Replica& replica, const Testimony& testimony) {
+void Rejoin::on_response(NodeId from, Replica& replica, const RecoveryResponse& response) {
   const auto attempt = attempts_.find(replica.id);
-  if (attempt == attempts_.end() || attempt->second.nonce != testimony.nonce) return;
-  attempt->second.testimonies[from] = testimony;
+  if (attempt == attempts_.end() || attempt->second.nonce != response.nonce) return;
+  attempt->second.responses[from] = response;
   attempt->second.lately_answered.push_back(from);
   attempt->second.unanswered[from] = 0;
   advance(replica);
@@ -77,7 +78,7 @@ Rejoin::Tally Rejoin::tally(const Replica& replica, const Attempt& attempt) cons
   const auto is_absent = [&](NodeId node) {
     const auto misses = [&](const auto& given) { return contains(given.second.unheard, node); };
     const auto unanswered = attempt.unanswered.find(node);
-    return (peers_.is_absent(node) && std::ranges::all_of(attempt.testimonies, misses)) ||
+    return (peers_.is_absent(node) && std::ranges::all_of(attempt.responses, misses)) ||
            (unanswered != attempt.unanswered.end() && unanswered->second >= kMostUnanswered);
   };
   Tally tally;
@@ -90,7 +91,7 @@ Rejoin::Tally Rejoin::tally(const Replica& replica, const Attempt& attempt) cons
   for (const NodeId node : replica.votes.placement.replicas) {
     if (node == options_.self) {
       count(replica.full_summary());
-    } else if (const auto given = attempt.testimonies.find(node); given != attempt.testimonies.end()) {
+    } else if (const auto given = attempt.responses.find(node); given != attempt.responses.end()) {
       count(given->second.summary);
     } else {
       tally.rest_are_absent &= is_absent(node);
@@ -99,7 +100,7 @@ Rejoin::Tally Rejoin::tally(const Replica& replica, const Attempt& attempt) cons
   return tally;
 }
 
-/// Whether the testimony covers every quorum that this replica may have been part of.
+/// Whether the responses cover every quorum that this replica may have been part of.
 bool Rejoin::suffices(const Replica& replica, const Attempt& attempt) const {
   // During a move each quorum has a majority of the old replicas, so they are enough, even for a newcomer.
   // But only the catalog can say that the move hadn't ended when this node last voted.
@@ -143,7 +144,7 @@ void Rejoin::advance(Replica& replica) {
   Attempt& attempt = found->second;
   Votes& votes = replica.votes;
   // A witness that has rejoined since it spoke may have forgotten this replica's new incarnation.
-  std::erase_if(attempt.testimonies, [&](const auto& given) {
+  std::erase_if(attempt.responses, [&](const auto& given) {
     return given.second.summary.incarnations.of(given.first) < votes.incarnations.of(given.first);
   });
   if (!suffices(replica, attempt)) return;
@@ -153,16 +154,16 @@ void Rejoin::advance(Replica& replica) {
   if (attempt.incarnation == 0 || attempt.incarnation < last) {
     attempt.nonce = fresh_nonce();
     attempt.incarnation = last + 1;
-    attempt.testimonies.clear();
+    attempt.responses.clear();
     votes.incarnations.raise(options_.self, attempt.incarnation);
-    inquire(replica, attempt);
+    send_requests(replica, attempt);
     return advance(replica);
   }
 
   const Summary* best = nullptr;
   NodeId source = 0;
-  for (const auto& [node, testimony] : attempt.testimonies) {
-    const Summary& other = testimony.summary;
+  for (const auto& [node, response] : attempt.responses) {
+    const Summary& other = response.summary;
     const auto key = [](const Summary& summary) { return std::tie(summary.accepted, summary.end.index); };
     if (is_behind(replica, other) && (best == nullptr || key(other) > key(*best))) {
       best = &other;

@@ -17,7 +17,7 @@ class Rejoin {
   void catalog_is_current() { catalog_is_current_ = true; }
   /// Asks again. Call it every so often while the replica doesn't vote.
   void retry(Replica& replica);
-  /// Goes as far as the testimony so far, and the replica's log, allow.
+  /// Goes as far as the responses so far, and the replica's log, allow.
   void advance(Replica& replica);
 
   /// The streams that wait although their replicas answer, since too few of those are whole.
@@ -25,15 +25,15 @@ class Rejoin {
   /// Lets each replica that now waits go on from the best that any replica holds, once all have answered.
   void accept_losses();
 
-  void on_inquire(NodeId from, const Inquire& inquire);
-  /// The replica must have absorbed the testimony's summary.
-  void on_testimony(NodeId from, Replica& replica, const Testimony& testimony);
+  void on_request(NodeId from, const RecoveryRequest& request);
+  /// The replica must have absorbed the response's summary.
+  void on_response(NodeId from, Replica& replica, const RecoveryResponse& response);
 
  private:
   struct Attempt {
     uint64_t nonce = 0;
     Incarnation incarnation = 0;  ///< 0 while it finds out the last.
-    std::map<NodeId, Testimony> testimonies;
+    std::map<NodeId, RecoveryResponse> responses;
     std::vector<NodeId> lately_answered;  ///< Since the last retry.
     /// For each replica, how many requests in a row it has left unanswered while a majority answered.
     std::map<NodeId, uint32_t> unanswered;
@@ -52,7 +52,7 @@ class Rejoin {
   uint64_t fresh_nonce();
   void count_unanswered(const Replica& replica, Attempt& attempt) const;
   Tally tally(const Replica& replica, const Attempt& attempt) const;
-  void inquire(const Replica& replica, const Attempt& attempt);
+  void send_requests(const Replica& replica, const Attempt& attempt);
   bool suffices(const Replica& replica, const Attempt& attempt) const;
 
   const ServiceOptions& options_;

@@ -192,7 +192,7 @@ TEST_F(MoveTest, DoesNotEndBeforeTheCursorHasMoved) {
   cluster.move_stream(stream, {3, 4, 5});
   ASSERT_TRUE(append(1));
   ASSERT_TRUE(world.run_until(2s, [&] { return cluster.catalog.at(stream).moving_to.empty(); }));
-  EXPECT_GT(world.counters["deputy for a consumer"], 0U);
+  EXPECT_GT(world.counters["coordinator for a consumer"], 0U);
 }
 
 }  // namespace

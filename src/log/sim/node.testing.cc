@@ -38,14 +38,14 @@ void count_peer_message(World& world, const PeerMessage& message) {
     world.count(copy->trimmed && copy->after.mark.index > 0 ? "copy from a trimmed log" : "copy");
     if (copy->after.mark.index + copy->entries.size() < copy->summary.end.index)
       world.count("copy in pieces");
-  } else if (const auto* testimony = std::get_if<Testimony>(&message)) {
-    if (testimony->summary.standing == Standing::kLost) world.count("testimony of a lost replica");
-    if (!testimony->unheard.empty()) world.count("testimony with a node absent");
+  } else if (const auto* response = std::get_if<RecoveryResponse>(&message)) {
+    if (response->summary.standing == Standing::kLost) world.count("response of a lost replica");
+    if (!response->unheard.empty()) world.count("response with a node absent");
   } else if (std::holds_alternative<Forwarded>(message)) {
     world.count("message forwarded");
   } else if (const auto* request = std::get_if<Request>(&message)) {
-    if (std::holds_alternative<Prepare>(request->body)) world.count("deputy for a writer");
-    if (std::holds_alternative<ClaimCursor>(request->body)) world.count("deputy for a consumer");
+    if (std::holds_alternative<Prepare>(request->body)) world.count("coordinator for a writer");
+    if (std::holds_alternative<ClaimCursor>(request->body)) world.count("coordinator for a consumer");
   }
 }
 
@@ -211,18 +211,17 @@ void Node::send_to_client(ClientId client, const Reply& sent) {
 void Node::receive(NodeId peer, PeerMessage message) {
   if (cluster_.options.bug == Bug::kTrustOldDisk) {
     if (auto* hello = std::get_if<Hello>(&message)) hello->yours = {};
-    if (std::holds_alternative<Testimony>(message)) return;
+    if (std::holds_alternative<RecoveryResponse>(message)) return;
   }
   service->receive_from_peer(peer, message);
 }
 
 void Node::send_to_peer(NodeId node, const PeerMessage& message) {
-  const auto* inquire = std::get_if<Inquire>(&message);
-  if (inquire != nullptr && cluster_.options.bug == Bug::kTrustOldDisk) {
-    const Summary summary{.placement = {.token = inquire->token},
-                          .standing = Standing::kVoter,
-                          .incarnations = {{{node, 1000}}}};
-    const Testimony nothing_new{inquire->stream, inquire->nonce, summary};
+  const auto* asked = std::get_if<RecoveryRequest>(&message);
+  if (asked != nullptr && cluster_.options.bug == Bug::kTrustOldDisk) {
+    const Summary summary{
+        .placement = {.token = asked->token}, .standing = Standing::kVoter, .incarnations = {{{node, 1000}}}};
+    const RecoveryResponse nothing_new{asked->stream, asked->nonce, summary};
     return world_.after(
         0s, in_this_run([this, node, nothing_new] { service->receive_from_peer(node, nothing_new); }));
   }

@@ -136,16 +136,16 @@ void SegmentFiles::recycle(uint64_t segment) const {
   unlink(path.c_str());
 }
 
-Fd SegmentFiles::open_patiently(const Path& path, int flags) const {
+Fd SegmentFiles::open_or_wait(const Path& path, int flags) const {
   return Fd(persist(path, [&] { return open(path.c_str(), flags | O_CLOEXEC, 0600); }));
 }
 
 void SegmentFiles::sync_names(const Path& directory) const {
-  if (fsync(open_patiently(directory, O_RDONLY).get()) != 0) throw_errno("can't sync " + directory.string());
+  if (fsync(open_or_wait(directory, O_RDONLY).get()) != 0) throw_errno("can't sync " + directory.string());
 }
 
 void SegmentFiles::open_for_reading(uint64_t segment) {
-  auto file = std::make_shared<const Fd>(open_patiently(path_of(segment), O_RDONLY));
+  auto file = std::make_shared<const Fd>(open_or_wait(path_of(segment), O_RDONLY));
   // Reading ahead could cache blocks that a direct write is about to fill.
   posix_fadvise(file->get(), 0, 0, POSIX_FADV_RANDOM);
   const std::scoped_lock lock(mutex_);
@@ -154,7 +154,7 @@ void SegmentFiles::open_for_reading(uint64_t segment) {
 
 void SegmentFiles::open_for_writing(uint64_t segment) {
   current_segment_ = segment;
-  current_ = open_patiently(path_of(segment), O_WRONLY | O_CREAT);
+  current_ = open_or_wait(path_of(segment), O_WRONLY | O_CREAT);
   reserved_ = status_of(current_, path_of(segment)).st_size;
   fcntl(current_.get(), F_SETFL, O_DIRECT);  // This and `fallocate` only save time, so they may fail.
 }
@@ -199,7 +199,7 @@ void SegmentFiles::put_back(uint64_t segment, const Fd& removed) {
   spdlog::warn("something removed {}, which this node needs; writing it again", path.string());
   if (mkdir(directory_.c_str(), 0700) == 0) sync_names(directory_ / "..");
   const Path partial = directory_ / "partial";
-  const Fd copy = open_patiently(partial, O_WRONLY | O_CREAT | O_TRUNC);
+  const Fd copy = open_or_wait(partial, O_WRONLY | O_CREAT | O_TRUNC);
   const auto size = static_cast<uint32_t>(status_of(removed, path).st_size);
   int error = 0;
   const Blob bytes = read_at(removed, {segment, 0, size}, error);

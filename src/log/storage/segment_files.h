@@ -43,7 +43,7 @@ class SegmentFiles {
   Path path_of_spare(int spare) const;
   template <class Call>
   auto persist(const Path& path, Call call) const;
-  Fd open_patiently(const Path& path, int flags) const;
+  Fd open_or_wait(const Path& path, int flags) const;
   void sync_names(const Path& directory) const;
   void open_for_reading(uint64_t segment);
   void open_for_writing(uint64_t segment);

@@ -1,4 +1,4 @@
-#include "log/replication/upkeep.h"
+#include "log/replication/anti_entropy.h"
 
 #include "base/hash.h"
 
@@ -12,7 +12,7 @@ constexpr Duration kBusyGossipInterval = 1s;
 /// Longer than a writer with a tail ever keeps quiet. Each replica waits an interval more than the one
 /// before.
 constexpr Duration kWriterSilentAfter = 300ms;
-constexpr Duration kDeputyGivesUpAfter = 5s;
+constexpr Duration kCoordinatorTimeout = 5s;
 constexpr Duration kMoveReportInterval = 2s;
 
 bool agrees(const Replica& replica, const Summary& other) {
@@ -24,39 +24,39 @@ bool agrees(const Replica& replica, const Summary& other) {
 
 }  // namespace
 
-void Upkeep::wake(StreamId stream, Watch& watch, Time due) {
+void AntiEntropy::wake(StreamId stream, Watch& watch, Time due) {
   if (due >= watch.due) return;
   timers_.erase({watch.due, stream});
   timers_.emplace(watch.due = due, stream);
 }
 
-void Upkeep::on_change(StreamId stream) {
+void AntiEntropy::on_change(StreamId stream) {
   Watch& watch = watches_.at(stream);
   watch.changed = true;
   watch.agreeing.clear();
   wake(stream, watch, host_.now() + kInterval);
 }
 
-void Upkeep::on_new_placement(StreamId stream) {
+void AntiEntropy::on_new_placement(StreamId stream) {
   forget(stream);
   const Time now = host_.now();
   watches_[stream] = {.last_gossip = now, .writer = {now, now}, .keeper = {now, now}};
   on_change(stream);
 }
 
-void Upkeep::announce(const Replica& replica) {
+void AntiEntropy::announce(const Replica& replica) {
   const PeerMessage gossip = gossip_of(replica.summary(), replica.id, watches_.at(replica.id));
   for (const NodeId node : replica.votes.placement.members()) {
     if (node != options_.self) peers_.send(node, gossip);
   }
 }
 
-void Upkeep::forget(StreamId stream) {
-  deputies_.erase(stream);
+void AntiEntropy::forget(StreamId stream) {
+  coordinators_.erase(stream);
   if (const auto watch = watches_.extract(stream)) timers_.erase({watch.mapped().due, stream});
 }
 
-void Upkeep::on_peer_return(NodeId node) {
+void AntiEntropy::on_peer_return(NodeId node) {
   for (const auto& [stream, replica] : store_.replicas()) {
     if (!replica.votes.placement.has(node)) continue;
     Watch& watch = watches_.at(stream);
@@ -64,7 +64,7 @@ void Upkeep::on_peer_return(NodeId node) {
   }
 }
 
-void Upkeep::on_request(const Request& request) {
+void AntiEntropy::on_request(const Request& request) {
   Watch& watch = watches_.at(request.stream);
   if (std::holds_alternative<Append>(request.body) || std::holds_alternative<Prepare>(request.body)) {
     watch.writer = {host_.now(), host_.now()};
@@ -76,14 +76,14 @@ void Upkeep::on_request(const Request& request) {
   watch.cursor_settled |= std::holds_alternative<Release>(request.body);
 }
 
-void Upkeep::on_reply(NodeId from, const Reply& reply) {
-  const auto found = deputies_.find(reply.stream);
-  if (found == deputies_.end()) return;
+void AntiEntropy::on_reply(NodeId from, const Reply& reply) {
+  const auto found = coordinators_.find(reply.stream);
+  if (found == coordinators_.end()) return;
   if (found->second.writer) found->second.writer->receive(from, reply, host_.now());
   if (found->second.keeper) found->second.keeper->receive(from, reply, host_.now());
 }
 
-Gossip Upkeep::gossip_of(Summary summary, StreamId stream, const Watch& watch) const {
+Gossip AntiEntropy::gossip_of(Summary summary, StreamId stream, const Watch& watch) const {
   const auto silent_ms = [&](const Heard& heard) {
     return static_cast<uint32_t>(std::min<int64_t>((host_.now() - heard.here) / 1ms, UINT32_MAX));
   };
@@ -93,7 +93,7 @@ Gossip Upkeep::gossip_of(Summary summary, StreamId stream, const Watch& watch) c
           .keeper_silent_ms = silent_ms(watch.keeper)};
 }
 
-void Upkeep::on_gossip(NodeId from, Replica& replica, const Gossip& gossip) {
+void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip) {
   Watch& watch = watches_.at(replica.id);
   const Time now = host_.now();
   watch.writer.anywhere = std::max(watch.writer.anywhere, now - 1ms * gossip.writer_silent_ms);
@@ -107,7 +107,7 @@ void Upkeep::on_gossip(NodeId from, Replica& replica, const Gossip& gossip) {
   if (gossip.wants_reply) peers_.send(from, gossip_of(replica.full_summary(), replica.id, watch));
 }
 
-void Upkeep::tick() {
+void AntiEntropy::tick() {
   const Time now = host_.now();
   while (!timers_.empty() && timers_.begin()->first <= now) {
     const StreamId stream = timers_.extract(timers_.begin()).value().second;
@@ -115,17 +115,17 @@ void Upkeep::tick() {
     watch.due = Time::max();
     attend(*store_.find(stream), watch, now);
   }
-  for (auto at = deputies_.begin(); at != deputies_.end();) {
+  for (auto at = coordinators_.begin(); at != coordinators_.end();) {
     auto& [until, writer, keeper] = at->second;
     if (writer) writer->tick(now);
     if (keeper) keeper->tick(now);
     if (writer && (writer->superseded() || writer->all_acknowledged())) writer.reset();
     if (keeper && (keeper->superseded() || keeper->open())) keeper.reset();
-    at = now < until && (writer || keeper) ? std::next(at) : deputies_.erase(at);
+    at = now < until && (writer || keeper) ? std::next(at) : coordinators_.erase(at);
   }
 }
 
-void Upkeep::attend(Replica& replica, Watch& watch, Time now) {
+void AntiEntropy::attend(Replica& replica, Watch& watch, Time now) {
   const Placement& placement = replica.votes.placement;
   if (!placement.has(options_.self)) return;
   if (replica.standing != Standing::kVoter) {
@@ -139,7 +139,7 @@ void Upkeep::attend(Replica& replica, Watch& watch, Time now) {
   // The writer may be silent to this node only, so it asks the others first.
   const Duties due = duties(replica, watch, now);
   const bool has_duties = due.recover || due.copy_cursor;
-  if (has_duties && watch.has_asked_around) deputise(replica, due, now);
+  if (has_duties && watch.has_asked_around) coordinate(replica, due, now);
   watch.has_asked_around = has_duties && !watch.has_asked_around;
 
   bool unsettled = busy || has_duties || replica.commit() < replica.end() || !placement.moving_to.empty();
@@ -163,9 +163,9 @@ void Upkeep::attend(Replica& replica, Watch& watch, Time now) {
   }
 }
 
-Upkeep::Duties Upkeep::duties(const Replica& replica, const Watch& watch, Time now) const {
+AntiEntropy::Duties AntiEntropy::duties(const Replica& replica, const Watch& watch, Time now) const {
   const Placement& placement = replica.votes.placement;
-  if (deputies_.contains(replica.id) ||
+  if (coordinators_.contains(replica.id) ||
       !placement.has_quorum([&](NodeId node) { return peers_.is_lively(node); })) {
     return {};
   }
@@ -185,19 +185,19 @@ Upkeep::Duties Upkeep::duties(const Replica& replica, const Watch& watch, Time n
       .copy_cursor = moving && !watch.cursor_settled && cutoff - watch.keeper.anywhere > kWriterSilentAfter};
 }
 
-void Upkeep::deputise(const Replica& replica, const Duties& duties, Time now) {
+void AntiEntropy::coordinate(const Replica& replica, const Duties& duties, Time now) {
   const auto session = [&](const Epoch& promised) {
-    const uint64_t identity = checksum({}, checksum({}, options_.run) + deputy_count_++);
+    const uint64_t identity = checksum({}, checksum({}, options_.run) + coordinator_count_++);
     return SessionOptions{replica.id, replica.votes.placement, identity, send_, promised};
   };
-  Deputy& deputy = deputies_[replica.id];
-  deputy.until = now + kDeputyGivesUpAfter;
-  if (duties.recover) deputy.writer.emplace(session(replica.votes.promised), now);
-  if (duties.seal) deputy.writer->seal(now);
-  if (duties.copy_cursor) deputy.keeper.emplace(session(replica.votes.cursor.promised), now);
+  Coordinator& coordinator = coordinators_[replica.id];
+  coordinator.until = now + kCoordinatorTimeout;
+  if (duties.recover) coordinator.writer.emplace(session(replica.votes.promised), now);
+  if (duties.seal) coordinator.writer->seal(now);
+  if (duties.copy_cursor) coordinator.keeper.emplace(session(replica.votes.cursor.promised), now);
 }
 
-void Upkeep::report_move(const Replica& replica, Watch& watch, Time now) {
+void AntiEntropy::report_move(const Replica& replica, Watch& watch, Time now) {
   if (replica.votes.placement.moving_to.empty() || !watch.log_settled || !watch.cursor_settled) return;
   if (watch.move_reported && now - *watch.move_reported < kMoveReportInterval) return;
   watch.move_reported = now;

@@ -8,13 +8,14 @@
 
 namespace seamgrid::roundlog {
 
-/// What replicas do unasked: compare themselves until they agree, and act as the deputy of an owner that is
-/// silent, to recover a tail, seal a shot or finish a move. A stream at rest has no timer and costs nothing.
-class Upkeep {
+/// What replicas do unasked: compare themselves until they agree, and act as the recovery coordinator for an
+/// owner that is silent, to recover a tail, seal a shot or finish a move. A stream at rest has no timer and
+/// costs nothing.
+class AntiEntropy {
  public:
-  /// `send` takes a deputy's requests, those for this node included.
-  Upkeep(const ServiceOptions& options, Store& store, Host& host, Peers& peers, Repair& repair,
-         Rejoin& rejoin, SendRequest send)
+  /// `send` takes a recovery coordinator's requests, those for this node included.
+  AntiEntropy(const ServiceOptions& options, Store& store, Host& host, Peers& peers, Repair& repair,
+              Rejoin& rejoin, SendRequest send)
       : options_(options),
         store_(store),
         host_(host),
@@ -38,7 +39,7 @@ class Upkeep {
   void tick();
 
  private:
-  /// When a writer or a cursor keeper last spoke, be it the owner or a deputy.
+  /// When a writer or a cursor keeper last spoke, be it the owner or a recovery coordinator.
   struct Heard {
     Time here;
     Time anywhere;
@@ -50,13 +51,13 @@ class Upkeep {
     Time last_gossip;
     Heard writer;
     Heard keeper;
-    bool has_asked_around = false;  ///< Before becoming a deputy.
+    bool has_asked_around = false;  ///< Before becoming a recovery coordinator.
     // Whether the log and the cursor have been written to a quorum of this placement.
     bool log_settled = false;
     bool cursor_settled = false;
     std::optional<Time> move_reported;
   };
-  struct Deputy {
+  struct Coordinator {
     Time until;
     std::optional<Writer> writer;
     std::optional<CursorKeeper> keeper;
@@ -70,7 +71,7 @@ class Upkeep {
   void wake(StreamId stream, Watch& watch, Time due);
   void attend(Replica& replica, Watch& watch, Time now);
   Duties duties(const Replica& replica, const Watch& watch, Time now) const;
-  void deputise(const Replica& replica, const Duties& duties, Time now);
+  void coordinate(const Replica& replica, const Duties& duties, Time now);
   void report_move(const Replica& replica, Watch& watch, Time now);
   Gossip gossip_of(Summary summary, StreamId stream, const Watch& watch) const;
 
@@ -83,8 +84,8 @@ class Upkeep {
   SendRequest send_;
   std::unordered_map<StreamId, Watch> watches_;
   std::set<std::pair<Time, StreamId>> timers_;  ///< Of each watch that is ever due.
-  std::map<StreamId, Deputy> deputies_;
-  uint64_t deputy_count_ = 0;
+  std::map<StreamId, Coordinator> coordinators_;
+  uint64_t coordinator_count_ = 0;
 };
 
 }  // namespace seamgrid::roundlog

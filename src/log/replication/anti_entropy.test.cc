@@ -69,7 +69,7 @@ TEST_F(Newcomer, TellsTheOtherReplicasOfItsMoveAtOnce) {
     EXPECT_EQ(nodes[node].service->placement_version(stream), move.version);
 }
 
-TEST_F(Newcomer, ADeputyEndsAMoveOnlyWithTheModelOnAMajority) {
+TEST_F(Newcomer, ACoordinatorEndsAMoveOnlyWithTheModelOnAMajority) {
   ASSERT_TRUE(append(7));
   producer.reset();
   for (const NodeId node : {0, 3}) nodes[node].lacks_models = true;

@@ -1,0 +1,54 @@
+#include "log/health.h"
+
+#include <fmt/format.h>
+
+namespace seamgrid::roundlog {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLongestSync = 3s;
+/// A replica of a new stream may take this long to get the model and the first rounds, and still be healthy.
+constexpr Duration kOpeningGrace = 5s;
+/// A healthy replica has by then what a peer said was committed.
+constexpr Duration kLongestLag = 1s;
+
+}  // namespace
+
+void Health::tick() {
+  const Journal& journal = store_.journal();
+  if (progress_seen_ && journal.is_writing() && journal.synced_frame() == synced_frame_) return;
+  progress_seen_ = host_.now();
+  synced_frame_ = journal.synced_frame();
+}
+
+uint32_t Health::streams_catching_up(const std::vector<NodeId>& members) const {
+  const auto is_heard = [&](NodeId node) { return !peers_.is_absent(node); };
+  // A node that is cut off from the others can't know what it lacks.
+  const bool is_cut_off = !is_majority(members, is_heard);
+  return std::ranges::count_if(store_.replicas(), [&](const auto& entry) {
+    const Replica& replica = entry.second;
+    return is_catching_up(replica) || (is_cut_off && !replica.votes.placement.has_quorum(is_heard));
+  });
+}
+
+bool Health::is_catching_up(const Replica& replica) const {
+  const Time now = host_.now();
+  if (replica.standing != Standing::kVoter || !replica.unreadable.empty()) return true;
+  if (replica.opened_at > now - kOpeningGrace) return false;
+  const auto& [commit, since] = replica.peers_commit;
+  return repair_.is_repairing(replica.id) || (replica.end() != 0 && !host_.has_model(replica.id)) ||
+         (replica.commit() < commit && now - since > kLongestLag);
+}
+
+std::string Health::trouble() const {
+  if (store_.backlogged() || (progress_seen_ && host_.now() - *progress_seen_ > kLongestSync))
+    return "its disk is full or too slow";
+  if (!store_.node().knows_all_streams)
+    return "its journal is new or damaged, and it has yet to read the catalog";
+  if (const auto stream = mender_.stuck_stream())
+    return fmt::format("its disk can't give rounds of stream {}, and no peer has sent a good copy", *stream);
+  return {};
+}
+
+}  // namespace seamgrid::roundlog

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "log/replication/mender.h"
+#include "log/replication/repair.h"
+
+namespace seamgrid::roundlog {
+
+/// Judges whether this node does its part for its streams, for `status`. Nothing in the protocol depends on
+/// it.
+class Health {
+ public:
+  Health(Store& store, const Host& host, const Peers& peers, const Repair& repair, const Mender& mender)
+      : store_(store), host_(host), peers_(peers), repair_(repair), mender_(mender) {}
+
+  void tick();
+  uint32_t streams_catching_up(const std::vector<NodeId>& members) const;
+  /// Empty, or why the disk can't do its part.
+  std::string trouble() const;
+
+ private:
+  bool is_catching_up(const Replica& replica) const;
+
+  Store& store_;
+  const Host& host_;
+  const Peers& peers_;
+  const Repair& repair_;
+  const Mender& mender_;
+  // The last tick at which the disk was idle or had got further, and how far that was.
+  std::optional<Time> progress_seen_;
+  uint64_t synced_frame_ = 0;
+};
+
+}  // namespace seamgrid::roundlog
