@@ -40,7 +40,9 @@ def time_streams(cluster: seamgrid.Cluster, circuit: stim.Circuit) -> None:
         consumer = cluster.open_consumer("append_shots")
         report("read_shots", len(packed), lambda: list(iter(consumer.read_shots, None)))
     producer, consumer = cluster.open_producer("round trip", model), cluster.open_consumer("round trip")
-    report("append, then read", 500, lambda: [(producer.append(shot), consumer.read()) for shot in events[:500]])
+    report(
+        "append, then read", 500, lambda: [(producer.append(shot), consumer.read()) for shot in events[:500]]
+    )
     for name in ("append, a round", "append, a shot", "append_shots", "round trip"):
         cluster.delete_stream(name)
 
@@ -57,7 +59,11 @@ def time_decoders(circuit: stim.Circuit) -> None:
 
 if __name__ == "__main__":
     print("µs for each round or shot, at d=5 with 5 rounds and p=0.001")
-    noise = ("after_clifford_depolarization", "before_measure_flip_probability", "after_reset_flip_probability")
+    noise = (
+        "after_clifford_depolarization",
+        "before_measure_flip_probability",
+        "after_reset_flip_probability",
+    )
     memory = stim.Circuit.generated(
         "surface_code:rotated_memory_z", distance=5, rounds=5, **dict.fromkeys(noise, 0.001)
     )

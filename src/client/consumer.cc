@@ -22,7 +22,8 @@ ConsumerHandle::ConsumerHandle(std::shared_ptr<ClientState> client, const Stream
       on_readable_(std::move(on_readable)) {
   const auto on_corrections = [this](CorrectionBatch batch) {
     unread_.push(std::move(batch));
-    arrived_ = true;
+    changed_.notify();
+    if (on_readable_) on_readable_();
   };
   ConsumerCore::Options options{model_->windowing(), grid, on_corrections, [this] { publish(); }};
   thread_.run([&] { core_ = std::make_unique<ConsumerCore>(thread_.core(), record, std::move(options)); });
@@ -37,9 +38,7 @@ void ConsumerHandle::publish() {
   status_.publish({status, core_->failure()});
   changed_.notify();
   const bool over = status.ended || !status.undecodable.empty() || !core_->failure().empty();
-  const bool news = std::exchange(arrived_, false) || over != told_end_;
-  told_end_ = over;
-  if (news && on_readable_) on_readable_();
+  if (over && !std::exchange(told_end_, true) && on_readable_) on_readable_();
 }
 
 bool ConsumerHandle::wait_until_open(Duration timeout) {

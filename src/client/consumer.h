@@ -51,7 +51,6 @@ class ConsumerHandle final : public StreamHandle {
   // The loop's.
   const std::function<void()> on_readable_;
   std::unique_ptr<ConsumerCore> core_;
-  bool arrived_ = false;  ///< Corrections came in this turn.
   bool told_end_ = false;
 
   // The users'.

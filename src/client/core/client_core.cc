@@ -31,14 +31,22 @@ ClientCore::ClientCore(Loop& loop, Network& network, const std::vector<Member>& 
   timer_->set(loop.now());
 }
 
+StreamTable<StreamEnd>& ClientCore::table_of(const StreamEnd& stream) {
+  return stream.role() == StreamEnd::Role::kProducer ? producer_ends_ : consumer_ends_;
+}
+
 void ClientCore::add(StreamEnd& stream) {
-  streams_.emplace(stream.id(), &stream);
+  table_of(stream).add(stream.id(), stream);
+  stream.alarm = alarms_.size();
+  alarms_.emplace_back(loop_.now(), &stream);
   stop_idling();
 }
 
 void ClientCore::remove(StreamEnd& stream) {
-  const auto [first, last] = streams_.equal_range(stream.id());
-  streams_.erase(std::find_if(first, last, [&](const auto& entry) { return entry.second == &stream; }));
+  table_of(stream).remove(stream.id(), stream);
+  alarms_.back().second->alarm = stream.alarm;
+  alarms_[stream.alarm] = alarms_.back();
+  alarms_.pop_back();
   std::ranges::replace(touched_, &stream, nullptr);
 }
 
@@ -47,22 +55,23 @@ void ClientCore::touch(StreamEnd& stream) {
   defer_end_of_turn();
 }
 
-template <class Use>
-void ClientCore::for_stream(StreamId id, const Use& use) {
-  for (auto [at, last] = streams_.equal_range(id); at != last; ++at) use(*at->second);
+void ClientCore::on_reply(NodeId replica, const roundlog::Reply& reply, Time now) {
+  for (const auto& [id, end] : producer_ends_.find(reply.stream)) end->on_reply(replica, reply, now);
+  if (std::holds_alternative<roundlog::Appended>(reply.body)) return;  // Nearly all are.
+  for (const auto& [id, end] : consumer_ends_.find(reply.stream)) end->on_reply(replica, reply, now);
 }
 
 void ClientCore::receive(NodeId from, wire::FromNode& message, Time now) {
-  const auto on_reply = [&](NodeId replica, const roundlog::Reply& reply) {
-    for_stream(reply.stream, [&](StreamEnd& end) { end.on_reply(replica, reply, now); });
-  };
   std::visit(Overloaded{
                  [&](wire::Answer& answer) { requests_.on_answer(from, std::move(answer)); },
                  [&](wire::Located& located) {
-                   for_stream(located.stream, [&](StreamEnd& end) { end.on_located(located.record, now); });
+                   for (const auto* table : {&producer_ends_, &consumer_ends_}) {
+                     for (const auto& [id, end] : table->find(located.stream))
+                       end->on_located(located.record, now);
+                   }
                  },
-                 [&](roundlog::Reply& reply) { on_reply(from, reply); },
-                 [&](wire::Relayed& relayed) { on_reply(relayed.from, relayed.reply); },
+                 [&](roundlog::Reply& reply) { on_reply(from, reply, now); },
+                 [&](wire::Relayed& relayed) { on_reply(relayed.from, relayed.reply, now); },
                  [&](wire::Corrections& corrections) { consumers_.receive(from, corrections, now); },
                  [&](wire::Declined& declined) { consumers_.receive(from, declined, now); },
                  [&](wire::Saved& saved) { consumers_.receive(from, saved, now); },
@@ -80,9 +89,13 @@ void ClientCore::defer_end_of_turn() {
 }
 
 void ClientCore::end_turn() {
+  const Time now = loop_.now();
   // NOLINTNEXTLINE(modernize-loop-convert): the list may grow meanwhile.
   for (size_t at = 0; at < touched_.size(); at++) {
-    if (touched_[at] != nullptr) touched_[at]->end_turn();
+    if (StreamEnd* const stream = touched_[at]) {
+      const Time due = stream->end_turn(now);
+      alarms_[stream->alarm].first = due;
+    }
   }
   touched_.clear();
   ending_turn_.reset();
@@ -99,12 +112,13 @@ void ClientCore::tick() {
   if (now >= next_slow_tick_) {
     next_slow_tick_ = now + kSlowTick;
     const std::optional<Links::Rejection> rejection = links_.rejection(now);
-    for (const auto& [id, stream] : streams_) {
-      rejection && rejection->by_majority ? stream->fail(rejection->reason) : stream->tick(now);
+    for (const auto& [due, stream] : alarms_) {
+      if (rejection && rejection->by_majority) stream->fail(rejection->reason);
+      if (due <= now) stream->tick(now);
     }
     consumers_.tick(now);
   }
-  idle_ = streams_.empty() && requests_.empty();
+  idle_ = alarms_.empty() && requests_.empty();
   timer_->set(now + (idle_ ? kIdleTick : consumers_.flowing(now) ? kFastTick : kSlowTick));
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <unordered_map>
-
 #include "client/core/catalog_client.h"
 #include "client/core/consumer_set.h"
 
@@ -39,15 +37,19 @@ class ClientCore {
   void end_turn();
   void stop_idling();
   void tick();
-  template <class Use>
-  void for_stream(StreamId id, const Use& use);
+  void on_reply(NodeId replica, const roundlog::Reply& reply, Time now);
+  StreamTable<StreamEnd>& table_of(const StreamEnd& stream);
 
   Loop& loop_;
   Links links_;
   Requests requests_;
   CatalogClient catalog_{loop_, links_, requests_};
   ConsumerSet consumers_{links_};
-  std::unordered_multimap<StreamId, StreamEnd*> streams_;
+  StreamTable<StreamEnd> producer_ends_;
+  StreamTable<StreamEnd> consumer_ends_;
+  /// Each end's next timeout, so that a tick touches only the ends that are due. Invariant: an end's `alarm`
+  /// is its index here.
+  std::vector<std::pair<Time, StreamEnd*>> alarms_;
   std::vector<StreamEnd*> touched_;  ///< In this turn. Null for one that has gone since.
   /// Set while an end of turn is deferred. The task holds it weakly, in case this is destroyed first.
   std::shared_ptr<ClientCore*> ending_turn_;

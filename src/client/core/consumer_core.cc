@@ -11,7 +11,7 @@ constexpr int64_t kReportEveryBytes = int64_t{256} << 10;
 }  // namespace
 
 ConsumerCore::ConsumerCore(ClientCore& core, StreamRecord record, Options options)
-    : StreamEnd(core, std::move(record), options.on_change),
+    : StreamEnd(core, Role::kConsumer, std::move(record), options.on_change),
       options_(std::move(options)),
       keeper_(session_options(), core.loop().now()) {}
 
@@ -34,8 +34,8 @@ void ConsumerCore::confirm(roundlog::SavedCursor cursor) {
   touch();
 }
 
-void ConsumerCore::advance(Time now) {
-  if (!keeper_.open()) return;
+bool ConsumerCore::advance(Time now) {
+  if (!keeper_.open()) return false;
   if (!route_) {
     status_.start = keeper_.saved().progress.position;
     route_.emplace(record_, options_.windowing, *status_.start);
@@ -43,13 +43,14 @@ void ConsumerCore::advance(Time now) {
   }
   status_.ended = all_received();
   status_.saved = keeper_.saved();
-  if (!keeper_.all_saved()) return;
+  if (!keeper_.all_saved()) return true;
   status_.confirmed = std::exchange(saving_, confirms_);
   try {
     if (next_cursor_) keeper_.save(*std::exchange(next_cursor_, std::nullopt), now);
   } catch (const Error& error) {
     fail(error.what());
   }
+  return true;
 }
 
 void ConsumerCore::on_corrections(NodeId from, wire::Corrections& corrections, Time now) {
@@ -67,7 +68,7 @@ void ConsumerCore::on_corrections(NodeId from, wire::Corrections& corrections, T
     for (const NodeId node : keeper_.placement().members()) core_.links().send(node, reading);
   }
   options_.on_corrections(std::move(batch));
-  touch();
+  if (all_received()) touch();
 }
 
 void ConsumerCore::on_declined(NodeId from, const wire::Declined& declined, Time now) {

@@ -56,8 +56,7 @@ class ConsumerCore final : public StreamEnd {
 
  private:
   roundlog::Session& session() override { return keeper_; }
-  std::string_view role() const override { return "consumer"; }
-  void advance(Time now) override;
+  bool advance(Time now) override;
 
   void follow_route();
   bool all_received() const { return end_ && route_->next() >= *end_; }

@@ -12,16 +12,16 @@ constexpr Duration kReportEvery = 100ms;
 }  // namespace
 
 void ConsumerSet::add(ConsumerCore& consumer, Time now) {
-  if (ConsumerCore* const earlier = std::exchange(consumers_[consumer.id()], &consumer)) {
+  if (ConsumerCore* const earlier = find(consumer.id())) {
+    remove(*earlier);
     earlier->fail("a newer consumer has opened it");
     earlier->review(now);
   }
+  consumers_.add(consumer.id(), consumer);
   consumer.review(now);
 }
 
-void ConsumerSet::remove(ConsumerCore& consumer) {
-  if (find(consumer.id()) == &consumer) consumers_.erase(consumer.id());
-}
+void ConsumerSet::remove(ConsumerCore& consumer) { consumers_.remove(consumer.id(), consumer); }
 
 void ConsumerSet::receive(NodeId from, wire::Corrections& corrections, Time now) {
   last_delivery_ = now;
@@ -68,7 +68,7 @@ bool ConsumerSet::flowing(Time now) const { return !consumers_.empty() && now - 
 
 ConsumerCore* ConsumerSet::find(StreamId stream) const {
   const auto found = consumers_.find(stream);
-  return found == consumers_.end() ? nullptr : found->second;
+  return found.empty() ? nullptr : found.front().object;
 }
 
 void ConsumerSet::rebalance(Time now) {

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <unordered_map>
-
 #include "client/core/links.h"
+#include "client/core/stream_table.h"
 
 namespace seamgrid {
 
@@ -34,7 +33,7 @@ class ConsumerSet {
   void rebalance(Time now);
 
   Links& links_;
-  std::unordered_map<StreamId, ConsumerCore*> consumers_;
+  StreamTable<ConsumerCore> consumers_;  ///< At most one for a stream.
   Time last_delivery_;
   Time next_report_;
 };

@@ -12,7 +12,7 @@ constexpr uint32_t kJoinedRounds = 4096;
 }  // namespace
 
 ProducerCore::ProducerCore(ClientCore& core, StreamRecord record, std::function<void()> on_change)
-    : StreamEnd(core, std::move(record), std::move(on_change)) {
+    : StreamEnd(core, Role::kProducer, std::move(record), std::move(on_change)) {
   writer_.emplace(session_options(), core.loop().now());
 }
 
@@ -58,16 +58,21 @@ roundlog::Index& ProducerCore::held_by(NodeId node) {
   return found != held_.end() ? found->second : held_.emplace_back(node, 0).second;
 }
 
-void ProducerCore::advance(Time now) {
+bool ProducerCore::advance(Time now) {
   try {
     for (; !queued_.empty() && writer_->state() == State::kOpen && !writer_->refusal(); queued_.pop_front()) {
       join_first_batches();
       if (writer_->offer(queued_.front().batch, now)) break;
     }
   } catch (const Error& error) {
-    return fail(error.what());
+    fail(error.what());
   }
   const State state = writer_->state();
+  const auto summary = [&] {
+    return std::tuple(status_.state, status_.seals, status_.settled_cost, status_.acknowledged,
+                      status_.refused);
+  };
+  const auto before = summary();
   const bool at_rest = state == State::kOpen || state == State::kClosed;
   const bool sealed = at_rest && status_.seals != seals_asked_;
   if (sealed || status_.state == State::kOpening) status_.last = writer_->end().last;
@@ -82,7 +87,9 @@ void ProducerCore::advance(Time now) {
   status_.state = state;
   status_.acknowledged = writer_->acknowledged().round;
   status_.refused = writer_->refused_rounds();
+  if (!status_.refusal && !writer_->refusal()) return summary() != before;
   status_.refusal = writer_->refusal();
+  return true;
 }
 
 void ProducerCore::join_first_batches() {

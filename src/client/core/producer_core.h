@@ -55,10 +55,9 @@ class ProducerCore final : public StreamEnd {
   };
 
   roundlog::Session& session() override { return *writer_; }
-  std::string_view role() const override { return "producer"; }
   void send(NodeId to, const roundlog::Request& request) override;
   void overhear(NodeId from, const roundlog::Reply& reply) override;
-  void advance(Time now) override;
+  bool advance(Time now) override;
 
   /// Small batches that came in one turn, or that wait behind a refusal, travel as one.
   void join_first_batches();

@@ -17,8 +17,8 @@ bool expects_reply(const roundlog::Request& request) {
 
 }  // namespace
 
-StreamEnd::StreamEnd(ClientCore& core, StreamRecord record, std::function<void()> on_change)
-    : core_(core), record_(std::move(record)), on_change_(std::move(on_change)) {
+StreamEnd::StreamEnd(ClientCore& core, Role role, StreamRecord record, std::function<void()> on_change)
+    : core_(core), record_(std::move(record)), role_(role), on_change_(std::move(on_change)) {
   core_.add(*this);
 }
 
@@ -29,14 +29,13 @@ roundlog::SessionOptions StreamEnd::session_options() {
           .placement = placement_of(record_),
           .identity = core_.loop().random(),
           .send = [this](NodeId to, const roundlog::Request& request) {
-            unanswered_ |= expects_reply(request);
+            asked_ |= expects_reply(request);
             send(to, request);
           }};
 }
 
 void StreamEnd::on_reply(NodeId from, const roundlog::Reply& reply, Time now) {
   if (!failure_.empty()) return;
-  unanswered_ = false;
   silent_since_.reset();
   overhear(from, reply);
   session().receive(from, reply, now);
@@ -52,12 +51,7 @@ void StreamEnd::on_located(const std::optional<StreamRecord>& record, Time now) 
 
 void StreamEnd::tick(Time now) {
   if (!failure_.empty()) return;
-  if (unanswered_ && !silent_since_) silent_since_ = now;
-  if (now - silent_since_.value_or(now) >= kSilenceRaisesDoubt ||
-      (now >= may_locate_ && session().take_doubt())) {
-    locate(now);
-  }
-  if (now < session().deadline()) return;
+  if (now - silent_since_.value_or(now) >= kSilenceRaisesDoubt) locate(now);
   session().tick(now);
   touch();
 }
@@ -79,11 +73,16 @@ void StreamEnd::touch() {
   if (!std::exchange(touched_, true)) core_.touch(*this);
 }
 
-void StreamEnd::end_turn() {
-  if (session().superseded()) fail(fmt::format("a newer {} has opened it", role()));
-  if (failure_.empty()) advance(core_.loop().now());
+Time StreamEnd::end_turn(Time now) {
+  if (session().superseded()) {
+    fail(fmt::format("a newer {} has opened it", role_ == Role::kProducer ? "producer" : "consumer"));
+  }
+  const bool changed = failure_.empty() && advance(now);
+  if (std::exchange(asked_, false) && !silent_since_) silent_since_ = now;
+  if (session().take_doubt() && now >= may_locate_) locate(now);  // Replicas disown each request again.
   touched_ = false;
-  on_change_();
+  if (changed || !failure_.empty()) on_change_();
+  return failure_.empty() ? session().deadline() : Time::max();
 }
 
 }  // namespace seamgrid

@@ -9,11 +9,14 @@ namespace seamgrid {
 /// have moved, and a way to fail for good.
 class StreamEnd {
  public:
+  enum class Role : uint8_t { kProducer, kConsumer };
+
   StreamEnd(const StreamEnd&) = delete;
   StreamEnd& operator=(const StreamEnd&) = delete;
   virtual ~StreamEnd();
 
   StreamId id() const { return record_.id; }
+  Role role() const { return role_; }
   /// Why it has failed for good, or empty.
   const std::string& failure() const { return failure_; }
   static constexpr std::string_view kDeleted =
@@ -26,12 +29,15 @@ class StreamEnd {
   void tick(Time now);
   /// The first reason counts.
   void fail(const std::string& reason);
-  void end_turn();
+  /// Returns when to call `tick`.
+  Time end_turn(Time now);
+
+  size_t alarm = 0;
 
  protected:
-  /// `on_change` is called at the end of each turn in which anything may have changed. It must not destroy
+  /// `on_change` is called at the end of each turn in which the status may have changed. It must not destroy
   /// this.
-  StreamEnd(ClientCore& core, StreamRecord record, std::function<void()> on_change);
+  StreamEnd(ClientCore& core, Role role, StreamRecord record, std::function<void()> on_change);
 
   roundlog::SessionOptions session_options();
   void touch();
@@ -41,21 +47,22 @@ class StreamEnd {
 
  private:
   virtual roundlog::Session& session() = 0;
-  /// "producer" or "consumer".
-  virtual std::string_view role() const = 0;
   virtual void send(NodeId to, const roundlog::Request& request) { core_.links().send(to, request); }
   /// Sees each reply before the session does.
   virtual void overhear(NodeId /*from*/, const roundlog::Reply& /*reply*/) {}
-  /// The work that is done once a turn, unless the stream has failed.
-  virtual void advance(Time now) = 0;
+  /// The work that is done once a turn, unless the stream has failed. Returns whether the status may have
+  /// changed.
+  virtual bool advance(Time now) = 0;
 
   void locate(Time now);
 
+  const Role role_;
   const std::function<void()> on_change_;
   std::string failure_;
   bool touched_ = false;
-  bool unanswered_ = false;           ///< A request has gone out since the last reply of any replica.
-  std::optional<Time> silent_since_;  ///< The first tick that found it so.
+  /// About when the first request went out that no replica has answered since.
+  std::optional<Time> silent_since_;
+  bool asked_ = false;  ///< In this turn.
   Time may_locate_;
   size_t locates_ = 0;
 };
