@@ -10,16 +10,18 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLinger = 100ms;
 
-/// Each write costs both ends a packet, a system call and a wake-up, however little it carries. So a busy
-/// loop with many connections turns more slowly.
-Duration period_for(size_t connections) { return std::clamp<Duration>(connections * 125us, 1ms, 3ms); }
+constexpr Duration kCountFor = 100ms;
+/// A turn writes to every connection, so with more of them the period is longer at the same load. With three,
+/// it is 1 ms at 8,000 batches a second each way. See journal/client.md.
+constexpr double kBatchesTimesLinksForMillisecond = 48'000;
 
 }  // namespace
 
 ClientThread::ClientThread(const ClusterFile& cluster, TlsContext tls, const wire::Hello& hello)
-    : loop_(period_for(cluster.nodes.size())),
-      network_(loop_.io(), std::move(tls)),
+    : network_(loop_.io(), std::move(tls)),
       core_(loop_, network_, cluster.nodes, hello),
+      clock_(kBatchesTimesLinksForMillisecond / double(cluster.nodes.size())),
+      clock_timer_(loop_.make_timer([this] { set_period(); })),
       thread_([this] {
         pthread_setname_np(pthread_self(), "seamgrid-client");
         sigset_t interrupt;  // It should wake the thread that waits for this one.
@@ -46,6 +48,21 @@ void ClientThread::run(const Loop::Task& task) {
   std::future<void> done = packaged->get_future();
   post([packaged] { (*packaged)(); });
   done.get();
+}
+
+void ClientThread::count_batch() {
+  if (!std::exchange(counting_, true)) {
+    clock_.period(loop_.now());  // The count starts now.
+    clock_timer_->set(loop_.now() + kCountFor);
+  }
+  clock_.count_batch();
+}
+
+void ClientThread::set_period() {
+  const Duration period = clock_.period(loop_.now());
+  loop_.set_least_period(period);
+  counting_ = period != Duration();
+  if (counting_) clock_timer_->set(loop_.now() + kCountFor);
 }
 
 std::shared_ptr<UserWindow> ClientThread::window_of(const std::string& user) {

@@ -5,6 +5,7 @@
 #include "client/change_signal.h"
 #include "client/core/client_core.h"
 #include "client/user_window.h"
+#include "runtime/turn_clock.h"
 #include "system/asio_loop.h"
 
 namespace seamgrid {
@@ -26,13 +27,20 @@ class ClientThread {
 
   ClientCore& core() { return core_; }
   std::shared_ptr<UserWindow> window_of(const std::string& user);
+  /// Of rounds or of corrections. Their rate sets how often the loop turns.
+  void count_batch();
 
  private:
+  void set_period();
+
   AsioLoop loop_;
   TcpNetwork network_;
   ClientCore core_;
   ClientWindow window_;
   std::map<std::string, std::shared_ptr<UserWindow>> windows_;
+  TurnClock clock_;
+  const std::unique_ptr<Timer> clock_timer_;
+  bool counting_ = false;  ///< The timer is set.
   std::thread thread_;
 };
 

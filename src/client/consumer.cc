@@ -21,6 +21,7 @@ ConsumerHandle::ConsumerHandle(std::shared_ptr<ClientState> client, const Stream
       stream_identity_(checksum(bytes_of(title()), record.id ^ record.token)),
       on_readable_(std::move(on_readable)) {
   const auto on_corrections = [this](CorrectionBatch batch) {
+    thread_.count_batch();
     unread_.push(std::move(batch));
     changed_.notify();
     if (on_readable_) on_readable_();

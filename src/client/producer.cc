@@ -140,7 +140,10 @@ void ProducerHandle::send(const RoundBatch& batch, ProducerCore::Code code) {
   abandoned_ = false;
   taken_cost_ += ProducerCore::cost_of(batch);
   window_->add(ProducerCore::cost_of(batch));
-  thread_.post([this, batch = batch, code]() mutable { core_->append(std::move(batch), code); });
+  thread_.post([this, batch = batch, code]() mutable {
+    thread_.count_batch();
+    core_->append(std::move(batch), code);
+  });
 }
 
 bool ProducerHandle::flush(Duration timeout) {

@@ -8,8 +8,8 @@
 #include "node/machine.h"
 #include "node/peers.h"
 #include "node/session.h"
-#include "node/turn_clock.h"
 #include "protocol/placement.h"
+#include "runtime/turn_clock.h"
 
 namespace seamgrid {
 namespace {
@@ -288,7 +288,7 @@ class Node::State final : roundlog::Host {
   roundlog::Service log_;
   WaitingMoves moves_;
   Traffic traffic_;
-  TurnClock turn_clock_;
+  TurnClock turn_clock_{16'000};
   const Parts parts_;
   std::unordered_map<roundlog::ClientId, std::shared_ptr<Session>> sessions_;
   Listener listener_;

@@ -11,9 +11,6 @@
 namespace seamgrid {
 namespace {
 
-/// A turn with this many posted tasks is followed by a rest. One caller that waits for each answer never gets
-/// there.
-constexpr size_t kBusyTurn = 3;
 /// So that a flood of messages can't starve the posted tasks.
 constexpr int kMostHandlersInARow = 64;
 
@@ -73,10 +70,8 @@ struct AsioLoop::Reactor {
   bool is_drained = true;  ///< By the last `poll`.
 };
 
-AsioLoop::AsioLoop(Duration period)
-    : period_(period),
-      inbox_(std::make_shared<Inbox>()),
-      reactor_(std::make_unique<Reactor>(inbox_->doorbell)) {}
+AsioLoop::AsioLoop()
+    : inbox_(std::make_shared<Inbox>()), reactor_(std::make_unique<Reactor>(inbox_->doorbell)) {}
 
 AsioLoop::~AsioLoop() {
   inbox_->tasks.pop_all([](const Task&) {});  // They may own things that need the `io_context`.
@@ -102,10 +97,10 @@ uint64_t AsioLoop::random() { return random_id(); }
 void AsioLoop::run() {
   for (stopped_ = false; !stopped_;) {
     const Time start = Clock::now();
-    const Duration period = std::max(turn() >= kBusyTurn ? period_ : Duration(), least_period_);
+    turn();
     if (!reactor_->is_drained) continue;
-    if (period != Duration()) {
-      std::this_thread::sleep_until(start + period);
+    if (least_period_ != Duration()) {
+      std::this_thread::sleep_until(start + least_period_);
     } else if (!stopped_ && deferred_.empty()) {
       inbox_->asleep = true;
       if (inbox_->tasks.empty()) reactor_->io.run_one();
@@ -114,15 +109,14 @@ void AsioLoop::run() {
   }
 }
 
-size_t AsioLoop::turn() {
+void AsioLoop::turn() {
   reactor_->poll();
   const size_t posted = inbox_->tasks.pop_all([](const Task& task) { task(); });
-  if (deferred_.empty() && posted == 0) return 0;
+  if (deferred_.empty() && posted == 0) return;
   while (!deferred_.empty()) {
     for (const Task& task : std::exchange(deferred_, {})) task();
   }
   reactor_->poll();  // Connections write now what the turn has queued.
-  return posted;
 }
 
 }  // namespace seamgrid

@@ -9,13 +9,9 @@
 namespace seamgrid {
 
 /// The real `Loop`, on Asio. Only its own thread touches the `io_context`, so it never sleeps on a lock.
-///
-/// A wake-up costs more CPU time than the work of a message. So while tasks are posted quickly, the loop
-/// turns on a clock, and nothing wakes it between turns. Otherwise it answers at once.
 class AsioLoop final : public Loop {
  public:
-  /// `period` is that of the clock.
-  explicit AsioLoop(Duration period = std::chrono::milliseconds(1));
+  AsioLoop();
   ~AsioLoop() override;
 
   Time now() const override { return Clock::now(); }
@@ -26,8 +22,8 @@ class AsioLoop final : public Loop {
   uint64_t random() override;
 
   asio::io_context& io();
-  /// From now on turns start at least this far apart, whatever is posted. For a loop whose work comes from
-  /// sockets, and whose owner can count it.
+  /// From now on turns start at least this far apart, and nothing wakes the loop between them (`TurnClock`).
+  /// With zero, it answers at once.
   void set_least_period(Duration period) { least_period_ = period; }
   /// Runs on the calling thread, until the end of a turn in which `stop` was called.
   void run();
@@ -37,10 +33,8 @@ class AsioLoop final : public Loop {
   struct Inbox;
   struct Reactor;
 
-  /// Returns how many posted tasks it ran.
-  size_t turn();
+  void turn();
 
-  const Duration period_;
   Duration least_period_{};
   const std::shared_ptr<Inbox> inbox_;  ///< Shared with offloaded work, which may outlive the loop.
   const std::unique_ptr<Reactor> reactor_;

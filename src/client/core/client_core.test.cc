@@ -159,7 +159,7 @@ TEST_F(CoreTest, OnlyExactBatchesOfOneTurnAreJoined) {
   EXPECT_EQ(producer.status().settled_cost, 5 * ProducerCore::cost_of(shot(0)));
 }
 
-TEST_F(CoreTest, ACommitPassesOtherStreamsRoundsButNotItsOwn) {
+TEST_F(CoreTest, ACommitPassesQueuedRounds) {
   StreamRecord other = stream;
   other.id++;
   ProducerCore small(cluster.core, stream, [] {});
@@ -175,7 +175,7 @@ TEST_F(CoreTest, ACommitPassesOtherStreamsRoundsButNotItsOwn) {
 
   EXPECT_LT(requests_at<roundlog::Commit>(1, stream.id).back().first,
             requests_at<roundlog::Append>(1, other.id).back().first);
-  EXPECT_GT(requests_at<roundlog::Commit>(2, other.id).back().first,
+  EXPECT_LT(requests_at<roundlog::Commit>(2, stream.id).back().first,
             requests_at<roundlog::Append>(2, other.id).back().first);
 }
 

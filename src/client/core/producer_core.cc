@@ -12,9 +12,8 @@ constexpr uint32_t kJoinedRounds = 4096;
 }  // namespace
 
 ProducerCore::ProducerCore(ClientCore& core, StreamRecord record, std::function<void()> on_change)
-    : StreamEnd(core, Role::kProducer, std::move(record), std::move(on_change)) {
-  writer_.emplace(session_options(), core.loop().now());
-}
+    : StreamEnd(core, Role::kProducer, std::move(record), std::move(on_change)),
+      writer_(session_options(), core.loop().now()) {}
 
 void ProducerCore::append(RoundBatch batch, Code code) {
   SG_CHECK(status_.seals == seals_asked_);
@@ -29,45 +28,23 @@ void ProducerCore::seal(bool and_close) {
   if (!failure().empty()) return;
   const Time now = core_.loop().now();
   if (and_close) {
-    writer_->close(now);
-  } else if (writer_->state() != State::kSealing) {
-    writer_->seal(now);
+    writer_.close(now);
+  } else if (writer_.state() != State::kSealing) {
+    writer_.seal(now);
   }
   touch();
 }
 
-void ProducerCore::send(NodeId to, const roundlog::Request& request) {
-  using enum Outbox::Priority;
-  if (std::holds_alternative<roundlog::Append>(request.body)) {
-    core_.links().send_soonest(to, request, writer_->placement(), kBehindRounds);
-  } else if (const auto* commit = std::get_if<roundlog::Commit>(&request.body)) {
-    // A replica can't use a commit point that comes before its entries.
-    const Outbox::Priority priority = held_by(to) >= commit->mark.index ? kUrgent : kBehindRounds;
-    core_.links().send_soonest(to, request, writer_->placement(), priority);
-  } else {
-    core_.links().send(to, request);
-  }
-}
-
-void ProducerCore::overhear(NodeId from, const roundlog::Reply& reply) {
-  if (const auto* appended = std::get_if<roundlog::Appended>(&reply.body)) held_by(from) = appended->held;
-}
-
-roundlog::Index& ProducerCore::held_by(NodeId node) {
-  const auto found = std::ranges::find(held_, node, &std::pair<NodeId, roundlog::Index>::first);
-  return found != held_.end() ? found->second : held_.emplace_back(node, 0).second;
-}
-
 bool ProducerCore::advance(Time now) {
   try {
-    for (; !queued_.empty() && writer_->state() == State::kOpen && !writer_->refusal(); queued_.pop_front()) {
+    for (; !queued_.empty() && writer_.state() == State::kOpen && !writer_.refusal(); queued_.pop_front()) {
       join_first_batches();
-      if (writer_->offer(queued_.front().batch, now)) break;
+      if (writer_.offer(queued_.front().batch, now)) break;
     }
   } catch (const Error& error) {
     fail(error.what());
   }
-  const State state = writer_->state();
+  const State state = writer_.state();
   const auto summary = [&] {
     return std::tuple(status_.state, status_.seals, status_.settled_cost, status_.acknowledged,
                       status_.refused);
@@ -75,20 +52,20 @@ bool ProducerCore::advance(Time now) {
   const auto before = summary();
   const bool at_rest = state == State::kOpen || state == State::kClosed;
   const bool sealed = at_rest && status_.seals != seals_asked_;
-  if (sealed || status_.state == State::kOpening) status_.last = writer_->end().last;
+  if (sealed || status_.state == State::kOpening) status_.last = writer_.end().last;
   if (sealed) status_.seals = seals_asked_;
   // The nodes' own seal moves the acknowledged position past rounds that were never saved.
   const auto is_saved = [&](const Position& end) {
-    return state != State::kInterrupted && end <= writer_->acknowledged();
+    return state != State::kInterrupted && end <= writer_.acknowledged();
   };
   for (; !unsettled_.empty() && (sealed || is_saved(unsettled_.front().end)); unsettled_.pop_front()) {
     status_.settled_cost += unsettled_.front().cost;
   }
   status_.state = state;
-  status_.acknowledged = writer_->acknowledged().round;
-  status_.refused = writer_->refused_rounds();
-  if (!status_.refusal && !writer_->refusal()) return summary() != before;
-  status_.refusal = writer_->refusal();
+  status_.acknowledged = writer_.acknowledged().round;
+  status_.refused = writer_.refused_rounds();
+  if (!status_.refusal && !writer_.refusal()) return summary() != before;
+  status_.refusal = writer_.refusal();
   return true;
 }
 

@@ -54,18 +54,13 @@ class ProducerCore final : public StreamEnd {
     uint64_t cost;
   };
 
-  roundlog::Session& session() override { return *writer_; }
-  void send(NodeId to, const roundlog::Request& request) override;
-  void overhear(NodeId from, const roundlog::Reply& reply) override;
+  roundlog::Session& session() override { return writer_; }
   bool advance(Time now) override;
 
   /// Small batches that came in one turn, or that wait behind a refusal, travel as one.
   void join_first_batches();
-  roundlog::Index& held_by(NodeId node);
 
-  /// How many entries each replica last said that it has.
-  std::vector<std::pair<NodeId, roundlog::Index>> held_;
-  std::optional<roundlog::Writer> writer_;  ///< Always set, but it can send only once the rest is made.
+  roundlog::Writer writer_;
   std::deque<Queued> queued_;
   std::deque<Unsettled> unsettled_;  ///< One for each batch in `queued_` or unacknowledged, before joining.
   uint64_t seals_asked_ = 0;

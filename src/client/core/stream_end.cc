@@ -10,11 +10,6 @@ constexpr Duration kLocateEvery = std::chrono::milliseconds(100);
 /// All the replicas that this end knows may have been replaced while it was idle.
 constexpr Duration kSilenceRaisesDoubt = std::chrono::seconds(1);
 
-bool expects_reply(const roundlog::Request& request) {
-  return !std::holds_alternative<roundlog::Commit>(request.body) &&
-         !std::holds_alternative<roundlog::Release>(request.body);
-}
-
 }  // namespace
 
 StreamEnd::StreamEnd(ClientCore& core, Role role, StreamRecord record, std::function<void()> on_change)
@@ -28,16 +23,23 @@ roundlog::SessionOptions StreamEnd::session_options() {
   return {.stream = record_.id,
           .placement = placement_of(record_),
           .identity = core_.loop().random(),
-          .send = [this](NodeId to, const roundlog::Request& request) {
-            asked_ |= expects_reply(request);
-            send(to, request);
-          }};
+          .send = std::bind_front(&StreamEnd::send, this)};
+}
+
+void StreamEnd::send(NodeId to, const roundlog::Request& request) {
+  const bool is_commit = std::holds_alternative<roundlog::Commit>(request.body);
+  asked_ |= !is_commit && !std::holds_alternative<roundlog::Release>(request.body);
+  if (is_commit || std::holds_alternative<roundlog::Append>(request.body)) {
+    const auto priority = is_commit ? Outbox::Priority::kUrgent : Outbox::Priority::kBehindRounds;
+    core_.links().send_soonest(to, request, session().placement(), priority);
+  } else {
+    core_.links().send(to, request);
+  }
 }
 
 void StreamEnd::on_reply(NodeId from, const roundlog::Reply& reply, Time now) {
   if (!failure_.empty()) return;
   silent_since_.reset();
-  overhear(from, reply);
   session().receive(from, reply, now);
   touch();
 }

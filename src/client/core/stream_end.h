@@ -47,13 +47,11 @@ class StreamEnd {
 
  private:
   virtual roundlog::Session& session() = 0;
-  virtual void send(NodeId to, const roundlog::Request& request) { core_.links().send(to, request); }
-  /// Sees each reply before the session does.
-  virtual void overhear(NodeId /*from*/, const roundlog::Reply& /*reply*/) {}
   /// The work that is done once a turn, unless the stream has failed. Returns whether the status may have
   /// changed.
   virtual bool advance(Time now) = 0;
 
+  void send(NodeId to, const roundlog::Request& request);
   void locate(Time now);
 
   const Role role_;

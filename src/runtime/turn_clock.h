@@ -7,16 +7,18 @@
 
 namespace seamgrid {
 
-/// Chooses how often a node's loop turns. A turn costs a wake-up, a journal frame and a write to each link,
-/// however little it carries, and a round waits for about four turns. So a quiet node answers at once, and
-/// the period grows with the number of batches that it would otherwise wake for. See journal/node-loop.md.
+/// Chooses how often a loop turns. A turn costs a wake-up, a write to each link and in a node a journal
+/// frame, however little it carries, and a round waits for several turns. So a quiet loop answers at once,
+/// and the period grows with the number of batches that it would otherwise wake for. See
+/// journal/node-loop.md.
 class TurnClock {
  public:
-  /// At this many batches a second, the period is 1 ms.
-  static constexpr double kBatchesForMillisecond = 16'000;
   static constexpr Duration kLongestPeriod = std::chrono::milliseconds(2);
   /// A shorter sleep costs as much as the wake-ups that it saves.
   static constexpr Duration kShortestPeriod = std::chrono::microseconds(200);
+
+  /// At `batches_for_millisecond` a second, the period is 1 ms.
+  explicit TurnClock(double batches_for_millisecond) : batches_for_millisecond_(batches_for_millisecond) {}
 
   void count_batch() { batches_++; }
 
@@ -24,11 +26,12 @@ class TurnClock {
   Duration period(Time now) {
     const double rate =
         static_cast<double>(std::exchange(batches_, 0)) / to_seconds(now - std::exchange(since_, now));
-    const Duration period = from_seconds(1e-3 * rate / kBatchesForMillisecond);
+    const Duration period = from_seconds(1e-3 * rate / batches_for_millisecond_);
     return period < kShortestPeriod ? Duration() : std::min(period, kLongestPeriod);
   }
 
  private:
+  const double batches_for_millisecond_;
   uint64_t batches_ = 0;
   Time since_;
 };

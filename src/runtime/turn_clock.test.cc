@@ -1,4 +1,4 @@
-#include "node/turn_clock.h"
+#include "runtime/turn_clock.h"
 
 #include <gtest/gtest.h>
 
@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 TEST(TurnClock, RunsOnlyWhileBatchesComeQuickly) {
-  TurnClock clock;
+  TurnClock clock(16'000);
   Time now;
   const auto period_at = [&](int batches_per_second) {
     for (int batch = 0; batch < batches_per_second; batch++) clock.count_batch();
