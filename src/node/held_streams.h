@@ -17,6 +17,8 @@ class StreamWatcher {
   virtual ~StreamWatcher() = default;
   /// More of it can be read, or it has gone. This must not add or remove a watcher.
   virtual void on_stream_changed() = 0;
+  /// See `StreamDecoder::cores`.
+  virtual double cores() const = 0;
 };
 
 /// What a node keeps in memory for a stream that is placed on it.

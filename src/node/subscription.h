@@ -21,6 +21,7 @@ class Subscription final : public StreamWatcher {
   bool ended() const { return ended_; }
   void add_credit(uint32_t more);
   void on_stream_changed() override;
+  double cores() const override { return decoder_ ? decoder_->cores() : 0; }
   /// Feeds the decoder all that there is room for.
   void pump();
 

@@ -25,6 +25,7 @@ void for_each_overlap(std::span<const CodePiece> pieces, Round first, Round end,
 std::vector<CodePiece> slice_pieces(std::span<const CodePiece> pieces, Round first, Round end) {
   std::vector<CodePiece> slices;
   for_each_overlap(pieces, first, end, [&](const CodePiece& piece, Round from, uint32_t count) {
+    if (count == piece.rounds) return slices.push_back(piece);  // Its bytes stay out of the cache.
     const ByteView code = piece.code.view();
     const CodeSlice slice = slice_code(code, piece.skip + (from - piece.first), count);
     slices.push_back({from, count, static_cast<uint32_t>(slice.skip),

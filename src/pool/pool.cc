@@ -140,8 +140,7 @@ PoolStats Pool::stats() const {
           .borrowed_orders = state.borrowed_orders,
           .restarts = state.units.supervisor().restarts(),
           .repeated_windows = state.scheduler.retries(),
-          .trouble = state.units.supervisor().trouble(),
-          .cores = state.scheduler.usage(Clock::now())};
+          .trouble = state.units.supervisor().trouble()};
 }
 
 }  // namespace seamgrid

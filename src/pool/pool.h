@@ -3,7 +3,6 @@
 #include <sys/types.h>
 
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -47,13 +46,12 @@ struct CpuShare {
 };
 
 struct PoolStats {
-  uint32_t responsive_units = 0;     ///< Started, and not found to have stopped.
-  uint32_t borrowed_units = 0;       ///< Offered by other pools.
-  uint64_t borrowed_orders = 0;      ///< Jobs and boxes sent to those.
-  uint64_t restarts = 0;             ///< Of units that died.
-  uint64_t repeated_windows = 0;     ///< Given out again, because a unit was late or died, or a grid failed.
-  std::string trouble;               ///< Why the units can't do their work. Empty if they can.
-  std::map<uint64_t, double> cores;  ///< That each owner has used over the last few seconds.
+  uint32_t responsive_units = 0;  ///< Started, and not found to have stopped.
+  uint32_t borrowed_units = 0;    ///< Offered by other pools.
+  uint64_t borrowed_orders = 0;   ///< Jobs and boxes sent to those.
+  uint64_t restarts = 0;          ///< Of units that died.
+  uint64_t repeated_windows = 0;  ///< Given out again, because a unit was late or died, or a grid failed.
+  std::string trouble;            ///< Why the units can't do their work. Empty if they can.
 };
 
 /// A model made ready for the units of a pool. They share one copy, which goes with the last reference.
@@ -91,6 +89,8 @@ class StreamDecoder {
   virtual void feed(const RoundBatch& batch) = 0;
   /// False while it holds enough complete windows to keep its units busy. Ask again after each delivery.
   virtual bool wants_more() const = 0;
+  /// The units that it has kept busy over the last few seconds.
+  virtual double cores() const = 0;
 };
 
 /// Another machine's pool.

@@ -14,7 +14,6 @@ void FairQueue::charge(uint64_t id, Duration cost, Time now) {
   Owner& owner = owners_[id];
   owner.served = std::max(owner.served, level_) + cost / owner.share.weight;
   most_served_ = std::max(most_served_, owner.served);
-  owner.usage.add(cost, now);
   if (owner.share.cores != 0)
     owner.allowed_at =
         std::max(owner.allowed_at, now - kBurst) + from_seconds(to_seconds(cost) / owner.share.cores);
@@ -66,12 +65,6 @@ FairQueue::Owner* FairQueue::least_served(Time now) const {
     if (owner->is_allowed(now) && (least == nullptr || owner->served < least->served)) least = owner;
   }
   return least;
-}
-
-std::map<uint64_t, double> FairQueue::usage(Time now) const {
-  std::map<uint64_t, double> cores;
-  for (const auto& [id, owner] : owners_) cores[id] = std::max(owner.usage.units(now), 0.0);
-  return cores;
 }
 
 }  // namespace seamgrid::pool

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <set>
 #include <unordered_map>
 
@@ -33,9 +32,6 @@ class FairQueue {
   /// Call it before judging shares.
   void update_level(Time now);
 
-  /// The cores that each owner has lately used.
-  std::map<uint64_t, double> usage(Time now) const;
-
  private:
   struct Stream {
     Duration served{};
@@ -46,7 +42,6 @@ class FairQueue {
     Duration served{};  ///< Divided by the weight. It counts as at least `level_`.
     Duration unfinished{};
     Time allowed_at;  ///< By its limit.
-    WorkRate<3000> usage;
     std::unordered_map<uint64_t, Stream> streams;
     std::set<std::pair<Duration, uint64_t>> turns;  ///< Each of `streams`, by `served`.
 

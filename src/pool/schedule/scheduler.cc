@@ -182,6 +182,7 @@ void Scheduler::answered(Answer answer, Time now) {
 
   Attempt ended = std::move(attempts_.extract(id).mapped());
   bulk_.charge(task->options().owner, ended.result.cpu - task->cost, now);
+  task->source->cpu.add(ended.result.cpu, now);
   if (!ended.live) return;
   std::erase(task->live, id);
   if (!ended.outcomes.empty())

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <unordered_map>
 
 #include "pool/schedule/fair_queue.h"
@@ -39,7 +40,6 @@ class Scheduler {
   uint32_t units() const;
   /// The share of the local units' time that prompt work has lately taken.
   double load(Time now) const { return recent_work_.units(now) / local_.count(); }
-  std::map<uint64_t, double> usage(Time now) const { return bulk_.usage(now); }
   /// Attempts beyond the first of each task.
   uint64_t retries() const { return retries_; }
 

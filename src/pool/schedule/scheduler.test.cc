@@ -231,7 +231,7 @@ TEST_F(SchedulerTest, WeightsAndLimitsReachRunningStreams) {
   EXPECT_NEAR(share_of(heavy), 3, 0.1);
   EXPECT_NEAR(share_of(light), 0.5, 0.05);
   EXPECT_NEAR(share_of(limited), 0.5, 0.05);
-  EXPECT_NEAR(scheduler_.usage(now_).at(1) / scheduler_.usage(now_).at(2), 6, 0.6);
+  EXPECT_NEAR(heavy.source->cpu.units(now_) / light.source->cpu.units(now_), 6, 0.6);
 }
 
 TEST_F(SchedulerTest, SharesFollowTheTimeTakenAndNotTheEstimate) {

@@ -17,7 +17,8 @@ struct TaskSource {
   uint64_t stream = 0;  ///< Tells it from the pool's other streams.
 
   // The scheduler keeps these.
-  mutable RecentWork recent_work;
+  mutable RecentWork recent_work;           ///< Expected, of the attempts that have started.
+  mutable WorkRate<2000> cpu;               ///< Taken by those that have ended.
   mutable std::optional<Time> short_since;  ///< Of units for the grid that it asked for.
 };
 

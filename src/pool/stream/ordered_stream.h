@@ -17,6 +17,7 @@ class OrderedStream final : public StreamDecoder {
 
   void feed(const RoundBatch& batch) override;
   bool wants_more() const override;
+  double cores() const override { return source_->cpu.units(Clock::now()); }
 
  private:
   /// A job, until its corrections are delivered.
