@@ -86,9 +86,11 @@ void LocalUnits::push_waiting(Priority priority) {
   }
 }
 
-std::optional<Time> LocalUnits::started(AttemptId attempt) const {
-  const auto gang = gangs_.find(attempt);
-  return gang == gangs_.end() ? std::nullopt : gang->second.started;
+std::vector<Units::Running> LocalUnits::running() const {
+  std::vector<Running> running;
+  running.reserve(running_.size());
+  for (const Gang* gang : running_) running.push_back({gang->attempt, *gang->started});
+  return running;
 }
 
 void LocalUnits::cancel(AttemptId attempt, Time now) {
@@ -143,6 +145,7 @@ bool LocalUnits::note_takers(Gang& gang, Time now) {
     any_open |= !entry.worker;
     if (!entry.worker) continue;
     close(gang, entry);
+    if (!gang.started) running_.push_back(&gang);
     gang.started = queue_of(gang.priority).last_moved = now;
     WorkerState& worker = workers_[*entry.worker];
     worker.held++;
@@ -176,8 +179,9 @@ void LocalUnits::finish(Answer answer, Time now) {
 }
 
 void LocalUnits::erase_if_done(const Gang& gang) {
-  if (!gang.is_queued && std::ranges::all_of(gang.entries, &Entry::answered))
-    gangs_.erase(AttemptId{gang.attempt});
+  if (!std::ranges::all_of(gang.entries, &Entry::answered)) return;
+  std::erase(running_, &gang);
+  if (!gang.is_queued) gangs_.erase(AttemptId{gang.attempt});
 }
 
 void LocalUnits::wake_units(Time now) {
@@ -228,9 +232,9 @@ void LocalUnits::tick(Time now) {
   const auto suspect = [&](uint32_t worker) {
     if (!workers_[worker].unresponsive_since) workers_[worker].unresponsive_since = now;
   };
-  for (const auto& [attempt, gang] : gangs_) {
-    if (!gang.cancelled || now - *gang.cancelled < policy::kTimeout) continue;
-    for (const Entry& entry : gang.entries) {
+  for (const Gang* gang : running_) {
+    if (!gang->cancelled || now - *gang->cancelled < policy::kTimeout) continue;
+    for (const Entry& entry : gang->entries) {
       if (entry.worker && !entry.answered) suspect(*entry.worker);
     }
   }

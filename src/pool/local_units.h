@@ -18,13 +18,13 @@ class LocalUnits final : public Units {
   Duration backlog(Priority priority) const override;
   bool accept(const PoolModel&, Time) override { return true; }
   void start(std::vector<Order> orders, Priority priority, Time now) override;
-  std::optional<Time> started(AttemptId attempt) const override;
+  std::vector<Running> running() const override;
   void cancel(AttemptId attempt, Time now) override;
   void relay(Relay relay) override;
 
   /// Passes on whatever has arrived, without waiting for the event loop or calling `on_quiet`.
   void poll(Time now);
-  /// Brings `backlog` and `started` up to date.
+  /// Brings `backlog` and `running` up to date.
   void note_takers(Time now);
   /// Wakes units for what has been started. Call it before the thread sleeps.
   void wake_units(Time now);
@@ -93,6 +93,7 @@ class LocalUnits final : public Units {
   Switchboard links_;  ///< By worker. It has none while its unit is dead.
   std::vector<WorkerState> workers_;
   std::unordered_map<AttemptId, Gang> gangs_;
+  std::vector<const Gang*> running_;  ///< Those that have started, and have orders unanswered.
   std::array<Queue, kPriorities.size()> queues_;
   std::vector<Answer> withdrawn_;  ///< For orders that no unit took. They are passed on in `poll`.
   Bytes frame_;

@@ -23,7 +23,15 @@ void SimulatedUnits::start(std::vector<Order> orders, Priority priority, Time) {
   std::ranges::move(orders, std::back_inserter(queues_[static_cast<size_t>(priority)]));
 }
 
-std::optional<Time> SimulatedUnits::started(AttemptId attempt) const { return gangs_.at(attempt).started; }
+std::vector<Units::Running> SimulatedUnits::running() const {
+  std::vector<Running> running;
+  for (const Unit& unit : units) {
+    for (const std::optional<Order>* held : {&unit.prompt, &unit.bulk}) {
+      if (*held) running.push_back({(*held)->attempt, gangs_.at((*held)->attempt).started.value()});
+    }
+  }
+  return running;
+}
 
 void SimulatedUnits::take(std::optional<Order>& held, Duration& spent, Priority priority, Time now) {
   std::deque<Order>& queue = queues_[static_cast<size_t>(priority)];

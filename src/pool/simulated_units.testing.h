@@ -27,7 +27,7 @@ class SimulatedUnits final : public Units {
   Duration backlog(Priority priority) const override;
   bool accept(const PoolModel&, Time) override { return true; }
   void start(std::vector<Order> orders, Priority priority, Time now) override;
-  std::optional<Time> started(AttemptId attempt) const override;
+  std::vector<Running> running() const override;
   void cancel(AttemptId attempt, Time) override { gangs_.at(attempt).cancelled = true; }
   void relay(Relay) override {}
 

@@ -32,6 +32,11 @@ class Units {
     std::function<void()> on_quiet;
   };
 
+  struct Running {
+    AttemptId attempt = 0;
+    Time since;  ///< When a unit last took one of its orders, as far as is known.
+  };
+
   virtual ~Units() = default;
 
   virtual uint32_t count() const = 0;
@@ -44,8 +49,8 @@ class Units {
 
   /// `orders` are of one attempt: a whole task, or consecutive boxes, which start together.
   virtual void start(std::vector<Order> orders, Priority priority, Time now) = 0;
-  /// When a unit last took one of the attempt's orders, as far as is known.
-  virtual std::optional<Time> started(AttemptId attempt) const = 0;
+  /// The attempts that units have started and not finished. There are few, however long the queues.
+  virtual std::vector<Running> running() const = 0;
   /// Its orders are still answered. An attempt that has ended is ignored, here and in `relay`.
   virtual void cancel(AttemptId attempt, Time now) = 0;
   virtual void relay(Relay relay) = 0;

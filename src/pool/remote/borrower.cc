@@ -109,18 +109,17 @@ void Borrower::start(std::vector<Order> orders, Priority, Time now) {
   outgoing_.emplace_back(Gang{std::move(orders)});
 }
 
-const Borrower::Sent* Borrower::find(AttemptId attempt) const {
-  const auto sent = unanswered_.lower_bound({attempt, 0});
-  return sent != unanswered_.end() && sent->first.first == attempt ? &sent->second : nullptr;
-}
-
-std::optional<Time> Borrower::started(AttemptId attempt) const {
-  const Sent* const sent = find(attempt);
-  return sent != nullptr ? std::optional(sent->at) : std::nullopt;
+std::vector<Units::Running> Borrower::running() const {
+  std::vector<Running> running;
+  for (const auto& [order, sent] : unanswered_) {
+    if (running.empty() || running.back().attempt != order.first) running.push_back({order.first, sent.at});
+  }
+  return running;
 }
 
 void Borrower::cancel(AttemptId attempt, Time) {
-  if (find(attempt) != nullptr) outgoing_.emplace_back(Cancel{attempt});
+  const auto sent = unanswered_.lower_bound({attempt, 0});
+  if (sent != unanswered_.end() && sent->first.first == attempt) outgoing_.emplace_back(Cancel{attempt});
 }
 
 size_t Borrower::flush() {

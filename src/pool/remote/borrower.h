@@ -25,7 +25,7 @@ class Borrower final : public Units, public std::enable_shared_from_this<Borrowe
   Duration backlog(Priority) const override { return backlog_; }
   bool accept(const PoolModel& model, Time now) override;
   void start(std::vector<Order> orders, Priority priority, Time now) override;
-  std::optional<Time> started(AttemptId attempt) const override;
+  std::vector<Running> running() const override;
   void cancel(AttemptId attempt, Time now) override;
   void relay(Relay relay) override { outgoing_.emplace_back(std::move(relay)); }
   /// Sends what the others have queued, and returns how many orders that was.
@@ -42,8 +42,6 @@ class Borrower final : public Units, public std::enable_shared_from_this<Borrowe
   };
   using Unanswered = std::map<std::pair<AttemptId, BoxIndex>, Sent>;
 
-  /// Any of the attempt's, or null.
-  const Sent* find(AttemptId attempt) const;
   void on_message(const Offer& offer);
   void on_message(const ModelReady& ready);
   void on_message(Answer answer);

@@ -225,12 +225,25 @@ void Scheduler::finish(Task& task, TaskResult result, Time now) {
   on_result(std::move(result));
 }
 
-bool Scheduler::is_late(AttemptId id, const Attempt& attempt, Time now) const {
-  if (!attempt.live || attempt.retried || now - attempt.queued < attempt.timeout) return false;
-  if (const std::optional<Time> started = attempt.parts.front().units->started(id))
-    return now - *started >= attempt.timeout;
-  // It is still in the queue, where a retry would gain nothing.
-  return local_.responsive() == 0 && lender_for(*attempt.task, now) != nullptr;
+std::set<AttemptId> Scheduler::late_attempts(Time now) const {
+  std::set<AttemptId> late;
+  const auto is_late = [&](const Attempt& attempt, Time since) {
+    return attempt.live && !attempt.retried && now - since >= attempt.timeout;
+  };
+  const auto look_at = [&](const Units& machine) {
+    for (const auto& [id, since] : machine.running()) {
+      const auto attempt = attempts_.find(id);  // It may be a borrower's.
+      if (attempt != attempts_.end() && is_late(attempt->second, since)) late.insert(id);
+    }
+  };
+  look_at(local_);
+  for (const Units* lender : lenders_) look_at(*lender);
+  // Retrying what is still in the queue gains nothing, unless it can go to another machine.
+  if (lenders_.empty() || local_.responsive() != 0) return late;
+  for (const auto& [id, attempt] : attempts_) {
+    if (is_late(attempt, attempt.queued) && lender_for(*attempt.task, now) != nullptr) late.insert(id);
+  }
+  return late;
 }
 
 void Scheduler::tick(Time now) {
@@ -239,13 +252,8 @@ void Scheduler::tick(Time now) {
     if (task->on_result) place(task, now);
   }
   if (late_windows_ == LateWindows::kWait) return;
-  std::vector<AttemptId> late;
-  for (const auto& [id, attempt] : attempts_) {
-    if (is_late(id, attempt, now)) late.push_back(id);
-  }
-  std::ranges::sort(late);
   retries_paid_at_ = std::max(retries_paid_at_, now);
-  for (const AttemptId id : late) {
+  for (const AttemptId id : late_attempts(now)) {
     if (retries_paid_at_ > now + kRetryCredit) return;
     Attempt& attempt = attempts_.at(id);
     const TaskPtr task = attempt.task;

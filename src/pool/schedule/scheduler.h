@@ -70,7 +70,8 @@ class Scheduler {
   void start(const TaskPtr& task, const GridShape& shape, std::vector<Part> parts, Priority priority,
              Time now);
   void on_mishap(AttemptId id, Mishap mishap, Time now);
-  bool is_late(AttemptId id, const Attempt& attempt, Time now) const;
+  /// The oldest first.
+  std::set<AttemptId> late_attempts(Time now) const;
   void abandon(AttemptId id, Time now);
   void finish(Task& task, TaskResult result, Time now);
 
