@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 import seamgrid as sg
-from harness import PROGRAM, Cluster, kill, wait_until
+from harness import PROGRAM, Cluster, kill, seamgrid, wait_until
 from seamgrid.circuits import modular_memory
 
 TIMEOUT = 120
@@ -39,11 +39,10 @@ def states(cluster: Cluster) -> list[str]:
 
 @pytest.fixture
 def frail(cluster: Cluster, tmp_path: Path) -> Iterator[Cluster]:
-    """Three nodes that run with sick_units.c, each in its own directory."""
+    """Three nodes that run with sick_units.c and unreadable_disk.c, each in its own directory."""
     library = tmp_path / "sick_units.so"
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("sick_units.c")], check=True
-    )
+    sources = [Path(__file__).with_name(name) for name in ("sick_units.c", "unreadable_disk.c")]
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, *sources], check=True)
     cluster.down()
     with ExitStack() as nodes:
         for number in range(3):
@@ -96,6 +95,56 @@ def test_a_node_whose_units_cannot_start_says_so(frail: Cluster) -> None:
     assert "units can't start" in frail.run("status", check=False).stdout
     mark.unlink()
     wait_until(lambda: states(frail) == ["serving"] * 3)
+
+
+@pytest.fixture
+def stored(cluster: Cluster) -> list[tuple[int, bool, bytes]]:
+    """The corrections of a stream that `cluster` holds unread. Name it before `frail`, which restarts it."""
+    store(sg.Cluster(cluster.file), "stream")
+    return read(sg.Cluster(cluster.file), "stream")
+
+
+def test_a_passing_read_error_on_every_node_loses_no_round(
+    stored: list[tuple[int, bool, bytes]], frail: Cluster
+) -> None:
+    marks = [frail.directory / f"node{number}/unreadable" for number in range(3)]
+    for mark in marks:
+        mark.touch()
+    consumer = sg.Cluster(frail.file).open_consumer("stream")
+    wait_until(lambda: "disk can't give rounds" in frail.run("status", check=False).stdout)
+    for mark in marks:
+        mark.unlink()
+    assert [(each.shot, each.failed, each.edges.tobytes()) for each in consumer] == stored
+    wait_until(lambda: states(frail) == ["serving"] * 3)
+
+
+def test_a_node_that_cannot_read_its_journal_says_so_and_changes_nothing(
+    make_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = make_cluster(1)
+    store(sg.Cluster(cluster.file), "stream")
+    cluster.down()
+    data = cluster.directory / "node0"
+    source = Path(__file__).with_name("unreadable_disk.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", data / "disk.so", source], check=True)
+    (data / "unreadable").touch()
+    command = ["node", "--cluster", cluster.file, "--id", 0, "--dir", data, "--units", 1]
+    failed = seamgrid(*command, check=False, cwd=data, env={**os.environ, "LD_PRELOAD": "./disk.so"})
+    assert failed.returncode == 1
+    assert ".segment: Input/output error" in failed.stderr
+    cluster.up()
+    assert len(read(sg.Cluster(cluster.file), "stream")) == len(SHOTS)
+
+
+def test_removed_journals_come_back(stored: list[tuple[int, bool, bytes]], cluster: Cluster) -> None:
+    files = list(cluster.directory.glob("node*/journal/*.segment"))
+    assert len(files) >= 3
+    for file in files:
+        file.unlink()
+    wait_until(lambda: all(file.exists() for file in files))
+    cluster.down()
+    cluster.up()
+    assert read(sg.Cluster(cluster.file), "stream") == stored
 
 
 def test_removed_models_come_back(cluster: Cluster) -> None:

@@ -25,7 +25,8 @@ TEST(Simulation, KeepsEveryPromise) {
   }
   for (const auto& [what, count] : counters) fmt::print("{:>10} {}\n", count, what);
   if (seeds < kQuickSeeds) return;
-  for (const char* rare : {"batch damaged",
+  for (const char* rare : {"all journals removed",
+                           "batch damaged",
                            "bit flipped on a link",
                            "catalog out of reach for good",
                            "claim doubted",

@@ -58,6 +58,7 @@ class Simulation {
     outlast_faults();
     close_streams();
     check_rest();
+    if (world_.chance(0.25)) remove_all_journals();
   }
 
  private:
@@ -208,6 +209,18 @@ class Simulation {
       for (const auto& [number, segment] : node.platter) bytes += segment.size();
       require(bytes < 8 * cluster_.options.service.segment_bytes, "a journal at rest has {} bytes", bytes);
     }
+  }
+
+  /// No promise covers this, but one: a stream must not pass for an empty one. Its checker would see that.
+  void remove_all_journals() {
+    world_.count("all journals removed");
+    for (Node& node : cluster_.nodes) node.crash();
+    for (Node& node : cluster_.nodes) {
+      node.platter.clear();
+      node.start();
+    }
+    const Producer producer(cluster_, cluster_.catalog.begin()->first);
+    world_.run_for(2s);
   }
 
   Cluster& cluster_;

@@ -87,6 +87,25 @@ TEST_F(JournalTest, AFlippedBitCostsAtMostThePayloadThatItHits) {
   }
 }
 
+/// It has one stream of 30 shots, of which 10 are confirmed. Tests run in the project's root.
+TEST_F(JournalTest, ReadsTheFirstReleasesJournal) {
+  platter.clear();
+  for (const auto& file : std::filesystem::directory_iterator("tests/stored/journal-v1"))
+    platter[std::stoull(file.path().stem())] = read_file(file);
+  const Replayed replayed = replay();
+  EXPECT_EQ(replayed.extent.last_damaged_segment, 0U);
+  EXPECT_TRUE(replayed.node.knows_all_streams);
+  EXPECT_EQ(replayed.node.witnessed.size(), 2U);
+  ASSERT_EQ(replayed.replicas.size(), 1U);
+  const Replica& replica = replayed.replicas.begin()->second;
+  EXPECT_EQ(replica.standing, Standing::kRestarted);
+  EXPECT_TRUE(text_of(replica.votes.cursor.cursor.state.view()).ends_with("tally"));
+  EXPECT_EQ(replica.start().position().shot, 10U);
+  EXPECT_EQ(replica.checkpoint_at(replica.commit()).position().shot, 30U);
+  for (Index index = replica.first(); index < replica.end(); ++index)
+    EXPECT_TRUE(replica.is_payload(index, disk.read_now(replica.slot(index).location)));
+}
+
 TEST_F(JournalTest, NoticesAMissingSegment) {
   for (int i = 0; i < 40; ++i) append(1);
   const sim::Platter whole = platter;
