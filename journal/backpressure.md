@@ -84,3 +84,25 @@ With the hog inside the same sweep, sharing its generator threads and its connec
 user's p99 was 255 ms, and later 57, 81, 164 and 169 on a Zen 5. We didn't find which of the two matters more. A connection is one queue, and 16 MiB of it can be the hog's.
 A smaller window would refuse an honest user of 200 MB/s after a 40 ms stall of the disk, so it stays. A queue for each user,
 or a client for each, would remove that wait.
+
+## Sending again only when there is room
+
+A refused writer offered one batch again every 10 ms. With 720 points that take all they can get, a node received 27 bytes for each that it saved.
+
+Three local nodes with one unit each, on 8 threads of a loaded machine, 15 s a run. Each row adds to the one before. The figure is bytes received
+from clients over bytes of rounds saved, with all framing.
+
+| Change | 720 points without a clock | 40 streams with too fast a clock |
+|---|---|---|
+| The first release | 27 | 2.5 |
+| The last acknowledgement says that the replica is full, and the replica says when it has room. After a refusal the allowance grows by an eighth of what is taken, not by all of it. | 11 | 1.03 |
+| The word of room holds for one batch, and goes to 32 writers a tick, in turn | 1.29 | 1.05 |
+| Being full also ends a writer's first, unlimited allowance, and it grows by a twelfth | 1.04 | 1.02 |
+
+**Wrong guess:** that telling the writers would be enough. When a shared bound freed a little, all 720 were told, the first few filled it, and the rest were refused
+again. Fewer at a time wouldn't have cured that, since nearly all of any number lose. The batch that was asked for is now taken on the user's allowance for trust, above, which bounds the excess.
+
+Credits in bytes would be exact for a stream's own bound, but a shared bound has no share to promise. The slow growth bounds the waste whatever admission does.
+
+It had one cost. A lone point's writer was no longer refused, only slow, so it queued its full 32 MiB, and its median lag rose from 60 ms to 1,155. A refusal now lasts while
+far more waits than the allowance, which gave 48 and 67 ms, against 73 and 86 before these changes.

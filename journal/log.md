@@ -105,16 +105,15 @@ bring one back) cut that to 8.
 
 We also tried 15 mutants of the real code against 600 seeds and the stories. The seeds caught 10 and the
 stories 3 more. Two survived both (the longest log wins; a move ends before the cursor has moved) and got stories of
-their own. One mutant hung instead of failing, which exposed a loop that the real code could reach too: a deputy
+their own. One mutant hung instead of failing, which exposed a loop that the real code could reach too: a recovery coordinator
 resending to its own replica without ever yielding.
 
 ## Left undone
 
-- Replicas believe a writer's commit point, so a modified client can get past admission. The cure is to fetch such
-  entries from a peer when admission would refuse them.
 - A journal that has itself filled its disk can't free a segment, since that takes one more write.
 - A start reads the whole journal before the node serves.
-- One damaged frame costs the node its vote on every stream, since the frame might have held any stream's promise.
+- A frame that is lost with its trailer costs the node its vote on every stream, since it might have held any stream's promise
+  ([sick-disks.md](sick-disks.md)).
 
 ## A stream that stalled for a whole pause
 
@@ -217,11 +216,11 @@ the opener did most of the deleting, without asking; it did 2 of the 29. The cur
 
 ## Votes without the model
 
-Requests from clients wait at a replica until it has the model, but a deputy's didn't. So a deputy could end a move with the model on a
+Requests from clients wait at a replica until it has the model, but a recovery coordinator's didn't. So a recovery coordinator could end a move with the model on a
 minority of the new replicas, and a wiped node showed as `serving` once it had its rounds. An operator who then wiped the next could, in
 principle, have lost a model. We saw the first once, after the 30 s limit above, and lost nothing.
 
-Ignoring all of a deputy's requests would block a drain for ever on a stream whose only copy of the model died before any round came. So a
+Ignoring all of a recovery coordinator's requests would block a drain for ever on a stream whose only copy of the model died before any round came. So a
 replica without the model ignores only appends that vouch for entries, and counts as catching up only if it holds some.
 
 Found by reading: threads that waited to upload one model each tried a dead node in turn. They now share a failure, as they did a success.

@@ -8,7 +8,9 @@
  *
  * A request and its reply are one step, at any time or never. A writer may count a reply however late, since
  * it keeps what it has heard while everyone else moves on. A writer that crashes just takes no more steps.
- * With WIPES, one replica loses its disk, and rejoins by asking the other two, one at a time.
+ * With WIPES, one replica loses its disk, and rejoins by asking the other two, one at a time. An old or foreign
+ * disk that is noticed is such a loss. A batch that can't be read is none: the replica keeps its mark and its vote.
+ * The model leaves out the operator's recovery, which gives up the property, and rejoining without an absent replica.
  *
  * Planted bugs, each of which must break the property:
  *   SKIP_FENCE          a replica takes entries from an epoch below its promise

@@ -5,10 +5,18 @@
 namespace seamgrid::roundlog::sim {
 namespace {
 
+/// So that only damage makes one go.
+ServiceOptions with_large_segments() {
+  ServiceOptions options = ClusterOptions().service;
+  options.segment_bytes = 16 << 20;
+  return options;
+}
+
 /// 40 batches, of which few fit a node's memory.
 class MenderTest : public Scenario {
  protected:
-  explicit MenderTest(const std::vector<NodeId>& replicas = {0, 1, 2}) : Scenario(3, replicas) {
+  explicit MenderTest(const std::vector<NodeId>& replicas = {0, 1, 2})
+      : Scenario(3, replicas, with_large_segments()) {
     for (int i = 0; i < 40; ++i) EXPECT_TRUE(!producer->offer(7, 3000) && append(0));
     world.run_for(1s);
   }

@@ -12,8 +12,9 @@ class Scenario : public testing::Test {
  protected:
   using State = Writer::State;
 
-  explicit Scenario(uint32_t node_count = 3, const std::vector<NodeId>& replicas = {0, 1, 2})
-      : cluster(1, {.nodes = node_count}) {
+  explicit Scenario(uint32_t node_count = 3, const std::vector<NodeId>& replicas = {0, 1, 2},
+                    const ServiceOptions& service = ClusterOptions().service)
+      : cluster(1, {.nodes = node_count, .service = service}) {
     world.run_for(300ms);
     stream = cluster.create_stream(replicas);
     producer.emplace(cluster, stream);
