@@ -10,7 +10,9 @@ constexpr Duration kIdleCheckInterval = std::chrono::seconds(1);
 
 }  // namespace
 
-CursorKeeper::CursorKeeper(SessionOptions options, Time now) : Session(std::move(options)) { campaign(now); }
+CursorKeeper::CursorKeeper(ProposerOptions options, Time now) : Proposer(std::move(options)) {
+  campaign(now);
+}
 
 void CursorKeeper::save(SavedCursor cursor, Time now) {
   SG_CHECK(open_);

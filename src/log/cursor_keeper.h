@@ -2,15 +2,15 @@
 
 #include <map>
 
-#include "log/session.h"
+#include "log/proposer.h"
 
 namespace seamgrid::roundlog {
 
 /// The one keeper of a stream's cursor. It fences earlier keepers, and saves cursors on a quorum. Look at its
 /// state, and at `superseded`, after each call.
-class CursorKeeper final : public Session {
+class CursorKeeper final : public Proposer {
  public:
-  CursorKeeper(SessionOptions options, Time now);
+  CursorKeeper(ProposerOptions options, Time now);
 
   /// Whether `saved` is known yet.
   bool open() const { return open_; }

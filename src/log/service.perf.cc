@@ -22,7 +22,7 @@ class Bench final : public Host {
       const auto send = [this](NodeId, const Request& request) {
         asio::post(io_, [this, request] { service_.receive_from_client(0, request); });
       };
-      writers_.emplace_back(SessionOptions{stream, {stream, {0}}, fresh_identity(), send}, now());
+      writers_.emplace_back(ProposerOptions{stream, {stream, {0}}, fresh_identity(), send}, now());
     }
   }
 

@@ -32,7 +32,7 @@ Mark end_of(const Promise& promise) {
 
 }  // namespace
 
-Writer::Writer(SessionOptions options, Time now) : Session(std::move(options)) { campaign(now); }
+Writer::Writer(ProposerOptions options, Time now) : Proposer(std::move(options)) { campaign(now); }
 
 Writer::State Writer::state() const {
   if (goal_ == Goal::kAppend && end_.closed) return State::kClosed;

@@ -3,13 +3,13 @@
 #include <deque>
 #include <map>
 
-#include "log/session.h"
+#include "log/proposer.h"
 
 namespace seamgrid::roundlog {
 
 /// The one writer of a stream. It fences earlier writers, recovers their tail, sends each entry to the
 /// replicas, and acknowledges it when a quorum has it on disk. Look at its state after each call.
-class Writer final : public Session {
+class Writer final : public Proposer {
  public:
   enum class State : uint8_t {
     kOpening,
@@ -22,7 +22,7 @@ class Writer final : public Session {
     kInterrupted,
   };
 
-  Writer(SessionOptions options, Time now);
+  Writer(ProposerOptions options, Time now);
 
   State state() const;
   /// The end of all that was taken: `position()` is where the next batch starts, and `last` is for

@@ -123,7 +123,7 @@ INSTANTIATE_TEST_SUITE_P(Rates, Overloaded, testing::Values(20, 300, 2000));
 
 TEST_F(WriterTest, ACommitThatOvertakesItsEntryCounts) {
   const SendRequest send =
-      cluster.session_options(cluster.add_client([](NodeId, const Reply&) {}), stream).send;
+      cluster.proposer_options(cluster.add_client([](NodeId, const Reply&) {}), stream).send;
   const Entry entry{cluster.checkers.at(stream).make_batch(0, {{}, 1, 7}, 100)};
   send(0, {stream, stream, Commit{Mark{}.after(entry)}});
   send(0, {stream, stream, Append{.epoch = {.generation = 9}, .entries = {entry}}});
@@ -159,10 +159,10 @@ TEST_F(WriterTest, BoundsWhatIsUnacknowledged) {
 
 TEST_F(WriterTest, SendsWhatItHeldBackAsTheCommitPointMoves) {
   std::map<NodeId, size_t> sent;
-  SessionOptions options{stream, {stream, {0, 1, 2}}, 1, [&](NodeId node, const Request& request) {
-                           if (const auto* append = std::get_if<Append>(&request.body))
-                             sent[node] += append->entries.size();
-                         }};
+  ProposerOptions options{stream, {stream, {0, 1, 2}}, 1, [&](NodeId node, const Request& request) {
+                            if (const auto* append = std::get_if<Append>(&request.body))
+                              sent[node] += append->entries.size();
+                          }};
   Writer writer(options, world.now());
   const Epoch epoch{1, 1};
   const auto hold = [&](NodeId node, Index held) {

@@ -13,7 +13,7 @@ constexpr int64_t kReportEveryBytes = int64_t{256} << 10;
 ConsumerCore::ConsumerCore(ClientCore& core, StreamRecord record, Options options)
     : StreamEnd(core, Role::kConsumer, std::move(record), options.on_change),
       options_(std::move(options)),
-      keeper_(session_options(), core.loop().now()) {}
+      keeper_(proposer_options(), core.loop().now()) {}
 
 // NOLINTNEXTLINE(bugprone-exception-escape): packing throws only for sizes that these messages can't have.
 ConsumerCore::~ConsumerCore() {

@@ -55,7 +55,7 @@ class ConsumerCore final : public StreamEnd {
   Route& route() { return *route_; }
 
  private:
-  roundlog::Session& session() override { return keeper_; }
+  roundlog::Proposer& proposer() override { return keeper_; }
   bool advance(Time now) override;
 
   void follow_route();

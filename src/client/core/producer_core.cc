@@ -13,7 +13,7 @@ constexpr uint32_t kJoinedRounds = 4096;
 
 ProducerCore::ProducerCore(ClientCore& core, StreamRecord record, std::function<void()> on_change)
     : StreamEnd(core, Role::kProducer, std::move(record), std::move(on_change)),
-      writer_(session_options(), core.loop().now()) {}
+      writer_(proposer_options(), core.loop().now()) {}
 
 void ProducerCore::append(RoundBatch batch, Code code) {
   SG_CHECK(status_.seals == seals_asked_);

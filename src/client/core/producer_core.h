@@ -54,7 +54,7 @@ class ProducerCore final : public StreamEnd {
     uint64_t cost;
   };
 
-  roundlog::Session& session() override { return writer_; }
+  roundlog::Proposer& proposer() override { return writer_; }
   bool advance(Time now) override;
 
   /// Small batches that came in one turn, or that wait behind a refusal, travel as one.

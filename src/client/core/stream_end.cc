@@ -19,7 +19,7 @@ StreamEnd::StreamEnd(ClientCore& core, Role role, StreamRecord record, std::func
 
 StreamEnd::~StreamEnd() { core_.remove(*this); }
 
-roundlog::SessionOptions StreamEnd::session_options() {
+roundlog::ProposerOptions StreamEnd::proposer_options() {
   return {.stream = record_.id,
           .placement = placement_of(record_),
           .identity = core_.loop().random(),
@@ -31,7 +31,7 @@ void StreamEnd::send(NodeId to, const roundlog::Request& request) {
   asked_ |= !is_commit && !std::holds_alternative<roundlog::Release>(request.body);
   if (is_commit || std::holds_alternative<roundlog::Append>(request.body)) {
     const auto priority = is_commit ? Outbox::Priority::kUrgent : Outbox::Priority::kBehindRounds;
-    core_.links().send_soonest(to, request, session().placement(), priority);
+    core_.links().send_soonest(to, request, proposer().placement(), priority);
   } else {
     core_.links().send(to, request);
   }
@@ -40,21 +40,21 @@ void StreamEnd::send(NodeId to, const roundlog::Request& request) {
 void StreamEnd::on_reply(NodeId from, const roundlog::Reply& reply, Time now) {
   if (!failure_.empty()) return;
   silent_since_.reset();
-  session().receive(from, reply, now);
+  proposer().receive(from, reply, now);
   touch();
 }
 
 void StreamEnd::on_located(const std::optional<StreamRecord>& record, Time now) {
   if (!failure_.empty()) return;
   if (!record || !record->has_token(record_.token)) return fail(std::string(kDeleted));
-  session().set_placement(placement_of(*record), now);
+  proposer().set_placement(placement_of(*record), now);
   touch();
 }
 
 void StreamEnd::tick(Time now) {
   if (!failure_.empty()) return;
   if (now - silent_since_.value_or(now) >= kSilenceRaisesDoubt) locate(now);
-  session().tick(now);
+  proposer().tick(now);
   touch();
 }
 
@@ -76,15 +76,15 @@ void StreamEnd::touch() {
 }
 
 Time StreamEnd::end_turn(Time now) {
-  if (session().superseded()) {
+  if (proposer().superseded()) {
     fail(fmt::format("a newer {} has opened it", role_ == Role::kProducer ? "producer" : "consumer"));
   }
   const bool changed = failure_.empty() && advance(now);
   if (std::exchange(asked_, false) && !silent_since_) silent_since_ = now;
-  if (session().take_doubt() && now >= may_locate_) locate(now);  // Replicas disown each request again.
+  if (proposer().take_doubt() && now >= may_locate_) locate(now);  // Replicas disown each request again.
   touched_ = false;
   if (changed || !failure_.empty()) on_change_();
-  return failure_.empty() ? session().deadline() : Time::max();
+  return failure_.empty() ? proposer().deadline() : Time::max();
 }
 
 }  // namespace seamgrid

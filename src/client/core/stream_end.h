@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/core/client_core.h"
-#include "log/session.h"
+#include "log/proposer.h"
 
 namespace seamgrid {
 
@@ -39,14 +39,14 @@ class StreamEnd {
   /// this.
   StreamEnd(ClientCore& core, Role role, StreamRecord record, std::function<void()> on_change);
 
-  roundlog::SessionOptions session_options();
+  roundlog::ProposerOptions proposer_options();
   void touch();
 
   ClientCore& core_;
   const StreamRecord record_;  ///< As it was on opening.
 
  private:
-  virtual roundlog::Session& session() = 0;
+  virtual roundlog::Proposer& proposer() = 0;
   /// The work that is done once a turn, unless the stream has failed. Returns whether the status may have
   /// changed.
   virtual bool advance(Time now) = 0;

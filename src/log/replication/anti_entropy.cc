@@ -8,6 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kInterval = 150ms;
+/// Timers are rounded down to this, so that many streams' messages share a packet.
+constexpr Duration kTimerGrain = kInterval / 2;
 constexpr Duration kBusyGossipInterval = 1s;
 /// Longer than a writer with a tail ever keeps quiet. Each replica waits an interval more than the one
 /// before.
@@ -25,6 +27,7 @@ bool agrees(const Replica& replica, const Summary& other) {
 }  // namespace
 
 void AntiEntropy::wake(StreamId stream, Watch& watch, Time due) {
+  due -= due.time_since_epoch() % kTimerGrain;
   if (due >= watch.due) return;
   timers_.erase({watch.due, stream});
   timers_.emplace(watch.due = due, stream);
@@ -186,15 +189,15 @@ AntiEntropy::Duties AntiEntropy::duties(const Replica& replica, const Watch& wat
 }
 
 void AntiEntropy::coordinate(const Replica& replica, const Duties& duties, Time now) {
-  const auto session = [&](const Epoch& promised) {
+  const auto proposer = [&](const Epoch& promised) {
     const uint64_t identity = checksum({}, checksum({}, options_.run) + coordinator_count_++);
-    return SessionOptions{replica.id, replica.votes.placement, identity, send_, promised};
+    return ProposerOptions{replica.id, replica.votes.placement, identity, send_, promised};
   };
   Coordinator& coordinator = coordinators_[replica.id];
   coordinator.until = now + kCoordinatorTimeout;
-  if (duties.recover) coordinator.writer.emplace(session(replica.votes.promised), now);
+  if (duties.recover) coordinator.writer.emplace(proposer(replica.votes.promised), now);
   if (duties.seal) coordinator.writer->seal(now);
-  if (duties.copy_cursor) coordinator.keeper.emplace(session(replica.votes.cursor.promised), now);
+  if (duties.copy_cursor) coordinator.keeper.emplace(proposer(replica.votes.cursor.promised), now);
 }
 
 void AntiEntropy::report_move(const Replica& replica, Watch& watch, Time now) {

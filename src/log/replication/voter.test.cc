@@ -7,7 +7,7 @@ using ClaimTest = Scenario;
 
 TEST_F(ClaimTest, AFullReplicaTakesNoWordForWhatIsCommittedOrRecovered) {
   const Endpoint liar = cluster.add_client([](NodeId, const Reply&) {});
-  const SendRequest send = cluster.session_options(liar, stream).send;
+  const SendRequest send = cluster.proposer_options(liar, stream).send;
   producer.reset();
   for (Node& node : nodes) node.refusing_until = Time::max();
   const Entry entry{cluster.checkers.at(stream).make_batch(liar, {{}, 1, 7}, 100)};

@@ -7,7 +7,7 @@ Client::Client(Cluster& cluster, StreamId stream)
       stream_(stream),
       endpoint_(cluster.add_client([this](NodeId from, const Reply& reply) {
         if (cluster_.world.now() < paused_until) return;
-        session().receive(from, reply, cluster_.world.now());
+        proposer().receive(from, reply, cluster_.world.now());
         observe();
       })),
       checker_(cluster.checkers.at(stream)),
@@ -21,10 +21,10 @@ void Client::tick_later() {
     tick_later();
     const Time now = cluster.world.now();
     if (now < paused_until) return;
-    if (session().take_doubt() && cluster.catalog.contains(stream_)) {
-      session().set_placement(cluster.catalog.at(stream_), now);
+    if (proposer().take_doubt() && cluster.catalog.contains(stream_)) {
+      proposer().set_placement(cluster.catalog.at(stream_), now);
     }
-    session().tick(now);
+    proposer().tick(now);
     observe();
   });
 }

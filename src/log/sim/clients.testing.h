@@ -6,7 +6,7 @@
 
 namespace seamgrid::roundlog::sim {
 
-/// A process with one real session, which tells the stream's checker all that it sees. Destroying it kills
+/// A process with one real proposer, which tells the stream's checker all that it sees. Destroying it kills
 /// it.
 class Client {
  public:
@@ -19,7 +19,7 @@ class Client {
  protected:
   Client(Cluster& cluster, StreamId stream);
 
-  virtual Session& session() = 0;
+  virtual Proposer& proposer() = 0;
   virtual void observe() = 0;
 
   Cluster& cluster_;
@@ -36,7 +36,7 @@ class Client {
 class Producer final : public Client {
  public:
   Producer(Cluster& cluster, StreamId stream)
-      : Client(cluster, stream), writer(cluster.session_options(endpoint_, stream), cluster.world.now()) {}
+      : Client(cluster, stream), writer(cluster.proposer_options(endpoint_, stream), cluster.world.now()) {}
 
   /// Only when the writer is open.
   std::optional<Refused> offer(uint32_t rounds, size_t bytes = 100);
@@ -49,7 +49,7 @@ class Producer final : public Client {
   Round shot_length = 7;
 
  private:
-  Session& session() override { return writer; }
+  Proposer& proposer() override { return writer; }
   void observe() override;
 
   std::deque<RoundBatch> unacknowledged_;
@@ -59,7 +59,7 @@ class Producer final : public Client {
 class Consumer final : public Client {
  public:
   Consumer(Cluster& cluster, StreamId stream)
-      : Client(cluster, stream), keeper(cluster.session_options(endpoint_, stream), cluster.world.now()) {}
+      : Client(cluster, stream), keeper(cluster.proposer_options(endpoint_, stream), cluster.world.now()) {}
 
   /// Saves a cursor at the end of what is known to be saved. Only when the keeper is open.
   void confirm();
@@ -69,7 +69,7 @@ class Consumer final : public Client {
   CursorKeeper keeper;
 
  private:
-  Session& session() override { return keeper; }
+  Proposer& proposer() override { return keeper; }
   void observe() override;
 
   SavedCursor latest_;

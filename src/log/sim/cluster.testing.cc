@@ -55,7 +55,7 @@ Endpoint Cluster::add_client(std::function<void(NodeId, const Reply&)> on_reply)
   return next_client_++;
 }
 
-SessionOptions Cluster::session_options(Endpoint client, StreamId stream) {
+ProposerOptions Cluster::proposer_options(Endpoint client, StreamId stream) {
   const auto send = [this, client](NodeId to, const Request& request) {
     world.transmit(client, to, [&node = nodes[to], client, request] {
       node.run([&node, client, request] { node.receive(client, request); });

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "log/proposer.h"
 #include "log/service.h"
-#include "log/session.h"
 #include "log/sim/checker.testing.h"
 #include "log/sim/disk.testing.h"
 
@@ -107,7 +107,7 @@ class Cluster {
 
   /// For a new client, whose replies go to `on_reply` until it is erased from `clients`.
   Endpoint add_client(std::function<void(NodeId, const Reply&)> on_reply);
-  SessionOptions session_options(Endpoint client, StreamId stream);
+  ProposerOptions proposer_options(Endpoint client, StreamId stream);
 
   World world;
   const ClusterOptions options;

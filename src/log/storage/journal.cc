@@ -13,14 +13,14 @@ Journal::Journal(Disk& disk, JournalExtent extent, const ServiceOptions& options
       last_segment_(extent.last_segment),
       condemned_through_(extent.last_damaged_segment),
       synced_frame_(extent.last_frame) {
-  for (const Segment& segment : segments_) bytes_ += segment.bytes;
+  for (const JournalSegment& segment : segments_) bytes_ += segment.bytes;
 }
 
 Location Journal::add(const Record& record, ByteView payload) {
   if (open_->bytes().empty() &&
       (std::exchange(segment_is_full_, false) || last_segment_ <= condemned_through_))
     start_segment();
-  Segment& segment = segments_.back();
+  JournalSegment& segment = segments_.back();
   if (const auto* entry = std::get_if<EntryRecord>(&record)) {
     segment.entries.emplace_back(entry->stream, entry->mark.index - 1);
   }
@@ -45,7 +45,7 @@ void Journal::submit() {
   open_->clear();
   writing_ = true;
 
-  Segment& segment = segments_.back();
+  JournalSegment& segment = segments_.back();
   const Location location{segment.number, static_cast<uint32_t>(segment.bytes),
                           static_cast<uint32_t>(written_->bytes().size())};
   segment.bytes += location.size;
@@ -80,7 +80,7 @@ size_t Journal::unsynced_bytes() const {
          kActionBytes * (after_open_.size() + after_written_.size());
 }
 
-Segment* Journal::oldest_segment() {
+JournalSegment* Journal::oldest_segment() {
   return segments_.size() > 1 && segments_[1].first_frame <= synced_frame_ ? &segments_.front() : nullptr;
 }
 

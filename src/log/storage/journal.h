@@ -7,7 +7,7 @@
 
 namespace seamgrid::roundlog {
 
-struct Segment {
+struct JournalSegment {
   uint64_t number = 0;
   uint64_t first_frame = 0;
   uint64_t bytes = 0;
@@ -17,7 +17,7 @@ struct Segment {
 
 /// Where a journal stands on its disk.
 struct JournalExtent {
-  std::deque<Segment> segments;
+  std::deque<JournalSegment> segments;
   uint64_t last_segment = 0;
   uint64_t last_frame = 0;
   uint64_t last_damaged_segment = 0;
@@ -57,7 +57,7 @@ class Journal {
   }
 
   /// Null while that segment is still being written.
-  Segment* oldest_segment();
+  JournalSegment* oldest_segment();
   /// Removes it once the open frame, which must have a record, is synced.
   void retire_oldest_segment();
 
@@ -68,7 +68,7 @@ class Journal {
   Disk& disk_;
   const ServiceOptions& options_;
   Handlers handlers_;
-  std::deque<Segment> segments_;
+  std::deque<JournalSegment> segments_;
   uint64_t last_segment_;
   uint64_t condemned_through_;
   bool segment_is_full_ = true;  ///< The next frame starts a new one.

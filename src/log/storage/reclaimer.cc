@@ -19,7 +19,7 @@ void Reclaimer::step() {
                            kBytesForEachStream * store_.replicas().size();
   const bool is_due = journal.bytes() > allowed || journal.has_condemned_segment();
   if (loading_ || !is_due || store_.backlogged()) return;
-  Segment* segment = journal.oldest_segment();
+  JournalSegment* segment = journal.oldest_segment();
   if (segment == nullptr || !move_entries(*segment)) return;
   for (auto& [id, replica] : store_.replicas()) {
     if (replica.state_segment <= segment->number || replica.state_is_stale) store_.save_state(replica);
@@ -28,7 +28,7 @@ void Reclaimer::step() {
   journal.retire_oldest_segment();
 }
 
-bool Reclaimer::move_entries(Segment& segment) {
+bool Reclaimer::move_entries(JournalSegment& segment) {
   const size_t stop_at = store_.journal().unsynced_bytes() + options_.copy_bytes;
   for (int count = 0; count < kEntriesInOneStep && !segment.entries.empty(); ++count) {
     const auto [stream, index] = segment.entries.front();

@@ -16,7 +16,7 @@ class Reclaimer {
 
  private:
   /// True once the segment has no payload that is still wanted.
-  bool move_entries(Segment& segment);
+  bool move_entries(JournalSegment& segment);
 
   /// False if the entry must wait, for the disk or for a good copy.
   bool move_entry(Replica& replica, Index index);

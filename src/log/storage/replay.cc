@@ -80,7 +80,7 @@ class Replayer {
   void replay_segment(size_t at) {
     const uint64_t number = numbers_[at];
     const Blob bytes = read_segment(at);
-    Segment segment{.number = number, .bytes = bytes.size()};
+    JournalSegment segment{.number = number, .bytes = bytes.size()};
     for (const Frame& frame : synced_frames(at, bytes)) {
       if (frame.number < next_frame_) continue;
       if (frame.number > next_frame_) last_gap_ = frame.number;
@@ -100,7 +100,7 @@ class Replayer {
     result_.extent.segments.push_back(std::move(segment));
   }
 
-  void apply(Record& record, const Location& location, Segment& segment) {
+  void apply(Record& record, const Location& location, JournalSegment& segment) {
     if (const auto* entry = std::get_if<EntryRecord>(&record)) {
       streams_[entry->stream].add(*entry, location);
       segment.entries.emplace_back(entry->stream, entry->mark.index - 1);

@@ -4,13 +4,12 @@
 
 namespace seamgrid::roundlog {
 
-Mark Replica::mark_at(Index index) const {
-  return index == first() ? start_.mark : Mark{index, slot(index - 1).hash};
-}
-
 Checkpoint Replica::checkpoint_at(Index index) const {
+  if (index == end()) return end_;
+  if (index == commit()) return committed_;
   if (index == first()) return start_;
-  return {mark_at(index), slot(index - 1).extent, slot(index - 1).closes};
+  const Slot& last = slot(index - 1);
+  return {{index, last.hash}, last.extent, last.closes};
 }
 
 bool Replica::holds(const Mark& mark) const {
@@ -27,12 +26,12 @@ Index Replica::index_of(Round round) const {
     return slot.extent.first.round + slot.extent.rounds <= round;
   };
   const auto begin = slots_.begin();
-  return first() + (std::partition_point(begin, begin + (commit_ - first()), is_before) - begin);
+  return first() + (std::partition_point(begin, begin + (commit() - first()), is_before) - begin);
 }
 
 Summary Replica::summary() const {
-  return {votes.placement, standing,         votes.incarnations, votes.promised,
-          votes.accepted,  mark_at(commit_), mark_at(end()),     votes.released};
+  return {votes.placement, standing,        votes.incarnations, votes.promised,
+          votes.accepted,  committed_.mark, end_.mark,          votes.released};
 }
 
 Summary Replica::full_summary() const {
@@ -42,20 +41,27 @@ Summary Replica::full_summary() const {
 }
 
 void Replica::push(Slot slot) {
-  slot.cost_through = cost_before(end()) + slot.location.size + kEntryOverhead;
+  slot.cost_through = cost_before_end_ += slot.location.size + kEntryOverhead;
+  end_ = {{end() + 1, slot.hash}, slot.extent, slot.closes};
   slots_.push_back(std::move(slot));
+}
+
+void Replica::commit_to(Index index) {
+  if (index > commit()) committed_ = checkpoint_at(std::min(index, end()));
 }
 
 void Replica::truncate(Index new_end) {
   SG_CHECK(new_end >= first() && new_end <= end());
+  cost_before_end_ = cost_before(new_end);
+  end_ = checkpoint_at(new_end);
   slots_.resize(new_end - first());
   unreadable.erase(unreadable.lower_bound(new_end), unreadable.end());
-  commit_ = std::min(commit_, new_end);
+  if (new_end < commit()) committed_ = end_;
 }
 
 void Replica::trim() {
   const Round needed = votes.released.first_needed;
-  while (first() < commit_ && start_.position().round < needed) {
+  while (first() < commit() && start_.position().round < needed) {
     const Extent& extent = slots_.front().extent;
     if (extent.first.round + extent.rounds > needed) break;
     unreadable.erase(first());
@@ -69,8 +75,8 @@ void Replica::trim() {
 void Replica::restart_at(const Checkpoint& start) {
   slots_.clear();
   unreadable.clear();
-  start_ = start;
-  commit_ = first();
+  start_ = committed_ = end_ = start;
+  cost_before_end_ = cost_before_start_;
 }
 
 }  // namespace seamgrid::roundlog

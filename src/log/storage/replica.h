@@ -46,7 +46,7 @@ struct Unreadable {
 class Replica {
  public:
   explicit Replica(StreamId stream, const Checkpoint& start = {})
-      : id(stream), start_(start), commit_(start.mark.index) {}
+      : id(stream), start_(start), committed_(start), end_(start) {}
 
   const StreamId id;
   Votes votes;
@@ -64,8 +64,8 @@ class Replica {
 
   const Checkpoint& start() const { return start_; }
   Index first() const { return start_.mark.index; }
-  Index commit() const { return commit_; }
-  Index end() const { return first() + slots_.size(); }
+  Index commit() const { return committed_.mark.index; }
+  Index end() const { return end_.mark.index; }
   /// Of two logs, the greater is the one to recover.
   std::pair<Epoch, Index> rank() const { return {votes.accepted, end()}; }
 
@@ -73,7 +73,7 @@ class Replica {
   Slot* find(Index index) { return index >= first() && index < end() ? &slots_[index - first()] : nullptr; }
   const Slot& slot(Index index) const { return slots_[index - first()]; }
   // These take an index from `first` to `end`, both included.
-  Mark mark_at(Index index) const;
+  Mark mark_at(Index index) const { return checkpoint_at(index).mark; }
   Checkpoint checkpoint_at(Index index) const;
   uint64_t cost_from(Index index) const { return cost_before(end()) - cost_before(index); }
 
@@ -87,7 +87,7 @@ class Replica {
   Summary full_summary() const;
 
   void push(Slot slot);
-  void commit_to(Index index) { commit_ = std::max(commit_, std::min(index, end())); }
+  void commit_to(Index index);
   void truncate(Index new_end);
   /// Drops the committed entries that `votes.released` no longer needs.
   void trim();
@@ -96,13 +96,18 @@ class Replica {
 
  private:
   uint64_t cost_before(Index index) const {
-    return index == first() ? cost_before_start_ : slot(index - 1).cost_through;
+    return index == first() ? cost_before_start_
+           : index == end() ? cost_before_end_
+                            : slot(index - 1).cost_through;
   }
 
   Checkpoint start_;
   std::deque<Slot> slots_;
-  Index commit_;  ///< From `first` to `end`.
+  // The slots are seldom in the processor's cache, so what each message needs of them is repeated here.
+  Checkpoint committed_;  ///< Invariant: `first` <= `commit` <= `end`.
+  Checkpoint end_;
   uint64_t cost_before_start_ = 0;
+  uint64_t cost_before_end_ = 0;
 };
 
 }  // namespace seamgrid::roundlog

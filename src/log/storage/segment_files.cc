@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -46,6 +47,9 @@ Blob read_at(const Fd& file, const Location& location, int& error) {
   bytes.resize(size);
   return Blob(std::move(bytes));
 }
+
+// NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): the advice must come before the first touch.
+SegmentFiles::Staging::Staging() { madvise(this, sizeof(*this), MADV_HUGEPAGE); }
 
 /// Waits out a lack of room or of descriptors, which loses nothing. `call` is a system call.
 template <class Call>

@@ -35,9 +35,11 @@ class SegmentFiles {
   void put_back_removed();
 
  private:
-  /// Direct writes need aligned memory.
-  struct alignas(kDiskBlock) Staging {
-    std::array<uint8_t, size_t{4} << 20> bytes;
+  /// Direct writes need aligned memory. As one huge page it is quicker to pin, and to hand to the device.
+  static constexpr size_t kStagingBytes = size_t{2} << 20;
+  struct alignas(kStagingBytes) Staging {
+    Staging();
+    std::array<uint8_t, kStagingBytes> bytes;
   };
 
   Path path_of_spare(int spare) const;

@@ -15,6 +15,7 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
       replicas_(std::move(replayed.replicas)),
       last_vote_frame_(journal_.synced_frame()) {
   for (auto& [id, replica] : replicas_) {
+    index_.emplace_back(id, &replica);
     held_bytes_ += replica.cost_from(replica.first());
     for (Index index = replica.commit(); index < replica.end(); ++index) {
       cache({id, index, replica.slot(index).entry().cost()});
@@ -37,12 +38,14 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
 }
 
 Replica* Store::find(StreamId stream) {
-  const auto found = replicas_.find(stream);
-  return found == replicas_.end() ? nullptr : &found->second;
+  const auto found = place_in_index(stream);
+  return found != index_.end() && found->first == stream ? found->second : nullptr;
 }
 
 Replica& Store::create(StreamId stream, const Placement& placement, Standing standing) {
+  SG_CHECK(find(stream) == nullptr);
   Replica& replica = replicas_.try_emplace(stream, stream).first->second;
+  index_.emplace(place_in_index(stream), stream, &replica);
   replica.votes.placement = placement;
   replica.standing = standing;
   journal_.add(DropRecord{stream});  // Damage may have left entries without a state.
@@ -54,6 +57,7 @@ void Store::drop(Replica& replica) {
   const StreamId id = replica.id;
   add(replica, DropRecord{id});
   held_bytes_ -= replica.cost_from(replica.first());
+  index_.erase(place_in_index(id));
   replicas_.erase(id);
 }
 

@@ -89,6 +89,9 @@ class Store {
   void mark_unreadable(Replica& replica, Index index, Blob bytes);
   void keep_in_memory(Replica& replica, Index index, Blob payload);
   void replace_on_disk(Replica& replica, Index index);
+  auto place_in_index(StreamId stream) {
+    return std::ranges::lower_bound(index_, stream, {}, &std::pair<StreamId, Replica*>::first);
+  }
   void cache(const Cached& cached);
   /// Runs `change`, and accounts for what it drops from the replica.
   template <class Change>
@@ -100,6 +103,8 @@ class Store {
   Journal journal_;
   NodeRecord node_;
   std::map<StreamId, Replica> replicas_;
+  /// The same, in order. Each message looks one up, and a tree's nodes are seldom in the processor's cache.
+  std::vector<std::pair<StreamId, Replica*>> index_;
   std::vector<StreamId> changes_;
   std::set<StreamId> damaged_;  ///< At least those that are.
   /// Payloads in the order in which they came into memory. Those trimmed since are counted until their turn.

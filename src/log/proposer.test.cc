@@ -3,19 +3,19 @@
 namespace seamgrid::roundlog::sim {
 namespace {
 
-class SessionTest : public Scenario {
+class ProposerTest : public Scenario {
  protected:
   /// Sends each node a request of the test's own making.
   void send_to_all(const Request& request) {
     const SendRequest send =
-        cluster.session_options(cluster.add_client([](NodeId, const Reply&) {}), stream).send;
+        cluster.proposer_options(cluster.add_client([](NodeId, const Reply&) {}), stream).send;
     for (const NodeId node : {0, 1, 2}) send(node, request);
     world.run_for(100ms);
   }
 };
 
 /// The parameter is how long the opener runs, in steps of 0.5 ms, before it stops for a while.
-struct PausedOpener : SessionTest, testing::WithParamInterface<int> {};
+struct PausedOpener : ProposerTest, testing::WithParamInterface<int> {};
 
 TEST_P(PausedOpener, NeverEvictsItsSuccessor) {
   ASSERT_TRUE(append(7));
@@ -26,10 +26,10 @@ TEST_P(PausedOpener, NeverEvictsItsSuccessor) {
     paused ? waiting.push_back(action) : action();
   };
   std::optional<Writer> opener;
-  SessionOptions options = cluster.session_options(cluster.add_client([&](NodeId from, const Reply& reply) {
+  ProposerOptions options = cluster.proposer_options(cluster.add_client([&](NodeId from, const Reply& reply) {
     unless_paused([&, from, reply] { opener->receive(from, reply, world.now()); });
   }),
-                                                   stream);
+                                                     stream);
   options.identity = UINT64_MAX;  // It would win a tie.
   options.send = [&, send = options.send](NodeId to, const Request& request) {
     unless_paused([=] { send(to, request); });
@@ -53,7 +53,7 @@ TEST_P(PausedOpener, NeverEvictsItsSuccessor) {
 
 INSTANTIATE_TEST_SUITE_P(Moments, PausedOpener, testing::Range(0, 30, 2));
 
-TEST_F(SessionTest, TheLastEpochBlocksNoStream) {
+TEST_F(ProposerTest, TheLastEpochBlocksNoStream) {
   Consumer consumer(cluster, stream);
   ASSERT_TRUE(consumer.saves());
   for (const Epoch& last : {Epoch{UINT32_MAX, UINT64_MAX}, Epoch{1, UINT64_MAX, UINT32_MAX, UINT32_MAX}}) {
@@ -67,7 +67,7 @@ TEST_F(SessionTest, TheLastEpochBlocksNoStream) {
   EXPECT_TRUE(Consumer(cluster, stream).saves());
 }
 
-TEST_F(SessionTest, AReplicaThatMissedThousandsOfOwnersStillVotes) {
+TEST_F(ProposerTest, AReplicaThatMissedThousandsOfOwnersStillVotes) {
   producer.reset();
   for (const Endpoint other : {Endpoint{0}, Endpoint{1}, kFirstClient}) world.cuts.emplace(other, 2);
   for (const uint32_t generation : {1000, 2000, 3000})
@@ -77,7 +77,7 @@ TEST_F(SessionTest, AReplicaThatMissedThousandsOfOwnersStillVotes) {
   EXPECT_EQ(reopen(), 0U);
 }
 
-TEST_F(SessionTest, AnotherStreamWithTheSameIdIsNotTouched) {
+TEST_F(ProposerTest, AnotherStreamWithTheSameIdIsNotTouched) {
   Placement& placement = cluster.catalog.at(stream);
   const Token token = placement.token++;
   Producer stranger(cluster, stream);
@@ -88,7 +88,7 @@ TEST_F(SessionTest, AnotherStreamWithTheSameIdIsNotTouched) {
   EXPECT_TRUE(append(1));
 }
 
-TEST_F(SessionTest, AClientThatKnowsNoTokensIsServed) {
+TEST_F(ProposerTest, AClientThatKnowsNoTokensIsServed) {
   const Token token = std::exchange(cluster.catalog.at(stream).token, 0);
   producer.emplace(cluster, stream);
   cluster.catalog.at(stream).token = token;

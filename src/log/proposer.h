@@ -11,7 +11,7 @@ namespace seamgrid::roundlog {
 /// Must not block or call back. It may drop the request, as when a connection's queue is full.
 using SendRequest = std::function<void(NodeId to, const Request&)>;
 
-struct SessionOptions {
+struct ProposerOptions {
   StreamId stream = 0;
   Placement placement;
   uint64_t identity = 0;  ///< `fresh_identity()`.
@@ -20,15 +20,16 @@ struct SessionOptions {
   std::optional<Epoch> coordinates_for;
 };
 
-/// What a writer and a cursor keeper share: winning an epoch from a quorum, and winning another after being
-/// fenced by a node or after the stream has moved. Single-threaded, with no clock or socket of its own.
-class Session {
+/// Paxos's proposer, which a writer and a cursor keeper both are: winning an epoch from a quorum, and winning
+/// another after being fenced by a node or after the stream has moved. Single-threaded, with no clock or
+/// socket of its own.
+class Proposer {
  public:
-  Session(const Session&) = delete;
-  Session& operator=(const Session&) = delete;
-  virtual ~Session() = default;
+  Proposer(const Proposer&) = delete;
+  Proposer& operator=(const Proposer&) = delete;
+  virtual ~Proposer() = default;
 
-  /// Give it every reply for its stream. It ignores those meant for other sessions.
+  /// Give it every reply for its stream. It ignores those meant for other proposers.
   void receive(NodeId from, const Reply& reply, Time now);
   /// Call it every 10 ms or so. It returns at once before `deadline`.
   void tick(Time now);
@@ -39,18 +40,18 @@ class Session {
   void set_placement(const Placement& placement, Time now);
   /// True, once, after a replica disowned the stream. Ask the catalog whether it has moved or was deleted.
   bool take_doubt() { return std::exchange(doubt_, false); }
-  /// A newer owner has opened the stream, perhaps while this session was still opening. This is for good.
+  /// A newer owner has opened the stream, perhaps while this proposer was still opening. This is for good.
   bool superseded() const { return superseded_; }
 
  protected:
-  explicit Session(SessionOptions options);
+  explicit Proposer(ProposerOptions options);
 
   /// Asks the replicas for a greater epoch.
   void campaign(Time now);
   /// Counts a promise. True when it completes a quorum; `voters` are then those whose promises count.
   bool count_promise(NodeId from);
   const std::vector<NodeId>& voters() const { return voters_; }
-  /// From now on a newer owner ends this session, where before it was outbid.
+  /// From now on a newer owner ends this proposer, where before it was outbid.
   void settle_ownership();
 
   void send(NodeId to, decltype(Request::body) body) const;
@@ -74,11 +75,11 @@ class Session {
   void on_fenced(const Fenced& fenced, Time now);
   void send_bids(Time now);
 
-  SessionOptions options_;
+  ProposerOptions options_;
   Epoch epoch_;
   Epoch greatest_seen_;
   /// The first replicas to answer, up to a quorum, and the greatest epoch that they had seen. Whoever had
-  /// opened the stream before this session began is no greater.
+  /// opened the stream before this proposer began is no greater.
   std::vector<NodeId> first_answers_;
   Epoch predecessor_;
   Incarnations incarnations_;  ///< From the replies in this epoch.

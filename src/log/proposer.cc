@@ -1,4 +1,4 @@
-#include "log/session.h"
+#include "log/proposer.h"
 
 #include "base/hash.h"
 
@@ -27,10 +27,10 @@ Epoch epoch_of(const Reply& reply) {
 
 }  // namespace
 
-Session::Session(SessionOptions options)
+Proposer::Proposer(ProposerOptions options)
     : options_(std::move(options)), greatest_seen_(options_.coordinates_for.value_or(Epoch{})) {}
 
-void Session::receive(NodeId from, const Reply& reply, Time now) {
+void Proposer::receive(NodeId from, const Reply& reply, Time now) {
   if (superseded_ || reply.stream != options_.stream || !placement().has(from)) return;
   if (const auto* moved = std::get_if<Moved>(&reply.body)) return set_placement(moved->placement, now);
   if (std::holds_alternative<NotHere>(reply.body)) {
@@ -48,7 +48,7 @@ void Session::receive(NodeId from, const Reply& reply, Time now) {
   if (!backing_off_ && reply.incarnations.of(from) == incarnations_.of(from)) on_reply(from, reply, now);
 }
 
-void Session::tick(Time now) {
+void Proposer::tick(Time now) {
   if (now < deadline_) return;
   deadline_ = Time::max();
   if (superseded_) return;
@@ -57,7 +57,7 @@ void Session::tick(Time now) {
   on_deadline(now);
 }
 
-void Session::set_placement(const Placement& placement, Time now) {
+void Proposer::set_placement(const Placement& placement, Time now) {
   if (superseded_ || placement.version <= options_.placement.version) return;
   const Token token = options_.placement.token;
   if (!may_be_same(placement.token, token)) return;
@@ -66,7 +66,7 @@ void Session::set_placement(const Placement& placement, Time now) {
   campaign(now);
 }
 
-void Session::campaign(Time now) {
+void Proposer::campaign(Time now) {
   if (superseded_) return;
   epoch_ = greatest_seen_;
   if (options_.coordinates_for) {
@@ -88,7 +88,7 @@ void Session::campaign(Time now) {
   send_bids(now);
 }
 
-void Session::send_bids(Time now) {
+void Proposer::send_bids(Time now) {
   for (const NodeId node : placement().members()) {
     if (!contains(voters_, node)) send(node, bid());
   }
@@ -96,29 +96,29 @@ void Session::send_bids(Time now) {
   bid_interval_ = std::min(2 * bid_interval_, kLongestBidInterval);
 }
 
-bool Session::count_promise(NodeId from) {
+bool Proposer::count_promise(NodeId from) {
   if (!contains(voters_, from)) voters_.push_back(from);
   campaigning_ = !placement().has_quorum([&](NodeId node) { return contains(voters_, node); });
   return !campaigning_;
 }
 
-void Session::settle_ownership() {
+void Proposer::settle_ownership() {
   owns_ = true;
   defeats_ = 0;
 }
 
-void Session::note_predecessor(NodeId from, const Reply& reply) {
+void Proposer::note_predecessor(NodeId from, const Reply& reply) {
   if (placement().has_quorum([&](NodeId node) { return contains(first_answers_, node); })) return;
   if (!contains(first_answers_, from)) first_answers_.push_back(from);
   const auto* fenced = std::get_if<Fenced>(&reply.body);
   if (fenced != nullptr) predecessor_ = std::max(predecessor_, fenced->promised);
 }
 
-bool Session::is_successor(const Epoch& accepted) const {
+bool Proposer::is_successor(const Epoch& accepted) const {
   return accepted > predecessor_ && !accepted.same_owner(predecessor_) && accepted.owner != options_.identity;
 }
 
-void Session::on_fenced(const Fenced& fenced, Time now) {
+void Proposer::on_fenced(const Fenced& fenced, Time now) {
   const Epoch& promised = fenced.promised;
   // A replica may deny an opener that is too late, but that matters only while it has no quorum.
   if (promised <= epoch_ && !(campaigning_ && is_opening())) return;
@@ -136,11 +136,11 @@ void Session::on_fenced(const Fenced& fenced, Time now) {
   deadline_ = now + 1ms * (checksum({}, options_.identity + defeats_) % longest_ms);
 }
 
-void Session::send(NodeId to, decltype(Request::body) body) const {
+void Proposer::send(NodeId to, decltype(Request::body) body) const {
   options_.send(to, {options_.stream, placement().version, std::move(body), placement().token});
 }
 
-void Session::broadcast(decltype(Request::body) body) const {
+void Proposer::broadcast(decltype(Request::body) body) const {
   const Request request{options_.stream, placement().version, std::move(body), placement().token};
   for (const NodeId node : placement().members()) options_.send(node, request);
 }
