@@ -1,6 +1,7 @@
 """Fixtures for tests that drive the built program."""
 
 import subprocess
+import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -48,3 +49,11 @@ def make_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
 def cluster(make_cluster: Callable[..., Cluster]) -> Cluster:
     """Three serving nodes."""
     return make_cluster(3)
+
+
+@pytest.fixture
+def open_path() -> Iterator[Path]:
+    """Like `tmp_path`, but other Unix users can read it, as can a node that has left root."""
+    with tempfile.TemporaryDirectory() as name:
+        Path(name).chmod(0o755)
+        yield Path(name)

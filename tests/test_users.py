@@ -2,10 +2,12 @@
 
 import json
 import shutil
+import subprocess
+import time
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import Cluster, seamgrid, wait_until
+from harness import PROGRAM, Cluster, free_address, seamgrid, wait_until
 from leftovers import leave_streams
 from sweeping import SMALL, Sweep
 
@@ -82,3 +84,52 @@ def test_a_user_sweeps_within_limits_until_revoked(
     assert "revoked" in ada.run("stream", "list", check=False).stderr
     assert "revoked" in sweep("revoked")
     assert [user["revoked"] for user in json.loads(cluster.run("user", "list", "--json").stdout)] == [True]
+
+
+def test_commands_act_only_on_what_is_named(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = make_cluster(3, "--tls")
+    ada = add_user(cluster, "ada", tmp_path)
+    leave_streams(cluster, tmp_path / "left", "ada")
+    name = ada.status()["streams"][0]["name"]
+    assert "--user" in cluster.run("stream", "delete", name, check=False).stderr
+    assert "there is no user adda" in cluster.run("user", "limit", "adda", "--streams", 1, check=False).stderr
+    cluster.run("user", "revoke", "ada")
+    for _ in range(2):
+        assert "revoked" in ada.run("stream", "list", check=False).stderr
+    assert "1 streams" in cluster.run("user", "add", "ada", "--out", tmp_path / "other", check=False).stderr
+    assert [user["name"] for user in cluster.status()["users"]] == owners(cluster) == ["ada"]
+    cluster.run("stream", "delete", name, "--user", "ada")
+
+    log = (cluster.directory / "node0.log").read_text()
+    for event in (
+        "user ada was added",
+        "user ada was revoked",
+        'refused "user:ada:',
+        f"deletes stream {name} of ada",
+    ):
+        assert log.count(event) == 1, event
+
+
+def test_certificates_follow_addresses_and_say_when_they_expire(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(3, "--tls")
+    node = cluster.node(0)
+    assert node["certificate_expires"] > time.strftime("%F")
+    assert node["free_disk_bytes"] > 0
+
+    file = cluster.file.read_text()
+    failed = cluster.run(
+        "machine", "add", "--id", 3, "--address", free_address(), "--timeout_s", 1, check=False
+    )
+    assert "taken out of the cluster again" in failed.stderr
+    assert len(cluster.status()["nodes"]) == 3
+    assert cluster.file.read_text() == file
+    words = ["machine", "add", "--id", 3, "--address", (address := free_address()), "--cluster", cluster.file]
+    with subprocess.Popen([str(word) for word in (PROGRAM, *words)]) as adding:
+        wait_until(lambda: address in cluster.file.read_text())
+        cluster.up("--only", 3)
+        assert adding.wait(120) == 0
+
+    client = cluster.directory / "credentials/client.pem"
+    expired = ["openssl", "x509", "-in", client, "-signkey", client, "-days", "0"]
+    client.write_bytes(subprocess.run(expired, capture_output=True, check=True).stdout)
+    assert "expired on" in cluster.run("status", check=False).stderr

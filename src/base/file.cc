@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/random.h"
 
 namespace seamgrid {
 
@@ -58,12 +59,12 @@ void write_all(const Fd& file, ByteView bytes, const Path& path) {
 }
 
 void replace_file(const Path& path, ByteView bytes, int mode) {
-  std::string draft = path.string() + ".XXXXXX";
-  const Fd file(mkostemp(draft.data(), O_CLOEXEC));
+  const std::string draft = path.string() + "." + random_name().substr(0, 6);
+  const Fd file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (file.get() < 0) throw_errno("can't create " + path.string());
   try {
     write_all(file, bytes, path);
-    if (fchmod(file.get(), mode) != 0 || fsync(file.get()) != 0 || rename(draft.c_str(), path.c_str()) != 0) {
+    if (fsync(file.get()) != 0 || rename(draft.c_str(), path.c_str()) != 0) {
       throw_errno("can't save " + path.string());
     }
   } catch (const Error&) {

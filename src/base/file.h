@@ -37,7 +37,8 @@ Bytes read_file(const Path& path, size_t most_bytes = SIZE_MAX);
 /// Maps a regular file, read-only and shared between processes.
 Blob map_file(const Path& path);
 void write_all(const Fd& file, ByteView bytes, const Path& path);
-/// Writes a file whole and durably: after a power loss it has its old contents or the new.
+/// Writes a file whole and durably: after a power loss it has its old contents or the new. The umask
+/// applies to `mode`.
 void replace_file(const Path& path, ByteView bytes, int mode = 0644);
 /// Makes the creations, renames and removals in a directory durable.
 void sync_directory(const Path& directory);

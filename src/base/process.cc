@@ -31,7 +31,7 @@ pid_t spawn(const SpawnOptions& options) {
   const std::vector<char*> argv = pointers_to(arguments);
   const std::vector<char*> envp = pointers_to(environment);
   const Fd input = open_file("/dev/null", O_RDONLY);
-  const Fd log = open_file(options.log, O_WRONLY | O_CREAT | O_APPEND);
+  const Fd log = open_file(options.log, O_WRONLY | O_CREAT | O_APPEND, 0600);
   const pid_t parent = getpid();
 
   const pid_t child = fork();
@@ -41,6 +41,7 @@ pid_t spawn(const SpawnOptions& options) {
   // Other threads may have held locks at the fork, so only system calls are safe here.
   setsid();
   if (options.dies_with_parent && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent)) _exit(127);
+  if (!options.directory.empty() && chdir(options.directory.c_str()) != 0) _exit(127);
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);

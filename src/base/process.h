@@ -15,8 +15,10 @@ struct SpawnOptions {
   std::vector<std::string> arguments;  ///< After the program's own name.
   /// "NAME=value" entries. Unset, the parent's are inherited.
   std::optional<std::vector<std::string>> environment;
-  /// Standard output and error are appended to it.
+  /// Standard output and error are appended to it. A new one is private.
   Path log;
+  /// Where it runs. Empty, it is the parent's.
+  Path directory;
   /// The child is killed when the thread that started it ends, however it ends.
   bool dies_with_parent = true;
 };

@@ -14,7 +14,8 @@ Command::Action configure(CLI::App& app) {
   app.add_flag("--renew_admin", *renew,
                "Replace the administrator's certificate in the running cluster; the old one stops working");
   app.footer(
-      "Makes only what is missing. Copy nodeN.pem and the two *-ca.pem files to machine N. Keep authority/\n"
+      "Makes only what is missing, or out of date for a node.\nCopy nodeN.pem and the two *-ca.pem files to "
+      "machine N. Keep authority/\n"
       "and client.pem, the administrator's certificate, to yourself.\n\n"
       "Example:\n  seamgrid credentials --cluster cluster.toml");
   return [cluster_file, renew] {

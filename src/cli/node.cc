@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <asio/io_context.hpp>
 #include <asio/signal_set.hpp>
@@ -47,6 +48,7 @@ bool run_node(const NodeOptions& options) {
 int serve(Arguments& arguments) {
   NodeOptions& options = arguments.node;
   options.cluster = read_cluster_file(arguments.cluster_file);
+  umask(077);
   leave_root(options.cluster, options.id, options.data_dir);
   allow_all_descriptors();
   std::signal(SIGPIPE, SIG_IGN);
@@ -65,6 +67,9 @@ Command::Action configure(CLI::App& app) {
   app.add_option("--dir", options.data_dir, "Where this node keeps its data")->required();
   app.add_option("--units", options.pool.units, "Processes that decode; by default, one fewer than the cores")
       ->check(CLI::Range(1U, kMaxGridUnits));
+  app.add_flag("--shared", options.access.shared,
+               "Trust anyone who can connect: with the names on the status page, and with the whole cluster "
+               "if it has no credentials");
   app.footer("Example:\n  seamgrid node --cluster cluster.toml --id 2 --dir /var/lib/seamgrid");
   return [arguments] { return serve(*arguments); };
 }

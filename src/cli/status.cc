@@ -24,11 +24,16 @@ void add_local_facts(const Path& cluster_file, Json& node) {
 }
 
 void print_text(const Json& status) {
+  std::vector<std::string> columns{"id",         "state",        "address",       "version",        "pid",
+                                   "etcd_voter", "safe_to_stop", "journal_bytes", "free_disk_bytes"};
+  const auto has_certificate = [](const Json& node) { return !node["certificate_expires"].is_null(); };
+  if (std::any_of(status["nodes"].begin(), status["nodes"].end(), has_certificate))
+    columns.emplace_back("certificate_expires");
+  columns.emplace_back("problem");
   fmt::print("Cluster {}. {}\nStreams: {}. Rounds acknowledged: {}.\n\n{}",
              status["cluster"].get<std::string>(), status["promise"].get<std::string>(),
              status["streams"].size(), status["acknowledged"].get<uint64_t>(),
-             text_table(status["nodes"], {"id", "state", "address", "version", "pid", "etcd_voter",
-                                          "safe_to_stop", "journal_bytes", "problem"}));
+             text_table(status["nodes"], columns));
   if (status["users"].empty()) return;
   fmt::print("\n{}", text_table(status["users"],
                                 {"name", "streams", "backlog", "unread_bytes", "lag_ms", "refusals"}));

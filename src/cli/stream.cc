@@ -25,14 +25,15 @@ void list(const Options& options, const Administration& cluster) {
 
 void erase(const Options& options, const Administration& cluster) {
   if (options.name.empty() && !options.all) throw Error("give a stream's name, or --user and --all");
+  const std::string user = options.user.empty() ? own_user_name(cluster.cluster()) : options.user;
   std::vector<StreamStatus> chosen = cluster.current_status().streams();
   std::erase_if(chosen, [&](const StreamStatus& stream) {
-    return (!options.user.empty() && stream.record.user != options.user) ||
-           (!options.all && stream.record.name != options.name);
+    return stream.record.user != user || (!options.all && stream.record.name != options.name);
   });
-  if (!options.all && chosen.empty()) throw Error("there is no such stream; see `seamgrid stream list`");
-  if (!options.all && chosen.size() > 1) {
-    throw Error("{} users have a stream named {}; say whose with --user", chosen.size(), options.name);
+  if (!options.all && chosen.empty()) {
+    throw Error(
+        "there is no such stream of {}'s; see `seamgrid stream list`, and name another user with --user",
+        user);
   }
   DeleteStreams deletion;
   for (const StreamStatus& stream : chosen)
@@ -58,9 +59,8 @@ Command::Action configure(CLI::App& app) {
                                  [=](const Administration& cluster) { erase(*options, cluster); });
   CLI::Option* const name = deleting.add_option("name", options->name, "The stream's name");
   CLI::Option* const user =
-      deleting.add_option("--user", options->user, "Whose it is")->check([](const std::string& given) {
-        return given.empty() ? "is empty" : "";
-      });
+      deleting.add_option("--user", options->user, "Whose it is, if not your own")
+          ->check([](const std::string& given) { return given.empty() ? "is empty" : ""; });
   deleting.add_flag("--all", options->all, "Every stream of that user")->needs(user)->excludes(name);
   return verbs.action();
 }

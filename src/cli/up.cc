@@ -24,6 +24,8 @@ Command::Action configure(CLI::App& app) {
   app.add_option("--only", options->cluster.only, "Start just this node, and leave other stopped ones");
   app.add_flag("--tls", options->cluster.tls,
                "Give a new cluster credentials, so that users must authenticate");
+  app.add_flag("--shared", options->cluster.shared,
+               "Let every Unix user of this machine use and administer the nodes that this starts");
   app.footer(
       "Examples:\n"
       "  seamgrid up --nodes 3 --dir cluster    Start three nodes\n"

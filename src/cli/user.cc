@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "base/random.h"
 #include "cli/cluster_verbs.h"
 #include "control/certificates.h"
@@ -18,15 +20,24 @@ struct Options {
   std::optional<uint32_t> model_mib;
 };
 
+size_t streams_of(const Catalog& catalog, const std::string& user) {
+  return std::ranges::count(catalog.streams | std::views::values, user, &StreamRecord::user);
+}
+
 void add(const Options& options, const Administration& cluster) {
   if (options.name == kAdministratorName) throw Error("\"{}\" is the administrator's name", options.name);
   const User user{.name = options.name, .key_id = random_name()};
   const std::string certificate = issue_user_certificate(cluster.cluster(), user);
   const Catalog catalog = cluster.change(NoChange{});
-  if (const auto found = catalog.users.find(user.name); found != catalog.users.end() &&
-                                                        !found->second.key_id.empty() &&
-                                                        !found->second.revoked && !options.renew) {
-    throw Error("{} already has a certificate; --renew replaces it", user.name);
+  if (const auto found = catalog.users.find(user.name);
+      found != catalog.users.end() && !found->second.key_id.empty() && !options.renew) {
+    if (!found->second.revoked) throw Error("{} already has a certificate; --renew replaces it", user.name);
+    throw Error("{} was revoked; choose another name, or --renew lets them in again with their {} streams",
+                user.name, streams_of(catalog, user.name));
+  }
+  if (const size_t streams = streams_of(catalog, user.name); streams != 0 && !options.renew) {
+    throw Error("there are already {} streams under the name {}; --renew hands them over", streams,
+                user.name);
   }
   std::filesystem::create_directories(options.out);
   if (!std::filesystem::is_empty(options.out))
@@ -37,6 +48,12 @@ void add(const Options& options, const Administration& cluster) {
 }
 
 void limit(const Options& options, const Administration& cluster) {
+  // Without credentials, a user is only a name that streams are opened under.
+  if (const Catalog catalog = cluster.change(NoChange{});
+      !cluster.cluster().credentials.empty() && options.name != kAdministratorName &&
+      !catalog.users.contains(options.name) && streams_of(catalog, options.name) == 0) {
+    throw Error("there is no user {}; see `seamgrid user list`", options.name);
+  }
   const auto bytes = [](std::optional<uint32_t> mib) {
     return mib ? std::optional(uint64_t{*mib} << 20) : std::nullopt;
   };
@@ -83,7 +100,8 @@ Command::Action configure(CLI::App& app) {
   }
   adding->add_option("--out", options->out, "A new directory for the user's cluster file and certificate")
       ->required();
-  adding->add_flag("--renew", options->renew, "Replace the user's certificate, which stops working");
+  adding->add_flag("--renew", options->renew,
+                   "Give a name that is in use a new certificate; the old one stops working");
   limiting->add_option("--streams", options->streams, "Most streams");
   limiting->add_option("--undecoded_mib", options->undecoded_mib, "Most undecoded rounds on a node");
   limiting->add_option("--unread_mib", options->unread_mib, "Most unread rounds on a node");

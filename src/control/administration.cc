@@ -63,15 +63,25 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
     throw Error("{} is off loopback, which needs TLS, and this cluster has no credentials", member.host);
   }
   if (replaces == member.id) throw Error("a replacement needs an id of its own");
-  if (replaces && !change(NoChange{}).members.contains(*replaces))
-    throw Error("the cluster has no node {}", *replaces);
+  const Catalog before = change(NoChange{});
+  if (replaces && !before.members.contains(*replaces)) throw Error("the cluster has no node {}", *replaces);
 
-  record_members(change(RegisterNode{member}));
-  spdlog::info("node {} is in {}; start it with that file", member.id, path_.string());
-  wait_for(fmt::format("node {} to start and catch up", member.id), [&] {
-    const ClusterStatus now = status();
-    return now.nodes.contains(member.id) && now.healthy(member.id);
-  });
+  const Catalog registered = change(RegisterNode{member});
+  try {
+    record_members(registered);
+    spdlog::info("node {} is in {}; start it with that file", member.id, path_.string());
+    wait_for(fmt::format("node {} to start and catch up", member.id), [&] {
+      const ClusterStatus now = status();
+      return now.nodes.contains(member.id) && now.healthy(member.id);
+    });
+  } catch (const std::exception&) {
+    if (before.members.contains(member.id)) throw;
+    // It would count towards every majority. It holds no streams yet.
+    const Catalog restored = change(RemoveNode{member.id});
+    spdlog::warn("node {} was taken out of the cluster again", member.id);
+    if (read_cluster_file(path_).members().contains(member.id)) record_members(restored);
+    throw;
+  }
   move_streams(AdmitNode{member.id, replaces});
   if (replaces) remove_machine(*replaces);
 }

@@ -42,6 +42,15 @@ void log_changes(const Catalog& before, const Catalog& after) {
   }
 }
 
+void log_peers(const std::set<NodeId>& were_down, const std::set<NodeId>& down) {
+  for (const NodeId id : down) {
+    if (!were_down.contains(id)) spdlog::warn("node {} can't be reached", id);
+  }
+  for (const NodeId id : were_down) {
+    if (!down.contains(id)) spdlog::info("node {} is no longer missing", id);
+  }
+}
+
 bool log_changes(const Catalog& before, const CatalogUpdate& update) {
   CatalogUpdate noteworthy;
   for (const CatalogWrite& write : update.writes) {

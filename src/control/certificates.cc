@@ -7,6 +7,7 @@
 #include <asio/ip/address.hpp>
 
 #include "base/error.h"
+#include "control/certificate_facts.h"
 
 namespace seamgrid {
 namespace {
@@ -115,6 +116,8 @@ std::string client_certificate(const CredentialFiles& files, const std::string& 
   return secret_pem(issue(common_name, &signer, {{NID_ext_key_usage, "clientAuth"}}));
 }
 
+bool is_valid(const Path& file) { return std::time(nullptr) < read_certificate(file).expiry(); }
+
 CredentialFiles files_of(const ClusterFile& cluster) {
   if (cluster.credentials.empty()) {
     throw Error(
@@ -130,11 +133,13 @@ std::vector<Path> make_credentials(const ClusterFile& cluster) {
   namespace fs = std::filesystem;
   const CredentialFiles files = files_of(cluster);
   std::vector<Path> made;
-  const auto make = [&](const Path& path, int mode, const auto& contents) {
-    if (fs::exists(path)) return;
+  const auto write = [&](const Path& path, int mode, const auto& contents) {
     make_directories(path.parent_path());
     replace_file(path, bytes_of(contents()), mode);
     made.push_back(path);
+  };
+  const auto make = [&](const Path& path, int mode, const auto& contents) {
+    if (!fs::exists(path)) write(path, mode, contents);
   };
   const auto make_authority = [&](const Path& certificate, const Path& signer, const std::string& name) {
     if (fs::exists(certificate)) return;  // A new key would not match it.
@@ -144,7 +149,11 @@ std::vector<Path> make_credentials(const ClusterFile& cluster) {
   make_authority(files.nodes_authority(), files.nodes_signer(), "Seamgrid nodes");
   make_authority(files.users_authority(), files.users_signer(), "Seamgrid users");
   for (const Member& node : cluster.nodes) {
-    make(files.node(node.id), kSecret, [&] { return node_certificate(files, node); });
+    const Path file = files.node(node.id);
+    const auto contents = [&] { return node_certificate(files, node); };
+    if (fs::exists(file) && !(is_valid(file) && read_certificate(file).is_for(node.host)))
+      write(file, kSecret, contents);
+    make(file, kSecret, contents);
   }
   make(files.client(), kSecret, [&] { return client_certificate(files, std::string(kAdministratorName)); });
   return made;

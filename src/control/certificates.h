@@ -5,7 +5,8 @@
 namespace seamgrid {
 
 /// Makes whatever the cluster's credentials directory lacks: the two authorities, a certificate for each
-/// node, and the administrator's. Returns the files that it made.
+/// node, and the administrator's. A node's is also replaced if it has expired, or is for another address.
+/// Returns the files that it made.
 std::vector<Path> make_credentials(const ClusterFile& cluster);
 
 /// A certificate and its key, in PEM. It counts only while the catalog has `user`'s key id.

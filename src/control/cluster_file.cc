@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <asio/ip/address.hpp>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
 #include <set>
 
 #include "base/error.h"
@@ -77,7 +78,12 @@ std::string Member::listen_host() const {
   if (host == "localhost") return "127.0.0.1";
   std::error_code not_numeric;
   asio::ip::make_address(host, not_numeric);
-  return not_numeric ? "0.0.0.0" : host;
+  if (!not_numeric) return host;
+  asio::io_context io;
+  std::error_code unknown;
+  const auto found = asio::ip::tcp::resolver(io).resolve(host, "", asio::ip::tcp::resolver::flags(), unknown);
+  const auto is_v6 = [](const auto& entry) { return entry.endpoint().address().is_v6(); };
+  return !found.empty() && std::all_of(found.begin(), found.end(), is_v6) ? "::" : "0.0.0.0";
 }
 
 std::map<NodeId, Member> ClusterFile::members() const {
@@ -157,6 +163,7 @@ void write_cluster_file(const Path& path, const ClusterFile& cluster) {
 
 Member member_at(NodeId id, const Address& address) {
   Member member{.id = id, .host = address.host, .port = address.port};
+  if (member.host.ends_with('.')) member.host.pop_back();  // No certificate can name a host with one.
   uint16_t next = address.port;
   for (const auto& [key, port] : kOtherPorts) member.*port = ++next;
   return member;

@@ -32,7 +32,8 @@ struct Member {
   bool operator==(const Member&) const = default;
 
   Address address() const { return {host, port}; }
-  /// What the node binds: `host` if it is a numeric address, and otherwise every interface.
+  /// What the node binds: `host` if it is a numeric address, and otherwise every interface, on IPv6 if
+  /// the name has no other address. It may wait for the lookup.
   std::string listen_host() const;
 };
 

@@ -34,7 +34,9 @@ std::string_view state_name(NodeState state) {
 
 void ClusterStatus::check_any_answers() const {
   if (std::ranges::any_of(nodes, [](const auto& node) { return node.second.reply.has_value(); })) return;
-  throw Error("no node gave its status; the first failure was: {}", nodes.begin()->second.failure);
+  const auto telling =
+      std::ranges::max_element(nodes, {}, [](const auto& node) { return node.second.refused; });
+  throw Error("no node gave its status; the first failure was: {}", telling->second.failure);
 }
 
 NodeState ClusterStatus::state(NodeId id) const {
@@ -50,9 +52,10 @@ NodeState ClusterStatus::state(NodeId id) const {
 }
 
 std::string ClusterStatus::problem(NodeId id) const {
-  const auto& [node, failure] = nodes.at(id);
-  if (!node) return failure;
-  return node->report.trouble.empty() ? node->etcd.problem : node->report.trouble;
+  const std::optional<NodeStatus>& node = nodes.at(id).reply;
+  if (!node) return nodes.at(id).failure;
+  const bool both = !node->etcd.problem.empty() && !node->report.trouble.empty();
+  return node->etcd.problem + (both ? "; " : "") + node->report.trouble;
 }
 
 bool ClusterStatus::healthy(NodeId id) const {

@@ -17,9 +17,11 @@ Catalog ControlClient::change(const std::map<NodeId, Member>& nodes, const Catal
   while (true) {
     std::string failure = "no node answers; is the cluster running?";
     bool any_answers = false;
-    for (const auto& [id, etcd_report] : ask_all<EtcdReport>(nodes, EtcdReportRequest{}, seconds(1))) {
-      if (!etcd_report.reply) {
-        if (!any_answers) failure = etcd_report.failure;
+    bool any_refuses = false;
+    for (const auto& [id, answer] : ask_all<EtcdReport>(nodes, EtcdReportRequest{}, seconds(1))) {
+      if (!answer.reply) {
+        if (!any_answers && !any_refuses) failure = answer.failure;
+        any_refuses |= answer.refused;
         continue;
       }
       any_answers = true;

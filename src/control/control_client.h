@@ -18,6 +18,7 @@ template <class Reply>
 struct Answer {
   std::optional<Reply> reply;
   std::string failure;
+  bool refused = false;  ///< The node itself gave the reason.
 };
 
 /// Asks nodes on their control ports. Any number of threads may use it.
@@ -46,6 +47,7 @@ class ControlClient {
         answers[id].reply = reply.get();
       } catch (const Error& error) {
         answers[id].failure = error.what();
+        answers[id].refused = dynamic_cast<const Unavailable*>(&error) == nullptr;
       }
     }
     return answers;

@@ -99,7 +99,11 @@ struct NodeStatus {
   Catalog catalog;
   uint32_t etcd_members = 0;  ///< How many etcd has, as far as this node knows.
   Caller caller;              ///< Whom the node took the asker for.
-  SG_FIELDS(version, pid, data_dir, etcd, settled, report, catalog, etcd_members, caller)
+  uint64_t free_disk_bytes = 0;
+  /// In Unix seconds: of its own certificate, or an authority's if that is sooner. 0 without credentials.
+  int64_t certificate_expiry = 0;
+  SG_FIELDS(version, pid, data_dir, etcd, settled, report, catalog, etcd_members, caller, free_disk_bytes,
+            certificate_expiry)
 };
 
 }  // namespace seamgrid

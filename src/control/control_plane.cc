@@ -10,6 +10,7 @@
 #include "control/catalog_history.h"
 #include "control/catalog_log.h"
 #include "control/catalog_plans.h"
+#include "control/certificate_facts.h"
 #include "control/control_service.h"
 #include "control/data_directory.h"
 #include "control/etcd/gateway.h"
@@ -17,6 +18,7 @@
 #include "control/etcd/supervisor.h"
 #include "control/free_ports.h"
 #include "control/monitor/page_server.h"
+#include "net/peer_name.h"
 
 namespace seamgrid {
 namespace {
@@ -26,6 +28,11 @@ using Outcome = CatalogResult::Outcome;
 
 /// A killed node lets go of its directory some time before it and its etcd close their sockets.
 DataDirectory take_over(const Path& data_dir, const ClusterFile& cluster, NodeId self) {
+  if (const TlsIdentity tls = node_identity(cluster, self);
+      tls.enabled() && !read_certificate(tls.certificate_and_key).is_for(cluster.node(self).host)) {
+    throw Error("node {}'s certificate isn't for {}; `seamgrid credentials` makes a new one", self,
+                cluster.node(self).host);
+  }
   DataDirectory directory(data_dir, cluster, self);
   wait_for_ports(cluster, self);
   return directory;
@@ -45,17 +52,19 @@ T await(Duration timeout, const char* failure, Start start) {
 
 class ControlPlane::State {
  public:
-  State(asio::io_context& io, ClusterFile cluster_file, NodeId self, const Path& data_dir, Handlers handlers)
+  State(asio::io_context& io, ClusterFile cluster_file, NodeId self, const Path& data_dir,
+        const LocalAccess& access, Handlers handlers)
       : io_(io),
         cluster_(std::move(cluster_file)),
         tls_(node_identity(cluster_, self)),
+        access_(access),
         handlers_(std::move(handlers)),
         directory_(take_over(data_dir, cluster_, self)),
         catalog_(directory_.load_catalog()),
         copy_(*catalog_, {.on_update = std::bind_front(&State::on_update, this),
                           .on_replace = std::bind_front(&State::on_replace, this)}),
         peers_(cluster_, tls_),
-        etcd_(cluster_.node(self), tls_, directory_.path()),
+        etcd_(cluster_.node(self), tls_, directory_.path(), etcds_callers()),
         supervisors_gateway_(tls_),
         followers_gateway_(tls_),
         supervisor_(cluster_, self, directory_.strangers(), supervisors_gateway_, etcd_, copy_,
@@ -65,21 +74,29 @@ class ControlPlane::State {
         supervisor_loop_([this] { return supervisor_.step(); }),
         follower_loop_([this] { return follower_.step(); }),
         service_(cluster_, self, services_backend()),
-        page_(cluster_, self, [this] { return status(); }) {}
+        page_(cluster_, self, access_, [this] { return status(); }) {}
 
   ~State() { save(); }
 
   const IndexedCatalog& catalog() const { return catalog_; }
   double etcd_cpu_seconds() const { return etcd_.cpu_seconds(); }
 
-  void observe(const DiskAge& disk, std::set<NodeId> down) {
-    down_.set(std::move(down));
+  void observe(const DiskAge& disk, const std::set<NodeId>& down) {
+    log_peers(down_.exchange(down), down);
     if (disk_.exchange(disk) != disk) supervisor_loop_.wake();
   }
 
   Caller identify(const Catalog& catalog, const std::string& peer_name) const {
-    if (cluster_.credentials.empty()) return {Caller::Role::kNode, "default"};
-    return identify_caller(catalog, peer_name);
+    try {
+      if (tls_.enabled()) return identify_caller(catalog, peer_name);
+      if (access_.admits(peer_name, catalog.upgraded()))
+        return {Caller::Role::kNode, std::string(kDefaultUser)};
+      throw Error("this cluster belongs to {}; start your own, or have it started with --shared",
+                  unix_user_name(access_.owner));
+    } catch (const Error& error) {
+      if (!peer_name.empty()) log_refusal(peer_name, error.what());
+      throw;
+    }
   }
 
   CatalogFollower::Plan plan(const CatalogChange& change) const {
@@ -105,6 +122,15 @@ class ControlPlane::State {
   }
 
  private:
+  /// Nothing if etcd needs no guard.
+  EtcdPortGuard::Admits etcds_callers() const {
+    if (tls_.enabled() || access_.shared) return nullptr;
+    return [this](const std::string& peer_name) {
+      return access_.admits(peer_name,
+                            copy_.read([](const IndexedCatalog& catalog) { return catalog->upgraded(); }));
+    };
+  }
+
   EtcdSupervisor::Host supervisors_host() {
     return {.now = Clock::now,
             .survey = std::bind_front(&State::survey, this),
@@ -220,6 +246,11 @@ class ControlPlane::State {
         await<std::pair<NodeReport, Catalog>>(2s, "it is too busy to report", [this](const auto& deliver) {
           on_io([this, deliver] { deliver({handlers_.report(), *catalog_}); });
         });
+    if (certificate_expiry_ != 0 && std::time(nullptr) >= certificate_expiry_) {
+      report.trouble = "its certificate has expired; `seamgrid credentials` makes a new one";
+    }
+    std::error_code unknown;
+    const std::filesystem::space_info space = std::filesystem::space(directory_.path(), unknown);
     return {.version = SEAMGRID_VERSION,
             .pid = getpid(),
             .data_dir = directory_.real_data_dir(),
@@ -227,7 +258,9 @@ class ControlPlane::State {
             .settled = view.settled && follower_.following() && catalog.revision != 0,
             .report = std::move(report),
             .catalog = std::move(catalog),
-            .etcd_members = view.etcd_members};
+            .etcd_members = view.etcd_members,
+            .free_disk_bytes = unknown ? 0 : space.available,
+            .certificate_expiry = certificate_expiry_};
   }
 
   Catalog change(const CatalogChange& wanted) {
@@ -246,6 +279,8 @@ class ControlPlane::State {
   asio::io_context& io_;
   const ClusterFile cluster_;
   const TlsIdentity tls_;
+  const int64_t certificate_expiry_ = tls_.enabled() ? tls_.expiry() : 0;
+  const LocalAccess access_;
   const Handlers handlers_;
   const std::shared_ptr<int> alive_ = std::make_shared<int>();
   DataDirectory directory_;
@@ -271,8 +306,8 @@ class ControlPlane::State {
 };
 
 ControlPlane::ControlPlane(asio::io_context& io, const ClusterFile& cluster, NodeId self,
-                           const Path& data_dir, Handlers handlers)
-    : state_(std::make_unique<State>(io, cluster, self, data_dir, std::move(handlers))) {}
+                           const Path& data_dir, const LocalAccess& access, Handlers handlers)
+    : state_(std::make_unique<State>(io, cluster, self, data_dir, access, std::move(handlers))) {}
 
 ControlPlane::~ControlPlane() = default;
 
@@ -282,9 +317,7 @@ const StreamRecord* ControlPlane::stream(const std::string& user, const std::str
   return state_->catalog().stream(user, name);
 }
 
-void ControlPlane::observe(const DiskAge& disk, std::set<NodeId> down) {
-  state_->observe(disk, std::move(down));
-}
+void ControlPlane::observe(const DiskAge& disk, const std::set<NodeId>& down) { state_->observe(disk, down); }
 
 void ControlPlane::create_stream(const StreamRecord& wanted, Done done, uint64_t as_of) {
   state_->submit(state_->plan(wanted, as_of), wanted, std::move(done));

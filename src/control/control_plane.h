@@ -7,6 +7,7 @@
 
 #include "control/catalog_result.h"
 #include "control/etcd/report.h"
+#include "control/local_access.h"
 #include "control/node_report.h"
 
 namespace seamgrid {
@@ -33,7 +34,7 @@ class ControlPlane {
   /// Locks `data_dir`, and keeps its own files in `data_dir`/control. Throws `Error` if etcd isn't installed,
   /// the directory belongs to another node or cluster, or it or a port is still in use after a wait.
   ControlPlane(asio::io_context& io, const ClusterFile& cluster, NodeId self, const Path& data_dir,
-               Handlers handlers);
+               const LocalAccess& access, Handlers handlers);
   ~ControlPlane();
 
   /// The local copy, which may be behind but never goes back. After a restart it is the copy last saved. With
@@ -44,7 +45,7 @@ class ControlPlane {
 
   /// Tells it what the node has heard from its peers. Call it every 100 ms or so. Those that are `down` are
   /// the last choice for a replica.
-  void observe(const DiskAge& disk, std::set<NodeId> down);
+  void observe(const DiskAge& disk, const std::set<NodeId>& down);
 
   // When `done` is called with `kDone`, `catalog()` already shows the result.
 
@@ -62,7 +63,7 @@ class ControlPlane {
   void refresh(Done done);
 
   /// From `Connection::peer_name`. Throws `Error` for a user who is unknown or revoked, so ask again on each
-  /// change. Without TLS every caller counts as a node, with the user name "default".
+  /// change. Without TLS a caller whom `LocalAccess` admits counts as a node, with the user name "default".
   Caller identify(const std::string& peer_name) const;
 
   /// Of this node's etcd processes, those that have ended included.

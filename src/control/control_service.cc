@@ -1,6 +1,9 @@
 #include "control/control_service.h"
 
 #include <httplib.h>
+#include <spdlog/spdlog.h>
+
+#include "base/printable.h"
 
 namespace seamgrid {
 namespace {
@@ -73,12 +76,21 @@ Catalog ControlService::change(const Caller& caller, CatalogChange change) const
         "\"{}\" is the administrator's name; `seamgrid credentials --renew_admin` replaces that certificate",
         kAdministratorName);
   }
-  if (caller.role == Caller::Role::kUser && !std::holds_alternative<NoChange>(change)) {
-    auto* const deletion = std::get_if<DeleteStreams>(&change);
-    if (deletion == nullptr) throw Error("only the administrator may change users or machines");
-    const Catalog own = this->change(caller, NoChange{});
+  auto* const deletion = std::get_if<DeleteStreams>(&change);
+  if (caller.role == Caller::Role::kUser && deletion == nullptr &&
+      !std::holds_alternative<NoChange>(change)) {
+    throw Error("only the administrator may change users or machines");
+  }
+  if (deletion != nullptr) {
+    const Catalog visible = this->change(caller, NoChange{});
     std::erase_if(deletion->acknowledged,
-                  [&](const auto& stream) { return !own.streams.contains(stream.first); });
+                  [&](const auto& stream) { return !visible.streams.contains(stream.first); });
+    for (const auto& [id, rounds] : deletion->acknowledged) {
+      if (caller.role == Caller::Role::kUser) break;
+      const StreamRecord& stream = visible.streams.at(id);
+      spdlog::info("the administrator deletes stream {} of {}, with {} rounds", printable(stream.name),
+                   printable(stream.user), rounds);
+    }
   }
   Catalog catalog = backend_.change(change);
   hide_others(caller, catalog);

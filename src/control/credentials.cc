@@ -1,10 +1,16 @@
 #include "control/credentials.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include <asio/ssl.hpp>
+#include <mutex>
+#include <set>
 
 #include "base/error.h"
+#include "base/printable.h"
+#include "control/certificate_facts.h"
+#include "net/peer_name.h"
 
 namespace seamgrid {
 namespace {
@@ -15,7 +21,19 @@ Path readable(Path path) {
   } catch (const Error& error) {
     throw Error("{}; `seamgrid credentials` makes a cluster's certificates", error.what());
   }
+  if (const int64_t expiry = read_certificate(path).expiry(); std::time(nullptr) >= expiry) {
+    throw Error("the certificate in {} expired on {}; the administrator can make a new one", path.string(),
+                date_text(expiry));
+  }
   return path;
+}
+
+int log_failed_verification(int accepted, X509_STORE_CTX* check) {
+  if (accepted == 0) {
+    log_refusal(common_name_of(X509_STORE_CTX_get0_cert(check)),
+                X509_verify_cert_error_string(X509_STORE_CTX_get_error(check)));
+  }
+  return accepted;
 }
 
 TlsContext make_context(const TlsIdentity& identity) {
@@ -39,7 +57,16 @@ void TlsIdentity::configure(SSL_CTX& context) const {
   }
   SSL_CTX_set_min_proto_version(&context, TLS1_3_VERSION);
   SSL_CTX_set_num_tickets(&context, 0);
-  SSL_CTX_set_verify(&context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_verify(&context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
+                     users_authority.empty() ? nullptr : log_failed_verification);
+}
+
+int64_t TlsIdentity::expiry() const {
+  int64_t first = INT64_MAX;
+  for (const Path& file : {certificate_and_key, servers_authority, users_authority}) {
+    if (!file.empty()) first = std::min(first, read_certificate(file).expiry());
+  }
+  return first;
 }
 
 TlsIdentity node_identity(const ClusterFile& cluster, NodeId id) {
@@ -61,6 +88,24 @@ TlsContext client_tls(const ClusterFile& cluster) { return make_context(client_i
 
 std::string node_common_name(NodeId id) { return fmt::format("node:{}", id); }
 std::string user_common_name(const User& user) { return fmt::format("user:{}:{}", user.name, user.key_id); }
+
+std::string own_user_name(const ClusterFile& cluster) {
+  if (cluster.credentials.empty()) return std::string(kDefaultUser);
+  const std::string name = read_certificate(client_identity(cluster).certificate_and_key).common_name();
+  if (name == kAdministratorName) return std::string(kAdministratorName);
+  const size_t start = name.find(':') + 1;
+  return name.substr(start, name.rfind(':') - start);
+}
+
+void log_refusal(const std::string& peer_name, std::string_view reason) {
+  constexpr size_t kMostNames = 1000;  // Anyone can make up a certificate.
+  static std::mutex mutex;
+  static std::set<std::string> logged;
+  const std::lock_guard lock(mutex);
+  if (logged.size() < kMostNames && logged.insert(peer_name).second) {
+    spdlog::warn("refused {:?}: {}", peer_name.substr(0, 100), printable(reason));
+  }
+}
 
 Caller identify_caller(const Catalog& catalog, const std::string& common_name) {
   const auto renewed = catalog.users.find(std::string(kAdministratorName));

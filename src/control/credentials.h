@@ -29,11 +29,13 @@ struct TlsIdentity {
 
   bool enabled() const { return !certificate_and_key.empty(); }
   const char* scheme() const { return enabled() ? "https://" : "http://"; }
+  /// When the first of its certificates expires, in Unix seconds.
+  int64_t expiry() const;
   /// Requires TLS 1.3 and the peer's certificate. Throws `Error` if a file can't be used.
   void configure(ssl_ctx_st& context) const;
 };
 
-// All of these throw `Error` if a file is missing.
+// All of these throw `Error` if a file is missing, or its certificate has expired.
 
 TlsIdentity node_identity(const ClusterFile& cluster, NodeId id);
 TlsIdentity client_identity(const ClusterFile& cluster);
@@ -49,6 +51,14 @@ std::string node_common_name(NodeId id);
 std::string user_common_name(const User& user);
 /// The first administrator's certificate has just this name. A later one is that of the user so named.
 constexpr std::string_view kAdministratorName = "admin";
+/// Whose streams a caller without a certificate means.
+constexpr std::string_view kDefaultUser = "default";
+
+/// The user whom this cluster file's client speaks as.
+std::string own_user_name(const ClusterFile& cluster);
+
+/// Logs it, unless it has been logged before. Any thread may call it.
+void log_refusal(const std::string& peer_name, std::string_view reason);
 
 /// Who holds the verified certificate with this name. Throws `Error` if the catalog doesn't admit them.
 Caller identify_caller(const Catalog& catalog, const std::string& common_name);

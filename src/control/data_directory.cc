@@ -55,6 +55,10 @@ DataDirectory::DataDirectory(const Path& data_dir, const ClusterFile& cluster, N
     : path_(data_dir / "control"), cluster_(cluster.name), self_(self) {
   make_directories(path_);
   lock_ = lock_directory(data_dir);
+  for (const char* part : {"control", "journal", "models"}) {  // Version 1 left them open to all.
+    std::error_code absent;
+    fs::permissions(data_dir / part, fs::perms::owner_all, absent);
+  }
   if (fs::exists(path_ / kForeignMark)) set_foreign_data_aside();
   std::optional<SavedCatalog> saved = read_saved(path_ / "catalog");
   if (saved && (saved->cluster != cluster.name || saved->node != self)) {

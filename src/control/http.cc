@@ -31,6 +31,13 @@ HttpReply HttpClient::post(const std::string& path, const std::string& body, con
   client_->set_write_timeout(timeout);
   client_->set_read_timeout(timeout);
   httplib::Result result = client_->Post(path, body, content_type);
+  if (const auto* const tls = dynamic_cast<const httplib::SSLClient*>(client_.get());
+      tls != nullptr && result.error() == httplib::Error::SSLServerVerification) {
+    const long verdict = tls->get_openssl_verify_result();
+    throw Unavailable(
+        "the certificate at {} is refused: {}", to_string(server_),
+        verdict == X509_V_OK ? "it is for another address" : X509_verify_cert_error_string(verdict));
+  }
   if (!result) {
     throw Unavailable("no answer from {} ({} error)", to_string(server_), httplib::to_string(result.error()));
   }
@@ -101,7 +108,9 @@ HttpServer::~HttpServer() {
 }
 
 std::string peer_name(const httplib::Request& request) {
-  return request.ssl == nullptr ? std::string() : verified_peer_name(request.ssl);
+  return request.ssl != nullptr ? verified_peer_name(request.ssl)
+                                : local_peer_name({request.local_addr, uint16_t(request.local_port)},
+                                                  {request.remote_addr, uint16_t(request.remote_port)});
 }
 
 }  // namespace seamgrid

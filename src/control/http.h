@@ -54,7 +54,7 @@ class HttpServer {
   std::thread thread_;
 };
 
-/// The common name in the client's verified certificate. Empty without TLS.
+/// The common name in the client's verified certificate. Without TLS, its `local_peer_name`.
 std::string peer_name(const httplib::Request& request);
 
 }  // namespace seamgrid

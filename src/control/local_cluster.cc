@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <regex>
 
 #include "base/parallel.h"
 #include "base/process.h"
@@ -55,6 +56,18 @@ void stop_processes(std::vector<pid_t> pids) {
   if (!pids.empty()) throw Error("process {} is still there after SIGKILL", pids.front());
 }
 
+/// Where the directory that a node of `up` holds open is now. Nothing while the node starts.
+std::optional<Path> locked_directory(pid_t pid) {
+  static const std::regex kName("node[0-9]+");
+  std::error_code gone;
+  for (std::filesystem::directory_iterator open(fmt::format("/proc/{}/fd", pid), gone), end; open != end;
+       open.increment(gone)) {
+    Path target = std::filesystem::read_symlink(*open, gone);
+    if (std::regex_match(target.filename().string(), kName)) return target;
+  }
+  return std::nullopt;
+}
+
 /// A node that is paused or out of disk won't mend by being waited for.
 bool can_do_without(const ClusterStatus& status, NodeId id) {
   const NodeState state = status.state(id);
@@ -73,7 +86,21 @@ std::vector<std::string> LocalCluster::command(NodeId id) const {
   return {"node", "--cluster", cluster_file(), "--id", std::to_string(id)};
 }
 
-std::vector<pid_t> LocalCluster::pids(NodeId id) const { return find_processes(command(id)); }
+// No pid file is trusted, and a command line is out of date once the folder has been renamed.
+std::vector<pid_t> LocalCluster::pids(std::optional<NodeId> id) const {
+  std::vector<std::string> words = command(id.value_or(0));
+  if (!id) words.pop_back();
+  const std::vector<pid_t> named = find_processes(words);
+  std::vector<pid_t> nodes = find_processes({"node", "--cluster"});
+  std::erase_if(nodes, [&](pid_t pid) {
+    std::error_code gone;
+    const std::optional<Path> held = locked_directory(pid);
+    if (!held) return std::ranges::count(named, pid) == 0;
+    return (id && held->filename() != data_dir(*id).filename()) ||
+           !std::filesystem::equivalent(*held, directory_ / held->filename(), gone);
+  });
+  return nodes;
+}
 
 ClusterFile LocalCluster::read_or_create(const LocalClusterOptions& options) const {
   if (!std::filesystem::exists(cluster_file())) {
@@ -122,6 +149,7 @@ void LocalCluster::up(const LocalClusterOptions& options) const {
       if (started.contains(member.id) || !pids(member.id).empty()) continue;
       std::vector<std::string> arguments = command(member.id);
       arguments.insert(arguments.end(), {"--dir", data_dir(member.id), "--units", std::to_string(units)});
+      if (options.shared) arguments.emplace_back("--shared");
       started[member.id] = spawn({.program = std::filesystem::canonical(options.program),
                                   .arguments = arguments,
                                   .log = log(member.id),
@@ -133,21 +161,26 @@ void LocalCluster::up(const LocalClusterOptions& options) const {
                     log(id).string());
     }
     const ClusterStatus status = gather_status(cluster, client, 2s);
+    for (const auto& [id, node] : status.nodes) {
+      if (started.contains(id) && node.reply && node.reply->etcd.failed_starts > 1) {
+        throw Error("node {}: {}; the nodes were left running", id, status.problem(id));
+      }
+    }
     const auto awaited = std::ranges::find_if(wanted, [&](const Member& node) {
       if (!status.nodes.contains(node.id) || status.healthy(node.id)) return false;
       return started.contains(node.id) || !can_do_without(status, node.id) || pids(node.id).empty();
     });
     if (awaited == wanted.end()) return;
     if (const NodeId id = awaited->id; Clock::now() > deadline) {
-      throw Error("node {} is still {} after {} s (see {}); the nodes were left running", id,
-                  state_name(status.state(id)), to_seconds(kStartLimit), log(id).string());
+      throw Error("node {} is still {} after {} s: {} (see {}); the nodes were left running", id,
+                  state_name(status.state(id)), to_seconds(kStartLimit), status.problem(id),
+                  log(id).string());
     }
   }
 }
 
 size_t LocalCluster::down() const {
-  // No pid file is trusted: only a process whose command line names this cluster's file is stopped.
-  const std::vector<pid_t> nodes = find_processes({"node", "--cluster", cluster_file()});
+  const std::vector<pid_t> nodes = pids(std::nullopt);
   if (nodes.empty() && !std::filesystem::exists(cluster_file())) {
     throw Error("there is no cluster in {}", directory_.string());
   }

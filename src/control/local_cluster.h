@@ -17,6 +17,8 @@ struct LocalClusterOptions {
   std::optional<NodeId> only;
   /// A new cluster gets credentials, as one on several machines must.
   bool tls = false;
+  /// See `LocalAccess`.
+  bool shared = false;
   /// The `seamgrid` program.
   Path program = "/proc/self/exe";
   /// Otherwise the nodes die with the thread that called `up`, however it ends.
@@ -32,8 +34,8 @@ class LocalCluster {
 
   Path data_dir(NodeId id) const;
   Path log(NodeId id) const;
-  /// Empty unless the node is running.
-  std::vector<pid_t> pids(NodeId id) const;
+  /// Of one node or of all, if they are running.
+  std::vector<pid_t> pids(std::optional<NodeId> id) const;
 
   /// Creates the cluster if need be, starts the nodes that aren't running, and waits until they serve.
   void up(const LocalClusterOptions& options) const;
@@ -41,7 +43,7 @@ class LocalCluster {
   size_t down() const;
 
  private:
-  /// How a node's command line begins, which is what tells its process from all others.
+  /// How a node's command line begins.
   std::vector<std::string> command(NodeId id) const;
   ClusterFile read_or_create(const LocalClusterOptions& options) const;
 

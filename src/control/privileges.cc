@@ -10,22 +10,23 @@
 
 #include "base/error.h"
 #include "control/credentials.h"
+#include "control/local_access.h"
 
 namespace seamgrid {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uid_t kNobody = 65534;
-
 struct Account {
   uid_t user = kNobody;
   gid_t group = kNobody;
 };
 
-Account account_for(const Path& directory) {
+Account account_for(const Path& directory, const ClusterFile& cluster) {
   struct stat status {};
   if (stat(directory.c_str(), &status) != 0) throw_errno("can't examine " + directory.string());
+  if (cluster.credentials.empty() && (status.st_uid == 0 || status.st_uid == kNobody))
+    return {kUnnamedUser, kUnnamedUser};
   if (status.st_uid == 0) return {};
   return {status.st_uid, status.st_gid != 0 ? status.st_gid : kNobody};
 }
@@ -35,7 +36,8 @@ void check_is_for_a_node(const Path& directory) {
   constexpr std::array kUsual{"control", "journal", "models", "lost+found"};
   if (fs::exists(directory / "control" / "catalog")) return;
   for (const auto& entry : fs::directory_iterator(directory)) {
-    if (const Path name = entry.path().filename(); std::ranges::count(kUsual, name) == 0) {
+    const Path name = entry.path().filename();
+    if (std::ranges::count(kUsual, name) == 0 && !name.string().starts_with("journal.aside-")) {
       throw Error("{} holds {}, which isn't a node's; give the node an empty directory of its own",
                   directory.string(), name.string());
     }
@@ -70,7 +72,7 @@ void leave_root(ClusterFile& cluster, NodeId self, Path& data_dir) {
   make_directories(data_dir);
   check_is_for_a_node(data_dir);
   make_directories(data_dir / "control");
-  const Account account = account_for(data_dir);
+  const Account account = account_for(data_dir, cluster);
   const bool runnable =
       (fs::status("/proc/self/exe").permissions() & fs::perms::others_exec) != fs::perms::none;
   if (!runnable || !hand_over(data_dir, account)) {
@@ -87,7 +89,7 @@ void leave_root(ClusterFile& cluster, NodeId self, Path& data_dir) {
   }
   fs::current_path(data_dir);
   become(account);
-  data_dir = "/proc/self/cwd";
+  data_dir = fmt::format("/proc/{}/cwd", getpid());  // Not "self", since etcd may run elsewhere.
   if (credentials.empty()) return;
   cluster.credentials = data_dir / "control" / "credentials";
   fs::create_directories(cluster.credentials);

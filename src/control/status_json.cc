@@ -1,5 +1,7 @@
 #include "control/status_json.h"
 
+#include "control/certificate_facts.h"
+
 namespace seamgrid {
 namespace {
 
@@ -24,6 +26,9 @@ Json node_json(const ClusterStatus& status, const Member& member) {
           {"needed_because", why_needed},
           {"streams_catching_up", node.report.streams_catching_up},
           {"journal_bytes", if_known(node.report.journal_bytes)},
+          {"free_disk_bytes", node.etcd.program >= ClusterVersion::k2 ? Json(node.free_disk_bytes) : Json()},
+          {"certificate_expires",
+           node.certificate_expiry != 0 ? Json(date_text(node.certificate_expiry)) : Json()},
           {"rounds_decoded", if_known(node.report.rounds_decoded)},
           {"refusals", if_known(node.report.refusals)},
           {"cpu_seconds", node.report.cpu_seconds},

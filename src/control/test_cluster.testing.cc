@@ -41,7 +41,7 @@ void ControlTestCluster::start(NodeId id) {
 
 void ControlTestCluster::start_here(NodeId id) {
   planes_.emplace(id,
-                  std::make_unique<ControlPlane>(io_, file, id, data_dir(id),
+                  std::make_unique<ControlPlane>(io_, file, id, data_dir(id), LocalAccess{},
                                                  ControlPlane::Handlers{.report = [this] { return report; },
                                                                         .on_restart_needed =
                                                                             [this, id] {

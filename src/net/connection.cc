@@ -119,6 +119,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
 
   void begin() {
     tune(socket_.native_handle(), remote_.has_value());
+    if (!tls_ && !remote_) peer_name_ = local_peer_name(socket_.native_handle());
     if (tls_) guarded([&] { decrypt({}); });  // A caller speaks first.
     read();
     write();

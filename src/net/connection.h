@@ -58,7 +58,8 @@ class Connection {
   /// Calls `action` once all that is queued now has been handed to the system, unless the connection closes
   /// first. Never from inside this.
   virtual void when_written(std::function<void()> action) = 0;
-  /// The common name in the peer's verified certificate, from the first frame on. Empty without TLS.
+  /// The common name in the peer's verified certificate, from the first frame on. Without TLS, a listener
+  /// gets the caller's `local_peer_name`, and the caller nothing.
   virtual const std::string& peer_name() const = 0;
 };
 

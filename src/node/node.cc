@@ -34,7 +34,7 @@ class Node::State final : roundlog::Host {
         io_(io),
         options_(std::move(options)),
         tls_(node_tls(options_.cluster, options_.id)),
-        control_(io, options_.cluster, options_.id, options_.data_dir,
+        control_(io, options_.cluster, options_.id, options_.data_dir, options_.access,
                  {.on_change = [this](const std::vector<StreamId>& changed) { on_catalog(changed); },
                   .report = [this] { return report(); },
                   .on_disk_current = [this] { log_.forget_old_disk(); },
@@ -243,7 +243,7 @@ class Node::State final : roundlog::Host {
       if (id != options_.id && peers_.is_down(id)) down.insert(id);
     }
     const roundlog::DiskAge disk = log_.disk_age();
-    control_.observe({disk.known_old, disk.compared_with}, std::move(down));
+    control_.observe({disk.known_old, disk.compared_with}, down);
   }
 
   double cpu_seconds() const {

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "control/cluster_file.h"
+#include "control/local_access.h"
 #include "pool/pool.h"
 #include "system/asio_loop.h"
 
@@ -13,6 +14,7 @@ struct NodeOptions {
   NodeId id = 0;
   Path data_dir;
   PoolOptions pool;
+  LocalAccess access;
 };
 
 /// `loop.run()` throws this when the node can't go on with the catalog that the cluster has. Make a new node.

@@ -185,7 +185,7 @@ void Session::handle(const wire::Hello& hello) {
   if ((hello.from || hello.borrows_units) && caller.role != Caller::Role::kNode)
     throw Error("only a node may speak as one");
   const std::string& certified = channel_.connection()->peer_name();
-  if (hello.from && !certified.empty() && certified != node_common_name(*hello.from))
+  if (hello.from && !parts_.cluster.credentials.empty() && certified != node_common_name(*hello.from))
     throw Error("the certificate of \"{}\" isn't that of node {}", certified, *hello.from);
   caller_ = caller;
   peer_ = hello.from;

@@ -70,12 +70,15 @@ Path find_etcd() {
       "`sudo apt-get install etcd-server`");
 }
 
-EtcdProcess::EtcdProcess(Member self, TlsIdentity tls, const Path& directory)
+EtcdProcess::EtcdProcess(Member self, TlsIdentity tls, const Path& directory,
+                         const EtcdPortGuard::Admits& admits)
     : self_(std::move(self)),
       tls_(std::move(tls)),
       data_(directory / "etcd"),
       log_(directory / "etcd.log"),
-      version_(version_of(program_, log_)) {}
+      version_(version_of(program_, log_)) {
+  if (admits) guard_.emplace(self_, admits);
+}
 
 std::string EtcdProcess::alone() const {
   return fmt::format("node{}={}{}", self_.id, tls_.scheme(), etcd_peer_address(self_));
@@ -100,12 +103,17 @@ void EtcdProcess::join(const std::vector<EtcdMember>& members) {
 void EtcdProcess::restart() { start(alone(), "existing"); }
 
 void EtcdProcess::start(const std::string& initial_cluster, const std::string& cluster_state) {
+  const auto listen_url = [&](uint16_t port, const char* socket) {
+    return guard_ ? std::string("unix://") + socket : url(self_.listen_host(), port, tls_);
+  };
+  const Path run_in =
+      guard_ ? guard_->prepare_directory() : Path();  // etcd's sockets can only be where it runs.
   std::vector<std::string> arguments = {
       fmt::format("--name=node{}", self_.id),
-      "--data-dir=" + data_.string(),
-      "--listen-client-urls=" + url(self_.listen_host(), self_.etcd_port, tls_),
+      "--data-dir=" + std::filesystem::absolute(data_).string(),
+      "--listen-client-urls=" + listen_url(self_.etcd_port, EtcdPortGuard::kClientSocket),
       "--advertise-client-urls=" + url(self_.host, self_.etcd_port, tls_),
-      "--listen-peer-urls=" + url(self_.listen_host(), self_.etcd_peer_port, tls_),
+      "--listen-peer-urls=" + listen_url(self_.etcd_peer_port, EtcdPortGuard::kPeerSocket),
       "--initial-advertise-peer-urls=" + url(self_.host, self_.etcd_peer_port, tls_),
       "--initial-cluster=" + initial_cluster,
       "--initial-cluster-state=" + cluster_state,
@@ -139,7 +147,11 @@ void EtcdProcess::start(const std::string& initial_cluster, const std::string& c
   std::filesystem::remove(log_);
   // etcd would also obey ETCD_* and proxy variables. By default Go lets the heap double between collections.
   const std::vector<std::string> environment = {"GOMAXPROCS=1", "GOGC=25"};
-  pid_ = spawn({.program = program_, .arguments = arguments, .environment = environment, .log = log_});
+  pid_ = spawn({.program = program_,
+                .arguments = arguments,
+                .environment = environment,
+                .log = log_,
+                .directory = run_in});
 }
 
 bool EtcdProcess::reap(int wait_options) {

@@ -6,6 +6,7 @@
 
 #include "control/credentials.h"
 #include "control/etcd/etcd.h"
+#include "control/etcd/port_guard.h"
 
 namespace seamgrid {
 
@@ -15,7 +16,8 @@ Path find_etcd();
 /// A node's etcd as a child process, which dies with the thread that started it.
 class EtcdProcess final : public EtcdServer {
  public:
-  EtcdProcess(Member self, TlsIdentity tls, const Path& directory);
+  /// With `admits`, only the callers that it admits reach etcd.
+  EtcdProcess(Member self, TlsIdentity tls, const Path& directory, const EtcdPortGuard::Admits& admits);
   ~EtcdProcess() override { stop(); }
 
   void found() override;
@@ -44,6 +46,7 @@ class EtcdProcess final : public EtcdServer {
   const Path data_;
   const Path log_;
   const EtcdVersion version_;
+  std::optional<EtcdPortGuard> guard_;
   std::string failure_;
   std::atomic<pid_t> pid_ = 0;  ///< 0 unless there is a child to reap.
   std::atomic<double> ended_cpu_seconds_ = 0;

@@ -28,12 +28,17 @@ std::string metrics_text(const NodeStatus& node) {
     text += heading(name, help) + fmt::format("seamgrid_{} {}\n", name, value);
   };
   of_node("healthy", "1 if the node holds all that it should, and reports no trouble.",
-          node.settled && report.streams_catching_up == 0 && report.trouble.empty());
+          node.settled && report.streams_catching_up == 0 && report.trouble.empty() && !node.etcd.failing);
   of_node("etcd_voter", "1 if the node's etcd votes, and has a quorum.", node.etcd.serving);
   of_node("streams_catching_up", "Streams of which the node isn't yet a full replica.",
           report.streams_catching_up);
   of_node("units", "Unit processes.", report.unit_pids.size());
   of_node("journal_bytes", "Disk space that the journal takes.", report.journal_bytes);
+  of_node("free_disk_bytes", "Space that is left on the node's disk.", node.free_disk_bytes);
+  if (node.certificate_expiry != 0) {
+    of_node("certificate_expiry_seconds",
+            "When the node's certificate or an authority's expires, in Unix time.", node.certificate_expiry);
+  }
   of_node("rounds_saved_total", "Rounds that the node has saved.", report.rounds_saved);
   of_node("rounds_decoded_total", "Rounds that the node has decoded.", report.rounds_decoded);
   of_node("refusals_total", "Batches that the node has refused.", report.refusals);

@@ -20,10 +20,19 @@ bool names_loopback(const httplib::Request& request) {
   return is_loopback(host.substr(0, host.find(':')));
 }
 
+nlohmann::ordered_json without_names(nlohmann::ordered_json status) {
+  for (auto& user : status["users"]) user["name"] = "(hidden)";
+  for (auto& stream : status["streams"]) stream["user"] = stream["name"] = "(hidden)";
+  for (auto& node : status["nodes"]) node["data_dir"] = nullptr;
+  return status;
+}
+
 }  // namespace
 
-PageServer::PageServer(ClusterFile cluster, NodeId self, std::function<NodeStatus()> own_status)
+PageServer::PageServer(ClusterFile cluster, NodeId self, const LocalAccess& access,
+                       std::function<NodeStatus()> own_status)
     : cluster_(std::move(cluster)),
+      access_(access),
       client_(cluster_, node_identity(cluster_, self)),
       own_status_(std::move(own_status)) {
   try {
@@ -38,7 +47,8 @@ void PageServer::add_routes(httplib::Server& server) {
   server.set_default_headers({{"Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'"},
                               {"X-Content-Type-Options", "nosniff"},
                               {"Cache-Control", "no-store"}});
-  const auto serve = [&](const char* path, const char* type, std::function<std::string()> content) {
+  const auto serve = [&](const char* path, const char* type,
+                         std::function<std::string(bool with_names)> content) {
     server.Get(
         path, [this, type, content = std::move(content)](const auto& request, httplib::Response& response) {
           if (is_loopback(cluster_.page_host) && !names_loopback(request)) {
@@ -48,26 +58,31 @@ void PageServer::add_routes(httplib::Server& server) {
             return;
           }
           try {
-            response.set_content(content(), type);
+            response.set_content(content(access_.admits(peer_name(request), /*upgraded=*/true)), type);
           } catch (const Error& error) {
             response.status = kHttpUnavailable;
             response.set_content(error.what(), "text/plain");
           }
         });
   };
-  serve("/", "text/html; charset=utf-8", [this] { return status_page(recent_status()); });
-  serve(R"(/status\.json)", "application/json; charset=utf-8", [this] { return json_text(recent_status()); });
-  serve("/metrics", "text/plain; version=0.0.4; charset=utf-8",
-        [this] { return metrics_text(own_status_()); });
+  serve("/", "text/html; charset=utf-8",
+        [this](bool with_names) { return status_page(recent_status(with_names)); });
+  serve(R"(/status\.json)", "application/json; charset=utf-8",
+        [this](bool with_names) { return json_text(recent_status(with_names)); });
+  serve("/metrics", "text/plain; version=0.0.4; charset=utf-8", [this](bool with_names) {
+    NodeStatus status = own_status_();
+    if (!with_names) status.report.streams.clear();
+    return metrics_text(status);
+  });
 }
 
-nlohmann::ordered_json PageServer::recent_status() {
+nlohmann::ordered_json PageServer::recent_status(bool with_names) {
   const std::lock_guard lock(mutex_);
   if (Clock::now() >= stale_at_) {
     status_ = status_json(cluster_, gather_status(cluster_, client_, 1s));
     stale_at_ = Clock::now() + 1s;
   }
-  return status_;
+  return with_names ? status_ : without_names(status_);
 }
 
 }  // namespace seamgrid

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "control/control_client.h"
+#include "control/local_access.h"
 
 namespace seamgrid {
 
@@ -12,14 +13,16 @@ namespace seamgrid {
 class PageServer {
  public:
   /// `own_status` is called on the server's threads.
-  PageServer(ClusterFile cluster, NodeId self, std::function<NodeStatus()> own_status);
+  PageServer(ClusterFile cluster, NodeId self, const LocalAccess& access,
+             std::function<NodeStatus()> own_status);
 
  private:
   void add_routes(httplib::Server& server);
   /// However many people look, the nodes are asked at most once a second.
-  nlohmann::ordered_json recent_status();
+  nlohmann::ordered_json recent_status(bool with_names);
 
   const ClusterFile cluster_;
+  const LocalAccess access_;
   const ControlClient client_;
   const std::function<NodeStatus()> own_status_;
   std::mutex mutex_;

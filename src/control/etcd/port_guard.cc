@@ -1,0 +1,170 @@
+#include "control/etcd/port_guard.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <asio/local/stream_protocol.hpp>
+#include <asio/steady_timer.hpp>
+#include <asio/write.hpp>
+#include <thread>
+
+#include "base/error.h"
+#include "net/peer_name.h"
+
+namespace seamgrid {
+namespace {
+
+using asio::ip::tcp;
+using Unix = asio::local::stream_protocol;
+
+/// Copies bytes both ways until either side ends.
+class Relay : public std::enable_shared_from_this<Relay> {
+ public:
+  explicit Relay(tcp::socket caller) : caller_(std::move(caller)), etcd_(caller_.get_executor()) {}
+
+  void start(const Unix::endpoint& etcd) {
+    std::error_code ignored;
+    caller_.set_option(tcp::no_delay(true), ignored);
+    etcd_.async_connect(etcd, [this, self = shared_from_this()](std::error_code error) {
+      if (error) return;
+      copy(caller_, etcd_, inward_);
+      copy(etcd_, caller_, outward_);
+    });
+  }
+
+ private:
+  using Buffer = std::array<char, 32 << 10>;
+
+  template <class From, class To>
+  void copy(From& from, To& to, Buffer& buffer) {
+    from.async_read_some(
+        asio::buffer(buffer), [&, self = shared_from_this()](std::error_code error, size_t size) {
+          if (error) return close();
+          asio::async_write(to, asio::buffer(buffer, size), [&, self](std::error_code failure, size_t) {
+            failure ? close() : copy(from, to, buffer);
+          });
+        });
+  }
+
+  void close() {
+    std::error_code ignored;
+    caller_.close(ignored);
+    etcd_.close(ignored);
+  }
+
+  tcp::socket caller_;
+  Unix::socket etcd_;
+  Buffer inward_{};
+  Buffer outward_{};
+};
+
+class Port {
+ public:
+  Port(asio::io_context& io, const Address& address, const std::string& socket, EtcdPortGuard::Admits admits)
+      : acceptor_(io), pause_(io), etcd_(socket), admits_(std::move(admits)) {
+    try {
+      acceptor_ = tcp::acceptor(io, {asio::ip::make_address(address.host), address.port});
+    } catch (const std::system_error& error) {
+      throw Error("can't listen on {}: {}", to_string(address), error.code().message());
+    }
+    accept();
+  }
+
+ private:
+  void accept() {
+    acceptor_.async_accept([this](std::error_code error, tcp::socket caller) {
+      if (error) {  // Out of descriptors.
+        pause_.expires_after(std::chrono::milliseconds(100));
+        return pause_.async_wait([this](std::error_code) { accept(); });
+      }
+      if (admits_(local_peer_name(caller.native_handle())))
+        std::make_shared<Relay>(std::move(caller))->start(etcd_);
+      accept();
+    });
+  }
+
+  tcp::acceptor acceptor_;
+  asio::steady_timer pause_;
+  const Unix::endpoint etcd_;
+  const EtcdPortGuard::Admits admits_;
+};
+
+namespace fs = std::filesystem;
+
+/// Not under the node's directory, since tools that copy one fail at a socket. Not in $TMPDIR either, which
+/// may be closed to a node that has left root.
+class SocketDirectory {
+ public:
+  SocketDirectory() {
+    remove_abandoned();
+    std::string name = fmt::format("{}/{}XXXXXX", kParent, kPrefix);
+    if (mkdtemp(name.data()) == nullptr) throw_errno("can't make a directory for etcd's sockets in /tmp");
+    path_ = name;
+    lock_ = open_file(path_, O_RDONLY | O_DIRECTORY);
+    flock(lock_.get(), LOCK_EX);  // systemd's cleaner respects it too.
+  }
+  SocketDirectory(const SocketDirectory&) = delete;
+  ~SocketDirectory() { remove(path_); }
+
+  const Path& path() const { return path_; }
+
+ private:
+  static constexpr const char* kParent = "/tmp";
+  static constexpr const char* kPrefix = "seamgrid-etcd-";
+
+  static void remove(const Path& directory) {
+    std::error_code ignored;
+    for (const char* socket : {EtcdPortGuard::kClientSocket, EtcdPortGuard::kPeerSocket})
+      fs::remove(directory / socket, ignored);
+    fs::remove(directory, ignored);
+  }
+
+  /// Those of nodes that were killed. A new one may not be locked yet.
+  static void remove_abandoned() {
+    std::error_code ignored;
+    const auto long_ago = fs::file_time_type::clock::now() - std::chrono::minutes(1);
+    for (const auto& entry : fs::directory_iterator(kParent, ignored)) {
+      if (!entry.path().filename().string().starts_with(kPrefix) || entry.last_write_time(ignored) > long_ago)
+        continue;
+      const Fd lock(open(entry.path().c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+      if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) remove(entry.path());
+    }
+  }
+
+  Path path_;
+  Fd lock_;
+};
+
+}  // namespace
+
+class EtcdPortGuard::State {
+ public:
+  State(const Member& self, const Admits& admits)
+      : client_(io_, {self.listen_host(), self.etcd_port}, directory() / kClientSocket, admits),
+        peer_(io_, {self.listen_host(), self.etcd_peer_port}, directory() / kPeerSocket, admits),
+        thread_([this] { io_.run(); }) {}
+  ~State() { io_.stop(); }
+
+  Path directory() const { return directory_.path(); }
+
+ private:
+  const SocketDirectory directory_;
+  asio::io_context io_{1};
+  Port client_;
+  Port peer_;
+  std::jthread thread_;
+};
+
+EtcdPortGuard::EtcdPortGuard(const Member& self, const Admits& admits)
+    : state_(std::make_unique<State>(self, admits)) {}
+
+EtcdPortGuard::~EtcdPortGuard() = default;
+
+Path EtcdPortGuard::prepare_directory() const {
+  for (const char* socket : {kClientSocket, kPeerSocket}) fs::remove(state_->directory() / socket);
+  return state_->directory();
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,192 @@
+"""Real nodes that return with old, foreign, damaged or empty directories, and `seamgrid recover`."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+import stim
+
+import seamgrid as sg
+from harness import PROGRAM, Cluster, seamgrid, wait_until
+
+CIRCUIT = stim.Circuit.generated(
+    "repetition_code:memory", distance=3, rounds=4, after_clifford_depolarization=0.05
+)
+MakeCluster = Callable[..., Cluster]
+
+
+def write(cluster: Cluster, name: str, seed: int) -> None:
+    producer = sg.Cluster(cluster.file).open_producer(name, CIRCUIT)
+    producer.append_shots(CIRCUIT.compile_detector_sampler(seed=seed).sample(30))
+    producer.close(120)
+
+
+def check(cluster: Cluster, name: str, seed: int) -> None:
+    decoder = sg.Decoder.from_stim_circuit(CIRCUIT)
+    shots = CIRCUIT.compile_detector_sampler(seed=seed).sample(30)
+    found = [sorted(each.edges.tolist()) for each in sg.Cluster(cluster.file).open_consumer(name)]
+    assert found == [sorted(decoder.decode_to_edges_array(shot).tolist()) for shot in shots]
+
+
+def disk(cluster: Cluster, node: int) -> Path:
+    return cluster.directory / f"node{node}"
+
+
+def keep_copy(cluster: Cluster, node: int) -> Path:
+    """Copies a node's directory while it is stopped, and lets the copy grow old."""
+    cluster.kill(node)
+    copy = shutil.copytree(disk(cluster, node), cluster.directory / f"copy{node}")
+    cluster.up()
+    time.sleep(2)
+    return copy
+
+
+def put_back(cluster: Cluster, node: int, copy: Path | None) -> None:
+    shutil.rmtree(disk(cluster, node))
+    if copy:
+        copy.rename(disk(cluster, node))
+
+
+def start(cluster: Cluster, *nodes: int) -> None:
+    """Starts nodes that may not come to serve."""
+    for node in nodes:
+        words = [PROGRAM, "up", "--dir", cluster.directory, "--units", "1", "--only", str(node)]
+        with subprocess.Popen(words, stdout=subprocess.DEVNULL) as up:
+            wait_until(lambda node=node: cluster.node(node)["state"] not in ("stopped", "unreachable"))
+            up.kill()
+
+
+def all_serve(cluster: Cluster) -> bool:
+    return all(node["state"] == "serving" for node in cluster.status()["nodes"])
+
+
+def test_an_old_disk_waits_for_the_intact_one_and_says_so(cluster: Cluster) -> None:
+    copy = keep_copy(cluster, 0)
+    cluster.kill(2)
+    write(cluster, "newest", 1)
+    cluster.down()
+    put_back(cluster, 0, copy)
+    start(cluster, 0, 2)
+    wait_until(lambda: "node 0 has old or damaged data, node 1 doesn't answer" in cluster.node(2)["problem"])
+    cluster.up()
+    check(cluster, "newest", 1)
+
+
+def test_another_clusters_directory_is_set_aside(cluster: Cluster) -> None:
+    write(cluster, "stream", 1)
+    wait_until(lambda: all(any((disk(cluster, 2) / part).iterdir()) for part in ("journal", "models")))
+    time.sleep(1)  # For it to save its copy of the catalog.
+    foreign = keep_copy(cluster, 2)
+    cluster.destroy()
+    cluster.up()
+    write(cluster, "stream", 2)
+    cluster.kill(2)
+    put_back(cluster, 2, foreign)
+    cluster.up()
+    (aside,) = (disk(cluster, 2) / "control").glob("aside-*")
+    assert all(any((aside / part).iterdir()) for part in ("journal", "models", "control/etcd"))
+    cluster.kill(0)
+    check(cluster, "stream", 2)
+
+
+def test_a_flipped_bit_in_one_etcd_goes_no_further(cluster: Cluster) -> None:
+    write(cluster, "long-lived", 1)
+    store = disk(cluster, 0) / "control/etcd/member/snap/db"
+    wait_until(lambda: b"long-lived" in store.read_bytes())
+    cluster.kill(0)
+    store.write_bytes(store.read_bytes().replace(b"\nlong-lived", b"\nlong-livee"))
+    for node in range(3):
+        if node:
+            cluster.kill(node)
+        cluster.up()
+    logs = [(cluster.directory / f"node{node}.log").read_text() for node in range(3)]
+    assert "its store is damaged" in logs[0]
+    assert [log.count("joined as a learner") for log in logs] == [1, 1, 1], "only node 0 joins again"
+    check(cluster, "long-lived", 1)
+    cluster.run("stream", "delete", "long-lived")
+
+
+@pytest.mark.parametrize("fault", ["old", "empty"])
+def test_recover_brings_back_what_one_disk_holds(
+    make_cluster: MakeCluster, tmp_path: Path, fault: str
+) -> None:
+    cluster = make_cluster(3, "--tls")
+    cluster.run("user", "add", "ada", "--out", tmp_path / "ada")
+    write(cluster, "early", 1)
+    assert "needs no recovery" in cluster.run("recover", "--yes").stdout
+    copies = {node: keep_copy(cluster, node) if fault == "old" else None for node in (0, 1)}
+    write(cluster, "late", 2)
+    cluster.run("user", "revoke", "ada")
+    wait_until(lambda: all_serve(cluster))
+    ids = {stream["name"]: stream["id"] for stream in cluster.status()["streams"]}
+    cluster.down()
+    for node, copy in copies.items():
+        put_back(cluster, node, copy)
+
+    start(cluster, 0, 1, 2)
+    wait_until(lambda: "seamgrid recover" in cluster.node(2)["problem"])
+    told = cluster.run("recover").stdout
+    assert "late of admin" in told
+    assert "Nothing was changed" in told
+    assert not all_serve(cluster)
+    assert "The cluster serves" in cluster.run("recover", "--yes").stdout
+
+    write(cluster, "after", 3)
+    cluster.down()
+    cluster.up()
+    cluster.kill(2)
+    for seed, name in enumerate(["early", "late", "after"], 1):
+        check(cluster, name, seed)
+    now = {
+        stream["name"]: stream["id"] for stream in json.loads(cluster.run("stream", "list", "--json").stdout)
+    }
+    assert now.pop("after") > max(ids.values())
+    assert now == ids
+    assert "revoked" in Cluster(tmp_path / "ada").run("stream", "list", check=False).stderr
+
+
+def etcd_that(tmp_path: Path, script: str) -> dict[str, str]:
+    """An environment whose `etcd` runs `script` first."""
+    folder = tmp_path / "bin"
+    folder.mkdir(exist_ok=True)
+    (folder / "etcd").write_text(f'#!/bin/sh\n{script}\nexec {shutil.which("etcd")} "$@"\n')
+    (folder / "etcd").chmod(0o755)
+    return {**os.environ, "PATH": f"{folder}:{os.environ['PATH']}"}
+
+
+def test_an_older_etcd_restarts_and_names_the_cause_if_it_must_join(
+    cluster: Cluster, open_path: Path
+) -> None:
+    older = etcd_that(open_path, '[ "$1" = --version ] && exec echo etcd Version: 3.1.0')
+    cluster.kill(2)
+    seamgrid("up", "--dir", cluster.directory, env=older)
+    assert cluster.node(2)["etcd_voter"]
+
+    cluster.kill(2)
+    put_back(cluster, 2, None)
+    with subprocess.Popen([PROGRAM, "up", "--dir", cluster.directory], env=older) as up:
+        wait_until(
+            lambda: re.search("its etcd 3.1 can't join the others' etcd 3", cluster.node(2)["problem"])
+        )
+        up.kill()
+    assert cluster.node(2)["state"] == "failing"
+
+
+def test_up_says_why_etcd_cannot_start(tmp_path: Path, open_path: Path) -> None:
+    broken = etcd_that(
+        open_path, 'printf "fatal error: no memory\\n\\nruntime stack:\\n\\tproc.go:1\\n"; exit 2'
+    )
+    cluster = Cluster(tmp_path / "cluster")
+    try:
+        result = seamgrid("up", "--dir", cluster.directory, "--units", 1, env=broken, check=False)
+        assert "etcd can't start: fatal error: no memory" in result.stderr
+        cluster.down()
+        cluster.up()
+    finally:
+        cluster.destroy()
