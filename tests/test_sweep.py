@@ -30,6 +30,7 @@ def test_a_sweep_on_its_own_nodes_writes_everything_and_leaves_nothing_else(tmp_
     assert report["rounds_per_s"] == pytest.approx(report["delivered"] / 3)
     assert 0 < report["lag_ms"]["p50"] <= report["lag_ms"]["p99"] <= report["worst_stream_lag_p99_ms"]
     assert report["lag_ms"]["max"] <= report["age_ms"]["max"]
+    assert 0 < report["ack_ms"]["p50"] <= report["ack_ms"]["max"]
     assert report["reference_sample"]["rounds"] > 0
     assert min(report["cpu_seconds"].values()) > 0
     assert {"refused", "defects_per_s", "backlog_slope", "multi_unit_share"} <= report.keys()

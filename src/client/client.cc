@@ -119,7 +119,9 @@ const std::shared_ptr<ClientState>& Client::state() {
 
 std::unique_ptr<Producer> Client::open_producer(const StreamName& name, const Model& model,
                                                 const StreamOptions& options) {
-  return std::make_unique<ClusterProducer>(open_producer_handle(name, model, options));
+  const std::shared_ptr<ProducerHandle> handle = open_producer_handle(name, model, options);
+  if (options.on_acknowledged) handle->watch(options.on_acknowledged);
+  return std::make_unique<ClusterProducer>(handle);
 }
 
 std::shared_ptr<ProducerHandle> Client::open_producer_handle(const StreamName& name, const Model& model,

@@ -30,6 +30,9 @@ struct StreamOptions {
   /// A new stream is deleted, unread rounds included, if any replica has neither heard from its producer or
   /// consumer nor seen it grow for 10 s. That can happen to a live client, so it must be able to start over.
   bool temporary = false;
+  /// Optional. Called on the client's thread with `Producer::acknowledged` when that may have risen. It must
+  /// not block.
+  std::function<void(Round)> on_acknowledged;
 };
 
 struct ClientOptions {

@@ -29,6 +29,11 @@ void ProducerHandle::publish() {
   }
   status_.publish({status, core_->failure()});
   changed_.notify();
+  if (on_acknowledged_) on_acknowledged_(status.acknowledged);
+}
+
+void ProducerHandle::watch(const std::function<void(Round)>& on_acknowledged) {
+  thread_.run([&] { on_acknowledged_ = on_acknowledged; });
 }
 
 const ProducerHandle::Status& ProducerHandle::status() {

@@ -18,6 +18,8 @@ class ProducerHandle final : public StreamHandle {
 
   /// Waits until it has fenced earlier producers and found the stream's end. False on a timeout.
   bool wait_until_open(Duration timeout);
+  /// See `StreamOptions::on_acknowledged`.
+  void watch(const std::function<void(Round)>& on_acknowledged);
 
   // As in `Producer`.
 
@@ -70,6 +72,7 @@ class ProducerHandle final : public StreamHandle {
 
   // The loop's.
   std::unique_ptr<ProducerCore> core_;
+  std::function<void(Round)> on_acknowledged_;
   uint64_t released_cost_ = 0;  ///< From the window.
 
   // The users'.

@@ -12,16 +12,20 @@
 namespace seamgrid {
 namespace {
 
-/// A client has one thread, which copies each round to every replica, and with TLS encrypts each copy.
-/// Clients that aren't needed only send smaller messages.
-size_t clients_for(const ClusterFile& cluster, const std::vector<PreparedEntry>& entries) {
-  constexpr double kDefectsPerSecondEach = 100e6;
-  const size_t most = std::clamp<size_t>(usable_cores() / 4, 1, 4);
-  const bool all_clocked =
-      std::ranges::all_of(entries, [](const auto& each) { return each.entry.rate.has_value(); });
-  if (!cluster.credentials.empty() || !all_clocked) return most;
-  return static_cast<size_t>(
-      std::min<double>(1 + clocked_defects_per_s(entries) / kDefectsPerSecondEach, most));
+/// Enough of the client's threads that each is at most half busy. More would only send smaller messages.
+size_t loops_for(const ClusterFile& cluster, const std::vector<PreparedEntry>& entries) {
+  // CPU seconds for each copy that is sent, with its replies, and with TLS its encryption.
+  constexpr double kForABatch = 8e-6;
+  const double for_a_defect = cluster.credentials.empty() ? 0.3e-9 : 0.8e-9;
+  const size_t most = std::clamp<size_t>(usable_cores() / 4, 1, 8);
+  double busy = for_a_defect * clocked_defects_per_s(entries);
+  for (const auto& [entry, device, shot_length, point] : entries) {
+    if (!entry.rate) return std::min<size_t>(most, 4);
+    const StreamPlan plan{entry, device, shot_length, NoiseKey("")};
+    busy += kForABatch * entry.count * Agenda(plan, Time(), std::nullopt).batch_rate();
+  }
+  const auto copies = static_cast<double>(cluster.replicas != 0 ? cluster.replicas : cluster.nodes.size());
+  return static_cast<size_t>(std::min(1 + 2 * copies * busy, static_cast<double>(most)));
 }
 
 /// The nodes of killed sweeps died with them. Their tallies are saved up to the last seconds, which aren't
@@ -61,29 +65,25 @@ const StreamService& SweepCluster::connect(const std::vector<PreparedEntry>& ent
     cluster_file_ = local_->cluster_file();
   }
   const ClusterFile cluster = read_cluster_file(cluster_file_);
-  const size_t count = clients_for(cluster, entries);
-  const ClientOptions options{
-      .saves_when_dropped = false, .check_interrupt = std::move(check_interrupt), .name = tag};
-  while (clients_.size() < count) clients_.emplace_back(cluster_file_, options);
+  client_.emplace(cluster_file_, ClientOptions{.loops = loops_for(cluster, entries),
+                                               .saves_when_dropped = false,
+                                               .check_interrupt = std::move(check_interrupt),
+                                               .name = tag});
   service_ = {[this](const StreamName& stream, const Model& model, const StreamOptions& options) {
-                return client_of(stream).open_producer(stream, model, options);
+                return client_->open_producer(stream, model, options);
               },
               [this](const StreamName& stream, std::function<void()> on_readable) {
-                return client_of(stream).open_consumer(stream, std::move(on_readable));
+                return client_->open_consumer(stream, std::move(on_readable));
               },
-              [this](const StreamName& stream) { client_of(stream).delete_stream(stream); },
+              [this](const StreamName& stream) { client_->delete_stream(stream); },
               [this, nodes = cluster.nodes.size()] {
-                ServerCpuMeter::Readings readings = clients_.front().server_cpu_seconds();
+                ServerCpuMeter::Readings readings = client_->server_cpu_seconds();
                 watch(readings.size(), nodes);
                 return readings;
               },
               [this] { return survey(); }};
   last_reached_ = Clock::now();
   return service_;
-}
-
-Client& SweepCluster::client_of(const StreamName& stream) {
-  return clients_[std::hash<std::string>()(stream.name) % clients_.size()];
 }
 
 ClusterSurvey SweepCluster::survey() const {
@@ -121,7 +121,7 @@ void SweepCluster::discard_files() {
 }
 
 void SweepCluster::disconnect() {
-  clients_.clear();
+  client_.reset();
   if (local_ && std::filesystem::exists(local_->cluster_file())) local_->down();
   local_.reset();
 }

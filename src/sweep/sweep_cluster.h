@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-
 #include "control/local_cluster.h"
 #include "sweep/plan.h"
 #include "sweep/results/out_directory.h"
@@ -30,7 +28,6 @@ class SweepCluster {
   void discard_files();
 
  private:
-  Client& client_of(const StreamName& stream);
   ClusterSurvey survey() const;
   void watch(size_t answering, size_t nodes);
   void disconnect();
@@ -39,7 +36,7 @@ class SweepCluster {
   const OutDirectory& out_;
   std::string name_;
   std::optional<LocalCluster> local_;
-  std::deque<Client> clients_;
+  std::optional<Client> client_;
   StreamService service_;
   // These belong to the caller of `StreamService::cpu_seconds`.
   Time last_reached_;

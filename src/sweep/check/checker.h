@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "base/spin_first_mutex.h"
 #include "sweep/check/examine.h"
 #include "sweep/check/histogram.h"
 #include "sweep/check/tally.h"
@@ -83,7 +84,7 @@ class Checker {
   Ledger ledger_;
   std::atomic<bool> sample_wanted_{true};
 
-  mutable std::mutex mutex_;
+  mutable SpinFirstMutex mutex_;
   Deliveries deliveries_;
   Delays delays_;
   std::vector<std::pair<Duration, Round>> recent_lags_;

@@ -2,8 +2,8 @@
 
 #include <deque>
 #include <memory>
-#include <mutex>
 
+#include "base/spin_first_mutex.h"
 #include "noise/generator.h"
 #include "sweep/check/fingerprint.h"
 #include "sweep/run/stream_plan.h"
@@ -67,7 +67,7 @@ class Ledger {
   const StreamPlan& plan_;
   const std::optional<RoundClock> clock_;
   const Round kept_rounds_;
-  mutable std::mutex mutex_;
+  mutable SpinFirstMutex mutex_;
   std::deque<std::shared_ptr<const SentBatch>> batches_;
 };
 

@@ -29,6 +29,7 @@ struct Totals {
     streams_compared += stream.deliveries.compared_with_reference > 0;
     delays.lag.add(stream.delays.lag);
     delays.age.add(stream.delays.age);
+    acks.add(stream.ack_delays);
     delays.longest_gap = std::max(delays.longest_gap, stream.delays.longest_gap);
     worst_lag_p99 = std::max(worst_lag_p99, stream.delays.lag.quantile(0.99));
   }
@@ -46,6 +47,7 @@ struct Totals {
             {"defects_per_s", ratio(deliveries.defects, seconds)},
             {"lag_ms", quantiles(delays.lag)},
             {"age_ms", quantiles(delays.age)},
+            {"ack_ms", quantiles(acks)},
             {"worst_stream_lag_p99_ms", milliseconds(worst_lag_p99)},
             {"longest_delivery_gap_ms", milliseconds(delays.longest_gap)},
             {"multi_unit_share", ratio(deliveries.multi_unit_defects, deliveries.defects)}};
@@ -57,6 +59,7 @@ struct Totals {
   Deliveries deliveries;
   Round missing = 0;
   Delays delays;
+  Histogram acks;
   Duration worst_lag_p99{};
 };
 
@@ -86,6 +89,17 @@ Json timeline_json(const Timeline& timeline) {
     json["lag_max_ms"].push_back(milliseconds(sample.lag_max));
   }
   return json;
+}
+
+Json spikes_json(const LagSpikes& spikes) {
+  Json kept = Json::array();
+  for (const LagSpikes::Spike& spike : spikes.kept()) {
+    kept.push_back({{"start_s", std::round(spike.start_s * 1e3) / 1e3},
+                    {"end_s", std::round(spike.end_s * 1e3) / 1e3},
+                    {"max_lag_ms", milliseconds(spike.longest)},
+                    {"streams", spike.streams}});
+  }
+  return {{"over_ms", milliseconds(LagSpikes::kLate)}, {"count", spikes.count()}, {"worst", kept}};
 }
 
 void add_estimate(Json& row, const std::string& key, const std::optional<Estimate>& estimate) {
@@ -150,6 +164,10 @@ Json make_report(const std::vector<NamedPlan>& plans, const RunOutcome& outcome,
   report["cpu_seconds"] = {{"servers", outcome.server_cpu_seconds}, {"clients", outcome.client_cpu_seconds}};
   report["cpu_ns_per_defect"] = {{"servers", ratio(outcome.server_cpu_seconds * 1e9, defects)},
                                  {"clients", ratio(outcome.client_cpu_seconds * 1e9, defects)}};
+  report["client_ns_per_defect"] = {{"making", ratio(all.offers.making_cpu_seconds * 1e9, defects)},
+                                    {"checking", ratio(outcome.checking_cpu_seconds * 1e9, defects)},
+                                    {"reference", ratio(outcome.reference_cpu_seconds * 1e9, defects)}};
+  report["lag_spikes"] = spikes_json(outcome.spikes);
   report["batches"] = all.offers.batches;
   report["code_bits_per_defect"] = ratio(8.0 * all.offers.bytes, all.offers.defects);
   report["reference_sample"] = {{"method", ReferenceSampler::kMethod},

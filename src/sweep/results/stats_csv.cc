@@ -81,9 +81,10 @@ std::optional<StatsRows> parse_stats(std::string_view text, const std::map<std::
     const std::vector<std::string> fields = fields_of(line);
     if (fields == fields_of(kStatsHeader)) {
       has_header = true;
-    } else if (!has_header) {
-      return std::nullopt;
-    } else if (fields.size() <= kId || !points.contains(fields[kId])) {
+      continue;
+    }
+    if (!has_header) return std::nullopt;
+    if (fields.size() <= kId || !points.contains(fields[kId])) {
       rows.others += line + '\n';
     } else if (const auto tally = fields.size() == kColumns ? tally_of(fields) : std::nullopt) {
       rows.ours[fields[kId]] += *tally;

@@ -98,6 +98,13 @@ Time Agenda::due(const Extent& extent, Time now) const {
   return clock_ ? std::min(clock_->due(extent.first.round + extent.rounds - 1 - origin_.round), now) : now;
 }
 
+double Agenda::batch_rate() const {
+  const double rate = plan_.entry.rate.value_or(0);
+  const auto window = static_cast<double>(std::min(window_end_after(0), largest_batch_));
+  const double gathered = std::min(static_cast<double>(small_batch_), rate * to_seconds(kLinger));
+  return rate / std::max({1.0, std::min(window, rate * to_seconds(kLongestWait)), gathered});
+}
+
 Round Agenda::window_end_after(Round round) const {
   const Windowing& windowing = model_.windowing();
   const Round in_shot = plan_.shot_length == kEndless ? round : round % plan_.shot_length;

@@ -35,6 +35,8 @@ class Agenda {
   Round due_by(Time now) const;
   /// When a claimed batch fell due. `now`, for a stream without a clock.
   Time due(const Extent& extent, Time now) const;
+  /// About how many batches a second a stream with a clock has.
+  double batch_rate() const;
   bool finished() const { return next_ >= end_; }
 
  private:

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "rounds/codec.h"
+#include "sweep/run/cpu_sample.h"
 
 namespace seamgrid {
 namespace {
@@ -23,11 +24,12 @@ Offers& Offers::operator+=(const Offers& other) {
   batches += other.batches;
   bytes += other.bytes;
   defects += other.defects;
+  making_cpu_seconds += other.making_cpu_seconds;
   return *this;
 }
 
-Feeder::Feeder(const StreamPlan& plan, Agenda agenda, Checker& checker, Workers& workers)
-    : plan_(plan), checker_(checker), workers_(workers), agenda_(agenda) {}
+Feeder::Feeder(const StreamPlan& plan, Agenda agenda, Checker& checker, AckTimer& acks, Workers& workers)
+    : plan_(plan), checker_(checker), acks_(acks), workers_(workers), agenda_(agenda) {}
 
 void Feeder::start(std::shared_ptr<Producer> producer) {
   const std::lock_guard lock(mutex_);
@@ -101,15 +103,18 @@ void Feeder::make_next(uint64_t plan_number) {
   const uint64_t restarts = restarts_;
   const Time due = agenda_.due(*extent, now);
   lock.unlock();
-  Made made = make(*extent, now);
+  const CpuSample cpu;
+  Made made = make(*extent, due, now);
+  const double used = cpu.seconds();
   lock.lock();
+  offers_.making_cpu_seconds += used;
   if (restarts != restarts_) return;
   if (plan_.entry.rate) making_delays_.add(Clock::now() - due);
   made_.fill(place, std::move(made));
   offer_made();
 }
 
-Feeder::Made Feeder::make(const Extent& extent, Time now) const {
+Feeder::Made Feeder::make(const Extent& extent, Time due, Time now) const {
   thread_local Generator generator;
   thread_local Sample sample;
   thread_local Bytes code;
@@ -118,13 +123,17 @@ Feeder::Made Feeder::make(const Extent& extent, Time now) const {
   encode_rounds(sample.defects, code);
   return {{extent, Blob(code)},
           SentBatch{extent, now, Digest(*plan_.device, extent, sample)},
-          sample.defects.items.size()};
+          sample.defects.items.size(),
+          due};
 }
 
 void Feeder::offer_made() try {
   for (Made* made = nullptr; offering() && !awaiting_retry_ && (made = made_.front()) != nullptr;) {
     const Extent& extent = made->batch.extent;
-    if (made->for_checker) checker_.expect(*std::exchange(made->for_checker, std::nullopt));
+    if (made->for_checker) {
+      checker_.expect(*std::exchange(made->for_checker, std::nullopt));
+      acks_.expect(extent.first.round + extent.rounds, extent.rounds, made->due);
+    }
     if (const std::optional<Refusal> refusal = producer_->offer(made->batch)) {
       read_producer();
       count_refused(extent.first.round, extent.first.round + extent.rounds);

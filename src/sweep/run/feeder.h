@@ -1,9 +1,9 @@
 #pragma once
 
-#include <mutex>
-
+#include "base/spin_first_mutex.h"
 #include "client/client.h"
 #include "sweep/check/checker.h"
+#include "sweep/run/ack_timer.h"
 #include "sweep/run/agenda.h"
 #include "sweep/run/in_order.h"
 #include "sweep/run/workers.h"
@@ -17,11 +17,12 @@ struct Offers {
   Round acknowledged = 0;
   Round refused = 0;  ///< At least once.
   uint64_t batches = 0;
-  uint64_t bytes = 0;     ///< Of those batches' codes, without framing.
-  uint64_t defects = 0;   ///< In those batches.
-  bool complete = true;   ///< What was taken leaves no shot unfinished and unsealed.
-  std::string obstacle;   ///< Why the producer takes nothing until the stream is sealed, or "".
-  bool finished = false;  ///< Nothing more will be offered.
+  uint64_t bytes = 0;             ///< Of those batches' codes, without framing.
+  uint64_t defects = 0;           ///< In those batches.
+  double making_cpu_seconds = 0;  ///< Drawing and coding them. See `CpuSample`.
+  bool complete = true;           ///< What was taken leaves no shot unfinished and unsealed.
+  std::string obstacle;           ///< Why the producer takes nothing until the stream is sealed, or "".
+  bool finished = false;          ///< Nothing more will be offered.
 
   /// Adds the counts, and leaves the rest.
   Offers& operator+=(const Offers& other);
@@ -31,7 +32,7 @@ struct Offers {
 class Feeder {
  public:
   /// All must outlive the tasks of `workers`.
-  Feeder(const StreamPlan& plan, Agenda agenda, Checker& checker, Workers& workers);
+  Feeder(const StreamPlan& plan, Agenda agenda, Checker& checker, AckTimer& acks, Workers& workers);
 
   void start(std::shared_ptr<Producer> producer);
   /// See `Agenda::stop`.
@@ -49,9 +50,10 @@ class Feeder {
     RoundBatch batch;
     std::optional<SentBatch> for_checker;  ///< Until it is first offered.
     uint64_t defects = 0;
+    Time due;
   };
 
-  Made make(const Extent& extent, Time now) const;
+  Made make(const Extent& extent, Time due, Time now) const;
   void make_next(uint64_t plan_number);
   // These need the lock.
   bool offering() const { return producer_ && offers_.obstacle.empty(); }
@@ -62,9 +64,10 @@ class Feeder {
 
   const StreamPlan& plan_;
   Checker& checker_;
+  AckTimer& acks_;
   Workers& workers_;
 
-  std::mutex mutex_;
+  SpinFirstMutex mutex_;
   Agenda agenda_;
   std::shared_ptr<Producer> producer_;  ///< Null before the start and once abandoned.
   InOrder<Made> made_;

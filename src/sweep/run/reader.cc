@@ -1,5 +1,7 @@
 #include "sweep/run/reader.h"
 
+#include "sweep/run/cpu_sample.h"
+
 namespace seamgrid {
 namespace {
 
@@ -38,6 +40,11 @@ void Reader::abandon() {
   consumer_ = nullptr;
 }
 
+double Reader::cpu_seconds() {
+  const std::lock_guard lock(mutex_);
+  return cpu_seconds_;
+}
+
 void Reader::read() try {
   struct Arrival {
     CorrectionBatch batch;
@@ -60,10 +67,16 @@ void Reader::read() try {
   }
   if (arrivals.empty()) return;
   lock.unlock();
+  const CpuSample cpu;
   for (Arrival& arrival : arrivals) arrival.findings = checker_.examine(arrival.batch, arrival.time);
+  const double used = cpu.seconds();
   lock.lock();
+  cpu_seconds_ += used;
   for (Arrival& arrival : arrivals) findings_.fill(arrival.place, std::move(arrival.findings));
-  for (; findings_.front() != nullptr; findings_.pop()) checker_.accept(*findings_.front());
+  for (; findings_.front() != nullptr; findings_.pop()) {
+    checker_.accept(*findings_.front());
+    unconfirmed_defects_ += findings_.front()->defects;
+  }
   confirm_locked(arrivals.back().time);
 } catch (const std::exception& error) {
   on_error_(error);
@@ -81,11 +94,13 @@ void Reader::flush(Time deadline) {
 }
 
 void Reader::confirm_locked(Time now) {
+  if (!consumer_ || (now < confirmed_at_ + kConfirmEvery && unconfirmed_defects_ < kConfirmEveryDefects))
+    return;
   const Deliveries seen = checker_.deliveries();
-  if (!consumer_ || seen.position == confirmed_.position) return;
-  if (now < confirmed_at_ + kConfirmEvery && seen.defects < confirmed_.defects + kConfirmEveryDefects) return;
+  if (seen.position == confirmed_) return;
   consumer_->confirm(StreamCount{seen.tally, checker_.failed_shots()}.cursor_at(seen.position));
-  confirmed_ = seen;
+  confirmed_ = seen.position;
+  unconfirmed_defects_ = 0;
   confirmed_at_ = now;
 }
 

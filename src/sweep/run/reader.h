@@ -2,8 +2,8 @@
 
 #include <atomic>
 #include <functional>
-#include <mutex>
 
+#include "base/spin_first_mutex.h"
 #include "client/client.h"
 #include "sweep/check/checker.h"
 #include "sweep/run/in_order.h"
@@ -29,6 +29,8 @@ class Reader {
   void flush(Time deadline);
   /// Reads nothing more, and lets go of the consumer.
   void abandon();
+  /// What examining the corrections took. See `CpuSample`.
+  double cpu_seconds();
 
  private:
   void read();
@@ -40,11 +42,13 @@ class Reader {
   std::atomic<bool> posted_{false};
   std::atomic<bool> stalled_{false};
 
-  std::mutex mutex_;
+  SpinFirstMutex mutex_;
   std::unique_ptr<Consumer> consumer_;  ///< Null before the start and once abandoned.
   InOrder<Findings> findings_;
-  Deliveries confirmed_;
+  Position confirmed_;
+  uint64_t unconfirmed_defects_ = 0;
   Time confirmed_at_;
+  double cpu_seconds_ = 0;
 };
 
 }  // namespace seamgrid

@@ -15,7 +15,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr size_t kOpeningThreads = 32;
-constexpr Duration kTick = milliseconds(25);
+constexpr Duration kTick = milliseconds(50);
 constexpr Duration kProgressEvery = milliseconds(1000);
 /// Time to set every stream going before its first round is due.
 constexpr Duration kHeadStart = milliseconds(50);
@@ -66,6 +66,7 @@ class Run {
     const Time deadline = Clock::now() + (options_.stop_requests() < 2 ? kLastCursors : Duration());
     for (StreamRun& stream : streams_) {
       stream.leave(deadline);
+      outcome_.checking_cpu_seconds += stream.reader().cpu_seconds();
       outcome_.making_delays.add(stream.feeder().making_delays());
       for (const auto& [lag, rounds] : stream.checker().take_recent_lags())
         outcome_.lag_after_stop.add(lag, rounds);
@@ -173,13 +174,15 @@ class Run {
 
   void record_timeline(Time now) {
     Timeline::Sample counts{.seconds = to_seconds(now - start_)};
-    for (StreamRun& stream : streams_) {
+    for (size_t i = 0; i < streams_.size(); ++i) {
+      StreamRun& stream = streams_[i];
       counts.due += stream.offers().due;
       counts.refused += stream.offers().refused;
       counts.delivered += stream.deliveries().delivered;
       for (const auto& [lag, rounds] : stream.checker().take_recent_lags()) {
         outcome_.timeline.add_lag(lag, rounds);
         recent_lags_.add(lag, rounds);
+        if (stream.plan().entry.rate) outcome_.spikes.add(counts.seconds, i, lag);
       }
     }
     outcome_.timeline.record(counts);
@@ -191,7 +194,7 @@ class Run {
 
   static StreamOutcome outcome_of(StreamRun& stream) {
     stream.look(Clock::now());
-    StreamOutcome outcome{state_of(stream), stream.checker().delays(), stream.failure()};
+    StreamOutcome outcome{state_of(stream), stream.checker().delays(), stream.ack_delays(), stream.failure()};
     if (!stream.drained()) outcome.failure = "the sweep stopped waiting for the cluster";
     return outcome;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sweep/run/lag_spikes.h"
 #include "sweep/run/stream_run.h"
 #include "sweep/run/timeline.h"
 
@@ -23,7 +24,8 @@ struct StreamState {
 
 struct StreamOutcome : StreamState {
   Delays delays;
-  std::string failure;  ///< Why it could not go on, or "".
+  Histogram ack_delays;  ///< See `AckTimer`.
+  std::string failure;   ///< Why it could not go on, or "".
 
   /// Rounds that were saved and got no correction.
   Round missing() const { return offers.acknowledged - std::min(offers.acknowledged, deliveries.delivered); }
@@ -32,6 +34,7 @@ struct StreamOutcome : StreamState {
 struct RunOutcome {
   std::vector<StreamOutcome> streams;  ///< As in the plans.
   Timeline timeline;
+  LagSpikes spikes;          ///< Of the streams with a clock, while it ran.
   Histogram lag_after_stop;  ///< Of the corrections that the timeline ends before.
   Histogram making_delays;   ///< See `Feeder`.
   double clocked_seconds = 0;
@@ -40,7 +43,9 @@ struct RunOutcome {
   bool interrupted = false;
   double server_cpu_seconds = 0;
   double client_cpu_seconds = 0;
-  double reference_cpu_seconds = 0;  ///< The part of the clients' that the reference decoder took.
+  // Parts of the clients'.
+  double reference_cpu_seconds = 0;
+  double checking_cpu_seconds = 0;
 };
 
 struct RunProgress {

@@ -41,7 +41,9 @@ StreamRun::StreamRun(StreamName name, const StreamPlan& plan, const StreamServic
 bool StreamRun::opens_early() const { return from_seconds(plan_.entry.start_s) <= kOpenAhead; }
 
 void StreamRun::open() {
-  const StreamOptions options{.rule = plan_.entry.rule, .background = !plan_.entry.rate};
+  const StreamOptions options{.rule = plan_.entry.rule,
+                              .background = !plan_.entry.rate,
+                              .on_acknowledged = [this](Round end) { acks_.on_acknowledged(end); }};
   producer_ = service_.open_producer(name_, plan_.device->model, options);
   if (producer_->next() != Position{}) throw Error("the stream {} is already in use", name_.name);
   consumer_ = service_.open_consumer(name_, [this] {
@@ -64,7 +66,7 @@ void StreamRun::start(Checker::Options options, std::optional<Time> run_stop) {
   Workers& workers = plan_.entry.rate ? workers_.clocked : workers_.unclocked;
   const auto on_error = [this](const std::exception& error) { fail(error); };
   checker_.emplace(plan_, std::move(options));
-  feeder_.emplace(plan_, Agenda(plan_, run_start_, run_stop), *checker_, workers);
+  feeder_.emplace(plan_, Agenda(plan_, run_start_, run_stop), *checker_, acks_, workers);
   to_notify_ = &reader_.emplace(*checker_, workers, on_error);
   tick(Clock::now());
 }
@@ -126,7 +128,11 @@ void StreamRun::delete_if_drained() {
   });
 }
 
-void StreamRun::leave(Time deadline) try { reader_->flush(deadline); } catch (const Error& error) {
+void StreamRun::leave(Time deadline) try {
+  feeder_->abandon();
+  producer_ = nullptr;
+  reader_->flush(deadline);
+} catch (const Error& error) {
   spdlog::debug("the last tally of {} isn't on the cluster: {}", name_.name, error.what());
 }
 
@@ -188,7 +194,7 @@ void StreamRun::fail(const std::exception& error) {
 
 bool StreamRun::consumer_stalls(Time now) const {
   const std::optional<ConsumerStall>& stall = plan_.entry.consumer_stall;
-  const double elapsed = to_seconds(now - run_start_);
+  const double elapsed = std::max(0.0, to_seconds(now - run_start_));
   return stall && now < run_stop_ && elapsed >= stall->at_s && elapsed < stall->at_s + stall->for_s;
 }
 

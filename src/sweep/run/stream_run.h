@@ -54,12 +54,16 @@ class StreamRun {
   void tick(Time now);
   /// The last step, which `tick` leaves to its caller. The stream's tally must have been stored elsewhere.
   void delete_if_drained();
-  /// For a stream that stays on the cluster: saves its tally there, if that can be done by the deadline.
+  /// Lets go of the producer, once the workers have stopped. If the stream stays on the cluster, this saves
+  /// its tally there, if that can be done by the deadline.
   void leave(Time deadline);
 
   const StreamName& name() const { return name_; }
   const StreamPlan& plan() const { return plan_; }
   Feeder& feeder() { return *feeder_; }
+  Reader& reader() { return *reader_; }
+  /// Only after `leave`.
+  const Histogram& ack_delays() const { return acks_.delays(); }
   Checker& checker() { return *checker_; }
   /// As of the last `look`.
   const Offers& offers() const { return offers_; }
@@ -95,6 +99,7 @@ class StreamRun {
   RunWorkers& workers_;
   Time run_start_;
   Time run_stop_ = Time::max();  ///< Set once the clock has stopped.
+  AckTimer acks_;                ///< It outlives the producer, which tells it.
   std::optional<Checker> checker_;
   std::optional<Feeder> feeder_;
   std::optional<Reader> reader_;

@@ -1,9 +1,12 @@
 #include "sweep/run/workers.h"
 
+#include <linux/futex.h>
 #include <pthread.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.h"
@@ -11,19 +14,40 @@
 namespace seamgrid {
 namespace {
 
-constexpr Duration kAlarmSpacing = std::chrono::microseconds(250);
-constexpr Duration kLongestSleep = std::chrono::hours(1);
+/// Each tick adds half of itself to a round's lag, twice. journal/sweep-threads.md has the cost of others.
+constexpr Duration kTick = std::chrono::microseconds(500);
+/// A task that is this late gets another thread.
+constexpr Duration kLate = std::chrono::milliseconds(3);
+constexpr Time kNever = Time::max();
 constexpr int kLowNice = 10;
+
+constexpr auto kLater = [](const auto& a, const auto& b) {
+  return std::tie(a.due, a.order) > std::tie(b.due, b.order);
+};
+
+Time next_tick(Time time) { return time + (kTick - time.time_since_epoch() % kTick); }
 
 }  // namespace
 
-Workers::Workers(const char* name, size_t threads, Priority priority) {
+void Workers::Sleeper::ring() {
+  rung = 1;
+  syscall(SYS_futex, &rung, FUTEX_WAKE_PRIVATE, 1);
+}
+
+void Workers::Sleeper::wait() {
+  const std::chrono::nanoseconds since = alarm.time_since_epoch();
+  const timespec deadline{since / std::chrono::seconds(1), (since % std::chrono::seconds(1)).count()};
+  syscall(SYS_futex, &rung, FUTEX_WAIT_BITSET_PRIVATE, 0, &deadline, nullptr, FUTEX_BITSET_MATCH_ANY);
+  rung = 0;
+}
+
+Workers::Workers(const char* name, size_t threads, Priority priority) : sleepers_(threads) {
   try {
-    for (size_t i = 0; i < threads; ++i) {
-      threads_.emplace_back([this, name, priority] {
+    for (Sleeper& sleeper : sleepers_) {
+      threads_.emplace_back([this, &sleeper, name, priority] {
         pthread_setname_np(pthread_self(), name);
         if (priority == Priority::kLow) setpriority(PRIO_PROCESS, gettid(), kLowNice);
-        work();
+        work(sleeper);
       });
     }
   } catch (const std::system_error& error) {
@@ -35,50 +59,82 @@ Workers::Workers(const char* name, size_t threads, Priority priority) {
 
 void Workers::post_at(Time time, Task task) {
   time = std::max(time, Clock::now());
-  std::unique_lock lock(mutex_);
-  tasks_.emplace(time, std::move(task));
-  unlock_and_watch(lock);
+  posted_.push({time, 0, std::move(task)});
+  if (next_look_.load() > time + kTick) ring();
 }
 
 void Workers::stop() {
-  std::unique_lock lock(mutex_);
+  Lock lock(mutex_);
   stopping_ = true;
   lock.unlock();
-  wakeup_.notify_all();
+  for (Sleeper& sleeper : sleepers_) sleeper.ring();
   threads_.clear();
 }
 
-void Workers::work() {
-  std::unique_lock lock(mutex_);
-  while (!stopping_) {
-    if (tasks_.empty() || tasks_.begin()->first > Clock::now()) {
-      sleep(lock);
+void Workers::ring() {
+  if (Sleeper* const sleeper = to_ring_.exchange(nullptr)) sleeper->ring();
+}
+
+void Workers::work(Sleeper& self) {
+  for (Lock lock(mutex_); !stopping_;) {
+    look();
+    const Time now = Clock::now();
+    if (tasks_.empty() || tasks_.front().due > now) {
+      sleep(self, lock);
       continue;
     }
-    Task task = std::move(tasks_.extract(tasks_.begin()).mapped());
-    unlock_and_watch(lock);
+    std::ranges::pop_heap(tasks_, kLater);
+    Task task = std::move(tasks_.back().task);
+    tasks_.pop_back();
+    // This task may take long, so the next must have a thread that will come for it.
+    const bool needs_help =
+        !tasks_.empty() &&
+        (tasks_.front().due + kLate < now || next_look_.load() > std::max(tasks_.front().due, now) + kTick);
+    lock.unlock();
+    if (needs_help) ring();
     std::exchange(task, nullptr)();
     lock.lock();
   }
 }
 
-void Workers::sleep(std::unique_lock<std::mutex>& lock) {
-  Time alarm = tasks_.empty() ? Clock::now() + kLongestSleep : tasks_.begin()->first;
-  for (const Time other : alarms_) {
-    if (other > alarm - kAlarmSpacing && other < alarm + kAlarmSpacing) alarm = other + kAlarmSpacing;
-  }
-  const auto own = alarms_.insert(alarm);
-  wakeup_.wait_until(lock, alarm);
-  alarms_.erase(own);
-  waking_ = false;
+void Workers::look() {
+  // A thread that is awake will look soon, or else the next alarm stands in for it.
+  const bool any_awake = asleep_.size() < sleepers_.size();
+  next_look_ = first_alarm() - (any_awake ? kLate : Duration());
+  to_ring_ = asleep_.empty() ? nullptr : asleep_.back();
+  posted_.pop_all([this](Timed timed) {
+    timed.order = taken_++;
+    tasks_.push_back(std::move(timed));
+    std::ranges::push_heap(tasks_, kLater);
+  });
 }
 
-void Workers::unlock_and_watch(std::unique_lock<std::mutex>& lock) {
-  const bool wake = !waking_ && !tasks_.empty() && !alarms_.empty() &&
-                    *alarms_.begin() > tasks_.begin()->first + 2 * kAlarmSpacing;
-  waking_ |= wake;
-  lock.unlock();
-  if (wake) wakeup_.notify_one();
+void Workers::sleep(Sleeper& self, Lock& lock) {
+  self.alarm = alarm_for_a_sleeper();
+  asleep_.push_back(&self);
+  const uint64_t taken = taken_;
+  look();
+  if (taken_ == taken) {
+    lock.unlock();
+    self.wait();
+    lock.lock();
+  }
+  std::erase(asleep_, &self);
+}
+
+Time Workers::alarm_for_a_sleeper() const {
+  if (tasks_.empty()) return kNever;
+  const Time tick = next_tick(tasks_.front().due);
+  const auto in_time =
+      std::ranges::count_if(asleep_, [&](Sleeper* other) { return other->alarm <= tick + kLate; });
+  if (first_alarm() > tick) return tick;
+  return in_time < 2 ? tick + kLate : kNever;
+}
+
+Time Workers::first_alarm() const {
+  Time first = kNever;
+  for (const Sleeper* sleeper : asleep_) first = std::min(first, sleeper->alarm);
+  return first;
 }
 
 }  // namespace seamgrid

@@ -1,47 +1,72 @@
 #pragma once
 
-#include <condition_variable>
+#include <deque>
 #include <functional>
-#include <map>
-#include <mutex>
-#include <set>
 #include <thread>
 #include <vector>
 
-#include "base/clock.h"
+#include "base/spin_first_mutex.h"
+#include "runtime/mailbox.h"
 
 namespace seamgrid {
 
-/// Threads that run tasks in the order that they fall due, up to half a millisecond late. Tasks must not
-/// throw.
+/// Threads that run tasks in the order that they fall due. Tasks must not throw.
 ///
-/// Waking a thread can cost the waker more than a small task. So idle threads set their own alarms, a little
-/// apart, and a busy pool is hardly ever woken by anyone.
+/// A wake-up costs more than a small task, so the pool turns on a clock: one thread wakes at each tick that
+/// has work, and does all of it. A second looks a little later, in case the first is held up, and the others
+/// sleep until there is a backlog. Posting takes no lock, and wakes a thread only if none would look within a
+/// tick.
 class Workers {
  public:
   enum class Priority : uint8_t { kNormal, kLow };
   using Task = std::function<void()>;
 
+  /// Throws `Error` if the system has too few threads.
   Workers(const char* name, size_t threads, Priority priority = Priority::kNormal);
   ~Workers() { stop(); }
 
-  void post(Task task) { post_at(Clock::now(), std::move(task)); }
+  void post(Task task) { post_at(Time(), std::move(task)); }
   void post_at(Time time, Task task);
   /// Waits for the tasks that are running. No others will.
   void stop();
 
  private:
-  void work();
-  void sleep(std::unique_lock<std::mutex>& lock);
-  /// Unlocks, and wakes a thread if none would wake by itself in time for the first task.
-  void unlock_and_watch(std::unique_lock<std::mutex>& lock);
+  struct Timed {
+    Time due;
+    uint64_t order = 0;  ///< Of posting.
+    Task task;
+  };
+  struct Sleeper {
+    void ring();
+    /// Until it is rung, or its alarm.
+    void wait();
 
-  std::mutex mutex_;
-  std::condition_variable wakeup_;
-  std::multimap<Time, Task> tasks_;
-  std::multiset<Time> alarms_;  ///< One for each sleeping thread.
-  bool waking_ = false;         ///< A thread has been told to wake, and none has yet.
+    std::atomic<uint32_t> rung = 0;  ///< A futex, so that ringing takes no lock.
+    Time alarm;
+  };
+  using Lock = std::unique_lock<SpinFirstMutex>;
+
+  void work(Sleeper& self);
+  void ring();
+  // These need the lock.
+  /// Tells posters when the pool will next look, and only then takes what they have posted. A poster does the
+  /// same in the other order, so one of the two sees the other.
+  void look();
+  void sleep(Sleeper& self, Lock& lock);
+  Time alarm_for_a_sleeper() const;
+  Time first_alarm() const;
+
+  Mailbox<Timed> posted_;
+  std::atomic<Time> next_look_{};
+  std::atomic<Sleeper*> to_ring_{nullptr};  ///< Null if none sleeps, or one has just been rung.
+
+  SpinFirstMutex mutex_;  ///< Among the pool's own threads. It guards all below, and taking from `posted_`.
+  std::vector<Timed> tasks_;  ///< A heap, with the first that is due at its front.
+  uint64_t taken_ = 0;
+  std::vector<Sleeper*> asleep_;  ///< The one with the warmest cache is last.
   bool stopping_ = false;
+
+  std::deque<Sleeper> sleepers_;  ///< One for each thread.
   std::vector<std::jthread> threads_;
 };
 

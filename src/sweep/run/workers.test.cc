@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
 #include <latch>
 
 namespace seamgrid {
@@ -20,6 +21,22 @@ TEST(Workers, RunsEveryTaskAndNoneEarlyBehindOneThatIsFarOff) {
     });
   }
   done.wait();
+}
+
+TEST(Workers, NoPostIsLostWhileThreadsGoToSleep) {
+  Workers workers("test", 3);
+  workers.post_at(Clock::now() + std::chrono::minutes(30), [] { ADD_FAILURE(); });
+  std::vector<std::jthread> posters(3);
+  for (std::jthread& poster : posters) {
+    poster = std::jthread([&] {
+      for (int turn = 0; turn < 2000; ++turn) {
+        const auto ran = std::make_shared<std::promise<void>>();
+        const std::future<void> done = ran->get_future();
+        workers.post([ran] { ran->set_value(); });
+        ASSERT_EQ(done.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+      }
+    });
+  }
 }
 
 TEST(Workers, TasksThatBlockDoNotHoldUpTheOthers) {
