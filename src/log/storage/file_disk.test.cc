@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
@@ -62,6 +63,21 @@ TEST_F(FileDiskTest, ReadsPiecesAndReusesRemovedFiles) {
   ASSERT_EQ(write(5, 0, large), "");
   EXPECT_EQ(disk->read_now({5, 0, static_cast<uint32_t>(large.size())}), large);
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(path), {}), 2);
+}
+
+TEST_F(FileDiskTest, ReadsWithNoDescriptorToSpare) {
+  reopen();
+  ASSERT_EQ(write(1, 0, small), "");
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit none{0, limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  std::vector<Blob> got;
+  disk->read({{1, 7, 10}}, ReadFrom::kAnywhere,
+             [&](std::vector<Blob> payloads) { got = std::move(payloads); });
+  while (got.empty()) io.run_one();
+  setrlimit(RLIMIT_NOFILE, &limit);
+  EXPECT_EQ(got, std::vector{small.slice(7, 10)});
 }
 
 TEST_F(FileDiskTest, PutsBackFilesThatSomethingRemoved) {

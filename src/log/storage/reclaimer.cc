@@ -7,9 +7,6 @@ constexpr uint64_t kSpareSegments = 2;
 /// More than a `StateRecord` takes. Without it, reclaiming might never get the journal within its bound.
 constexpr uint64_t kBytesForEachStream = 2 * kMaxCursorBytes;
 constexpr int kEntriesInOneStep = 2048;
-/// Bytes that were read wrong so often, with no good copy to be had, are wrong on the disk. They are moved as
-/// they are, or one bad batch would keep every later segment.
-constexpr uint32_t kFailuresOfLastingDamage = 40;
 
 }  // namespace
 
@@ -45,7 +42,7 @@ bool Reclaimer::move_entries(JournalSegment& segment) {
 bool Reclaimer::move_entry(Replica& replica, Index index) {
   std::optional<Blob> bytes = replica.slot(index).payload;
   if (const auto bad = replica.unreadable.find(index); bad != replica.unreadable.end()) {
-    if (bad->second.failures >= kFailuresOfLastingDamage) bytes = bad->second.garbled;
+    bytes = bad->second.garbled;  // Or one batch with no good copy would keep every later segment.
   } else if (!bytes) {
     loading_ = true;
     store_.load(replica, index, [this] { loading_ = false; });

@@ -39,7 +39,8 @@ struct Slot {
 /// A committed entry whose payload the disk didn't give back.
 struct Unreadable {
   uint32_t failures = 0;
-  std::optional<Blob> garbled;  ///< What the last read gave, unless it failed outright.
+  /// What the disk gives, once it has been read wrong so often that it must be wrong there.
+  std::optional<Blob> garbled;
 };
 
 /// One node's copy of one stream, in memory. It has no gaps. `Store` makes every change to it.

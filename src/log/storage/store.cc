@@ -198,8 +198,9 @@ void Store::mark_unreadable(Replica& replica, Index index, Blob bytes) {
                  location.segment, replica.id);
   }
   Unreadable& unreadable = replica.unreadable[index];
-  unreadable.failures++;
-  unreadable.garbled = bytes.size() == location.size ? std::optional(std::move(bytes)) : std::nullopt;
+  constexpr uint32_t kFailuresOfLastingDamage = 40;
+  const bool lasts = ++unreadable.failures >= kFailuresOfLastingDamage && bytes.size() == location.size;
+  unreadable.garbled = lasts ? std::optional(std::move(bytes)) : std::nullopt;
   damaged_.insert(replica.id);
 }
 
