@@ -98,7 +98,8 @@ class _Translator:
             elif head.startswith(("shift_detectors", "repeat", "}")):
                 break
         for (use, _), probes in uses.items():
-            out.lines.append(self._group(self._channels[int(use.partition(".")[0])], probes))
+            if group := self._group(self._channels[int(use.partition(".")[0])], probes):
+                out.lines.append(group)
         out.named |= names.detectors()
         return words
 
