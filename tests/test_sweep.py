@@ -144,7 +144,7 @@ def test_the_examples_pass_the_check(example: Path) -> None:
         ({"circuit": "bad.stim"}, "bad.stim"),
         ({"dem": "bad.dem"}, "bad.dem: line 2"),
         ({"dem": "blind.dem"}, "blind.dem has no observable"),
-        ({**SMALL, "count": 4097}, "4097 streams at once, and the cluster allows 4096"),
+        ({**SMALL, "count": 4097, "logged": True}, "4097 streams at once, and the cluster allows 4096"),
         ({"dem": "\x1b[2J.dem"}, r"\x1b[2J.dem, which is no file"),
     ],
 )

@@ -40,10 +40,6 @@ std::shared_ptr<const Device> with_windows(std::shared_ptr<const Device> device,
   return std::make_shared<const Device>(std::move(changed));
 }
 
-std::string counted(size_t count, std::string_view noun) {
-  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
-}
-
 }  // namespace
 
 std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache& cache,
@@ -77,7 +73,7 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
 std::vector<NamedPlan> plan_streams(const std::vector<PreparedEntry>& entries, const OpenRun& run,
                                     std::optional<double> seconds, Tallies& tallies) {
   const RunIdentity& identity = run.identity;
-  tallies.open_runs[identity.tag] = run;
+  tallies.open_runs.try_emplace(identity.tag, run);
   std::vector<NamedPlan> plans;
   std::map<std::string, uint32_t> places;
   for (const auto& [entry, device, shot_length, point] : entries) {
@@ -110,6 +106,10 @@ double clocked_defects_per_s(const std::vector<PreparedEntry>& entries) {
   return defects;
 }
 
+std::string duration_text(const Workload& workload) {
+  return workload.seconds ? "for up to " + short_time(*workload.seconds) : "until their stop rules are met";
+}
+
 std::string describe(const Workload& workload, const std::vector<PreparedEntry>& entries) {
   std::set<std::string> points;
   std::set<std::string> users;
@@ -123,10 +123,9 @@ std::string describe(const Workload& workload, const std::vector<PreparedEntry>&
     unclocked += entry.rate ? 0 : entry.count;
     rounds += entry.count * entry.rate.value_or(0);
   }
-  std::string text = fmt::format(
-      "{}: {}, {}, {}, {}.", workload.name, counted(points.size(), "point"), counted(streams, "stream"),
-      counted(users.size(), "user"),
-      workload.seconds ? "for up to " + short_time(*workload.seconds) : "until their stop rules are met");
+  std::string text =
+      fmt::format("{}: {}, {}, {}, {}.", workload.name, counted(points.size(), "point"),
+                  counted(streams, "stream"), counted(users.size(), "user"), duration_text(workload));
   if (unclocked < streams) {
     text += fmt::format(" The clocks call for {} rounds/s, about {} defects/s.", short_count(rounds),
                         short_count(clocked_defects_per_s(entries)));

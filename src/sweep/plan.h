@@ -26,6 +26,9 @@ std::vector<NamedPlan> plan_streams(const std::vector<PreparedEntry>& entries, c
 /// What the entries with a clock are expected to send.
 double clocked_defects_per_s(const std::vector<PreparedEntry>& entries);
 
+/// Such as "for up to 5 min".
+std::string duration_text(const Workload& workload);
+
 /// What the entries ask of a cluster, in a few lines.
 std::string describe(const Workload& workload, const std::vector<PreparedEntry>& entries);
 

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/error.h"
+#include "base/parallel.h"
 #include "base/random.h"
 #include "sweep/cluster_limits.h"
 #include "sweep/plan.h"
@@ -16,6 +17,7 @@
 #include "sweep/results/report.h"
 #include "sweep/results/status_line.h"
 #include "sweep/sweep_cluster.h"
+#include "sweep/unlogged.h"
 
 namespace seamgrid {
 namespace {
@@ -28,14 +30,14 @@ uint64_t fresh_seed() {
   return std::uniform_int_distribution<uint64_t>(0, (uint64_t{1} << 53) - 1)(entropy);
 }
 
-std::vector<PreparedEntry> prepare(const Workload& workload, ModelCache& cache) {
+std::vector<PreparedEntry> prepare(const Workload& workload, ModelCache& cache, bool has_cluster) {
   StatusLine status;
   const auto show = [&](size_t done) {
     status.show(fmt::format("Building models: {} of {} ready", done, workload.entries.size()));
   };
   show(0);
   std::vector<PreparedEntry> entries = prepare_entries(workload, cache, show);
-  status.say(describe(workload, entries));
+  status.say(describe(workload, choose_paths(entries, has_cluster)));
   return entries;
 }
 
@@ -61,8 +63,10 @@ void count_shots(const std::vector<State>& streams, Recorder& recorder) {
   for (size_t i = 0; i < streams.size(); ++i) recorder.count(ours[i], streams[i].count());
 }
 
-void forget_deleted(const std::vector<StreamOutcome>& streams, Tallies& tallies) {
-  std::vector<bool> gone(tallies.open_streams.size() - streams.size());
+/// This run's unlogged points come just before its streams.
+void forget_deleted(size_t unlogged, const std::vector<StreamOutcome>& streams, Tallies& tallies) {
+  std::vector<bool> gone(tallies.open_streams.size() - streams.size() - unlogged);
+  gone.insert(gone.end(), unlogged, true);
   for (const StreamOutcome& stream : streams) gone.push_back(!stream.on_cluster);
   tallies.forget(gone);
 }
@@ -112,7 +116,9 @@ void check_sweep(const SweepOptions& options) {
   options.failures.sample_format();
   if (!options.cluster_file.empty()) read_cluster_file(options.cluster_file);
   ModelCache cache;
-  check_cluster_limits(prepare(workload, cache), options.cluster_file);
+  const bool has_cluster = !options.cluster_file.empty();
+  check_cluster_limits(choose_paths(prepare(workload, cache, has_cluster), has_cluster).logged,
+                       options.cluster_file);
   StatusLine().say("The workload can run, and its models are ready.");
 }
 
@@ -124,21 +130,25 @@ bool run_sweep(const SweepOptions& options) {
   SweepCluster cluster(options.cluster_file, out);
   Tallies earlier = out.read_tallies();
   ModelCache cache;
-  const std::vector<PreparedEntry> entries = prepare(workload, cache);
-  if (options.cluster_file.empty()) check_cluster_limits(entries, {});
+  const bool has_cluster = !options.cluster_file.empty();
+  const std::vector<PreparedEntry> entries = prepare(workload, cache, has_cluster);
+  const EntriesByPath paths = choose_paths(entries, has_cluster);
+  if (!has_cluster) check_cluster_limits(paths.logged, {});
   options.on_ready();
 
   status.emplace().show("Opening the streams");
   const RunIdentity run{workload.seed.value_or(fresh_seed()), out.next_run(), random_name(), cluster.name()};
-  const StreamService& service = cluster.connect(entries, run.tag, [&] {
-    if (options.stop_requests() >= 2) throw Error("the sweep was told to stop waiting for the cluster");
-  });
+  const StreamService service =
+      paths.logged.empty() ? StreamService{} : cluster.connect(paths.logged, run.tag, [&] {
+        if (options.stop_requests() >= 2) throw Error("the sweep was told to stop waiting for the cluster");
+      });
   Recorder recorder(out, std::move(earlier), entries);
   Tallies& tallies = recorder.tallies();
   try_to_collect_leftovers(service, run, recorder);
   warn_of_other_clusters(tallies, run);
-  const std::vector<NamedPlan> plans =
-      plan_streams(entries, {run, kGeneratorVersion, options.failures}, workload.seconds, tallies);
+  const OpenRun open_run{run, kGeneratorVersion, options.failures};
+  UnloggedCount unlogged(paths.unlogged, open_run, recorder);
+  const std::vector<NamedPlan> plans = plan_streams(paths.logged, open_run, workload.seconds, tallies);
   recorder.save();
 
   ProgressText progress_text(plans, workload.seconds);
@@ -152,21 +162,29 @@ bool run_sweep(const SweepOptions& options) {
             if (run.number > 1)
               status->say(
                   fmt::format("Adding run {} to the results in {}.", run.number, options.out.string()));
+            unlogged.start({.threads = usable_cores(),
+                            .low_priority = !plans.empty(),
+                            .seconds = workload.seconds,
+                            .kept_failed_shots = options.failures.per_point,
+                            .is_interrupted = [&] { return options.stop_requests() > 0; }});
           },
       .store =
           [&](const std::vector<StreamState>& streams) {
             count_shots(streams, recorder);
+            unlogged.count();
             recorder.save();
           },
       .on_progress = [&](const RunProgress& progress) { status->show(progress_text(progress)); }};
   RunOutcome outcome;
   try {
-    outcome = run_streams(plans, service, run_options);
+    if (plans.empty()) run_options.on_start();
+    if (!plans.empty()) outcome = run_streams(plans, service, run_options);
   } catch (const std::exception&) {
     if (cluster.unreachable_seconds() == 0) try_to_collect_leftovers(service, run, recorder);
     throw;
   }
   count_shots(outcome.streams, recorder);
+  const size_t saved_points = unlogged.finish(*status);
 
   Json report{{"name", workload.name},
               {"run", run.number},
@@ -174,7 +192,8 @@ bool run_sweep(const SweepOptions& options) {
               {"scale", options.changes.scale},
               {"unreachable_seconds", cluster.unreachable_seconds()}};
   report.update(make_report(plans, outcome, tallies));
-  forget_deleted(outcome.streams, tallies);
+  unlogged.report(options.stop_requests() > 0, report);
+  forget_deleted(saved_points, outcome.streams, tallies);
   std::string unsaved = try_to_save(recorder, out, report);
   if (is_sound(report) || !unsaved.empty()) cluster.discard_files();
   if (!unsaved.empty()) unsaved = try_to_save(recorder, out, report);  // The nodes may have filled the disk.

@@ -42,6 +42,7 @@ struct StreamEntry {
   Rule rule = kDefaultRule;
   WindowChoice windows;
   std::optional<double> rate;  ///< Rounds a second. Without it, as fast as the cluster accepts.
+  bool logged = false;         ///< Whether it goes through a cluster even if it needn't (sweep/unlogged.h).
   Burst burst;
   double start_s = 0;
   std::optional<double> stop_s;

@@ -12,11 +12,6 @@ namespace {
 constexpr size_t kLoggedFaults = 3;
 constexpr size_t kRecentLags = 4096;
 
-void count_observables(std::span<const uint64_t> mistakes, uint32_t observables, Tally& tally) {
-  if (observables == 1 || observables > kMaxCountedObservables) return;
-  for (uint32_t i = 0; i < observables; ++i) tally.add_observable_errors(i, mistakes[i / 64] >> (i % 64) & 1);
-}
-
 }  // namespace
 
 Deliveries& Deliveries::operator+=(const Deliveries& other) {
@@ -168,8 +163,7 @@ void Checker::tally_shots(const Findings& findings) {
     if (std::exchange(spoilt_, false)) {
       ++tally.discards;
     } else if (std::ranges::any_of(mistakes_, std::identity())) {
-      ++tally.errors;
-      count_observables(mistakes_, plan_.device->model.observable_count(), tally);
+      tally.add_error(mistakes_, plan_.device->model.observable_count());
       if (failed_shots_.size() < options_.kept_failed_shots && plan_.shot_length != kEndless) {
         failed_shots_.push_back({extent.first.round - extent.first.round_in_shot + part * plan_.shot_length,
                                  extent.first.shot + part, 0});

@@ -5,8 +5,7 @@
 namespace seamgrid {
 namespace {
 
-// As `kMethod` says. The seconds let a short sweep compare a segment of every stream.
-constexpr double kShareOfCpu = 0.03;
+/// They let a short sweep compare a segment of every stream.
 constexpr double kFreeSeconds = 0.5;
 
 constexpr Duration kRest = std::chrono::milliseconds(50);

@@ -12,6 +12,7 @@ namespace seamgrid {
 /// them. It runs at a low priority, within a share of the CPU time of the process.
 class ReferenceSampler {
  public:
+  static constexpr double kShareOfCpu = 0.03;
   /// How the sample is chosen, for reports.
   static constexpr const char* kMethod =
       "one random segment of each stream in turn, for the whole run, in 0.5 s and 3% of the sweep's CPU time";

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/fields.h"
@@ -16,7 +17,7 @@ struct Tally {
   uint64_t shots = 0;
   uint64_t errors = 0;    ///< Shots with any observable predicted wrongly.
   uint64_t discards = 0;  ///< Shots with a correction that failed a check.
-  double seconds = 0;     ///< From the start of the stream to the end of its last shot.
+  double seconds = 0;  ///< From a stream's start to its last shot's end; or the CPU time of unlogged shots.
   /// By observable: the shots in which it was predicted wrongly. Zeros at the end are left out. Empty if the
   /// model has only one, or more than kMaxCountedObservables.
   std::vector<uint64_t> observable_errors;
@@ -27,6 +28,13 @@ struct Tally {
     if (count == 0) return;
     observable_errors.resize(std::max(observable_errors.size(), observable + 1));
     observable_errors[observable] += count;
+  }
+
+  /// Of a shot in which a model's `observables` that have a bit in `mistakes` were predicted wrongly.
+  void add_error(std::span<const uint64_t> mistakes, uint32_t observables) {
+    ++errors;
+    if (observables == 1 || observables > kMaxCountedObservables) return;
+    for (uint32_t i = 0; i < observables; ++i) add_observable_errors(i, mistakes[i / 64] >> (i % 64) & 1);
   }
 
   Tally& operator+=(const Tally& other) {

@@ -93,32 +93,15 @@ std::string points_table(const Json& points) {
   return aligned(rows) + notes;
 }
 
-}  // namespace
-
-std::string short_count(double count) {
-  constexpr std::array kUnits{"", "k", "M", "G", "T"};
-  size_t unit = 0;
-  for (; std::abs(count) >= 999.5 && unit + 1 < kUnits.size(); ++unit) count /= 1000;
-  return fmt::format("{:.3g}{}", count, kUnits[unit]);
-}
-
-std::string short_time(double seconds) {
-  const auto whole = static_cast<uint64_t>(std::round(std::clamp(seconds, 0.0, 1e15)));
-  if (whole < 60) return fmt::format("{} s", whole);
-  if (whole < 3600) return fmt::format("{} min {} s", whole / 60, whole % 60);
-  return fmt::format("{} h {} min", whole / 3600, whole / 60 % 60);
-}
-
-std::string report_text(const Json& report) {
+std::string streams_text(const Json& report) {
   const auto number = [&](const char* pointer) {
     return report.at(Json::json_pointer(pointer)).get<double>();
   };
   const auto count = [&](const char* pointer) { return short_count(number(pointer)); };
   const auto exact = [&](const char* key) { return report.at(key).get<uint64_t>(); };
   const double seconds = std::max(number("/seconds"), 1e-3);
-  std::string text = points_table(report.at("points")) + '\n';
-  text += fmt::format("rounds   {} due, {} saved, {} delivered, {} refused at least once\n", exact("due"),
-                      exact("acknowledged"), exact("delivered"), exact("refused"));
+  std::string text = fmt::format("rounds   {} due, {} saved, {} delivered, {} refused at least once\n",
+                                 exact("due"), exact("acknowledged"), exact("delivered"), exact("refused"));
   text += fmt::format("speed    {} rounds/s and {} defects/s for {}{}; backlog slope {} rounds/s\n",
                       count("/rounds_per_s"), count("/defects_per_s"), short_time(seconds),
                       report.at("interrupted") == true ? ", until interrupted" : "",
@@ -140,10 +123,48 @@ std::string report_text(const Json& report) {
   text += fmt::format(
       "checks   {} wrong, {} missing; order and syndrome of all rounds, {} against the reference\n",
       exact("wrong"), exact("missing"), count("/reference_sample/rounds"));
+  return text;
+}
+
+std::string unlogged_text(const Json& unlogged, bool interrupted) {
+  const auto number = [&](const char* key) { return unlogged.at(key).get<double>(); };
+  return fmt::format(
+      "unlogged {} shots in {}{}, {} a second, on {:.1f} cores of this process\n"
+      "checks   {} wrong; syndrome of all {} unlogged rounds, {} against the reference\n",
+      short_count(number("shots")), short_time(number("seconds")), interrupted ? ", until interrupted" : "",
+      short_count(number("shots_per_s")), number("cpu_seconds") / std::max(number("seconds"), 1e-3),
+      unlogged.at("wrong").get<uint64_t>(), short_count(number("rounds")),
+      short_count(number("reference_rounds")));
+}
+
+}  // namespace
+
+std::string short_count(double count) {
+  constexpr std::array kUnits{"", "k", "M", "G", "T"};
+  size_t unit = 0;
+  for (; std::abs(count) >= 999.5 && unit + 1 < kUnits.size(); ++unit) count /= 1000;
+  return fmt::format("{:.3g}{}", count, kUnits[unit]);
+}
+
+std::string short_time(double seconds) {
+  const auto whole = static_cast<uint64_t>(std::round(std::clamp(seconds, 0.0, 1e15)));
+  if (whole < 60) return fmt::format("{} s", whole);
+  if (whole < 3600) return fmt::format("{} min {} s", whole / 60, whole % 60);
+  return fmt::format("{} h {} min", whole / 3600, whole / 60 % 60);
+}
+
+std::string counted(size_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+std::string report_text(const Json& report) {
+  std::string text = points_table(report.at("points")) + '\n';
+  if (report.at("streams") != 0) text += streams_text(report);
+  if (report.contains("unlogged")) text += unlogged_text(report.at("unlogged"), report.at("interrupted"));
   const Json& failures = report.at("failures");
   if (!failures.empty())
-    text += fmt::format("failed   {} streams, such as {}\n", failures.size(), cell(failures[0]));
-  if (const double away = number("/unreachable_seconds"); away > 0)
+    text += fmt::format("failed   {} streams or points, such as {}\n", failures.size(), cell(failures[0]));
+  if (const double away = report.at("unreachable_seconds"); away > 0)
     text += fmt::format("outage   most of the cluster didn't answer for {}\n", short_time(away));
   return printable(text);
 }

@@ -9,6 +9,8 @@ namespace seamgrid {
 std::string short_count(double count);
 /// Such as 42 s, 5 min 3 s or 7 h 12 min.
 std::string short_time(double seconds);
+/// Such as "1 point" or "2 points".
+std::string counted(size_t count, std::string_view noun);
 
 /// A report's table of error rates, and what the run achieved.
 std::string report_text(const nlohmann::ordered_json& report);

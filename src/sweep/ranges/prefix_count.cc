@@ -1,0 +1,59 @@
+#include "sweep/ranges/prefix_count.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace seamgrid {
+
+PrefixCount::PrefixCount(const ShotSource& source, std::vector<StopRules> rules, const Tally& earlier,
+                         size_t kept_failed_shots)
+    : source_(source), rules_(std::move(rules)), kept_failed_shots_(kept_failed_shots) {
+  for (auto& [max_shots, max_errors] : rules_) {
+    if (max_shots) *max_shots -= std::min(*max_shots, earlier.shots);
+    if (max_errors) *max_errors -= std::min(*max_errors, earlier.errors);
+  }
+}
+
+uint64_t PrefixCount::end() const {
+  uint64_t end = count_.shots;
+  for (const auto& [max_shots, max_errors] : rules_) {
+    if (count_.errors < max_errors.value_or(UINT64_MAX)) end = std::max(end, max_shots.value_or(UINT64_MAX));
+  }
+  return end;
+}
+
+double PrefixCount::shots_left() const {
+  const auto shots = static_cast<double>(count_.shots);
+  double end = shots;
+  for (const auto& [max_shots, max_errors] : rules_) {
+    double by_errors = INFINITY;
+    if (max_errors && (count_.errors != 0 || *max_errors == 0))
+      by_errors =
+          shots * static_cast<double>(*max_errors) / std::max(static_cast<double>(count_.errors), 1.0);
+    end = std::max(end, std::min(by_errors, max_shots ? static_cast<double>(*max_shots) : INFINITY));
+  }
+  return end - shots;
+}
+
+void PrefixCount::add(RangeOutcome outcome) {
+  if (is_done()) return;
+  const uint64_t first = outcome.range.first;
+  waiting_.emplace(first, std::move(outcome));
+  while (!is_done() && waiting_.contains(count_.shots)) count_range(waiting_.extract(count_.shots).mapped());
+  if (is_done()) waiting_.clear();
+}
+
+void PrefixCount::count_range(const RangeOutcome& outcome) {
+  const Model& model = source_.device->model;
+  const size_t words = observable_words(model);
+  for (size_t i = 0; i < outcome.failed.size() && outcome.failed[i] < end(); ++i) {
+    count_.shots = outcome.failed[i] + 1;
+    count_.add_error(std::span(outcome.mistakes).subspan(i * words, words), model.observable_count());
+    if (count_.failed_shots.size() < kept_failed_shots_)
+      count_.failed_shots.push_back(source_.start_of(outcome.failed[i]));
+  }
+  count_.shots = std::min(outcome.range.first + outcome.range.shots, end());
+  count_.discards += std::ranges::lower_bound(outcome.discarded, count_.shots) - outcome.discarded.begin();
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "sweep/ranges/range_decoder.h"
+#include "sweep/run/stream_count.h"
+#include "sweep/workload.h"
+
+namespace seamgrid {
+
+/// Counts a point's shots from 0 up to the very shot that meets its stop rules. So the count is the same
+/// however the shots are cut into ranges, and in whatever order those end.
+class PrefixCount {
+ public:
+  /// The point goes on while any of `rules` is unmet, counting its `earlier` runs. The first
+  /// `kept_failed_shots` are remembered.
+  PrefixCount(const ShotSource& source, std::vector<StopRules> rules, const Tally& earlier,
+              size_t kept_failed_shots);
+
+  /// No shot from this one on can count. It only falls. UINT64_MAX while there is no limit.
+  uint64_t end() const;
+  bool is_done() const { return count_.shots >= end(); }
+  /// About how many more shots it takes, which may be infinite.
+  double shots_left() const;
+  const StreamCount& count() const { return count_; }
+
+  /// Ranges may come in any order, and must not overlap.
+  void add(RangeOutcome outcome);
+  void add_seconds(double seconds) { count_.seconds += seconds; }
+
+ private:
+  /// Of a range that starts where the count ends.
+  void count_range(const RangeOutcome& outcome);
+
+  ShotSource source_;
+  std::vector<StopRules> rules_;  ///< Less what earlier runs have counted.
+  size_t kept_failed_shots_;
+  StreamCount count_;
+  std::map<uint64_t, RangeOutcome> waiting_;  ///< By first shot. Invariant: all are above `count_.shots`.
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,85 @@
+#include "sweep/ranges/range_decoder.h"
+
+#include <algorithm>
+
+#include "decode/reference.h"
+#include "decode/schedule.h"
+#include "sweep/check/fingerprint.h"
+
+namespace seamgrid {
+
+RangeDecoder::RangeDecoder(const ShotSource& source, const KernelModel& tables)
+    : source_(source),
+      decoder_(tables, source.rule),
+      words_(observable_words(source.device->model)),
+      together_(decoder_.shots_together(source.shot_length)),
+      predicted_(together_ * words_) {}
+
+void RangeDecoder::draw(ShotRange range) {
+  const Round length = source_.shot_length;
+  const Extent extent{source_.start_of(range.first), static_cast<uint32_t>(range.shots * length), length};
+  generator_.generate(*source_.device, source_.key, extent, sample_);
+}
+
+bool RangeDecoder::find_mistakes(uint64_t shot_in_sample, std::span<uint64_t> predicted) const {
+  const Round length = source_.shot_length;
+  const uint64_t* const flipped = sample_.observables.data() + shot_in_sample * length * words_;
+  uint64_t any = 0;
+  for (size_t word = 0; word < words_; ++word) {
+    uint64_t sum = predicted[word];
+    for (Round round = 0; round < length; ++round) sum ^= flipped[round * words_ + word];
+    any |= predicted[word] = sum;
+  }
+  return any != 0;
+}
+
+RangeOutcome RangeDecoder::decode(ShotRange range) {
+  const Round length = source_.shot_length;
+  RangeOutcome outcome{range};
+  for (uint64_t first = range.first, end = first + range.shots; first < end; first += together_) {
+    const uint64_t shots = std::min<uint64_t>(together_, end - first);
+    draw({first, shots});
+    outcome.defects += sample_.defects.items.size();
+    const std::span all = std::span(predicted_).first(shots * words_);
+    const bool all_predicted = shots > 1 && decoder_.predict_together(length, sample_.defects, all);
+    for (uint64_t shot = 0; shot < shots; ++shot) {
+      const std::span predicted = all.subspan(shot * words_, words_);
+      const RoundsView defects = RoundsView(sample_.defects).slice(shot * length, length);
+      if (!all_predicted && !decoder_.predict(length, defects, predicted)) {
+        outcome.discarded.push_back(first + shot);
+      } else if (find_mistakes(shot, predicted)) {
+        outcome.failed.push_back(first + shot);
+        outcome.mistakes.insert(outcome.mistakes.end(), predicted.begin(), predicted.end());
+      }
+    }
+  }
+  return outcome;
+}
+
+Comparison RangeDecoder::compare_with_reference(const RangeOutcome& outcome, uint64_t random) {
+  const Device& device = *source_.device;
+  const Model& model = device.model;
+  const Round length = source_.shot_length;
+  const Scaled picked(random, outcome.range.shots);
+  const uint64_t shot = outcome.range.first + picked.choice;
+  const Round round = Scaled(picked.fraction, length).choice;
+  Segment segment;
+  while (segment.end <= round) segment = segment_at(model.windowing(), length, segment.end);
+  const Round rounds = segment.end - segment.begin;
+
+  draw({shot, 1});
+  RoundLists edges;
+  if (!decoder_.decode(length, sample_.defects, edges)) return {rounds, false};
+  const std::span<const uint64_t> constant = model.observables(model.constant_observables());
+  std::vector<uint64_t> predicted(constant.begin(), constant.end());
+  const bool cancels = fingerprint_edges(device, {}, length, edges, predicted) ==
+                       fingerprint_defects(device, 0, sample_.defects);
+  const bool same_verdict = find_mistakes(0, predicted) == std::ranges::binary_search(outcome.failed, shot);
+
+  RoundLists of_segment;
+  of_segment.add_rounds(RoundsView(edges).slice(segment.begin, rounds));
+  const auto expected = reference_segment(model, source_.rule, length, segment.begin, 0, sample_.defects);
+  return {rounds, cancels && same_verdict && expected == of_segment};
+}
+
+}  // namespace seamgrid

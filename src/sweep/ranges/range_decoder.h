@@ -1,0 +1,64 @@
+#pragma once
+
+#include "decode/shot_decoder.h"
+#include "noise/generator.h"
+
+namespace seamgrid {
+
+/// The shots of one point of one run, numbered from 0. Each depends on nothing but these and its number.
+struct ShotSource {
+  std::shared_ptr<const Device> device;
+  Rule rule = kDefaultRule;
+  Round shot_length = 1;
+  NoiseKey key;
+
+  Position start_of(uint64_t shot) const { return {shot * shot_length, shot, 0}; }
+};
+
+struct ShotRange {
+  uint64_t first = 0;
+  uint64_t shots = 0;
+};
+
+/// What became of a range's shots. Those that it doesn't name were predicted rightly.
+struct RangeOutcome {
+  ShotRange range;
+  std::vector<uint64_t> failed;    ///< The shots with logical errors, in order.
+  std::vector<uint64_t> mistakes;  ///< For each of those, `observable_words` with those predicted wrongly.
+  std::vector<uint64_t>
+      discarded;  ///< The shots that got no correction that cancels their syndrome, in order.
+  uint64_t defects = 0;
+};
+
+/// How one segment compared with the reference decoder's.
+struct Comparison {
+  Round rounds = 0;
+  bool agrees = true;
+};
+
+/// Draws, decodes and checks ranges of shots on the calling thread. It reads no clock and saves nothing.
+class RangeDecoder {
+ public:
+  /// `tables` are those of the source's model. Both must outlive this.
+  RangeDecoder(const ShotSource& source, const KernelModel& tables);
+
+  RangeOutcome decode(ShotRange range);
+  /// Decodes one of the outcome's shots again. Its edges must cancel its syndrome and give the outcome's
+  /// verdict, and one segment's must be the reference's. `random` picks both.
+  Comparison compare_with_reference(const RangeOutcome& outcome, uint64_t random);
+
+ private:
+  void draw(ShotRange range);
+  /// Adds what the errors of a shot in `sample_` flipped to its predicted observables. True if any are left.
+  bool find_mistakes(uint64_t shot_in_sample, std::span<uint64_t> predicted) const;
+
+  const ShotSource& source_;
+  ShotDecoder decoder_;
+  const size_t words_;
+  const size_t together_;  ///< Shots that are drawn and decoded at once.
+  Generator generator_;
+  Sample sample_;
+  std::vector<uint64_t> predicted_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,152 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+#include "decode/reference.h"
+#include "model/fixtures.testing.h"
+#include "sweep/ranges/range_run.h"
+
+namespace seamgrid {
+namespace {
+
+constexpr Duration kLong = std::chrono::minutes(5);
+
+ShotSource source_of(const std::string& dem, std::optional<Round> length = std::nullopt) {
+  auto device = std::make_shared<const Device>(compile_noisy_model(dem, "test"));
+  return {device, Rule::kCorrelated, length.value_or(device->model.source_length()), NoiseKey("test")};
+}
+
+ShotSource noisy_code(Round length) {
+  return source_of(surface_code_dem({.distance = 3, .p_bulk = 0.01}), length);
+}
+
+/// The shots that fail, by the reference decoder, one at a time.
+std::vector<uint64_t> failed_shots(const ShotSource& source, uint64_t shots) {
+  const Model& model = source.device->model;
+  const Round length = source.shot_length;
+  const size_t words = observable_words(model);
+  std::vector<uint64_t> failed;
+  Sample sample;
+  for (uint64_t shot = 0; shot < shots; ++shot) {
+    Generator().generate(*source.device, source.key,
+                         {source.start_of(shot), static_cast<uint32_t>(length), length}, sample);
+    const RoundLists edges = *reference_shot(model, source.rule, length, sample.defects);
+    bool is_wrong = false;
+    for (size_t word = 0; word < words; ++word) {
+      uint64_t mistakes = model.observables(model.constant_observables())[word];
+      for (Round round = 0; round < length; ++round) {
+        mistakes ^= sample.observables[round * words + word];
+        for (const EdgeIndex edge : edges[round])
+          mistakes ^= model.observables(model.kind(round, length).edges[edge].observables)[word];
+      }
+      is_wrong |= mistakes != 0;
+    }
+    if (is_wrong) failed.push_back(shot);
+  }
+  return failed;
+}
+
+RangeProgress run_to_end(const std::vector<UnloggedPoint>& points, RangeRun::Options options) {
+  RangeRun run(points, std::move(options));
+  EXPECT_TRUE(run.wait(kLong));
+  return run.progress();
+}
+
+TEST(RangeDecoder, FindsTheShotsThatTheReferenceFails) {
+  std::vector<ShotSource> sources{noisy_code(9), noisy_code(100)};
+  for (uint64_t seed = 0; seed < 40; ++seed) sources.push_back(source_of(random_graph_dem(seed)));
+  size_t failures = 0;
+  for (const ShotSource& source : sources) {
+    const KernelModel tables(source.device->model);
+    RangeDecoder decoder(source, tables);
+    const RangeOutcome outcome = decoder.decode({7, 53});
+    std::vector<uint64_t> expected = failed_shots(source, 60);
+    std::erase_if(expected, [](uint64_t shot) { return shot < 7; });
+    EXPECT_EQ(outcome.failed, expected);
+    EXPECT_TRUE(outcome.discarded.empty());
+    EXPECT_TRUE(decoder.compare_with_reference(outcome, RoundRandom::mix(failures)).agrees);
+    failures += expected.size();
+  }
+  EXPECT_GT(failures, 50);
+}
+
+TEST(RangeDecoder, TheComparisonSeesAWrongVerdictAndAnotherModelsEdges) {
+  const ShotSource source = noisy_code(9);
+  const KernelModel tables(source.device->model);
+  RangeDecoder decoder(source, tables);
+  RangeOutcome outcome = decoder.decode({3, 1});
+  outcome.failed = outcome.failed.empty() ? std::vector<uint64_t>{3} : std::vector<uint64_t>{};
+  EXPECT_FALSE(decoder.compare_with_reference(outcome, 0).agrees);
+
+  const KernelModel other(
+      compile_model(surface_code_dem({.distance = 3, .p_bulk = 0.0001, .p_seam = 0.3}), "test"));
+  RangeDecoder misled(source, other);
+  int disagreements = 0;
+  for (uint64_t shot = 0; shot < 30; ++shot)
+    disagreements += !misled.compare_with_reference(misled.decode({shot, 1}), 0).agrees;
+  EXPECT_GT(disagreements, 0);
+}
+
+TEST(PrefixCount, StopsAtTheSameShotHoweverRangesAreCutAndOrdered) {
+  const ShotSource source = noisy_code(9);
+  const std::vector<uint64_t> failed{2, 3, 10, 40, 41, 77, 90};
+  const std::vector<std::tuple<std::vector<StopRules>, uint64_t, uint64_t>> cases{
+      {{{.max_errors = 5}}, 41, 4},  // One error and five shots were counted earlier.
+      {{{.max_shots = 45, .max_errors = 5}}, 40, 3},
+      {{{.max_errors = 2}, {.max_shots = 25}}, 20, 3},
+      {{{.max_shots = 5}}, 0, 0}};
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 200; ++trial) {
+    std::vector<RangeOutcome> ranges;
+    for (uint64_t first = 0; first < 100; first += ranges.back().range.shots) {
+      RangeOutcome& outcome = ranges.emplace_back(RangeOutcome{{first, 1 + random() % 30}});
+      const auto is_in = [&](uint64_t shot) { return shot >= first && shot - first < outcome.range.shots; };
+      std::ranges::copy_if(failed, std::back_inserter(outcome.failed), is_in);
+      std::ranges::copy_if(std::array{5, 41, 60}, std::back_inserter(outcome.discarded), is_in);
+      outcome.mistakes.assign(outcome.failed.size(), 1);
+    }
+    std::ranges::shuffle(ranges, random);
+    const auto& [rules, shots, errors] = cases[trial % cases.size()];
+    PrefixCount prefix(source, rules, {.shots = 5, .errors = 1}, 2);
+    for (const RangeOutcome& outcome : ranges) prefix.add(outcome);
+    ASSERT_TRUE(prefix.is_done());
+    ASSERT_EQ(prefix.count().shots, shots);
+    ASSERT_EQ(prefix.count().errors, errors);
+    ASSERT_EQ(prefix.count().discards, shots > 5);
+    ASSERT_EQ(prefix.count().failed_shots.size(), std::min<uint64_t>(errors, 2));
+  }
+}
+
+TEST(RangeRun, CountsTheSameOnAnyNumberOfThreads) {
+  const ShotSource source = noisy_code(9);
+  const std::vector<uint64_t> failed = failed_shots(source, 3000);
+  ASSERT_GT(failed.size(), 100);
+  for (const size_t threads : {1, 5}) {
+    const RangeProgress end =
+        run_to_end({{"a", source, {{.max_shots = 3000}}}, {"b", source, {{.max_errors = 100}}}},
+                   {.threads = threads, .kept_failed_shots = 3});
+    EXPECT_EQ(end.counts[0].shots, 3000);
+    EXPECT_EQ(end.counts[0].errors, failed.size());
+    EXPECT_EQ(end.counts[1].shots, failed[99] + 1);
+    EXPECT_EQ(end.counts[1].errors, 100);
+    EXPECT_EQ(end.counts[1].failed_shots.back(), source.start_of(failed[2]));
+    EXPECT_EQ(end.points_done, 2);
+    EXPECT_EQ(end.wrong, 0);
+    EXPECT_GT(end.compared_with_reference, 0);
+  }
+}
+
+TEST(RangeRun, PointsWithoutRulesShareTheWorkUntilInterrupted) {
+  const ShotSource source = noisy_code(9);
+  std::atomic<int> ranges = 0;
+  const RangeProgress end = run_to_end({{"a", source, {{}}}, {"b", source, {{}}}},
+                                       {.is_interrupted = [&] { return ++ranges > 16; }});
+  EXPECT_GT(end.counts[0].shots, 0);
+  EXPECT_GT(end.counts[1].shots, 0);
+  EXPECT_EQ(end.shots() * source.shot_length, end.rounds);
+  EXPECT_EQ(end.points_done, 0);
+}
+
+}  // namespace
+}  // namespace seamgrid

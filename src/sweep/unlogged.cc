@@ -1,0 +1,128 @@
+#include "sweep/unlogged.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+#include <set>
+
+#include "sweep/results/display.h"
+
+namespace seamgrid {
+namespace {
+
+/// Defects and rounds. A thread holds one shot's defects and edges, at 4 bytes each.
+constexpr double kMostShotWork = 4e6;
+constexpr double kLongestUnsavedSeconds = 10;
+
+bool needs_log(const PreparedEntry& prepared) {
+  const StreamEntry& entry = prepared.entry;
+  return entry.logged || entry.rate || entry.start_s != 0 || entry.stop_s || entry.consumer_stall ||
+         prepared.shot_length == kEndless ||
+         work_of_shot(prepared.device->model, prepared.shot_length) > kMostShotWork;
+}
+
+std::string progress_text(const RangeProgress& progress) {
+  return fmt::format("{}, {} left | {} shots, {} a second | {} of {} points done | wrong {}",
+                     short_time(progress.seconds),
+                     std::isinf(progress.seconds_left) ? "unknown time" : short_time(progress.seconds_left),
+                     short_count(progress.shots()), short_count(progress.shots() / progress.seconds),
+                     progress.points_done, progress.counts.size(), progress.wrong);
+}
+
+}  // namespace
+
+EntriesByPath choose_paths(const std::vector<PreparedEntry>& entries, bool has_cluster) {
+  std::set<std::string> logged;
+  for (const PreparedEntry& entry : entries) {
+    if (has_cluster || needs_log(entry)) logged.insert(entry.point.strong_id);
+  }
+  EntriesByPath paths;
+  for (const PreparedEntry& entry : entries)
+    (logged.contains(entry.point.strong_id) ? paths.logged : paths.unlogged).push_back(entry);
+  return paths;
+}
+
+std::string describe(const Workload& workload, const EntriesByPath& entries) {
+  if (entries.unlogged.empty()) return describe(workload, entries.logged);
+  std::set<std::string> points;
+  for (const PreparedEntry& entry : entries.unlogged) points.insert(entry.point.strong_id);
+  const std::string text = counted(points.size(), "point") + " without a clock, counted in this process";
+  if (!entries.logged.empty()) return fmt::format("{} Also {}.", describe(workload, entries.logged), text);
+  return fmt::format("{}: {}, {}.", workload.name, text, duration_text(workload));
+}
+
+UnloggedCount::UnloggedCount(const std::vector<PreparedEntry>& entries, const OpenRun& run,
+                             Recorder& recorder)
+    : recorder_(recorder), first_stream_(recorder.tallies().open_streams.size()) {
+  const RunIdentity& identity = run.identity;
+  Tallies& tallies = recorder.tallies();
+  std::map<std::string, size_t> index_of;
+  for (const auto& [entry, device, shot_length, point] : entries) {
+    const auto [index, is_new] = index_of.try_emplace(point.strong_id, points_.size());
+    if (is_new) {
+      const std::string name = fmt::format("the point {:.16}", point.strong_id);
+      points_.push_back({.name = name,
+                         .source = {device, entry.rule, shot_length, identity.noise_key(point.strong_id, 0)},
+                         .earlier = tallies.points.at(point.strong_id).tally});
+      tallies.open_runs.try_emplace(identity.tag, run);
+      tallies.open_streams.push_back({identity.tag, {entry.user, name}, point.strong_id, 0});
+    }
+    points_[index->second].stop_rules.push_back(entry.stop_rules);
+  }
+}
+
+void UnloggedCount::start(RangeRun::Options options) {
+  if (!points_.empty()) run_.emplace(points_, std::move(options));
+}
+
+void UnloggedCount::count() {
+  if (!run_) return;
+  const std::vector<StreamCount> counts = run_->progress().counts;
+  for (size_t i = 0; i < counts.size(); ++i)
+    recorder_.count(recorder_.tallies().open_streams.at(first_stream_ + i), counts[i]);
+}
+
+size_t UnloggedCount::finish(StatusLine& status) {
+  if (!run_) return 0;
+  std::string failure;
+  const auto save = [&] {
+    try {
+      count();
+      recorder_.save();
+      failure.clear();
+    } catch (const std::exception& error) {
+      if (std::exchange(failure, error.what()) != error.what())
+        spdlog::warn("the results can't be saved for now: {}", error.what());
+    }
+  };
+  for (double next_save = 0; !run_->wait(std::chrono::seconds(1));) {
+    const RangeProgress progress = run_->progress();
+    status.show(progress_text(progress));
+    if (progress.seconds < next_save) continue;
+    next_save = progress.seconds + std::min(progress.seconds / 60, kLongestUnsavedSeconds - 1);
+    save();
+  }
+  save();
+  return failure.empty() ? points_.size() : 0;
+}
+
+void UnloggedCount::report(bool interrupted, nlohmann::ordered_json& report) const {
+  if (!run_) return;
+  const RangeProgress outcome = run_->progress();
+  const double seconds = std::max(outcome.seconds, 1e-6);
+  report["unlogged"] = {{"points", outcome.counts.size()},
+                        {"seconds", outcome.seconds},
+                        {"shots", outcome.shots()},
+                        {"shots_per_s", outcome.shots() / seconds},
+                        {"rounds", outcome.rounds},
+                        {"defects", outcome.defects},
+                        {"wrong", outcome.wrong},
+                        {"cpu_seconds", outcome.cpu_seconds},
+                        {"reference_rounds", outcome.compared_with_reference},
+                        {"reference_cpu_seconds", outcome.reference_cpu_seconds}};
+  report["wrong"] = report.at("wrong").get<Round>() + outcome.wrong;
+  if (interrupted) report["interrupted"] = true;
+  for (const std::string& failure : outcome.failures) report.at("failures").push_back(failure);
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,48 @@
+#pragma once
+
+// A sweep's points that need no cluster: choosing them, and recording and reporting what `RangeRun` counts.
+
+#include "sweep/plan.h"
+#include "sweep/ranges/range_run.h"
+#include "sweep/results/recorder.h"
+#include "sweep/results/status_line.h"
+
+namespace seamgrid {
+
+/// A point's entries all take one path.
+struct EntriesByPath {
+  std::vector<PreparedEntry> logged;  ///< They become streams.
+  std::vector<PreparedEntry> unlogged;
+};
+
+/// A point is unlogged if the sweep has no cluster of the user's, its entries have no clock and no times,
+/// none asks to be logged, and a shot fits in a thread's memory.
+EntriesByPath choose_paths(const std::vector<PreparedEntry>& entries, bool has_cluster);
+
+/// What the entries ask for, in a few lines.
+std::string describe(const Workload& workload, const EntriesByPath& entries);
+
+/// A run's unlogged points, of which there may be none. For one thread at a time.
+class UnloggedCount {
+ public:
+  /// The recorder must outlive this. Its tallies gain the run, and for each point an open stream that is on
+  /// no cluster, at the end of `open_streams`.
+  UnloggedCount(const std::vector<PreparedEntry>& entries, const OpenRun& run, Recorder& recorder);
+
+  void start(RangeRun::Options options);
+  /// Gives the recorder what has been counted so far.
+  void count();
+  /// Waits for the end, showing the progress and saving the tallies. Returns how many open streams may now be
+  /// forgotten: all of its own, or none if their last shots couldn't be saved.
+  size_t finish(StatusLine& status);
+  /// Adds the key `unlogged` to the run's report, and what went wrong to its `wrong` and `failures`.
+  void report(bool interrupted, nlohmann::ordered_json& report) const;
+
+ private:
+  Recorder& recorder_;
+  const size_t first_stream_;  ///< In the tallies' `open_streams`.
+  std::vector<UnloggedPoint> points_;
+  std::optional<RangeRun> run_;
+};
+
+}  // namespace seamgrid
