@@ -1,11 +1,14 @@
 """Users, their certificates and their streams."""
 
 import json
+import os
 import shutil
+import signal
 import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from harness import PROGRAM, Cluster, free_address, seamgrid, wait_until
 from leftovers import leave_streams
@@ -133,3 +136,26 @@ def test_certificates_follow_addresses_and_say_when_they_expire(make_cluster: Ca
     expired = ["openssl", "x509", "-in", client, "-signkey", client, "-days", "0"]
     client.write_bytes(subprocess.run(expired, capture_output=True, check=True).stdout)
     assert "expired on" in cluster.run("status", check=False).stderr
+
+
+def test_a_limit_on_cores_reaches_a_running_stream(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(1)
+    sweep = Sweep(tmp_path / "sweep", {**SMALL, "user": "ada", "distance": 9, "rate": 1e9}, seconds=10000)
+
+    def ada() -> Any:
+        return next((user for user in cluster.status()["users"] if user["name"] == "ada"), {"cores": 0})
+
+    with sweep.start(cluster) as process:
+        try:
+            wait_until(lambda: ada()["cores"] > 0.06)
+            assert "0.02 cores" in cluster.run("user", "limit", "ada", "--weight", 3, "--cores", 0.02).stdout
+            wait_until(lambda: 0 < ada()["cores"] < 0.03)
+            assert (ada()["weight"], ada()["max_cores"]) == (3, 0.02)
+            assert "0.01" in cluster.run("user", "limit", "ada", "--cores=-1", check=False).stderr
+            cluster.run("user", "limit", "ada", "--cores", 0)
+            wait_until(lambda: ada()["cores"] > 0.06)
+        finally:
+            os.killpg(process.pid, signal.SIGINT)
+    assert process.returncode == 0

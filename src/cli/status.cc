@@ -35,8 +35,8 @@ void print_text(const Json& status) {
              status["streams"].size(), status["acknowledged"].get<uint64_t>(),
              text_table(status["nodes"], columns));
   if (status["users"].empty()) return;
-  fmt::print("\n{}", text_table(status["users"],
-                                {"name", "streams", "backlog", "unread_bytes", "lag_ms", "refusals"}));
+  fmt::print("\n{}", text_table(status["users"], {"name", "streams", "backlog", "unread_bytes", "lag_ms",
+                                                  "refusals", "cores", "weight"}));
 }
 
 Command::Action configure(CLI::App& app) {

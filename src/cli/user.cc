@@ -18,6 +18,8 @@ struct Options {
   std::optional<uint32_t> undecoded_mib;
   std::optional<uint32_t> unread_mib;
   std::optional<uint32_t> model_mib;
+  std::optional<uint32_t> weight;
+  std::optional<double> cores;
 };
 
 size_t streams_of(const Catalog& catalog, const std::string& user) {
@@ -60,12 +62,14 @@ void limit(const Options& options, const Administration& cluster) {
   const UserLimits limits =
       cluster
           .change(LimitUser{options.name, bytes(options.undecoded_mib), bytes(options.unread_mib),
-                            options.streams, bytes(options.model_mib)})
+                            options.streams, bytes(options.model_mib), options.weight, options.cores})
           .limits_of(options.name, cluster.cluster().limits.user);
   fmt::print(
       "{} may have {} streams, and on each node {} MiB undecoded, {} MiB unread and {} MiB of models.\n",
       options.name, limits.streams, limits.bounds.undecoded_bytes >> 20, limits.bounds.unread_bytes >> 20,
       limits.model_bytes >> 20);
+  fmt::print("Their share of the units has weight {}, and {}.\n", limits.weight,
+             limits.cores == 0 ? "no limit" : fmt::format("a limit of {} cores on each node", limits.cores));
 }
 
 void revoke(const Options& options, const Administration& cluster) {
@@ -75,10 +79,10 @@ void revoke(const Options& options, const Administration& cluster) {
 
 void list(const Options& options, const Administration& cluster) {
   const auto users = status_json(cluster.cluster(), cluster.current_status())["users"];
-  fmt::print("{}", options.json
-                       ? json_text(users)
-                       : text_table(users, {"name", "revoked", "streams", "max_streams", "unread_bytes",
-                                            "max_unread_bytes", "max_undecoded_bytes"}));
+  fmt::print("{}", options.json ? json_text(users)
+                                : text_table(users, {"name", "revoked", "streams", "max_streams",
+                                                     "unread_bytes", "max_unread_bytes",
+                                                     "max_undecoded_bytes", "weight", "max_cores"}));
 }
 
 Command::Action configure(CLI::App& app) {
@@ -106,6 +110,9 @@ Command::Action configure(CLI::App& app) {
   limiting->add_option("--undecoded_mib", options->undecoded_mib, "Most undecoded rounds on a node");
   limiting->add_option("--unread_mib", options->unread_mib, "Most unread rounds on a node");
   limiting->add_option("--model_mib", options->model_mib, "Most models on a node, closed streams' included");
+  limiting->add_option("--weight", options->weight, "Share of the units when users compete; the default is 1")
+      ->check(CLI::Range(0, 1000));
+  limiting->add_option("--cores", options->cores, "Most cores of decoding on a node");
   verb("list", "List users and their limits", list)->add_flag("--json", options->json, "Print JSON");
   return verbs.action();
 }

@@ -48,7 +48,9 @@ UserLimits Catalog::limits_of(const std::string& user, const UserLimits& default
   return {{either(own.bounds.undecoded_bytes, defaults.bounds.undecoded_bytes),
            either(own.bounds.unread_bytes, defaults.bounds.unread_bytes)},
           either(own.streams, defaults.streams),
-          either(own.model_bytes, defaults.model_bytes)};
+          either(own.model_bytes, defaults.model_bytes),
+          either(own.weight, defaults.weight),
+          either(own.cores, defaults.cores)};
 }
 
 void check_name(std::string_view what, std::string_view name) {

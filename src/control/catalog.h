@@ -61,7 +61,7 @@ struct User {
   std::string key_id;
   bool revoked = false;
   /// A zero stands for the cluster file's value.
-  UserLimits limits{{0, 0}, 0, 0};
+  UserLimits limits{{0, 0}, 0, 0, 0, 0};
   SG_FIELDS(name, key_id, revoked, limits)
   bool operator==(const User&) const = default;
 };

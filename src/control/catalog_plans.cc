@@ -79,6 +79,10 @@ struct ChangePlanner {
     bounds.unread_bytes = change.unread_bytes.value_or(bounds.unread_bytes);
     limited.limits.streams = change.streams.value_or(limited.limits.streams);
     limited.limits.model_bytes = change.model_bytes.value_or(limited.limits.model_bytes);
+    limited.limits.weight = change.weight.value_or(limited.limits.weight);
+    limited.limits.cores = change.cores.value_or(limited.limits.cores);
+    if (const double cores = limited.limits.cores; cores != 0 && !(cores >= 0.01 && cores <= 1e6))
+      throw Error("a limit on cores must be from 0.01 to a million, or 0 for none, not {}", cores);
     edit.put(limited);
   }
 

@@ -49,7 +49,9 @@ struct UserLimits {
   Bounds bounds{uint64_t{128} << 20, uint64_t{2} << 30};
   uint32_t streams = 4096;
   uint64_t model_bytes = uint64_t{4} << 30;  ///< Of all the user's streams on a node, closed ones included.
-  SG_FIELDS(bounds, streams, model_bytes)
+  uint32_t weight = 1;                       ///< Users who all want more get CPU time in proportion to this.
+  double cores = 0;  ///< The most that the user's streams may take of a node's units, or 0 for no limit.
+  SG_FIELDS(bounds, streams, model_bytes, weight, cores)
   bool operator==(const UserLimits&) const = default;
 };
 

@@ -13,6 +13,7 @@ void merge(const StreamReport& replica, StreamReport& total) {
   total.unread_bytes = std::max(total.unread_bytes, replica.unread_bytes);
   total.refusals = std::max(total.refusals, replica.refusals);
   total.lag_ms = std::max(total.lag_ms, replica.lag_ms);
+  total.cores += replica.cores;
   total.closed = total.closed || replica.closed;
 }
 

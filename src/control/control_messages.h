@@ -31,7 +31,9 @@ struct LimitUser {
   std::optional<uint64_t> unread_bytes;
   std::optional<uint32_t> streams;
   std::optional<uint64_t> model_bytes;
-  SG_FIELDS(name, undecoded_bytes, unread_bytes, streams, model_bytes)
+  std::optional<uint32_t> weight;
+  std::optional<double> cores;
+  SG_FIELDS(name, undecoded_bytes, unread_bytes, streams, model_bytes, weight, cores)
 };
 struct RevokeUser {
   std::string name;

@@ -20,7 +20,8 @@ struct StreamReport {
   /// doesn't decode the stream.
   double lag_ms = 0;
   bool closed = false;
-  SG_FIELDS(id, acknowledged, delivered, confirmed, unread_bytes, refusals, lag_ms, closed)
+  double cores = 0;  ///< That this node has lately spent on decoding it.
+  SG_FIELDS(id, acknowledged, delivered, confirmed, unread_bytes, refusals, lag_ms, closed, cores)
 
   uint64_t backlog() const { return acknowledged - std::min(delivered, acknowledged); }
 };
@@ -32,9 +33,11 @@ struct StreamTotals {
   uint64_t unread_bytes = 0;
   uint64_t refusals = 0;
   double lag_ms = 0;  ///< The worst.
+  double cores = 0;
 
   void add(const StreamReport& stream) {
     ++streams;
+    cores += stream.cores;
     backlog += stream.backlog();
     unread_bytes += stream.unread_bytes;
     refusals += stream.refusals;

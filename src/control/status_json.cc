@@ -47,6 +47,7 @@ Json stream_json(const StreamStatus& stream) {
           {"backlog", stream.report.backlog()},
           {"unread_bytes", stream.report.unread_bytes},
           {"lag_ms", stream.report.lag_ms},
+          {"cores", stream.report.cores},
           {"refusals", stream.report.refusals}};
 }
 
@@ -64,6 +65,9 @@ Json users_json(const ClusterFile& cluster, const Catalog& catalog,
                       {"backlog", totals.backlog},
                       {"unread_bytes", totals.unread_bytes},
                       {"lag_ms", totals.lag_ms},
+                      {"cores", totals.cores},
+                      {"weight", limits.weight},
+                      {"max_cores", limits.cores == 0 ? Json() : Json(limits.cores)},
                       {"refusals", totals.refusals},
                       {"max_streams", limits.streams},
                       {"max_undecoded_bytes", limits.bounds.undecoded_bytes},

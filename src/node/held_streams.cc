@@ -67,6 +67,11 @@ void HeldStreams::remove(StreamId id) {
   for (StreamWatcher* watcher : removed.mapped()->watchers) watcher->on_stream_changed();
 }
 
+const HeldStream* HeldStreams::find(StreamId id) const {
+  const auto found = streams_.find(id);
+  return found == streams_.end() ? nullptr : found->second.get();
+}
+
 std::shared_ptr<HeldStream> HeldStreams::use(StreamId id, Time now) {
   const auto found = streams_.find(id);
   if (found == streams_.end()) return nullptr;
@@ -182,6 +187,8 @@ void HeldStreams::add_to(NodeReport& report) const {
   for (const auto& [id, stream] : streams_) {
     const roundlog::StreamView& view = stream->view;
     const Round confirmed = view.released.position.round;
+    double cores = 0;
+    for (const StreamWatcher* watcher : stream->watchers) cores += watcher->cores();
     report.streams.push_back({.id = id,
                               .acknowledged = view.committed.round,
                               .delivered = std::max(stream->delivered.round, confirmed),
@@ -189,7 +196,8 @@ void HeldStreams::add_to(NodeReport& report) const {
                               .unread_bytes = view.held_bytes,
                               .refusals = stream->refusals,
                               .lag_ms = 1e3 * to_seconds(stream->lag),
-                              .closed = view.closed});
+                              .closed = view.closed,
+                              .cores = cores});
   }
 }
 

@@ -60,7 +60,9 @@ class HeldStreams {
   /// Adds the stream or updates its record. A new one's model is brought to this node's disk.
   void place(const StreamRecord& record, const Bounds& user_bounds);
   void remove(StreamId id);
-  /// Null if the stream isn't here. It counts as use, and starts to load the model if need be.
+  /// Null if the stream isn't here.
+  const HeldStream* find(StreamId id) const;
+  /// The same, but it counts as use, and starts to load the model if need be.
   std::shared_ptr<HeldStream> use(StreamId id, Time now);
   /// On disk. True of a stream that isn't here.
   bool has_model(StreamId id) const;

@@ -169,6 +169,10 @@ class Node::State final : roundlog::Host {
     }
     if (catalog.users != users_) {
       users_ = catalog.users;
+      for (const auto& [name, user] : users_) {
+        const UserLimits limits = catalog.limits_of(name, options_.cluster.limits.user);
+        pool_.set_share(owner_of(name), {limits.weight, limits.cores});
+      }
       for_sessions(&Session::on_users_changed);
       for (const StreamId id : all_streams()) follow_catalog(id);  // Their bounds may have changed.
     }

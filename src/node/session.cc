@@ -87,7 +87,8 @@ void Session::on_frame(ByteView frame) {
 
 void Session::authorise(StreamId stream) const {
   if (caller_->role != Caller::Role::kUser) return;
-  const StreamRecord* const record = parts_.control.catalog().stream(stream);
+  const HeldStream* const held = parts_.streams.find(stream);  // The catalog is slower to search.
+  const StreamRecord* const record = held ? &held->record : parts_.control.catalog().stream(stream);
   if (record && !caller_->may_touch(record->user)) {
     throw Error("stream {} isn't one of user \"{}\"", stream, caller_->user);
   }
@@ -233,7 +234,8 @@ void Session::handle(const wire::Locate& locate) {
 }
 
 void Session::handle(const roundlog::Request& request) {
-  if (parts_.control.catalog().deleted(request.stream)) return channel_.send(wire::Located{request.stream});
+  if (!parts_.streams.find(request.stream) && parts_.control.catalog().deleted(request.stream))
+    return channel_.send(wire::Located{request.stream});
   parts_.moves.on_request(request);
   parts_.log.receive_from_client(id_, request);
 }

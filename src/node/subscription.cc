@@ -75,7 +75,7 @@ void Subscription::feed() {
     const DecodeOptions options{.rule = static_cast<Rule>(record.rule),
                                 .from = next_,
                                 .background = record.background,
-                                .owner = std::hash<std::string>()(record.user),
+                                .owner = owner_of(record.user),
                                 .grid = grid_,
                                 .on_crash = [this](const std::string& reason) {
                                   spdlog::error("stream {}: {}", stream_->record.id, reason);

@@ -5,6 +5,9 @@
 
 namespace seamgrid {
 
+/// A user's number in the pool.
+inline uint64_t owner_of(const std::string& user) { return std::hash<std::string>()(user); }
+
 /// Feeds a stream's committed batches to a decoder, and sends the corrections to a consumer. Without credit
 /// it decodes nothing: corrections are never stored.
 class Subscription final : public StreamWatcher {

@@ -64,6 +64,8 @@ std::string metrics_text(const NodeStatus& node) {
   of_users("user_unread_bytes", "Saved rounds that no cursor has passed.", &StreamTotals::unread_bytes);
   of_users("user_refusals", "Batches of the user's present streams that were refused.",
            &StreamTotals::refusals);
+  of_users("user_cores", "Cores that this node has lately spent on decoding the user's streams.",
+           &StreamTotals::cores);
   of_users("user_lag_seconds",
            "The worst recent time from a window being saved to its correction being sent.",
            [](const StreamTotals& totals) { return totals.lag_ms / 1000; });

@@ -156,6 +156,8 @@ std::string status_page(const Json& status) {
                      {"backlog", "Backlog", Style::kCount},
                      {"unread_bytes", "Unread", Style::kBytes},
                      {"max_unread_bytes", "Unread limit", Style::kBytes},
+                     {"cores", "Cores", Style::kTenths},
+                     {"weight", "Weight", Style::kCount},
                      {"lag_ms", "Worst lag, ms", Style::kTenths},
                      {"refusals", "Refusals", Style::kCount}}) +
          streams_html(status.at("streams")) +

@@ -68,13 +68,17 @@ void Scheduler::place(const TaskPtr& task, Time now) {
   start(task, shape, {{&local_, shape.units()}}, priority, now);
 }
 
+bool Scheduler::has_no_units(Time now) const { return without_units_since_ < now - kLongTimeout; }
+
 Units* Scheduler::lender_for(const Task& task, Time now) const {
   if (lenders_.empty() || task.options().background) return nullptr;
-  if (const uint32_t units = local_.responsive(); units != 0) {
-    // When many streams overload a node, the others are as busy, and moving windows only adds to it.
+  if (!has_no_units(now)) {
+    // The model must travel first, so a burst isn't reason enough. And when many streams overload a node, the
+    // others are as busy, and moving windows only adds to it.
+    const uint32_t units = local_.count();
     const bool outgrows =
         local_.backlog(Priority::kPrompt) + local_.backlog(Priority::kBulk) > kOutgrownPerUnit * units &&
-        2 * task.source->recent_work.units(now) > recent_work_.units(now);
+        2 * task.source->recent_work.units(now) > std::max<double>(recent_work_.units(now), units);
     if (!outgrows || task.attempts != 0 || std::holds_alternative<Junction>(task.work)) return nullptr;
   }
   if (!may_travel(task) || !bulk_.is_under_limit(task.options().owner, now)) return nullptr;
@@ -239,7 +243,7 @@ std::set<AttemptId> Scheduler::late_attempts(Time now) const {
   look_at(local_);
   for (const Units* lender : lenders_) look_at(*lender);
   // Retrying what is still in the queue gains nothing, unless it can go to another machine.
-  if (lenders_.empty() || local_.responsive() != 0) return late;
+  if (lenders_.empty() || !has_no_units(now)) return late;
   for (const auto& [id, attempt] : attempts_) {
     if (is_late(attempt, attempt.queued) && lender_for(*attempt.task, now) != nullptr) late.insert(id);
   }
@@ -247,6 +251,7 @@ std::set<AttemptId> Scheduler::late_attempts(Time now) const {
 }
 
 void Scheduler::tick(Time now) {
+  without_units_since_ = local_.responsive() == 0 ? std::min(without_units_since_, now) : Time::max();
   while (!held_.empty() && held_.begin()->first <= now) {
     const TaskPtr task = held_.extract(held_.begin()).mapped();
     if (task->on_result) place(task, now);

@@ -63,6 +63,8 @@ class Scheduler {
   };
 
   void place(const TaskPtr& task, Time now);
+  /// For longer than a busy machine would starve them.
+  bool has_no_units(Time now) const;
   /// A machine with room for the task, if this one should spread its stream.
   Units* lender_for(const Task& task, Time now) const;
   /// Returns whether the task has left `forced_`.
@@ -84,6 +86,7 @@ class Scheduler {
   std::unordered_map<AttemptId, Attempt> attempts_;
   AttemptId last_attempt_ = 0;
   RecentWork recent_work_;  ///< Of prompt tasks, and of those lent out.
+  Time without_units_since_ = Time::max();
   uint64_t retries_ = 0;
   Time retries_paid_at_;  ///< When the retries so far will be within their share of the units.
 };

@@ -291,10 +291,14 @@ TEST_F(SchedulerTest, OnlyAStreamThatOutgrowsThePoolBorrows) {
   EXPECT_TRUE(lender_.orders_by_priority.empty());
   for (Load& load : loads_) load.next = Time::max();
   run_for(milliseconds(500));
+  const auto bursty = stream({.grid = kOneUnit});
+  for (int i = 0; i < 10; i++) submit(bursty, milliseconds(4), [](const TaskResult&) {});
+  run_for(milliseconds(500));
+  EXPECT_TRUE(lender_.orders_by_priority.empty());
   const Load& fast = add_load(6, milliseconds(1), {});
   run_for(milliseconds(500));
   EXPECT_GT(fast.served, milliseconds(2900));
-  EXPECT_LT(fast.worst, milliseconds(15));
+  EXPECT_LT(fast.worst, milliseconds(30));
 }
 
 }  // namespace
