@@ -24,13 +24,15 @@ bool serves(const Observation& seen, const RaftMember& member) {
   return answers(seen, member) && seen.answers.at(*member.node).serving;
 }
 
-/// Whether the other voters would make a quorum among themselves.
-bool can_spare(const Observation& seen, const RaftMember& leaving) {
-  if (leaving.learner) return true;
-  const size_t serving = std::ranges::count_if(*seen.membership, [&](const RaftMember& member) {
+size_t others_serving(const Observation& seen, const RaftMember& leaving) {
+  return std::ranges::count_if(*seen.membership, [&](const RaftMember& member) {
     return member.id != leaving.id && !member.learner && serves(seen, member);
   });
-  return serving >= majority_of(voters(seen) - 1);
+}
+
+/// Whether the other voters would make a quorum among themselves once it was removed.
+bool can_spare(const Observation& seen, const RaftMember& leaving) {
+  return leaving.learner || others_serving(seen, leaving) >= majority_of(voters(seen) - 1);
 }
 
 template <class Predicate>
@@ -190,7 +192,7 @@ MembershipAction MembershipRules::as_stopped_member(const Observation& seen, con
 MembershipAction MembershipRules::as_voter(const Observation& seen, const RaftMember& own) const {
   if (!seen.answers.at(self_).serving) {
     const bool unfit = seen.store == StoreCheck::kDamaged || idle_for(seen, own) >= kStuckAfter;
-    return {unfit && can_spare(seen, own) ? Kind::kStop : Kind::kWait};
+    return {unfit && others_serving(seen, own) >= majority_of(voters(seen)) ? Kind::kStop : Kind::kWait};
   }
   const bool has_successor = voters(seen) == seen.membership->size() && voters(seen) >= wanted_voters(seen) &&
                              spares_before(seen, kMaxNodeId + 1) != 0;

@@ -148,9 +148,10 @@ void Peers::check_disk(NodeId node, const Stamp& remembered) {
   NodeRecord& record = store_.node();
   const auto told = record.told.find(node);
   if (remembered.count <= std::max(record.told_others, told != record.told.end() ? told->second : 0)) return;
-  // All that was lost up to that stamp is now accounted for, whoever else remembers it.
-  record.told_others = remembered.count;
-  record.stamp = std::max(record.stamp, remembered.count);
+  // All that was lost is now accounted for, even if a peer that is away remembers a later stamp.
+  constexpr uint64_t kPastAnyLostStamp = uint64_t{1} << 32;
+  record.told_others = remembered.count + kPastAnyLostStamp;
+  record.stamp = std::max(record.stamp, record.told_others);
   if (!std::exchange(disk_was_old_, true)) {
     spdlog::warn("the journal has less than this node once wrote; it will catch up before it votes");
     record.known_old = true;

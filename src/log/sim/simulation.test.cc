@@ -1,16 +1,10 @@
 #include <gtest/gtest.h>
 
-#include <cstdlib>
-
+#include "base/setting.testing.h"
 #include "log/sim/simulation.testing.h"
 
 namespace seamgrid::roundlog::sim {
 namespace {
-
-uint64_t setting(const char* name, uint64_t fallback) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::stoull(text) : fallback;
-}
 
 /// SEAMGRID_FIRST_SEED and SEAMGRID_SEEDS choose others. A single seed prints its story.
 TEST(Simulation, KeepsEveryPromise) {

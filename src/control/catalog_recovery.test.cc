@@ -1,0 +1,94 @@
+#include "control/catalog_recovery.h"
+
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+#include "control/catalog_history.h"
+
+namespace seamgrid {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+/// Both histories begin with this term and stream.
+Catalog trunk() {
+  return {.revision = 1000,
+          .users = {{"ada", {.name = "ada", .key_id = "key"}}},
+          .streams = {{512, {.id = 512, .user = "ada", .name = "first", .placement = 512, .token = 1}}},
+          .founding = "founding",
+          .identity = 7,
+          .lineage = {.terms = {{.number = 2, .id = 20, .first_revision = 384}}}};
+}
+
+/// The trunk, continued under a new leader, which creates one stream.
+Catalog branch(uint64_t term_id, StreamId id, const std::string& name, uint64_t revision) {
+  Catalog catalog = trunk();
+  catalog.revision = revision;
+  catalog.lineage.terms.push_back({.number = 3, .id = term_id, .first_revision = 1024});
+  catalog.streams[id] = {.id = id, .user = "ada", .name = name, .placement = id, .token = term_id};
+  return catalog;
+}
+
+TEST(Ancestry, AForkStaysAForkWhenItsRevisionCatchesUp) {
+  const Catalog ours = branch(31, 1024, "ours", 2000);
+  EXPECT_EQ(ancestry(trunk(), ours), Ancestry::kDescendant);
+  EXPECT_EQ(ancestry(ours, trunk()), Ancestry::kDiverged);
+  EXPECT_EQ(ancestry(ours, branch(32, 1024, "theirs", 9000)), Ancestry::kDiverged);
+  Catalog further_in_the_same_term = trunk();
+  further_in_the_same_term.revision = 1500;
+  EXPECT_EQ(ancestry(further_in_the_same_term, ours), Ancestry::kDiverged);
+}
+
+TEST(Ancestry, ACopyFromBeforeTheRememberedTermsIsAnAncestor) {
+  Catalog much_later = trunk();
+  much_later.revision = 90000;
+  much_later.lineage.terms.assign(Lineage::kMaxTerms, {.number = 50, .id = 5, .first_revision = 80000});
+  EXPECT_EQ(ancestry(trunk(), much_later), Ancestry::kDescendant);
+  much_later.identity = 8;
+  EXPECT_EQ(ancestry(trunk(), much_later), Ancestry::kForeign);
+}
+
+TEST(Ancestry, RecordsMustAgreeWithTheCopy) {
+  Catalog later = branch(31, 1024, "ours", 2000);
+  check_records_agree(later, trunk());
+  later.streams.at(512).name = "firsu";
+  EXPECT_THAT([&] { check_records_agree(trunk(), later); }, ThrowsMessage<Error>(HasSubstr("stream 512")));
+  later.streams.erase(512);
+  EXPECT_THAT([&] { check_records_agree(trunk(), later); },
+              ThrowsMessage<Error>(HasSubstr("nobody deleted")));
+  later.deleted_streams = 1;
+  check_records_agree(trunk(), later);
+}
+
+TEST(Rebuild, KeepsBothSidesOfAForkAndEveryRevocation) {
+  Catalog shorter = branch(31, 1024, "same name", 2000);
+  shorter.streams[1152] = {.id = 1152, .user = "ada", .name = "same id", .token = 9};
+  shorter.users.at("ada").revoked = true;
+  const Catalog longer = branch(32, 1152, "same name", 3000);
+  const auto [catalog, source, left_out] =
+      rebuild_catalog({{0, shorter}, {1, longer}, {2, {}}}, recovery_base(3000));
+
+  EXPECT_EQ(source, 1);
+  EXPECT_THAT(left_out, ElementsAre(shorter.streams.at(1152)));
+  EXPECT_EQ(catalog.streams.at(1152), longer.streams.at(1152));
+  EXPECT_EQ(catalog.streams.at(1024).name, "recovered-1024");
+  EXPECT_TRUE(catalog.users.at("ada").revoked);
+  EXPECT_EQ(ancestry(longer, catalog), Ancestry::kRecovered);
+  EXPECT_TRUE(catalog.deleted(2048));
+  EXPECT_FALSE(catalog.deleted(3072)) << "an absent node may hold its rounds";
+}
+
+TEST(Rebuild, TakesNothingFromAnotherCluster) {
+  Catalog foreign = branch(31, 1024, "foreign", 2000);
+  foreign.identity = 8;
+  const uint64_t base = recovery_base(2000);
+  EXPECT_EQ(rebuild_catalog({{0, trunk()}, {1, foreign}, {2, trunk()}}, base).catalog.streams,
+            trunk().streams);
+  const auto tie = [&] { rebuild_catalog({{0, trunk()}, {1, foreign}}, base); };
+  EXPECT_THAT(tie, ThrowsMessage<Error>(HasSubstr("different clusters")));
+}
+
+}  // namespace
+}  // namespace seamgrid

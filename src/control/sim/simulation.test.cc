@@ -1,0 +1,53 @@
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "base/setting.testing.h"
+#include "control/sim/simulation.testing.h"
+
+namespace seamgrid::sim {
+namespace {
+
+class CatalogSimulation : public testing::Test {
+ protected:
+  void SetUp() override { spdlog::set_level(spdlog::level::off); }
+  void TearDown() override { spdlog::set_level(spdlog::level::info); }
+};
+
+/// SEAMGRID_FIRST_SEED and SEAMGRID_SEEDS choose others. A single seed prints its story.
+TEST_F(CatalogSimulation, KeepsEveryPromise) {
+  constexpr uint64_t kQuickSeeds = 30;
+  const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
+  const uint64_t seeds = setting("SEAMGRID_SEEDS", kQuickSeeds);
+  if (seeds == 1) spdlog::set_level(spdlog::level::info);
+  std::map<std::string, uint64_t> counters;
+  for (uint64_t seed = first; seed < first + seeds; ++seed) {
+    const Outcome outcome = simulate(seed);
+    EXPECT_EQ(outcome.violation, "") << "seed " << seed;
+    for (const auto& [what, count] : outcome.counters) counters[what] += count;
+  }
+  for (const auto& [what, count] : counters) fmt::print("{:>10} {}\n", count, what);
+  if (seeds < kQuickSeeds) return;
+  for (const char* rare :
+       {"bit flipped", "crash in mid-step", "disk from before growth", "empty disk", "foreign disk set aside",
+        "machine replaced", "majority rolled back unnoticed", "old disk", "recovery"}) {
+    EXPECT_GT(counters[rare], 0) << rare;
+  }
+}
+
+TEST_F(CatalogSimulation, FindsEachPlantedBug) {
+  // Each search starts where it last ended, to save time.
+  for (auto [bug, seed] : {std::pair<Bug, uint64_t>{Bug::kResumesFromOldDisks, 49},
+                           {Bug::kIgnoresNewNodesInTheFile, 261},
+                           {Bug::kFollowsAForkThatHasCaughtUp, 5},
+                           {Bug::kNeverChecksItsStore, 2},
+                           {Bug::kIgnoresEtcdVersions, 6}}) {
+    std::string violation;
+    while (violation.empty() && seed < 2000) violation = simulate(seed++, bug).violation;
+    EXPECT_EQ(simulate(seed - 1).violation, "");
+    EXPECT_NE(violation, "") << "bug " << static_cast<int>(bug);
+    fmt::print("bug {}, seed {}: {}\n", static_cast<int>(bug), seed - 1, violation);
+  }
+}
+
+}  // namespace
+}  // namespace seamgrid::sim

@@ -1,0 +1,461 @@
+#include "control/sim/simulation.testing.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "control/catalog_plans.h"
+#include "control/catalog_recovery.h"
+
+namespace seamgrid::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSettleLimit = 150s;
+
+struct Violation {
+  std::string what;
+};
+
+/// A machine's whole directory at one moment.
+struct Snapshot {
+  Time taken;
+  Disk disk;
+  std::optional<EtcdData> etcd;
+};
+
+class Story {
+ public:
+  Story(uint64_t seed, NodeId nodes, Bug bug) : world_(seed, nodes, bug), next_node_(nodes) {}
+
+  void found() {
+    if (dice_.percent(25)) {
+      for (auto& [id, host] : world_.etcd.hosts) host.version += dice_.below(2);
+    }
+    for (const NodeId id : nodes()) {
+      world_.start(id);
+      pass(1s * dice_.below(2));
+    }
+    settle();
+    pass(2s);
+    identity_ = world_.running.begin()->second->catalog().identity;
+  }
+
+  /// Machines of an earlier cluster with the same file.
+  void borrow_foreign_disks(Story& other) {
+    for (const NodeId id : other.nodes())
+      foreign_[id] = {Time(), other.world_.disks.at(id), other.etcd(id).data};
+    world_.etcd.last_id = other.world_.etcd.last_id;
+  }
+
+  void suffer_a_minoritys_faults() {
+    world_.crashes_in_mid_step = true;
+    take_copies();
+    while (next_node_ < 5 && dice_.percent(40)) add_machine(std::nullopt);
+    for (size_t left = 10 + dice_.below(25); left != 0; --left) {
+      strike();
+      pass(dice_.percent(20) ? 25s : 100ms * dice_.below(50));
+    }
+    world_.crashes_in_mid_step = false;
+    heal();
+    serve_with_a_majority();
+    settle();
+    check_all_kept();
+  }
+
+  void lose_a_majority();
+
+  std::map<std::string, uint64_t> counters() const { return world_.counters; }
+
+ private:
+  std::vector<NodeId> nodes() const {
+    std::vector<NodeId> ids;
+    std::ranges::transform(world_.file.nodes, std::back_inserter(ids), &Member::id);
+    return ids;
+  }
+  EtcdHost& etcd(NodeId id) { return world_.etcd.hosts.at(id); }
+  Snapshot snapshot(NodeId id) { return {world_.now, world_.disks.at(id), etcd(id).data}; }
+
+  void note(const std::string& event, NodeId id) {
+    world_.count(event);
+    spdlog::info("{:.2f} s: {}, node {}", to_seconds(world_.now.time_since_epoch()), event, id);
+  }
+
+  // What users do, and what they are promised.
+
+  void open_or_delete() {
+    if (world_.running.empty()) return;
+    Process& via = *world_.running.at(dice_.pick(world_.running | std::views::keys));
+    if (identity_ == 0 || via.catalog().identity != identity_) return;  // A client compares identities.
+    if (kept_.size() > 10 && dice_.percent(churn_percent_)) {
+      const StreamId id = dice_.percent(churn_percent_) ? kept_.rbegin()->first : dice_.pick(kept_).first;
+      const uint64_t token = kept_.extract(id).mapped().token;
+      deleted_tokens_.insert(token);
+      const auto plan = [id, token](CatalogEdit& edit) {
+        const StreamRecord* const stream = edit.catalog()->stream(id);
+        if (stream != nullptr && stream->token == token) edit.erase(*stream, 0);
+      };
+      return via.submit(plan, [](auto&&...) {});
+    }
+    const StreamRecord wanted{.user = "ada", .name = std::to_string(names_++), .model_id = "model"};
+    via.submit(
+        [this, wanted](CatalogEdit& edit) { plan_creation(wanted, kAnyRevision, {world_.file}, edit); },
+        [this, wanted](const CatalogResult& result, const IndexedCatalog* catalog) {
+          if (result.outcome != CatalogResult::Outcome::kDone) return;
+          const StreamRecord& stream = *catalog->stream(wanted.user, wanted.name);
+          if (!ids_.insert(stream.id).second && within_promise_) reused_ = stream.id;
+          kept_[stream.id] = stream;
+        });
+  }
+
+  void check_none_discarded() {
+    if (reused_ != 0) throw Violation{fmt::format("id {} was given out twice", reused_)};
+    for (const auto& [node, process] : world_.running) {
+      const Catalog& copy = world_.disks.at(node).catalog;
+      if (copy.identity != identity_ || !(within_promise_ || node == witness_)) continue;
+      for (const auto& [id, stream] : within_promise_ ? kept_ : witnessed_) {
+        const StreamRecord* const found = copy.stream(id);
+        if (!deleted_tokens_.contains(stream.token) &&
+            (found != nullptr ? found->token != stream.token : copy.deleted(id))) {
+          throw Violation{fmt::format("node {} discards stream {}, which nobody deleted", node, id)};
+        }
+      }
+    }
+  }
+
+  void check_all_kept() {
+    pass(5s, /*busy=*/false);
+    for (const auto& [node, process] : world_.running) {
+      const Catalog copy = process->catalog();
+      for (const auto& [id, stream] : kept_) {
+        if (!copy.stream(id) || copy.stream(id)->token != stream.token) {
+          throw Violation{fmt::format("node {} lacks stream {} in the end", node, id)};
+        }
+      }
+    }
+  }
+
+  void pass(Duration time, bool busy = true) {
+    for (const Time end = world_.now + time; world_.now < end;) {
+      if (busy && dice_.percent(10)) open_or_delete();
+      world_.tick();
+      if (dice_.percent(20)) check_none_discarded();
+    }
+  }
+
+  bool wait_until(Duration limit, const std::function<bool()>& done) {
+    for (const Time end = world_.now + limit; !done(); pass(500ms)) {
+      if (world_.now > end) return false;
+    }
+    return true;
+  }
+
+  std::string problems() const {
+    std::string text;
+    for (const auto& [id, process] : world_.running) {
+      if (!process->healthy())
+        text += fmt::format(" Node {}: {}.", id, process->supervisor.view().report.problem);
+    }
+    return text;
+  }
+
+  /// The operator's one duty is to install the etcd that a node asks for.
+  bool all_healthy() {
+    for (const NodeId id : nodes()) {
+      world_.start(id);
+      if (world_.running.at(id)->supervisor.view().report.problem.find("install etcd") == std::string::npos)
+        continue;
+      note("etcd upgraded on request", id);
+      world_.crash(id);
+      ++etcd(id).version;
+    }
+    return std::ranges::all_of(nodes(), [&](NodeId id) {
+      return world_.running.contains(id) && world_.running.at(id)->healthy() &&
+             (!etcd(id).data || etcd(id).data->store.damaged_key.empty());
+    });
+  }
+
+  void settle() {
+    if (!wait_until(kSettleLimit, [&] { return all_healthy(); }))
+      throw Violation{"not all serve." + problems()};
+    harmed_.clear();
+  }
+
+  void serve_with_a_majority() {
+    for (const NodeId id : nodes()) {
+      if (dice_.percent(70)) world_.crash(id);
+    }
+    std::set<NodeId> absent;
+    for (const NodeId id : nodes()) {
+      absent.insert(id);
+      if (dice_.percent(40) || !can_spare(absent)) {
+        absent.erase(id);
+        world_.start(id);
+      } else {
+        note("down for good", id);
+        world_.crash(id);
+      }
+    }
+    const size_t before = ids_.size();
+    if (!wait_until(kSettleLimit, [&] { return ids_.size() > before; })) {
+      throw Violation{"a majority with intact disks opens no stream." + problems()};
+    }
+  }
+
+  // Faults.
+
+  /// Whether the intact voters would be a majority without these nodes.
+  bool can_spare(const std::set<NodeId>& going) {
+    std::erase_if(harmed_, [&](const auto& harm) {
+      const auto& [id, member] = harm;
+      return world_.running.contains(id) && world_.running.at(id)->healthy() &&
+             (!etcd(id).data || etcd(id).data->id != member) && !world_.disks.at(id).known_old;
+    });
+    const EtcdData* newest = nullptr;
+    for (const NodeId id : nodes()) {
+      const std::optional<EtcdData>& data = etcd(id).data;
+      if (data && !harmed_.contains(id) && (newest == nullptr || data->applied > newest->applied))
+        newest = &*data;
+    }
+    const size_t intact = std::ranges::count_if(nodes(), [&](NodeId id) {
+      return !going.contains(id) && !harmed_.contains(id) && etcd(id).is_voter() &&
+             newest->store.members.contains(etcd(id).data->id);
+    });
+    return intact >= majority_of(std::min(nodes().size(), kMaxVoters)) &&
+           size_t(std::ranges::count_if(nodes(), [&](NodeId id) {
+             return !going.contains(id) && !harmed_.contains(id);
+           })) >= majority_of(nodes().size());
+  }
+
+  void take_copies() {
+    for (const NodeId id : nodes()) {
+      if (!harmed_.contains(id)) copies_[id].push_back(snapshot(id));
+    }
+  }
+
+  void put_disk(NodeId id, Snapshot snapshot) {
+    world_.crash(id);
+    snapshot.disk.lost.emplace_back(snapshot.taken, world_.now);
+    world_.disks.at(id) = std::move(snapshot.disk);
+    etcd(id).data = std::move(snapshot.etcd);
+    harmed_[id] = etcd(id).data ? etcd(id).data->id : 0;
+  }
+
+  /// Outside the promise's one exception: every intact peer has heard from the node since.
+  bool is_known_to_be_old(NodeId id, const Snapshot& copy) {
+    return std::ranges::all_of(nodes(), [&](NodeId peer) {
+      return peer == id || harmed_.contains(peer) || world_.disks.at(peer).heard[id] > copy.taken + 1s;
+    });
+  }
+
+  void harm_disk(NodeId id) {
+    if (!can_spare({id})) return;
+    const size_t kind = dice_.below(8);
+    if (kind < 4 && !copies_[id].empty()) {
+      const Snapshot copy = dice_.percent(50) ? copies_[id].front() : dice_.pick(copies_[id]);
+      if (!is_known_to_be_old(id, copy)) return;
+      note(copy.disk.catalog.members.size() < nodes().size() ? "disk from before growth" : "old disk", id);
+      put_disk(id, copy);
+    } else if (kind == 4 && foreign_.contains(id)) {
+      note("foreign disk", id);
+      put_disk(id, foreign_.at(id));
+    } else if (std::optional<EtcdData>& data = etcd(id).data;
+               kind == 5 && data && !data->store.keys.empty()) {
+      note("bit flipped", id);
+      data->store.damaged_key = dice_.pick(data->store.keys).first;
+      harmed_[id] = data->id;
+    } else if (kind == 6) {
+      note("empty disk", id);
+      put_disk(id, {});
+    }
+  }
+
+  void heal() {
+    for (auto& [id, host] : world_.etcd.hosts) host.side = 0;
+  }
+
+  void change(const CatalogChange& wanted) {
+    const auto done = std::make_shared<bool>();
+    const bool finished = wait_until(kSettleLimit, [&] {
+      world_.running.at(dice_.pick(nodes()))
+          ->submit([this, wanted](CatalogEdit& edit) { plan_change(wanted, {world_.file}, edit); },
+                   [done](const CatalogResult& result, const IndexedCatalog*) {
+                     *done |= result.outcome == CatalogResult::Outcome::kDone;
+                   });
+      return *done;
+    });
+    if (!finished) throw Violation{"a change of machines never ends." + problems()};
+    pass(5s);
+  }
+
+  /// As `seamgrid machine` does it. Streams don't move, since no log is here to move them.
+  void add_machine(std::optional<NodeId> replaced) {
+    heal();
+    settle();
+    const NodeId id = next_node_++;
+    note(replaced ? "machine replaced" : "machine added", id);
+    world_.etcd.hosts[id];
+    world_.disks[id];
+    change(RegisterNode{World::member(id)});
+    world_.add_machine(id);
+    settle();
+    if (!replaced) return;
+    const auto remove = [node = World::member(*replaced)](CatalogEdit& edit) {
+      if (edit.catalog()->members.contains(node.id)) edit.erase(node);
+    };
+    const auto has_left = [&] {
+      world_.running.at(id)->submit(remove, [](auto&&...) {});
+      return std::ranges::all_of(nodes(), [&](NodeId node) {
+        return node == *replaced || !world_.disks.at(node).catalog.members.contains(*replaced);
+      });
+    };
+    if (!wait_until(kSettleLimit, has_left)) throw Violation{"a machine never leaves." + problems()};
+    pass(5s);
+    std::erase(world_.file.nodes, World::member(*replaced));
+    world_.crash(*replaced);
+    settle();
+  }
+
+  void strike() {
+    const NodeId id = dice_.pick(nodes());
+    switch (dice_.below(12)) {
+      case 0:
+        note("crash", id);
+        return world_.crash(id);
+      case 1:
+        note("etcd killed", id);
+        return etcd(id).stop();
+      case 2:
+        note("cut off", id);
+        etcd(id).side = 1;
+        return;
+      case 3:
+        note("all back", id);
+        heal();
+        for (const NodeId each : nodes()) world_.start(each);
+        return;
+      case 4:
+        return take_copies();
+      case 5:
+        if (next_node_ < 8) add_machine(dice_.percent(40) ? std::optional(id) : std::nullopt);
+        return;
+      case 6:
+      case 7:
+        return harm_disk(id);
+      case 8:
+        note("start", id);
+        return world_.start(id);
+      default:
+        return lose_power();
+    }
+  }
+
+  /// Disks may be harmed meanwhile, and nodes return in any order, some of them late.
+  void lose_power() {
+    note("power loss", 0);
+    for (const NodeId id : nodes()) world_.crash(id);
+    for (size_t tries = dice_.below(8); tries != 0; --tries) harm_disk(dice_.pick(nodes()));
+    heal();
+    if (dice_.percent(50)) {
+      for (const auto& [id, member] : harmed_) world_.start(id);
+    }
+    for (size_t turn = 0; turn < 2 * nodes().size(); ++turn) {
+      pass(dice_.percent(20) ? 12s : 100ms * dice_.below(10));
+      world_.start(dice_.pick(nodes()));
+    }
+  }
+
+  void recover();
+
+  World world_;
+  Dice& dice_ = world_.dice;
+  NodeId next_node_;
+  uint64_t identity_ = 0;
+  std::map<NodeId, std::vector<Snapshot>> copies_;
+  std::map<NodeId, Snapshot> foreign_;
+  /// The nodes whose disks haven't been made good, each with the etcd member that was on it.
+  std::map<NodeId, uint64_t> harmed_;
+
+  size_t names_ = 0;
+  size_t churn_percent_ = 50;
+  std::map<StreamId, StreamRecord> kept_;  ///< Acknowledged, and nobody has asked to delete them.
+  std::set<uint64_t> deleted_tokens_;
+  std::set<StreamId> ids_;
+  StreamId reused_ = 0;
+  /// Outside it, only the one intact node must keep the streams that it has seen.
+  bool within_promise_ = true;
+  NodeId witness_ = 0;
+  std::map<StreamId, StreamRecord> witnessed_;
+};
+
+void Story::lose_a_majority() {
+  std::map<NodeId, Snapshot> backup;
+  for (const NodeId id : nodes()) backup[id] = snapshot(id);
+  pass(5s);
+  pass(1s, /*busy=*/false);
+  within_promise_ = false;
+  witness_ = dice_.pick(nodes());
+  witnessed_ = world_.disks.at(witness_).catalog.streams;
+  world_.crash(witness_);
+  const bool unnoticed = dice_.percent(50);
+  if (unnoticed) world_.disks.at(witness_).heard.clear();
+  note(unnoticed ? "majority rolled back unnoticed" : "majority lost", witness_);
+  for (const NodeId id : nodes()) {
+    if (id != witness_) put_disk(id, unnoticed || dice_.percent(50) ? backup.at(id) : Snapshot{});
+  }
+  for (const auto& [id, member] : harmed_) world_.start(id);
+  churn_percent_ = 90;
+  pass(1s * dice_.below(60));  // They may go on by themselves.
+  world_.start(witness_);
+  if (!wait_until(40s, [&] { return all_healthy(); })) recover();
+}
+
+// As `Recovery` does it.
+void Story::recover() {
+  const auto report = [&](NodeId id) { return world_.running.at(id)->supervisor.view().report; };
+  if (std::ranges::any_of(nodes(), [&](NodeId id) { return report(id).serving; }) &&
+      std::ranges::none_of(nodes(), [&](NodeId id) { return report(id).diverged; })) {
+    throw Violation{"not all serve, and `recover` would see no need." + problems()};
+  }
+  note("recovery", witness_);
+  uint64_t newest = 0;
+  for (const NodeId id : nodes()) newest = std::max(newest, report(id).revision);
+  const uint64_t base = recovery_base(newest);
+  for (const auto& [id, process] : world_.running) process->supervisor.stand_down(base);
+  pass(10s, /*busy=*/false);
+  std::map<NodeId, Catalog> copies;
+  for (const auto& [id, process] : world_.running) copies[id] = process->catalog();
+  const RebuiltCatalog rebuilt = rebuild_catalog(copies, base);
+  for (const StreamRecord& named : rebuilt.left_out) deleted_tokens_.insert(named.token);
+  kept_ = witnessed_;
+  std::erase_if(kept_, [&](const auto& stream) { return deleted_tokens_.contains(stream.second.token); });
+  within_promise_ = true;
+  identity_ = 0;  // Until all have the new catalog.
+  world_.running.at(rebuilt.source)->supervisor.restore(rebuilt.catalog);
+  settle();
+  identity_ = rebuilt.catalog.identity;
+  pass(5s);
+  check_all_kept();
+}
+
+}  // namespace
+
+Outcome simulate(uint64_t seed, Bug bug) {
+  const NodeId nodes = std::array{3, 3, 5, 3, 7, 4}[seed % 6];
+  Story earlier(~seed, nodes, Bug::kNone);
+  Story story(seed, nodes, bug);
+  try {
+    earlier.found();
+    story.borrow_foreign_disks(earlier);
+    story.found();
+    story.suffer_a_minoritys_faults();
+    if (seed % 5 < 2) story.lose_a_majority();
+  } catch (const Violation& violation) {
+    return {violation.what, story.counters()};
+  }
+  return {"", story.counters()};
+}
+
+}  // namespace seamgrid::sim

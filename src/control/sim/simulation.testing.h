@@ -1,0 +1,17 @@
+#pragma once
+
+#include "control/sim/world.testing.h"
+
+namespace seamgrid::sim {
+
+struct Outcome {
+  std::string violation;  ///< Empty if every promise held.
+  std::map<std::string, uint64_t> counters;
+};
+
+/// One story. Streams are opened and deleted throughout, while nodes crash, are cut off, return with old,
+/// empty, foreign or damaged disks, and are added and replaced. Then a majority must serve by itself, and
+/// then all. Some stories go on to lose a majority's disks, and recover.
+Outcome simulate(uint64_t seed, Bug bug = Bug::kNone);
+
+}  // namespace seamgrid::sim
