@@ -28,8 +28,10 @@ class AliasTable {
       const uint64_t own = random >> (64 - bits);
       const uint64_t column = columns[own];
       const uint64_t alias_mask = (uint64_t{1} << bits) - 1;
-      const uint64_t use_alias = -static_cast<uint64_t>((random << bits | alias_mask) >= column);
-      return own ^ ((own ^ column) & alias_mask & use_alias);
+      // Told that it is a toss-up, the compiler makes no branch.
+      const bool is_own =
+          __builtin_expect_with_probability((random << bits | alias_mask) < column, true, 0.5);
+      return is_own ? own : column & alias_mask;
     }
   };
   View view() const { return {columns_.data(), bits_}; }

@@ -14,6 +14,15 @@ void flip_bits(std::span<const uint16_t> bits, uint64_t* bitmap) {
   for (const uint32_t bit : bits) bitmap[bit / 64] ^= uint64_t{1} << bit % 64;
 }
 
+/// Anything if there is none.
+SG_INLINE uint32_t lowest_bit(uint64_t bits) {
+#if defined(SG_LANES_TARGET) && defined(__x86_64__)
+  return _tzcnt_u64(bits);
+#else
+  return __builtin_ctzll(bits | uint64_t{1} << 63);
+#endif
+}
+
 /// `list_bits`, for words that seldom have more than a few.
 SG_INLINE uint32_t* list_sparse_bits(uint32_t* to, uint64_t bits, uint32_t base, [[maybe_unused]] Vec bases) {
 #if defined(SG_LANES_AVX512) && defined(__x86_64__)
@@ -28,10 +37,10 @@ SG_INLINE uint32_t* list_sparse_bits(uint32_t* to, uint64_t bits, uint32_t base,
 #else
   constexpr int kAlways =
       6;  // Stored whether or not they are set, since a branch would often be mispredicted.
-  constexpr uint64_t kTop = uint64_t{1} << 63;
   uint32_t* const end = to + std::popcount(bits);
+  volatile uint32_t* const first = to;
 #pragma GCC unroll 6
-  for (int i = 0; i < kAlways; ++i, bits &= bits - 1) to[i] = base + __builtin_ctzll(bits | kTop);
+  for (int i = 0; i < kAlways; ++i, bits &= bits - 1) first[i] = base + lowest_bit(bits);
   return bits == 0 ? end : list_bits(to + kAlways, bits, base);
 #endif
 }

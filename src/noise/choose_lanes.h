@@ -2,6 +2,7 @@
 
 // `choose_errors`, one event at a time. Each draw_*.cc compiles it for an instruction set.
 
+#include <bit>
 #include <utility>
 
 #include "base/lanes/lanes.h"
@@ -86,7 +87,11 @@ void choose_errors(std::span<const PlannedRound> rounds, size_t events, ChoiceSc
     const PlannedRound& round = rounds[in_round[i]];
     // An unused place may carry into the next, which is unused too.
     store_unaligned(bits, (flips & ~Flips{kPlaceTopBit}) + round.offset * kEachPlace);
-    bits += used_places(flips);
+#ifdef SG_LANES_TARGET
+    bits += std::popcount((~flips | kPlaceTopBit) & kPlaceTopBit * kEachPlace);
+#else
+    bits += used_places(flips);  // Without an instruction to count bits.
+#endif
     if ((flips & kPlaceTopBit) != 0) [[unlikely]]
       *chosen.specials++ = {flips, round.index};
   }
