@@ -3,9 +3,11 @@
 // Turns the events of some rounds into the detectors that they flip.
 
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/lanes/instruction_set.h"
+#include "base/scratch.h"
 #include "noise/noise_table.h"
 
 namespace seamgrid {
@@ -39,7 +41,31 @@ struct ChoiceScratch {
   std::vector<uint16_t> halves;
   /// By group: the stamp of the last round in which it had an event.
   std::vector<uint64_t> taken;
-  uint64_t stamps = 0;  ///< Each round gets the next, from 1.
+  uint64_t first_stamp = 0;  ///< Of the last `GroupFilter`.
+};
+
+/// Tells which events count, of some rounds of a table with groups.
+class GroupFilter {
+ public:
+  GroupFilter(const NoiseTable& table, ChoiceScratch& scratch)
+      : classes_(array_in<NoiseTable::Class>(table.classes)),
+        first_groups_(table.first_groups.data()),
+        taken_(room_in(scratch.taken, table.groups + 1)),
+        first_stamp_(scratch.first_stamp += 1 << 16) {}
+
+  /// Whether an event is independent, or the first of its group in its round. Ask in the events' order.
+  [[gnu::always_inline]] bool counts(uint32_t chosen_class, uint32_t member, uint16_t round) const {
+    const uint32_t first_group = first_groups_[chosen_class];
+    const uint32_t group =
+        (first_group + member - classes_[chosen_class].first) & -uint32_t{first_group != 0};
+    return (std::exchange(taken_[group], first_stamp_ + round) != first_stamp_ + round) | (group == 0);
+  }
+
+ private:
+  const NoiseTable::Class* classes_;
+  const uint32_t* first_groups_;
+  uint64_t* taken_;
+  uint64_t first_stamp_;
 };
 
 /// For rounds of one table, with `events` in all. Every instruction set chooses the same errors.

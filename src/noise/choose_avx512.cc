@@ -146,6 +146,21 @@ void pick_members(const NoiseTable& table, size_t count, Events events) {
   }
 }
 
+/// Returns how many are left.
+size_t keep_those_that_count(const GroupFilter filter, size_t count, Events events) {
+  size_t kept = 0;
+  for (size_t first = 0; first < count; first += kEvents) {
+    uint32_t counts = 0;
+    for (size_t i = first; i < std::min(count, first + kEvents); ++i)
+      counts |= uint32_t{filter.counts(events.chosen_class[i], events.member[i], events.round[i])}
+                << (i - first);
+    for (uint16_t* const array : {events.offset, events.round, events.chosen_class, events.member})
+      append(array + kept, counts, get<Halves>(array + first));
+    kept += std::popcount(counts);
+  }
+  return kept;
+}
+
 /// Single loads, since a gather instruction is slower.
 SG_INLINE Words load_members(const Flips* members, const volatile uint16_t* index) {
   __m512i words = _mm512_set1_epi64(members[index[0]]);
@@ -199,8 +214,10 @@ void choose_in_lanes(std::span<const PlannedRound> rounds, size_t events, Choice
   const Events arrays{room_in(scratch.words, room), halves, halves + room, halves + 2 * room,
                       halves + 3 * room};
   draw_words(rounds, arrays);
-  pick_members(*rounds[0].table, events, arrays);
-  list_places(*rounds[0].table, events, arrays, chosen);
+  const NoiseTable& table = *rounds[0].table;
+  pick_members(table, events, arrays);
+  if (table.groups != 0) events = keep_those_that_count({table, scratch}, events, arrays);
+  list_places(table, events, arrays, chosen);
 }
 
 SG_END_LANES

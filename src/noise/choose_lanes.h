@@ -3,7 +3,6 @@
 // `choose_errors`, one event at a time. Each draw_*.cc compiles it for an instruction set.
 
 #include <bit>
-#include <utility>
 
 #include "base/lanes/lanes.h"
 #include "base/scratch.h"
@@ -43,22 +42,14 @@ inline void pick_members(const NoiseTable& table, std::span<uint64_t> words) {
   }
 }
 
-/// Drops each event that is not its group's first in its round. Returns how many are left.
-inline size_t keep_first_of_each_group(const NoiseTable& table, size_t rounds, std::span<uint64_t> picked,
-                                       uint16_t* in_round, ChoiceScratch& scratch) {
-  const auto* const classes = array_in<NoiseTable::Class>(table.classes);
-  const uint32_t* const first_groups = table.first_groups.data();
-  uint64_t* const taken = room_in(scratch.taken, table.groups + 1);
-  const uint64_t first_stamp = std::exchange(scratch.stamps, scratch.stamps + rounds) + 1;
+/// Returns how many are left.
+inline size_t keep_those_that_count(const GroupFilter filter, std::span<uint64_t> picked,
+                                    uint16_t* in_round) {
   size_t kept = 0;
   for (size_t i = 0; i < picked.size(); ++i) {
-    const uint32_t chosen = picked[i] >> 32;
-    const uint32_t in_class = static_cast<uint32_t>(picked[i]) - classes[chosen].first;
-    const uint32_t group = (first_groups[chosen] + in_class) & -uint32_t{first_groups[chosen] != 0};
-    const uint64_t stamp = first_stamp + in_round[i];
-    picked[kept] = picked[i];
-    in_round[kept] = in_round[i];
-    kept += (std::exchange(taken[group], stamp) != stamp) | (group == 0);
+    const uint64_t event = picked[kept] = picked[i];
+    const uint16_t round = in_round[kept] = in_round[i];
+    kept += filter.counts(event >> 32, static_cast<uint32_t>(event), round);
   }
   return kept;
 }
@@ -75,8 +66,7 @@ void choose_errors(std::span<const PlannedRound> rounds, size_t events, ChoiceSc
   uint16_t* const in_round = room_in(scratch.halves, events + kChoiceSlack);
   draw_words(rounds, picked, in_round);
   pick_members(table, {picked, events});
-  if (table.groups != 0)
-    events = keep_first_of_each_group(table, rounds.size(), {picked, events}, in_round, scratch);
+  if (table.groups != 0) events = keep_those_that_count({table, scratch}, {picked, events}, in_round);
 
   const auto* const classes = array_in<NoiseTable::Class>(table.classes);
   const auto* const members = array_in<Flips>(table.members);

@@ -17,16 +17,18 @@ CircuitNoise independent_noise(const NoisyModel& compiled) {
   return noise;
 }
 
-std::string noise_id(const CircuitNoise& noise) {
+std::string errors_id(RoundErrors errors) {
   constexpr int kKeptBits = 32;
+  for (RoundNoise* list : {&errors.independent, &errors.cases}) {
+    for (double& probability : list->probabilities) probability = coarsen(probability, kKeptBits);
+  }
+  return content_id(pack(errors));
+}
+
+std::string noise_id(const CircuitNoise& noise) {
   const auto [head, period, tail] = noise.folding;
   Bytes hashed = pack(std::tie(head, period, tail, noise.observable_sets));
-  for (RoundErrors slot : noise.slots) {
-    for (RoundNoise* list : {&slot.independent, &slot.cases}) {
-      for (double& probability : list->probabilities) probability = coarsen(probability, kKeptBits);
-    }
-    pack(content_id(pack(slot)), hashed);
-  }
+  for (const RoundErrors& slot : noise.slots) pack(errors_id(slot), hashed);
   return content_id(hashed);
 }
 

@@ -28,8 +28,9 @@ struct CircuitNoise {
 /// The noise of a detector error model, in which all errors are independent.
 CircuitNoise independent_noise(const NoisyModel& compiled);
 
-/// A hash of all errors, those that flip only observables included. It ignores a probability's last digits,
-/// which depend on the order of sums.
+/// A hash of a round's errors. It ignores a probability's last digits, which depend on the order of sums.
+std::string errors_id(RoundErrors errors);
+/// The same for all errors, those that flip only observables included.
 std::string noise_id(const CircuitNoise& noise);
 
 inline std::span<const uint32_t> targets_of(const RoundNoise& list, uint32_t error) {

@@ -88,6 +88,19 @@ Folding fold(const NoiseText& text, const Model& model) {
   return {static_cast<uint32_t>(head), static_cast<uint32_t>(period), static_cast<uint32_t>(tail)};
 }
 
+/// Stim merges errors of one effect only within a pass of a loop, which would make alike rounds differ.
+void merge_last_two_if_alike(RoundNoise& list) {
+  const size_t last = list.probabilities.size() - 1;
+  if (last == 0 || list.observables[last] != list.observables[last - 1] ||
+      !std::ranges::equal(targets_of(list, last), targets_of(list, last - 1)))
+    return;
+  list.probabilities[last - 1] = either(list.probabilities[last - 1], list.probabilities[last]);
+  list.probabilities.pop_back();
+  list.observables.pop_back();
+  list.first_target.pop_back();
+  list.targets.resize(list.first_target.back());
+}
+
 /// Lists the errors of each slot of a folding.
 class Unroller {
  public:
@@ -192,7 +205,10 @@ class Unroller {
                 targets_);
     };
     const NoiseText::Group& group = *use.group;
-    if (group.cases == 1) return add_case(group.first_case, use.times, errors.independent);
+    if (group.cases == 1) {
+      add_case(group.first_case, use.times, errors.independent);
+      return merge_last_two_if_alike(errors.independent);
+    }
     for (uint64_t time = 0; time < use.times; ++time) {
       for (uint32_t i = 0; i < group.cases; ++i) add_case(group.first_case + i, 1, errors.cases);
       errors.first_case.push_back(errors.cases.probabilities.size());

@@ -167,6 +167,24 @@ TEST(CompileNoise, RandomLoopsOfGroupsAreDrawnWithTheirExactParities) {
   EXPECT_GE(folded, 5);
 }
 
+TEST(CompileNoise, EveryInstructionSetDrawsTheSameCases) {
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    const RandomNoise noise(seed);
+    const Model model = compile_model(noise.dem, "test");
+    std::string text;  // So that a round has many events, and groups often have several.
+    for (int copy = 0; copy < 40; ++copy) text += "error(0.2) D0\nerror[else](0.25) D0 L0\n";
+    const Device device(model, compile_noise(text + noise.text, model));
+    const Extent extent{{}, 3000, model.source_length()};
+    Sample expected;
+    Generator(InstructionSet::kPortable).generate(device, NoiseKey("key"), extent, expected);
+    for (const InstructionSet set : supported_instruction_sets()) {
+      Sample sample;
+      Generator(set).generate(device, NoiseKey("key"), extent, sample);
+      ASSERT_TRUE(sample.defects == expected.defects && sample.observables == expected.observables) << seed;
+    }
+  }
+}
+
 const char* const kLongDem =
     "repeat 1000000000 {\nerror(0.1) D0 D2\nerror(0.1) D0 D1\nerror(0.1) D1 L0\nshift_detectors 2\n}";
 

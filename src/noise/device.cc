@@ -70,11 +70,11 @@ Device::Stored Device::build(const Model& model, const CircuitNoise& noise) {
   const auto [head, period, tail] = noise.folding;
   Stored stored{model.bytes(), seamgrid::noise_id(noise), {head, period, tail}, noise.observable_sets};
   const Round length = model.source_length();
-  std::map<std::string, uint32_t> by_content;
+  std::map<std::pair<uint32_t, std::string>, uint32_t> by_content;
   for (uint32_t slot = 0; slot < noise.slots.size(); ++slot) {
     const Round round = slot < head + period ? slot : length - (noise.slots.size() - slot);
     const uint32_t detectors = model.kind(round, length).detectors;
-    const std::string content = content_id(pack(std::tie(detectors, noise.slots[slot])));
+    const std::pair content(detectors, errors_id(noise.slots[slot]));
     const auto [entry, is_new] = by_content.try_emplace(content, stored.noise.size());
     if (is_new) stored.noise.emplace_back(noise.slots[slot], detectors);
     stored.slot_tables.push_back(entry->second);

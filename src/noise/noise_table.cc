@@ -223,8 +223,7 @@ NoiseTable::NoiseTable(const RoundErrors& errors, uint32_t detectors_) : detecto
   if (groups != 0) first_groups = layout.first_groups;
   event_count = PoissonTable(sum_of(layout.mean_events));
   if (layout.classes.empty()) return;
-  const bool suits_lanes =
-      groups == 0 && layout.classes.size() <= kLaneClasses && layout.members.size() <= UINT16_MAX;
+  const bool suits_lanes = layout.classes.size() <= kLaneClasses && layout.members.size() <= UINT16_MAX;
   event_class = AliasTable(layout.mean_events, suits_lanes ? kLaneClassBits : 1);
   if (suits_lanes) add_lane_tables(layout, *this);
 }

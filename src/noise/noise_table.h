@@ -58,7 +58,7 @@ struct NoiseTable {
   // Arrays. The first three are the same bytes at every noise level of a circuit.
   Blob classes;       ///< Of `Class`.
   Blob members;       ///< Of `Flips`.
-  Blob lane_classes;  ///< Empty unless there are no groups, and few enough classes and members.
+  Blob lane_classes;  ///< Empty unless there are few enough classes and members.
   Blob lane_aliases;
 
   uint32_t groups = 0;  ///< They are numbered from 1.
