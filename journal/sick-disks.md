@@ -92,3 +92,8 @@ The last two at first passed their story, because the simulator's segments are s
 With nothing put back, 4,200 seeds pass.
 
 The first release's three nodes were upgraded one by one under a sweep by the first release's client, with four consumers stalled: 540,000 rounds were due, acknowledged and delivered, none wrong or refused.
+
+## What it costs
+
+The commits before and after all of this ran `night.toml --scale 0.15` for 20 s side by side, on one loaded machine, five times. The CPU for each defect, of servers and clients together, changed by +2.8, +3.3, -0.1, +0.3 and -0.6%:
+1.1% in the mean, for checks and identities together. The journal grew by 2 to 3%.

@@ -119,7 +119,7 @@ void FrameBuffer::finish(uint64_t segment, uint64_t number, uint64_t first_live)
   FrameTrailer trailer{header, kTrailerMagic, static_cast<uint32_t>(repeated_.size()), 0};
   bytes_.resize(padded(bytes_.size() + repeated_.size() + sizeof(trailer)));
   uint8_t* const at = &bytes_[bytes_.size() - sizeof(trailer)];
-  std::ranges::copy(repeated_, at - repeated_.size());
+  std::memcpy(at - repeated_.size(), repeated_.data(), repeated_.size());
   std::memcpy(at, &trailer, sizeof(trailer));
   trailer.checksum = trailer_checksum(segment, bytes_, repeated_.size());
   std::memcpy(at, &trailer, sizeof(trailer));
