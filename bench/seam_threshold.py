@@ -1,6 +1,6 @@
-"""Finds the seam noise at which a larger distance stops helping, for both rules and both PyMatchings.
+"""Finds the seam noise at which a larger distance stops helping, for each rule and both PyMatchings.
 
-All four decoders get the same fresh shots of 2d rounds, on two modules. The threshold is where the two
+All decoders get the same fresh shots of 2d rounds, on two modules. The threshold is where the two
 distances' errors a shot cross, interpolated in the logarithm of their ratio.
 """
 
@@ -12,9 +12,10 @@ from concurrent.futures import ProcessPoolExecutor
 import pymatching
 
 import seamgrid
+from seamgrid._core import RULES
 from seamgrid.circuits import modular_memory
 
-DECODERS = ("plain", "PyMatching", "correlated", "correlated PyMatching")
+DECODERS = (*RULES, "PyMatching", "correlated PyMatching")
 
 
 def count_errors(distance: int, p_seam: float, p_bulk: float, shots: int) -> list[int]:
@@ -22,20 +23,22 @@ def count_errors(distance: int, p_seam: float, p_bulk: float, shots: int) -> lis
     circuit = modular_memory(distance=distance, rounds=2 * distance, p_bulk=p_bulk, p_seam=p_seam)
     dem = circuit.detector_error_model(decompose_errors=True)
     events, flips = circuit.compile_detector_sampler().sample(shots, separate_observables=True)
-    errors = []
+    answers = [
+        seamgrid.Decoder.from_detector_error_model(dem, rule=rule).decode_batch(events) for rule in RULES
+    ]
     for correlations in (False, True):
         options = {"enable_correlations": correlations}
-        ours = seamgrid.Decoder.from_detector_error_model(dem, **options).decode_batch(events)
-        theirs = pymatching.Matching.from_detector_error_model(dem, **options).decode_batch(events, **options)
-        errors += [int((predictions != flips).any(axis=1).sum()) for predictions in (ours, theirs)]
-    return errors
+        answers.append(
+            pymatching.Matching.from_detector_error_model(dem, **options).decode_batch(events, **options)
+        )
+    return [int((predictions != flips).any(axis=1).sum()) for predictions in answers]
 
 
 def crossing(seams: list[float], small: list[int], large: list[int]) -> str:
     gains = [math.log(max(few, 1) / max(many, 1)) for few, many in zip(large, small, strict=True)]
     for (low, below), (high, above) in itertools.pairwise(zip(seams, gains, strict=True)):
         if below < 0 <= above:
-            return f"{low + (high - low) * below / (below - above):.1%}"
+            return f"{low + (high - low) * below / (below - above):.2%}"
     return "not in the range"
 
 

@@ -3,14 +3,15 @@
 
     .venv/bin/python bench/versus_pymatching.py                    # twelve points on a 10% seam
     .venv/bin/python bench/versus_pymatching.py --suite irregular  # other kinds of model
-    .venv/bin/python bench/versus_pymatching.py --correlated --fraction 0.1 --only d15
+    .venv/bin/python bench/versus_pymatching.py --fraction 0.1 --only d15
 
 Both times cover reading the b8 file and decoding it, and not building the graph. Each is the best of the
 repeats, which alternate between the programs. Shots are drawn afresh unless --data already has them.
+The last lines are geometric means. Those of errors take the points where PyMatching makes 100 or more.
 """
 
 import argparse
-import random
+import itertools
 import re
 import statistics
 import subprocess
@@ -24,31 +25,11 @@ from pathlib import Path
 import numpy as np
 import stim
 
+from seamgrid._core import RULES
 from seamgrid.circuits import error_model, modular_memory
+from variants import with_per_qubit_noise, without_coordinates, without_loops
 
 SHOTS_BY_DISTANCE = {15: 20_000, 25: 4_000, 35: 1_500, 51: 400}
-
-
-def with_per_qubit_noise(circuit: stim.Circuit) -> stim.Circuit:
-    """Scales the noise of each qubit and pair by its own factor, from a half to two."""
-    lines = []
-    for line in str(circuit).splitlines():
-        noise = re.fullmatch(r"\s*(DEPOLARIZE1|DEPOLARIZE2|X_ERROR|Z_ERROR)\((.*)\) (.*)", line)
-        if not noise:
-            lines.append(line)
-            continue
-        name, p, targets = noise.groups()
-        for qubits in re.findall(r"\d+ \d+" if name == "DEPOLARIZE2" else r"\d+", targets):
-            lines.append(f"{name}({float(p) * 2 ** random.Random(qubits).uniform(-1, 1)}) {qubits}")
-    return stim.Circuit("\n".join(lines))
-
-
-def without_coordinates(circuit: stim.Circuit) -> stim.Circuit:
-    return stim.Circuit(re.sub(r"DETECTOR\(.*?\)", "DETECTOR", str(circuit)))
-
-
-def without_loops(circuit: stim.Circuit) -> stim.Circuit:
-    return circuit.flattened()
 
 
 @dataclass(frozen=True)
@@ -124,7 +105,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--suite", choices=list(SUITES), default="seam")
     parser.add_argument("--only", default="", help="a regular expression for the names of the points to run")
-    parser.add_argument("--correlated", action="store_true", help="also run both with --enable_correlations")
+    parser.add_argument("--earlier", type=Path, help="a program with version 1 of the rules, to run as well")
     parser.add_argument("--fraction", type=float, default=1, help="of the usual number of shots")
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--jobs", type=int, default=4, help="points whose files are made at once")
@@ -134,17 +115,16 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def compare(points: list[Point], data: Path, args: argparse.Namespace) -> None:
-    commands = {
-        "plain": [str(args.program), "count_mistakes"],
-        "PyMatching": [str(Path(sys.executable).parent / "pymatching"), "count_mistakes"],
-    }
-    if args.correlated:
-        commands["correlated"] = [*commands["plain"], "--enable_correlations"]
-        commands["correlated PyMatching"] = [*commands["PyMatching"], "--enable_correlations"]
-    columns = ["point", "shots", "speed-up"]
+    pymatching = [str(Path(sys.executable).parent / "pymatching"), "count_mistakes"]
+    commands = {rule: [str(args.program), "count_mistakes", "--rule", rule] for rule in RULES}
+    commands |= {"PyMatching": pymatching, "correlated PyMatching": [*pymatching, "--enable_correlations"]}
+    if args.earlier:
+        commands["earlier plain"] = [str(args.earlier), "count_mistakes"]
+        commands["earlier correlated"] = [str(args.earlier), "count_mistakes", "--enable_correlations"]
+    columns = ["point", "shots"]
     columns += [f"{name} {unit}" for unit in ("ns/defect", "errors") for name in commands]
     print("| " + " | ".join(columns) + " |\n" + "|---" * len(columns) + "|")
-    speed_ups = []
+    rows = []
     for point in points:
         repeats = [
             {name: count_mistakes(command, data / point.name) for name, command in commands.items()}
@@ -153,14 +133,23 @@ def compare(points: list[Point], data: Path, args: argparse.Namespace) -> None:
         best = {name: min(repeat[name] for repeat in repeats) for name in commands}
         # The appended observable is counted too. It is less than one bit in 400.
         defects = int(np.unpackbits(np.fromfile(data / f"{point.name}.b8", np.uint8)).sum())
-        speed_ups.append(best["PyMatching"].seconds / best["plain"].seconds)
-        cells = [point.name, best["plain"].shots, f"{speed_ups[-1]:.1f}"]
+        rows.append(best)
+        cells = [point.name, best["plain"].shots]
         cells += [f"{run.seconds / defects * 1e9:.1f}" for run in best.values()]
         cells += [run.mistakes for run in best.values()]
         print("| " + " | ".join(map(str, cells)) + " |", flush=True)
-    print(
-        f"\nspeed-up: least {min(speed_ups):.1f}, geometric mean {statistics.geometric_mean(speed_ups):.1f}"
-    )
+    print()
+    for rule, other in itertools.product(RULES, ("PyMatching", "correlated PyMatching")):
+        speed_up = statistics.geometric_mean(row[other].seconds / row[rule].seconds for row in rows)
+        ratios = [
+            max(row[rule].mistakes, 1) / row[other].mistakes for row in rows if row[other].mistakes >= 100
+        ]
+        errors = (
+            f", with {statistics.geometric_mean(ratios):.3f} of its errors at {len(ratios)} points"
+            if ratios
+            else ""
+        )
+        print(f"{rule} is {speed_up:.1f} times as fast as {other}{errors}")
 
 
 def main() -> None:

@@ -1,42 +1,51 @@
 """A decoder written from docs/rule.md alone, which shares nothing with the program."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import chain, pairwise, repeat
 
-from model_rules import Graph
+from junction_rule import BOUNDARY, Junction
+from model_rules import HERALDS, A, B, Graph
 
-BOUNDARY = -1
-Edge = tuple[int, int]  # Lower end, then upper end or BOUNDARY, so that edges sort in edge order.
+Edge = tuple[int, int]  # Its detectors in the order of their numbers, or one and BOUNDARY.
 
 
 class PassFailed(Exception):
-    """An active cluster had no edge left to fill."""
+    """An active cluster had no edge that leads out of it."""
 
 
 class Model:
     """What the rule needs of a compiled model."""
 
     def __init__(self, graph: Graph) -> None:
+        self.graph = graph
         self.round_of = [
             r for r, (begin, end) in enumerate(pairwise(graph.starts)) for _ in range(begin, end)
         ]
-        self.weights = {edge: weight for edge, (weight, _, _) in graph.edges.items()}
+        self.place = {edge: place for place, edge in enumerate(graph.order)}
+        self.weights = {edge: graph.edges[edge][0] for edge in graph.order if edge not in graph.absent}
         self.likely = {edge for edge, (_, _, is_likely) in graph.edges.items() if is_likely}
         self.core, self.buffer = graph.window
-        self.partners: dict[Edge, dict[Edge, int]] = defaultdict(dict)
-        for (edge, partner), weight in graph.partners.items():
-            self.partners[edge][partner] = weight
+        neighbours = Counter(end for edge in self.weights if edge[1] != BOUNDARY for end in edge)
+        self.hubs = {detector for detector, count in neighbours.items() if count > 14}
+
+    def half_passes(self, rule: str) -> list[int]:
+        graph, parts = self.graph, [A, B]
+        if rule != "plain":
+            parts += [A] * any(graph.parts[edge[0]] == A and graph.edges[edge][1] for edge in self.weights)
+            parts += [B] * (B in graph.tangled)
+        if rule == "accurate":
+            parts += [A + B - parts[-1], parts[-1]]
+        return [part for part in parts if part in graph.parts]
 
 
 class Slab:
-    def __init__(self, model: Model, rounds: range, *, is_open: bool) -> None:
+    def __init__(self, model: Model, rounds: range) -> None:
         self.detectors = {d for d, r in enumerate(model.round_of) if r in rounds}
         self.ends: dict[Edge, list[int]] = {}  # With an outer end replaced by the boundary.
-        self.edges_at: dict[int, list[Edge]] = defaultdict(list)
-        for edge in model.weights:
-            inside = [end for end in edge if end in self.detectors]
-            if len(inside) == 2 or (inside and (is_open or edge[1] == BOUNDARY)):
+        self.edges_at: dict[int, list[Edge]] = defaultdict(list)  # In edge order.
+        for edge in model.graph.order:
+            if inside := [end for end in edge if end in self.detectors]:
                 self.ends[edge] = [*inside, BOUNDARY][:2]
                 for end in inside:
                     self.edges_at[end].append(edge)
@@ -45,35 +54,63 @@ class Slab:
         return sum(self.ends[edge]) - vertex
 
 
-def grow_forest(slab: Slab, weights: dict[Edge, int], defects: set[int]) -> list[Edge]:
+def pair(slab: Slab, weights: dict[Edge, int], free: set[int]) -> dict[int, tuple[Edge, int]]:
+    """Each sleeper's edge and limit."""
+    sleepers: dict[int, tuple[Edge, int]] = {}
+    for _ in range(2):
+        choices = {}
+        for defect in (free := free - sleepers.keys()):
+            edges = [edge for edge in slab.edges_at[defect] if edge in weights]
+            if near := [edge for edge in edges if slab.other_end(edge, defect) in free]:
+                best, lightest = min(near, key=weights.__getitem__), min(map(weights.__getitem__, edges))
+                if weights[best] <= 2 * lightest:
+                    choices[defect] = best, min(14, 2 * (min(weights[best] + 2, 2 * lightest - 1) // 4))
+        times_chosen = Counter(edge for edge, _ in choices.values())
+        sleepers |= {defect: choice for defect, choice in choices.items() if times_chosen[choice[0]] == 2}
+    return sleepers
+
+
+def grow_forest(
+    model: Model,
+    slab: Slab,
+    weights: dict[Edge, int],
+    defects: set[int],
+    sleepers: dict[int, tuple[Edge, int]],
+    strides: Iterator[int],
+) -> list[Edge]:
     cluster = {vertex: {vertex} for vertex in (*slab.detectors, BOUNDARY)}
-    reach: dict[int, int] = defaultdict(int)
-    reached, full, forest = defects | {BOUNDARY}, set(), []
+    awake = dict.fromkeys(defects - sleepers.keys() | {BOUNDARY}, 0)  # With their reaches.
+    tick, forest = 0, []
+
+    def reach(vertex: int) -> int:
+        return awake.get(vertex, min(sleepers[vertex][1], tick) if vertex in sleepers else 0)
 
     while active := [
         members
-        for members in {id(cluster[d]): cluster[d] for d in defects}.values()
+        for members in {id(cluster[d]): cluster[d] for d in defects & awake.keys()}.values()
         if len(members & defects) % 2 and BOUNDARY not in members
     ]:
+        tick += (stride := next(strides))
         growing = set()
         for members in active:
-            edges = {e for vertex in members for e in slab.edges_at[vertex] if weights[e] and e not in full}
+            edges = {
+                e
+                for v in members
+                for e in slab.edges_at[v]
+                if e in weights and not members.issuperset(slab.ends[e])
+            }
             if not edges:
                 raise PassFailed
-            growing |= edges
-            for vertex in members:
-                reach[vertex] += 1
-        filled = sorted(e for e in growing if sum(reach[end] for end in slab.ends[e]) >= weights[e])
-        full.update(filled)
-
-        newcomers = {end for edge in filled for end in slab.ends[edge]} - reached
-        reached |= newcomers
-        reaching = [
-            max(full.intersection(slab.edges_at[d]), key=lambda edge, d=d: slab.other_end(edge, d))
-            for d in newcomers
-        ]
-        between_defects = sorted((e for e in filled if defects.issuperset(e)), key=weights.__getitem__)
-        for edge in reaching + between_defects + filled:
+            if (k := len(members & defects)) == 1 or tick > min(40, 18 + 2 * k):
+                growing |= edges
+                awake |= {vertex: awake[vertex] + stride for vertex in members}
+        filled = {edge for edge in growing if sum(map(reach, slab.ends[edge])) >= weights[edge]}
+        woken = {end for edge in filled for end in slab.ends[edge]} - awake.keys()
+        entries = [next(edge for edge in slab.edges_at[vertex] if edge in filled) for vertex in woken]
+        couples = {sleepers[vertex][0] for vertex in woken & sleepers.keys()}
+        awake |= {vertex: max(reach(vertex) - 6, 0) for vertex in woken}
+        awake |= {end: reach(end) for edge in couples for end in edge}
+        for edge in entries + sorted(filled | couples, key=model.place.__getitem__):
             smaller, larger = sorted((cluster[end] for end in slab.ends[edge]), key=len)
             if smaller is not larger:
                 larger |= smaller
@@ -82,13 +119,16 @@ def grow_forest(slab: Slab, weights: dict[Edge, int], defects: set[int]) -> list
     return forest
 
 
-def one_pass(slab: Slab, weights: dict[Edge, int], fired: set[int]) -> set[Edge]:
-    odd = fired & slab.detectors
+def half_pass(
+    model: Model, slab: Slab, weights: dict[Edge, int], defects: set[int], *, is_guided: bool
+) -> set[Edge]:
+    sleepers = pair(slab, weights, defects - model.hubs)
+    strides = chain([6], repeat(2)) if is_guided else chain([9], repeat(3))
     branches = defaultdict(set)
-    for edge in grow_forest(slab, weights, odd):
+    for edge in grow_forest(model, slab, weights, defects, sleepers, strides):
         for end in slab.ends[edge]:
             branches[end].add(edge)
-    result = set()
+    odd, result = defects - sleepers.keys(), {edge for edge, _ in sleepers.values()}
     for leaf in list(branches):
         while leaf != BOUNDARY and len(branches[leaf]) == 1:
             edge = branches[leaf].pop()
@@ -96,18 +136,43 @@ def one_pass(slab: Slab, weights: dict[Edge, int], fired: set[int]) -> set[Edge]
             branches[stem].remove(edge)
             if leaf in odd:
                 odd ^= {leaf, stem}
-                result.add(edge)
+                result ^= {edge}
             leaf = stem
     return {edge for edge in result if edge[0] in slab.detectors}
 
 
-def two_passes(model: Model, slab: Slab, fired: set[int]) -> set[Edge]:
-    weights = dict(model.weights)
-    for edge in one_pass(slab, model.weights, fired):
-        for partner, weight in model.partners[edge].items():
-            if partner[0] in slab.detectors:
-                weights[partner] = min(weights[partner], weight)
-    return one_pass(slab, weights, fired)
+def guided_weights(graph: Graph, slab: Slab, part: int, guides: dict[int, set[Edge]]) -> dict[Edge, int]:
+    backing, column = set().union(*guides.values()), (A in guides) + 2 * (B in guides)
+    return {
+        edge: min(
+            [graph.start_weights[edge][column], *(w for b, w in graph.offers[edge].items() if b in backing)]
+        )
+        for edge in slab.ends.keys() - graph.absent
+        if graph.parts[edge[0]] == part
+    }
+
+
+def decode_slab(model: Model, slab: Slab, rule: str, fired: set[int]) -> set[Edge]:
+    graph, fired = model.graph, fired & slab.detectors
+    results = (
+        {HERALDS: {(d, BOUNDARY) for d in fired if graph.parts[d] == HERALDS}}
+        if HERALDS in graph.parts
+        else {}
+    )
+    try:
+        for part in model.half_passes(rule):
+            guides = {
+                p: edges
+                for p, edges in results.items()
+                if rule != "plain" and (p != part or p in graph.tangled)
+            }
+            weights = guided_weights(graph, slab, part, guides) if guides else model.weights
+            defects = {d for d in fired if graph.parts[d] == part}
+            results[part] = half_pass(model, slab, weights, defects, is_guided=bool(guides))
+    except PassFailed:
+        weights = {edge: weight for edge, (weight, _, _) in graph.edges.items() if weight}
+        return half_pass(model, slab, weights, fired, is_guided=False)
+    return set().union(*results.values())
 
 
 def segments(model: Model) -> Iterator[tuple[int, range, range]]:
@@ -130,19 +195,17 @@ def toggled(defects: set[int], edges: set[Edge]) -> set[int]:
 class Decoder:
     def __init__(self, graph: Graph) -> None:
         self.model = model = Model(graph)
-        self.windows = [(core, Slab(model, window, is_open=True)) for _, core, window in segments(model)]
-        self.junctions = [Slab(model, range(s, s + 1), is_open=False) for s, _, _ in segments(model) if s]
+        self.windows = [(range(s, core.stop), Slab(model, window)) for s, core, window in segments(model)]
+        self.junctions = [Junction(graph, start) for start, _, _ in segments(model) if start]
 
-    def decode(self, fired: set[int], *, correlated: bool) -> set[Edge]:
+    def decode(self, fired: set[int], rule: str) -> set[Edge]:
         model = self.model
         fired = toggled(fired, model.likely)
         kept: set[Edge] = set()
-        for core, window in self.windows:
-            result = (
-                two_passes(model, window, fired) if correlated else one_pass(window, model.weights, fired)
-            )
-            kept |= {e for e in result if any(d != BOUNDARY and model.round_of[d] in core for d in e)}
+        for segment, window in self.windows:
+            result = decode_slab(model, window, rule, fired)
+            kept |= {edge for edge in result if model.round_of[edge[0]] in segment}
         left = toggled(fired, kept)
         for junction in self.junctions:
-            kept |= one_pass(junction, model.weights, left)
+            kept ^= junction.close(left)
         return kept ^ model.likely

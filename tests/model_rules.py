@@ -1,26 +1,73 @@
 """docs/models.md as plain code over an unrolled model. It shares nothing with the compiler."""
 
 import math
-from collections import defaultdict
+from bisect import bisect_right
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from functools import reduce
-from itertools import pairwise, permutations
+from itertools import accumulate, combinations, pairwise, permutations
 
+import numpy as np
 import stim
 
 Ends = tuple[int, int]  # The second is -1 for the boundary.
 
 
+HERALDS, A, B = range(3)
+RARE = 21 * 1024
+
+
 @dataclass
 class Graph:
     starts: list[int]  # Each round's first detector, and then the total.
-    edges: dict[Ends, tuple[int, frozenset[int], bool]]  # Weight, observables, and whether it is likely.
-    partners: dict[tuple[Ends, Ends], int]
-    window: tuple[int, int] = field(compare=False)
+    # Each has its weight, its observables, and whether it is likely. A certain one weighs 0.
+    edges: dict[Ends, tuple[int, frozenset[int], bool]] = field(default_factory=dict)
+    order: list[Ends] = field(default_factory=list)  # Edge order.
+    detector_order: list[int] = field(default_factory=list)
+    absent: set[Ends] = field(default_factory=set)
+    parts: list[int] = field(default_factory=list)  # By detector.
+    tangled: set[int] = field(default_factory=set)
+    # For the guides: heralds alone, A, B, and both.
+    start_weights: dict[Ends, list[int]] = field(default_factory=dict)
+    offers: dict[Ends, dict[Ends, int]] = field(default_factory=dict)  # By edge and backer, if they lower it.
+    window: tuple[int, int] = field(default=(0, 0), compare=False)
+
+
+Error = tuple[float, list[Ends]]
+
+
+class Sets:
+    def __init__(self) -> None:
+        self.parents: dict[object, object] = {}
+
+    def __getitem__(self, member: object) -> object:
+        while (parent := self.parents.get(member, member)) != member:
+            self.parents[member] = self.parents.get(parent, parent)
+            member = parent
+        return member
+
+    def join(self, a: object, b: object) -> None:
+        low, high = sorted((self[a], self[b]))
+        self.parents[high] = low
 
 
 def combined(chances: list[float]) -> float:
     return reduce(lambda p, q: p * (1 - q) + q * (1 - p), sorted(chances), 0)
+
+
+def merge_still_loops(dem: stim.DetectorErrorModel, passes: int = 1) -> stim.DetectorErrorModel:
+    """Loops that shift no detectors give each error once. `passes` counts those of such loops around it."""
+    result, far = stim.DetectorErrorModel(), stim.DetectorErrorModel(f"detector D{dem.num_detectors}")
+    for item in dem:
+        if isinstance(item, stim.DemRepeatBlock):
+            body, count = item.body_copy(), item.repeat_count
+            stays = count and (body + far).num_detectors == far.num_detectors
+            result += merge_still_loops(body, passes * count) if stays else merge_still_loops(body) * count
+        elif item.type == "error" and passes > 1:
+            result.append("error", combined(item.args_copy() * passes), item.targets_copy())
+        else:
+            result.append(item)
+    return result
 
 
 def pieces_of(error: stim.DemInstruction) -> dict[Ends, frozenset[int]]:
@@ -40,18 +87,29 @@ def pieces_of(error: stim.DemInstruction) -> dict[Ends, frozenset[int]]:
     return pieces
 
 
-def layer_starts(dem: stim.DetectorErrorModel, edges: list[Ends]) -> list[int]:
+def layer_starts(dem: stim.DetectorErrorModel, edges: list[Ends]) -> tuple[list[int], int | None]:
+    """Also the coordinate that is time, if any."""
     total = dem.num_detectors
 
     def reach(cut: int) -> int:
         return max([cut, *(v + 1 for u, v in edges if u < cut)])
 
-    coordinates = dem.get_detector_coordinates()
+    coordinates, longest, by_axis = (
+        dem.get_detector_coordinates(),
+        max((v - u for u, v in edges), default=0),
+        {},
+    )
     for axis in reversed(range(min([6, *map(len, coordinates.values())]))):
         times = [coordinates[detector][axis] for detector in range(total)]
         starts = [0, *(cut for cut in range(1, total) if times[cut] != times[cut - 1])]
         if len(starts) > 1 and times == sorted(times) and all(reach(a) <= b for a, b in pairwise(starts)):
-            return starts
+            is_crossed = any(reach(cut) > cut for cut in starts)
+            in_phases = sum(size for size in Counter(times).values() if size > 4 * longest)
+            if not is_crossed or in_phases <= total / 2:
+                by_axis[axis] = starts
+    if by_axis:
+        time = max(by_axis, key=lambda axis: len(by_axis[axis]))
+        return by_axis[time], time
 
     starts = [0]
     while (first := max(reach(starts[-1]), starts[-1] + 1)) < total:
@@ -59,18 +117,22 @@ def layer_starts(dem: stim.DetectorErrorModel, edges: list[Ends]) -> list[int]:
         shortest = {cut: min((v - u for u, v in edges if u < cut <= v), default=math.inf) for cut in cuts}
         half = max(shortest.values()) / 2
         starts.append(next(cut for cut in cuts if shortest[cut] == math.inf or shortest[cut] > half))
-    return starts
+    return starts, None
 
 
 def cost(p: float) -> int:
     return round(1024 * abs(math.log((1 - p) / p)))
 
 
+def is_rare(p: float) -> bool:
+    return p == 1 or cost(p) > RARE
+
+
 def window(graph: Graph) -> tuple[int, int]:
     """Not the default: a core and a buffer that give short shots several junctions, if they can have any."""
     depths, observed = [], []
     for begin, end in pairwise(graph.starts[2:-1]):
-        edges = [(u, v) for (u, v), edge in graph.edges.items() if begin <= u < end and v < end and edge[0]]
+        edges = [(u, v) for u, v in graph.edges.keys() - graph.absent if begin <= u < end and v < end]
 
         def hops(sources: set[int], edges: list[Ends] = edges) -> dict[int, int]:
             found, depth = {}, 0
@@ -89,44 +151,219 @@ def window(graph: Graph) -> tuple[int, int]:
     return (4 * (2 * greatest + 1), greatest + 1) if greatest else (0, 0)
 
 
-def compile_graph(dem: stim.DetectorErrorModel) -> Graph:
-    chances: dict[Ends, dict[frozenset[int], list[float]]] = defaultdict(lambda: defaultdict(list))
-    shared: dict[tuple[Ends, Ends], list[float]] = defaultdict(list)
-    for error in dem.flattened():
-        if error.type == "error" and (p := error.args_copy()[0]):
-            pieces = pieces_of(error)
-            for ends, observables in pieces.items():
-                chances[ends][observables].append(p)
-            for pair in permutations(pieces, 2):
-                shared[pair].append(p)
-    by_set = {
-        ends: {s: combined(sets[s]) for s in sorted(sets, key=sorted)} for ends, sets in chances.items()
-    }
-    edges = {ends: p for ends, sets in by_set.items() if (p := combined(list(sets.values())))}
+def counted_edges(chances: dict[Ends, float], starts: list[int]) -> set[Ends]:
+    first = {}
+    for (u, v), p in sorted(chances.items()):
+        start = starts[bisect_right(starts, u) - 1]
+        if 0 < p < 1:
+            first.setdefault((cost(p), u - start, v - start if v >= 0 else -1), (u, v))
+    return set(first.values())
 
-    layers = layer_starts(dem, list(edges))
-    starts = [*(layers[:-1] or layers), dem.num_detectors]
-    round_of = [r for r, (begin, end) in enumerate(pairwise(starts)) for _ in range(begin, end)]
-    samples = {
-        (cost(p), u - starts[round_of[u]], v - starts[round_of[u]] if v >= 0 else -1)
-        for (u, v), p in edges.items()
-        if p < 1
-    }
-    costs = sorted(sample[0] for sample in samples)
-    costs = [c for c in costs if c <= 21 * 1024] or costs or [1]
-    scale = max(costs[-1 - len(costs) // 100], 1)
 
-    def weight(p: float) -> int:
-        return 0 if p == 1 else min(max((64 * cost(p) + scale) // (2 * scale), 1), 32)
+def split_edges(
+    chances: dict[Ends, float],
+    observables: dict[Ends, frozenset[int]],
+    errors: list[Error],
+    counted: set[Ends],
+) -> set[Ends]:
+    def is_loose(edge: Ends) -> bool:
+        a, b = ((end, -1) for end in edge)
+        return (
+            chances[edge] < 8 * min(chances.get(a, 0), chances.get(b, 0))
+            and max(chances[edge], chances[a], chances[b]) <= 0.5
+            and observables[a] ^ observables[b] == observables[edge]
+        )
 
-    graph = Graph(starts, {}, {}, (0, 0))
-    for ends, p in edges.items():
-        graph.edges[ends] = (weight(p), max(by_set[ends], key=by_set[ends].__getitem__), p > 0.5)
-    for (a, b), together in shared.items():
-        if not (0 < edges.get(a, 0) <= 0.5 and 0 < edges.get(b, 0) <= 0.5 and combined(together)):
+    inner = [edge for edge, p in chances.items() if edge[1] >= 0 and not is_rare(p)]
+    loose, sets = set(filter(is_loose, inner)), Sets()
+    for edge in set(inner) - loose:
+        sets.join(*edge)
+    for edge in sorted(loose, key=lambda edge: (cost(chances[edge]), edge)):
+        if sets[edge[0]] != sets[edge[1]]:
+            sizes = Counter(sets[u] for u, _ in counted)
+            if 4 * min(sizes[sets[end]] for end in edge) <= len(counted):
+                sets.join(*edge)
+    left = {(u, v) for u, v in loose if sets[u] != sets[v]}
+    joined = {frozenset(sets[end] for end in edge) for edge in left}
+    crossing = sum(
+        p
+        for p, pieces in errors
+        if pieces[0] in counted
+        and any({sets[a[0]], sets[b[0]]} in joined for a, b in combinations(pieces, 2))
+    )
+    return left if sum(chances[edge] for edge in left & counted) < crossing else set()
+
+
+def rewritten(
+    error: Error, chances: dict[Ends, float], observables: dict[Ends, frozenset[int]], split: set[Ends]
+) -> Error:
+    """After splitting and rejoining."""
+    p, pieces = error[0], []
+    for piece in filter(chances.__contains__, error[1]):
+        for edge in [(end, -1) for end in piece] if piece in split else [piece]:
+            pieces.remove(edge) if edge in pieces else pieces.append(edge)
+    for a, b in combinations([piece for piece in pieces if piece[1] < 0 and p <= 0.5], 2):
+        edge = min(a[0], b[0]), max(a[0], b[0])
+        is_free = a in pieces and b in pieces and edge not in pieces and edge not in split
+        if (
+            is_free
+            and observables.get(edge) == observables[a] ^ observables[b]
+            and not is_rare(chances[edge])
+        ):
+            pieces[pieces.index(a)] = edge
+            pieces.remove(b)
+    return min(p, 1 - p), pieces
+
+
+def scale_of(chances: list[float]) -> int:
+    """From the counted edges' probabilities."""
+    chances = sorted(chances, key=cost)
+    enough = 0.99 * sum(chances)
+    least = next((cost(p) for p, held in zip(chances, accumulate(chances), strict=True) if held >= enough), 1)
+    return max([least, 1, *(-(-30 * cost(p) // 98) for p in chances if cost(p) <= RARE)])
+
+
+def weight(p: float, scale: int) -> int:
+    return 2 + (60 * cost(p) + scale) // (2 * scale)
+
+
+def find_parts(graph: Graph, errors: list[Error], counted: set[Ends]) -> list[int]:
+    edges, components, sides = graph.edges.keys() - graph.absent, Sets(), Sets()
+    inner = {edge for edge in edges if edge[1] >= 0}
+    heralds = {u for u, _ in edges} - {end for edge in inner for end in edge}
+    for edge in inner:
+        components.join(*edge)
+    shared: dict[tuple[object, object], float] = defaultdict(float)
+    for p, pieces in errors:
+        for a, b in permutations(pieces, 2):
+            if components[a[0]] < components[b[0]] and not heralds & {a[0], b[0]}:
+                shared[components[a[0]], components[b[0]]] += p * bool({a, b} & counted)
+
+    def oppose(a: object, b: object) -> None:
+        if sides[a, 0] != sides[b, 0]:
+            sides.join((a, 0), (b, 1))
+            sides.join((a, 1), (b, 0))
+
+    def rounded(p: float) -> float:
+        mantissa, exponent = math.frexp(p)
+        return math.ldexp(math.floor(math.ldexp(mantissa, 21) + 1 / 3), exponent)
+
+    oppose(-A, -B)
+    for pair in sorted(shared, key=lambda pair: (-rounded(shared[pair]), pair)):
+        oppose(*pair)
+    for component in sorted({components[edge[0]] for edge in edges if graph.edges[edge][1]}):
+        oppose(component, -A)
+    detectors = range(graph.starts[-1])
+    for detector in detectors:
+        oppose(components[detector], -B)
+    return [
+        HERALDS if d in heralds else A if sides[components[d], 0] == sides[-A, 0] else B for d in detectors
+    ]
+
+
+def is_tangled(
+    part: int, graph: Graph, errors: list[Error], chances: dict[Ends, float], counted: set[Ends]
+) -> bool:
+    inner = {edge: 0.0 for edge in counted - graph.absent if graph.parts[edge[0]] == part}
+    for p, pieces in errors:
+        if len(own := [edge for edge in pieces if graph.parts[edge[0]] == part]) > 1:
+            for edge in counted.intersection(own):
+                inner[edge] += p
+    by_chance = sum(inner.values()) > 0.06 * sum(chances[edge] for edge in inner)
+    return by_chance or sum(p / chances[edge] for edge, p in inner.items()) > 0.06 * len(inner)
+
+
+def add_guidance(graph: Graph, errors: list[Error], chances: dict[Ends, float], scale: int) -> None:
+    on_edge: dict[Ends, list[Error]] = defaultdict(list)
+    for p, pieces in errors:
+        for edge in pieces:
+            on_edge[edge].append((p, [piece for piece in pieces if piece != edge]))
+    for edge, its_errors in on_edge.items():
+        part = graph.parts[edge[0]]
+        if part == HERALDS:
             continue
-        lowered = weight(min(0.5, combined(together) / edges[a]))
-        if abs(round_of[a[0]] - round_of[b[0]]) <= 1 and lowered < graph.edges[b][0]:
-            graph.partners[a, b] = lowered
+        unheralded, backed = [], defaultdict(list)
+        for p, others in its_errors:
+            backers = [other for other in others if graph.parts[other[0]] == HERALDS]
+            if not backers:
+                backers = [
+                    other for other in others if graph.parts[other[0]] != part or part in graph.tangled
+                ]
+                unheralded.append((p, {graph.parts[backer[0]] for backer in backers}))
+            for backer in backers:
+                backed[backer].append(p)
+        u = combined([p for p, _ in unheralded])
+        graph.start_weights[edge] = [
+            min(weight(u - 0.75 * combined([p for p, parts in unheralded if parts & guides]), scale), 100)
+            if u
+            else 100
+            for guides in (set(), {A}, {B}, {A, B})
+        ]
+        offers = {
+            backer: 2 + 30 * max(0, round(1024 * math.log(chances[backer] / combined(shared)))) // scale
+            for backer, shared in backed.items()
+        }
+        graph.offers[edge] = {
+            b: offer for b, offer in offers.items() if offer < max(graph.start_weights[edge])
+        }
+
+
+def add_order(dem: stim.DetectorErrorModel, graph: Graph, time: int | None) -> None:
+    coordinates = list(dem.get_detector_coordinates().values())
+    axes = [
+        axis
+        for axis in range(0 if time is None else min([6, *map(len, coordinates)]))
+        if any(a[axis] != b[axis] and a[time] == b[time] for a, b in pairwise(coordinates))
+    ]
+
+    def place(detector: int) -> tuple[object, ...]:
+        at = (
+            []
+            if time is None
+            else [coordinates[detector][time], *(np.float32(coordinates[detector][a]) for a in axes[:2])]
+        )
+        return bisect_right(graph.starts, detector), graph.parts[detector], *at, detector
+
+    def key(edge: Ends) -> tuple[object, ...]:
+        places = sorted(place(end) for end in edge if end >= 0)
+        return places[0][0], edge in graph.absent, places
+
+    graph.detector_order = sorted(range(dem.num_detectors), key=place)
+    graph.order = sorted(graph.edges, key=key)
+
+
+def compile_graph(dem: stim.DetectorErrorModel) -> Graph:
+    errors: list[Error] = []
+    by_set: dict[Ends, dict[frozenset[int], list[float]]] = defaultdict(lambda: defaultdict(list))
+    for error in merge_still_loops(dem).flattened():
+        if error.type == "error" and (p := error.args_copy()[0]) and (pieces := pieces_of(error)):
+            errors.append((p, list(pieces)))
+            for ends, flipped in pieces.items():
+                by_set[ends][flipped].append(p)
+    sums = {ends: {s: combined(sets[s]) for s in sorted(sets, key=sorted)} for ends, sets in by_set.items()}
+    written = {ends: p for ends, sets in sums.items() if (p := combined(list(sets.values())))}
+    observables = {ends: max(sums[ends], key=sums[ends].__getitem__) for ends in written}
+    layers, time = layer_starts(dem, list(written))
+    graph = Graph([*(layers[:-1] or layers), dem.num_detectors])
+
+    split = split_edges(written, observables, errors, counted_edges(written, graph.starts))
+    errors = [rewritten(error, written, observables, split) for error in errors]
+    on_edge = defaultdict(list)
+    for p, pieces in errors:
+        for edge in pieces:
+            on_edge[edge].append(p)
+    chances = {edge: combined(on_edge[edge]) for edge in written}
+    counted = counted_edges(chances, graph.starts)
+    scale = scale_of([chances[edge] for edge in counted])
+    for edge, p in written.items():
+        its_weight = 0 if (chances[edge] or p) == 1 else weight(chances[edge] or p, scale)
+        graph.edges[edge] = (its_weight, observables[edge], p > 0.5)
+    graph.absent = {edge for edge in written if chances[edge] == 0 or graph.edges[edge][0] > 100}
+
+    errors = [(p, [edge for edge in pieces if edge not in graph.absent]) for p, pieces in errors if p]
+    graph.parts = find_parts(graph, errors, counted)
+    graph.tangled = {part for part in (A, B) if is_tangled(part, graph, errors, chances, counted)}
+    add_guidance(graph, errors, chances, scale)
+    add_order(dem, graph, time)
     graph.window = window(graph)
     return graph

@@ -1,34 +1,131 @@
 """Logical error rates, and the code distance."""
 
 import itertools
+import random
 import re
-from pathlib import Path
+from functools import partial
 
 import numpy as np
+import pymatching
 import pytest
 import stim
 
-from harness import seamgrid
 from seamgrid import Decoder, Model
+from seamgrid._core import RULES
 from seamgrid.circuits import error_model, modular_memory
+from variants import (
+    basis_at,
+    memory,
+    renumbered,
+    single_faults,
+    with_erasure,
+    with_link,
+    with_shortcuts,
+    with_xzzx_bias,
+)
 
 
-# Errors in 20,000 shots of an independent union-find decoder, with one pass and with two (journal/models.md).
-@pytest.mark.parametrize(("p_bulk", "plain", "correlated"), [(0.001, 1723, 758), (0.003, 3678, 2097)])
-def test_the_references_error_rates(tmp_path: Path, p_bulk: float, plain: int, correlated: int) -> None:
-    shots = 2000
-    circuit = modular_memory(distance=15, rounds=30, p_bulk=p_bulk)
-    error_model(circuit).to_file(tmp_path / "dem")
-    circuit.compile_detector_sampler(seed=1).sample_write(
-        shots, filepath=tmp_path / "b8", format="b8", append_observables=True
+def mistakes(
+    decoder: Decoder | pymatching.Matching, events: np.ndarray, flips: np.ndarray, **options: bool
+) -> int:
+    return int((decoder.decode_batch(events, **options) != flips).any(axis=1).sum())
+
+
+@pytest.mark.parametrize(
+    "circuit",
+    [
+        modular_memory(distance=7, rounds=14, p_bulk=0.003),
+        memory(7, 0.008, task="rotated_memory_x"),
+        with_xzzx_bias(memory(5, 0.015), 100),
+        with_erasure(memory(5, 0.002), 0.03),
+    ],
+    ids=["built-in", "Stim's", "biased", "erasure"],
+)
+def test_errors_beside_pymatchings(circuit: stim.Circuit) -> None:
+    dem = error_model(circuit)
+    shots = circuit.compile_detector_sampler(seed=1).sample(10_000, separate_observables=True)
+    matching = pymatching.Matching.from_detector_error_model(dem, enable_correlations=True)
+    default, correlated = (mistakes(matching, *shots, enable_correlations=flag) for flag in (False, True))
+    ours = {rule: mistakes(Decoder.from_detector_error_model(dem, rule=rule), *shots) for rule in RULES}
+    assert correlated > 200
+    assert ours["plain"] < 1.35 * default
+    assert ours["correlated"] < min(default, 1.15 * correlated)
+    assert ours["accurate"] < 1.08 * correlated
+
+
+@pytest.mark.parametrize("rule", RULES)
+@pytest.mark.parametrize("task", ["rotated_memory_z", "unrotated_memory_x", "repetition_code:memory"])
+def test_distance_3_corrects_every_fault(task: str, rule: str) -> None:
+    dem = error_model(memory(3, 0.001, task=task))
+    faults, _ = single_faults(dem)
+    decoder = Decoder.from_detector_error_model(dem, rule=rule)
+    assert mistakes(decoder, faults[:, :-1], faults[:, -1:], bit_packed_shots=True) == 0
+
+
+def test_pairs_of_faults_at_distance_5() -> None:
+    """Correlations can make three faults likelier than two, so only `plain` corrects every pair."""
+    dem = error_model(memory(5, 0.001, rounds=3))
+    faults, _ = single_faults(dem)
+    rows = np.concatenate([faults[:index] ^ fault for index, fault in enumerate(faults)])
+    count = partial(
+        mistakes, events=np.ascontiguousarray(rows[:, :-1]), flips=rows[:, -1:], bit_packed_shots=True
     )
-    command = ["count_mistakes", "--dem", tmp_path / "dem", "--in", tmp_path / "b8", "--in_format", "b8"]
-    command += ["--in_includes_appended_observables", "--reference", "--threads", 4]
-    for flags, count in (([], plain), (["--enable_correlations"], correlated)):
-        rate = count / 20_000
-        deviation = (rate * (1 - rate) * (1 / shots + 1 / 20_000)) ** 0.5
-        mistakes = int(seamgrid(*command, *flags).stdout.split("/")[0])
-        assert abs(mistakes / shots - rate) < 4 * deviation
+    matching = pymatching.Matching.from_detector_error_model(dem, enable_correlations=True)
+    plain, *guided = (count(Decoder.from_detector_error_model(dem, rule=rule)) for rule in RULES)
+    assert plain == 0
+    assert max(guided) < count(matching, enable_correlations=True) / 2
+
+
+@pytest.mark.parametrize("rule", RULES)
+@pytest.mark.parametrize("p", [1e-15, 1e-300])
+def test_errors_that_never_happen_change_no_answer(p: float, rule: str) -> None:
+    dem = error_model(memory(7, 0.008))
+    events = dem.compile_sampler(seed=1).sample(3000)[0]
+    usual, among = (
+        Decoder.from_detector_error_model(each, rule=rule) for each in (dem, with_shortcuts(dem, p))
+    )
+    assert np.array_equal(among.decode_batch(events), usual.decode_batch(events))
+
+
+@pytest.mark.parametrize("readout", [0, 0.03])
+@pytest.mark.parametrize("change", ["grouped", "linked"])
+def test_correlations_are_used_however_the_bases_lie(change: str, readout: float) -> None:
+    dem = error_model(memory(5, 0.001 if readout else 0.008, rounds=10, readout=readout))
+    events, flips, _ = dem.compile_sampler(seed=1).sample(100_000 if readout else 10_000)
+    changed, former = (
+        renumbered(dem, basis_at) if change == "grouped" else (with_link(dem, 1e-7), slice(None))
+    )
+    usual, plain = (
+        mistakes(Decoder.from_detector_error_model(dem, rule=rule), events, flips)
+        for rule in ("correlated", "plain")
+    )
+    assert (
+        mistakes(Decoder.from_detector_error_model(changed), events[:, former], flips)
+        < (2 * usual + plain) / 3
+        < plain
+    )
+
+
+def test_numbering_within_a_round_changes_no_edge() -> None:
+    dem = error_model(memory(5, 0.01, rounds=8))
+    shuffled, former = renumbered(dem, lambda x, y, t: t + random.Random(f"{x} {y} {t}").random())
+    usual, other = map(Decoder.from_detector_error_model, (dem, shuffled))
+    for shot in dem.compile_sampler(seed=1).sample(100)[0]:
+        edges = other.decode_to_edges_array(shot[former])
+        assert edges.tolist() == sorted(edges.tolist())
+        assert set(map(frozenset, np.append(former, -1)[edges])) == set(
+            map(frozenset, usual.decode_to_edges_array(shot))
+        )
+
+
+@pytest.mark.parametrize("are_heralds_first", [False, True])
+def test_erasures_of_fewer_qubits_than_the_distance_are_corrected(are_heralds_first: bool) -> None:
+    dem = error_model(with_erasure(memory(5, 0, rounds=8, task="repetition_code:memory"), 0.02))
+    is_herald = np.array([at[1] == -1 for at in dem.get_detector_coordinates().values()])
+    events, flips, _ = dem.compile_sampler(seed=1).sample(20_000)
+    few = events[:, is_herald].sum(axis=1) < 5
+    dem, former = renumbered(dem, lambda *at: are_heralds_first and at[1] != -1)
+    assert mistakes(Decoder.from_detector_error_model(dem), events[few][:, former], flips[few]) == 0
 
 
 def edges_of(dem: stim.DetectorErrorModel) -> dict[tuple[int, ...], bool]:

@@ -12,7 +12,7 @@ from conftest import Run
 SMALL = ("bench", "distance", "--p_bulk", 0.003, "--windows", 20)
 
 
-@pytest.mark.parametrize("protocol", ["chain", "settle-alone", "lock-step"])
+@pytest.mark.parametrize("protocol", ["chain", "settle-alone"])
 def test_reports_each_distance_and_plots(seamgrid: Run, tmp_path: Path, protocol: str) -> None:
     text = seamgrid(*SMALL, "--distances", "3,5", "--grid", "2x1x2", "--protocol", protocol, "--json").stdout
     points = json.loads(text)

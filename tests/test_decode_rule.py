@@ -1,6 +1,7 @@
-"""The program's edges against those of docs/rule.md, under both rules."""
+"""The program's edges against those of docs/rule.md, under each rule."""
 
 import random
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -9,9 +10,13 @@ import stim
 from decode_rule import Decoder, PassFailed
 from harness import seamgrid
 from model_rules import compile_graph
+from seamgrid._core import RULES
 from seamgrid.circuits import error_model, modular_memory
+from variants import basis_at, memory, renumbered, with_erasure, with_link, with_shortcuts
 
 CASES = sorted(path.parent for path in (Path(__file__).parent / "cases").glob("*/expected.01"))
+# Twenty detectors in a row, each of which is also joined to one more.
+HUB = "".join(f"error(0.1) D{d} D{d + 1}\nerror(0.05) D{d} D21\n" for d in range(20))
 
 
 def compare(directory: Path, dem: stim.DetectorErrorModel, shots: list[str] | None = None) -> Decoder:
@@ -22,13 +27,13 @@ def compare(directory: Path, dem: stim.DetectorErrorModel, shots: list[str] | No
     dem.to_file(model)
     graph = compile_graph(dem)
     decoder, (core, buffer) = Decoder(graph), graph.window
-    for rule in ([], ["--enable_correlations"]):
-        flags = ["--dem", model, "--in_format", "01", "--edges_out", edges, *rule]
+    for rule in RULES:
+        flags = ["--dem", model, "--in_format", "01", "--edges_out", edges, "--rule", rule]
         flags += ["--core", core, "--buffer", buffer]
         seamgrid("predict", *flags, stdin="".join(f"{shot}\n" for shot in shots))
         for shot, line in zip(shots, edges.read_text().splitlines(), strict=True):
             fired = {detector for detector, bit in enumerate(shot) if bit == "1"}
-            expected = sorted(decoder.decode(fired, correlated=bool(rule)))
+            expected = sorted(decoder.decode(fired, rule))
             assert line == " ".join(f"{u}:{v}" for u, v in expected), rule
     return decoder
 
@@ -52,6 +57,30 @@ def test_stims_own_codes(tmp_path: Path, task: str, rounds: int) -> None:
     noise = {"after_clifford_depolarization": 0.02, "before_measure_flip_probability": 0.02}
     circuit = stim.Circuit.generated(task, distance=3, rounds=rounds, **noise)
     assert len(compare(tmp_path, error_model(circuit)).junctions) == rounds - 36
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda dem: renumbered(dem, basis_at)[0],
+        lambda dem: renumbered(dem, lambda x, y, t: t + random.Random(f"{x} {y}").random())[0],
+        lambda dem: with_link(dem, 1e-7),
+        lambda dem: with_shortcuts(dem, 1e-300),
+        lambda _: error_model(with_erasure(memory(3, 0.01, rounds=20), 0.03)),
+        lambda _: stim.DetectorErrorModel(HUB),
+    ],
+    ids=["grouped", "shuffled", "linked", "shortcuts", "erasure", "hub"],
+)
+def test_other_graphs(
+    tmp_path: Path, change: Callable[[stim.DetectorErrorModel], stim.DetectorErrorModel]
+) -> None:
+    compare(tmp_path, change(error_model(memory(5, 0.015, rounds=6))))
+
+
+def test_the_last_resort(tmp_path: Path) -> None:
+    ring = "".join(f"error(0.1) D{d} D{(d + 1) % 6}\n" for d in range(6))
+    dem = stim.DetectorErrorModel(f"{ring}error(1e-60) D2\nerror(1e-40) D5 D6\nerror(0.1) D6\nerror(1) D0")
+    compare(tmp_path, dem, [f"{bits:07b}" for bits in range(128)])
 
 
 def irregular_model(draw: random.Random) -> stim.DetectorErrorModel:
@@ -87,7 +116,7 @@ def test_small_cases(tmp_path: Path, case: Path) -> None:
 def test_a_pass_fails_for_both(tmp_path: Path) -> None:
     dem = stim.DetectorErrorModel("error(0.1) D0 D1")
     with pytest.raises(PassFailed):
-        Decoder(compile_graph(dem)).decode({0}, correlated=False)
+        Decoder(compile_graph(dem)).decode({0}, "plain")
     dem.to_file(tmp_path / "model.dem")
     flags = ["--dem", tmp_path / "model.dem", "--in_format", "01"]
     assert seamgrid("predict", *flags, stdin="10\n", check=False).returncode == 1

@@ -79,7 +79,7 @@ def test_formats_agree_with_stim(
         "--threads 3",
         "--grid 2x2x2",
         "--grid 2x1x3",
-        "--grid 3x1x2 --protocol lock-step",
+        "--grid 2x1x3 --protocol settle-alone",
         "--cluster",
         "--grid 2x1x1 --cluster",
     ],

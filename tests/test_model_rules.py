@@ -3,17 +3,33 @@
 import random
 import re
 import struct
+from bisect import bisect_right
+from itertools import accumulate
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import stim
 
-from model_rules import Ends, Graph, compile_graph
+from model_rules import HERALDS, A, B, Ends, Graph, compile_graph
 from seamgrid import Model
 from seamgrid.circuits import error_model, modular_memory
 
-EDGE = np.dtype("u4, u4, u4, u1, u1, u2")
-PARTNER = np.dtype("u4, i1, u1, u2")
+KIND = {
+    "edges": "u4, u4, u4, u1, u1, u1, u1",
+    "likely_edges": "u4",
+    "points": "f4, f4",
+    "defect_chances": "f4",
+    "detector_of": "u4",
+    "vertex_of": "u4",
+    "part_starts": "u4",
+    "layers": "u1",
+    "vertex_edges": "u4",
+    "guided_weights": "u1, u1, u1, u1",
+    "first_backer": "u4",
+    "backers": "u4, u2, i1, u1",
+    "absent_weights": "u4",
+}
 
 
 def unfold(model: Model) -> Graph:
@@ -23,31 +39,44 @@ def unfold(model: Model) -> Graph:
     _, _, head, period, tail, _, _, length, _, _, _, kind_count, _, _ = header.unpack_from(stored)
     at = header.size
 
-    def take(dtype: np.dtype | str) -> list:
+    def take(dtype: str) -> list:
         nonlocal at
         array = np.frombuffer(stored, dtype, count=struct.unpack_from("<Q", stored, at)[0], offset=at + 8)
         at += 8 + (array.nbytes + 7) // 8 * 8
         return array.tolist()
 
+    ((_, _, tangled, _, _),) = take("u1, u1, u1, u1, u4")
     slots, _, sets = take("u4"), take("u8"), take("u8") or [0]
     kinds = [
-        [take(dtype) for dtype in (EDGE, "u4", "u4", "u4", PARTNER, "f4, f4", "f4")]
-        for _ in range(kind_count)
+        SimpleNamespace(**{name: take(dtype) for name, dtype in KIND.items()}) for _ in range(kind_count)
     ]
     body = slots[head : head + period] * ((length - head - tail) // max(period, 1))
     rounds = [kinds[index] for index in slots[:head] + body + slots[head + period :]]
-    graph = Graph([model.first_detector(r) for r in range(length + 1)], {}, {}, (model.core, model.buffer))
+    starts = [0, *accumulate(len(kind.vertex_of) for kind in rounds)]
+    graph = Graph(starts, tangled={part for part in (A, B) if tangled >> part & 1})
 
     def ends(round: int, index: int) -> Ends:
-        low, high, _, far, _, _ = rounds[round][0][index]
-        return graph.starts[round] + low, graph.starts[round + far - 1] + high if far else -1
+        first, second, _, far, *_ = rounds[round].edges[index]
+        if not far:
+            return starts[round] + first, -1
+        return tuple(sorted((starts[round] + first, starts[round + far - 1] + second)))
 
-    for round, (edges, _, likely, first_partner, partners, _, _) in enumerate(rounds):
-        for index, (_, _, observables, _, weight, _) in enumerate(edges):
-            flipped = frozenset(bit for bit in range(64) if sets[observables] >> bit & 1)
-            graph.edges[ends(round, index)] = (weight, flipped, index in likely)
-            for other, offset, lowered, _ in partners[first_partner[index] : first_partner[index + 1]]:
-                graph.partners[ends(round, index), ends(round + offset, other)] = lowered
+    for round, kind in enumerate(rounds):
+        graph.detector_order += [starts[round] + detector for detector in kind.detector_of]
+        graph.parts += [bisect_right(kind.part_starts, vertex) - 1 for vertex in kind.vertex_of]
+        for index, (_, _, observables, _, weight, part, _) in enumerate(kind.edges):
+            edge, flipped = ends(round, index), frozenset(b for b in range(64) if sets[observables] >> b & 1)
+            is_likely = index in kind.likely_edges
+            graph.order.append(edge)
+            graph.edges[edge] = (weight or kind.absent_weights[index - len(kind.edges)], flipped, is_likely)
+            if not weight:
+                graph.absent.add(edge)
+            elif part != HERALDS:
+                graph.start_weights[edge] = list(kind.guided_weights[index])
+                backers = kind.backers[kind.first_backer[index] : kind.first_backer[index + 1]]
+                graph.offers[edge] = {
+                    ends(round + low + (high << 16), other): offer for other, low, high, offer in backers
+                }
     return graph
 
 

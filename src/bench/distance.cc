@@ -131,10 +131,9 @@ DistancePoint measure_distance(uint32_t distance, const Device& device, const Di
   const uint32_t units = units_for(distance, options);
   const Planner planner(device.model);
   DistancePoint point{distance, units,
-                      options.grid.value_or(planner.quickest(planner.window().defects, units)),
+                      options.grid.value_or(planner.quickest(options.rule, planner.window().defects, units)),
                       device.model.windowing()};
-  const uint32_t parts = options.cuts == Cuts::kEven ? 1 : planner.graph_parts();
-  point.protocol = options.protocol.value_or(default_protocol(point.grid, parts));
+  point.protocol = options.protocol.value_or(default_protocol(point.grid, options.cuts));
   check_protocol(point.protocol, point.grid);
   asio::io_context io(1);
   const auto keep_running = asio::make_work_guard(io);
@@ -184,7 +183,7 @@ DistancePoint measure_distance(uint32_t distance, const Device& device, const Di
   point.exchanges = on_grid.spread(&GridCounts::exchanges);
   point.messages = on_grid.spread(&GridCounts::messages);
   point.tree_messages = on_grid.spread(&GridCounts::tree_messages);
-  const double passes = options.rule == Rule::kPlain ? 1 : 2;
+  const double passes = half_passes(device.model.parts(), options.rule).size() / 2.0;
   const double alone = point.defects_per_round * (core - 1 + 2 * buffer) * passes;
   if (point.grid.units() > 1) point.given_up = 1 - on_grid.multi_unit_share();
   if (alone > 0 && point.grid.units() > 1) point.growth_work = on_grid.defects_grown_per_window() / alone;

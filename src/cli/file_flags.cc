@@ -41,9 +41,9 @@ FileFlags::FileFlags(CLI::App& app, std::string default_format) : format_(std::m
   auto* reference = app.add_flag("--reference", engine.use_reference, "Use the slow reference decoder");
   auto* grid = app.add_option("--grid", grid_, "Use a grid of unit processes, such as 2x2x1")
                    ->excludes(threads, reference);
-  auto* protocol = app.add_option("--protocol", protocol_,
-                                  "How the grid settles a window: chain, settle-alone or lock-step")
-                       ->needs(grid);
+  auto* protocol =
+      app.add_option("--protocol", protocol_, "How the grid settles a window: chain or settle-alone")
+          ->needs(grid);
   app.add_option("--cluster", engine.cluster_file, "Decode on the running cluster that this file describes")
       ->excludes(threads, reference, protocol);
 }

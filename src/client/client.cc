@@ -2,6 +2,7 @@
 
 #include "client/consumer.h"
 #include "client/producer.h"
+#include "model/upgrade.h"
 
 namespace seamgrid {
 namespace {
@@ -80,6 +81,7 @@ std::shared_ptr<ProducerHandle> open_as(const std::shared_ptr<ClientState>& stat
                                         const Model& model, const Timeout& timeout) {
   const auto known = state->models().of(model);
   wanted.model_id = known->id();
+  wanted.rule_version = model.version();
   const Call<StreamRecord> creation(
       state->first_thread(), [&](ClientCore& core, Callback<StreamRecord> done) {
         return core.catalog().create(wanted, model.bytes(), timeout, std::move(done));
@@ -136,7 +138,6 @@ std::shared_ptr<ProducerHandle> Client::open_producer_handle(const StreamName& n
   StreamRecord wanted{.user = name.user,
                       .name = name.name,
                       .rule = static_cast<uint8_t>(options.rule.value_or(kDefaultRule)),
-                      .rule_version = kRuleVersion,
                       .background = options.background,
                       .temporary = options.temporary};
   try {
@@ -144,10 +145,16 @@ std::shared_ptr<ProducerHandle> Client::open_producer_handle(const StreamName& n
   } catch (const Unavailable&) {
     throw;
   } catch (const Error&) {
-    // The stream may exist, with another rule than the default.
-    const std::optional<StreamRecord> existing = options.rule ? std::nullopt : find(*state(), name, timeout);
-    if (!existing || existing->rule == wanted.rule) throw;
-    wanted.rule = existing->rule;
+    // The stream may exist, with another rule than the default, or under an older version of the rules.
+    const std::optional<StreamRecord> existing = find(*state(), name, timeout);
+    if (!existing) throw;
+    const uint8_t refused_rule = wanted.rule;
+    if (!options.rule) wanted.rule = existing->rule;
+    if (existing->rule_version < model.version()) {
+      const auto stored = model_of_stream(*state(), *existing, timeout);
+      if (is_same_circuit(stored->model, model)) return open_as(state(), wanted, stored->model, timeout);
+    }
+    if (wanted.rule == refused_rule) throw;
   }
   return open_as(state(), wanted, model, timeout);
 }

@@ -140,7 +140,8 @@ class Client {
   Client& operator=(const Client&) = delete;
   ~Client();
 
-  /// Creates the stream, or resumes it if it exists with the same model and rule.
+  /// Creates the stream, or resumes it if it exists with the same model and rule. One that was opened under
+  /// an older version of the rules needs only the same circuit, and keeps its own model and windows.
   std::unique_ptr<Producer> open_producer(const StreamName& name, const Model& model,
                                           const StreamOptions& options);
   /// `on_readable` is called on the client's thread when corrections arrive, the stream ends or the consumer

@@ -20,6 +20,8 @@ class ProducerHandle final : public StreamHandle {
   bool wait_until_open(Duration timeout);
   /// See `StreamOptions::on_acknowledged`.
   void watch(const std::function<void(Round)>& on_acknowledged);
+  /// The stream's own, which may be of an older version than the one that it was resumed with.
+  const Model& model() const { return *model_; }
 
   // As in `Producer`.
 

@@ -191,6 +191,11 @@ void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext
   check_name("user's name", wanted.user);
   check_name("stream's name", wanted.name);
   check_name("model's id", wanted.model_id);
+  if (wanted.rule_version > 1 && !catalog.upgraded()) {
+    throw Error(
+        "the cluster takes new streams under version {} of the rules only once all its nodes are upgraded",
+        wanted.rule_version);
+  }
   if (catalog.may_have_deleted(wanted, as_of)) return;
   const size_t allowed = catalog.limits_of(wanted.user, context.cluster.limits.user).streams;
   const size_t held = edit.catalog().counts().of_user(wanted.user);

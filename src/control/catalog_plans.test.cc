@@ -80,6 +80,26 @@ TEST_F(Plans, SpreadCopiesAndEachModelsDecodingEvenly) {
   }
 }
 
+TEST_F(Plans, KeepNewRulesOffUntilEveryNodeHasThem) {
+  found(3, 0);
+  const auto create_under = [&](uint32_t version) {
+    const StreamRecord wanted{
+        .user = "ada", .name = std::to_string(version), .model_id = "model", .rule_version = version};
+    run([&](CatalogEdit& edit) { plan_creation(wanted, kAnyRevision, context_, edit); });
+  };
+  const auto set_version = [&](ClusterVersion version) {
+    Catalog changed = *catalog_;
+    changed.version = version;
+    catalog_.replace(std::move(changed));
+  };
+  set_version(ClusterVersion::k1);
+  create_under(1);
+  EXPECT_THAT([&] { create_under(2); }, ThrowsMessage<Error>(HasSubstr("all its nodes are upgraded")));
+  set_version(ClusterVersion::k2);
+  create_under(2);
+  EXPECT_THAT(catalog_->streams, SizeIs(2));
+}
+
 TEST_F(Plans, AvoidSilentNodes) {
   found(5, 3);
   context_.silent = {1, 2};

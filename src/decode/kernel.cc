@@ -1,122 +1,132 @@
 #include "decode/kernel.h"
 
+#include <algorithm>
+
+#include "base/error.h"
 #include "decode/kernel/steps.h"
 
 namespace seamgrid {
+namespace {
 
-using kernel::Weights;
-
-KernelModel::KernelModel(Model model) : model_(std::move(model)), tables_(kernel::build_tables(model_)) {}
-
-KernelModel::KernelModel(Model model, Blob tables) : model_(std::move(model)), tables_(std::move(tables)) {}
-
-uint32_t graph_parts(const Model& model) {
-  const kernel::Places places(model);
-  return places.second_part < places.count ? 2 : 1;
+bool fit(const kernel::Tables& tables, uint64_t layers) {
+  return layers <= kernel::kMaxPositions / std::ranges::max(tables.pitch);
 }
 
-struct Kernel::State {
-  kernel::Steps steps;
-  kernel::Run run;
-  std::vector<SlabEdge> named;
+/// No fewer than the window takes, with a round on each side and the gap before it.
+uint64_t most_layers(const kernel::Tables& tables, const Slab& window) {
+  if (!fit(tables, window.rounds())) return window.rounds();
+  const uint64_t quick = (window.rounds() + 2) * tables.most_layers + tables.backer_layers;
+  if (fit(tables, 2 * quick)) return quick;
+  uint64_t layers = 2 * tables.most_layers + tables.backer_layers;
+  for (Round round = window.begin; round < window.end; round++)
+    layers +=
+        tables.round(window.shot_length == kEndless ? round : round % window.shot_length, window.shot_length)
+            .layers;
+  return layers;
+}
 
-  void start(const KernelModel& model, const Slab& slab, const GrowLimits& limits) {
-    run.set_slab(model, slab);
-    run.limits = limits;
-    run.lowered.size = 0;
+[[noreturn]] void refuse(const Slab& window) {
+  throw Error(
+      "{} rounds of this model are too many to decode at once, since the decoder has room for 2^27 detectors "
+      "of one basis, padding included: use shorter shots or windows",
+      window.rounds());
+}
+
+}  // namespace
+
+bool fits_kernel(const KernelModel& model, const Slab& window) {
+  return model.model().version() != 1 &&
+         fit(model.kernel_tables(), 1 + most_layers(model.kernel_tables(), window));
+}
+
+void check_fits_kernel(const KernelModel& model, Round shot_length) {
+  if (model.model().version() == 1) return;
+  // The longest window is no longer than this, wherever it lies. The shot's ends may have larger rounds.
+  const Windowing& windowing = model.model().windowing();
+  const Round longest = windowing.core + 2 * Round{windowing.buffer};
+  const bool is_whole = shot_length != kEndless && (windowing.core == 0 || shot_length <= longest);
+  const Round rounds = is_whole ? shot_length : longest;
+  for (const Round end : {rounds, std::max(rounds, shot_length)}) {
+    const Slab window{shot_length, end - rounds, end};
+    if (!fits_kernel(model, window)) refuse(window);
   }
+}
 
-  /// So that one window far above threshold doesn't hold its memory for good.
-  void release_if_oversized(RoundsView defects) {
-    constexpr size_t kLarge = 1 << 20;
-    const size_t used = size_t{run.nodes.size} + run.direct.size;
-    if (used > kLarge && used > 32 * defects.all_items().size()) run = {};
-  }
-
-  /// Many defects go a part at a time, which halves the memory in use.
-  std::span<const GraphPart> parts_for(RoundsView defects) const {
-    constexpr size_t kMostTogether = 4000;
-    static constexpr GraphPart kTogether[] = {GraphPart::kBoth};
-    static constexpr GraphPart kApart[] = {GraphPart::kFirst, GraphPart::kSecond};
-    if (defects.all_items().size() <= kMostTogether || run.tables.second_part == run.tables.stride)
-      return kTogether;
-    return kApart;
-  }
-
-  /// Returns whether all clusters finished.
-  bool flood(RoundsView defects, GraphPart part, Weights weights) {
-    steps.flood(run, defects, part, weights);
-    return run.active_clusters == 0;
-  }
-
-  void append_chosen(std::vector<SlabEdge>& edges) const {
-    steps.name_edges(run, {run.chosen.edge, run.chosen.size}, edges);
-  }
-};
-
-Kernel::Kernel() : Kernel(default_instruction_set()) {}
-Kernel::Kernel(InstructionSet instructions)
-    : state_(new State{SG_FOR_INSTRUCTION_SET(instructions, kernel_steps)()}) {}
+Kernel::Kernel() : state_(std::make_unique<kernel::State>()) {}
 Kernel::~Kernel() = default;
 
-bool Kernel::decode(const KernelModel& model, Rule rule, const Slab& slab, RoundsView defects,
-                    std::vector<SlabEdge>& edges) {
-  edges.clear();
-  if (defects.all_items().empty()) return true;
-  kernel::Run& run = state_->run;
-  state_->release_if_oversized(defects);
-  state_->start(model, slab, {});
-  const std::span<const GraphPart> parts = state_->parts_for(defects);
-  if (rule == Rule::kCorrelated) {
-    for (const GraphPart part : parts) {
-      if (!state_->flood(defects, part, Weights::kModel)) return false;
-      state_->steps.list_partners(run);
-    }
+void Kernel::reserve(const KernelModel& model, const Slab& window) {
+  if (!fits_kernel(model, window)) return;
+  double defects = 0;
+  const Model& graph = model.model();
+  std::vector<double> by_kind(graph.kinds().size(), -1);
+  for (Round round = window.begin; round < window.end; round++) {
+    double& its = by_kind[graph.kind_index(round, window.shot_length)];
+    if (its < 0) its = expected_defects(graph.kind(round, window.shot_length));
+    defects += its;
   }
-  for (const GraphPart part : parts) {
-    if (!state_->flood(defects, part, Weights::kLowered)) return false;
-    state_->append_chosen(edges);
-  }
-  return true;
+  kernel::reserve(*state_, model.kernel_tables(), 1 + most_layers(model.kernel_tables(), window), defects);
 }
 
-bool Kernel::grow(const KernelModel& model, const Slab& slab, RoundsView defects,
-                  std::span<const LoweredEdge> lowered, std::vector<SlabEdge>& edges, Growth& growth,
-                  const GrowLimits& limits) {
-  kernel::Run& run = state_->run;
-  state_->release_if_oversized(defects);
-  state_->start(model, slab, limits);
-  run.lowered.reserve(lowered.size());
-  for (size_t i = 0; i < lowered.size(); i++) {
-    run.lowered.edge[i] = run.edge_id(lowered[i].edge);
-    run.lowered.discount[i] = kernel::discount_for(lowered[i].weight);
+void Kernel::start_batch(const KernelModel& model) {
+  // So that one huge window doesn't hold its memory for good. Windows of its size may alternate with others.
+  constexpr size_t kHuge = 1 << 24;
+  constexpr uint32_t kSmallBatches = 1 << 12;
+  if (largest_batch_ > kHuge && small_batches_ > kSmallBatches) {
+    const StepClock clock = state_->clock;
+    state_ = std::make_unique<kernel::State>();
+    state_->clock = clock;
+    largest_batch_ = 0;
   }
-  run.lowered.size = lowered.size();
-  const bool finished = state_->flood(defects, GraphPart::kBoth, Weights::kLowered);
-  edges.clear();
-  state_->append_chosen(edges);
-  state_->steps.report_growth(run, defects, growth);
-  return finished;
+  state_->may_shorten_labels = true;
+  kernel::start_batch(*state_, model.kernel_tables());
 }
 
-void Kernel::lower_partners(const KernelModel& model, const Slab& slab, std::span<const SlabEdge> edges,
-                            std::vector<LoweredEdge>& lowered) {
-  kernel::Run& run = state_->run;
-  state_->start(model, slab, {});
-  run.chosen.reserve(edges.size());
-  for (size_t i = 0; i < edges.size(); i++) run.chosen.edge[i] = run.edge_id(edges[i]);
-  run.chosen.size = edges.size();
-  state_->steps.list_partners(run);
-  run.clear_discounts();
-  state_->steps.select_lowered(run, GraphPart::kBoth);
-
-  std::vector<SlabEdge>& named = state_->named;
-  named.clear();
-  state_->steps.name_edges(run, {run.applied.edge, run.applied.size}, named);
-  const size_t first = lowered.size();
-  lowered.resize(first + named.size());
-  for (size_t i = 0; i < named.size(); i++)
-    lowered[first + i] = {named[i], Weight(kernel::discount_for(run.applied.discount[i]))};
+bool Kernel::add_window(const Slab& window, RoundsView defects) {
+  SG_CHECK(window.sides == Sides::kOpen && defects.rounds() == window.rounds());
+  if (!fit(*state_->tables, state_->layers + most_layers(*state_->tables, window))) refuse(window);
+  return kernel::add_window(*state_, window, defects);
 }
+
+bool Kernel::is_full(const Slab& window) const {
+  // Enough to fill the vectors of most strides, and few enough for the cells to stay in the first cache.
+  constexpr uint64_t kPositions = 1 << 15;
+  const kernel::Tables& tables = *state_->tables;
+  return !state_->windows.empty() &&
+         ((state_->layers + window.rounds() / 2) * tables.layer_size() > kPositions ||
+          !fit(tables, state_->layers + most_layers(tables, window)));
+}
+
+bool Kernel::run(std::span<const HalfPass> passes) {
+  kernel::end_batch(*state_);
+  RuleRun run(passes);
+  Progress progress = Progress::kWorking;
+  while (progress == Progress::kWorking) progress = run.advance(*this);
+  const size_t size = state_->positions() + 16 * state_->awake.size;
+  largest_batch_ = std::max(largest_batch_, size);
+  small_batches_ = size < largest_batch_ / 8 ? small_batches_ + 1 : 0;
+  return progress == Progress::kFinished;
+}
+
+void Kernel::append_edges(size_t window, Round begin, Round end, RoundLists& edges) {
+  kernel::append_edges(*state_, window, begin, end, edges);
+}
+
+void Kernel::start(const HalfPass& pass) { pass_ = pass; }
+
+Progress Kernel::advance() {
+  kernel::State& state = *state_;
+  if (state.parts[index_of(pass_.part)].defects.size == 0) return Progress::kFinished;
+  kernel::start_half_pass(state, pass_);
+  kernel::pair_defects(state);
+  kernel::start_growth(state);
+  if (!kernel::grow_clusters(state)) return Progress::kStuck;
+  state.clock.turn_to(Step::kPeel);
+  state.steps->peel(state);
+  state.steps->trace_paths(state);
+  return Progress::kFinished;
+}
+
+StepClock& Kernel::clock() { return state_->clock; }
 
 }  // namespace seamgrid

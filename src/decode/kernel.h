@@ -1,107 +1,60 @@
 #pragma once
 
 #include <memory>
-#include <span>
-#include <vector>
 
-#include "base/lanes/instruction_set.h"
-#include "decode/rule.h"
+#include "decode/half_pass.h"
+#include "decode/kernel_model.h"
+#include "decode/step_clock.h"
 #include "rounds/round_lists.h"
 
 namespace seamgrid {
 
-/// A model with the kernel's look-up tables. Immutable, and shared by threads. The tables are flat bytes
-/// without pointers, so that one process builds them and all units of a machine map them.
-class KernelModel {
- public:
-  explicit KernelModel(Model model);
-  /// `tables` came from `tables()` of the same model and build of the program. Takes microseconds.
-  KernelModel(Model model, Blob tables);
+namespace kernel {
+struct State;
+}
 
-  const Model& model() const { return model_; }
-  const Blob& tables() const { return tables_; }
+/// Whether the kernel has room for a window of this size. See the limits of docs/kernel.md.
+bool fits_kernel(const KernelModel& model, const Slab& window);
+/// Throws `Error`, naming the limit, unless it has room for every window of such a shot.
+void check_fits_kernel(const KernelModel& model, Round shot_length);
 
- private:
-  Model model_;
-  Blob tables_;
-};
-
-/// 2 if the graph falls into two parts that no edge joins, such as a code's X and Z detectors. Otherwise 1.
-/// It reads every edge.
-uint32_t graph_parts(const Model& model);
-
-/// What a pass covers, of those.
-enum class GraphPart : uint8_t { kBoth, kFirst, kSecond };
-
-/// A detector of a slab.
-struct SlabVertex {
-  uint32_t round;  ///< From the slab's `begin`.
-  DetectorIndex detector;
-  auto operator<=>(const SlabVertex&) const = default;
-};
-
-/// The weight that an edge has in one run, instead of the model's higher one.
-struct LoweredEdge {
-  SlabEdge edge;
-  Weight weight;
-};
-
-/// The state in which growth ended. Defects are numbered by their place in the run's input. A vertex that
-/// has filled all of its edges alone has a reach of kMaxWeight.
-struct Growth {
-  /// A vertex that is no defect and was reached.
-  struct Reached {
-    SlabVertex vertex;
-    uint32_t owner;  ///< The defect that it was reached from.
-    uint32_t reach;  ///< How far it grew along each of its edges.
-  };
-  /// By defect: the first defect of those that filled edges join it to, not counting the boundary's edges.
-  std::vector<uint32_t> cluster;
-  std::vector<uint32_t> reach;  ///< By defect.
-  std::vector<Reached> reached;
-  std::vector<uint32_t> edge_owner;  ///< By edge of the run's output: a defect of its cluster.
-  std::vector<uint32_t> unfinished;  ///< The first defects of the clusters that are still active, sorted.
-};
-
-/// Ends growth early. The edges of a cluster that was stopped may be anything.
-struct GrowLimits {
-  uint32_t max_ticks = UINT32_MAX;
-  /// By kind of round, then by detector; or empty for no fence. A cluster that reaches a detector with a 0
-  /// here stops for good, as at the boundary.
-  std::span<const std::span<const uint8_t>> inside;
-};
-
-/// Growth and peeling, fast. One for each thread; it keeps its scratch memory between runs, and serves any
-/// model. Vector instructions are chosen at run time. A slab past the limits of docs/kernel.md throws
-/// `Error`.
-class Kernel {
+/// Union-find half-passes in vector instructions, with the edges of the reference (docs/kernel.md). One for
+/// each thread; it keeps its scratch memory between runs, and serves any model of version 2.
+///
+/// It decodes a *batch* of open windows at once, since small ones would leave its vectors nearly empty:
+///
+///     start_batch, add_window until is_full, run, and append_edges for each window.
+class Kernel final : public HalfPassRunner {
  public:
   Kernel();
-  /// The processor must have these instructions.
-  explicit Kernel(InstructionSet instructions);
-  ~Kernel();
+  ~Kernel() override;
 
-  /// Replaces `edges` with those of `reference_slab`, distinct and in no order. Returns false if no
-  /// correction explains the defects. `defects` has the slab's rounds, all valid for the model. A slab from
-  /// round 0 may go on past its shot's end, for several whole shots: each gets the edges that it would alone.
-  bool decode(const KernelModel& model, Rule rule, const Slab& slab, RoundsView defects,
-              std::vector<SlabEdge>& edges);
+  /// Takes the memory that such a window usually needs, so that the first one doesn't wait for its pages.
+  void reserve(const KernelModel& model, const Slab& window);
 
-  /// One pass of growth and peeling with some weights lowered, for grids. It also reports the clusters.
-  /// Its cost follows the defects given, however large the slab. An edge that is lowered several times takes
-  /// the least weight. Always fills `growth`, and returns whether all clusters finished.
-  bool grow(const KernelModel& model, const Slab& slab, RoundsView defects,
-            std::span<const LoweredEdge> lowered, std::vector<SlabEdge>& edges, Growth& growth,
-            const GrowLimits& limits = {});
+  /// `model` must last until the batch's edges are taken.
+  void start_batch(const KernelModel& model);
+  /// `defects` has the window's rounds, with likely edges assumed. A window from round 0 may go on past its
+  /// shot's end, for several whole shots. Returns false, and adds nothing, if the model lacks one of the
+  /// detectors. Throws `Error` unless the window `fits_kernel`.
+  bool add_window(const Slab& window, RoundsView defects);
+  /// Whether this window had better wait for the next batch. Never so for a batch's first.
+  bool is_full(const Slab& window) const;
+  /// Returns false if a half-pass is stuck in some window. Then no window has edges.
+  bool run(std::span<const HalfPass> passes);
+  /// Appends rounds `begin` up to `end` of the shot, from the result of the batch's `window`-th window.
+  void append_edges(size_t window, Round begin, Round end, RoundLists& edges);
 
-  /// Appends what the `correlated` rule lowers, given edges of the first pass. An edge may come several
-  /// times.
-  void lower_partners(const KernelModel& model, const Slab& slab, std::span<const SlabEdge> edges,
-                      std::vector<LoweredEdge>& lowered);
+  void start(const HalfPass& pass) override;
+  Progress advance() override;
+
+  StepClock& clock();
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  std::unique_ptr<kernel::State> state_;
+  HalfPass pass_{};
+  size_t largest_batch_ = 0;    ///< In positions, with an awake row as sixteen.
+  uint32_t small_batches_ = 0;  ///< Since the last of about that size.
 };
 
 }  // namespace seamgrid

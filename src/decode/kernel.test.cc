@@ -4,12 +4,13 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <deque>
 
 #include "base/error.h"
+#include "decode/kernel/tables.h"
 #include "decode/reference.h"
 #include "decode/slabs.testing.h"
 #include "model/fixtures.testing.h"
+#include "model/limits.h"
 #include "rounds/sample.testing.h"
 
 namespace seamgrid {
@@ -32,46 +33,146 @@ std::string hub_dem(uint32_t detectors, Random& random) {
   return dem;
 }
 
-/// Each test keeps a kernel for each instruction set through all of its models, as a unit does.
+struct ChainOptions {
+  uint32_t length = 9;   ///< Of each of the two chains.
+  uint32_t heralds = 0;  ///< For each edge.
+  uint32_t backers =
+      1;               ///< For each edge of the first chain: how many of the second's share an error with it.
+  uint32_t delay = 0;  ///< The most rounds between those.
+};
+
+/// Two repetition codes in a loop, with coordinates and random probabilities.
+std::string chains_dem(const ChainOptions& options, Random& random) {
+  const uint32_t length = options.length;
+  const uint32_t size = length * (2 + options.heralds);
+  const auto chance = [&] { return 0.03 * std::exp(-std::uniform_real_distribution(0.0, 3.0)(random)); };
+  const auto link = [&](uint32_t chain, uint32_t i, uint32_t later = 0) {
+    const uint32_t first = later * size + chain * length;
+    return i + 1 == length ? fmt::format("D{}{}", first + i, chain == 1 ? " L0" : "")
+                           : fmt::format("D{} D{}", first + i, first + i + 1);
+  };
+  std::string round;
+  std::string onward;
+  for (uint32_t d = 0; d < size; d++)
+    round += fmt::format("detector({}, {}, 0) D{}\n", d % length, d / length, d);
+  for (uint32_t i = 0; i < length; i++) {
+    for (uint32_t chain = 0; chain < 2; chain++) {
+      round += fmt::format("error({}) {}\n", chance(), link(chain, i));
+      if (i == 0) round += fmt::format("error({}) D{}\n", chance(), chain * length);
+      onward += fmt::format("error({}) D{} D{}\n", chance(), chain * length + i, size + chain * length + i);
+    }
+    for (uint32_t h = 0; h < options.heralds; h++)
+      round += fmt::format("error({}) {} ^ D{}\n", chance(), link(h % 2, i), (2 + h) * length + i);
+    for (uint32_t b = 0; b < options.backers; b++) {
+      onward += fmt::format("error({}) {} ^ {}\n", chance() / options.backers, link(0, i),
+                            link(1, (i + b * 3) % length, random() % (options.delay + 1)));
+    }
+  }
+  const std::string shift = fmt::format("shift_detectors(0, 0, 1) {}\n", size);
+  std::string dem = "repeat 24 {\n" + round + onward + shift + "}\n";
+  for (uint32_t last = 0; last <= options.delay; last++) dem += round + shift;
+  return dem;
+}
+
+using Models = std::vector<KernelModel>;
+
+/// With tables for each instruction set.
+Models for_each_set(const Model& model) {
+  Models models;
+  for (const InstructionSet set : supported_instruction_sets()) models.emplace_back(model, set);
+  return models;
+}
+
+struct Window {
+  Slab slab;
+  RoundLists defects;
+};
+
+/// Each test keeps one kernel through all of its models, as a unit does.
 class KernelTest : public testing::Test {
  protected:
-  KernelTest() {
-    for (const InstructionSet set : supported_instruction_sets()) kernels.emplace_back(set);
+  /// A window's edges, with the last resort if the kernel asks for it.
+  std::optional<std::vector<SlabEdge>> decode_alone(const KernelModel& model, Rule rule,
+                                                    const Window& window) {
+    kernel.start_batch(model);
+    EXPECT_TRUE(kernel.add_window(window.slab, window.defects));
+    if (kernel.run(model.half_passes(rule))) return edges_of(0, window.slab);
+    stuck++;
+    return last_resort(model.model(), window.slab, window.defects);
   }
 
-  void expect_reference(const KernelModel& model, const Slab& slab, RoundsView defects) {
-    for (const Rule rule : {Rule::kPlain, Rule::kCorrelated}) {
-      SCOPED_TRACE(fmt::format("{}, rounds {} to {}", rule_name(rule), slab.begin, slab.end));
-      const auto expected = reference_slab(model.model(), rule, slab, defects);
-      (expected ? explained : failed)++;
-      for (size_t set = 0; set < kernels.size(); set++) {
-        SCOPED_TRACE(instruction_set_name(static_cast<InstructionSet>(set)));
-        ASSERT_EQ(kernels[set].decode(model, rule, slab, defects, edges), expected.has_value());
-        std::ranges::sort(edges);
-        ASSERT_TRUE(!expected || edges == *expected);
+  std::vector<SlabEdge> edges_of(size_t window, const Slab& slab) {
+    RoundLists rounds;
+    const Round middle = slab.begin + slab.rounds() / 3;
+    kernel.append_edges(window, slab.begin, middle, rounds);
+    kernel.append_edges(window, middle, slab.end, rounds);
+    std::vector<SlabEdge> edges;
+    for (uint32_t round = 0; round < rounds.rounds(); round++) {
+      for (const EdgeIndex edge : rounds[round]) edges.push_back({round, edge});
+    }
+    return edges;
+  }
+
+  /// Each window alone, and then all in one batch.
+  void expect_reference(const Models& models, const std::vector<Window>& windows) {
+    for (const Rule rule : kRules) {
+      std::vector<std::optional<std::vector<SlabEdge>>> expected;
+      for (const Window& window : windows) {
+        expected.push_back(reference_slab(models[0].model(), rule, window.slab, window.defects));
+        (expected.back() ? explained : failed)++;
+      }
+      for (const KernelModel& model : models) {
+        SCOPED_TRACE(fmt::format("{}, {}", rule_name(rule), instruction_set_name(model.instructions())));
+        const int stuck_before = stuck;
+        for (size_t i = 0; i < windows.size(); i++) {
+          ASSERT_TRUE(decode_alone(model, rule, windows[i]) == expected[i])
+              << "rounds " << windows[i].slab.begin << " to " << windows[i].slab.end;
+        }
+        if (windows.size() == 1) continue;
+        kernel.start_batch(model);
+        for (const Window& window : windows) ASSERT_TRUE(kernel.add_window(window.slab, window.defects));
+        ASSERT_EQ(kernel.run(model.half_passes(rule)), stuck == stuck_before);
+        for (size_t i = 0; i < windows.size() && stuck == stuck_before; i++)
+          ASSERT_TRUE(edges_of(i, windows[i].slab) == expected[i]) << "window " << i << " of a batch";
       }
     }
   }
 
-  /// Some slabs of sampled shots, and of arbitrary defects.
+  void expect_reference(const Models& models, const Slab& slab, double chance, Random& random) {
+    expect_reference(models, {{slab, random_defects(models[0].model(), slab, chance, random)}});
+  }
+
+  /// Some windows of sampled shots of any allowed length, and of arbitrary defects.
   void expect_reference_on_shots(const std::string& dem, int shots, Random& random) {
     const NoisyModel noisy = compile_noisy_model(dem, "test");
-    const KernelModel model(noisy.model);
+    const Models models = for_each_set(noisy.model);
+    const Folding& folding = noisy.model.folding();
+    const kernel::Tables& tables = models[0].kernel_tables();
+    uniform += tables.is_uniform ? 1 : 0;
+    packed += tables.is_uniform ? 0 : 1;
     for (int shot = 0; shot < shots && !HasFailure(); shot++) {
-      const Round longer = noisy.model.source_length() + Round{noisy.model.folding().period} * (random() % 9);
-      const Round length = noisy.model.allows_length(longer) ? longer : noisy.model.source_length();
-      const Slab slab = random_slab(length, random);
+      const Round other = folding.slots() + Round{folding.period} * (random() % 20);
+      const Round length = noisy.model.allows_length(other) ? other : noisy.model.source_length();
+      std::vector<Window> windows(2);
+      for (Window& window : windows) {
+        window.slab = random_slab(length, random);
+        window.slab.sides = Sides::kOpen;
+      }
       const RoundLists defects = sample_shot(noisy, length, random).defects;
-      expect_reference(model, slab, RoundsView(defects).slice(slab.begin, slab.rounds()));
+      windows[0].defects.add_rounds(
+          RoundsView(defects).slice(windows[0].slab.begin, windows[0].slab.rounds()));
       const double chances[] = {0.003, 0.03, 0.2, 0.6};
-      expect_reference(model, slab, random_defects(noisy.model, slab, chances[random() % 4], random));
+      windows[1].defects = random_defects(noisy.model, windows[1].slab, chances[random() % 4], random);
+      expect_reference(models, windows);
     }
   }
 
-  std::deque<Kernel> kernels;
-  std::vector<SlabEdge> edges;
+  Kernel kernel;
   int explained = 0;
   int failed = 0;
+  int stuck = 0;
+  int uniform = 0;
+  int packed = 0;
 };
 
 TEST_F(KernelTest, MatchesTheReferenceOnLatticesWithSeams) {
@@ -86,16 +187,31 @@ TEST_F(KernelTest, MatchesTheReferenceOnLatticesWithSeams) {
                               6, random);
   }
   EXPECT_GT(explained, 500);
+  EXPECT_GT(uniform, 10);
 }
 
 TEST_F(KernelTest, MatchesTheReferenceOnRandomGraphs) {
-  for (uint64_t seed = 0; seed < 600 && !HasFailure(); seed++) {
+  for (uint64_t seed = 0; seed < 200 && !HasFailure(); seed++) {
     SCOPED_TRACE(seed);
     Random random(seed);
     expect_reference_on_shots(random_graph_dem(seed), 6, random);
   }
   EXPECT_GT(explained, 5000);
-  EXPECT_GT(failed, 200);
+  EXPECT_GT(failed, 100);
+  EXPECT_GT(uniform, 10);
+  EXPECT_GT(packed, 20);
+}
+
+TEST_F(KernelTest, MatchesTheReferenceWithHeraldsAndWithManyOrDistantBackers) {
+  const ChainOptions cases[] = {{.heralds = 1},
+                                {.heralds = 5, .delay = 1},
+                                {.length = 40, .heralds = 2, .backers = 3, .delay = 4},
+                                {.length = 300, .backers = 100, .delay = 1}};
+  for (uint64_t seed = 0; const ChainOptions& options : cases) {
+    SCOPED_TRACE(seed);
+    Random random(seed++);
+    expect_reference_on_shots(chains_dem(options, random), options.length < 100 ? 20 : 2, random);
+  }
 }
 
 TEST_F(KernelTest, MatchesTheReferenceWithHundredsOfEdgesAtADetector) {
@@ -115,43 +231,86 @@ TEST_F(KernelTest, MatchesTheReferenceWithoutABoundary) {
 
 TEST_F(KernelTest, MatchesTheReferenceWhenClustersGrowForHundredsOfTicks) {
   Random random(2);
-  const KernelModel model(compile_model(repetition_code_dem(60, 40, 0.01), "test"));
-  const Slab slab{40, 0, 40};
-  for (int shot = 0; shot < 10; shot++) {
-    expect_reference(model, slab, random_defects(model.model(), slab, 0.002, random));
+  const Models models = for_each_set(compile_model(repetition_code_dem(60, 40, 0.01), "test"));
+  for (int shot = 0; shot < 10; shot++) expect_reference(models, {40, 0, 40}, 0.002, random);
+  EXPECT_EQ(stuck, 0);
+}
+
+TEST_F(KernelTest, MatchesTheReferenceWhenNoTwoDetectorsAreAlike) {
+  Random random(5);
+  std::string dem;
+  constexpr uint32_t kDetectors = 1 << 17;
+  for (uint32_t d = 0; d < kDetectors; d++) {
+    const auto chance = [&] { return 0.2 * std::exp(-std::uniform_real_distribution(0.0, 6.0)(random)); };
+    for (const uint32_t step : {1, 50}) {
+      if (d + step < kDetectors) dem += fmt::format("error({:.3}) D{} D{}\n", chance(), d, d + step);
+    }
+    if (d % 50 == 0) dem += fmt::format("error(0.01) D{}\n", d);
   }
+  const Models models = for_each_set(compile_model(dem, "test"));
+  EXPECT_EQ(models[0].kernel_tables().stencil_bytes, 4);
+  const Round length = models[0].model().source_length();
+  expect_reference(models, {length, 0, length}, 0.02, random);
+}
+
+TEST_F(KernelTest, DecodesSeveralShotsAsOneWindow) {
+  Random random(6);
+  const NoisyModel noisy = compile_noisy_model(surface_code_dem({.p_bulk = 0.01}), "test");
+  const Round length = noisy.model.source_length();
+  Window shots{{length, 0, 7 * length}};
+  std::vector<SlabEdge> expected;
+  for (uint32_t first = 0; first < shots.slab.end; first += length) {
+    const RoundLists defects = sample_shot(noisy, length, random).defects;
+    shots.defects.add_rounds(defects);
+    const auto edges = reference_slab(noisy.model, Rule::kAccurate, {length, 0, length}, defects);
+    for (const SlabEdge& edge : *edges) expected.push_back({first + edge.round, edge.edge});
+  }
+  for (const KernelModel& model : for_each_set(noisy.model))
+    EXPECT_TRUE(decode_alone(model, Rule::kAccurate, shots) == expected);
 }
 
 TEST_F(KernelTest, DecodesAnEndlessShotPastRound2To32) {
   Random random(3);
-  const KernelModel built(compile_model(surface_code_dem(), "test"));
-  const KernelModel model(built.model(),
-                          Blob(Bytes(built.tables().view().begin(), built.tables().view().end())));
-  for (const Round begin : {Round{0}, (Round{1} << 32) - 5, (Round{1} << 39) + 1}) {
-    const Slab slab{kEndless, begin, begin + 20};
-    expect_reference(model, slab, random_defects(model.model(), slab, 0.08, random));
-  }
+  const Models models = for_each_set(compile_model(surface_code_dem(), "test"));
+  for (const Round begin : {Round{0}, (Round{1} << 32) - 5, (Round{1} << 39) + 1})
+    expect_reference(models, {kEndless, begin, begin + 20}, 0.08, random);
 }
 
 TEST_F(KernelTest, DecodesOver100000DefectsAndEveryDetectorFiring) {
   Random random(4);
-  const KernelModel model(compile_model(surface_code_dem({.distance = 15}), "test"));
-  const Slab slab{kEndless, 7, 307};
-  for (const double chance : {1.0, 0.3}) {
-    const RoundLists defects = random_defects(model.model(), slab, chance, random);
-    EXPECT_GT(defects.items.size(), 100'000 * chance);
-    expect_reference(model, slab, defects);
-  }
-  // The kernels give back their memory here.
-  expect_reference(model, slab, random_defects(model.model(), slab, 0.02, random));
+  const Models models = for_each_set(compile_model(surface_code_dem({.distance = 15}), "test"));
+  for (const double chance : {1.0, 0.3, 0.02}) expect_reference(models, {kEndless, 7, 307}, chance, random);
+  EXPECT_EQ(stuck, 0);
 }
 
-TEST_F(KernelTest, RefusesASlabTooLargeToNumber) {
+TEST_F(KernelTest, RefusesADetectorThatTheModelLacksAndKeepsTheBatch) {
+  Random random(7);
+  const KernelModel model(compile_model(surface_code_dem(), "test"));
+  const Slab slab{kEndless, 3, 9};
+  const RoundLists good = random_defects(model.model(), slab, 0.1, random);
+  RoundLists bad = good;
+  bad.items.push_back(model.model().kind(8, kEndless).detectors);
+  bad.starts.back()++;
+  kernel.start_batch(model);
+  EXPECT_FALSE(kernel.add_window(slab, bad));
+  EXPECT_TRUE(kernel.add_window(slab, good));
+  ASSERT_TRUE(kernel.run(model.half_passes(kDefaultRule)));
+  EXPECT_TRUE(edges_of(0, slab) == reference_slab(model.model(), kDefaultRule, slab, good));
+}
+
+TEST_F(KernelTest, RefusesAWindowTooLargeToNumber) {
   const KernelModel model(compile_model(surface_code_dem({.distance = 15}), "test"));
+  const Slab slab{kEndless, 0, 1 << 20};
   RoundLists defects;
-  defects.add_round(std::vector<uint32_t>{0});
-  defects.starts.resize((1 << 20) + 1, 1);
-  EXPECT_THROW(kernels.back().decode(model, Rule::kPlain, {kEndless, 0, 1 << 20}, defects, edges), Error);
+  defects.starts.resize(slab.rounds() + 1);
+  EXPECT_FALSE(fits_kernel(model, slab));
+  EXPECT_TRUE(fits_kernel(model, {kEndless, 0, kMaxWindowRounds}));
+  EXPECT_NO_THROW(check_fits_kernel(model, kMaxShotLength));
+  const KernelModel whole(model.model().with_windowing({}));
+  EXPECT_NO_THROW(check_fits_kernel(whole, 1000));
+  EXPECT_THROW(check_fits_kernel(whole, kMaxShotLength), Error);
+  kernel.start_batch(model);
+  EXPECT_THROW(kernel.add_window(slab, defects), Error);
 }
 
 }  // namespace

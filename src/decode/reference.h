@@ -9,11 +9,14 @@
 namespace seamgrid {
 
 // The rule of docs/rule.md in plain, slow code, which the fast path is checked against. Each function
-// returns nothing if no correction explains the defects.
+// returns nothing if no correction explains the defects. The model's version picks the rule's.
 
-/// Growth and peeling on one slab. `defects` has the slab's rounds. The edges are sorted.
+/// The rule on one slab, last resort included. `defects` has the slab's rounds. The edges are sorted.
 std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rule, const Slab& slab,
                                                     RoundsView defects);
+
+/// The last resort alone, for a slab on which some half-pass can't finish. The fast path has no other.
+std::optional<std::vector<SlabEdge>> last_resort(const Model& model, const Slab& slab, RoundsView defects);
 
 /// The corrections of the segment that starts at round `begin` of a shot. `defects` has the shot's rounds
 /// from `first_round`, which is no later than `first_needed_round`. If they end before the segment's window

@@ -30,16 +30,27 @@ std::string edges_of(std::string_view dem, const std::vector<DetectorIndex>& fir
 constexpr std::string_view kSquare =
     "error(0.1) D0 D1\nerror(0.1) D0 D2\nerror(0.1) D1 D3\nerror(0.1) D2 D3\n";
 
-TEST(Reference, AVertexIsEnteredFromItsHighestNeighbour) {
-  // 1 and 2 are both entered from 3. Of the rest, 0:1 comes before 0:2.
+TEST(Reference, AVertexIsEnteredThroughItsFirstFilledEdge) {
+  // 1 and 2 are both entered from 0. Of the rest, 1:3 comes before 2:3.
   EXPECT_EQ(edges_of(kSquare, {0, 3}), "0:1 1:3 ");
-  // 0 and 3 are both entered from 2, and 0:1 comes before 1:3.
+  // 0 and 3 are both entered from 1, and 0:2 comes before 2:3.
   EXPECT_EQ(edges_of(kSquare, {1, 2}), "0:1 0:2 ");
 }
 
-TEST(Reference, EdgesBetweenDefectsMergeInEdgeOrder) {
-  // The forest is 0:1, 0:2 and 1:3.
-  EXPECT_EQ(edges_of(kSquare, {0, 1, 2, 3}), "0:2 1:3 ");
+TEST(Reference, DefectsThatChooseEachOtherAreCouples) {
+  // 0 and 1 choose each other, and then so do 2 and 3.
+  EXPECT_EQ(edges_of(kSquare, {0, 1, 2, 3}), "0:1 2:3 ");
+}
+
+TEST(Reference, AClusterWakesACoupleAndMayPartIt) {
+  constexpr std::string_view kRow = "error(0.1) D0 D3\nerror(0.2) D0 D1\nerror(0.1) D1 D2\n";
+  EXPECT_EQ(edges_of(kRow, {0, 1, 2, 3}), "0:3 1:2 ");
+}
+
+TEST(Reference, AbsentEdgesAreTakenOnlyWhenNothingElseExplainsTheDefects) {
+  const std::string rare = std::string(kSquare) + "error(1e-300) D0\nerror(1e-200) D3\n";
+  EXPECT_EQ(edges_of(rare, {0, 3}), "0:1 1:3 ");
+  EXPECT_EQ(edges_of(rare, {0}), "0:1 1:3 3:-1 ");
 }
 
 TEST(Reference, TheBoundaryIsOneVertex) {
@@ -80,7 +91,7 @@ TEST(Reference, CorrectionsCancelAndDependOnlyOnNearbyRounds) {
     const Round longer = model.source_length() + Round{model.folding().period} * (random() % 50);
     const Round length = model.allows_length(longer) ? longer : model.source_length();
     const RoundLists defects = sample_shot(noisy, length, random).defects;
-    const Rule rule = random() % 2 == 0 ? Rule::kPlain : Rule::kCorrelated;
+    const Rule rule = kRules[random() % kRules.size()];
     junctions += check_shot(model, rule, length, defects);
     check_shot(model, rule, length, RoundsView(defects).slice(0, 1 + random() % length));
   }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "decode/reference.h"
+#include "decode/reference/junction.h"
 #include "decode/schedule.h"
 
 namespace seamgrid {
@@ -48,7 +49,7 @@ struct Shot {
     return left;
   }
 
-  /// The likely edges of each of the segment's rounds, toggled by its window's edges that touch the core.
+  /// The likely edges of each of the segment's rounds, toggled by the window's edges that it keeps.
   std::optional<std::vector<Set>> decode_window(const Segment& segment) const {
     RoundLists window;
     for (Round round = segment.window.begin; round < segment.window.end; round++) {
@@ -61,7 +62,8 @@ struct Shot {
     const auto in_core = [&](Round round) { return round >= segment.core_begin() && round < segment.end; };
     for (const SlabEdge& edge : *edges) {
       const Round round = segment.window.begin + edge.round;
-      if (in_core(round) || (kind(round).edges[edge.edge].far == Far::kNextRound && in_core(round + 1))) {
+      const bool enters_core = kind(round).edges[edge.edge].far == Far::kNextRound && in_core(round + 1);
+      if (in_core(round) || enters_core || (round == segment.begin && model.version() != 1)) {
         toggle(kept[round - segment.begin], edge.edge);
       }
     }
@@ -72,8 +74,14 @@ struct Shot {
   std::optional<std::vector<Set>> decode_segment(const Segment& segment, const Set& before) const {
     auto kept = decode_window(segment);
     if (!kept || !segment.has_junction()) return kept;
+    const Set defects_left = left_after(segment.begin, before, kept->front());
+    if (model.version() != 1) {
+      for (const EdgeIndex edge : reference::junction_edges(kind(segment.begin), defects_left))
+        toggle(kept->front(), edge);
+      return kept;
+    }
     RoundLists left;
-    add_round(left, left_after(segment.begin, before, kept->front()));
+    add_round(left, defects_left);
     const auto edges = reference_slab(model, Rule::kPlain, segment.junction(), left);
     if (!edges) return std::nullopt;
     for (const SlabEdge& edge : *edges) toggle(kept->front(), edge.edge);

@@ -2,7 +2,11 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "decode/edge_sort.h"
+#include "decode/junction.h"
+#include "decode/reference.h"
+#include "decode/syndrome_check.h"
 
 namespace seamgrid {
 namespace {
@@ -39,17 +43,23 @@ void append_toggled(const Model& model, Round shot_length, Round round,
   out.end_round();
 }
 
-/// Drops those of the first round's edges that have no end in the rounds after it.
-void keep_into_core(const RoundKind& junction, RoundLists& kept) {
-  uint32_t size = 0;
-  for (const EdgeIndex e : kept[0]) {
-    kept.items[size] = e;
-    size += junction.edges[e].far == Far::kNextRound && kept.rounds() > 1 ? 1 : 0;
-  }
-  const uint32_t dropped = kept.starts[1] - size;
-  kept.items.erase(kept.items.begin() + size, kept.items.begin() + kept.starts[1]);
-  for (uint32_t& end : std::span(kept.starts).subspan(1)) end -= dropped;
+/// The number in its shot of a round of a slab that may hold several shots.
+Round in_shot(Round round, Round shot_length) {
+  return shot_length == kEndless || round < shot_length ? round : round % shot_length;
 }
+
+/// A window of a batch.
+class KernelEdges final : public WindowEdges {
+ public:
+  KernelEdges(Kernel& kernel, size_t window) : kernel_(kernel), window_(window) {}
+  void append(Round begin, Round end, RoundLists& edges) override {
+    kernel_.append_edges(window_, begin, end, edges);
+  }
+
+ private:
+  Kernel& kernel_;
+  size_t window_;
+};
 
 }  // namespace
 
@@ -60,9 +70,8 @@ bool has_likely_edges(const Model& model) {
 bool fits_model(const Model& model, const Slab& slab, RoundsView defects) {
   if (defects.rounds() != slab.rounds()) return false;
   for (size_t r = 0; r < defects.rounds(); r++) {
-    if (!defects[r].empty() && defects[r].back() >= model.kind(slab.begin + r, slab.shot_length).detectors) {
-      return false;
-    }
+    const RoundKind& kind = model.kind(in_shot(slab.begin + r, slab.shot_length), slab.shot_length);
+    if (!defects[r].empty() && defects[r].back() >= kind.detectors) return false;
   }
   return true;
 }
@@ -72,30 +81,12 @@ RoundsView assume_likely_edges(const Model& model, const Slab& slab, RoundsView 
   if (!has_likely_edges(model)) return defects;
   const auto likely = [&](Round round) { return model.kind(round, slab.shot_length).likely_edges; };
   scratch.clear();
-  for (Round round = slab.begin; round < slab.end; round++) {
-    append_toggled(model, slab.shot_length, round, defects[round - slab.begin],
+  for (size_t r = 0; r < slab.rounds(); r++) {
+    const Round round = in_shot(slab.begin + r, slab.shot_length);
+    append_toggled(model, slab.shot_length, round, defects[r],
                    round == 0 ? std::span<const EdgeIndex>() : likely(round - 1), likely(round), scratch);
   }
   return scratch;
-}
-
-void keep_core(const Model& model, const Segment& segment, std::span<const SlabEdge> window_edges,
-               RoundLists& kept) {
-  const auto kind = [&](size_t r) -> const RoundKind& {
-    return model.kind(segment.begin + r, segment.window.shot_length);
-  };
-  const uint32_t rounds = segment.end - segment.begin;
-  size_t most_edges = 0;
-  for (const RoundKind& any : model.kinds()) most_edges = std::max(most_edges, any.edges.size());
-  sort_into_rounds(window_edges, segment.begin - segment.window.begin, rounds, most_edges, kept);
-  if (segment.has_junction()) keep_into_core(kind(0), kept);
-  if (!has_likely_edges(model)) return;
-
-  const RoundLists grown = kept;
-  kept.clear();
-  for (size_t r = 0; r < rounds; r++, kept.end_round()) {
-    std::ranges::set_symmetric_difference(grown[r], kind(r).likely_edges, std::back_inserter(kept.items));
-  }
 }
 
 std::vector<EdgeIndex> carried_edges(const RoundKind& kind, std::span<const EdgeIndex> correction) {
@@ -105,18 +96,175 @@ std::vector<EdgeIndex> carried_edges(const RoundKind& kind, std::span<const Edge
   return carried;
 }
 
-bool close_junction(Kernel& kernel, const KernelModel& model, const Segment& segment,
-                    std::span<const DetectorIndex> defects, std::span<const EdgeIndex> carried_in,
-                    std::vector<EdgeIndex>& correction) {
-  thread_local RoundLists left;
+ListedEdges::ListedEdges(const Slab& window, std::span<const SlabEdge> edges) : first_(window.begin) {
+  const size_t index_end = edges.empty() ? 1 : std::ranges::max(edges, {}, &SlabEdge::edge).edge + size_t{1};
+  sort_into_rounds(edges, 0, window.rounds(), index_end, rounds_);
+}
+
+struct SegmentSteps::State {
+  Kernel kernel;
+  SyndromeCheck check;
+  RoundLists assumed;
+  RoundLists grown;
+  RoundLists round;
+  RoundLists left;
+  OpenJunction junction;
+
+  /// Appends some rounds of the window's result, with the likely edges toggled.
+  void append_kept(const Model& model, Round shot_length, Round begin, Round end, WindowEdges& edges,
+                   RoundLists& out) {
+    if (!has_likely_edges(model)) return edges.append(begin, end, out);
+    grown.clear();
+    edges.append(begin, end, grown);
+    for (size_t r = 0; r < grown.rounds(); r++, out.end_round()) {
+      const RoundKind& kind = model.kind(in_shot(begin + r, shot_length), shot_length);
+      std::ranges::set_symmetric_difference(grown[r], kind.likely_edges, std::back_inserter(out.items));
+    }
+  }
+
+  /// What the segment keeps of its window's result in the round before `first`, into `round`.
+  void keep_round_before(const Model& model, const Segment& segment, Round first, WindowEdges& edges) {
+    const Round length = segment.window.shot_length;
+    round.clear();
+    if (first == 0) return round.end_round();
+    if (model.version() != 1 || first != segment.core_begin())
+      return append_kept(model, length, first - 1, first, edges, round);
+    // Version 1 keeps only those of a junction's edges that enter the core.
+    grown.clear();
+    edges.append(first - 1, first, grown);
+    const RoundKind& kind = model.kind(first - 1, length);
+    const std::vector<EdgeIndex> entering =
+        first < segment.end ? carried_edges(kind, grown[0]) : std::vector<EdgeIndex>();
+    std::ranges::set_symmetric_difference(entering, kind.likely_edges, std::back_inserter(round.items));
+    round.end_round();
+  }
+
+  /// Starts a batch with as many of the segments as fit, and returns how many. It stops before one whose
+  /// defects the model lacks.
+  size_t add_windows(const KernelModel& model, std::span<const SegmentInput> segments) {
+    kernel.start_batch(model);
+    size_t added = 0;
+    for (const auto& [segment, defects] : segments) {
+      if (kernel.is_full(segment.window)) break;
+      if (!kernel.add_window(segment.window,
+                             assume_likely_edges(model.model(), segment.window, defects, assumed)))
+        break;
+      added++;
+    }
+    return added;
+  }
+
+  /// The edges of one window in plain code: the last resort, or any rule of version 1.
+  std::optional<ListedEdges> decode_slowly(const Model& model, Rule rule, const Slab& window,
+                                           RoundsView defects) {
+    const RoundsView left_over = assume_likely_edges(model, window, defects, assumed);
+    const auto edges = model.version() == 1 ? reference_slab(model, rule, window, left_over)
+                                            : last_resort(model, window, left_over);
+    if (!edges) return std::nullopt;
+    return ListedEdges(window, *edges);
+  }
+};
+
+SegmentSteps::SegmentSteps() : state_(std::make_unique<State>()) {}
+SegmentSteps::~SegmentSteps() = default;
+
+Kernel& SegmentSteps::kernel() { return state_->kernel; }
+
+void SegmentSteps::decode(const KernelModel& model, Rule rule, std::span<const SegmentInput> segments,
+                          Corrections& out, const std::function<void(size_t, bool)>& done) {
+  const bool has_kernel = model.model().version() != 1;
+  size_t next = 0;
+  const auto take = [&](WindowEdges* edges) {
+    const SegmentInput& input = segments[next];
+    const bool is_corrected = edges != nullptr && finish(model, input.segment, input.segment.begin,
+                                                         input.own_defects(), *edges, out);
+    if (!is_corrected) out.carried.emplace();
+    done(next++, is_corrected);
+  };
+  for (size_t alone_until = 0; next < segments.size();) {
+    const std::span<const SegmentInput> left =
+        segments.subspan(next, next < alone_until ? 1 : std::dynamic_extent);
+    const size_t added = has_kernel ? state_->add_windows(model, left) : 0;
+    if (added != 0 && kernel().run(model.half_passes(rule))) {
+      for (size_t window = 0; window < added; window++) {
+        KernelEdges edges(kernel(), window);
+        take(&edges);
+      }
+      continue;
+    }
+    const auto& [segment, defects] = left.front();
+    const bool has_several_shots =
+        segment.window.shot_length != kEndless && segment.end > segment.window.shot_length;
+    if (added > 1) {
+      alone_until = next + added;  // Only the windows that are stuck get the last resort.
+    } else if (has_several_shots || !fits_model(model.model(), segment.window, defects)) {
+      take(nullptr);
+    } else {
+      std::optional<ListedEdges> edges = state_->decode_slowly(model.model(), rule, segment.window, defects);
+      take(edges ? &*edges : nullptr);
+    }
+  }
+}
+
+bool SegmentSteps::finish(const KernelModel& model, const Segment& segment, Round first, RoundsView defects,
+                          WindowEdges& edges, Corrections& out) {
+  const Model& graph = model.model();
+  const Round length = segment.window.shot_length;
+  const Round end = first + defects.rounds();
+  const bool has_junction = first == segment.begin && segment.has_junction();
+  const Round core = first + (has_junction ? 1 : 0);
+  state_->keep_round_before(graph, segment, core, edges);
+  const std::span<const EdgeIndex> before = state_->round[0];
+  if (has_junction) {
+    OpenJunction& junction = out.carried ? state_->junction : out.open.emplace();
+    junction.segment = segment;
+    junction.defects.assign(defects[0].begin(), defects[0].end());
+    junction.edges.assign(before.begin(), before.end());
+    if (out.carried) {
+      junction.carried_in = *out.carried;
+      if (!close(model, junction, out.rounds)) return false;
+    }
+  }
+
+  const size_t earlier = out.rounds.rounds();
+  state_->append_kept(graph, length, core, end, edges, out.rounds);
+  kernel().clock().turn_to(Step::kCheck);
+  const RoundsView kept = RoundsView(out.rounds).slice(earlier, end - core);
+  SG_CHECK(state_->check.cancels(model, length, core, before, defects.slice(core - first, end - core), kept));
+  kernel().clock().turn_to(Step::kJunction);
+  if (length != kEndless && end >= length) {
+    out.carried.emplace();
+  } else {
+    out.carried = carried_edges(graph.kind(end - 1, length), core == end ? before : kept[end - core - 1]);
+  }
+  kernel().clock().turn_to(Step::kOther);
+  return true;
+}
+
+bool SegmentSteps::close(const KernelModel& model, const OpenJunction& junction, RoundLists& rounds) {
+  kernel().clock().turn_to(Step::kJunction);
+  const Model& graph = model.model();
+  const Segment& segment = junction.segment;
+  const Round length = segment.window.shot_length;
+  RoundLists& left = state_->left;
   left.clear();
-  append_toggled(model.model(), segment.window.shot_length, segment.begin, defects, carried_in, correction,
-                 left);
-  if (left.items.empty()) return true;
-  thread_local std::vector<SlabEdge> edges;
-  if (!kernel.decode(model, Rule::kPlain, segment.junction(), left, edges)) return false;
-  for (const SlabEdge& edge : edges) correction.push_back(edge.edge);
-  sort_and_cancel(correction, 0);
+  append_toggled(graph, length, segment.begin, junction.defects, junction.carried_in, junction.edges, left);
+  std::vector<EdgeIndex> toggles;
+  if (graph.version() == 1) {
+    const auto edges = reference_slab(graph, Rule::kPlain, segment.junction(), left);
+    if (!edges) return false;
+    for (const SlabEdge& edge : *edges) toggles.push_back(edge.edge);
+  } else if (!left.items.empty()) {
+    close_junction(graph, model.junction_tables(), length, segment.begin, left.items, toggles);
+  }
+  sort_and_cancel(toggles, 0);
+  std::ranges::set_symmetric_difference(junction.edges, toggles, std::back_inserter(rounds.items));
+  rounds.end_round();
+
+  left.clear();
+  left.add_round(junction.defects);
+  SG_CHECK(state_->check.cancels(model, length, segment.begin, junction.carried_in, left,
+                                 RoundsView(rounds).slice(rounds.rounds() - 1, 1)));
   return true;
 }
 

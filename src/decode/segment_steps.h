@@ -1,11 +1,15 @@
 #pragma once
 
-// The steps around the kernel that turn a window's defects into a segment's checked corrections:
+// The one path from a window's defects to a segment's checked corrections:
 //
-//   assume_likely_edges -> kernel or grid, on the window -> keep_core -> close_junction
+//   assume likely edges -> half-passes, by the kernel or a grid -> keep the core -> close the junction ->
+//   check
 //
-// Only the last needs the window before, and only for one round.
+// Only the junction needs the window before, and only one round of it.
 
+#include <functional>
+#include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -23,18 +27,84 @@ bool has_likely_edges(const Model& model);
 /// otherwise a view of `scratch`.
 RoundsView assume_likely_edges(const Model& model, const Slab& slab, RoundsView defects, RoundLists& scratch);
 
-/// Replaces `kept` with the segment's corrections, given its window's edges in any order. The junction's
-/// round has only its likely edges and those into the core, until `close_junction`.
-void keep_core(const Model& model, const Segment& segment, std::span<const SlabEdge> window_edges,
-               RoundLists& kept);
-
 /// Of a round's correction, the edges that end in the next round.
 std::vector<EdgeIndex> carried_edges(const RoundKind& kind, std::span<const EdgeIndex> correction);
 
-/// Completes the junction's correction, from its round of `keep_core`, its raw `defects`, and the edges
-/// carried in from the segment before. Returns false if no correction explains them.
-bool close_junction(Kernel& kernel, const KernelModel& model, const Segment& segment,
-                    std::span<const DetectorIndex> defects, std::span<const EdgeIndex> carried_in,
-                    std::vector<EdgeIndex>& correction);
+/// The result of the half-passes over one window, whoever ran them.
+class WindowEdges {
+ public:
+  virtual ~WindowEdges() = default;
+  /// Appends rounds `begin` up to `end` of the shot, each sorted.
+  virtual void append(Round begin, Round end, RoundLists& edges) = 0;
+};
+
+/// A result that is a list of distinct edges in any order.
+class ListedEdges final : public WindowEdges {
+ public:
+  ListedEdges(const Slab& window, std::span<const SlabEdge> edges);
+  void append(Round begin, Round end, RoundLists& edges) override {
+    edges.add_rounds(RoundsView(rounds_).slice(begin - first_, end - begin));
+  }
+
+ private:
+  Round first_;
+  RoundLists rounds_;
+};
+
+/// A junction that was reached before the segment before it was decoded.
+struct OpenJunction {
+  Segment segment;
+  std::vector<DetectorIndex> defects;
+  std::vector<EdgeIndex> edges;  ///< Those that the later window leaves in its round, likely ones toggled.
+  std::vector<EdgeIndex> carried_in;  ///< To be filled in before it is closed.
+  SG_FIELDS(segment, defects, edges, carried_in)
+};
+
+/// The checked corrections of consecutive rounds, so far.
+struct Corrections {
+  RoundLists rounds;
+  /// What the last round carries into the next. If it is unset at a junction, that round goes to `open`.
+  std::optional<std::vector<EdgeIndex>> carried;
+  std::optional<OpenJunction> open;
+};
+
+struct SegmentInput {
+  /// If it starts at round 0, it may go on past its shot's end, for several shots that are one segment each.
+  /// Those get no last resort, and fail together.
+  Segment segment;
+  RoundsView window_defects;  ///< As they were measured. They may name detectors that the model lacks.
+
+  RoundsView own_defects() const {
+    return window_defects.slice(segment.begin - segment.window.begin, segment.end - segment.begin);
+  }
+};
+
+/// One for each thread. It stops the process rather than give edges that don't cancel their defects.
+class SegmentSteps {
+ public:
+  SegmentSteps();
+  ~SegmentSteps();
+
+  /// Decodes consecutive segments on this thread, and calls `done` after each with its place in `segments`.
+  /// One that fails adds no rounds, and carries nothing on. A model of version 1 goes to the reference.
+  /// Throws `Error` at a window that is past the kernel's limits.
+  void decode(const KernelModel& model, Rule rule, std::span<const SegmentInput> segments, Corrections& out,
+              const std::function<void(size_t segment, bool is_corrected)>& done);
+
+  /// The steps after the half-passes, for `defects.rounds()` rounds of a segment from round `first` of the
+  /// shot. `edges` has those rounds, and the one before unless `first` starts the segment. False if the
+  /// junction fails.
+  bool finish(const KernelModel& model, const Segment& segment, Round first, RoundsView defects,
+              WindowEdges& edges, Corrections& out);
+
+  /// Appends the junction's round. False if no correction explains it.
+  bool close(const KernelModel& model, const OpenJunction& junction, RoundLists& rounds);
+
+  Kernel& kernel();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
 
 }  // namespace seamgrid

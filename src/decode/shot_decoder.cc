@@ -29,78 +29,66 @@ struct ShotDecoder::State {
   bool assumes_edges = has_likely_edges(model);
   std::vector<Bytes> is_observed = observed_edges(model);
 
-  Kernel kernel;
-  RoundLists assumed;
-  std::vector<SlabEdge> window_edges;
-  RoundLists kept;
-  RoundLists junction;
-  std::vector<EdgeIndex> carried;
-  std::vector<const uint8_t*> is_observed_by_round;
+  SegmentSteps steps;
+  std::vector<SegmentInput> segments;
+  Corrections corrections;
 
-  bool decode_window(const Slab& window, RoundsView shot) {
-    const RoundsView defects = shot.slice(window.begin, window.rounds());
-    return kernel.decode(kernel_model, rule, window, assume_likely_edges(model, window, defects, assumed),
-                         window_edges);
-  }
-
-  /// Calls `take(first_round, corrections)` for runs of rounds, in order and from round 0. The rounds that
-  /// it skips have no edges.
-  template <class Take>
-  bool decode_segments(Round shot_length, RoundsView shot, Take take) {
-    carried.clear();
+  /// Replaces `segments` with the shot's. It leaves out those that can have no edges, since their window and
+  /// the one before are empty.
+  void cut_into_segments(Round shot_length, RoundsView shot) {
+    segments.clear();
+    bool follows_empty = false;
     for (Segment segment; segment.end < shot.rounds();) {
       segment = segment_at(model.windowing(), shot_length, segment.end);
       if (segment.window.end > shot.rounds()) segment = cut_short(segment, shot.rounds());
-      const bool is_quiet = shot.starts[segment.window.begin] == shot.starts[segment.window.end];
-      if (is_quiet && segment.has_junction() && carried.empty() && !assumes_edges) continue;
-
-      if (!decode_window(segment.window, shot)) return false;
-      keep_core(model, segment, window_edges, kept);
-      if (segment.has_junction()) {
-        junction.items.assign(kept[0].begin(), kept[0].end());
-        if (!close_junction(kernel, kernel_model, segment, shot[segment.begin], carried, junction.items))
-          return false;
-        junction.starts = {0, static_cast<uint32_t>(junction.items.size())};
-        take(segment.begin, junction);
-      }
-      const Round core = segment.core_begin();
-      take(core, RoundsView(kept).slice(core - segment.begin, segment.end - core));
-      carried = carried_edges(model.kind(segment.end - 1, shot_length), kept[kept.rounds() - 1]);
+      const RoundsView defects = shot.slice(segment.window.begin, segment.window.rounds());
+      const bool is_empty = defects.all_items().empty() && !assumes_edges;
+      if (!is_empty || !follows_empty) segments.push_back({segment, defects});
+      follows_empty = is_empty;
     }
-    return true;
   }
 
-  /// Whether such a shot's edges are the kernel's, and need no sorting.
-  bool is_one_pass(Round shot_length) const {
-    return shot_length != kEndless && !assumes_edges &&
-           segment_at(model.windowing(), shot_length, 0).end == shot_length;
+  /// Calls `take(first_round, corrections)` for each of `segments`, unless one fails.
+  template <class Take>
+  bool decode_segments(Take take) {
+    bool is_explained = true;
+    corrections.carried.emplace();
+    corrections.rounds.clear();
+    steps.decode(kernel_model, rule, segments, corrections, [&](size_t segment, bool is_corrected) {
+      is_explained = is_explained && is_corrected;
+      if (is_explained) take(segments[segment].segment.begin, RoundsView(corrections.rounds));
+      corrections.rounds.clear();
+    });
+    return is_explained;
   }
 
-  /// For whole shots that are one pass each.
-  bool predict_at_once(Round shot_length, RoundsView shots, std::span<uint64_t> observables) {
-    if (!kernel.decode(kernel_model, rule, {shot_length, 0, shots.rounds()}, shots, window_edges))
-      return false;
+  /// `flip_observables`, for rounds that may go on into further shots. Few edges flip any, so it first sifts
+  /// them.
+  void flip(Round shot_length, Round first, RoundsView rounds, std::span<uint64_t> observables) {
     const size_t words = model.observables(0).size();
-    for (size_t shot = 0; shot < shots.rounds() / shot_length; shot++)
-      flip_observable_set(model, model.constant_observables(), observables.subspan(shot * words));
-    if (window_edges.empty()) return true;
+    for (size_t r = 0; r < rounds.rounds(); observables = observables.subspan(words)) {
+      if (first == 0) flip_observable_set(model, model.constant_observables(), observables);
+      const size_t end =
+          shot_length == kEndless ? rounds.rounds() : std::min<size_t>(rounds.rounds(), r + shot_length);
+      for (Round round = first; r < end; r++, round++) {
+        const uint32_t kind = model.kind_index(round, shot_length);
+        const uint8_t* const flags = is_observed[kind].data();
+        for (const EdgeIndex edge : rounds[r]) {
+          if (flags[edge] != 0)
+            flip_observable_set(model, model.kinds()[kind].edges[edge].observables, observables);
+        }
+      }
+    }
+  }
 
-    is_observed_by_round.resize(shots.rounds());
-    const uint8_t** const flags = is_observed_by_round.data();
-    for (Round round = 0; round < shot_length; round++)
-      flags[round] = is_observed[model.kind_index(round, shot_length)].data();
-    for (Round round = shot_length; round < shots.rounds(); round++)
-      flags[round] = flags[round - shot_length];
-    SlabEdge* end = window_edges.data();
-    for (const SlabEdge edge : window_edges) {
-      *end = edge;
-      end += flags[edge.round][edge.edge];
-    }
-    for (const auto [round, edge] : std::span(window_edges.data(), end)) {
-      flip_observable_set(model, model.kind(round % shot_length, shot_length).edges[edge].observables,
-                          observables.subspan(round / shot_length * words));
-    }
-    return true;
+  bool predict(Round shot_length, std::span<uint64_t> observables) {
+    std::ranges::fill(observables, 0);
+    return decode_segments(
+        [&](Round first, RoundsView rounds) { flip(shot_length, first, rounds, observables); });
+  }
+
+  bool is_one_segment(Round shot_length) const {
+    return shot_length != kEndless && segment_at(model.windowing(), shot_length, 0).end == shot_length;
   }
 };
 
@@ -110,23 +98,18 @@ ShotDecoder::~ShotDecoder() = default;
 bool ShotDecoder::decode(Round shot_length, RoundsView defects, RoundLists& corrections) {
   corrections.clear();
   const auto pad_to = [&](Round round) { corrections.starts.resize(round + 1, corrections.items.size()); };
-  const bool is_explained =
-      state_->decode_segments(shot_length, defects, [&](Round first, RoundsView rounds) {
-        pad_to(first);
-        corrections.add_rounds(rounds);
-      });
+  state_->cut_into_segments(shot_length, defects);
+  const bool is_explained = state_->decode_segments([&](Round first, RoundsView rounds) {
+    pad_to(first);
+    corrections.add_rounds(rounds);
+  });
   pad_to(defects.rounds());
   return is_explained;
 }
 
 bool ShotDecoder::predict(Round shot_length, RoundsView defects, std::span<uint64_t> observables) {
-  std::ranges::fill(observables, 0);
-  const Model& model = state_->model;
-  if (defects.rounds() == shot_length && state_->is_one_pass(shot_length))
-    return state_->predict_at_once(shot_length, defects, observables);
-  return state_->decode_segments(shot_length, defects, [&](Round round, RoundsView corrections) {
-    flip_observables(model, shot_length, round, corrections, observables);
-  });
+  state_->cut_into_segments(shot_length, defects);
+  return state_->predict(shot_length, observables);
 }
 
 size_t ShotDecoder::shots_together(Round shot_length) const {
@@ -134,7 +117,7 @@ size_t ShotDecoder::shots_together(Round shot_length) const {
   constexpr double kDefects = 6000;
   constexpr double kPlaces = 1 << 20;
   constexpr double kRounds = 1 << 14;
-  if (!state_->is_one_pass(shot_length) || shot_length > kRounds) return 1;
+  if (state_->model.version() == 1 || !state_->is_one_segment(shot_length) || shot_length > kRounds) return 1;
   const Model& model = state_->model;
   std::vector<double> defects_by_kind;
   size_t widest = 1;
@@ -149,9 +132,10 @@ size_t ShotDecoder::shots_together(Round shot_length) const {
 }
 
 bool ShotDecoder::predict_together(Round shot_length, RoundsView shots, std::span<uint64_t> observables) {
-  SG_CHECK(state_->is_one_pass(shot_length) && shots.rounds() % shot_length == 0);
-  std::ranges::fill(observables, 0);
-  return state_->predict_at_once(shot_length, shots, observables);
+  SG_CHECK(state_->is_one_segment(shot_length) && shots.rounds() % shot_length == 0);
+  if (shots.rounds() == 0) return true;
+  state_->segments.assign(1, {{0, shots.rounds(), {shot_length, 0, shots.rounds()}}, shots});
+  return state_->predict(shot_length, observables);
 }
 
 }  // namespace seamgrid

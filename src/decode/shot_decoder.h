@@ -7,7 +7,8 @@
 
 namespace seamgrid {
 
-/// Decodes shots on the calling thread, window by window, to the edges of `reference_shot`.
+/// Decodes shots on the calling thread, window by window, to the edges of `reference_shot`. It checks each
+/// correction against its defects.
 class ShotDecoder {
  public:
   /// `model` must outlive the decoder.
@@ -24,8 +25,9 @@ class ShotDecoder {
 
   /// How many whole shots `predict_together` should get. If it is 1, use `predict`.
   size_t shots_together(Round shot_length) const;
-  /// `predict` for whole shots, one after another in both arguments. They share the kernel's ticks, which
-  /// small shots would leave nearly empty. Returns false if any has no correction.
+  /// `predict` for whole shots, one after another in both arguments. They share the kernel's strides, which
+  /// small shots would leave nearly empty. Returns false if any needs the last resort or has no correction:
+  /// then use `predict`.
   bool predict_together(Round shot_length, RoundsView shots, std::span<uint64_t> observables);
 
  private:

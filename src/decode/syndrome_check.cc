@@ -3,7 +3,81 @@
 #include <algorithm>
 #include <cstring>
 
+#include "model/stored_form.h"
+
 namespace seamgrid {
+
+using syndrome_hash::hash_of;
+using syndrome_hash::kNoEnd;
+using syndrome_hash::kRoundShift;
+
+// The tables are words: where each slot's ends start and end, and then the ends.
+
+Bytes build_check_tables(const Model& model) {
+  constexpr uint32_t kNextRound = 1 << kRoundShift;
+  std::vector<uint32_t> words(2 * model.slot_kinds().size());
+  std::vector<uint32_t> starts;
+  for (const RoundKind& kind : model.kinds()) {
+    if (kind.detectors >= kNextRound) return {};
+    starts.push_back(words.size());
+    for (const Edge& edge : kind.edges) {
+      const uint32_t to =
+          edge.far == Far::kBoundary ? kNoEnd : edge.to + (edge.far == Far::kNextRound ? kNextRound : 0);
+      words.push_back(edge.from | to << 16);
+    }
+  }
+  starts.push_back(words.size());
+  for (size_t slot = 0; slot < model.slot_kinds().size(); slot++)
+    std::copy_n(&starts[model.slot_kinds()[slot]], 2, &words[2 * slot]);
+  const ByteView bytes = raw_bytes(words);
+  return {bytes.begin(), bytes.end()};
+}
+
+bool SyndromeCheck::cancels(const KernelModel& model, Round shot_length, Round first,
+                            std::span<const EdgeIndex> carried_in, RoundsView defects,
+                            RoundsView corrections) {
+  const size_t rounds = defects.rounds();
+  if (corrections.rounds() != rounds || (first == 0 && !carried_in.empty())) return false;
+  const size_t in_shot = shot_length == kEndless ? rounds : std::min<size_t>(rounds, shot_length);
+  if (model.check_tables().empty()) {
+    for (size_t r = 0; r < rounds; r += in_shot) {
+      if (!cancels(model.model(), shot_length, first, carried_in, defects.slice(r, in_shot),
+                   corrections.slice(r, in_shot)))
+        return false;
+    }
+    return true;
+  }
+
+  const auto* const words = reinterpret_cast<const uint32_t*>(model.check_tables().data());
+  const Folding folding = model.model().folding();
+  const auto ends_of = [&](Round round) {
+    const uint32_t* const range = words + 2 * size_t{folding.slot(round, shot_length)};
+    return std::span(words + range[0], words + range[1]);
+  };
+  first_ends_.resize(rounds);
+  for (size_t r = 0, round = 0; r < rounds; r++, round = round + 1 == in_shot ? 0 : round + 1) {
+    const std::span<const uint32_t> ends = ends_of(first + round);
+    if (!corrections[r].empty() && corrections[r].back() >= ends.size()) return false;
+    first_ends_[r] = ends.data() - words;
+  }
+  uint32_t hash = SG_FOR_INSTRUCTION_SET(model.instructions(), hash_syndrome)(
+      {words, first_ends_, defects, corrections}, scratch_);
+
+  // The ends that are carried in count, and those that are carried out don't.
+  const auto toggle_later_ends = [&](Round round, std::span<const EdgeIndex> edges, uint32_t own_key) {
+    const std::span<const uint32_t> ends = ends_of(round);
+    for (const EdgeIndex edge : edges) {
+      if (edge >= ends.size()) return false;
+      const uint32_t to = ends[edge] >> 16;
+      hash ^= to >> kRoundShift != 0 && to != kNoEnd ? hash_of(own_key + to) : 0;
+    }
+    return true;
+  };
+  if (rounds == 0) return true;
+  if (first != 0 && !toggle_later_ends(first - 1, carried_in, -(1U << kRoundShift))) return false;
+  return toggle_later_ends(first + in_shot - 1, corrections[rounds - 1], (rounds - 1) << kRoundShift) &&
+         hash == 0;
+}
 
 bool SyndromeCheck::cancels(const Model& model, Round shot_length, Round first,
                             std::span<const EdgeIndex> carried_in, RoundsView defects,

@@ -3,10 +3,15 @@
 #include <span>
 #include <vector>
 
-#include "model/model.h"
+#include "decode/kernel_model.h"
+#include "decode/syndrome_hash/hash.h"
 #include "rounds/round_lists.h"
 
 namespace seamgrid {
+
+/// The ends of the model's edges in four bytes each, or nothing if a round has too many detectors for that.
+/// They come from the model alone, and share nothing with the kernel's tables.
+Bytes build_check_tables(const Model& model);
 
 /// Checks corrections against their defects. One for each thread.
 class SyndromeCheck {
@@ -15,9 +20,16 @@ class SyndromeCheck {
   /// from round `first`; `carried_in` are edges of the round before. The indices may be anything.
   bool cancels(const Model& model, Round shot_length, Round first, std::span<const EdgeIndex> carried_in,
                RoundsView defects, RoundsView corrections);
+  /// The same for sorted corrections, several times as fast, by a hash of 32 bits. It misses no difference in
+  /// one or two detectors less than 2^17 rounds apart. From round 0, the rounds may be those of several whole
+  /// shots.
+  bool cancels(const KernelModel& model, Round shot_length, Round first,
+               std::span<const EdgeIndex> carried_in, RoundsView defects, RoundsView corrections);
 
  private:
   std::vector<uint8_t> flips_;
+  std::vector<uint32_t> first_ends_;
+  syndrome_hash::Scratch scratch_;
 };
 
 /// XORs one of `Model::observables` into `observables`.

@@ -30,7 +30,7 @@ Adjacency::Adjacency(const Model& model) : model_(model), kinds_(model.kinds().s
   }
   for (size_t kind = 0; kind < kinds_.size(); kind++) {
     first_site_.push_back(first_site_.back() + model.kinds()[kind].detectors);
-    const std::span<const Edge> edges = model.kinds()[kind].edges;
+    const std::span<const Edge> edges = model.kinds()[kind].edges.first(model.kinds()[kind].first_absent());
     std::vector<uint32_t>& first = kinds_[kind].first_arriving = {0};
     for (const Edge& edge : edges) {
       if (edge.far == Far::kBoundary) continue;
@@ -46,6 +46,21 @@ Adjacency::Adjacency(const Model& model) : model_(model), kinds_(model.kinds().s
         kinds_[kind].arriving[next[list_of(edges[e].far, edges[e].to)]++] = e;
     }
   }
+}
+
+std::vector<std::vector<uint32_t>> Adjacency::kinds_around(uint32_t kind) const {
+  const uint32_t reach = model_.backer_reach();
+  std::vector<std::vector<uint32_t>> around(2 * size_t{reach} + 1, {kind});
+  const auto next_to = [&](const std::vector<uint32_t>& kinds, std::vector<uint32_t> Kind::*way) {
+    std::set<uint32_t> next;
+    for (const uint32_t one : kinds) next.insert((kinds_[one].*way).begin(), (kinds_[one].*way).end());
+    return std::vector(next.begin(), next.end());
+  };
+  for (uint32_t step = 1; step <= reach; step++) {
+    around[reach + step] = next_to(around[reach + step - 1], &Kind::after);
+    around[reach - step] = next_to(around[reach - step + 1], &Kind::before);
+  }
+  return around;
 }
 
 }  // namespace seamgrid

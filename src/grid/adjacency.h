@@ -45,8 +45,25 @@ class Adjacency {
   template <class Visit>
   void for_each_joined_pair(Visit visit) const {
     for (uint32_t kind = 0; kind < model_.kinds().size(); kind++) {
-      for (const Edge& edge : model_.kinds()[kind].edges) {
+      for (const Edge& edge : model_.kinds()[kind].edges.first(model_.kinds()[kind].first_absent())) {
         for_each_upper_end(kind, edge, [&](Site upper) { visit(site(kind, edge.from), upper); });
+      }
+    }
+  }
+
+  /// Visits the lower end of each edge, with each site that the lower end of one of its backers may be.
+  template <class Visit>
+  void for_each_backed_pair(Visit visit) const {
+    const std::span<const RoundKind> kinds = model_.kinds();
+    for (uint32_t kind = 0; kind < kinds.size(); kind++) {
+      const std::vector<std::vector<uint32_t>> around = kinds_around(kind);
+      for (EdgeIndex e = 0; e < kinds[kind].first_absent(); e++) {
+        for (const Backer& backer : kinds[kind].backers_of(e)) {
+          for (const uint32_t other : around[backer.round_offset + model_.backer_reach()]) {
+            if (backer.edge < kinds[other].edges.size())
+              visit(site(kind, kinds[kind].edges[e].from), site(other, kinds[other].edges[backer.edge].from));
+          }
+        }
       }
     }
   }
@@ -58,6 +75,8 @@ class Adjacency {
     std::vector<uint32_t> first_arriving;  ///< By `list_of`.
     std::vector<EdgeIndex> arriving;
   };
+  /// The kinds that may come in each round within the backers' reach, from the earliest.
+  std::vector<std::vector<uint32_t>> kinds_around(uint32_t kind) const;
   static size_t list_of(Far far, DetectorIndex to) { return size_t{to} * 2 + (far == Far::kNextRound); }
 
   Model model_;

@@ -5,12 +5,12 @@
 #include <limits>
 #include <numeric>
 
-#include "grid/halo.h"
+#include "grid/settle_alone/halo.h"
 
 namespace seamgrid {
 namespace {
 
-/// Bounds the search for cuts, for each component.
+/// Bounds the search for cuts.
 constexpr size_t kMaxPlaces = 256;
 /// A cut through a seam has the seam's work done about this many more times.
 constexpr double kSeamRegrowth = 10;
@@ -27,13 +27,6 @@ double decay(double x) {
 
 Axis::Axis(const Adjacency& adjacency, const Terrain& terrain, Along along, Cuts cuts) : cuts_(cuts) {
   sort_sites(adjacency.model(), along);
-  if (along == Along::kX && cuts == Cuts::kBalanced) {
-    const uint32_t width = places_;
-    for (Site site = 0; site < place_.size(); site++) {
-      place_[site] += terrain.component[site] * width;
-      places_ = std::max(places_, (terrain.component[site] + 1) * width);
-    }
-  }
   work_before_.resize(places_ + 1);
   for (Site site = 0; site < place_.size(); site++) work_before_[place_[site] + 1] += terrain.work[site];
   std::partial_sum(work_before_.begin(), work_before_.end(), work_before_.begin());

@@ -3,12 +3,11 @@
 #include <algorithm>
 
 #include "grid/columns.h"
-#include "grid/halo.h"
 
 namespace seamgrid {
 namespace {
 
-/// An edge's partner may end two rounds after it, and must still be in the next slice.
+/// So that a round is next to at most one other slice.
 constexpr uint64_t kMinSliceRounds = 2;
 
 }  // namespace
@@ -21,13 +20,6 @@ RoundRange own_rounds(const GridShape& shape, BoxIndex box, const Slab& slab) {
   return {start(slice), start(slice + 1)};
 }
 
-RoundRange rounds_with_halo(const GridShape& shape, BoxIndex box, const Slab& slab) {
-  const RoundRange own = own_rounds(shape, box, slab);
-  if (own.size() == 0) return own;
-  const uint32_t halo = seam_halo_rounds(own.size());
-  return {own.begin - std::min(own.begin, halo), uint32_t(std::min<size_t>(own.end + halo, slab.rounds()))};
-}
-
 BoxLayout::BoxLayout(const Model& model, GridShape shape, Cuts cuts)
     : shape_(shape),
       adjacency_(std::make_unique<Adjacency>(model)),
@@ -35,16 +27,9 @@ BoxLayout::BoxLayout(const Model& model, GridShape shape, Cuts cuts)
 
 BoxLayout::~BoxLayout() = default;
 
-std::vector<BoxIndex> BoxLayout::neighbours(BoxIndex box, Rule rule) const {
-  std::vector<uint8_t> near(column_count());
-  if (rule == Rule::kCorrelated) std::ranges::copy(columns_->tables(column_of(box)).partnered, near.begin());
-  for (const ColumnIndex column : columns_->adjacent(column_of(box))) near[column] = 1;
-  std::vector<BoxIndex> boxes;
-  for (BoxIndex other = 0; other < shape_.units(); other++) {
-    const bool near_in_time = slice_of(other) + 1 - slice_of(box) <= 2;
-    if (other != box && near_in_time && near[column_of(other)] != 0) boxes.push_back(other);
-  }
-  return boxes;
+bool BoxLayout::adjoin(BoxIndex a, BoxIndex b) const {
+  return slice_of(a) + 1 - slice_of(b) <= 2 &&
+         std::ranges::binary_search(columns_->adjacent(column_of(a)), column_of(b));
 }
 
 std::vector<BoxIndex> tree_children(BoxIndex box, uint32_t units) {

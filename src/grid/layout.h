@@ -12,15 +12,6 @@ namespace seamgrid {
 /// A unit's place in one grid: `slice * columns + column`. It also names the unit's box.
 using BoxIndex = uint32_t;
 
-/// Where a grid's cuts in space go.
-enum class Cuts : uint8_t {
-  /// Boxes get equal work. Parts of the graph that no edge joins, such as a code's X and Z detectors, are
-  /// laid side by side along x, so the first cuts cost nothing. The others keep off seams.
-  kBalanced,
-  /// Boxes get equal room. With two modules in a row and an even `x`, a cut lies on the seam.
-  kEven,
-};
-
 /// Rounds of a slab, counted from its `begin`.
 struct RoundRange {
   uint32_t begin = 0;
@@ -28,12 +19,15 @@ struct RoundRange {
 
   uint32_t size() const { return end - begin; }
   bool contains(uint32_t round) const { return round - begin < end - begin; }
+  /// With so many more on each side, within a slab of `rounds`. It stays empty if it is.
+  RoundRange widened(uint32_t by, uint64_t rounds) const {
+    if (size() == 0) return *this;
+    return {begin - std::min(begin, by), static_cast<uint32_t>(std::min(uint64_t{end} + by, rounds))};
+  }
 };
 
 /// The rounds in a box. The slices part the slab's rounds, in order; a short slab leaves the last ones empty.
 RoundRange own_rounds(const GridShape& shape, BoxIndex box, const Slab& slab);
-/// Those, and some on each side.
-RoundRange rounds_with_halo(const GridShape& shape, BoxIndex box, const Slab& slab);
 
 class Adjacency;
 class Columns;
@@ -42,7 +36,7 @@ class Columns;
 /// which is a run of rounds. Boxes may be empty. Every process computes the same layout.
 class BoxLayout {
  public:
-  /// Takes about ten milliseconds at distance 51.
+  /// Takes about thirty milliseconds at distance 51.
   BoxLayout(const Model& model, GridShape shape, Cuts cuts = Cuts::kBalanced);
   ~BoxLayout();
 
@@ -54,13 +48,9 @@ class BoxLayout {
   RoundRange own_rounds(BoxIndex box, const Slab& slab) const {
     return seamgrid::own_rounds(shape_, box, slab);
   }
-  RoundRange rounds_with_halo(BoxIndex box, const Slab& slab) const {
-    return seamgrid::rounds_with_halo(shape_, box, slab);
-  }
-
-  /// The boxes that an edge may join to this one, sorted. On a lattice they are the adjacent ones, diagonals
-  /// included. Under the `correlated` rule, an edge and its partner join boxes too.
-  std::vector<BoxIndex> neighbours(BoxIndex box, Rule rule) const;
+  /// Whether an edge or a backer may join two boxes, or they are the same. On a lattice those are the
+  /// adjacent ones, diagonals included.
+  bool adjoin(BoxIndex a, BoxIndex b) const;
 
   const Adjacency& adjacency() const { return *adjacency_; }
   const Columns& columns() const { return *columns_; }

@@ -30,22 +30,24 @@ bool cuts_the_seam(const BoxLayout& layout) {
   return cut;
 }
 
-TEST(BoxLayout, TheFirstCutPartsXFromZ) {
-  const BoxLayout layout(surface_code(), {2, 1, 1});
-  EXPECT_THAT(layout.neighbours(0, Rule::kPlain), ElementsAre());
-  EXPECT_THAT(layout.neighbours(0, Rule::kCorrelated), ElementsAre(1));
+std::vector<BoxIndex> neighbours(const BoxLayout& layout, BoxIndex box) {
+  std::vector<BoxIndex> found;
+  for (BoxIndex other = 0; other < layout.shape().units(); other++) {
+    if (other != box && layout.adjoin(box, other)) found.push_back(other);
+  }
+  return found;
 }
 
 TEST(BoxLayout, OnlyEvenCutsLieOnTheSeam) {
   EXPECT_TRUE(cuts_the_seam(BoxLayout(surface_code(), {2, 1, 1}, Cuts::kEven)));
-  EXPECT_FALSE(cuts_the_seam(BoxLayout(surface_code(), {4, 1, 1})));
-  EXPECT_FALSE(cuts_the_seam(BoxLayout(surface_code(), {6, 1, 1})));
+  EXPECT_FALSE(cuts_the_seam(BoxLayout(surface_code(), {2, 1, 1})));
+  EXPECT_FALSE(cuts_the_seam(BoxLayout(surface_code(), {3, 1, 1})));
 }
 
 TEST(BoxLayout, NeighboursOnALatticeAreAdjacent) {
   const BoxLayout layout(surface_code(), {4, 1, 3}, Cuts::kEven);
-  EXPECT_THAT(layout.neighbours(5, Rule::kPlain), ElementsAre(0, 1, 2, 4, 6, 8, 9, 10));
-  EXPECT_THAT(layout.neighbours(11, Rule::kPlain), ElementsAre(6, 7, 10));
+  EXPECT_THAT(neighbours(layout, 5), ElementsAre(0, 1, 2, 4, 6, 8, 9, 10));
+  EXPECT_THAT(neighbours(layout, 11), ElementsAre(6, 7, 10));
 }
 
 TEST(BoxLayout, AGraphThatJoinsAllColumnsGetsFewer) {
@@ -56,8 +58,7 @@ TEST(BoxLayout, AGraphThatJoinsAllColumnsGetsFewer) {
     for (int b = 0; b < a; b++) dem += fmt::format("error(0.01) D{} D{}\n", b, a);
   }
   const BoxLayout layout(compile_model(dem, "test"), {kDetectors, 1, 1});
-  EXPECT_THAT(layout.neighbours(0, Rule::kPlain).size(),
-              testing::AllOf(testing::Gt(8), testing::Lt(kMaxAdjacentColumns)));
+  EXPECT_THAT(neighbours(layout, 0).size(), testing::AllOf(testing::Gt(8), testing::Lt(kMaxAdjacentColumns)));
 }
 
 TEST(BoxLayout, SlicesPartTheRounds) {
@@ -67,7 +68,7 @@ TEST(BoxLayout, SlicesPartTheRounds) {
     uint32_t end = 0;
     for (BoxIndex box = 0; box < shape.units(); box++) {
       const RoundRange own = own_rounds(shape, box, slab);
-      const RoundRange input = rounds_with_halo(shape, box, slab);
+      const RoundRange input = own.widened(3, rounds);
       EXPECT_EQ(own.begin, std::exchange(end, own.end));
       EXPECT_TRUE(input.begin <= own.begin && own.end <= input.end && input.end <= rounds);
     }

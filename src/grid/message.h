@@ -46,13 +46,17 @@ class MessageReader {
     return item;
   }
 
-  /// Appends all that is left.
+  /// The next items, in place. The message must be aligned for them.
   template <MessageItem T>
-  void append_rest(std::vector<T>& items) {
-    SG_CHECK(rest_.size() % sizeof(T) == 0);
-    const size_t before = items.size();
-    items.resize(before + rest_.size() / sizeof(T));
-    std::ranges::copy(std::exchange(rest_, {}), reinterpret_cast<uint8_t*>(items.data() + before));
+  std::span<const T> view(size_t count) {
+    SG_CHECK(count <= rest_.size() / sizeof(T));
+    const std::span items(reinterpret_cast<const T*>(rest_.data()), count);
+    rest_ = rest_.subspan(items.size_bytes());
+    return items;
+  }
+  template <MessageItem T>
+  std::span<const T> view_rest() {
+    return view<T>(rest_.size() / sizeof(T));
   }
 
  private:

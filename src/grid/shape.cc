@@ -32,28 +32,27 @@ GridShape parse_grid_shape(std::string_view text) {
 
 std::string to_string(const GridShape& shape) { return fmt::format("{}x{}x{}", shape.x, shape.y, shape.t); }
 
-GridProtocol default_protocol(const GridShape& shape, uint32_t graph_parts) {
-  return shape.y == 1 && shape.x <= graph_parts ? GridProtocol::kChain : GridProtocol::kSettleAlone;
+GridProtocol default_protocol(const GridShape& shape, Cuts cuts) {
+  return shape.y == 1 && shape.x <= (cuts == Cuts::kEven ? 1 : 2) ? GridProtocol::kChain
+                                                                  : GridProtocol::kSettleAlone;
 }
 
 void check_protocol(GridProtocol protocol, const GridShape& shape) {
-  if (protocol == GridProtocol::kChain && default_protocol(shape, 2) != protocol) {
+  if (protocol == GridProtocol::kChain && default_protocol(shape) != protocol) {
     throw Error("got the grid {}, but a chain needs 1x1xT or 2x1xT; use settle-alone", to_string(shape));
   }
 }
 
 std::string_view protocol_name(GridProtocol protocol) {
-  constexpr std::array<std::string_view, 3> kNames{"lock-step", "settle-alone", "chain"};
-  return kNames.at(static_cast<size_t>(protocol));
+  return protocol == GridProtocol::kChain ? "chain" : "settle-alone";
 }
 
 GridProtocol parse_grid_protocol(std::string_view name) {
   const auto lower_case = [](unsigned char letter) { return std::tolower(letter); };
-  for (const GridProtocol protocol :
-       {GridProtocol::kChain, GridProtocol::kSettleAlone, GridProtocol::kLockStep}) {
+  for (const GridProtocol protocol : {GridProtocol::kChain, GridProtocol::kSettleAlone}) {
     if (std::ranges::equal(name, protocol_name(protocol), {}, lower_case)) return protocol;
   }
-  throw Error("got the protocol '{}', but expected chain, settle-alone or lock-step", name);
+  throw Error("got the protocol '{}', but expected chain or settle-alone", name);
 }
 
 }  // namespace seamgrid

@@ -25,11 +25,19 @@ constexpr uint32_t kMaxGridUnits = 512;
 GridShape parse_grid_shape(std::string_view text);
 std::string to_string(const GridShape& shape);
 
-/// See docs/grid.md.
-enum class GridProtocol : uint8_t { kLockStep, kSettleAlone, kChain };
+/// Where a grid's cuts in space go.
+enum class Cuts : uint8_t {
+  /// Boxes get equal work, and cuts keep off seams.
+  kBalanced,
+  /// Boxes get equal room. With two modules in a row and an even `x`, a cut lies on the seam.
+  kEven,
+};
 
-/// The quickest for a shape, on a model whose graph has so many `graph_parts`.
-GridProtocol default_protocol(const GridShape& shape, uint32_t graph_parts);
+/// See docs/grid.md.
+enum class GridProtocol : uint8_t { kSettleAlone = 1, kChain };
+
+/// The quickest for a shape. Only even cuts make 2x1xT cut space.
+GridProtocol default_protocol(const GridShape& shape, Cuts cuts = Cuts::kBalanced);
 /// Throws `Error` if the protocol can't run on this shape.
 void check_protocol(GridProtocol protocol, const GridShape& shape);
 

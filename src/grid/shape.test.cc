@@ -20,7 +20,7 @@ TEST(GridShape, RefusesAnythingElse) {
 }
 
 TEST(GridProtocol, IgnoresLetterCase) {
-  EXPECT_EQ(parse_grid_protocol("Lock-Step"), GridProtocol::kLockStep);
+  EXPECT_EQ(parse_grid_protocol("Chain"), GridProtocol::kChain);
   EXPECT_EQ(parse_grid_protocol(protocol_name(GridProtocol::kSettleAlone)), GridProtocol::kSettleAlone);
   EXPECT_THROW(parse_grid_protocol("lock"), Error);
 }

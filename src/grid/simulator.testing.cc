@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <map>
 
-#include "grid/chain/chain.h"
-#include "grid/settle_tree.h"
+#include "grid/settle_alone/finishers.h"
+#include "grid/settle_alone/settle_tree.h"
 
 namespace seamgrid {
 namespace {
@@ -14,24 +14,16 @@ namespace {
 class Simulator final : public Outbox {
  public:
   Simulator(const GridWindow& window, RoundsView defects, std::mt19937_64& random)
-      : random_(random), longest_delay_(uint64_t{1} << random() % 8) {
+      : window_(window), random_(random), longest_delay_(uint64_t{1} << random() % 8) {
     for (BoxIndex box = 0; box < window.shape.units(); box++) {
-      const RoundRange rounds = input_rounds(window.shape, window.protocol, box, window.slab);
-      units_.push_back({start_part(window, box, defects.slice(rounds.begin, rounds.size())),
-                        window.protocol == GridProtocol::kChain
-                            ? chain_neighbours(window.shape, box, window.slab, window.rule)
-                            : window.layout->neighbours(box, window.rule)});
+      const RoundRange rounds = input_rounds(window.model->model(), window, box);
+      units_.push_back({start_part(window, box, defects.slice(rounds.begin, rounds.size()))});
       wake(box);
     }
   }
 
   void send(BoxIndex to, ByteView message) override {
-    if (SettleTree::is_tree_message(message)) {
-      EXPECT_TRUE(to < moving_ ? to == tree_parent(moving_) : moving_ == tree_parent(to));
-    } else {
-      EXPECT_TRUE(std::ranges::binary_search(units_[moving_].neighbours, to))
-          << moving_ << " wrote to " << to;
-    }
+    EXPECT_TRUE(may_write(moving_, to, message)) << moving_ << " wrote to " << to;
     schedule({to, moving_, Bytes(message.begin(), message.end()), ++sent_});
   }
 
@@ -41,22 +33,23 @@ class Simulator final : public Outbox {
       now_ = next.key();
       handle(next.mapped());
     }
-    const bool failed = units_[0].part->failed();
+    const auto has_rounds = [](const Unit& unit) { return unit.part->result_rounds().size() != 0; };
+    const bool failed = std::ranges::find_if(units_, has_rounds)->part->failed();
     if (!failed) result_.edges.emplace();
     for (const Unit& unit : units_) {
       EXPECT_TRUE(unit.part->finished());
-      EXPECT_EQ(unit.part->failed(), failed);
       result_.counts.add(unit.part->counts());
-      if (!failed) std::ranges::copy(unit.part->edges(), std::back_inserter(*result_.edges));
+      if (!has_rounds(unit)) continue;
+      EXPECT_EQ(unit.part->failed(), failed);
+      if (!failed && unit.part->finished()) take_edges(*unit.part);
     }
-    if (!failed) std::ranges::sort(*result_.edges);
+    EXPECT_EQ(rounds_.rounds(), failed ? 0 : window_.slab.rounds());
     return result_;
   }
 
  private:
   struct Unit {
     std::unique_ptr<WindowPart> part;
-    std::vector<BoxIndex> neighbours;
     bool will_move = false;
     std::map<BoxIndex, uint64_t> latest_from;
   };
@@ -68,6 +61,33 @@ class Simulator final : public Outbox {
     uint64_t number = 0;
   };
 
+  bool may_write(BoxIndex from, BoxIndex to, ByteView message) const {
+    if (window_.protocol == GridProtocol::kChain) {
+      const uint32_t tree_kinds = MessageReader(message.subspan(4)).get<uint32_t>() - 3;
+      return tree_kinds < 2 || std::max(from, to) - std::min(from, to) <= window_.shape.x;
+    }
+    if (SettleTree::is_tree_message(message))
+      return to < from ? to == tree_parent(from) : from == tree_parent(to);
+    const bool is_result = MessageReader(message.subspan(4)).get<uint32_t>() == UINT32_MAX;
+    return is_result ? Finishers(window_.shape, window_.slab).feeds(from, to)
+                     : window_.layout->adjoin(from, to);
+  }
+
+  void take_edges(WindowPart& part) {
+    const auto [begin, end] = part.result_rounds();
+    ASSERT_EQ(begin, rounds_.rounds());
+    const uint32_t first = begin - (begin == 0 ? 0 : 1);
+    RoundLists edges;
+    part.append(window_.slab.begin + first, window_.slab.begin + end, edges);
+    if (first != begin) {
+      EXPECT_TRUE(std::ranges::equal(edges[0], rounds_[first])) << "the round before " << begin;
+    }
+    for (uint32_t round = begin; round < end; round++) {
+      rounds_.add_round(edges[round - first]);
+      for (const EdgeIndex edge : edges[round - first]) result_.edges->push_back({round, edge});
+    }
+  }
+
   void schedule(Event event) {
     const uint64_t stall = random_() % 64 == 0 ? 50 : 1;
     events_.emplace(now_ + 1 + random_() % (longest_delay_ * stall), std::move(event));
@@ -78,7 +98,6 @@ class Simulator final : public Outbox {
   }
 
   void handle(const Event& event) {
-    static Kernel kernel;
     Unit& unit = units_[event.box];
     if (event.number != 0) {
       uint64_t& latest = unit.latest_from[event.from];
@@ -89,9 +108,10 @@ class Simulator final : public Outbox {
     }
     moving_ = event.box;
     unit.will_move = false;
-    if (unit.part->advance(kernel, *this)) wake(event.box);
+    if (unit.part->advance(*this)) wake(event.box);
   }
 
+  const GridWindow& window_;
   std::mt19937_64& random_;
   uint64_t longest_delay_;
   std::vector<Unit> units_;
@@ -100,6 +120,7 @@ class Simulator final : public Outbox {
   uint64_t sent_ = 0;
   BoxIndex moving_ = 0;
   SimulatedWindow result_;
+  RoundLists rounds_;
 };
 
 }  // namespace

@@ -9,7 +9,7 @@
 namespace seamgrid {
 
 struct SimulatedWindow {
-  /// As from `reference_slab`.
+  /// As from `reference_slab`, unless the grid leaves the window to one unit.
   std::optional<std::vector<SlabEdge>> edges;
   GridCounts counts;
   uint64_t overtaken = 0;  ///< Messages that arrived after a later one between the same two units.

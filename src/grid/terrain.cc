@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/disjoint_sets.h"
-
 namespace seamgrid {
 namespace {
 
@@ -14,7 +12,6 @@ constexpr double kCrowding = 4;
 constexpr double kSeamExcess = 0.1;
 constexpr double kSpreadWhenQuiet = 0.7;
 constexpr double kSpreadPerChanceSquared = 500;
-constexpr double kLargeComponentWork = 0.1;
 
 /// By kind: its share of a long shot's rounds.
 std::vector<double> kind_shares(const Model& model) {
@@ -24,19 +21,6 @@ std::vector<double> kind_shares(const Model& model) {
   std::vector<double> shares(model.kinds().size());
   for (Round round = 0; round < length; round++) shares[model.kind_index(round, length)] += 1.0 / length;
   return shares;
-}
-
-std::vector<uint32_t> large_components(const Adjacency& adjacency, const std::vector<double>& work) {
-  DisjointSets sets(adjacency.sites());
-  adjacency.for_each_joined_pair([&](Site a, Site b) { sets.join(a, b); });
-  std::vector<double> totals(work.size());
-  for (Site site = 0; site < work.size(); site++) totals[sets.root(site)] += work[site];
-  std::vector<uint32_t> component(work.size());
-  uint32_t count = 0;
-  for (Site site = 0; site < work.size(); site++) {
-    component[site] = totals[site] >= kLargeComponentWork ? count++ : component[sets.root(site)];
-  }
-  return component;
 }
 
 }  // namespace
@@ -64,7 +48,6 @@ Terrain::Terrain(const Adjacency& adjacency) {
     if (all_work > 0) work[site] /= all_work;
     on_seam.push_back(chances[site] > usual + kSeamExcess);
   }
-  component = large_components(adjacency, work);
 }
 
 }  // namespace seamgrid

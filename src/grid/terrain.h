@@ -17,8 +17,6 @@ struct Terrain {
   std::vector<bool> on_seam;
   /// A cluster from a seam is e times less likely to get this many edges further into the bulk.
   double spread = 0;
-  /// By site: the number of its connected component among the large ones. The small ones join the first.
-  std::vector<uint32_t> component;
 };
 
 }  // namespace seamgrid

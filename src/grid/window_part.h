@@ -1,33 +1,37 @@
 #pragma once
 
-#include <memory>
-#include <span>
+// The tree-grid: union-find on one window, split among units that exchange messages (docs/grid.md).
 
-#include "base/bytes.h"
-#include "decode/kernel.h"
+#include <memory>
+
+#include "decode/kernel_model.h"
+#include "decode/segment_steps.h"
 #include "grid/layout.h"
 
 namespace seamgrid {
 
 /// How long settle-alone tries. When clusters percolate across the cuts, all units regrow them over and over.
 enum class Effort : uint8_t {
-  kBounded,  ///< The window fails once that has taken about as long as one unit would for all of it.
+  kBounded,  ///< The window fails once one unit would long have finished.
   kUnbounded,
 };
 
-/// What all units of one window agree on beforehand. The model and the layout must outlive the parts.
-struct GridWindow {
-  const KernelModel* model = nullptr;
+/// How a window is split. Each box's rounds follow from this and the model.
+struct Split {
   GridShape shape;
-  const BoxLayout* layout = nullptr;  ///< Of that shape. A chain needs none.
-  Slab slab;
-  Rule rule = Rule::kPlain;
   GridProtocol protocol = GridProtocol::kSettleAlone;
+  Slab slab;  ///< It is open.
+  Rule rule = Rule::kPlain;
+};
+
+/// What all units of one window agree on beforehand. The model and the layout must outlive the parts.
+struct GridWindow : Split {
+  const KernelModel* model = nullptr;  ///< The slab `fits_grid`.
+  const BoxLayout* layout = nullptr;   ///< Of the shape. A chain needs none.
   Effort effort = Effort::kBounded;
 };
 
-/// Carries a part's messages to its neighbours, and to its parent and children in the settle tree. Each
-/// must arrive once, in any order.
+/// Carries a part's messages to the others. Each must arrive once, in any order.
 class Outbox {
  public:
   virtual ~Outbox() = default;
@@ -39,44 +43,44 @@ class Outbox {
 struct GridCounts {
   uint64_t messages = 0;       ///< Sent to neighbours.
   uint64_t tree_messages = 0;  ///< Sent along the settle tree.
-  uint64_t defects_grown = 0;  ///< Counted each time that they were grown.
-  uint32_t exchanges = 0;      ///< The longest chain of hops between neighbours.
+  uint64_t defects_grown = 0;  ///< Counted for each half-pass, and each time that it grew them.
+  uint32_t exchanges = 0;      ///< The longest run of messages between neighbours, each after the one before.
   SG_FIELDS(messages, tree_messages, defects_grown, exchanges)
 
   void add(const GridCounts& part);
 };
 
 /// One unit's part in decoding one window: a state machine with no clock and no I/O. It may be destroyed at
-/// any point.
-class WindowPart {
+/// any point, on the thread that started it.
+class WindowPart : public WindowEdges {
  public:
-  virtual ~WindowPart() = default;
-
-  /// Takes a copy of a message from another part of the same window. Cheap. Hand over all that have arrived
-  /// before the next `advance`.
+  /// Takes a copy of a message from another part of the same window. Cheap.
   virtual void receive(BoxIndex from, ByteView message) = 0;
   /// Does some work. Returns true if there is more to do without a new message. Call it once at the start,
   /// and after each `receive`.
-  virtual bool advance(Kernel& kernel, Outbox& outbox) = 0;
-
+  virtual bool advance(Outbox& outbox) = 0;
   /// Once true, it sends nothing more, and messages that still arrive for it can be dropped.
   virtual bool finished() const = 0;
 
   // The rest is for a finished part.
 
-  /// Whether no correction explains the window, or the grid gave up. One unit can tell which. All parts
-  /// agree.
+  /// Whether the window needs the last resort, or the grid gave up. Either way it is one unit's job. All
+  /// parts with rounds agree.
   virtual bool failed() const = 0;
-  /// Those edges of `reference_slab` whose lower end is in this box, distinct and in no order.
-  virtual std::span<const SlabEdge> edges() const = 0;
+  /// `append` gives the edges of `reference_slab` in these rounds, and in the one before. In the order of the
+  /// boxes, they part the window.
+  virtual RoundRange result_rounds() const = 0;
   virtual GridCounts counts() const = 0;
 };
 
-/// The rounds whose defects a box's unit starts with.
-RoundRange input_rounds(const GridShape& shape, GridProtocol protocol, BoxIndex box, const Slab& slab);
+/// Other windows are one unit's job.
+bool fits_grid(const KernelModel& model, const Slab& window);
 
-/// `defects` has the rounds `input_rounds`, whole, valid for the model and with its likely edges
-/// assumed. The part copies what it needs.
+/// The rounds whose defects a box's unit starts with. They include its `result_rounds`.
+RoundRange input_rounds(const Model& model, const Split& split, BoxIndex box);
+
+/// `defects` has the rounds `input_rounds`, whole, valid for the model and with its likely edges assumed. The
+/// part copies what it needs.
 std::unique_ptr<WindowPart> start_part(const GridWindow& window, BoxIndex box, RoundsView defects);
 
 }  // namespace seamgrid

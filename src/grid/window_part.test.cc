@@ -7,10 +7,10 @@
 
 #include <cstdlib>
 #include <map>
-#include <set>
 
+#include "decode/kernel.h"
 #include "decode/reference.h"
-#include "grid/box.h"
+#include "grid/columns.h"
 #include "grid/simulator.testing.h"
 #include "model/fixtures.testing.h"
 #include "rounds/sample.testing.h"
@@ -32,7 +32,8 @@ struct Coverage {
   uint64_t skipped_boxes = 0;  ///< Layouts with an edge between columns that are not side by side.
   uint64_t cut_edges = 0;      ///< In corrections.
   uint64_t overtaken = 0;
-  uint64_t second_pass_differed = 0;
+  uint64_t guidance_mattered = 0;
+  uint64_t last_resorts = 0;
   uint64_t regrown = 0;
 };
 
@@ -45,50 +46,55 @@ class GridTest : public testing::Test {
 
   uint32_t draw(uint32_t low, uint32_t high) { return low + random_() % (high - low + 1); }
 
-  /// Returns what each protocol cost under the plain rule.
-  std::map<GridProtocol, GridCounts> check(const BoxLayout& layout, const Slab& slab, RoundsView defects) {
-    std::map<GridProtocol, GridCounts> counts;
-    const auto plain = reference_slab(model_->model(), Rule::kPlain, slab, defects);
-    const auto correlated = reference_slab(model_->model(), Rule::kCorrelated, slab, defects);
-    for (const Rule rule : {Rule::kCorrelated, Rule::kPlain}) {
-      for (const GridProtocol protocol : {GridProtocol::kLockStep, GridProtocol::kSettleAlone}) {
-        const SimulatedWindow got = simulate_window(
-            {&*model_, layout.shape(), &layout, slab, rule, protocol, Effort::kUnbounded}, defects, delays_);
-        EXPECT_TRUE(got.edges == (rule == Rule::kPlain ? plain : correlated))
-            << "window " << seen_.windows << " on " << to_string(layout.shape()) << ", " << rule_name(rule)
-            << (protocol == GridProtocol::kLockStep ? ", lock step" : ", settle-alone");
-        seen_.overtaken += got.overtaken;
-        counts[protocol] = got.counts;
+  /// Returns what settle-alone cost under the last rule.
+  GridCounts check(const BoxLayout& layout, const Slab& slab, RoundsView defects) {
+    GridCounts counts;
+    std::map<Rule, std::optional<std::vector<SlabEdge>>> expected;
+    for (const Rule rule : kRules) {
+      expected[rule] = reference_slab(model_->model(), rule, slab, defects);
+      if (expected[rule] && is_stuck(rule, slab, defects)) {
+        expected[rule].reset();
+        seen_.last_resorts++;
       }
-    }
-    for (const GridShape shape :
-         {GridShape{1, 1, layout.shape().t}, GridShape{2, 1, std::min(layout.shape().units(), 256U)}}) {
-      check_chain(shape, Rule::kPlain, slab, defects, plain);
-      check_chain(shape, Rule::kCorrelated, slab, defects, correlated);
+      const auto run = [&](const GridShape& shape, GridProtocol protocol) {
+        const SimulatedWindow got = simulate_window(
+            {{shape, protocol, slab, rule}, &*model_, &layout, Effort::kUnbounded}, defects, delays_);
+        EXPECT_TRUE(got.edges == expected[rule])
+            << "window " << seen_.windows << " on " << to_string(shape) << ", " << rule_name(rule) << ", "
+            << protocol_name(protocol);
+        seen_.overtaken += got.overtaken;
+        return got.counts;
+      };
+      run({1, 1, layout.shape().t}, GridProtocol::kChain);
+      run({2, 1, std::min(layout.shape().units(), 256U)}, GridProtocol::kChain);
+      counts = run(layout.shape(), GridProtocol::kSettleAlone);
     }
     seen_.windows++;
-    seen_.failures += !plain;
-    seen_.second_pass_differed += plain != correlated;
-    seen_.regrown += counts[GridProtocol::kSettleAlone].exchanges > 1;
-    if (plain) note_geometry(layout, slab, *plain);
+    seen_.failures += !expected[Rule::kPlain];
+    seen_.guidance_mattered += expected[Rule::kPlain] != expected[Rule::kCorrelated];
+    seen_.regrown += counts.exchanges > 4 * model_->half_passes(kRules.back()).size();
+    if (expected[Rule::kPlain]) note_geometry(layout, slab, *expected[Rule::kPlain]);
     return counts;
   }
 
-  void check_chain(const GridShape& shape, Rule rule, const Slab& slab, RoundsView defects,
-                   const std::optional<std::vector<SlabEdge>>& expected) {
-    const SimulatedWindow got =
-        simulate_window({&*model_, shape, nullptr, slab, rule, GridProtocol::kChain}, defects, delays_);
-    EXPECT_TRUE(got.edges == expected)
-        << "window " << seen_.windows << " on " << to_string(shape) << ", " << rule_name(rule) << ", chain";
+  /// A grid leaves such a window to one unit's last resort.
+  bool is_stuck(Rule rule, const Slab& slab, RoundsView defects) {
+    kernel_.start_batch(*model_);
+    EXPECT_TRUE(kernel_.add_window(slab, defects));
+    return !kernel_.run(model_->half_passes(rule));
   }
 
   void note_geometry(const BoxLayout& layout, const Slab& slab, const std::vector<SlabEdge>& edges) {
-    const Box box({&*model_, layout.shape(), &layout, slab}, 0);
-    for (const SlabEdge& edge : edges) {
-      const SlabVertex upper = box.graph().upper_end(edge);
-      if (box.graph().is_boundary(upper)) continue;
-      const int a = box.owner(box.graph().lower_end(edge));
-      const int b = box.owner(upper);
+    const auto column = [&](Round round, DetectorIndex detector) -> int {
+      return layout.columns().of(
+          layout.adjacency().site(model_->model().kind_index(round, slab.shot_length), detector));
+    };
+    for (const SlabEdge& found : edges) {
+      const Round round = slab.begin + found.round;
+      const Edge& edge = model_->model().kind(round, slab.shot_length).edges[found.edge];
+      if (edge.far == Far::kBoundary) continue;
+      const int a = column(round, edge.from);
+      const int b = column(round + (edge.far == Far::kNextRound), edge.to);
       const int width = layout.shape().x;
       seen_.cut_edges += a != b;
       seen_.skipped_boxes += std::abs(a % width - b % width) > 1;
@@ -102,7 +108,7 @@ class GridTest : public testing::Test {
     const Cuts cuts = draw(0, 1) == 0 ? Cuts::kEven : Cuts::kBalanced;
     const BoxLayout layout(model_->model(), shape, cuts);
     for (uint32_t i = 0; i < count; i++) {
-      Round length = model_->model().source_length() + draw(0, 12);
+      Round length = model_->model().source_length() + draw(0, 40);
       if (!model_->model().allows_length(length)) length = model_->model().source_length();
       RoundLists defects = sample_shot(*noisy_, length, random_).defects;
       if (draw(0, 5) == 0) toggle_first_detector(defects, length);
@@ -131,6 +137,7 @@ class GridTest : public testing::Test {
       random_()};  ///< Apart, so that a change to a protocol leaves the cases as they are.
   std::optional<NoisyModel> noisy_;
   std::optional<KernelModel> model_;
+  Kernel kernel_;
   Coverage seen_;
 };
 
@@ -147,7 +154,7 @@ TEST_F(GridTest, RandomSurfaceCodesGiveTheReferencesEdges) {
   EXPECT_GT(seen_.sealed, 0);
   EXPECT_GT(seen_.empty_boxes, 0);
   EXPECT_GT(seen_.overtaken, 0);
-  EXPECT_GT(seen_.second_pass_differed, 0);
+  EXPECT_GT(seen_.guidance_mattered, 0);
   EXPECT_GT(seen_.regrown, 0);
 }
 
@@ -158,7 +165,7 @@ TEST_F(GridTest, RandomIrregularGraphsGiveTheReferencesEdges) {
   }
   EXPECT_GT(seen_.skipped_boxes, 0);
   EXPECT_GT(seen_.failures, 0);
-  EXPECT_GT(seen_.second_pass_differed, 0);
+  EXPECT_GT(seen_.guidance_mattered, 0);
 }
 
 TEST_F(GridTest, RandomToricAndRepetitionCodesGiveTheReferencesEdges) {
@@ -172,27 +179,22 @@ TEST_F(GridTest, RandomToricAndRepetitionCodesGiveTheReferencesEdges) {
   EXPECT_GT(seen_.failures, 0);
 }
 
-TEST_F(GridTest, ClustersOnACutSeamSpanTwentyUnits) {
-  use_model(surface_code_dem({.distance = 12, .rounds = 24, .p_bulk = 0.004, .p_seam = 0.2}));
+TEST_F(GridTest, ClustersOnACutSeamSpanManyUnits) {
+  use_model(surface_code_dem({.distance = 12, .rounds = 60, .p_bulk = 0.004, .p_seam = 0.2}));
   const BoxLayout layout(model_->model(), {4, 4, 6}, Cuts::kEven);
-  const Slab slab{24, 0, 24};
-  const Box box({&*model_, layout.shape(), &layout, slab}, 0);
-  size_t widest = 0;
-  for (int i = 0; i < 4; i++) {
-    const RoundLists defects = sample_shot(*noisy_, 24, random_).defects;
-    check(layout, slab, defects);
+  for (int i = 0; i < 2; i++) check(layout, {60, 0, 60}, sample_shot(*noisy_, 60, random_).defects);
+  EXPECT_GT(seen_.regrown, 0);
+}
 
-    std::vector<SlabEdge> edges;
-    Growth growth;
-    Kernel().grow(*model_, slab, defects, {}, edges, growth);
-    std::map<uint32_t, std::set<BoxIndex>> units;
-    for (uint32_t round = 0, defect = 0; round < defects.rounds(); round++) {
-      for (const DetectorIndex d : defects[round])
-        units[growth.cluster[defect++]].insert(box.owner({round, d}));
-    }
-    for (const auto& [cluster, owners] : units) widest = std::max(widest, owners.size());
-  }
-  EXPECT_GE(widest, 20);
+TEST_F(GridTest, ADefectThatGrowsThroughTimeCrossesTheChain) {
+  use_model("error(0.01) D0\nrepeat 200 {\nerror(0.1) D0 D1\nshift_detectors 1\n}\nerror(0.01) D0 L0");
+  const Round length = model_->model().source_length();
+  ASSERT_GT(length, 100);
+  RoundLists defects;
+  for (Round round = 0; round < length; round++)
+    round == length / 2 - 9 ? defects.add_round(std::vector<DetectorIndex>{0}) : defects.end_round();
+  check(BoxLayout(model_->model(), {1, 1, 19}), {length, 0, length}, defects);
+  EXPECT_EQ(seen_.failures, 0);
 }
 
 TEST_F(GridTest, ADefectThatGrowsPastEveryTickLimitCrossesTheGrid) {
@@ -202,7 +204,7 @@ TEST_F(GridTest, ADefectThatGrowsPastEveryTickLimitCrossesTheGrid) {
   defects.end_round();
   const auto counts = check(BoxLayout(model_->model(), {8, 1, 1}), {2, 0, 2}, defects);
   EXPECT_GE(seen_.cut_edges, 3);
-  EXPECT_GT(counts.at(GridProtocol::kLockStep).exchanges, 0);
+  EXPECT_GT(counts.exchanges, 0);
 }
 
 TEST_F(GridTest, BoundedEffortGivesUpOnlyWhenClustersPercolate) {
@@ -210,8 +212,8 @@ TEST_F(GridTest, BoundedEffortGivesUpOnlyWhenClustersPercolate) {
     use_model(surface_code_dem({.distance = 24, .rounds = 40, .p_bulk = p_bulk, .p_seam = p_bulk}));
     const BoxLayout layout(model_->model(), {4, 2, 2});
     const RoundLists defects = sample_shot(*noisy_, 40, random_).defects;
-    const SimulatedWindow got =
-        simulate_window({&*model_, layout.shape(), &layout, {40, 0, 40}}, defects, delays_);
+    const SimulatedWindow got = simulate_window(
+        {{.shape = layout.shape(), .slab = {40, 0, 40}}, &*model_, &layout}, defects, delays_);
     EXPECT_EQ(got.edges.has_value(), p_bulk < 0.01);
   }
 }

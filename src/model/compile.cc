@@ -17,25 +17,50 @@ struct Sample {
   FlatDem dem;
   Graph graph;
   Layers layers;
-  std::optional<SteadyRounds> steady;  ///< Set if any passes were omitted.
-
-  Round shot_length() const {
-    if (!steady) return layers.rounds();
-    return saturating_sum(layers.rounds(),
-                          saturating_product(dem.loop->omitted_passes / steady->passes, steady->count));
-  }
+  Kinds kinds;
+  NoiseKinds noise_kinds;
+  Folding folding;
+  Round shot_length = 0;
 };
 
-Sample take_sample(const Dem& dem) {
+RoundContents describe_rounds(Sample& sample, const ObservableSets& observables, Wanted wanted) {
+  sample.kinds = find_kinds(sample.dem, observables, sample.graph, sample.layers);
+  RoundContents rounds{{sample.kinds.of_round.begin(), sample.kinds.of_round.end()},
+                       std::max(sample.kinds.traits.backer_reach, 1U)};
+  if (wanted == Wanted::kGraphAndNoise) {
+    sample.noise_kinds = find_noise_kinds(sample.dem, sample.layers);
+    for (uint32_t round = 0; round < sample.layers.rounds(); round++)
+      rounds.contents[round] |= uint64_t{sample.noise_kinds.of_round[round]} << 32;
+  }
+  return rounds;
+}
+
+/// Completes a sample that omits passes, and returns 0; or returns how many more it must keep.
+uint64_t fold_loop(Sample& sample, const ObservableSets& observables, Wanted wanted, uint64_t kept_passes) {
+  const uint64_t omitted = sample.dem.loop->omitted_passes;
+  const std::optional<SteadyRounds> steady = find_steady_rounds(*sample.dem.loop, sample.layers);
+  if (!steady) return kept_passes;
+  if (omitted % steady->passes != 0) return omitted % steady->passes;
+  const std::optional<Folding> folding = fold_around(describe_rounds(sample, observables, wanted), *steady);
+  if (!folding) return kept_passes;
+  sample.folding = *folding;
+  sample.shot_length =
+      saturating_sum(sample.layers.rounds(), saturating_product(omitted / steady->passes, steady->count));
+  return omitted % (steady->passes * std::max(folding->period / steady->count, 1U));
+}
+
+Sample take_sample(const Dem& dem, Wanted wanted) {
   // Stim's loops need three passes. This ends at the latest when all are kept, or at the limit on unrolling.
   for (uint64_t kept_passes = 3;;) {
     Sample sample{.dem = unroll(dem, kept_passes)};
     sample.graph = merge_edges(sample.dem);
     sample.layers = find_layers(sample.dem, sample.graph);
-    if (!sample.dem.loop) return sample;
-    sample.steady = find_steady_rounds(*sample.dem.loop, sample.layers);
-    const uint64_t missing =
-        sample.steady ? sample.dem.loop->omitted_passes % sample.steady->passes : kept_passes;
+    if (!sample.dem.loop) {
+      sample.folding = fold_anywhere(describe_rounds(sample, dem.observable_sets, wanted));
+      sample.shot_length = sample.layers.rounds();
+      return sample;
+    }
+    const uint64_t missing = fold_loop(sample, dem.observable_sets, wanted, kept_passes);
     if (missing == 0) return sample;
     kept_passes += missing;
   }
@@ -52,26 +77,20 @@ uint32_t constant_observables(const FlatDem& flat, ObservableSets& sets) {
 
 NoisyModel compile(std::string_view text, Wanted wanted) {
   Dem dem = parse_dem(text);
-  const Sample sample = take_sample(dem);
-  const uint32_t rounds = sample.layers.rounds();
-  if (sample.shot_length() > kMaxShotLength)
+  Sample sample = take_sample(dem, wanted);
+  if (sample.shot_length > kMaxShotLength)
     throw Error("the model has more than {} rounds, the limit", kMaxShotLength);
 
-  Kinds kinds = find_kinds(sample.dem, sample.graph, sample.layers);
-  std::vector<uint64_t> contents(kinds.of_round.begin(), kinds.of_round.end());
-  NoiseKinds noise_kinds;
-  if (wanted == Wanted::kGraphAndNoise) {
-    noise_kinds = find_noise_kinds(sample.dem, sample.layers);
-    for (uint32_t round = 0; round < rounds; round++)
-      contents[round] |= uint64_t{noise_kinds.of_round[round]} << 32;
-  }
-  const Folding folding = sample.steady ? fold_around(contents, *sample.steady) : fold_anywhere(contents);
-
+  const uint32_t rounds = sample.layers.rounds();
+  const Folding& folding = sample.folding;
+  Kinds& kinds = sample.kinds;
+  const NoiseKinds& noise_kinds = sample.noise_kinds;
   ModelParts parts{.header = {.folding = folding,
-                              .source_length = sample.shot_length(),
+                              .source_length = sample.shot_length,
                               .observable_count = dem.observable_count,
                               .constant_observables = constant_observables(sample.dem, dem.observable_sets),
                               .has_one_length = sample.dem.undetectable_grows_with_length},
+                   .traits = kinds.traits,
                    .kinds = std::move(kinds.distinct)};
   parts.header.observable_set_count = dem.observable_sets.size();
   parts.observable_sets = dem.observable_sets.as_words(dem.observable_count);

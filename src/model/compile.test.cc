@@ -33,8 +33,9 @@ void expect_same_shot(const Model& a, const Model& b) {
     const RoundKind& left = a.kind(round, length);
     const RoundKind& right = b.kind(round, length);
     ASSERT_EQ(a.first_detector(round, length), detectors);
-    ASSERT_TRUE(raw(left.edges) == raw(right.edges) && raw(left.partners) == raw(right.partners) &&
-                raw(left.first_edge) == raw(right.first_edge) &&
+    ASSERT_TRUE(raw(left.edges) == raw(right.edges) && raw(left.backers) == raw(right.backers) &&
+                raw(left.guided_weights) == raw(right.guided_weights) &&
+                raw(left.vertex_of) == raw(right.vertex_of) &&
                 raw(left.likely_edges) == raw(right.likely_edges))
         << "round " << round;
     detectors += right.detectors;
@@ -120,7 +121,9 @@ TEST(Compile, RoundsComeFromWhicheverCoordinateRises) {
 TEST(Compile, WithoutCoordinatesRoundsAndPlacesComeFromEdges) {
   const Model model = compile(surface_code_dem({.distance = 9, .rounds = 20, .spelling = Spelling::kBare}));
   EXPECT_EQ(model.source_length(), 20);
-  EXPECT_EQ(model.windowing(), compile(surface_code_dem({.distance = 9, .rounds = 20})).windowing());
+  // Its rounds are cut a few detectors off, so that some backers lie a round further away.
+  const uint32_t buffer = compile(surface_code_dem({.distance = 9, .rounds = 20})).windowing().buffer;
+  EXPECT_THAT(model.windowing().buffer, testing::AnyOf(buffer, buffer + model.backer_reach() - 1));
   std::array<int, 4> quarters{};
   for (const Point& point : model.kind(10, 20).points) quarters[(point.x < 0.5) * 2 + (point.y < 0.5)]++;
   EXPECT_THAT(quarters, testing::Each(testing::Gt(144 / 10)));
@@ -132,12 +135,28 @@ TEST(Compile, AnEdgeThroughAllOfTimeLeavesOneRound) {
   EXPECT_FALSE(model.allows_length(kEndless));
 }
 
+TEST(Compile, ACoordinateThatLabelsPhasesIsNotTime) {
+  for (const char* time : {"0, ", ""}) {
+    const auto layer = [&](int phase) {
+      return fmt::format(
+          "detector({0}{1}) D0\ndetector({0}{1}) D1\nerror(0.1) D0 L0\nerror(0.1) D0 D1\nerror(0.1) D1\n"
+          "error(0.1) D0 D2\nerror(0.1) D1 D3\nshift_detectors({2}) 2\n",
+          time, phase, *time == 0 ? 0 : 1);
+    };
+    const Model model = compile(fmt::format("{}repeat 1000000 {{\n{}}}\n{}detector({}2) D0\ndetector({}2) D1",
+                                            layer(0), layer(1), layer(2), time, time));
+    EXPECT_GE(model.source_length(), 1'000'000) << time;
+    EXPECT_TRUE(model.allows_length(kEndless)) << time;
+  }
+}
+
 TEST(Compile, WeightsAreScaledLogLikelihoodRatios) {
   const Model model = compile(
-      "error(0.001) D0\nerror(0.1) D0 D1\nerror(0.5) D0 D2\nerror(0.9) D1\nerror(1) D1 D2\nerror(1e-15) D2");
+      "error(0.01) D0\nerror(0.1) D0 D1\nerror(0.5) D0 D2\nerror(0.9) D1\nerror(1) D1 D2\nerror(1e-15) D2");
   const RoundKind& kind = model.kinds()[0];
-  EXPECT_THAT(weights_of(kind), ElementsAre(32, 10, 1, 10, 0, 32));
+  EXPECT_THAT(weights_of(kind), ElementsAre(32, 16, 2, 16, 0, 0));
   EXPECT_THAT(std::vector(kind.likely_edges.begin(), kind.likely_edges.end()), ElementsAre(3, 4));
+  EXPECT_THAT(std::vector(kind.absent_weights.begin(), kind.absent_weights.end()), ElementsAre(0, 228));
 }
 
 TEST(Compile, OneRareErrorDoesNotStretchTheScale) {
@@ -147,13 +166,53 @@ TEST(Compile, OneRareErrorDoesNotStretchTheScale) {
   EXPECT_EQ(weights_of(usual.kind(6, 12)), weights_of(with_outlier.kind(6, 12)));
 }
 
-TEST(Compile, PartnersTakeTheirConditionalWeight) {
-  const Model model = compile("error(0.001) D0 ^ D1\nerror(0.099) D0");
-  const RoundKind& kind = model.kinds()[0];
-  ASSERT_EQ(kind.partners.size(), 2);
-  // Given D0, the shared error has a chance of 1%. Given D1 it is certain, which counts as a half.
-  EXPECT_EQ(std::pair(kind.partners[0].edge, +kind.partners[0].weight), std::pair(1U, 21));
-  EXPECT_EQ(std::pair(kind.partners[1].edge, +kind.partners[1].weight), std::pair(0U, 1));
+TEST(Compile, AHeraldBacksItsEdgeFromAnyDistance) {
+  const Model model = compile("error(0.1) D0\nerror(0.1) D0 ^ D29 D30\n" +
+                              fmt::format("shift_detectors 1\n{}", repetition_code_dem(5, 10, 0.01)));
+  ASSERT_GT(model.backer_reach(), 3);
+  const RoundKind& kind = model.kind(model.backer_reach(), model.source_length());
+  EXPECT_EQ(model.kinds()[0].part_of(0), Part::kHeralds);
+  ASSERT_EQ(kind.backers.size(), 1);
+  EXPECT_EQ(kind.backers[0].edge, 0);
+  EXPECT_EQ(-kind.backers[0].round_offset, model.backer_reach());
+}
+
+TEST(Compile, TheHeadKeepsRoundsForDistantBackers) {
+  const std::string pass =
+      "error(0.1) D0 D2\nerror(0.1) D1 D3\nerror(0.1) D0 L0\nerror(0.1) D1\nerror(0.05) D0 D2 ^ D11 D13\n"
+      "shift_detectors 2\n";
+  const Model looped = compile(fmt::format("repeat 1000000000 {{\n{}}}", pass));
+  EXPECT_GE(looped.backer_reach(), 5);
+  for (int passes = 30; passes < 33; passes++) expect_same_shot(looped, compile(repeated(pass, passes)));
+}
+
+TEST(Compile, PartsThatTradePlacesInEachPassDoubleThePeriod) {
+  const std::string pass =
+      "detector(0, 0) D0\ndetector(1, 0) D1\nerror(0.1) D0 D3\nerror(0.1) D1 D2\nerror(0.05) D0 ^ D1\n"
+      "shift_detectors(0, 1) 2\n";
+  const std::string last = "detector(0, 0) D0\ndetector(1, 0) D1\n";
+  for (const int passes : {40, 41}) {
+    const Model looped = compile(fmt::format("repeat {} {{\n{}}}\n{}", passes, pass, last));
+    EXPECT_EQ(looped.folding().period, 2);
+    expect_same_shot(looped, compile(repeated(pass, passes) + last));
+  }
+}
+
+TEST(Compile, TheObservablesBasisGoesSecondAndANegligibleLinkJoinsNothing) {
+  const std::string text = surface_code_dem();
+  const PartTraits apart{.present = bit_of(Part::kFirst) | bit_of(Part::kSecond),
+                         .observed = bit_of(Part::kSecond)};
+  const Model model = compile(text);
+  EXPECT_EQ(model.parts(), apart);
+  const RoundKind& kind = model.kind(5, model.source_length());
+  const auto middle_of = [&](size_t part) {
+    return model.first_detector(5, model.source_length()) +
+           kind.detector_of[(kind.part_starts[part] + kind.part_starts[part + 1]) / 2];
+  };
+  const std::string ends = fmt::format("D{} D{} L0\n", middle_of(1), middle_of(2));
+  EXPECT_EQ(compile("error(1e-20) " + ends + text).parts(), apart);
+  // A link that counts leaves one part, which then guides itself.
+  EXPECT_EQ(compile("error(1e-7) " + ends + text).parts().tangled, bit_of(Part::kSecond));
 }
 
 TEST(Compile, NoiseKeepsPiecesTogether) {

@@ -19,6 +19,6 @@ constexpr uint32_t kMaxWindowRounds = 1 << 15;  ///< Of a core and its two buffe
 constexpr uint32_t kMaxUnrolledDetectors = 1 << 24;
 constexpr uint32_t kMaxUnrolledTargets = 1 << 26;  ///< Pieces of errors, and other instructions.
 constexpr uint32_t kMaxUnrolledRounds = 1 << 20;
-constexpr uint32_t kMaxPartners = 1 << 27;
+constexpr uint32_t kMaxPiecePairs = 1 << 27;  ///< Ordered pairs of pieces of one error.
 
 }  // namespace seamgrid

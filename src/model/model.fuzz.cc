@@ -19,9 +19,9 @@ void walk(const Model& model) {
       if (edge.far != Far::kNextRound) continue;
       SG_CHECK(round + 1 < length && edge.to < model.kind(round + 1, length).detectors);
     }
-    for (const Partner& partner : kind.partners) {
-      const Round other = round + partner.round_offset;
-      SG_CHECK(other < length && partner.edge < model.kind(other, length).edges.size());
+    for (const Backer& backer : kind.backers) {
+      const Round other = round + backer.round_offset;
+      SG_CHECK(other < length && backer.edge < model.kind(other, length).first_absent());
     }
   }
 }

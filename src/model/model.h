@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <string>
@@ -9,28 +10,70 @@
 
 namespace seamgrid {
 
-using Round = uint64_t;          ///< A round's number or a count of rounds. Numbers start at 0.
-using DetectorIndex = uint32_t;  ///< A detector's place within its round.
-using EdgeIndex = uint32_t;      ///< An edge's place in `RoundKind::edges` of its earlier end's round.
+using Round = uint64_t;  ///< A round's number or a count of rounds. Numbers start at 0.
+/// A detector's place within its round, as the user numbered it. Defects are always given so.
+using DetectorIndex = uint32_t;
+using VertexIndex = uint32_t;  ///< A detector's place within its round in the rule's order.
+using EdgeIndex = uint32_t;    ///< An edge's place in `RoundKind::edges` of its earlier end's round.
 using Weight = uint8_t;
 
-constexpr Weight kMaxWeight = 32;
+/// The format of compiled models. A model of version n is decoded by version n of the rules.
+constexpr uint32_t kModelVersion = 2;
+
+constexpr Weight kMinWeight = 2;    ///< Of an edge that costs nothing.
+constexpr Weight kMaxWeight = 100;  ///< An edge that would weigh more is absent.
 /// The length of a shot whose end is not yet declared.
 constexpr Round kEndless = 0;
+
+/// The parts of the graph, which are decoded apart. Only absent edges join two of them.
+enum class Part : uint8_t {
+  kHeralds,  ///< Detectors whose only edge ends in the boundary. If one fired, that edge is its result.
+  kFirst,    ///< A of docs/rule.md: in a memory experiment, the basis without the observable.
+  kSecond,   ///< B.
+};
+constexpr size_t kPartCount = 3;
+constexpr size_t index_of(Part part) { return static_cast<size_t>(part); }
+
+/// A set of parts, with a `bit_of` each.
+using PartSet = uint8_t;
+constexpr PartSet bit_of(Part part) { return 1U << index_of(part); }
+
+/// What decides which half-passes a rule takes (decode/rule.h).
+struct PartTraits {
+  PartSet present = 0;   ///< They have detectors.
+  PartSet observed = 0;  ///< They have edges that flip observables.
+  PartSet tangled = 0;   ///< Many of their errors have several pieces in them, so they guide themselves.
+  bool operator==(const PartTraits&) const = default;
+};
 
 /// Where an edge's second end lies.
 enum class Far : uint8_t { kBoundary, kSameRound, kNextRound };
 
 struct Edge {
-  DetectorIndex from;
-  DetectorIndex to;      ///< 0 for kBoundary; above `from` for kSameRound.
+  DetectorIndex from;    ///< The end that is first in the rule's order, which may have the higher number.
+  DetectorIndex to;      ///< 0 for kBoundary.
   uint32_t observables;  ///< For `Model::observables`. 0 is the empty set.
   Far far;
-  Weight weight;  ///< 1 to kMaxWeight, or 0 for an error that is certain: that edge never grows.
-  uint16_t padding = 0;
+  /// Unguided: kMinWeight to kMaxWeight. It is 0 for an absent edge, which only the last resort may take.
+  Weight weight;
+  Part part = Part::kHeralds;  ///< Of `from`, and of `to` as well unless the edge is absent.
+  uint8_t padding = 0;
 };
 
-/// If an edge is in the first pass's correction, the `correlated` rule lowers this one to `weight`.
+/// An edge's weights before any backer lowers them, for each set of guides. Use `RoundKind::start_weight`.
+using GuidedWeights = std::array<Weight, 4>;
+/// Heralds guide whenever anything does, so they don't count here.
+constexpr size_t guided_index(PartSet guides) { return guides >> 1; }
+
+/// Another edge that shares errors with this one, and is not absent. While it is in the result of a part that
+/// guides the half-pass, this edge weighs at most `offer`.
+struct Backer {
+  EdgeIndex edge;
+  int32_t round_offset : 24;  ///< The backer's round minus this edge's. See `Model::backer_reach`.
+  uint32_t offer : 8;         ///< At least kMinWeight. In some half-passes the edge may start lower still.
+};
+
+/// Version 1: if an edge is in the first pass's correction, the second pass lowers this one to `weight`.
 struct Partner {
   EdgeIndex edge;
   int8_t round_offset;  ///< The partner's round minus the edge's: -1, 0 or 1.
@@ -38,8 +81,8 @@ struct Partner {
   uint16_t padding = 0;
 };
 
-/// A detector's place in space, from its coordinates or else from the graph. It only guides where a grid
-/// cuts, and never changes a correction.
+/// A detector's place in space, from its coordinates or else from the graph. It only guides layouts and where
+/// a grid cuts, and never changes a correction.
 struct Point {
   float x;
   float y;
@@ -48,17 +91,55 @@ struct Point {
 /// All that rounds of one kind have in common. A round is a run of consecutive detectors.
 struct RoundKind {
   uint32_t detectors = 0;
-  /// The edges whose earlier end is in this round, distinct and sorted by (from, far, to).
+  /// The edges whose earlier end is in this round, in edge order: by the vertex of `from`, then by `far`,
+  /// then by the vertex of `to`. The absent ones follow all others, in the same order among themselves.
   std::span<const Edge> edges;
-  /// Detector d is `from` of edges first_edge[d] up to first_edge[d + 1].
-  std::span<const EdgeIndex> first_edge;
   /// Edges likelier than not, sorted. They are assumed to have happened; growing one takes that back.
   std::span<const EdgeIndex> likely_edges;
-  /// Edge e has partners first_partner[e] up to first_partner[e + 1].
-  std::span<const uint32_t> first_partner;
-  std::span<const Partner> partners;
   std::span<const Point> points;          ///< By detector.
   std::span<const float> defect_chances;  ///< By detector.
+
+  // The rest is empty in a model of version 1.
+
+  /// By vertex. The rule's order is by part, and then by layer, x, y and number if a coordinate is time, or
+  /// else by number.
+  std::span<const DetectorIndex> detector_of;
+  std::span<const VertexIndex> vertex_of;  ///< By detector: the inverse of `detector_of`.
+  /// Part p has vertices part_starts[p] up to part_starts[p + 1].
+  std::span<const VertexIndex> part_starts;
+  /// By detector: 1 in the later of the last round's two layers if a coordinate is time, and otherwise 0.
+  std::span<const uint8_t> layers;
+  /// Vertex v is `from` of edges vertex_edges[v] up to vertex_edges[v + 1], apart from absent ones.
+  std::span<const EdgeIndex> vertex_edges;
+  std::span<const GuidedWeights> guided_weights;  ///< By edge that is not absent.
+  /// Edge e, if it is not absent, has backers first_backer[e] up to first_backer[e + 1].
+  std::span<const uint32_t> first_backer;
+  std::span<const Backer> backers;  ///< Each edge's are sorted by round and edge.
+  /// By absent edge, from `first_absent`: its weight in the last resort, or 0 if it is certain and never
+  /// grows.
+  std::span<const uint32_t> absent_weights;
+
+  /// What a model of version 1 has instead. Its edges are sorted by (from, far, to), and weigh 1 to 32, or 0.
+  struct Version1 {
+    /// Detector d is `from` of edges first_edge[d] up to first_edge[d + 1].
+    std::span<const EdgeIndex> first_edge;
+    /// Edge e has partners first_partner[e] up to first_partner[e + 1].
+    std::span<const uint32_t> first_partner;
+    std::span<const Partner> partners;
+  } version1;
+
+  EdgeIndex first_absent() const { return guided_weights.size(); }
+  Part part_of(DetectorIndex detector) const {
+    const VertexIndex vertex = vertex_of[detector];
+    return vertex < part_starts[1] ? Part::kHeralds : vertex < part_starts[2] ? Part::kFirst : Part::kSecond;
+  }
+  /// Of an edge that is not absent, in a half-pass that these parts guide: kMinWeight to kMaxWeight.
+  Weight start_weight(EdgeIndex edge, PartSet guides) const {
+    return guides == 0 ? edges[edge].weight : guided_weights[edge][guided_index(guides)];
+  }
+  std::span<const Backer> backers_of(EdgeIndex edge) const {
+    return backers.subspan(first_backer[edge], first_backer[edge + 1] - first_backer[edge]);
+  }
 };
 
 /// How many defects a round of this kind has on average.
@@ -100,6 +181,12 @@ class Model {
   /// `content_id` of the bytes, computed on each call.
   std::string id() const;
 
+  /// kModelVersion, or 1 for a model that release 1 compiled. Only the reference decodes those.
+  uint32_t version() const { return version_; }
+  const PartTraits& parts() const { return parts_; }
+  /// The most rounds between an edge and a backer. Backers lie within the shot at every allowed length.
+  uint32_t backer_reach() const { return backer_reach_; }
+
   const Folding& folding() const { return folding_; }
   /// The distinct kinds of round.
   std::span<const RoundKind> kinds() const { return kinds_; }
@@ -140,6 +227,9 @@ class Model {
   void validate() const;
 
   Blob bytes_;
+  uint32_t version_ = kModelVersion;
+  PartTraits parts_;
+  uint32_t backer_reach_ = 0;
   Folding folding_;
   Windowing windowing_;
   Round source_length_ = 0;

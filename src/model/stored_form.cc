@@ -11,7 +11,8 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 static_assert(std::has_unique_object_representations_v<ModelHeader> && sizeof(ModelHeader) % 8 == 0);
 static_assert(std::has_unique_object_representations_v<Edge>);
-static_assert(std::has_unique_object_representations_v<Partner>);
+static_assert(std::has_unique_object_representations_v<ModelTraits>);
+static_assert(std::has_unique_object_representations_v<Partner> && sizeof(Backer) == 8);
 
 constexpr size_t kAlignment = 8;
 size_t padded(size_t size) { return (size + kAlignment - 1) / kAlignment * kAlignment; }
@@ -38,16 +39,21 @@ void take_array(ByteView& rest, std::span<const T>& items) {
   rest = rest.subspan(padded(items.size_bytes()));
 }
 
-/// Visits the arrays of a `RoundKind` or a `KindArrays` in their stored order.
-template <class Kind, class Visit>
-void for_each_array(Kind& kind, const Visit& visit) {
-  visit(kind.edges);
-  visit(kind.first_edge);
-  visit(kind.likely_edges);
-  visit(kind.first_partner);
-  visit(kind.partners);
-  visit(kind.points);
-  visit(kind.defect_chances);
+void take_kind_of_version_1(ByteView& rest, RoundKind& kind) {
+  take_array(rest, kind.edges);
+  take_array(rest, kind.version1.first_edge);
+  take_array(rest, kind.likely_edges);
+  take_array(rest, kind.version1.first_partner);
+  take_array(rest, kind.version1.partners);
+  take_array(rest, kind.points);
+  take_array(rest, kind.defect_chances);
+}
+
+ModelTraits take_traits(ByteView& rest) {
+  std::span<const ModelTraits> traits;
+  take_array(rest, traits);
+  if (traits.size() != 1) throw Error("the compiled model is damaged: its traits are missing");
+  return traits[0];
 }
 
 ModelHeader read_header(ByteView bytes) {
@@ -57,9 +63,9 @@ ModelHeader read_header(ByteView bytes) {
     throw Error("these bytes are not a compiled model");
   }
   std::memcpy(&header, bytes.data(), sizeof header);
-  if (header.version != kModelVersion) {
+  if (header.version < 1 || header.version > kModelVersion) {
     throw Error(
-        "the compiled model has format version {}, but this program reads version {}; compile it again",
+        "the compiled model has format version {}, but this program reads versions 1 to {}; compile it again",
         header.version, kModelVersion);
   }
   return header;
@@ -76,6 +82,7 @@ Blob store_model(const ModelParts& parts) {
   std::vector<uint64_t> slot_starts{0};
   for (const uint32_t kind : parts.slot_kinds)
     slot_starts.push_back(slot_starts.back() + parts.kinds[kind].detectors());
+  append_array(std::vector{parts.traits}, out);
   append_array(parts.slot_kinds, out);
   append_array(slot_starts, out);
   append_array(parts.observable_sets, out);
@@ -91,6 +98,7 @@ Model Model::trusted(Blob bytes) {
   const ModelHeader header = read_header(bytes.view());
   Model model;
   model.bytes_ = std::move(bytes);
+  model.version_ = header.version;
   model.folding_ = header.folding;
   model.windowing_ = header.windowing;
   model.source_length_ = header.source_length;
@@ -100,12 +108,19 @@ Model Model::trusted(Blob bytes) {
   model.constant_observables_ = header.constant_observables;
 
   ByteView rest = model.bytes_.view().subspan(sizeof header);
+  const ModelTraits traits = header.version == 1 ? ModelTraits{.backer_reach = 1} : take_traits(rest);
+  model.parts_ = traits.parts;
+  model.backer_reach_ = traits.backer_reach;
   take_array(rest, model.slot_kinds_);
   take_array(rest, model.slot_starts_);
   take_array(rest, model.observable_sets_);
   for (uint32_t index = 0; index < header.kind_count; index++) {
     RoundKind& kind = model.kinds_.emplace_back();
-    for_each_array(kind, [&](auto& items) { take_array(rest, items); });
+    if (header.version == 1) {
+      take_kind_of_version_1(rest, kind);
+    } else {
+      for_each_array(kind, [&](auto& items) { take_array(rest, items); });
+    }
     kind.detectors = kind.points.size();
   }
   if (!rest.empty()) throw Error("the compiled model has {} bytes after its end", rest.size());

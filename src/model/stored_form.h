@@ -1,8 +1,12 @@
 #pragma once
 
 // A model's bytes are a `ModelHeader` and then arrays. Each array is a 64-bit count and its items, padded
-// with zeros to 8 bytes. All is little-endian. The arrays are each slot's kind, each slot's first detector
-// and their total, the observable sets, and then the seven arrays of each `RoundKind` in its order.
+// with zeros to 8 bytes. All is little-endian. The arrays are one `ModelTraits`, each slot's kind, each
+// slot's first detector and their total, the observable sets, and then the arrays of each `RoundKind` in its
+// order.
+//
+// Version 1 is still read. It has no `ModelTraits`, and a kind's arrays are `edges`, `first_edge`,
+// `likely_edges`, `first_partner`, `partners`, `points` and `defect_chances`.
 
 #include <array>
 #include <vector>
@@ -12,7 +16,6 @@
 namespace seamgrid {
 
 constexpr std::array<char, 8> kModelMagic{'S', 'G', 'M', 'O', 'D', 'E', 'L', '\0'};
-constexpr uint32_t kModelVersion = 1;
 
 struct ModelHeader {
   std::array<char, 8> magic = kModelMagic;
@@ -28,21 +31,52 @@ struct ModelHeader {
   uint32_t padding = 0;
 };
 
+struct ModelTraits {
+  PartTraits parts;
+  uint8_t padding = 0;
+  uint32_t backer_reach = 0;
+};
+
 /// A `RoundKind` that owns its arrays.
 struct KindArrays {
   std::vector<Edge> edges;
-  std::vector<EdgeIndex> first_edge;
   std::vector<EdgeIndex> likely_edges;
-  std::vector<uint32_t> first_partner;
-  std::vector<Partner> partners;
   std::vector<Point> points;
   std::vector<float> defect_chances;
+  std::vector<DetectorIndex> detector_of;
+  std::vector<VertexIndex> vertex_of;
+  std::vector<VertexIndex> part_starts;
+  std::vector<uint8_t> layers;
+  std::vector<EdgeIndex> vertex_edges;
+  std::vector<GuidedWeights> guided_weights;
+  std::vector<uint32_t> first_backer;
+  std::vector<Backer> backers;
+  std::vector<uint32_t> absent_weights;
 
-  uint32_t detectors() const { return first_edge.size() - 1; }
+  uint32_t detectors() const { return detector_of.size(); }
 };
+
+/// Visits the arrays of a `RoundKind` or a `KindArrays` in their stored order.
+template <class Kind, class Visit>
+void for_each_array(Kind& kind, const Visit& visit) {
+  visit(kind.edges);
+  visit(kind.likely_edges);
+  visit(kind.points);
+  visit(kind.defect_chances);
+  visit(kind.detector_of);
+  visit(kind.vertex_of);
+  visit(kind.part_starts);
+  visit(kind.layers);
+  visit(kind.vertex_edges);
+  visit(kind.guided_weights);
+  visit(kind.first_backer);
+  visit(kind.backers);
+  visit(kind.absent_weights);
+}
 
 struct ModelParts {
   ModelHeader header;
+  ModelTraits traits;
   std::vector<uint32_t> slot_kinds;
   std::vector<uint64_t> observable_sets;
   std::vector<KindArrays> kinds;

@@ -112,6 +112,8 @@ Windowing default_windowing(const Model& model, const Mechanisms& errors, const 
     if (!needed) return {};
     overlap = std::max(overlap, *needed);
   }
+  // An edge is only guided well if its backers are, and numbering can put those many rounds away.
+  overlap += 2.0 * (std::max(model.backer_reach(), 1U) - 1);
   return windows_sharing(overlap, folding, period.detectors() / folding.period);
 }
 

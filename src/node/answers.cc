@@ -25,8 +25,8 @@ struct Answerer {
     StreamRecord& wanted = open.wanted;
     wanted.user = owner(wanted.user);
     check_name("stream name", wanted.name);
-    if (wanted.rule > static_cast<uint8_t>(Rule::kCorrelated) || wanted.rule_version != kRuleVersion) {
-      throw Error("the client asks for version {} of rule {}, and this node has version {} of rules 0 and 1",
+    if (!has_rule(wanted.rule_version, static_cast<Rule>(wanted.rule))) {
+      throw Error("the client asks for version {} of rule {}, which a node of rule version {} doesn't have",
                   wanted.rule_version, wanted.rule, kRuleVersion);
     }
     parts.models.get(wanted.model_id, nullptr, [*this, open](const ReadyModels::Result& result) {
@@ -36,6 +36,9 @@ struct Answerer {
 
   void create(const wire::Open& open, const ReadyModel& model) const {
     const StreamRecord& wanted = open.wanted;
+    if (model.model.version() != wanted.rule_version)
+      return reply({.outcome = Outcome::kRefused,
+                    .reason = "the model was compiled for another version of the rules"});
     const Catalog& catalog = parts.control.catalog();
     const UserLimits limits = catalog.limits_of(wanted.user, parts.cluster.limits.user);
     const std::optional<NoRoom> no_room = parts.streams.check_room(wanted, limits, model);

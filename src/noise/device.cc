@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "base/huge_pages.h"
 #include "base/pack.h"
-#include "decode/kernel/columns.h"
 
 namespace seamgrid {
 namespace {
@@ -44,8 +44,8 @@ Blob SharedTables::copy_to_huge_pages(ByteView table) {
   const size_t size = (table.size() + 63) / 64 * 64;
   if (size > free_.size()) {
     const size_t block_size = std::max(size, kBlockBytes);
-    const auto block = std::make_shared<kernel::Block>(block_size);
-    free_ = {block->data(), block_size};
+    const auto block = map_huge_pages(block_size);
+    free_ = {block.get(), block_size};
     block_ = block;
   }
   std::ranges::copy(table, free_.begin());

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "decode/reference.h"
+#include "decode/segment_steps.h"
 #include "decode/shot_decoder.h"
 #include "decode/syndrome_check.h"
 #include "offline/engine.h"
@@ -42,7 +43,7 @@ class Worker {
       shot.is_explained = true;
       shot.observables.assign(constant.begin(), constant.end());
       const RoundsView defects = splitter_.split(model_, length, 0, length, shot.detectors);
-      if (defects.all_items().empty()) continue;
+      if (defects.all_items().empty() && !has_likely_edges_) continue;
       defects_.add_rounds(defects);
       with_defects_.push_back(&shot);
     }
@@ -75,6 +76,7 @@ class Worker {
 
   const Model& model_;
   const EngineOptions& options_;
+  const bool has_likely_edges_ = has_likely_edges(model_);  ///< Then even a shot without defects has edges.
   RoundSplitter splitter_;
   std::optional<ShotDecoder> decoder_;
   size_t together_ = 1;

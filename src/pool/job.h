@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "decode/schedule.h"
+#include "decode/segment_steps.h"
 #include "rounds/batch.h"
 
 namespace seamgrid::pool {
@@ -51,13 +51,7 @@ struct Job {
 };
 
 /// The junction at the start of a job that ran before its `carried_in` was known.
-struct Junction {
-  Segment segment;
-  std::vector<DetectorIndex> defects;
-  std::vector<EdgeIndex> edges;  ///< As `keep_core` left them.
-  std::vector<EdgeIndex> carried_in;
-  SG_FIELDS(segment, defects, edges, carried_in)
-};
+using Junction = OpenJunction;
 
 /// Checked corrections. Those of a `Junction` are one batch, with only `edges` or `failed` set.
 struct Outcome {

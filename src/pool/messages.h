@@ -77,15 +77,11 @@ struct Started {
 
 /// Starts every frame between two boxes.
 struct BoxHeader {
-  enum class Kind : uint32_t {
-    kProtocol,  ///< For the `WindowPart`.
-    kEdges,     ///< An array of `SlabEdge`, for the box that finishes their rounds.
-  };
   AttemptId attempt = 0;
   uint16_t from = 0;
   uint16_t to = 0;
-  Kind kind = Kind::kProtocol;
-  SG_FIELDS(attempt, from, to, kind)
+  uint32_t padding = 0;
+  SG_FIELDS(attempt, from, to)
 };
 
 /// A frame between boxes on different machines, which their pools pass on.

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "decode/kernel.h"
+#include "grid/chain/chain.h"
 #include "pool/schedule/policy.h"
 
 namespace seamgrid {
@@ -42,7 +42,14 @@ WindowSize::WindowSize(const Model& model) {
   }
 }
 
-Planner::Planner(const Model& model) : window_(model), graph_parts_(seamgrid::graph_parts(model)) {}
+Planner::Planner(const Model& model)
+    : window_(model),
+      most_slices_(model.version() != kModelVersion
+                       ? 0
+                       : std::clamp<Round>(
+                             window_.rounds / std::max<Round>(kLeastSliceRounds, least_slice_rounds(model)),
+                             1, kMaxGridUnits)),
+      plain_has_two_chains_(has_independent_parts(model, Rule::kPlain)) {}
 
 GridShape Planner::plan(Rule rule, Duration cost, uint32_t units, double load) const {
   const double idleness = std::max(1 - load / kBusyLoad, 0.0);
@@ -59,20 +66,19 @@ GridShape Planner::narrowest(Rule rule, Duration cost, uint32_t units) const {
 }
 
 GridShape Planner::quickest(Rule rule, Duration cost, uint32_t units) const {
-  return units > 1 ? quickest(to_seconds(cost) / to_seconds(defect_cost(rule)), units) : GridShape{};
+  return units > 1 ? quickest(rule, to_seconds(cost) / to_seconds(defect_cost(rule)), units) : GridShape{};
 }
 
-GridShape Planner::quickest(double defects, uint32_t units) const {
+GridShape Planner::quickest(Rule rule, double defects, uint32_t units) const {
   const auto time = [&](const GridShape& shape) {
     const double work = defects / shape.units();
     return (shape.t == 1 ? work : kSliceWork * work + kDefectsForTicks) +
            kDefectsForEachBox * (shape.units() - 1);
   };
-  const Round most_slices = std::max<Round>(window_.rounds / kLeastSliceRounds, 1);
   GridShape best;
   // Parting the graph costs least, so it comes first.
-  const uint32_t x = std::clamp(units, 1U, graph_parts_);
-  for (uint32_t t = 1; t <= most_slices && x * t <= units; t++) {
+  const uint32_t x = rule == Rule::kPlain && plain_has_two_chains_ && units > 1 ? 2 : 1;
+  for (uint32_t t = 1; t <= most_slices_ && x * t <= units; t++) {
     if (time({x, 1, t}) < time(best)) best = {x, 1, t};
   }
   return best;

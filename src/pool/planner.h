@@ -37,16 +37,16 @@ class Planner {
   /// The fewest units that finish the window in good time.
   GridShape narrowest(Rule rule, Duration cost, uint32_t units) const;
   /// The quickest grid of at most `units` for a window with so many defects, whatever work that takes.
-  GridShape quickest(double defects, uint32_t units) const;
+  GridShape quickest(Rule rule, double defects, uint32_t units) const;
 
-  uint32_t graph_parts() const { return graph_parts_; }
   const WindowSize& window() const { return window_; }
 
  private:
   GridShape quickest(Rule rule, Duration cost, uint32_t units) const;
 
   WindowSize window_;
-  uint32_t graph_parts_;
+  uint32_t most_slices_;  ///< 0 if only the reference decodes the model.
+  bool plain_has_two_chains_;
 };
 
 /// The grid that an idle pool of `units` gives the model's longest usual window.

@@ -195,8 +195,7 @@ TEST_F(PoolTest, GridsGiveTheReferenceEdges) {
   Pool pool(io_, test_pool_options(18));
   for (const Rule rule : {Rule::kPlain, Rule::kCorrelated}) {
     const TestStream stream = mixed_stream(rule, 40, 6);
-    for (const GridProtocol protocol :
-         {GridProtocol::kLockStep, GridProtocol::kSettleAlone, GridProtocol::kChain}) {
+    for (const GridProtocol protocol : {GridProtocol::kSettleAlone, GridProtocol::kChain}) {
       for (const GridShape& shape : {GridShape{2, 1, 1}, GridShape{2, 1, 4}, GridShape{1, 1, 7},
                                      GridShape{3, 2, 3}, GridShape{5, 2, 1}}) {
         SCOPED_TRACE(to_string(shape));

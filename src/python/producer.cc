@@ -28,7 +28,8 @@ class ArrayProducer {
 
   ArrayProducer(Client& client, const StreamName& name, const Model& model, const Options& options)
       : producer_(client.open_producer_handle(name, model, options.stream)),
-        cutter_(model, options.rounds_per_shot.value_or(length_under_way().value_or(model.source_length()))),
+        cutter_(handle().model(),
+                options.rounds_per_shot.value_or(length_under_way().value_or(model.source_length()))),
         blocks_(options.blocks) {}
   ArrayProducer(const ArrayProducer&) = delete;
   ArrayProducer& operator=(const ArrayProducer&) = delete;

@@ -36,6 +36,8 @@
   SG_POP_TARGET
 
 #define SG_INLINE __attribute__((always_inline)) inline
+/// After a lambda's parameters.
+#define SG_INLINE_LAMBDA __attribute__((always_inline))
 
 namespace seamgrid {
 

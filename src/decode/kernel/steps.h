@@ -1,29 +1,100 @@
 #pragma once
 
-#include "base/lanes/instruction_set.h"
-#include "decode/kernel/run.h"
+// The kernel's steps. `Kernel` takes them in the order of this file, and a grid's slice takes the same ones,
+// with its own work between them.
 
-namespace seamgrid {
-namespace kernel {
+#include "decode/kernel/state.h"
+#include "rounds/round_lists.h"
 
-/// Whether a pass heeds `Run::lowered`.
-enum class Weights : uint8_t { kModel, kLowered };
+namespace seamgrid::kernel {
 
-/// The ways into the kernel's vector code. All come after `Run::set_slab`.
+/// The steps that are vector code, for one instruction set and one layout.
 struct Steps {
-  /// One pass on the defects of one part or both. Fills `Run::chosen`.
-  void (*flood)(Run& run, RoundsView defects, GraphPart part, Weights weights);
-  void (*report_growth)(Run& run, RoundsView defects, Growth& growth);
-  /// Appends the partners of `Run::chosen` to `Run::lowered`.
-  void (*list_partners)(Run& run);
-  /// Fills `Run::applied` from `Run::lowered`.
-  void (*select_lowered)(Run& run, GraphPart part);
-  /// Appends the edges that have these ids. Sixteen more ids must be readable.
-  void (*name_edges)(const Run& run, std::span<const EdgeId> ids, std::vector<SlabEdge>& edges);
+  /// Appends to the parts' defects. The last `defects.rounds()` of `State::rounds` are theirs.
+  void (*place_defects)(State&, RoundsView defects);
+  /// Sets the stencils, times 16, of some positions of a part.
+  void (*find_stencils)(State&, const PartState&, const uint32_t* positions, size_t size, uint32_t* stencils);
+  /// Sets the weights and shapes of the rows from `begin` on, given the first one's stencil and the rest.
+  void (*weigh)(State&, RowList& rows, size_t begin, const uint32_t* stencils);
+
+  /// Sets the cell of each of `unpaired` to its choice among the cells that are kUnpaired.
+  void (*choose)(State&);
+  /// Toggles the edges of those that chose each other, which now sleep. `unpaired` becomes the rest.
+  void (*couple)(State&);
+  /// Makes `unpaired` and then `hubs` owners 1, 2 and so on, and the first of `growing`.
+  void (*make_owners)(State&);
+
+  /// Adds the stride to the reaches of `growing`, and replaces `claims` and `meetings` with its filled edges.
+  /// Those of the last stride may come again, but only as meetings.
+  void (*grow)(State&);
+  /// Appends the winning claims to `growing`, and then the mates of the sleepers among them. The other claims
+  /// become meetings.
+  void (*settle_claims)(State&);
+  /// Labels the weighed rows of `growing` from `begin` on, gives them a reach of 0, and adds them to `awake`.
+  void (*enter)(State&, size_t begin);
+  /// Gives the `sleepers` and their mates their reaches, and adds them to their clusters' defects.
+  void (*rouse_sleepers)(State&);
+
+  /// Appends to `fills` the meetings of two clusters.
+  void (*find_fills)(State&);
+  /// The places among the new fills, from 0, in edge order. They last until the next step.
+  const uint32_t* (*sort_fills)(State&);
+  /// Merges clusters by the new fills in edge order, and sets `is_branch`.
+  void (*join_fills)(State&);
+  /// From `Owners::parent` and `defects`, sets `root`, and makes `growing` the rows that grow in the stride
+  /// that ends at `next_tick`. Returns whether an odd cluster waits.
+  bool (*relabel)(State&, uint32_t next_tick);
+
+  /// Sets `taken` to the branches that leave each owner but the boundary with an odd number of them.
+  void (*peel)(State&);
+  /// Toggles the `taken` fills, unless they start before their window, and the paths from their ends to their
+  /// owners.
+  void (*trace_paths)(State&);
+
+  /// Sets a part's `plane` from its toggles.
+  void (*fill_plane)(State&, Part);
+  /// Appends the edges in the planes that aren't null, for some of `State::rounds`.
+  void (*list_edges)(State&, std::span<const BatchRound> rounds, RoundLists& edges);
 };
 
-}  // namespace kernel
+// A batch. `Kernel` says more.
 
-SG_DECLARE_FOR_EACH_INSTRUCTION_SET(kernel::Steps kernel_steps())
+/// Touches the memory that a batch of so many layers and defects usually needs.
+void reserve(State& state, const Tables& tables, size_t layers, size_t defects);
+void start_batch(State& state, const Tables& tables);
+bool add_window(State& state, const Slab& window, RoundsView defects);
+/// After the last window. The heralds' result is then complete.
+void end_batch(State& state);
 
-}  // namespace seamgrid
+// A half-pass.
+
+/// Weighs the part's defects, clears the cells, and divides the defects into `unpaired`, which it marks, and
+/// `hubs`. A guide whose plane is null gets one first.
+void start_half_pass(State& state, const HalfPass& pass);
+/// Marks `unpaired` as such, for the next pairing.
+void mark_unpaired(State& state);
+/// All pairings.
+void pair_defects(State& state);
+/// After pairing. It makes the owners.
+void start_growth(State& state);
+/// Sets `tick` and `stride` for the next stride, or for the first.
+void start_stride(State& state);
+/// Makes an owner in the middle of a stride, with no rows and no defects. It doesn't grow until `relabel`.
+uint32_t add_owner(State& state);
+/// Weighs and enters the rows of `growing` from `begin` on, which have positions and labels. Each hub among
+/// them brings its other rows.
+void wake_rows(State& state, size_t begin);
+/// `settle_claims`, `wake_rows` and `rouse_sleepers`.
+void wake_claimed(State& state);
+/// Strides until all clusters have finished, or one is stuck. Returns false for that, and for a stop at
+/// `last_tick`.
+bool grow_clusters(State& state, uint32_t last_tick = UINT32_MAX);
+
+/// Appends rounds `begin` up to `end` of the shot, from the parts' latest results in one window.
+void append_edges(State& state, size_t window, Round begin, Round end, RoundLists& edges);
+
+}  // namespace seamgrid::kernel
+
+namespace seamgrid {
+SG_DECLARE_FOR_EACH_INSTRUCTION_SET(const kernel::Steps& kernel_steps(bool is_uniform))
+}

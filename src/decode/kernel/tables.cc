@@ -1,220 +1,343 @@
 #include "decode/kernel/tables.h"
 
 #include <algorithm>
-#include <map>
-#include <string>
-#include <unordered_map>
+#include <bit>
+#include <utility>
 
 #include "base/error.h"
-#include "decode/kernel/columns.h"
-#include "decode/kernel/partner_lists.h"
+#include "decode/kernel/layout.h"
+#include "decode/kernel/stencils.h"
 
 namespace seamgrid::kernel {
 namespace {
 
-/// The bytes are this, then the stencils, `Tables::layers`, the layers' words, the partners' three arrays and
-/// `Tables::continues`.
-struct Header {
-  uint32_t stride = 1;
-  uint32_t second_part = 0;
-  uint32_t widest = 1;
-  uint32_t stencils = 0;
-  uint32_t successions = 0;
-  uint32_t words = 0;
-  uint32_t partner_starts = 0;
-  uint32_t partners = 0;
-  uint32_t lightest = kNoWeight;
-  uint32_t padding[7] = {};  ///< To a cache line.
+constexpr std::array kDecodedParts{Part::kFirst, Part::kSecond};
+
+/// One end of an edge, in the round whose tables are being made.
+struct EdgeEnd {
+  uint32_t name;
+  int32_t other_name;
+  EdgeIndex edge;
+  bool enters;  ///< Whether the edge is of the round before.
 };
 
-/// A layer's words are these arrays. All but the last are `stride` long.
-enum Array : uint8_t { kPlaces, kSites, kDetectors, kFirstEdges, kPartnerGroups, kEdgeIds };
-
-constexpr uint32_t kMaxStride = 1 << (30 - kWeightBits);
-constexpr size_t kMaxBytes = size_t{1} << 31;
-
-/// A lane of a stencil.
-struct Arc {
-  uint32_t step;
-  uint32_t edge;
+/// A shot, laid out.
+struct Shot {
+  std::vector<const RoundLayout*> rounds;
+  std::vector<int64_t> first_layers;
 };
+
+/// A round's tables, before it is known how large stencils' numbers are.
+struct RoundStencils {
+  const RoundLayout* layout;
+  std::array<std::vector<uint32_t>, kPartCount> by_place;
+};
+
+/// The shots whose rounds, between them, have every neighbourhood. It sets `tables`' fields for them.
+std::vector<ShotKinds> sample_shots(const Model& model, Tables& tables) {
+  constexpr uint64_t kMaxSampledRounds = 1 << 24;
+  const Folding& folding = model.folding();
+  // A row has the edges of the round before. Their backers' lanes depend on the round before that.
+  const uint32_t context = model.backer_reach() + 2;
+  tables.shortest = folding.slots();
+  tables.shortest_long = UINT64_MAX;
+  Round longest = tables.shortest;
+  if (folding.period != 0) {
+    tables.long_shot = {folding.head + context, folding.period, folding.tail + context};
+    longest += (2 * uint64_t{context} + folding.period - 1) / folding.period * folding.period;
+    if (model.allows_length(longest) || model.source_length() > longest) tables.shortest_long = longest;
+  }
+  std::vector<ShotKinds> shots;
+  uint64_t sampled = 0;
+  for (Round length = tables.shortest; length <= longest; length += std::max(folding.period, 1U)) {
+    ShotKinds& shot = shots.emplace_back();
+    if (length != tables.shortest_long && !model.allows_length(length)) continue;
+    sampled += length;
+    if (sampled > kMaxSampledRounds)
+      throw Error("the model is too large: its errors span {} rounds of a loop", model.backer_reach());
+    for (Round round = 0; round < length; round++) shot.push_back(model.kind_index(round, length));
+  }
+  return shots;
+}
 
 class Builder {
  public:
-  explicit Builder(const Model& model) : kinds_(model.kinds()), places_(model), partners_(model, places_) {
-    header_.stride = std::max(places_.count, 1U);
-    header_.second_part = places_.second_part;
-    add_stencils({}, {});
-    std::map<Succession, uint32_t> known;
-    for (const Succession& kinds : successions(model)) {
-      const auto [entry, is_new] = known.try_emplace(kinds);
-      if (is_new) entry->second = add_layer(kinds);
-      layers_.push_back(entry->second);
+  Builder(const Model& model, InstructionSet instructions)
+      : model_(model),
+        shots_(sample_shots(model, tables_)),
+        layout_(model, shots_),
+        stencils_{Stencils(instructions), Stencils(instructions), Stencils(instructions)} {
+    tables_.instructions = instructions;
+    tables_.is_uniform = layout_.is_uniform();
+    tables_.has_heralds = (model.parts().present & bit_of(Part::kHeralds)) != 0;
+    tables_.pitch = layout_.pitch();
+    tables_.by_layer_size = Divisor(tables_.layer_size());
+    for (const RoundKind& kind : model.kinds()) {
+      std::vector<int32_t>& offsets = backer_rounds_.emplace_back();
+      for (const Backer& backer : kind.backers) {
+        const int32_t offset = backer.round_offset;
+        const auto at = std::ranges::lower_bound(offsets, offset);
+        if (at == offsets.end() || *at != offset) offsets.insert(at, offset);
+      }
     }
   }
 
-  Blob finish() {
-    header_.stencils = stencils_.size();
-    header_.successions = layers_.size();
-    header_.words = words_.size();
-    header_.partner_starts = partners_.starts.size();
-    header_.partners = partners_.steps.size();
-    const auto bytes = [](const auto& items) { return std::as_bytes(std::span(items)); };
-    const std::span<const std::byte> parts[] = {bytes(std::span(&header_, 1)),
-                                                bytes(stencils_),
-                                                bytes(layers_),
-                                                bytes(words_),
-                                                bytes(partners_.starts),
-                                                bytes(partners_.steps),
-                                                bytes(partners_.discounts),
-                                                bytes(continues_)};
-    size_t size = sizeof(uint32_t) * kLanes;  // For vectors that start at the last partner.
-    for (const auto part : parts) size += part.size();
-    const auto block = std::make_shared<Block>(size);
-    auto* to = reinterpret_cast<std::byte*>(block->data());
-    for (const auto part : parts) to = std::copy(part.begin(), part.end(), to);
-    return {block, {block->data(), size}};
+  Bytes build() && {
+    // The longest shot's middle goes first. Most batches then need only the first few stencils.
+    std::vector<std::vector<uint32_t>> shots(shots_.size());
+    for (size_t i = shots_.size(); i-- != 0;) {
+      const Shot shot = lay_out(shots_[i]);
+      if (!shot.rounds.empty()) number_round(shot, shot.rounds.size() / 2);
+      for (size_t round = 0; round < shot.rounds.size(); round++)
+        shots[i].push_back(number_round(shot, round));
+    }
+    add_shapes();
+    add_weightings();
+    add_shots(shots, add_rounds());
+    return std::move(arena_).finish(tables_);
   }
 
  private:
-  uint32_t add_layer(const Succession& kinds) {
-    const RoundKind& kind = kinds_[kinds.kind];
-    const size_t layer = words_.size();
-    const size_t end = layer + size_t{kEdgeIds} * header_.stride + kind.edges.size();
-    if (header_.stride > kMaxStride || 4 * (end + partners_.starts.size() + 2 * partners_.steps.size()) +
-                                               sizeof(Stencil) * stencils_.size() >
-                                           kMaxBytes) {
-      throw Error(
-          "the model's rounds are too large or too varied: its tables would pass 2 GiB. Write repeated "
-          "rounds as a loop");
+  Shot lay_out(const ShotKinds& kinds) {
+    Shot shot{.first_layers = {0}};
+    for (size_t round = 0; round < kinds.size(); round++) {
+      const RoundLayout& layout = layout_.round(kinds, round);
+      shot.rounds.push_back(&layout);
+      shot.first_layers.push_back(shot.first_layers.back() + layout.layers);
+      tables_.most_layers = std::max(tables_.most_layers, layout.layers);
     }
-    words_.resize(end);
-    const auto array = [&](Array which) { return words_.data() + layer + size_t{which} * header_.stride; };
+    // With the round before and after it, and the first layer.
+    if (3 * uint64_t{tables_.most_layers} * std::ranges::max(tables_.pitch) > kMaxPositions)
+      throw Error("the model is too large: its rounds have too many detectors");
+    return shot;
+  }
 
-    std::ranges::copy(places_.of_edge[kinds.kind], array(kEdgeIds));
-    backward_.resize(kind.detectors);
-    for (std::vector<Arc>& arcs : backward_) arcs.clear();
-    if (kinds.before != Succession::kNone) add_backward(kinds.before, Far::kNextRound, kinds.kind);
-    add_backward(kinds.kind, Far::kSameRound, kinds.kind);
+  /// Its place in `rounds_`, which rounds with the same neighbourhood share.
+  uint32_t number_round(const Shot& shot, size_t round) {
+    std::vector<std::pair<const RoundLayout*, int64_t>> neighbourhood;
+    const auto note = [&](int64_t other) {
+      const bool exists = other >= 0 && other < std::ssize(shot.rounds);
+      neighbourhood.emplace_back(exists ? shot.rounds[other] : nullptr,
+                                 exists ? shot.first_layers[other] - shot.first_layers[round] : 0);
+    };
+    for (size_t own = round == 0 ? 0 : round - 1; own <= round; own++) {
+      note(own);
+      for (const int32_t offset : backer_rounds_[shot.rounds[own]->kind]) note(own + offset);
+    }
+    const auto [known, is_new] = by_neighbourhood_.try_emplace(std::move(neighbourhood), rounds_.size());
+    if (!is_new) return known->second;
+    RoundStencils stencils{shot.rounds[round]};
+    for (const Part part : kDecodedParts)
+      stencils.by_place[index_of(part)] = find_stencils(shot, round, part);
+    rounds_.push_back(std::move(stencils));
+    return known->second;
+  }
+
+  /// By name in the round. An unused name has a `name` of UINT32_MAX.
+  std::vector<EdgeEnd> edge_ends(const Shot& shot, size_t round, Part part) const {
+    const uint32_t names_in_layer = 16 * tables_.layer_size();
+    std::vector<EdgeEnd> ends(shot.rounds[round]->layers * size_t{names_in_layer}, {UINT32_MAX});
+    for (size_t own = round == 0 ? 0 : round - 1; own <= round; own++) {
+      const RoundLayout& layout = *shot.rounds[own];
+      const RoundKind& kind = model_.kinds()[layout.kind];
+      const bool enters = own != round;
+      const int32_t shift = enters ? layout.layers * names_in_layer : 0;
+      const size_t p = index_of(part);
+      for (EdgeIndex e = kind.vertex_edges[kind.part_starts[p]];
+           e < kind.vertex_edges[kind.part_starts[p + 1]]; e++) {
+        const Far far = kind.edges[e].far;
+        const int32_t near_name = layout.near_names[e] - shift;
+        const int32_t far_name = layout.far_names[e] - shift;
+        if (!enters) ends[near_name] = {static_cast<uint32_t>(near_name), far_name, e, false};
+        if (far == (enters ? Far::kNextRound : Far::kSameRound))
+          ends[far_name] = {static_cast<uint32_t>(far_name), near_name, e, enters};
+      }
+    }
+    return ends;
+  }
+
+  std::vector<uint32_t> find_stencils(const Shot& shot, size_t round, Part part) {
+    const RoundLayout& layout = *shot.rounds[round];
+    const RoundKind& kind = model_.kinds()[layout.kind];
+    const std::vector<EdgeEnd> ends = edge_ends(shot, round, part);
+    std::vector<uint32_t> by_place(ends.size() / 16);
+    RowFacts facts;
+    for (VertexIndex v = kind.part_starts[index_of(part)]; v < kind.part_starts[index_of(part) + 1]; v++) {
+      const DetectorIndex detector = kind.detector_of[v];
+      tables_.has_hubs |= layout.rows[detector] > 1;
+      for (uint32_t row = 0; row < layout.rows[detector]; row++) {
+        const uint32_t place = layout.places[detector] + row;
+        facts.clear();
+        facts.neighbours.row = row;
+        facts.neighbours.rows = layout.rows[detector];
+        for (const EdgeEnd& end : std::span(ends).subspan(16 * size_t{place}, 16)) {
+          if (end.name != UINT32_MAX) add_lane(shot, round, end, facts);
+        }
+        by_place[place] = stencils_[index_of(part)].number(facts);
+      }
+    }
+    return by_place;
+  }
+
+  void add_lane(const Shot& shot, size_t round, const EdgeEnd& end, RowFacts& facts) {
+    const uint32_t place = end.name / 16;
+    const uint8_t lane = end.name % 16;
+    const size_t own_round = round - (end.enters ? 1 : 0);
+    const RoundKind& kind = model_.kinds()[shot.rounds[own_round]->kind];
+    const int32_t step = end.other_name - 16 * place;
+    if (!tables_.is_uniform) facts.neighbours.steps[lane] = step;
+    reach_ = std::max<int64_t>(reach_, std::abs(step) / 16);
+    facts.weights[0][lane] = kind.edges[end.edge].weight;
+    for (size_t i = 0; i < GuidedWeights().size(); i++)
+      facts.weights[1 + i][lane] = kind.guided_weights[end.edge][i];
+
+    const int64_t layer = place / tables_.layer_size();
+    const int64_t place_in_layer = place % tables_.layer_size();
+    for (const Backer& backer : kind.backers_of(end.edge)) {
+      const size_t its_round = own_round + backer.round_offset;
+      SG_CHECK(its_round < shot.rounds.size() && backer.edge < shot.rounds[its_round]->near_names.size());
+      const RoundLayout& its_layout = *shot.rounds[its_round];
+      const Part guide = model_.kinds()[its_layout.kind].edges[backer.edge].part;
+      // A row reads a plane from its own place in the same layer, whatever that part's pitch.
+      const int64_t layers_apart = shot.first_layers[its_round] - shot.first_layers[round] - layer;
+      const int64_t positions_apart = layers_apart * tables_.pitch[index_of(guide)] - place_in_layer;
+      const int64_t bit =
+          plane_bit(tables_.is_uniform, 16 * positions_apart + its_layout.near_names[backer.edge]);
+      if (std::abs(bit) > INT32_MAX)
+        throw Error("the model is too large: the pieces of an error lie too far apart");
+      facts.backers.push_back({static_cast<int32_t>(bit), guide, lane, static_cast<Weight>(backer.offer)});
+      reach_ = std::max(reach_, std::abs(bit) / 8);
+      tables_.backer_layers =
+          std::max<int64_t>(tables_.backer_layers, std::abs(layers_apart) + its_layout.layers);
+    }
+  }
+
+  void add_shapes() {
+    const auto usual_loads = [&](Part part, uint32_t load_bytes) {
+      return compiled_loads(tables_.is_uniform ? uniform_shape(part, load_bytes).loads
+                                               : stencils_[index_of(part)].usual_loads(load_bytes));
+    };
+    // A wider load takes longer, so AVX-512 has them only if that saves some.
+    const bool are_few =
+        std::max(usual_loads(Part::kFirst, 32), usual_loads(Part::kSecond, 32)) == kCompiledLoads[0];
+    tables_.load_bytes = are_few || tables_.instructions != InstructionSet::kAvx512 ? 32 : 64;
+    for (const Part part : kDecodedParts) {
+      const uint32_t loads = tables_.loads[index_of(part)] = usual_loads(part, tables_.load_bytes);
+      tables_.shapes[index_of(part)] =
+          tables_.is_uniform ? add_shape(arena_, uniform_shape(part, tables_.load_bytes), loads)
+                             : stencils_[index_of(part)].add_shapes(arena_, tables_.load_bytes, loads);
+    }
+    // A row's own byte may lie past the end of a plane with a smaller pitch.
+    tables_.margin = (reach_ + 2 * tables_.layer_size() + 128) / 64 * 64;
+  }
+
+  Shape uniform_shape(Part part, uint32_t load_bytes) const {
+    return plan_shape({layout_.uniform_steps(part)}, tables_.instructions, load_bytes);
+  }
+
+  void add_weightings() {
+    std::vector<Weighting> weightings;
+    for (const Rule rule : kRules) {
+      for (const HalfPass& pass : half_passes(model_.parts(), rule)) {
+        if (std::ranges::find(weightings, pass, &Weighting::pass) == weightings.end())
+          weightings.push_back(
+              stencils_[index_of(pass.part)].add_weighting(arena_, pass, tables_.is_uniform));
+      }
+    }
+    tables_.weightings = arena_.add(weightings);
+  }
+
+  /// Returns their offsets.
+  std::vector<Offset> add_rounds() {
+    const uint32_t stencils = std::ranges::max(stencils_, {}, &Stencils::size).size();
+    tables_.stencil_bytes = stencils <= 1 << 16 ? 2 : 4;
+    tables_.site_bits = 2 + std::bit_width(tables_.most_layers * std::ranges::max(tables_.pitch));
+    tables_.sites_have_stencils = tables_.site_bits + std::bit_width(stencils) <= 32;
+    std::vector<RoundTables> all;
+    for (const RoundStencils& round : rounds_) {
+      const RoundLayout& layout = *round.layout;
+      RoundTables& tables =
+          all.emplace_back(RoundTables{.detectors = static_cast<uint32_t>(layout.places.size()),
+                                       .layers = layout.layers,
+                                       .sites = add_sites(round)});
+      for (const Part part : kDecodedParts) {
+        const std::vector<uint32_t>& wide = round.by_place[index_of(part)];
+        tables.stencil_ends[index_of(part)] = std::ranges::max(wide) + 1;
+        tables.stencils[index_of(part)] = tables_.stencil_bytes == 2
+                                              ? arena_.add(std::vector<uint16_t>(wide.begin(), wide.end()))
+                                              : arena_.add(wide);
+      }
+      for (size_t part = 0; part < kPartCount; part++) tables.numbers[part] = add_numbers(layout, part);
+    }
+    std::vector<Offset> offsets;
+    for (Offset offset = arena_.add(all, 64); offsets.size() < all.size(); offset += sizeof(RoundTables))
+      offsets.push_back(offset);
+    return offsets;
+  }
+
+  Offset add_sites(const RoundStencils& round) {
+    const RoundKind& kind = model_.kinds()[round.layout->kind];
+    std::vector<uint32_t> sites;
     for (DetectorIndex detector = 0; detector < kind.detectors; detector++) {
-      const uint32_t place = places_.of_detector[kinds.kind][detector];
-      forward_.clear();
-      for (EdgeIndex e = kind.first_edge[detector], i = 0; e < kind.first_edge[detector + 1]; e++, i++) {
-        const Edge& edge = kind.edges[e];
-        forward_.push_back({distance(kinds.kind, edge, kinds.after) << kWeightBits | edge.weight, i});
-        if (i % kPlaceEdges != 0) continue;
-        array(kFirstEdges)[place + i / kPlaceEdges] = e;
-        array(kPartnerGroups)[place + i / kPlaceEdges] =
-            partners_.add(kinds, e, kind.first_edge[detector + 1]);
-      }
-      array(kPlaces)[detector] = place;
-      array(kDetectors)[place] = detector;
-      array(kSites)[place] = add_stencils(forward_, backward_[detector]);
+      const Part part = kind.part_of(detector);
+      const uint32_t place = round.layout->places[detector];
+      const bool has_stencil = tables_.sites_have_stencils && part != Part::kHeralds;
+      const uint32_t stencil = has_stencil ? round.by_place[index_of(part)][place] : 0;
+      sites.push_back(stencil << tables_.site_bits | place << 2 | index_of(part));
     }
-    return share_layer(layer);
+    return arena_.add(sites);
   }
 
-  /// Drops the last layer if an earlier one has the same words, and returns the one to use. Rounds near the
-  /// ends of a shot are often like its body, and then share its place in the cache.
-  uint32_t share_layer(size_t layer) {
-    const std::span<const uint32_t> words = std::span(words_).subspan(layer);
-    const size_t hash =
-        std::hash<std::string_view>()({reinterpret_cast<const char*>(words.data()), words.size_bytes()});
-    const size_t earlier = layers_by_hash_.try_emplace(hash, layer).first->second;
-    if (earlier == layer || !std::equal(words.begin(), words.end(), words_.begin() + earlier)) return layer;
-    words_.resize(layer);
-    return earlier;
-  }
-
-  /// From the position of an edge's lower end, in a round of `kind`, to that of its upper end.
-  uint32_t distance(uint32_t kind, const Edge& edge, uint32_t next_kind) const {
-    const auto& places = places_.of_detector;
-    if (edge.far == Far::kBoundary) return 0;
-    if (edge.far == Far::kSameRound) return places[kind][edge.to] - places[kind][edge.from];
-    return header_.stride + places[next_kind][edge.to] - places[kind][edge.from];
-  }
-
-  void add_backward(uint32_t lower_kind, Far far, uint32_t upper_kind) {
-    const RoundKind& lower = kinds_[lower_kind];
-    for (EdgeIndex e = 0; e < lower.edges.size(); e++) {
-      const Edge& edge = lower.edges[e];
-      if (edge.far != far || edge.weight == 0) continue;
-      const uint32_t step = -distance(lower_kind, edge, upper_kind);
-      backward_[edge.to].push_back(
-          {step << kWeightBits | edge.weight, step * kPlaceEdges + e - lower.first_edge[edge.from]});
+  Offset add_numbers(const RoundLayout& layout, size_t part) {
+    constexpr size_t kMaxRoundEdges = 1 << 24;
+    const RoundKind& kind = model_.kinds()[layout.kind];
+    if (kind.first_absent() > kMaxRoundEdges)
+      throw Error("the model is too large: a round has over {} edges", kMaxRoundEdges);
+    std::vector<uint32_t> numbers(size_t{layout.layers} * tables_.pitch[part] * tables_.plane_width());
+    int64_t last_bit = -1;
+    for (EdgeIndex e = kind.vertex_edges[kind.part_starts[part]];
+         e < kind.vertex_edges[kind.part_starts[part + 1]]; e++) {
+      const int64_t bit = plane_bit(tables_.is_uniform, layout.near_names[e]);
+      SG_CHECK(std::exchange(last_bit, bit) < bit);
+      uint32_t& number = numbers[bit / 8];
+      number = (number == 0 ? e << 8 : number) | 1 << bit % 8;
     }
+    return arena_.add(numbers);
   }
 
-  Site add_stencils(std::span<const Arc> forward, std::span<const Arc> backward) {
-    const size_t most = std::max({forward.size(), backward.size(), size_t{1}});
-    chain_.assign((most + kPlaceEdges - 1) / kPlaceEdges, {});
-    for (size_t i = 0; i < chain_.size(); i++) chain_[i].edges[0] = i * kPlaceEdges;
-    uint32_t lightest = kNoWeight;
-    for (const auto& [arcs, first_lane] : {std::pair(forward, 0U), std::pair(backward, kPlaceEdges)}) {
-      for (size_t i = 0; i < arcs.size(); i++) {
-        const uint32_t weight = arcs[i].step & kWeightMask;
-        if (weight == 0) continue;
-        Stencil& stencil = chain_[i / kPlaceEdges];
-        stencil.steps[first_lane + i % kPlaceEdges] = arcs[i].step;
-        stencil.edges[first_lane + i % kPlaceEdges] = arcs[i].edge;
-        lightest = std::min(lightest, weight);
-      }
+  /// `shots` has each round's place in `offsets`.
+  void add_shots(std::vector<std::vector<uint32_t>>& shots, const std::vector<Offset>& offsets) {
+    for (std::vector<uint32_t>& shot : shots) {
+      for (uint32_t& round : shot) round = offsets[round];
     }
-    header_.lightest = std::min(header_.lightest, lightest);
-    key_.assign(reinterpret_cast<const char*>(chain_.data()), chain_.size() * sizeof(Stencil));
-    const auto [entry, is_new] = chains_.try_emplace(key_, stencils_.size());
-    if (is_new) {
-      stencils_.insert(stencils_.end(), chain_.begin(), chain_.end());
-      continues_.resize(stencils_.size(), 1);
-      continues_.back() = 0;
-      header_.widest = std::max<uint32_t>(header_.widest, chain_.size());
+    if (tables_.shortest_long != UINT64_MAX) {
+      std::vector<Offset> slots = shots.back();
+      const Folding& folding = tables_.long_shot;
+      slots.erase(slots.begin() + folding.head + folding.period, slots.end() - folding.tail);
+      tables_.long_rounds = arena_.add(slots);
     }
-    return entry->second << kWeightBits | lightest;
+    std::vector<Offset> short_shots;
+    short_shots.reserve(shots.size());
+    for (const std::vector<uint32_t>& shot : shots) short_shots.push_back(arena_.add(shot));
+    tables_.short_shots = arena_.add(short_shots);
   }
 
-  std::span<const RoundKind> kinds_;
-  Places places_;
-  PartnerLists partners_;
-  Header header_;
-  std::vector<Stencil> stencils_;
-  std::vector<uint8_t> continues_;
-  std::vector<uint32_t> layers_;
-  std::vector<uint32_t> words_;
-  std::unordered_map<std::string, uint32_t> chains_;  ///< From a detector's stencils to the first's number.
-
-  std::unordered_map<size_t, size_t> layers_by_hash_;
-
-  // Reused from detector to detector.
-  std::vector<Arc> forward_;
-  std::vector<std::vector<Arc>> backward_;  ///< By detector.
-  std::vector<Stencil> chain_;
-  std::string key_;
+  const Model& model_;
+  Tables tables_{};
+  std::vector<ShotKinds> shots_;  ///< By length. One that the model doesn't allow is empty.
+  Layout layout_;
+  std::vector<std::vector<int32_t>> backer_rounds_;  ///< By kind: its backers' distinct `round_offset`s.
+  std::array<Stencils, kPartCount> stencils_;
+  std::vector<RoundStencils> rounds_;
+  std::map<std::vector<std::pair<const RoundLayout*, int64_t>>, uint32_t> by_neighbourhood_;
+  int64_t reach_ = 0;  ///< The most bytes from a row to a neighbour's cell, or to a backer.
+  Arena arena_;
 };
 
 }  // namespace
 
-Tables::Tables(ByteView bytes) {
-  const auto* counts = reinterpret_cast<const Header*>(bytes.data());
-  stride = counts->stride;
-  second_part = counts->second_part;
-  widest = counts->widest;
-  lightest = counts->lightest;
-  stencils = reinterpret_cast<const Stencil*>(counts + 1);
-  layers = reinterpret_cast<const uint32_t*>(stencils + counts->stencils);
-  const uint32_t* const words = layers + counts->successions;
-  const auto array = [&](Array which) { return words + size_t{which} * stride; };
-  places = array(kPlaces);
-  sites = array(kSites);
-  detectors = array(kDetectors);
-  first_edges = array(kFirstEdges);
-  partner_groups = array(kPartnerGroups);
-  edge_ids = array(kEdgeIds);
-  partner_starts = words + counts->words;
-  partner_steps = partner_starts + counts->partner_starts;
-  partner_discounts = partner_steps + counts->partners;
-  continues = reinterpret_cast<const uint8_t*>(partner_discounts + counts->partners);
+Bytes build_tables(const Model& model, InstructionSet instructions) {
+  return Builder(model, instructions).build();
 }
-
-Blob build_tables(const Model& model) { return Builder(model).finish(); }
 
 }  // namespace seamgrid::kernel

@@ -1,80 +1,173 @@
 #pragma once
 
-// A model's graph, as the kernel reads it: each detector's edges in one vector, relative to the detector, so
-// that detectors with like surroundings share them.
+// The kernel's view of a model. docs/kernel.md explains the design; these are its words.
+//
+// A *row* is a vertex's sixteen *lanes*: the boundary, itself, and up to fourteen neighbours in edge order. A
+// hub has several rows. The rows of a part have *places* in their round and *positions* in a batch, both in
+// the vertices' order. A round takes one or more *layers* of `pitch` positions.
+//
+// An edge has a *name* at each end: 16 * position + lane. Its lesser names are in edge order. A *plane* has a
+// bit for each lesser name of a part.
+//
+// Rows whose neighbours are at the same offsets share a *shape*, and those with the same weights and backers
+// too share a *stencil*. If padding leaves each part a single shape, the tables are *uniform*.
 
+#include <array>
+#include <cstddef>
 #include <cstdint>
 
-#include "base/lanes/target.h"
-#include "decode/kernel/places.h"
+#include "base/lanes/divisor.h"
+#include "base/lanes/instruction_set.h"
+#include "decode/rule.h"
 
 namespace seamgrid::kernel {
 
-/// A detector of a slab: (round + 1) * `Tables::stride` + its place. The rounds beside the slab have them
-/// too.
-using Position = uint32_t;
-/// An edge of a slab: its lower end's position * kPlaceEdges + its number among that end's edges. Within a
-/// part these sort in edge order, and the order between parts changes nothing.
-using EdgeId = uint32_t;
-/// Vector code compares and indexes edges with signed words.
-constexpr uint32_t kMaxPositions = INT32_MAX / kPlaceEdges;
+constexpr uint32_t kBoundaryLane = 0;
+constexpr uint32_t kOwnLane = 1;
+constexpr uint32_t kFirstNeighbourLane = 2;
+static_assert(kFirstNeighbourLane + kMaxPairingNeighbours == 16);
 
-/// Many words hold a weight in their low bits.
-constexpr uint32_t kWeightBits = 6;
-constexpr uint32_t kWeightMask = (1 << kWeightBits) - 1;
-/// Stands for the lightest of no edges.
-constexpr uint32_t kNoWeight = kMaxWeight + 1;
-static_assert(kNoWeight < kWeightMask);
+/// Names must compare as signed numbers.
+constexpr uint64_t kMaxPositions = (uint64_t{1} << 27) - 1;
 
-/// How a lowered weight is kept: the greatest discount wins, and 0 is none. It is its own inverse.
-constexpr uint32_t discount_for(uint32_t weight) { return weight ^ kWeightMask; }
-/// Added to a partner's discount.
-constexpr uint32_t kInSecondPart = 1 << kWeightBits;
+/// Bytes from the start of the tables. 0 is none.
+using Offset = uint32_t;
 
-/// Some of a detector's edges, one to a lane. The first half has those that it is the lower end of, in edge
-/// order, and the second has those that it is the upper end of. Unused lanes are 0.
-struct Stencil {
-  /// (The other end's position less this one's) << kWeightBits | weight. The difference is 0 for the
-  /// boundary.
-  uint32_t steps[kLanes];
-  /// The edge's id, less this position * kPlaceEdges. The first half's are consecutive, and lane 0 has its
-  /// own even if it is unused.
-  uint32_t edges[kLanes];
-};
-static_assert(kLanes == 2 * kPlaceEdges);
+/// The weight of a lane without an edge. Two reaches never sum to it, nor to two strides over it modulo 256.
+constexpr Weight kNoEdge = 210;
 
-/// A detector's first stencil << kWeightBits | the least weight of its edges.
-using Site = uint32_t;
-/// Stencil 0 is empty.
-constexpr Site kNoEdges = kNoWeight;
+/// By lane. The own lane has the least of the others.
+struct alignas(16) Weights : std::array<Weight, 16> {};
 
-/// A view of the bytes of `build_tables`.
-struct Tables {
-  explicit Tables(ByteView bytes);
-  Tables() = default;
+constexpr uint32_t kMaxLoads = 15;
+/// The numbers of loads for which the steps that read rows are compiled.
+constexpr std::array<uint32_t, 6> kCompiledLoads{3, 4, 5, 6, 9, kMaxLoads};
+/// Every `Backers` has shuffles for this many loads, and for an even number.
+constexpr uint32_t kLeastBackerLoads = 4;
 
-  uint32_t stride = 0;       ///< The places of a round. At least 1.
-  uint32_t second_part = 0;  ///< Its first place.
-  uint32_t widest = 0;       ///< The most stencils of any one detector.
-  uint32_t lightest = 0;     ///< The least weight of any edge that can fill, or kNoWeight.
-  const Stencil* stencils = nullptr;
-  const uint8_t* continues = nullptr;  ///< By stencil: 1 if the next one has more of the detector's edges.
-
-  /// By `succession_index`: the round's *layer*, which is where its entries start in the arrays below.
-  const uint32_t* layers = nullptr;
-  const uint32_t* places = nullptr;          ///< By detector.
-  const Site* sites = nullptr;               ///< By a detector's first place.
-  const DetectorIndex* detectors = nullptr;  ///< By a detector's first place.
-  const EdgeIndex* first_edges = nullptr;    ///< By place.
-  const uint32_t* partner_groups = nullptr;  ///< By place: where its edges' `partner_starts` start.
-  const EdgeId* edge_ids = nullptr;          ///< By edge, as if its round's positions started at 0.
-
-  const uint32_t* partner_starts = nullptr;     ///< An edge's partners end where the next one's start.
-  const uint32_t* partner_steps = nullptr;      ///< By partner: its id less the edge's.
-  const uint32_t* partner_discounts = nullptr;  ///< By partner.
+/// How to read the cells of a row's lanes with a few wide loads. Only the `shuffles` in use are stored.
+struct alignas(32) Shape {
+  /// By lane: the edge's name at its other end, less 16 * this row's position. 0 for the boundary.
+  std::array<int32_t, 16> steps;
+  uint32_t loads;
+  std::array<int32_t, kMaxLoads> offsets;  ///< By load, from this row's cell.
+  uint32_t row;                            ///< Which of its vertex's `rows` this is.
+  uint32_t rows;
+  /// By load. With AVX2 it puts the load's cells in their lanes, and with AVX-512 it adds them to those
+  /// before.
+  alignas(32) std::array<std::array<uint8_t, 32>, kMaxLoads> shuffles;
 };
 
-/// Throws `Error` if the model is past the limits of docs/kernel.md.
-Blob build_tables(const Model& model);
+/// How to read up to 64 backers' bits from a plane, each into a *slot*. Only the `shuffles` in use are
+/// stored.
+struct alignas(64) Backers {
+  uint16_t loads;
+  uint8_t first_slot;
+  bool has_narrow_ends;                    ///< Whether 32 bytes will do for the first and the last load.
+  std::array<int32_t, kMaxLoads> offsets;  ///< By load, from the row's own byte of the plane.
+  std::array<uint8_t, 64> bits;            ///< By slot: its bit in its byte, or 0.
+  union {
+    /// With AVX-512, as in `Shape`. With AVX2, load i has 16 bytes, for the 32 slots from 32 * (i % 2).
+    std::array<std::array<uint8_t, 64>, kMaxLoads> shuffles;
+    std::array<int32_t, 64> bytes;  ///< For portable code, by slot.
+  };
+};
+
+/// What one part's result can do to a stencil's weights.
+struct Backing {
+  Offset backers;
+  Offset offer_of;  ///< By slot, and for slot 64 too, which offers nothing: uint16_t bytes from `offers`.
+  Offset offers;    ///< `Weights`, with 255 in the lanes that a backer leaves alone.
+  Offset next;      ///< Another `Backing`, if one can't hold all backers.
+};
+static_assert(sizeof(Backing) == sizeof(Weights), "lists give a stencil as its offset in both arrays");
+
+struct Guidance {
+  Offset backings;        ///< By stencil.
+  Offset shared_backers;  ///< Set if all stencils have the same `Backers`, which then stay in registers.
+  uint32_t loads;         ///< Enough for the backers of nearly all rows.
+  bool has_next;          ///< Whether any backing has a `next`.
+};
+
+/// The weights of one kind of half-pass.
+struct Weighting {
+  HalfPass pass;
+  Offset weights;                             ///< By stencil, before any backer lowers them.
+  std::array<Guidance, kPartCount> guidance;  ///< By guiding part.
+};
+
+/// A round, among given neighbours. Arrays by part have nothing for the heralds but `numbers`.
+struct RoundTables {
+  uint32_t detectors;
+  uint32_t layers;
+  Offset sites;  ///< By detector: stencil << `Tables::site_bits` | place << 2 | part.
+  /// By place: a stencil's number, of `Tables::stencil_bytes`.
+  std::array<Offset, kPartCount> stencils;
+  std::array<uint32_t, kPartCount> stencil_ends;  ///< All of those numbers are lower.
+  /// By byte of the round's plane: the `EdgeIndex` of its first edge << 8 | the bits that are edges.
+  std::array<Offset, kPartCount> numbers;
+};
+
+/// The start of the tables' bytes.
+struct alignas(64) Tables {
+  InstructionSet instructions;
+  bool is_uniform;
+  bool has_hubs;
+  bool has_heralds;
+  bool sites_have_stencils;  ///< False if they don't fit.
+  uint32_t site_bits;
+  uint32_t stencil_bytes;                  ///< 2 or 4.
+  std::array<uint32_t, kPartCount> pitch;  ///< kFirst and kSecond have the same, which is `layer_size`.
+  Divisor by_layer_size;
+  uint32_t most_layers;    ///< Of any round.
+  uint32_t backer_layers;  ///< The most from a row to one of its backers.
+  uint32_t margin;         ///< No load of cells or of a plane goes further than this outside the batch.
+
+  uint32_t load_bytes;                     ///< Of a shape's loads: 32 or 64.
+  std::array<uint32_t, kPartCount> loads;  ///< Enough for nearly all rows. Every shape has shuffles for them.
+  std::array<Offset, kPartCount> shapes;  ///< If uniform, the one `Shape`. Otherwise its `Offset` by stencil.
+
+  Offset weightings;
+
+  /// A shot that is long enough for `long_shot.head` and `long_shot.tail` has its rounds' tables at these
+  /// slots of `long_rounds`, an array of offsets. The folding is the model's, with the rounds added whose
+  /// neighbours differ.
+  Folding long_shot;
+  Offset long_rounds;
+  /// For shorter shots, by (length - `shortest`) / period: such an array by round.
+  Offset short_shots;
+  Round shortest;
+  Round shortest_long;
+
+  template <class T>
+  const T* at(Offset offset) const {
+    return reinterpret_cast<const T*>(reinterpret_cast<const uint8_t*>(this) + offset);
+  }
+
+  uint32_t layer_size() const { return pitch[index_of(Part::kFirst)]; }
+  /// Bytes of a plane for each position. Uniform rows have their lesser names in lanes 0 and 9 to 15.
+  uint32_t plane_width() const { return is_uniform ? 1 : 2; }
+
+  const RoundTables& round(Round round, Round shot_length) const {
+    if (shot_length == kEndless || shot_length >= shortest_long)
+      return *at<RoundTables>(at<Offset>(long_rounds)[long_shot.slot(round, shot_length)]);
+    const Round shot = shot_length == shortest ? 0 : (shot_length - shortest) / long_shot.period;
+    return *at<RoundTables>(at<Offset>(at<Offset>(short_shots)[shot])[round]);
+  }
+
+  const Weighting& weighting(const HalfPass& pass) const {
+    const auto* found = at<Weighting>(weightings);
+    while (found->pass != pass) found++;
+    return *found;
+  }
+};
+
+/// A lesser name's bit in its plane.
+constexpr int64_t plane_bit(bool is_uniform, int64_t name) {
+  return is_uniform ? (name >> 4) * 8 + (name & 7) : name;
+}
+
+/// The model has version 2. The bytes must be put at a multiple of 64.
+Bytes build_tables(const Model& model, InstructionSet instructions);
 
 }  // namespace seamgrid::kernel

@@ -1,127 +1,351 @@
 #include "grid/chain/chain.h"
 
-#include <optional>
+#include <ranges>
 
-#include "grid/chain/pass.h"
+#include "decode/half_pass.h"
+#include "grid/chain/quiet_tree.h"
+#include "grid/chain/slice.h"
+#include "grid/scratch.h"
 
 namespace seamgrid {
+namespace chain {
 namespace {
 
-/// A box's one or two passes.
-class ChainPart final : public WindowPart {
+/// Where a box lies in its chain. If there are two chains, the two boxes of a slice are *twins*.
+struct Place {
+  Place(const Model& model, const Split& window, BoxIndex box) {
+    chains = window.shape.x == 2 && has_independent_parts(model, window.rule) ? 2 : 1;
+    chain = box % chains;
+    slice = box / chains;
+    halo = least_slice_rounds(model);
+    const uint64_t rounds = window.slab.rounds();
+    slices = std::clamp<uint64_t>(rounds / halo, 1, window.shape.units() / chains);
+    const auto start = [&](uint32_t of) {
+      return static_cast<uint32_t>(std::min(of, slices) * rounds / slices);
+    };
+    own = {start(slice), start(slice + 1)};
+    input = {own.begin - (has_cut(kEarlier) ? halo : 0), own.end + (has_cut(kLater) ? halo : 0)};
+  }
+
+  bool is_empty() const { return slice >= slices; }
+  bool has_cut(Side side) const {
+    return !is_empty() && (side == kEarlier ? slice != 0 : slice + 1 != slices);
+  }
+  BoxIndex box_of(uint32_t other_slice) const { return other_slice * chains + chain; }
+  BoxIndex neighbour(Side side) const { return box_of(side == kEarlier ? slice - 1 : slice + 1); }
+  /// Twins halve their rounds.
+  RoundRange result(uint32_t of_chain) const {
+    return {own.begin + own.size() * of_chain / chains, own.begin + own.size() * (of_chain + 1) / chains};
+  }
+
+  uint32_t chains, chain;
+  uint32_t slices, slice;
+  uint32_t halo;
+  RoundRange own;
+  RoundRange input;
+};
+
+/// Starts each message.
+struct Heading {
+  enum Kind : uint32_t { kStride, kPeeling, kEdges, kReport, kVerdict, kTwinEdges, kTwinStuck };
+
+  uint32_t pass;  ///< From 1.
+  Kind kind;
+  uint32_t stride;
+  uint32_t hops;  ///< The longest run of letters that led to this one.
+
+  /// The letters across one cut are read in this order.
+  auto turn() const { return std::tuple(pass, kind, stride); }
+};
+
+/// The letters from one neighbour that have come before their turn. Their memory is used again.
+class Inbox {
  public:
-  ChainPart(const GridWindow& window, BoxIndex box, RoundsView defects)
-      : window_(window),
-        box_(box),
-        own_(own_rounds(window.shape, box, window.slab)),
-        tree_(box, window.shape.units()) {
-    defects_.add_rounds(defects);
-    pass_.emplace(0, window.shape, box, post_, tree_);
+  void clear() {
+    for (Letter& letter : letters_) letter.heading = {};
   }
 
-  void receive(BoxIndex from, ByteView message) override {
-    if (finished()) return;
-    if (SettleTree::is_tree_message(message)) {
-      tree_.receive(from, message);
-      return pass_->hear_from_tree();
-    }
-    MessageReader body(message);
-    const auto header = body.get<ChainHeader>();
-    if (header.kind != ChainHeader::Kind::kFirstPass)
-      return pass_->receive(from < box_ ? kBefore : kAfter, header, body);
-    post_.count(header);
-    body.append_rest(first_pass_);
-    first_pass_letters_++;
+  /// Those before `now` are no longer wanted.
+  void add(const Heading& heading, ByteView body, const Heading& now) {
+    auto spare =
+        std::ranges::find_if(letters_, [&](const Letter& old) { return old.heading.turn() < now.turn(); });
+    Letter& letter = spare != letters_.end() ? *spare : letters_.emplace_back();
+    letter.heading = heading;
+    letter.body.assign(body.begin(), body.end());
   }
 
-  bool advance(Kernel& /*kernel*/, Outbox& outbox) override {
-    if (step_ == Step::kFirstPass && advance_pass({}, outbox)) {
-      step_ = window_.rule == Rule::kPlain || failed() ? Step::kFinished : Step::kSecondPass;
-      if (step_ == Step::kSecondPass) share_first_pass(outbox);
-    }
-    if (step_ == Step::kSecondPass && first_pass_letters_ == 0 && advance_pass(first_pass_, outbox))
-      step_ = Step::kFinished;
-    return false;
-  }
-
-  bool finished() const override { return step_ == Step::kFinished; }
-  bool failed() const override { return pass_->failed(); }
-  std::span<const SlabEdge> edges() const override { return edges_; }
-  GridCounts counts() const override {
-    return {post_.messages(), tree_.messages_sent(), defects_grown_, post_.exchanges()};
+  struct Letter {
+    Heading heading;
+    Bytes body;
+  };
+  const Letter* find(const Heading& now) const {
+    const auto found =
+        std::ranges::find(letters_, now.turn(), [](const Letter& one) { return one.heading.turn(); });
+    return found == letters_.end() ? nullptr : &*found;
   }
 
  private:
-  enum class Step : uint8_t { kFirstPass, kSecondPass, kFinished };
+  std::vector<Letter> letters_;
+};
 
-  /// Returns whether it has ended.
-  bool advance_pass(std::optional<std::span<const SlabEdge>> first_pass, Outbox& outbox) {
-    if (!pass_->has_started() && own_.size() != 0) {
-      Slab slab = window_.slab;
-      slab.begin += own_.begin;
-      slab.end = slab.begin + defects_.rounds();
-      const GraphPart part = box_ % 2 == 0 ? GraphPart::kFirst : GraphPart::kSecond;
-      pass_->start(*window_.model, {.slab = slab,
-                                    .is_cut = {own_.begin != 0, own_.end != window_.slab.rounds()},
-                                    .part = window_.shape.x == 1 ? GraphPart::kBoth : part,
-                                    .defects = defects_,
-                                    .offset = own_.begin,
-                                    .first_pass = first_pass});
+struct Memory {
+  Slice slice;
+  std::array<Inbox, 2> inboxes;
+  Bytes outgoing;
+  Bytes from_twin;
+};
+
+/// One slice's letters, and the order of its steps.
+class ChainPart final : public WindowPart, private HalfPassRunner {
+ public:
+  ChainPart(const GridWindow& window, BoxIndex box, RoundsView defects)
+      : place_(window.model->model(), window, box),
+        all_passes_(window.model->half_passes(window.rule)),
+        passes_(place_.chains == 1 ? all_passes_ : all_passes_.subspan(place_.chain, 1)),
+        run_(passes_),
+        tree_(place_.slice, place_.slices) {
+    if (place_.is_empty()) {
+      progress_ = Progress::kFinished;
+      return;
     }
-    if (!pass_->advance(outbox)) return false;
-    if (failed() || own_.size() == 0) return true;
-    pass_->kernel().append_edges(edges_);
-    defects_grown_ += pass_->kernel().defects();
+    for (Inbox& inbox : memory_->inboxes) inbox.clear();
+    tree_.start_half_pass();
+    const auto cut = [&](Side side, uint32_t round) {
+      return place_.has_cut(side) ? std::optional(round - place_.input.begin) : std::nullopt;
+    };
+    const Slab& slab = window.slab;
+    slice_.load(*window.model,
+                {slab.shot_length, slab.begin + place_.input.begin, slab.begin + place_.input.end}, defects,
+                {cut(kEarlier, place_.own.begin), cut(kLater, place_.own.end)});
+  }
+
+  void receive(BoxIndex from, ByteView message) override {
+    MessageReader reader(message);
+    const auto heading = reader.get<Heading>();
+    const uint32_t from_slice = from / place_.chains;
+    switch (heading.kind) {
+      case Heading::kReport:
+        if (heading.pass > settled_passes_) tree_.add(from_slice, reader.get<QuietReport>());
+        break;
+      case Heading::kVerdict:
+        verdict_ = reader.get<QuietReport>();
+        break;
+      case Heading::kTwinEdges:
+      case Heading::kTwinStuck:
+        twin_ = heading.kind;
+        memory_->from_twin.assign(reader.rest().begin(), reader.rest().end());
+        break;
+      default:
+        memory_->inboxes[from_slice < place_.slice ? kEarlier : kLater].add(heading, reader.rest(), now_);
+    }
+  }
+
+  bool advance(Outbox& outbox) override {
+    if (finished()) return false;
+    outbox_ = &outbox;
+    progress_ = run_.advance(*this);
+    if (place_.chains == 2 && finished()) progress_ = meet_twin();
+    return progress_ == Progress::kWorking;
+  }
+
+  bool finished() const override { return progress_ == Progress::kFinished || failed(); }
+  bool failed() const override { return progress_ == Progress::kStuck; }
+  RoundRange result_rounds() const override { return place_.result(place_.chain); }
+  GridCounts counts() const override { return counts_; }
+  void append(Round begin, Round end, RoundLists& edges) override { slice_.append_edges(begin, end, edges); }
+
+ private:
+  void start(const HalfPass& pass) override {
+    now_ = {.pass = now_.pass + 1, .kind = Heading::kStride};
+    part_ = pass.part;
+    last_news_ = {};
+    counts_.defects_grown += slice_.pair(pass);
+    start_stride();
+  }
+
+  Progress advance() override {
+    if (now_.kind == Heading::kStride && has_settled()) {
+      if (std::exchange(verdict_, std::nullopt)->is_stuck != 0) return Progress::kStuck;
+      slice_.start_peeling();
+      start_exchange(Heading::kPeeling);
+    }
+    if (now_.kind == Heading::kEdges) return hear_edges() ? Progress::kFinished : Progress::kWaiting;
+    if (!exchange()) return Progress::kWaiting;
+    if (now_.kind == Heading::kStride) {
+      slice_.end_stride();
+      start_stride();
+    } else {
+      slice_.end_peeling();
+      start_exchange(Heading::kEdges);
+      send_edges();
+    }
+    return Progress::kWorking;
+  }
+
+  /// A quiet slice goes on taking strides, since its neighbours can't know that it has no news.
+  void start_stride() {
+    if (slice_.is_quiet()) tree_.add(place_.slice, {last_news_, slice_.has_odd_cluster()});
+    slice_.grow();
+    start_exchange(Heading::kStride);
+  }
+
+  /// Passes reports up the tree, and its verdict down.
+  bool has_settled() {
+    if (const std::optional<QuietReport> report = tree_.take_report()) {
+      if (place_.slice == 0) {
+        verdict_ = report;
+      } else {
+        send_on_tree(tree_.parent(), Heading::kReport, *report);
+      }
+    }
+    if (!verdict_) return false;
+    for (const uint32_t child : tree_.children() | std::views::reverse)
+      send_on_tree(child, Heading::kVerdict, *verdict_);
+    settled_passes_ = now_.pass;
+    tree_.start_half_pass();
     return true;
   }
 
-  /// An edge's partners are within a round of it, in either part of the graph.
-  void share_first_pass(Outbox& outbox) {
-    pass_.emplace(1, window_.shape, box_, post_, tree_);
-    if (own_.size() == 0) return;
-    std::vector<SlabEdge> near;
-    for (const BoxIndex other : chain_neighbours(window_.shape, box_, window_.slab, Rule::kCorrelated)) {
-      const RoundRange rounds = own_rounds(window_.shape, other, window_.slab);
-      near.clear();
-      std::ranges::copy_if(edges_, std::back_inserter(near), [&](SlabEdge edge) {
-        return edge.round + 1 >= rounds.begin && edge.round <= rounds.end;
-      });
-      post_.send<SlabEdge>(outbox, other, {.kind = ChainHeader::Kind::kFirstPass}, near);
-      first_pass_letters_--;
-    }
-    first_pass_.insert(first_pass_.end(), edges_.begin(), edges_.end());
-    edges_.clear();
+  void start_exchange(Heading::Kind kind) {
+    now_.kind = kind;
+    now_.stride++;
+    if (kind != Heading::kStride) now_.stride = 0;
+    for (const Side side : kSides) is_due_[side] = is_awaited_[side] = place_.has_cut(side);
   }
 
-  GridWindow window_;
-  BoxIndex box_;
-  RoundRange own_;
-  RoundLists defects_;
-  SettleTree tree_;
-  ChainPost post_;
-  Step step_ = Step::kFirstPass;
-  std::optional<ChainPass> pass_;
-  std::vector<SlabEdge> first_pass_;
-  int first_pass_letters_ = 0;  ///< Received less sent. Each neighbour sends one and gets one.
-  std::vector<SlabEdge> edges_;
-  uint64_t defects_grown_ = 0;
+  /// Returns whether it is complete.
+  bool exchange() {
+    write_letters();
+    for (const Side side : kSides) {
+      const std::optional<ByteView> letter = take_letter(side);
+      if (!letter) continue;
+      if (!letter->empty()) last_news_[side] = now_.stride;
+      slice_.hear(side, MessageReader(*letter));
+      write_letters();
+    }
+    return !is_awaited_[kEarlier] && !is_awaited_[kLater];
+  }
+
+  void write_letters() {
+    for (const Side side : kSides) {
+      if (!is_due_[side] || (slice_.relays() && is_awaited_[opposite(side)])) continue;
+      is_due_[side] = false;
+      Bytes& letter = start_message(now_.kind, slice_.relays() ? counts_.exchanges : hops_before_);
+      slice_.write(side, letter);
+      if (letter.size() != sizeof(Heading)) last_news_[side] = now_.stride;
+      send_letter(place_.neighbour(side));
+    }
+  }
+
+  std::optional<ByteView> take_letter(Side side) {
+    const Inbox::Letter* letter = is_awaited_[side] ? memory_->inboxes[side].find(now_) : nullptr;
+    if (letter == nullptr) return std::nullopt;
+    is_awaited_[side] = false;
+    counts_.exchanges = std::max(counts_.exchanges, letter->heading.hops);
+    if (!is_awaited_[opposite(side)]) hops_before_ = counts_.exchanges;
+    return letter->body;
+  }
+
+  /// A neighbour's next half-pass is guided by the edges in its halo. After the last, the later one only
+  /// needs the edges that are carried into its rounds.
+  void send_edges() {
+    const bool is_last = now_.pass == passes_.size();
+    const uint32_t begin = place_.own.begin - place_.input.begin;
+    const uint32_t end = place_.own.end - place_.input.begin;
+    if (is_last) is_awaited_[kLater] = is_due_[kEarlier] = false;
+    for (const Side side : kSides) {
+      if (!is_due_[side]) continue;
+      const RoundRange rounds = side == kEarlier ? RoundRange{begin, begin + place_.halo}
+                                                 : RoundRange{end - (is_last ? 1 : place_.halo), end};
+      slice_.write_edges(side, rounds.begin, rounds.end, start_message(Heading::kEdges, counts_.exchanges));
+      send_letter(place_.neighbour(side));
+    }
+  }
+
+  bool hear_edges() {
+    for (const Side side : kSides) {
+      if (const std::optional<ByteView> letter = take_letter(side))
+        slice_.hear_edges(side, part_, MessageReader(*letter));
+    }
+    return !is_awaited_[kEarlier] && !is_awaited_[kLater];
+  }
+
+  /// Twins have the same rounds, and swap their parts' edges for the halves that they answer for.
+  Progress meet_twin() {
+    const uint32_t other = 1 - place_.chain;
+    if (!std::exchange(has_told_twin_, true)) {
+      Bytes& letter = start_message(failed() ? Heading::kTwinStuck : Heading::kTwinEdges, counts_.exchanges);
+      const RoundRange rounds = place_.result(other);
+      const uint32_t first = place_.input.begin;
+      if (!failed())
+        slice_.write_edges(kEarlier, std::max(rounds.begin - first, 1U) - 1, rounds.end - first, letter);
+      send_letter(place_.slice * 2 + other);
+    }
+    if (failed() || twin_ == Heading::kTwinStuck) return Progress::kStuck;
+    if (!twin_) return Progress::kWaiting;
+    slice_.hear_edges(kEarlier, all_passes_[other].part, MessageReader(memory_->from_twin));
+    return Progress::kFinished;
+  }
+
+  Bytes& start_message(Heading::Kind kind, uint32_t hops_before) {
+    memory_->outgoing.clear();
+    put(memory_->outgoing, Heading{now_.pass, kind, now_.stride, hops_before + 1});
+    return memory_->outgoing;
+  }
+
+  void send_letter(BoxIndex to) {
+    outbox_->send(to, memory_->outgoing);
+    counts_.messages++;
+  }
+
+  void send_on_tree(uint32_t to, Heading::Kind kind, const QuietReport& report) {
+    put(start_message(kind, 0), report);
+    outbox_->send(place_.box_of(to), memory_->outgoing);
+    counts_.tree_messages++;
+  }
+
+  const Place place_;
+  const std::span<const HalfPass> all_passes_;
+  const std::span<const HalfPass> passes_;  ///< Of this chain.
+  const std::shared_ptr<Memory> memory_ = borrow_scratch<Memory>();
+  Slice& slice_ = memory_->slice;
+  RuleRun run_;
+  Progress progress_ = Progress::kWorking;
+  Outbox* outbox_ = nullptr;
+  GridCounts counts_;
+
+  QuietTree
+      tree_;  ///< For the half-pass after `settled_passes_`, whose reports may come before it starts here.
+  uint32_t settled_passes_ = 0;
+  std::optional<QuietReport> verdict_;
+
+  Part part_ = Part::kFirst;
+  std::array<uint32_t, 2> last_news_{};
+  Heading now_{.kind = Heading::kEdges};  ///< The exchange under way.
+  uint32_t hops_before_ = 0;              ///< The `exchanges` when it began.
+  std::array<bool, 2> is_due_{};
+  std::array<bool, 2> is_awaited_{};
+
+  bool has_told_twin_ = false;
+  std::optional<Heading::Kind> twin_;  ///< The kind of its letter, once that has come.
 };
 
 }  // namespace
+}  // namespace chain
 
-std::unique_ptr<WindowPart> start_chain(const GridWindow& window, BoxIndex box, RoundsView defects) {
-  return std::make_unique<ChainPart>(window, box, defects);
+uint32_t least_slice_rounds(const Model& model) { return kPairingEdges + std::max(model.backer_reach(), 1U); }
+
+bool has_independent_parts(const Model& model, Rule rule) {
+  constexpr PartSet kBoth = bit_of(Part::kFirst) | bit_of(Part::kSecond);
+  return rule == Rule::kPlain && (model.parts().present & kBoth) == kBoth;
 }
 
-std::vector<BoxIndex> chain_neighbours(const GridShape& shape, BoxIndex box, const Slab& slab, Rule rule) {
-  std::vector<BoxIndex> boxes;
-  const uint32_t slice = box / shape.x;
-  for (BoxIndex other = (std::max(slice, 1U) - 1) * shape.x; other < std::min(slice + 2, shape.t) * shape.x;
-       other++) {
-    const bool joined = rule == Rule::kCorrelated || other % shape.x == box % shape.x;
-    if (other != box && joined && own_rounds(shape, other, slab).size() != 0) boxes.push_back(other);
-  }
-  return boxes;
+RoundRange chain_input_rounds(const Model& model, const Split& split, BoxIndex box) {
+  return chain::Place(model, split, box).input;
+}
+
+std::unique_ptr<WindowPart> start_chain(const GridWindow& window, BoxIndex box, RoundsView defects) {
+  return std::make_unique<chain::ChainPart>(window, box, defects);
 }
 
 }  // namespace seamgrid

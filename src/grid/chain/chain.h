@@ -1,13 +1,20 @@
 #pragma once
 
+// A chain cuts only time. Its slices take each stride together, so even a cluster that spans the window is
+// grown once, by all the units that it enters at the same time.
+
 #include "grid/window_part.h"
 
 namespace seamgrid {
 
-/// Lock step on the vector kernel, for grids that cut only time, and perhaps part the graph's two parts.
-std::unique_ptr<WindowPart> start_chain(const GridWindow& window, BoxIndex box, RoundsView defects);
+/// A chain's slices have at least this many rounds. A window that is too short leaves the last boxes empty.
+uint32_t least_slice_rounds(const Model& model);
 
-/// The boxes that a box of a chain may write to, besides those of the tree. Sorted.
-std::vector<BoxIndex> chain_neighbours(const GridShape& shape, BoxIndex box, const Slab& slab, Rule rule);
+/// Whether the rule has two half-passes that don't guide each other. In 2x1xT each then has a chain of its
+/// own. Otherwise that shape is one chain of 2T slices.
+bool has_independent_parts(const Model& model, Rule rule);
+
+RoundRange chain_input_rounds(const Model& model, const Split& split, BoxIndex box);
+std::unique_ptr<WindowPart> start_chain(const GridWindow& window, BoxIndex box, RoundsView defects);
 
 }  // namespace seamgrid

@@ -1,114 +1,203 @@
-// Each unit knows a set of defects, which only grows, and keeps the rule's result for that set as the pieces
-// of a `Patchwork`. It sends pieces to its neighbours as `Sharing` says.
-//
-// When no message is left to send, the defects that two neighbours share make up whole pieces at both ends,
-// so those are the same pieces. A piece that meets one unit's box is then known, neighbour by neighbour, in
-// every box that it meets. Two such pieces can't touch, or they would be one piece in the box where they do.
-// So together they are the window's result.
-
 #include "grid/settle_alone/settle_alone.h"
 
-#include <algorithm>
-#include <array>
-#include <utility>
-
-#include "grid/settle_alone/sharing.h"
+#include "decode/half_pass.h"
+#include "grid/settle_alone/finishers.h"
+#include "grid/settle_alone/region.h"
+#include "grid/settle_alone/settle_tree.h"
 
 namespace seamgrid {
 namespace {
 
-/// A cluster whose partner is not yet known would grow without end, so all growth stops at a limit. The units
-/// go on to the next only if they agree on a piece that is still active there.
-constexpr std::array<uint32_t, 3> kTickLimits{96, 512, UINT32_MAX};
+/// Growth stops early at first, so that a cluster whose partner is still unknown stays small. If the units
+/// agree on one that is still odd there, they go on to the next limit.
+constexpr std::array<uint32_t, 3> kLastTicks{96, 512, UINT32_MAX};
+/// With bounded effort, a unit gives up once a half-pass has grown this many times the defects of its halo,
+constexpr uint64_t kMostGrowths = 16;
+/// and this many more, which take about as long as a trip to another machine.
+constexpr uint64_t kSpareDefects = 16384;
 
-/// With `Effort::kBounded`, a unit may regrow its first run's vertices once for each so many units,
-constexpr size_t kUnitsPerAllowedRun = 6;
-/// and at least this many vertices, which take under a millisecond.
-constexpr size_t kLeastAllowance = 10'000;
+constexpr Flags kUnfinished = 1;
+constexpr Flags kGaveUp = 2;
 
-constexpr Flags kDoomedPieces = 1;
-constexpr Flags kUnfinishedPieces = 2;
-constexpr Flags kFailed = 4;
+/// Starts each message that is not the tree's.
+struct Header {
+  static constexpr uint32_t kForFinisher = UINT32_MAX;
+  uint32_t hop;
+  uint32_t phase;
+};
 
-class SettleAlone final : public Stage {
+/// One box's phases. In each, the units work and write to their neighbours until the tree finds that none has
+/// anything left to do.
+class SettleAlonePart final : public WindowPart, private HalfPassRunner {
  public:
-  SettleAlone(const PassInput& input, PassResult& result)
-      : input_(input),
-        result_(result),
-        patchwork_(input, result, kTickLimits[0]),
-        sharing_(input.box, patchwork_) {}
+  SettleAlonePart(const GridWindow& window, BoxIndex box, RoundsView defects)
+      : window_(window),
+        passes_(window.model->half_passes(window.rule)),
+        box_(window, box),
+        region_(window, box_, defects),
+        finishers_(window.shape, window.slab),
+        tree_(box, window.shape.units()),
+        run_(passes_) {}
 
-  bool wants_messages() const override { return step_ != Step::kAlone; }
-  void receive(BoxIndex from, MessageReader message) override {
-    if (step_ != Step::kGivenUp) sharing_.receive(from, message);
+  void receive(BoxIndex from, ByteView message) override {
+    if (SettleTree::is_tree_message(message)) return tree_.receive(from, message);
+    inbox_.push_back({from, Bytes(message.begin(), message.end())});
   }
 
-  bool work(Kernel& kernel, Mail& mail) override {
-    if (step_ == Step::kAlone) {
-      grow_alone(kernel);
-      return true;  // A piece that a neighbour has sent meanwhile need not be sent back.
-    }
-    if (step_ == Step::kRegrowing && !patchwork_.settled()) {
-      if (regrown_ > allowance_) {
-        step_ = Step::kGivenUp;
-        return false;
-      }
-      regrown_ += patchwork_.regrow(kernel, sharing_.unchecked());
-      if (!patchwork_.settled()) return true;
-    }
-    if (step_ != Step::kGivenUp) sharing_.send(mail);
-    return false;
+  bool advance(Outbox& outbox) override {
+    if (finished()) return false;
+    outbox_ = &outbox;
+    progress_ = run_.advance(*this);
+    if (progress_ == Progress::kFinished) progress_ = gather_edges();
+    return progress_ == Progress::kWorking;
   }
 
-  Flags flags() override {
-    if (step_ == Step::kGivenUp) return kFailed;
-    if (!patchwork_.settled()) return kDoomedPieces;
-    return patchwork_.has_unfinished_piece_in_box() ? kUnfinishedPieces : 0;
+  bool finished() const override { return progress_ == Progress::kFinished || failed(); }
+  bool failed() const override { return progress_ == Progress::kStuck; }
+  RoundRange result_rounds() const override { return finishers_.rounds(box_.index()); }
+  GridCounts counts() const override {
+    return {messages_, tree_.messages_sent(), region_.defects_grown(), exchanges_};
   }
-
-  bool next_phase(Flags flags) override {
-    if (flags == 0) {
-      patchwork_.report_edges();
-      return false;
-    }
-    if (flags == kUnfinishedPieces && ++limit_ < kTickLimits.size())
-      patchwork_.raise_tick_limit(kTickLimits[limit_]);
-    result_.failed = (flags & kFailed) != 0 || limit_ == kTickLimits.size();
-    step_ = Step::kRegrowing;
-    return !result_.failed;
-  }
+  void append(Round begin, Round end, RoundLists& edges) override { region_.append_edges(begin, end, edges); }
 
  private:
-  enum class Step : uint8_t {
-    kAlone,
-    /// For the first phase, pieces are only passed on, so that each is whole before anyone regrows it.
-    kGathering,
-    kRegrowing,
-    kGivenUp,
+  enum class Phase : uint8_t { kGuessing, kAgreeing, kGuiding };
+  struct Letter {
+    BoxIndex from;
+    Bytes bytes;
   };
 
-  void grow_alone(Kernel& kernel) {
-    sharing_.unchecked() = patchwork_.grow_first(kernel);
-    step_ = Step::kGathering;
-    if (input_.effort == Effort::kUnbounded) return;
-    const size_t units = input_.box.layout().shape().units();
-    allowance_ = std::max(kLeastAllowance, patchwork_.size() * units / kUnitsPerAllowedRun);
+  void start(const HalfPass& pass) override {
+    started_passes_++;
+    phase_ = Phase::kGuessing;
+    limit_ = 0;
+    const uint64_t before = region_.defects_grown();
+    region_.pair_and_guess(pass);
+    most_grown_ = before + kMostGrowths * (region_.defects_grown() - before) + kSpareDefects;
+    region_.share_pieces(mail_);
   }
 
-  PassInput input_;
-  PassResult& result_;
-  Patchwork patchwork_;
-  Sharing sharing_;
-  Step step_ = Step::kAlone;
-  size_t limit_ = 0;    ///< In kTickLimits.
-  size_t regrown_ = 0;  ///< Vertices, as is the allowance.
-  size_t allowance_ = SIZE_MAX;
+  Progress advance() override {
+    const bool has_heard = read_inbox();
+    if (phase_ == Phase::kAgreeing && !has_given_up()) {
+      const bool must_grow = std::exchange(needs_more_ticks_, false) || region_.has_new_facts();
+      if (must_grow) region_.grow(kLastTicks.at(limit_));
+      if (must_grow || has_heard) region_.share_pieces(mail_);
+    }
+    send_mail();
+    const std::optional<Verdict> verdict = tree_.settle(flags(), *outbox_);
+    if (!verdict) return Progress::kWaiting;
+    exchanges_ += verdict->exchanges;
+    return next_phase(verdict->flags);
+  }
+
+  bool has_given_up() const {
+    return window_.effort == Effort::kBounded && region_.defects_grown() > most_grown_;
+  }
+  Flags flags() const {
+    if (phase_ != Phase::kAgreeing) return 0;
+    return has_given_up() ? kGaveUp : region_.is_unfinished() ? kUnfinished : 0;
+  }
+
+  Progress next_phase(Flags flags) {
+    if (phase_ == Phase::kGuiding) return Progress::kFinished;
+    if (phase_ == Phase::kGuessing) {
+      phase_ = Phase::kAgreeing;
+      return Progress::kWorking;
+    }
+    if (flags != 0) {
+      needs_more_ticks_ = region_.ran_out_of_ticks();
+      return (flags & kGaveUp) != 0 || ++limit_ == kLastTicks.size() ? Progress::kStuck : Progress::kWorking;
+    }
+    region_.peel();
+    if (started_passes_ == passes_.size() || passes_[started_passes_].guides == 0) return Progress::kFinished;
+    phase_ = Phase::kGuiding;
+    region_.share_guides(mail_);
+    return Progress::kWorking;
+  }
+
+  /// Visits the letters of a phase, and drops them. A neighbour may hear of a phase's end first, so others
+  /// wait.
+  template <class Visit>
+  size_t take_letters(uint32_t phase, const Visit& visit) {
+    return std::erase_if(inbox_, [&](const Letter& letter) {
+      MessageReader reader(letter.bytes);
+      const auto header = reader.get<Header>();
+      if (header.phase == phase) visit(letter.from, header.hop, reader);
+      return header.phase == phase;
+    });
+  }
+
+  bool read_inbox() {
+    return take_letters(tree_.phase(), [&](BoxIndex from, uint32_t hop, MessageReader message) {
+             tree_.count_received(hop);
+             phase_ == Phase::kGuiding ? region_.hear_guides(message, mail_)
+                                       : region_.hear_pieces(from, message);
+           }) != 0;
+  }
+
+  void send(BoxIndex to, const Header& header, ByteView body) {
+    Bytes message;
+    put(message, header);
+    put_all(message, body);
+    outbox_->send(to, message);
+  }
+
+  void send_mail() {
+    for (const auto& [to, body] : mail_) {
+      send(to, {tree_.next_hop(), tree_.phase()}, body);
+      tree_.count_sent(tree_.next_hop());
+      messages_++;
+    }
+    mail_.clear();
+  }
+
+  /// Each finisher gets its rounds' edges from all the boxes that have them.
+  Progress gather_edges() {
+    if (!missing_) {
+      missing_ = 0;
+      region_.forget_edges();
+      for (BoxIndex other = 0; other < window_.shape.units(); other++) {
+        if (other != box_.index() && finishers_.feeds(other, box_.index())) ++*missing_;
+        if (!finishers_.feeds(box_.index(), other)) continue;
+        Bytes body;
+        region_.write_edges(finishers_.needs(other), body);
+        other == box_.index() ? region_.hear_edges(MessageReader(body))
+                              : send(other, {1, Header::kForFinisher}, body);
+      }
+    }
+    *missing_ -= take_letters(Header::kForFinisher,
+                              [&](BoxIndex, uint32_t, MessageReader edges) { region_.hear_edges(edges); });
+    return *missing_ == 0 ? Progress::kFinished : Progress::kWaiting;
+  }
+
+  const GridWindow window_;
+  const std::span<const HalfPass> passes_;
+  const Box box_;
+  Region region_;
+  const Finishers finishers_;
+  SettleTree tree_;
+  RuleRun run_;
+  Progress progress_ = Progress::kWorking;
+
+  size_t started_passes_ = 0;
+  Phase phase_ = Phase::kGuessing;
+  size_t limit_ = 0;  ///< In kLastTicks.
+  bool needs_more_ticks_ = false;
+  uint64_t most_grown_ = 0;
+  std::optional<size_t> missing_;  ///< The boxes whose edges are still to come, once its own are sent.
+
+  Outbox* outbox_ = nullptr;
+  std::vector<Letter> inbox_;
+  Mail mail_;
+  uint64_t messages_ = 0;
+  uint32_t exchanges_ = 0;
 };
 
 }  // namespace
 
-std::unique_ptr<Stage> start_settle_alone(const PassInput& input, PassResult& result) {
-  return std::make_unique<SettleAlone>(input, result);
+std::unique_ptr<WindowPart> start_settle_alone(const GridWindow& window, BoxIndex box, RoundsView defects) {
+  return std::make_unique<SettleAlonePart>(window, box, defects);
 }
 
 }  // namespace seamgrid

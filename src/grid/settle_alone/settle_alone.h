@@ -1,13 +1,12 @@
 #pragma once
 
-#include <memory>
+// Settle-alone cuts space too. Each unit grows its own box to the end, and neighbours then swap what they
+// know of the clusters on their border until they agree. That takes few exchanges, so it can span machines.
 
-#include "grid/stage.h"
+#include "grid/window_part.h"
 
 namespace seamgrid {
 
-/// A pass in which each unit decodes its box and a halo alone, on the kernel, and neighbours then trade the
-/// clusters on their borders until they agree. Fills `result` when its last phase ends.
-std::unique_ptr<Stage> start_settle_alone(const PassInput& input, PassResult& result);
+std::unique_ptr<WindowPart> start_settle_alone(const GridWindow& window, BoxIndex box, RoundsView defects);
 
 }  // namespace seamgrid

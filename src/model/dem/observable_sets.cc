@@ -42,6 +42,13 @@ uint32_t ObservableSets::number_of_sorted(const std::vector<uint32_t>& set) {
   return entry->second;
 }
 
+bool ObservableSets::sum_is(uint32_t a, uint32_t b, uint32_t total) const {
+  if (a == 0 || b == 0 || total == 0) return (a ^ b) == total;
+  std::vector<uint32_t> sum;
+  std::ranges::set_symmetric_difference(sets_[a], sets_[b], std::back_inserter(sum));
+  return sum == sets_[total];
+}
+
 std::vector<uint32_t> ObservableSets::sort() {
   std::vector<uint32_t> renumbered(sets_.size());
   uint32_t next = 0;

@@ -18,6 +18,8 @@ class ObservableSets {
   uint32_t number(std::vector<uint32_t>& observables);
   /// The number of the set that two sets flip together.
   uint32_t sum(uint32_t a, uint32_t b);
+  /// Whether `sum(a, b)` is `total`.
+  bool sum_is(uint32_t a, uint32_t b, uint32_t total) const;
 
   uint32_t size() const { return sets_.size(); }
   /// Renumbers the sets in lexicographic order, and returns the new number of each old one.

@@ -9,14 +9,17 @@ namespace {
 constexpr uint32_t kMaxSoughtPeriod = 64;
 
 /// Rounds `begin` up to `end` repeat with `period`. What is left over from whole periods goes to the tail.
-Folding fold_run(size_t rounds, uint32_t begin, uint32_t end, uint32_t period) {
-  return {begin, period, static_cast<uint32_t>(rounds - end + (end - begin) % period)};
+/// Nothing unless two periods remain.
+std::optional<Folding> fold_run(const RoundContents& rounds, uint32_t begin, uint32_t end, uint32_t period) {
+  const uint32_t head = begin + std::max(rounds.reach, period) - period;
+  if (head + 2 * period > end) return std::nullopt;
+  return Folding{head, period, static_cast<uint32_t>(rounds.contents.size() - end + (end - head) % period)};
 }
 
 }  // namespace
 
 std::optional<SteadyRounds> find_steady_rounds(const ShortenedLoop& loop, const Layers& layers) {
-  // Once a cut falls where an earlier one did in its pass, the cuts repeat. A round's partners also depend on
+  // Once a cut falls where an earlier one did in its pass, the cuts repeat. A round's backers also depend on
   // the rounds beside it, so the first round between the two is left out, and the two after them must be
   // steady as well. The last round never is: it holds two layers.
   const std::vector<uint32_t>& starts = layers.starts;
@@ -34,29 +37,35 @@ std::optional<SteadyRounds> find_steady_rounds(const ShortenedLoop& loop, const 
   return std::nullopt;
 }
 
-Folding fold_around(std::span<const uint64_t> contents, const SteadyRounds& steady) {
-  const auto block = contents.subspan(steady.begin, steady.count);
-  uint32_t period = 1;
-  while (steady.count % period != 0 || !std::equal(block.begin() + period, block.end(), block.begin()))
-    period++;
-  uint32_t begin = steady.begin;
-  uint32_t end = steady.begin + steady.count;
-  while (begin > 0 && contents[begin - 1] == contents[begin - 1 + period]) begin--;
-  while (end < contents.size() && contents[end] == contents[end - period]) end++;
-  return fold_run(contents.size(), begin, end, period);
+std::optional<Folding> fold_around(const RoundContents& rounds, const SteadyRounds& steady) {
+  const std::vector<uint64_t>& contents = rounds.contents;
+  // The two parts may trade places in each pass, as in a honeycomb code. Then the period is several passes.
+  for (uint32_t period = 1;
+       steady.begin + period <= contents.size() && period <= kMaxSoughtPeriod * steady.count;
+       period += period < steady.count ? 1 : steady.count) {
+    if (period < steady.count && steady.count % period != 0) continue;
+    uint32_t begin = steady.begin;
+    uint32_t end = steady.begin + period;
+    while (begin > 0 && contents[begin - 1] == contents[begin - 1 + period]) begin--;
+    while (end < contents.size() && contents[end] == contents[end - period]) end++;
+    if (end < steady.begin + steady.count) continue;
+    if (const auto folding = fold_run(rounds, begin, end, period)) return folding;
+  }
+  return std::nullopt;
 }
 
-Folding fold_anywhere(std::span<const uint64_t> contents) {
+Folding fold_anywhere(const RoundContents& rounds) {
+  const std::vector<uint64_t>& contents = rounds.contents;
   Folding best{.head = static_cast<uint32_t>(contents.size())};
   for (uint32_t period = 1; period <= kMaxSoughtPeriod; period++) {
     uint32_t begin = 0;
     for (uint32_t end = period; end <= contents.size(); end++) {
       if (end < contents.size() && contents[end] == contents[end - period]) continue;
-      const Folding folding = fold_run(contents.size(), begin, end, period);
+      const std::optional<Folding> folding = fold_run(rounds, begin, end, period);
       // A period must occur where junctions can, or folding would change which rounds decide the windows.
       const bool has_inner_period =
           std::max(begin, 2U) + period <= std::min<size_t>(end, contents.size() - 1);
-      if (has_inner_period && folding.slots() < best.slots()) best = folding;
+      if (folding && has_inner_period && folding->slots() < best.slots()) best = *folding;
       begin = end + 1 - period;
     }
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <optional>
-#include <span>
+#include <vector>
 
 #include "model/graph/layers.h"
 #include "model/model.h"
@@ -18,11 +18,19 @@ struct SteadyRounds {
 /// Nothing if too few passes were kept to show rounds that repeat.
 std::optional<SteadyRounds> find_steady_rounds(const ShortenedLoop& loop, const Layers& layers);
 
-// Rounds are alike if their `contents` are equal.
+/// A flat model's rounds.
+struct RoundContents {
+  std::vector<uint64_t> contents;  ///< By round. Rounds are alike if these are equal.
+  uint32_t reach = 1;              ///< No round refers to one that is further away. At least 1.
+};
 
-/// The folding with the shortest period, head and tail whose body repeats the steady rounds.
-Folding fold_around(std::span<const uint64_t> contents, const SteadyRounds& steady);
+// A folding keeps `reach` rounds of the repeating run in even its shortest shot. So any `reach` + 1
+// successive rounds of any of its shots also follow each other in the flat model, and fit together.
+
+/// The folding with the shortest period, head and tail whose body repeats the steady rounds. The period
+/// divides their count, or is a multiple of it. Nothing if too few passes were kept to show one twice.
+std::optional<Folding> fold_around(const RoundContents& rounds, const SteadyRounds& steady);
 /// The folding with the fewest slots, of those whose body occurs twice or more.
-Folding fold_anywhere(std::span<const uint64_t> contents);
+Folding fold_anywhere(const RoundContents& rounds);
 
 }  // namespace seamgrid

@@ -13,7 +13,6 @@ struct SortedPiece {
   uint32_t observables;
   double probability;
   uint32_t piece;
-  uint32_t mechanism;
 
   // Sorting by probability makes the rounding independent of the order of the model's lines.
   bool operator<(const SortedPiece& other) const {
@@ -24,12 +23,7 @@ struct SortedPiece {
 
 /// `pieces` have the same detectors, and are sorted.
 void add_edge(Graph& graph, uint32_t low, std::span<const SortedPiece> pieces) {
-  GraphEdge edge{0,
-                 low,
-                 pieces[0].rank - 1,
-                 0,
-                 static_cast<uint32_t>(graph.causes.size()),
-                 static_cast<uint32_t>(pieces.size())};
+  GraphEdge edge{0, low, pieces[0].rank - 1, 0};
   double likeliest = -1;
   for (size_t at = 0; at < pieces.size();) {
     const uint32_t observables = pieces[at].observables;
@@ -42,14 +36,18 @@ void add_edge(Graph& graph, uint32_t low, std::span<const SortedPiece> pieces) {
     edge.probability = either(edge.probability, chance);
   }
   if (edge.probability == 0) return;
-  for (const SortedPiece& piece : pieces) {
-    graph.causes.push_back(piece.mechanism);
-    graph.edge_of_piece[piece.piece] = graph.edges.size();
-  }
+  for (const SortedPiece& piece : pieces) graph.edge_of_piece[piece.piece] = graph.edges.size();
   graph.edges.push_back(edge);
 }
 
 }  // namespace
+
+uint32_t Graph::edge_between(uint32_t low, uint32_t high) const {
+  const std::span<const GraphEdge> own = edges_from(low, low + 1);
+  const auto found =
+      std::ranges::lower_bound(own, high + 1, {}, [](const GraphEdge& edge) { return edge.high + 1; });
+  return found != own.end() && found->high == high ? first_edge[low] + (found - own.begin()) : kNoEdge;
+}
 
 Graph merge_edges(const FlatDem& dem) {
   const Mechanisms& mechanisms = dem.mechanisms;
@@ -67,7 +65,6 @@ Graph merge_edges(const FlatDem& dem) {
   });
 
   Graph graph;
-  graph.causes.reserve(mechanisms.pieces.size());
   graph.edge_of_piece.assign(mechanisms.pieces.size(), Graph::kNoEdge);
   std::vector<SortedPiece> sorted;
   for (uint32_t low = 0; low < dem.detectors; low++) {
@@ -75,8 +72,7 @@ Graph merge_edges(const FlatDem& dem) {
     sorted.clear();
     for (const auto [index, mechanism] : by_low[low]) {
       const Piece& piece = mechanisms.pieces[index];
-      sorted.push_back(
-          {piece.high + 1, piece.observables, mechanisms.all[mechanism].probability, index, mechanism});
+      sorted.push_back({piece.high + 1, piece.observables, mechanisms.all[mechanism].probability, index});
     }
     std::sort(sorted.begin(), sorted.end());
     for (auto begin = sorted.begin(); begin != sorted.end();) {

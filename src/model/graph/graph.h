@@ -13,16 +13,12 @@ struct GraphEdge {
   uint32_t low;
   uint32_t high;  ///< kNoDetector for the boundary.
   uint32_t observables;
-  /// Its pieces belong to the mechanisms in this part of `Graph::causes`.
-  uint32_t first_cause;
-  uint32_t cause_count;
 };
 
 /// The decoding graph of a flat model, before it has rounds or weights.
 struct Graph {
-  std::vector<GraphEdge> edges;      ///< In edge order.
+  std::vector<GraphEdge> edges;      ///< By `low`, and then by `high`, the boundary first.
   std::vector<uint32_t> first_edge;  ///< Detector d is `low` of edges first_edge[d] up to first_edge[d + 1].
-  std::vector<uint32_t> causes;
   std::vector<uint32_t> edge_of_piece;  ///< kNoEdge if the piece's edge can't happen.
 
   static constexpr uint32_t kNoEdge = UINT32_MAX;
@@ -32,6 +28,8 @@ struct Graph {
   std::span<const GraphEdge> edges_from(uint32_t begin, uint32_t end) const {
     return {edges.data() + first_edge[begin], edges.data() + first_edge[end]};
   }
+  /// The edge with these ends, or kNoEdge. `high` may be kNoDetector.
+  uint32_t edge_between(uint32_t low, uint32_t high) const;
 };
 
 Graph merge_edges(const FlatDem& dem);

@@ -1,13 +1,13 @@
 #include "model/graph/kinds.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <map>
+#include <numeric>
 
-#include "base/error.h"
 #include "base/hash.h"
-#include "model/graph/points.h"
-#include "model/graph/weights.h"
-#include "model/limits.h"
+#include "model/graph/guidance.h"
+#include "model/graph/order.h"
 #include "model/probability.h"
 
 namespace seamgrid {
@@ -15,34 +15,83 @@ namespace {
 
 class KindBuilder {
  public:
-  KindBuilder(const FlatDem& dem, const Graph& graph, const Layers& layers)
-      : mechanisms_(dem.mechanisms), graph_(graph), layers_(layers), scale_(graph, layers) {
-    weights_.reserve(graph.edges.size());
-    for (const GraphEdge& edge : graph.edges) weights_.push_back(scale_.weight(edge.probability));
-  }
+  KindBuilder(const FlatDem& dem, const ObservableSets& observables, const Graph& graph, const Layers& layers)
+      : graph_(graph),
+        layers_(layers),
+        points_(dem, layers),
+        weighted_(weigh_graph(dem, observables, graph, layers)),
+        parts_(find_parts(graph, weighted_)),
+        order_(find_rule_order(dem, graph, layers, weighted_, parts_, points_)),
+        guidance_(weighted_, parts_) {}
+
+  /// Of the rounds built so far.
+  ModelTraits traits() const { return {.parts = parts_.traits, .backer_reach = backer_reach_}; }
 
   /// All that affects a correction.
   KindArrays build(uint32_t round) {
+    KindArrays kind{.first_backer = {0}};
+    add_vertices(round, kind);
+    kind.vertex_edges.resize(kind.detectors() + 1);
+    const uint32_t end = graph_.first_edge[layers_.starts[round + 1]];
+    for (uint32_t place = graph_.first_edge[layers_.starts[round]]; place < end; place++) {
+      const uint32_t index = order_.edges[place];
+      if (graph_.edges[index].probability > 0.5) kind.likely_edges.push_back(kind.edges.size());
+      kind.edges.push_back(edge_of(round, index));
+      if (weighted_.is_absent(index)) {
+        kind.absent_weights.push_back(weighted_.weights[index]);
+      } else {
+        kind.vertex_edges[kind.vertex_of[kind.edges.back().from] + 1]++;
+        add_guidance(index, kind);
+      }
+    }
+    std::partial_sum(kind.vertex_edges.begin(), kind.vertex_edges.end(), kind.vertex_edges.begin());
+    return kind;
+  }
+
+  /// Adds what only guides layouts and plans.
+  void add_hints(uint32_t round, KindArrays& kind) const {
+    kind.points = points_.place(round, kind);
+    kind.defect_chances = defect_chances(round);
+  }
+
+ private:
+  void add_vertices(uint32_t round, KindArrays& kind) const {
+    const uint32_t start = layers_.starts[round];
+    kind.part_starts.resize(kPartCount + 1);
+    for (uint32_t at = start; at < layers_.starts[round + 1]; at++) {
+      kind.detector_of.push_back(order_.detectors[at] - start);
+      kind.vertex_of.push_back(order_.vertex_of[at] - start);
+      kind.layers.push_back(order_.layer_of[at]);
+      kind.part_starts[index_of(parts_.of_detector[at]) + 1]++;
+    }
+    std::partial_sum(kind.part_starts.begin(), kind.part_starts.end(), kind.part_starts.begin());
+  }
+
+  Edge edge_of(uint32_t round, uint32_t index) const {
     const uint32_t start = layers_.starts[round];
     const uint32_t end = layers_.starts[round + 1];
-    const uint32_t first = first_edge_of(round);
-    KindArrays kind;
-    for (uint32_t detector = start; detector <= end; detector++) {
-      kind.first_edge.push_back(graph_.first_edge[detector] - first);
+    auto [probability, from, to, observables] = graph_.edges[index];
+    const Far far = to == kNoDetector ? Far::kBoundary : to < end ? Far::kSameRound : Far::kNextRound;
+    if (far == Far::kSameRound && order_.vertex_of[to] < order_.vertex_of[from]) std::swap(from, to);
+    return {.from = from - start,
+            .to = far == Far::kBoundary ? 0 : to - (far == Far::kSameRound ? start : end),
+            .observables = observables,
+            .far = far,
+            .weight = static_cast<Weight>(weighted_.is_absent(index) ? 0 : weighted_.weights[index]),
+            .part = parts_.of_detector[from]};
+  }
+
+  void add_guidance(uint32_t index, KindArrays& kind) {
+    const EdgeGuidance& found = guidance_.find(index);
+    kind.guided_weights.push_back(found.start_weights);
+    for (const auto& [backer, offer] : found.offers) {
+      const int32_t offset = order_.round_of[backer] - order_.round_of[index];
+      kind.backers.push_back({order_.index_of[backer], offset, offer});
+      backer_reach_ = std::max<uint32_t>(backer_reach_, std::abs(offset));
     }
-    kind.first_partner.push_back(0);
-    for (uint32_t index = first; index < first_edge_of(round + 1); index++) {
-      const GraphEdge& edge = graph_.edges[index];
-      const Far far = edge.high == kNoDetector ? Far::kBoundary
-                      : edge.high < end        ? Far::kSameRound
-                                               : Far::kNextRound;
-      const uint32_t to = far == Far::kBoundary ? 0 : edge.high - (far == Far::kSameRound ? start : end);
-      kind.edges.push_back({edge.low - start, to, edge.observables, far, weights_[index]});
-      if (edge.probability > 0.5) kind.likely_edges.push_back(index - first);
-      add_partners(round, index, kind.partners);
-      kind.first_partner.push_back(kind.partners.size());
-    }
-    return kind;
+    std::ranges::sort(std::span(kind.backers).subspan(kind.first_backer.back()), {},
+                      [](const Backer& backer) { return std::pair(+backer.round_offset, backer.edge); });
+    kind.first_backer.push_back(kind.backers.size());
   }
 
   std::vector<float> defect_chances(uint32_t round) const {
@@ -62,62 +111,29 @@ class KindBuilder {
     return coarse;
   }
 
- private:
-  /// Rounds past the last have no edges.
-  uint32_t first_edge_of(uint32_t round) const {
-    return graph_.first_edge[layers_.starts[std::min(round, layers_.rounds())]];
-  }
-
-  void add_partners(uint32_t round, uint32_t index, std::vector<Partner>& partners) {
-    const GraphEdge& edge = graph_.edges[index];
-    if (edge.probability > 0.5) return;
-    const uint32_t lowest = first_edge_of(std::max(round, 1U) - 1);
-    const uint32_t limit = first_edge_of(round + 2);
-    shared_.clear();
-    for (const uint32_t cause : std::span(graph_.causes).subspan(edge.first_cause, edge.cause_count)) {
-      const Mechanism& error = mechanisms_.all[cause];
-      for (const uint32_t other :
-           std::span(graph_.edge_of_piece).subspan(error.first_piece, error.piece_count)) {
-        if (other != index && other >= lowest && other < limit)
-          shared_.emplace_back(other, error.probability);
-      }
-    }
-    work_ += shared_.size();
-    if (work_ > kMaxPartners)
-      throw Error("the model's errors have more than {} pairs of pieces, the limit", kMaxPartners);
-    std::ranges::sort(shared_);
-    for (size_t at = 0; at < shared_.size();) {
-      const uint32_t other = shared_[at].first;
-      double together = 0;
-      for (; at < shared_.size() && shared_[at].first == other; at++)
-        together = either(together, shared_[at].second);
-      if (together == 0 || graph_.edges[other].probability > 0.5) continue;
-      const Weight weight = scale_.weight(std::min(0.5, together / edge.probability));
-      if (weight >= weights_[other]) continue;
-      const int8_t offset = other < first_edge_of(round) ? -1 : other < first_edge_of(round + 1) ? 0 : 1;
-      partners.push_back({other - first_edge_of(round + offset), offset, weight});
-    }
-  }
-
-  const Mechanisms& mechanisms_;
   const Graph& graph_;
   const Layers& layers_;
-  WeightScale scale_;
-  std::vector<Weight> weights_;                      ///< By edge of the graph.
-  std::vector<std::pair<uint32_t, double>> shared_;  ///< Edges that share an error with one, and its chance.
-  uint64_t work_ = 0;
+  const PointFinder points_;
+  const WeightedGraph weighted_;
+  const Parts parts_;
+  const RuleOrder order_;
+  GuidanceFinder guidance_;
+  uint32_t backer_reach_ = 0;
 };
 
+/// The bytes of those arrays that the others, hints aside, follow from.
 auto decoding_arrays(const KindArrays& kind) {
-  return std::array{raw_bytes(kind.edges), raw_bytes(kind.first_edge), raw_bytes(kind.likely_edges),
-                    raw_bytes(kind.first_partner), raw_bytes(kind.partners)};
+  return std::array{
+      raw_bytes(kind.edges),        raw_bytes(kind.likely_edges), raw_bytes(kind.detector_of),
+      raw_bytes(kind.part_starts),  raw_bytes(kind.layers),       raw_bytes(kind.guided_weights),
+      raw_bytes(kind.first_backer), raw_bytes(kind.backers),      raw_bytes(kind.absent_weights)};
 }
 
 }  // namespace
 
-Kinds find_kinds(const FlatDem& dem, const Graph& graph, const Layers& layers) {
-  KindBuilder builder(dem, graph, layers);
-  const PointFinder point_finder(dem, layers);
+Kinds find_kinds(const FlatDem& dem, const ObservableSets& observables, const Graph& graph,
+                 const Layers& layers) {
+  KindBuilder builder(dem, observables, graph, layers);
   Kinds kinds;
   std::multimap<uint64_t, uint32_t> by_checksum;
   for (uint32_t round = 0; round < layers.rounds(); round++) {
@@ -131,12 +147,12 @@ Kinds find_kinds(const FlatDem& dem, const Graph& graph, const Layers& layers) {
     });
     if (same == end) {
       same = by_checksum.emplace(sum, kinds.distinct.size());
-      kind.points = point_finder.place(round, kind);
-      kind.defect_chances = builder.defect_chances(round);
+      builder.add_hints(round, kind);
       kinds.distinct.push_back(std::move(kind));
     }
     kinds.of_round.push_back(same->second);
   }
+  kinds.traits = builder.traits();
   return kinds;
 }
 

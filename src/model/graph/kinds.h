@@ -10,10 +10,12 @@ namespace seamgrid {
 struct Kinds {
   std::vector<KindArrays> distinct;  ///< In order of first use.
   std::vector<uint32_t> of_round;
+  ModelTraits traits;
 };
 
-/// Gives each round its weights and partners. Rounds that then decode alike share a kind, which takes its
-/// points and defect chances from the first of them.
-Kinds find_kinds(const FlatDem& dem, const Graph& graph, const Layers& layers);
+/// Gives each round its order, weights and backers. Rounds that then decode alike share a kind, which takes
+/// its points and defect chances from the first of them.
+Kinds find_kinds(const FlatDem& dem, const ObservableSets& observables, const Graph& graph,
+                 const Layers& layers);
 
 }  // namespace seamgrid

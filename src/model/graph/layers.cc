@@ -58,6 +58,27 @@ std::vector<uint32_t> cuts_by_coordinate(const FlatDem& dem, size_t axis, std::s
   return cuts;
 }
 
+/// Whether these cuts leave most detectors in phases of many layers. Edges that cross from one layer of time
+/// to the next are about as long as a layer, and a phase is several times longer.
+bool are_phases(const FlatDem& dem, const Graph& graph, std::span<const uint32_t> cuts,
+                std::span<const uint32_t> reach) {
+  constexpr uint64_t kEdgesAcrossALayer = 4;
+  uint32_t longest_edge = 0;
+  for (const GraphEdge& edge : graph.edges) {
+    if (edge.high != kNoDetector) longest_edge = std::max(longest_edge, edge.high - edge.low);
+  }
+  const bool is_crossed = std::ranges::any_of(cuts, [&](uint32_t cut) { return reach[cut] > cut; });
+  const double omitted = dem.loop ? static_cast<double>(dem.loop->omitted_passes) * dem.loop->shift : 0;
+  double in_phases = 0;
+  for (size_t at = 0; at + 1 < cuts.size(); at++) {
+    if (cuts[at + 1] - cuts[at] <= kEdgesAcrossALayer * longest_edge) continue;
+    const bool has_loop =
+        dem.loop && cuts[at] <= dem.loop->steady_begin && dem.loop->steady_begin < cuts[at + 1];
+    in_phases += cuts[at + 1] - cuts[at] + (has_loop ? omitted : 0);
+  }
+  return is_crossed && in_phases > (dem.detectors + omitted) / 2;
+}
+
 /// Edges within a layer join nearby detectors and edges in time join distant ones, so a layer ends where only
 /// long edges cross.
 std::vector<uint32_t> cuts_by_edges(const Graph& graph, std::span<const uint32_t> reach) {
@@ -82,9 +103,10 @@ std::vector<uint32_t> cuts_by_edges(const Graph& graph, std::span<const uint32_t
 Layers find_layers(const FlatDem& dem, const Graph& graph) {
   const std::vector<uint32_t> reach = reach_of_cuts(graph);
   Layers layers;
-  for (size_t axis = kMaxAxes; axis-- > 0 && layers.starts.empty();) {
-    layers.starts = cuts_by_coordinate(dem, axis, reach);
-    if (!layers.starts.empty()) layers.time_axis = axis;
+  for (size_t axis = kMaxAxes; axis-- > 0;) {
+    std::vector<uint32_t> cuts = cuts_by_coordinate(dem, axis, reach);
+    if (cuts.size() > layers.starts.size() && !are_phases(dem, graph, cuts, reach))
+      layers = {std::move(cuts), axis};
   }
   if (layers.starts.empty()) layers.starts = cuts_by_edges(graph, reach);
   // The last layer comes from the data readout, which belongs to the round before.

@@ -66,28 +66,35 @@ class Embedding {
 
 PointFinder::PointFinder(const FlatDem& dem, const Layers& layers) : dem_(dem), layers_(layers) {
   if (dem.coordinates.size() < dem.detectors) return;
+  const std::optional<size_t> time = layers.time_axis;
+  const uint32_t middle = layers.rounds() / 2;
+  const auto seen =
+      time ? std::span(dem.coordinates)
+           : std::span(dem.coordinates).first(layers.starts[middle + 1]).subspan(layers.starts[middle]);
   for (size_t axis = 0; axis < kMaxAxes && space_axes_.size() < 2; axis++) {
     const auto is_usable = [&](const Coordinates& at) { return std::abs(at[axis]) < 1e18; };
-    const auto varies_in_round = [&] {
-      const uint32_t round = layers.rounds() / 2;
-      const auto begin = dem.coordinates.begin() + layers.starts[round];
-      const auto end = dem.coordinates.begin() + layers.starts[round + 1];
-      return std::any_of(begin, end, [&](const Coordinates& at) { return at[axis] != (*begin)[axis]; });
+    const auto differ_in_a_layer = [&](const Coordinates& a, const Coordinates& b) {
+      return a[axis] != b[axis] && (!time || a[*time] == b[*time]);
     };
-    if (axis != layers.time_axis && std::ranges::all_of(dem.coordinates, is_usable) && varies_in_round()) {
+    if (std::ranges::all_of(dem.coordinates, is_usable) &&
+        std::ranges::adjacent_find(seen, differ_in_a_layer) != seen.end()) {
       space_axes_.push_back(axis);
     }
   }
 }
 
+Point PointFinder::at(uint32_t detector) const {
+  const auto along = [&](size_t axis) {
+    return axis < space_axes_.size() ? static_cast<float>(dem_.coordinates[detector][space_axes_[axis]]) : 0;
+  };
+  return {along(0), along(1)};
+}
+
 std::vector<Point> PointFinder::place(uint32_t round, const KindArrays& kind) const {
   if (space_axes_.empty()) return Embedding(kind).points();
   std::vector<Point> points;
-  for (uint32_t detector = layers_.starts[round]; detector < layers_.starts[round + 1]; detector++) {
-    const Coordinates& at = dem_.coordinates[detector];
-    const double y = space_axes_.size() > 1 ? at[space_axes_[1]] : 0;
-    points.push_back({static_cast<float>(at[space_axes_[0]]), static_cast<float>(y)});
-  }
+  for (uint32_t detector = layers_.starts[round]; detector < layers_.starts[round + 1]; detector++)
+    points.push_back(at(detector));
   return points;
 }
 

@@ -13,6 +13,8 @@ class PointFinder {
   /// Both must outlive it.
   PointFinder(const FlatDem& dem, const Layers& layers);
 
+  /// By its coordinates, or (0, 0) if detectors have none.
+  Point at(uint32_t detector) const;
   /// `kind` has the round's edges.
   std::vector<Point> place(uint32_t round, const KindArrays& kind) const;
 

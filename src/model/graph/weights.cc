@@ -1,52 +1,102 @@
 #include "model/graph/weights.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
+#include "model/graph/buckets.h"
 #include "model/portable_math.h"
 
 namespace seamgrid {
 namespace {
 
-constexpr uint32_t kCostUnit = 1024;
-/// Edges rarer than about one in a billion say nothing about the weights that matter.
-constexpr uint32_t kNegligibleCost = 21 * kCostUnit;
+/// An edge that costs the scale weighs this much more than one that costs nothing.
+constexpr uint64_t kScaleWeight = 30;
+/// The share of all probability that the edges up to the scale hold.
+constexpr double kWithinScale = 0.99;
+
+/// ln(a / b) in `kCostUnit`s, for a >= b. A large model has millions of edges and backers, but few different
+/// probabilities, so recent answers are kept.
+uint32_t cost_of_ratio(double a, double b) {
+  struct Answer {
+    double a = 1;
+    double b = 1;
+    uint32_t cost = 0;
+  };
+  constexpr int kIndexBits = 10;
+  thread_local std::vector<Answer> recent(1 << kIndexBits);
+  const uint64_t mixed = (std::bit_cast<uint64_t>(a) + 3 * std::bit_cast<uint64_t>(b)) * 0x9E3779B97F4A7C15;
+  Answer& answer = recent[mixed >> (64 - kIndexBits)];
+  if (answer.a != a || answer.b != b)
+    answer = {a, b, static_cast<uint32_t>(std::lround((logarithm(a) - logarithm(b)) * kCostUnit))};
+  return answer.cost;
+}
 
 }  // namespace
 
 uint32_t cost_of(double probability) {
-  return std::lround(std::abs(logarithm(1 - probability) - logarithm(probability)) * kCostUnit);
+  return cost_of_ratio(std::max(probability, 1 - probability), std::min(probability, 1 - probability));
 }
 
-WeightScale::WeightScale(const Graph& graph, const Layers& layers) {
-  // An edge that recurs in many rounds counts once, so that the scale doesn't depend on the shot's length.
-  struct Sample {
-    uint32_t cost;
-    uint32_t from;
+std::vector<bool> find_counted_edges(const Graph& graph, const Layers& layers,
+                                     std::span<const double> chances) {
+  struct Likeness {
     uint32_t to;
-    auto operator<=>(const Sample&) const = default;
+    uint32_t cost;
+    uint32_t edge;
+    auto operator<=>(const Likeness&) const = default;
   };
-  std::vector<Sample> samples;
-  for (uint32_t round = 0; round < layers.rounds(); round++) {
-    const uint32_t start = layers.starts[round];
-    for (const GraphEdge& edge : graph.edges_from(start, layers.starts[round + 1])) {
-      if (edge.probability >= 1) continue;
-      const uint32_t to = edge.high == kNoDetector ? kNoDetector : edge.high - start;
-      samples.push_back({cost_of(edge.probability), edge.low - start, to});
+  uint32_t widest = 0;
+  for (uint32_t round = 0; round < layers.rounds(); round++)
+    widest = std::max(widest, layers.starts[round + 1] - layers.starts[round]);
+  Buckets<Likeness> by_from(widest, [&](const auto& add) {
+    for (uint32_t round = 0; round < layers.rounds(); round++) {
+      const uint32_t start = layers.starts[round];
+      for (uint32_t e = graph.first_edge[start]; e < graph.first_edge[layers.starts[round + 1]]; e++) {
+        const GraphEdge& edge = graph.edges[e];
+        const uint32_t to = edge.high == kNoDetector ? kNoDetector : edge.high - start;
+        if (chances[e] > 0 && chances[e] < 1) add(edge.low - start, Likeness{to, 0, e});
+      }
+    }
+  });
+  for (Likeness& item : by_from.items) item.cost = cost_of(chances[item.edge]);
+
+  std::vector<bool> is_counted(graph.edges.size());
+  for (uint32_t from = 0; from < widest; from++) {
+    const std::span<Likeness> items = by_from[from];
+    std::ranges::sort(items);
+    for (size_t at = 0; at < items.size(); at++) {
+      is_counted[items[at].edge] =
+          at == 0 || items[at].to != items[at - 1].to || items[at].cost != items[at - 1].cost;
     }
   }
-  std::sort(samples.begin(), samples.end());
-  samples.erase(std::unique(samples.begin(), samples.end()), samples.end());
-  if (!samples.empty() && samples.front().cost <= kNegligibleCost) {
-    std::erase_if(samples, [](const Sample& sample) { return sample.cost > kNegligibleCost; });
-  }
-  full_cost_ = samples.empty() ? 1 : std::max(samples[samples.size() - 1 - samples.size() / 100].cost, 1U);
+  return is_counted;
 }
 
-Weight WeightScale::weight(double probability) const {
-  if (probability >= 1) return 0;
-  const uint32_t rounded = (2 * kMaxWeight * cost_of(probability) + full_cost_) / (2 * full_cost_);
-  return std::clamp<uint32_t>(rounded, 1, kMaxWeight);
+WeightScale::WeightScale(std::span<const double> chances, const std::vector<bool>& is_counted) {
+  std::vector<std::pair<uint32_t, double>> by_cost;
+  for (size_t edge = 0; edge < chances.size(); edge++) {
+    if (is_counted[edge]) by_cost.emplace_back(cost_of(chances[edge]), chances[edge]);
+  }
+  std::ranges::sort(by_cost);
+  double all = 0;
+  for (const auto& [cost, chance] : by_cost) all += chance;
+  double cheaper = 0;
+  for (const auto& [cost, chance] : by_cost) {
+    constexpr uint64_t kRange = kMaxWeight - kMinWeight;
+    if (cheaper < kWithinScale * all) scale_ = std::max<uint64_t>(scale_, cost);
+    // Only rare edges may weigh more than kMaxWeight.
+    if (cost <= kRareCost) scale_ = std::max(scale_, (kScaleWeight * cost + kRange - 1) / kRange);
+    cheaper += chance;
+  }
+}
+
+uint32_t WeightScale::weight(double probability) const {
+  return kMinWeight + (2 * kScaleWeight * cost_of(probability) + scale_) / (2 * scale_);
+}
+
+uint32_t WeightScale::offer(double backer, double shared) const {
+  return kMinWeight + kScaleWeight * cost_of_ratio(std::max(backer, shared), shared) / scale_;
 }
 
 }  // namespace seamgrid

@@ -1,23 +1,40 @@
 #pragma once
 
+#include <span>
+#include <vector>
+
 #include "model/graph/layers.h"
 #include "model/model.h"
 
 namespace seamgrid {
 
-/// |ln((1 - p) / p)| in 1024ths, for 0 < p < 1. It is the same on every machine.
+/// Costs are counted in this fraction of a natural logarithm.
+constexpr uint32_t kCostUnit = 1024;
+/// An edge that costs more, and so is rarer than 8e-10, may be absent.
+constexpr uint32_t kRareCost = 21 * kCostUnit;
+
+/// |ln((1 - p) / p)| in `kCostUnit`s, for 0 < p < 1. It is the same on every machine.
 uint32_t cost_of(double probability);
+
+/// By edge: whether it is the first with its cost and with its ends' places in their rounds. Sums over these
+/// edges don't depend on the shot's length. `chances` is by edge, and those of 0 or 1 never count.
+std::vector<bool> find_counted_edges(const Graph& graph, const Layers& layers,
+                                     std::span<const double> chances);
 
 /// Turns probabilities into weights, for one model.
 class WeightScale {
  public:
-  WeightScale(const Graph& graph, const Layers& layers);
+  WeightScale() = default;
+  /// Both are by edge.
+  WeightScale(std::span<const double> chances, const std::vector<bool>& is_counted);
 
-  /// For 0 < p <= 1.
-  Weight weight(double probability) const;
+  /// For 0 < p < 1. It may be far above kMaxWeight.
+  uint32_t weight(double probability) const;
+  /// What a backer of this chance offers to an edge with which it shares errors of chance `shared`.
+  uint32_t offer(double backer, double shared) const;
 
  private:
-  uint32_t full_cost_;  ///< The cost that weighs kMaxWeight. At least 1.
+  uint64_t scale_ = 1;  ///< The cost that weighs 32. At least 1.
 };
 
 }  // namespace seamgrid

@@ -66,8 +66,7 @@ class LendingTest : public testing::Test {
 TEST_F(LendingTest, AGridSpansThreePools) {
   for (const Rule rule : {Rule::kPlain, Rule::kCorrelated}) {
     const TestStream stream = long_stream(rule, 400);
-    for (const GridProtocol protocol :
-         {GridProtocol::kLockStep, GridProtocol::kSettleAlone, GridProtocol::kChain}) {
+    for (const GridProtocol protocol : {GridProtocol::kSettleAlone, GridProtocol::kChain}) {
       const GridShape grid = protocol == GridProtocol::kChain ? GridShape{2, 1, 4} : GridShape{4, 1, 2};
       const TestReader reader(home_, stream, {.grid = grid, .protocol = protocol});
       run_until(io_, [&] { return reader.done(); });

@@ -23,12 +23,11 @@ Order make_order(const Task& task, AttemptId attempt, const GridShape& shape, Bo
   const Job& job = std::get<Job>(task.work);
   const Segment segment = job.segment(model.model().windowing(), 0);
   const Slab& window = segment.window;
-  const bool has_junction = own_rounds(shape, box, window).contains(segment.begin - window.begin);
-  const uint32_t parts = options.cuts == Cuts::kEven ? 1 : model.planner().graph_parts();
   // A chain's hundreds of exchanges would each take a trip over the network.
-  const GridProtocol protocol =
-      options.protocol.value_or(spans_machines ? GridProtocol::kSettleAlone : default_protocol(shape, parts));
-  const RoundRange rounds = input_rounds(shape, protocol, box, window);
+  const GridProtocol protocol = options.protocol.value_or(
+      spans_machines ? GridProtocol::kSettleAlone : default_protocol(shape, options.cuts));
+  const RoundRange rounds = input_rounds(model.model(), {shape, protocol, window, options.rule}, box);
+  const bool has_junction = rounds.contains(segment.begin - window.begin);
   const Round start = job.shot_start(0) + window.begin;
   order.work = BoxJob{.job = {job.extent, slice_pieces(job.input, start + rounds.begin, start + rounds.end),
                               job.input_end, has_junction ? job.carried_in : std::nullopt},

@@ -4,7 +4,6 @@
 
 #include "base/clock.h"
 #include "pool/unit/corrector.h"
-#include "pool/unit/finishers.h"
 #include "pool/unit/mapped_models.h"
 
 namespace seamgrid::pool {
@@ -27,9 +26,8 @@ class BoxRun final : private Outbox {
  private:
   void send(BoxIndex to, ByteView message) override;
   const BoxJob& box_job() const { return std::get<BoxJob>(order_.work); }
-  /// False if the rounds are malformed, or too many for a grid.
+  /// False if the rounds are malformed, or the window is not for a grid.
   bool start(MappedModels& cache);
-  void share_edges();
   std::optional<Outcome> finish(Corrector& corrector);
 
   Order order_;
@@ -43,11 +41,6 @@ class BoxRun final : private Outbox {
   RoundRange input_rounds_;
   RoundLists defects_;  ///< Of `input_rounds_`.
   std::unique_ptr<WindowPart> part_;
-
-  std::optional<Finishers> finishers_;  ///< Set once the part has finished and its edges are shared.
-  std::vector<SlabEdge> edges_;         ///< Those of the rounds that this box finishes, so far.
-  /// The boxes whose edges are still to come. It is below 0 while some have come before `share_edges`.
-  int missing_ = 0;
 };
 
 }  // namespace seamgrid::pool

@@ -24,7 +24,7 @@ CorrectionBatch send_shot(const StreamPlan& plan, Checker& checker) {
   }
   Generator().generate(*plan.device, plan.key, shot, sample);
   Bytes code;
-  encode_rounds(*reference_shot(plan.device->model, Rule::kPlain, shot.shot_length, sample.defects), code);
+  encode_rounds(*reference_shot(plan.device->model, kDefaultRule, shot.shot_length, sample.defects), code);
   return {.extent = shot, .edges = Blob(code), .depends_until = shot.rounds};
 }
 

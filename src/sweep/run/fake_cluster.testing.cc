@@ -175,7 +175,7 @@ RoundLists FakeCluster::saved_rounds(const std::string& name) const {
 
 void FakeCluster::plant(const std::string& name, const Model& model, const Cursor& cursor) {
   const std::lock_guard lock(mutex_);
-  (streams_[name] = std::make_shared<Stream>(*this, model, Rule::kPlain))->cursor = cursor;
+  (streams_[name] = std::make_shared<Stream>(*this, model, kDefaultRule))->cursor = cursor;
 }
 
 }  // namespace seamgrid

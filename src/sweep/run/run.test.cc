@@ -36,7 +36,7 @@ std::vector<uint64_t> failed_shots(const StreamPlan& plan) {
     Generator().generate(*plan.device, plan.key, {{shot * length, shot, 0}, length, length}, sample);
     std::array<uint64_t, 1> mistake{};
     for (const uint64_t flipped : sample.observables) mistake[0] ^= flipped;
-    flip_observables(model, length, 0, *reference_shot(model, Rule::kPlain, length, sample.defects), mistake);
+    flip_observables(model, length, 0, *reference_shot(model, kDefaultRule, length, sample.defects), mistake);
     if (mistake[0] != 0) failed.push_back(shot);
   }
   return failed;
@@ -303,8 +303,9 @@ TEST(PlantedFault, OnlyTheReferenceSeesAnExtraCycle) {
   // A path within one round from boundary to boundary flips no detector.
   const RoundKind& kind = plan.device->model.kind(3, 12);
   const auto exit_of = [&](DetectorIndex detector) -> std::optional<EdgeIndex> {
-    const EdgeIndex first = kind.first_edge[detector];
-    if (first == kind.first_edge[detector + 1] || kind.edges[first].far != Far::kBoundary)
+    const VertexIndex vertex = kind.vertex_of[detector];
+    const EdgeIndex first = kind.vertex_edges[vertex];
+    if (first == kind.vertex_edges[vertex + 1] || kind.edges[first].far != Far::kBoundary)
       return std::nullopt;
     return first;
   };

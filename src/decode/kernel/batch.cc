@@ -1,0 +1,139 @@
+// The steps of steps.h that put windows into a batch, and take their edges out.
+
+#include <algorithm>
+
+#include "decode/kernel/steps.h"
+
+namespace seamgrid::kernel {
+namespace {
+
+constexpr std::array kDecodedParts{index_of(Part::kFirst), index_of(Part::kSecond)};
+
+/// Appends the layers of some rounds, and sets each one's `first_layer`.
+void add_layers(State& state, std::span<BatchRound> rounds) {
+  const Tables& tables = *state.tables;
+  const size_t most = state.layers + rounds.size() * tables.most_layers;
+  const uint32_t first_layer = state.layers;
+  const uint32_t shift = tables.stencil_bytes / 2;
+  const uint32_t layer_size = tables.layer_size();
+  for (const size_t p : kDecodedParts) {
+    uint32_t* const by_layer = state.parts[p].stencils_by_layer.room(most);
+    uint32_t layer = first_layer;
+    uint32_t stencil_end = state.stencil_ends[p];
+    for (BatchRound& round : rounds) {
+      round.first_layer = layer;
+      const uint32_t stencils = (round.tables->stencils[p] >> shift) - layer * layer_size;
+      const uint32_t end = layer + round.tables->layers;
+      do {
+        by_layer[layer] = stencils;
+      } while (++layer < end);
+      stencil_end = std::max(stencil_end, round.tables->stencil_ends[p]);
+    }
+    state.layers = layer;
+    state.stencil_ends[p] = stencil_end;
+  }
+}
+
+/// The far ends of a window's edges need cells and shapes too.
+void add_outside(State& state, const RoundTables& tables) {
+  BatchRound round{&tables};
+  add_layers(state, {&round, 1});
+  state.outside.push_back({round.first_layer, state.layers});
+}
+
+}  // namespace
+
+void reserve(State& state, const Tables& tables, size_t layers, size_t defects) {
+  const size_t positions = layers * tables.layer_size();
+  state.cell_memory.room(positions + 2 * size_t{tables.margin});
+  state.labels.room(positions);
+  for (const size_t p : kDecodedParts) {
+    PartState& part = state.parts[p];
+    part.plane_memory.room(positions * tables.plane_width() + 2 * size_t{tables.margin});
+    part.defects.reserve(defects);
+    part.stencils.room(defects);
+    part.toggles.room(defects);
+  }
+  // A part has half of the defects. Near the threshold, it wakes two rows for each, and half of those grow at
+  // once.
+  for (RowList* const rows : {&state.awake, &state.growing, &state.singles}) rows->reserve(defects);
+  for (Column* const column : {&state.next_row, &state.words, &state.more_words}) column->room(defects);
+  state.lowered.room(defects);
+  state.bytes.room(8 * defects);
+  state.more_bytes.room(8 * defects);
+  state.claims.reserve(defects / 4);
+  state.meetings.reserve(defects / 2);
+  state.owners.reserve(defects / 4);
+  state.fills.reserve(defects / 4);
+}
+
+void start_batch(State& state, const Tables& tables) {
+  state.tables = &tables;
+  state.steps = &SG_FOR_INSTRUCTION_SET(tables.instructions, kernel_steps)(tables.is_uniform);
+  state.windows.clear();
+  state.round_count = 0;
+  state.layers = 1;
+  state.outside.assign(1, {0, 1});
+  state.stencil_ends = {};
+  for (PartState& part : state.parts) {
+    part.defects.size = 0;
+    part.toggle_count = 0;
+    part.plane = nullptr;
+  }
+}
+
+bool add_window(State& state, const Slab& window, RoundsView defects) {
+  state.clock.turn_to(Step::kPlace);
+  const Tables& tables = *state.tables;
+  const Round length = window.shot_length;
+  const size_t first = state.round_count;
+  const std::span rounds(state.rounds.room(first + window.rounds()) + first, window.rounds());
+  const bool has_several_shots = length != kEndless && window.end > length;
+  for (size_t r = 0; r < rounds.size(); r++) {
+    rounds[r].tables = has_several_shots && r >= length ? rounds[r - length].tables
+                                                        : &tables.round(window.begin + r, length);
+    if (!defects[r].empty() && defects[r].back() >= rounds[r].tables->detectors) return false;
+  }
+
+  // Rows near an open side have backers beyond it, where the plane must be empty.
+  const bool follows_open_side = !state.windows.empty() && state.outside.back().end == state.layers;
+  if (follows_open_side || (!state.windows.empty() && window.begin != 0))
+    state.layers += tables.backer_layers;
+  if (window.begin != 0) add_outside(state, tables.round(window.begin - 1, length));
+  state.windows.push_back({window.begin, first});
+  add_layers(state, rounds);
+  state.round_count += rounds.size();
+  if (length == kEndless || window.end < length) add_outside(state, tables.round(window.end, length));
+  state.steps->place_defects(state, defects);
+  return true;
+}
+
+void end_batch(State& state) {
+  const Tables& tables = *state.tables;
+  state.cells = state.cell_memory.room(state.positions() + 2 * size_t{tables.margin}) + tables.margin;
+  state.labels.room(state.positions());
+  if (tables.has_hubs) state.entrances.room(state.positions());
+  for (const size_t p : kDecodedParts) {
+    PartState& part = state.parts[p];
+    if (!tables.sites_have_stencils)
+      state.steps->find_stencils(state, part, part.defects.position.data(), part.defects.size,
+                                 part.stencils.data());
+  }
+  PartState& heralds = state.parts[index_of(Part::kHeralds)];
+  heralds.toggle_count = heralds.defects.size;
+  std::ranges::transform(std::span(heralds.defects.position.data(), heralds.defects.size),
+                         heralds.toggles.room(heralds.toggle_count),
+                         [](uint32_t position) { return 16 * position; });
+}
+
+void append_edges(State& state, size_t window, Round begin, Round end, RoundLists& edges) {
+  state.clock.turn_to(Step::kList);
+  for (const Part part : {Part::kHeralds, Part::kFirst, Part::kSecond}) {
+    const PartState& its = state.parts[index_of(part)];
+    if (its.plane == nullptr && its.toggle_count != 0) state.steps->fill_plane(state, part);
+  }
+  const BatchWindow& its = state.windows[window];
+  state.steps->list_edges(state, {&state.rounds[its.first_round + (begin - its.begin)], end - begin}, edges);
+}
+
+}  // namespace seamgrid::kernel

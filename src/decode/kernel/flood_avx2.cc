@@ -1,2 +1,0 @@
-#define SG_LANES_AVX2
-#include "decode/kernel/flood.h"

@@ -1,2 +1,0 @@
-#define SG_LANES_AVX512
-#include "decode/kernel/flood.h"

@@ -1,1 +1,0 @@
-#include "decode/kernel/flood.h"

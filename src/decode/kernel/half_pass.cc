@@ -1,0 +1,193 @@
+// The steps of steps.h that are the same plain code for every instruction set, and the order of them all.
+
+#include <algorithm>
+#include <cstring>
+
+#include "decode/kernel/steps.h"
+
+namespace seamgrid::kernel {
+namespace {
+
+void start_weights(State& state) {
+  const HalfPass& pass = state.weighting->pass;
+  const auto* const own = state.tables->at<Weights>(state.weighting->weights);
+  state.weights = own->data();
+  if (pass.guides == 0) return;
+  for (const Part guide : {Part::kHeralds, Part::kFirst, Part::kSecond}) {
+    if ((pass.guides & bit_of(guide)) != 0 && state.parts[index_of(guide)].plane == nullptr)
+      state.steps->fill_plane(state, guide);
+  }
+  // Lists give weights as offsets from one address. So `lowered` needs a copy of all stencils' weights or
+  // else of each row's, whichever is less. Stencil 0 pads lists either way.
+  const size_t stencils = state.stencil_ends[index_of(pass.part)];
+  state.has_copied_stencils = stencils <= 2 * state.part->defects.size;
+  state.lowered_count = state.has_copied_stencils ? stencils : 1;
+  std::copy_n(own, state.lowered_count, state.lowered.room(state.lowered_count));
+}
+
+void clear_cells(State& state) {
+  const size_t layer_size = state.tables->layer_size();
+  std::memset(state.cells, kEmpty, state.positions());
+  for (const auto [begin, end] : state.outside)
+    std::fill(state.cells + begin * layer_size, state.cells + end * layer_size, 0);
+}
+
+void clear_outside_labels(State& state) {
+  const size_t layer_bytes = state.tables->layer_size() * state.label_bytes();
+  auto* const labels = reinterpret_cast<uint8_t*>(state.labels.data());
+  for (const auto [begin, end] : state.outside)
+    std::fill(labels + begin * layer_bytes, labels + end * layer_bytes, 0);
+}
+
+void set_hubs_aside(State& state) {
+  const RowList& defects = state.part->defects;
+  state.singles.size = 0;
+  state.singles.reserve(defects.size);
+  for (size_t i = 0; i < defects.size; i++) {
+    RowList& list = state.tables->at<Shape>(defects.shape[i])->rows > 1 ? state.hubs : state.singles;
+    list.position[list.size] = defects.position[i];
+    list.weights[list.size] = defects.weights[i];
+    list.shape[list.size++] = defects.shape[i];
+  }
+  state.unpaired = &state.singles;
+}
+
+void weigh_and_enter(State& state, size_t begin) {
+  const size_t size = state.growing.size - begin;
+  uint32_t* const stencils = state.found_stencils.room(size);
+  state.steps->find_stencils(state, *state.part, &state.growing.position[begin], size, stencils);
+  if (state.weighting->pass.guides != 0) state.clock.turn_to(Step::kGuide);
+  state.steps->weigh(state, state.growing, begin, stencils);
+  if (state.weighting->pass.guides != 0) state.clock.turn_to(Step::kWake);
+  state.steps->enter(state, begin);
+}
+
+/// A hub's other rows grow in step with the one that woke, if that is among `growing` from `begin` on.
+void wake_other_rows(State& state, size_t begin) {
+  RowList& rows = state.growing;
+  const size_t end = rows.size;
+  for (size_t i = begin; i < end; i++) {
+    const Shape& shape = *state.tables->at<Shape>(rows.shape[i]);
+    if (shape.rows == 1) continue;
+    rows.reserve(rows.size + shape.rows);
+    const uint32_t entrance = rows.position[i];
+    for (uint32_t position = entrance - shape.row; position < entrance - shape.row + shape.rows; position++) {
+      if (position == entrance) continue;
+      state.entrances[position] = entrance;
+      rows.position[rows.size] = position;
+      rows.label[rows.size++] = (rows.label[i] & ~15U) | kBoundaryLane;
+    }
+  }
+  if (rows.size != end) weigh_and_enter(state, end);
+}
+
+}  // namespace
+
+void start_half_pass(State& state, const HalfPass& pass) {
+  state.clock.turn_to(pass.guides == 0 ? Step::kPair : Step::kGuide);
+  state.weighting = &state.tables->weighting(pass);
+  state.part = &state.parts[index_of(pass.part)];
+  start_weights(state);
+  state.steps->weigh(state, state.part->defects, 0, state.part->stencils.data());
+  state.part->toggle_count = 0;
+
+  state.clock.turn_to(Step::kPair);
+  clear_cells(state);
+  state.unpaired = &state.part->defects;
+  state.hubs.size = 0;
+  state.hubs.reserve(state.tables->has_hubs ? state.part->defects.size : 0);
+  if (state.tables->has_hubs) set_hubs_aside(state);
+  mark_unpaired(state);
+}
+
+void mark_unpaired(State& state) {
+  uint8_t* const cells = state.cells;
+#pragma GCC unroll 8
+  for (const uint32_t position : std::span(state.unpaired->position.data(), state.unpaired->size))
+    cells[position] = kUnpaired;
+}
+
+void pair_defects(State& state) {
+  for (uint32_t pairing = 0; pairing < kPairings; pairing++) {
+    if (pairing != 0) mark_unpaired(state);
+    state.steps->choose(state);
+    state.steps->couple(state);
+  }
+}
+
+void start_growth(State& state) {
+  state.has_short_labels =
+      state.may_shorten_labels && 16 * (state.unpaired->size + state.hubs.size) <= UINT16_MAX;
+  clear_outside_labels(state);
+  state.steps->make_owners(state);
+  state.tick = 0;
+  state.seasoned = 0;
+  state.fills.size = state.fills.joined = 0;
+  if (state.hubs.size != 0) wake_other_rows(state, state.unpaired->size);
+}
+
+void start_stride(State& state) {
+  const Strides strides = state.weighting->pass.strides();
+  state.stride = state.tick == 0 ? strides.first : strides.later;
+  state.tick += state.stride;
+}
+
+uint32_t add_owner(State& state) {
+  Owners& owners = state.owners;
+  const uint32_t owner = owners.size++;
+  if (owner % 64 == 0) {
+    owners.reserve(owners.size);
+    for (uint32_t unused = owner; unused < owner + 64; unused++) {
+      owners.root[unused] = owners.parent[unused] = unused;
+      owners.defects[unused] = 0;
+    }
+    owners.growing[owner / 32] = owners.growing[owner / 32 + 1] = 0;
+  }
+  owners.last_row[owner] = 0;
+  return owner;
+}
+
+void wake_rows(State& state, size_t begin) {
+  weigh_and_enter(state, begin);
+  if (state.tables->has_hubs) wake_other_rows(state, begin);
+}
+
+void wake_claimed(State& state) {
+  state.clock.turn_to(Step::kWake);
+  const size_t begin = state.growing.size;
+  state.steps->settle_claims(state);
+  wake_rows(state, begin);
+  state.steps->rouse_sleepers(state);
+}
+
+bool grow_clusters(State& state, uint32_t last_tick) {
+  const Steps& steps = *state.steps;
+  const uint32_t later_stride = state.weighting->pass.strides().later;
+  uint32_t last_news = kLastWaitingTick;
+  for (bool waits = false; waits || state.growing.size != 0;) {
+    if (state.tick >= last_tick) return false;
+    start_stride(state);
+    const size_t rows = state.awake.size;
+    const size_t fills = state.fills.size;
+    if (state.growing.size != 0) {
+      state.clock.turn_to(Step::kLook);
+      steps.grow(state);
+      wake_claimed(state);
+      state.clock.turn_to(Step::kMerge);
+      steps.find_fills(state);
+    }
+    const bool merges = state.fills.size != fills;
+    if (merges) steps.join_fills(state);
+    // A cluster that has grown by the heaviest weight with nothing to fill never will.
+    if (merges || state.awake.size != rows) last_news = std::max(last_news, state.tick);
+    if (state.tick > last_news + kMaxWeight + later_stride) return false;
+    const uint32_t next_tick = state.tick + later_stride;
+    if (merges || waits || next_tick <= kLastWaitingTick) {
+      state.clock.turn_to(Step::kRelabel);
+      waits = steps.relabel(state, next_tick);
+    }
+  }
+  return true;
+}
+
+}  // namespace seamgrid::kernel

@@ -1,0 +1,107 @@
+#include "decode/kernel/loads.h"
+
+#include <algorithm>
+#include <cstring>
+#include <numeric>
+
+namespace seamgrid::kernel {
+namespace {
+
+/// AVX-512 takes each byte from those so far or from the next load, and starts with the first two loads. AVX2
+/// shuffles each load alone, with 0x80 for a byte that comes from another.
+template <size_t kBytes>
+void clear_shuffles(std::array<std::array<uint8_t, kBytes>, kMaxLoads>& shuffles,
+                    InstructionSet instructions) {
+  for (auto& shuffle : shuffles) {
+    shuffle.fill(0x80);
+    if (instructions == InstructionSet::kAvx512) std::iota(shuffle.begin(), shuffle.end(), 0);
+  }
+}
+
+template <size_t kBytes>
+void permute_into(std::array<std::array<uint8_t, kBytes>, kMaxLoads>& shuffles, uint32_t load,
+                  uint32_t load_bytes, uint32_t from, uint32_t to) {
+  shuffles[std::max(load, 1U)][to] = from + (load == 0 ? 0 : load_bytes);
+}
+
+}  // namespace
+
+Shape plan_shape(const Neighbours& neighbours, InstructionSet instructions, uint32_t load_bytes) {
+  Shape shape;
+  std::memset(&shape, 0, sizeof shape);
+  shape.steps = neighbours.steps;
+  shape.row = neighbours.row;
+  shape.rows = neighbours.rows;
+  clear_shuffles(shape.shuffles, instructions);
+  std::vector<std::pair<int32_t, uint32_t>> cells;
+  for (uint32_t lane = kOwnLane; lane < 16; lane++) {
+    if (shape.steps[lane] != 0) cells.emplace_back(shape.steps[lane] >> 4, lane);
+  }
+  std::ranges::sort(cells);
+  for (const auto& [offset, lane] : cells) {
+    if (shape.loads == 0 || offset >= shape.offsets[shape.loads - 1] + static_cast<int32_t>(load_bytes))
+      shape.offsets[shape.loads++] = offset;
+    const uint32_t load = shape.loads - 1;
+    const uint32_t byte = offset - shape.offsets[load];
+    if (instructions == InstructionSet::kAvx512) {
+      permute_into(shape.shuffles, load, load_bytes, byte, lane);
+    } else {
+      shape.shuffles[load][byte / 16 * 16 + lane] = byte % 16;
+    }
+  }
+  return shape;
+}
+
+uint32_t compiled_loads(uint32_t loads) { return *std::ranges::lower_bound(kCompiledLoads, loads); }
+
+Offset add_shape(Arena& arena, const Shape& shape, uint32_t least_loads) {
+  return arena.add_one(shape, offsetof(Shape, shuffles) + std::max(shape.loads, least_loads) * 32);
+}
+
+BackerPlan plan_backers(std::span<const int32_t> bits, InstructionSet instructions) {
+  constexpr uint32_t kMostLoads = kMaxLoads / 2 * 2;  // AVX2 takes them in pairs.
+  const bool has_halves = instructions == InstructionSet::kAvx2;
+  const int32_t load_bytes = has_halves ? 16 : 64;
+  BackerPlan plan;
+  Backers& backers = plan.backers;
+  std::memset(&backers, 0, sizeof backers);
+
+  std::vector<uint32_t> load_of;
+  std::array<uint32_t, 2> used{};
+  for (const int32_t bit : bits.first(std::min<size_t>(bits.size(), 64))) {
+    const auto fits_last_load = [&] {
+      return backers.loads != 0 && bit >> 3 < backers.offsets[backers.loads - 1] + load_bytes &&
+             (!has_halves || used[(backers.loads - 1) % 2] < 32);
+    };
+    while (!fits_last_load() && backers.loads < kMostLoads) backers.offsets[backers.loads++] = bit >> 3;
+    if (!fits_last_load()) break;
+    const uint32_t half = has_halves ? (backers.loads - 1) % 2 : 0;
+    load_of.push_back(backers.loads - 1);
+    plan.slots.push_back(32 * half + used[half]++);
+  }
+
+  // The slots end at 64, where they can, so that a list by slot is short.
+  backers.first_slot = has_halves ? 0 : 64 - plan.slots.size();
+  backers.has_narrow_ends = true;
+  if (instructions != InstructionSet::kPortable) clear_shuffles(backers.shuffles, instructions);
+  for (size_t i = 0; i < plan.slots.size(); i++) {
+    const uint32_t slot = plan.slots[i] += backers.first_slot;
+    const uint32_t load = load_of[i];
+    const uint32_t byte = (bits[i] >> 3) - backers.offsets[load];
+    backers.bits[slot] = 1 << (bits[i] & 7);
+    if (byte >= 32 && (load == 0 || load + 1 == backers.loads)) backers.has_narrow_ends = false;
+    if (instructions == InstructionSet::kAvx512) permute_into(backers.shuffles, load, 64, byte, slot);
+    if (instructions == InstructionSet::kAvx2) backers.shuffles[load][slot % 32] = byte;
+    if (instructions == InstructionSet::kPortable) backers.bytes[slot] = bits[i] >> 3;
+  }
+  return plan;
+}
+
+Offset add_backers(Arena& arena, const Backers& backers, InstructionSet instructions, uint32_t least_loads) {
+  const size_t loads = std::max<size_t>({backers.loads, least_loads, kLeastBackerLoads});
+  const size_t bytes =
+      instructions == InstructionSet::kPortable ? sizeof backers.bytes : (loads + 1) / 2 * 128;
+  return arena.add_one(backers, offsetof(Backers, shuffles) + bytes);
+}
+
+}  // namespace seamgrid::kernel

@@ -1,1 +1,0 @@
-#include "decode/kernel/slice_lanes.h"

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "decode/kernel/steps/growing.h"
+#include "decode/kernel/steps/listing.h"
+#include "decode/kernel/steps/merging.h"
+#include "decode/kernel/steps/pairing.h"
+#include "decode/kernel/steps/peeling.h"
+#include "decode/kernel/steps/placing.h"
+#include "decode/kernel/steps/relabelling.h"
+#include "decode/kernel/steps/waking.h"
+#include "decode/kernel/steps/weighing.h"
+
+namespace seamgrid::SG_LANES_NAMESPACE {
+namespace steps {
+
+template <bool kUniform>
+constexpr Steps kSteps{
+    .place_defects = place_defects,
+    .find_stencils = find_stencils,
+    .weigh = weigh<kUniform>,
+    .choose = choose<kUniform>,
+    .couple = couple<kUniform>,
+    .make_owners = make_owners<kUniform>,
+    .grow = grow<kUniform>,
+    .settle_claims = settle_claims<kUniform>,
+    .enter = enter<kUniform>,
+    .rouse_sleepers = rouse_sleepers,
+    .find_fills = find_fills<kUniform>,
+    .sort_fills = sort_fills,
+    .join_fills = join_fills,
+    .relabel = relabel<kUniform>,
+    .peel = peel,
+    .trace_paths = trace_paths<kUniform>,
+    .fill_plane = fill_plane<kUniform>,
+    .list_edges = list_edges,
+};
+
+}  // namespace steps
+
+// NOLINTNEXTLINE(misc-definitions-in-headers): one source file for each instruction set includes this.
+const kernel::Steps& kernel_steps(bool is_uniform) {
+  return is_uniform ? steps::kSteps<true> : steps::kSteps<false>;
+}
+
+}  // namespace seamgrid::SG_LANES_NAMESPACE

@@ -1,0 +1,1 @@
+#include "decode/kernel/steps/all.h"

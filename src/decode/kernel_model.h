@@ -1,0 +1,48 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/lanes/instruction_set.h"
+#include "decode/rule.h"
+
+namespace seamgrid {
+
+namespace kernel {
+struct Tables;
+}
+
+/// A model with the look-up tables of the fast path. Immutable, and shared by threads. The tables are flat
+/// bytes without pointers, so that one process builds them and all units of a machine map them. A model of
+/// version 1 has none.
+class KernelModel {
+ public:
+  /// The processor must have these instructions. Throws `Error` past the limits of docs/kernel.md.
+  explicit KernelModel(const Model& model, InstructionSet instructions = default_instruction_set());
+  /// `tables` came from `tables()` of the same model, on this machine and with this build of the program, and
+  /// start at a multiple of 64. Takes microseconds.
+  KernelModel(Model model, Blob tables);
+
+  const Model& model() const { return model_; }
+  const Blob& tables() const { return tables_; }
+  std::span<const HalfPass> half_passes(Rule rule) const { return passes_[static_cast<size_t>(rule)]; }
+
+  InstructionSet instructions() const { return instructions_; }
+
+  const kernel::Tables& kernel_tables() const {
+    return *reinterpret_cast<const kernel::Tables*>(sections_[0].data());
+  }
+  /// As `build_check_tables` made them.
+  ByteView check_tables() const { return sections_[1]; }
+  /// As `build_junction_tables` made them.
+  ByteView junction_tables() const { return sections_[2]; }
+
+ private:
+  Model model_;
+  Blob tables_;
+  InstructionSet instructions_;
+  std::array<ByteView, 3> sections_;
+  std::array<std::vector<HalfPass>, kRules.size()> passes_;
+};
+
+}  // namespace seamgrid

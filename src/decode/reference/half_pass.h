@@ -1,0 +1,19 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+
+#include "decode/reference/slab_graph.h"
+
+namespace seamgrid::reference {
+
+/// An edge's weight in one half-pass, or 0 if it takes no part.
+using Weigh = std::function<int64_t(const Link&)>;
+
+/// Pairs, grows and peels, as "A half-pass" of docs/rule.md says. Gives sorted edges, or nothing if a cluster
+/// can't finish.
+std::optional<std::vector<SlabEdge>> run_half_pass(const SlabGraph& graph, const Weigh& weigh,
+                                                   Strides strides, std::span<const Vertex> defects);
+
+}  // namespace seamgrid::reference

@@ -1,0 +1,1 @@
+#include "decode/syndrome_hash/lanes.h"

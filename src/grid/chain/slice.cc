@@ -1,0 +1,248 @@
+// A slice's steps, in order, and its letters.
+
+#include "grid/chain/slice.h"
+
+namespace seamgrid::chain {
+
+uint32_t Slice::round_start(uint32_t round) const {
+  const kernel::BatchRound& last = state_.rounds[state_.round_count - 1];
+  const uint32_t layer =
+      round < state_.round_count ? state_.rounds[round].first_layer : last.first_layer + last.tables->layers;
+  return layer * state_.tables->layer_size();
+}
+
+void Slice::load(const KernelModel& model, const Slab& slab, RoundsView defects,
+                 std::array<std::optional<uint32_t>, 2> cuts) {
+  kernel::start_batch(state_, model.kernel_tables());
+  SG_CHECK(kernel::add_window(state_, slab, defects));
+  kernel::end_batch(state_);
+  own_edges_ = own_rows_ = inner_rows_ = deep_rows_ = {0, static_cast<uint32_t>(state_.positions())};
+  cuts_ = {};
+  if (const std::optional<uint32_t> round = cuts[kEarlier]) {
+    cuts_[kEarlier] = {round_start(*round), round_start(*round + 1)};
+    own_edges_.begin = own_rows_.begin = cuts_[kEarlier].begin;
+    inner_rows_.begin = cuts_[kEarlier].end;
+    deep_rows_.begin = round_start(*round + 2);
+  }
+  if (const std::optional<uint32_t> round = cuts[kLater]) {
+    cuts_[kLater] = {round_start(*round), round_start(*round + 1)};
+    own_edges_.end = inner_rows_.end = cuts_[kLater].begin;
+    own_rows_.end = cuts_[kLater].end;
+    deep_rows_.end = round_start(*round - 1);
+  }
+}
+
+size_t Slice::pair(const HalfPass& pass) {
+  kernel::start_half_pass(state_, pass);
+  kernel::pair_defects(state_);
+  keep_rows(*state_.unpaired);
+  keep_rows(state_.hubs);
+  uint32_t* const toggles = state_.part->toggles.data();
+  const Range own = own_edges_;
+  size_t kept = 0;
+  for (const uint32_t name : std::span(toggles, state_.part->toggle_count)) {
+    toggles[kept] = name;
+    kept += own.contains(name / 16) ? 1 : 0;
+  }
+  state_.part->toggle_count = kept;
+
+  singles_ = state_.unpaired->size + state_.hubs.size;
+  kernel::start_growth(state_);
+  name_singles();
+  is_peeling_ = waits_ = false;
+  spanning_.clear();
+  last_change_ = kLastWaitingTick;
+  return state_.part->defects.size;
+}
+
+/// `rows` are in order.
+void Slice::keep_rows(kernel::RowList& rows) const {
+  const std::span positions(rows.position.data(), rows.size);
+  const size_t begin = std::ranges::lower_bound(positions, own_rows_.begin) - positions.begin();
+  const size_t end = std::ranges::lower_bound(positions, own_rows_.end) - positions.begin();
+  rows.size = end - begin;
+  if (begin == 0) return;
+  for (const kernel::Column* column : {&rows.position, &rows.weights, &rows.shape})
+    std::copy(&(*column)[begin], &(*column)[end], column->data());
+}
+
+void Slice::name_singles() {
+  Border* const borders = borders_.room(singles_ + 1);
+  std::fill_n(borders, singles_ + 1, Border{{kNoName, kNoName}, 1});
+  borders[0].names = {kBoundaryName, kBoundaryName};
+  cut_owners_.clear();
+  for (uint32_t owner = 1; owner <= singles_; owner++) {
+    const uint32_t position = state_.awake.position[owner];
+    if (inner_rows_.contains(position)) continue;
+    const Side side = position < inner_rows_.begin ? kEarlier : kLater;
+    borders[owner].names[side] = position - cuts_[side].begin + 1;
+    cut_owners_.push_back({owner, side, borders[owner].names[side]});
+  }
+}
+
+uint32_t Slice::add_fill(uint32_t name, uint32_t other_name, uint32_t owner, uint32_t other_owner) {
+  kernel::Fills& fills = state_.fills;
+  const uint32_t fill = fills.size++;
+  fills.reserve(fills.size);
+  fills.lesser_name[fill] = std::min(name, other_name);
+  fills.greater_name[fill] = std::max(name, other_name);
+  fills.owner[fill] = owner;
+  fills.other_owner[fill] = other_owner;
+  return fill;
+}
+
+void Slice::grow() {
+  kernel::start_stride(state_);
+  first_waking_ = state_.owners.size;
+  wakings_.clear();
+  entered_ = links_.size = 0;
+  linked_fills_ = state_.fills.size;
+  later_claims_.clear();
+  for (const Side side : kSides) {
+    woken_[side].clear();
+    heard_[side].size = 0;
+  }
+  if (state_.growing.size != 0) {
+    const size_t rows = state_.awake.size;
+    state_.steps->grow(state_);
+    divert_claims();
+    kernel::wake_claimed(state_);
+    enter_wakings();
+    state_.steps->find_fills(state_);
+    drop_later_fills();
+    list_wakings();
+    if (state_.awake.size != rows) last_change_ = std::max(last_change_, state_.tick);
+
+    // The neighbours count the sleepers that a cluster with a name has gained.
+    Link* next = links_.extend(state_.sleepers.size);
+    for (const uint32_t label : std::span(state_.sleepers.owner.data(), state_.sleepers.size)) {
+      const uint32_t root = state_.owners.root[label / 16];
+      *next = {root, root, 0};
+      next += (borders_[root].names[kEarlier] | borders_[root].names[kLater]) != kNoName ? 1 : 0;
+    }
+    links_.size = next - links_.items.data();
+    list_links();
+  }
+  writer_.write(borders(), state_.owners.defects.data(), links_.all());
+  relays_ = writer_.spans() || !spanning_.empty();
+}
+
+void Slice::write(Side to, Bytes& letter) {
+  if (relays_) {
+    if (!is_peeling_) list_links();
+    writer_.write(borders(), state_.owners.defects.data(), links_.all(), heard_[opposite(to)].all());
+  }
+  if (woken_[to].empty() && writer_.news(to).empty()) return;
+  put(letter, static_cast<uint32_t>(woken_[to].size()));
+  put_all<Woken>(letter, woken_[to]);
+  put_all(letter, writer_.news(to));
+}
+
+void Slice::hear(Side from, MessageReader letter) {
+  if (letter.at_end()) return;
+  hear_wakings(from, letter.view<Woken>(letter.get<uint32_t>()));
+  const auto node = [&](Name name) {
+    const uint32_t owner = owner_named(from, name);
+    return is_peeling_ ? owner : state_.owners.root[owner];
+  };
+  const std::span<const Link> links = letter.view_rest<Link>();
+  std::ranges::transform(links, heard_[from].extend(links.size()), [&](const Link& link) {
+    return Link{node(link.a), node(link.b), link.defects};
+  });
+  heard_[from].size += links.size();
+}
+
+void Slice::end_stride() {
+  enter_wakings();
+  list_links();
+  const bool has_changed = links_.size + heard_[kEarlier].size + heard_[kLater].size + wakings_.size() != 0;
+  if (has_changed) {
+    for (const Waking& waking : wakings_)
+      state_.cells[waking.position] =
+          waking.reach - (waking.is_claimed ? std::min(waking.reach, kWakingLoss) : 0);
+    merge_in_order();
+    note_borders();
+    last_change_ = std::max(last_change_, state_.tick);
+  }
+  const uint32_t next_tick = state_.tick + state_.weighting->pass.strides().later;
+  if (has_changed || waits_ || (next_tick <= kLastWaitingTick && state_.growing.size != 0))
+    waits_ = state_.steps->relabel(state_, next_tick);
+}
+
+// Peeling has one more exchange, about this slice's own trees. A neighbour's links then stand for the forest
+// on its side: they are branches with no edge.
+
+void Slice::start_peeling() {
+  is_peeling_ = true;
+  const size_t owners = state_.owners.size;
+  uint32_t* const parities = state_.owners.defects.data();
+  std::fill_n(std::fill_n(parities + 1, singles_, 1), owners - 1 - singles_, 0);
+  std::fill_n(borders_.data() + 1, owners - 1, Border{});
+  for (const auto [owner, side, name] : cut_owners_) {
+    borders_[owner].names[side] = name;
+    borders_[owner].known = parities[owner];
+  }
+  const kernel::Fills& fills = state_.fills;
+  Link* next = links_.items.room(fills.size);
+  for (size_t fill = 0; fill < fills.size; fill++) {
+    *next = {fills.owner[fill], fills.other_owner[fill], 0};
+    next += fills.is_branch[fill] != 0 ? 1 : 0;
+  }
+  links_.size = next - links_.items.data();
+  for (const Side side : kSides) {
+    woken_[side].clear();
+    heard_[side].size = 0;
+  }
+  writer_.write(borders(), parities, links_.all());
+  relays_ = writer_.spans();
+}
+
+void Slice::end_peeling() {
+  // Name 0 is outside the window, so it has no edge to toggle and no path.
+  const auto add_branch = [&](uint32_t a, uint32_t b) {
+    const uint32_t fill = add_fill(0, 0, std::max(a, b), std::min(a, b));
+    state_.fills.is_branch[fill] = 1;
+  };
+  uint32_t* const parities = state_.owners.defects.data();
+  for (const Side side : kSides) {
+    for (const Link& link : heard_[side].all()) {
+      if (link.a != link.b) add_branch(link.a, link.b);
+      parities[link.a] += link.defects;
+    }
+  }
+  // The kernel takes every owner for a defect, so each even one gets a leaf that cancels it.
+  const auto make_odd = [&](uint32_t owner) {
+    if (parities[owner] % 2 == 0) add_branch(owner, state_.owners.size++);
+  };
+  const uint32_t owners = state_.owners.size;
+  for (const CutOwner& cut : cut_owners_) {
+    if (cut.owner <= singles_) make_odd(cut.owner);
+  }
+  for (uint32_t owner = singles_ + 1; owner < owners; owner++) make_odd(owner);
+  state_.steps->peel(state_);
+  state_.steps->trace_paths(state_);
+}
+
+void Slice::write_edges(Side cut, uint32_t begin, uint32_t end, Bytes& letter) {
+  const Range wanted{round_start(begin), round_start(end)};
+  const uint32_t origin = 16 * cuts_[cut].begin;
+  const kernel::PartState& part = *state_.part;
+  uint32_t* const kept = scratch_.room(part.toggle_count);
+  size_t size = 0;
+  for (const uint32_t name : std::span(part.toggles.data(), part.toggle_count)) {
+    kept[size] = name - origin;
+    size += wanted.contains(name / 16) ? 1 : 0;
+  }
+  put_all<uint32_t>(letter, {kept, size});
+}
+
+void Slice::hear_edges(Side cut, Part which, MessageReader letter) {
+  kernel::PartState& part = state_.parts[index_of(which)];
+  const std::span<const uint32_t> names = letter.view_rest<uint32_t>();
+  const uint32_t origin = 16 * cuts_[cut].begin;
+  std::ranges::transform(names, part.toggles.room(part.toggle_count + names.size()) + part.toggle_count,
+                         [&](uint32_t name) { return name + origin; });
+  part.toggle_count += names.size();
+}
+
+}  // namespace seamgrid::chain

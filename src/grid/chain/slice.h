@@ -1,0 +1,145 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "decode/kernel/steps.h"
+#include "decode/kernel_model.h"
+#include "grid/chain/news.h"
+#include "grid/message.h"
+
+namespace seamgrid::chain {
+
+/// The kernel's steps on one slice of a window, and the work at its cuts between them. It has the vertices of
+/// both cuts, and the edges whose lower end is before the later one. So edge order runs from slice to slice.
+///
+/// Between strides, a cluster of the window is one cluster in each slice that it enters, with the same
+/// defects. A stride and the peeling each have one *exchange*: `write` and `hear` once for each side with a
+/// cut.
+class Slice {
+ public:
+  /// `defects` has the rounds of `slab`, which reaches far enough past each cut for pairing and its backers.
+  /// `cuts` are rounds of the slab, by side.
+  void load(const KernelModel& model, const Slab& slab, RoundsView defects,
+            std::array<std::optional<uint32_t>, 2> cuts);
+
+  /// Starts a half-pass, and returns how many defects it paired.
+  size_t pair(const HalfPass& pass);
+
+  /// A stride, up to its exchange.
+  void grow();
+  void end_stride();
+  /// Whether nothing will change here without news from a neighbour.
+  bool is_quiet() const {
+    return !has_odd_cluster() || state_.tick > last_change_ + kMaxWeight + state_.stride;
+  }
+  bool has_odd_cluster() const { return state_.growing.size != 0 || waits_; }
+
+  void start_peeling();
+  void end_peeling();
+
+  /// Whether a cluster joins both cuts. A letter must then wait for the one from the other side.
+  bool relays() const { return relays_; }
+  /// Appends nothing if there is no news.
+  void write(Side to, Bytes& letter);
+  void hear(Side from, MessageReader letter);
+
+  /// Appends the half-pass's own edges in the slab's rounds `begin` up to `end`, counted from a cut.
+  void write_edges(Side cut, uint32_t begin, uint32_t end, Bytes& letter);
+  /// Adds another slice's edges to a part's result.
+  void hear_edges(Side cut, Part part, MessageReader letter);
+  /// Rounds `begin` up to `end` of the shot.
+  void append_edges(Round begin, Round end, RoundLists& edges) {
+    kernel::append_edges(state_, 0, begin, end, edges);
+  }
+
+ private:
+  /// Positions.
+  struct Range {
+    uint32_t begin = 0;
+    uint32_t end = 0;
+    bool contains(uint32_t position) const { return position - begin < end - begin; }
+  };
+  /// A vertex of a cut, or the mate of one, that woke in this stride. It is a new owner with a cluster of its
+  /// own, and the edges that reach it are fills. So no slice takes a step back when both claim it.
+  struct Waking {
+    uint32_t position;
+    uint32_t reach;
+    uint32_t claim = kNoClaim;  ///< The first fill that woke it, unless the earlier slice has one.
+    bool is_claimed = false;    ///< By either slice.
+  };
+  static constexpr uint32_t kNoClaim = UINT32_MAX;
+  /// A `Waking` on a cut, in a letter.
+  struct Woken {
+    Name name;
+    uint32_t
+        claimant;  ///< The writer's number for the cluster that claimed it, or 0 if it woke with its mate.
+    Name claimant_name;
+  };
+  struct CutOwner {
+    uint32_t owner;
+    Side side;
+    Name name;
+  };
+
+  // slice.cc
+  uint32_t round_start(uint32_t round) const;
+  void keep_rows(kernel::RowList& rows) const;
+  void name_singles();
+  uint32_t add_fill(uint32_t name, uint32_t other_name, uint32_t owner, uint32_t other_owner);
+  std::span<const Border> borders() const { return {borders_.data(), state_.owners.size}; }
+
+  // slice_waking.cc
+  std::optional<Side> cut_of(uint32_t position) const;
+  void divert_claims();
+  /// Returns false for a claim that the kernel can settle.
+  bool take_claim(uint32_t target, uint32_t label);
+  void wake(uint32_t position);
+  uint32_t add_waking(uint32_t position, uint32_t defects);
+  void enter_wakings();
+  void list_wakings();
+  void hear_wakings(Side from, std::span<const Woken> woken);
+  uint32_t owner_at(uint32_t position) const { return state_.labels[position] / 16; }
+  uint32_t owner_named(Side side, Name name) const {
+    return name == kBoundaryName ? 0 : owner_at(cuts_[side].begin + name - 1);
+  }
+
+  // slice_merging.cc
+  void drop_later_fills();
+  void list_links();
+  void merge_in_order();
+  void note_borders();
+
+  kernel::State state_;
+  std::array<Range, 2> cuts_;  ///< Empty at the window's ends.
+  Range own_edges_;            ///< Their lower ends.
+  Range own_rows_;
+  Range inner_rows_;  ///< Those off the cuts.
+  Range deep_rows_;   ///< Those with no neighbour on a cut.
+
+  // The half-pass.
+  bool is_peeling_ = false;
+  uint32_t singles_ = 0;            ///< Owners 1 up to this are unpaired defects.
+  kernel::Buffer<Border> borders_;  ///< By root, or while peeling by owner.
+  std::vector<CutOwner> cut_owners_;
+  std::vector<uint32_t> spanning_;  ///< The roots with names on both cuts, but for the boundary.
+  bool waits_ = false;
+  uint32_t last_change_ = 0;  ///< A tick.
+
+  // The stride, or the peeling.
+  uint32_t first_waking_ = 0;  ///< Its owner. The others follow.
+  std::vector<Waking> wakings_;
+  size_t entered_ = 0;                       ///< The kernel has the rows of the wakings before this.
+  std::array<std::vector<Woken>, 2> woken_;  ///< To tell.
+  List<Link> links_;                         ///< Own.
+  size_t linked_fills_ = 0;                  ///< `links_` has the new fills before this.
+  std::array<List<Link>, 2> heard_;
+  std::vector<Link> later_claims_;  ///< The later slice's winning claims, which come before all fills.
+  bool relays_ = false;
+  NewsWriter writer_;
+
+  List<std::array<uint32_t, 2>> scratch_pairs_;
+  kernel::Column scratch_;
+};
+
+}  // namespace seamgrid::chain

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "model/graph/buckets.h"
+#include "model/graph/parts.h"
+
+namespace seamgrid {
+
+/// How the results of earlier half-passes change one edge's weight.
+struct EdgeGuidance {
+  struct Offer {
+    uint32_t backer;  ///< An edge of the graph.
+    Weight weight;
+  };
+
+  GuidedWeights start_weights;
+  std::vector<Offer> offers;  ///< Only those that lower one of the start weights.
+};
+
+class GuidanceFinder {
+ public:
+  /// Both must outlive it.
+  GuidanceFinder(const WeightedGraph& weighted, const Parts& parts);
+
+  /// For an edge that isn't absent. Valid until the next call.
+  const EdgeGuidance& find(uint32_t edge);
+
+ private:
+  /// Fills `shared_` and the start weights. `guides` are the parts that ever guide this edge's.
+  void sum_errors(uint32_t edge, PartSet guides);
+  void find_offers();
+
+  const WeightedGraph& weighted_;
+  const Parts& parts_;
+  Buckets<uint32_t> errors_;                         ///< By edge: its joint errors.
+  std::vector<std::pair<uint32_t, double>> shared_;  ///< A backer, and the chance of an error that it backs.
+  EdgeGuidance found_;
+};
+
+}  // namespace seamgrid

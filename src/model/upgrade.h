@@ -1,0 +1,12 @@
+#pragma once
+
+#include "model/model.h"
+
+namespace seamgrid {
+
+/// Whether a stored model of an older version came from the same circuit as one compiled today: they have the
+/// same rounds, edges and observables, and the same noise to one part in a thousand. Their windows may
+/// differ.
+bool is_same_circuit(const Model& stored, const Model& compiled);
+
+}  // namespace seamgrid
