@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import ROOT, Cluster, seamgrid
+from harness import PROGRAM, ROOT, Cluster, seamgrid
 from seamgrid._core import DEFAULT_RULE, RULE_VERSION
 from seamgrid.circuits import modular_memory
 from sweeping import SMALL, Sweep
@@ -48,7 +48,7 @@ def test_a_sweep_on_its_own_nodes_writes_everything_and_leaves_nothing_else(tmp_
     assert 0 < point.errors < point.shots <= 300
     assert "endless" in sweep.printed
     files = "error_rates.png report.json run.json stats.csv tallies.json timeline.png workload.toml"
-    assert sorted(path.name for path in sweep.out.iterdir()) == files.split()
+    assert sorted(path.name for path in sweep.out.iterdir() if path.name != "analysis") == files.split()
 
     manual = (ROOT / "docs" / "sweeps.md").read_text()
     plot = manual[manual.index("sinter plot") :].split("```")[0].replace("results/", "out/")
@@ -156,3 +156,13 @@ def test_the_check_names_mistakes(tmp_path: Path, stream: dict[str, object], com
     assert result.returncode == 1
     assert complaint in result.stderr
     assert "Traceback" not in result.stderr
+
+
+def test_each_stage_is_printed_beside_its_floor(tmp_path: Path) -> None:
+    workload = Sweep(tmp_path, {**SMALL, "rate": 2000}).workload
+    words = [sys.executable, ROOT / "bench" / "stages.py", workload, "--seconds", "5", "--program", PROGRAM]
+    lines = subprocess.run(words, capture_output=True, text=True, check=True).stdout.splitlines()
+    *stages, total = ([float(word) for word in line.split()[-3:]] for line in lines[2:] if line[0] != " ")
+    assert len(stages) == 4
+    assert all(cost > 0 and floor > 0 for cost, floor, _ in stages)
+    assert total[0] == pytest.approx(sum(cost for cost, _, _ in stages), abs=0.3)

@@ -37,8 +37,7 @@ class Point:
     metadata: dict[str, Any]
     shots: int  # Without those that were discarded.
     errors: int
-    observable_errors: list[int] = field(default_factory=list)
-    strong_id: str = ""
+    observable_errors: dict[str, int] = field(default_factory=dict)
 
     @staticmethod
     def from_row(row: sinter.TaskStats) -> "Point":
@@ -53,18 +52,34 @@ class Point:
             decoder += " (first release)"
             if "file" in metadata:
                 metadata.pop("rounds", None)
-        by_observable = [count for key, count in row.custom_counts.items() if re.fullmatch(r"L\d+", key)]
-        return Point(decoder, metadata, row.shots - row.discards, row.errors, by_observable, row.strong_id)
+        by_observable = {key: count for key, count in row.custom_counts.items() if re.fullmatch(r"L\d+", key)}
+        return Point(decoder, metadata, row.shots - row.discards, row.errors, by_observable)
 
     @property
     def rounds(self) -> int | None:
         """Of a shot: 0 if it is endless, and None if nobody has said."""
         return _count(self.metadata.get("rounds"))
 
+    @property
+    def code_distance(self) -> float:
+        """That of the observable. The built-in circuit's `d` is only one module's."""
+        modules = re.fullmatch(r"(\d+)x(\d+)", str(self.metadata.get("modules")))
+        across = int(modules[1 if self.metadata.get("basis") == "X" else 2]) if modules else 1
+        distance: float = self.metadata["d"] * (1 if "file" in self.metadata else across)
+        return distance
+
+    def _rate_with(self, rounds: int | None) -> _core.ErrorRate:
+        observables = min(_count(self.metadata.get("observables")) or 1, 4096)
+        counts = list(self.observable_errors.values())
+        return _core.error_rate(self.shots, self.errors, counts, rounds, observables)
+
     @cached_property
     def rate(self) -> _core.ErrorRate:
-        observables = min(_count(self.metadata.get("observables")) or 1, 4096)
-        return _core.error_rate(self.shots, self.errors, self.observable_errors, self.rounds, observables)
+        return self._rate_with(self.rounds)
+
+    def flips_per_shot(self) -> _core.Estimate | None:
+        """In proportion to the logical flips in a shot, those that cancel included, if it is measured."""
+        return self._rate_with(2**30).per_round if self.rate.flag == "" else None
 
     def estimate(self, unit: str) -> _core.Estimate | None:
         """The rate per "shot" or "round", unless it says nothing. With no errors, only its `high` does."""
@@ -86,9 +101,9 @@ class Panel:
     curves: dict[str, list[Point]]  # By label.
 
 
-def _order(value: object) -> tuple[Any, ...]:
+def sort_key(value: object) -> tuple[Any, ...]:
     if isinstance(value, tuple):
-        return tuple(_order(part) for part in value)
+        return tuple(sort_key(part) for part in value)
     return (0, value) if is_number(value) else (1, str(value))
 
 
@@ -97,20 +112,20 @@ def grouped(points: Iterable[Point], key: Callable[[Point], K]) -> dict[K, list[
     groups = defaultdict(list)
     for point in points:
         groups[key(point)].append(point)
-    return dict(sorted(groups.items(), key=lambda group: _order(group[0])))
+    return dict(sorted(groups.items(), key=lambda group: sort_key(group[0])))
 
 
 def values_of(points: Iterable[Point], key: str) -> set[Any]:
     return {point.metadata.get(key) for point in points}
 
 
-def _is_numeric(points: Sequence[Point], key: str) -> bool:
+def is_numeric(points: Sequence[Point], key: str) -> bool:
     return all(is_number(value) for value in values_of(points, key))
 
 
 def _follows(points: Sequence[Point], key: str, leader: str) -> bool:
     """Whether each value of `leader` has a value of `key` of its own, and they rise or fall together."""
-    if not (_is_numeric(points, key) and _is_numeric(points, leader)):
+    if not (is_numeric(points, key) and is_numeric(points, leader)):
         return False
     steps = list(pairwise(sorted({(point.metadata[leader], point.metadata[key]) for point in points})))
     rises = {after[1] > before[1] for before, after in steps}
@@ -127,12 +142,16 @@ def _namer(points: Sequence[Point], key: str, leader: str) -> Callable[[Point], 
         return f"{key} = {point.metadata[key] / point.metadata[leader]:.6g} {leader}"
 
     namers: list[Callable[[Point], str]] = [by_value]
-    if _is_numeric(points, key) and _is_numeric(points, leader) and 0 not in values_of(points, leader):
+    if is_numeric(points, key) and is_numeric(points, leader) and 0 not in values_of(points, leader):
         namers.append(by_ratio)
     if key != "rounds" and len(values_of(points, leader)) > 2 and _follows(points, key, leader):
         values = values_of(points, key)
         namers.append(lambda _: f"{key} from {min(values)} to {max(values)}, with {leader}")
     return min(namers, key=lambda namer: len({namer(point) for point in points}))
+
+
+def _label(namers: Sequence[Callable[[Point], str]], point: Point, last: str = "") -> str:
+    return ", ".join(filter(None, [*(namer(point) for namer in namers), last]))
 
 
 def families(points: Iterable[Point]) -> list[list[Point]]:
@@ -144,7 +163,7 @@ def families(points: Iterable[Point]) -> list[list[Point]]:
 
 def swept_key(family: Sequence[Point]) -> str:
     """What the family varies most: the noise if it does, or else the distance, or else the file."""
-    keys = sorted({key for point in family for key in point.settings if _is_numeric(family, key)})
+    keys = sorted({key for point in family for key in point.settings if is_numeric(family, key)})
     noises = [key for key in keys if key not in _CURVE_KEYS]
     # A key that only follows the distance, such as a count of qubits, is no noise.
     free = [key for key in noises if not _follows(family, key, "d")]
@@ -171,16 +190,20 @@ def panels(family: Sequence[Point], x: str) -> list[Panel]:
     curve_namers = [_namer(family, key, "d" if x == "d" else "") for key in curve_keys]
     panel_namers = [_namer(family, key, x) for key in keys if key not in curve_keys]
 
-    def words(namers: Sequence[Callable[[Point], str]], point: Point) -> str:
-        return ", ".join(filter(None, (namer(point) for namer in namers)))
-
     result = []
-    for title, members in grouped(family, lambda point: words(panel_namers, point)).items():
+    for title, members in grouped(family, lambda point: _label(panel_namers, point)).items():
         in_order = sorted(
-            members, key=lambda point: _order(tuple(point.metadata.get(key) for key in curve_keys))
+            members, key=lambda point: sort_key(tuple(point.metadata.get(key) for key in curve_keys))
         )
         curves: dict[str, list[Point]] = defaultdict(list)
         for point in in_order:
-            curves[words([*curve_namers, lambda point: point.decoder], point)].append(point)
+            curves[_label(curve_namers, point, point.decoder)].append(point)
         result.append(Panel(title, x, dict(curves)))
     return result
+
+
+def across_distances(panel: Panel) -> dict[str, list[Point]]:
+    """A panel's points by decoder and kind of shot: those whose curves should cross at one threshold."""
+    points = [point for curve in panel.curves.values() for point in curve]
+    namers = [_namer(points, key, "d") for key in _CURVE_KEYS[1:]]
+    return grouped(points, lambda point: _label(namers, point, point.decoder))

@@ -35,7 +35,7 @@ _AXIS_LABELS = {
     "file": "model",
 }
 _DECODER_STYLES = (("-", "o"), ("--", "s"), (":", "D"), ("-.", "^"))
-_MOST_PANELS = 12
+MOST_PANELS = 12
 _LINEAR_LAG_MS = 200
 
 
@@ -136,9 +136,9 @@ def error_rate_figure(name: str, points: Sequence[Point]) -> Figure:
         if not point.estimate("round")
     )
     shown = [panel for family in families(drawn) for panel in panels(family, swept_key(family))]
-    if beyond := sum(len(curve) for panel in shown[_MOST_PANELS:] for curve in panel.curves.values()):
+    if beyond := sum(len(curve) for panel in shown[MOST_PANELS:] for curve in panel.curves.values()):
         left_off["beyond the last panel"] = beyond
-    del shown[_MOST_PANELS:]
+    del shown[MOST_PANELS:]
     units = ("shot", "round") if no_rounds.total() < len(drawn) else ("shot",)
     figure, all_axes = make_axes(len(shown), len(units))
     for axes, (panel, unit) in zip(
@@ -195,18 +195,21 @@ def timeline_figure(report: dict[str, Any]) -> Figure:
     return figure
 
 
+def draw_sweep(out: Path) -> None:
+    """Writes both plots into a sweep's directory. One that is running or was killed has no timeline yet."""
+    points = [Point.from_row(row) for row in sinter.read_stats_from_csv_files(out / "stats.csv")]
+    runs = json.loads((out / "run.json").read_bytes())["runs"]
+    error_rate_figure(runs[-1]["name"] if runs else "", points).savefig(out / "error_rates.png", dpi=130)
+    if (report := out / "report.json").exists():
+        timeline_figure(json.loads(report.read_bytes())).savefig(out / "timeline.png", dpi=130)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m seamgrid.plots", description=__doc__)
     parser.add_argument("out", type=Path, help="a sweep's output directory")
     out = parser.parse_args().out
     try:
-        points = [Point.from_row(row) for row in sinter.read_stats_from_csv_files(out / "stats.csv")]
-        runs = json.loads((out / "run.json").read_bytes())["runs"]
-        error_rate_figure(runs[-1]["name"] if runs else "", points).savefig(out / "error_rates.png", dpi=130)
-        if (out / "report.json").exists():
-            timeline_figure(json.loads((out / "report.json").read_bytes())).savefig(
-                out / "timeline.png", dpi=130
-            )
+        draw_sweep(out)
     except (OSError, ValueError) as error:
         sys.exit(f"can't plot {out}: {error}")
 

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/parallel.h"
+#include "base/printable.h"
 #include "base/random.h"
 #include "sweep/cluster_limits.h"
 #include "sweep/plan.h"
@@ -101,11 +102,12 @@ std::string try_to_save(Recorder& recorder, const OutDirectory& out, const Json&
   }
 }
 
-void draw_plots(const Path& out) {
+void plot_and_fit(const Path& out) {
   try {
-    run_python("seamgrid.plots", {out});
+    std::fputs(printable(run_python("seamgrid.analysis", {"--after_sweep", out})).c_str(), stdout);
+    std::fflush(stdout);
   } catch (const Error& error) {
-    spdlog::warn("the results are saved, but not their plots: {}", error.what());
+    spdlog::warn("the results are saved, but not their plots and fits: {}", error.what());
   }
 }
 
@@ -207,8 +209,9 @@ bool run_sweep(const SweepOptions& options) {
                     ? ""
                     : " The cluster keeps the tallies: mend that, and run again to collect them");
   }
-  draw_plots(out.path());
-  status->say(fmt::format("The results are in {}.", std::filesystem::proximate(out.path()).string()));
+  plot_and_fit(out.path());
+  const bool is_moved = std::filesystem::weakly_canonical(options.out) != out.path();
+  status->say(fmt::format("The results are in {}.", (is_moved ? out.path() : options.out).string()));
   return is_sound(report);
 }
 

@@ -27,8 +27,8 @@ nlohmann::json metadata_of(const StreamEntry& entry, const Device& device) {
     metadata["file"] = entry.file_label;
     metadata["noise_id"] = device.noise_id.substr(0, kNoiseDigits);
   }
-  if (entry.windows != WindowChoice{})
-    metadata.update({{"core", device.model.windowing().core}, {"buffer", device.model.windowing().buffer}});
+  if (entry.windows.core) metadata["core"] = *entry.windows.core;
+  if (entry.windows.buffer) metadata["buffer"] = *entry.windows.buffer;
   if (device.model.observable_count() > 1) metadata["observables"] = device.model.observable_count();
   metadata.update(nlohmann::json::parse(entry.metadata));
   return metadata;

@@ -1,0 +1,221 @@
+"""Fits a threshold, and the suppression of errors with distance. journal/analysis.md has the reasons."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from seamgrid._points import Point, grouped
+
+Floats = NDArray[np.float64]
+
+_Z = 1.959964
+# With fewer errors, the logarithm of a rate is far from normal.
+_LEAST_ERRORS = 10
+# A polynomial holds only near the crossing, so each curve gives it this many points on either side.
+_POINTS_A_SIDE = 3
+# A misfit of this many standard deviations is no longer taken for chance.
+_POOR_FIT = 3
+
+
+class Unsupported(Exception):
+    """The data can't support a fit. The message says what is lacking."""
+
+
+@dataclass(frozen=True)
+class Interval:
+    """A value with its 95% confidence interval."""
+
+    value: float
+    low: float
+    high: float
+
+
+@dataclass(frozen=True)
+class Misfit:
+    chi_squared: float
+    freedom: int
+
+    @property
+    def widening(self) -> float:
+        """By how much the variances must grow for the model to explain the data."""
+        return max(self.chi_squared / self.freedom, 1) if self.freedom > 0 else 1
+
+    @property
+    def is_poor(self) -> bool:
+        if self.freedom <= 0:
+            return False
+        spread = 2 / (9 * self.freedom)  # Wilson and Hilferty: the cube root of chi squared is near normal.
+        return bool(np.cbrt(self.chi_squared / self.freedom) > 1 - spread + _POOR_FIT * math.sqrt(spread))
+
+
+@dataclass(frozen=True)
+class Threshold:
+    noise: Interval
+    distances: list[float]
+    misfit: Misfit
+
+
+@dataclass(frozen=True)
+class _Curve:
+    """One distance's logarithm of the logical flips in a shot, which has no plateau, against the noise."""
+
+    x: Floats
+    y: Floats
+    sigma: Floats
+
+    def near(self, x: float) -> "_Curve":
+        middle = int(np.searchsorted(self.x, x))
+        part = slice(max(middle - _POINTS_A_SIDE, 0), middle + _POINTS_A_SIDE)
+        return _Curve(self.x[part], self.y[part], self.sigma[part])
+
+
+def _curve(points: Sequence[Point], key: str) -> _Curve:
+    rows = sorted(
+        (math.log(point.metadata[key]), math.log(flips.value), math.log(flips.high / flips.low) / (2 * _Z))
+        for point in points
+        if point.errors >= _LEAST_ERRORS and point.metadata[key] > 0 and (flips := point.flips_per_shot())
+    )
+    return _Curve(*np.array(rows).reshape(-1, 3).T)
+
+
+def _rough_crossing(curves: dict[float, _Curve]) -> float:
+    """The first place at which a larger distance stops helping."""
+    grid, slopes = [], []
+    for x in np.unique(np.concatenate([curve.x for curve in curves.values()])):
+        here = {d: np.interp(x, c.x, c.y) for d, c in curves.items() if c.x[0] <= x <= c.x[-1]}
+        if len(here) > 1:
+            grid.append(x)
+            slopes.append(np.polyfit(list(here), list(here.values()), 1)[0])
+    for i in range(len(grid) - 1):
+        if slopes[i] < 0 <= slopes[i + 1]:
+            return float(np.interp(0, slopes[i : i + 2], grid[i : i + 2]))
+    if not slopes:
+        raise Unsupported("the distances share no range of noise")
+    raise Unsupported(f"the curves don't cross: try {'higher' if slopes[-1] < 0 else 'lower'} noise")
+
+
+def _misfit_at(curves: Sequence[_Curve], crossing: float) -> Misfit:
+    """Of a polynomial for each curve, when all must meet there."""
+    counts = [len(np.unique(curve.x)) for curve in curves]
+    degrees = [1 if count == 2 else 2 if count < 5 else 3 for count in counts]
+    sigma = np.concatenate([curve.sigma for curve in curves])
+    design = np.zeros((len(sigma), 1 + sum(degrees)))
+    design[:, 0] = 1
+    row, column = 0, 1
+    for curve, degree in zip(curves, degrees, strict=True):
+        powers = np.vander(curve.x - crossing, degree + 1, increasing=True)[:, 1:]
+        design[row : row + len(curve.x), column : column + degree] = powers
+        row, column = row + len(curve.x), column + degree
+    design /= sigma[:, None]
+    y = np.concatenate([curve.y for curve in curves]) / sigma
+    residuals = y - design @ np.linalg.lstsq(design, y, rcond=None)[0]
+    return Misfit(float(residuals @ residuals), len(y) - column - 1)
+
+
+def fit_threshold(points: Sequence[Point], key: str) -> Threshold:
+    """Where the distances' rates per shot cross. The interval is that of the profile likelihood."""
+    curves = {
+        d: _curve(alike, key) for d, alike in grouped(points, lambda point: point.code_distance).items()
+    }
+    curves = {d: curve for d, curve in curves.items() if len(np.unique(curve.x)) > 1}
+    if len(curves) < 2:
+        raise Unsupported(
+            f"it takes two distances, each with {_LEAST_ERRORS} errors at two unsaturated noises"
+        )
+    rough = _rough_crossing(curves)
+    curves = {d: curve.near(rough) for d, curve in curves.items() if curve.x[0] <= rough <= curve.x[-1]}
+    near = [curve for curve in curves.values() if curve.x[0] < curve.x[-1]]
+    if len(near) < 2:
+        raise Unsupported("fewer than two distances have points on both sides of the crossing")
+
+    # Each pass finds the interval on a grid, and the next looks at it more closely.
+    low, high = sorted(curve.x[0] for curve in near)[1], sorted(curve.x[-1] for curve in near)[-2]
+    for turn in range(3):
+        grid = np.linspace(low, high, 41)
+        misfits = [_misfit_at(near, crossing) for crossing in grid]
+        best = min(range(len(grid)), key=lambda i: misfits[i].chi_squared)
+        excess = np.array([misfit.chi_squared - misfits[best].chi_squared for misfit in misfits])
+        excess = np.sqrt(excess / misfits[best].widening)
+        (inside,) = np.nonzero(excess <= _Z)
+        if turn == 0 and (inside[0] == 0 or inside[-1] == len(grid) - 1):
+            raise Unsupported(
+                "the crossing may lie outside the noises that were run: add shots, or a wider range"
+            )
+        before, after = max(inside[0] - 1, 0), min(inside[-1] + 1, len(grid) - 1)
+        low, high = grid[before], grid[after]
+    ends = [
+        np.interp(_Z, excess[[a, b]], grid[[a, b]]) for a, b in ((inside[0], before), (inside[-1], after))
+    ]
+    return Threshold(Interval(math.exp(grid[best]), *map(math.exp, ends)), list(curves), misfits[best])
+
+
+@dataclass(frozen=True)
+class Suppression:
+    """The rate falls by the factor Λ whenever the code's distance grows by 2."""
+
+    unit: str  # "round", or "shot" if the rounds aren't known.
+    distances: list[float]
+    line: Floats  # The logarithm of the rate is line[0] + line[1] * distance.
+    covariance: Floats
+    misfit: Misfit
+    # The factor by which shots grew for each 2 of distance. Above the threshold, that alone gives such a Λ.
+    lengthening: float
+
+    @property
+    def is_below_threshold(self) -> bool:
+        """Whether a larger distance surely helps, so that a projection means something."""
+        return self.factor.low > self.lengthening
+
+    def _exp_of(self, weights: Sequence[float]) -> Interval:
+        vector = np.array(weights)
+        middle, radius = vector @ self.line, _Z * math.sqrt(vector @ self.covariance @ vector)
+        return Interval(*(math.exp(min(middle + side * radius, 700)) for side in (0, -1, 1)))
+
+    @property
+    def factor(self) -> Interval:
+        return self._exp_of([0, -2])
+
+    def rate_at(self, distance: float) -> Interval:
+        return self._exp_of([1, distance])
+
+    def distance_for(self, rate: float) -> Interval:
+        """The code's distance for this rate, with Fieller's interval. It needs `is_below_threshold`."""
+        line = self.line - [math.log(rate), 0]
+        form = np.outer(line, line) - _Z**2 * self.covariance
+        low, high = sorted(np.roots([form[1, 1], 2 * form[0, 1], form[0, 0]]).real)
+        return Interval(float(-line[0] / line[1]), float(low), float(high))
+
+
+def fit_suppression(points: Sequence[Point]) -> Suppression:
+    """A Poisson regression, so that points with few errors or none count for what they say."""
+    unit = "round" if all(point.rounds for point in points) else "shot"
+    rows = []
+    for point in points:
+        if not (rate := point.estimate(unit)) or point.rate.flag == "saturated":
+            continue
+        count = float(point.errors)
+        if count >= 3 * _LEAST_ERRORS:  # The count that would be as precise, were no two flips to cancel.
+            count = (2 * _Z / math.log(rate.high / rate.low)) ** 2
+        exposure = count / rate.value if count else point.shots * ((unit == "round" and point.rounds) or 1)
+        rows.append((point.code_distance, count, exposure))
+    if len({distance for distance, count, _ in rows if count >= _LEAST_ERRORS / 2}) < 2:
+        raise Unsupported(f"it takes two unsaturated distances, each with {_LEAST_ERRORS // 2} errors")
+    distances, counts, exposures = np.array(rows).T
+    design = np.vander(distances, 2, increasing=True)
+    # Iteratively reweighted least squares, from the counts themselves.
+    means = counts + 0.1
+    for _ in range(50):
+        information = design.T @ (design * means[:, None])
+        line = np.linalg.solve(information, design.T @ (means * np.log(means / exposures) + counts - means))
+        means = np.maximum(exposures * np.exp(design @ line), 1e-100)
+    deviance = 2 * np.sum(counts * np.log(np.maximum(counts, 1e-100) / means) - counts + means)
+    misfit = Misfit(max(float(deviance), 0), len(rows) - 2)
+    covariance = np.linalg.inv(information) * misfit.widening
+    rounds = {point.code_distance: (unit == "round" and point.rounds) or 1 for point in points}
+    lengthening = (rounds[max(distances)] / rounds[min(distances)]) ** (2 / np.ptp(distances))
+    return Suppression(
+        unit, sorted({row[0] for row in rows}), line, covariance, misfit, max(float(lengthening), 1)
+    )

@@ -1,0 +1,301 @@
+"""Fits and plots sweeps' results. `seamgrid analyze` runs this, and docs/analysis.md describes it."""
+
+import argparse
+import json
+import math
+import os
+import sys
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import asdict, dataclass, field
+from functools import partial
+from pathlib import Path
+from typing import Any, Generic, TypeVar
+
+from matplotlib import rc_context
+from matplotlib.axes import Axes
+from matplotlib.backends.backend_pdf import PdfPages
+from matplotlib.ticker import MaxNLocator
+
+from seamgrid import plots
+from seamgrid._fits import Interval, Suppression, Threshold, Unsupported, fit_suppression, fit_threshold
+from seamgrid._merge import read_points
+from seamgrid._points import (
+    Panel,
+    Point,
+    across_distances,
+    families,
+    is_numeric,
+    panels,
+    sort_key,
+    swept_key,
+    values_of,
+)
+
+Fit = TypeVar("Fit", Threshold, Suppression)
+
+_TARGET_RATES = (1e-6, 1e-9, 1e-12)
+_FURTHER = (1.5, 2, 3)  # Times the largest distance that was run.
+_LINES_AFTER_A_SWEEP = 20
+
+
+@dataclass
+class FittedPanel(Generic[Fit]):
+    panel: Panel
+    fits: dict[str, Fit] = field(default_factory=dict)  # By the label of the points.
+    unsupported: dict[str, str] = field(default_factory=dict)  # Why not, for the others.
+
+    def fit_each(self, groups: dict[str, list[Point]], fit: Callable[[list[Point]], Fit]) -> None:
+        for label, points in groups.items():
+            try:
+                self.fits[label] = fit(points)
+            except Unsupported as reason:
+                self.unsupported[label] = str(reason)
+
+    def name(self, label: str) -> str:
+        return ", ".join(filter(None, (self.panel.title, label)))
+
+
+class Analysis:
+    """The fits of some points against the key `x`, or against whichever noise each family of them varies."""
+
+    def __init__(self, points: Sequence[Point], x: str | None = None) -> None:
+        self.points = points
+        self.against_noise: list[FittedPanel[Threshold]] = []
+        self.against_distance: list[FittedPanel[Suppression]] = []
+        counted = families(point for point in points if point.rate.flag != "endless")
+        if x is not None and not any(is_numeric(family, x) for family in counted):
+            keys = sorted({key for point in points for key in point.settings})
+            raise ValueError(f"no points have a number under the key {x}; their keys are {', '.join(keys)}")
+        for family in counted:
+            key = x if x is not None and is_numeric(family, x) else swept_key(family)
+            has_distances = is_numeric(family, "d") and min(values_of(family, "d")) > 0
+            for panel in panels(family, key) if key != "d" else ():
+                self.against_noise.append(crossings := FittedPanel[Threshold](panel))
+                if has_distances and is_numeric(family, key) and key != "rounds":
+                    crossings.fit_each(across_distances(panel), partial(fit_threshold, key=key))
+            for panel in panels(family, "d") if has_distances and len(values_of(family, "d")) > 1 else ():
+                self.against_distance.append(slopes := FittedPanel[Suppression](panel))
+                slopes.fit_each(panel.curves, fit_suppression)
+
+    def summary(self) -> dict[str, Any]:
+        """What `--json` prints."""
+        unsupported = [
+            {"fit": kind, "of": fitted.name(label), "reason": reason}
+            for kind, group in (("threshold", self.against_noise), ("suppression", self.against_distance))
+            for fitted in group
+            for label, reason in fitted.unsupported.items()
+        ]
+        if not any(fitted.fits or fitted.unsupported for fitted in self.against_noise):
+            reason = "it takes a distance `d` and a noise in the metadata, and several values of each"
+            unsupported.append({"fit": "threshold", "of": "any points", "reason": reason})
+        return {
+            "version": 1,
+            "thresholds": [
+                {"of": fitted.name(label), "x": fitted.panel.x, **asdict(fit.noise), **_basis_of(fit)}
+                for fitted in self.against_noise
+                for label, fit in fitted.fits.items()
+            ],
+            "suppression": [
+                {
+                    "of": fitted.name(label),
+                    "per": fit.unit,
+                    **asdict(fit.factor),
+                    **_basis_of(fit),
+                    **_projection(fit),
+                }
+                for fitted in self.against_distance
+                for label, fit in fitted.fits.items()
+            ],
+            "unsupported": unsupported,
+            "points": [_point_summary(point) for point in sorted(self.points, key=_reading_order)],
+        }
+
+    def save(self, out: Path) -> None:
+        out.mkdir(parents=True, exist_ok=True)
+        (out / "analysis.json").write_text(json.dumps(self.summary(), indent=1) + "\n")
+        _save_figures(out / "against_noise", self.against_noise, _draw_crossings)
+        _save_figures(out / "against_distance", self.against_distance, _draw_slopes)
+
+
+def _basis_of(fit: Threshold | Suppression) -> dict[str, Any]:
+    return {"code_distances": fit.distances, **asdict(fit.misfit), "poor_fit": fit.misfit.is_poor}
+
+
+def _projection(fit: Suppression) -> dict[str, Any]:
+    """Empty unless errors surely fall with the distance."""
+    further = (
+        [math.ceil(times * max(fit.distances)) | 1 for times in _FURTHER] if fit.is_below_threshold else []
+    )
+    return {
+        "projected_rates": [{"code_distance": d, **asdict(fit.rate_at(d))} for d in further],
+        "needed_distances": [
+            {"rate": rate, **asdict(fit.distance_for(rate))} for rate in _TARGET_RATES if further
+        ],
+    }
+
+
+def _reading_order(point: Point) -> list[Any]:
+    return [
+        point.decoder,
+        *map(sort_key, sorted(point.settings.items(), key=lambda item: item[0] in ("d", "rounds"))),
+    ]
+
+
+def _point_summary(point: Point) -> dict[str, Any]:
+    rates = {unit: point.estimate(unit) for unit in ("shot", "round")}
+    return {
+        "decoder": point.decoder,
+        "metadata": point.metadata,
+        "code_distance": point.code_distance if is_numeric([point], "d") else None,
+        "shots": point.shots,
+        "errors": point.errors,
+        "flag": point.rate.flag,
+        **{
+            f"per_{unit}": rate and asdict(Interval(rate.value, rate.low, rate.high))
+            for unit, rate in rates.items()
+        },
+    }
+
+
+def _draw_crossings(axes: Axes, fitted: FittedPanel[Threshold]) -> None:
+    for fit in fitted.fits.values():
+        axes.axvspan(fit.noise.low, fit.noise.high, color="grey", alpha=0.25, linewidth=0)
+        axes.axvline(fit.noise.value, color="grey", linewidth=0.6)
+    plots.draw_panel(axes, fitted.panel, "shot")
+
+
+def _draw_slopes(axes: Axes, fitted: FittedPanel[Suppression]) -> None:
+    curves = fitted.panel.curves
+    unit = "round" if all(point.rounds for curve in curves.values() for point in curve) else "shot"
+    colors = plots.draw_panel(axes, fitted.panel, unit)
+    for label, fit in fitted.fits.items():
+        modules_across = curves[label][0].code_distance / curves[label][0].metadata["d"]
+        ends = [min(fit.distances), max(fit.distances) * (_FURTHER[0] if fit.is_below_threshold else 1)]
+        if fit.unit == unit:
+            rates = [fit.rate_at(distance).value for distance in ends]
+            axes.plot(
+                [end / modules_across for end in ends], rates, color=colors[label], linewidth=0.5, alpha=0.6
+            )
+        if modules_across != 1:
+            axes.set_xlabel(f"distance of a module; the code's is {modules_across:g} times that")
+    axes.xaxis.set_major_locator(MaxNLocator(integer=True))
+    axes.xaxis.set_major_formatter("{x:g}")
+
+
+def _save_figures(
+    stem: Path, group: Sequence[FittedPanel[Fit]], draw: Callable[[Axes, FittedPanel[Fit]], None]
+) -> None:
+    """A PDF with a page for each panel, and a PNG with all of them. Those with fits come first."""
+    drawable = [
+        f for f in group if any(p.estimate("shot") for curve in f.panel.curves.values() for p in curve)
+    ]
+    shown = sorted(drawable, key=lambda fitted: not fitted.fits)[: plots.MOST_PANELS]
+    if not shown:
+        return
+    overview, all_axes = plots.make_axes(len(shown))
+    with (
+        rc_context({"pdf.fonttype": 42}),
+        PdfPages(stem.with_suffix(".pdf")) as pages,
+    ):  # Journals refuse Type 3.
+        for fitted, place in zip(shown, all_axes, strict=True):
+            draw(place, fitted)
+            page, (axes,) = plots.make_axes(1)
+            page.set_size_inches(5, 3.8)
+            draw(axes, fitted)
+            pages.savefig(page)
+    overview.savefig(stem.with_suffix(".png"), dpi=130)
+
+
+def _with_interval(figure: dict[str, float] | None, form: str) -> str:
+    if figure is None:
+        return "-"
+    if figure["value"] == 0:
+        return f"< {figure['high']:{form}}"
+    return f"{figure['value']:{form}} ({figure['low']:{form}} to {figure['high']:{form}})"
+
+
+def _table(rows: Sequence[Sequence[object]]) -> Iterator[str]:
+    columns = [[str(cell) for cell in column] for column in zip(*rows, strict=True)]
+    widths = [max(map(len, column)) for column in columns]
+    for cells in zip(*columns, strict=True):
+        yield "  ".join(cell.ljust(width) for cell, width in zip(cells, widths, strict=True)).rstrip()
+
+
+def _points_text(summary: dict[str, Any]) -> Iterator[str]:
+    points = summary["points"]
+    keys = sorted({key for point in points for key, value in point["metadata"].items() if value != ""})
+    rows: list[list[object]] = [[*keys, "code d", "decoder", "shots", "errors", "per shot", "per round", ""]]
+    for point in points:
+        rates = [_with_interval(point[key], ".2e") for key in ("per_shot", "per_round")]
+        settings = [*(point["metadata"].get(key, "-") for key in keys), point["code_distance"] or "-"]
+        rows.append([*settings, point["decoder"], point["shots"], point["errors"], *rates, point["flag"]])
+    yield from _table(rows)
+
+
+def _fits_text(summary: dict[str, Any], most: int | None = None) -> Iterator[str]:
+    def mark(fit: dict[str, Any]) -> str:
+        return str(fit["of"]) + (" [poor fit]" if fit["poor_fit"] else "")
+
+    thresholds = [[f"{fit['x']} = {_with_interval(fit, '.4g')}", mark(fit)] for fit in summary["thresholds"]]
+    factors = [
+        [
+            f"{_with_interval(fit, '.3g')} per {fit['per']}",
+            _with_interval(next(iter(fit["needed_distances"][-1:]), None), ".0f"),
+            mark(fit),
+        ]
+        for fit in summary["suppression"]
+    ]
+    headings = (
+        ["threshold (95% interval)", "of"],
+        ["Λ (95% interval)", f"code distance for {_TARGET_RATES[-1]}", "of"],
+    )
+    for heading, rows in zip(headings, (thresholds, factors), strict=True):
+        if rows:
+            yield from ("", *_table([heading, *rows[:most]]))
+        if most is not None and len(rows) > most:
+            yield f"and {len(rows) - most} more, which `seamgrid analyze` prints"
+    if any(fit["poor_fit"] for fit in summary["thresholds"] + summary["suppression"]):
+        yield "A poor fit's interval is widened, but may still be off: the distances follow no one law."
+    reasons = [f"No {each['fit']} for {each['of']}: {each['reason']}." for each in summary["unsupported"]]
+    if most is not None and len(reasons) > most / 4:
+        reasons = [f"The data doesn't support {len(reasons)} other fits. `seamgrid analyze` says why."]
+    if reasons:
+        yield from ("", *reasons)
+
+
+def _after_sweep(out: Path) -> None:
+    plots.draw_sweep(out)
+    analysis = Analysis(read_points([out]))
+    summary = analysis.summary()
+    if summary["thresholds"] or summary["suppression"]:
+        analysis.save(out / "analysis")
+        print("\n".join(_fits_text(summary, _LINES_AFTER_A_SWEEP)))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python -m seamgrid.analysis", description=__doc__)
+    parser.add_argument("results", type=Path, nargs="+")
+    parser.add_argument("--x")
+    parser.add_argument("--json", action="store_true")
+    parser.add_argument("--out", type=Path)
+    parser.add_argument(
+        "--after_sweep", action="store_true", help="draw its plots too, and print only the fits"
+    )
+    arguments = parser.parse_args()
+    first, *others = arguments.results
+    try:
+        if arguments.after_sweep:
+            return _after_sweep(first)
+        analysis = Analysis(read_points(arguments.results), arguments.x)
+        is_own = first.is_dir() and not others and os.access(first, os.W_OK)
+        out = arguments.out or (first if is_own else Path()) / "analysis"
+        analysis.save(out)
+    except (OSError, ValueError) as error:
+        sys.exit(str(error))
+    summary = analysis.summary()
+    text = [*_points_text(summary), *_fits_text(summary), "", f"The plots and all figures are in {out}."]
+    print(json.dumps(summary, indent=1) if arguments.json else "\n".join(text))
+
+
+if __name__ == "__main__":
+    main()
