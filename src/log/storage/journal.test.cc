@@ -87,6 +87,16 @@ TEST_F(JournalTest, AFlippedBitCostsAtMostThePayloadThatItHits) {
   }
 }
 
+TEST_F(JournalTest, ADamagedFrameAtASegmentsEndCountsIfTheJournalWentOn) {
+  for (int i = 0; i < 20; ++i) append(1);
+  const Location last = store.find(1)->slot(14).location;
+  ASSERT_NE(last.segment, store.find(1)->slot(15).location.segment);
+  platter[last.segment][last.offset] ^= 1;
+  platter[last.segment + 1] = Bytes(kDiskBlock);  // Left by a run that synced nothing.
+  EXPECT_FALSE(replay().lost_frames);
+  EXPECT_EQ(replay().replicas.at(1).commit(), 20U);
+}
+
 /// It has one stream of 30 shots, of which 10 are confirmed. Tests run in the project's root.
 TEST_F(JournalTest, ReadsTheFirstReleasesJournal) {
   platter.clear();

@@ -62,8 +62,8 @@ class Replayer {
   std::vector<Frame> synced_frames(size_t at, const Blob& bytes) {
     std::vector<Frame> frames = find_frames(numbers_[at], bytes);
     if (frames.empty() || frames.back().condition != Frame::Condition::kBadPayloads) return frames;
-    const std::vector<Frame> next =
-        at + 1 < numbers_.size() ? find_frames(numbers_[at + 1], read_segment(at + 1)) : std::vector<Frame>{};
+    std::vector<Frame> next;
+    while (next.empty() && ++at < numbers_.size()) next = find_frames(numbers_[at], read_segment(at));
     if (next.empty() || next[0].offset != 0 || next[0].number != frames.back().number + 1) frames.pop_back();
     return frames;
   }
