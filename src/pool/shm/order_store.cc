@@ -29,7 +29,7 @@ OrderPlace OrderStore::add(ByteView order) {
     if (!blocks.empty()) {
       const OrderPlace place{blocks.back(), order.size()};
       blocks.pop_back();
-      std::ranges::copy(order, mapping_.get() + place.offset);
+      std::copy(order.begin(), order.end(), mapping_.get() + place.offset);
       return place;
     }
   }

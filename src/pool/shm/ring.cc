@@ -20,7 +20,7 @@ void copy_cell(ByteView from, std::array<uint8_t, kSize>& to) {
   if (from.size() >= kSize) {
     std::memcpy(to.data(), from.data(), kSize);
   } else {
-    std::ranges::copy(from, to.data());
+    std::copy(from.begin(), from.end(), to.data());
   }
 }
 
