@@ -187,6 +187,7 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
     if (slice_.is_quiet()) tree_.add(place_.slice, {last_news_, slice_.has_odd_cluster()});
     slice_.grow();
     start_exchange(Heading::kStride);
+    write_letters();
   }
 
   /// Passes reports up the tree, and its verdict down.

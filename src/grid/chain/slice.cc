@@ -123,19 +123,27 @@ void Slice::grow() {
     links_.size = next - links_.items.data();
     list_links();
   }
+  start_exchange();
+}
+
+void Slice::start_exchange() {
+  written_fills_ = linked_fills_ = state_.fills.size;
   writer_.write(borders(), state_.owners.defects.data(), links_.all());
   relays_ = writer_.spans() || !spanning_.empty();
 }
 
 void Slice::write(Side to, Bytes& letter) {
-  if (relays_) {
-    if (!is_peeling_) list_links();
-    writer_.write(borders(), state_.owners.defects.data(), links_.all(), heard_[opposite(to)].all());
+  const std::span<const Link> heard = heard_[opposite(to)].all();
+  const bool passes_on = relays_ && (!heard.empty() || state_.fills.size != written_fills_);
+  if (passes_on) {
+    list_links();
+    relay_writer_.write(borders(), state_.owners.defects.data(), links_.all(), heard);
   }
-  if (woken_[to].empty() && writer_.news(to).empty()) return;
+  const std::span<const Link> news = (passes_on ? relay_writer_ : writer_).news(to);
+  if (woken_[to].empty() && news.empty()) return;
   put(letter, static_cast<uint32_t>(woken_[to].size()));
   put_all<Woken>(letter, woken_[to]);
-  put_all(letter, writer_.news(to));
+  put_all(letter, news);
 }
 
 void Slice::hear(Side from, MessageReader letter) {
@@ -193,8 +201,8 @@ void Slice::start_peeling() {
     woken_[side].clear();
     heard_[side].size = 0;
   }
-  writer_.write(borders(), parities, links_.all());
-  relays_ = writer_.spans();
+  spanning_.clear();
+  start_exchange();
 }
 
 void Slice::end_peeling() {

@@ -86,6 +86,7 @@ class Slice {
   uint32_t round_start(uint32_t round) const;
   void keep_rows(kernel::RowList& rows) const;
   void name_singles();
+  void start_exchange();
   uint32_t add_fill(uint32_t name, uint32_t other_name, uint32_t owner, uint32_t other_owner);
   std::span<const Border> borders() const { return {borders_.data(), state_.owners.size}; }
 
@@ -136,7 +137,9 @@ class Slice {
   std::array<List<Link>, 2> heard_;
   std::vector<Link> later_claims_;  ///< The later slice's winning claims, which come before all fills.
   bool relays_ = false;
-  NewsWriter writer_;
+  NewsWriter writer_;        ///< Of the own links alone, as they were when the exchange began.
+  size_t written_fills_ = 0;  ///< The fills by then.
+  NewsWriter relay_writer_;
 
   List<std::array<uint32_t, 2>> scratch_pairs_;
   kernel::Column scratch_;
