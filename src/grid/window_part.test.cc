@@ -3,12 +3,14 @@
 
 #include "grid/window_part.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <cstdlib>
 #include <map>
 
 #include "decode/kernel.h"
+#include "decode/kernel/tables.h"
 #include "decode/reference.h"
 #include "grid/columns.h"
 #include "grid/simulator.testing.h"
@@ -23,6 +25,46 @@ uint64_t setting(const char* name, uint64_t fallback) {
   return text != nullptr ? std::stoull(text) : fallback;
 }
 
+/// Two dense random graphs in each of many rounds. It may have hubs, heralds, and backers some rounds away.
+std::string dense_rounds_dem(std::mt19937_64& random) {
+  const uint32_t width = 6 + random() % 20;
+  const uint32_t heralds = random() % 3 == 0 ? 3 : 0;
+  const uint32_t size = 2 * width + heralds;
+  const uint32_t reach = 1 + random() % 4;
+  const bool has_hubs = random() % 2 == 0;
+  const bool is_tangled = random() % 3 == 0;
+  const auto chance = [&] { return 0.12 * std::exp(-std::uniform_real_distribution(0.0, 3.0)(random)); };
+  std::array<std::vector<std::pair<uint32_t, uint32_t>>, 2> edges;
+  const auto piece = [&](uint32_t part, uint32_t round, size_t index) {
+    const auto [a, b] = edges[part][index % edges[part].size()];
+    return fmt::format("D{} D{}", round * size + a, round * size + b);
+  };
+  std::string body;
+  for (uint32_t d = 0; d < size; d++)
+    body += fmt::format("detector({}, {}, 0) D{}\n", d % width, d / width % 2, d);
+  for (const uint32_t part : {0, 1}) {
+    for (uint32_t i = 0; i < 3 * width; i++) {
+      const uint32_t a = part * width + (has_hubs && i % 3 == 0 ? 0 : random() % width);
+      const uint32_t b = part * width + random() % width + (random() % 2 == 0 ? size : 0);
+      if (a == b) continue;
+      edges[part].emplace_back(a, b);
+      body += fmt::format("error({}) {}\n", chance(), piece(part, 0, edges[part].size() - 1));
+    }
+    body += fmt::format("error({}) D{}{}\n", chance(), part * width + 1, part == 1 ? " L0" : "");
+  }
+  for (uint32_t i = 0; i < width; i++) {
+    body += fmt::format("error({}) {} ^ {}\n", chance() / 2, piece(is_tangled && i % 2 == 0, 0, random()),
+                        piece(1, random() % (reach + 1), random()));
+  }
+  for (uint32_t herald = 2 * width; herald < size; herald++)
+    body +=
+        fmt::format("error(0.1) D{} ^ {}\n", herald, piece(random() % 2, random() % (reach + 1), random()));
+  std::string dem = fmt::format("repeat 40 {{\n{}shift_detectors(0, 0, 1) {}\n}}\n", body, size);
+  for (uint32_t d = 0; d < (reach + 2) * size; d++)
+    dem += fmt::format("detector({}, 0, {}) D{}\n", d % size % width, d / size, d);
+  return dem;
+}
+
 /// How often the cases that matter came up.
 struct Coverage {
   uint64_t windows = 0;
@@ -33,7 +75,6 @@ struct Coverage {
   uint64_t cut_edges = 0;      ///< In corrections.
   uint64_t overtaken = 0;
   uint64_t guidance_mattered = 0;
-  uint64_t last_resorts = 0;
   uint64_t regrown = 0;
 };
 
@@ -52,10 +93,7 @@ class GridTest : public testing::Test {
     std::map<Rule, std::optional<std::vector<SlabEdge>>> expected;
     for (const Rule rule : kRules) {
       expected[rule] = reference_slab(model_->model(), rule, slab, defects);
-      if (expected[rule] && is_stuck(rule, slab, defects)) {
-        expected[rule].reset();
-        seen_.last_resorts++;
-      }
+      if (expected[rule] && is_stuck(rule, slab, defects)) expected[rule].reset();
       const auto run = [&](const GridShape& shape, GridProtocol protocol) {
         const SimulatedWindow got = simulate_window(
             {{shape, protocol, slab, rule}, &*model_, &layout, Effort::kUnbounded}, defects, delays_);
@@ -166,6 +204,20 @@ TEST_F(GridTest, RandomIrregularGraphsGiveTheReferencesEdges) {
   EXPECT_GT(seen_.skipped_boxes, 0);
   EXPECT_GT(seen_.failures, 0);
   EXPECT_GT(seen_.guidance_mattered, 0);
+}
+
+TEST_F(GridTest, RandomGraphsWithHubsHeraldsAndDistantBackersGiveTheReferencesEdges) {
+  std::array<bool, 4> seen{};
+  while (wants_more(48)) {
+    use_model(dense_rounds_dem(random_));
+    check_random_windows(3);
+    seen[0] |= model_->kernel_tables().has_hubs;
+    seen[1] |= model_->kernel_tables().has_heralds;
+    seen[2] |= model_->model().backer_reach() > 2;
+    seen[3] |= model_->model().parts().tangled != 0;
+  }
+  EXPECT_EQ(seen, (std::array{true, true, true, true}));
+  EXPECT_LT(seen_.failures, seen_.windows / 2);
 }
 
 TEST_F(GridTest, RandomToricAndRepetitionCodesGiveTheReferencesEdges) {

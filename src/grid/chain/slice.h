@@ -137,7 +137,7 @@ class Slice {
   std::array<List<Link>, 2> heard_;
   std::vector<Link> later_claims_;  ///< The later slice's winning claims, which come before all fills.
   bool relays_ = false;
-  NewsWriter writer_;        ///< Of the own links alone, as they were when the exchange began.
+  NewsWriter writer_;         ///< Of the own links alone, as they were when the exchange began.
   size_t written_fills_ = 0;  ///< The fills by then.
   NewsWriter relay_writer_;
 
