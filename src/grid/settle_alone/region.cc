@@ -75,27 +75,36 @@ void Region::keep_known_facts() {
     }
   }
   couples_.clear();
+  far_couples_.clear();
   for (const uint32_t name : std::span(state_->part->toggles.data(), state_->part->toggle_count)) {
     const uint32_t upper = state_->other_name(name) / 16;
-    if (knows(name / 16) || knows(upper))
-      couples_[name].cells = state_->cells[name / 16] | state_->cells[upper] << 8;
+    const uint32_t cells = state_->cells[name / 16] | state_->cells[upper] << 8;
+    if (knows(name / 16) || knows(upper)) couples_.push_back({name, upper, cells});
+  }
+}
+
+/// Makes the rows around the halo count as the boundary.
+void Region::fence_halo() {
+  uint8_t* const cells = state_->cells;
+  uint32_t* const labels = state_->labels.data();
+  const RoundRange rounds = box_.known_rounds().widened(1, state_->round_count);
+  for (uint32_t round = rounds.begin; round < rounds.end; round++) {
+    if (box_.graph().kind(round).detectors == 0) continue;
+    uint32_t position = rows_->first_position(pass_.part, round);
+    for (const DetectorIndex detector : rows_->detectors(pass_.part, round)) {
+      if ((box_.knowing({round, detector}) & box_.self()) == 0) labels[position] = cells[position] = 0;
+      position++;
+    }
   }
 }
 
 void Region::start_growth(bool within_halo) {
   const auto positions = singles_ | std::views::keys;
   start_kernel(std::vector(positions.begin(), positions.end()));
-  if (within_halo) {
-    const RoundRange rounds = box_.known_rounds().widened(1, state_->round_count);
-    const uint32_t end = rows_->first_position(pass_.part, rounds.end);
-    for (uint32_t position = rows_->first_position(pass_.part, rounds.begin); position < end; position++) {
-      if (box_.graph().kind(vertex_at(position).round).detectors != 0 && !knows(position))
-        state_->labels[position] = state_->cells[position] = 0;
-    }
-  }
-  for (const auto& [name, couple] : couples_) {
-    uint8_t& lower = state_->cells[name / 16];
-    uint8_t& upper = state_->cells[state_->other_name(name) / 16];
+  if (within_halo) fence_halo();
+  for (const Couple& couple : couples_) {
+    uint8_t& lower = state_->cells[couple.name / 16];
+    uint8_t& upper = state_->cells[couple.upper];
     if (lower == 0 || upper == 0) continue;
     lower = couple.cells & 0xFF;
     upper = couple.cells >> 8;
@@ -120,12 +129,12 @@ void Region::join_around_sleepers(DisjointSets& sets) {
   };
   woken_couples_.clear();
   std::unordered_map<uint32_t, uint32_t> sleeping_reaches;
-  for (const auto& [name, couple] : couples_) {
-    const uint32_t upper = state.other_name(name) / 16;
+  for (size_t place = 0; place < couples_.size(); place++) {
+    const auto [name, upper, cells, told] = couples_[place];
     if (owner_at(name / 16) == 0 || owner_at(upper) == 0) continue;
-    woken_couples_.emplace_back(name, owner_at(upper));
-    sleeping_reaches[name / 16] = 2 * (couple.cells / 16 % 8);
-    sleeping_reaches[upper] = 2 * (couple.cells / 256 / 16 % 8);
+    woken_couples_.emplace_back(place, owner_at(upper));
+    sleeping_reaches[name / 16] = 2 * (cells / 16 % 8);
+    sleeping_reaches[upper] = 2 * (cells / 256 / 16 % 8);
   }
   for (size_t row = 1; row < state.awake.size; row++) {
     const uint32_t position = state.awake.position[row];
@@ -170,7 +179,7 @@ void Region::peel() {
   state_->steps->trace_paths(*state_);
   std::vector<uint32_t>& edges = own_edges_[index_of(pass_.part)];
   edges.assign(state_->part->toggles.data(), state_->part->toggles.data() + state_->part->toggle_count);
-  std::ranges::copy(couples_ | std::views::keys, std::back_inserter(edges));
+  for (const Couple& couple : couples_) edges.push_back(couple.name);
   std::erase_if(edges, [&](uint32_t name) { return !box_.owns(vertex_at(name / 16)); });
   cancel_pairs(edges);
   auto& guides = guides_[index_of(pass_.part)];

@@ -67,6 +67,8 @@ class Region {
     uint32_t cells = 0;  ///< A couple's, with that of the lower end in the low byte.
   };
   struct Couple {
+    uint32_t name;   ///< The lesser of its edge.
+    uint32_t upper;  ///< A position.
     uint32_t cells;
     BoxMask told = 0;
   };
@@ -81,6 +83,7 @@ class Region {
   void load_guides(Part part);
   void keep_known_facts();
   void start_growth(bool within_halo);
+  void fence_halo();
   void join_around_sleepers(DisjointSets& sets);
   void find_pieces();
   SlabVertex vertex_at(uint32_t position) const { return rows_->vertex_at(pass_.part, position); }
@@ -100,15 +103,17 @@ class Region {
   // The facts, each with the neighbours that are known to have it.
   std::array<std::unordered_map<uint32_t, BoxMask>, kPartCount> guides_;
   std::map<uint32_t, BoxMask> singles_;
-  std::unordered_map<uint32_t, Couple> couples_;
+  std::vector<Couple> couples_;
+  std::unordered_map<uint32_t, size_t> far_couples_;  ///< By name, the places of those outside the halo.
 
   HalfPass pass_{};
   bool has_new_facts_ = false;
   bool has_finished_ = true;
   uint64_t defects_grown_ = 0;
-  std::vector<uint32_t> piece_of_;                            ///< By owner: the least owner of its piece.
-  std::vector<Piece> pieces_;                                 ///< By that owner.
-  std::vector<std::pair<uint32_t, uint32_t>> woken_couples_;  ///< Each one's name, and an owner in its piece.
+  std::vector<uint32_t> piece_of_;  ///< By owner: the least owner of its piece.
+  std::vector<Piece> pieces_;       ///< By that owner.
+  std::vector<std::pair<uint32_t, uint32_t>>
+      woken_couples_;  ///< Each one's place, and an owner in its piece.
 };
 
 }  // namespace seamgrid

@@ -24,11 +24,12 @@ void Region::share_pieces(Mail& mail) {
       tell(pieces_[piece_of_[owner]].shared_with, *told[owner], {Fact::kSingle, state.awake.position[owner]},
            mail);
   }
-  for (const auto& [name, owner] : woken_couples_) {
-    const BoxMask boxes = pieces_[piece_of_[owner]].shared_with & ~box_.knowing(vertex_at(name / 16));
+  for (const auto& [place, owner] : woken_couples_) {
+    const BoxMask boxes = pieces_[piece_of_[owner]].shared_with;
     if (boxes == 0) continue;
-    Couple& couple = couples_.at(name);
-    tell(boxes, couple.told, {Fact::kCouple, name, couple.cells}, mail);
+    auto& [name, upper, cells, its_told] = couples_[place];
+    tell(boxes & ~box_.knowing(vertex_at(name / 16)) & ~box_.knowing(vertex_at(upper)), its_told,
+         {Fact::kCouple, name, cells}, mail);
   }
   for (size_t row = 1; pass_.guides != 0 && row < state.awake.size; row++) {
     if (piece_of_row(row).shared_with == 0) continue;
@@ -60,8 +61,10 @@ void Region::hear_pieces(BoxIndex from, MessageReader message) {
     if (kind == Fact::kSingle) {
       learn(singles_, where) |= sender;
     } else if (kind == Fact::kCouple) {
-      Couple& couple = learn(couples_, where);
-      couple = {cells, couple.told | sender};
+      const auto [found, is_new] = far_couples_.try_emplace(where, couples_.size());
+      if (is_new) couples_.push_back({where, state_->other_name(where) / 16, cells});
+      has_new_facts_ |= is_new;
+      couples_[found->second].told |= sender;
     } else {
       learn(guides_.at(kind), where) |= sender;
     }

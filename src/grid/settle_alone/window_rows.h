@@ -18,7 +18,11 @@ class WindowRows {
   /// For a position in the window. Padding counts as the row before it.
   SlabVertex vertex_at(Part part, uint32_t position) const {
     const uint32_t round = round_of_layer_[position / pitch_[index_of(part)]];
-    return {round, rounds_[round].map->detectors[index_of(part)][position - first_position(part, round)]};
+    return {round, detectors(part, round)[position - first_position(part, round)]};
+  }
+  /// By place.
+  std::span<const DetectorIndex> detectors(Part part, uint32_t round) const {
+    return rounds_[round].map->detectors[index_of(part)];
   }
   /// `round` may be the window's end.
   uint32_t first_position(Part part, uint32_t round) const {
