@@ -33,8 +33,9 @@ void NewsWriter::write(std::span<const Border> borders, const uint32_t* defects,
     Set& absorbed = sets[a ^ b ^ root];
     const bool are_apart = a != b;
     for (const Side side : kSides) {
+      const bool are_named = std::min(kept.names[side], absorbed.names[side]) != kNoName;
       *next[side] = {kept.names[side], absorbed.names[side], 0};
-      next[side] += are_apart & (std::min(kept.names[side], absorbed.names[side]) != kNoName);
+      next[side] += are_apart & are_named;
       kept.names[side] = std::max(kept.names[side], absorbed.names[side]);
       kept.untold[side] += link.defects + (are_apart ? absorbed.untold[side] : 0);
     }

@@ -33,9 +33,10 @@ void Slice::divert_claims() {
     const uint32_t target = targets[kept] = targets[i];
     const uint32_t label = labels[kept] = labels[i];
     near[diverted] = {target, label};
-    const bool is_far = deep.contains(target) | (inner.contains(target) & !is_asleep(cells[target]));
+    const Range far = is_asleep(cells[target]) ? deep : inner;
+    const bool is_far = far.contains(target);
     kept += is_far;
-    diverted += !is_far & own.contains(target);
+    diverted += int{own.contains(target)} - int{is_far};
   }
   for (const auto [target, label] : std::span(near, diverted)) {
     if (take_claim(target, label)) continue;
