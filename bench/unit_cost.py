@@ -26,8 +26,8 @@ BATCH_SECONDS = 0.005
 ENDLESS_ROUNDS = 1500  # An endless stream's rounds come in multiples of this, so that it has whole windows.
 SLICES = 200
 
-# In the order of decode/step_clock.h: cycles a defect under `correlated` on the night, with warm caches and no
-# mispredicted branches. journal/kernel-2.md works them out.
+# In the order of decode/step_clock.h: cycles a defect under `correlated` on the night, with warm caches
+# and no mispredicted branches. journal/kernel-2.md works them out.
 FLOORS = {
     "other": 0.0,
     "unpack": 0.6,
@@ -91,7 +91,8 @@ def build_for(checkout: Path, program: Path) -> None:
 
 
 def ask(program: "subprocess.Popen[str]", request: str) -> list[float]:
-    assert program.stdin is not None and program.stdout is not None
+    assert program.stdin is not None
+    assert program.stdout is not None
     print(request, file=program.stdin, flush=True)
     return [float(word) for word in program.stdout.readline().split()]
 
@@ -154,7 +155,7 @@ def main() -> None:
         for share in range(SLICES):
             for i, request in random.sample(turns, len(turns)):
                 path, rule = entries[i]
-                # A program's turns are at different places in the jobs, lest one warm the caches for the next.
+                # A program's turns are at different places in the jobs, lest one warm the next one.
                 its = [turn for turn in turns if entries[turn[0]][0] == path]
                 place = (share + its.index((i, request)) * SLICES // len(its)) % SLICES
                 answers[i, request].append(ask(programs[path], f"{request} {rule} {place} {SLICES}"))
