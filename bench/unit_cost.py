@@ -97,16 +97,33 @@ def ask(program: "subprocess.Popen[str]", request: str) -> list[float]:
     return [float(word) for word in program.stdout.readline().split()]
 
 
-def report(names: list[str], costs: dict[tuple[int, str], list[list[float]]]) -> None:
+Turn = tuple[int, str]  # An entry's number, and a request.
+Answers = list[list[list[float]]]  # By slice and pass.
+
+
+def per_defect(answers: Answers) -> list[float]:
+    """Each slice counts with its median pass, which leaves out the host's pauses."""
+    medians = [[statistics.median(column) for column in zip(*passes, strict=True)] for passes in answers]
+    sums = [sum(column) for column in zip(*medians, strict=True)]
+    return [total / sums[0] for total in sums[1:]]
+
+
+def report(names: list[str], answers: dict[Turn, Answers]) -> None:
     rows = {"floor": list(FLOORS.values())}
-    for (i, request), passes in costs.items():
-        medians = [statistics.median(column) for column in zip(*passes, strict=True)]
+    first = answers[0, "time"]
+    for (i, request), its in answers.items():
+        costs = per_defect(its)
         if request == "time":
-            ratios = sorted(a[0] / b[0] for a, b in zip(passes, costs[0, "time"], strict=True))
-            spread = f"{statistics.median(ratios):.3f} of the first ({ratios[0]:.3f} to {ratios[-1]:.3f})"
-            print(f"{names[i]}: {medians[0]:.1f} ns a defect, {spread}")
-        elif medians:
-            rows[names[i] + (", warm" if request == "warm" else "")] = medians
+            ratios = [
+                sum(passes[n][1] for passes in its) / sum(passes[n][1] for passes in first)
+                for n in range(len(its[0]))
+            ]
+            print(
+                f"{names[i]}: {costs[0]:.1f} ns a defect, {costs[0] / per_defect(first)[0]:.3f} of the first"
+                f" (whole passes: {min(ratios):.3f} to {max(ratios):.3f})"
+            )
+        elif costs:
+            rows[names[i] + (", warm" if request == "warm" else "")] = costs
     print(*(f"{step:>5}" for step in [*FLOORS, "all"]), "(cycles a defect)")
     for name, row in rows.items():
         cells = zip([*FLOORS, "all"], [*row, sum(row)], strict=True)
@@ -144,25 +161,20 @@ def main() -> None:
 
     requests = ["time", "steps", "warm"] if args.warm else ["time", "steps"]
     turns = [(i, request) for i in range(len(entries)) for request in requests]
-    # By turn and pass: the numbers of its answers, for each defect.
-    costs: dict[tuple[int, str], list[list[float]]] = {turn: [] for turn in turns}
+    answers: dict[Turn, Answers] = {turn: [[] for _ in range(SLICES)] for turn in turns}
     for _ in range(args.passes):
         if args.threads == 1:  # Cores of a shared host differ, so all take the same.
             core = random.choice(list(os.sched_getaffinity(0)))
             for program in programs.values():
                 os.sched_setaffinity(program.pid, {core})
-        answers: dict[tuple[int, str], list[list[float]]] = {turn: [] for turn in turns}
         for share in range(SLICES):
             for i, request in random.sample(turns, len(turns)):
                 path, rule = entries[i]
                 # A program's turns are at different places in the jobs, lest one warm the next one.
                 its = [turn for turn in turns if entries[turn[0]][0] == path]
                 place = (share + its.index((i, request)) * SLICES // len(its)) % SLICES
-                answers[i, request].append(ask(programs[path], f"{request} {rule} {place} {SLICES}"))
-        for turn, lines in answers.items():
-            sums = [sum(column) for column in zip(*lines, strict=True)]
-            costs[turn].append([total / sums[0] for total in sums[1:]])
-    report(args.entries, costs)
+                answers[i, request][place].append(ask(programs[path], f"{request} {rule} {place} {SLICES}"))
+    report(args.entries, answers)
 
 
 if __name__ == "__main__":

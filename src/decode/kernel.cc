@@ -97,8 +97,10 @@ bool Kernel::is_full(const Slab& window) const {
           !fit(tables, state_->layers + most_layers(tables, window)));
 }
 
-bool Kernel::run(std::span<const HalfPass> passes) {
+bool Kernel::run(std::span<const HalfPass> passes, ByteView needed_next) {
   kernel::end_batch(*state_);
+  kernel::prefetch_tables(*state_, passes);
+  state_->prefetcher.add(needed_next);
   RuleRun run(passes);
   Progress progress = Progress::kWorking;
   while (progress == Progress::kWorking) progress = run.advance(*this);

@@ -41,7 +41,8 @@ class Kernel final : public HalfPassRunner {
   /// Whether this window had better wait for the next batch. Never so for a batch's first.
   bool is_full(const Slab& window) const;
   /// Returns false if a half-pass is stuck in some window. Then no window has edges.
-  bool run(std::span<const HalfPass> passes);
+  /// Meanwhile it fetches `needed_next` into the cache.
+  bool run(std::span<const HalfPass> passes, ByteView needed_next = {});
   /// Appends rounds `begin` up to `end` of the shot, from the result of the batch's `window`-th window.
   void append_edges(size_t window, Round begin, Round end, RoundLists& edges);
 

@@ -185,7 +185,7 @@ void SegmentSteps::decode(const KernelModel& model, Rule rule, std::span<const S
     const std::span<const SegmentInput> left =
         segments.subspan(next, next < alone_until ? 1 : std::dynamic_extent);
     const size_t added = has_kernel ? state_->add_windows(model, left) : 0;
-    if (added != 0 && kernel().run(model.half_passes(rule))) {
+    if (added != 0 && kernel().run(model.half_passes(rule), usual_check_table(model))) {
       for (size_t window = 0; window < added; window++) {
         KernelEdges edges(kernel(), window);
         take(&edges);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 
 #include "model/stored_form.h"
 
@@ -16,21 +17,33 @@ using syndrome_hash::kRoundShift;
 Bytes build_check_tables(const Model& model) {
   constexpr uint32_t kNextRound = 1 << kRoundShift;
   std::vector<uint32_t> words(2 * model.slot_kinds().size());
-  std::vector<uint32_t> starts;
+  // Kinds that differ only in their weights share their ends, and so the cache.
+  std::map<std::vector<uint32_t>, uint32_t> starts;
+  std::vector<std::array<uint32_t, 2>> ranges;
   for (const RoundKind& kind : model.kinds()) {
     if (kind.detectors >= kNextRound) return {};
-    starts.push_back(words.size());
-    for (const Edge& edge : kind.edges) {
-      const uint32_t to =
-          edge.far == Far::kBoundary ? kNoEnd : edge.to + (edge.far == Far::kNextRound ? kNextRound : 0);
-      words.push_back(edge.from | to << 16);
-    }
+    std::vector<uint32_t> ends(kind.edges.size());
+    std::ranges::transform(kind.edges, ends.begin(), [](const Edge& edge) {
+      const uint32_t to = edge.to + (edge.far == Far::kNextRound ? kNextRound : 0);
+      return edge.from | (edge.far == Far::kBoundary ? kNoEnd : to) << 16;
+    });
+    const auto [known, is_new] = starts.try_emplace(ends, words.size());
+    if (is_new) words.insert(words.end(), ends.begin(), ends.end());
+    ranges.push_back({known->second, static_cast<uint32_t>(known->second + ends.size())});
   }
-  starts.push_back(words.size());
   for (size_t slot = 0; slot < model.slot_kinds().size(); slot++)
-    std::copy_n(&starts[model.slot_kinds()[slot]], 2, &words[2 * slot]);
+    std::ranges::copy(ranges[model.slot_kinds()[slot]], &words[2 * slot]);
   const ByteView bytes = raw_bytes(words);
   return {bytes.begin(), bytes.end()};
+}
+
+ByteView usual_check_table(const KernelModel& model) {
+  const ByteView tables = model.check_tables();
+  if (tables.empty()) return {};
+  const Folding& folding = model.model().folding();
+  const size_t slot = folding.period == 0 ? folding.head / 2 : folding.head;
+  const uint32_t* const range = reinterpret_cast<const uint32_t*>(tables.data()) + 2 * slot;
+  return tables.subspan(range[0] * sizeof(uint32_t), (range[1] - range[0]) * sizeof(uint32_t));
 }
 
 bool SyndromeCheck::cancels(const KernelModel& model, Round shot_length, Round first,

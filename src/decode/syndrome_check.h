@@ -13,6 +13,9 @@ namespace seamgrid {
 /// They come from the model alone, and share nothing with the kernel's tables.
 Bytes build_check_tables(const Model& model);
 
+/// The part of the model's check tables that most rounds read.
+ByteView usual_check_table(const KernelModel& model);
+
 /// Checks corrections against their defects. One for each thread.
 class SyndromeCheck {
  public:

@@ -126,6 +126,29 @@ void end_batch(State& state) {
                          [](uint32_t position) { return 16 * position; });
 }
 
+void prefetch_tables(State& state, std::span<const HalfPass> passes) {
+  constexpr size_t kBytesPerDefect = 24;
+  constexpr size_t kMostBytes = 1 << 17;  // More would be evicted before their use.
+  const Tables& tables = *state.tables;
+  const size_t defects =
+      state.parts[kDecodedParts[0]].defects.size + state.parts[kDecodedParts[1]].defects.size;
+  state.prefetcher.start(std::min(kBytesPerDefect * defects, kMostBytes));
+  const auto add = [&](Offset offset, size_t bytes) {
+    state.prefetcher.add({tables.at<uint8_t>(offset), bytes});
+  };
+  const RoundTables& usual =
+      *state.rounds[(state.windows.size() == 1 ? state.round_count : state.windows[1].first_round) / 2]
+           .tables;
+  const size_t places = size_t{usual.layers} * tables.layer_size();
+  for (const HalfPass& pass : passes) {
+    const Weighting& weighting = tables.weighting(pass);
+    add(usual.stencils[index_of(pass.part)], places * tables.stencil_bytes);
+    add(weighting.begin, weighting.end - weighting.begin);
+  }
+  for (const size_t p : kDecodedParts)
+    add(usual.numbers[p], places * tables.plane_width() * sizeof(uint32_t));
+}
+
 void append_edges(State& state, size_t window, Round begin, Round end, RoundLists& edges) {
   state.clock.turn_to(Step::kList);
   for (const Part part : {Part::kHeralds, Part::kFirst, Part::kSecond}) {

@@ -110,7 +110,9 @@ void mark_unpaired(State& state) {
 void pair_defects(State& state) {
   for (uint32_t pairing = 0; pairing < kPairings; pairing++) {
     if (pairing != 0) mark_unpaired(state);
+    state.prefetcher.step();
     state.steps->choose(state);
+    state.prefetcher.step();
     state.steps->couple(state);
   }
 }
@@ -171,8 +173,11 @@ bool grow_clusters(State& state, uint32_t last_tick) {
     const size_t fills = state.fills.size;
     if (state.growing.size != 0) {
       state.clock.turn_to(Step::kLook);
+      state.prefetcher.step();
       steps.grow(state);
+      state.prefetcher.step();
       wake_claimed(state);
+      state.prefetcher.step();
       state.clock.turn_to(Step::kMerge);
       steps.find_fills(state);
     }
@@ -184,6 +189,7 @@ bool grow_clusters(State& state, uint32_t last_tick) {
     const uint32_t next_tick = state.tick + later_stride;
     if (merges || waits || next_tick <= kLastWaitingTick) {
       state.clock.turn_to(Step::kRelabel);
+      state.prefetcher.step();
       waits = steps.relabel(state, next_tick);
     }
   }

@@ -8,6 +8,7 @@
 
 #include "decode/kernel/buffer.h"
 #include "decode/kernel/tables.h"
+#include "decode/prefetcher.h"
 #include "decode/step_clock.h"
 
 namespace seamgrid::kernel {
@@ -186,6 +187,7 @@ struct State {
   Column words, more_words, found_stencils, news;
   Buffer<uint64_t> long_words;
 
+  Prefetcher prefetcher;
   StepClock clock;
 
   size_t positions() const { return size_t{layers} * tables->layer_size(); }

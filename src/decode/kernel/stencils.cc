@@ -172,12 +172,13 @@ Weighting Stencils::add_weighting(Arena& arena, const HalfPass& pass, bool may_s
   weights.reserve(size());
   for (const Stencil& stencil : rows_)
     weights.push_back(with_least(start_weights(stencil.facts, pass.guides)));
-  Weighting weighting{.pass = pass, .weights = arena.add(weights, 64)};
+  Weighting weighting{.pass = pass, .begin = arena.size(), .weights = arena.add(weights, 64)};
   for (const Part guide : {Part::kHeralds, Part::kFirst, Part::kSecond}) {
     if ((pass.guides & bit_of(guide)) != 0)
       weighting.guidance[index_of(guide)] =
           add_guidance(arena, pass, guide, may_share && guide != Part::kHeralds);
   }
+  weighting.end = arena.size();
   return weighting;
 }
 

@@ -66,6 +66,9 @@ bool add_window(State& state, const Slab& window, RoundsView defects);
 /// After the last window. The heralds' result is then complete.
 void end_batch(State& state);
 
+/// Starts the prefetcher, with the tables that these half-passes and `append_edges` will need.
+void prefetch_tables(State& state, std::span<const HalfPass> passes);
+
 // A half-pass.
 
 /// Weighs the part's defects, clears the cells, and divides the defects into `unpaired`, which it marks, and

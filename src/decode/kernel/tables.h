@@ -92,6 +92,8 @@ struct Guidance {
 /// The weights of one kind of half-pass.
 struct Weighting {
   HalfPass pass;
+  Offset begin;  ///< Its arrays lie here, but for those that an earlier one has too.
+  Offset end;
   Offset weights;                             ///< By stencil, before any backer lowers them.
   std::array<Guidance, kPartCount> guidance;  ///< By guiding part.
 };
