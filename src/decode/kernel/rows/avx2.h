@@ -133,10 +133,14 @@ SG_INLINE Mask test_bits(const uint32_t* bits, uint32_t size, Vec index, Mask li
   return live & has_bit(words, index);
 }
 
-SG_INLINE Vec load_halfwords(const uint16_t* from) {
-  return {_mm256_cvtepu16_epi32(load_as<__m128i>(from)), _mm256_cvtepu16_epi32(load_as<__m128i>(from + 8))};
+SG_INLINE void store_chosen(uint32_t* to, uint32_t set, const int32_t* steps, const uint32_t* position) {
+  const __m256i members = _mm256_cvtepu8_epi32(_mm_loadu_si64(&kLaneMembers[set]));
+  store_as(to, _mm256_add_epi32(_mm256_slli_epi32(_mm256_set1_epi32(*position), 4),
+                                _mm256_permutevar8x32_epi32(load_half(steps), members)));
 }
-SG_INLINE void store_halfwords(uint16_t* to, Vec values) {
+SG_INLINE void store_eight(uint32_t* to, const uint32_t* value) { store_as(to, _mm256_set1_epi32(*value)); }
+
+SG_INLINE void store_halves(uint16_t* to, Vec values) {
   store_as(to, _mm256_permute4x64_epi64(_mm256_packus_epi32(values.low, values.high), 0xD8));
 }
 

@@ -134,8 +134,7 @@ SG_INLINE Mask test_bits(const uint32_t* bits, uint32_t size, Vec index, Mask li
   return live & has_bit(words, index);
 }
 
-SG_INLINE Vec load_halfwords(const uint16_t* from) { return _mm512_cvtepu16_epi32(_mm256_loadu_epi8(from)); }
-SG_INLINE void store_halfwords(uint16_t* to, Vec values) {
+SG_INLINE void store_halves(uint16_t* to, Vec values) {
   _mm256_storeu_epi8(to, _mm512_cvtepi32_epi16(values.raw));
 }
 
@@ -163,6 +162,7 @@ SG_INLINE uint32_t* list_many_bits(uint32_t* to, uint64_t bits, uint32_t base) {
   return to + std::popcount(bits);
 }
 
+/// Stores `base` plus the place of each set bit, and returns the end of them. 64 more bytes may change.
 SG_INLINE uint8_t* list_places(uint8_t* to, uint64_t bits, uint8_t base) {
   _mm512_storeu_epi8(to, places_of(bits, base));
   return to + std::popcount(bits);

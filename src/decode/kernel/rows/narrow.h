@@ -6,16 +6,6 @@
 
 SG_BEGIN_KERNEL
 
-/// Stores `base` plus the place of each set bit, and returns the end of them. 64 more bytes may change.
-SG_INLINE uint8_t* list_places(uint8_t* to, uint64_t bits, uint8_t base) {
-  uint8_t* const end = to + std::popcount(bits);
-  do {
-#pragma GCC unroll 4
-    for (int i = 0; i < 4; i++, bits &= bits - 1) *to++ = base + lowest(bits);
-  } while (bits != 0);
-  return end;
-}
-
 /// Finds those of the `size` bytes at `from` that aren't 0. It appends them to `bytes`, and their places from
 /// `base` on to `places`. Both had `found` items, and their new size is returned.
 SG_INLINE size_t list_bytes(const uint8_t* from, size_t size, uint32_t base, uint32_t* places, uint8_t* bytes,

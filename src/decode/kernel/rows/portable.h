@@ -79,10 +79,14 @@ SG_INLINE Mask test_bits(const uint32_t* bits, uint32_t /*size*/, const Vec& ind
   return live & has_bit(gather(bits, index >> 5, live), index);
 }
 
-SG_INLINE Vec load_halfwords(const uint16_t* from) {
-  return make_lanes([&](uint32_t i) { return from[i]; });
+/// The low half of each lane.
+SG_INLINE void store_halves(uint16_t* to, const Vec& values) { std::copy_n(values.lane, kLanes, to); }
+
+/// Stores 16 * `*position` plus each of the eight steps that is in the set. Eight words may change.
+SG_INLINE void store_chosen(uint32_t* to, uint32_t set, const int32_t* steps, const uint32_t* position) {
+  for (; set != 0; set &= set - 1) *to++ = 16 * *position + steps[lowest(set)];
 }
-SG_INLINE void store_halfwords(uint16_t* to, const Vec& values) { std::copy_n(values.lane, 16, to); }
+SG_INLINE void store_eight(uint32_t* to, const uint32_t* value) { std::fill_n(to, 8, *value); }
 
 SG_INLINE uint32_t bits_of(const Mask& mask) {
   uint32_t bits = 0;

@@ -3,7 +3,7 @@
 // A stride's growth. No edge has any state: each growing row adds its neighbours' reaches to its own, and
 // compares the sums with its weights.
 
-#include "decode/kernel/steps/neighbours.h"
+#include "decode/kernel/steps/full_edges.h"
 
 SG_BEGIN_KERNEL
 
@@ -61,69 +61,22 @@ alignas(64) constexpr std::array<uint32_t, 16> kOnwardLanes = [] {
   return lanes;
 }();
 
-/// Turns the bits of `Look` into claims and meetings. Each is first a byte: its row's place among sixteen <<
-/// 4 | its lane.
-template <bool kUniform>
-[[gnu::noinline]] void list_full_edges(State& state) {
-  const RowColumns rows(state.growing);
-  const size_t size = state.growing.size;
-  uint16_t* const full = state.halves.data();
-  const uint16_t* const asleep = state.more_halves.data();
+/// Leaves in `halves` the lanes that are claims, and in `more_halves` those that are meetings.
+inline void sort_full_lanes(State& state) {
+  const uint32_t* const labels = state.growing.label.data();
+  uint16_t* const first = state.halves.data();
+  uint16_t* const second = state.more_halves.data();
   const Vec onward = load(kOnwardLanes.data());
-  for (size_t i = 0; i < size; i += kLanes)
-    store_halfwords(full + i, select(first_lanes(size - i),
-                                     load_halfwords(full + i) & pick(onward, load(rows.label + i)), 0));
-
-  uint8_t* const claim_bytes = state.bytes.room(16 * size);
-  uint8_t* const meeting_bytes = state.more_bytes.room(16 * size);
-  uint32_t* const ends = state.words.room(size / 8);
-  uint8_t* claims_end = claim_bytes;
-  uint8_t* meetings_end = meeting_bytes;
-  for (size_t i = 0; i < size; i += kLanes) {
-#pragma GCC unroll 4
-    for (size_t j = 0; j < kLanes; j += 4) {
-      const auto bits = load_as<uint64_t>(full + i + j);
-      const uint64_t claims = bits & load_as<uint64_t>(asleep + i + j);
-      claims_end = list_places(claims_end, claims, 16 * j);
-      meetings_end = list_places(meetings_end, bits ^ claims, 16 * j);
-    }
-    ends[i / 8] = claims_end - claim_bytes;
-    ends[i / 8 + 1] = meetings_end - meeting_bytes;
-  }
-
-  Claims& claims = state.claims;
-  Meetings& meetings = state.meetings;
-  claims.reserve(claims.size = claims_end - claim_bytes);
-  meetings.reserve(meetings.size = meetings_end - meeting_bytes);
-  uint32_t* const target = claims.target.data();
-  uint32_t* const label = claims.label.data();
-  uint32_t* const far = meetings.far.data();
-  uint32_t* const owner = meetings.owner.data();
-  const Crosser<kUniform> cross(state);
-  for (size_t i = 0, claim = 0, meeting = 0; i < size; i += kLanes) {
-    const Vec names = load(rows.position + i) << 4;
-    const Vec owners = load(rows.label + i) & ~15U;
-    const Vec shapes = load(rows.shape + i);
-    const auto far_names = [&](Vec edge, size_t left) SG_INLINE_LAMBDA {
-      return pick(names, edge >> 4) + cross.step(edge, pick(shapes, edge >> 4), first_lanes(left));
-    };
-    const size_t claim_end = ends[i / 8];
-    const size_t meeting_end = ends[i / 8 + 1];
-    do {
-      const Vec edge = load(claim_bytes + claim);
-      const Vec name = far_names(edge, claim_end - claim);
-      store(target + claim, name >> 4);
-      store(label + claim, pick(owners, edge >> 4) | (name & 15));
-      claim += kLanes;
-    } while (__builtin_expect(claim < claim_end, 0));
-    do {
-      const Vec edge = load(meeting_bytes + meeting);
-      store(far + meeting, far_names(edge, meeting_end - meeting));
-      store(owner + meeting, pick(owners, edge >> 4) | kWasAwake);
-      meeting += kLanes;
-    } while (__builtin_expect(meeting < meeting_end, 0));
-    claim = claim_end;
-    meeting = meeting_end;
+  for (size_t i = 0, size = state.growing.size; i < size; i += kLanes) {
+    std::array<uint16_t, kLanes> lanes;
+    store_halves(lanes.data(), select(first_lanes(size - i), pick(onward, load(labels + i)), 0));
+    using Halves = uint16_t __attribute__((vector_size(32), aligned(2), may_alias));
+    auto& claims = *reinterpret_cast<Halves*>(first + i);
+    auto& meetings = *reinterpret_cast<Halves*>(second + i);
+    const Halves full = claims & *reinterpret_cast<const Halves*>(lanes.data());
+    const Halves asleep = meetings;
+    claims = full & asleep;
+    meetings = full & ~asleep;
   }
 }
 
@@ -132,6 +85,7 @@ void grow(State& state) {
   add_stride(state);
   pad_rows<kUniform>(state, state.growing);
   run_with_reader<kUniform, Look>(state);
+  sort_full_lanes(state);
   list_full_edges<kUniform>(state);
 }
 
