@@ -144,7 +144,7 @@ SG_INLINE void store_halves(uint16_t* to, Vec values) {
   store_as(to, _mm256_permute4x64_epi64(_mm256_packus_epi32(values.low, values.high), 0xD8));
 }
 
-SG_INLINE uint32_t bits_of(Mask mask) { return half_bits(mask.low) | half_bits(mask.high) << 8; }
+SG_INLINE uint32_t signs(Vec words) { return half_bits(words.low) | half_bits(words.high) << 8; }
 
 SG_INLINE uint64_t nonzero_words(const uint64_t* words) {
   uint64_t zeros = 0;

@@ -138,7 +138,7 @@ SG_INLINE void store_halves(uint16_t* to, Vec values) {
   _mm256_storeu_epi8(to, _mm512_cvtepi32_epi16(values.raw));
 }
 
-SG_INLINE uint32_t bits_of(Mask mask) { return mask.bits; }
+SG_INLINE uint32_t signs(Vec words) { return _cvtmask16_u32(_mm512_movepi32_mask(words.raw)); }
 
 SG_INLINE uint64_t nonzero_words(const uint64_t* words) {
   const __m512i low = _mm512_loadu_si512(words);

@@ -88,9 +88,10 @@ SG_INLINE void store_chosen(uint32_t* to, uint32_t set, const int32_t* steps, co
 }
 SG_INLINE void store_eight(uint32_t* to, const uint32_t* value) { std::fill_n(to, 8, *value); }
 
-SG_INLINE uint32_t bits_of(const Mask& mask) {
+/// The top bit of each lane.
+SG_INLINE uint32_t signs(const Vec& words) {
   uint32_t bits = 0;
-  for (uint32_t i = 0; i < 16; i++) bits |= mask.lane[i] & 1 << i;
+  for (uint32_t i = 0; i < kLanes; i++) bits |= words.lane[i] >> 31 << i;
   return bits;
 }
 

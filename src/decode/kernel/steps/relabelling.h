@@ -7,35 +7,29 @@
 
 SG_BEGIN_KERNEL
 
-/// A word of *news* is for sixteen roots. Its low half says whose cluster grows next, and its high half whose
-/// cluster has another root.
-constexpr uint32_t kGrowsBit = 1;
-constexpr uint32_t kMovedBit = 1 << 16;
+// A word of *news* is for sixteen roots. Its low half says whose cluster grows next, and its high half whose
+// cluster has another root. Both loops keep their conditions in the lanes' signs, which takes fewer
+// instructions than masks.
 
 /// An odd cluster of `too_many` defects or more waits. Returns whether any does.
-template <bool kMayWait>
 SG_INLINE bool write_news(const Owners& owners, uint32_t too_many, uint32_t* news) {
   const uint32_t* const parents = owners.parent.data();
   const uint32_t* const counts = owners.defects.data();
-  Mask waits = first_lanes(0);
+  Vec waits = 0;
   Vec root = iota();
   for (size_t group = 0, size = owners.size; group < size; group += 64) {
 #pragma GCC unroll 4
     for (size_t i = group; i < group + 64; i += kLanes, root = root + kLanes) {
       const Vec parent = load(parents + i);
       const Vec defects = load(counts + i);
-      const Mask stays = parent == root;
-      Mask grows = overlap(parent, parent) & overlap(defects, 1);
-      if (kMayWait) {
-        const Mask is_large = Vec(too_many - 1) < defects;
-        waits = waits | (grows & is_large & stays);
-        grows = grows & ~is_large;
-      }
-      store_as<uint16_t>(news + i / kLanes, bits_of(grows));
-      store_as<uint16_t>(reinterpret_cast<uint8_t*>(news + i / kLanes) + 2, bits_of(~stays));
+      const Vec moved = parent - root;
+      const Vec is_odd = defects << 31 & (Vec(0) - parent);
+      const Vec grows = is_odd & (defects - too_many);
+      waits = waits | ((is_odd ^ grows) & (moved ^ ~0U));
+      news[i / kLanes] = signs(grows) | signs(moved) << 16;
     }
   }
-  return bits_of(waits) != 0;
+  return signs(waits) != 0;
 }
 
 /// Updates the owners' `root` and `growing`. Lists those that start to grow again, and returns their end.
@@ -44,21 +38,31 @@ SG_INLINE uint32_t* read_news(Owners& owners, const uint32_t* news, uint32_t* re
   uint32_t* const growing = owners.growing.data();
   uint32_t* moved_end = moved;
   for (uint32_t group = 0, size = owners.size; group < size; group += 64) {
-    // A root is seldom far before its owners, so its news is nearly always among these words.
-    const uint32_t first = std::max(group / 16 + 4, kNearWords) - kNearWords;
     uint64_t grow = 0;
     uint64_t move = 0;
+    const auto read = [&](const auto& word_of) SG_INLINE_LAMBDA {
 #pragma GCC unroll 4
-    for (uint32_t i = 0; i < 64; i += kLanes) {
-      const Vec root = load(roots + group + i);
-      const Mask is_inner = overlap(root, root);
-      const Vec near = (root >> 4) - first;
-      const bool is_far = bits_of(is_inner & overlap(near, ~(kNearWords - 1))) != 0;
-      const Vec word =
-          __builtin_expect(is_far, 0) ? gather(news, root >> 4, is_inner) : pick_near(news + first, near);
-      const Vec its = shift_right(word, root & 15);
-      grow |= uint64_t{bits_of(is_inner & overlap(its, kGrowsBit))} << i;
-      move |= uint64_t{bits_of(is_inner & overlap(its, kMovedBit))} << i;
+      for (uint32_t i = 0; i < 64; i += kLanes) {
+        const Vec root = load(roots + group + i);
+        const Vec its = shift_right(word_of(root), root & 15);
+        grow |= uint64_t{signs(its << 31)} << i;
+        move |= uint64_t{signs(its << 15)} << i;
+      }
+    };
+    // A root is seldom far before its owners, so its news is nearly always among a few words. The boundary
+    // has none.
+    const uint32_t first = std::max(group / 16 + 4, kNearWords) - kNearWords;
+    const auto least_of_two = [&](uint32_t i) SG_INLINE_LAMBDA {
+      return min(load(roots + i) - 1, load(roots + i + kLanes) - 1);
+    };
+    if (first == 0) {
+      read([&](Vec root) SG_INLINE_LAMBDA { return pick_near(news, root >> 4); });
+    } else if (signs((min(least_of_two(group), least_of_two(group + 32)) >> 4) - first) == 0) [[likely]] {
+      read([&](Vec root) SG_INLINE_LAMBDA {
+        return select(root == 0, 0, pick_near(news + first, (root >> 4) - first));
+      });
+    } else {
+      read([&](Vec root) SG_INLINE_LAMBDA { return gather(news, root >> 4, first_lanes(kLanes)); });
     }
     resumed = list_bits(resumed, grow & ~load_as<uint64_t>(growing + group / 32), group);
     moved_end = list_bits(moved_end, move, group);
@@ -128,9 +132,8 @@ template <bool kUniform>
 bool relabel(State& state, uint32_t next_tick) {
   Owners& owners = state.owners;
   uint32_t* const news = state.news.room(owners.size / kLanes);
-  const bool waits = next_tick <= kLastWaitingTick
-                         ? write_news<true>(owners, kFewestThatWait[next_tick], news)
-                         : write_news<false>(owners, 0, news);
+  const bool waits =
+      write_news(owners, next_tick <= kLastWaitingTick ? kFewestThatWait[next_tick] : INT32_MAX, news);
   uint32_t* const queue = state.words.room(std::max(owners.size, state.awake.size));
   const size_t resumed = read_news(owners, news, queue, state.more_words.room(owners.size)) - queue;
   drop_resting_rows<kUniform>(state);
