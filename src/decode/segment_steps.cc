@@ -6,6 +6,7 @@
 #include "decode/edge_sort.h"
 #include "decode/junction.h"
 #include "decode/reference.h"
+#include "decode/round_bounds.h"
 #include "decode/syndrome_check.h"
 
 namespace seamgrid {
@@ -68,12 +69,9 @@ bool has_likely_edges(const Model& model) {
 }
 
 bool fits_model(const Model& model, const Slab& slab, RoundsView defects) {
-  if (defects.rounds() != slab.rounds()) return false;
-  for (size_t r = 0; r < defects.rounds(); r++) {
-    const RoundKind& kind = model.kind(in_shot(slab.begin + r, slab.shot_length), slab.shot_length);
-    if (!defects[r].empty() && defects[r].back() >= kind.detectors) return false;
-  }
-  return true;
+  return defects.rounds() == slab.rounds() && are_below(defects, [&](size_t r) {
+           return model.kind(in_shot(slab.begin + r, slab.shot_length), slab.shot_length).detectors;
+         });
 }
 
 RoundsView assume_likely_edges(const Model& model, const Slab& slab, RoundsView defects,

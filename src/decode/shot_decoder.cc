@@ -32,6 +32,9 @@ struct ShotDecoder::State {
   SegmentSteps steps;
   std::vector<SegmentInput> segments;
   Corrections corrections;
+  std::vector<const uint8_t*> flags_by_round;
+  std::vector<uint32_t> rounds_ended;  ///< By edge: those before it, if one ends just there.
+  std::vector<SlabEdge> observed;
 
   /// Replaces `segments` with the shot's. It leaves out those that can have no edges, since their window and
   /// the one before are empty.
@@ -63,21 +66,32 @@ struct ShotDecoder::State {
   }
 
   /// `flip_observables`, for rounds that may go on into further shots. Few edges flip any, so it first sifts
-  /// them.
+  /// them, in one loop over all rounds.
   void flip(Round shot_length, Round first, RoundsView rounds, std::span<uint64_t> observables) {
+    const std::span<const EdgeIndex> edges = rounds.all_items();
+    const size_t in_shot =
+        shot_length == kEndless ? rounds.rounds() : std::min<size_t>(rounds.rounds(), shot_length);
+    flags_by_round.resize(rounds.rounds());
+    rounds_ended.assign(edges.size() + 1, 0);
+    for (size_t r = 0; r < rounds.rounds(); r++) {
+      flags_by_round[r] = r < in_shot ? is_observed[model.kind_index(first + r, shot_length)].data()
+                                      : flags_by_round[r - in_shot];
+      rounds_ended[rounds.starts[r + 1] - rounds.starts[0]] = r + 1;
+    }
+    observed.resize(std::max(observed.size(), edges.size()));
+    SlabEdge* end = observed.data();
+    for (uint32_t i = 0, r = 0; i < edges.size(); i++) {
+      r = std::max(r, rounds_ended[i]);
+      *end = {r, edges[i]};
+      end += flags_by_round[r][edges[i]];
+    }
+
     const size_t words = model.observables(0).size();
-    for (size_t r = 0; r < rounds.rounds(); observables = observables.subspan(words)) {
-      if (first == 0) flip_observable_set(model, model.constant_observables(), observables);
-      const size_t end =
-          shot_length == kEndless ? rounds.rounds() : std::min<size_t>(rounds.rounds(), r + shot_length);
-      for (Round round = first; r < end; r++, round++) {
-        const uint32_t kind = model.kind_index(round, shot_length);
-        const uint8_t* const flags = is_observed[kind].data();
-        for (const EdgeIndex edge : rounds[r]) {
-          if (flags[edge] != 0)
-            flip_observable_set(model, model.kinds()[kind].edges[edge].observables, observables);
-        }
-      }
+    for (size_t shot = 0; first == 0 && shot * in_shot < rounds.rounds(); shot++)
+      flip_observable_set(model, model.constant_observables(), observables.subspan(shot * words));
+    for (const auto [r, edge] : std::span(observed.data(), end)) {
+      const uint32_t set = model.kind(first + r % in_shot, shot_length).edges[edge].observables;
+      flip_observable_set(model, set, observables.subspan(r / in_shot * words));
     }
   }
 

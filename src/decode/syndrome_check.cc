@@ -4,6 +4,7 @@
 #include <cstring>
 #include <map>
 
+#include "decode/round_bounds.h"
 #include "model/stored_form.h"
 
 namespace seamgrid {
@@ -68,11 +69,17 @@ bool SyndromeCheck::cancels(const KernelModel& model, Round shot_length, Round f
     return std::span(words + range[0], words + range[1]);
   };
   first_ends_.resize(rounds);
-  for (size_t r = 0, round = 0; r < rounds; r++, round = round + 1 == in_shot ? 0 : round + 1) {
-    const std::span<const uint32_t> ends = ends_of(first + round);
-    if (!corrections[r].empty() && corrections[r].back() >= ends.size()) return false;
-    first_ends_[r] = ends.data() - words;
-  }
+  sizes_.resize(rounds);
+  const auto edges_of = [&, first_ends = first_ends_.data(), sizes = sizes_.data()](size_t r) {
+    if (r < in_shot) {
+      const std::span<const uint32_t> ends = ends_of(first + r);
+      first_ends[r] = ends.data() - words;
+      return sizes[r] = ends.size();
+    }
+    first_ends[r] = first_ends[r - in_shot];
+    return sizes[r] = sizes[r - in_shot];
+  };
+  if (!are_below(corrections, edges_of)) return false;
   uint32_t hash = SG_FOR_INSTRUCTION_SET(model.instructions(), hash_syndrome)(
       {words, first_ends_, defects, corrections}, scratch_);
 

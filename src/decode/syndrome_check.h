@@ -31,7 +31,8 @@ class SyndromeCheck {
 
  private:
   std::vector<uint8_t> flips_;
-  std::vector<uint32_t> first_ends_;
+  std::vector<uint32_t> first_ends_;  ///< By round.
+  std::vector<uint32_t> sizes_;
   syndrome_hash::Scratch scratch_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "decode/kernel/steps.h"
+#include "decode/round_bounds.h"
 
 namespace seamgrid::kernel {
 namespace {
@@ -13,25 +14,27 @@ constexpr std::array kDecodedParts{index_of(Part::kFirst), index_of(Part::kSecon
 void add_layers(State& state, std::span<BatchRound> rounds) {
   const Tables& tables = *state.tables;
   const size_t most = state.layers + rounds.size() * tables.most_layers;
-  const uint32_t first_layer = state.layers;
   const uint32_t shift = tables.stencil_bytes / 2;
   const uint32_t layer_size = tables.layer_size();
-  for (const size_t p : kDecodedParts) {
-    uint32_t* const by_layer = state.parts[p].stencils_by_layer.room(most);
-    uint32_t layer = first_layer;
-    uint32_t stencil_end = state.stencil_ends[p];
-    for (BatchRound& round : rounds) {
-      round.first_layer = layer;
-      const uint32_t stencils = (round.tables->stencils[p] >> shift) - layer * layer_size;
-      const uint32_t end = layer + round.tables->layers;
-      do {
-        by_layer[layer] = stencils;
-      } while (++layer < end);
-      stencil_end = std::max(stencil_end, round.tables->stencil_ends[p]);
+  const std::array by_layer{state.parts[kDecodedParts[0]].stencils_by_layer.room(most),
+                            state.parts[kDecodedParts[1]].stencils_by_layer.room(most)};
+  uint32_t layer = state.layers;
+  std::array stencil_ends = state.stencil_ends;
+  for (BatchRound& round : rounds) {
+    const RoundTables& its = *round.tables;
+    const uint32_t first = round.first_layer = layer;
+    layer += its.layers;
+#pragma GCC unroll 2
+    for (size_t i = 0; i < kDecodedParts.size(); i++) {
+      const size_t p = kDecodedParts[i];
+      // Few rounds have over two layers. The next round overwrites a spare one.
+      by_layer[i][first] = by_layer[i][first + 1] = (its.stencils[p] >> shift) - first * layer_size;
+      for (uint32_t later = first + 2; later < layer; later++) by_layer[i][later] = by_layer[i][first];
+      stencil_ends[p] = std::max(stencil_ends[p], its.stencil_ends[p]);
     }
-    state.layers = layer;
-    state.stencil_ends[p] = stencil_end;
   }
+  state.layers = layer;
+  state.stencil_ends = stencil_ends;
 }
 
 /// The far ends of a window's edges need cells and shapes too.
@@ -88,12 +91,12 @@ bool add_window(State& state, const Slab& window, RoundsView defects) {
   const Round length = window.shot_length;
   const size_t first = state.round_count;
   const std::span rounds(state.rounds.room(first + window.rounds()) + first, window.rounds());
-  const bool has_several_shots = length != kEndless && window.end > length;
-  for (size_t r = 0; r < rounds.size(); r++) {
-    rounds[r].tables = has_several_shots && r >= length ? rounds[r - length].tables
-                                                        : &tables.round(window.begin + r, length);
-    if (!defects[r].empty() && defects[r].back() >= rounds[r].tables->detectors) return false;
-  }
+  const size_t in_shot = length == kEndless ? rounds.size() : length - window.begin;
+  const auto detectors_of = [&](size_t r) {
+    rounds[r].tables = r < in_shot ? &tables.round(window.begin + r, length) : rounds[r - length].tables;
+    return rounds[r].tables->detectors;
+  };
+  if (!are_below(defects, detectors_of)) return false;
 
   // Rows near an open side have backers beyond it, where the plane must be empty.
   const bool follows_open_side = !state.windows.empty() && state.outside.back().end == state.layers;
