@@ -55,19 +55,6 @@ void check_fits_kernel(const KernelModel& model, Round shot_length) {
 Kernel::Kernel() : state_(std::make_unique<kernel::State>()) {}
 Kernel::~Kernel() = default;
 
-void Kernel::reserve(const KernelModel& model, const Slab& window) {
-  if (!fits_kernel(model, window)) return;
-  double defects = 0;
-  const Model& graph = model.model();
-  std::vector<double> by_kind(graph.kinds().size(), -1);
-  for (Round round = window.begin; round < window.end; round++) {
-    double& its = by_kind[graph.kind_index(round, window.shot_length)];
-    if (its < 0) its = expected_defects(graph.kind(round, window.shot_length));
-    defects += its;
-  }
-  kernel::reserve(*state_, model.kernel_tables(), 1 + most_layers(model.kernel_tables(), window), defects);
-}
-
 void Kernel::start_batch(const KernelModel& model) {
   // So that one huge window doesn't hold its memory for good. Windows of its size may alternate with others.
   constexpr size_t kHuge = 1 << 24;

@@ -29,9 +29,6 @@ class Kernel final : public HalfPassRunner {
   Kernel();
   ~Kernel() override;
 
-  /// Takes the memory that such a window usually needs, so that the first one doesn't wait for its pages.
-  void reserve(const KernelModel& model, const Slab& window);
-
   /// `model` must last until the batch's edges are taken.
   void start_batch(const KernelModel& model);
   /// `defects` has the window's rounds, with likely edges assumed. A window from round 0 may go on past its

@@ -46,30 +46,6 @@ void add_outside(State& state, const RoundTables& tables) {
 
 }  // namespace
 
-void reserve(State& state, const Tables& tables, size_t layers, size_t defects) {
-  const size_t positions = layers * tables.layer_size();
-  state.cell_memory.room(positions + 2 * size_t{tables.margin});
-  state.labels.room(positions);
-  for (const size_t p : kDecodedParts) {
-    PartState& part = state.parts[p];
-    part.plane_memory.room(positions * tables.plane_width() + 2 * size_t{tables.margin});
-    part.defects.reserve(defects);
-    part.stencils.room(defects);
-    part.toggles.room(defects);
-  }
-  // A part has half of the defects. Near the threshold, it wakes two rows for each, and half of those grow at
-  // once.
-  for (RowList* const rows : {&state.awake, &state.growing, &state.singles}) rows->reserve(defects);
-  for (Column* const column : {&state.next_row, &state.words, &state.more_words}) column->room(defects);
-  state.lowered.room(defects);
-  state.bytes.room(8 * defects);
-  state.more_bytes.room(8 * defects);
-  state.claims.reserve(defects / 4);
-  state.meetings.reserve(defects / 2);
-  state.owners.reserve(defects / 4);
-  state.fills.reserve(defects / 4);
-}
-
 void start_batch(State& state, const Tables& tables) {
   state.tables = &tables;
   state.steps = &SG_FOR_INSTRUCTION_SET(tables.instructions, kernel_steps)(tables.is_uniform);

@@ -59,8 +59,6 @@ struct Steps {
 
 // A batch. `Kernel` says more.
 
-/// Touches the memory that a batch of so many layers and defects usually needs.
-void reserve(State& state, const Tables& tables, size_t layers, size_t defects);
 void start_batch(State& state, const Tables& tables);
 bool add_window(State& state, const Slab& window, RoundsView defects);
 /// After the last window. The heralds' result is then complete.

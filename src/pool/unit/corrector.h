@@ -17,9 +17,6 @@ class Corrector {
   std::optional<Outcome> finish(const KernelModel& model, const Job& job, Round first, RoundsView defects,
                                 WindowEdges& edges);
 
-  /// Takes the memory that the model's usual window needs, so that the first one doesn't wait for its pages.
-  void reserve(const KernelModel& model, const Slab& window) { kernel().reserve(model, window); }
-
   Kernel& kernel() { return steps_.kernel(); }
 
  private:
