@@ -30,7 +30,10 @@
 #define SG_POP_TARGET SG_PRAGMA(GCC pop_options)
 #endif
 
-#define SG_BEGIN_LANES SG_PUSH_TARGET namespace seamgrid::SG_LANES_NAMESPACE {
+// The target's pragma must end its macro, since g++ 14 drops whatever follows it there.
+#define SG_BEGIN_LANES                     \
+  namespace seamgrid::SG_LANES_NAMESPACE { \
+  SG_PUSH_TARGET
 #define SG_END_LANES \
   }                  \
   SG_POP_TARGET

@@ -8,13 +8,11 @@
 #include "base/lanes/lanes.h"
 #include "decode/kernel/steps.h"
 
-#define SG_BEGIN_KERNEL \
-  SG_BEGIN_LANES        \
-  namespace steps {     \
-  using namespace kernel;
-#define SG_END_KERNEL \
-  }                   \
-  SG_END_LANES
+#define SG_BEGIN_KERNEL                           \
+  namespace seamgrid::SG_LANES_NAMESPACE::steps { \
+  using namespace kernel;                         \
+  SG_PUSH_TARGET
+#define SG_END_KERNEL SG_END_LANES
 
 SG_BEGIN_KERNEL
 
