@@ -253,6 +253,34 @@ TEST_F(KernelTest, MatchesTheReferenceWhenNoTwoDetectorsAreAlike) {
   expect_reference(models, {length, 0, length}, 0.02, random);
 }
 
+TEST_F(KernelTest, MatchesTheReferenceOnDamagedModelsThatStillPassValidation) {
+  Random random(8);
+  int accepted = 0;
+  for (int seed = 0; seed < 24 && !HasFailure(); seed++) {
+    const std::string dem = seed % 3 == 0   ? surface_code_dem({.distance = 2})
+                            : seed % 3 == 1 ? chains_dem({.length = 3, .heralds = 1, .delay = 1}, random)
+                                            : random_graph_dem(seed);
+    const Blob whole = compile_model(dem, "test").bytes();
+    for (int attempt = 0; attempt < 100 && !HasFailure(); attempt++) {
+      Bytes bytes(whole.view().begin(), whole.view().end());
+      const size_t at = random() % (attempt % 4 == 0 ? 100 : bytes.size());
+      bytes[at] += attempt % 2 == 0 ? 1 : -1;
+      SCOPED_TRACE(fmt::format("seed {}, byte {}", seed, at));
+      std::optional<Model> model;
+      try {
+        model.emplace(Blob(std::move(bytes)));
+      } catch (const Error&) {
+        continue;
+      }
+      if (model->source_length() > 100) continue;
+      accepted++;
+      expect_reference({KernelModel(*model)}, {model->source_length(), 0, model->source_length()}, 0.1,
+                       random);
+    }
+  }
+  EXPECT_GT(accepted, 100);
+}
+
 TEST_F(KernelTest, DecodesSeveralShotsAsOneWindow) {
   Random random(6);
   const NoisyModel noisy = compile_noisy_model(surface_code_dem({.p_bulk = 0.01}), "test");
