@@ -25,6 +25,7 @@ void create_at_once(ControlTestCluster& cluster, NodeId node, const std::string&
 void create_streams(benchmark::State& state) {
   constexpr NodeId kNodes = 5;
   ControlTestCluster cluster(kNodes);
+  cluster.file.limits.user.streams = 100'000;
   cluster.start_all();
   SG_CHECK(cluster.wait_until_running_nodes_are_healthy());
   create_at_once(cluster, 0, "old", state.range(0));
@@ -40,6 +41,7 @@ void create_streams(benchmark::State& state) {
 BENCHMARK(create_streams)
     ->Args({1, 1})
     ->Args({2000, 1})
+    ->Args({16000, 1})
     ->Iterations(100)
     ->UseRealTime()
     ->Unit(benchmark::kMillisecond);
@@ -49,6 +51,40 @@ BENCHMARK(create_streams)
     ->Repetitions(3)
     ->UseRealTime()
     ->Unit(benchmark::kMillisecond);
+
+/// Creates so many streams through three nodes at once, and then deletes them likewise.
+void create_and_delete(benchmark::State& state) {
+  constexpr NodeId kNodes = 3;
+  ControlTestCluster cluster(kNodes);
+  cluster.file.limits.user.streams = 100'000;
+  cluster.start_all();
+  SG_CHECK(cluster.wait_until_running_nodes_are_healthy());
+  const auto timed_on_each_node = [&](const char* name, const std::function<void(NodeId)>& work) {
+    const Time start = Clock::now();
+    std::vector<std::jthread> nodes;
+    for (NodeId node = 0; node < kNodes; ++node) nodes.emplace_back(work, node);
+    nodes.clear();
+    state.counters[name] = to_seconds(Clock::now() - start);
+  };
+  for ([[maybe_unused]] auto iteration : state) {
+    timed_on_each_node("create_s", [&](NodeId node) { create_at_once(cluster, node, std::to_string(node), state.range(0) / kNodes); });
+    std::array<DeleteStreams, kNodes> shares;
+    size_t turn = 0;
+    for (const auto& [id, stream] : cluster.catalog(0).streams) shares[turn++ % kNodes].acknowledged[id] = 0;
+    timed_on_each_node("delete_s", [&](NodeId node) {
+      cluster.call(node, [&](ControlPlane& plane, const ControlPlane::Done& done) {
+        const auto left = std::make_shared<size_t>(shares[node].acknowledged.size());
+        for (const auto& [id, rounds] : shares[node].acknowledged) {
+          plane.delete_stream(id, [left, done](const CatalogResult& result) {
+            SG_CHECK(result.outcome == CatalogResult::Outcome::kDone);
+            if (--*left == 0) done(result);
+          });
+        }
+      });
+    });
+  }
+}
+BENCHMARK(create_and_delete)->Arg(16002)->Iterations(1)->UseRealTime()->Unit(benchmark::kSecond);
 
 double etcd_private_mib(const ControlTestCluster& cluster) {
   const Path data = cluster.data_dir(0) / "control/etcd";
