@@ -113,6 +113,20 @@ def test_commands_act_only_on_what_is_named(make_cluster: Callable[..., Cluster]
         assert log.count(event) == 1, event
 
 
+def test_new_credentials_keep_the_data(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = make_cluster(3, "--tls")
+    old = add_user(cluster, "ada", tmp_path)
+    leave_streams(cluster, tmp_path / "left", "ada")
+    cluster.down()
+    shutil.rmtree(cluster.directory / "credentials")
+    cluster.run("credentials")
+    cluster.up()
+    cluster.run("credentials", "--renew_admin")
+    cluster.run("user", "add", "ada", "--renew", "--out", tmp_path / "new")
+    assert owners(Cluster(tmp_path / "new")) == ["ada"]
+    assert "is refused" in old.run("stream", "list", check=False).stderr
+
+
 def test_certificates_follow_addresses_and_say_when_they_expire(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(3, "--tls")
     node = cluster.node(0)

@@ -9,6 +9,16 @@
 namespace seamgrid {
 namespace {
 
+/// The nodes, in order of id, form cells of `replicas` each, and the last cell takes those left over. A stream
+/// within one cell is lost only to failures that meet there. Returns the cell of `node`.
+std::set<NodeId> cell_of(NodeId node, const std::vector<NodeId>& nodes, size_t replicas) {
+  const size_t cells = replicas == 0 ? 1 : std::max<size_t>(nodes.size() / replicas, 1);
+  const size_t size = cells == 1 ? nodes.size() : replicas;
+  const size_t cell = std::min<size_t>((std::ranges::find(nodes, node) - nodes.begin()) / size, cells - 1);
+  const auto first = nodes.begin() + cell * size;
+  return {first, cell + 1 == cells ? nodes.end() : first + size};
+}
+
 /// The members that take streams, best first: for decoding `stream`, and then for holding further copies of
 /// it.
 std::vector<NodeId> rank_members(const StreamRecord& stream, const PlanContext& context,
@@ -19,6 +29,8 @@ std::vector<NodeId> rank_members(const StreamRecord& stream, const PlanContext& 
   for (const auto& [id, member] : edit.catalog()->members) {
     if (!member.draining) ranked.push_back(id);
   }
+  if (ranked.empty()) return ranked;
+  const std::vector<NodeId> by_id = ranked;
   // Nodes that place streams at the same moment see the same loads, so ties are broken by the stream's name.
   const auto lot = [&](NodeId id) { return checksum(bytes_of(stream.name), id); };
   std::ranges::sort(ranked, {}, [&](NodeId id) {
@@ -27,9 +39,10 @@ std::vector<NodeId> rank_members(const StreamRecord& stream, const PlanContext& 
                       existing.decoded_by(id, stream.model_id) + created.decoded_by(id, stream.model_id),
                       existing.decoded_by(id) + created.decoded_by(id), lot(id));
   });
+  const std::set<NodeId> cell = cell_of(ranked.front(), by_id, context.cluster.replicas);
   std::ranges::sort(ranked | std::views::drop(1), {}, [&](NodeId id) {
     const size_t held = context.cluster.replicas == 0 ? 0 : existing.held_by(id) + created.held_by(id);
-    return std::tuple(context.silent.contains(id), held, lot(id));
+    return std::tuple(context.silent.contains(id), !cell.contains(id), held, lot(id));
   });
   return ranked;
 }

@@ -100,6 +100,16 @@ TEST_F(Plans, KeepNewRulesOffUntilEveryNodeHasThem) {
   EXPECT_THAT(catalog_->streams, SizeIs(2));
 }
 
+TEST_F(Plans, KeepEachStreamWithinACell) {
+  found(17, 5);
+  create_many(170);
+  for (const auto& [id, stream] : catalog_->streams) {
+    const auto [lowest, highest] = std::ranges::minmax(stream.replicas);
+    EXPECT_THAT(stream.replicas, SizeIs(5));
+    EXPECT_EQ(std::min(lowest / 5, 2U), std::min(highest / 5, 2U));
+  }
+}
+
 TEST_F(Plans, AvoidSilentNodes) {
   found(5, 3);
   context_.silent = {1, 2};

@@ -67,7 +67,9 @@ void create_and_delete(benchmark::State& state) {
     state.counters[name] = to_seconds(Clock::now() - start);
   };
   for ([[maybe_unused]] auto iteration : state) {
-    timed_on_each_node("create_s", [&](NodeId node) { create_at_once(cluster, node, std::to_string(node), state.range(0) / kNodes); });
+    timed_on_each_node("create_s", [&](NodeId node) {
+      create_at_once(cluster, node, std::to_string(node), state.range(0) / kNodes);
+    });
     std::array<DeleteStreams, kNodes> shares;
     size_t turn = 0;
     for (const auto& [id, stream] : cluster.catalog(0).streams) shares[turn++ % kNodes].acknowledged[id] = 0;

@@ -118,7 +118,7 @@ void EtcdProcess::start(const std::string& initial_cluster, const std::string& c
       "--initial-cluster=" + initial_cluster,
       "--initial-cluster-state=" + cluster_state,
       "--initial-cluster-token=" + random_name(),
-      "--heartbeat-interval=50",
+      "--heartbeat-interval=100",
       "--election-timeout=500",
       "--pre-vote=true",
       // etcd's check refuses any change while one voter is unreachable. `MembershipRules` has its own.

@@ -1,0 +1,59 @@
+# The catalog on old, foreign and damaged disks
+
+## The problem
+
+The first design treated every restart as a lost disk: give up the member, wipe, and copy the leader's store. Without a quorum, the
+freshest disks resumed. Checks on real nodes showed four ways in which that lost data.
+
+| Fault | What happened |
+|---|---|
+| One old disk, and an intact node slow to return | The old disk made a quorum with a lagging one. The intact node then wiped the only newer data. |
+| Two of five from copies made when there were three | They were a quorum of the cluster that they remembered. |
+| One flipped bit in the leader's store | A rolling restart copied it to every node, and wiped the sound copies. |
+| etcd 3.4 beside 3.5 | Once the 3.4 member had left, the cluster's version rose, and it could never join again. |
+
+A node also accepted a forked catalog as soon as its revision had caught up, and then discarded the streams that the fork lacked.
+
+## Options
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Who knows that a disk is old | The log's stamps, which now advance on an idle node too | Stamps of the control plane's own: a second heartbeat and a second sync for the same fact. The price of sharing is that a wiped journal also costs the node its etcd data. |
+| Restarting into a live quorum | The quorum commits one write first. Every earlier entry is then on a majority of the others, so even a disk that has forgotten some does no harm. | Wiping, as before. It is what spread the damage. |
+| Copies from before growth | A node in the cluster file that the disk never knew counts towards the majority | A majority of the file alone: a stale file would stop an intact majority. Waiting longer: no wait is long enough. |
+| Telling a fork | A random mark with the first write of each Raft term, as in Raft's log matching | Comparing records: a fork that deletes enough streams hides the missing ones. We kept it as the check for damage. A mark at each resumption: someone must write it before anyone else writes. |
+| Checking a store | Read all of it, and check it against checksums and the node's copy | etcd's own hashes: they say that members differ, not which is right. |
+| A lost catalog | An operator's command, from the nodes' copies | Founding again by itself: an absent disk may be the newest. |
+| Ids after a recovery | A base that is added to etcd's revisions | `etcdutl --bump-revision`, which etcd 3.4 as Debian has it lacks. |
+
+Only the chosen ones were built.
+
+## What the simulator found
+
+It runs the real supervisor, rules and follower. Other nodes act between any two of a node's requests, and a node can crash there.
+
+- **A damaged voter stopped too early.** It asked whether the others would be a quorum once it was removed, but they must be one to remove
+  it. It resumed and stopped in a loop.
+- **A disk was accused twice.** A peer that was away while the disk was made good remembered a later stamp than the first accuser did. After
+  a power loss, an intact majority then waited for ever. This hit 11 of the first 60 seeds, in a model of stamps that made it likelier than
+  it is. A node's stamp now leaps when it is accused.
+
+About 2,600 seeds then passed. Taking a safeguard away is found after this many seeds:
+
+| Taken away | Seeds | Seen as |
+|---|---|---|
+| Heeding the stamps | 50 | An id given out twice |
+| The cluster file's new nodes | 262 | An id given out twice |
+| The terms' marks | 6 | A node stuck beside a fork, with no call for `recover` |
+| Checking the store | 3 | Damage that stays |
+| Comparing etcd's versions | 7 | A node locked out, with no cure named |
+
+The second was missed in 500 seeds until stories began with a backup and then growth.
+
+## Known gaps
+
+- The mix of versions was tried in the simulator, and with an etcd that misreports its version. No real etcd 3.5 was at hand.
+- Stamps live in the journal. If only `control/` goes back on a majority, the marks show the fork, but nothing prevents it.
+- A stream that was opened in the last 200 ms before every disk stopped may be in no saved copy. After a recovery its rounds stay in the
+  journals, but no name leads to them.
+- For a second or two after a recovery, the new etcd has one voter.
