@@ -2,11 +2,12 @@
 
 Figures are from one shared 32-core machine, with other work running (load 20 to 45), etcd 3.4.23 and loopback.
 
-## An etcd that stopped never simply restarts
+## Starting etcd
 
-The design study lost 50 of 50 acknowledged writes to a member that voted with an old or empty disk. A node can't
-recognise its own old disk, so every restart is treated alike: give up the seat, wipe, join as a learner, be promoted.
-The decision is `SeatRules`, a state machine without input or output; `EtcdKeeper` looks and acts for it.
+The design study lost 50 of 50 acknowledged writes to a member that voted with an old or empty disk. At first every restart was
+therefore treated alike: remove the member, wipe, join as a learner, be promoted. [That spread damage](catalog-disks.md), so now only
+old or damaged data goes that way. The decision is `MembershipRules`, a state machine without input or output; `EtcdSupervisor` looks
+and acts for it.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -32,28 +33,45 @@ The price is that a rejoining node leaves the others with one voter fewer for ab
 wiped, rolled back, bit-flipped or paused, some followed by a full restart, and none of 80 writes lost. Rejoining took 0.5 to
 3.2 s, or 8 to 10.4 s beside a paused voter. The nodes carried no rounds in that run.
 
-## The catalog is polled, and changed by plans
+## The catalog is watched, and changed by plans
 
-Each node reads one key every 400 ms, and fetches what changed only if the revision has moved. A watch would need a streaming
-client, and recovery from compaction; polling needs no history, so etcd keeps 30 s of it. A node that meets an unknown stream
-reads at once. The cost is that etcd scans every key for each change.
+At first each node polled one key every 400 ms, and asked for the keys changed since. That needs no history, but etcd scans every key
+to answer. Each change also copied the catalog twice, each placement counted every stream, and each creation had etcd read all its
+user's streams. Opening was quadratic: a 5 s sweep of 20,000 streams took 696 s on six cores.
+
+Now a watch gives the changes, and they are applied to an indexed copy. After compaction or a broken watch, a node reads the whole
+catalog. The user's streams are read only near their limit. These went in together, so their shares are unknown. A log of changes in keys
+of our own would need no streaming client, but doubles each write, and older nodes wouldn't keep it; we didn't build it.
 
 A request is a *plan*: a function from the current catalog to the writes still missing. It is run again after each commit until
 it wants nothing. That one loop gives idempotence, retry after a lost answer or a conflict, batching of up to 128 writes, and
 changes larger than a transaction.
 
-| `control_perf` | Result |
-|---|---|
-| Create one stream, five nodes, with few or 2,000 streams | 13 or 28 ms, mean |
-| Create 1,000 at once, through five nodes | 112 to 153 ms |
+| `control_perf`, one run each | Polling and copying | Now |
+|---|---|---|
+| Create one stream, five nodes, with few or 2,000 streams | 13 or 28 ms | 13.5 or 13.6 ms |
+| The same with 16,000 | | 12.2 ms |
+| Create 1,000 at once, through five nodes | 112 to 153 ms | 144 to 195 ms |
+| Create 16,000 through three nodes, and delete them | | 2.4 s and 6.5 s |
 
-Polling every 200 ms and checking seats every 400 ms cost an idle etcd 8.7% of a core. The present 400 ms and 1.5 s, on one Go
-processor, cost 4.1%.
+The columns are from different days. Deleting is slower because every deletion writes the metadata, so the nodes' transactions conflict.
 
 Nodes discard a stream's rounds when it is absent from a catalog that is new enough, so absence is dangerous. Every record has a
 checksum, and each deletion raises a count in the same transaction. A stream that vanishes without it makes the node keep its
-last catalog and distrust its etcd. The same record names the latest deletions. At first every deletion made every node list
-all keys, and a sweep took 18 s to delete its 2,000 streams; now it takes about 6 s.
+last catalog and distrust its etcd. At cluster version 1 the same record names the latest deletions, for nodes that poll.
+
+## Idle nodes
+
+Every node surveyed every other each 3 s, with a new thread and TLS handshake for each. Now a node at rest only reads etcd, and a voter
+asks the other voters' etcds whether they have a leader, all on connections that stay open. It surveys only when something is amiss.
+
+| Percent of a core for each idle node, with TLS; both versions side by side for 12 s | 5 nodes, before | after | 25 nodes, before | after |
+|---|---|---|---|---|
+| The node's threads other than its loop | 3.2 | 0.4 | 17.9 | 0.3 |
+| etcd | 5.7 | 4.8 | 2.1 | 1.1 |
+| The node's loop | 1.7 | 2.4 | 3.2 | 5.4 |
+
+The loop's share grew, since the log's heartbeat now goes to every member. It still grows with the cluster.
 
 ## etcd's memory
 
@@ -90,7 +108,7 @@ administrator could do it, so could a thief.
 ## Leaving root
 
 A node that root starts must work in any directory, also one under `/root` that `nobody` can't walk to. It changes into its
-directory first, and afterwards uses `/proc/self/cwd` and `/proc/self/exe`, which need no permission on the way. Dropping only
+directory first, and afterwards uses its `cwd` and `exe` under `/proc`, which need no permission on the way. Dropping only
 capabilities would have left it able to write root's files.
 
 ## An opening that comes late
@@ -126,4 +144,3 @@ without this change, churn is dear: at 50 to 60 streams opened and deleted a sec
 
 - Damage to etcd's database that spares every checksum, together with a total power loss, can reach a node that has no copy of
   the catalog to compare with.
-- There is no way back from a majority of voters losing their disks.

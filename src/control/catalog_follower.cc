@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "control/catalog_history.h"
-#include "control/record.h"
+#include "catalog/history.h"
+#include "catalog/record.h"
 
 namespace seamgrid {
 namespace {

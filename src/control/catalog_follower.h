@@ -3,8 +3,8 @@
 #include <atomic>
 #include <deque>
 
-#include "control/catalog_copy.h"
-#include "control/catalog_edit.h"
+#include "catalog/copy.h"
+#include "catalog/edit.h"
 #include "control/catalog_result.h"
 #include "control/etcd/etcd.h"
 
@@ -14,7 +14,7 @@ namespace seamgrid {
 /// together share one transaction.
 class CatalogFollower {
  public:
-  /// See catalog_plans.h. It is run on a current catalog, again after each commit, until it wants no write.
+  /// See catalog/plans.h. It is run on a current catalog, again after each commit, until it wants no write.
   using Plan = std::function<void(CatalogEdit&)>;
   /// With `kDone`, it gets the catalog in which the plan wanted nothing more, and must not call the copy.
   using Done = std::function<void(CatalogResult, const IndexedCatalog*)>;

@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "control/catalog_index.h"
+#include "catalog/index.h"
 
 namespace seamgrid {
 

@@ -74,7 +74,8 @@ Member read_member(const TomlValue& value, const ClusterFile& cluster) {
 
 }  // namespace
 
-std::string Member::listen_host() const {
+std::string listen_host(const Member& member) {
+  const std::string& host = member.host;
   if (host == "localhost") return "127.0.0.1";
   std::error_code not_numeric;
   asio::ip::make_address(host, not_numeric);
@@ -84,18 +85,6 @@ std::string Member::listen_host() const {
   const auto found = asio::ip::tcp::resolver(io).resolve(host, "", asio::ip::tcp::resolver::flags(), unknown);
   const auto is_v6 = [](const auto& entry) { return entry.endpoint().address().is_v6(); };
   return !found.empty() && std::all_of(found.begin(), found.end(), is_v6) ? "::" : "0.0.0.0";
-}
-
-std::map<NodeId, Member> ClusterFile::members() const {
-  std::map<NodeId, Member> result;
-  for (const Member& member : nodes) result[member.id] = member;
-  return result;
-}
-
-const Member& ClusterFile::node(NodeId id) const {
-  const auto found = std::ranges::find(nodes, id, &Member::id);
-  if (found == nodes.end()) throw Error("the cluster file has no node with id {}", id);
-  return *found;
 }
 
 ClusterFile read_cluster_file(const Path& path) {
@@ -159,14 +148,6 @@ void write_cluster_file(const Path& path, const ClusterFile& cluster) {
     }
   }
   replace_file(path, bytes_of(text));
-}
-
-Member member_at(NodeId id, const Address& address) {
-  Member member{.id = id, .host = address.host, .port = address.port};
-  if (member.host.ends_with('.')) member.host.pop_back();  // No certificate can name a host with one.
-  uint16_t next = address.port;
-  for (const auto& [key, port] : kOtherPorts) member.*port = ++next;
-  return member;
 }
 
 void check_host(const std::string& host) {

@@ -1,97 +1,20 @@
 #pragma once
 
-#include <map>
-#include <string>
-#include <vector>
-
-#include "base/fields.h"
-#include "base/file.h"
-#include "net/connection.h"
+#include "catalog/cluster.h"
 
 namespace seamgrid {
 
-using NodeId = uint32_t;
-
 constexpr int64_t kClusterFileVersion = 1;
-constexpr NodeId kMaxNodeId = 999;
-/// With fewer copies, no machine could fail.
-constexpr size_t kLeastReplicas = 3;
-
-/// One machine of the cluster, and its ports.
-struct Member {
-  NodeId id = 0;
-  std::string host;
-  uint16_t port = 0;            ///< Rounds and corrections.
-  uint16_t control_port = 0;    ///< Status and the operator's commands.
-  uint16_t etcd_port = 0;       ///< etcd's clients, which are the nodes.
-  uint16_t etcd_peer_port = 0;  ///< etcd's own replication.
-  uint16_t page_port = 0;       ///< The status page and metrics.
-  /// Gets no new streams, and hands over those that it has. Only the catalog sets this.
-  bool draining = false;
-  SG_FIELDS(id, host, port, control_port, etcd_port, etcd_peer_port, page_port, draining)
-  bool operator==(const Member&) const = default;
-
-  Address address() const { return {host, port}; }
-  /// What the node binds: `host` if it is a numeric address, and otherwise every interface, on IPv6 if
-  /// the name has no other address. It may wait for the lookup.
-  std::string listen_host() const;
-};
-
-/// What one stream, one user or one node may hold on a node before new rounds are refused.
-struct Bounds {
-  uint64_t undecoded_bytes = 0;  ///< Saved rounds that a consumer awaits and that aren't yet decoded.
-  uint64_t unread_bytes = 0;     ///< Saved rounds that no cursor has passed.
-  SG_FIELDS(undecoded_bytes, unread_bytes)
-  bool operator==(const Bounds&) const = default;
-};
-
-struct UserLimits {
-  Bounds bounds{uint64_t{128} << 20, uint64_t{2} << 30};
-  uint32_t streams = 4096;
-  uint64_t model_bytes = uint64_t{4} << 30;  ///< Of all the user's streams on a node, closed ones included.
-  uint32_t weight = 1;                       ///< Users who all want more get CPU time in proportion to this.
-  double cores = 0;  ///< The most that the user's streams may take of a node's units, or 0 for no limit.
-  SG_FIELDS(bounds, streams, model_bytes, weight, cores)
-  bool operator==(const UserLimits&) const = default;
-};
-
-struct Limits {
-  Bounds stream{uint64_t{32} << 20, uint64_t{512} << 20};
-  UserLimits user;  ///< Unless the catalog has others for the user.
-  Bounds node{uint64_t{1} << 30, uint64_t{8} << 30};
-  /// Nodes seal a shot whose producer has been silent for this long.
-  double seal_after_s = 60;
-  bool operator==(const Limits&) const = default;
-};
-
-/// `cluster.toml`, which nodes, clients and the operator's commands all read.
-struct ClusterFile {
-  /// Tells this cluster from another that comes to use the same addresses.
-  std::string name;
-  /// Sorted by id. They found the cluster; from then on the catalog says who belongs to it.
-  std::vector<Member> nodes;
-  /// Copies of each new stream. 0 means one on every node.
-  uint32_t replicas = 0;
-  Limits limits;
-  /// The directory of certificates. Empty for a cluster without TLS, whose hosts are all loopback.
-  Path credentials;
-  /// Where nodes serve the status page, which asks for no credentials.
-  std::string page_host = "127.0.0.1";
-  bool operator==(const ClusterFile&) const = default;
-
-  /// Throws `Error` if there is no such node.
-  const Member& node(NodeId id) const;
-  std::map<NodeId, Member> members() const;
-};
 
 /// Throws `Error`, naming the file and the line.
 ClusterFile read_cluster_file(const Path& path);
 void write_cluster_file(const Path& path, const ClusterFile& cluster);
 
-/// A member whose other ports follow the one in `address`.
-Member member_at(NodeId id, const Address& address);
 /// Throws `Error` unless `host` can be one machine's name or numeric address.
 void check_host(const std::string& host);
 bool is_loopback(const std::string& host);
+/// What the node binds: its host if it is a numeric address, and otherwise every interface, on IPv6 if
+/// the name has no other address. It may wait for the lookup.
+std::string listen_host(const Member& member);
 
 }  // namespace seamgrid

@@ -5,6 +5,7 @@
 #include <optional>
 #include <variant>
 
+#include "catalog/changes.h"
 #include "control/etcd/report.h"
 #include "control/node_report.h"
 
@@ -18,58 +19,6 @@ struct EtcdReportRequest {
 struct AskStatus {
   SG_FIELDS()
 };
-
-/// Gives a user a new certificate, which ends the last one's validity.
-struct AddUser {
-  std::string name;
-  std::string key_id;
-  SG_FIELDS(name, key_id)
-};
-struct LimitUser {
-  std::string name;
-  std::optional<uint64_t> undecoded_bytes;
-  std::optional<uint64_t> unread_bytes;
-  std::optional<uint32_t> streams;
-  std::optional<uint64_t> model_bytes;
-  std::optional<uint32_t> weight;
-  std::optional<double> cores;
-  SG_FIELDS(name, undecoded_bytes, unread_bytes, streams, model_bytes, weight, cores)
-};
-struct RevokeUser {
-  std::string name;
-  SG_FIELDS(name)
-};
-struct DeleteStreams {
-  std::map<StreamId, uint64_t> acknowledged;  ///< The streams, each with its count of rounds.
-  SG_FIELDS(acknowledged)
-};
-/// Makes a machine a member that holds no streams yet.
-struct RegisterNode {
-  Member member;
-  SG_FIELDS(member)
-};
-/// Lets a member hold streams: those of the node that it replaces, or else all if every node holds all.
-struct AdmitNode {
-  NodeId id = 0;
-  std::optional<NodeId> replaces;
-  SG_FIELDS(id, replaces)
-};
-struct DrainNode {
-  NodeId id = 0;
-  SG_FIELDS(id)
-};
-struct RemoveNode {
-  NodeId id = 0;
-  SG_FIELDS(id)
-};
-/// Changes nothing, and so reads the present catalog.
-struct NoChange {
-  SG_FIELDS()
-};
-
-/// Each can be repeated without harm. It is answered with the catalog that results.
-using CatalogChange = std::variant<NoChange, AddUser, LimitUser, RevokeUser, DeleteStreams, RegisterNode,
-                                   AdmitNode, DrainNode, RemoveNode>;
 
 /// Stops the node's etcd for good, since a recovery will found another at this `Lineage::base`. The node that
 /// is given the catalog founds it.

@@ -6,10 +6,10 @@
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
 
+#include "catalog/history.h"
+#include "catalog/plans.h"
 #include "control/catalog_follower.h"
-#include "control/catalog_history.h"
 #include "control/catalog_log.h"
-#include "control/catalog_plans.h"
 #include "control/certificate_facts.h"
 #include "control/control_service.h"
 #include "control/data_directory.h"

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "control/catalog_edit.h"
+#include "catalog/edit.h"
 #include "control/etcd/gateway.h"
 #include "control/test_cluster.testing.h"
 

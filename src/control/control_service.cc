@@ -28,7 +28,7 @@ ControlService::ControlService(const ClusterFile& cluster, NodeId self, Backend 
     : cluster_(cluster.name),
       backend_(std::move(backend)),
       server_(
-          {cluster.node(self).listen_host(), cluster.node(self).control_port}, node_identity(cluster, self),
+          {listen_host(cluster.node(self)), cluster.node(self).control_port}, node_identity(cluster, self),
           [this](httplib::Server& server) {
             server.Post("/control/([0-9]{1,9})", [this](const auto& request, httplib::Response& response) {
               try {

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "control/catalog.h"
+#include "catalog/catalog.h"
+#include "control/cluster_file.h"
 
 struct ssl_ctx_st;
 

@@ -7,8 +7,8 @@
 #include <thread>
 
 #include "base/random.h"
+#include "catalog/record.h"
 #include "control/free_ports.h"
-#include "control/record.h"
 
 namespace seamgrid {
 namespace {

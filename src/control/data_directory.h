@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "control/catalog.h"
+#include "catalog/catalog.h"
 
 namespace seamgrid {
 

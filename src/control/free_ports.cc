@@ -27,7 +27,7 @@ bool is_taken(const Address& address) {
 
 /// The page's comes last.
 std::vector<Address> addresses_of(const Member& member, const std::string& page_host) {
-  const std::string host = member.listen_host();
+  const std::string host = listen_host(member);
   return {{host, member.port},
           {host, member.control_port},
           {host, member.etcd_port},

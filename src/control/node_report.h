@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "control/catalog.h"
+#include "catalog/catalog.h"
 
 namespace seamgrid {
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "catalog/recovery.h"
 #include "control/administration.h"
-#include "control/catalog_recovery.h"
 
 namespace seamgrid {
 

@@ -6,7 +6,7 @@
 #include <unordered_map>
 
 #include "base/clock.h"
-#include "control/catalog.h"
+#include "catalog/catalog.h"
 
 namespace seamgrid {
 

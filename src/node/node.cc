@@ -21,7 +21,7 @@ constexpr uint64_t kTicksPerSlowTick = 10;
 constexpr uint64_t kTicksPerDiskGauge = 50;
 constexpr uint64_t kTicksPerCleaning = 500;
 
-Address listen_address(const Member& member) { return {member.listen_host(), member.port}; }
+Address listen_address(const Member& member) { return {listen_host(member), member.port}; }
 
 double own_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 

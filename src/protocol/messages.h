@@ -5,7 +5,7 @@
 
 #include <variant>
 
-#include "control/catalog.h"
+#include "catalog/catalog.h"
 #include "grid/shape.h"
 #include "log/messages.h"
 

@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 #include "base/toml_table.h"
-#include "control/catalog.h"
+#include "catalog/catalog.h"
 #include "sweep/metadata.h"
 
 namespace seamgrid {

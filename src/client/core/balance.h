@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "control/catalog.h"
+#include "catalog/catalog.h"
 
 namespace seamgrid {
 

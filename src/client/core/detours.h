@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "control/catalog.h"
+#include "catalog/catalog.h"
 #include "log/types.h"
 
 namespace seamgrid {

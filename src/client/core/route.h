@@ -4,8 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "catalog/catalog.h"
 #include "client/core/health.h"
-#include "control/catalog.h"
 #include "rounds/batch.h"
 
 namespace seamgrid {

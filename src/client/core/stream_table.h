@@ -4,7 +4,7 @@
 #include <ranges>
 #include <vector>
 
-#include "control/catalog.h"
+#include "catalog/catalog.h"
 
 namespace seamgrid {
 

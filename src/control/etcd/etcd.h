@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/clock.h"
-#include "control/catalog_keys.h"
+#include "catalog/keys.h"
 #include "control/etcd/report.h"
 
 namespace seamgrid {

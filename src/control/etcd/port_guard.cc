@@ -142,8 +142,8 @@ class SocketDirectory {
 class EtcdPortGuard::State {
  public:
   State(const Member& self, const Admits& admits)
-      : client_(io_, {self.listen_host(), self.etcd_port}, directory() / kClientSocket, admits),
-        peer_(io_, {self.listen_host(), self.etcd_peer_port}, directory() / kPeerSocket, admits),
+      : client_(io_, {listen_host(self), self.etcd_port}, directory() / kClientSocket, admits),
+        peer_(io_, {listen_host(self), self.etcd_peer_port}, directory() / kPeerSocket, admits),
         thread_([this] { io_.run(); }) {}
   ~State() { io_.stop(); }
 

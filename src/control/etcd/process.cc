@@ -104,7 +104,7 @@ void EtcdProcess::restart() { start(alone(), "existing"); }
 
 void EtcdProcess::start(const std::string& initial_cluster, const std::string& cluster_state) {
   const auto listen_url = [&](uint16_t port, const char* socket) {
-    return guard_ ? std::string("unix://") + socket : url(self_.listen_host(), port, tls_);
+    return guard_ ? std::string("unix://") + socket : url(listen_host(self_), port, tls_);
   };
   const Path run_in =
       guard_ ? guard_->prepare_directory() : Path();  // etcd's sockets can only be where it runs.

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "catalog/cluster_version.h"
 #include "control/cluster_file.h"
-#include "control/cluster_version.h"
 
 namespace seamgrid {
 

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <ranges>
 
-#include "control/catalog_edit.h"
-#include "control/catalog_history.h"
-#include "control/catalog_recovery.h"
-#include "control/record.h"
+#include "catalog/edit.h"
+#include "catalog/history.h"
+#include "catalog/record.h"
+#include "catalog/recovery.h"
 
 namespace seamgrid {
 namespace {

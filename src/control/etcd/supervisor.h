@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "base/background_loop.h"
-#include "control/catalog_copy.h"
+#include "catalog/copy.h"
 #include "control/etcd/etcd.h"
 #include "control/etcd/membership_rules.h"
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "control/catalog_plans.h"
-#include "control/catalog_recovery.h"
+#include "catalog/plans.h"
+#include "catalog/recovery.h"
 
 namespace seamgrid::sim {
 namespace {

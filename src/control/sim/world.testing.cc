@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "control/catalog_history.h"
-#include "control/catalog_plans.h"
+#include "catalog/history.h"
+#include "catalog/plans.h"
 
 namespace seamgrid::sim {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <variant>
 
-#include "control/catalog.h"
+#include "catalog/catalog.h"
 
 namespace seamgrid {
 

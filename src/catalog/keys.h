@@ -3,7 +3,7 @@
 #include <optional>
 #include <set>
 
-#include "control/catalog_index.h"
+#include "catalog/index.h"
 
 namespace seamgrid {
 

@@ -3,8 +3,8 @@
 // What each request does to the catalog. A plan asks for the writes that are still missing, and so for none
 // once its request has taken effect: that makes every retry harmless. It throws `Error` to refuse.
 
-#include "control/catalog_edit.h"
-#include "control/control_messages.h"
+#include "catalog/changes.h"
+#include "catalog/edit.h"
 
 namespace seamgrid {
 

@@ -1,4 +1,4 @@
-#include "control/catalog_plans.h"
+#include "catalog/plans.h"
 
 #include <algorithm>
 #include <ranges>
@@ -9,8 +9,8 @@
 namespace seamgrid {
 namespace {
 
-/// The nodes, in order of id, form cells of `replicas` each, and the last cell takes those left over. A stream
-/// within one cell is lost only to failures that meet there. Returns the cell of `node`.
+/// The nodes, in order of id, form cells of `replicas` each, and the last cell takes those left over. A
+/// stream within one cell is lost only to failures that meet there. Returns the cell of `node`.
 std::set<NodeId> cell_of(NodeId node, const std::vector<NodeId>& nodes, size_t replicas) {
   const size_t cells = replicas == 0 ? 1 : std::max<size_t>(nodes.size() / replicas, 1);
   const size_t size = cells == 1 ? nodes.size() : replicas;

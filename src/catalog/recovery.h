@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/catalog.h"
+#include "catalog/catalog.h"
 
 namespace seamgrid {
 

@@ -1,9 +1,9 @@
-#include "control/catalog_edit.h"
+#include "catalog/edit.h"
 
 #include <algorithm>
 
 #include "base/random.h"
-#include "control/record.h"
+#include "catalog/record.h"
 
 namespace seamgrid {
 

@@ -4,7 +4,7 @@
 
 #include "base/hash.h"
 #include "base/pack.h"
-#include "control/cluster_version.h"
+#include "catalog/cluster_version.h"
 
 namespace seamgrid {
 

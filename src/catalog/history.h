@@ -3,7 +3,7 @@
 // Whether one catalog can have become another. Nodes discard the rounds of a stream that their catalog lacks,
 // so they take no catalog that doesn't come from the one that they have.
 
-#include "control/catalog.h"
+#include "catalog/catalog.h"
 
 namespace seamgrid {
 

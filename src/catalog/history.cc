@@ -1,4 +1,4 @@
-#include "control/catalog_history.h"
+#include "catalog/history.h"
 
 #include <algorithm>
 

@@ -3,7 +3,7 @@
 #include <functional>
 #include <mutex>
 
-#include "control/catalog_index.h"
+#include "catalog/index.h"
 
 namespace seamgrid {
 

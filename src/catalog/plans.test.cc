@@ -1,8 +1,8 @@
-#include "control/catalog_plans.h"
+#include "catalog/plans.h"
 
 #include <gmock/gmock.h>
 
-#include "control/record.h"
+#include "catalog/record.h"
 
 namespace seamgrid {
 namespace {

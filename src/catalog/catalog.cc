@@ -1,4 +1,4 @@
-#include "control/catalog.h"
+#include "catalog/catalog.h"
 
 #include <algorithm>
 #include <nlohmann/json.hpp>

@@ -1,9 +1,9 @@
-#include "control/catalog_recovery.h"
+#include "catalog/recovery.h"
 
 #include <gmock/gmock.h>
 
 #include "base/error.h"
-#include "control/catalog_history.h"
+#include "catalog/history.h"
 
 namespace seamgrid {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "control/catalog_keys.h"
+#include "catalog/keys.h"
 
 namespace seamgrid {
 

@@ -1,4 +1,4 @@
-#include "control/catalog_index.h"
+#include "catalog/index.h"
 
 #include "base/overloaded.h"
 

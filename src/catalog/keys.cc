@@ -1,10 +1,10 @@
-#include "control/catalog_keys.h"
+#include "catalog/keys.h"
 
 #include <algorithm>
 #include <charconv>
 
 #include "base/random.h"
-#include "control/record.h"
+#include "catalog/record.h"
 
 namespace seamgrid {
 namespace {

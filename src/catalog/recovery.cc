@@ -1,4 +1,4 @@
-#include "control/catalog_recovery.h"
+#include "catalog/recovery.h"
 
 #include <fmt/format.h>
 
@@ -7,8 +7,8 @@
 
 #include "base/error.h"
 #include "base/random.h"
-#include "control/catalog_history.h"
-#include "control/catalog_index.h"
+#include "catalog/history.h"
+#include "catalog/index.h"
 
 namespace seamgrid {
 namespace {

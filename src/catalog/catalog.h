@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "control/cluster_file.h"
-#include "control/cluster_version.h"
+#include "catalog/cluster.h"
+#include "catalog/cluster_version.h"
 
 namespace seamgrid {
 
