@@ -4,7 +4,7 @@
 
 Every replica must get every byte that it saves, and write it once. On the night a round's code is 42.4 bytes. A node receives 44.0 to 44.5 for it, with all framing,
 cursors and commits, and writes 45 to 48 to its journal, padding and trailers included. So headers are within 5% of the floor, and only sending to fewer replicas can save bytes.
-Packets follow the loops' turns, not the messages ([node-loop.md](node-loop.md)).
+Packets follow the loops' turns, not the messages.
 
 A frame costs its thread about 155 µs of CPU on this virtual disk, whatever is in it: three sleeps at 40 µs, for work, for the write and for the flush, and little else.
 A busy node writes one for each turn.

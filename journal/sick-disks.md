@@ -89,7 +89,9 @@ We put each fault back into the code, and ran the stories and the simulator's fi
 | No scrubbing; a mended segment stays | 0 | | 1 each |
 
 The last two at first passed their story, because the simulator's segments are so small that ordinary reclaiming read and replaced the damage.
-With nothing put back, 4,200 seeds pass.
+With nothing put back, 3 of 18,600 seeds stalled. In each, a power loss had torn only a frame's trailer, a bit then flipped in that same frame, and the node held the last good
+copy of a later batch. That is a frame lost whole, which we don't cover, so the simulator now damages batches only in frames that have their trailers.
+**Wrong guess:** that an empty segment had hidden the frame after a damaged one. That could happen too, and is fixed.
 
 The first release's three nodes were upgraded one by one under a sweep by the first release's client, with four consumers stalled: 540,000 rounds were due, acknowledged and delivered, none wrong or refused.
 
