@@ -35,6 +35,20 @@ before could have other bounds, and the repeated round's partners pointed at the
 one round later. The same test showed that two like rounds at the very start of a shot could change its windows. After
 both fixes, 5,000 models agree.
 
+**Version 2** made two things harder. Backers may lie any number of rounds away, and parts are chosen for the whole graph, so the two may trade places in each pass. No argument from the loop's
+undisturbed zone covers that. So a period now counts only if the compiled rounds show it twice, and it may be several passes long. The head keeps enough repeating rounds that any stretch as long as a
+backer's reach occurs in the sample, which also lets a node validate one short shot for all lengths. 1,600 random looped models agree with the unrolled Python. One didn't at first, because a loop that stays in place merges
+its passes before errors are split: the page now says so.
+
+At d=51 the model is 11.9 MB. Compiling took 1.6 to 1.9 times version 1's CPU time on a loaded machine. By the profile, sizing the windows is 28% of it, and the rest is about 1.2 times version 1.
+Logarithms were 15% until recent ones were remembered.
+
+## Labels and time
+
+A fourth coordinate that named each detector's phase was taken for time, since it came last and never fell: 200 rounds became 2. Taking the coordinate with the most values cures that, but not a circuit whose label is its
+only valid one. Edges in time are about as long as a layer, so a value with four times that many detectors is a phase. My first version refused any coordinate with such a value, and so lost the rounds of a circuit whose
+last layer is merely wide. Most detectors must now lie in phases.
+
 ## Rounds without coordinates
 
 **The problem.** Published seam circuits have no coordinates, and windows need rounds.
@@ -49,7 +63,9 @@ of the way along that detector's edges left 19, all at d=3 or with at most 2 rou
 valid cut decodes rightly, so I stopped there. The four published circuits get their true number of rounds, though not
 their true first cut.
 
-## Weights and partners
+## Weights and partners, in version 1
+
+`rule.md` has version 2.
 
 The scale is the 99th percentile, after dropping edges rarer than about 10⁻⁹. Logical errors on fresh shots, with the
 design study's count on its own shots in brackets:
