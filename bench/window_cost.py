@@ -25,7 +25,7 @@ def main() -> None:
     parser.add_argument(
         "--shots", type=int, default=200_000, help=f"rounded up to a multiple of {BATCH_SHOTS}"
     )
-    parser.add_argument("--enable_correlations", action="store_true")
+    parser.add_argument("--rule", help="by default, correlated")
     parser.add_argument("--basis", default="Z")
     parser.add_argument("--threads", type=int, default=4)
     args = parser.parse_args()
@@ -41,7 +41,7 @@ def main() -> None:
         f"buffer {model.buffer} (default)": model,
         f"buffer {model.buffer // 2}": model.with_window(buffer=model.buffer // 2),
     }
-    decoders = [Decoder(each, enable_correlations=args.enable_correlations) for each in models.values()]
+    decoders = [Decoder(each, rule=args.rule) for each in models.values()]
     sampler = circuit.compile_detector_sampler()
     errors = np.zeros(len(decoders), int)
     batches = range(0, args.shots, BATCH_SHOTS)

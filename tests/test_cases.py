@@ -32,7 +32,8 @@ def check_case(case: Path, *flags: object) -> None:
 
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case.name)
 @pytest.mark.parametrize(
-    "flags", ["", "--enable_correlations", "--reference", "--threads 3", "--grid 2x2x1", "--grid 1x1x2"]
+    "flags",
+    ["", "--rule plain", "--rule accurate", "--reference", "--threads 3", "--grid 2x2x1", "--grid 1x1x2"],
 )
 def test_case(case: Path, flags: str) -> None:
     check_case(case, *flags.split())

@@ -9,6 +9,7 @@ import pytest
 import stim
 
 from harness import seamgrid
+from seamgrid._core import RULES
 from seamgrid.circuits import error_model, modular_memory
 
 FORMATS = ["01", "b8", "r8", "ptb64", "hits", "dets"]
@@ -71,7 +72,21 @@ def test_formats_agree_with_stim(
     assert seamgrid("count_mistakes", *apart).stdout == count
 
 
-@pytest.mark.parametrize("rule", [[], ["--enable_correlations"]], ids=["plain", "correlated"])
+def test_the_default_rule_is_correlated(experiment: Experiment) -> None:
+    def edges(*flags: str) -> str:
+        return seamgrid(
+            "predict", *experiment.files, *flags, "--out", "/dev/null", "--edges_out", "/dev/stdout"
+        ).stdout
+
+    assert (
+        edges() == edges("--enable_correlations") == edges("--rule", "correlated") != edges("--rule", "plain")
+    )
+    both = seamgrid("predict", *experiment.files, "--rule", "plain", "--enable_correlations", check=False)
+    assert both.returncode == 1
+    assert "not both" in both.stderr
+
+
+@pytest.mark.parametrize("rule", [["--rule", name] for name in RULES], ids=RULES)
 @pytest.mark.parametrize(
     "way",
     [

@@ -10,7 +10,7 @@ import stim
 import seamgrid as sg
 
 TIMEOUT = 120
-STORED = np.load(Path(__file__).parent / "release_1" / "rule_edges.npz")
+STORED = np.load(Path(__file__).parent / "stored" / "models-v1" / "rule_edges.npz")
 
 
 def stored_model(name: str) -> sg.Model:

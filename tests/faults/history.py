@@ -61,7 +61,7 @@ def reference_answers(folder: Path, stream: Stream, shots: dict[int, Shot]) -> d
         shots_file, edges_file = Path(scratch, "shots.b8"), Path(scratch, "edges")
         shots_file.write_bytes(b"".join(rows))
         files = ("--dem", model_file(folder, stream), "--in", shots_file, "--edges_out", edges_file)
-        rule = ["--enable_correlations"] if stream.rule == "correlated" else []
+        rule = ["--rule", stream.rule]
         flips = seamgrid("predict", "--reference", "--threads", 2, *files, *rule).stdout.split()
         lines = edges_file.read_text().replace(":", " ").splitlines()
     answers = {
