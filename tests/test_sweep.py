@@ -144,6 +144,10 @@ def test_the_examples_pass_the_check(example: Path) -> None:
         ({"circuit": "bad.stim"}, "bad.stim"),
         ({"dem": "bad.dem"}, "bad.dem: line 2"),
         ({"dem": "blind.dem"}, "blind.dem has no observable"),
+        (
+            {**SMALL, "rounds_per_shot": 10**8, "core": 0},
+            "distance 3: 100000000 rounds of this model are too many",
+        ),
         ({**SMALL, "count": 4097, "logged": True}, "4097 streams at once, and the cluster allows 4096"),
         ({"dem": "\x1b[2J.dem"}, r"\x1b[2J.dem, which is no file"),
     ],

@@ -4,12 +4,13 @@ import json
 import os
 import re
 import signal
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
-from harness import Cluster, is_running, seamgrid, wait_until
+from harness import ROOT, Cluster, is_running, seamgrid, wait_until
 from sweeping import SMALL, Sweep
 
 
@@ -87,3 +88,19 @@ def test_a_sweep_that_slept_goes_on_after_the_nodes_seal_its_shots(tmp_path: Pat
     assert process.returncode == 0
     assert sweep.shots() == 2
     assert sweep.report()["delivered"] > 10000
+
+
+@pytest.mark.parametrize("threads", [4, 7, 10])
+def test_a_sweep_that_is_short_of_threads_runs_or_says_so(
+    tmp_path: Path, cluster_file: Path, threads: int
+) -> None:
+    library = tmp_path / "few_threads.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, ROOT / "tests" / "few_threads.c"], check=True)
+    sweep = Sweep(tmp_path, {**SMALL, "max_shots": 100, "count": 4})
+    limit = {**os.environ, "LD_PRELOAD": str(library), "THREADS_LEFT": str(threads)}
+    done = seamgrid(
+        "sweep", sweep.workload, "--out", sweep.out, "--cluster", cluster_file, env=limit, check=False
+    )
+    assert (done.returncode, sweep.shots()) == (0, 100) or (
+        done.returncode == 1 and "ulimit -u" in done.stderr
+    )

@@ -62,7 +62,7 @@ struct Arguments {
   bool detach = false;
 };
 
-int run(Arguments& arguments) {
+int run(Arguments& arguments) try {
   SweepOptions& sweep = arguments.sweep;
   if (arguments.check) {
     check_sweep(sweep);
@@ -78,6 +78,10 @@ int run(Arguments& arguments) {
   };
   sweep.stop_requests = [] { return stop_requests.load(); };
   return run_sweep(sweep) ? 0 : 1;
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::resource_unavailable_try_again) throw;
+  throw Error("can't start a thread: {}. Raise `ulimit -u`, or the container's limit on processes",
+              error.what());
 }
 
 Command::Action configure(CLI::App& app) {

@@ -3,6 +3,8 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/parallel.h"
+#include "decode/kernel.h"
 #include "protocol/messages.h"
 #include "sweep/results/display.h"
 #include "sweep/shot_shares.h"
@@ -15,11 +17,14 @@ Round shot_length_of(const StreamEntry& entry, const Model& model) {
   return model.source_length();
 }
 
+std::string name_of(const StreamEntry& entry) {
+  const auto* circuit = std::get_if<ModularCircuit>(&entry.source);
+  return circuit != nullptr ? fmt::format("the circuit of distance {}", circuit->distance) : entry.file_label;
+}
+
 /// Throws `Error` if a sweep of this model could give no error rate.
 void check_model(const StreamEntry& entry, const Model& model, Round shot_length) {
-  const auto* circuit = std::get_if<ModularCircuit>(&entry.source);
-  const std::string name =
-      circuit != nullptr ? fmt::format("the circuit of distance {}", circuit->distance) : entry.file_label;
+  const std::string name = name_of(entry);
   if (shot_length == kEndless && !model.allows_length(kEndless))
     throw Error("endless shots need windows, so `core` can't be 0; set `rounds_per_shot`");
   if (model.observable_count() == 0)
@@ -67,6 +72,16 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
     check_model(entry, model, length);
     prepared.push_back({entry, device, length, point_of(entry, *device, id)});
   }
+  // Default windows always fit, so only the others' tables need to be built.
+  parallel_for(prepared.size(), usable_cores(), [&](size_t i) {
+    const auto& [entry, device, shot_length, point] = prepared[i];
+    if (device->model.windowing().core != 0 && entry.windows == WindowChoice{}) return;
+    try {
+      check_fits_kernel(KernelModel(device->model), shot_length);
+    } catch (const Error& error) {
+      throw Error("{}: {}", name_of(entry), error.what());
+    }
+  });
   return prepared;
 }
 

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "control/administration.h"
+#include "control/local_cluster.h"
 
 namespace seamgrid {
 namespace {
@@ -60,9 +61,10 @@ const StreamService& SweepCluster::connect(const std::vector<PreparedEntry>& ent
   if (cluster_file_.empty()) {
     remove_local_nodes(out_.path());
     // With the tag, a sweep that takes over the name of a renamed `out` can't take these nodes for its own.
-    local_.emplace(out_.path() / ("sweep-nodes-" + tag));
-    local_->up({.nodes = 3, .detached = false});
-    cluster_file_ = local_->cluster_file();
+    local_name_ = "sweep-nodes-" + tag;
+    const LocalCluster local(out_.path() / local_name_);
+    local.up({.nodes = 3, .detached = false});
+    cluster_file_ = local.cluster_file();
   }
   const ClusterFile cluster = read_cluster_file(cluster_file_);
   client_.emplace(cluster_file_, ClientOptions{.loops = loops_for(cluster, entries),
@@ -115,15 +117,16 @@ void SweepCluster::watch(size_t answering, size_t nodes) {
 }
 
 void SweepCluster::discard_files() {
-  const bool ours = local_.has_value();
+  const bool ours = !local_name_.empty();
   disconnect();
   if (ours) remove_local_nodes(out_.path());
 }
 
 void SweepCluster::disconnect() {
   client_.reset();
-  if (local_ && std::filesystem::exists(local_->cluster_file())) local_->down();
-  local_.reset();
+  if (local_name_.empty()) return;
+  const LocalCluster local(out_.path() / std::exchange(local_name_, ""));
+  if (std::filesystem::exists(local.cluster_file())) local.down();
 }
 
 }  // namespace seamgrid

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "control/local_cluster.h"
 #include "sweep/plan.h"
 #include "sweep/results/out_directory.h"
 #include "sweep/run/stream_run.h"
@@ -35,7 +34,7 @@ class SweepCluster {
   Path cluster_file_;
   const OutDirectory& out_;
   std::string name_;
-  std::optional<LocalCluster> local_;
+  std::string local_name_;  ///< Of the local nodes' directory in `out_`, while they run.
   std::optional<Client> client_;
   StreamService service_;
   // These belong to the caller of `StreamService::cpu_seconds`.

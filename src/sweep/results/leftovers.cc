@@ -11,8 +11,6 @@
 namespace seamgrid {
 namespace {
 
-constexpr size_t kThreads = 32;
-
 struct Leftover {
   size_t index = 0;  ///< In `Tallies::open_streams`.
   StreamName name;   ///< With its user spelt out.
@@ -45,7 +43,7 @@ std::vector<Leftover> find_leftovers(const ClusterSurvey& survey, const RunIdent
 
 /// An outage is thrown, since each other stream would wait for it in turn. Any other failure is one stream's.
 void for_each_leftover(std::vector<Leftover>& leftovers, const std::function<void(Leftover&)>& step) {
-  parallel_for(leftovers.size(), kThreads, [&](size_t i) {
+  parallel_for(leftovers.size(), calls_at_once(leftovers.size()), [&](size_t i) {
     try {
       step(leftovers[i]);
     } catch (const Unavailable&) {

@@ -14,7 +14,6 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr size_t kOpeningThreads = 32;
 constexpr Duration kTick = milliseconds(50);
 constexpr Duration kProgressEvery = milliseconds(1000);
 /// Time to set every stream going before its first round is due.
@@ -45,7 +44,7 @@ class Run {
 
   RunOutcome run() {
     ServerCpuMeter servers(service_.cpu_seconds);
-    parallel_for(streams_.size(), kOpeningThreads, [&](size_t i) {
+    parallel_for(streams_.size(), calls_at_once(streams_.size()), [&](size_t i) {
       if (streams_[i].opens_early() && options_.stop_requests() == 0) streams_[i].open();
     });
     options_.on_start();

@@ -13,7 +13,6 @@ namespace {
 
 using std::chrono::seconds;
 
-constexpr size_t kChoreThreads = 32;
 constexpr Duration kOpenAhead = seconds(5);
 /// After the clock stops, the batches that were on their way get this long before they are abandoned.
 constexpr Duration kGrace = seconds(2);
@@ -26,7 +25,7 @@ size_t working_threads() { return std::min<size_t>(2 + usable_cores() / 3, 16); 
 RunWorkers::RunWorkers(size_t streams)
     : clocked("clocked", working_threads()),
       unclocked("unclocked", working_threads(), Workers::Priority::kLow),
-      chores("chores", std::min(streams, kChoreThreads)) {}
+      chores("chores", calls_at_once(streams)) {}
 
 void RunWorkers::stop() {
   clocked.stop();

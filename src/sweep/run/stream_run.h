@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <set>
 
 #include "sweep/run/feeder.h"
@@ -24,6 +25,11 @@ struct StreamService {
   ServerCpuMeter::Ask cpu_seconds;
   std::function<ClusterSurvey()> survey;
 };
+
+/// How many calls that wait for the cluster to make at once. Calls that come together share a commit.
+inline size_t calls_at_once(size_t streams) {
+  return std::min(streams, std::clamp<size_t>(streams / 16, 32, 256));
+}
 
 /// The threads that all streams of a run share.
 struct RunWorkers {

@@ -9,8 +9,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/error.h"
-
 namespace seamgrid {
 namespace {
 
@@ -50,10 +48,9 @@ Workers::Workers(const char* name, size_t threads, Priority priority) : sleepers
         work(sleeper);
       });
     }
-  } catch (const std::system_error& error) {
-    stop();
-    throw Error("can't start a thread: {}. Raise `ulimit -u`, or the container's limit on processes",
-                error.what());
+  } catch (const std::system_error&) {
+    stop();  // Or those that did start would be waited for in vain.
+    throw;
   }
 }
 

@@ -21,7 +21,7 @@ class Workers {
   enum class Priority : uint8_t { kNormal, kLow };
   using Task = std::function<void()>;
 
-  /// Throws `Error` if the system has too few threads.
+  /// Throws `std::system_error` if the system has too few threads.
   Workers(const char* name, size_t threads, Priority priority = Priority::kNormal);
   ~Workers() { stop(); }
 
