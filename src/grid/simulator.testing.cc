@@ -63,7 +63,7 @@ class Simulator final : public Outbox {
 
   bool may_write(BoxIndex from, BoxIndex to, ByteView message) const {
     if (window_.protocol == GridProtocol::kChain) {
-      const uint32_t tree_kinds = MessageReader(message.subspan(4)).get<uint32_t>() - 3;
+      const uint32_t tree_kinds = MessageReader(message.subspan(4)).get<uint32_t>() - 4;
       return tree_kinds < 2 || std::max(from, to) - std::min(from, to) <= window_.shape.x;
     }
     if (SettleTree::is_tree_message(message))

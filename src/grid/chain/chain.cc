@@ -1,5 +1,6 @@
 #include "grid/chain/chain.h"
 
+#include <functional>
 #include <ranges>
 
 #include "decode/half_pass.h"
@@ -47,7 +48,7 @@ struct Place {
 
 /// Starts each message.
 struct Heading {
-  enum Kind : uint32_t { kStride, kPeeling, kEdges, kReport, kVerdict, kTwinEdges, kTwinStuck };
+  enum Kind : uint32_t { kLeftovers, kStride, kPeeling, kEdges, kReport, kVerdict, kTwinEdges, kTwinStuck };
 
   uint32_t pass;  ///< From 1.
   Kind kind;
@@ -110,13 +111,13 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
     }
     for (Inbox& inbox : memory_->inboxes) inbox.clear();
     tree_.start_half_pass();
-    const auto cut = [&](Side side, uint32_t round) {
-      return place_.has_cut(side) ? std::optional(round - place_.input.begin) : std::nullopt;
+    const auto cut = [&](Side side) {
+      return place_.has_cut(side) ? std::optional(cut_round(side)) : std::nullopt;
     };
     const Slab& slab = window.slab;
     slice_.load(*window.model,
                 {slab.shot_length, slab.begin + place_.input.begin, slab.begin + place_.input.end}, defects,
-                {cut(kEarlier, place_.own.begin), cut(kLater, place_.own.end)});
+                {cut(kEarlier), cut(kLater)});
   }
 
   void receive(BoxIndex from, ByteView message) override {
@@ -156,20 +157,48 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
 
  private:
   void start(const HalfPass& pass) override {
-    now_ = {.pass = now_.pass + 1, .kind = Heading::kStride};
+    now_ = {.pass = now_.pass + 1, .kind = Heading::kLeftovers};
     part_ = pass.part;
     last_news_ = {};
     counts_.defects_grown += slice_.pair(pass);
-    start_stride();
+    start_exchange(Heading::kLeftovers);
+    for (const Side side : kSides) {
+      if (!is_due_[side]) continue;
+      const uint32_t first = side == kEarlier ? cut_round(side) + 1 : cut_round(side) - Slice::kPairingRounds;
+      slice_.write_leftovers(side, first, first + Slice::kPairingRounds,
+                             start_message(now_.kind, counts_.exchanges));
+      send_letter(place_.neighbour(side));
+    }
+  }
+
+  /// Of the slice's slab.
+  uint32_t cut_round(Side side) const {
+    return (side == kEarlier ? place_.own.begin : place_.own.end) - place_.input.begin;
+  }
+
+  /// Returns whether both letters have come.
+  bool hear_both(const auto& hear) {
+    for (const Side side : kSides) {
+      if (const std::optional<ByteView> letter = take_letter(side)) hear(side, MessageReader(*letter));
+    }
+    return !is_awaited_[kEarlier] && !is_awaited_[kLater];
   }
 
   Progress advance() override {
+    if (now_.kind == Heading::kLeftovers) {
+      if (!hear_both(std::bind_front(&Slice::hear_leftovers, &slice_))) return Progress::kWaiting;
+      slice_.pair_again();
+      start_stride();
+    }
     if (now_.kind == Heading::kStride && has_settled()) {
       if (std::exchange(verdict_, std::nullopt)->is_stuck != 0) return Progress::kStuck;
       slice_.start_peeling();
       start_exchange(Heading::kPeeling);
     }
-    if (now_.kind == Heading::kEdges) return hear_edges() ? Progress::kFinished : Progress::kWaiting;
+    if (now_.kind == Heading::kEdges) {
+      const auto hear = [&](Side side, MessageReader edges) { slice_.hear_edges(side, part_, edges); };
+      return hear_both(hear) ? Progress::kFinished : Progress::kWaiting;
+    }
     if (!exchange()) return Progress::kWaiting;
     if (now_.kind == Heading::kStride) {
       slice_.end_stride();
@@ -251,8 +280,8 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
   /// needs the edges that are carried into its rounds.
   void send_edges() {
     const bool is_last = now_.pass == passes_.size();
-    const uint32_t begin = place_.own.begin - place_.input.begin;
-    const uint32_t end = place_.own.end - place_.input.begin;
+    const uint32_t begin = cut_round(kEarlier);
+    const uint32_t end = cut_round(kLater);
     if (is_last) is_awaited_[kLater] = is_due_[kEarlier] = false;
     for (const Side side : kSides) {
       if (!is_due_[side]) continue;
@@ -261,14 +290,6 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
       slice_.write_edges(side, rounds.begin, rounds.end, start_message(Heading::kEdges, counts_.exchanges));
       send_letter(place_.neighbour(side));
     }
-  }
-
-  bool hear_edges() {
-    for (const Side side : kSides) {
-      if (const std::optional<ByteView> letter = take_letter(side))
-        slice_.hear_edges(side, part_, MessageReader(*letter));
-    }
-    return !is_awaited_[kEarlier] && !is_awaited_[kLater];
   }
 
   /// Twins have the same rounds, and swap their parts' edges for the halves that they answer for.
@@ -334,7 +355,9 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
 }  // namespace
 }  // namespace chain
 
-uint32_t least_slice_rounds(const Model& model) { return kPairingEdges + std::max(model.backer_reach(), 1U); }
+uint32_t least_slice_rounds(const Model& model) {
+  return chain::Slice::kPairingRounds + std::max(model.backer_reach(), 1U);
+}
 
 bool has_independent_parts(const Model& model, Rule rule) {
   constexpr PartSet kBoth = bit_of(Part::kFirst) | bit_of(Part::kSecond);

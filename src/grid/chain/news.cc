@@ -46,7 +46,8 @@ void NewsWriter::write(std::span<const Border> borders, const uint32_t* defects,
   for_each_link([&](const Link& link) {
     const uint32_t root = find(link.a);
     Set& set = sets[root];
-    spans |= (root != 0) & (std::min(set.names[kEarlier], set.names[kLater]) != kNoName);
+    const Name lesser = std::min(set.names[kEarlier], set.names[kLater]);
+    spans |= (root != 0) & (lesser != kNoName);
     for (const Side side : kSides) {
       *next[side] = {set.names[side], set.names[side], set.untold[side]};
       next[side] += (root != 0) & (set.names[side] != kNoName) & (set.untold[side] != 0);

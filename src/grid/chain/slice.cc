@@ -4,6 +4,16 @@
 
 namespace seamgrid::chain {
 
+namespace {
+
+/// The positions from `begin` up to `end`, which start rounds, of rows that are in the order of their rounds.
+std::span<const uint32_t> within(const kernel::RowList& rows, uint32_t begin, uint32_t end) {
+  const std::span<const uint32_t> all(rows.position.data(), rows.size);
+  return {std::ranges::lower_bound(all, begin), std::ranges::lower_bound(all, end)};
+}
+
+}  // namespace
+
 uint32_t Slice::round_start(uint32_t round) const {
   const kernel::BatchRound& last = state_.rounds[state_.round_count - 1];
   const uint32_t layer =
@@ -34,9 +44,43 @@ void Slice::load(const KernelModel& model, const Slab& slab, RoundsView defects,
 
 size_t Slice::pair(const HalfPass& pass) {
   kernel::start_half_pass(state_, pass);
-  kernel::pair_defects(state_);
-  keep_rows(*state_.unpaired);
-  keep_rows(state_.hubs);
+  state_.steps->choose(state_);
+  state_.steps->couple(state_);
+  kernel::RowList& left = *state_.unpaired;
+  for (const uint32_t position : std::span(left.position.data(), left.size))
+    state_.cells[position] = kernel::kEmpty;
+  keep_own(left);
+  keep_own(state_.hubs);
+  return state_.part->defects.size;
+}
+
+void Slice::write_leftovers(Side cut, uint32_t begin, uint32_t end, Bytes& letter) const {
+  for (const uint32_t position : within(*state_.unpaired, round_start(begin), round_start(end)))
+    put(letter, position - cuts_[cut].begin);
+}
+
+void Slice::hear_leftovers(Side cut, MessageReader letter) {
+  const std::span<const uint32_t> places = letter.view_rest<uint32_t>();
+  const kernel::RowList& defects = state_.part->defects;
+  kernel::RowList& left = *state_.unpaired;
+  left.reserve(left.size + places.size());
+  size_t defect =
+      cut == kEarlier ? 0 : within(defects, 0, own_rows_.end).size();  // Both list them in one order.
+  for (const uint32_t place : places) {
+    while (defect < defects.size && defects.position[defect] != place + cuts_[cut].begin) defect++;
+    SG_CHECK(defect < defects.size);
+    left.position[left.size] = defects.position[defect];
+    left.weights[left.size] = defects.weights[defect];
+    left.shape[left.size++] = defects.shape[defect];
+  }
+}
+
+void Slice::pair_again() {
+  kernel::mark_unpaired(state_);
+  state_.steps->choose(state_);
+  state_.steps->couple(state_);
+  kernel::RowList& left = *state_.unpaired;
+  while (left.size != 0 && !own_rows_.contains(left.position[left.size - 1])) left.size--;
   uint32_t* const toggles = state_.part->toggles.data();
   const Range own = own_edges_;
   size_t kept = 0;
@@ -52,18 +96,15 @@ size_t Slice::pair(const HalfPass& pass) {
   is_peeling_ = waits_ = false;
   spanning_.clear();
   last_change_ = kLastWaitingTick;
-  return state_.part->defects.size;
 }
 
-/// `rows` are in order.
-void Slice::keep_rows(kernel::RowList& rows) const {
-  const std::span positions(rows.position.data(), rows.size);
-  const size_t begin = std::ranges::lower_bound(positions, own_rows_.begin) - positions.begin();
-  const size_t end = std::ranges::lower_bound(positions, own_rows_.end) - positions.begin();
-  rows.size = end - begin;
+void Slice::keep_own(kernel::RowList& rows) const {
+  const std::span<const uint32_t> own = within(rows, own_rows_.begin, own_rows_.end);
+  const size_t begin = own.data() - rows.position.data();
+  rows.size = own.size();
   if (begin == 0) return;
   for (const kernel::Column* column : {&rows.position, &rows.weights, &rows.shape})
-    std::copy(&(*column)[begin], &(*column)[end], column->data());
+    std::copy_n(&(*column)[begin], rows.size, column->data());
 }
 
 void Slice::name_singles() {

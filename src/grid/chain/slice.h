@@ -18,13 +18,22 @@ namespace seamgrid::chain {
 /// cut.
 class Slice {
  public:
+  /// One pairing depends on the defects and weights within this many rounds.
+  static constexpr uint32_t kPairingRounds = kPairingEdges / kPairings;
+  static_assert(kPairings == 2);
+
   /// `defects` has the rounds of `slab`, which reaches far enough past each cut for pairing and its backers.
   /// `cuts` are rounds of the slab, by side.
   void load(const KernelModel& model, const Slab& slab, RoundsView defects,
             std::array<std::optional<uint32_t>, 2> cuts);
 
-  /// Starts a half-pass, and returns how many defects it paired.
+  /// Starts a half-pass with its first pairing, and returns how many defects that took. It is exact from cut
+  /// to cut.
   size_t pair(const HalfPass& pass);
+  /// Appends the defects that are left over in these rounds of the slab, counted from a cut.
+  void write_leftovers(Side cut, uint32_t begin, uint32_t end, Bytes& letter) const;
+  void hear_leftovers(Side cut, MessageReader letter);
+  void pair_again();
 
   /// A stride, up to its exchange.
   void grow();
@@ -84,7 +93,7 @@ class Slice {
 
   // slice.cc
   uint32_t round_start(uint32_t round) const;
-  void keep_rows(kernel::RowList& rows) const;
+  void keep_own(kernel::RowList& rows) const;
   void name_singles();
   void start_exchange();
   uint32_t add_fill(uint32_t name, uint32_t other_name, uint32_t owner, uint32_t other_owner);
