@@ -1,5 +1,7 @@
 # The chain: lock step on the vector kernel
 
+This is the first chain, under version 1 of the rules. [grid-strides.md](grid-strides.md) has what version 2 changed, and the roofline.
+
 Figures are from a virtual machine with 32 hardware threads of an AMD Zen 5, on two modules with a 10% seam. Others used it between
 runs, and one figure moves by about 10% from run to run.
 

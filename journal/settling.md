@@ -3,6 +3,8 @@
 **Decision.** For grids that cut space or span machines, settle-alone, in a symmetric form with halos and no hosts. Lock step stays as
 the baseline. The planner's own grids run [a third protocol](chain.md), which is faster than both. All use one settle tree. All figures are at d=51 with two modules and a 10% seam, on 255-round windows.
 
+[grid-strides.md](grid-strides.md#settle-alone) has what version 2 of the rules changed. Lock step is now in `experiments/lock-step`.
+
 ## What had to be solved
 
 The design study's protocol gives each cut edge a host, which regrows the clusters there and tells every unit that they

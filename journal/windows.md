@@ -41,6 +41,21 @@ A shorter buffer for the part without the observable, or off the seam, saved at 
 On 107 models the prototype's worst well-measured point added 1.2%, where the old sizes' worst added 3,700%. Forty of those were drawn after the constants were fixed.
 Without the damping μ a 2x2 circuit added 4%, and without the bias ρ a repetition code with a gap in each round added 5%.
 
+**Measured again under version 2,** with `correlated` and the [quick junction](junction.md), on fresh Stim shots of four cores each, decoded both ways. The
+added errors are in % of whole shots'. None of these 16 points reaches 0.4%.
+
+| Circuit | Errors of whole shots | Added |
+|---|---|---|
+| Two modules, Z, d=3; 7; 15; 25 | 60,342; 42,041; 14,638; 2,755 | 0.00; 0.09; 0.22; 0.18 ± 0.17 |
+| Two modules, X, d=3; 7; 11 | 508; 900; 994 | No shot differed |
+| One module, d=5; 11 | 56,232; 29,591 | 0.09; 0.36 ± 0.07 |
+| Three modules, d=7; four, d=7; four, X, d=5 | 44,263; 18,566; 24,518 | 0.11; 0.16; 0.24 |
+| Readout 0.1 and 10 times the data's | 60,068; 9,418 | 0.00; 0.18 |
+| Readout 150 and 200 times | 38; 57 | No shot differed |
+
+Those shots have three junctions in four cores, and several points fail in a third of their shots, so the added rate a round is up to twice as much.
+With the quick junction the shortest core of 64 may be longer than it need be. We didn't try a shorter one.
+
 **The price is delay across a seam.** Two modules at d=15 and 0.5% in the X basis get a core of 1,940 where it was 124.
 
 **A short core** added 24 to 55% with the buffer left alone: n times as many junctions, each as likely to be wrong. Wrong strings fade by e^−4.8 or

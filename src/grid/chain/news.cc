@@ -50,7 +50,7 @@ void NewsWriter::write(std::span<const Border> borders, const uint32_t* defects,
     spans |= (root != 0) & (lesser != kNoName);
     for (const Side side : kSides) {
       *next[side] = {set.names[side], set.names[side], set.untold[side]};
-      next[side] += (root != 0) & (set.names[side] != kNoName) & (set.untold[side] != 0);
+      next[side] += std::min({root, set.names[side], set.untold[side]}) != 0 ? 1 : 0;
       set.untold[side] = 0;
     }
   });

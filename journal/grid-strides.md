@@ -1,0 +1,85 @@
+# Grids under version 2 of the rule
+
+## Roofline
+
+A d=51 round has 10.5 times the work of a d=15 round at 0.3% noise, so flat time needs that speed-up from one window. The test machines have 32 virtual cores
+that appear to be two threads of each physical one: slices of equal size in one window were busy for 510 to 880 µs, by their place. With a sibling busy a unit is about 1.5 times slower, so 30 units are
+worth about 20 cores, and a grid must be over 50% efficient. A window takes 53 strides, and an empty stride takes up to 2 µs, so exchanges alone are a sixth of the 630 µs that flat time allows.
+
+A trace of `1x1x20` at d=51, 0.3% and `correlated`, on a quiet machine with AVX2, before the halo was cut. Times are µs, medians of 100 windows.
+
+| Step | Ends at | Takes | Its share of one unit's window, over 20 |
+|---|---|---|---|
+| The pool writes 20 orders | 65 | 65 | 0 |
+| Unpack, and pair the first part | 155 | 90 | |
+| 21 strides | 415 | 260 | |
+| Peel, swap edges, weigh and pair the second part | 574 | 159 | |
+| 32 strides | 864 | 290 | |
+| Peel, list, check and pack | 975 | 111 | |
+| The pool takes 20 answers | 1,016 | 41 | 0 |
+| **All** | | **1,016** | **285** |
+
+The mean unit is busy for 607 µs. Shared cores explain about 430 of that, and halos, news and each stride's fixed cost the rest. It waits for 300 more, since the busiest slice sets each stride's time.
+No one step holds the gap. RESULTS
+
+## The chain
+
+Version 2 changed what a slice must agree on. Clusters wait by their number of defects, so parity is not enough. Sleepers wake with a mate, which may lie across the cut. And pairing looks four edges away.
+
+- **Every awake vertex of a cut is an owner, in both slices.** It wakes as a cluster of its own, and the edges that reach it are ordinary fills. So no slice takes a step back when both
+  claim it, and no name has to be agreed. The first chain sent a rank with every merge. Version 2 merges in edge order, which runs from slice to slice, so a letter's side is its rank.
+- **The woken sleeper's shorter reach** costs one flag: whether either slice claimed the vertex. Reaches are set after the exchange.
+- **Only one claim needs care:** the later slice's, on a sleeper whose mate the earlier slice claims in the same stride. Whether their edge is a branch depends on where that claim leads.
+- **The tree compares stride numbers, not counts.** Both ends of a cut see its letters in order, so "the last stride with news" proves that nothing is in flight. A subtree is a run of slices, so a report is 12 bytes.
+- **A stuck cluster needs no special path.** A slice that has grown by the heaviest weight with nothing to fill reports as quiet, with a flag.
+- **Peeling is the kernel's own.** A neighbour's news becomes branches without edges, and each even owner gets a leaf that makes it odd.
+
+The slices call the kernel's steps and edit its lists between them, in plain code that is compiled once. They gave the reference's edges on their first run in the simulator.
+
+| Change | Effect |
+|---|---|
+| `std::copy` for `std::ranges::copy` in the store of orders | The last of 30 boxes starts at 94 µs, not 185. g++ 12 had compiled it to a loop over bytes. |
+| A letter between the two pairings, for a halo of 3 rounds and not 5 | 16% fewer rounds to unpack, weigh and pair on 24 slices. In the prototype it gained 3 to 7%. We didn't time it apart. |
+| Contract the links to those between named clusters before writing news | The writer's CPU fell by 15%, which is 1% of a unit's. Not kept: it needs a second union-find. |
+
+**Wrong guess:** that handing out orders was slow because of cache lines that units still held. We nearly built one shared order for that, and then read the assembly. A shared order would now save about 35 µs of 1,000.
+
+The prototype tried these at d=51 on 24 units. Each is the change in a median window's time, in %, at 0.1, 0.3 and 0.5% noise.
+
+| Change | `plain` | `correlated` | Here |
+|---|---|---|---|
+| Both parts in turn on one chain, not a chain each | +34, +27, +28 | | `2x1xT` has a chain each |
+| A thin slice of each part on each unit | +47, +46, +46 | | No |
+| Even cuts, not cuts that follow the units' busy times | +5, +6, +5 | +3, +5, +6 | Even: units change from window to window |
+| The forest built in its stride, not while waiting | +4, +5, +1 | +3, +5, +4 | In its stride |
+| Relayed news always waits for the other side's | +1, +3, 0 | −1, +1, +2 | It waits, so a stride has one letter each way |
+| A hop of 1 µs; of 2 µs; not 0.3 | +17, +10, +9; +49, +32, +27 | +31, +19, +17; +87, +56, +47 | A hop through the pool's rings is the largest loss left |
+| Longer late strides, a change to the rule | −2 | 0 | No |
+
+Cuts by the defects in each round leave the critical path as it is, and several strides between exchanges could save 5%, both by counting. Boxes that cut space with an exchange in each stride were not built.
+
+## Settle-alone
+
+Under version 1 units swapped defects, and regrew only the pieces that changed. Under version 2 a cluster's growth also depends on the sleepers and the guiding edges wherever it goes, and pairing can't be repeated on a subset of defects.
+
+| Option | Why not, or why |
+|---|---|
+| Swap raw defects and guides by whole tiles | A piece on the border would bring in most of the next box. On paper. |
+| A scalar engine that weighs edges on demand | A third copy of the rule, and about 50 times the kernel's time. On paper. |
+| **Swap the outcome of pairing, and the guides at a piece's edges, as facts** | Chosen. Facts are true and only increase, so the old proof holds, and the kernel does all growth. |
+
+Each unit now grows all that it knows each time, which is simple and slow: at d=51 on `2x2x2`, cut along the seam, a window takes about eight times as long as on one unit, on a busy machine. Use it for what must span machines.
+
+**A wrong answer that the simulator found,** in its 38th window. We had argued that two pieces that share no filled edge can't affect each other. But a sleeper loses reach when it wakes, so one piece can stop another from
+reaching it. A unit that didn't know the first piece filled an edge that the rule doesn't. A piece now includes those that would have reached one of its sleepers. After that, 25,500 random windows agreed under all three rules.
+
+At d=51 and 0.1% on `2x2x5`, cut along the seam, on a busy machine, medians of 8 windows:
+
+| | Rounds in a window | Exchanges | Messages to neighbours | On the tree |
+|---|---|---|---|---|
+| Version 1, `plain`: one pass | 256 | 35 | 568 | 248 |
+| Version 1, `correlated`: two passes | 256 | 59 | 1,269 | 635 |
+| Version 2, `plain`: two half-passes | 360 | 19 | 861 | 494 |
+| Version 2, `correlated`: two half-passes | 360 | 24 | 1,064 | 619 |
+
+So a half-pass needs fewer messages than a pass did, but the two together need more. Running both parts at once under `plain` would halve them.
