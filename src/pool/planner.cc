@@ -16,7 +16,7 @@ constexpr double kDefectsForEachBox = 150;  ///< Handing it out and taking its a
 constexpr double kDefectsForTicks = 800;    ///< Waiting for neighbours, if time is cut.
 constexpr double kSliceWork = 1.3;          ///< For each defect, if time is cut.
 /// Clusters span thinner slices too often, and each tick's news must then pass through several.
-constexpr Round kLeastSliceRounds = 12;
+constexpr Round kLeastSliceRounds = 15;
 
 }  // namespace
 
