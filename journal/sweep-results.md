@@ -57,4 +57,5 @@ Failed shots are appended, with their length in the tallies, since rewriting a t
 
 It was the slowest point's time at its present speed. Streams without a clock share the cluster, so the last one speeds up as
 others end, and the estimate was up to eight times too long. Their work is now summed, in defects and rounds. That is too short if
-one stream can't use the whole cluster.
+one stream can't use the whole cluster. On four cores, seven small points and one of 6.7 times their shots were estimated at 27 s
+after 9 s, and took 30.

@@ -48,8 +48,8 @@ def test_no_line_joins_shot_lengths_or_decoders() -> None:
     }
     by_distance = [point(d, 0.1, rounds=times * d) for d in (3, 5, 9) for times in (1, 3)]
     assert curves(error_rate_figure("", by_distance).axes[0]) == {
-        "rounds = 1 d, ours": [3, 5, 9],
-        "rounds = 3 d, ours": [3, 5, 9],
+        "rounds = 1 d": [3, 5, 9],
+        "rounds = 3 d": [3, 5, 9],
     }
 
 
@@ -76,7 +76,7 @@ def test_files_are_plotted_against_their_metadata() -> None:
         for p in (0.01, 0.02)
     ]
     (axes,) = error_rate_figure("", points).axes
-    assert (axes.get_xlabel(), axes.get_title()) == ("p", "b = X")
+    assert (axes.get_xlabel(), axes.get_title()) == ("p", "b = X, ours")
     assert list(curves(axes).values()) == 3 * [[0.01, 0.02]]
 
 

@@ -110,11 +110,13 @@ class Analysis:
             "points": [_point_summary(point) for point in sorted(self.points, key=_reading_order)],
         }
 
-    def save(self, out: Path) -> None:
+    def save(self, out: Path, *, only_fits: bool = False) -> None:
         out.mkdir(parents=True, exist_ok=True)
         (out / "analysis.json").write_text(json.dumps(self.summary(), indent=1) + "\n")
-        _save_figures(out / "against_noise", self.against_noise, _draw_crossings)
-        _save_figures(out / "against_distance", self.against_distance, _draw_slopes)
+        crossings = [fitted for fitted in self.against_noise if fitted.fits or not only_fits]
+        slopes = [fitted for fitted in self.against_distance if fitted.fits or not only_fits]
+        _save_figures(out / "against_noise", crossings, _draw_crossings)
+        _save_figures(out / "against_distance", slopes, _draw_slopes)
 
 
 def _basis_of(fit: Threshold | Suppression) -> dict[str, Any]:
@@ -186,11 +188,11 @@ def _save_figures(
     stem: Path, group: Sequence[FittedPanel[Fit]], draw: Callable[[Axes, FittedPanel[Fit]], None]
 ) -> None:
     """A PDF with a page for each panel, and a PNG with all of them. Those with fits come first."""
-    drawable = [
-        f for f in group if any(p.estimate("shot") for curve in f.panel.curves.values() for p in curve)
-    ]
+    drawable = [f for f in group if any(p.estimate("shot") for c in f.panel.curves.values() for p in c)]
     shown = sorted(drawable, key=lambda fitted: not fitted.fits)[: plots.MOST_PANELS]
     if not shown:
+        for stale in (".pdf", ".png"):
+            stem.with_suffix(stale).unlink(missing_ok=True)
         return
     overview, all_axes = plots.make_axes(len(shown))
     with (
@@ -268,7 +270,7 @@ def _after_sweep(out: Path) -> None:
     analysis = Analysis(read_points([out]))
     summary = analysis.summary()
     if summary["thresholds"] or summary["suppression"]:
-        analysis.save(out / "analysis")
+        analysis.save(out / "analysis", only_fits=True)
         print("\n".join(_fits_text(summary, _LINES_AFTER_A_SWEEP)))
 
 

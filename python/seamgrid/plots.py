@@ -61,6 +61,8 @@ def _file_labels(points: Sequence[Point]) -> dict[Point, str]:
 
 def _draw_curve(axes: Axes, xs: dict[Point, Any], unit: str, label: str, **style: Any) -> None:
     rates = {point: rate for point in xs if (rate := point.estimate(unit))}
+    if not rates:
+        return
     # Users may repeat a setting. The line takes the best measured, and the others are dots.
     best = [max(alike, key=lambda point: point.shots) for alike in grouped(rates, xs.get).values()]
     others = [point for point in rates if point not in best and point.errors > 0]
@@ -100,8 +102,10 @@ def draw_panel(axes: Axes, panel: Panel, unit: str) -> dict[str, Any]:
             0.85 * settings.index(setting_of[label]) / max(len(settings) - 1, 1)
         )
         style = {"color": colors[label], "linestyle": line if is_numeric else "none", "marker": marker}
-        _draw_curve(axes, {point: xs[point] for point in curve}, unit, label, **style)
-    axes.set_title(_literal(textwrap.fill(panel.title, 60)), fontsize="medium")
+        shown = label if len(decoders) > 1 or not setting_of[label] else setting_of[label].removesuffix(", ")
+        _draw_curve(axes, {point: xs[point] for point in curve}, unit, shown, **style)
+    title = ", ".join(filter(None, [panel.title, decoders[0] if len(decoders) == 1 else ""]))
+    axes.set_title(_literal(textwrap.fill(title, 60)), fontsize="medium")
     axes.set(
         xlabel=_literal(_AXIS_LABELS.get(panel.x, panel.x)), ylabel=f"logical errors per {unit}", yscale="log"
     )
@@ -114,7 +118,9 @@ def draw_panel(axes: Axes, panel: Panel, unit: str) -> dict[str, Any]:
         axes.set_xticks(ticks, [f"{tick:g}" for tick in ticks])
         axes.xaxis.set_minor_formatter(NullFormatter())
     axes.grid(alpha=0.3)
-    axes.legend(fontsize="x-small", ncols=1 + len(panel.curves) // 12)
+    is_crowded = len(panel.curves) > 12
+    legend = axes.legend(fontsize=4 if is_crowded else "x-small", ncols=1 + is_crowded, framealpha=0.6)
+    legend.set_in_layout(False)
     return colors
 
 
