@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+import tomllib
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -44,6 +45,8 @@ class Traffic:
         draw_samples(self.folder, seed)
 
     def begin(self, workload: Path, scale: float) -> None:
+        if tomllib.loads(self._cluster_file.read_text()).get("credentials"):
+            seamgrid("user", "add", HOG, "--out", self._directory / HOG, "--cluster", self._cluster_file)
         seamgrid("user", "limit", HOG, "--unread_mib", 1, "--cluster", self._cluster_file)
         flags = ("--cluster", self._cluster_file, "--scale", scale, "--seconds", 10**6, "--seed", self._seed)
         self._spawn("sweep", PROGRAM, "sweep", workload, "--out", self._directory / "sweep", *flags)
