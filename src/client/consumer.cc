@@ -118,6 +118,7 @@ void ConsumerHandle::confirm(Cursor cursor) {
   }
   confirmed_ = at;
   confirms_++;
+  last_taken_ = Clock::now();
   roundlog::SavedCursor saved{{at, first_needed_round(model_->windowing(), at)},
                               Blob(std::move(cursor.state))};
   thread_.post([this, saved = std::move(saved)]() mutable { core_->confirm(std::move(saved)); });

@@ -143,6 +143,7 @@ void ProducerHandle::take(const std::deque<RoundBatch>& batches, uint64_t held_b
 void ProducerHandle::send(const RoundBatch& batch, ProducerCore::Code code) {
   last_ = batch.extent;
   abandoned_ = false;
+  last_taken_ = Clock::now();
   taken_cost_ += ProducerCore::cost_of(batch);
   window_->add(ProducerCore::cost_of(batch));
   thread_.post([this, batch = batch, code]() mutable {

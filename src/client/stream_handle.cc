@@ -73,10 +73,11 @@ void StreamHandle::save() {
   const bool hurried = start - gave_up < kGivingUpLasts;
   Lock lock(mutex_);
   Unsaved left = unsaved();
+  const Time hurried_until = std::max(gave_up, last_taken_) + kAfterGivingUp;
   lock.unlock();
   const auto done = [&, goal = left.taken] { return left.what.empty() || left.saved >= goal; };
-  for (Duration timeout = hurried ? gave_up + kAfterGivingUp - start : kSaveTimeout;
-       !done() && left.obstacle.empty(); timeout = kSaveTimeout) {
+  for (Duration timeout = hurried ? hurried_until - start : kSaveTimeout; !done() && left.obstacle.empty();
+       timeout = kSaveTimeout) {
     const auto changed = [&, before = left.saved] {
       left = unsaved();
       return left.saved != before || done() || !left.obstacle.empty();

@@ -64,6 +64,7 @@ class StreamHandle : public std::enable_shared_from_this<StreamHandle> {
   ClientThread& thread_;
   ChangeSignal changed_;  ///< The loop notifies it after each new status.
   std::mutex mutex_;      ///< Among users' threads only. It guards all that they change, in subclasses too.
+  Time last_taken_;       ///< When the user last gave it anything to save.
 
  private:
   // These are called with the lock.
