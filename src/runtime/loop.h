@@ -8,7 +8,8 @@
 
 namespace seamgrid {
 
-/// Calls its task at the time that was last set. Destroying it cancels that, even from inside the task.
+/// Calls its task at the time that was last set. Destroying it cancels that, even from inside the task. It
+/// must not outlive its loop.
 class Timer {
  public:
   virtual ~Timer() = default;

@@ -14,31 +14,36 @@ namespace {
 /// So that a flood of messages can't starve the posted tasks.
 constexpr int kMostHandlersInARow = 64;
 
-class AsioTimer final : public Timer {
+}  // namespace
+
+/// Asio's timers cost two system calls and an interrupt each. These cost none while the loop is on a clock.
+class AsioLoop::ListedTimer final : public Timer {
  public:
-  AsioTimer(asio::io_context& io, Loop::Task task)
-      : timer_(io), state_(std::make_shared<State>(State{std::move(task)})) {}
+  ListedTimer(AsioLoop& loop, Task task)
+      : timers_(loop.timers_), task_(std::make_shared<Task>(std::move(task))) {}
+  ListedTimer(const ListedTimer&) = delete;
+  ListedTimer& operator=(const ListedTimer&) = delete;
+  ~ListedTimer() override { unset(); }
 
   void set(Time due) override {
-    timer_.expires_at(due);
-    // Asio can't cancel a handler that is already due.
-    timer_.async_wait([weak = std::weak_ptr(state_), setting = ++state_->setting](std::error_code) {
-      const std::shared_ptr<State> state = weak.lock();
-      if (state && state->setting == setting) state->task();
-    });
+    unset();
+    place_ = timers_.emplace(due, this);
+  }
+  void fire() {
+    unset();
+    const std::shared_ptr<Task> task = task_;  // It may destroy this.
+    (*task)();
   }
 
  private:
-  struct State {
-    Loop::Task task;
-    uint64_t setting = 0;
-  };
+  void unset() {
+    if (place_) timers_.erase(*std::exchange(place_, std::nullopt));
+  }
 
-  asio::steady_timer timer_;
-  const std::shared_ptr<State> state_;
+  Timers& timers_;
+  const std::shared_ptr<Task> task_;
+  std::optional<Timers::iterator> place_;
 };
-
-}  // namespace
 
 struct AsioLoop::Inbox {
   void post(Task task) {
@@ -64,8 +69,15 @@ struct AsioLoop::Reactor {
     while (count < kMostHandlersInARow && io.poll_one() != 0) count++;
     is_drained = count < kMostHandlersInARow;
   }
+  /// Ends a wait of `io` at this time.
+  void wake_at(Time time) {
+    if (alarm.expiry() == time) return;
+    alarm.expires_at(time);
+    alarm.async_wait([](std::error_code) {});
+  }
 
   asio::io_context io{1};
+  asio::steady_timer alarm{io};
   Doorbell::Watch watch;
   bool is_drained = true;  ///< By the last `poll`.
 };
@@ -82,7 +94,7 @@ asio::io_context& AsioLoop::io() { return reactor_->io; }
 void AsioLoop::post(Task task) { inbox_->post(std::move(task)); }
 
 std::unique_ptr<Timer> AsioLoop::make_timer(Task task) {
-  return std::make_unique<AsioTimer>(reactor_->io, std::move(task));
+  return std::make_unique<ListedTimer>(*this, std::move(task));
 }
 
 void AsioLoop::offload(Task work, Task then) {
@@ -102,17 +114,28 @@ void AsioLoop::run() {
     if (least_period_ != Duration()) {
       std::this_thread::sleep_until(start + least_period_);
     } else if (!stopped_ && deferred_.empty()) {
-      inbox_->asleep = true;
-      if (inbox_->tasks.empty()) reactor_->io.run_one();
-      inbox_->asleep = false;
+      sleep();
     }
   }
 }
 
+void AsioLoop::sleep() {
+  if (!timers_.empty()) {
+    if (timers_.begin()->first <= Clock::now()) return;
+    reactor_->wake_at(timers_.begin()->first);
+  }
+  inbox_->asleep = true;
+  if (inbox_->tasks.empty()) reactor_->io.run_one();
+  inbox_->asleep = false;
+}
+
 void AsioLoop::turn() {
-  reactor_->poll();
-  const size_t posted = inbox_->tasks.pop_all([](const Task& task) { task(); });
-  if (deferred_.empty() && posted == 0) return;
+  reactor_->poll();  // First, so that no timeout overlooks an answer that has come.
+  size_t tasks = inbox_->tasks.pop_all([](const Task& task) { task(); });
+  for (const Time now = Clock::now(); !timers_.empty() && timers_.begin()->first <= now; tasks++) {
+    timers_.begin()->second->fire();
+  }
+  if (deferred_.empty() && tasks == 0) return;
   while (!deferred_.empty()) {
     for (const Task& task : std::exchange(deferred_, {})) task();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "net/connection.h"
@@ -32,12 +33,17 @@ class AsioLoop final : public Loop {
  private:
   struct Inbox;
   struct Reactor;
+  class ListedTimer;
+  using Timers = std::multimap<Time, ListedTimer*>;
 
   void turn();
+  /// Until there is anything to do.
+  void sleep();
 
   Duration least_period_{};
   const std::shared_ptr<Inbox> inbox_;  ///< Shared with offloaded work, which may outlive the loop.
   const std::unique_ptr<Reactor> reactor_;
+  Timers timers_;  ///< Those that are set.
   std::vector<Task> deferred_;
   bool stopped_ = false;
 };
