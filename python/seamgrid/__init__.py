@@ -9,7 +9,7 @@ from importlib import import_module
 from typing import TYPE_CHECKING
 
 _NAMES_BY_MODULE = {
-    "_core": ("RULE_VERSION", "Error", "ShotSealed"),
+    "_core": ("RULE_VERSION", "Error", "ShotSealed", "__version__"),
     "cluster": ("Cluster",),
     "consumer": ("Consumer", "Correction", "Cursor", "Predictions"),
     "decoder": ("Decoder", "Matching"),
@@ -21,6 +21,7 @@ if TYPE_CHECKING:
     from seamgrid._core import RULE_VERSION as RULE_VERSION
     from seamgrid._core import Error as Error
     from seamgrid._core import ShotSealed as ShotSealed
+    from seamgrid._core import __version__ as __version__
     from seamgrid.cluster import Cluster as Cluster
     from seamgrid.consumer import Consumer as Consumer
     from seamgrid.consumer import Correction as Correction

@@ -12,7 +12,7 @@ def as_bytes(values: ArrayLike, *, dimensions: int | None = None) -> NDArray[np.
     if dimensions is not None and array.ndim != dimensions:
         expected = "one shot" if dimensions == 1 else "a row for each shot"
         raise Error(f"the array has shape {array.shape}, but should have {dimensions} dimensions: {expected}")
-    if array.dtype in (np.bool_, np.uint8):
+    if array.dtype.char in "?B":
         return np.ascontiguousarray(array).view(np.uint8)
     if array.dtype.kind not in "iuf" or not np.all((array >= 0) & (array <= 255) & (array % 1 == 0)):
         raise Error(f"the array holds {array.dtype} values that are neither bits nor bytes")

@@ -1,17 +1,18 @@
 """Decoding whole shots, with PyMatching's methods."""
 
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Literal, Self, overload
 
 import numpy as np
 import stim
 from numpy.typing import ArrayLike, NDArray
 
 from seamgrid import _core
-from seamgrid._arrays import as_bytes, packing, unpack
+from seamgrid._arrays import as_bytes, packing
+from seamgrid._graph import Graph
+from seamgrid._graph_methods import GraphMethods
+from seamgrid.circuits import error_model
 from seamgrid.model import Model
 
 
@@ -27,8 +28,11 @@ def _choose_rule(rule: str | None, enable_correlations: bool | None) -> str:
     return rule.lower()
 
 
-class Decoder:
+class Decoder(GraphMethods):
     """Decodes whole shots in this process, or on a cluster.
+
+    It is made from a `Model`, a Stim circuit or error model, or a check matrix with the further arguments of
+    `from_check_matrix`. Or it starts empty, for `add_edge`.
 
     `rule` is "plain", "correlated" (the default) or "accurate". `enable_correlations=False` picks "plain".
 
@@ -39,22 +43,32 @@ class Decoder:
 
     def __init__(
         self,
-        model: Model,
-        *,
+        model: Any = None,
+        *of_matrix: Any,
         rule: str | None = None,
         enable_correlations: bool | None = None,
         cluster_file: str | os.PathLike[str] | None = None,
+        **named_of_matrix: Any,
     ) -> None:
-        if not isinstance(model, Model):
+        if isinstance(model, stim.Circuit):
+            model = error_model(model)
+        if model is not None and not isinstance(model, Model | stim.DetectorErrorModel | str):
+            super().__init__(Graph.from_check_matrix(model, *of_matrix, **named_of_matrix))
+        elif of_matrix or named_of_matrix:
             raise TypeError(
-                f"expected a seamgrid.Model, but got {type(model).__name__}; use from_detector_error_model"
+                f"unexpected arguments {[*of_matrix, *named_of_matrix]}: only a check matrix has more"
             )
-        self.model = model
+        elif model is None or isinstance(model, Model):
+            super().__init__(model or Graph())
+        else:
+            text = str(model)
+            super().__init__(Model.from_detector_error_model(text), text)
         self.rule = _choose_rule(rule, enable_correlations)
-        self._cluster_file = cluster_file
+        self._cluster_file = None if cluster_file is None else Path(cluster_file).absolute()
         self._idle_engines: dict[str, list[_core.Engine]] = {}
-        with self._engine(None):
-            pass  # The first call to decode shouldn't pay for the tables.
+        if not self._is_from_graph:  # The first call to decode shouldn't pay for the tables.
+            idle, engine = self._take_engine(None)
+            idle.append(engine)
 
     @classmethod
     def from_detector_error_model(
@@ -64,7 +78,9 @@ class Decoder:
         rule: str | None = None,
         enable_correlations: bool | None = None,
     ) -> Self:
-        return cls(Model.from_detector_error_model(model), rule=rule, enable_correlations=enable_correlations)
+        if not isinstance(model, stim.DetectorErrorModel | str):
+            raise TypeError(f"expected a stim.DetectorErrorModel or its text, but got {type(model).__name__}")
+        return cls(model, rule=rule, enable_correlations=enable_correlations)
 
     @classmethod
     def from_detector_error_model_file(
@@ -74,15 +90,17 @@ class Decoder:
         rule: str | None = None,
         enable_correlations: bool | None = None,
     ) -> Self:
-        return cls(
+        decoder = cls(
             Model.from_detector_error_model_file(dem_path), rule=rule, enable_correlations=enable_correlations
         )
+        decoder._source = Path(dem_path).absolute()
+        return decoder
 
     @classmethod
     def from_stim_circuit(
         cls, circuit: stim.Circuit, *, rule: str | None = None, enable_correlations: bool | None = None
     ) -> Self:
-        return cls(Model.from_stim_circuit(circuit), rule=rule, enable_correlations=enable_correlations)
+        return cls(error_model(circuit), rule=rule, enable_correlations=enable_correlations)
 
     @classmethod
     def from_stim_circuit_file(
@@ -95,57 +113,142 @@ class Decoder:
         circuit = stim.Circuit(Path(stim_circuit_path).read_text(encoding="utf-8-sig"))
         return cls.from_stim_circuit(circuit, rule=rule, enable_correlations=enable_correlations)
 
-    @property
-    def num_detectors(self) -> int:
-        return self.model.num_detectors
+    @classmethod
+    def from_check_matrix(cls, check_matrix: Any, *arguments: Any, **options: Any) -> Self:
+        """As in PyMatching: each column is an edge. The matrix may be dense or sparse.
 
-    @property
-    def num_fault_ids(self) -> int:
-        """PyMatching's name for the number of observables."""
-        return self.model.num_observables
+        The arguments are `weights`, `error_probabilities`, `repetitions`, `timelike_weights` and
+        `measurement_error_probabilities`. The options are those, the decoder's own, `faults_matrix`,
+        `merge_strategy` and `use_virtual_boundary_node`.
+        """
+        return cls(check_matrix, *arguments, **options)
 
-    def decode(self, syndrome: ArrayLike, *, enable_correlations: bool | None = None) -> NDArray[np.uint8]:
-        """The predicted observables of one shot, given a bit for each detector."""
-        shots = as_bytes(syndrome, dimensions=1)[np.newaxis]
-        return self.decode_batch(shots, enable_correlations=enable_correlations).reshape(-1)
+    @overload
+    def decode(
+        self,
+        syndrome: ArrayLike,
+        *,
+        return_weight: Literal[False] = ...,
+        enable_correlations: bool | None = ...,
+    ) -> NDArray[np.uint8]: ...
+    @overload
+    def decode(
+        self, syndrome: ArrayLike, *, return_weight: Literal[True], enable_correlations: bool | None = ...
+    ) -> tuple[NDArray[np.uint8], float]: ...
+    def decode(
+        self, syndrome: ArrayLike, *, return_weight: bool = False, enable_correlations: bool | None = None
+    ) -> Any:
+        """The predicted observables of one shot, given a bit for each detector.
 
+        The weight is the sum over the correction's edges, as they weigh before any correlations.
+        """
+        if return_weight or self._is_from_graph:
+            rows = self._one_row(syndrome)
+            predictions, weights = self._decode_rows(rows, False, False, return_weight, enable_correlations)
+            return (predictions[0], float(weights[0])) if return_weight else predictions[0]
+        events = as_bytes(syndrome, dimensions=1)
+        idle, engine = self._take_engine(enable_correlations)
+        prediction = engine.predict_one(events)
+        idle.append(engine)
+        return prediction
+
+    @overload
     def decode_batch(
         self,
         shots: ArrayLike,
         *,
+        return_weights: Literal[False] = ...,
+        bit_packed_shots: bool = ...,
+        bit_packed_predictions: bool = ...,
+        enable_correlations: bool | None = ...,
+    ) -> NDArray[np.uint8]: ...
+    @overload
+    def decode_batch(
+        self,
+        shots: ArrayLike,
+        *,
+        return_weights: Literal[True],
+        bit_packed_shots: bool = ...,
+        bit_packed_predictions: bool = ...,
+        enable_correlations: bool | None = ...,
+    ) -> tuple[NDArray[np.uint8], NDArray[np.float64]]: ...
+    def decode_batch(
+        self,
+        shots: ArrayLike,
+        *,
+        return_weights: bool = False,
         bit_packed_shots: bool = False,
         bit_packed_predictions: bool = False,
         enable_correlations: bool | None = None,
-    ) -> NDArray[np.uint8]:
+    ) -> Any:
         """A row of predicted observables for each row of detection events. Packed bits are little-endian."""
         rows = as_bytes(shots, dimensions=2)
-        count = self.model.num_observables
-        predictions = np.empty((len(rows), (count + 7) // 8), np.uint8)
-        with self._engine(enable_correlations) as engine:
-            engine.predict(rows, packing(bit_packed=bit_packed_shots), predictions)
-        return predictions if bit_packed_predictions else unpack(predictions, count)
+        if self._is_from_graph:
+            rows, bit_packed_shots = self._graph.events_of(rows, bit_packed=bit_packed_shots), False
+        decoded = self._decode_rows(
+            rows, bit_packed_shots, bit_packed_predictions, return_weights, enable_correlations
+        )
+        return decoded if return_weights else decoded[0]
 
     def decode_to_edges_array(
         self, syndrome: ArrayLike, *, enable_correlations: bool | None = None
     ) -> NDArray[np.int64]:
         """One shot's correction, as sorted rows of two detectors. The second is -1 for the boundary."""
-        with self._engine(enable_correlations) as engine:
-            return engine.edges(as_bytes(syndrome, dimensions=1)[np.newaxis])
+        row = self._one_row(syndrome)
+        idle, engine = self._take_engine(enable_correlations)
+        (edges,) = engine.edges(row, packing(bit_packed=False))
+        idle.append(engine)
+        return edges
 
-    @contextmanager
-    def _engine(self, enable_correlations: bool | None) -> Iterator[_core.Engine]:
-        """An engine that no other thread is using."""
+    def _one_row(self, syndrome: ArrayLike) -> NDArray[np.uint8]:
+        if not self._is_from_graph:
+            return as_bytes(syndrome, dimensions=1)[np.newaxis]
+        events = as_bytes(syndrome)
+        if events.shape[1:] == (
+            self._graph.repetitions,
+        ):  # A row for each check, and a column for each time.
+            events = events.T.reshape(-1)
+        return self._graph.events_of(as_bytes(events, dimensions=1)[np.newaxis], bit_packed=False)
+
+    def _decode_rows(
+        self,
+        rows: NDArray[np.uint8],
+        packed_rows: bool,
+        packs: bool,
+        weighs: bool,
+        enable_correlations: bool | None,
+    ) -> tuple[NDArray[np.uint8], NDArray[np.float64]]:
+        """The predictions, and the weights if it `weighs`."""
+        idle, engine = self._take_engine(enable_correlations)
+        given = packing(bit_packed=packed_rows)
+        predicts = not self._is_from_graph or self._decodable.has_observables
+        corrections = engine.edges(rows, given) if weighs or not predicts else []
+        if predicts:
+            predictions = engine.predict(rows, given, packing(bit_packed=packs))
+        else:
+            faults = [self._decodable.faults_of(edges) for edges in corrections]
+            predictions = np.array(faults, np.uint8).reshape(len(rows), self.num_fault_ids)
+            predictions = np.packbits(predictions, axis=1, bitorder="little") if packs else predictions
+        idle.append(engine)
+        return predictions, np.array([self._decodable.weight_of(edges) for edges in corrections if weighs])
+
+    def _take_engine(self, enable_correlations: bool | None) -> tuple[list[_core.Engine], _core.Engine]:
+        """An engine that no other thread is using, and the list to put it back in.
+
+        After an exception it must not go back, since a stream may have been left in mid-batch.
+        """
         rule = self.rule
         if enable_correlations is not None and enable_correlations == (rule == "plain"):
             rule = _choose_rule(None, enable_correlations)
         idle = self._idle_engines.setdefault(rule, [])
         try:
-            engine = idle.pop()
+            return idle, idle.pop()
         except IndexError:
-            engine = _core.Engine(self.model._compiled, rule, self._cluster_file)
-        yield engine
-        # After an exception it isn't kept, since a stream may have been left in mid-batch.
-        idle.append(engine)
+            return idle, _core.Engine(self.model._compiled, rule, self._cluster_file)
+
+    def _on_graph_changed(self) -> None:
+        super()._on_graph_changed()
+        self._idle_engines = {}
 
     def __getstate__(self) -> dict[str, Any]:
         return {**vars(self), "_idle_engines": {}}

@@ -6,6 +6,7 @@ find_package(nanobind CONFIG REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 nanobind_add_module(_core NOMINSIZE NB_SUPPRESS_WARNINGS ${sources})
+target_compile_definitions(_core PRIVATE SEAMGRID_VERSION="${PROJECT_VERSION}")
 target_link_libraries(_core PRIVATE sg_offline sg_sweep)
 
 if(SKBUILD)

@@ -9,25 +9,30 @@
 
 namespace seamgrid {
 
-BitRows::BitRows(const ByteRows& rows, Packing packing, uint64_t bits) : rows_(rows), packing_(packing) {
-  if (packing == Packing::kOneBitAByte && rows.shape(1) != bits) {
+BitRows::BitRows(const uint8_t* data, size_t rows, size_t width, Packing packing, uint64_t bits)
+    : data_(data), rows_(rows), width_(width), packing_(packing) {
+  if (packing == Packing::kOneBitAByte && width != bits) {
     throw Error(
         "a shot has {} bits, but the model has {} detectors; is it bit-packed, or are observables appended?",
-        rows.shape(1), bits);
+        width, bits);
   }
-  if (packing == Packing::kEightBitsAByte && rows.shape(1) != (bits + 7) / 8) {
-    throw Error("a bit-packed shot has {} bytes, but the model's {} detectors take {}", rows.shape(1), bits,
+  if (packing == Packing::kEightBitsAByte && width != (bits + 7) / 8) {
+    throw Error("a bit-packed shot has {} bytes, but the model's {} detectors take {}", width, bits,
                 (bits + 7) / 8);
   }
 }
 
 ByteView BitRows::row(size_t index, Bytes& scratch) const {
-  const ByteView bytes(rows_.data() + index * rows_.shape(1), rows_.shape(1));
+  const ByteView bytes(data_ + index * width_, width_);
   if (packing_ == Packing::kEightBitsAByte) return bytes;
   scratch.resize((bytes.size() + 7) / 8);
   if (!pack_bits(bytes, 0, scratch))
     throw Error("row {} has values other than 0 and 1; is it bit-packed?", index);
   return scratch;
+}
+
+void append_bits(ByteView bits, size_t count, Bytes& out) {
+  for (size_t bit = 0; bit < count; bit++) out.push_back(bit_at(bits, bit));
 }
 
 }  // namespace seamgrid
@@ -46,6 +51,7 @@ NB_MODULE(_core, module) {
     }
   });
 
+  module.attr("__version__") = SEAMGRID_VERSION;
   module.attr("RULE_VERSION") = kRuleVersion;
   nb::list rules;
   for (const Rule rule : kRules) rules.append(rule_name(rule));

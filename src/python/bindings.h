@@ -32,16 +32,23 @@ class BitRows {
   enum class Packing : uint8_t { kOneBitAByte, kEightBitsAByte };
 
   /// Throws `Error` unless each row has `bits` bits. `rows` must outlive it.
-  BitRows(const ByteRows& rows, Packing packing, uint64_t bits);
+  BitRows(const ByteRows& rows, Packing packing, uint64_t bits)
+      : BitRows(rows.data(), rows.shape(0), rows.shape(1), packing, bits) {}
+  BitRows(const uint8_t* data, size_t rows, size_t width, Packing packing, uint64_t bits);
 
-  size_t size() const { return rows_.shape(0); }
+  size_t size() const { return rows_; }
   /// A view of the array or of `scratch`. Throws `Error` for a byte that is no bit.
   ByteView row(size_t index, Bytes& scratch) const;
 
  private:
-  const ByteRows& rows_;
+  const uint8_t* data_;
+  size_t rows_;
+  size_t width_;
   Packing packing_;
 };
+
+/// Unpacks the first `count` bits to a byte each.
+void append_bits(ByteView bits, size_t count, Bytes& out);
 
 /// An array that owns the items, seen as numbers of another type.
 template <class Number, class Item>

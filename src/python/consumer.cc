@@ -174,8 +174,7 @@ class PartConsumer {
   }
 
   void append_observables(const Parts& batch, size_t part, Bytes& out) const {
-    const ByteView bits = observables_of(batch, part);
-    for (uint32_t bit = 0; bit < model_.observable_count(); bit++) out.push_back(bit_at(bits, bit));
+    append_bits(observables_of(batch, part), model_.observable_count(), out);
   }
 
   nb::bytes receipt_of(const Parts& batch, size_t part) const {

@@ -14,55 +14,79 @@
 namespace seamgrid {
 namespace {
 
-using PredictionRows = nb::ndarray<uint8_t, nb::ndim<2>, nb::c_contig, nb::device::cpu>;
+using Events = nb::ndarray<const uint8_t, nb::ndim<1>, nb::c_contig, nb::device::cpu>;
+using Packing = BitRows::Packing;
 
 /// An `Engine` for arrays. Python gives it to one thread at a time.
 class ArrayEngine {
  public:
   ArrayEngine(const Model& model, std::string_view rule, const std::optional<Path>& cluster_file)
       : model_(model),
+        detectors_(whole_shot_detectors(model)),
         engine_(make_engine(model, {.rule = parse_rule(rule),
                                     .cluster_file = cluster_file.value_or(Path()),
                                     .check_interrupt = check_interrupt})) {}
 
-  /// Fills `predictions` with packed observables.
-  void predict(const ByteRows& detectors, BitRows::Packing packing, const PredictionRows& predictions) {
-    const size_t width = (model_.observable_count() + 7) / 8;
-    SG_CHECK(predictions.shape(0) == detectors.shape(0) && predictions.shape(1) == width);
-    decode(detectors, packing, {}, [&](size_t row, const Shot& shot) {
-      std::copy_n(bits_of(shot.observables).begin(), width, predictions.data() + row * width);
-    });
+  auto predict(const ByteRows& detectors, Packing given, Packing wanted) {
+    const size_t count = model_.observable_count();
+    const size_t width = wanted == Packing::kOneBitAByte ? count : (count + 7) / 8;
+    return to_array<uint8_t>(predictions(BitRows(detectors, given, detectors_), wanted),
+                             {detectors.shape(0), width});
   }
 
-  PairArray edges(const ByteRows& detectors) {
-    std::vector<DetectorPair> pairs;
-    decode(detectors, BitRows::Packing::kOneBitAByte, {.wants_edges = true}, [&](size_t, const Shot& shot) {
-      append_detector_pairs(model_, model_.source_length(), 0, shot.corrections, pairs);
+  auto predict_one(const Events& events) {
+    const BitRows row(events.data(), 1, events.size(), Packing::kOneBitAByte, detectors_);
+    return to_array<uint8_t>(predictions(row, Packing::kOneBitAByte));
+  }
+
+  nb::list edges(const ByteRows& detectors, Packing given) {
+    std::vector<std::vector<DetectorPair>> of_shots;
+    decode(BitRows(detectors, given, detectors_), true, [&](const Shot& shot) {
+      append_detector_pairs(model_, model_.source_length(), 0, shot.corrections, of_shots.emplace_back());
     });
-    return to_array(std::move(pairs));
+    nb::list arrays;
+    for (auto& pairs : of_shots) arrays.append(to_array(std::move(pairs)));
+    return arrays;
   }
 
  private:
+  Bytes predictions(const BitRows& rows, Packing packing) {
+    const uint32_t count = model_.observable_count();
+    Bytes out;
+    decode(rows, false, [&](const Shot& shot) {
+      const ByteView bits = bits_of(shot.observables).first((count + 7) / 8);
+      packing == Packing::kOneBitAByte ? append_bits(bits, count, out)
+                                       : void(out.insert(out.end(), bits.begin(), bits.end()));
+    });
+    return out;
+  }
+
   template <class OnShot>
-  void decode(const ByteRows& detectors, BitRows::Packing packing, const Shot& blank, const OnShot& on_shot) {
-    const BitRows rows(detectors, packing, whole_shot_detectors(model_));
+  void decode(const BitRows& rows, bool wants_edges, const OnShot& on_shot) {
     const GilReleased released;
-    std::vector<Shot> shots(std::min(engine_->batch_size(), rows.size()), blank);
-    std::vector<Bytes> scratch(shots.size());
-    for (size_t first = 0; first < rows.size(); first += shots.size()) {
-      shots.resize(std::min(shots.size(), rows.size() - first));
-      for (size_t at = 0; at < shots.size(); at++) shots[at].detectors = rows.row(first + at, scratch[at]);
+    const size_t most = std::min(engine_->batch_size(), rows.size());
+    shots_.resize(std::max(shots_.size(), most));
+    scratch_.resize(shots_.size());
+    for (size_t first = 0; first < rows.size(); first += most) {
+      const std::span<Shot> shots = std::span(shots_).first(std::min(most, rows.size() - first));
+      for (size_t at = 0; at < shots.size(); at++) {
+        shots[at].detectors = rows.row(first + at, scratch_[at]);
+        shots[at].wants_edges = wants_edges;
+      }
       engine_->decode(shots);
       for (size_t at = 0; at < shots.size(); at++) {
         if (!shots[at].is_explained) throw Error("row {}: {}", first + at, kUnexplained);
-        on_shot(first + at, shots[at]);
+        on_shot(shots[at]);
       }
       check_interrupt();
     }
   }
 
-  Model model_;
-  std::unique_ptr<Engine> engine_;
+  const Model model_;
+  const uint64_t detectors_;
+  const std::unique_ptr<Engine> engine_;
+  std::vector<Shot> shots_;  ///< These two are kept for their memory.
+  std::vector<Bytes> scratch_;
 };
 
 }  // namespace
@@ -71,7 +95,8 @@ void bind_engine(nb::module_& module) {
   nb::class_<ArrayEngine>(module, "Engine")
       .def(nb::init<const Model&, std::string_view, const std::optional<Path>&>(), nb::arg(), nb::arg(),
            nb::arg().none(), WithoutGil())
-      .def("predict", &ArrayEngine::predict, nb::arg(), nb::arg(), nb::arg().noconvert())
+      .def("predict", &ArrayEngine::predict)
+      .def("predict_one", &ArrayEngine::predict_one)
       .def("edges", &ArrayEngine::edges);
 }
 

@@ -26,8 +26,7 @@ auto edge_observables(const Model& model,
   const std::span pairs(reinterpret_cast<const DetectorPair*>(edges.data()), edges.shape(0));
   Bytes flips;
   for (const Edge* edge : find_edges(model, shot_length, pairs)) {
-    const ByteView bits = bits_of(model.observables(edge->observables));
-    for (uint32_t bit = 0; bit < model.observable_count(); bit++) flips.push_back(bit_at(bits, bit));
+    append_bits(bits_of(model.observables(edge->observables)), model.observable_count(), flips);
   }
   return to_array<uint8_t>(std::move(flips), {pairs.size(), model.observable_count()});
 }

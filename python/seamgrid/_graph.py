@@ -1,0 +1,253 @@
+"""A matching graph as PyMatching's users build one: edge by edge, or from a check matrix."""
+
+import math
+import operator
+import statistics
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field, replace
+from typing import Any, Self
+
+import numpy as np
+import stim
+from numpy.typing import ArrayLike, NDArray
+
+from seamgrid._arrays import unpack
+from seamgrid._core import Error
+
+#: The second end of an edge to the boundary.
+BOUNDARY = -1
+#: A model takes no more observables. Further fault ids are found from each correction's edges.
+MAX_OBSERVABLES = 4096
+
+# Only the ratios of weights matter, but a model is compiled from probabilities. So the median becomes that of
+# a 1% error, and none is so heavy that its probability would round to 0 or 1.
+_MEDIAN_WEIGHT = math.log(99)
+_WEIGHT_RANGE = (-30, 600)
+
+
+@dataclass(frozen=True)
+class Edge:
+    fault_ids: frozenset[int]
+    weight: float
+    error_probability: float = -1  #: As in PyMatching, -1 if none was given. Decoding uses only the weight.
+
+
+def _weight(probability: float) -> float:
+    return math.log((1 - probability) / probability) if probability < 1 else -math.inf
+
+
+def _probability(weight: float) -> float:
+    return 1 / (1 + math.exp(min(weight, 700)))
+
+
+def _either(p: float, q: float) -> float:
+    """The chance that just one of two independent errors happens."""
+    return p + q - 2 * p * q
+
+
+def _merge_independent(old: Edge, new: Edge) -> Edge:
+    chances = (old.error_probability, new.error_probability)
+    weight = _weight(_either(_probability(old.weight), _probability(new.weight)))
+    return replace(old, weight=weight, error_probability=_either(*chances) if min(chances) >= 0 else -1)
+
+
+_MERGES: dict[str, Callable[[Edge, Edge], Edge]] = {
+    "independent": _merge_independent,
+    "smallest-weight": lambda old, new: new if new.weight < old.weight else old,
+    "keep-original": lambda old, _new: old,
+    "replace": lambda _old, new: new,
+}
+
+
+def ends(node1: int, node2: int) -> tuple[int, int]:
+    """An edge's key: its lower node first, but the boundary last."""
+    return (node1, node2) if node2 == BOUNDARY or 0 <= node1 < node2 else (node2, node1)
+
+
+def indices(values: int | Iterable[int] | None, what: str) -> list[int]:
+    listed = [] if values is None else list(values) if isinstance(values, Iterable) else [values]
+    numbers = [operator.index(value) for value in listed]
+    if min(numbers, default=0) < 0:
+        raise Error(f"{what} can't be negative, but one is {min(numbers)}")
+    return numbers
+
+
+def _columns(matrix: Any, name: str) -> tuple[int, list[list[int]]]:
+    """A binary matrix's number of rows, and the rows of each column's ones. It may be sparse."""
+    if hasattr(matrix, "tocsc"):
+        sparse = matrix.tocsc().tocoo()
+        sparse.sum_duplicates()
+        shape, rows, columns, values = sparse.shape, sparse.row, sparse.col, sparse.data
+    else:
+        dense = np.asarray(matrix)
+        if dense.ndim != 2:
+            raise Error(f"the {name} has shape {dense.shape}, but should have 2 dimensions")
+        shape, (rows, columns) = dense.shape, np.nonzero(dense)
+        values = dense[rows, columns]
+    if not np.isin(values, (0, 1)).all():
+        raise Error(f"the {name} has values other than 0 and 1")
+    ones: list[list[int]] = [[] for _ in range(shape[1])]
+    for row, column in zip(rows[values == 1].tolist(), columns[values == 1].tolist(), strict=True):
+        ones[column].append(row)
+    return shape[0], ones
+
+
+def _for_each(values: ArrayLike | None, default: float, count: int, name: str) -> list[float]:
+    array = np.asarray(default if values is None else values, float)
+    if array.shape not in ((), (count,)):
+        raise Error(f"{name} has shape {array.shape}, but should be one number or {count}")
+    return list(map(float, np.broadcast_to(array, count)))
+
+
+@dataclass
+class Graph:
+    edges: dict[tuple[int, int], Edge] = field(default_factory=dict)  #: By `ends`.
+    boundary: set[int] = field(default_factory=set)  #: Nodes that stand for the boundary.
+    num_nodes: int = 0
+    num_fault_ids: int = 0
+    repetitions: int = 1  #: Of a check matrix.
+
+    @classmethod
+    def from_detector_error_model(cls, model: stim.DetectorErrorModel) -> Self:
+        graph = cls(num_nodes=model.num_detectors, num_fault_ids=model.num_observables)
+        for error in model.flattened():
+            if error.type != "error" or (chance := error.args_copy()[0]) == 0:
+                continue
+            for piece in error.target_groups():
+                nodes: set[int] = set()
+                faults: set[int] = set()
+                for target in piece:
+                    (nodes if target.is_relative_detector_id() else faults).symmetric_difference_update(
+                        [target.val]
+                    )
+                if nodes:
+                    graph.add(sorted(nodes), Edge(frozenset(faults), _weight(chance), chance), "independent")
+        return graph
+
+    @classmethod
+    def from_check_matrix(
+        cls,
+        check_matrix: Any,
+        weights: ArrayLike | None = None,
+        error_probabilities: ArrayLike | None = None,
+        repetitions: int | None = None,
+        timelike_weights: ArrayLike | None = None,
+        measurement_error_probabilities: ArrayLike | None = None,
+        *,
+        faults_matrix: Any = None,
+        merge_strategy: str = "smallest-weight",
+        use_virtual_boundary_node: bool = False,
+    ) -> Self:
+        checks, columns = _columns(check_matrix, "check matrix")
+        count = len(columns)
+        num_fault_ids, faults = (
+            (count, [[column] for column in range(count)])
+            if faults_matrix is None
+            else _columns(faults_matrix, "faults matrix")
+        )
+        if len(faults) != count:
+            raise Error(f"the faults matrix has {len(faults)} columns, but the check matrix has {count}")
+        if repetitions is not None and repetitions < 1:
+            raise Error(f"repetitions is {repetitions}, but must be 1 or more")
+        nodes = checks * (repetitions or 1)
+        graph = cls(num_nodes=nodes, num_fault_ids=num_fault_ids, repetitions=repetitions or 1)
+        spacelike = map(
+            Edge,
+            map(frozenset, faults),
+            _for_each(weights, 1, count, "weights"),
+            _for_each(error_probabilities, -1, count, "error_probabilities"),
+        )
+        for column, (rows, edge) in enumerate(zip(columns, spacelike, strict=True)):
+            if len(rows) > 2:
+                raise Error(
+                    f"column {column} of the check matrix has {len(rows)} ones, but may have at most 2"
+                )
+            to_boundary = [nodes] if len(rows) == 1 and not use_virtual_boundary_node else []
+            graph.boundary.update(to_boundary)
+            for first in range(0, nodes, checks) if rows else ():
+                graph.add([first + row for row in rows] + to_boundary, edge, merge_strategy)
+        weights_in_time = _for_each(timelike_weights, 1, checks, "timelike_weights")
+        chances = _for_each(measurement_error_probabilities, -1, checks, "measurement_error_probabilities")
+        for node in range(nodes - checks):
+            edge = Edge(frozenset(), weights_in_time[node % checks], chances[node % checks])
+            graph.add([node, node + checks], edge, merge_strategy)
+        return graph
+
+    def add(self, nodes: list[int], edge: Edge, merge_strategy: str) -> None:
+        """One node makes an edge to the boundary."""
+        key = ends(*[*nodes, BOUNDARY][:2])
+        if merge_strategy not in (*_MERGES, "disallow"):
+            raise Error(
+                f"merge_strategy is {merge_strategy!r}; expected 'disallow' or one of {list(_MERGES)}"
+            )
+        if math.isnan(edge.weight):
+            raise Error(f"the weight of edge {key} is not a number")
+        if old := self.edges.get(key):
+            if merge_strategy == "disallow":
+                raise Error(f"edge {key} already exists; give another merge_strategy to merge parallel edges")
+            edge = _MERGES[merge_strategy](old, edge)
+        self.edges[key] = edge
+        self.num_nodes = max(self.num_nodes, max(nodes) + 1)
+        self.num_fault_ids = max(self.num_fault_ids, max(edge.fault_ids, default=-1) + 1)
+
+    def events_of(self, shots: NDArray[np.uint8], *, bit_packed: bool) -> NDArray[np.uint8]:
+        """A column for each node. Shots may leave out the last boundary nodes, and the others are ignored."""
+        least, most = self.num_nodes - len(self.boundary), self.num_nodes
+        given = shots.shape[1]
+        if not ((least + 7) // 8 <= given <= (most + 7) // 8 if bit_packed else least <= given <= most):
+            raise Error(
+                f"a shot has {given} {'bytes' if bit_packed else 'bits'}, but the graph has {least} detectors"
+            )
+        if bit_packed:
+            events = unpack(shots, most)
+        else:
+            events = np.zeros((len(shots), most), np.uint8)
+            events[:, :given] = shots
+        events[:, list(self.boundary)] = 0
+        return events
+
+    def decodable(self) -> "DecodableGraph":
+        """With its boundary nodes made one. Of the edges that this makes parallel, the lightest stays."""
+        merged = Graph()
+        for key, edge in self.edges.items():
+            nodes = [node for node in key if node != BOUNDARY and node not in self.boundary]
+            if nodes and key[0] != key[1] and edge.weight != math.inf:
+                merged.add(nodes, edge, "smallest-weight")
+        return DecodableGraph(merged.edges, self.num_nodes, self.num_fault_ids)
+
+
+@dataclass(frozen=True)
+class DecodableGraph:
+    """Each node is a detector. Those that stood for the boundary have no edges."""
+
+    edges: dict[tuple[int, int], Edge]
+    num_nodes: int
+    num_fault_ids: int
+
+    @property
+    def has_observables(self) -> bool:
+        """Whether its model's observables are its fault ids. Otherwise the model has none."""
+        return self.num_fault_ids <= MAX_OBSERVABLES
+
+    def error_model(self) -> str:
+        return "\n".join(self._error_model_lines())
+
+    def weight_of(self, correction: NDArray[np.int64]) -> float:
+        return math.fsum(self.edges[u, v].weight for u, v in correction.tolist())
+
+    def faults_of(self, correction: NDArray[np.int64]) -> NDArray[np.uint8]:
+        faults = [fault for u, v in correction.tolist() for fault in self.edges[u, v].fault_ids]
+        return (np.bincount(np.array(faults, int), minlength=self.num_fault_ids) % 2).astype(np.uint8)
+
+    def _error_model_lines(self) -> Iterator[str]:
+        sizes = [abs(edge.weight) for edge in self.edges.values() if 0 < abs(edge.weight) < math.inf]
+        scale = _MEDIAN_WEIGHT / statistics.median(sizes or [1])
+        for key, edge in self.edges.items():
+            chance = _probability(min(max(scale * edge.weight, _WEIGHT_RANGE[0]), _WEIGHT_RANGE[1]))
+            targets = [f"D{node}" for node in key if node != BOUNDARY]
+            targets += [f"L{fault}" for fault in edge.fault_ids if self.has_observables]
+            yield f"error({chance!r}) {' '.join(targets)}"
+        if self.num_nodes:
+            yield f"detector D{self.num_nodes - 1}"
+        if self.num_fault_ids and self.has_observables:
+            yield f"logical_observable L{self.num_fault_ids - 1}"
