@@ -195,6 +195,13 @@ std::vector<std::shared_ptr<StreamHandle>> Client::handles() {
   return StreamHandle::enrolled(state.get().get());
 }
 
+bool Client::reaches_cluster() {
+  ClientThread& thread = state()->first_thread();
+  bool reaches = false;
+  thread.run([&] { reaches = !thread.core().links().reachable().empty(); });
+  return reaches;
+}
+
 std::map<NodeId, double> Client::server_cpu_seconds() {
   using Responses = std::vector<Response>;
   const Call<Responses> call(state()->first_thread(), [](ClientCore& core, Callback<Responses> done) {

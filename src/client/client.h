@@ -36,8 +36,8 @@ struct StreamOptions {
 };
 
 struct ClientOptions {
-  /// Threads, each with its own connections and a share of the streams. One serves about 30,000 batches a
-  /// second.
+  /// Threads, each with its own connections and a share of the streams. With three replicas, 20,000 batches a
+  /// second keep one about 40% busy.
   size_t loops = 1;
   /// Whether a producer or a consumer that is dropped, or that is still open at exit, first waits until what
   /// it has taken is saved. Turn it off only if you count the lost rounds yourself, as a sweep does.
@@ -153,6 +153,8 @@ class Client {
   /// Discards the stream, unread rounds included. Does nothing if there is none.
   void delete_stream(const StreamName& name, Duration timeout = kCatalogTimeout);
 
+  /// False while the last connection to every node has failed.
+  bool reaches_cluster();
   /// CPU time used so far by each node that answers, its units and etcd included. A restart sets it back.
   std::map<NodeId, double> server_cpu_seconds();
 

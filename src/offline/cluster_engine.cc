@@ -28,7 +28,7 @@ class OwnStream final : public StreamEngine {
     producer_.reset();
     consumer_.reset();
     try {
-      client_.delete_stream(name_, kDeleteTimeout);
+      if (client_.reaches_cluster()) client_.delete_stream(name_, kDeleteTimeout);
     } catch (const std::exception& error) {
       spdlog::debug("stream {} is left on the cluster: {}", name_.name, error.what());
     }
