@@ -27,7 +27,7 @@ The price is that a rejoining node leaves the others with one voter fewer for ab
   Nodes now take turns, 300 ms apart. Two rejoining at once still took 2.5 s in about a quarter of the rounds.
 - **A slow learner would have been stopped as a stuck voter** just after its promotion, for ever. This was found by reading,
   while chasing a drift from 0.6 to 2 s over 40 rounds of faults. I blamed the replay of old membership changes, but after 61
-  added and removed seats a rejoin took 0.4 s, so that is unproven; the machine's load also rose.
+  added and removed members a rejoin took 0.4 s, so that is unproven; the machine's load also rose.
 
 `SEAMGRID_CATALOG_FAULTS=40 pytest -s tests/test_catalog_faults.py` then passed: 40 rounds, each with two of five nodes killed,
 wiped, rolled back, bit-flipped or paused, some followed by a full restart, and none of 80 writes lost. Rejoining took 0.5 to
@@ -121,7 +121,7 @@ stream had been deleted by then, it came back empty: 29 of 3,340 in the seventh 
 | Deleting waits for the client's own openings | Built first. 0 of 2,785 returned when the opener deleted, but 20 of 1,761 when another client did, and deleting took up to 4.8 s. Removed. |
 | A deadline in each `Open` | Needs clocks that agree, and a pause between the check and the commit defeats it. |
 | Create only if nothing at all was deleted since | One user's deletions could starve everyone's openings. |
-| List the last deleted names in the charter | The list must forget, and each creation would conflict with each deletion, since both would rest on one key. |
+| List the last deleted names in the metadata | The list must forget, and each creation would conflict with each deletion, since both would rest on one key. |
 | A key for each deleted name | Grows without bound, or needs a sweeper and a rule for what it has forgotten. |
 | A key for each of 256 groups of names (kept) | Bounded, and never forgets. A collision costs one more question. |
 

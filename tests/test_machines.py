@@ -1,11 +1,14 @@
 """Machines come and go while a sweep runs, and checks every correction."""
 
 import json
+import os
 import signal
 import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+
+import pytest
 
 from harness import PROGRAM, Cluster, free_address, kill, wait_until
 from sweeping import SMALL, Sweep
@@ -92,3 +95,29 @@ def test_nodes_restart_one_at_a_time_under_load(cluster: Cluster, tmp_path: Path
             cluster.kill(node)
             keep_going(cluster)
             cluster.up()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs network and mount namespaces")
+@pytest.mark.parametrize(
+    "hosts", [("six.example", "::1"), ("four.example.", "127.0.0.1")], ids=["ipv6", "dot"]
+)
+def test_nodes_start_under_any_kind_of_host_name(open_path: Path, hosts: tuple[str, str]) -> None:
+    name, address = hosts
+    (open_path / "hosts").write_text(f"{address} {name.rstrip('.')}\n")
+    nodes = ", ".join(f'{{ id = {n}, address = "{name}:{7400 + 5 * n}" }}' for n in range(3))
+    (open_path / "cluster.toml").write_text(
+        f'version = 1\nname = "lab"\ncredentials = "c"\nnodes = [{nodes}]\n'
+    )
+    (open_path / "model.dem").write_text("error(0.1) D0 L0\n")
+    script = """
+        ip link set lo up && mount --bind hosts /etc/hosts && "$0" credentials --cluster cluster.toml >&2 || exit
+        for n in 0 1 2; do "$0" node --cluster cluster.toml --id $n --dir node$n --units 1 & done
+        trap 'kill $(jobs -p); wait' EXIT
+        until [ "$("$0" status --cluster cluster.toml | grep -c ' serving ')" = 3 ]; do
+            [ $SECONDS -lt 120 ] && sleep 0.2 || exit
+        done
+        echo 1 | "$0" predict --dem model.dem --in_format 01 --cluster cluster.toml
+    """
+    words = ["unshare", "--net", "--mount", "bash", "-c", script, str(PROGRAM)]
+    result = subprocess.run(words, cwd=open_path, capture_output=True, text=True, check=False)
+    assert result.stdout == "1\n", result.stderr

@@ -13,6 +13,7 @@ struct Options {
   std::string name;
   std::string out;
   bool renew = false;
+  bool is_new = false;
   bool json = false;
   std::optional<uint32_t> streams;
   std::optional<uint32_t> undecoded_mib;
@@ -52,9 +53,11 @@ void add(const Options& options, const Administration& cluster) {
 void limit(const Options& options, const Administration& cluster) {
   // Without credentials, a user is only a name that streams are opened under.
   if (const Catalog catalog = cluster.change(NoChange{});
-      !cluster.cluster().credentials.empty() && options.name != kAdministratorName &&
+      !options.is_new && !cluster.cluster().credentials.empty() && options.name != kAdministratorName &&
       !catalog.users.contains(options.name) && streams_of(catalog, options.name) == 0) {
-    throw Error("there is no user {}; see `seamgrid user list`", options.name);
+    throw Error(
+        "there is no user {}; see `seamgrid user list`, or pass --new for a name that is yet to be used",
+        options.name);
   }
   const auto bytes = [](std::optional<uint32_t> mib) {
     return mib ? std::optional(uint64_t{*mib} << 20) : std::nullopt;
@@ -106,6 +109,7 @@ Command::Action configure(CLI::App& app) {
       ->required();
   adding->add_flag("--renew", options->renew,
                    "Give a name that is in use a new certificate; the old one stops working");
+  limiting->add_flag("--new", options->is_new, "The name may have no certificate and no streams yet");
   limiting->add_option("--streams", options->streams, "Most streams");
   limiting->add_option("--undecoded_mib", options->undecoded_mib, "Most undecoded rounds on a node");
   limiting->add_option("--unread_mib", options->unread_mib, "Most unread rounds on a node");

@@ -29,7 +29,7 @@ struct SavedCatalog {
 
 Fd lock_directory(const Path& directory) {
   Fd lock = open_file(directory, O_RDONLY | O_DIRECTORY);
-  const Time deadline = Clock::now() + kPredecessorPatience;
+  const Time deadline = Clock::now() + kPredecessorTimeout;
   while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
     if (Clock::now() > deadline) throw Error("another node is using {}", directory.string());
     std::this_thread::sleep_for(20ms);

@@ -38,7 +38,7 @@ std::vector<Address> addresses_of(const Member& member, const std::string& page_
 }  // namespace
 
 void wait_for_ports(const ClusterFile& cluster, NodeId self) {
-  const Time deadline = Clock::now() + kPredecessorPatience;
+  const Time deadline = Clock::now() + kPredecessorTimeout;
   const std::vector<Address> addresses = addresses_of(cluster.node(self), cluster.page_host);
   for (const Address& address : addresses) {
     for (; is_taken(address); std::this_thread::sleep_for(std::chrono::milliseconds(10))) {

@@ -6,7 +6,7 @@
 namespace seamgrid {
 
 /// How long a node waits for its killed predecessor, and that one's etcd, to let go of files and sockets.
-constexpr Duration kPredecessorPatience = std::chrono::seconds(10);
+constexpr Duration kPredecessorTimeout = std::chrono::seconds(10);
 
 /// Waits for the node's ports to be free. Throws `Error` if one stays taken, unless it is only the page's.
 void wait_for_ports(const ClusterFile& cluster, NodeId self);
