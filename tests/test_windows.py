@@ -68,3 +68,15 @@ def test_a_workload_chooses_windows(tmp_path: Path) -> None:
 
     endless = Sweep(tmp_path / "endless", SMALL | {"rounds_per_shot": 0, "core": 0}, seconds=1)
     assert "endless shots need windows" in seamgrid("sweep", endless.workload, "--check", check=False).stderr
+
+
+def test_the_buffer_reaches_distant_backers() -> None:
+    def model(rounds_apart: int) -> Model:
+        edges = "error(0.01) D0 L0\nerror(0.01) D0 D1\nerror(0.01) D1\nerror(0.01) D0 D3\nerror(0.01) D1 D4\n"
+        herald = f"error(0.01) D2 ^ D{3 * rounds_apart} D{3 * rounds_apart + 1}\n"
+        places = "".join(f"detector({x}, 0) D{x}\n" for x in range(3))
+        body = f"{places}{edges}{herald}shift_detectors(0, 1) 3\n"
+        after = f"repeat {rounds_apart + 1} {{\n{places}{edges}error(0.01) D2\nshift_detectors(0, 1) 3\n}}\n"
+        return Model.from_detector_error_model(f"repeat 400 {{\n{body}}}\n{after}{places}")
+
+    assert model(30).buffer > model(0).buffer + 32 > 32
