@@ -47,7 +47,7 @@ was chosen because its options can be linked into the program. The detector now 
 was too short for a hedge to help, and raises that node's patience for some seconds. A longer pause teaches it nothing.
 
 We had expected copies and system calls to lead the profile. Copies were 3%. Allocation was 22%, and waking a sleeping process
-13 to 18%, at about 12 µs each on these VMs. Busy senders now write once a millisecond. The gain from that alone wasn't measured.
+13 to 18%, at about 12 µs each on these VMs. Busy senders now write [on a clock](client.md). The gain from that alone wasn't measured.
 
 ## Links that lag
 
