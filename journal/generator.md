@@ -4,8 +4,8 @@ One machine has to run three nodes, the generators and the checkers at 125 to 29
 client spends on a defect is up to three cores taken from the decoder, so the client needed as much care as the servers.
 
 Unless a quiet machine is named, timings are from a 32-core Xeon VM that other jobs kept busy. One binary varied by a factor
-of two between runs, so small differences below mean nothing. `ninja -C build sweep_perf && build/src/sweep/sweep_perf`
-repeats the generator's.
+of two between runs, so small differences below mean nothing. This is the first version.
+[The second](fast-generator.md) has today's random numbers, tables and fingerprints, and their roofline.
 
 ## Sampling: Poisson events, not geometric skips
 

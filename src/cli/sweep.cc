@@ -14,7 +14,7 @@ namespace {
 
 constexpr const char* kExamples = R"(Examples:
   seamgrid sweep examples/threshold.toml --out results
-      Runs on three local nodes of its own. Run it again to add more shots.
+      Counts shots on all cores of this machine. Run it again to add more.
   seamgrid sweep night.toml --check
       Finds mistakes in the file and builds its models, without running it.
   seamgrid sweep night.toml --out results --cluster cluster.toml --detach
@@ -90,8 +90,7 @@ Command::Action configure(CLI::App& app) {
   app.add_option("workload", sweep.workload, "A TOML file of streams")->required()->type_name("FILE");
   app.add_option("--out", sweep.out, "Where the results go. Results that are there are extended")
       ->type_name("DIR");
-  app.add_option("--cluster", sweep.cluster_file, "A cluster.toml. Default: three local nodes")
-      ->type_name("FILE");
+  app.add_option("--cluster", sweep.cluster_file, "A cluster.toml. Default: this machine")->type_name("FILE");
   app.add_option("--seconds", sweep.changes.seconds, "Replaces the workload's `seconds`");
   app.add_option("--scale", sweep.changes.scale, "Multiplies every clock");
   app.add_option("--seed", sweep.changes.seed, "Replaces the workload's `seed`");

@@ -117,7 +117,7 @@ void SweepCluster::watch(size_t answering, size_t nodes) {
 }
 
 void SweepCluster::discard_files() {
-  const bool ours = !local_name_.empty();
+  const bool ours = name_.empty();  // Even if this run needed no nodes, a killed one may have left some.
   disconnect();
   if (ours) remove_local_nodes(out_.path());
 }
