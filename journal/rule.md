@@ -119,7 +119,7 @@ These are from prototypes, on tuning shots. A figure is the change in errors, as
 ### What is missed
 
 `accurate`'s seam threshold is 14.94% against cPM's 15.34%, and the aim was to be within 0.3 points. It makes fewer errors than cPM at both distances, but 6% fewer at d=7 and only 2% at d=15.
-These tries changed the constants alone. They are `accurate`'s errors at a 15% seam, on the same 200,000 and 100,000 shots:
+These tries are `accurate`'s errors at a 15% seam, on the same 200,000 and 100,000 shots:
 
 | Change | d=7 | d=15 |
 |---|---|---|
@@ -128,9 +128,11 @@ These tries changed the constants alone. They are `accurate`'s errors at a 15% s
 | ¼, ½, 0.9 or 0.95 of a backed error's chance taken off, not ¾ | 49,398; 49,369; 47,686; 47,775 | 25,068; 25,013; 23,817; 23,810 |
 | Offers as if backers were 0.7 or 1.5 times as likely | 47,890; 50,364 | 24,056; 26,044 |
 | Offers heavier by 2 or 4 | 50,653; 53,283 | 26,280; 28,137 |
+| Strides of 1 in the last half-pass, or the last two | 47,962; 47,864 | 23,907; 23,909 |
 
-The ratio must fall by about 1%. The best of these move it by 0.7%, which is near the noise, and one of seven combinations by 1.9%, which I took for chance. So nothing changed. The gap to matching lies in
-the order of growth, not in the weights: longer waits or strides of 1 for `accurate` alone are the next things to try. The same gap grows with distance, to 32 errors against 23 for `correlated` at d=51.
+The ratio must fall by about 1%. The best of these move it by 0.7%, which is near the noise, and one of seven combinations by 1.9%, which I took for chance. Longer waits changed the errors by 0.3% at most.
+Strides of 1 in the last half-pass ran in the kernel and in both grids with the reference's edges. But they took `accurate` from 0.89 to 0.96 of the time of version 1's `plain` on the night's mix, past its budget
+of 0.95, and alone wouldn't close the gap. So nothing changed. Those strides with 0.9 for the ¾ are the thing to try first, once the kernel has the room. The same gap grows with distance, to 32 errors against 23 for `correlated` at d=51.
 
 Honeycombs, yoked codes and heavy hex were measured only on the prototype. The product's splitting is checked against `tests/model_rules.py` on random graphs.
 
