@@ -92,6 +92,7 @@ void Slice::pair_again() {
 
   singles_ = state_.unpaired->size + state_.hubs.size;
   kernel::start_growth(state_);
+  state_.fills.reserve(singles_);
   name_singles();
   is_peeling_ = waits_ = false;
   spanning_.clear();
