@@ -176,6 +176,7 @@ bool run_sweep(const SweepOptions& options) {
             unlogged.count();
             recorder.save();
           },
+      .other_cpu_seconds = [&] { return unlogged.cpu_seconds(); },
       .on_progress = [&](const RunProgress& progress) { status->show(progress_text(progress)); }};
   RunOutcome outcome;
   try {

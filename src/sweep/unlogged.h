@@ -30,6 +30,8 @@ class UnloggedCount {
   UnloggedCount(const std::vector<PreparedEntry>& entries, const OpenRun& run, Recorder& recorder);
 
   void start(RangeRun::Options options);
+  /// Once it has started, any thread may ask.
+  double cpu_seconds() const { return run_ ? run_->progress().cpu_seconds : 0; }
   /// Gives the recorder what has been counted so far.
   void count();
   /// Waits for the end, showing the progress and saving the tallies. Returns how many open streams may now be

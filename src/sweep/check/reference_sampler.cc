@@ -20,9 +20,9 @@ double cpu_seconds_of(clockid_t clock) {
   return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) * 1e-9;
 }
 
-ReferenceSampler::ReferenceSampler(std::vector<Checker*> checkers)
+ReferenceSampler::ReferenceSampler(std::vector<Checker*> checkers, std::function<double()> run_cpu_seconds)
     : checkers_(std::move(checkers)),
-      process_seconds_at_start_(cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID)),
+      run_cpu_seconds_(std::move(run_cpu_seconds)),
       workers_("reference", 1, Workers::Priority::kLow) {
   workers_.post([this] { take_turn(); });
 }
@@ -33,8 +33,7 @@ void ReferenceSampler::take_turn() {
 }
 
 bool ReferenceSampler::has_time_left() const {
-  const double process_seconds = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - process_seconds_at_start_;
-  return cpu_seconds_ < kFreeSeconds + kShareOfCpu * process_seconds;
+  return cpu_seconds_ < kFreeSeconds + kShareOfCpu * run_cpu_seconds_();
 }
 
 bool ReferenceSampler::compare_next() {

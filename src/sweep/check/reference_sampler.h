@@ -9,7 +9,7 @@
 namespace seamgrid {
 
 /// Compares one segment of each stream in turn with the reference decoder, which is far too slow for all of
-/// them. It runs at a low priority, within a share of the CPU time of the process.
+/// them. It runs at a low priority, within a share of the CPU time of the run.
 class ReferenceSampler {
  public:
   static constexpr double kShareOfCpu = 0.03;
@@ -17,8 +17,8 @@ class ReferenceSampler {
   static constexpr const char* kMethod =
       "one random segment of each stream in turn, for the whole run, in 0.5 s and 3% of the sweep's CPU time";
 
-  /// The checkers must outlive this.
-  explicit ReferenceSampler(std::vector<Checker*> checkers);
+  /// The checkers must outlive this. `run_cpu_seconds` says what the run has used, this included.
+  ReferenceSampler(std::vector<Checker*> checkers, std::function<double()> run_cpu_seconds);
 
   /// Stops, after a last turn through the streams, for up to about `time`.
   void finish(Duration time);
@@ -31,7 +31,7 @@ class ReferenceSampler {
   bool compare_next();
 
   const std::vector<Checker*> checkers_;
-  const double process_seconds_at_start_;
+  const std::function<double()> run_cpu_seconds_;
   size_t next_ = 0;
   std::atomic<double> cpu_seconds_{0};
   Workers workers_;

@@ -49,12 +49,15 @@ class Run {
     });
     options_.on_start();
     servers.reset();
-    const double clients_before = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID);
-    ReferenceSampler sampler(start_clock());
+    const auto own_cpu = [this] {
+      return cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - options_.other_cpu_seconds();
+    };
+    const auto client_cpu_seconds = [own_cpu, before = own_cpu()] { return own_cpu() - before; };
+    ReferenceSampler sampler(start_clock(), client_cpu_seconds);
     run_clock();
     const bool drained = wait_for_all(&StreamRun::drained);
     outcome_.server_cpu_seconds = servers.finish();
-    outcome_.client_cpu_seconds = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - clients_before;
+    outcome_.client_cpu_seconds = client_cpu_seconds();
     outcome_.reference_cpu_seconds = sampler.cpu_seconds();
     storer_.stop();
     next_store_ = Time::max();

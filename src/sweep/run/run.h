@@ -67,6 +67,9 @@ struct RunOptions {
   /// Stores the tallies, or throws. It is called every second at first, every ten in a long run, and at the
   /// end, never twice at once. A stream is deleted only after its last tally was stored.
   std::function<void(const std::vector<StreamState>&)> store = [](const std::vector<StreamState>&) {};
+  /// The CPU time that this process has spent on other work, which the run's figures leave out. For any
+  /// thread.
+  std::function<double()> other_cpu_seconds = [] { return 0.0; };
   /// Called about once a second. It must not block.
   std::function<void(const RunProgress&)> on_progress = [](const RunProgress&) {};
 };
