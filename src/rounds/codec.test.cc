@@ -78,7 +78,8 @@ RoundLists clustered_lists(std::mt19937_64& random) {
   const uint32_t usual = 1U << (random() % 12);
   for (size_t rounds = random() % 50; lists.rounds() < rounds; lists.end_round()) {
     for (uint32_t left = random() % 300, item = 0; left != 0; left--) {
-      item += random() % (random() % 100 == 0 ? jump : usual);
+      const bool jumps = random() % 100 == 0;
+      item += random() % (jumps ? jump : usual);
       lists.items.push_back(item++);
     }
   }
