@@ -37,7 +37,7 @@ class Interrupter:
                 self.count += 1
         finally:
             sys.settrace(None)
-            signal.signal(signal.SIGALRM, signal.SIG_IGN)
+            signal.signal(signal.SIGALRM, lambda *_: None)  # It sets no further timer.
             signal.setitimer(signal.ITIMER_REAL, 0)
             signal.signal(signal.SIGALRM, before)
 
