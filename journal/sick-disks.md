@@ -32,6 +32,7 @@ That left the next start, where one checksum covered a whole frame, and a frame 
 | Free the damaged segment once it is mended | Kept, but not enough: flips that nobody noticed before a power loss still cost the votes. |
 | A second checksum, of the records alone | Tells a payload's damage from a record's, but a flip in a record, or in a state, still costs every vote. |
 | **Repeat the records in a trailer** | Chosen. No single flip costs more than one payload, and the first release skips it. It is about 50 bytes a batch, where a frame's padding averages 2 KB. The idea is CTRL's (Alagappan and others, protocol-aware recovery). |
+| **Repeat each trailer in the next frame** | Added. A small frame is one block, trailer and all, and disks lose whole blocks. |
 | Keep the entries that follow a frame lost whole | Not built. Such a frame still marks every stream lost. The committed entries before it are now kept, where all were dropped. |
 
 A frame with bad payloads may be torn rather than damaged. It counts only if the journal went on after it, and a run that drops a torn frame
@@ -98,4 +99,4 @@ The first release's three nodes were upgraded one by one under a sweep by the fi
 ## What it costs
 
 The commits before and after all of this ran `night.toml --scale 0.15` for 20 s side by side, on one loaded machine, five times. The CPU for each defect, of servers and clients together, changed by +2.8, +3.3, -0.1, +0.3 and -0.6%:
-1.1% in the mean, for checks and identities together. The journal grew by 2 to 3%.
+1.1% in the mean, for checks and identities together. The journal grew by 2 to 3%. That was before trailers were repeated.

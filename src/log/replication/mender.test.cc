@@ -57,6 +57,16 @@ TEST_F(MenderTest, OneGoodCopyOfEachBatchIsEnoughEvenAfterAPowerLoss) {
   EXPECT_TRUE(all_read_everything());
 }
 
+TEST_F(MenderTest, EachNodeMayLoseABlockOfItsOwn) {
+  for (const NodeId node : {0, 1, 2}) {
+    nodes[node].crash();
+    const Location at = on_disk(node).replicas.at(stream).slot(5 + 10 * node).location;
+    std::fill_n(nodes[node].platter[at.segment].begin() + at.offset / kDiskBlock * kDiskBlock, kDiskBlock, 0);
+  }
+  for (Node& node : nodes) node.start();
+  EXPECT_TRUE(all_read_everything());
+}
+
 TEST_F(MenderTest, DamageThatNobodyReadsIsFoundAndLeavesTheDisk) {
   for (Node& node : nodes) node.reads = false;
   flip(0, 3);

@@ -185,17 +185,23 @@ void Faults::fail_reads(NodeId id, Duration span) {
   }
 }
 
-/// Flips a bit, or loses a block. Damage to the last frame looks like a torn write, so it counts as an old
+/// Flips a bit, or loses blocks. Damage to the last frame looks like a torn write, so it counts as an old
 /// disk that nobody has seen.
 void Faults::damage_frame(Platter& platter) {
   std::vector<PlacedFrame> frames = frames_before_last(platter, reach_ != Reach::kMinority);
   if (frames.empty()) return;
-  const auto& [segment, frame] = frames[world_.below(frames.size())];
+  const auto next = frames.begin() + world_.below(frames.size()) + 1;
+  const auto& [segment, frame] = next[-1];
   const size_t at = frame.offset + world_.below(frame.bytes.size());
   if (world_.chance(0.5)) {
     platter[segment][at] ^= 1U << world_.below(8);
   } else {
-    std::fill_n(platter[segment].begin() + at / kDiskBlock * kDiskBlock, kDiskBlock, 0);
+    // Up to the end of the next frame, which takes the copy of the trailer too.
+    const Frame& last =
+        next != frames.end() && next->first == segment && world_.chance(0.7) ? next->second : frame;
+    const size_t end = last.offset + (last.bytes.size() + kDiskBlock - 1) / kDiskBlock * kDiskBlock;
+    Bytes& bytes = platter[segment];
+    std::fill(bytes.begin() + at / kDiskBlock * kDiskBlock, bytes.begin() + std::min(end, bytes.size()), 0);
   }
 }
 

@@ -40,7 +40,7 @@ class Simulation {
       : cluster_(cluster),
         world_(cluster.world),
         replicas_(replicas),
-        faults_(cluster, kReaches[world_.below(kReaches.size())], (replicas - 1) / 2) {}
+        faults_(cluster, pick_reach(), (replicas - 1) / 2) {}
 
   void run() {
     world_.mishap = std::array{0.0, 0.002, 0.02, 0.06}[world_.below(4)];
@@ -62,6 +62,12 @@ class Simulation {
   }
 
  private:
+  /// The planted bugs show soonest when a majority can fail.
+  Faults::Reach pick_reach() {
+    return cluster_.options.bug != Bug::kNone ? Faults::Reach::kEverywhere
+                                              : kReaches[world_.below(kReaches.size())];
+  }
+
   std::vector<NodeId> pick_nodes() {
     std::vector<NodeId> nodes(cluster_.nodes.size());
     std::iota(nodes.begin(), nodes.end(), 0);

@@ -39,7 +39,8 @@ void Journal::start_segment() {
 
 void Journal::submit() {
   if (writing_ || open_->bytes().empty()) return;
-  open_->finish(segments_.back().number, open_frame(), segments_.front().first_frame);
+  open_->finish(segments_.back().number, open_frame(), segments_.front().first_frame,
+                segments_.back().bytes != 0 ? written_.get() : nullptr);
   std::swap(open_, written_);
   std::swap(after_open_, after_written_);
   open_->clear();

@@ -65,11 +65,11 @@ TEST_F(JournalTest, TellsATornTailFromALostFrame) {
   EXPECT_EQ(replay().replicas.at(1).end(), 3U);
 
   platter = whole;
-  std::fill_n(first_segment().begin() + 3 * kDiskBlock, kDiskBlock, 0);
+  std::fill_n(first_segment().begin() + 2 * kDiskBlock, 2 * kDiskBlock, 0);
   const Replayed replayed = replay();
   EXPECT_TRUE(replayed.lost_frames);
   EXPECT_EQ(replayed.replicas.at(1).standing, Standing::kLost);
-  EXPECT_EQ(replayed.replicas.at(1).commit(), 2U) << "what came before is kept";
+  EXPECT_EQ(replayed.replicas.at(1).commit(), 1U) << "what came before is kept";
 }
 
 TEST_F(JournalTest, AFlippedBitCostsAtMostThePayloadThatItHits) {
@@ -84,6 +84,19 @@ TEST_F(JournalTest, AFlippedBitCostsAtMostThePayloadThatItHits) {
     ASSERT_EQ(replica.summary().commit, store.find(1)->mark_at(4)) << byte;
     ASSERT_EQ(replica.unreadable.size(), byte - payload.offset < payload.size ? 1U : 0U) << byte;
     first_segment()[byte] ^= 1;
+  }
+}
+
+TEST_F(JournalTest, ALostBlockCostsAtMostThePayloadsInIt) {
+  for (const size_t bytes : {100, 3900, 9000, 100, 100}) append(1, bytes);
+  const sim::Platter whole = platter;
+  for (size_t block = 0; block + 1 < first_segment().size() / kDiskBlock; ++block) {
+    std::fill_n(first_segment().begin() + block * kDiskBlock, kDiskBlock, 0xff);
+    const Replayed replayed = replay();
+    ASSERT_FALSE(replayed.lost_frames) << block;
+    EXPECT_EQ(replayed.replicas.at(1).summary().commit, store.find(1)->mark_at(5)) << block;
+    EXPECT_LE(replayed.replicas.at(1).unreadable.size(), 1U) << block;
+    platter = whole;
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cstring>
+#include <map>
 
 #include "base/hash.h"
 #include "base/pack.h"
@@ -26,12 +27,14 @@ constexpr size_t kChecksummedFrom = offsetof(FrameHeader, size);
 
 constexpr uint32_t kTrailerMagic = 0x544a4753;  // "SGJT"
 
-/// Ends the frame's last block, and follows the repeated records. The first release wrote none.
+/// Follows the repeated records, and ends the frame's last block. A copy of both goes just before the next
+/// frame's. The first release wrote none.
 struct FrameTrailer {
   FrameHeader header;
   uint32_t magic;
   uint32_t repeated_size;
-  uint64_t checksum;  ///< From the repeated records up to here, seeded as the header's.
+  uint64_t frame_size;  ///< With the padding and the trailers.
+  uint64_t checksum;    ///< From the repeated records up to here, seeded as the header's.
 };
 
 using RecordSize = uint32_t;
@@ -72,19 +75,31 @@ size_t payload_size(const Record& record) {
   return entry != nullptr ? entry->payload_size : 0;
 }
 
-/// The frame that `bytes` ends with, if it has a sound trailer, with all that the trailer repeats put back.
-std::optional<Frame> restore_frame(uint64_t segment, ByteView bytes) {
+/// The trailer that `bytes` end with, with its repeated records. Empty unless it is sound.
+ByteView find_trailer(uint64_t segment, ByteView bytes) {
+  if (bytes.size() < sizeof(FrameTrailer)) return {};
   const auto trailer = read_plain<FrameTrailer>(bytes.last(sizeof(FrameTrailer)));
-  const FrameHeader& header = trailer.header;
-  if (trailer.magic != kTrailerMagic || header.size < sizeof(header) || header.size > bytes.size()) return {};
-  const size_t size = padded(header.size + trailer.repeated_size + sizeof(trailer));
-  if (size > bytes.size() || trailer.checksum != trailer_checksum(segment, bytes, trailer.repeated_size))
-    return {};
+  const size_t size = trailer.repeated_size + sizeof(trailer);
+  const bool is_sound = trailer.magic == kTrailerMagic && size <= bytes.size() &&
+                        trailer.checksum == trailer_checksum(segment, bytes, trailer.repeated_size);
+  return is_sound ? bytes.last(size) : ByteView();
+}
 
-  const ByteView damaged = bytes.last(size).first(header.size);
+/// Adds the frame that `bytes` end with, unless it is there, with all that its trailer repeats put back.
+/// Returns where it starts.
+size_t restore_frame(uint64_t segment, ByteView bytes, ByteView whole_trailer,
+                     std::map<size_t, Frame>& frames) {
+  const auto trailer = read_plain<FrameTrailer>(whole_trailer.last(sizeof(FrameTrailer)));
+  const FrameHeader& header = trailer.header;
+  if (trailer.frame_size > bytes.size() || header.size > trailer.frame_size || header.size < sizeof(header))
+    return 0;  // The file has lost its start.
+  const size_t offset = bytes.size() - trailer.frame_size;
+  if (frames.contains(offset)) return offset;
+
+  const ByteView damaged = bytes.subspan(offset, header.size);
   Bytes frame(damaged.begin(), damaged.end());
   std::memcpy(frame.data(), &header, sizeof(header));
-  ByteView repeated = bytes.last(trailer.repeated_size + sizeof(trailer)).first(trailer.repeated_size);
+  ByteView repeated = whole_trailer.first(trailer.repeated_size);
   for (ByteView rest = ByteView(frame).subspan(sizeof(header)); !repeated.empty();) {
     const ByteView before = repeated;
     const size_t payload = payload_size(take_record(repeated));
@@ -93,7 +108,8 @@ std::optional<Frame> restore_frame(uint64_t segment, ByteView bytes) {
   }
   const auto condition =
       checks_out(header, segment, frame) ? Frame::Condition::kRestored : Frame::Condition::kBadPayloads;
-  return Frame{header.number, header.first_live, bytes.size() - size, Blob(std::move(frame)), condition};
+  frames[offset] = {header.number, header.first_live, offset, Blob(std::move(frame)), condition};
+  return offset;
 }
 
 }  // namespace
@@ -110,16 +126,21 @@ size_t FrameBuffer::add(const Record& record, ByteView payload) {
   return payload_offset;
 }
 
-void FrameBuffer::finish(uint64_t segment, uint64_t number, uint64_t first_live) {
+void FrameBuffer::finish(uint64_t segment, uint64_t number, uint64_t first_live,
+                         const FrameBuffer* previous) {
   FrameHeader header{kMagic, kJournalVersion, 0, bytes_.size(), number, first_live};
   std::memcpy(bytes_.data(), &header, sizeof(header));
   header.checksum = checksum(ByteView(bytes_).subspan(kChecksummedFrom), kJournalVersion + segment);
   std::memcpy(bytes_.data(), &header, sizeof(header));
 
-  FrameTrailer trailer{header, kTrailerMagic, static_cast<uint32_t>(repeated_.size()), 0};
-  bytes_.resize(padded(bytes_.size() + repeated_.size() + sizeof(trailer)));
+  const ByteView earlier =
+      previous ? ByteView(previous->bytes_).last(previous->repeated_.size() + sizeof(FrameTrailer))
+               : ByteView();
+  bytes_.resize(padded(bytes_.size() + earlier.size() + repeated_.size() + sizeof(FrameTrailer)));
+  FrameTrailer trailer{header, kTrailerMagic, static_cast<uint32_t>(repeated_.size()), bytes_.size(), 0};
   uint8_t* const at = &bytes_[bytes_.size() - sizeof(trailer)];
-  std::memcpy(at - repeated_.size(), repeated_.data(), repeated_.size());
+  std::copy_backward(earlier.begin(), earlier.end(),
+                     std::copy_backward(repeated_.begin(), repeated_.end(), at));
   std::memcpy(at, &trailer, sizeof(trailer));
   trailer.checksum = trailer_checksum(segment, bytes_, repeated_.size());
   std::memcpy(at, &trailer, sizeof(trailer));
@@ -131,29 +152,33 @@ void FrameBuffer::clear() {
 }
 
 std::vector<Frame> find_frames(uint64_t segment, const Blob& bytes) {
-  std::vector<Frame> frames;
+  std::map<size_t, Frame> frames;  // By offset.
   for (size_t offset = 0; offset + sizeof(FrameHeader) <= bytes.size();) {
     const ByteView rest = bytes.view().subspan(offset);
     const auto header = read_plain<FrameHeader>(rest);
-    if (!checks_out(header, segment, rest)) {
-      offset += kDiskBlock;
-      if (offset > bytes.size()) break;
-      // A trailer may take a block of its own, after a frame that was sound.
-      std::optional<Frame> frame = restore_frame(segment, bytes.view().first(offset));
-      if (frame && (frames.empty() || frames.back().offset < frame->offset))
-        frames.push_back(std::move(*frame));
-      continue;
-    }
-    if (header.version != kJournalVersion) {
+    const bool is_sound = checks_out(header, segment, rest);
+    if (is_sound && header.version != kJournalVersion) {
       throw Error(
           "the journal has format version {}, but this program reads version {}; run the release that "
           "wrote it, or empty the data directory and let the other nodes refill it",
           header.version, kJournalVersion);
     }
-    frames.push_back({header.number, header.first_live, offset, bytes.slice(offset, header.size)});
-    offset += padded(header.size);
+    if (is_sound)
+      frames[offset] = {header.number, header.first_live, offset, bytes.slice(offset, header.size)};
+    offset += is_sound ? padded(header.size) : kDiskBlock;
+    if (offset > bytes.size()) break;
+
+    const ByteView so_far = bytes.view().first(offset);
+    const ByteView own = find_trailer(segment, so_far);
+    if (own.empty()) continue;
+    const size_t start = restore_frame(segment, so_far, own, frames);
+    const ByteView earlier = find_trailer(segment, so_far.first(offset - own.size()));
+    if (!earlier.empty()) restore_frame(segment, so_far.first(start), earlier, frames);
   }
-  return frames;
+  std::vector<Frame> in_order;
+  in_order.reserve(frames.size());
+  for (auto& [offset, frame] : frames) in_order.push_back(std::move(frame));
+  return in_order;
 }
 
 void for_each_record(const Frame& frame,

@@ -1,9 +1,9 @@
 #pragma once
 
 // A segment is a run of frames, and a frame is what one sync writes: a header, records with their payloads,
-// and a trailer that ends at a block's end. The trailer repeats all but the payloads, so that damage in one
-// place costs at most the payloads there, which peers can replace (protocol-aware recovery, as in CTRL).
-// docs/log.md has the layout.
+// and a trailer that ends at a block's end. The trailer repeats all but the payloads, and the next frame
+// repeats the trailer, so that damage in one place costs at most the payloads there, which peers can replace
+// (protocol-aware recovery, as in CTRL). docs/log.md has the layout.
 
 #include <functional>
 #include <map>
@@ -83,7 +83,8 @@ class FrameBuffer {
  public:
   /// Returns the payload's offset in the frame.
   size_t add(const Record& record, ByteView payload);
-  void finish(uint64_t segment, uint64_t number, uint64_t first_live);
+  /// `previous` is the finished frame before it in the segment, if there is one.
+  void finish(uint64_t segment, uint64_t number, uint64_t first_live, const FrameBuffer* previous = nullptr);
   /// Keeps the capacity.
   void clear();
 
