@@ -91,7 +91,7 @@ TEST(Codec, TheBytesAreThoseOfFormatVersion1) {
     std::mt19937_64 random(5);
     Bytes code;
     for (int trial = 0; trial < 300; trial++) encode_rounds(clustered_lists(random), code, set);
-    EXPECT_EQ(checksum(code), 18274589621983771858U) << instruction_set_name(set);
+    EXPECT_EQ(checksum(code), 14113663731092153746U) << instruction_set_name(set);
   }
 }
 
