@@ -38,17 +38,17 @@ It runs the real supervisor, rules and follower. Other nodes act between any two
   a power loss, an intact majority then waited for ever. This hit 11 of the first 60 seeds, in a model of stamps that made it likelier than
   it is. A node's stamp now leaps when it is accused.
 
-About 2,600 seeds then passed. Taking a safeguard away is found after this many seeds:
+3,000 seeds pass, from five ranges. Taking a safeguard away is found after this many seeds:
 
 | Taken away | Seeds | Seen as |
 |---|---|---|
-| Heeding the stamps | 50 | An id given out twice |
-| The cluster file's new nodes | 262 | An id given out twice |
-| The terms' marks | 6 | A node stuck beside a fork, with no call for `recover` |
-| Checking the store | 3 | Damage that stays |
+| Heeding the stamps | 23 | An id given out twice |
+| The cluster file's new nodes | 28 | A stream discarded |
+| The terms' marks | 1 | A node stuck beside a fork, with no call for `recover` |
+| Checking the store | 2 | Damage that stays |
 | Comparing etcd's versions | 7 | A node locked out, with no cure named |
 
-The second was missed in 500 seeds until stories began with a backup and then growth.
+The second was missed in 500 seeds until stories began with a backup and then growth, and restored several nodes from it.
 
 ## Known gaps
 

@@ -52,9 +52,10 @@ changes larger than a transaction.
 | Create one stream, five nodes, with few or 2,000 streams | 13 or 28 ms | 13.5 or 13.6 ms |
 | The same with 16,000 | | 12.2 ms |
 | Create 1,000 at once, through five nodes | 112 to 153 ms | 144 to 195 ms |
-| Create 16,000 through three nodes, and delete them | | 2.4 s and 6.5 s |
+| Create 16,000 through three nodes, and delete them | | 2.4 s and 3.2 s |
 
-The columns are from different days. Deleting is slower because every deletion writes the metadata, so the nodes' transactions conflict.
+The columns are from different days. Deleting took 6.5 s while every deletion raised one count and rested on its tombstone, so that the nodes'
+transactions conflicted. Each node now has a count of its own, and tombstones are written blind.
 
 Nodes discard a stream's rounds when it is absent from a catalog that is new enough, so absence is dangerous. Every record has a
 checksum, and each deletion raises a count in the same transaction. A stream that vanishes without it makes the node keep its

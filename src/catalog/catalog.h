@@ -101,6 +101,16 @@ struct Lineage {
   bool operator==(const Lineage&) const = default;
 };
 
+/// The deletions that one node has made since cluster version 2. Each node has a count of its own, so that
+/// their transactions don't conflict.
+struct DeletionCount {
+  NodeId node = 0;
+  uint64_t rounds = 0;
+  uint64_t streams = 0;
+  SG_FIELDS(node, rounds, streams)
+  bool operator==(const DeletionCount&) const = default;
+};
+
 /// What the cluster has agreed on, as of one moment.
 struct Catalog {
   /// 0 until the node has first heard from etcd.
@@ -119,6 +129,8 @@ struct Catalog {
   /// For each `name_group`, the revision that last deleted one of its streams. Only plans need it, so it is
   /// neither saved nor sent.
   std::map<NameGroup, uint64_t> last_deletion;
+  /// Parts of `deleted_rounds` and `deleted_streams`. Neither saved nor sent either.
+  std::map<NodeId, DeletionCount> deleted_by;
   /// Tells this cluster from any other, even of the same name. Random, and kept through a recovery. 0 if, and
   /// only if, `revision` is.
   uint64_t identity = 0;

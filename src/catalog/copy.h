@@ -25,10 +25,11 @@ class CatalogCopy {
     const std::lock_guard lock(mutex_);
     return reader(catalog_);
   }
-  /// The revision, the metadata and the members.
+  /// The revision, the metadata, the counts of deletions and the members.
   Catalog head() const {
     return read([](const IndexedCatalog& catalog) {
-      Catalog head{.revision = catalog->revision, .members = catalog->members};
+      Catalog head{
+          .revision = catalog->revision, .members = catalog->members, .deleted_by = catalog->deleted_by};
       ClusterMetadata::of(*catalog).put_in(head);
       return head;
     });

@@ -40,20 +40,21 @@ void CatalogEdit::erase(const Member& member) { add({.key = keys_.of(member), .e
 
 void CatalogEdit::erase(const StreamRecord& stream, uint64_t acknowledged) {
   if (!add({.key = keys_.of(stream), .existed = true})) return;
-  metadata_.deleted_rounds += acknowledged;
-  ++metadata_.deleted_streams;
-  metadata_.last_deleted.push_back(stream.id);
+  deleted_.rounds += acknowledged;
+  ++deleted_.streams;
+  deleted_ids_.push_back(stream.id);
   deleted_groups_.insert(name_group(stream));
 }
 
 void CatalogEdit::raise_version(ClusterVersion version) {
   if (version <= catalog_->version) return;
   ++writes_wanted_;
-  metadata_.version = version;
+  version_ = version;
 }
 
 ClusterMetadata CatalogEdit::next_metadata() const {
-  ClusterMetadata next = metadata_;
+  ClusterMetadata next = ClusterMetadata::of(*catalog_);
+  next.version = version_;
   const auto keep_last = [](auto& list, size_t count) {
     list.erase(list.begin(), list.end() - std::min(list.size(), count));
   };
@@ -62,9 +63,12 @@ ClusterMetadata CatalogEdit::next_metadata() const {
     std::vector<Term>& terms = next.lineage.terms;
     if (terms.empty() || terms.back().number != term_) terms.push_back({.number = term_, .id = random_id()});
     keep_last(terms, Lineage::kMaxTerms);
-  } else if (const size_t deleted = next.deleted_streams - catalog_->deleted_streams; deleted != 0) {
+  } else if (deleted_.streams != 0) {
+    next.deleted_rounds += deleted_.rounds;
+    next.deleted_streams += deleted_.streams;
+    next.last_deleted.insert(next.last_deleted.end(), deleted_ids_.begin(), deleted_ids_.end());
     // etcd keeps its last 5,000 writes in memory, so a small one mustn't carry a long list.
-    keep_last(next.last_deleted, std::clamp<size_t>(16 * deleted, 32, 4 * kStreamsPerTransaction));
+    keep_last(next.last_deleted, std::clamp<size_t>(16 * deleted_.streams, 32, 4 * kStreamsPerTransaction));
   }
   return next;
 }
@@ -75,9 +79,15 @@ EtcdTransaction CatalogEdit::transaction() const {
   result.unchanged_prefixes.insert(keys_.members());
   for (const NameGroup group : deleted_groups_) {
     const Tombstone tombstone{group};
-    result.writes.push_back({.key = keys_.of(tombstone),
-                             .value = write_record(tombstone),
-                             .existed = catalog_->last_deletion.contains(group)});
+    result.writes.push_back({.key = keys_.of(tombstone), .value = write_record(tombstone), .blind = true});
+  }
+  if (version_ >= ClusterVersion::k2 && deleted_.streams != 0) {
+    const auto before = catalog_->deleted_by.find(deleted_.node);
+    const bool existed = before != catalog_->deleted_by.end();
+    DeletionCount count = existed ? before->second : DeletionCount{deleted_.node};
+    count.rounds += deleted_.rounds;
+    count.streams += deleted_.streams;
+    result.writes.push_back({.key = keys_.of(count), .value = write_record(count), .existed = existed});
   }
   if (const ClusterMetadata next = next_metadata(); next != ClusterMetadata::of(*catalog_)) {
     result.writes.push_back(

@@ -12,8 +12,8 @@ namespace seamgrid {
 class CatalogEdit {
  public:
   /// `term` is that of etcd's leader, which has just confirmed that the catalog is current.
-  CatalogEdit(const CatalogKeys& keys, const IndexedCatalog& catalog, uint64_t term)
-      : keys_(keys), catalog_(catalog), term_(term), metadata_(ClusterMetadata::of(*catalog)) {}
+  CatalogEdit(const CatalogKeys& keys, const IndexedCatalog& catalog, uint64_t term, NodeId writer)
+      : keys_(keys), catalog_(catalog), term_(term), version_(catalog->version), deleted_{writer} {}
 
   /// Without this edit's writes.
   const IndexedCatalog& catalog() const { return catalog_; }
@@ -48,7 +48,9 @@ class CatalogEdit {
   const CatalogKeys& keys_;
   const IndexedCatalog& catalog_;
   const uint64_t term_;
-  ClusterMetadata metadata_;
+  ClusterVersion version_;
+  DeletionCount deleted_;  ///< By this edit.
+  std::vector<StreamId> deleted_ids_;
   std::vector<EtcdWrite> writes_;
   std::set<std::string> written_keys_;
   std::set<std::string> unchanged_;

@@ -18,16 +18,34 @@ void count(Map& counts, const typename Map::key_type& key, int by) {
   if (total == 0) counts.erase(key);
 }
 
+DeletionCount counted_apart(const Catalog& catalog) {
+  DeletionCount sum;
+  for (const auto& [node, count] : catalog.deleted_by) {
+    sum.rounds += count.rounds;
+    sum.streams += count.streams;
+  }
+  return sum;
+}
+
 }  // namespace
 
 ClusterMetadata ClusterMetadata::of(const Catalog& catalog) {
-  return {catalog.founding, catalog.deleted_rounds, catalog.deleted_streams, catalog.last_deleted,
-          catalog.identity, catalog.version,        catalog.lineage};
+  const DeletionCount apart = counted_apart(catalog);
+  return {catalog.founding,
+          catalog.deleted_rounds - apart.rounds,
+          catalog.deleted_streams - apart.streams,
+          catalog.last_deleted,
+          catalog.identity,
+          catalog.version,
+          catalog.lineage};
 }
 
 void ClusterMetadata::put_in(Catalog& catalog) const {
   std::tie(catalog.founding, catalog.deleted_rounds, catalog.deleted_streams, catalog.last_deleted,
            catalog.identity, catalog.version, catalog.lineage) = fields();
+  const DeletionCount apart = counted_apart(catalog);
+  catalog.deleted_rounds += apart.rounds;
+  catalog.deleted_streams += apart.streams;
 }
 
 void StreamCounts::change(const StreamRecord& stream, int by) {
@@ -74,6 +92,11 @@ std::vector<StreamId> IndexedCatalog::apply(const CatalogUpdate& update) {
       [&](const MemberRemoval& removal) { catalog_.members.erase(removal.id); },
       [&](const User& user) { catalog_.users[user.name] = user; },
       [&](const Tombstone& tombstone) { catalog_.last_deletion[tombstone.group] = tombstone.revision; },
+      [&](const DeletionCount& count) {
+        const DeletionCount old = std::exchange(catalog_.deleted_by[count.node], count);
+        catalog_.deleted_rounds += count.rounds - old.rounds;
+        catalog_.deleted_streams += count.streams - old.streams;
+      },
       [&](const StreamRecord& record) {
         erase(record.id);
         index(catalog_.streams[record.id] = record);

@@ -9,7 +9,7 @@ namespace seamgrid {
 /// The fields of `Catalog` that belong to no member, user or stream.
 struct ClusterMetadata {
   std::string founding;
-  uint64_t deleted_rounds = 0;
+  uint64_t deleted_rounds = 0;  ///< This and the next leave out `Catalog::deleted_by`.
   uint64_t deleted_streams = 0;
   std::vector<StreamId> last_deleted;
   uint64_t identity = 0;
@@ -38,8 +38,8 @@ struct StreamDeletion {
   std::string name;
 };
 
-using CatalogWrite =
-    std::variant<ClusterMetadata, Member, User, StreamRecord, Tombstone, MemberRemoval, StreamDeletion>;
+using CatalogWrite = std::variant<ClusterMetadata, Member, User, StreamRecord, Tombstone, DeletionCount,
+                                  MemberRemoval, StreamDeletion>;
 
 /// The writes that take a catalog from one revision to a later one, in order.
 struct CatalogUpdate {

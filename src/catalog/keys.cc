@@ -81,6 +81,7 @@ CatalogWrite CatalogKeys::decode(const EtcdEntry& entry, const Catalog& origin) 
   if (entry.key == metadata()) return completed(read_record<ClusterMetadata>(entry.value), entry);
   if (entry.key.starts_with(members())) return read(Member{});
   if (entry.key.starts_with(of(User{}))) return read(User{});
+  if (entry.key.starts_with(deletion_counts())) return read(DeletionCount{});
   if (entry.key.starts_with(tombstones())) {
     return Tombstone{read(Tombstone{}).group, first_of(entry.written, origin.lineage)};
   }
@@ -118,16 +119,16 @@ Catalog CatalogKeys::read(const EtcdListing& listing) const {
 CatalogUpdate CatalogKeys::update(const Catalog& before, const std::vector<EtcdEntry>& changes,
                                   uint64_t etcd_revision) const {
   CatalogUpdate update{last_of(etcd_revision, before.lineage)};
-  uint64_t seen_deleted = before.deleted_streams;
-  uint64_t counted_deleted = before.deleted_streams;
+  IndexedCatalog counts({.deleted_streams = before.deleted_streams, .deleted_by = before.deleted_by});
+  uint64_t deleted = before.deleted_streams;
   for (const EtcdEntry& entry : changes) {
     const CatalogWrite& write = update.writes.emplace_back(decode(entry, before));
-    seen_deleted += std::holds_alternative<StreamDeletion>(write) ? 1 : 0;
-    if (const auto* const metadata = std::get_if<ClusterMetadata>(&write)) {
-      counted_deleted = metadata->deleted_streams;
+    deleted += std::holds_alternative<StreamDeletion>(write) ? 1 : 0;
+    if (std::holds_alternative<ClusterMetadata>(write) || std::holds_alternative<DeletionCount>(write)) {
+      counts.apply({.writes = {write}});
     }
   }
-  if (seen_deleted != counted_deleted) throw Error("etcd lacks a stream that nobody deleted");
+  if (deleted != counts->deleted_streams) throw Error("etcd lacks a stream that nobody deleted");
   return update;
 }
 

@@ -25,6 +25,7 @@ struct EtcdWrite {
   std::string key;
   std::optional<std::string> value;  ///< Nothing deletes the key.
   bool existed = false;              ///< As of the transaction's `revision`.
+  bool blind = false;                ///< It takes effect whatever has become of the key since.
 };
 
 /// Writes that all take effect, or none if something that they were based on has changed since `revision`.
@@ -37,8 +38,8 @@ struct EtcdTransaction {
   std::set<std::string> unchanged_prefixes;
 };
 
-/// How a cluster's catalog lies in etcd: a key for each member, user, stream and tombstone, and one for the
-/// metadata.
+/// How a cluster's catalog lies in etcd: a key for each member, user, stream, tombstone and count of
+/// deletions, and one for the metadata.
 class CatalogKeys {
  public:
   explicit CatalogKeys(const ClusterFile& cluster);
@@ -51,6 +52,7 @@ class CatalogKeys {
   std::string of(const User& user) const { return prefix_ + "/user/" + user.name; }
   /// None is a prefix of another.
   std::string of(const Tombstone& tombstone) const;
+  std::string of(const DeletionCount& count) const { return deletion_counts() + std::to_string(count.node); }
   std::string streams_of(const std::string& user) const { return streams() + user + "\n"; }
   std::string of(const StreamRecord& stream) const { return streams_of(stream.user) + stream.name; }
 
@@ -70,6 +72,7 @@ class CatalogKeys {
  private:
   std::string streams() const { return prefix_ + "/stream/"; }
   std::string tombstones() const { return prefix_ + "+vacancy/"; }
+  std::string deletion_counts() const { return prefix_ + "+deleted/"; }
   CatalogWrite decode(const EtcdEntry& entry, const Catalog& origin) const;
   CatalogWrite decode_deletion(const std::string& key) const;
 

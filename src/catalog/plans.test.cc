@@ -25,7 +25,7 @@ class Plans : public testing::Test {
 
   void run(const std::function<void(CatalogEdit&)>& plan) {
     while (true) {
-      CatalogEdit edit(keys_, catalog_, /*term=*/1);
+      CatalogEdit edit(keys_, catalog_, /*term=*/1, /*writer=*/0);
       plan(edit);
       if (edit.writes_wanted() == 0) return;
       ++revision_;
@@ -108,6 +108,22 @@ TEST_F(Plans, KeepEachStreamWithinACell) {
     EXPECT_THAT(stream.replicas, SizeIs(5));
     EXPECT_EQ(std::min(lowest / 5, 2U), std::min(highest / 5, 2U));
   }
+}
+
+TEST_F(Plans, RaiseTheVersionOnlyForAllMembersAndKeepWhatWasCounted) {
+  found(3, 0);
+  create_many(3);
+  const std::map<StreamId, StreamRecord> before = catalog_->streams;
+  auto stream = before.begin();
+  change(DeleteStreams{{{(stream++)->first, 10}}});
+  run([](CatalogEdit& edit) { plan_upgrade({0, 1, 7}, edit); });
+  EXPECT_FALSE(catalog_->upgraded());
+  run([](CatalogEdit& edit) { plan_upgrade({0, 1, 2}, edit); });
+  EXPECT_TRUE(catalog_->upgraded());
+  change(DeleteStreams{{{(stream++)->first, 5}}});
+  EXPECT_THAT(catalog_->streams, testing::ElementsAre(*stream));
+  EXPECT_EQ(catalog_->deleted_rounds, 15);
+  EXPECT_EQ(catalog_->deleted_streams, 2);
 }
 
 TEST_F(Plans, AvoidSilentNodes) {

@@ -77,6 +77,7 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
   catalog.founding = random_name();
   catalog.version = kProgramVersion;
   catalog.last_deleted.clear();
+  catalog.deleted_by.clear();
   catalog.lineage.terms.clear();
   catalog.lineage.gaps.emplace_back(newest.revision + 1, base);
   catalog.lineage.base = catalog.revision = base;

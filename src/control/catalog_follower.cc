@@ -104,7 +104,7 @@ void CatalogFollower::read_whole(const Member& endpoint, const Catalog& own) {
 
 void CatalogFollower::run_plans(const Member& endpoint, uint64_t term) {
   const auto transaction = copy_.read([&](const IndexedCatalog& catalog) -> std::optional<EtcdTransaction> {
-    CatalogEdit edit(keys_, catalog, term);
+    CatalogEdit edit(keys_, catalog, term, self_);
     for (auto request = active_.begin(); request != active_.end() && !edit.full();) {
       const size_t wanted_before = edit.writes_wanted();
       CatalogResult result;

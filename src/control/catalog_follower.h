@@ -29,8 +29,8 @@ class CatalogFollower {
     std::function<void(NodeId)> on_damage;
   };
 
-  CatalogFollower(const ClusterFile& cluster, Etcd& etcd, CatalogCopy& copy, Host host)
-      : keys_(cluster), etcd_(etcd), copy_(copy), host_(std::move(host)) {}
+  CatalogFollower(const ClusterFile& cluster, NodeId self, Etcd& etcd, CatalogCopy& copy, Host host)
+      : keys_(cluster), self_(self), etcd_(etcd), copy_(copy), host_(std::move(host)) {}
 
   /// Blocks while it asks etcd. Returns how long to rest before the next step, unless a request comes.
   Duration step();
@@ -55,6 +55,7 @@ class CatalogFollower {
   void fail_overdue(const std::string& reason);
 
   const CatalogKeys keys_;
+  const NodeId self_;
   Etcd& etcd_;
   CatalogCopy& copy_;
   const Host host_;

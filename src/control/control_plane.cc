@@ -69,7 +69,7 @@ class ControlPlane::State {
         followers_gateway_(tls_),
         supervisor_(cluster_, self, directory_.strangers(), supervisors_gateway_, etcd_, copy_,
                     supervisors_host()),
-        follower_(cluster_, followers_gateway_, copy_, followers_host()),
+        follower_(cluster_, self, followers_gateway_, copy_, followers_host()),
         saver_([this] { return save(); }),
         supervisor_loop_([this] { return supervisor_.step(); }),
         follower_loop_([this] { return follower_.step(); }),

@@ -71,7 +71,8 @@ TEST(ControlPlane, ALateCreationDoesNotUndoADeletion) {
     EtcdGateway etcd({});
     const Member& first = cluster.file.nodes.front();
     CatalogEdit planned(keys, indexed,
-                        etcd.list(first, {.prefix = keys.all(), .timeout = std::chrono::seconds(60)}).term);
+                        etcd.list(first, {.prefix = keys.all(), .timeout = std::chrono::seconds(60)}).term,
+                        first.id);
     planned.create(wanted);
 
     const StreamRecord stream = create(before.revision).stream.value();

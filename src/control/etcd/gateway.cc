@@ -177,7 +177,7 @@ bool EtcdGateway::commit(const Member& at, const EtcdTransaction& transaction) {
   }
   for (const EtcdWrite& write : transaction.writes) {
     Json key = {{"key", to_base64(write.key)}};
-    conditions.push_back(version_is(write.key, write.existed ? "GREATER" : "EQUAL"));
+    if (!write.blind) conditions.push_back(version_is(write.key, write.existed ? "GREATER" : "EQUAL"));
     if (write.existed) conditions.push_back(not_written_since(key, transaction.revision));
     if (write.value) key["value"] = to_base64(*write.value);
     operations.push_back({{write.value ? "request_put" : "request_delete_range", key}});

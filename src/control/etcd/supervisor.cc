@@ -214,7 +214,7 @@ bool EtcdSupervisor::adopt_catalog_of(const Member& node, const std::string& fou
   const IndexedCatalog whole(keys_.read(listing));
   if (whole->founding != founding) return false;
   // This node may have been away during the recovery, and be the only one that knows of a revocation.
-  CatalogEdit revocations(keys_, whole, listing.term);
+  CatalogEdit revocations(keys_, whole, listing.term, self_.id);
   for (const std::string& name :
        copy_.read([&](const IndexedCatalog& copy) { return revived_users(*copy, *whole); })) {
     User user = whole->users.at(name);

@@ -40,6 +40,7 @@ bool holds(const Store& store, const EtcdTransaction& transaction) {
            std::ranges::any_of(transaction.unchanged_prefixes, covers);
   };
   const auto is_as_expected = [&](const EtcdWrite& write) {
+    if (write.blind) return true;
     const auto found = store.keys.find(write.key);
     return found == store.keys.end() ? !write.existed
                                      : write.existed && found->second.written <= transaction.revision;
@@ -54,7 +55,7 @@ void apply_transaction(const EtcdTransaction& transaction, Store& store) {
   if (!store.last_succeeded || transaction.writes.empty()) return;
   const uint64_t revision = ++store.revision;
   for (const EtcdWrite& write : transaction.writes) {
-    const uint64_t created = write.existed ? store.keys.at(write.key).created : revision;
+    const uint64_t created = store.keys.contains(write.key) ? store.keys.at(write.key).created : revision;
     store.keys[write.key] = {write.key, write.value.value_or(""), created, revision, !write.value};
     store.history.push_back(store.keys[write.key]);
     if (!write.value) store.keys.erase(write.key);

@@ -35,12 +35,10 @@ TEST_F(CatalogSimulation, KeepsEveryPromise) {
 }
 
 TEST_F(CatalogSimulation, FindsEachPlantedBug) {
-  // Each search starts where it last ended, to save time.
-  for (auto [bug, seed] : {std::pair<Bug, uint64_t>{Bug::kResumesFromOldDisks, 49},
-                           {Bug::kIgnoresNewNodesInTheFile, 261},
-                           {Bug::kFollowsAForkThatHasCaughtUp, 5},
-                           {Bug::kNeverChecksItsStore, 2},
-                           {Bug::kIgnoresEtcdVersions, 6}}) {
+  for (const Bug bug :
+       {Bug::kResumesFromOldDisks, Bug::kIgnoresNewNodesInTheFile, Bug::kFollowsAForkThatHasCaughtUp,
+        Bug::kNeverChecksItsStore, Bug::kIgnoresEtcdVersions}) {
+    uint64_t seed = 0;
     std::string violation;
     while (violation.empty() && seed < 2000) violation = simulate(seed++, bug).violation;
     EXPECT_EQ(simulate(seed - 1).violation, "");

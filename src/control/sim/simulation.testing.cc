@@ -250,14 +250,17 @@ class Story {
     });
   }
 
+  void restore(NodeId id, const Snapshot& copy) {
+    if (!can_spare({id}) || !is_known_to_be_old(id, copy)) return;
+    note(copy.disk.catalog.members.size() < nodes().size() ? "disk from before growth" : "old disk", id);
+    put_disk(id, copy);
+  }
+
   void harm_disk(NodeId id) {
     if (!can_spare({id})) return;
     const size_t kind = dice_.below(8);
     if (kind < 4 && !copies_[id].empty()) {
-      const Snapshot copy = dice_.percent(50) ? copies_[id].front() : dice_.pick(copies_[id]);
-      if (!is_known_to_be_old(id, copy)) return;
-      note(copy.disk.catalog.members.size() < nodes().size() ? "disk from before growth" : "old disk", id);
-      put_disk(id, copy);
+      restore(id, dice_.pick(copies_[id]));
     } else if (kind == 4 && foreign_.contains(id)) {
       note("foreign disk", id);
       put_disk(id, foreign_.at(id));
@@ -356,6 +359,11 @@ class Story {
   void lose_power() {
     note("power loss", 0);
     for (const NodeId id : nodes()) world_.crash(id);
+    if (dice_.percent(25)) {  // As many as may be come from the first backup.
+      for (const NodeId id : nodes()) {
+        if (!copies_[id].empty()) restore(id, copies_[id].front());
+      }
+    }
     for (size_t tries = dice_.below(8); tries != 0; --tries) harm_disk(dice_.pick(nodes()));
     heal();
     if (dice_.percent(50)) {

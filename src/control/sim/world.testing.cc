@@ -41,7 +41,7 @@ Process::Process(World& world, NodeId id)
              .versions = world.bug == Bug::kIgnoresEtcdVersions},
             [&world] { world.interrupt(); }),
       copy_(saved_or_blank(disk_, file_), {[](auto&&...) {}, [](auto&&...) {}}),
-      follower_(file_, etcd_, copy_,
+      follower_(file_, id, etcd_, copy_,
                 {.now = [&world] { return world.now; },
                  .endpoint = [this] { return supervisor.endpoint(); },
                  .on_silence = [this] { next_look_ = {}; },
@@ -102,6 +102,7 @@ void Process::save() {
   for (const Member& node : file_.nodes) disk_.known_nodes.insert(node.id);
   disk_.catalog = catalog();
   disk_.catalog.last_deletion.clear();
+  disk_.catalog.deleted_by.clear();
 }
 
 void Process::run() {
