@@ -24,7 +24,6 @@ from seamgrid.circuits import error_model, modular_memory
 BENCH = Path(__file__).parent
 BATCH_SECONDS = 0.005
 ENDLESS_ROUNDS = 1500  # An endless stream's rounds come in multiples of this, so that it has whole windows.
-SLICES = 200
 
 # In the order of decode/step_clock.h: cycles a defect under `correlated` on the night, with warm caches
 # and no mispredicted branches. journal/kernel-2.md works them out.
@@ -159,21 +158,22 @@ def main() -> None:
             )
         ask(programs[path], f"time {rule} 0 1")
 
+    slices = 200 if args.threads == 1 else 20  # A turn waits for its slowest thread.
     requests = ["time", "steps", "warm"] if args.warm else ["time", "steps"]
     turns = [(i, request) for i in range(len(entries)) for request in requests]
-    answers: dict[Turn, Answers] = {turn: [[] for _ in range(SLICES)] for turn in turns}
+    answers: dict[Turn, Answers] = {turn: [[] for _ in range(slices)] for turn in turns}
     for _ in range(args.passes):
         if args.threads == 1:  # Cores of a shared host differ, so all take the same.
             core = random.choice(list(os.sched_getaffinity(0)))
             for program in programs.values():
                 os.sched_setaffinity(program.pid, {core})
-        for share in range(SLICES):
+        for share in range(slices):
             for i, request in random.sample(turns, len(turns)):
                 path, rule = entries[i]
                 # A program's turns are at different places in the jobs, lest one warm the next one.
                 its = [turn for turn in turns if entries[turn[0]][0] == path]
-                place = (share + its.index((i, request)) * SLICES // len(its)) % SLICES
-                answers[i, request][place].append(ask(programs[path], f"{request} {rule} {place} {SLICES}"))
+                place = (share + its.index((i, request)) * slices // len(its)) % slices
+                answers[i, request][place].append(ask(programs[path], f"{request} {rule} {place} {slices}"))
     report(args.entries, answers)
 
 

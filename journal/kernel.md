@@ -1,5 +1,7 @@
 # The kernel
 
+This is the kernel of version 1 of the rules. [kernel-2.md](kernel-2.md) is about the one that replaced it.
+
 **Problem.** The design study's flooding sketch was fast enough, at 32 to 59 ns a defect, but it needed AVX-512, a lattice
 with coordinates, two components and under 65,000 defects. We wanted its speed for any graph, from one source.
 
