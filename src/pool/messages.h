@@ -62,7 +62,8 @@ struct Answer {
   GridCounts counts;
   BoxIndex box = 0;
   Mishap mishap = Mishap::kGaveUp;
-  SG_FIELDS(attempt, outcome, cpu_ns, counts, box, mishap)
+  uint64_t held_ns = 0;  ///< How long a box kept its unit, waits included.
+  SG_FIELDS(attempt, outcome, cpu_ns, counts, box, mishap, held_ns)
 };
 
 struct Cancel {

@@ -20,7 +20,9 @@ constexpr Round kLeastSliceRounds = 15;
 
 }  // namespace
 
-Duration defect_cost(Rule rule) { return std::chrono::nanoseconds(rule == Rule::kPlain ? 50 : 100); }
+Duration defect_cost(Rule rule) {
+  return std::chrono::nanoseconds(rule == Rule::kPlain ? 30 : rule == Rule::kCorrelated ? 40 : 70);
+}
 
 Segment usual_segment(const Model& model) {
   const Round length = model.allows_length(kEndless) ? kEndless : model.source_length();

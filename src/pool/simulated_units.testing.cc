@@ -65,12 +65,15 @@ void SimulatedUnits::run(Duration step, Time now, Scheduler& scheduler) {
     if (!unit.prompt || may_run(*order)) spent += step;
     Answer answer{
         .attempt = order->attempt, .cpu_ns = static_cast<uint64_t>(spent.count()), .box = order->box()};
-    if (static_cast<double>(answer.cpu_ns) >= static_cast<double>(order->expected_ns) * slowness) {
+    const bool is_box = std::holds_alternative<BoxJob>(order->work);
+    if (is_box) answer.held_ns = answer.cpu_ns;
+    if (static_cast<double>(answer.cpu_ns) >=
+        static_cast<double>(order->expected_ns) * slowness * (is_box ? box_slowness : 1)) {
       const Job* const job = std::get_if<Job>(&order->work);
       answer.outcome.emplace();
       if (answer.box == 0)
         answer.outcome->batches.push_back({.extent = job ? job->extent : Extent{.rounds = 8}});
-    } else if (!std::holds_alternative<BoxJob>(order->work) || !gangs_.at(order->attempt).cancelled) {
+    } else if (!is_box || !gangs_.at(order->attempt).cancelled) {
       continue;
     }
     answered_[order->attempt]++;

@@ -38,7 +38,8 @@ class SimulatedUnits final : public Units {
 
   std::vector<Unit> units;
   std::map<Priority, size_t> orders_by_priority;
-  double slowness = 1;  ///< Orders take this many times as long as they expect.
+  double slowness = 1;      ///< Orders take this many times as long as they expect.
+  double box_slowness = 1;  ///< Boxes take this many times that.
 
  private:
   struct Gang {

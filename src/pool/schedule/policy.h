@@ -42,6 +42,12 @@ constexpr Duration kLongBox = milliseconds(8);
 /// A window that all units together can't finish in this time would keep others past their lag. It is bulk.
 constexpr Duration kLongestBox = milliseconds(25);
 static_assert(kIdleBox < kBusyBox && kBusyBox < kLongBox && kLongBox < kLongestBox);
+/// A grid keeps its units for longer, in all, than one unit would take: much longer if one of them loses its
+/// core. A busy pool spends one part in this many of its work on that, and past it cuts only what is too long
+/// for one.
+constexpr uint32_t kWorkPerGridOverhead = 25;
+/// The most that it saves up for that, or owes.
+constexpr Duration kGridCredit = milliseconds(20);
 /// How long a grid that was asked for waits for enough units, before its windows go to one.
 constexpr Duration kForcedGridWait = std::chrono::seconds(10);
 

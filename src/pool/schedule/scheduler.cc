@@ -60,8 +60,9 @@ void Scheduler::place(const TaskPtr& task, Time now) {
     const Planner& planner = task->source->model->planner();
     const uint32_t units = std::max(local_.responsive(), 1U);
     // A retry follows a stall, so it needs as few units as will do.
-    shape = task->attempts == 0 ? planner.plan(options.rule, task->cost, units, load(now))
-                                : planner.narrowest(options.rule, task->cost, units);
+    const bool is_affordable = task->attempts == 0 && (grid_credit_ > Duration() || load(now) < kBusyLoad);
+    shape = is_affordable ? planner.plan(options.rule, task->cost, units, load(now))
+                          : planner.narrowest(options.rule, task->cost, units);
   }
   if (task->cost > kLongestBox * shape.units()) return bulk_.push(task);
   const Priority priority = task->attempts != 0 && shape.units() == 1 ? Priority::kUrgent : Priority::kPrompt;
@@ -149,6 +150,7 @@ void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<P
   if (task->attempts++ != 0) retries_++;
   bulk_.charge(task->options().owner, task->cost, now);
   if (!task->options().background) {
+    add_grid_credit(task->cost / kWorkPerGridOverhead);
     recent_work_.add(task->cost, now);
     task->source->recent_work.add(task->cost, now);
   }
@@ -160,6 +162,10 @@ void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<P
       orders.push_back(make_order(*task, id, shape, box, attempt.parts.size() > 1));
     part.units->start(std::move(orders), priority, now);
   }
+}
+
+void Scheduler::add_grid_credit(Duration time) {
+  grid_credit_ = std::clamp(grid_credit_ + time, -kGridCredit, kGridCredit);
 }
 
 void Scheduler::relay(Relay relay) {
@@ -175,6 +181,7 @@ void Scheduler::answered(Answer answer, Time now) {
   Attempt& attempt = attempts_.at(id);
   const TaskPtr task = attempt.task;
   attempt.result.cpu += std::chrono::nanoseconds(answer.cpu_ns);
+  attempt.held += std::chrono::nanoseconds(answer.held_ns);
   attempt.result.counts.add(answer.counts);
   if (answer.outcome) {
     (attempt.outcomes.empty() ? attempt.result.outcome.emplace() : attempt.outcomes.at(answer.box)) =
@@ -187,6 +194,7 @@ void Scheduler::answered(Answer answer, Time now) {
   Attempt ended = std::move(attempts_.extract(id).mapped());
   bulk_.charge(task->options().owner, ended.result.cpu - task->cost, now);
   task->source->cpu.add(ended.result.cpu, now);
+  if (ended.result.units > 1) add_grid_credit((ended.live ? task->cost : Duration()) - ended.held);
   if (!ended.live) return;
   std::erase(task->live, id);
   if (!ended.outcomes.empty())
@@ -262,7 +270,7 @@ void Scheduler::tick(Time now) {
     if (retries_paid_at_ > now + kRetryCredit) return;
     Attempt& attempt = attempts_.at(id);
     const TaskPtr task = attempt.task;
-    retries_paid_at_ += std::min(task->cost, kLongestBox) * kWorkPerRetry / units();
+    retries_paid_at_ += std::min(task->cost / units(), kLongestBox) * kWorkPerRetry;
     attempt.retried = true;
     // The boxes of a grid would hold their units while they wait.
     if (attempt.result.units > 1) abandon(id, now);

@@ -54,6 +54,7 @@ class Scheduler {
     TaskPtr task;
     std::vector<Part> parts;
     Duration timeout{};
+    Duration held{};  ///< The time for which its boxes have kept their units, in all.
     Time queued;
     bool live = true;
     bool retried = false;
@@ -71,6 +72,7 @@ class Scheduler {
   bool start_forced(const TaskPtr& task, Time now);
   void start(const TaskPtr& task, const GridShape& shape, std::vector<Part> parts, Priority priority,
              Time now);
+  void add_grid_credit(Duration time);
   void on_mishap(AttemptId id, Mishap mishap, Time now);
   /// The oldest first.
   std::set<AttemptId> late_attempts(Time now) const;
@@ -87,6 +89,7 @@ class Scheduler {
   AttemptId last_attempt_ = 0;
   RecentWork recent_work_;  ///< Of prompt tasks, and of those lent out.
   Time without_units_since_ = Time::max();
+  Duration grid_credit_{};  ///< See `policy::kWorkPerGridOverhead`.
   uint64_t retries_ = 0;
   Time retries_paid_at_;  ///< When the retries so far will be within their share of the units.
 };

@@ -86,6 +86,7 @@ Answer Worker::run_whole(const Order& order) {
 }
 
 Answer Worker::run_box(Order order, const WorkQueue& queue, const WorkQueue::Taken& taken, Duration& polled) {
+  const Time start = Clock::now();
   box_.attempt = order.attempt;
   box_.queue = &queue;
   box_.first_ticket = taken.first;
@@ -110,7 +111,9 @@ Answer Worker::run_box(Order order, const WorkQueue& queue, const WorkQueue::Tak
   }
   box_.run = nullptr;
   box_.unsent.clear();
-  return answer ? std::move(*answer) : Answer{.attempt = box_.attempt};
+  if (!answer) answer = Answer{.attempt = box_.attempt};
+  answer->held_ns = std::chrono::nanoseconds(Clock::now() - start).count();
+  return std::move(*answer);
 }
 
 template <class IsDone>
