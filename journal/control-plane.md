@@ -57,6 +57,9 @@ changes larger than a transaction.
 The columns are from different days. Deleting took 6.5 s while every deletion raised one count and rested on its tombstone, so that the nodes'
 transactions conflicted. Each node now has a count of its own, and tombstones are written blind.
 
+A whole sweep of 16,000 streams for 3 s, on three local nodes, took 44 s on a host with a load of 47: 11 s to open, and about 22 s to delete,
+before that last change. With a load over 170 it took 94 and 111 s, most of it before the first deletion. The goal is 30 s.
+
 Nodes discard a stream's rounds when it is absent from a catalog that is new enough, so absence is dangerous. Every record has a
 checksum, and each deletion raises a count in the same transaction. A stream that vanishes without it makes the node keep its
 last catalog and distrust its etcd. At cluster version 1 the same record names the latest deletions, for nodes that poll.
@@ -72,7 +75,14 @@ asks the other voters' etcds whether they have a leader, all on connections that
 | etcd | 5.7 | 4.8 | 2.1 | 1.1 |
 | The node's loop | 1.7 | 2.4 | 3.2 | 5.4 |
 
-The loop's share grew, since the log's heartbeat now goes to every member. It still grows with the cluster.
+The loop's share grew, since the log's heartbeat now goes to every member. It still grows with the cluster. etcd's heartbeat
+then went from 50 to 100 ms, with the same election timeout: among five nodes it took 2.9% where the older version took 4.5%.
+
+## Cells
+
+With `replicas` set, a stream's copies used to go to the least loaded nodes, so in time any three failures met in some stream. They now
+go to the decoder's cell. Cells follow from the members' ids, so they need no record and no agreement. The decoder is still chosen among all
+nodes, which keeps the load as even as before. Links and heartbeats don't keep to cells yet, and we haven't measured cells on separate machines.
 
 ## etcd's memory
 
