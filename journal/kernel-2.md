@@ -39,8 +39,10 @@ As a share of the release's `plain`, on shots that we didn't tune on. Brackets h
 | The same, in a second run | 0.51 (0.50 to 0.54) | 0.44 (0.43 to 0.47) | |
 | AVX2 on both sides | 0.60 (0.60 to 0.61) | 0.50 (0.48 to 0.52) | 1.10 (1.08 to 1.11) |
 
+These are on one thread. Our runs on 30 didn't finish on the shared machine.
+
 Through `count_mistakes --time`, the eight models of `bench/versus_pymatching.py --suite irregular` take 0.36 to 0.67 of the
-release's time under `plain`, and 0.16 to 0.37 under `correlated`. Stim's own codes take 0.2 to 0.9 under `correlated`. But
+release's time under `plain`, and 0.16 to 0.37 under `correlated`. In shorter and noisier runs, Stim's own codes took 0.2 to 0.9 under `correlated`. But
 where a round has less than about two defects, or the noise is 0.1% or less, `plain` is up to twice as slow as the
 release's. It now lists and checks each round's edges, which that release skipped for local shots.
 
