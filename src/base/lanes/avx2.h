@@ -58,9 +58,6 @@ SG_INLINE Mask operator<(Vec a, Vec b) {
   return {_mm256_cmpgt_epi32(b.low, a.low), _mm256_cmpgt_epi32(b.high, a.high)};
 }
 SG_INLINE Mask overlap(Vec a, Vec b) { return ~((a & b) == 0); }
-SG_INLINE bool any_overlap(Vec a, uint32_t b) {
-  return _mm256_testz_si256(_mm256_or_si256(a.low, a.high), _mm256_set1_epi32(b)) == 0;
-}
 SG_INLINE Vec iota() {
   return {_mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7), _mm256_setr_epi32(8, 9, 10, 11, 12, 13, 14, 15)};
 }
@@ -73,10 +70,7 @@ SG_INLINE uint32_t count(Mask mask) {
 SG_INLINE __m256i load_half(const void* from) {
   return _mm256_loadu_si256(static_cast<const __m256i_u*>(from));
 }
-SG_INLINE Vec load_halves(const uint32_t* low, const uint32_t* high) {
-  return {load_half(low), load_half(high)};
-}
-SG_INLINE Vec load(const uint32_t* from) { return load_halves(from, from + 8); }
+SG_INLINE Vec load(const uint32_t* from) { return {load_half(from), load_half(from + 8)}; }
 SG_INLINE Vec load(const uint32_t* from, Mask mask) {
   const int* const words = reinterpret_cast<const int*>(from);
   return {_mm256_maskload_epi32(words, mask.low), _mm256_maskload_epi32(words + 8, mask.high)};
@@ -84,25 +78,9 @@ SG_INLINE Vec load(const uint32_t* from, Mask mask) {
 SG_INLINE Vec load(const uint8_t* from) {
   return {_mm256_cvtepu8_epi32(_mm_loadu_si64(from)), _mm256_cvtepu8_epi32(_mm_loadu_si64(from + 8))};
 }
-SG_INLINE Vec pick_words(const uint8_t* low, const uint8_t* high, Vec index) {
-  return {_mm256_permutevar8x32_epi32(load_half(low), index.low),
-          _mm256_permutevar8x32_epi32(load_half(high), index.high)};
-}
-SG_INLINE Vec spread_two(const uint32_t* from) {
-  return {_mm256_set1_epi32(from[0]), _mm256_set1_epi32(from[1])};
-}
 SG_INLINE void store(uint32_t* to, Vec values) {
   _mm256_storeu_si256(reinterpret_cast<__m256i_u*>(to), values.low);
   _mm256_storeu_si256(reinterpret_cast<__m256i_u*>(to + 8), values.high);
-}
-SG_INLINE void store_half_pairs(uint32_t* to, __m256i even, __m256i odd) {
-  const __m256i low = _mm256_unpacklo_epi32(even, odd);
-  const __m256i high = _mm256_unpackhi_epi32(even, odd);
-  store(to, {_mm256_permute2x128_si256(low, high, 0x20), _mm256_permute2x128_si256(low, high, 0x31)});
-}
-SG_INLINE void store_pairs(void* to, Vec even, Vec odd) {
-  store_half_pairs(static_cast<uint32_t*>(to), even.low, odd.low);
-  store_half_pairs(static_cast<uint32_t*>(to) + kLanes, even.high, odd.high);
 }
 SG_INLINE void store(uint8_t* to, Vec values) {
   values = values & 0xFF;
@@ -125,9 +103,6 @@ SG_INLINE __m256i divide_half(__m256i a, Divisor by) {
   return _mm256_or_si256(even, _mm256_slli_epi64(odd, 32));
 }
 SG_INLINE Vec operator/(Vec a, Divisor by) { return {divide_half(a.low, by), divide_half(a.high, by)}; }
-SG_INLINE Vec shift_signed(Vec a, uint32_t by) {
-  return {_mm256_srai_epi32(a.low, by), _mm256_srai_epi32(a.high, by)};
-}
 SG_INLINE Vec count_bits(Vec a) {
   const __m256i by_nibble =
       _mm256_broadcastsi128_si256(_mm_setr_epi8(0, 1, 1, 2, 1, 2, 2, 3, 1, 2, 2, 3, 2, 3, 3, 4));
@@ -153,11 +128,6 @@ SG_INLINE Vec running_sum(Vec a) {
   return {low, _mm256_add_epi32(sum_half(a.high), last_of_half(low))};
 }
 SG_INLINE Vec last_lane(Vec a) { return {last_of_half(a.high), last_of_half(a.high)}; }
-SG_INLINE uint32_t least(Vec a) {
-  const __m256i words = _mm256_packus_epi32(a.low, a.high);
-  const __m128i half = _mm_min_epu16(_mm256_castsi256_si128(words), _mm256_extracti128_si256(words, 1));
-  return _mm_cvtsi128_si32(_mm_minpos_epu16(half)) & 0xFFFF;
-}
 SG_INLINE Vec select(Mask mask, Vec yes, Vec no) {
   return {_mm256_blendv_epi8(no.low, yes.low, mask.low), _mm256_blendv_epi8(no.high, yes.high, mask.high)};
 }
@@ -172,9 +142,6 @@ SG_INLINE Vec gather_words(const T* from, Vec index, Mask mask) {
 SG_INLINE Vec gather(const uint32_t* from, Vec index, Mask mask) { return gather_words(from, index, mask); }
 SG_INLINE Vec gather(const uint8_t* from, Vec index, Mask mask) {
   return gather_words(from, index, mask) & 0xFF;
-}
-SG_INLINE Vec load_and_gather(const uint8_t* low, const uint8_t* from, Vec index) {
-  return {_mm256_cvtepu8_epi32(_mm_loadu_si64(low)), gather(from, index, first_lanes(kLanes)).high};
 }
 
 SG_INLINE void pack_half(uint32_t* to, uint32_t bits, __m256i values) {

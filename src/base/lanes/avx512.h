@@ -39,25 +39,7 @@ SG_INLINE Vec iota() { return _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10
 SG_INLINE Vec load(const uint32_t* from) { return _mm512_loadu_si512(from); }
 SG_INLINE Vec load(const uint32_t* from, Mask mask) { return _mm512_maskz_loadu_epi32(mask.bits, from); }
 SG_INLINE Vec load(const uint8_t* from) { return _mm512_cvtepu8_epi32(_mm_loadu_epi8(from)); }
-SG_INLINE Vec load_halves(const uint32_t* low, const uint32_t* high) {
-  return _mm512_inserti64x4(_mm512_castsi256_si512(_mm256_loadu_epi32(low)), _mm256_loadu_epi32(high), 1);
-}
-SG_INLINE Vec pick_words(const uint8_t* low, const uint8_t* high, Vec index) {
-  const __m512i half = _mm512_setr_epi32(0, 0, 0, 0, 0, 0, 0, 0, 8, 8, 8, 8, 8, 8, 8, 8);
-  return _mm512_permutexvar_epi32(
-      _mm512_or_si512(index.raw, half),
-      _mm512_inserti64x4(_mm512_castsi256_si512(_mm256_loadu_epi8(low)), _mm256_loadu_epi8(high), 1));
-}
-SG_INLINE Vec spread_two(const uint32_t* from) {
-  return _mm512_mask_set1_epi32(_mm512_set1_epi32(from[0]), 0xFF00, from[1]);
-}
 SG_INLINE void store(uint32_t* to, Vec values) { _mm512_storeu_si512(to, values.raw); }
-SG_INLINE void store_pairs(void* to, Vec even, Vec odd) {
-  const __m512i low = _mm512_setr_epi32(0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
-  const __m512i high = _mm512_add_epi32(low, _mm512_set1_epi32(8));
-  _mm512_storeu_si512(to, _mm512_permutex2var_epi32(even.raw, low, odd.raw));
-  _mm512_storeu_si512(static_cast<char*>(to) + 64, _mm512_permutex2var_epi32(even.raw, high, odd.raw));
-}
 SG_INLINE void store(uint8_t* to, Vec values) { _mm_storeu_epi8(to, _mm512_cvtepi32_epi8(values.raw)); }
 
 SG_INLINE Vec operator+(Vec a, Vec b) { return _mm512_add_epi32(a.raw, b.raw); }
@@ -75,7 +57,6 @@ SG_INLINE Vec operator|(Vec a, Vec b) { return _mm512_or_epi32(a.raw, b.raw); }
 SG_INLINE Vec operator^(Vec a, Vec b) { return _mm512_xor_epi32(a.raw, b.raw); }
 SG_INLINE Vec operator<<(Vec a, uint32_t by) { return _mm512_slli_epi32(a.raw, by); }
 SG_INLINE Vec operator>>(Vec a, uint32_t by) { return _mm512_srli_epi32(a.raw, by); }
-SG_INLINE Vec shift_signed(Vec a, uint32_t by) { return _mm512_srai_epi32(a.raw, by); }
 SG_INLINE Vec min(Vec a, Vec b) { return _mm512_min_epu32(a.raw, b.raw); }
 SG_INLINE Vec shift_right(Vec a, Vec by) { return _mm512_srlv_epi32(a.raw, by.raw); }
 SG_INLINE Vec count_bits(Vec a) { return _mm512_popcnt_epi32(a.raw); }
@@ -87,16 +68,10 @@ SG_INLINE Vec running_sum(Vec a) {
   return a + _mm512_alignr_epi32(a.raw, zero, 8);
 }
 SG_INLINE Vec last_lane(Vec a) { return _mm512_permutexvar_epi32(_mm512_set1_epi32(kLanes - 1), a.raw); }
-SG_INLINE uint32_t least(Vec a) {
-  const __m256i words = _mm512_cvtepi32_epi16(a.raw);
-  const __m128i half = _mm_min_epu16(_mm256_castsi256_si128(words), _mm256_extracti128_si256(words, 1));
-  return _mm_cvtsi128_si32(_mm_minpos_epu16(half)) & 0xFFFF;
-}
 
 SG_INLINE Mask operator==(Vec a, Vec b) { return {_mm512_cmpeq_epi32_mask(a.raw, b.raw)}; }
 SG_INLINE Mask operator<(Vec a, Vec b) { return {_mm512_cmplt_epi32_mask(a.raw, b.raw)}; }
 SG_INLINE Mask overlap(Vec a, Vec b) { return {_mm512_test_epi32_mask(a.raw, b.raw)}; }
-SG_INLINE bool any_overlap(Vec a, uint32_t b) { return overlap(a, b).bits != 0; }
 SG_INLINE Mask has_bit(Vec a, Vec bit) { return overlap(a, _mm512_rolv_epi32(Vec(1).raw, bit.raw)); }
 SG_INLINE Vec select(Mask mask, Vec yes, Vec no) {
   return _mm512_mask_blend_epi32(mask.bits, no.raw, yes.raw);
@@ -110,13 +85,6 @@ SG_INLINE Vec gather_words(const uint8_t* from, Vec offset, Mask mask) {
 }
 SG_INLINE Vec gather(const uint8_t* from, Vec index, Mask mask) {
   return gather_words(from, index, mask) & 0xFF;
-}
-SG_INLINE Vec load_and_gather(const uint8_t* low, const uint8_t* from, Vec index) {
-  const __m512i loaded = _mm512_castsi256_si512(_mm256_cvtepu8_epi32(_mm_loadu_si64(low)));
-  const __m256i gathered =
-      _mm256_mask_i32gather_epi32(_mm256_setzero_si256(), reinterpret_cast<const int*>(from),
-                                  _mm512_extracti64x4_epi64(index.raw, 1), _mm256_set1_epi32(-1), 1);
-  return Vec(_mm512_inserti64x4(loaded, gathered, 1)) & 0xFF;
 }
 
 SG_INLINE void pack(uint32_t* to, Mask mask, Vec values) {

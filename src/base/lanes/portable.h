@@ -76,32 +76,7 @@ SG_INLINE Vec load(const uint32_t* from, const Mask& mask) {
 SG_INLINE Vec load(const uint8_t* from) {
   return make_lanes([&](uint32_t i) { return from[i]; });
 }
-/// Eight lanes from each.
-SG_INLINE Vec load_halves(const uint32_t* low, const uint32_t* high) {
-  return make_lanes([&](uint32_t i) { return i < 8 ? low[i] : high[i - 8]; });
-}
-/// By an `index` below 8: one of the words at `low` for the first eight lanes, and at `high` for the rest.
-SG_INLINE Vec pick_words(const uint8_t* low, const uint8_t* high, const Vec& index) {
-  return make_lanes([&](uint32_t i) {
-    uint32_t word = 0;
-    std::memcpy(&word, (i < 8 ? low : high) + size_t{4} * index.lane[i], 4);
-    return word;
-  });
-}
-/// Eight copies of each of two values.
-SG_INLINE Vec spread_two(const uint32_t* from) {
-  return make_lanes([&](uint32_t i) { return from[i / 8]; });
-}
 SG_INLINE void store(uint32_t* to, const Vec& values) { std::memcpy(to, values.lane, sizeof values.lane); }
-/// Stores 32 words: a lane of `even`, then the same lane of `odd`, and so on.
-SG_INLINE void store_pairs(void* to, const Vec& even, const Vec& odd) {
-  uint32_t words[2 * kLanes];
-  for (size_t i = 0; i < kLanes; i++) {
-    words[2 * i] = even.lane[i];
-    words[2 * i + 1] = odd.lane[i];
-  }
-  std::memcpy(to, words, sizeof words);
-}
 /// Keeps each lane's low byte.
 SG_INLINE void store(uint8_t* to, const Vec& values) { std::copy_n(values.lane, kLanes, to); }
 
@@ -125,10 +100,6 @@ SG_INLINE Vec operator>>(const Vec& a, uint32_t by) {
 SG_INLINE Vec operator/(const Vec& a, Divisor by) {
   return make_lanes([&](uint32_t i) { return by.divide(a.lane[i]); });
 }
-/// Shifts in copies of the sign.
-SG_INLINE Vec shift_signed(const Vec& a, uint32_t by) {
-  return make_lanes([&](uint32_t i) { return static_cast<int32_t>(a.lane[i]) >> by; });
-}
 SG_INLINE Vec min(const Vec& a, const Vec& b) {
   return make_lanes([&](uint32_t i) { return a.lane[i] < b.lane[i] ? a.lane[i] : b.lane[i]; });
 }
@@ -149,8 +120,6 @@ SG_INLINE Vec running_sum(const Vec& a) {
 }
 /// The last lane, in each.
 SG_INLINE Vec last_lane(const Vec& a) { return a.lane[kLanes - 1]; }
-/// The least lane. All must be below 65,536.
-SG_INLINE uint32_t least(const Vec& a) { return *std::min_element(a.lane, a.lane + kLanes); }
 
 SG_INLINE Mask operator==(const Vec& a, const Vec& b) {
   return make_mask([&](uint32_t i) { return ones_if(a.lane[i] == b.lane[i]); });
@@ -162,7 +131,6 @@ SG_INLINE Mask operator<(const Vec& a, const Vec& b) {
 }
 /// The lanes in which `a` and `b` share a bit.
 SG_INLINE Mask overlap(const Vec& a, const Vec& b) { return ~((a & b) == 0); }
-SG_INLINE bool any_overlap(const Vec& a, uint32_t b) { return count(overlap(a, b)) != 0; }
 /// The lanes of `a` that have that `bit`, modulo 32.
 SG_INLINE Mask has_bit(const Vec& a, const Vec& bit) { return overlap(shift_right(a, bit & 31), 1); }
 SG_INLINE Vec select(const Mask& mask, const Vec& yes, const Vec& no) {
@@ -187,11 +155,6 @@ SG_INLINE Vec gather_words(const uint8_t* from, const Vec& offset, const Mask& m
     std::memcpy(&word, from + (offset.lane[i] & keep), 4);
     return word & keep;
   });
-}
-
-/// Eight bytes from `low`, and then a gather of the last eight lanes.
-SG_INLINE Vec load_and_gather(const uint8_t* low, const uint8_t* from, const Vec& index) {
-  return make_lanes([&](uint32_t i) -> uint32_t { return i < kLanes / 2 ? low[i] : from[index.lane[i]]; });
 }
 
 /// Stores the masked lanes side by side. The rest of the sixteen words at `to` may change.
