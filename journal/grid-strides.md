@@ -20,7 +20,12 @@ A trace of `1x1x20` at d=51, 0.3% and `correlated`, on a quiet machine with AVX2
 | **All** | | **1,016** | **285** |
 
 The mean unit is busy for 607 µs. Shared cores explain about 430 of that, and halos, news and each stride's fixed cost the rest. It waits for 300 more, since the busiest slice sets each stride's time.
-No one step holds the gap. RESULTS
+No one step holds the gap.
+
+**Result.** The time is not flat ([the figures](../docs/performance.md#time-per-round-against-distance)). A d=51 window takes 0.6 to 0.85 of version 1's time a round, but d=15 on one core
+gained more, so the ratio under `correlated` is 1.6 to 2.5. At 0.3% it stays within 1.12 up to d=33. More units don't help on this machine: 30 slices were no quicker than 20. The prototype reached 0.95 to 1.46, on
+a Zen 5 with AVX-512 and with a hop of 0.3 µs through lines of its own; we had no quiet run on that processor. With many windows in flight on three units, chains of three took 1.3 to 1.8 times as long as
+one unit for each window, polling included. Next: a cheaper hop, cuts that follow the units' speeds, and one order for all boxes.
 
 ## The chain
 
