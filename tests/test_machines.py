@@ -110,7 +110,8 @@ def test_nodes_start_under_any_kind_of_host_name(open_path: Path, hosts: tuple[s
     )
     (open_path / "model.dem").write_text("error(0.1) D0 L0\n")
     script = """
-        ip link set lo up && mount --bind hosts /etc/hosts && "$0" credentials --cluster cluster.toml >&2 || exit
+        ip link set lo up && mount --bind hosts /etc/hosts || exit
+        "$0" credentials --cluster cluster.toml >&2 || exit
         for n in 0 1 2; do "$0" node --cluster cluster.toml --id $n --dir node$n --units 1 & done
         trap 'kill $(jobs -p); wait' EXIT
         until [ "$("$0" status --cluster cluster.toml | grep -c ' serving ')" = 3 ]; do
