@@ -92,7 +92,7 @@ TEST_F(Backpressure, AStreamWithoutRoomForTwoWindowsIsRefusedAtOpening) {
 }
 
 TEST_F(Backpressure, TheNodesSealAnAbandonedShot) {
-  TestStream stream(compile_noisy_model(surface_code_dem(), "test"), kDefaultRule, 1);
+  TestStream stream(windowed_surface_code(), kDefaultRule, 1);
   stream.add({.length = 100, .last_sealed_after = 47, .max_batch = 10});
   {
     const auto producer = client.open_producer({"ada", "abandoned"}, stream.model(), {});

@@ -8,7 +8,6 @@
 
 #include "base/error.h"
 #include "control/free_ports.h"
-#include "model/fixtures.testing.h"
 #include "rounds/codec.h"
 
 namespace seamgrid {
@@ -68,7 +67,7 @@ std::string eventual_error(const std::function<void()>& call) {
 }
 
 TestStream mixed_stream(uint64_t seed, uint32_t shots) {
-  TestStream stream(compile_noisy_model(surface_code_dem(), "test"), kDefaultRule, seed);
+  TestStream stream(windowed_surface_code(), kDefaultRule, seed);
   stream.add({.length = 12, .count = shots});
   stream.add({.length = 100, .count = shots, .last_sealed_after = 47});
   stream.add({.length = 150, .starts_endless = true});

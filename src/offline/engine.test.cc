@@ -55,7 +55,7 @@ TEST(Engine, EachGivesTheReferencesEdges) {
            {}, {.rule = Rule::kCorrelated, .threads = 2}, {.grid = GridShape{2, 1, 1}, .program = program}}) {
     // The last is too long for one batch.
     for (const std::string& dem :
-         {surface_code_dem({.rounds = 45}), random_graph_dem(7), repetition_code_dem(3, 5000, 0.02)}) {
+         {surface_code_dem({.rounds = 140}), random_graph_dem(7), repetition_code_dem(3, 5000, 0.02)}) {
       expect_reference_edges(dem, options);
     }
   }

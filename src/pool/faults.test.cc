@@ -3,7 +3,6 @@
 
 #include <csignal>
 
-#include "model/fixtures.testing.h"
 #include "pool/test_stream.testing.h"
 
 namespace seamgrid {
@@ -20,7 +19,7 @@ class UnitFaults : public testing::TestWithParam<GridShape> {
   static constexpr uint32_t kUnits = 7;
   asio::io_context io_;
   Pool pool_{io_, test_pool_options(kUnits)};
-  TestStream stream_{compile_noisy_model(surface_code_dem({.distance = 7}), "surface"), Rule::kPlain, 1};
+  TestStream stream_{windowed_surface_code(7), Rule::kPlain, 1};
   std::mt19937 random_{1};  // NOLINT: the same faults in each run.
 };
 

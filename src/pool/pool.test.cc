@@ -13,13 +13,9 @@
 namespace seamgrid {
 namespace {
 
-NoisyModel surface(uint32_t distance) {
-  return compile_noisy_model(surface_code_dem({.distance = distance}), "surface");
-}
-
 /// Every way that a shot can be laid out and ended.
 TestStream mixed_stream(Rule rule, uint32_t max_batch, uint64_t seed) {
-  TestStream stream(surface(5), rule, seed);
+  TestStream stream(windowed_surface_code(5), rule, seed);
   const Round core = stream.model().windowing().core;
   const Round buffer = stream.model().windowing().buffer;
   stream.add({.length = 8, .count = 30, .max_batch = max_batch});
@@ -67,7 +63,9 @@ TEST_F(PoolTest, ResumesAtEverySegment) {
 TEST_F(PoolTest, DecodesIrregularGraphs) {
   for (uint64_t seed = 0; seed < 60; seed++) {
     SCOPED_TRACE(seed);
-    TestStream stream(compile_noisy_model(random_graph_dem(seed), "random"), Rule::kCorrelated, seed);
+    NoisyModel noisy = compile_noisy_model(random_graph_dem(seed), "random");
+    noisy.model = with_short_windows(noisy.model);
+    TestStream stream(std::move(noisy), Rule::kCorrelated, seed);
     const Round length = stream.model().source_length();
     if (length == 0) continue;
     stream.add({.length = length, .count = 6});
@@ -81,7 +79,7 @@ TEST_F(PoolTest, RunsManyStreamsAtOnce) {
   std::deque<TestStream> streams;
   std::deque<TestReader> readers;
   for (uint32_t i = 0; i < 12; i++) {
-    streams.emplace_back(surface(3 + i % 4), Rule::kPlain, i).add({.length = 300, .count = 2});
+    streams.emplace_back(windowed_surface_code(3 + i % 4), Rule::kPlain, i).add({.length = 300, .count = 2});
   }
   for (uint32_t i = 0; i < 12; i++) readers.emplace_back(pool_, streams[i], DecodeOptions{.owner = i % 3});
   for (const TestReader& reader : readers) read_all(reader);
@@ -104,7 +102,7 @@ TEST_F(PoolTest, FailsOnlyTheShotThatNothingExplains) {
 
 TEST_F(PoolTest, FailsOnlyTheWindowsThatHoldADetectorBeyondTheModel) {
   for (const uint32_t max_batch : {2, 1000}) {
-    TestStream stream(surface(5), Rule::kPlain, 2);
+    TestStream stream(windowed_surface_code(5), Rule::kPlain, 2);
     const Round core = stream.model().windowing().core;
     const auto spoil = [&](RoundLists& defects) {
       RoundLists spoiled;
@@ -124,7 +122,7 @@ TEST_F(PoolTest, FailsOnlyTheWindowsThatHoldADetectorBeyondTheModel) {
 }
 
 TEST_F(PoolTest, FailsOnlyTheShotsOfAMalformedBatch) {
-  TestStream stream(surface(3), Rule::kPlain, 3);
+  TestStream stream(windowed_surface_code(3), Rule::kPlain, 3);
   stream.add({.length = 10, .count = 10, .max_batch = 1});
   stream.batches()[35].defects = Blob(Bytes{0xFF, 0xFF});
   stream.batches()[70].defects = Blob();
@@ -155,7 +153,7 @@ TEST_F(PoolTest, ADeliveryMayDestroyItsDecoder) {
 
 TEST_F(PoolTest, CountsRoundsPast32Bits) {
   constexpr Round kFar = Round{5} << 32;
-  TestStream stream(surface(3), Rule::kPlain, 5);
+  TestStream stream(windowed_surface_code(3), Rule::kPlain, 5);
   stream.add({.length = 100, .max_batch = 30});
   Position next{kFar, kFar, 0};
   const auto decoder =
@@ -173,13 +171,13 @@ TEST_F(PoolTest, CountsRoundsPast32Bits) {
 }
 
 TEST_F(PoolTest, SplitsALargeWindowWhileIdle) {
-  TestStream stream(surface(41), Rule::kPlain, 8);
+  TestStream stream(windowed_surface_code(41), Rule::kPlain, 8);
   stream.add({.length = 170});
   EXPECT_EQ(plan_grid(stream.model(), stream.rule(), 4).x, 2);
   EXPECT_GT(plan_grid(stream.model(), stream.rule(), 30).t, 1);
   for (const uint32_t units : {1, 2, 3, 4, 7, 30})
     EXPECT_LE(plan_grid(stream.model(), stream.rule(), units).units(), units);
-  EXPECT_EQ(plan_grid(surface(5).model, stream.rule(), 4).units(), 1);
+  EXPECT_EQ(plan_grid(windowed_surface_code(5).model, stream.rule(), 4).units(), 1);
 
   // Repeating a late window on one unit would hide the grid on a loaded machine.
   PoolOptions options = test_pool_options(4);
@@ -211,7 +209,7 @@ TEST_F(PoolTest, GridsGiveTheReferenceEdges) {
 TEST(Pool, RunsAGridOf288Units) {
   asio::io_context io;
   Pool pool(io, test_pool_options(288));
-  TestStream stream(surface(9), Rule::kPlain, 7);
+  TestStream stream(windowed_surface_code(9), Rule::kPlain, 7);
   stream.add({.length = 60});
   run_until(io, [&] { return pool.stats().responsive_units == 288; });
   const TestReader reader(pool, stream, {.grid = GridShape{12, 6, 4}, .cuts = Cuts::kEven});

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "decode/reference.h"
 #include "decode/segment_steps.h"
+#include "model/fixtures.testing.h"
 #include "rounds/codec.h"
 #include "rounds/sample.testing.h"
 
@@ -23,6 +24,12 @@ void run_until(asio::io_context& io, const std::function<bool()>& done) {
     if (Clock::now() > deadline) throw Error("the pool didn't finish in time");
     io.run_one_for(std::chrono::milliseconds(1));
   }
+}
+
+NoisyModel windowed_surface_code(uint32_t distance) {
+  NoisyModel noisy = compile_noisy_model(surface_code_dem({.distance = distance}), "surface");
+  noisy.model = noisy.model.with_windowing({.core = 4 * distance, .buffer = (distance + 1) / 2});
+  return noisy;
 }
 
 void TestStream::add(const Shots& shots) {

@@ -14,6 +14,9 @@ PoolOptions test_pool_options(uint32_t units);
 /// Runs `io` until `done`. Throws `Error` after two minutes.
 void run_until(asio::io_context& io, const std::function<bool()>& done);
 
+/// Its core is four times the distance, so that short shots have several segments and many junctions.
+NoisyModel windowed_surface_code(uint32_t distance = 5);
+
 /// A stream's batches, and what the reference decoder makes of each of its segments.
 class TestStream {
  public:

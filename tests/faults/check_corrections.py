@@ -9,8 +9,7 @@ import numpy as np
 
 from faults.history import Answer, Shot
 from faults.record import Edges, Event, group_by, of_kind, unpack_edges
-from faults.streams import Samples, Stream, add_to_tally, model_file
-from seamgrid import Model
+from faults.streams import Samples, Stream, add_to_tally
 
 
 @dataclass(frozen=True)
@@ -62,8 +61,7 @@ def _check_shot(
 def check_corrections(
     folder: Path, stream: Stream, events: list[Event], shots: dict[int, Shot], answers: dict[int, Answer]
 ) -> Iterator[Violation]:
-    samples, model = Samples(folder, stream), Model.from_detector_error_model_file(model_file(folder, stream))
-    lookahead = model.core + model.buffer if model.core else stream.rounds_per_shot
+    samples, lookahead = Samples(folder, stream), sum(stream.window)
     for number, corrections in group_by(of_kind(events, "corrected"), "shot").items():
         if number in shots:
             yield from _check_shot(stream, samples, lookahead, corrections, shots[number], answers[number])

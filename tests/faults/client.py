@@ -31,8 +31,9 @@ def produce(cluster: seamgrid.Cluster, folder: Path, stream: Stream, note: Note,
     """Each session draws its own samples, so a round that an earlier one left on a minority differs."""
     samples = Samples(folder, stream)
     model = seamgrid.Model.from_detector_error_model_file(model_file(folder, stream))
+    core, buffer = stream.window
     producer = cluster.open_producer(
-        stream.name, model, rule=stream.rule, when_full="raise", user=stream.user
+        stream.name, model, core=core, buffer=buffer, rule=stream.rule, when_full="raise", user=stream.user
     )
     acknowledged = producer.position.stream_round
     note("opened", round=acknowledged)

@@ -61,7 +61,7 @@ def reference_answers(folder: Path, stream: Stream, shots: dict[int, Shot]) -> d
         shots_file, edges_file = Path(scratch, "shots.b8"), Path(scratch, "edges")
         shots_file.write_bytes(b"".join(rows))
         files = ("--dem", model_file(folder, stream), "--in", shots_file, "--edges_out", edges_file)
-        rule = ["--rule", stream.rule]
+        rule = ("--rule", stream.rule, "--core", stream.window[0], "--buffer", stream.window[1])
         flips = seamgrid("predict", "--reference", "--threads", 2, *files, *rule).stdout.split()
         lines = edges_file.read_text().replace(":", " ").splitlines()
     answers = {

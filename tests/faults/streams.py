@@ -21,6 +21,8 @@ class Stream:
     p_bulk: float
     rounds_per_shot: int
     rate: int  #: Rounds a second.
+    #: The core and the buffer. They are short, so that faults and cursors fall between a shot's windows.
+    window: tuple[int, int]
     rule: Literal["plain", "correlated"] = "plain"
     user: str = "faults"
     #: Its cursor stays at 0 until the end, so the nodes must keep it all and each consumer reads it again.
@@ -28,11 +30,28 @@ class Stream:
 
 
 STREAMS = [
-    Stream("short-shots", distance=3, p_bulk=0.005, rounds_per_shot=9, rate=300),
-    Stream("long-shots", distance=5, p_bulk=0.003, rounds_per_shot=400, rate=600),
-    Stream("correlated", distance=7, p_bulk=0.002, rounds_per_shot=100, rate=600, rule="correlated"),
-    Stream("kept", distance=5, p_bulk=0.002, rounds_per_shot=70, rate=400, is_kept=True),
-    Stream("refused", distance=15, p_bulk=0.005, rounds_per_shot=150, rate=2000, user=HOG, is_kept=True),
+    Stream("short-shots", distance=3, p_bulk=0.005, rounds_per_shot=9, rate=300, window=(12, 2)),
+    Stream("long-shots", distance=5, p_bulk=0.003, rounds_per_shot=400, rate=600, window=(20, 3)),
+    Stream(
+        "correlated",
+        distance=7,
+        p_bulk=0.002,
+        rounds_per_shot=100,
+        rate=600,
+        window=(28, 4),
+        rule="correlated",
+    ),
+    Stream("kept", distance=5, p_bulk=0.002, rounds_per_shot=70, rate=400, window=(20, 3), is_kept=True),
+    Stream(
+        "refused",
+        distance=15,
+        p_bulk=0.005,
+        rounds_per_shot=150,
+        rate=2000,
+        window=(60, 8),
+        user=HOG,
+        is_kept=True,
+    ),
 ]
 
 

@@ -1,10 +1,13 @@
+#include "pool/remote/lender.h"
+
 #include <gtest/gtest.h>
 
 #include <csignal>
 #include <list>
 
 #include "base/error.h"
-#include "model/fixtures.testing.h"
+#include "base/pack.h"
+#include "pool/simulated_units.testing.h"
 #include "pool/test_stream.testing.h"
 
 namespace seamgrid {
@@ -42,7 +45,7 @@ class LendingPool {
 };
 
 TestStream long_stream(Rule rule, Round length) {
-  TestStream stream(compile_noisy_model(surface_code_dem({.distance = 7}), "surface"), rule, 1);
+  TestStream stream(windowed_surface_code(7), rule, 1);
   stream.add({.length = length, .last_sealed_after = length - 10});
   return stream;
 }
@@ -102,6 +105,54 @@ TEST_F(LendingTest, ALoanRefusesAMalformedFrame) {
   const std::unique_ptr<Loan> loan = home_.lend_to(connect_to(io_, first_.address().address, nullptr));
   EXPECT_THROW(loan->receive(Bytes{0x91, 0x92, 0x07, 0x00}), Error);
 }
+
+/// The parameter says whether its own streams make it busy, or a queue of lent work.
+using BusyLender = testing::TestWithParam<bool>;
+
+TEST_P(BusyLender, Declines) {
+  using namespace pool;
+  asio::io_context io;
+  const Model model = windowed_surface_code().model;
+  auto prepared = std::make_shared<const PoolModel>(std::make_shared<ModelStore>(), model);
+  SimulatedUnits own(4);
+  SimulatedUnits lent(4);
+  Scheduler scheduler(own, LateWindows::kWait);
+  Lender lender(io, scheduler, lent, {[] {}, [&](const Model&) { return prepared; }});
+  std::unique_ptr<Loan> loan;
+  const Listener listener(io, {"127.0.0.1", 0}, nullptr, [&](const std::shared_ptr<Connection>& accepted) {
+    accepted->start({.on_frame = [](ByteView) {}, .on_closed = [](auto) {}});
+    loan = lender.lend(accepted);
+  });
+  std::vector<ToBorrower> heard;
+  const auto borrower = connect_to(io, {"127.0.0.1", listener.port()}, nullptr);
+  borrower->start(
+      {.on_frame = [&](ByteView frame) { heard.push_back(unpack<std::vector<ToBorrower>>(frame).at(0)); },
+       .on_closed = [](auto) {}});
+  run_until(io, [&] { return heard.size() == 1; });
+  const auto ask = [&](const ToLender& message) { loan->receive(pack(std::vector{message})); };
+  ask(ShareModel{.bytes = model.bytes()});
+  run_until(io, [&] { return heard.size() == 2; });
+  const auto is_lent = [&](AttemptId attempt, Duration cost) {
+    const size_t before = lent.orders_by_priority[Priority::kPrompt];
+    ask(Gang{{Order{.attempt = attempt, .expected_ns = static_cast<uint64_t>(cost.count())}}});
+    return lent.orders_by_priority[Priority::kPrompt] > before;
+  };
+
+  EXPECT_TRUE(is_lent(1, {}));
+  if (GetParam()) {
+    const auto source = std::make_shared<TaskSource>(TaskSource{prepared, {.grid = GridShape{}}, 1});
+    const Task task{source, Job{}, std::chrono::hours(1), [](const TaskResult&) {}};
+    scheduler.submit(std::make_shared<Task>(task), Clock::now());
+    scheduler.dispatch(Clock::now());
+  } else {
+    EXPECT_TRUE(is_lent(2, std::chrono::milliseconds(50)));
+  }
+  ASSERT_FALSE(is_lent(3, {}));
+  run_until(io, [&] { return heard.size() == 3; });
+  EXPECT_EQ(std::get<Answer>(heard.back()).mishap, Mishap::kDeclined);
+}
+
+INSTANTIATE_TEST_SUITE_P(Pool, BusyLender, testing::Bool());
 
 }  // namespace
 }  // namespace seamgrid
