@@ -8,6 +8,7 @@ from pathlib import Path
 from faults.checker import check
 from faults.hosts import Namespaces, isolate
 from faults.record import read_record
+from faults.restores import play_schedules
 from faults.runner import LOAD, run_faults, watch
 from faults.scenarios import FAULTS
 from faults.summary import print_summary
@@ -35,7 +36,13 @@ def _parser() -> argparse.ArgumentParser:
         verb.add_argument("--scale", type=float, default=1)
     soaking = verbs.add_parser("soak", help="see that memory, disk and descriptors stay level")
     soaking.add_argument("--minutes", type=float, default=30)
-    for verb in (run, watching, soaking):
+    restoring = verbs.add_parser("restores", help="copy, restore and wipe directories, at random")
+    restoring.add_argument("--seeds", type=int, nargs=2, default=(1, 200), metavar=("FIRST", "LAST"))
+    restoring.add_argument("--jobs", type=int, default=8, help="how many clusters run at once")
+    restoring.add_argument(
+        "--change_machines", action="store_true", help="add or replace some in mid-schedule"
+    )
+    for verb in (run, watching, soaking, restoring):
         verb.add_argument("--out", type=Path, required=True, help="a new directory for the record and logs")
     verbs.add_parser("check", help="judge a record again").add_argument("record", type=Path)
     return parser
@@ -65,6 +72,11 @@ def main() -> None:
 
         args.out.mkdir(parents=True)
         broken = soak(args.out.resolve(), args.minutes)
+    elif args.verb == "restores":
+        seeds = range(args.seeds[0], args.seeds[1] + 1)
+        broken = play_schedules(
+            args.out.resolve(), seeds, jobs=args.jobs, changes_machines=args.change_machines
+        )
     else:
         folder = _record(args)
         record = read_record(folder)

@@ -1,4 +1,4 @@
-"""Five nodes, each started as `seamgrid node` is on a machine of its own."""
+"""Nodes, each started as `seamgrid node` is on a machine of its own."""
 
 import contextlib
 import os
@@ -36,10 +36,13 @@ def pause(pids: list[int]) -> None:
 
 
 class Machines(Cluster):
-    def __init__(self, directory: Path, hosts: Loopback, *, replicas: int | None) -> None:
+    def __init__(
+        self, directory: Path, hosts: Loopback, *, replicas: int | None, size: int = SIZE, units: int = 2
+    ) -> None:
         super().__init__(directory)
         self.hosts = hosts
-        self.members = list(range(SIZE))
+        self.members = list(range(size))
+        self._units = units
         self._processes: dict[int, subprocess.Popen[bytes]] = {}  # Those that should be running.
         nodes = ", ".join(f'{{ id = {node}, address = "{hosts.add(node)}" }}' for node in self.members)
         lines = ["version = 1", 'name = "faults"', f"nodes = [{nodes}]"]
@@ -62,7 +65,7 @@ class Machines(Cluster):
                 "--dir",
                 self.data(node),
                 "--units",
-                2,
+                self._units,
             ]
             command = [str(word) for word in (*self.hosts.launcher(node), PROGRAM, "node", *flags)]
             with (self.directory / f"node{node}.log").open("ab") as log:
@@ -76,6 +79,23 @@ class Machines(Cluster):
         send((process.pid for process in stopping), number)
         expect("the nodes to end", lambda: all(process.poll() is not None for process in stopping))
         expect("the nodes' children to end", lambda: not any(map(is_running, family)))
+
+    def change(self, *verb: object, arriving: int | None = None) -> None:
+        """Runs `seamgrid machine`, and starts the node that it waits for."""
+        flags = [] if arriving is None else ["--id", arriving, "--address", self.hosts.add(arriving)]
+        words = [PROGRAM, "machine", *verb, *flags, "--timeout_s", 120, "--cluster", self.file]
+        with subprocess.Popen(
+            list(map(str, words)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+        ) as command:
+            if arriving is not None:
+                certificate = self.directory / "credentials" / f"node{arriving}.pem"
+                expect("the new cluster file", lambda: f"id = {arriving}\n" in self.file.read_text())
+                expect("its certificate", lambda: certificate.exists() or not self.hosts.needs_credentials)
+                self.start([arriving])
+                self.members.append(arriving)
+            said = command.communicate()[0].decode()
+        if command.returncode != 0:
+            raise Stuck(f"machine {verb} failed: {said}")
 
     def family(self, nodes: Iterable[int], command: bytes = b"") -> list[int]:
         """The nodes' processes and their children, or those with an argument that starts with `command`."""

@@ -18,8 +18,7 @@ from pathlib import Path
 from faults import disk_harm
 from faults.hosts import Namespaces
 from faults.machines import SEAL_AFTER_S, SIZE, Machines, pause, send
-from faults.traffic import Stuck, Traffic, expect
-from harness import PROGRAM
+from faults.traffic import Traffic, expect
 
 
 @dataclass
@@ -148,22 +147,6 @@ def rolling_restart(scene: Scene) -> Steps:
     yield
 
 
-def _change_machines(scene: Scene, *verb: object, arriving: int | None = None) -> None:
-    machines = scene.machines
-    flags = [] if arriving is None else ["--id", arriving, "--address", machines.hosts.add(arriving)]
-    words = [PROGRAM, "machine", *verb, *flags, "--timeout_s", 120, "--cluster", machines.file]
-    with subprocess.Popen(list(map(str, words)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as command:
-        if arriving is not None:
-            certificate = machines.directory / "credentials" / f"node{arriving}.pem"
-            expect("the new cluster file", lambda: f"id = {arriving}\n" in machines.file.read_text())
-            expect("its certificate", lambda: certificate.exists() or not machines.hosts.needs_credentials)
-            machines.start([arriving])
-            machines.members.append(arriving)
-        said = command.communicate()[0].decode()
-    if command.returncode != 0:
-        raise Stuck(f"machine {verb} failed: {said}")
-
-
 def replaced(scene: Scene) -> Steps:
     """The victims die and are replaced. Then they return for a while, knowing nothing of that."""
     old_file = scene.machines.file.with_name("old.toml")
@@ -171,7 +154,7 @@ def replaced(scene: Scene) -> Steps:
     scene.machines.stop(scene.nodes)
     yield
     for node in scene.nodes:
-        _change_machines(scene, "replace", node, arriving=max(scene.machines.members) + 1)
+        scene.machines.change("replace", node, arriving=max(scene.machines.members) + 1)
     scene.machines.members = scene.others
     scene.machines.start(scene.nodes, old_file)
     time.sleep(3)
@@ -181,11 +164,11 @@ def replaced(scene: Scene) -> Steps:
 
 def exchanged(scene: Scene) -> Steps:
     for node in scene.nodes:
-        _change_machines(scene, "add", arriving=max(scene.machines.members) + 1)
-        _change_machines(scene, "drain", node)
+        scene.machines.change("add", arriving=max(scene.machines.members) + 1)
+        scene.machines.change("drain", node)
     yield
     for node in scene.nodes:
-        _change_machines(scene, "remove", node)
+        scene.machines.change("remove", node)
         scene.machines.stop([node])
         scene.machines.members.remove(node)
 
