@@ -24,6 +24,11 @@ Duration defect_cost(Rule rule) {
   return std::chrono::nanoseconds(rule == Rule::kPlain ? 30 : rule == Rule::kCorrelated ? 40 : 70);
 }
 
+Duration defect_cost(const Model& model, Rule rule) {
+  constexpr int kReferenceSlowness = 80;
+  return defect_cost(rule) * (model.version() == kModelVersion ? 1 : kReferenceSlowness);
+}
+
 Segment usual_segment(const Model& model) {
   const Round length = model.allows_length(kEndless) ? kEndless : model.source_length();
   const Segment first = segment_at(model.windowing(), length, 0);

@@ -8,6 +8,8 @@ namespace seamgrid {
 
 /// A first guess at what one defect in a window costs a unit, all steps included. Streams then measure it.
 Duration defect_cost(Rule rule);
+/// The same for any model: one of version 1 has no kernel.
+Duration defect_cost(const Model& model, Rule rule);
 
 /// The segment with the model's longest usual window.
 Segment usual_segment(const Model& model);

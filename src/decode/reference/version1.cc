@@ -1,7 +1,9 @@
 #include "decode/reference/version1.h"
 
 #include <algorithm>
+#include <limits>
 #include <tuple>
+#include <utility>
 
 #include "decode/reference/forest.h"
 
@@ -21,14 +23,15 @@ class Pass {
         at_[v].defect = true;
         forest_.add_defect(v);
         reach(v);
+        active_.push_back(v);
       }
     }
   }
 
   std::optional<std::vector<SlabEdge>> run() && {
-    while (grow()) {
+    for (int64_t tick = 0; grow(); tick++) {
       std::vector<Link> filled;
-      if (!find_filled(filled)) return std::nullopt;
+      if (!find_filled(tick, filled)) return std::nullopt;
       merge_in_order(filled);
     }
     return std::move(forest_).peel();
@@ -40,10 +43,13 @@ class Pass {
     bool defect = false;
     bool reached = false;
     bool growing = false;  // In this tick.
+    uint32_t place = 0;    // In `reached_`.
   };
   struct Reached {
     Vertex vertex;
-    std::vector<Link> links;
+    std::vector<Link> links;  // All that have not filled, and some that filled from their other end.
+    uint32_t next;            // A ring through the places of its cluster, unless that has the boundary.
+    int64_t due = 0;          // None of `links` can fill before this tick.
   };
 
   void reach(Vertex v) {
@@ -54,32 +60,56 @@ class Pass {
       if (found != lowered_.end()) link.weight = found->second;
     }
     at_[v].reached = true;
-    reached_.push_back({v, std::move(links)});
+    at_[v].place = reached_.size();
+    reached_.push_back({v, std::move(links), at_[v].place});
+  }
+
+  void merge(const Link& link) {
+    if (forest_.root(link.lower) == forest_.root(link.upper)) return;
+    forest_.merge(link);
+    if (link.lower != graph_.boundary() && link.upper != graph_.boundary())
+      std::swap(reached_[at_[link.lower].place].next, reached_[at_[link.upper].place].next);
   }
 
   /// False if no cluster is active.
   bool grow() {
-    bool any = false;
-    for (const auto& [v, links] : reached_) {
-      at_[v].growing = forest_.is_active(v);
-      at_[v].reach += at_[v].growing;
-      any |= at_[v].growing;
+    for (const uint32_t place : growing_) at_[reached_[place].vertex].growing = false;
+    growing_.clear();
+    // Only a growing cluster fills edges, so every active one holds one that was active before.
+    for (const Vertex start : std::exchange(active_, {})) {
+      if (at_[start].growing || !forest_.is_active(start)) continue;
+      active_.push_back(start);
+      for (uint32_t place = at_[start].place; !at_[reached_[place].vertex].growing;
+           place = reached_[place].next) {
+        State& state = at_[reached_[place].vertex];
+        state.growing = true;
+        state.reach++;
+        growing_.push_back(place);
+      }
     }
-    return any;
+    return !active_.empty();
   }
 
   /// False if the active clusters had no edge left to fill. An edge may be listed from both ends.
-  bool find_filled(std::vector<Link>& filled) const {
+  bool find_filled(int64_t tick, std::vector<Link>& filled) {
     bool any_left = false;
-    for (const auto& [v, links] : reached_) {
-      if (!at_[v].growing) continue;
-      for (const Link& link : links) {
-        const State& other = at_[link.other(v)];
-        const int sum = at_[v].reach + other.reach;
-        if (sum - 1 - other.growing >= link.weight) continue;
-        any_left = true;
-        if (sum >= link.weight) filled.push_back(link);
+    for (const uint32_t place : growing_) {
+      Reached& end = reached_[place];
+      if (tick < end.due) {
+        any_left |= !end.links.empty();
+        continue;
       }
+      int64_t least_left = std::numeric_limits<Weight>::max();
+      std::erase_if(end.links, [&](const Link& link) {
+        const State& other = at_[link.other(end.vertex)];
+        const int64_t left = link.weight - at_[end.vertex].reach - other.reach;
+        if (left + 1 + other.growing <= 0) return true;
+        any_left = true;
+        if (left <= 0) filled.push_back(link);
+        if (left > 0) least_left = std::min(least_left, left);
+        return left <= 0;
+      });
+      end.due = tick + (least_left + 1) / 2;
     }
     return any_left;
   }
@@ -95,13 +125,13 @@ class Pass {
     }
     for (const auto& [v, link] : entries) {
       reach(v);
-      forest_.merge(link);
+      merge(link);
     }
     std::ranges::sort(filled, {}, [&](const Link& link) {
       const bool between_defects = at_[link.lower].defect && at_[link.upper].defect;
       return std::tuple(!between_defects, between_defects ? link.weight : 0, link.place());
     });
-    for (const Link& link : filled) forest_.merge(link);
+    for (const Link& link : filled) merge(link);
   }
 
   const SlabGraph& graph_;
@@ -109,6 +139,8 @@ class Pass {
   Forest forest_;
   std::vector<State> at_;
   std::vector<Reached> reached_;
+  std::vector<Vertex> active_;     // One or more in each active cluster, among others.
+  std::vector<uint32_t> growing_;  // The places that grow in this tick.
 };
 
 }  // namespace

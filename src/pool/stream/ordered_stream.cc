@@ -28,7 +28,7 @@ OrderedStream::OrderedStream(Scheduler& scheduler, std::function<void()> dispatc
       source_(std::make_shared<const TaskSource>(std::move(source))),
       deliver_(std::make_shared<Pool::Deliver>(std::move(deliver))),
       cutter_(source_->model->model().windowing(), source_->options.from),
-      seconds_per_weight_(to_seconds(defect_cost(source_->options.rule))) {}
+      seconds_per_weight_(to_seconds(defect_cost(source_->model->model(), source_->options.rule))) {}
 
 OrderedStream::~OrderedStream() {
   for (const Entry& each : entries_) {
