@@ -40,6 +40,7 @@ def verdicts(ledger: Ledger, contents: Contents | None, *, was_announced: bool =
         (Contents(1, b"7 at 1", 2, SHOTS[1:2]), ["lost"]),
         (Contents(0, b"", 3, SHOTS), ["lost"]),
         (Contents(1, b"7 at 1", 3, [SHOTS[1], Tag(7, 2, 2)]), ["lost"]),
+        (Contents(4, b"7 at 4", 3, []), ["skipped"]),
         (Contents(1, b"8 at 1", 3, SHOTS[1:]), ["mixed"]),
         (Contents(1, b"7 at 1", 4, [*SHOTS[1:], Tag(8, 1, 3)]), ["mixed"]),
     ],

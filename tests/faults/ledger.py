@@ -86,6 +86,8 @@ class Ledger:
         if contents:
             if contents.state != cursor_state(stream, contents.cursor):
                 yield f"mixed: stream {stream} has the state {contents.state!r} at shot {contents.cursor}"
+            if contents.cursor > contents.end:
+                yield f"skipped: stream {stream} ends at shot {contents.end}, before its cursor"
             for shot, tag in enumerate(contents.tags, contents.cursor):
                 if (tag.stream, tag.shot) != (stream, shot):
                     yield f"mixed: shot {shot} of stream {stream} is {tag}"
