@@ -147,6 +147,8 @@ class Schedule:
             self._tell(f"steady writer {writer} of stream {stream}: up to {shots[-1:]} {client.error}")
             self._ledger.facts |= {Tag(stream, writer, shot) for shot in shots}
             self.counts.update(shots=len(shots))
+            if ending and client.error and not self._ledger.may_need_recovery:
+                self.violations.append(f"service: a producer didn't outlast a minority: {client.error}")
 
     def _serving(self) -> set[int]:
         return {node["id"] for node in self._machines.status()["nodes"] if node["state"] == "serving"}
