@@ -616,7 +616,69 @@ Not checked: all that needs separate machines, which is the full night, power lo
 lag under a minority's faults; the ninth's heavy deletion; upgrades from `f46609e`, whose saved catalog holds the marks, or from any
 commit but `698f9cf`; and all that the ninth left out.
 
-## What it found
+## The eleventh check
+
+Done by an eleventh model that wrote none of the product and edited none of it, after the rule, kernel, grids, scheduler, log, catalog and
+client had been largely rewritten. **No stream got another's data, and no fault of a minority lost a round or a cursor or changed a
+correction. But restores showed six faults**, listed below. Every run is reported, and no limit, workload or seed was changed.
+
+### The runner
+
+| Commit | Run | Faults | Recorded | Swept | Violations |
+|---|---|---|---|---|---|
+| `481d6b4` | `--part K 3` | 87 | 1,553,178 | 59.7 million | 0 |
+| `481d6b4` | An upgrade from `e471366` beside that release's `watch` and clients | Five restarts, two wipes of two nodes, all killed | 272,918 | 2.6 million | 0 |
+| `481d6b4` | `watch` on separate machines, at a quarter of `night.toml` | Below | 780,808 | 209 million | 0 |
+| `d485ece` | `--replicas 3 --only '*:1'` | 35 | 441,413 | 14.1 million | 0 |
+| `d485ece` | `--only mixed:2 --times 15 --seed 7` | 15 | 323,207 | 9.9 million | 0 |
+
+The first two ran on a shared machine of 32 vCPUs, at a load of up to 214. With one or two nodes killed, paused or cut off, the longest
+wait for a correction was 0.65 s during the fault.
+
+The separate machines were five nodes of 4 cores and a client of 8, with TLS, for 400 s. All five lost power four times: once with their disks
+capped, and once with only three coming back, and the other two wiped later. One node lost power, one was paused and one had a lossy link. Two
+were cut off both ways and outward, and three from the client. `majority` was judged in all five outages. The sweep had 22 million refusals.
+
+### Copies and restores
+
+`scripts/faults restores` is new, and `docs/testing.md` describes it. Its ledger credits a disk only with what it surely holds, and counts a
+peer as knowing of an old disk only if both served together for 1.5 s after the copy. So it excuses somewhat more than the log's exception does.
+
+| Commit | Seeds | Old, empty and foreign disks | Harms: of a minority; a majority; under the exception | Recoveries | Shots; cursors | Failed |
+|---|---|---|---|---|---|---|
+| `481d6b4` | 1001 to 1240 | 591, 153, 77 | 304; 61; 105 | 93 | 59,093; 1,325 | 16, and 6 false alarms |
+| `481d6b4` | 1 to 200 | 485, 155, 64 | 251; 66; 81 | 89 | 53,236; 1,060 | 6, and 3 false alarms |
+| `481d6b4` | 2001 to 2080, `--change_machines` | 220, 71, 24 | 81; 28; 47 | 43 | 21,497; 399 | 5 |
+| `d485ece` | 1001 to 1240 | 591, 152, 77 | 304; 61; 105 | 97 | 60,432; 1,331 | 26 |
+
+Every failure that counts was of `service`. A schedule that gets stuck isn't read back, so its losses are known only from its story.
+Only the last row checked that a running producer outlasts a minority, or that a cursor lies within its stream.
+
+| Finding | Seeds | State |
+|---|---|---|
+| **One node on an earlier cluster's directory ends healthy clients.** Until it sets the data aside, it answers "it was deleted" from the foreign catalog, and a client takes one node's word. Running producers stop for good, and openings fail. | 1048, 1065, 1114: 15 of the last row's 26 | Open |
+| **`recover` drops a stream that an intact disk holds**, if it was opened just before the kill: the node's saved copy of the catalog lacks it. A node whose journal has such a stream then stays `catching_up`, and `recover` times out. Putting one node's copy from before a recovery back seems to do the same. The cause is inferred from the stories. | 1054, 1123, 1193; 1041 | Open |
+| **Forked logs never agree.** Under the exception, old disks take new rounds in a stream and the intact disk returns. The others stay `catching_up`, the stream takes no rounds, and `recover` times out or sees no need. | 1183, 1197, 2008 | Open |
+| `recover --yes` can say "needs no recovery" of a cluster that then stays down: 2 s after two of three nodes were wiped beside a running one, and just as etcd resumed. | 1037, 2056 | Open |
+| After `recover`, a stream ended at shot 0 with its cursor at shot 1, which would hide its next shot. | 1041, once | Open |
+| A copy from before two machines were replaced voted in etcd for a second, although the newcomers ran and had heard it since. It had compared stamps only with the members that it knew, which were wiped. No loss was seen. | 2056, once | Open |
+
+These are limits rather than faults of a stated promise:
+
+- If only `control/` or `control/etcd` of one node goes back, its stamps stay new. With a node that had missed three openings it resumed an old
+  catalog, and those streams vanished. The intact node showed `failing` on its return, and asked for `recover`.
+- If every disk is from before a machine was replaced, `recover` waits for the machine that left (seed 2046, which counts as failed above).
+- With one intact, one empty and one foreign disk, `recover` refuses and asks for the wrong one to be emptied. The player now does so.
+- A node refuses another node's directory, and says whose it is.
+
+The nine false alarms were the player's. A stream that `recover` had announced as lost was opened anew under its name, and passed for the old one
+silently shortened. The player now compares ids, and the six seeds in the first row gave no such alarm in the last. Two trial runs of 8 and 73
+schedules, the second cut short, showed only one such alarm and two of those refusals.
+
+Not checked: the full night under faults, lag after a fault, the soak, the `accurate` rule, grids that span machines, sweeps that the cluster runs
+itself, and the promises about error rates. The restores ran without TLS, cuts, deletions, `replicas = 3` or a heavy load.
+
+## What the first ten found
 
 | Finding | State |
 |---|---|
