@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import time
 from collections.abc import Callable
@@ -93,6 +94,34 @@ def test_another_clusters_directory_is_set_aside(cluster: Cluster) -> None:
     assert all(any((aside / part).iterdir()) for part in ("journal", "models", "control/etcd"))
     cluster.kill(0)
     check(cluster, "stream", 2)
+
+
+def test_another_clusters_directory_ends_no_running_producer(cluster: Cluster) -> None:
+    for name in ("first", "second", "third"):
+        write(cluster, name, 1)
+    cluster.run("stream", "delete", "first")
+    time.sleep(1)  # For it to save its copy of the catalog.
+    foreign = keep_copy(cluster, 2)
+    cluster.destroy()
+    cluster.up()
+    client = sg.Cluster(cluster.file)
+    producers = {name: client.open_producer(name, CIRCUIT) for name in ("first", "second")}
+    cluster.kill(2)
+    put_back(cluster, 2, foreign)
+    intact = [cluster.node(node)["pid"] for node in (0, 1)]
+    for pid in intact:
+        os.kill(pid, signal.SIGSTOP)  # So only the stranger answers, and nobody tells it what it is.
+    try:
+        start(cluster, 2)
+        for producer in producers.values():
+            producer.append_shots(CIRCUIT.compile_detector_sampler(seed=2).sample(30))
+        time.sleep(3)
+    finally:
+        for pid in intact:
+            os.kill(pid, signal.SIGCONT)
+    for name, producer in producers.items():
+        producer.close(120)
+        check(cluster, name, 2)
 
 
 def test_a_flipped_bit_in_one_etcd_goes_no_further(cluster: Cluster) -> None:

@@ -22,6 +22,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint32_t kDefaultNodes = 3;
+/// An etcd that will recover may fail once on damaged data, and again each time that it joins beside another.
+constexpr uint32_t kMostFailedStarts = 4;
 constexpr Duration kStartLimit = 120s;
 constexpr Duration kStopLimit = 10s;
 
@@ -162,7 +164,7 @@ void LocalCluster::up(const LocalClusterOptions& options) const {
     }
     const ClusterStatus status = gather_status(cluster, client, 2s);
     for (const auto& [id, node] : status.nodes) {
-      if (started.contains(id) && node.reply && node.reply->etcd.failed_starts > 1) {
+      if (started.contains(id) && node.reply && node.reply->etcd.failed_starts > kMostFailedStarts) {
         throw Error("node {}: {}; the nodes were left running", id, status.problem(id));
       }
     }

@@ -54,7 +54,7 @@ struct Answerer {
   }
 
   void operator()(const wire::Delete& question) const {
-    if (parts.control.catalog().deleted(question.stream)) return reply({});
+    if (parts.is_deleted(question.stream)) return reply({});
     if (!record(question.stream)) return;
     const auto view = parts.log.view(question.stream);
     parts.control.delete_stream(question.stream, pass_on(), view ? view->committed.round : 0);
@@ -92,8 +92,8 @@ struct Answerer {
   /// The record of a stream that the caller may touch. If it gives none, it has replied.
   const StreamRecord* record(StreamId id) const {
     const Catalog& catalog = parts.control.catalog();
-    if (catalog.deleted(id)) throw Error("the stream was deleted");
-    const StreamRecord* const stream = catalog.stream(id);
+    if (parts.is_deleted(id)) throw Error("the stream was deleted");
+    const StreamRecord* const stream = parts.catalog_was_current ? catalog.stream(id) : nullptr;
     if (!stream) {
       parts.refresh_catalog();
       reply({.outcome = Outcome::kUnavailable, .reason = "this node doesn't know the stream yet"});

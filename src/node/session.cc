@@ -224,6 +224,7 @@ void Session::handle(wire::Question& question) {
 
 void Session::handle(const wire::Locate& locate) {
   authorise(locate.stream);
+  if (!parts_.catalog_was_current) return;  // Another cluster's stream may have this id.
   const Catalog& catalog = parts_.control.catalog();
   if (const StreamRecord* const record = catalog.stream(locate.stream)) {
     channel_.send(wire::Located{locate.stream, *record});
@@ -234,7 +235,7 @@ void Session::handle(const wire::Locate& locate) {
 }
 
 void Session::handle(const roundlog::Request& request) {
-  if (!parts_.streams.find(request.stream) && parts_.control.catalog().deleted(request.stream))
+  if (!parts_.streams.find(request.stream) && parts_.is_deleted(request.stream))
     return channel_.send(wire::Located{request.stream});
   parts_.moves.on_request(request);
   parts_.log.receive_from_client(id_, request);
@@ -247,7 +248,7 @@ void Session::handle(const wire::Subscribe& subscribe) {
     subscriptions_.try_emplace(subscribe.stream, parts_, channel_, std::move(stream), subscribe);
     return;
   }
-  const bool deleted = parts_.control.catalog().deleted(subscribe.stream);
+  const bool deleted = parts_.is_deleted(subscribe.stream);
   channel_.send(wire::Declined{.stream = subscribe.stream,
                                .subscription = subscribe.subscription,
                                .reason = deleted ? "it was deleted" : "it isn't on this node",
