@@ -157,3 +157,92 @@ machines would carry 350M, on 20,000 streams, from about 150 client machines. Th
    failures stop some stream. Cells, or five replicas, reduce that.
 6. **Models go everywhere.** The night's models are some hundreds of MB, and each node needs most of them. A model's first
    node sends it to up to 249 others.
+
+## The first release's figures
+
+As its manual gave them, at `e471366`. *Small* machines have 8 virtual cores, TLS and round trips of 0.5 to 2 ms.
+
+### One machine
+
+`seamgrid sweep WORKLOAD --out DIR` runs three nodes, the generators and the checkers. On a quiet host, all three
+workloads hold for their whole length, and `heavy-night` takes 25 of the 32 cores. On a busy one `heavy-night` falls behind, and `night` may miss 50 ms.
+
+| Workload | Host | Seconds | Rounds/s | Defects/s | p99 lag | Worst stream's p99 | Longest lag | p99 age of the oldest round | ns a defect: servers, clients |
+|---|---|---|---|---|---|---|---|---|---|
+| `night` | quiet | 300 | 2M | 122M | 13 ms | 16 ms | 183 ms | 203 ms | 78, 18 |
+| `night` | busy | 300 | 2M | 122M | 15 ms | 32 ms | 43 ms | 205 ms | 127, 29 |
+| `night` | busy | 300 | 2M | 122M | 17 ms | **61 ms** | 140 ms | 207 ms | 137, 32 |
+| `heavy-night` | quiet | 300 | 2M | 287M | 21 ms | 34 ms | 90 ms | 77 ms | 72, 15 |
+| `heavy-night`, with refusals | busy | 300 | 2M | 287M | **32 s** | 67 s | 68 s | 32 s | 89, 18 |
+| `hardware-clock` | busy | 60 | 1M | 122M | 10 ms | 10 ms | 21 ms | 10 ms | 69, 17 |
+| `night` with `correlated` | busy | 60 | 2M | 122M | **1.5 s** | 2.9 s | 2.9 s | 1.5 s | 214, 25 |
+
+Other full nights took 68 and 84 ns in the servers on a quiet host, and 99 to 106 on a less busy one. `hardware-clock` held in the last 13 runs of
+its full minute, but two short ones had a p99 of 74 and 251 ms. The quiet host's figures, here and in the next table, are from commit `40d5c58`,
+whose kernel is the same for `plain`.
+
+On a quiet host, with `--scale X` for 15 to 20 s (`bench/highest_scale.py` automates the search):
+
+| Workload | Highest scale that held | Worst stream's p99 | Next scale tried |
+|---|---|---|---|
+| `night` | 2.5: 5M rounds/s, 306M defects/s | 49 ms | 3 falls behind |
+| `heavy-night` | 1 | as above | 1.2 keeps up, at 100 ms; 1.4 falls behind |
+| `hardware-clock` | 2: 243M defects/s | 17 ms | 3 keeps up, at 91 ms; 4 falls behind |
+
+In four runs of 12 s on the Zen 3, its servers took 152 to 159 ns a defect of the night. The worst stream's p99 was 35, 41, 45 and 151 ms, and 33 to
+42 ms for `hardware-clock`. It keeps up with about 0.6 of `heavy-night`.
+
+| | |
+|---|---|
+| Bits a defect, on the wire and in the journal, with framing (`bench/defect_bits.py`) | `night` 5.6 and 5.7; `heavy-night` 5.6 and 5.6; `hardware-clock` 7.1 and 7.2 |
+| Shots of a few rounds (`short-shots.toml`) | The worst p99 is 14 ms at 2M rounds/s, and 22 ms at 10M. |
+| 200 streams of one round a second (`slow-streams.toml`) | 8 ms |
+
+### Several machines
+
+Small machines, with clients on others. `bench/split_workload.py` shares the night's mix among the clients. A range is over the
+clients, or over runs.
+
+| Servers | Load | Seconds | p99 lag | Worst stream's p99 | |
+|---|---|---|---|---|---|
+| 5, five replicas; one, then two, lose power | 2M rounds/s | 300, twice | 16 to 19 ms | 31 and 33 ms | holds |
+| 5, five replicas; none, one or two down | 4M | 16 to 30 | 16 to 35 ms | 35 to 48 ms | the highest that holds; with none down, 6M held once in three |
+| 5, `replicas = 3` | 8M | 20, twice | 39 to 414 ms | 375 and 1,303 ms | the most that keeps up |
+| 25, `replicas = 3` | 10M on 2,000 streams | 60 | 22 to 24 ms | 130 ms | 7 streams are over 50 ms |
+| 25 on busier hosts, with round trips of 3 ms | the same | 60 | 49 to 62 ms | 170 ms | half are over |
+| 25, `replicas = 3` | 35M on 2,000 streams | 20 | 126 to 358 ms | 680 ms | the most that keeps up: 88% efficiency |
+
+A client machine sends every copy itself, which is 440 MB/s for the night on five replicas. It catches up after an outage only with
+what its link has to spare.
+
+Beside the whole night, opening both ends of a d=51 stream takes 51 ms with a known model, and 0.6 s with a new one, after 2 to 3 s to
+build it. Other streams' lag stays within 39 ms meanwhile. A thousand streams open in 0.43 s (`bench/open_streams.py`).
+
+### Faults
+
+On one machine, under half the night, three runs each. Nothing was refused.
+
+| Fault | Command | Result |
+|---|---|---|
+| Some unit always stopped or killed | `bench/stopped_units.py` | The worst stream's p99 is 22, 22 and 20 ms. |
+| A node paused for 50 ms | `bench/node_faults.py --scale 0.5 --faults calm pause` | The longest lag rises by 3, 4 and 8 ms. |
+| A d=51 stream at 2% bulk and 30% seam noise, offering twice what it can get | The same, with `giant` | The others' worst p99 is 27, 27 and 31 ms. Memory is level, at 7.5 GiB. |
+| A user who offers 6,000M defects/s, from a client of their own | The same, with `hog` | The others' worst p99 is 102 and 121 ms, in two runs on a busy host. |
+| The same user's streams, in the others' sweep, under a quarter of the night | `hog.toml`'s streams, at four times their rate, added to `night.toml`; `--scale 0.25` | The worst other user's p99 is 57, 164 and 169 ms. |
+| A node killed for 75 s, under a quarter of the night | `bench/node_faults.py --faults kill --seconds 300` | The worst stream's p99 is 23 ms, in one run. |
+
+A busy Zen 3 misses 50 ms: 54 to 103 ms with stopped units, and 50 to 219 ms beside that stream.
+
+On five Small machines at the night's full load, under `scripts/faults watch`:
+
+| Fault | Longest lag |
+|---|---|
+| One or two nodes killed, paused, cut off, powered off or wiped; a lossy link | 0.7 s |
+| One slow disk | 0.7 s |
+| A node loses power while another is drained (`replicas = 3`, half the night) | 0.7 s |
+| All nodes lose power | The lag is under 0.5 s again within 26 s of their return. |
+
+Those machines had room to spare, with 10 small streams opened and deleted each second. With 22 a second they were 80% busy, a minority's
+faults cost up to 3.6 s, and an outage 35 s. If the majority needs a node whose link is slower than the load, lags reach 1.5 s, and with
+three such links they reached 17.5 s. One run had an unexplained lag of 2.2 s, half a minute after an outage. A wiped node serves again
+within 15 s. If etcd's leader fails, opening takes up to 2.3 s. If its disk is slow, opening takes up to 3.5 s and deleting 4.2 s.
