@@ -50,6 +50,15 @@ It runs the real supervisor, rules and follower. Other nodes act between any two
 
 The second was missed in 500 seeds until stories began with a backup and then growth, and restored several nodes from it.
 
+## After the eleventh fault check
+
+- A replica of a stream that the catalog lacks waited for peers that never had it, so its node stayed `catching_up` and `recover` timed
+  out. Such replicas no longer count. Nodes report them, and `recover` prints their ids.
+- Those streams are **still lost**. Saving the catalog before the first vote would put a sync of the whole catalog into each opening,
+  and there was no time to measure that. Reading the intact node's etcd store during a recovery would cost openings nothing.
+- `recover` believed a node that had yet to notice the loss of its quorum. While too few nodes have a disk that can vote, it now watches
+  a serving etcd for up to 20 s before it calls the catalog sound.
+
 ## Known gaps
 
 - The mix of versions was tried in the simulator, and with an etcd that misreports its version. No real etcd 3.5 was at hand.

@@ -180,6 +180,37 @@ def test_recover_brings_back_what_one_disk_holds(
     assert "revoked" in Cluster(tmp_path / "ada").run("stream", "list", check=False).stderr
 
 
+def test_recover_names_a_stream_that_no_saved_catalog_has_and_ends_whole(cluster: Cluster) -> None:
+    write(cluster, "early", 1)
+    cluster.down()
+    saved = disk(cluster, 2) / "control/catalog"
+    before = saved.read_bytes()
+    cluster.up()
+    write(cluster, "late", 2)
+    wait_until(lambda: all_serve(cluster))
+    (late,) = (stream["id"] for stream in cluster.status()["streams"] if stream["name"] == "late")
+    cluster.down()
+    saved.write_bytes(before)  # As if the node had been killed before it saved the opening.
+    for node in (0, 1):
+        put_back(cluster, node, None)
+    start(cluster, 0, 1, 2)
+    told = cluster.run("recover", "--yes").stdout
+    assert f"their rounds stay in the journals: {late}\n" in told
+    assert "The cluster serves" in told
+    check(cluster, "early", 1)
+
+
+def test_recover_doubts_a_node_that_has_yet_to_miss_its_quorum(cluster: Cluster) -> None:
+    write(cluster, "stream", 1)
+    wait_until(lambda: all_serve(cluster))
+    for node in (0, 1):
+        cluster.kill(node)
+        put_back(cluster, node, None)
+    start(cluster, 0, 1)
+    assert "The catalog is to be rebuilt" in cluster.run("recover", "--yes").stdout
+    check(cluster, "stream", 1)
+
+
 def etcd_that(tmp_path: Path, script: str) -> dict[str, str]:
     """An environment whose `etcd` runs `script` first."""
     folder = tmp_path / "bin"

@@ -51,6 +51,12 @@ int recover(const Options& options) {
         fmt::join(report.absent, ", "));
   }
   if (report.rebuilt) print_catalog(*report.rebuilt);
+  if (!report.nameless.empty()) {
+    fmt::print(
+        "The streams with these ids are lost, since no copy names them; their rounds stay in the journals: "
+        "{}\n",
+        fmt::join(report.nameless, ", "));
+  }
   std::set<StreamId> named;
   const auto name_doubts = [&] {
     if (report.in_doubt.size() == named.size()) return;

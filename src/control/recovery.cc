@@ -76,6 +76,17 @@ std::set<StreamId> note_doubts(const ClusterStatus& status, const Catalog& catal
   return found;
 }
 
+std::set<StreamId> nameless_streams(const ClusterStatus& status, const Catalog& rebuilt) {
+  std::set<StreamId> found;
+  for (const auto& [id, node] : status.nodes) {
+    if (!node.reply || node.reply->catalog.identity != rebuilt.identity) continue;
+    for (const StreamId stream : node.reply->report.nameless_streams) {
+      if (!rebuilt.stream(stream) && !rebuilt.deleted(stream)) found.insert(stream);
+    }
+  }
+  return found;
+}
+
 }  // namespace
 
 ClusterStatus Recovery::status() const {
@@ -86,10 +97,12 @@ ClusterStatus Recovery::status() const {
 
 RecoveryReport Recovery::examine() const {
   ClusterStatus now = status();
-  // A cluster that has only just started mustn't be taken for one that is stuck.
+  // A cluster that has only just started mustn't be taken for one that is stuck, nor a node that has yet to
+  // notice the loss of its quorum for one that serves. So wait while the nodes' word and their disks
+  // disagree.
   for (const Time deadline = Clock::now() + 2 * MembershipRules::kResumeAllAfter; Clock::now() < deadline;
        now = status()) {
-    if (catalog_is_sound(now) || !may_resume_by_itself(now) ||
+    if (catalog_is_sound(now) == may_resume_by_itself(now) ||
         count_nodes(now, [](const NodeStatus& node) { return node.etcd.diverged; }) != 0)
       break;
     std::this_thread::sleep_for(kPollPeriod);
@@ -102,6 +115,7 @@ RecoveryReport Recovery::examine() const {
   if (!catalog_is_sound(now)) report.rebuilt = rebuild_from(now, next_base(now));
   note_doubts(now, report.rebuilt ? report.rebuilt->catalog : now.catalog, report);
   if (!report.rebuilt) return report;
+  report.nameless = nameless_streams(now, report.rebuilt->catalog);
   // A node without a catalog can't yet say what it lacks.
   for (const auto& [id, stream] : report.rebuilt->catalog.streams) {
     const size_t others = std::ranges::count_if(stream.replicas, [&](NodeId node) {

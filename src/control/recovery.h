@@ -12,6 +12,8 @@ struct RecoveryReport {
   std::optional<RebuiltCatalog> rebuilt;
   /// The streams that may have lost rounds or cursors.
   std::map<StreamId, StreamRecord> in_doubt;
+  /// Streams that a journal holds and the rebuilt catalog lacks, since no node had saved their opening.
+  std::set<StreamId> nameless;
 
   bool has_work() const { return rebuilt || !in_doubt.empty(); }
 };

@@ -22,12 +22,14 @@ void Health::tick() {
   synced_frame_ = journal.synced_frame();
 }
 
-uint32_t Health::streams_catching_up(const std::vector<NodeId>& members) const {
+uint32_t Health::streams_catching_up(const std::vector<NodeId>& members,
+                                     const std::set<StreamId>& ignored) const {
   const auto is_heard = [&](NodeId node) { return !peers_.is_absent(node); };
   // A node that is cut off from the others can't know what it lacks.
   const bool is_cut_off = !is_majority(members, is_heard);
   return std::ranges::count_if(store_.replicas(), [&](const auto& entry) {
     const Replica& replica = entry.second;
+    if (ignored.contains(replica.id)) return false;
     return is_catching_up(replica) || (is_cut_off && !replica.votes.placement.has_quorum(is_heard));
   });
 }

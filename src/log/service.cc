@@ -457,10 +457,10 @@ std::optional<RoundBatch> Service::read(ReadPoint& point) {
   return std::nullopt;
 }
 
-ServiceStatus Service::status() const {
+ServiceStatus Service::status(const std::set<StreamId>& nameless) const {
   Store& store = state_->store;
   const uint32_t catching_up =
-      state_->unplaced.size() + state_->health.streams_catching_up(state_->cluster.members);
+      state_->unplaced.size() + state_->health.streams_catching_up(state_->cluster.members, nameless);
   return {catching_up,
           store.journal().bytes(),
           store.held_bytes(),

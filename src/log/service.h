@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "base/clock.h"
 #include "log/disk.h"
@@ -145,7 +146,8 @@ class Service {
   /// The next committed batch. If there is none in memory, `on_change` says when to try again. Throws `Error`
   /// if the stream isn't here, the rounds are discarded, or the disk can't give them just now.
   std::optional<RoundBatch> read(ReadPoint& point);
-  ServiceStatus status() const;
+  /// The `nameless` streams don't count as catching up: the catalog lacks them, so the peers may too.
+  ServiceStatus status(const std::set<StreamId>& nameless = {}) const;
 
   DiskAge disk_age() const;
   void forget_old_disk();

@@ -255,8 +255,17 @@ class Node::State final : roundlog::Host {
     return own_cpu_seconds() + pool_.unit_cpu_seconds() + control_.etcd_cpu_seconds();
   }
 
+  std::set<StreamId> nameless_streams() const {
+    std::set<StreamId> ids;
+    for (const StreamId id : log_.streams()) {
+      if (control_.catalog().stream(id) == nullptr) ids.insert(id);
+    }
+    return ids;
+  }
+
   NodeReport report() const {
-    const roundlog::ServiceStatus log = log_.status();
+    const std::set<StreamId> nameless = nameless_streams();
+    const roundlog::ServiceStatus log = log_.status(nameless);
     NodeReport report{.streams_catching_up = log.streams_catching_up,
                       .trouble = log.trouble,
                       .unit_pids = pool_.unit_pids(),
@@ -265,6 +274,7 @@ class Node::State final : roundlog::Host {
                       .rounds_saved = log.rounds_saved,
                       .rounds_decoded = traffic_.rounds_decoded,
                       .streams_in_doubt = log.streams_in_doubt};
+    report.nameless_streams.assign(nameless.begin(), nameless.end());
     const PoolStats units = pool_.stats();
     if (report.trouble.empty()) report.trouble = units.trouble;
     report.counters = {
