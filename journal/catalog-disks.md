@@ -58,6 +58,8 @@ The second was missed in 500 seeds until stories began with a backup and then gr
   and there was no time to measure that. Reading the intact node's etcd store during a recovery would cost openings nothing.
 - `recover` believed a node that had yet to notice the loss of its quorum. While too few nodes have a disk that can vote, it now watches
   a serving etcd for up to 20 s before it calls the catalog sound.
+- A running replica that had only heard of rounds, which were then lost with both other disks, stayed `catching_up` for ever. It now
+  forgets what its peers had committed when losses are accepted.
 
 ## Known gaps
 

@@ -181,13 +181,12 @@ def test_recover_brings_back_what_one_disk_holds(
 
 
 def test_recover_names_a_stream_that_no_saved_catalog_has_and_ends_whole(cluster: Cluster) -> None:
+    cluster.kill(0)  # So that node 2 must save the rounds.
     write(cluster, "early", 1)
-    cluster.down()
     saved = disk(cluster, 2) / "control/catalog"
+    wait_until(lambda: saved.exists() and b"early" in saved.read_bytes())
     before = saved.read_bytes()
-    cluster.up()
     write(cluster, "late", 2)
-    wait_until(lambda: all_serve(cluster))
     (late,) = (stream["id"] for stream in cluster.status()["streams"] if stream["name"] == "late")
     cluster.down()
     saved.write_bytes(before)  # As if the node had been killed before it saved the opening.
@@ -201,10 +200,10 @@ def test_recover_names_a_stream_that_no_saved_catalog_has_and_ends_whole(cluster
 
 
 def test_recover_doubts_a_node_that_has_yet_to_miss_its_quorum(cluster: Cluster) -> None:
+    cluster.kill(0)  # So that node 2 must save the rounds.
     write(cluster, "stream", 1)
-    wait_until(lambda: all_serve(cluster))
+    cluster.kill(1)
     for node in (0, 1):
-        cluster.kill(node)
         put_back(cluster, node, None)
     start(cluster, 0, 1)
     assert "The catalog is to be rebuilt" in cluster.run("recover", "--yes").stdout

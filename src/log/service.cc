@@ -480,6 +480,8 @@ void Service::forget_old_disk() {
 
 void Service::accept_losses() {
   state_->rejoin.accept_losses();
+  // What a peer once said was committed may be among the losses. If it isn't, the peer will say so again.
+  for (auto& [id, replica] : state_->store.replicas()) replica.peers_commit = {};
   state_->end_turn();
 }
 

@@ -89,6 +89,23 @@ TEST_F(RejoinTest, JournalsThatWereAllRemovedMakeNoEmptyStream) {
   EXPECT_EQ(nodes[0].service->status().streams_in_doubt, std::vector{stream});
 }
 
+TEST_F(RejoinTest, OnAnOperatorsOrderAReplicaStopsWaitingForRoundsThatItOnlyHeardOf) {
+  world.run_for(5s);
+  cut_off_clients(2);
+  ASSERT_TRUE(append(7));
+  world.cuts.insert({{2, 0}, {2, 1}});  // It hears of the rounds, but can't ask for them.
+  world.run_for(2s);
+  producer.reset();
+  for (const NodeId node : {0, 1}) restart_with(node, {});
+  world.run_for(1s);
+  world.cuts.clear();
+  world.run_for(2s);
+  ASSERT_EQ(view(2).end.round, 0U);
+  for (Node& node : nodes) node.run([&] { node.service->accept_losses(); });
+  world.run_for(3s);
+  for (Node& node : nodes) EXPECT_EQ(node.service->status().streams_catching_up, 0U);
+}
+
 TEST_F(RejoinTest, OnAnOperatorsOrderGoesOnFromTheBestThatAnyDiskHolds) {
   std::vector<Platter> backups;
   for (const NodeId node : {0, 1, 2}) {
