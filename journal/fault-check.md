@@ -620,7 +620,7 @@ commit but `698f9cf`; and all that the ninth left out.
 
 Done by an eleventh model that wrote none of the product and edited none of it, after the rule, kernel, grids, scheduler, log, catalog and
 client had been largely rewritten. **No stream got another's data, and no fault of a minority lost a round or a cursor or changed a
-correction. But restores showed six faults**, listed below. Every run is reported, and no limit, workload or seed was changed.
+correction. But restores showed seven faults, and only one is wholly fixed.** Every run is reported, and no limit, workload or seed was changed.
 
 ### The runner
 
@@ -631,6 +631,8 @@ correction. But restores showed six faults**, listed below. Every run is reporte
 | `481d6b4` | `watch` on separate machines, at a quarter of `night.toml` | Below | 780,808 | 209 million | 0 |
 | `d485ece` | `--replicas 3 --only '*:1'` | 35 | 441,413 | 14.1 million | 0 |
 | `d485ece` | `--only mixed:2 --times 15 --seed 7` | 15 | 323,207 | 9.9 million | 0 |
+| `56c0ae9` | `--part 1 3` | 29 | 383,187 | 13.4 million | 0 |
+| `5aeac3d` | `--part 2 3` | 29 | 413,714 | 14.2 million | 0 |
 
 The first two ran on a shared machine of 32 vCPUs, at a load of up to 214. With one or two nodes killed, paused or cut off, the longest
 wait for a correction was 0.65 s during the fault.
@@ -650,18 +652,24 @@ peer as knowing of an old disk only if both served together for 1.5 s after the 
 | `481d6b4` | 1 to 200 | 485, 155, 64 | 251; 66; 81 | 89 | 53,236; 1,060 | 6, and 3 false alarms |
 | `481d6b4` | 2001 to 2080, `--change_machines` | 220, 71, 24 | 81; 28; 47 | 43 | 21,497; 399 | 5 |
 | `d485ece` | 1001 to 1240 | 591, 152, 77 | 304; 61; 105 | 97 | 60,432; 1,331 | 26 |
+| `56c0ae9` | 1001 to 1240 | 599, 153, 77 | 309; 61; 107 | 102 | 63,542; 1,344 | 5 |
+| `56c0ae9` | 2001 to 2080, `--change_machines` | 219, 72, 25 | 84; 28; 47 | 43 | 22,265; 408 | 2 |
+| `5aeac3d` | 1001 to 1240 | 601, 153, 77 | 309; 61; 108 | 107 | 64,609; 1,349 | 3: seeds 1183, 1197 and 1227 |
+| `5aeac3d` | 2002, 2046 and 2056, which had failed | | | | | 2: seeds 2046 and 2056 |
 
 Every failure that counts was of `service`. A schedule that gets stuck isn't read back, so its losses are known only from its story.
-Only the last row checked that a running producer outlasts a minority, or that a cursor lies within its stream.
+The first three rows didn't check that a running producer outlasts a minority, or that a cursor lies within its stream. Timing matters:
+`56c0ae9` had only the first fix below, yet its other failures fell from 11 to 5. So one pass of a seed proves little.
 
 | Finding | Seeds | State |
 |---|---|---|
-| **One node on an earlier cluster's directory ends healthy clients.** Until it sets the data aside, it answers "it was deleted" from the foreign catalog, and a client takes one node's word. Running producers stop for good, and openings fail. | 1048, 1065, 1114: 15 of the last row's 26 | Open |
-| **`recover` drops a stream that an intact disk holds**, if it was opened just before the kill: the node's saved copy of the catalog lacks it. A node whose journal has such a stream then stays `catching_up`, and `recover` times out. Putting one node's copy from before a recovery back seems to do the same. The cause is inferred from the stories. | 1054, 1123, 1193; 1041 | Open |
-| **Forked logs never agree.** Under the exception, old disks take new rounds in a stream and the intact disk returns. The others stay `catching_up`, the stream takes no rounds, and `recover` times out or sees no need. | 1183, 1197, 2008 | Open |
-| `recover --yes` can say "needs no recovery" of a cluster that then stays down: 2 s after two of three nodes were wiped beside a running one, and just as etcd resumed. | 1037, 2056 | Open |
-| After `recover`, a stream ended at shot 0 with its cursor at shot 1, which would hide its next shot. | 1041, once | Open |
-| A copy from before two machines were replaced voted in etcd for a second, although the newcomers ran and had heard it since. It had compared stamps only with the members that it knew, which were wiped. No loss was seen. | 2056, once | Open |
+| **One node on an earlier cluster's directory ends healthy clients.** Until it sets the data aside, it answers "it was deleted" from the foreign catalog, and a client takes one node's word. Running producers stop for good, and openings fail. | 1048, 1065, 1114: 15 of the 26 on `d485ece` | Fixed in `56c0ae9`, and not seen in 560 schedules since. |
+| **`recover` drops a stream that an intact disk holds**, if it was opened just before the kill: the node's saved copy of the catalog lacks it. A node whose journal has such a stream then stays `catching_up`, and `recover` times out. Putting one node's copy from before a recovery back seems to do the same. The cause is inferred from the stories. | 1054, 1123, 1193; 1041 | The wait is fixed in `5aeac3d`, and wasn't seen in 240 schedules. **The loss is open**; `recover` now prints the stream's id. The ledger seldom flags it, since it can't tell which disks got so recent a write. |
+| **Forked logs never agree.** Under the exception, old disks take new rounds in a stream and the intact disk returns. The others stay `catching_up`, the stream takes no rounds, and `recover` times out or sees no need. | 1183, 1197, 2008 | **Open** |
+| `recover --yes` can say "needs no recovery" of a cluster that then stays down: 2 s after two of three nodes were wiped beside a running one, and just as etcd resumed. | 1037, 2056 | The first form is fixed in `5aeac3d`. **2056 still failed so**, with every node left at `no_quorum`. |
+| After `recover`, a stream ended at shot 0 with its cursor at shot 1, which would hide its next shot. | 1041, once | **Open**. No fix was aimed at it, and it didn't recur. |
+| A copy from before two machines were replaced voted in etcd for a second, although the newcomers ran and had heard it since. It had compared stamps only with the members that it knew, which were wiped. No loss was seen. | 2056, once | **Open** |
+| All five disks went back, under the exception, beside a running producer. Its stream then couldn't be opened for 60 s, while every node said `serving`. | 1227, once, on `5aeac3d` | **Open**, and unexplained. |
 
 These are limits rather than faults of a stated promise:
 
@@ -672,7 +680,7 @@ These are limits rather than faults of a stated promise:
 - A node refuses another node's directory, and says whose it is.
 
 The nine false alarms were the player's. A stream that `recover` had announced as lost was opened anew under its name, and passed for the old one
-silently shortened. The player now compares ids, and the six seeds in the first row gave no such alarm in the last. Two trial runs of 8 and 73
+silently shortened. The player now compares ids, and the six seeds in the first row gave no such alarm again. Two trial runs of 8 and 73
 schedules, the second cut short, showed only one such alarm and two of those refusals.
 
 Not checked: the full night under faults, lag after a fault, the soak, the `accurate` rule, grids that span machines, sweeps that the cluster runs
