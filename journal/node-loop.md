@@ -47,7 +47,7 @@ Three nodes of ten units on a Zen 3, runs of 15 s with fresh noise, alternating.
 | First release | 47 | 36, 66, 69, 94 | 35, 57 | 48, 82 | 672 | | | |
 | Now | 62 | 48, 49, 50 | | 35 | 59, 73 | 82 | 83 | 161 |
 
-So the CPU fell to 0.62 and the load that keeps up rose by about half, but the highest scale that *holds* didn't move. The worst stream is 50 to 80 ms at any load, while all rounds' p99 is 25 ms. Two causes are likely, and
+The host was busier during the release's runs of 94, 82 and 672 ms. The CPU fell to 0.62 and the load that keeps up rose by about half, but the highest scale that *holds* didn't move. The worst stream is 50 to 80 ms at any load, while all rounds' p99 is 25 ms. Two causes are likely, and
 neither is proved. The default windows are now longer, and a slow stream's p99 in 15 s is its worst window. And rehearsals are gone, so each unit meets its first large window on cold memory: on a Zen 5 the four spikes of a run's first four seconds reached 58 to 110 ms.
 We had expected the new kernel's smaller scratch to make rehearsals needless. Touching the scratch when a model arrives is the next thing to try.
 
