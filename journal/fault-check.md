@@ -1,6 +1,6 @@
 # The fault check
 
-Done by a model that wrote none of the product and edited none of it. `docs/testing.md` describes the runner.
+Done by a model that wrote none of the product and edited none of it. `docs/internals/testing.md` describes the runner.
 
 ## The promises, and what checks each
 
@@ -280,7 +280,7 @@ Every round that fell due was acknowledged and delivered, and none was wrong. Th
 - **New clients** opened a consumer 2,303 times without its model, of d=15 to 51, and each read the reference's edges. With a minority
   harmed, opening and reading took at most 0.73 s.
 - **The shipped client and the nodes fetch a model on a connection of its own**, so neither meets a busy one. A client written from
-  `docs/protocol.md` kept 8 MiB of other answers outstanding while it fetched a model of 14 pieces. All seven fetches in the light run,
+  `docs/internals/protocol.md` kept 8 MiB of other answers outstanding while it fetched a model of 14 pieces. All seven fetches in the light run,
   two of them from nodes just wiped, had the right hash within 2.8 s. I didn't try that on the earlier code.
 
 | Fault | Longest wait on the small recorded streams, s | The sweep's longest lag, s | The same, capped |
@@ -643,7 +643,7 @@ were cut off both ways and outward, and three from the client. `majority` was ju
 
 ### Copies and restores
 
-`scripts/faults restores` is new, and `docs/testing.md` describes it. Its ledger credits a disk only with what it surely holds, and counts a
+`scripts/faults restores` is new, and `docs/internals/testing.md` describes it. Its ledger credits a disk only with what it surely holds, and counts a
 peer as knowing of an old disk only if both served together for 1.5 s after the copy. So it excuses somewhat more than the log's exception does.
 
 | Commit | Seeds | Old, empty and foreign disks | Harms: of a minority; a majority; under the exception | Recoveries | Shots; cursors | Failed |

@@ -5,7 +5,7 @@
 Rounds must be on a majority before they are acknowledged, at 100 to 300 MB/s a node, and no one machine's pause may
 stall a stream. The design study had ruled out etcd, libraft and JetStream (under 200 MB/s, and 1 to 5 s stalls when
 the leader paused), so the client writes to the replicas itself. What remained was everything that the study's
-quorum writer lacked: fencing, repair, forgetful disks, moves and reclaiming space. docs/log.md has the result.
+quorum writer lacked: fencing, repair, forgetful disks, moves and reclaiming space. docs/internals/log.md has the result.
 
 ## Decisions
 

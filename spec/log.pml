@@ -1,5 +1,5 @@
 /*
- * Fencing, recovery and rejoining in the round log (docs/log.md), for one stream on three replicas.
+ * Fencing, recovery and rejoining in the round log (docs/internals/log.md), for one stream on three replicas.
  * scripts/check-model runs it.
  *
  * Writer e has epoch e. It gathers promises, takes the best log that they show, and appends entries of its

@@ -1,4 +1,4 @@
-"""The quick set of faults, and the checker itself. docs/testing.md describes the long set."""
+"""The quick set of faults, and the checker itself. docs/internals/testing.md describes the long set."""
 
 import copy
 from collections.abc import Callable

@@ -1,4 +1,4 @@
-"""A few schedules of copies and restores, and the ledger that judges them. See docs/testing.md."""
+"""A few schedules of copies and restores, and the ledger that judges them. See docs/internals/testing.md."""
 
 from pathlib import Path
 

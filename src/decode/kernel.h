@@ -13,13 +13,13 @@ namespace kernel {
 struct State;
 }
 
-/// Whether the kernel has room for a window of this size. See the limits of docs/kernel.md.
+/// Whether the kernel has room for a window of this size. See the limits of docs/internals/kernel.md.
 bool fits_kernel(const KernelModel& model, const Slab& window);
 /// Throws `Error`, naming the limit, unless it has room for every window of such a shot.
 void check_fits_kernel(const KernelModel& model, Round shot_length);
 
-/// Union-find half-passes in vector instructions, with the edges of the reference (docs/kernel.md). One for
-/// each thread; it keeps its scratch memory between runs, and serves any model of version 2.
+/// Union-find half-passes in vector instructions, with the edges of the reference (docs/internals/kernel.md).
+/// One for each thread; it keeps its scratch memory between runs, and serves any model of version 2.
 ///
 /// It decodes a *batch* of open windows at once, since small ones would leave its vectors nearly empty:
 ///

@@ -17,7 +17,7 @@ struct Tables;
 /// version 1 has none.
 class KernelModel {
  public:
-  /// The processor must have these instructions. Throws `Error` past the limits of docs/kernel.md.
+  /// The processor must have these instructions. Throws `Error` past the limits of docs/internals/kernel.md.
   explicit KernelModel(const Model& model, InstructionSet instructions = default_instruction_set());
   /// `tables` came from `tables()` of the same model, on this machine and with this build of the program, and
   /// start at a multiple of 64. Takes microseconds.

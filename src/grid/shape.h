@@ -33,7 +33,7 @@ enum class Cuts : uint8_t {
   kEven,
 };
 
-/// See docs/grid.md.
+/// See docs/internals/grid.md.
 enum class GridProtocol : uint8_t { kSettleAlone = 1, kChain };
 
 /// The quickest for a shape. Only even cuts make 2x1xT cut space.

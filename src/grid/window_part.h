@@ -1,6 +1,6 @@
 #pragma once
 
-// The tree-grid: union-find on one window, split among units that exchange messages (docs/grid.md).
+// The tree-grid: union-find on one window, split among units that exchange messages (docs/internals/grid.md).
 
 #include <memory>
 

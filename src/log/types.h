@@ -1,6 +1,6 @@
 #pragma once
 
-// The vocabulary of the replicated log. docs/log.md describes the protocol.
+// The vocabulary of the replicated log. docs/internals/log.md describes the protocol.
 
 #include <algorithm>
 #include <optional>

@@ -1,7 +1,7 @@
 #pragma once
 
-// All that clients and nodes say to each other, one message to a frame. docs/protocol.md describes it. The
-// order of each variant and of each struct's fields is part of the wire format: only append.
+// All that clients and nodes say to each other, one message to a frame. docs/internals/protocol.md describes
+// it. The order of each variant and of each struct's fields is part of the wire format: only append.
 
 #include <variant>
 

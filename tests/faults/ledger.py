@@ -39,7 +39,7 @@ class Ledger:
         self._rests = 0
         # Since the cluster was last whole:
         self.harmed: set[int] = set()
-        self.could_not_tell = False  #: The one exception in docs/log.md has arisen.
+        self.could_not_tell = False  #: The one exception in docs/internals/log.md has arisen.
 
     @property
     def majority(self) -> int:

@@ -16,7 +16,7 @@ constexpr size_t majority_of(size_t count) { return count / 2 + 1; }
 /// Major and minor: 305 is 3.5. 0 is unknown.
 using EtcdVersion = uint32_t;
 
-/// What peers have told a node of its own disk. See "Restarts" in docs/log.md.
+/// What peers have told a node of its own disk. See "Restarts" in docs/internals/log.md.
 struct DiskAge {
   bool known_old = false;
   std::vector<NodeId> compared_with;

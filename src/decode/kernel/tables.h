@@ -1,6 +1,6 @@
 #pragma once
 
-// The kernel's view of a model. docs/kernel.md explains the design; these are its words.
+// The kernel's view of a model. docs/internals/kernel.md explains the design; these are its words.
 //
 // A *row* is a vertex's sixteen *lanes*: the boundary, itself, and up to fourteen neighbours in edge order. A
 // hub has several rows. The rows of a part have *places* in their round and *positions* in a batch, both in

@@ -4,7 +4,7 @@
 
 namespace seamgrid::roundlog::sim {
 
-/// Faults at random, as many as the promises cover (docs/log.md).
+/// Faults at random, as many as the promises cover (docs/internals/log.md).
 class Faults {
  public:
   enum class Reach : uint8_t {

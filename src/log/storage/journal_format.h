@@ -3,7 +3,7 @@
 // A segment is a run of frames, and a frame is what one sync writes: a header, records with their payloads,
 // and a trailer that ends at a block's end. The trailer repeats all but the payloads, and the next frame
 // repeats the trailer, so that damage in one place costs at most the payloads there, which peers can replace
-// (protocol-aware recovery, as in CTRL). docs/log.md has the layout.
+// (protocol-aware recovery, as in CTRL). docs/internals/log.md has the layout.
 
 #include <functional>
 #include <map>
