@@ -14,7 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
-using Outcome = wire::Answer::Outcome;
+using Outcome = wire::Response::Outcome;
 
 /// A cluster with credentials, in which ada has a stream and bob has none.
 struct Access : testing::Test {
@@ -31,13 +31,13 @@ struct Access : testing::Test {
     return write_user_bundle(file, issue_user_certificate(file, user), bundles.path() / name);
   }
 
-  wire::Answer bob_asks(const wire::Question::Body& question) const {
-    wire::Answer answer;
+  wire::Response bob_asks(const wire::Request::Body& request) const {
+    wire::Response response;
     eventually([&] {
-      answer = ask_once(bob.node(0).address(), client_tls(bob), {bob.name, 0}, question, kAges, kAges);
-      return answer.outcome != Outcome::kUnavailable;
+      response = ask_once(bob.node(0).address(), client_tls(bob), {bob.name, 0}, request, kAges, kAges);
+      return response.outcome != Outcome::kUnavailable;
     });
-    return answer;
+    return response;
   }
 
   /// Why node 0 rejects bob, when he sends it these frames.
@@ -124,9 +124,9 @@ TEST_F(Access, MegabytesPassThroughTlsUnchanged) {
   for (size_t i = 0; i < bytes.size(); i++) bytes[i] = i % 251;
   const Blob junk(bytes);
   const std::string id_of_junk = content_id(junk.view());
-  const wire::Answer answer = bob_asks(wire::PutModel{id_of_junk, junk});
-  EXPECT_EQ(answer.outcome, Outcome::kRefused);
-  EXPECT_THAT(answer.reason, testing::Not(HasSubstr("don't match")));
+  const wire::Response response = bob_asks(wire::PutModel{id_of_junk, junk});
+  EXPECT_EQ(response.outcome, Outcome::kRefused);
+  EXPECT_THAT(response.reason, testing::Not(HasSubstr("don't match")));
   bytes[2'000'000]++;
   EXPECT_THAT(bob_asks(wire::PutModel{id_of_junk, Blob(bytes)}).reason, HasSubstr("don't match"));
 }

@@ -12,7 +12,7 @@ namespace seamgrid::roundlog {
 /// sends none.
 using EndHash = std::optional<uint64_t>;
 
-// From a writer or a cursor keeper to a replica.
+// From a writer or a cursor writer to a replica.
 
 /// Fences lesser epochs, and asks for the uncommitted tail.
 struct Prepare {
@@ -93,7 +93,7 @@ struct Appended {
   SG_FIELDS(epoch, pass, held, counts, missing, refused, full, has_room)
 };
 
-/// A writer and a keeper never share an epoch, since their identities differ.
+/// A writer and a cursor writer never share an epoch, since their identities differ.
 struct Fenced {
   Epoch epoch;  ///< The request's.
   Epoch promised;
@@ -180,8 +180,8 @@ struct Gossip {
   Summary summary;
   uint32_t writer_silent_ms = 0;
   bool wants_reply = false;
-  uint32_t keeper_silent_ms = UINT32_MAX;
-  SG_FIELDS(stream, summary, writer_silent_ms, wants_reply, keeper_silent_ms)
+  uint32_t cursor_writer_silent_ms = UINT32_MAX;
+  SG_FIELDS(stream, summary, writer_silent_ms, wants_reply, cursor_writer_silent_ms)
 };
 
 /// From a replica that may not vote yet.

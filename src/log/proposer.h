@@ -20,7 +20,7 @@ struct ProposerOptions {
   std::optional<Epoch> coordinates_for;
 };
 
-/// Paxos's proposer, which a writer and a cursor keeper both are: winning an epoch from a quorum, and winning
+/// Paxos's proposer, which a writer and a cursor writer both are: winning an epoch from a quorum, and winning
 /// another after being fenced by a node or after the stream has moved. Single-threaded, with no clock or
 /// socket of its own.
 class Proposer {

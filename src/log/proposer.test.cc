@@ -84,7 +84,7 @@ TEST_F(ProposerTest, AnotherStreamWithTheSameIdIsNotTouched) {
   Consumer strangers_consumer(cluster, stream);
   placement.token = token;
   EXPECT_FALSE(stranger.reaches(State::kOpen));
-  EXPECT_FALSE(strangers_consumer.keeper.open());
+  EXPECT_FALSE(strangers_consumer.cursor_writer.open());
   EXPECT_TRUE(append(1));
 }
 

@@ -75,7 +75,7 @@ struct Epoch {
   bool same_owner(const Epoch& other) const { return generation == other.generation && owner == other.owner; }
 };
 
-/// Random, and so different for each writer, keeper and run of a node.
+/// Random, and so different for each writer, cursor writer and run of a node.
 uint64_t fresh_identity();
 
 struct Entry {

@@ -223,15 +223,15 @@ TEST_F(WriterTest, CursorsAreFencedAndTrimTheLog) {
   ASSERT_TRUE(first.saves());
   first.confirm();
   ASSERT_TRUE(first.saves());
-  EXPECT_THROW(first.keeper.save({}, world.now()), Error);
-  EXPECT_THROW(
-      first.keeper.save({first.keeper.saved().progress, Blob(Bytes(kMaxCursorBytes + 1))}, world.now()),
-      Error);
+  EXPECT_THROW(first.cursor_writer.save({}, world.now()), Error);
+  EXPECT_THROW(first.cursor_writer.save(
+                   {first.cursor_writer.saved().progress, Blob(Bytes(kMaxCursorBytes + 1))}, world.now()),
+               Error);
 
   Consumer second(cluster, stream);
   ASSERT_TRUE(second.saves());
-  EXPECT_EQ(second.keeper.saved(), first.keeper.saved());
-  EXPECT_TRUE(world.run_until(2s, [&] { return first.keeper.superseded(); }));
+  EXPECT_EQ(second.cursor_writer.saved(), first.cursor_writer.saved());
+  EXPECT_TRUE(world.run_until(2s, [&] { return first.cursor_writer.superseded(); }));
   EXPECT_EQ(view(0).first_round, 9U);
   ReadPoint point{stream, 8};
   EXPECT_THROW(nodes[0].service->read(point), Error);

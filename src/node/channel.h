@@ -33,10 +33,10 @@ class Channel {
     spoke_ = true;
   }
 
-  /// Sends the answer's model a piece at a time.
-  void send_in_pieces(wire::Answer answer) {
-    model_bytes_ += answer.model.size();
-    models_.push_back(std::move(answer));
+  /// Sends the response's model a piece at a time.
+  void send_in_pieces(wire::Response response) {
+    model_bytes_ += response.model.size();
+    models_.push_back(std::move(response));
     if (queued_bytes() + model_bytes_ > kMaxQueued) close();
     if (models_.size() == 1) send_next_piece();
   }
@@ -71,7 +71,7 @@ class Channel {
   }
 
   void send_next_piece() {
-    wire::Answer piece = models_.front();
+    wire::Response piece = models_.front();
     piece.model = wire::take_piece(models_.front().model);
     piece.to_come = models_.front().model.size();
     model_bytes_ -= piece.model.size();
@@ -87,7 +87,7 @@ class Channel {
   Traffic& traffic_;
   const std::function<void()> on_room_;
   FrameQueue pending_;
-  std::deque<wire::Answer> models_;  ///< Each with what is left to send of its model.
+  std::deque<wire::Response> models_;  ///< Each with what is left to send of its model.
   size_t model_bytes_ = 0;
   bool spoke_ = false;
   bool awaiting_room_ = false;

@@ -49,8 +49,8 @@ TEST(Channel, SendsAModelOnePieceAtATimeThoughTheConnectionNeverDrains) {
     loop.run();
     EXPECT_LT(connection->queued_bytes(), wire::kModelPieceBytes + 1000);
     const auto message = wire::decode<wire::FromNode>(connection->frames.front());
-    if (const auto* answer = std::get_if<wire::Answer>(&message))
-      received = pieces.add(answer->model, answer->to_come);
+    if (const auto* response = std::get_if<wire::Response>(&message))
+      received = pieces.add(response->model, response->to_come);
     connection->take_frame();
     ASSERT_FALSE(connection->frames.empty());
   }

@@ -16,17 +16,17 @@ class ModelSearch {
     wire::Hello hello;
   };
 
-  /// A node that is silent for `patience` is left for the next.
-  ModelSearch(TlsContext tls, Duration patience) : tls_(std::move(tls)), patience_(patience) {}
+  /// A node that is silent for `timeout` is left for the next.
+  ModelSearch(TlsContext tls, Duration timeout) : tls_(std::move(tls)), timeout_(timeout) {}
 
   /// Only these are asked from now on, by the fetches under way too.
   void set_lively(std::set<NodeId> nodes) { lively_.set(std::move(nodes)); }
-  /// Asks each in turn, and then with more patience those that it left. Blocks.
+  /// Asks each in turn, and then with a longer timeout those that it left. Blocks.
   std::optional<Blob> fetch(StreamId stream, std::vector<Holder> holders) const;
 
  private:
   const TlsContext tls_;
-  const Duration patience_;
+  const Duration timeout_;
   Guarded<std::set<NodeId>> lively_;
 };
 

@@ -17,7 +17,7 @@ class FakeHolder {
  public:
   enum class Habit : uint8_t {
     kStopsAfterOnePiece,
-    kIgnoresOneQuestion,
+    kIgnoresOneRequest,
     kAnswersAfterManyPings,  ///< So its model comes later than a silent node is given up.
   };
 
@@ -26,7 +26,7 @@ class FakeHolder {
 
   ModelSearch::Holder holder() const { return {{"127.0.0.1", listener_.port()}, {"cluster", id_}}; }
 
-  std::atomic<int> questions = 0;
+  std::atomic<int> requests = 0;
   std::atomic<int> pings = 0;
 
  private:
@@ -35,15 +35,15 @@ class FakeHolder {
   void on_frame(Connection& connection, ByteView frame) {
     const auto send = [&](const auto& message) { connection.send(wire::encode<wire::FromNode>(message)); };
     const auto message = wire::decode<wire::ToNode>(frame);
-    if (std::holds_alternative<wire::Question>(message)) {
-      questions++;
-      send(wire::Answer{.model = Blob(Bytes{1}), .to_come = 1});
-      if (habit_ == Habit::kIgnoresOneQuestion && questions > 1) send(wire::Answer{.model = Blob(Bytes{2})});
+    if (std::holds_alternative<wire::Request>(message)) {
+      requests++;
+      send(wire::Response{.model = Blob(Bytes{1}), .to_come = 1});
+      if (habit_ == Habit::kIgnoresOneRequest && requests > 1) send(wire::Response{.model = Blob(Bytes{2})});
     }
     if (!std::holds_alternative<wire::Ping>(message)) return;
     const bool answers = ++pings % kManyPings == 0;
     if (habit_ != Habit::kAnswersAfterManyPings) return;
-    answers ? send(wire::Answer{.model = Blob(Bytes{2})}) : send(wire::Ping{});
+    answers ? send(wire::Response{.model = Blob(Bytes{2})}) : send(wire::Ping{});
   }
 
   void accept(std::shared_ptr<Connection> accepted) {
@@ -70,20 +70,20 @@ TEST(ModelSearch, LeavesANodeThatStopsInMidAnswerAndSkipsOneThatIsNotLively) {
     return std::ranges::equal(model.view(), Bytes{1, 2});
   };
   ASSERT_TRUE(fetches());
-  EXPECT_EQ(stopping.questions, 1);
+  EXPECT_EQ(stopping.requests, 1);
   EXPECT_LT(stopping.pings, 100) << "it waited for the whole transfer's timeout";
   search.set_lively({1});
   ASSERT_TRUE(fetches());
-  EXPECT_EQ(stopping.questions, 1);
-  EXPECT_EQ(slow.questions, 2);
+  EXPECT_EQ(stopping.requests, 1);
+  EXPECT_EQ(slow.requests, 2);
 }
 
 TEST(ModelSearch, AsksALivelyNodeAgainIfItWasSilent) {
-  FakeHolder poor(0, FakeHolder::Habit::kIgnoresOneQuestion);
-  ModelSearch search(nullptr, kBriefPatience);
+  FakeHolder poor(0, FakeHolder::Habit::kIgnoresOneRequest);
+  ModelSearch search(nullptr, kBriefTimeout);
   search.set_lively({0});
   EXPECT_TRUE(search.fetch(1, {poor.holder()}));
-  EXPECT_EQ(poor.questions, 2);
+  EXPECT_EQ(poor.requests, 2);
 }
 
 }  // namespace

@@ -43,7 +43,7 @@ class Peers {
   const std::string cluster_name_;
   const NodeId self_;
   const TlsContext tls_;
-  const std::shared_ptr<ModelSearch> search_ = std::make_shared<ModelSearch>(tls_, kBriefPatience);
+  const std::shared_ptr<ModelSearch> search_ = std::make_shared<ModelSearch>(tls_, kBriefTimeout);
   std::map<NodeId, NodeLink> links_;
   std::map<StreamId, Relaying> relaying_;
 };

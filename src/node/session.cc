@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/credentials.h"
-#include "node/answers.h"
+#include "node/request_handler.h"
 
 namespace seamgrid {
 namespace {
@@ -17,7 +17,7 @@ constexpr Duration kParkTimeout = 10s;
 constexpr Duration kDeclineUnknownAfter = 200ms;
 constexpr size_t kMaxParkedBytes = size_t{32} << 20;
 constexpr size_t kParkedOverhead = 512;
-constexpr size_t kMaxOpenQuestions = 4096;
+constexpr size_t kMaxOpenRequests = 4096;
 
 /// The one stream that a message is for, if it needs the node to be ready for that stream.
 std::optional<StreamId> stream_of(const wire::ToNode& message) {
@@ -198,28 +198,28 @@ void Session::handle(const wire::Hello& hello) {
 
 void Session::handle(const wire::Ping& ping) { channel_.send(ping); }
 
-void Session::handle(wire::Question& question) {
-  if (auto* const put = std::get_if<wire::PutModel>(&question.body)) {
+void Session::handle(wire::Request& request) {
+  if (auto* const put = std::get_if<wire::PutModel>(&request.body)) {
     const std::optional<Blob> model = upload_.add(put->bytes, put->to_come);
     if (!model) return;
     put->bytes = *model;
   }
-  if (open_questions_ >= kMaxOpenQuestions) {
+  if (open_requests_ >= kMaxOpenRequests) {
     return channel_.send(
-        wire::Answer{question.number, wire::Answer::Outcome::kUnavailable, "too many questions at once"});
+        wire::Response{request.number, wire::Response::Outcome::kUnavailable, "too many requests at once"});
   }
-  open_questions_++;
-  const auto* const get = std::get_if<wire::GetModel>(&question.body);
+  open_requests_++;
+  const auto* const get = std::get_if<wire::GetModel>(&request.body);
   const bool in_pieces = get && get->in_pieces;
-  answer_question(parts_, *caller_, std::move(question.body),
-                  [weak = weak_from_this(), number = question.number, in_pieces](wire::Answer answer) {
-                    const auto self = weak.lock();
-                    if (!self || self->rejected_) return;
-                    self->open_questions_--;
-                    answer.number = number;
-                    in_pieces ? self->channel_.send_in_pieces(std::move(answer))
-                              : self->channel_.send(answer);
-                  });
+  handle_request(parts_, *caller_, std::move(request.body),
+                 [weak = weak_from_this(), number = request.number, in_pieces](wire::Response response) {
+                   const auto self = weak.lock();
+                   if (!self || self->rejected_) return;
+                   self->open_requests_--;
+                   response.number = number;
+                   in_pieces ? self->channel_.send_in_pieces(std::move(response))
+                             : self->channel_.send(response);
+                 });
 }
 
 void Session::handle(const wire::Locate& locate) {

@@ -55,7 +55,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void dispatch(wire::ToNode& message);
   void handle(const wire::Hello& hello);
   void handle(const wire::Ping& ping);
-  void handle(wire::Question& question);
+  void handle(wire::Request& request);
   void handle(const wire::Locate& locate);
   void handle(const roundlog::Request& request);
   void handle(const wire::Subscribe& subscribe);
@@ -76,7 +76,7 @@ class Session : public std::enable_shared_from_this<Session> {
   Time last_used_;
   bool rejected_ = false;
   bool heard_ = false;  ///< Since the last tick.
-  size_t open_questions_ = 0;
+  size_t open_requests_ = 0;
   wire::ModelPieces upload_;
   std::map<StreamId, Parked> parked_;
   size_t parked_bytes_ = 0;

@@ -52,7 +52,7 @@ struct Ping {
   SG_FIELDS(unasked)
 };
 
-// Questions, each of which can be asked twice without harm.
+// Requests, each of which can be asked twice without harm.
 
 /// Creates the stream, or finds it. The node ignores the id and the placement.
 struct Open {
@@ -98,14 +98,14 @@ struct GetCpuTime {
   SG_FIELDS()
 };
 
-struct Question {
+struct Request {
   using Body = std::variant<Open, Find, Delete, PutModel, HasModel, GetModel, GetCpuTime>;
   uint64_t number = 0;
   Body body;
   SG_FIELDS(number, body)
 };
 
-struct Answer {
+struct Response {
   enum class Outcome : uint8_t {
     kDone,
     kRefused,      ///< For good.
@@ -227,9 +227,9 @@ struct Saved {
 };
 
 /// Only nodes may send a `PeerMessage`.
-using ToNode = std::variant<Hello, Ping, Question, Locate, roundlog::Request, Subscribe, Credit, Cancel,
+using ToNode = std::variant<Hello, Ping, Request, Locate, roundlog::Request, Subscribe, Credit, Cancel,
                             Reading, roundlog::PeerMessage, Relay>;
-using FromNode = std::variant<Welcome, Rejected, Ping, Answer, Located, roundlog::Reply, Corrections,
+using FromNode = std::variant<Welcome, Rejected, Ping, Response, Located, roundlog::Reply, Corrections,
                               Declined, Saved, Relayed>;
 
 }  // namespace seamgrid::wire

@@ -11,7 +11,7 @@ constexpr Duration kPingEvery = std::chrono::milliseconds(100);
 }  // namespace
 
 ModelTransfer::ModelTransfer(Loop& loop, Network& network, const Options& options,
-                             wire::Question::Body request, Done done)
+                             wire::Request::Body request, Done done)
     : loop_(loop),
       deadline_(loop.now() + options.timeout),
       silence_(options.silence),
@@ -27,11 +27,11 @@ ModelTransfer::ModelTransfer(Loop& loop, Network& network, const Options& option
   if (auto* const put = std::get_if<wire::PutModel>(&request)) {
     while (put->bytes.size() > wire::kModelPieceBytes) {
       const Blob piece = wire::take_piece(put->bytes);
-      wire::encode<wire::ToNode>(wire::Question{.body = wire::PutModel{put->id, piece, put->bytes.size()}},
+      wire::encode<wire::ToNode>(wire::Request{.body = wire::PutModel{put->id, piece, put->bytes.size()}},
                                  frames);
     }
   }
-  wire::encode<wire::ToNode>(wire::Question{.body = std::move(request)}, frames);
+  wire::encode<wire::ToNode>(wire::Request{.body = std::move(request)}, frames);
   connection_->send(frames);
   timer_->set(std::min(heard_ + kPingEvery, deadline_));
 }
@@ -40,11 +40,11 @@ void ModelTransfer::on_frame(ByteView frame) {
   heard_ = loop_.now();
   auto message = wire::decode<wire::FromNode>(frame);
   if (const auto* rejected = std::get_if<wire::Rejected>(&message)) return fail(rejected->reason);
-  auto* const answer = std::get_if<wire::Answer>(&message);
-  if (answer == nullptr) return;
-  if (const std::optional<Blob> model = pieces_.add(answer->model, answer->to_come)) {
-    answer->model = *model;
-    finish(std::move(*answer));
+  auto* const response = std::get_if<wire::Response>(&message);
+  if (response == nullptr) return;
+  if (const std::optional<Blob> model = pieces_.add(response->model, response->to_come)) {
+    response->model = *model;
+    finish(std::move(*response));
   }
 }
 
@@ -56,23 +56,23 @@ void ModelTransfer::ping() {
 }
 
 void ModelTransfer::fail(const std::string& reason) {
-  finish({.outcome = wire::Answer::Outcome::kUnavailable, .reason = reason});
+  finish({.outcome = wire::Response::Outcome::kUnavailable, .reason = reason});
 }
 
-void ModelTransfer::finish(wire::Answer answer) {
+void ModelTransfer::finish(wire::Response response) {
   timer_.reset();
   connection_.reset();
-  std::exchange(done_, nullptr)(std::move(answer));
+  std::exchange(done_, nullptr)(std::move(response));
 }
 
-wire::Answer ask_once(const Address& address, const TlsContext& tls, const wire::Hello& hello,
-                      wire::Question::Body question, Duration timeout, Duration silence) {
+wire::Response ask_once(const Address& address, const TlsContext& tls, const wire::Hello& hello,
+                        wire::Request::Body request, Duration timeout, Duration silence) {
   AsioLoop loop;
   TcpNetwork network(loop.io(), tls);
-  wire::Answer result;
-  const ModelTransfer transfer(loop, network, {address, hello, timeout, silence}, std::move(question),
-                               [&](wire::Answer answer) {
-                                 result = std::move(answer);
+  wire::Response result;
+  const ModelTransfer transfer(loop, network, {address, hello, timeout, silence}, std::move(request),
+                               [&](wire::Response response) {
+                                 result = std::move(response);
                                  loop.stop();
                                });
   loop.run();

@@ -10,7 +10,7 @@ namespace seamgrid {
 /// The `timeout` for one transfer of a model.
 constexpr Duration kTransferTimeout = std::chrono::seconds(15);
 /// The `silence` to start with, while another node may do instead.
-constexpr Duration kBriefPatience = std::chrono::milliseconds(500);
+constexpr Duration kBriefTimeout = std::chrono::milliseconds(500);
 
 /// One `PutModel` or `GetModel`, on a connection of its own so that the model holds up no rounds. It cuts or
 /// joins the model's pieces. Destroying it ends the transfer.
@@ -20,13 +20,12 @@ class ModelTransfer {
     Address address;
     wire::Hello hello;
     Duration timeout = kTransferTimeout;
-    Duration silence = kBriefPatience;  ///< A node that says nothing for this long is given up.
+    Duration silence = kBriefTimeout;  ///< A node that says nothing for this long is given up.
   };
   /// A failure or a timeout gives `kUnavailable`. It may destroy the transfer.
-  using Done = std::function<void(wire::Answer)>;
+  using Done = std::function<void(wire::Response)>;
 
-  ModelTransfer(Loop& loop, Network& network, const Options& options, wire::Question::Body request,
-                Done done);
+  ModelTransfer(Loop& loop, Network& network, const Options& options, wire::Request::Body request, Done done);
   ModelTransfer(const ModelTransfer&) = delete;
   ModelTransfer& operator=(const ModelTransfer&) = delete;
 
@@ -34,7 +33,7 @@ class ModelTransfer {
   void on_frame(ByteView frame);
   void ping();
   void fail(const std::string& reason);
-  void finish(wire::Answer answer);
+  void finish(wire::Response response);
 
   Loop& loop_;
   const Time deadline_;
@@ -47,7 +46,7 @@ class ModelTransfer {
 };
 
 /// A `ModelTransfer` that blocks.
-wire::Answer ask_once(const Address& address, const TlsContext& tls, const wire::Hello& hello,
-                      wire::Question::Body question, Duration timeout, Duration silence);
+wire::Response ask_once(const Address& address, const TlsContext& tls, const wire::Hello& hello,
+                        wire::Request::Body request, Duration timeout, Duration silence);
 
 }  // namespace seamgrid

@@ -9,8 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPingAfter = 200ms;
 constexpr Duration kLivelyWithin = 2 * kPingAfter;
-static_assert(kLivelyWithin < kBriefPatience,
-              "a transfer must not be tried again on a node that has stopped");
+static_assert(kLivelyWithin < kBriefTimeout, "a transfer must not be tried again on a node that has stopped");
 constexpr Duration kLeastRedialWait = 10ms;
 constexpr Duration kMostRedialWait = 200ms;
 

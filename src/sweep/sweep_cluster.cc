@@ -23,7 +23,7 @@ size_t loops_for(const ClusterFile& cluster, const std::vector<PreparedEntry>& e
   for (const auto& [entry, device, shot_length, point] : entries) {
     if (!entry.rate) return std::min<size_t>(most, 4);
     const StreamPlan plan{entry, device, shot_length, NoiseKey("")};
-    busy += kForABatch * entry.count * Agenda(plan, Time(), std::nullopt).batch_rate();
+    busy += kForABatch * entry.count * BatchSchedule(plan, Time(), std::nullopt).batch_rate();
   }
   const auto copies = static_cast<double>(cluster.replicas != 0 ? cluster.replicas : cluster.nodes.size());
   return static_cast<size_t>(std::min(1 + 2 * copies * busy, static_cast<double>(most)));

@@ -17,7 +17,7 @@ from faults.hosts import Loopback
 from faults.ledger import Cursor, Disk, Ledger
 from faults.machines import Machines, pause, send
 from faults.tagged_clients import Client, Tag, stream_name
-from faults.traffic import PATIENCE_S, Stuck, expect
+from faults.traffic import TIMEOUT_S, Stuck, expect
 
 _REST_S = 1.5
 #: How long a client tries when the cluster needn't serve.
@@ -93,8 +93,8 @@ class Schedule:
         self._machines.start(self._nodes)
         self._machines.expect_whole()
         for stream in range(1000, 1000 + self._rng.randint(1, 12)):
-            Client(tagged_clients.append, self._machines.file, stream, 0, 4).finish(PATIENCE_S)
-            Client(tagged_clients.confirm, self._machines.file, stream).finish(PATIENCE_S)
+            Client(tagged_clients.append, self._machines.file, stream, 0, 4).finish(TIMEOUT_S)
+            Client(tagged_clients.confirm, self._machines.file, stream).finish(TIMEOUT_S)
         time.sleep(_REST_S)
         self._machines.stop(self._nodes)
         for node in self._nodes:
@@ -129,7 +129,7 @@ class Schedule:
         stream, writer = self._pick_stream(new=self._rng.random() < 0.5), next(self._serials)
         count, confirms = self._rng.randint(2, 5), self._rng.random() < 0.5
         must_work = len(self._running - ledger.harmed) >= ledger.majority and not ledger.could_not_tell
-        seconds = PATIENCE_S if must_work else _TRY_S
+        seconds = TIMEOUT_S if must_work else _TRY_S
         producer = Client(tagged_clients.append, file, stream, writer, count)
         shots = producer.finish(seconds)
         cursors = Client(tagged_clients.confirm, file, stream).finish(seconds) if confirms and shots else []
@@ -227,7 +227,7 @@ class Schedule:
             lambda: all(node["state"] != "unreachable" for node in self._machines.status()["nodes"]),
         )
         time.sleep(2)
-        result = self._machines.run("recover", "--yes", "--timeout_s", PATIENCE_S, check=False)
+        result = self._machines.run("recover", "--yes", "--timeout_s", TIMEOUT_S, check=False)
         self._tell(f"recover: {result.stdout}{result.stderr}")
         if "the data of different clusters" in result.stderr and self._on_foreign_disk:
             nodes, self._on_foreign_disk = self._on_foreign_disk, []
@@ -256,7 +256,7 @@ class Schedule:
             contents = None
             if stream_name(stream) in listed:
                 reader = Client(tagged_clients.read, self._machines.file, stream)
-                if not (found := reader.finish(PATIENCE_S)):
+                if not (found := reader.finish(TIMEOUT_S)):
                     raise Stuck(f"stream {stream} can't be read: {reader.error}")
                 contents = found[0]
             self._tell(f"stream {stream}: {contents and (contents.cursor, contents.end)}")

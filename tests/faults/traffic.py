@@ -16,7 +16,7 @@ from faults.record import Event, Reader, Recorder
 from faults.streams import HOG, STREAMS, Samples, draw_samples, model_file
 from harness import PROGRAM, seamgrid
 
-PATIENCE_S = 120
+TIMEOUT_S = 120
 
 
 class Stuck(Exception):
@@ -24,10 +24,10 @@ class Stuck(Exception):
 
 
 def expect(what: str, condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not condition():
         if time.monotonic() > deadline:
-            raise Stuck(f"waited {PATIENCE_S} s in vain for {what}")
+            raise Stuck(f"waited {TIMEOUT_S} s in vain for {what}")
         time.sleep(0.1)
 
 

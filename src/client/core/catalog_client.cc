@@ -6,7 +6,7 @@
 namespace seamgrid {
 namespace {
 
-using Outcome = wire::Answer::Outcome;
+using Outcome = wire::Response::Outcome;
 using Response = Requests::Response;
 
 constexpr Duration kAfterFailedTransfer = std::chrono::milliseconds(20);
@@ -32,7 +32,7 @@ class Retrying {
 
   void start_after(Duration wait) { timer_->set(loop_.now() + wait); }
 
-  void ask(wire::Question::Body body, std::vector<NodeId> preferred = {}) {
+  void ask(wire::Request::Body body, std::vector<NodeId> preferred = {}) {
     step_ = requests_.ask_any({std::move(body), timeout_, affinity_, std::move(preferred)},
                               [this](Result<Response> result) {
                                 if (result.index() == 0) return on_response(std::get<0>(result));
@@ -41,7 +41,7 @@ class Retrying {
   }
 
   /// The node didn't do what was asked.
-  void try_elsewhere(const wire::Answer& answer) {
+  void try_elsewhere(const wire::Response& answer) {
     if (answer.outcome == Outcome::kRefused)
       return finish(std::make_exception_ptr(Error("{}", answer.reason)));
     affinity_++;
@@ -83,7 +83,7 @@ class CatalogClient::Creation final : public Retrying<StreamRecord> {
   void start() override { ask(open_, std::exchange(holder_, {})); }
 
   void on_response(const Response& response) override {
-    const wire::Answer& answer = response.answer;
+    const wire::Response& answer = response.answer;
     if (answer.outcome == Outcome::kLacksModel) {
       step_ =
           client_.upload(response.from, model_, timeout_, [this, node = response.from](const auto& uploaded) {
@@ -122,10 +122,10 @@ class CatalogClient::Download final : public Retrying<Model> {
 
   void on_response(const Response& response) override {
     if (response.answer.outcome != Outcome::kDone) return try_elsewhere(response.answer);
-    step_ =
-        links_.transfer(response.from, wire::GetModel{stream_}, timeout_, [this](const wire::Answer& answer) {
-          answer.outcome == Outcome::kDone ? check(answer.model) : try_elsewhere(answer);
-        });
+    step_ = links_.transfer(response.from, wire::GetModel{stream_}, timeout_,
+                            [this](const wire::Response& answer) {
+                              answer.outcome == Outcome::kDone ? check(answer.model) : try_elsewhere(answer);
+                            });
   }
 
   /// Off the loop, since a large model takes long.
@@ -170,7 +170,7 @@ Pending CatalogClient::upload(NodeId node, const wire::PutModel& model, const Ti
   std::shared_ptr<Upload> upload = uploads_[key].lock();
   if (!upload) {
     uploads_[key] = upload = std::make_shared<Upload>();
-    upload->transfer = links_.transfer(node, model, timeout, [this, key](const wire::Answer& answer) {
+    upload->transfer = links_.transfer(node, model, timeout, [this, key](const wire::Response& answer) {
       const std::shared_ptr<Upload> ended = uploads_.extract(key).mapped().lock();
       for (const auto& waiter : ended->waiters) {
         if (const auto tell = waiter.lock()) (*tell)(answer);

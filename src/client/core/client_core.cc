@@ -63,7 +63,7 @@ void ClientCore::on_reply(NodeId replica, const roundlog::Reply& reply, Time now
 
 void ClientCore::receive(NodeId from, wire::FromNode& message, Time now) {
   std::visit(Overloaded{
-                 [&](wire::Answer& answer) { requests_.on_answer(from, std::move(answer)); },
+                 [&](wire::Response& answer) { requests_.on_answer(from, std::move(answer)); },
                  [&](wire::Located& located) {
                    for (const auto* table : {&producer_ends_, &consumer_ends_}) {
                      for (const auto& [id, end] : table->find(located.stream))

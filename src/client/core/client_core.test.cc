@@ -45,8 +45,8 @@ struct CoreTest : testing::Test {
 TEST_F(CoreTest, ANodeThatOwesAnAnswerIsPassedOverAndMayStillGiveIt) {
   const Pending pending = ask(1min, {0});
   cluster.loop.run_for(300ms);
-  EXPECT_THAT(cluster.receivers_of<wire::Question>(), ElementsAre(0, 1));
-  cluster.send(0, wire::Answer{.number = 1});
+  EXPECT_THAT(cluster.receivers_of<wire::Request>(), ElementsAre(0, 1));
+  cluster.send(0, wire::Response{.number = 1});
   cluster.loop.run_for(1ms);
   EXPECT_EQ(std::get<Response>(result.value()).from, 0);
 }
@@ -55,27 +55,27 @@ TEST_F(CoreTest, EvenAShortRequestGoesToASecondNodeAndTheWaitsGrow) {
   const Pending pending = ask(2s);
   cluster.loop.run_for(2s);
   EXPECT_THROW(std::rethrow_exception(std::get<1>(result.value())), Unavailable);
-  EXPECT_EQ(cluster.receivers_of<wire::Question>().size(), 5);  // After 0, 0.2, 0.4, 0.8 and 1.6 s.
+  EXPECT_EQ(cluster.receivers_of<wire::Request>().size(), 5);  // After 0, 0.2, 0.4, 0.8 and 1.6 s.
 }
 
 TEST_F(CoreTest, ADroppedRequestIsNotRepeatedOrAnswered) {
   Pending pending = ask(1min);
   cluster.loop.run_for(1ms);
   pending.reset();
-  cluster.send(0, wire::Answer{.number = 1});
+  cluster.send(0, wire::Response{.number = 1});
   cluster.loop.run_for(2min);
-  EXPECT_EQ(cluster.receivers_of<wire::Question>().size(), 1);
+  EXPECT_EQ(cluster.receivers_of<wire::Request>().size(), 1);
   EXPECT_FALSE(result);
 }
 
 TEST_F(CoreTest, AFirstTransferSoonLeavesASilentNode) {
   cluster.hears = [](NodeId, const wire::ToNode&) { return false; };
-  std::optional<wire::Answer::Outcome> outcome;
+  std::optional<wire::Response::Outcome> outcome;
   const Pending transfer =
       cluster.core.links().transfer(0, wire::GetModel{}, {cluster.loop.now(), 1min},
-                                    [&](const wire::Answer& answer) { outcome = answer.outcome; });
-  cluster.loop.run_for(kBriefPatience);
-  EXPECT_EQ(outcome, wire::Answer::Outcome::kUnavailable);
+                                    [&](const wire::Response& answer) { outcome = answer.outcome; });
+  cluster.loop.run_for(kBriefTimeout);
+  EXPECT_EQ(outcome, wire::Response::Outcome::kUnavailable);
 }
 
 TEST_F(CoreTest, StreamsThatOpenTogetherUploadTheirModelOnce) {
@@ -85,9 +85,9 @@ TEST_F(CoreTest, StreamsThatOpenTogetherUploadTheirModelOnce) {
                                                       {cluster.loop.now(), 1min}, [](const auto&) {}));
   }
   cluster.loop.run_for(1ms);
-  const NodeId asked = cluster.receivers_of<wire::Question>().at(0);
+  const NodeId asked = cluster.receivers_of<wire::Request>().at(0);
   for (const uint64_t number : {1, 2})
-    cluster.send(asked, wire::Answer{number, wire::Answer::Outcome::kLacksModel});
+    cluster.send(asked, wire::Response{number, wire::Response::Outcome::kLacksModel});
   const size_t dials = cluster.dials;
   cluster.loop.run_for(1ms);
   EXPECT_EQ(cluster.dials, dials + 1);

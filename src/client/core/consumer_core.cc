@@ -13,7 +13,7 @@ constexpr int64_t kReportEveryBytes = int64_t{256} << 10;
 ConsumerCore::ConsumerCore(ClientCore& core, StreamRecord record, Options options)
     : StreamEnd(core, Role::kConsumer, std::move(record), options.on_change),
       options_(std::move(options)),
-      keeper_(proposer_options(), core.loop().now()) {}
+      cursor_writer_(proposer_options(), core.loop().now()) {}
 
 // NOLINTNEXTLINE(bugprone-exception-escape): packing throws only for sizes that these messages can't have.
 ConsumerCore::~ConsumerCore() {
@@ -35,18 +35,18 @@ void ConsumerCore::confirm(roundlog::SavedCursor cursor) {
 }
 
 bool ConsumerCore::advance(Time now) {
-  if (!keeper_.open()) return false;
+  if (!cursor_writer_.open()) return false;
   if (!route_) {
-    status_.start = keeper_.saved().progress.position;
+    status_.start = cursor_writer_.saved().progress.position;
     route_.emplace(record_, options_.windowing, *status_.start);
     core_.consumers().add(*this, now);
   }
   status_.ended = all_received();
-  status_.saved = keeper_.saved();
-  if (!keeper_.all_saved()) return true;
+  status_.saved = cursor_writer_.saved();
+  if (!cursor_writer_.all_saved()) return true;
   status_.confirmed = std::exchange(saving_, confirms_);
   try {
-    if (next_cursor_) keeper_.save(*std::exchange(next_cursor_, std::nullopt), now);
+    if (next_cursor_) cursor_writer_.save(*std::exchange(next_cursor_, std::nullopt), now);
   } catch (const Error& error) {
     fail(error.what());
   }
@@ -65,7 +65,7 @@ void ConsumerCore::on_corrections(NodeId from, wire::Corrections& corrections, T
   if (credit_ <= 0) route_->on_full();
   if (unreported_ >= kReportEveryBytes) {
     const wire::Reading reading{{progress()}};
-    for (const NodeId node : keeper_.placement().members()) core_.links().send(node, reading);
+    for (const NodeId node : cursor_writer_.placement().members()) core_.links().send(node, reading);
   }
   options_.on_corrections(std::move(batch));
   if (all_received()) touch();
@@ -96,7 +96,7 @@ void ConsumerCore::on_saved(NodeId from, const wire::Saved::Stream& saved, Time 
 }
 
 void ConsumerCore::review(Time now) {
-  if (const roundlog::Placement& placement = keeper_.placement(); placement.version != placement_) {
+  if (const roundlog::Placement& placement = cursor_writer_.placement(); placement.version != placement_) {
     placement_ = placement.version;
     route_->set_replicas(placement.members());
   }
@@ -108,7 +108,7 @@ void ConsumerCore::report(std::map<NodeId, wire::Reading>& reports) {
   if (!wants_more()) return;
   route_->on_asked();
   const wire::Reading::Stream stream = progress();
-  for (const NodeId node : keeper_.placement().members()) reports[node].streams.push_back(stream);
+  for (const NodeId node : cursor_writer_.placement().members()) reports[node].streams.push_back(stream);
 }
 
 wire::Reading::Stream ConsumerCore::progress() {

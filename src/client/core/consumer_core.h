@@ -3,11 +3,11 @@
 #include "client/core/balance.h"
 #include "client/core/route.h"
 #include "client/core/stream_end.h"
-#include "log/cursor_keeper.h"
+#include "log/cursor_writer.h"
 
 namespace seamgrid {
 
-/// A consumer on a loop: corrections from whichever replica its `Route` chooses, and the keeper of the
+/// A consumer on a loop: corrections from whichever replica its `Route` chooses, and the writer of the
 /// cursor.
 class ConsumerCore final : public StreamEnd {
  public:
@@ -55,7 +55,7 @@ class ConsumerCore final : public StreamEnd {
   Route& route() { return *route_; }
 
  private:
-  roundlog::Proposer& proposer() override { return keeper_; }
+  roundlog::Proposer& proposer() override { return cursor_writer_; }
   bool advance(Time now) override;
 
   void follow_route();
@@ -64,7 +64,7 @@ class ConsumerCore final : public StreamEnd {
   wire::Reading::Stream progress();
 
   const Options options_;
-  roundlog::CursorKeeper keeper_;
+  roundlog::CursorWriter cursor_writer_;
   std::optional<Route> route_;   ///< Made once the cursor is known. Only then is this in the `ConsumerSet`.
   uint64_t placement_ = 0;       ///< The version that the route has.
   int64_t credit_ = kRoom;       ///< What the serving node has, once all in flight has arrived.
@@ -73,9 +73,9 @@ class ConsumerCore final : public StreamEnd {
   double fresh_work_ = 0;        ///< Since the load was last measured.
   double work_ = 0;              ///< For each interval, smoothed.
   std::optional<roundlog::SavedCursor>
-      next_cursor_;  ///< The latest, until the keeper has saved the one before.
+      next_cursor_;  ///< The latest, until the cursor writer has saved the one before.
   uint64_t confirms_ = 0;
-  uint64_t saving_ = 0;  ///< The calls of `confirm` that the keeper has been given.
+  uint64_t saving_ = 0;  ///< The calls of `confirm` that the cursor writer has been given.
   Status status_;
 };
 

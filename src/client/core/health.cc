@@ -108,8 +108,8 @@ bool Health::review(Time now) {
 void Health::review_silence(Node& node, Time now) {
   const std::optional<Time> since = node.overdue();
   if (node.suspected || !since) return;
-  const Duration usual = std::max(kShortPatience + 2 * node.round_trip, node.hiccup + kQuiet);
-  if (last_heard_ - *since < (node.may_be_suspected(now) ? usual : usual + kLongPatience)) return;
+  const Duration usual = std::max(kShortTimeout + 2 * node.round_trip, node.hiccup + kQuiet);
+  if (last_heard_ - *since < (node.may_be_suspected(now) ? usual : usual + kLongTimeout)) return;
   node.suspected = changed_ = true;
   if (!node.lagging) node.pay_for_suspicion(now);
 }
@@ -126,10 +126,10 @@ void Health::review_lags(Time now) {
   // Times of sending are compared, so a pause of the client itself makes nobody lag.
   const Time overtaking = median(answered_pings, std::greater());
   const Duration usual_delay = median(delays, std::less());
-  const Duration patience = kLagPatience + 2 * usual_delay;
+  const Duration timeout = kLagTimeout + 2 * usual_delay;
   for (auto& [id, node] : nodes_) {
-    const bool overtaken = node.pinged && std::min(overtaking, node.last_heard) - *node.pinged >= patience;
-    if (node.lagging && !overtaken && node.delay < patience) {
+    const bool overtaken = node.pinged && std::min(overtaking, node.last_heard) - *node.pinged >= timeout;
+    if (node.lagging && !overtaken && node.delay < timeout) {
       node.lagging = false;
       changed_ = true;
     } else if (!node.lagging && overtaken && node.may_be_suspected(now)) {
@@ -138,7 +138,7 @@ void Health::review_lags(Time now) {
       node.pay_for_suspicion(now);
     }
     // When most links are slow, a detour would only add to their load.
-    if (node.lagging && usual_delay < kLagPatience) node.slow_until = now + kDetourFor;
+    if (node.lagging && usual_delay < kLagTimeout) node.slow_until = now + kDetourFor;
   }
 }
 

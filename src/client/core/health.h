@@ -21,12 +21,12 @@ class Health {
   /// A node is pinged this long after its last answer, and a shorter silence means nothing.
   static constexpr Duration kQuiet = std::chrono::milliseconds(3);
   /// How long a ping may go unanswered, beyond two usual round trips, by a node with no recent hiccups.
-  static constexpr Duration kShortPatience = std::chrono::milliseconds(6);
+  static constexpr Duration kShortTimeout = std::chrono::milliseconds(6);
   /// The same, for a node that has often been suspected lately.
-  static constexpr Duration kLongPatience = std::chrono::milliseconds(200);
+  static constexpr Duration kLongTimeout = std::chrono::milliseconds(200);
 
   /// How far a ping may be overtaken, beyond two of most nodes' round trips.
-  static constexpr Duration kLagPatience = std::chrono::milliseconds(8);
+  static constexpr Duration kLagTimeout = std::chrono::milliseconds(8);
 
   /// Any frame counts. The first makes the node usable.
   void heard(NodeId node, Time now);
@@ -70,7 +70,7 @@ class Health {
     Duration round_trip{};       ///< Smoothed, and little moved by one pause.
     /// The longest recent silence that ended too soon for a hedge to be of use. It fades.
     Duration hiccup{};
-    /// Each suspicion pushes this on, and the patience is short only while it is near.
+    /// Each suspicion pushes this on, and the timeout is short only while it is near.
     Time suspicions_paid;
     Time trusted_from;
     Time full_until;

@@ -30,13 +30,13 @@ bool Links::all_sent() const {
   return std::ranges::all_of(usable(), [&](NodeId id) { return nodes_.at(id).unsent() == 0; });
 }
 
-Pending Links::transfer(NodeId node, wire::Question::Body request, const Timeout& timeout,
+Pending Links::transfer(NodeId node, wire::Request::Body request, const Timeout& timeout,
                         ModelTransfer::Done done) {
   const Time now = loop_.now();
   const ModelTransfer::Options options{.address = addresses_.at(node),
                                        .hello = hello_to(node),
                                        .timeout = std::min(timeout.deadline - now, kTransferTimeout),
-                                       .silence = timeout.for_attempt(now, kBriefPatience, kHangUpAfter)};
+                                       .silence = timeout.for_attempt(now, kBriefTimeout, kHangUpAfter)};
   return std::make_shared<ModelTransfer>(loop_, network_, options, std::move(request), std::move(done));
 }
 

@@ -44,7 +44,7 @@ class Links {
   bool all_sent() const;
 
   /// Moves a model to or from a node that has answered.
-  Pending transfer(NodeId node, wire::Question::Body request, const Timeout& timeout,
+  Pending transfer(NodeId node, wire::Request::Body request, const Timeout& timeout,
                    ModelTransfer::Done done);
 
   /// Pings and redials. The more often it is called, the sooner a pause is noticed.

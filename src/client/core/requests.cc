@@ -8,7 +8,7 @@ namespace seamgrid {
 namespace {
 
 using namespace std::chrono_literals;
-using Outcome = wire::Answer::Outcome;
+using Outcome = wire::Response::Outcome;
 
 // How long to wait before asking another node, if the last one asked...
 constexpr Duration kAfterUnavailable = 50ms;  // ...said so,
@@ -89,7 +89,7 @@ class Requests::AnyNode final : public Waiter {
     asked_at_ = now;
     ask_again_ =
         now + request_.timeout.for_attempt(now);  // It may seem well, but be cut off from the others.
-    requests_.links_.send(*asked_, wire::Question{number_, request_.body});
+    requests_.links_.send(*asked_, wire::Request{number_, request_.body});
   }
 
   template <class Failure>
@@ -108,11 +108,11 @@ class Requests::AnyNode final : public Waiter {
 
 class Requests::AllNodes final : public Waiter {
  public:
-  AllNodes(Requests& requests, const wire::Question::Body& body, Time deadline,
+  AllNodes(Requests& requests, const wire::Request::Body& body, Time deadline,
            Callback<std::vector<Response>> done)
       : Waiter(requests), deadline_(deadline), done_(std::move(done)) {
     Links& links = requests.links_;
-    for (const NodeId node : links.reachable()) links.send(node, wire::Question{number_, body});
+    for (const NodeId node : links.reachable()) links.send(node, wire::Request{number_, body});
   }
 
  private:
@@ -134,12 +134,12 @@ Pending Requests::ask_any(Request request, Callback<Response> done) {
   return std::make_shared<AnyNode>(*this, std::move(request), std::move(done));
 }
 
-Pending Requests::ask_all(const wire::Question::Body& body, Time deadline,
+Pending Requests::ask_all(const wire::Request::Body& body, Time deadline,
                           Callback<std::vector<Response>> done) {
   return std::make_shared<AllNodes>(*this, body, deadline, std::move(done));
 }
 
-void Requests::on_answer(NodeId from, wire::Answer answer) {
+void Requests::on_answer(NodeId from, wire::Response answer) {
   revision_heard_ = answer.revision;
   const auto found = waiting_.find(answer.number);
   if (found == waiting_.end()) return;

@@ -8,14 +8,14 @@ namespace seamgrid {
 class Requests {
  public:
   struct Request {
-    wire::Question::Body body;
+    wire::Request::Body body;
     Timeout timeout;
     size_t affinity = 0;            ///< Chooses the first node to try,
     std::vector<NodeId> preferred;  ///< after these.
   };
   struct Response {
     NodeId from = 0;
-    wire::Answer answer;
+    wire::Response answer;
   };
 
   /// `on_request` is called when one starts.
@@ -26,13 +26,13 @@ class Requests {
   /// `Error`, and the deadline `Unavailable`.
   Pending ask_any(Request request, Callback<Response> done);
   /// The answers that come by the deadline. It doesn't wait for nodes that are known to be down.
-  Pending ask_all(const wire::Question::Body& body, Time deadline, Callback<std::vector<Response>> done);
+  Pending ask_all(const wire::Request::Body& body, Time deadline, Callback<std::vector<Response>> done);
 
   /// The catalog's revision in the latest answer, or 0.
   uint64_t revision_heard() const { return revision_heard_; }
   bool empty() const { return waiting_.empty(); }
 
-  void on_answer(NodeId from, wire::Answer answer);
+  void on_answer(NodeId from, wire::Response answer);
   /// Call it when the nodes' health has changed.
   void review();
 

@@ -140,16 +140,16 @@ void Route::review(Health& health, Time now) {
   } else if (Replica* const other = served_by_one(&Health::prompt) ? nullptr : relief(health, now)) {
     subscribe(*other);
   } else if (awaited_) {
-    if (now - awaited_->since >= patience_) act_on_overdue(health, now);
+    if (now - awaited_->since >= timeout_) act_on_overdue(health, now);
   } else if (const auto node = serving(); node && health.prompt(*node) && !accused_) {
     cancel_all_but(*find(*node));  // It was only paused.
   }
-  if (now - last_overdue_ > 2 * kMostPatience) patience_ = kLeastPatience;
+  if (now - last_overdue_ > 2 * kMostTimeout) timeout_ = kLeastTimeout;
 }
 
 void Route::act_on_overdue(Health& health, Time now) {
   const Duration without_delivery = now - awaited_->progressed.value_or(awaited_->since);
-  const bool stalled = without_delivery >= patience_;
+  const bool stalled = without_delivery >= timeout_;
   Replica* const other = spare(health, now);
   // A background stream is meant to have a backlog.
   if (!other || (!stalled && (background_ || other->behind))) return;
@@ -158,7 +158,7 @@ void Route::act_on_overdue(Health& health, Time now) {
   const bool must_leave =
       without_delivery >= kStuck || (stalled && lacks_rounds(*find(node)) && !lacks_rounds(*other));
   if (!must_leave && (background_ || !health.take_late_stream(node, other->node))) return;
-  patience_ = std::min(2 * patience_, kMostPatience);  // The windows may just be huge.
+  timeout_ = std::min(2 * timeout_, kMostTimeout);  // The windows may just be huge.
   last_overdue_ = now;
   awaited_.reset();
   if (stalled) {

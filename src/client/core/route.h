@@ -17,8 +17,8 @@ namespace seamgrid {
 class Route {
  public:
   /// How long a segment that some replica has whole may stay undelivered, at first and at most.
-  static constexpr Duration kLeastPatience = std::chrono::milliseconds(180);
-  static constexpr Duration kMostPatience = 32 * kLeastPatience;
+  static constexpr Duration kLeastTimeout = std::chrono::milliseconds(180);
+  static constexpr Duration kMostTimeout = 32 * kLeastTimeout;
 
   /// A stream that gets nothing for this long is hedged, however busy the other nodes are.
   static constexpr Duration kStuck = std::chrono::seconds(2);
@@ -39,10 +39,8 @@ class Route {
   std::optional<NodeId> serving() const;
   /// The same, once any move has been made.
   std::optional<NodeId> destination() const;
-  /// Whether a segment has been awaited for a good part of the least patience.
-  bool late(Time now) const {
-    return awaited_ && !background_ && now - awaited_->since >= kLeastPatience / 2;
-  }
+  /// Whether a segment has been awaited for a good part of the least timeout.
+  bool late(Time now) const { return awaited_ && !background_ && now - awaited_->since >= kLeastTimeout / 2; }
   /// The nodes that have a live subscription.
   std::vector<NodeId> subscribed() const;
   /// The replicas that the stream could move to without a wait.
@@ -107,7 +105,7 @@ class Route {
   std::vector<Replica> replicas_;  ///< The most preferred first.
   uint32_t last_subscription_ = 0;
   std::optional<Awaited> awaited_;
-  Duration patience_ = kLeastPatience;
+  Duration timeout_ = kLeastTimeout;
   Time last_overdue_;
   std::optional<NodeId> accused_;  ///< Answers, but sat on a segment. It is blamed if a hedge beats it.
   std::optional<NodeId> moving_to_;

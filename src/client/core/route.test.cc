@@ -102,7 +102,7 @@ TEST_F(RouteTest, LeavesANodeThatLacksTheRoundsThoughAllAreBusy) {
   health.set_late_streams({{0, 9}, {1, 9}, {2, 9}}, now);
   for (const NodeId node : {0, 2}) route.on_saved(node, at(12), now);
   route.on_saved(1, at(11), now);
-  now += Route::kLeastPatience;
+  now += Route::kLeastTimeout;
   EXPECT_EQ(review().at(0).kind, Kind::kSubscribe);
 }
 
@@ -115,7 +115,7 @@ TEST_F(RouteTest, CancelsAHedgeWhenThePausedNodeWakes) {
 
 TEST_F(RouteTest, HedgesANodeThatAnswersButDeliversNothing) {
   route.on_saved(0, at(12), now);
-  now += Route::kLeastPatience;
+  now += Route::kLeastTimeout;
   const Route::Step hedge = review().at(0);
   EXPECT_THAT(review(), IsEmpty());
   EXPECT_TRUE(deliver(hedge, 0));
@@ -127,7 +127,7 @@ TEST_F(RouteTest, LeavesANodeThatFallsBehindForOneThatIsCurrent) {
   route.on_asked();
   route.on_saved(0, at(5), now);
   route.on_saved(2, at(1000), now);
-  now += Route::kLeastPatience;
+  now += Route::kLeastTimeout;
   EXPECT_TRUE(deliver(first, 10));
   EXPECT_THAT(review(), ElementsAre(cancel(first), Route::Step{Kind::kSubscribe, 2, 2}));
 }

@@ -43,7 +43,7 @@ void AntiEntropy::on_change(StreamId stream) {
 void AntiEntropy::on_new_placement(StreamId stream) {
   forget(stream);
   const Time now = host_.now();
-  watches_[stream] = {.last_gossip = now, .writer = {now, now}, .keeper = {now, now}};
+  watches_[stream] = {.last_gossip = now, .writer = {now, now}, .cursor_writer = {now, now}};
   on_change(stream);
 }
 
@@ -73,7 +73,7 @@ void AntiEntropy::on_request(const Request& request) {
     watch.writer = {host_.now(), host_.now()};
   }
   if (std::holds_alternative<SaveCursor>(request.body) || std::holds_alternative<ClaimCursor>(request.body)) {
-    watch.keeper = {host_.now(), host_.now()};
+    watch.cursor_writer = {host_.now(), host_.now()};
   }
   watch.log_settled |= std::holds_alternative<Commit>(request.body);
   watch.cursor_settled |= std::holds_alternative<Release>(request.body);
@@ -83,7 +83,7 @@ void AntiEntropy::on_reply(NodeId from, const Reply& reply) {
   const auto found = coordinators_.find(reply.stream);
   if (found == coordinators_.end()) return;
   if (found->second.writer) found->second.writer->receive(from, reply, host_.now());
-  if (found->second.keeper) found->second.keeper->receive(from, reply, host_.now());
+  if (found->second.cursor_writer) found->second.cursor_writer->receive(from, reply, host_.now());
 }
 
 Gossip AntiEntropy::gossip_of(Summary summary, StreamId stream, const Watch& watch) const {
@@ -93,14 +93,15 @@ Gossip AntiEntropy::gossip_of(Summary summary, StreamId stream, const Watch& wat
   return {.stream = stream,
           .summary = std::move(summary),
           .writer_silent_ms = silent_ms(watch.writer),
-          .keeper_silent_ms = silent_ms(watch.keeper)};
+          .cursor_writer_silent_ms = silent_ms(watch.cursor_writer)};
 }
 
 void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip) {
   Watch& watch = watches_.at(replica.id);
   const Time now = host_.now();
   watch.writer.anywhere = std::max(watch.writer.anywhere, now - 1ms * gossip.writer_silent_ms);
-  watch.keeper.anywhere = std::max(watch.keeper.anywhere, now - 1ms * gossip.keeper_silent_ms);
+  watch.cursor_writer.anywhere =
+      std::max(watch.cursor_writer.anywhere, now - 1ms * gossip.cursor_writer_silent_ms);
   if (agrees(replica, gossip.summary) && !contains(watch.agreeing, from)) watch.agreeing.push_back(from);
   // A writer that reaches this replica will send what it lacks, or else tell it to fetch.
   const bool is_fed = replica.standing == Standing::kVoter && now - watch.writer.here < kWriterSilentAfter;
@@ -119,12 +120,12 @@ void AntiEntropy::tick() {
     attend(*store_.find(stream), watch, now);
   }
   for (auto at = coordinators_.begin(); at != coordinators_.end();) {
-    auto& [until, writer, keeper] = at->second;
+    auto& [until, writer, cursor_writer] = at->second;
     if (writer) writer->tick(now);
-    if (keeper) keeper->tick(now);
+    if (cursor_writer) cursor_writer->tick(now);
     if (writer && (writer->superseded() || writer->all_acknowledged())) writer.reset();
-    if (keeper && (keeper->superseded() || keeper->open())) keeper.reset();
-    at = now < until && (writer || keeper) ? std::next(at) : coordinators_.erase(at);
+    if (cursor_writer && (cursor_writer->superseded() || cursor_writer->open())) cursor_writer.reset();
+    at = now < until && (writer || cursor_writer) ? std::next(at) : coordinators_.erase(at);
   }
 }
 
@@ -182,10 +183,10 @@ AntiEntropy::Duties AntiEntropy::duties(const Replica& replica, const Watch& wat
   const bool seal = silence > options_.seal_after && replica.checkpoint_at(replica.end()).may_be_sealed();
   const bool has_tail = replica.commit() < replica.end();
   // Nobody who still speaks is fenced. On slow disks, rivals would each do that before the last had finished.
-  return {
-      .recover = seal || ((has_tail || (moving && !watch.log_settled)) && silence > kWriterSilentAfter),
-      .seal = seal,
-      .copy_cursor = moving && !watch.cursor_settled && cutoff - watch.keeper.anywhere > kWriterSilentAfter};
+  return {.recover = seal || ((has_tail || (moving && !watch.log_settled)) && silence > kWriterSilentAfter),
+          .seal = seal,
+          .copy_cursor =
+              moving && !watch.cursor_settled && cutoff - watch.cursor_writer.anywhere > kWriterSilentAfter};
 }
 
 void AntiEntropy::coordinate(const Replica& replica, const Duties& duties, Time now) {
@@ -197,7 +198,7 @@ void AntiEntropy::coordinate(const Replica& replica, const Duties& duties, Time 
   coordinator.until = now + kCoordinatorTimeout;
   if (duties.recover) coordinator.writer.emplace(proposer(replica.votes.promised), now);
   if (duties.seal) coordinator.writer->seal(now);
-  if (duties.copy_cursor) coordinator.keeper.emplace(proposer(replica.votes.cursor.promised), now);
+  if (duties.copy_cursor) coordinator.cursor_writer.emplace(proposer(replica.votes.cursor.promised), now);
 }
 
 void AntiEntropy::report_move(const Replica& replica, Watch& watch, Time now) {

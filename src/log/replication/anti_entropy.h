@@ -2,7 +2,7 @@
 
 #include <unordered_map>
 
-#include "log/cursor_keeper.h"
+#include "log/cursor_writer.h"
 #include "log/replication/rejoin.h"
 #include "log/writer.h"
 
@@ -39,7 +39,7 @@ class AntiEntropy {
   void tick();
 
  private:
-  /// When a writer or a cursor keeper last spoke, be it the owner or a recovery coordinator.
+  /// When a writer or a cursor writer last spoke, be it the owner or a recovery coordinator.
   struct Heard {
     Time here;
     Time anywhere;
@@ -50,7 +50,7 @@ class AntiEntropy {
     std::vector<NodeId> agreeing;
     Time last_gossip;
     Heard writer;
-    Heard keeper;
+    Heard cursor_writer;
     bool has_asked_around = false;  ///< Before becoming a recovery coordinator.
     // Whether the log and the cursor have been written to a quorum of this placement.
     bool log_settled = false;
@@ -60,7 +60,7 @@ class AntiEntropy {
   struct Coordinator {
     Time until;
     std::optional<Writer> writer;
-    std::optional<CursorKeeper> keeper;
+    std::optional<CursorWriter> cursor_writer;
   };
   struct Duties {
     bool recover = false;

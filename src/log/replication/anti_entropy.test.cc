@@ -33,7 +33,7 @@ TEST_P(SlowMove, CostsOwnersOnlyAFewSyncs) {
     Time saved = Time::max();
     world.run_until(60s, [&] {
       if (producer->writer.all_acknowledged()) acknowledged = std::min(acknowledged, world.now());
-      if (consumer.keeper.all_saved()) saved = std::min(saved, world.now());
+      if (consumer.cursor_writer.all_saved()) saved = std::min(saved, world.now());
       return std::max(acknowledged, saved) != Time::max();
     });
     longest = std::max(longest, std::min(acknowledged, world.now()) - offered);

@@ -199,7 +199,7 @@ TEST_F(MoveTest, MovesToOtherNodesUnderLoadWithOneDead) {
   EXPECT_TRUE(levels());
   Consumer successor(cluster, stream);
   ASSERT_TRUE(successor.saves());
-  EXPECT_EQ(successor.keeper.saved().progress.position.round, 20U);
+  EXPECT_EQ(successor.cursor_writer.saved().progress.position.round, 20U);
 }
 
 TEST_F(MoveTest, DoesNotEndBeforeTheCursorHasMoved) {

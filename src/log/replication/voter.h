@@ -14,7 +14,7 @@ struct Vote {
 /// Why a replica would refuse any new batch just now.
 std::optional<Refused> lack_of_room(const Store& store, Host& host, StreamId stream);
 
-/// A voting replica's answer to a writer or a cursor keeper that has the same placement.
+/// A voting replica's answer to a writer or a cursor writer that has the same placement.
 Vote vote(Store& store, Host& host, Replica& replica, const Request& request);
 
 }  // namespace seamgrid::roundlog

@@ -74,7 +74,7 @@ void Checker::cursor_saved(const SavedCursor& cursor) {
   latest_cursor_ = std::max(latest_cursor_, serial);
 }
 
-void Checker::keeper_opened(const SavedCursor& found, const Known& before) const {
+void Checker::cursor_opened(const SavedCursor& found, const Known& before) const {
   require(descends(serial_of(found), serial_of(before.cursor)), "a saved cursor was lost");
   require(found.progress.first_needed >= before.discarded_until,
           "rounds that the cursor needs were discarded");

@@ -31,7 +31,7 @@ class Checker {
   /// A cursor that follows `parent`.
   SavedCursor make_cursor(const SavedCursor& parent, const Progress& progress);
   void cursor_saved(const SavedCursor& cursor);
-  void keeper_opened(const SavedCursor& found, const Known& before) const;
+  void cursor_opened(const SavedCursor& found, const Known& before) const;
 
   void discarded(Round first_round) { discarded_until_ = std::max(discarded_until_, first_round); }
 

@@ -72,17 +72,17 @@ void Consumer::confirm() {
   constexpr Round kLookBack = 3;
   const Position end = std::max(checker_.end(), latest_.progress.position);
   latest_ = checker_.make_cursor(latest_, {end, end.round - std::min(end.round_in_shot, kLookBack)});
-  keeper.save(latest_, cluster_.world.now());
+  cursor_writer.save(latest_, cluster_.world.now());
 }
 
 bool Consumer::saves(Duration limit) {
-  return cluster_.world.run_until(limit, [&] { return keeper.all_saved(); });
+  return cluster_.world.run_until(limit, [&] { return cursor_writer.all_saved(); });
 }
 
 void Consumer::observe() {
-  if (!keeper.open()) return;
-  if (!std::exchange(opened_, true)) checker_.keeper_opened(latest_ = keeper.saved(), known_at_start_);
-  checker_.cursor_saved(keeper.saved());
+  if (!cursor_writer.open()) return;
+  if (!std::exchange(opened_, true)) checker_.cursor_opened(latest_ = cursor_writer.saved(), known_at_start_);
+  checker_.cursor_saved(cursor_writer.saved());
 }
 
 }  // namespace seamgrid::roundlog::sim

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "log/cursor_keeper.h"
+#include "log/cursor_writer.h"
 #include "log/sim/cluster.testing.h"
 #include "log/writer.h"
 
@@ -59,17 +59,18 @@ class Producer final : public Client {
 class Consumer final : public Client {
  public:
   Consumer(Cluster& cluster, StreamId stream)
-      : Client(cluster, stream), keeper(cluster.proposer_options(endpoint_, stream), cluster.world.now()) {}
+      : Client(cluster, stream),
+        cursor_writer(cluster.proposer_options(endpoint_, stream), cluster.world.now()) {}
 
-  /// Saves a cursor at the end of what is known to be saved. Only when the keeper is open.
+  /// Saves a cursor at the end of what is known to be saved. Only when the cursor writer is open.
   void confirm();
   /// Runs the cluster until all is saved. False after `limit`.
   bool saves(Duration limit = 1s);
 
-  CursorKeeper keeper;
+  CursorWriter cursor_writer;
 
  private:
-  Proposer& proposer() override { return keeper; }
+  Proposer& proposer() override { return cursor_writer; }
   void observe() override;
 
   SavedCursor latest_;

@@ -127,7 +127,7 @@ class Simulation {
         world_.count("offer refused");
     }
     for (Consumer& consumer : load.consumers) {
-      if (consumer.paused_until > world_.now() || !consumer.keeper.open()) continue;
+      if (consumer.paused_until > world_.now() || !consumer.cursor_writer.open()) continue;
       if (world_.chance(load.confirm_chance)) consumer.confirm();
     }
   }
@@ -145,8 +145,9 @@ class Simulation {
         if (producer.writer.superseded()) world_.count("producer superseded");
       }
       for (const Consumer& consumer : load.consumers) {
-        await("a consumer", [&] { return consumer.keeper.all_saved() || consumer.keeper.superseded(); });
-        if (consumer.keeper.superseded()) world_.count("consumer superseded");
+        await("a consumer",
+              [&] { return consumer.cursor_writer.all_saved() || consumer.cursor_writer.superseded(); });
+        if (consumer.cursor_writer.superseded()) world_.count("consumer superseded");
       }
     }
     for (auto& [stream, load] : loads_) {
@@ -177,7 +178,8 @@ class Simulation {
       const Writer& writer = producer.writer;
       await("a majority to open a stream", [&] { return writer.state() != Writer::State::kOpening; });
       if (writer.state() == Writer::State::kOpen) std::ignore = producer.offer(producer.shot_length);
-      await("a majority to save", [&] { return writer.all_acknowledged() && consumer.keeper.all_saved(); });
+      await("a majority to save",
+            [&] { return writer.all_acknowledged() && consumer.cursor_writer.all_saved(); });
     }
     faults_.heal();
     for (const auto& [stream, load] : loads_)

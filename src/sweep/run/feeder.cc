@@ -28,8 +28,9 @@ Offers& Offers::operator+=(const Offers& other) {
   return *this;
 }
 
-Feeder::Feeder(const StreamPlan& plan, Agenda agenda, Checker& checker, AckTimer& acks, Workers& workers)
-    : plan_(plan), checker_(checker), acks_(acks), workers_(workers), agenda_(agenda) {}
+Feeder::Feeder(const StreamPlan& plan, BatchSchedule schedule, Checker& checker, AckTimer& acks,
+               Workers& workers)
+    : plan_(plan), checker_(checker), acks_(acks), workers_(workers), schedule_(schedule) {}
 
 void Feeder::start(std::shared_ptr<Producer> producer) {
   const std::lock_guard lock(mutex_);
@@ -39,7 +40,7 @@ void Feeder::start(std::shared_ptr<Producer> producer) {
 
 void Feeder::stop_clock(Time time) {
   const std::lock_guard lock(mutex_);
-  agenda_.stop(time);
+  schedule_.stop(time);
   planned_ = false;
   plan_next();
 }
@@ -48,7 +49,7 @@ void Feeder::restart(const Position& sealed_end) {
   const std::lock_guard lock(mutex_);
   ++restarts_;
   made_ = {};
-  agenda_.restart(sealed_end);
+  schedule_.restart(sealed_end);
   checker_.withdraw_from(sealed_end.round);
   offers_.taken = sealed_end.round;
   offers_.complete = true;
@@ -67,8 +68,8 @@ void Feeder::abandon() {
 Offers Feeder::offers(Time now) {
   const std::lock_guard lock(mutex_);
   read_producer();
-  offers_.due = agenda_.due_by(now);
-  offers_.finished |= agenda_.finished() && made_.size() == 0;
+  offers_.due = schedule_.due_by(now);
+  offers_.finished |= schedule_.finished() && made_.size() == 0;
   try {
     // With nothing left to offer, only this can tell that the last rounds will never be saved.
     if (offers_.finished && offering()) producer_->flush(Duration::zero());
@@ -85,7 +86,7 @@ Histogram Feeder::making_delays() {
 
 void Feeder::plan_next() {
   if (planned_ || !offering() || made_.size() >= kBatchesAhead) return;
-  const std::optional<Time> due = agenda_.next_due(Clock::now(), checker_.deliveries().delivered);
+  const std::optional<Time> due = schedule_.next_due(Clock::now(), checker_.deliveries().delivered);
   if (!due) return;
   planned_ = true;
   workers_.post_at(*due, [this, number = ++plan_number_] { make_next(number); });
@@ -96,12 +97,12 @@ void Feeder::make_next(uint64_t plan_number) {
   if (plan_number != plan_number_ || !planned_ || !offering()) return;
   planned_ = false;
   const Time now = Clock::now();
-  const std::optional<Extent> extent = agenda_.claim(now, checker_.deliveries().delivered);
+  const std::optional<Extent> extent = schedule_.claim(now, checker_.deliveries().delivered);
   const uint64_t place = extent ? made_.reserve() : 0;
   plan_next();
   if (!extent) return;
   const uint64_t restarts = restarts_;
-  const Time due = agenda_.due(*extent, now);
+  const Time due = schedule_.due(*extent, now);
   lock.unlock();
   const CpuSample cpu;
   Made made = make(*extent, due, now);

@@ -4,7 +4,7 @@
 #include "client/client.h"
 #include "sweep/check/checker.h"
 #include "sweep/run/ack_timer.h"
-#include "sweep/run/agenda.h"
+#include "sweep/run/batch_schedule.h"
 #include "sweep/run/in_order.h"
 #include "sweep/run/workers.h"
 
@@ -32,10 +32,10 @@ struct Offers {
 class Feeder {
  public:
   /// All must outlive the tasks of `workers`.
-  Feeder(const StreamPlan& plan, Agenda agenda, Checker& checker, AckTimer& acks, Workers& workers);
+  Feeder(const StreamPlan& plan, BatchSchedule schedule, Checker& checker, AckTimer& acks, Workers& workers);
 
   void start(std::shared_ptr<Producer> producer);
-  /// See `Agenda::stop`.
+  /// See `BatchSchedule::stop`.
   void stop_clock(Time time);
   /// Goes on after an obstacle, from where the stream was sealed.
   void restart(const Position& sealed_end);
@@ -68,7 +68,7 @@ class Feeder {
   Workers& workers_;
 
   SpinFirstMutex mutex_;
-  Agenda agenda_;
+  BatchSchedule schedule_;
   std::shared_ptr<Producer> producer_;  ///< Null before the start and once abandoned.
   InOrder<Made> made_;
   Offers offers_;

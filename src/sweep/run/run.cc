@@ -116,7 +116,7 @@ class Run {
     deleting_ = false;
   }
 
-  /// False if the user or the patience ends the wait.
+  /// False if the user or the timeout ends the wait.
   bool wait_for_all(bool (StreamRun::*done)() const) {
     Time last_change = Clock::now();
     uint64_t last_mark = 0;
@@ -128,8 +128,9 @@ class Run {
       uint64_t mark = 0;
       for (const StreamRun& stream : streams_) mark += stream.deliveries().delivered + (stream.*done)();
       if (std::exchange(last_mark, mark) != mark) last_change = now;
-      if (now > last_change + options_.patience) {
-        spdlog::error("giving up: the cluster has done nothing for {:.0f} s", to_seconds(options_.patience));
+      if (now > last_change + options_.stall_timeout) {
+        spdlog::error("giving up: the cluster has done nothing for {:.0f} s",
+                      to_seconds(options_.stall_timeout));
         return false;
       }
     }

@@ -59,7 +59,7 @@ struct RunOptions {
   std::optional<double> seconds;
   size_t kept_failed_shots = 0;  ///< For each stream.
   /// After the clock stops, how long to wait while nothing at all gets further.
-  Duration patience = std::chrono::seconds(60);
+  Duration stall_timeout = std::chrono::seconds(60);
   /// How many times the user has asked to stop. Once stops the clock, and twice ends the wait.
   std::function<int()> stop_requests = [] { return 0; };
   /// Called once the streams are open, before any round is made. What it throws ends the run.

@@ -48,7 +48,7 @@ StreamOutcome run_tampered(const std::function<Batches(CorrectionBatch)>& change
   cluster.tamper = [&](CorrectionBatch batch, size_t number) {
     return number == 2 ? change(std::move(batch)) : Batches{batch};
   };
-  return run_one(cluster, plan_of_shots(120, 4), {.patience = std::chrono::seconds(5)});
+  return run_one(cluster, plan_of_shots(120, 4), {.stall_timeout = std::chrono::seconds(5)});
 }
 
 Blob changed(const CorrectionBatch& batch, const std::function<void(std::vector<EdgeIndex>&)>& change_round) {
@@ -273,7 +273,8 @@ TEST(PlantedFault, AMissingCorrection) {
 TEST(PlantedFault, AMissingEnd) {
   FakeCluster cluster;
   cluster.tamper = [](const CorrectionBatch&, size_t) { return Batches{}; };
-  const StreamOutcome stream = run_one(cluster, plan_of_shots(20, 2), {.patience = std::chrono::seconds(1)});
+  const StreamOutcome stream =
+      run_one(cluster, plan_of_shots(20, 2), {.stall_timeout = std::chrono::seconds(1)});
   EXPECT_EQ(stream.missing(), 40);
   EXPECT_NE(stream.failure, "");
   EXPECT_TRUE(stream.on_cluster);

@@ -25,12 +25,12 @@ size_t working_threads() { return std::min<size_t>(2 + usable_cores() / 3, 16); 
 RunWorkers::RunWorkers(size_t streams)
     : clocked("clocked", working_threads()),
       unclocked("unclocked", working_threads(), Workers::Priority::kLow),
-      chores("chores", calls_at_once(streams)) {}
+      blocking("blocking", calls_at_once(streams)) {}
 
 void RunWorkers::stop() {
   clocked.stop();
   unclocked.stop();
-  chores.stop();
+  blocking.stop();
 }
 
 StreamRun::StreamRun(StreamName name, const StreamPlan& plan, const StreamService& service,
@@ -65,7 +65,7 @@ void StreamRun::start(Checker::Options options, std::optional<Time> run_stop) {
   Workers& workers = plan_.entry.rate ? workers_.clocked : workers_.unclocked;
   const auto on_error = [this](const std::exception& error) { fail(error); };
   checker_.emplace(plan_, std::move(options));
-  feeder_.emplace(plan_, Agenda(plan_, run_start_, run_stop), *checker_, acks_, workers);
+  feeder_.emplace(plan_, BatchSchedule(plan_, run_start_, run_stop), *checker_, acks_, workers);
   to_notify_ = &reader_.emplace(*checker_, workers, on_error);
   tick(Clock::now());
 }
@@ -83,7 +83,8 @@ void StreamRun::look(Time now) {
 }
 
 void StreamRun::tick(Time now) {
-  const bool busy = in_chore_;  // Read first, so that what is seen next is no older than the last chore.
+  const bool busy =
+      in_blocking_task_;  // Read first, so that what is seen next is no older than the last blocking task.
   look(now);
   if (failed_) return feeder_->abandon();
   if (busy) return;
@@ -98,7 +99,7 @@ void StreamRun::tick(Time now) {
       if (offers_.finished) {
         stage_ = half_opened_ ? Stage::kDrained : Stage::kFinished;
       } else if (now + kOpenAhead >= run_start_ + from_seconds(plan_.entry.start_s)) {
-        run_chore([this] { open_late(); });
+        run_blocking([this] { open_late(); });
       }
       break;
     case Stage::kOpened:
@@ -119,8 +120,8 @@ void StreamRun::tick(Time now) {
 }
 
 void StreamRun::delete_if_drained() {
-  if (in_chore_ || failed_ || stage_ != Stage::kDrained) return;
-  run_chore([this] {
+  if (in_blocking_task_ || failed_ || stage_ != Stage::kDrained) return;
+  run_blocking([this] {
     reader_->abandon();
     service_.delete_stream(name_);
     stage_ = Stage::kFinished;
@@ -137,7 +138,7 @@ void StreamRun::leave(Time deadline) try {
 
 void StreamRun::feed(Time now) {
   if (!offers_.obstacle.empty() && now < run_stop_) {
-    return run_chore([this, obstacle = offers_.obstacle] { restart(obstacle); });
+    return run_blocking([this, obstacle = offers_.obstacle] { restart(obstacle); });
   }
   const bool all_saved = offers_.finished && offers_.acknowledged == offers_.taken;
   if (!all_saved && now - kGrace < run_stop_) return;
@@ -148,7 +149,7 @@ void StreamRun::feed(Time now) {
     stage_ = Stage::kDraining;
     producer_ = nullptr;
   } else {
-    run_chore([this] { close(); });
+    run_blocking([this] { close(); });
   }
 }
 
@@ -171,15 +172,15 @@ void StreamRun::close() {
   stage_ = Stage::kDraining;
 }
 
-void StreamRun::run_chore(std::function<void()> chore) {
-  in_chore_ = true;
-  workers_.chores.post([this, chore = std::move(chore)] {
+void StreamRun::run_blocking(std::function<void()> task) {
+  in_blocking_task_ = true;
+  workers_.blocking.post([this, task = std::move(task)] {
     try {
-      chore();
+      task();
     } catch (const std::exception& error) {
       fail(error);
     }
-    in_chore_ = false;
+    in_blocking_task_ = false;
   });
 }
 

@@ -38,7 +38,7 @@ struct RunWorkers {
 
   Workers clocked;    ///< Makes and checks rounds that have a clock.
   Workers unclocked;  ///< The same for the others, at a lower priority.
-  Workers chores;     ///< Makes the calls that wait for the cluster.
+  Workers blocking;   ///< Makes the calls that wait for the cluster.
 };
 
 /// One stream from its opening to its deletion. One thread calls these methods.
@@ -94,8 +94,8 @@ class StreamRun {
   /// Nodes seal the shot of a producer that was silent for long, as when its machine slept.
   void restart(const std::string& obstacle);
   void close();
-  /// Runs `chore` off this thread. No step is taken until it ends.
-  void run_chore(std::function<void()> chore);
+  /// Runs `task` off this thread. No step is taken until it ends.
+  void run_blocking(std::function<void()> task);
   void fail(const std::exception& error);
   bool consumer_stalls(Time now) const;
 
@@ -115,7 +115,7 @@ class StreamRun {
   Deliveries deliveries_;
 
   std::atomic<Stage> stage_{Stage::kUnopened};
-  std::atomic<bool> in_chore_{false};  ///< While it is set, the four fields below belong to the chore.
+  std::atomic<bool> in_blocking_task_{false};  ///< While it is set, the four fields below belong to the task.
   std::shared_ptr<Producer> producer_;
   std::unique_ptr<Consumer> consumer_;
   std::optional<Position> restarted_at_;

@@ -1,4 +1,4 @@
-#include "sweep/run/agenda.h"
+#include "sweep/run/batch_schedule.h"
 
 #include <gtest/gtest.h>
 
@@ -18,12 +18,13 @@ struct Claim {
 };
 
 /// Claims each batch the moment it is due, up to `until`, and checks that a producer would take it.
-void follow(Agenda& agenda, const StreamPlan& plan, std::vector<Claim>& claims, Time until = Time::max()) {
-  for (Time now = claims.empty() ? kStart : claims.back().time; !agenda.finished();) {
+void follow(BatchSchedule& schedule, const StreamPlan& plan, std::vector<Claim>& claims,
+            Time until = Time::max()) {
+  for (Time now = claims.empty() ? kStart : claims.back().time; !schedule.finished();) {
     const Round claimed = claims.empty() ? 0 : claims.back().end();
-    now = std::max(now, *agenda.next_due(now, claimed));
+    now = std::max(now, *schedule.next_due(now, claimed));
     if (now > until) return;
-    if (const std::optional<Extent> extent = agenda.claim(now, claimed)) {
+    if (const std::optional<Extent> extent = schedule.claim(now, claimed)) {
       check_follows(plan.device->model, claims.empty() ? std::nullopt : std::optional(claims.back().extent),
                     *extent);
       claims.push_back({*extent, now});
@@ -32,9 +33,9 @@ void follow(Agenda& agenda, const StreamPlan& plan, std::vector<Claim>& claims, 
 }
 
 std::vector<Claim> all_claims(const StreamPlan& plan, std::optional<Time> stop) {
-  Agenda agenda(plan, kStart, stop);
+  BatchSchedule schedule(plan, kStart, stop);
   std::vector<Claim> claims;
-  follow(agenda, plan, claims);
+  follow(schedule, plan, claims);
   return claims;
 }
 
@@ -56,7 +57,7 @@ TEST(RoundClock, KeepsTimePastFourBillionRounds) {
   EXPECT_NEAR(to_seconds(clock.due(36'000'000'000 - 1) - kStart), 36000, 1e-8);
 }
 
-TEST(Agenda, SendsEachWindowTheMomentItsLastRoundIsDue) {
+TEST(BatchSchedule, SendsEachWindowTheMomentItsLastRoundIsDue) {
   const StreamPlan plan = small_plan(kEndless, 1000);
   const Windowing& windowing = plan.device->model.windowing();
   const std::vector<Claim> claims = all_claims(plan, at(1));
@@ -69,25 +70,25 @@ TEST(Agenda, SendsEachWindowTheMomentItsLastRoundIsDue) {
   EXPECT_FALSE(claims.back().extent.sealed);
 }
 
-TEST(Agenda, GathersSmallWindowsButNotForLong) {
+TEST(BatchSchedule, GathersSmallWindowsButNotForLong) {
   const StreamPlan plan = small_plan(10, 50000);
   const std::vector<Claim> claims = all_claims(plan, at(1));
   EXPECT_LT(claims.size(), 130);
   for (const Claim& claim : claims) {
     EXPECT_EQ(claim.end() % 10, 0);
     EXPECT_LE(claim.time - plan.clock(kStart)->due(claim.extent.first.round + 9),
-              Agenda::kLinger + Duration(2));
+              BatchSchedule::kLinger + Duration(2));
   }
 }
 
-TEST(Agenda, SlowRoundsDoNotWaitForTheirWindow) {
+TEST(BatchSchedule, SlowRoundsDoNotWaitForTheirWindow) {
   const std::vector<Claim> claims = all_claims(small_plan(100, 1), at(5.5));
   ASSERT_EQ(claims.size(), 5);
   EXPECT_EQ(claims[2].time, at(3));
   EXPECT_TRUE(claims.back().extent.sealed);
 }
 
-TEST(Agenda, FinishesTheShotUnderWayAtItsOwnStop) {
+TEST(BatchSchedule, FinishesTheShotUnderWayAtItsOwnStop) {
   StreamPlan plan = small_plan(300, 1000);
   plan.entry.start_s = 2;
   plan.entry.stop_s = 3;
@@ -96,7 +97,7 @@ TEST(Agenda, FinishesTheShotUnderWayAtItsOwnStop) {
   EXPECT_EQ(claims.back().end(), 1200);
 }
 
-TEST(Agenda, AStreamThatStartsAfterTheRunHasNoRounds) {
+TEST(BatchSchedule, AStreamThatStartsAfterTheRunHasNoRounds) {
   for (const std::optional<double> rate : {std::optional(1000.0), std::optional<double>()}) {
     StreamPlan plan = small_plan(kEndless, rate);
     plan.entry.start_s = 2;
@@ -104,11 +105,11 @@ TEST(Agenda, AStreamThatStartsAfterTheRunHasNoRounds) {
   }
 }
 
-TEST(Agenda, AStreamTakesItsShareOfShotsThroughASeal) {
+TEST(BatchSchedule, AStreamTakesItsShareOfShotsThroughASeal) {
   StreamPlan plan = small_plan(10, 1000);
   plan.entry.stop_rules.max_shots = 70;
   EXPECT_EQ(all_claims(plan, std::nullopt).back().end(), 700);
-  Agenda sealed(plan, kStart, std::nullopt);
+  BatchSchedule sealed(plan, kStart, std::nullopt);
   std::vector<Claim> claims;
   follow(sealed, plan, claims, at(0.255));
   sealed.restart({205, 21, 0});
@@ -117,39 +118,39 @@ TEST(Agenda, AStreamTakesItsShareOfShotsThroughASeal) {
   EXPECT_EQ(last.value().end(), (Position{705, 71, 0}));
 }
 
-TEST(Agenda, StartsNoShotOnceThereAreEnoughErrors) {
+TEST(BatchSchedule, StartsNoShotOnceThereAreEnoughErrors) {
   StreamPlan plan = small_plan(3000, std::nullopt);
   plan.entry.stop_rules.max_errors = 5;
-  Agenda agenda(plan, kStart, std::nullopt);
-  std::vector<Claim> claims{{*agenda.claim(kStart, 0), kStart}};
-  while (const std::optional<Extent> extent = agenda.claim(kStart, 0)) claims.push_back({*extent, kStart});
+  BatchSchedule schedule(plan, kStart, std::nullopt);
+  std::vector<Claim> claims{{*schedule.claim(kStart, 0), kStart}};
+  while (const std::optional<Extent> extent = schedule.claim(kStart, 0)) claims.push_back({*extent, kStart});
   EXPECT_LE(claims.back().end(), 1024) << "it must wait for corrections";
   plan.point->errors = 5;
-  follow(agenda, plan, claims);
+  follow(schedule, plan, claims);
   EXPECT_EQ(claims.back().end(), 3000);
 }
 
-TEST(Agenda, AnEndlessShotGetsItsTailWheneverTheClockStops) {
+TEST(BatchSchedule, AnEndlessShotGetsItsTailWheneverTheClockStops) {
   const StreamPlan plan = small_plan(kEndless, 1000);
   for (int milliseconds = 1; milliseconds < 100; ++milliseconds) {
     const Time stop = at(milliseconds * 1e-3);
-    Agenda agenda(plan, kStart, at(0.09));
+    BatchSchedule schedule(plan, kStart, at(0.09));
     std::vector<Claim> claims;
-    follow(agenda, plan, claims, stop);
-    agenda.stop(stop);
-    follow(agenda, plan, claims);
+    follow(schedule, plan, claims, stop);
+    schedule.stop(stop);
+    follow(schedule, plan, claims);
     EXPECT_EQ(claims.back().extent.end(), (Position{claims.back().end(), 1, 0}));
     EXPECT_FALSE(claims.back().extent.sealed);
     EXPECT_LE(claims.back().time, stop);
   }
 }
 
-TEST(Agenda, ABacklogIsAbandonedButStaysDue) {
+TEST(BatchSchedule, ABacklogIsAbandonedButStaysDue) {
   const StreamPlan plan = small_plan(100, 1000);
-  Agenda agenda(plan, kStart, at(10));
-  agenda.stop(at(10));
-  EXPECT_TRUE(agenda.finished());
-  EXPECT_EQ(agenda.due_by(at(20)), 10000);
+  BatchSchedule schedule(plan, kStart, at(10));
+  schedule.stop(at(10));
+  EXPECT_TRUE(schedule.finished());
+  EXPECT_EQ(schedule.due_by(at(20)), 10000);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "log/cursor_keeper.h"
+#include "log/cursor_writer.h"
 
 #include "base/error.h"
 
@@ -10,11 +10,11 @@ constexpr Duration kIdleCheckInterval = std::chrono::seconds(1);
 
 }  // namespace
 
-CursorKeeper::CursorKeeper(ProposerOptions options, Time now) : Proposer(std::move(options)) {
+CursorWriter::CursorWriter(ProposerOptions options, Time now) : Proposer(std::move(options)) {
   campaign(now);
 }
 
-void CursorKeeper::save(SavedCursor cursor, Time now) {
+void CursorWriter::save(SavedCursor cursor, Time now) {
   SG_CHECK(open_);
   if (cursor.state.size() > kMaxCursorBytes) {
     throw Error("a cursor's state has {} bytes, but may have at most {}", cursor.state.size(),
@@ -33,7 +33,7 @@ void CursorKeeper::save(SavedCursor cursor, Time now) {
   }
 }
 
-void CursorKeeper::on_reply(NodeId from, const Reply& reply, Time now) {
+void CursorWriter::on_reply(NodeId from, const Reply& reply, Time now) {
   if (const auto* claimed = std::get_if<CursorClaimed>(&reply.body)) {
     if (!campaigning()) return;
     claims_[from] = *claimed;
@@ -46,7 +46,7 @@ void CursorKeeper::on_reply(NodeId from, const Reply& reply, Time now) {
 }
 
 /// A cursor that it finds may be on a minority only, so it is saved again before anyone relies on it.
-void CursorKeeper::recover(Time now) {
+void CursorWriter::recover(Time now) {
   const CursorClaimed* latest = &claims_.at(voters().front());
   for (const NodeId node : voters()) {
     if (claims_.at(node).version > latest->version) latest = &claims_.at(node);
@@ -56,14 +56,14 @@ void CursorKeeper::recover(Time now) {
   claims_.clear();
 }
 
-void CursorKeeper::start_saving(SavedCursor cursor, Time now) {
+void CursorWriter::start_saving(SavedCursor cursor, Time now) {
   saving_ = std::move(cursor);
   sequence_++;
   holders_.clear();
   on_deadline(now);
 }
 
-void CursorKeeper::finish_saving(Time now) {
+void CursorWriter::finish_saving(Time now) {
   saved_ = *std::exchange(saving_, std::nullopt);
   open_ = true;
   next_check_ = now + kIdleCheckInterval;
@@ -72,9 +72,9 @@ void CursorKeeper::finish_saving(Time now) {
   if (waiting_) start_saving(*std::exchange(waiting_, std::nullopt), now);
 }
 
-void CursorKeeper::on_rejoined(NodeId node, Time /*now*/) { std::erase(holders_, node); }
+void CursorWriter::on_rejoined(NodeId node, Time /*now*/) { std::erase(holders_, node); }
 
-void CursorKeeper::on_deadline(Time now) {
+void CursorWriter::on_deadline(Time now) {
   if (!saving_) {
     if (now >= next_check_) {
       broadcast(bid());  // Only to be told if it has been fenced.

@@ -1,4 +1,4 @@
-#include "node/answers.h"
+#include "node/request_handler.h"
 
 #include "base/error.h"
 #include "decode/rule.h"
@@ -6,20 +6,20 @@
 namespace seamgrid {
 namespace {
 
-using Outcome = wire::Answer::Outcome;
+using Outcome = wire::Response::Outcome;
 
-wire::Answer answer_of(const CatalogResult& result) {
+wire::Response answer_of(const CatalogResult& result) {
   const Outcome outcome = result.outcome == CatalogResult::Outcome::kDone      ? Outcome::kDone
                           : result.outcome == CatalogResult::Outcome::kRefused ? Outcome::kRefused
                                                                                : Outcome::kUnavailable;
   return {.outcome = outcome, .reason = result.reason, .stream = result.stream};
 }
 
-/// One method for each question. An `Error` thrown by one is a refusal. It is copied into its callbacks.
-struct Answerer {
+/// One method for each request. An `Error` thrown by one is a refusal. It is copied into its callbacks.
+struct RequestHandler {
   const Parts& parts;
   Caller caller;
-  std::function<void(wire::Answer)> reply;
+  std::function<void(wire::Response)> reply;
 
   void operator()(wire::Open& open) const {
     StreamRecord& wanted = open.wanted;
@@ -53,11 +53,11 @@ struct Answerer {
     parts.control.find_stream(owner(find.user), find.name, pass_on());
   }
 
-  void operator()(const wire::Delete& question) const {
-    if (parts.is_deleted(question.stream)) return reply({});
-    if (!record(question.stream)) return;
-    const auto view = parts.log.view(question.stream);
-    parts.control.delete_stream(question.stream, pass_on(), view ? view->committed.round : 0);
+  void operator()(const wire::Delete& request) const {
+    if (parts.is_deleted(request.stream)) return reply({});
+    if (!record(request.stream)) return;
+    const auto view = parts.log.view(request.stream);
+    parts.control.delete_stream(request.stream, pass_on(), view ? view->committed.round : 0);
   }
 
   void operator()(const wire::PutModel& put) const {
@@ -71,12 +71,12 @@ struct Answerer {
         put.id, [bytes = put.bytes] { return bytes; }, done);
   }
 
-  void operator()(const wire::HasModel& question) const {
-    with_model(question.stream, [reply = reply](const Blob&) { reply({}); });
+  void operator()(const wire::HasModel& request) const {
+    with_model(request.stream, [reply = reply](const Blob&) { reply({}); });
   }
 
-  void operator()(const wire::GetModel& question) const {
-    with_model(question.stream, [reply = reply](const Blob& bytes) { reply({.model = bytes}); });
+  void operator()(const wire::GetModel& request) const {
+    with_model(request.stream, [reply = reply](const Blob& bytes) { reply({.model = bytes}); });
   }
 
   void operator()(const wire::GetCpuTime&) const { reply({.cpu_seconds = parts.cpu_seconds()}); }
@@ -103,7 +103,7 @@ struct Answerer {
     return stream;
   }
 
-  /// The user whom a question names.
+  /// The user whom a request names.
   std::string owner(const std::string& named) const {
     if (named.empty()) return caller.user;
     check_name("user name", named);
@@ -119,14 +119,14 @@ struct Answerer {
 
 }  // namespace
 
-void answer_question(const Parts& parts, const Caller& caller, wire::Question::Body question,
-                     const std::function<void(wire::Answer)>& reply) {
-  const auto reply_with_revision = [&control = parts.control, reply](wire::Answer answer) {
-    answer.revision = control.catalog().revision;
-    reply(std::move(answer));
+void handle_request(const Parts& parts, const Caller& caller, wire::Request::Body request,
+                    const std::function<void(wire::Response)>& reply) {
+  const auto reply_with_revision = [&control = parts.control, reply](wire::Response response) {
+    response.revision = control.catalog().revision;
+    reply(std::move(response));
   };
   try {
-    std::visit(Answerer{parts, caller, reply_with_revision}, question);
+    std::visit(RequestHandler{parts, caller, reply_with_revision}, request);
   } catch (const Error& error) {
     reply({.outcome = Outcome::kRefused, .reason = error.what()});
   }

@@ -12,7 +12,7 @@ namespace seamgrid {
 ///
 /// No correction can be made before the last round of a window, so batches end there and go at once. Only
 /// windows too small to pay for a message wait for the next ones.
-class Agenda {
+class BatchSchedule {
  public:
   /// How long a small window may wait for others.
   static constexpr Duration kLinger = std::chrono::milliseconds(8);
@@ -20,7 +20,7 @@ class Agenda {
   static constexpr Duration kLongestWait = std::chrono::milliseconds(250);
 
   /// `plan` must outlive this. `run_stop` is when the run's clock will stop, if that is known.
-  Agenda(const StreamPlan& plan, Time run_start, std::optional<Time> run_stop);
+  BatchSchedule(const StreamPlan& plan, Time run_start, std::optional<Time> run_stop);
 
   /// When to `claim` next. Nothing once the stream has no more rounds.
   std::optional<Time> next_due(Time now, Round delivered) const;

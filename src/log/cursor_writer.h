@@ -6,11 +6,11 @@
 
 namespace seamgrid::roundlog {
 
-/// The one keeper of a stream's cursor. It fences earlier keepers, and saves cursors on a quorum. Look at its
+/// The one writer of a stream's cursor. It fences earlier ones, and saves cursors on a quorum. Look at its
 /// state, and at `superseded`, after each call.
-class CursorKeeper final : public Proposer {
+class CursorWriter final : public Proposer {
  public:
-  CursorKeeper(ProposerOptions options, Time now);
+  CursorWriter(ProposerOptions options, Time now);
 
   /// Whether `saved` is known yet.
   bool open() const { return open_; }

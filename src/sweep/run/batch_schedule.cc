@@ -1,4 +1,4 @@
-#include "sweep/run/agenda.h"
+#include "sweep/run/batch_schedule.h"
 
 #include <algorithm>
 
@@ -21,7 +21,7 @@ Round tail_of(const Model& model) { return std::max(model.folding().tail, 1U); }
 
 }  // namespace
 
-Agenda::Agenda(const StreamPlan& plan, Time run_start, std::optional<Time> run_stop)
+BatchSchedule::BatchSchedule(const StreamPlan& plan, Time run_start, std::optional<Time> run_stop)
     : plan_(plan),
       model_(plan.device->model),
       clock_(plan.clock(run_start)),
@@ -33,7 +33,7 @@ Agenda::Agenda(const StreamPlan& plan, Time run_start, std::optional<Time> run_s
   plan_end();
 }
 
-void Agenda::restart(const Position& sealed_end) {
+void BatchSchedule::restart(const Position& sealed_end) {
   const Round saved = sealed_end.round - origin_.round;
   const uint64_t complete = plan_.shot_length == kEndless ? 0 : saved / plan_.shot_length;
   shots_before_origin_ += complete;
@@ -45,20 +45,20 @@ void Agenda::restart(const Position& sealed_end) {
   plan_end();
 }
 
-void Agenda::plan_end() {
+void BatchSchedule::plan_end() {
   if (start_ >= run_stop_) end_at(0);
   if (clock_ && stream_stop_ != Time::max()) finish_shot(clock_->due_by(stream_stop_));
   if (clock_ && run_stop_ != Time::max()) end_at(clock_->due_by(run_stop_));
 }
 
-std::optional<Time> Agenda::next_due(Time now, Round delivered) const {
+std::optional<Time> BatchSchedule::next_due(Time now, Round delivered) const {
   if (finished()) return std::nullopt;
   const Round end = batch_end(now, delivered);
   if (clock_) return std::min(clock_->due(end - 1), run_stop_);
   return end > next_ ? start_ : now + kCorrectionsPoll;
 }
 
-std::optional<Extent> Agenda::claim(Time now, Round delivered) {
+std::optional<Extent> BatchSchedule::claim(Time now, Round delivered) {
   if (!clock_ && now >= stream_stop_) finish_shot(next_);
   if (!clock_ && now >= run_stop_) end_at(next_);
   if (next_due(now, delivered).value_or(Time::max()) > now) return std::nullopt;
@@ -79,7 +79,7 @@ std::optional<Extent> Agenda::claim(Time now, Round delivered) {
   return extent;
 }
 
-void Agenda::stop(Time time) {
+void BatchSchedule::stop(Time time) {
   run_stop_ = std::min(run_stop_, time);
   if (finished()) return;
   const Round due = due_by(run_stop_) - origin_.round;
@@ -88,24 +88,24 @@ void Agenda::stop(Time time) {
   abandoned_ = due - std::min(due, end_);
 }
 
-Round Agenda::due_by(Time now) const {
+Round BatchSchedule::due_by(Time now) const {
   if (!clock_) return origin_.round + next_;
   return origin_.round +
          std::max(next_, std::min(clock_->due_by(std::min(now, run_stop_)), end_ + abandoned_));
 }
 
-Time Agenda::due(const Extent& extent, Time now) const {
+Time BatchSchedule::due(const Extent& extent, Time now) const {
   return clock_ ? std::min(clock_->due(extent.first.round + extent.rounds - 1 - origin_.round), now) : now;
 }
 
-double Agenda::batch_rate() const {
+double BatchSchedule::batch_rate() const {
   const double rate = plan_.entry.rate.value_or(0);
   const auto window = static_cast<double>(std::min(window_end_after(0), largest_batch_));
   const double gathered = std::min(static_cast<double>(small_batch_), rate * to_seconds(kLinger));
   return rate / std::max({1.0, std::min(window, rate * to_seconds(kLongestWait)), gathered});
 }
 
-Round Agenda::window_end_after(Round round) const {
+Round BatchSchedule::window_end_after(Round round) const {
   const Windowing& windowing = model_.windowing();
   const Round in_shot = plan_.shot_length == kEndless ? round : round % plan_.shot_length;
   const bool in_first = windowing.core == 0 || in_shot < windowing.buffer;
@@ -113,7 +113,7 @@ Round Agenda::window_end_after(Round round) const {
   return round - in_shot + segment_at(windowing, plan_.shot_length, begin).window.end;
 }
 
-Round Agenda::batch_end(Time now, Round delivered) const {
+Round BatchSchedule::batch_end(Time now, Round delivered) const {
   Round end = window_end_after(next_);
   Round most = std::min(end_, next_ + largest_batch_);
   Round gather_until = next_ + 4 * small_batch_;
@@ -130,13 +130,13 @@ Round Agenda::batch_end(Time now, Round delivered) const {
   return std::min(end, most);
 }
 
-Round Agenda::allowed_ahead(Round delivered) const {
+Round BatchSchedule::allowed_ahead(Round delivered) const {
   // Errors are known only as corrections come, so whatever is ahead of them overshoots `max_errors`.
   constexpr Round kAtFirst = 1024;
   return std::max({kAtFirst, delivered / 4, 4 * window_end_after(0)});
 }
 
-void Agenda::end_at(Round rounds) {
+void BatchSchedule::end_at(Round rounds) {
   rounds = std::max(rounds, next_);
   if (plan_.shot_length == kEndless && rounds > 0) {
     if (length_declared_) return;
@@ -146,12 +146,12 @@ void Agenda::end_at(Round rounds) {
   end_ = std::min(end_, rounds);
 }
 
-void Agenda::finish_shot(Round rounds) {
+void BatchSchedule::finish_shot(Round rounds) {
   const Round length = std::max<Round>(plan_.shot_length, 1);
   end_at((rounds + length - 1) / length * length);
 }
 
-void Agenda::start_shots(Round end) {
+void BatchSchedule::start_shots(Round end) {
   const Round length = plan_.shot_length;
   const uint64_t wanted = (length == kEndless ? 1 : (end + length - 1) / length) - shots_started_;
   if (wanted == 0) return;
