@@ -237,6 +237,21 @@ def test_an_older_etcd_restarts_and_names_the_cause_if_it_must_join(
     assert cluster.node(2)["state"] == "failing"
 
 
+def test_a_newer_etcd_is_given_no_flag_that_it_has_dropped(tmp_path: Path, open_path: Path) -> None:
+    newer = etcd_that(
+        open_path,
+        """[ "$1" = --version ] && exec echo etcd Version: 3.8.0
+        case "$*" in *--experimental-* | *--max-snapshots*) exit 2; esac
+        for flag; do shift; [ "${flag#--peer-skip-client-san}" = "$flag" ] && set -- "$@" "$flag"; done""",
+    )
+    cluster = Cluster(tmp_path / "cluster")
+    try:
+        seamgrid("up", "--dir", cluster.directory, "--nodes", 1, "--units", 1, "--tls", env=newer)
+        assert cluster.node(0)["etcd_voter"]
+    finally:
+        cluster.destroy()
+
+
 def test_up_says_why_etcd_cannot_start(tmp_path: Path, open_path: Path) -> None:
     broken = etcd_that(
         open_path, 'printf "fatal error: no memory\\n\\nruntime stack:\\n\\tproc.go:1\\n"; exit 2'

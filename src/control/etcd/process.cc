@@ -128,12 +128,12 @@ void EtcdProcess::start(const std::string& initial_cluster, const std::string& c
       "--auto-compaction-mode=periodic",
       "--auto-compaction-retention=30s",
       "--snapshot-count=250",
-      "--max-snapshots=2",
       "--max-wals=2",
       "--logger=zap",
       "--log-outputs=stderr",
       "--log-level=error",
   };
+  if (version_ < 308) arguments.emplace_back("--max-snapshots=2");
   if (tls_.enabled()) {
     for (const std::string side : {"--", "--peer-"}) {
       arguments.push_back(side + "client-cert-auth=true");
@@ -142,7 +142,8 @@ void EtcdProcess::start(const std::string& initial_cluster, const std::string& c
       arguments.push_back(side + "trusted-ca-file=" + tls_.servers_authority.string());
     }
     // A machine may connect from another of its addresses than the one in its certificate.
-    arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
+    arguments.push_back(
+        fmt::format("--{}peer-skip-client-san-verification=true", version_ < 306 ? "experimental-" : ""));
   }
   std::filesystem::remove(log_);
   // etcd would also obey ETCD_* and proxy variables. By default Go lets the heap double between collections.
