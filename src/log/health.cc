@@ -49,7 +49,7 @@ std::string Health::trouble() const {
   if (!store_.node().knows_all_streams)
     return "its journal is new or damaged, and it has yet to read the catalog";
   if (const auto stream = mender_.stuck_stream())
-    return fmt::format("its disk can't give rounds of stream {}, and no peer has sent a good copy", *stream);
+    return fmt::format("its disk can't give rounds of stream {}", *stream);
   return {};
 }
 

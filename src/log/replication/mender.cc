@@ -12,8 +12,10 @@ constexpr uint32_t kRetriesWhenStuck = 10;
 void Mender::tick(Time now) {
   if (now < due_ || store_.backlogged()) return;
   const std::set<StreamId>& damaged = store_.damaged();
-  if (damaged.empty()) return;
+  if (damaged.empty() && !store_.unconfirmed()) return;
   due_ = now + kInterval;
+  if (store_.unconfirmed() && !std::exchange(reading_back_, true))
+    store_.read_back([this] { reading_back_ = false; });
   for (size_t count = std::min(damaged.size(), kStreamsAtOnce); count > 0; --count) {
     const auto next = damaged.upper_bound(last_stream_);
     const Replica& replica = *store_.find(last_stream_ = next == damaged.end() ? *damaged.begin() : *next);
@@ -53,6 +55,8 @@ void Mender::on_copy(NodeId from, Replica& replica, const Copy& copy) {
 }
 
 std::optional<StreamId> Mender::stuck_stream() const {
+  if (const auto& entry = store_.unconfirmed(); entry && entry->failures >= kRetriesWhenStuck)
+    return entry->stream;
   for (const StreamId stream : store_.damaged()) {
     uint64_t retries = 0;
     for (const auto& [index, unreadable] : store_.find(stream)->unreadable)

@@ -13,7 +13,7 @@ class Mender {
 
   void tick(Time now);
   void on_copy(NodeId from, Replica& replica, const Copy& copy);
-  /// A stream whose damage has outlasted many tries, if there is one.
+  /// A stream whose rounds the disk has failed to give many times, mended or not, if there is one.
   std::optional<StreamId> stuck_stream() const;
 
  private:
@@ -27,6 +27,7 @@ class Mender {
   Time due_;
   StreamId last_stream_ = 0;
   std::set<StreamId> reading_;
+  bool reading_back_ = false;
 };
 
 }  // namespace seamgrid::roundlog

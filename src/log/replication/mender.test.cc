@@ -46,6 +46,17 @@ TEST_F(MenderTest, AReadErrorOnEveryNodeLosesNothing) {
   EXPECT_TRUE(all_read_everything());
 }
 
+TEST_F(MenderTest, ADiskThatGivesNothingSaysSoThoughItsPeersMendEveryBatch) {
+  nodes[0].disk->unreadable_until = Time::max();
+  ASSERT_TRUE(all_read_everything());
+  const auto complains = [&] { return !nodes[0].service->status().trouble.empty(); };
+  ASSERT_TRUE(world.run_until(10s, complains));
+  EXPECT_THAT(nodes[0].service->status().trouble, testing::HasSubstr("can't give rounds of stream 2"));
+  EXPECT_FALSE(world.run_until(5s, std::not_fn(complains)));
+  nodes[0].disk->unreadable_until = {};
+  EXPECT_TRUE(world.run_until(1s, std::not_fn(complains)));
+}
+
 TEST_F(MenderTest, OneGoodCopyOfEachBatchIsEnoughEvenAfterAPowerLoss) {
   for (const NodeId node : {0, 1, 2}) {
     nodes[node].crash();

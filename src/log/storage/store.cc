@@ -191,6 +191,20 @@ void Store::take_scrubbed(Replica& replica, Index index, Blob bytes) {
   mark_unreadable(replica, index, std::move(bytes));
 }
 
+void Store::read_back(std::function<void()> done) {
+  Replica* const replica = find(unconfirmed_->stream);
+  const Slot* const slot = replica != nullptr ? replica->find(unconfirmed_->index) : nullptr;
+  if (slot == nullptr) unconfirmed_.reset();
+  if (slot == nullptr || slot->frame > journal_.synced_frame()) return done();
+  const auto is_it = [slot](const Slot& other) { return &other == slot; };
+  read(*replica, unconfirmed_->index, ReadFrom::kMedium, is_it, &Store::take_read_back, std::move(done));
+}
+
+// NOLINTNEXTLINE(performance-unnecessary-value-param): `read` sets its type.
+void Store::take_read_back(Replica& replica, Index index, Blob bytes) {
+  replica.is_payload(index, bytes) ? unconfirmed_.reset() : void(unconfirmed_->failures++);
+}
+
 void Store::mark_unreadable(Replica& replica, Index index, Blob bytes) {
   const Location& location = replica.slot(index).location;
   if (replica.unreadable.empty()) {
@@ -220,6 +234,7 @@ void Store::keep_in_memory(Replica& replica, Index index, Blob payload) {
 void Store::replace_on_disk(Replica& replica, Index index) {
   journal_.condemn(replica.slot(index).location.segment);
   rewrite(replica, index, *replica.slot(index).payload);
+  if (!unconfirmed_) unconfirmed_ = {replica.id, index};
 }
 
 const std::set<StreamId>& Store::damaged() {

@@ -18,6 +18,13 @@ class Store {
     std::function<void(const std::string& reason)> on_failure;
   };
 
+  /// An entry that was written again because its read failed.
+  struct Rewritten {
+    StreamId stream = 0;
+    Index index = 0;
+    uint32_t failures = 0;  ///< Of reads since.
+  };
+
   Store(const ServiceOptions& options, Disk& disk, Handlers handlers)
       : Store(options, disk, std::move(handlers), replay_journal(disk)) {}
 
@@ -49,6 +56,10 @@ class Store {
   Index scrub(Replica& replica, Index from, std::function<void()> done);
   /// Takes another copy of an unreadable entry's payload, if it is the right one.
   void mend(Replica& replica, Index index, const Blob& payload);
+  /// One such entry, until the disk has given it back. Mending alone would hide a disk that gives nothing.
+  const std::optional<Rewritten>& unconfirmed() const { return unconfirmed_; }
+  /// Asks the disk for that entry.
+  void read_back(std::function<void()> done);
   /// The streams that have unreadable entries.
   const std::set<StreamId>& damaged();
   /// Writes an entry again, so that its old segment can go.
@@ -86,6 +97,7 @@ class Store {
              void (Store::*take)(Replica&, Index, Blob), std::function<void()> done);
   void take_loaded(Replica& replica, Index index, Blob bytes);
   void take_scrubbed(Replica& replica, Index index, Blob bytes);
+  void take_read_back(Replica& replica, Index index, Blob bytes);
   void mark_unreadable(Replica& replica, Index index, Blob bytes);
   void keep_in_memory(Replica& replica, Index index, Blob payload);
   void replace_on_disk(Replica& replica, Index index);
@@ -107,6 +119,7 @@ class Store {
   std::vector<std::pair<StreamId, Replica*>> index_;
   std::vector<StreamId> changes_;
   std::set<StreamId> damaged_;  ///< At least those that are.
+  std::optional<Rewritten> unconfirmed_;
   /// Payloads in the order in which they came into memory. Those trimmed since are counted until their turn.
   std::deque<Cached> cached_;
   size_t cached_bytes_ = 0;
