@@ -1,5 +1,6 @@
 """The program's edges against those of docs/rule.md, under each rule."""
 
+import os
 import random
 from collections.abc import Callable
 from pathlib import Path
@@ -12,20 +13,37 @@ from harness import seamgrid
 from model_rules import compile_graph
 from seamgrid._core import RULES
 from seamgrid.circuits import error_model, modular_memory
-from variants import basis_at, memory, renumbered, with_erasure, with_link, with_shortcuts
+from variants import (
+    basis_at,
+    memory,
+    renumbered,
+    with_erasure,
+    with_link,
+    with_per_qubit_noise,
+    with_shortcuts,
+    with_xzzx_bias,
+    without_coordinates,
+)
 
 CASES = sorted(path.parent for path in (Path(__file__).parent / "cases").glob("*/expected.01"))
 # Twenty detectors in a row, each of which is also joined to one more.
 HUB = "".join(f"error(0.1) D{d} D{d + 1}\nerror(0.05) D{d} D21\n" for d in range(20))
 
 
-def compare(directory: Path, dem: stim.DetectorErrorModel, shots: list[str] | None = None) -> Decoder:
-    """Decodes the shots, or some drawn from the model, both ways."""
+def compare(
+    directory: Path,
+    dem: stim.DetectorErrorModel,
+    shots: list[str] | None = None,
+    window: tuple[int, int] | None = None,
+) -> Decoder:
+    """Decodes the shots, or some drawn from the model, both ways. `window` holds if the model can have any."""
     if shots is None:
         shots = ["".join(map(str, row)) for row in dem.compile_sampler(seed=1).sample(8)[0].astype(int)]
     model, edges = directory / "model.dem", directory / "edges"
     dem.to_file(model)
     graph = compile_graph(dem)
+    if window and graph.window[0]:
+        graph.window = window
     decoder, (core, buffer) = Decoder(graph), graph.window
     for rule in RULES:
         flags = ["--dem", model, "--in_format", "01", "--edges_out", edges, "--rule", rule]
@@ -105,6 +123,36 @@ def irregular_model(draw: random.Random) -> stim.DetectorErrorModel:
 @pytest.mark.parametrize("seed", range(10))
 def test_irregular_models(tmp_path: Path, seed: int) -> None:
     assert compare(tmp_path, irregular_model(random.Random(seed))).junctions
+
+
+def drawn_circuit(draw: random.Random) -> stim.Circuit:
+    distance, rounds, p = draw.choice([3, 3, 5, 5, 7]), draw.randint(1, 24), draw.choice([0.002, 0.008, 0.03])
+    task = draw.choice(["rotated_memory_x", "unrotated_memory_z", "repetition_code:memory"])
+    rotated = memory(distance, p, rounds=rounds, readout=draw.choice([0, 0, 0.1]))
+    return draw.choice(
+        [
+            lambda: memory(distance, p, rounds=rounds, task=task),
+            lambda: with_per_qubit_noise(rotated),
+            lambda: with_xzzx_bias(memory(distance, p, rounds=rounds), 100),
+            lambda: with_erasure(rotated, draw.choice([0.002, 0.03])),
+            lambda: without_coordinates(rotated),
+            lambda: modular_memory(
+                distance=draw.randint(3, 5),
+                modules=draw.choice([(2, 1), (3, 1), (2, 2)]),
+                basis=draw.choice("XZ"),
+                rounds=rounds,
+                p_bulk=p,
+            ),
+        ]
+    )()
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("SEAMGRID_DRAWN_MODELS", "8"))))
+def test_drawn_models_and_windows(tmp_path: Path, seed: int) -> None:
+    """Windows as short as users may choose leave junctions far more to do than the default ones."""
+    draw = random.Random(seed)
+    dem = irregular_model(draw) if seed % 4 == 3 else error_model(drawn_circuit(draw))
+    compare(tmp_path, dem, window=(draw.randint(2, 9), draw.randint(1, 4)))
 
 
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case.name)
