@@ -36,7 +36,7 @@ def compare(
     shots: list[str] | None = None,
     window: tuple[int, int] | None = None,
 ) -> Decoder:
-    """Decodes the shots, or some drawn from the model, both ways. `window` holds if the model can have any."""
+    """Decodes the shots, or some drawn from the model, both ways. `window` holds if it can have any."""
     if shots is None:
         shots = ["".join(map(str, row)) for row in dem.compile_sampler(seed=1).sample(8)[0].astype(int)]
     model, edges = directory / "model.dem", directory / "edges"

@@ -6,8 +6,10 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <fstream>
+#include <tuple>
 
 #include "base/error.h"
 
@@ -22,35 +24,82 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
   return pointers;
 }
 
+/// Runs in the parent's memory, with all signals blocked, so only system calls are safe. Returns only on
+/// failure.
+void become(const SpawnOptions& options, const std::vector<Fd>& descriptors, pid_t parent, char* const* argv,
+            char* const* envp) {
+  const int count = static_cast<int>(descriptors.size());
+  for (int target = count - 1; target >= 0; target--) {
+    dup3(descriptors[target].get(), target, target == count - 1 ? O_CLOEXEC : 0);
+  }
+  closefrom(count);
+  if (!options.log.empty()) setsid();
+  if (options.dies_with_parent && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent)) return;
+  if (!options.directory.empty() && chdir(options.directory.c_str()) != 0) return;
+  for (int number = 1; number < NSIG; number++) {  // The parent's handlers must not run here.
+    if (std::signal(number, SIG_DFL) == SIG_IGN) std::signal(number, SIG_IGN);
+  }
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  execvpe(options.program.c_str(), argv, envp);
+}
+
+/// The last descriptor closes when the program starts, or else is sent the `errno`. `posix_spawn` would do,
+/// but for `dies_with_parent`.
+pid_t start_child(const SpawnOptions& options, const std::vector<Fd>& descriptors, char* const* argv,
+                  char* const* envp) {
+  const pid_t parent = getpid();
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork, clang-analyzer-unix.Vfork)
+  const pid_t child = vfork();
+  if (child == 0) {
+    become(options, descriptors, parent, argv, envp);
+    std::ignore = write(static_cast<int>(descriptors.size()) - 1, &errno, sizeof errno);
+    _exit(127);
+  }
+  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork, clang-analyzer-unix.Vfork)
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return child;
+}
+
 }  // namespace
 
 pid_t spawn(const SpawnOptions& options) {
   std::vector<std::string> arguments = options.arguments;
-  arguments.insert(arguments.begin(), options.program);
+  arguments.insert(arguments.begin(), options.name.empty() ? options.program.string() : options.name);
   std::vector<std::string> environment = options.environment.value_or(std::vector<std::string>{});
-  const std::vector<char*> argv = pointers_to(arguments);
-  const std::vector<char*> envp = pointers_to(environment);
-  const Fd input = open_file("/dev/null", O_RDONLY);
-  const Fd log = open_file(options.log, O_WRONLY | O_CREAT | O_APPEND, 0600);
-  const pid_t parent = getpid();
+  const std::string failure = "can't run " + options.program.string();
 
-  const pid_t child = fork();
-  if (child < 0) throw_errno("can't start " + options.program.string());
-  if (child > 0) return child;
+  // These are copies with numbers above all their targets, so that placing one overwrites no other.
+  std::vector<Fd> descriptors;
+  const auto pass = [&, above = options.descriptors.size() + 4](int fd) {
+    if (descriptors.emplace_back(fcntl(fd, F_DUPFD_CLOEXEC, above)).get() < 0) throw_errno(failure);
+  };
+  if (!options.log.empty()) {
+    const Fd log = open_file(options.log, O_WRONLY | O_CREAT | O_APPEND, 0600);
+    pass(open_file("/dev/null", O_RDONLY).get());
+    pass(log.get());
+    pass(log.get());
+  }
+  for (const int fd : options.descriptors) pass(fd);
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) throw_errno(failure);
+  const Fd report(ends[0]);
+  pass(Fd(ends[1]).get());
 
-  // Other threads may have held locks at the fork, so only system calls are safe here.
-  setsid();
-  if (options.dies_with_parent && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent)) _exit(127);
-  if (!options.directory.empty() && chdir(options.directory.c_str()) != 0) _exit(127);
-  sigset_t none;
-  sigemptyset(&none);
-  sigprocmask(SIG_SETMASK, &none, nullptr);
-  dup2(input.get(), STDIN_FILENO);
-  dup2(log.get(), STDOUT_FILENO);
-  dup2(log.get(), STDERR_FILENO);
-  closefrom(STDERR_FILENO + 1);
-  execve(argv[0], argv.data(), options.environment ? envp.data() : environ);
-  _exit(127);
+  const pid_t child = start_child(options, descriptors, pointers_to(arguments).data(),
+                                  options.environment ? pointers_to(environment).data() : environ);
+  if (child < 0) throw_errno(failure);
+  descriptors.clear();
+  int error = 0;
+  if (TEMP_FAILURE_RETRY(read(report.get(), &error, sizeof error)) <= 0) return child;
+  reap_child(child, 0);
+  errno = error;
+  throw_errno(failure);
 }
 
 std::optional<EndedChild> reap_child(pid_t pid, int wait_options) {

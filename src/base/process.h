@@ -11,20 +11,24 @@
 namespace seamgrid {
 
 struct SpawnOptions {
-  Path program;
-  std::vector<std::string> arguments;  ///< After the program's own name.
+  Path program;                        ///< A bare name is looked for on the PATH.
+  std::string name;                    ///< What the child sees as its own name. Empty, it is `program`.
+  std::vector<std::string> arguments;  ///< After the name.
   /// "NAME=value" entries. Unset, the parent's are inherited.
   std::optional<std::vector<std::string>> environment;
-  /// Standard output and error are appended to it. A new one is private.
+  /// Makes the child a daemon: it gets a session of its own and no input, and its standard output and error
+  /// are appended to this file. A new one is private.
   Path log;
+  /// The child's descriptors from 0 on, or from 3 on if it has a `log`. It inherits no others.
+  std::vector<int> descriptors;
   /// Where it runs. Empty, it is the parent's.
   Path directory;
   /// The child is killed when the thread that started it ends, however it ends.
   bool dies_with_parent = true;
 };
 
-/// Starts a program in a session of its own, with none of the parent's descriptors. If it can't be run, the
-/// child exits with status 127.
+/// Starts a program, or throws `Error` if it can't be run. It copies none of the parent's memory, so a busy
+/// node may call it.
 pid_t spawn(const SpawnOptions& options);
 
 struct EndedChild {

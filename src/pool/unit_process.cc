@@ -1,42 +1,14 @@
 #include "pool/unit_process.h"
 
 #include <fcntl.h>
-#include <spawn.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <csignal>
-#include <cstring>
 
 #include "base/error.h"
 #include "base/process.h"
-#include "pool/unit/unit_main.h"
 
 namespace seamgrid::pool {
-namespace {
-
-/// The child gets `inherited` as its descriptors from kBackplaneFd on, and no others but the standard ones.
-pid_t spawn(const Path& program, std::vector<std::string> words, std::initializer_list<const Fd*> inherited) {
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  std::vector<Fd> copies;  // Above the targets, so that placing one overwrites no other.
-  for (const Fd* fd : inherited) {
-    const int target = kBackplaneFd + static_cast<int>(copies.size());
-    copies.emplace_back(fcntl(fd->get(), F_DUPFD_CLOEXEC, kUnitDescriptorsEnd));
-    posix_spawn_file_actions_adddup2(&actions, copies.back().get(), target);
-  }
-  posix_spawn_file_actions_addclosefrom_np(&actions, kUnitDescriptorsEnd);
-
-  std::vector<char*> argv(words.size() + 1);
-  std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
-  pid_t pid = 0;
-  const int error = posix_spawn(&pid, program.c_str(), &actions, nullptr, argv.data(), environ);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) throw Error("starting a unit with {}: {}", program.string(), std::strerror(error));
-  return pid;
-}
-
-}  // namespace
 
 UnitProcess::UnitProcess(asio::io_context& io, const PoolOptions& options, uint32_t index,
                          const UnitFiles& files, OnExit on_exit) {
@@ -45,10 +17,15 @@ UnitProcess::UnitProcess(asio::io_context& io, const PoolOptions& options, uint3
   const Fd held_by_unit(ends[1]);
   lifeline_ = std::make_shared<asio::posix::stream_descriptor>(io, ends[0]);
   const auto spin_us = std::chrono::duration_cast<std::chrono::microseconds>(options.spin).count();
-  pid_ = spawn(options.program,
-               {"seamgrid", "unit", std::to_string(index), std::to_string(getpid()), std::to_string(spin_us)},
-               {&files.backplane.memory(), &files.backplane.pool_eventfd(), &files.models.file(),
-                &files.orders.file(), &held_by_unit});
+  // The order is that of `UnitDescriptor`. A unit ties itself to its pool's life.
+  pid_ =
+      spawn({.program = options.program,
+             .name = "seamgrid",
+             .arguments = {"unit", std::to_string(index), std::to_string(getpid()), std::to_string(spin_us)},
+             .descriptors = {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO, files.backplane.memory().get(),
+                             files.backplane.pool_eventfd().get(), files.models.file().get(),
+                             files.orders.file().get(), held_by_unit.get()},
+             .dies_with_parent = false});
   lifeline_->async_wait(asio::posix::stream_descriptor::wait_read,
                         [this, alive = std::weak_ptr(lifeline_), on_exit = std::move(on_exit)](auto) {
                           if (!alive.expired()) on_exit(reap());

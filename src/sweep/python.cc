@@ -1,6 +1,5 @@
 #include "sweep/python.h"
 
-#include <spawn.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -9,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/file.h"
+#include "base/process.h"
 
 namespace seamgrid {
 namespace {
@@ -32,10 +32,8 @@ std::string contents(const Fd& file) {
 }  // namespace
 
 std::string run_python(const std::string& module, const std::vector<std::string>& arguments, ByteView input) {
-  std::vector<std::string> words{interpreter(), "-P", "-m", module};
-  words.insert(words.end(), arguments.begin(), arguments.end());
-  std::vector<char*> argv(words.size() + 1);
-  for (size_t i = 0; i < words.size(); ++i) argv[i] = words[i].data();
+  SpawnOptions python{.program = interpreter(), .arguments = {"-P", "-m", module}};
+  python.arguments.insert(python.arguments.end(), arguments.begin(), arguments.end());
 
   const Fd given(memfd_create("stdin", MFD_CLOEXEC));
   const Fd output(memfd_create("stdout", MFD_CLOEXEC));
@@ -43,21 +41,12 @@ std::string run_python(const std::string& module, const std::vector<std::string>
   if (given.get() < 0 || output.get() < 0 || complaints.get() < 0) throw_errno("can't make files for Python");
   write_all(given, input, "Python's input");
   lseek(given.get(), 0, SEEK_SET);
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, given.get(), STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, complaints.get(), STDERR_FILENO);
-  pid_t child = 0;
-  const int failure = posix_spawnp(&child, argv[0], &actions, nullptr, argv.data(), environ);
-  posix_spawn_file_actions_destroy(&actions);
-  if (failure != 0) {
-    throw Error("can't run {}: {}. Run scripts/setup, or set SEAMGRID_PYTHON to a Python that has seamgrid",
-                words[0], std::strerror(failure));
-  }
+  python.descriptors = {given.get(), output.get(), complaints.get()};
   int status = 0;
-  while (waitpid(child, &status, 0) < 0) {
-    if (errno != EINTR) throw_errno("can't wait for Python");
+  try {
+    status = reap_child(spawn(python), 0).value().status;
+  } catch (const Error& error) {
+    throw Error("{}. Run scripts/setup, or set SEAMGRID_PYTHON to a Python that has seamgrid", error.what());
   }
   if (WIFSIGNALED(status)) throw Error("{} was ended by a signal: {}", module, strsignal(WTERMSIG(status)));
   if (WEXITSTATUS(status) != 0) {
