@@ -1,5 +1,6 @@
 #include "log/proposer.h"
 
+#include "base/backoff.h"
 #include "base/hash.h"
 
 namespace seamgrid::roundlog {
@@ -7,8 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kFirstBidInterval = 20ms;
-constexpr Duration kLongestBidInterval = 200ms;
+constexpr Backoff kRebid{20ms, 200ms};
 constexpr uint32_t kMostDoublings = 6;
 
 /// That of the request which it answers.
@@ -83,7 +83,7 @@ void Proposer::campaign(Time now) {
   incarnations_ = {};
   campaigning_ = true;
   backing_off_ = generation_is_taken_ = false;
-  bid_interval_ = kFirstBidInterval;
+  bid_interval_ = kRebid.first;
   deadline_ = Time::max();
   send_bids(now);
 }
@@ -93,7 +93,7 @@ void Proposer::send_bids(Time now) {
     if (!contains(voters_, node)) send(node, bid());
   }
   wake_at(now + bid_interval_);
-  bid_interval_ = std::min(2 * bid_interval_, kLongestBidInterval);
+  bid_interval_ = kRebid.after(bid_interval_);
 }
 
 bool Proposer::count_promise(NodeId from) {

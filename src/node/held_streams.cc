@@ -1,5 +1,6 @@
 #include "node/held_streams.h"
 
+#include "base/backoff.h"
 #include "base/error.h"
 #include "node/batch_check.h"
 #include "protocol/readiness.h"
@@ -12,8 +13,7 @@ using namespace std::chrono_literals;
 constexpr Duration kIdleAfter = 10s;
 /// A consumer that hasn't reported for this long is taken to have gone.
 constexpr Duration kConsumerSilence = 2s;
-constexpr Duration kLeastRetryWait = 50ms;
-constexpr Duration kMostRetryWait = 1s;
+constexpr Backoff kRetry{50ms, 1s};
 constexpr uint64_t kReservedWindows = 2;
 
 Holding holding_of(const HeldStream& stream, Time now) {
@@ -227,7 +227,7 @@ void HeldStreams::on_loaded(const std::string& model_id, const std::shared_ptr<c
   WantedModel& wanted = wanted_.at(model_id);
   if (!model) {
     wanted.loading = false;
-    wanted.retry_wait = std::clamp(2 * wanted.retry_wait, kLeastRetryWait, kMostRetryWait);
+    wanted.retry_wait = kRetry.after(wanted.retry_wait);
     wanted.retry_at = Clock::now() + wanted.retry_wait;
     return;
   }

@@ -1,5 +1,6 @@
 #include "protocol/node_link.h"
 
+#include "base/backoff.h"
 #include "protocol/frames.h"
 
 namespace seamgrid {
@@ -10,8 +11,7 @@ using namespace std::chrono_literals;
 constexpr Duration kPingAfter = 200ms;
 constexpr Duration kLivelyWithin = 2 * kPingAfter;
 static_assert(kLivelyWithin < kBriefTimeout, "a transfer must not be tried again on a node that has stopped");
-constexpr Duration kLeastRedialWait = 10ms;
-constexpr Duration kMostRedialWait = 200ms;
+constexpr Backoff kRedial{10ms, 200ms};
 
 }  // namespace
 
@@ -46,7 +46,7 @@ bool NodeLink::is_lively(Time now) const { return trouble_.empty() && now < last
 
 void NodeLink::dial(Time now) {
   dialled_ = pinged_ = now;
-  redial_wait_ = std::clamp(2 * redial_wait_, kLeastRedialWait, kMostRedialWait);
+  redial_wait_ = kRedial.after(redial_wait_);
   connection_ = network_.connect(address_);
   connection_->start({.on_frame = [this](ByteView frame) { on_frame(frame); },
                       .on_closed = [this](const std::string& reason) { hang_up(reason); }});
