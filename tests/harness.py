@@ -9,8 +9,8 @@ import signal
 import socket
 import subprocess
 import time
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -58,14 +58,37 @@ def is_running(pid: int) -> bool:
         return False
 
 
+def _of_each_thread(pid: int, name: str) -> Iterator[str]:
+    with suppress(FileNotFoundError, ProcessLookupError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with suppress(FileNotFoundError, ProcessLookupError):  # It may end at any time.
+                yield Path(f"/proc/{pid}/task/{thread}/{name}").read_text()
+
+
+def _is_in_state(pid: int, states: str) -> bool:
+    return all(stat.rpartition(") ")[2][0] in states for stat in _of_each_thread(pid, "stat"))
+
+
 def children(pid: int) -> list[int]:
-    lists = Path(f"/proc/{pid}/task").glob("*/children")
-    return [int(child) for listing in lists for child in listing.read_text().split()]
+    return [int(child) for listing in _of_each_thread(pid, "children") for child in listing.split()]
 
 
 def kill(pid: int) -> None:
+    """Returns once no thread of the process, or of the children that die with it, can touch a file."""
+    family = [pid, *children(pid)]
     os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: not is_running(pid))
+    wait_until(lambda: all(_is_in_state(member, "ZX") for member in family))
+
+
+@contextmanager
+def paused(pid: int) -> Iterator[None]:
+    """Enters once every thread has stopped, so that the process's files stand still."""
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        wait_until(lambda: _is_in_state(pid, "TZX"))
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
 
 
 class Cluster:

@@ -1,11 +1,13 @@
 """Either end of a stream that replays a measurement file. Each resumes by itself if it is killed.
 
-    recorded_run.py produce|consume CLUSTER_FILE STREAM FOLDER
+    recorded_run.py produce|consume CLUSTER_FILE STREAM FOLDER SHOTS
 
-FOLDER holds circuit.stim and measurements.b8. The number of each shot reached is printed.
+FOLDER holds circuit.stim and measurements.b8. The number of each shot reached is printed. A producer that
+has sent SHOTS shots, with more in the file, waits to be killed.
 """
 
 import json
+import signal
 import sys
 import time
 from pathlib import Path
@@ -18,10 +20,14 @@ import seamgrid
 SHOTS_PER_APPEND = 10
 
 
-def produce(cluster: seamgrid.Cluster, stream: str, circuit: stim.Circuit, measurements: np.ndarray) -> None:
+def produce(
+    cluster: seamgrid.Cluster, stream: str, circuit: stim.Circuit, measurements: np.ndarray, limit: int
+) -> None:
     producer = cluster.open_producer(stream, circuit)
     while (shot := producer.position.shot) < len(measurements):
         print(shot, flush=True)
+        if shot >= limit:
+            signal.pause()
         producer.append_measurements(measurements[shot : shot + SHOTS_PER_APPEND])
         if shot % 200 == 0:
             producer.flush()
@@ -47,14 +53,15 @@ def consume(cluster: seamgrid.Cluster, stream: str, circuit: stim.Circuit, measu
 
 
 def main() -> None:
-    role, cluster_file, stream, folder = sys.argv[1:]
+    role, cluster_file, stream, folder, limit = sys.argv[1:]
     circuit = stim.Circuit.from_file(Path(folder) / "circuit.stim")
     measurements = stim.read_shot_data_file(
         path=Path(folder) / "measurements.b8", format="b8", num_measurements=circuit.num_measurements
     )
-    {"produce": produce, "consume": consume}[role](
-        seamgrid.Cluster(cluster_file), stream, circuit, measurements
-    )
+    if role == "produce":
+        produce(seamgrid.Cluster(cluster_file), stream, circuit, measurements, int(limit))
+    else:
+        consume(seamgrid.Cluster(cluster_file), stream, circuit, measurements)
 
 
 if __name__ == "__main__":

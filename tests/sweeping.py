@@ -39,9 +39,9 @@ class Sweep:
         self.printed = seamgrid(*self._arguments(cluster, flags)).stdout
         return self.report()
 
-    def start(self, cluster: Cluster | None, *flags: object) -> subprocess.Popen[bytes]:
+    def start(self, cluster: Cluster | None, *flags: object, **options: Any) -> subprocess.Popen[bytes]:
         """Starts it in a process group of its own, as a shell would."""
-        return subprocess.Popen([PROGRAM, *self._arguments(cluster, flags)], process_group=0)
+        return subprocess.Popen([PROGRAM, *self._arguments(cluster, flags)], process_group=0, **options)
 
     def report(self) -> Any:
         report = json.loads((self.out / "report.json").read_text())

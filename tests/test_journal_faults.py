@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, kill, wait_until
+from harness import Cluster, kill, paused, wait_until
 from sweeping import SMALL, Sweep
 
 
@@ -67,7 +67,8 @@ def test_every_copy_is_harmed_in_turn(
 ) -> None:
     for node in range(3):
         journal = journal_of(loaded, node)
-        old = shutil.copytree(journal, tmp_path / f"old{node}")
+        with paused(loaded.node(node)["pid"]):  # A running node renames its segments.
+            old = shutil.copytree(journal, tmp_path / f"old{node}")
         wait_for_progress(loaded)
         loaded.kill(node)
         harm(journal, old)

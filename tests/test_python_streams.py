@@ -183,7 +183,7 @@ def test_a_recorded_file_is_counted_once_though_both_ends_are_killed(
     )
     wrong = np.flatnonzero(sg.Decoder.from_stim_circuit(circuit).decode_batch(events) != flips)
 
-    def start(role: str) -> subprocess.Popen[str]:
+    def start(role: str, limit: int = shots) -> subprocess.Popen[str]:
         command = [
             sys.executable,
             Path(__file__).parent / "recorded_run.py",
@@ -191,13 +191,14 @@ def test_a_recorded_file_is_counted_once_though_both_ends_are_killed(
             cluster_file,
             name,
             tmp_path,
+            str(limit),
         ]
         return subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
 
     # Each end prints the shots that it passes. It is killed, without warning, just after each of these.
     for kill_at in (500, 1200, 2100):
         for role, shot in (("produce", kill_at), ("consume", kill_at - 300)):
-            with start(role) as process:
+            with start(role, kill_at + 300) as process:
                 reached = any(int(line) >= shot for line in process.stdout)
                 process.kill()
             assert reached

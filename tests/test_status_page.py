@@ -58,9 +58,11 @@ def test_a_browser_shows_machines_users_and_streams_as_text(cluster: Cluster, tm
 
 def test_metrics_count_rounds_and_quote_names(cluster: Cluster, tmp_path: Path) -> None:
     leave_streams(cluster, tmp_path / "left", MARKUP)
-    lines = fetch(page_url(cluster) + "metrics").splitlines()
+    url = page_url(cluster) + "metrics"
+    # The majority that saved the first rounds may not include this node.
+    wait_until(lambda: re.search("^seamgrid_rounds_saved_total [1-9]", fetch(url), re.MULTILINE))
+    lines = fetch(url).splitlines()
     samples = dict(line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
-    assert float(samples["seamgrid_rounds_saved_total"]) > 0
     assert samples[r'seamgrid_user_streams{user="<img src=x onerror=\"document.title=1\"> & \\ é"}'] == "1"
     assert "# TYPE seamgrid_rounds_saved_total counter" in lines
 

@@ -10,19 +10,22 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 import pytest
 import sinter
 
-from harness import PROGRAM, ROOT, Cluster, seamgrid, wait_until
+from harness import PROGRAM, ROOT, Cluster, paused, seamgrid, wait_until
 from sweeping import SMALL, Sweep
 
 
 @contextmanager
-def running(sweep: Sweep, cluster: Cluster | None, *flags: object) -> Iterator[subprocess.Popen[bytes]]:
+def running(
+    sweep: Sweep, cluster: Cluster | None, *flags: object, **options: Any
+) -> Iterator[subprocess.Popen[bytes]]:
     """Enters once the sweep has saved more shots, and kills it afterwards if it is still there."""
     before = sweep.shots()
-    with sweep.start(cluster, *flags) as process:
+    with sweep.start(cluster, *flags, **options) as process:
         try:
             wait_until(lambda: sweep.shots() > before)
             yield process
@@ -106,10 +109,9 @@ def test_a_copy_of_a_running_sweep_leaves_it_alone_even_while_it_is_paused(
     night = Sweep(tmp_path / "night", {**SMALL, "rate": 2000}, seconds=300)
     copy = Sweep(tmp_path / "copy", {**SMALL, "user": "b", "max_shots": 10})
     with running(night, None, "--cluster", cluster_file) as process:
-        process.send_signal(signal.SIGSTOP)
-        shutil.copytree(night.out, copy.out)
-        copy.run(None, "--cluster", cluster_file)
-        process.send_signal(signal.SIGCONT)
+        with paused(process.pid):
+            shutil.copytree(night.out, copy.out)
+            copy.run(None, "--cluster", cluster_file)
         before = night.shots()
         wait_until(lambda: night.shots() > before + 200)
         process.terminate()
@@ -173,11 +175,10 @@ def test_tallies_that_cannot_be_saved_stay_on_the_cluster(tmp_path: Path, cluste
     sweep = Sweep(tmp_path, {**SMALL, "rate": 2000, "max_shots": 1500})
     tallies = sweep.out / "tallies.json"
     with running(sweep, None, "--cluster", cluster_file) as process:
-        process.send_signal(signal.SIGSTOP)
-        kept = {file: file.read_bytes() for file in (tallies, sweep.out / "stats.csv")}
-        tallies.unlink()
-        (tallies / "in the way").mkdir(parents=True)
-        process.send_signal(signal.SIGCONT)
+        with paused(process.pid):
+            kept = {file: file.read_bytes() for file in (tallies, sweep.out / "stats.csv")}
+            tallies.unlink()
+            (tallies / "in the way").mkdir(parents=True)
         assert process.wait() == 1
     shutil.rmtree(tallies)
     for file, content in kept.items():
@@ -209,13 +210,14 @@ def test_a_terminal_that_stalls_or_closes_stops_nothing(tmp_path: Path, cluster_
     assert rb"\x1b[31m" in shown
 
 
-def test_a_sweep_says_when_its_cluster_is_unreachable(tmp_path: Path, cluster: Cluster, capfd) -> None:
+def test_a_sweep_says_when_its_cluster_is_unreachable(tmp_path: Path, cluster: Cluster) -> None:
     sweep = Sweep(tmp_path, {**SMALL, "rate": 1000}, seconds=300)
-    with running(sweep, cluster) as process:
+    log = tmp_path / "log"
+    with log.open("w") as errors, running(sweep, cluster, stderr=errors) as process:
         seamgrid("down", "--dir", cluster.file.parent)
-        wait_until(lambda: "is unreachable: 0 of its 3 nodes answer" in capfd.readouterr().err)
+        wait_until(lambda: "is unreachable: 0 of its 3 nodes answer" in log.read_text())
         cluster.up()
-        wait_until(lambda: "answers again" in capfd.readouterr().err)
+        wait_until(lambda: "answers again" in log.read_text().partition("is unreachable: 0")[2])
         process.terminate()
         assert process.wait() == 0
     assert sweep.report()["unreachable_seconds"] >= 3
