@@ -4,6 +4,7 @@
 // forked processes draw the same.
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
 namespace seamgrid {
@@ -13,5 +14,18 @@ uint64_t random_id();
 
 /// A `random_id` as sixteen hexadecimal digits.
 std::string random_name();
+
+/// For simulators: while it lives, this thread's ids come from `source`, so that a run can be replayed.
+class SeededIds {
+ public:
+  explicit SeededIds(std::function<uint64_t()> source);
+  SeededIds(const SeededIds&) = delete;
+  SeededIds& operator=(const SeededIds&) = delete;
+  ~SeededIds();
+
+ private:
+  const std::function<uint64_t()> source_;
+  const std::function<uint64_t()>* const earlier_;
+};
 
 }  // namespace seamgrid

@@ -1,5 +1,3 @@
-#include "node/node.h"
-
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -12,6 +10,7 @@
 #include "cli/allocator.h"
 #include "cli/command.h"
 #include "control/privileges.h"
+#include "node/local_machine.h"
 
 namespace seamgrid {
 namespace {
@@ -19,6 +18,7 @@ namespace {
 struct Arguments {
   Path cluster_file;
   NodeOptions node;
+  LocalMachineOptions machine;
 };
 
 /// Each client takes a descriptor, and the usual soft limit is about a thousand.
@@ -30,13 +30,14 @@ void allow_all_descriptors() {
 }
 
 /// False if the node is to be made again.
-bool run_node(const NodeOptions& options) {
+bool run_node(const NodeOptions& options, const LocalMachineOptions& local) {
   AsioLoop loop;
   asio::signal_set stop(loop.io(), SIGTERM, SIGINT);
   stop.async_wait([&](std::error_code, int) { loop.stop(); });
-  const Node node(loop, options);
+  LocalMachine machine(loop, options, local);
+  const Node node(machine, options);
   spdlog::info("node {} serves at {} with {} units", options.id,
-               to_string(options.cluster.node(options.id).address()), options.pool.units);
+               to_string(options.cluster.node(options.id).address()), local.pool.units);
   try {
     loop.run();
   } catch (const RestartNeeded&) {
@@ -49,11 +50,11 @@ int serve(Arguments& arguments) {
   NodeOptions& options = arguments.node;
   options.cluster = read_cluster_file(arguments.cluster_file);
   umask(077);
-  leave_root(options.cluster, options.id, options.data_dir);
+  leave_root(options.cluster, options.id, arguments.machine.data_dir);
   allow_all_descriptors();
   std::signal(SIGPIPE, SIG_IGN);
   keep_heap_warm();
-  while (!run_node(options)) spdlog::info("node {} starts again", options.id);
+  while (!run_node(options, arguments.machine)) spdlog::info("node {} starts again", options.id);
   spdlog::info("node {} stops", options.id);
   return 0;
 }
@@ -61,11 +62,12 @@ int serve(Arguments& arguments) {
 Command::Action configure(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   NodeOptions& options = arguments->node;
-  options.pool.units = std::max<size_t>(usable_cores(), 2) - 1;  // The node's own thread needs a core.
+  LocalMachineOptions& machine = arguments->machine;
+  machine.pool.units = std::max<size_t>(usable_cores(), 2) - 1;  // The node's own thread needs a core.
   app.add_option("--cluster", arguments->cluster_file, "The cluster file")->required();
   app.add_option("--id", options.id, "Which of the file's nodes this is")->required();
-  app.add_option("--dir", options.data_dir, "Where this node keeps its data")->required();
-  app.add_option("--units", options.pool.units, "Processes that decode; by default, one fewer than the cores")
+  app.add_option("--dir", machine.data_dir, "Where this node keeps its data")->required();
+  app.add_option("--units", machine.pool.units, "Processes that decode; by default, one fewer than the cores")
       ->check(CLI::Range(1U, kMaxGridUnits));
   app.add_flag("--shared", options.access.shared,
                "Trust anyone who can connect: with the names on the status page, and with the whole cluster "

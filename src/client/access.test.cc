@@ -5,6 +5,7 @@
 #include "client/live_cluster.testing.h"
 #include "control/administration.h"
 #include "control/certificates.h"
+#include "protocol/ask_once.testing.h"
 #include "protocol/frames.h"
 #include "protocol/node_link.h"
 

@@ -1,1 +1,1 @@
-seamgrid_module(control USES sg_catalog PkgConfig::httplib nlohmann_json::nlohmann_json TEST_USES sg_net_testing)
+seamgrid_module(control USES sg_catalog sg_system PkgConfig::httplib nlohmann_json::nlohmann_json TEST_USES sg_net_testing)

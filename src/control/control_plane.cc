@@ -1,23 +1,14 @@
 #include "control/control_plane.h"
 
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
-#include <asio/io_context.hpp>
-#include <asio/post.hpp>
-
+#include "base/error.h"
 #include "catalog/history.h"
 #include "catalog/plans.h"
 #include "control/catalog_follower.h"
 #include "control/catalog_log.h"
-#include "control/certificate_facts.h"
-#include "control/control_service.h"
-#include "control/data_directory.h"
-#include "control/etcd/gateway.h"
-#include "control/etcd/process.h"
+#include "control/credentials.h"
 #include "control/etcd/supervisor.h"
-#include "control/free_ports.h"
-#include "control/monitor/page_server.h"
 #include "net/peer_name.h"
 
 namespace seamgrid {
@@ -26,69 +17,43 @@ namespace {
 using namespace std::chrono_literals;
 using Outcome = CatalogResult::Outcome;
 
-/// A killed node lets go of its directory some time before it and its etcd close their sockets.
-DataDirectory take_over(const Path& data_dir, const ClusterFile& cluster, NodeId self) {
-  if (const TlsIdentity tls = node_identity(cluster, self);
-      tls.enabled() && !read_certificate(tls.certificate_and_key).is_for(cluster.node(self).host)) {
-    throw Error("node {}'s certificate isn't for {}; `seamgrid credentials` makes a new one", self,
-                cluster.node(self).host);
-  }
-  DataDirectory directory(data_dir, cluster, self);
-  wait_for_ports(cluster, self);
-  return directory;
-}
-
-/// Runs `start`, and waits for it to pass a value to the function that it is given.
-template <class T, class Start>
-T await(Duration timeout, const char* failure, Start start) {
-  const auto promise = std::make_shared<std::promise<T>>();
-  std::future<T> future = promise->get_future();
-  start([promise](T value) { promise->set_value(std::move(value)); });
-  if (future.wait_for(timeout) != std::future_status::ready) throw Unavailable("{}", failure);
-  return future.get();
-}
-
 }  // namespace
 
 class ControlPlane::State {
  public:
-  State(asio::io_context& io, ClusterFile cluster_file, NodeId self, const Path& data_dir,
-        const LocalAccess& access, Handlers handlers)
-      : io_(io),
+  State(ControlMachine& machine, ClusterFile cluster_file, NodeId self, const LocalAccess& access,
+        Handlers handlers)
+      : machine_(machine),
         cluster_(std::move(cluster_file)),
-        tls_(node_identity(cluster_, self)),
         access_(access),
         handlers_(std::move(handlers)),
-        directory_(take_over(data_dir, cluster_, self)),
         catalog_(directory_.load_catalog()),
         copy_(*catalog_, {.on_update = std::bind_front(&State::on_update, this),
                           .on_replace = std::bind_front(&State::on_replace, this)}),
-        peers_(cluster_, tls_),
-        etcd_(cluster_.node(self), tls_, directory_.path(), etcds_callers()),
-        supervisors_gateway_(tls_),
-        followers_gateway_(tls_),
-        supervisor_(cluster_, self, directory_.strangers(), supervisors_gateway_, etcd_, copy_,
+        etcd_(machine.make_etcd_server(etcds_callers())),
+        supervisors_gateway_(machine.make_etcd_client()),
+        followers_gateway_(machine.make_etcd_client()),
+        supervisor_(cluster_, self, directory_.strangers(), *supervisors_gateway_, *etcd_, copy_,
                     supervisors_host()),
-        follower_(cluster_, self, followers_gateway_, copy_, followers_host()),
-        saver_([this] { return save(); }),
-        supervisor_loop_([this] { return supervisor_.step(); }),
-        follower_loop_([this] { return follower_.step(); }),
-        service_(cluster_, self, services_backend()),
-        page_(cluster_, self, access_, [this] { return status(); }) {}
+        follower_(cluster_, self, *followers_gateway_, copy_, followers_host()),
+        saver_(machine.threads().repeat([this] { return save(); })),
+        supervisor_loop_(machine.threads().repeat([this] { return supervisor_.step(); })),
+        follower_loop_(machine.threads().repeat([this] { return follower_.step(); })),
+        servers_(machine.serve(backend())) {}
 
   ~State() { save(); }
 
   const IndexedCatalog& catalog() const { return catalog_; }
-  double etcd_cpu_seconds() const { return etcd_.cpu_seconds(); }
+  double etcd_cpu_seconds() const { return etcd_->cpu_seconds(); }
 
   void observe(const DiskAge& disk, const std::set<NodeId>& down) {
     log_peers(down_.exchange(down), down);
-    if (disk_.exchange(disk) != disk) supervisor_loop_.wake();
+    if (disk_.exchange(disk) != disk) supervisor_loop_->wake();
   }
 
   Caller identify(const Catalog& catalog, const std::string& peer_name) const {
     try {
-      if (tls_.enabled()) return identify_caller(catalog, peer_name);
+      if (has_credentials_) return identify_caller(catalog, peer_name);
       if (access_.admits(peer_name, catalog.upgraded()))
         return {Caller::Role::kNode, std::string(kDefaultUser)};
       throw Error("this cluster belongs to {}; start your own, or have it started with --shared",
@@ -116,15 +81,15 @@ class ControlPlane::State {
         if (const StreamRecord* stream = catalog->stream(subject->user, subject->name))
           result.stream = *stream;
       }
-      on_io([done, result = std::move(result)] { done(result); });
+      on_loop([done, result = std::move(result)] { done(result); });
     });
-    follower_loop_.wake();
+    follower_loop_->wake();
   }
 
  private:
   /// Nothing if etcd needs no guard.
-  EtcdPortGuard::Admits etcds_callers() const {
-    if (tls_.enabled() || access_.shared) return nullptr;
+  ControlMachine::Admits etcds_callers() const {
+    if (has_credentials_ || access_.shared) return nullptr;
     return [this](const std::string& peer_name) {
       return access_.admits(peer_name,
                             copy_.read([](const IndexedCatalog& catalog) { return catalog->upgraded(); }));
@@ -132,15 +97,15 @@ class ControlPlane::State {
   }
 
   EtcdSupervisor::Host supervisors_host() {
-    return {.now = Clock::now,
-            .survey = std::bind_front(&State::survey, this),
+    return {.now = [this] { return loop_.now(); },
+            .survey = std::bind_front(&ControlMachine::survey, &machine_),
             .disk_age = [this] { return disk_.get(); },
-            .on_disk_current = [this] { on_io(handlers_.on_disk_current); },
+            .on_disk_current = [this] { on_loop(handlers_.on_disk_current); },
             .adopt = std::bind_front(&State::adopt, this),
             .on_foreign =
                 [this] {
                   directory_.mark_foreign();
-                  on_io(handlers_.on_restart_needed);
+                  on_loop(handlers_.on_restart_needed);
                 },
             .on_upgraded =
                 [this](const std::set<NodeId>& nodes) {
@@ -150,36 +115,36 @@ class ControlPlane::State {
   }
 
   CatalogFollower::Host followers_host() {
-    return {.now = Clock::now,
+    return {.now = [this] { return loop_.now(); },
             .endpoint = [this] { return supervisor_.endpoint(); },
-            .on_silence = [this] { supervisor_loop_.wake(); },
+            .on_silence = [this] { supervisor_loop_->wake(); },
             .on_damage =
                 [this](NodeId node) {
                   supervisor_.suspect(node);
-                  supervisor_loop_.wake();
+                  supervisor_loop_->wake();
                 }};
   }
 
-  ControlService::Backend services_backend() {
+  ControlBackend backend() {
     return {.identify =
                 [this](const std::string& name) {
                   return copy_.read([&](const IndexedCatalog& catalog) { return identify(*catalog, name); });
                 },
             .etcd_report = [this] { return supervisor_.view().report; },
-            .status = [this] { return status(); },
-            .change = [this](const CatalogChange& wanted) { return change(wanted); },
+            .status = std::bind_front(&State::status, this),
+            .change = std::bind_front(&State::change, this),
             .rebuild =
                 [this](const RebuildCatalog& order) {
                   order.catalog ? supervisor_.restore(*order.catalog) : supervisor_.stand_down(order.base);
-                  supervisor_loop_.wake();
+                  supervisor_loop_->wake();
                 },
-            .accept_losses = [this] { on_io(handlers_.on_losses_accepted); }};
+            .accept_losses = [this] { on_loop(handlers_.on_losses_accepted); }};
   }
 
-  /// Runs `work` on `io`'s thread, unless the control plane is destroyed first, or is about to be.
-  void on_io(std::function<void()> work) {
+  /// Runs `work` on the loop, unless the control plane is destroyed first, or is about to be.
+  void on_loop(std::function<void()> work) {
     if (retired_) return;
-    asio::post(io_, [alive = std::weak_ptr(alive_), work = std::move(work)] {
+    loop_.post([alive = std::weak_ptr(alive_), work = std::move(work)] {
       if (!alive.expired() && work) work();
     });
   }
@@ -189,16 +154,16 @@ class ControlPlane::State {
   }
 
   void on_update(const Catalog& before, const CatalogUpdate& update) {
-    if (log_changes(before, update)) saver_.wake();
+    if (log_changes(before, update)) saver_->wake();
     unsaved_ = true;
-    on_io([this, update] { announce(catalog_.apply(update)); });
+    on_loop([this, update] { announce(catalog_.apply(update)); });
   }
 
   void on_replace(const Catalog& before, const Catalog& after) {
     log_changes(before, after);
     unsaved_ = true;
-    saver_.wake();
-    on_io([this, copy = after]() mutable { announce(catalog_.replace(std::move(copy))); });
+    saver_->wake();
+    on_loop([this, copy = after]() mutable { announce(catalog_.replace(std::move(copy))); });
   }
 
   bool adopt(const Catalog& offered) {
@@ -210,26 +175,18 @@ class ControlPlane::State {
     while (!copy_.replace(copy_.revision(), offered)) {
     }
     save();
-    if (!goes_on) asio::post(io_, handlers_.on_restart_needed);
+    if (!goes_on) loop_.post(handlers_.on_restart_needed);
     return goes_on;
-  }
-
-  std::map<NodeId, EtcdReport> survey(const std::map<NodeId, Member>& nodes) const {
-    std::map<NodeId, EtcdReport> reports;
-    for (auto& [id, answer] : peers_.ask_all<EtcdReport>(nodes, EtcdReportRequest{}, 1s)) {
-      if (answer.reply) reports[id] = std::move(*answer.reply);
-    }
-    return reports;
   }
 
   Duration save() {
     constexpr int kRestsPerEffort = 20;  // So that saving takes a fixed share of the time, whatever the size.
     const std::lock_guard lock(save_mutex_);
     if (!unsaved_.exchange(false)) return 200ms;
-    const Time start = Clock::now();
+    const Time start = loop_.now();
     const std::string record =
         copy_.read([&](const IndexedCatalog& catalog) { return directory_.record_of(*catalog); });
-    const Duration effort = Clock::now() - start;
+    const Duration effort = loop_.now() - start;
     try {
       directory_.save(record);
       return std::clamp<Duration>(kRestsPerEffort * effort, 200ms, 2s);
@@ -240,74 +197,55 @@ class ControlPlane::State {
     }
   }
 
-  NodeStatus status() {
-    const EtcdSupervisor::View view = supervisor_.view();
-    auto [report, catalog] =
-        await<std::pair<NodeReport, Catalog>>(2s, "it is too busy to report", [this](const auto& deliver) {
-          on_io([this, deliver] { deliver({handlers_.report(), *catalog_}); });
-        });
-    if (certificate_expiry_ != 0 && std::time(nullptr) >= certificate_expiry_) {
-      report.trouble = "its certificate has expired; `seamgrid credentials` makes a new one";
-    }
-    std::error_code unknown;
-    const std::filesystem::space_info space = std::filesystem::space(directory_.path(), unknown);
-    return {.version = SEAMGRID_VERSION,
-            .pid = getpid(),
-            .data_dir = directory_.real_data_dir(),
+  void status(std::function<void(NodeStatus)> done) {
+    on_loop([this, done = std::move(done)] {
+      const EtcdSupervisor::View view = supervisor_.view();
+      done({.version = SEAMGRID_VERSION,
             .etcd = view.report,
-            .settled = view.settled && follower_.following() && catalog.revision != 0,
-            .report = std::move(report),
-            .catalog = std::move(catalog),
-            .etcd_members = view.etcd_members,
-            .free_disk_bytes = unknown ? 0 : space.available,
-            .certificate_expiry = certificate_expiry_};
-  }
-
-  Catalog change(const CatalogChange& wanted) {
-    using Reply = std::pair<CatalogResult, Catalog>;
-    auto [result, catalog] = await<Reply>(8s, "the change is still under way", [&](const auto& deliver) {
-      follower_.submit(plan(wanted), [deliver](CatalogResult end, const IndexedCatalog* after) {
-        deliver({std::move(end), after != nullptr ? **after : Catalog()});
-      });
-      follower_loop_.wake();
+            .settled = view.settled && follower_.following() && catalog_->revision != 0,
+            .report = handlers_.report(),
+            .catalog = *catalog_,
+            .etcd_members = view.etcd_members});
     });
-    if (result.outcome == Outcome::kUnavailable) throw Unavailable("{}", result.reason);
-    if (result.outcome == Outcome::kRefused) throw Error("{}", result.reason);
-    return std::move(catalog);
   }
 
-  asio::io_context& io_;
+  void change(const CatalogChange& wanted, std::function<void(CatalogResult, Catalog)> done) {
+    follower_.submit(plan(wanted), [done = std::move(done)](CatalogResult end, const IndexedCatalog* after) {
+      done(std::move(end), after != nullptr ? **after : Catalog());
+    });
+    follower_loop_->wake();
+  }
+
+  ControlMachine& machine_;
+  Loop& loop_ = machine_.loop();
   const ClusterFile cluster_;
-  const TlsIdentity tls_;
-  const int64_t certificate_expiry_ = tls_.enabled() ? tls_.expiry() : 0;
+  const bool has_credentials_ = !cluster_.credentials.empty();
   const LocalAccess access_;
   const Handlers handlers_;
   const std::shared_ptr<int> alive_ = std::make_shared<int>();
-  DataDirectory directory_;
-  IndexedCatalog catalog_;  ///< For `io`'s thread.
+  DataDirectory& directory_ = machine_.directory();
+  IndexedCatalog catalog_;  ///< For the loop.
   CatalogCopy copy_;        ///< For the others. Never behind `catalog_`.
   Guarded<DiskAge> disk_;
   Guarded<std::set<NodeId>> down_;
   std::atomic<bool> unsaved_ = false;
   std::atomic<bool> retired_ = false;  ///< `copy_` holds a catalog that this run of the node must not see.
   std::mutex save_mutex_;
-  const ControlClient peers_;
-  EtcdProcess etcd_;
-  EtcdGateway supervisors_gateway_;
-  EtcdGateway followers_gateway_;
+  const std::unique_ptr<EtcdServer> etcd_;
+  const std::unique_ptr<Etcd> supervisors_gateway_;
+  const std::unique_ptr<Etcd> followers_gateway_;
   EtcdSupervisor supervisor_;
   CatalogFollower follower_;
   // Each of these has threads, which use only what is above it.
-  BackgroundLoop saver_;
-  BackgroundLoop supervisor_loop_;
-  BackgroundLoop follower_loop_;
-  ControlService service_;
-  PageServer page_;
+  const std::unique_ptr<Repeater> saver_;
+  const std::unique_ptr<Repeater> supervisor_loop_;
+  const std::unique_ptr<Repeater> follower_loop_;
+  const std::shared_ptr<void> servers_;
 };
 
-ControlPlane::ControlPlane(asio::io_context& io, const ClusterFile& cluster, NodeId self,
-                           const Path& data_dir, const LocalAccess& access, Handlers handlers)
-    : state_(std::make_unique<State>(io, cluster, self, data_dir, access, std::move(handlers))) {}
+ControlPlane::ControlPlane(ControlMachine& machine, const ClusterFile& cluster, NodeId self,
+                           const LocalAccess& access, Handlers handlers)
+    : state_(std::make_unique<State>(machine, cluster, self, access, std::move(handlers))) {}
 
 ControlPlane::~ControlPlane() = default;
 

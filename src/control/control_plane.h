@@ -6,14 +6,14 @@
 #include <set>
 
 #include "control/catalog_result.h"
-#include "control/etcd/report.h"
+#include "control/control_machine.h"
 #include "control/local_access.h"
 #include "control/node_report.h"
 
 namespace seamgrid {
 
 /// A node's share of the control plane. It runs and heals the node's etcd member, keeps a copy of the catalog
-/// on disk, and answers the operator's commands. Use it from the thread that runs `io`, on which it also
+/// on disk, and answers the operator's commands. Use it on the machine's loop, on which it also
 /// calls back, never from inside one of its own methods. No method waits for etcd.
 class ControlPlane {
  public:
@@ -31,10 +31,9 @@ class ControlPlane {
   };
   using Done = std::function<void(const CatalogResult&)>;
 
-  /// Locks `data_dir`, and keeps its own files in `data_dir`/control. Throws `Error` if etcd isn't installed,
-  /// the directory belongs to another node or cluster, or it or a port is still in use after a wait.
-  ControlPlane(asio::io_context& io, const ClusterFile& cluster, NodeId self, const Path& data_dir,
-               const LocalAccess& access, Handlers handlers);
+  /// `machine` must outlive it. Throws `Error`.
+  ControlPlane(ControlMachine& machine, const ClusterFile& cluster, NodeId self, const LocalAccess& access,
+               Handlers handlers);
   ~ControlPlane();
 
   /// The local copy, which may be behind but never goes back. After a restart it is the copy last saved. With

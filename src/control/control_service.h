@@ -1,7 +1,6 @@
 #pragma once
 
 #include "control/control_client.h"
-#include "control/control_plane.h"
 
 namespace seamgrid {
 

@@ -1,22 +1,15 @@
 #include "control/data_directory.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
-
-#include <thread>
 
 #include "base/random.h"
 #include "catalog/record.h"
-#include "control/free_ports.h"
+#include "control/locked_directory.h"
 
 namespace seamgrid {
 namespace {
 
-using namespace std::chrono_literals;
-namespace fs = std::filesystem;
-
-constexpr const char* kForeignMark = "foreign";
+constexpr const char* kCatalogFile = "catalog";
 
 struct SavedCatalog {
   std::string cluster;
@@ -27,20 +20,11 @@ struct SavedCatalog {
   SG_FIELDS(cluster, node, catalog, known_nodes)
 };
 
-Fd lock_directory(const Path& directory) {
-  Fd lock = open_file(directory, O_RDONLY | O_DIRECTORY);
-  const Time deadline = Clock::now() + kPredecessorTimeout;
-  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (Clock::now() > deadline) throw Error("another node is using {}", directory.string());
-    std::this_thread::sleep_for(20ms);
-  }
-  return lock;
-}
-
-std::optional<SavedCatalog> read_saved(const Path& path) {
-  if (!fs::exists(path)) return std::nullopt;
+std::optional<SavedCatalog> read_saved(const Files& files) {
+  if (!files.exists(kCatalogFile)) return std::nullopt;
+  const Path path = files.path() / kCatalogFile;
   try {
-    return read_record<SavedCatalog>(text_of(read_file(path)));
+    return read_record<SavedCatalog>(text_of(files.read(kCatalogFile).view()));
   } catch (const UnreadableFormat& error) {
     throw Error("{}: {}", path.string(), error.what());
   } catch (const Error& error) {
@@ -52,15 +36,11 @@ std::optional<SavedCatalog> read_saved(const Path& path) {
 }  // namespace
 
 DataDirectory::DataDirectory(const Path& data_dir, const ClusterFile& cluster, NodeId self)
-    : path_(data_dir / "control"), cluster_(cluster.name), self_(self) {
-  make_directories(path_);
-  lock_ = lock_directory(data_dir);
-  for (const char* part : {"control", "journal", "models"}) {  // Version 1 left them open to all.
-    std::error_code absent;
-    fs::permissions(data_dir / part, fs::perms::owner_all, absent);
-  }
-  if (fs::exists(path_ / kForeignMark)) set_foreign_data_aside();
-  std::optional<SavedCatalog> saved = read_saved(path_ / "catalog");
+    : DataDirectory(std::make_unique<LockedDirectory>(data_dir), cluster, self) {}
+
+DataDirectory::DataDirectory(std::unique_ptr<Files> files, const ClusterFile& cluster, NodeId self)
+    : files_(std::move(files)), cluster_(cluster.name), self_(self) {
+  std::optional<SavedCatalog> saved = read_saved(*files_);
   if (saved && (saved->cluster != cluster.name || saved->node != self)) {
     throw Error(
         "{} belongs to node {} of cluster \"{}\", not to node {} of \"{}\"; give this node its own directory",
@@ -84,47 +64,20 @@ DataDirectory::DataDirectory(const Path& data_dir, const ClusterFile& cluster, N
   known_nodes_.assign(known.begin(), known.end());
 }
 
-Path DataDirectory::real_data_dir() const {
-  return fs::read_symlink(fmt::format("/proc/self/fd/{}", lock_.get()));
-}
-
 std::string DataDirectory::record_of(const Catalog& catalog) const {
   return write_record(std::tie(cluster_, self_, catalog, known_nodes_), catalog.version);
 }
 
-void DataDirectory::save(const std::string& record) const {
-  replace_file(path_ / "catalog", bytes_of(record));
-}
+void DataDirectory::save(const std::string& record) const { files_->replace(kCatalogFile, bytes_of(record)); }
 
 Path DataDirectory::keep_aside(const Catalog& catalog) const {
-  const Path name = "catalog.aside-" + random_name();
-  replace_file(path_ / name, bytes_of(record_of(catalog)));
-  return real_data_dir() / "control" / name;
+  const std::string name = "catalog.aside-" + random_name();
+  files_->replace(name, bytes_of(record_of(catalog)));
+  return files_->path() / name;
 }
 
 void DataDirectory::mark_foreign() const {
-  replace_file(path_ / kForeignMark, bytes_of("aside-" + random_name()));
-}
-
-// It may be interrupted, and then runs again.
-void DataDirectory::set_foreign_data_aside() const {
-  const Path name = Path(text_of(read_file(path_ / kForeignMark))).filename();
-  const Path aside = path_ / name;
-  const Path node = path_.parent_path();
-  make_directories(aside / "control");
-  if (fs::exists(node / "models")) {  // They stay too, since the folder may hold files that aren't ours.
-    fs::copy(
-        node / "models", aside / "models",
-        fs::copy_options::create_hard_links | fs::copy_options::skip_existing | fs::copy_options::recursive);
-  }
-  for (const char* part : {"journal", "control/etcd", "control/catalog"}) {
-    if (fs::exists(node / part)) fs::rename(node / part, aside / part);
-  }
-  for (const Path& changed : {aside / "control", aside, node, path_}) sync_directory(changed);
-  fs::remove(path_ / kForeignMark);
-  sync_directory(path_);
-  spdlog::warn("this directory held the data of another cluster of the same name; that is now in {}",
-               (real_data_dir() / "control" / name).string());
+  files_->replace(kForeignMark, bytes_of("aside-" + random_name()));
 }
 
 }  // namespace seamgrid

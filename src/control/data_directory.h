@@ -3,19 +3,19 @@
 #include <set>
 
 #include "catalog/catalog.h"
+#include "runtime/files.h"
 
 namespace seamgrid {
 
-/// The control plane's part of a node's directory. It holds the whole directory against other processes.
+/// The control plane's part of a node's directory.
 class DataDirectory {
  public:
-  /// Throws `Error` if the directory is in use, or is another node's.
+  /// In a `LockedDirectory`. Throws `Error` if the directory is in use, or is another node's.
   DataDirectory(const Path& data_dir, const ClusterFile& cluster, NodeId self);
+  DataDirectory(std::unique_ptr<Files> files, const ClusterFile& cluster, NodeId self);
 
-  /// Where the control plane's files go.
-  const Path& path() const { return path_; }
   /// The node's directory, as others can find it.
-  Path real_data_dir() const;
+  Path real_data_dir() const { return files_->path().parent_path(); }
 
   /// As last saved. If there was none, or it was damaged, it has only the cluster file's members. Call it
   /// once.
@@ -33,12 +33,9 @@ class DataDirectory {
   void mark_foreign() const;
 
  private:
-  void set_foreign_data_aside() const;
-
-  Path path_;
+  std::unique_ptr<Files> files_;
   std::string cluster_;
   NodeId self_;
-  Fd lock_;
   Catalog loaded_;
   std::set<NodeId> strangers_;
   std::vector<NodeId> known_nodes_;  ///< The cluster file's, and all that the disk knew at the start.

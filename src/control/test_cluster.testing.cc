@@ -40,17 +40,15 @@ void ControlTestCluster::start(NodeId id) {
 }
 
 void ControlTestCluster::start_here(NodeId id) {
-  planes_.emplace(id,
-                  std::make_unique<ControlPlane>(io_, file, id, data_dir(id), LocalAccess{},
-                                                 ControlPlane::Handlers{.report = [this] { return report; },
-                                                                        .on_restart_needed =
-                                                                            [this, id] {
-                                                                              planes_.erase(id);
-                                                                              start_here(id);
-                                                                            }}));
+  const auto restart = [this, id] {
+    planes_.erase(id);
+    start_here(id);
+  };
+  const ControlPlane::Handlers handlers{.report = [this] { return report; }, .on_restart_needed = restart};
+  planes_.emplace(id, std::make_unique<Node>(loop_, file, id, data_dir(id), handlers));
   DiskAge disk;  // There is no journal here, so no disk is ever found to be old.
   for (const Member& member : file.nodes) disk.compared_with.push_back(member.id);
-  planes_.at(id)->observe(disk, {});
+  planes_.at(id)->plane.observe(disk, {});
 }
 
 void ControlTestCluster::start_all() {
@@ -90,7 +88,7 @@ bool ControlTestCluster::wait_until_running_nodes_are_healthy() const {
 CatalogResult ControlTestCluster::call(NodeId id,
                                        const std::function<void(ControlPlane&, ControlPlane::Done)>& call) {
   const auto result = std::make_shared<std::promise<CatalogResult>>();
-  on_io([&] { call(*planes_.at(id), [result](const CatalogResult& end) { result->set_value(end); }); });
+  on_io([&] { call(planes_.at(id)->plane, [result](const CatalogResult& end) { result->set_value(end); }); });
   return result->get_future().get();
 }
 
@@ -110,7 +108,7 @@ Catalog ControlTestCluster::catalog(NodeId id) {
     if (Clock::now() > deadline) throw Error("node {} can't read the catalog", id);
   }
   Catalog copy;
-  on_io([&] { copy = planes_.at(id)->catalog(); });
+  on_io([&] { copy = planes_.at(id)->plane.catalog(); });
   return copy;
 }
 

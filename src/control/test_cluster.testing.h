@@ -5,6 +5,8 @@
 
 #include "control/cluster_status.h"
 #include "control/control_plane.h"
+#include "control/local_control_machine.h"
+#include "system/io_loop.h"
 
 namespace seamgrid {
 
@@ -40,11 +42,21 @@ class ControlTestCluster {
   NodeReport report;  ///< What every node reports. Set it before they start.
 
  private:
+  struct Node {
+    Node(Loop& loop, const ClusterFile& file, NodeId id, const Path& data_dir,
+         ControlPlane::Handlers handlers)
+        : machine(loop, file, id, data_dir, {}), plane(machine, file, id, {}, std::move(handlers)) {}
+
+    LocalControlMachine machine;
+    ControlPlane plane;
+  };
+
   void on_io(const std::function<void()>& work);
   void start_here(NodeId id);
 
   asio::io_context io_;
-  std::map<NodeId, std::unique_ptr<ControlPlane>> planes_;
+  IoLoop loop_{io_};
+  std::map<NodeId, std::unique_ptr<Node>> planes_;
   std::thread thread_;
 };
 

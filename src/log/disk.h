@@ -48,7 +48,7 @@ class Disk {
   virtual void remove(uint64_t segment) = 0;
 };
 
-/// Runs a function on the node's thread, as `asio::post` does. It is called from other threads.
+/// Runs a function on the node's thread, as `Loop::post` does. It is called from other threads.
 using Post = std::function<void(std::function<void()>)>;
 
 /// Segments in `directory`, which is created if need be, served by threads of their own. Throws `Error`.

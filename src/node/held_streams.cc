@@ -40,8 +40,8 @@ constexpr uint32_t kTicksToExpiry = 100;
 
 }  // namespace
 
-HeldStreams::HeldStreams(ReadyModels& models, const Limits& limits, Handlers handlers)
-    : models_(models), handlers_(std::move(handlers)), admission_(limits) {}
+HeldStreams::HeldStreams(const Loop& loop, ReadyModels& models, const Limits& limits, Handlers handlers)
+    : loop_(loop), models_(models), handlers_(std::move(handlers)), admission_(limits) {}
 
 void HeldStreams::place(const StreamRecord& record, const Bounds& user_bounds) {
   admission_.add(record, user_bounds);
@@ -50,7 +50,7 @@ void HeldStreams::place(const StreamRecord& record, const Bounds& user_bounds) {
     stream->record = record;
     return;
   }
-  stream = std::make_shared<HeldStream>(HeldStream{.record = record, .last_used = Clock::now()});
+  stream = std::make_shared<HeldStream>(HeldStream{.record = record, .last_used = loop_.now()});
   if (record.temporary) temporary_.insert(record.id);
   want_model(*stream);
 }
@@ -130,7 +130,7 @@ std::optional<roundlog::Refused> HeldStreams::admit(StreamId id, const RoundBatc
     // The log tells of the change only after the whole message, which may hold many batches.
     stream.view.end = batch.extent.end();
     stream.view.held_bytes += batch.defects.size() + roundlog::kEntryOverhead;
-    account(stream, Clock::now());
+    account(stream, loop_.now());
     return std::nullopt;
   }
   return refuse(stream, std::move(*reached));
@@ -228,7 +228,7 @@ void HeldStreams::on_loaded(const std::string& model_id, const std::shared_ptr<c
   if (!model) {
     wanted.loading = false;
     wanted.retry_wait = kRetry.after(wanted.retry_wait);
-    wanted.retry_at = Clock::now() + wanted.retry_wait;
+    wanted.retry_at = loop_.now() + wanted.retry_wait;
     return;
   }
   for (const StreamId id : wanted.streams) activate(*streams_.at(id), model);
@@ -241,7 +241,7 @@ void HeldStreams::activate(HeldStream& stream, std::shared_ptr<const ReadyModel>
   stream.model_bytes = stream.model->model.bytes().size();
   admission_.set_model_bytes(stream.record.id, stream.model_bytes);
   active_.insert(stream.record.id);
-  account(stream, Clock::now());
+  account(stream, loop_.now());
 }
 
 void HeldStreams::account(const HeldStream& stream, Time now) {

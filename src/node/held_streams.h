@@ -55,7 +55,7 @@ class HeldStreams {
     std::function<void(const HeldStream&)> on_expired;
   };
 
-  HeldStreams(ReadyModels& models, const Limits& limits, Handlers handlers);
+  HeldStreams(const Loop& loop, ReadyModels& models, const Limits& limits, Handlers handlers);
 
   /// Adds the stream or updates its record. A new one's model is brought to this node's disk.
   void place(const StreamRecord& record, const Bounds& user_bounds);
@@ -101,6 +101,7 @@ class HeldStreams {
   void activate(HeldStream& stream, std::shared_ptr<const ReadyModel> model);
   void account(const HeldStream& stream, Time now);
 
+  const Loop& loop_;
   ReadyModels& models_;
   const Handlers handlers_;
   Admission admission_;

@@ -1,41 +1,38 @@
 #pragma once
 
-// What the machine has room for.
-
-#include <asio/thread_pool.hpp>
-#include <functional>
-
-#include "base/file.h"
-
-namespace asio {
-class io_context;
-}
+#include "control/control_machine.h"
+#include "log/disk.h"
+#include "pool/pool.h"
+#include "runtime/network.h"
 
 namespace seamgrid {
 
-/// The most connections that a node keeps. They get at most half of the process's descriptors, so that the
-/// journal, the units and the links to other nodes always find one.
-size_t most_connections();
-
-/// Measures a disk's free space on a thread of its own, since a sick disk may block the call.
-class DiskGauge {
+/// All that a node needs of the world, for one run. `LocalMachine` is the real one, and sim/machine has the
+/// other.
+class Machine {
  public:
-  /// Left for etcd's log and snapshots, and the journal's spare segments.
-  static constexpr uint64_t kReserveBytes = uint64_t{512} << 20;
+  virtual ~Machine() = default;
 
-  /// `on_free` gets the free bytes beyond the reserve, on the thread that runs `io`.
-  DiskGauge(asio::io_context& io, Path directory, std::function<void(uint64_t)> on_free)
-      : io_(io), directory_(std::move(directory)), on_free_(std::move(on_free)) {}
+  /// It has the loop and the threads too.
+  virtual ControlMachine& control() = 0;
+  /// From now on the loop's turns start at least this far apart. See `TurnClock`.
+  virtual void set_least_period(Duration period) = 0;
 
-  /// Starts a measurement, unless one is under way.
-  void measure();
+  virtual Network& network() = 0;
+  /// For `LenderAddress`.
+  virtual TlsContext tls() const = 0;
+  /// On the node's own port, until the result is dropped. Throws `Error` if that can't be had.
+  virtual std::shared_ptr<void> listen(Listener::OnAccept on_accept) = 0;
+  virtual size_t most_connections() const = 0;
 
- private:
-  asio::io_context& io_;
-  const Path directory_;
-  const std::function<void(uint64_t)> on_free_;
-  bool measuring_ = false;
-  asio::thread_pool thread_{1};
+  virtual std::unique_ptr<roundlog::Disk> open_journal() = 0;
+  virtual std::unique_ptr<Files> open_models() = 0;
+  /// Blocks. Nothing if it can't be told.
+  virtual std::optional<uint64_t> free_disk_bytes() const = 0;
+
+  virtual std::unique_ptr<Pool> start_pool() = 0;
+  /// Of the node's own process.
+  virtual double cpu_seconds() const = 0;
 };
 
 }  // namespace seamgrid

@@ -19,11 +19,10 @@ bool is_model_id(std::string_view id) {
 
 /// Whether this file is a model, or the start of one whose saving was cut short. Its name alone doesn't tell,
 /// since other programs name files by their hashes too.
-bool is_ours(const std::filesystem::directory_entry& file) {
-  const std::string name = file.path().filename();
+bool is_ours(const Files& files, const std::string& name) {
   const std::string id = name.substr(0, kDigits);
-  if (!is_model_id(id) || file.is_symlink() || !file.is_regular_file()) return false;
-  const Blob bytes = map_file(file.path());
+  if (!is_model_id(id)) return false;
+  const Blob bytes = files.map(name);
   return text_of(bytes.view()).starts_with({kModelMagic.data(), kModelMagic.size()}) &&
          (name == id || content_id(bytes.view()) != id);
 }
@@ -40,32 +39,25 @@ void check_model_id(std::string_view id) {
     throw Error("a model's name must be its SHA-256, in {} lower-case hexadecimal digits", kDigits);
 }
 
-ModelFiles::ModelFiles(Path directory) : directory_(std::move(directory)) {
-  std::filesystem::create_directories(directory_);
-  // A killed process may have left names that can be read now, but wouldn't survive a power loss.
-  sync_directory(directory_);
-  sync_directory(directory_.parent_path());
-}
-
 void ModelFiles::save(const std::string& id, const Model& model) {
-  const Path path = use(id);
+  note_use(id);
   const std::lock_guard lock(writing_);
-  replace_file(path, model.bytes().view());
+  files_->replace(id, model.bytes().view());
 }
 
 void ModelFiles::restore(const std::string& id, const Model& model) {
   spdlog::warn("the file of model {} has been removed; saving it again", id);
-  make_directories(directory_);
+  files_->make_directory();
   save(id, model);
 }
 
 std::optional<Model> ModelFiles::load(const std::string& id) {
-  const Path path = use(id);
-  if (std::error_code unreadable; !std::filesystem::exists(path, unreadable)) return std::nullopt;
+  note_use(id);
   try {
-    return checked_model(id, Blob(read_file(path)));
+    if (!files_->exists(id)) return std::nullopt;
+    return checked_model(id, files_->read(id));
   } catch (const Error& error) {
-    spdlog::warn("ignoring {}: {}", path.string(), error.what());
+    spdlog::warn("ignoring {}: {}", (files_->path() / id).string(), error.what());
     return std::nullopt;
   }
 }
@@ -74,23 +66,20 @@ void ModelFiles::remove_unused(const std::set<std::string>& in_use, Time idle_si
   if (idle_since < started_) return;
   const std::scoped_lock lock(writing_, mutex_);
   std::erase_if(last_used_, [&](const auto& entry) { return entry.second <= idle_since; });
-  for (const auto& file : std::filesystem::directory_iterator(directory_)) {
-    const std::string id = file.path().filename();
-    if (!in_use.contains(id) && !last_used_.contains(id) && is_ours(file))
-      std::filesystem::remove(file.path());
+  for (const std::string& name : files_->names()) {
+    if (!in_use.contains(name) && !last_used_.contains(name) && is_ours(*files_, name)) files_->remove(name);
   }
 }
 
 std::set<std::string> ModelFiles::missing(std::set<std::string> ids) const {
-  std::erase_if(ids, [&](const std::string& id) { return std::filesystem::exists(directory_ / id); });
+  std::erase_if(ids, [&](const std::string& id) { return files_->exists(id); });
   return ids;
 }
 
-Path ModelFiles::use(const std::string& id) {
+void ModelFiles::note_use(const std::string& id) {
   check_model_id(id);
   const std::lock_guard lock(mutex_);
-  last_used_[id] = Clock::now();
-  return directory_ / id;
+  last_used_[id] = clock_.now();
 }
 
 }  // namespace seamgrid

@@ -6,9 +6,9 @@
 #include <set>
 #include <string>
 
-#include "base/clock.h"
-#include "base/file.h"
 #include "model/model.h"
+#include "runtime/files.h"
+#include "runtime/loop.h"
 
 namespace seamgrid {
 
@@ -21,7 +21,7 @@ Model checked_model(const std::string& id, const Blob& bytes);
 /// come from any thread.
 class ModelFiles {
  public:
-  explicit ModelFiles(Path directory);
+  ModelFiles(const Loop& clock, std::unique_ptr<Files> files) : clock_(clock), files_(std::move(files)) {}
 
   /// Saves it durably.
   void save(const std::string& id, const Model& model);
@@ -36,11 +36,11 @@ class ModelFiles {
   std::set<std::string> missing(std::set<std::string> ids) const;
 
  private:
-  /// Notes the use, and returns the model's path.
-  Path use(const std::string& id);
+  void note_use(const std::string& id);
 
-  const Path directory_;
-  const Time started_ = Clock::now();
+  const Loop& clock_;
+  const std::unique_ptr<Files> files_;
+  const Time started_ = clock_.now();
   std::mutex writing_;                     ///< Held while the directory changes.
   std::mutex mutex_;                       ///< Guards `last_used_`.
   std::map<std::string, Time> last_used_;  ///< A model that isn't here hasn't been used lately.

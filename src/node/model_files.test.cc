@@ -5,6 +5,8 @@
 #include "base/error.h"
 #include "model/compile.h"
 #include "model/fixtures.testing.h"
+#include "system/asio_loop.h"
+#include "system/directory.h"
 
 namespace seamgrid {
 namespace {
@@ -15,11 +17,13 @@ struct ModelFilesTest : testing::Test {
   const TemporaryDirectory directory;
   const Model model = compile_model(surface_code_dem(), "test");
   const std::string id = model.id();
-  ModelFiles files{directory.path()};
+  AsioLoop clock;
+  ModelFiles files{clock, std::make_unique<Directory>(directory.path())};
 };
 
 TEST_F(ModelFilesTest, ADamagedFileCountsAsAbsent) {
-  EXPECT_EQ(ModelFiles(directory.path()).load(id)->bytes(), model.bytes());
+  EXPECT_EQ(ModelFiles(clock, std::make_unique<Directory>(directory.path())).load(id)->bytes(),
+            model.bytes());
   Bytes bytes = read_file(directory.path() / id);
   bytes[bytes.size() / 2] ^= 1;
   replace_file(directory.path() / id, bytes);

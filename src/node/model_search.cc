@@ -2,19 +2,37 @@
 
 namespace seamgrid {
 
-std::optional<Blob> ModelSearch::fetch(StreamId stream, std::vector<Holder> holders) const {
-  // A node that was silent and is still lively may only have a poor link.
-  for (const Duration timeout : {timeout_, kHangUpAfter}) {
-    for (Holder& holder : std::exchange(holders, {})) {
-      if (!lively_.get().contains(holder.hello.to)) continue;
-      const Time start = Clock::now();
-      const wire::Response response =
-          ask_once(holder.address, tls_, holder.hello, wire::GetModel{stream}, kTransferTimeout, timeout);
-      if (response.outcome == wire::Response::Outcome::kDone) return response.model;
-      if (Clock::now() - start >= timeout) holders.push_back(std::move(holder));
-    }
-  }
-  return std::nullopt;
+void ModelSearch::fetch(StreamId stream, const std::vector<Holder>& holders, Done done) {
+  const auto fetch = fetches_.emplace(fetches_.end());
+  fetch->stream = stream;
+  fetch->done = std::move(done);
+  for (const Holder& holder : holders) fetch->attempts.push_back({holder});
+  ask_next(fetch);
+}
+
+void ModelSearch::ask_next(Fetches::iterator fetch) {
+  std::deque<Attempt>& attempts = fetch->attempts;
+  while (!attempts.empty() && !is_lively_(attempts.front().holder.hello.to)) attempts.pop_front();
+  if (attempts.empty()) return finish(fetch, std::nullopt);
+  const Attempt attempt = attempts.front();
+  attempts.pop_front();
+  const auto on_response = [this, fetch, attempt, start = loop_.now()](const wire::Response& response) {
+    if (response.outcome == wire::Response::Outcome::kDone) return finish(fetch, response.model);
+    // A node that was silent and is still lively may only have a poor link.
+    if (!attempt.is_last && loop_.now() - start >= timeout_)
+      fetch->attempts.push_back({attempt.holder, true});
+    ask_next(fetch);
+  };
+  const ModelTransfer::Options options{.address = attempt.holder.address,
+                                       .hello = attempt.holder.hello,
+                                       .silence = attempt.is_last ? kHangUpAfter : timeout_};
+  fetch->transfer.emplace(loop_, network_, options, wire::GetModel{fetch->stream}, on_response);
+}
+
+void ModelSearch::finish(Fetches::iterator fetch, std::optional<Blob> model) {
+  const Done done = std::move(fetch->done);
+  fetches_.erase(fetch);
+  done(std::move(model));
 }
 
 }  // namespace seamgrid

@@ -1,33 +1,51 @@
 #pragma once
 
-#include <set>
+#include <deque>
+#include <list>
 
-#include "base/background_loop.h"
 #include "protocol/node_link.h"
 
 namespace seamgrid {
 
-/// Fetches models from other nodes, for any number of threads. A replica holds back a stream's rounds until
-/// it has the model, so a node that falls silent, even in mid-answer, must cost little.
+/// Fetches models from other nodes. A replica holds back a stream's rounds until it has the model, so a node
+/// that falls silent, even in mid-answer, must cost little.
 class ModelSearch {
  public:
   struct Holder {
     Address address;
     wire::Hello hello;
   };
+  using Done = std::function<void(std::optional<Blob>)>;
 
-  /// A node that is silent for `timeout` is left for the next.
-  ModelSearch(TlsContext tls, Duration timeout) : tls_(std::move(tls)), timeout_(timeout) {}
+  /// Only nodes that are lively at their turn are asked. One that is silent for `timeout` is left for the
+  /// next.
+  ModelSearch(Loop& loop, Network& network, Duration timeout, std::function<bool(NodeId)> is_lively)
+      : loop_(loop), network_(network), timeout_(timeout), is_lively_(std::move(is_lively)) {}
 
-  /// Only these are asked from now on, by the fetches under way too.
-  void set_lively(std::set<NodeId> nodes) { lively_.set(std::move(nodes)); }
-  /// Asks each in turn, and then with a longer timeout those that it left. Blocks.
-  std::optional<Blob> fetch(StreamId stream, std::vector<Holder> holders) const;
+  /// Asks each in turn, and then with a longer timeout those that it left. It may call `done` at once.
+  void fetch(StreamId stream, const std::vector<Holder>& holders, Done done);
 
  private:
-  const TlsContext tls_;
+  struct Attempt {
+    Holder holder;
+    bool is_last = false;  ///< For this holder.
+  };
+  struct Fetch {
+    StreamId stream = 0;
+    std::deque<Attempt> attempts;
+    Done done;
+    std::optional<ModelTransfer> transfer;
+  };
+  using Fetches = std::list<Fetch>;
+
+  void ask_next(Fetches::iterator fetch);
+  void finish(Fetches::iterator fetch, std::optional<Blob> model);
+
+  Loop& loop_;
+  Network& network_;
   const Duration timeout_;
-  Guarded<std::set<NodeId>> lively_;
+  const std::function<bool(NodeId)> is_lively_;
+  Fetches fetches_;
 };
 
 }  // namespace seamgrid

@@ -3,9 +3,11 @@
 #include <gtest/gtest.h>
 
 #include <asio/io_context.hpp>
+#include <set>
 #include <thread>
 
 #include "protocol/frames.h"
+#include "system/asio_loop.h"
 
 namespace seamgrid {
 namespace {
@@ -60,19 +62,39 @@ class FakeHolder {
   std::jthread thread_;
 };
 
+struct Searcher {
+  explicit Searcher(Duration timeout)
+      : search(loop, network, timeout, [this](NodeId node) { return lively.contains(node); }) {}
+
+  std::optional<Blob> fetch(const std::vector<ModelSearch::Holder>& holders) {
+    std::optional<Blob> result;
+    search.fetch(1, holders, [&](std::optional<Blob> model) {
+      result = std::move(model);
+      loop.post([&] { loop.stop(); });
+    });
+    loop.run();
+    return result;
+  }
+
+  AsioLoop loop;
+  TcpNetwork network{loop.io(), nullptr};
+  std::set<NodeId> lively;
+  ModelSearch search;
+};
+
 TEST(ModelSearch, LeavesANodeThatStopsInMidAnswerAndSkipsOneThatIsNotLively) {
   FakeHolder stopping(0, FakeHolder::Habit::kStopsAfterOnePiece);
   FakeHolder slow(1, FakeHolder::Habit::kAnswersAfterManyPings);
-  ModelSearch search(nullptr, 2s);
-  search.set_lively({0, 1});
+  Searcher search(2s);
+  search.lively = {0, 1};
   const auto fetches = [&] {
-    const Blob model = search.fetch(1, {stopping.holder(), slow.holder()}).value_or(Blob());
+    const Blob model = search.fetch({stopping.holder(), slow.holder()}).value_or(Blob());
     return std::ranges::equal(model.view(), Bytes{1, 2});
   };
   ASSERT_TRUE(fetches());
   EXPECT_EQ(stopping.requests, 1);
   EXPECT_LT(stopping.pings, 100) << "it waited for the whole transfer's timeout";
-  search.set_lively({1});
+  search.lively = {1};
   ASSERT_TRUE(fetches());
   EXPECT_EQ(stopping.requests, 1);
   EXPECT_EQ(slow.requests, 2);
@@ -80,9 +102,9 @@ TEST(ModelSearch, LeavesANodeThatStopsInMidAnswerAndSkipsOneThatIsNotLively) {
 
 TEST(ModelSearch, AsksALivelyNodeAgainIfItWasSilent) {
   FakeHolder poor(0, FakeHolder::Habit::kIgnoresOneRequest);
-  ModelSearch search(nullptr, kBriefTimeout);
-  search.set_lively({0});
-  EXPECT_TRUE(search.fetch(1, {poor.holder()}));
+  Searcher search(kBriefTimeout);
+  search.lively = {0};
+  EXPECT_TRUE(search.fetch({poor.holder()}));
   EXPECT_EQ(poor.requests, 2);
 }
 

@@ -1,11 +1,6 @@
 #include "node/node.h"
 
-#include <asio/io_context.hpp>
-#include <asio/post.hpp>
-#include <asio/steady_timer.hpp>
-
-#include "control/credentials.h"
-#include "node/machine.h"
+#include "node/disk_gauge.h"
 #include "node/peers.h"
 #include "node/session.h"
 #include "protocol/placement.h"
@@ -21,30 +16,24 @@ constexpr uint64_t kTicksPerSlowTick = 10;
 constexpr uint64_t kTicksPerDiskGauge = 50;
 constexpr uint64_t kTicksPerCleaning = 500;
 
-Address listen_address(const Member& member) { return {listen_host(member), member.port}; }
-
-double own_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
-
 }  // namespace
 
 class Node::State final : roundlog::Host {
  public:
-  State(AsioLoop& loop, asio::io_context& io, NodeOptions options)
-      : loop_(loop),
-        io_(io),
+  State(Machine& machine, NodeOptions options)
+      : machine_(machine),
         options_(std::move(options)),
-        tls_(node_tls(options_.cluster, options_.id)),
-        control_(io, options_.cluster, options_.id, options_.data_dir, options_.access,
+        control_(machine.control(), options_.cluster, options_.id, options_.access,
                  {.on_change = [this](const std::vector<StreamId>& changed) { on_catalog(changed); },
                   .report = [this] { return report(); },
                   .on_disk_current = [this] { log_.forget_old_disk(); },
                   .on_losses_accepted = [this] { log_.accept_losses(); },
                   .on_restart_needed = [] { throw RestartNeeded(); }}),
-        pool_(io, options_.pool),
-        models_(io, pool_, options_.data_dir / "models"),
-        peers_(io, options_.cluster.name, options_.id, tls_),
+        pool_(machine.start_pool()),
+        models_(loop_, machine.control().threads(), *pool_, machine.open_models()),
+        peers_(loop_, machine.network(), options_.cluster.name, options_.id, machine.tls()),
         streams_(
-            models_, options_.cluster.limits,
+            loop_, models_, options_.cluster.limits,
             {.source_of_model = [this](const StreamRecord& stream) { return peers_.source_of_model(stream); },
              .on_ready = [this] { on_models_ready(); },
              .on_expired =
@@ -52,22 +41,18 @@ class Node::State final : roundlog::Host {
                    control_.delete_stream(
                        stream.record.id, [](const CatalogResult&) {}, stream.view.committed.round);
                  }}),
-        disk_(roundlog::open_file_disk(options_.data_dir / "journal", std::bind_front(&Loop::post, &loop))),
-        log_({.self = options_.id,
-              .run = roundlog::fresh_identity(),
-              .seal_after = from_seconds(options_.cluster.limits.seal_after_s),
-              .had_streams = !control_.catalog().streams.empty()},
-             *disk_, *this),
+        disk_(machine.open_journal()),
+        log_(log_options(), *disk_, *this),
         moves_(options_.id, {.has_model = std::bind_front(&HeldStreams::has_model, &streams_),
                              .is_down = std::bind_front(&Peers::is_down, &peers_),
                              .in_force = std::bind_front(&roundlog::Service::placement_version, &log_),
                              .place = std::bind_front(&roundlog::Service::place, &log_)}),
-        parts_{loop,
+        parts_{loop_,
                options_.cluster,
                options_.id,
                control_,
                log_,
-               pool_,
+               *pool_,
                models_,
                peers_,
                streams_,
@@ -76,18 +61,27 @@ class Node::State final : roundlog::Host {
                [this] { refresh_catalog(); },
                [this] { return cpu_seconds(); },
                catalog_was_current_},
-        listener_(io, listen_address(options_.cluster.node(options_.id)), tls_,
-                  [this](std::shared_ptr<Connection> connection) { accept(std::move(connection)); }),
-        disk_gauge_(io, options_.data_dir,
+        listener_(machine.listen(
+            [this](std::shared_ptr<Connection> connection) { accept(std::move(connection)); })),
+        disk_gauge_(machine,
                     [this](uint64_t free) { streams_.set_disk_room(free + log_.status().journal_bytes); }),
-        timer_(io) {
+        timer_(loop_.make_timer([this] { tick(); })) {
     on_catalog(all_streams());
     refresh_catalog();
     tick();
   }
 
  private:
-  Time now() const override { return Clock::now(); }
+  roundlog::ServiceOptions log_options() const {
+    roundlog::ServiceOptions log = options_.log;
+    log.self = options_.id;
+    log.run = loop_.random();
+    log.seal_after = from_seconds(options_.cluster.limits.seal_after_s);
+    log.had_streams = !control_.catalog().streams.empty();
+    return log;
+  }
+
+  Time now() const override { return loop_.now(); }
 
   void send_to_client(roundlog::ClientId client, const roundlog::Reply& reply) override {
     if (const auto found = sessions_.find(client); found != sessions_.end())
@@ -122,7 +116,7 @@ class Node::State final : roundlog::Host {
   }
 
   void on_disk_failure(const std::string& reason) override {
-    asio::post(io_, [reason] { throw Error("the journal's disk has failed: {}", reason); });
+    loop_.post([reason] { throw Error("the journal's disk has failed: {}", reason); });
   }
 
   void accept(std::shared_ptr<Connection> connection) {
@@ -165,14 +159,14 @@ class Node::State final : roundlog::Host {
     if (catalog.members != members_) {
       members_ = catalog.members;
       peers_.set_members(members_);
-      pool_.borrow_from(peers_.lenders());
+      pool_->borrow_from(peers_.lenders());
       for_sessions(&Session::on_members_changed);
     }
     if (catalog.users != users_) {
       users_ = catalog.users;
       for (const auto& [name, user] : users_) {
         const UserLimits limits = catalog.limits_of(name, options_.cluster.limits.user);
-        pool_.set_share(owner_of(name), {limits.weight, limits.cores});
+        pool_->set_share(owner_of(name), {limits.weight, limits.cores});
       }
       for_sessions(&Session::on_users_changed);
       for (const StreamId id : all_streams()) follow_catalog(id);  // Their bounds may have changed.
@@ -220,7 +214,7 @@ class Node::State final : roundlog::Host {
   }
 
   void tick() {
-    const Time now = Clock::now();
+    const Time now = loop_.now();
     ticks_++;
     log_.tick();
     peers_.tick(now);
@@ -229,17 +223,14 @@ class Node::State final : roundlog::Host {
       for (const auto& [id, session] : sessions_) session->tick(now);
       std::erase_if(sessions_, [](const auto& entry) { return entry.second->closed(); });
       streams_.tick(now);
-      loop_.set_least_period(turn_clock_.period(now));
+      machine_.set_least_period(turn_clock_.period(now));
       moves_.review(now);
       inform_control_plane();
     }
     if (ticks_ % kTicksPerDiskGauge == 1) disk_gauge_.measure();
     if (ticks_ % kTicksPerCleaning == 0 && catalog_was_current_)
       models_.clean(streams_.model_ids(), now, std::bind_front(&HeldStreams::on_model_lost, &streams_));
-    timer_.expires_after(kTick);
-    timer_.async_wait([this](std::error_code cancelled) {
-      if (!cancelled) tick();
-    });
+    timer_->set(loop_.now() + kTick);
   }
 
   void inform_control_plane() {
@@ -252,7 +243,7 @@ class Node::State final : roundlog::Host {
   }
 
   double cpu_seconds() const {
-    return own_cpu_seconds() + pool_.unit_cpu_seconds() + control_.etcd_cpu_seconds();
+    return machine_.cpu_seconds() + pool_->unit_cpu_seconds() + control_.etcd_cpu_seconds();
   }
 
   std::set<StreamId> nameless_streams() const {
@@ -268,14 +259,14 @@ class Node::State final : roundlog::Host {
     const roundlog::ServiceStatus log = log_.status(nameless);
     NodeReport report{.streams_catching_up = log.streams_catching_up,
                       .trouble = log.trouble,
-                      .unit_pids = pool_.unit_pids(),
+                      .unit_pids = pool_->unit_pids(),
                       .cpu_seconds = cpu_seconds(),
                       .journal_bytes = log.journal_bytes,
                       .rounds_saved = log.rounds_saved,
                       .rounds_decoded = traffic_.rounds_decoded,
                       .streams_in_doubt = log.streams_in_doubt};
     report.nameless_streams.assign(nameless.begin(), nameless.end());
-    const PoolStats units = pool_.stats();
+    const PoolStats units = pool_->stats();
     if (report.trouble.empty()) report.trouble = units.trouble;
     report.counters = {
         {"bytes_from_clients", traffic_.bytes_from_clients}, {"bytes_of_rounds_saved", log.bytes_saved},
@@ -290,12 +281,11 @@ class Node::State final : roundlog::Host {
     return report;
   }
 
-  AsioLoop& loop_;
-  asio::io_context& io_;
+  Machine& machine_;
+  Loop& loop_ = machine_.control().loop();
   const NodeOptions options_;
-  const TlsContext tls_;
-  ControlPlane control_;  // It locks the data directory, so it comes before all that uses it.
-  Pool pool_;
+  ControlPlane control_;
+  const std::unique_ptr<Pool> pool_;
   ReadyModels models_;
   Peers peers_;
   HeldStreams streams_;
@@ -306,10 +296,10 @@ class Node::State final : roundlog::Host {
   TurnClock turn_clock_{16'000};
   const Parts parts_;
   std::unordered_map<roundlog::ClientId, std::shared_ptr<Session>> sessions_;
-  Listener listener_;
+  const std::shared_ptr<void> listener_;
   DiskGauge disk_gauge_;
-  asio::steady_timer timer_;
-  const size_t most_sessions_ = most_connections();
+  const std::unique_ptr<Timer> timer_;
+  const size_t most_sessions_ = machine_.most_connections();
 
   roundlog::ClientId last_session_ = 0;
   uint64_t ticks_ = 0;
@@ -320,8 +310,8 @@ class Node::State final : roundlog::Host {
   bool catalog_was_current_ = false;
 };
 
-Node::Node(AsioLoop& loop, NodeOptions options)
-    : state_(std::make_unique<State>(loop, loop.io(), std::move(options))) {}
+Node::Node(Machine& machine, NodeOptions options)
+    : state_(std::make_unique<State>(machine, std::move(options))) {}
 
 Node::~Node() = default;
 

@@ -16,7 +16,8 @@ void Peers::set_members(const std::map<NodeId, Member>& members) {
   for (const auto& [id, member] : members) {
     if (id == self_) continue;
     links_.try_emplace(id, network_, member.address(), wire::Hello{cluster_name_, id, self_},
-                       NodeLink::Handlers{std::bind_front(&Peers::receive, this, id)});
+                       NodeLink::Handlers{.on_message = std::bind_front(&Peers::receive, this, id),
+                                          .now = [this] { return loop_.now(); }});
   }
 }
 
@@ -32,7 +33,7 @@ void Peers::send_unless_behind(NodeId node, const Message& message) {
 void Peers::send(NodeId node, const roundlog::PeerMessage& message) { send_unless_behind(node, message); }
 
 void Peers::relay(const wire::Relay& relay, std::function<void(const wire::Relayed&)> on_reply) {
-  relaying_[relay.request.stream] = {Clock::now() + 2s, std::move(on_reply)};
+  relaying_[relay.request.stream] = {loop_.now() + 2s, std::move(on_reply)};
   send_unless_behind(relay.to, relay.request);
 }
 
@@ -44,12 +45,12 @@ void Peers::receive(NodeId from, wire::FromNode& message) {
 
 void Peers::tick(Time now) {
   std::erase_if(relaying_, [&](const auto& entry) { return entry.second.until <= now; });
-  std::set<NodeId> lively;
-  for (auto& [id, link] : links_) {
-    link.tick(now);
-    if (link.is_lively(now)) lively.insert(id);
-  }
-  search_->set_lively(std::move(lively));
+  for (auto& [id, link] : links_) link.tick(now);
+}
+
+bool Peers::is_lively(NodeId node) const {
+  const auto link = links_.find(node);
+  return link != links_.end() && link->second.is_lively(loop_.now());
 }
 
 bool Peers::is_down(NodeId node) const {
@@ -71,7 +72,7 @@ std::vector<LenderAddress> Peers::lenders() const {
   return lenders;
 }
 
-ReadyModels::Source Peers::source_of_model(const StreamRecord& record) const {
+ReadyModels::Source Peers::source_of_model(const StreamRecord& record) {
   std::vector<NodeId> ids{self_};
   for (const auto& [id, link] : links_) {
     if (!is_down(id)) ids.push_back(id);
@@ -83,7 +84,7 @@ ReadyModels::Source Peers::source_of_model(const StreamRecord& record) const {
   std::vector<ModelSearch::Holder> holders;
   holders.reserve(ids.size());
   for (const NodeId id : ids) holders.push_back({links_.at(id).address(), {cluster_name_, id, self_}});
-  return std::bind_front(&ModelSearch::fetch, search_, record.id, std::move(holders));
+  return std::bind_front(&ModelSearch::fetch, &search_, record.id, std::move(holders));
 }
 
 }  // namespace seamgrid

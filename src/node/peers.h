@@ -3,7 +3,6 @@
 #include "node/model_search.h"
 #include "node/ready_models.h"
 #include "protocol/node_link.h"
-#include "system/asio_loop.h"
 
 namespace seamgrid {
 
@@ -11,8 +10,12 @@ namespace seamgrid {
 /// node's own.
 class Peers {
  public:
-  Peers(asio::io_context& io, std::string cluster_name, NodeId self, TlsContext tls)
-      : network_(io, tls), cluster_name_(std::move(cluster_name)), self_(self), tls_(std::move(tls)) {}
+  Peers(Loop& loop, Network& network, std::string cluster_name, NodeId self, TlsContext tls)
+      : loop_(loop),
+        network_(network),
+        cluster_name_(std::move(cluster_name)),
+        self_(self),
+        tls_(std::move(tls)) {}
 
   void set_members(const std::map<NodeId, Member>& members);
   /// Drops the message if the node is unreachable or far behind.
@@ -27,7 +30,7 @@ class Peers {
   /// The few nodes whose spare units this one may use.
   std::vector<LenderAddress> lenders() const;
   /// Fetches a stream's model from whichever node has it.
-  ReadyModels::Source source_of_model(const StreamRecord& stream) const;
+  ReadyModels::Source source_of_model(const StreamRecord& stream);
 
  private:
   struct Relaying {
@@ -35,15 +38,17 @@ class Peers {
     std::function<void(const wire::Relayed&)> on_reply;
   };
 
+  bool is_lively(NodeId node) const;
   template <class Message>
   void send_unless_behind(NodeId node, const Message& message);
   void receive(NodeId from, wire::FromNode& message);
 
-  TcpNetwork network_;
+  Loop& loop_;
+  Network& network_;
   const std::string cluster_name_;
   const NodeId self_;
   const TlsContext tls_;
-  const std::shared_ptr<ModelSearch> search_ = std::make_shared<ModelSearch>(tls_, kBriefTimeout);
+  ModelSearch search_{loop_, network_, kBriefTimeout, [this](NodeId node) { return is_lively(node); }};
   std::map<NodeId, NodeLink> links_;
   std::map<StreamId, Relaying> relaying_;
 };

@@ -2,9 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <asio/io_context.hpp>
-#include <asio/post.hpp>
-
 #include "base/error.h"
 #include "pool/pool_model.h"
 
@@ -33,27 +30,24 @@ ReadyModel with_window_size(std::shared_ptr<const PoolModel> prepared) {
 
 }  // namespace
 
-ReadyModels::ReadyModels(asio::io_context& io, Pool& pool, const Path& directory)
-    : io_(io), pool_(pool), files_(directory), workers_(kWorkers) {}
-
-ReadyModels::~ReadyModels() {
-  for (asio::thread_pool* threads : {&reader_, &workers_}) {
-    threads->stop();
-    threads->join();
-  }
-}
+ReadyModels::ReadyModels(Loop& loop, Threads& threads, Pool& pool, std::unique_ptr<Files> files)
+    : loop_(loop),
+      pool_(pool),
+      files_(loop, std::move(files)),
+      reader_(threads.make_pool(1)),
+      workers_(threads.make_pool(kWorkers)) {}
 
 std::shared_ptr<const ReadyModel> ReadyModels::find(const std::string& id) {
   const auto found = entries_.find(id);
   if (found == entries_.end()) return nullptr;
-  found->second.last_used = Clock::now();
+  found->second.last_used = loop_.now();
   return found->second.model;
 }
 
 void ReadyModels::get(const std::string& id, Source source, Done done) {
   check_model_id(id);
   if (auto model = find(id)) {
-    return asio::post(io_, [done = std::move(done), model = std::move(model)] { done({model, {}}); });
+    return loop_.post([done = std::move(done), model = std::move(model)] { done({model, {}}); });
   }
   std::vector<Waiter>& waiters = entries_[id].waiters;
   waiters.push_back({std::move(source), std::move(done)});
@@ -62,12 +56,12 @@ void ReadyModels::get(const std::string& id, Source source, Done done) {
 
 void ReadyModels::read(const std::string& id, std::function<void(const std::optional<Blob>&)> done) {
   if (const auto ready = find(id)) {
-    return asio::post(io_, [done = std::move(done), bytes = ready->model.bytes()] { done(bytes); });
+    return loop_.post([done = std::move(done), bytes = ready->model.bytes()] { done(bytes); });
   }
-  asio::post(reader_, [this, id, done = std::move(done)]() mutable {
+  reader_->run([this, id, done = std::move(done)]() mutable {
     const std::optional<Model> model = files_.load(id);
-    asio::post(
-        io_, [done = std::move(done), model] { done(model ? std::optional(model->bytes()) : std::nullopt); });
+    loop_.post(
+        [done = std::move(done), model] { done(model ? std::optional(model->bytes()) : std::nullopt); });
   });
 }
 
@@ -75,28 +69,42 @@ bool ReadyModels::busy() const { return jobs_ >= kMostJobs; }
 
 void ReadyModels::start_job(const std::string& id) {
   jobs_++;
-  asio::post(workers_, [this, id, source = entries_.at(id).waiters.front().source] {
-    asio::post(io_, [this, id, result = make_ready(id, source)] { finish_job(id, result); });
+  work_on(id, std::nullopt);
+}
+
+void ReadyModels::work_on(const std::string& id, std::optional<Blob> bytes) {
+  workers_->run([this, id, bytes = std::move(bytes)] {
+    loop_.post(
+        [this, id, result = make_ready(id, bytes)] { result ? finish_job(id, *result) : ask_source(id); });
   });
 }
 
-ReadyModels::Result ReadyModels::make_ready(const std::string& id, const Source& source) {
+void ReadyModels::ask_source(const std::string& id) {
+  const Source source = entries_.at(id).waiters.front().source;
+  if (!source) return finish_job(id, {});
+  source(
+      [this, id](std::optional<Blob> bytes) { bytes ? work_on(id, std::move(bytes)) : finish_job(id, {}); });
+}
+
+std::optional<ReadyModels::Result> ReadyModels::make_ready(const std::string& id,
+                                                           const std::optional<Blob>& bytes) {
   try {
-    std::optional<Model> model = files_.load(id);
-    if (!model) {
-      const std::optional<Blob> bytes = source ? source() : std::nullopt;
-      if (!bytes) return {};
+    std::optional<Model> model;
+    if (bytes) {
       try {
         model = checked_model(id, *bytes);
       } catch (const Error& error) {
-        return {nullptr, error.what()};
+        return Result{nullptr, error.what()};
       }
       files_.save(id, *model);
+    } else {
+      model = files_.load(id);
     }
-    return {std::make_shared<const ReadyModel>(with_window_size(pool_.prepare(*model))), {}};
+    if (!model) return std::nullopt;
+    return Result{std::make_shared<const ReadyModel>(with_window_size(pool_.prepare(*model))), {}};
   } catch (const std::exception& error) {
     spdlog::error("can't make model {} ready: {}", id, error.what());
-    return {};
+    return Result{};
   }
 }
 
@@ -104,7 +112,7 @@ void ReadyModels::finish_job(const std::string& id, const Result& result) {
   jobs_--;
   Entry& entry = entries_.at(id);
   entry.model = result.model;
-  entry.last_used = Clock::now();
+  entry.last_used = loop_.now();
   // A failure is the answer only for those who brought nothing new: another's source may yet have the model.
   std::vector<Waiter> answered = std::exchange(entry.waiters, {});
   if (!result.model) {
@@ -138,13 +146,12 @@ void ReadyModels::clean(std::set<std::string> needed_on_disk, Time now,
     needed_on_disk.insert(id);
   }
   std::erase_if(entries_, [&](const auto& item) { return now - item.second.last_used > kKeepUnused; });
-  asio::post(workers_, [this, needed = std::move(needed_on_disk), in_memory = std::move(in_memory), now,
-                        on_lost = std::move(on_lost)] {
+  workers_->run([this, needed = std::move(needed_on_disk), in_memory = std::move(in_memory), now,
+                 on_lost = std::move(on_lost)] {
     try {
       for (const std::string& id : files_.missing(needed)) {
         const auto kept = in_memory.find(id);
-        kept != in_memory.end() ? files_.restore(id, kept->second)
-                                : asio::post(io_, std::bind_front(on_lost, id));
+        kept != in_memory.end() ? files_.restore(id, kept->second) : loop_.post(std::bind_front(on_lost, id));
       }
       files_.remove_unused(needed, now - kKeepUnused);
     } catch (const std::exception& error) {

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <asio/thread_pool.hpp>
 #include <functional>
 #include <map>
 #include <memory>
 
 #include "node/model_files.h"
 #include "pool/pool.h"
+#include "runtime/threads.h"
 
 namespace seamgrid {
 
@@ -18,8 +18,8 @@ struct ReadyModel {
   uint64_t window_bytes = 0;  ///< A generous estimate of their code.
 };
 
-/// The models that a node has in memory. All slow work is on threads of its own. Use it from the thread that
-/// runs `io`, on which it also calls back, never from inside one of its own methods.
+/// The models that a node has in memory. All slow work is on threads of its own. Use it on `loop`, on which
+/// it also calls back, never from inside one of its own methods.
 class ReadyModels {
  public:
   struct Result {
@@ -27,11 +27,11 @@ class ReadyModels {
     std::string refusal;                      ///< If the bytes that were given are no model.
   };
   using Done = std::function<void(const Result&)>;
-  /// Gets a model's bytes from elsewhere, or nothing. It is called on another thread, and may block.
-  using Source = std::function<std::optional<Blob>()>;
+  /// Gets a model's bytes from elsewhere, and gives them or nothing, at once or later. All that is on the
+  /// loop.
+  using Source = std::function<void(std::function<void(std::optional<Blob>)> give)>;
 
-  ReadyModels(asio::io_context& io, Pool& pool, const Path& directory);
-  ~ReadyModels();
+  ReadyModels(Loop& loop, Threads& threads, Pool& pool, std::unique_ptr<Files> files);
 
   /// Null unless it is in memory.
   std::shared_ptr<const ReadyModel> find(const std::string& id);
@@ -61,18 +61,20 @@ class ReadyModels {
   };
 
   void start_job(const std::string& id);
-  /// On a worker's thread.
-  Result make_ready(const std::string& id, const Source& source);
+  void work_on(const std::string& id, std::optional<Blob> bytes);
+  void ask_source(const std::string& id);
+  /// On a worker's thread. Without `bytes`, it looks on the disk, and gives nothing if they are needed.
+  std::optional<Result> make_ready(const std::string& id, const std::optional<Blob>& bytes);
   void bound_unused_memory();
   void finish_job(const std::string& id, const Result& result);
 
-  asio::io_context& io_;
+  Loop& loop_;
   Pool& pool_;
   ModelFiles files_;
   std::map<std::string, Entry> entries_;
   size_t jobs_ = 0;
-  asio::thread_pool reader_{1};
-  asio::thread_pool workers_;
+  const std::unique_ptr<ThreadPool> reader_;
+  const std::unique_ptr<ThreadPool> workers_;
 };
 
 }  // namespace seamgrid

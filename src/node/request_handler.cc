@@ -68,7 +68,7 @@ struct RequestHandler {
       reply({.outcome = Outcome::kUnavailable, .reason = "can't save the model"});
     };
     parts.models.get(
-        put.id, [bytes = put.bytes] { return bytes; }, done);
+        put.id, [bytes = put.bytes](const auto& give) { give(bytes); }, done);
   }
 
   void operator()(const wire::HasModel& request) const {

@@ -38,7 +38,7 @@ Session::Session(const Parts& parts, roundlog::ClientId id, std::shared_ptr<Conn
                [this] {
                  for (auto& [stream, subscription] : subscriptions_) subscription.pump();
                }),
-      close_at_(Clock::now() + kHelloTimeout) {
+      close_at_(parts.loop.now() + kHelloTimeout) {
   channel_.connection()->start({.on_frame = [this](ByteView frame) { guarded([&] { on_frame(frame); }); },
                                 .on_closed =
                                     [this](const std::string&) {
@@ -63,7 +63,7 @@ void Session::reject(const std::string& reason) {
   std::exchange(loan_, nullptr) ? channel_.close() : channel_.send(wire::Rejected{reason});
   rejected_ = true;
   caller_.reset();
-  close_at_ = Clock::now() + kRejectionLinger;
+  close_at_ = parts_.loop.now() + kRejectionLinger;
   subscriptions_.clear();
   parked_.clear();
 }
@@ -76,7 +76,7 @@ void Session::on_frame(ByteView frame) {
   if (caller_.has_value() == std::holds_alternative<wire::Hello>(message)) {
     throw Error("a connection must start with one Hello");
   }
-  if (caller_ && !std::holds_alternative<wire::Ping>(message)) last_used_ = Clock::now();
+  if (caller_ && !std::holds_alternative<wire::Ping>(message)) last_used_ = parts_.loop.now();
   if (const std::optional<StreamId> stream = stream_of(message)) {
     authorise(*stream);
     if (parked_.contains(*stream) || !prepare(*stream))
@@ -95,7 +95,7 @@ void Session::authorise(StreamId stream) const {
 }
 
 bool Session::prepare(StreamId stream) {
-  if (const auto held = parts_.streams.use(stream, Clock::now())) return held->model != nullptr;
+  if (const auto held = parts_.streams.use(stream, parts_.loop.now())) return held->model != nullptr;
   const Catalog& catalog = parts_.control.catalog();
   if (catalog.stream(stream) || catalog.deleted(stream)) return true;  // The log will say where it went.
   if (!parked_.contains(stream)) parts_.refresh_catalog();
@@ -109,7 +109,7 @@ void Session::park(StreamId stream, wire::ToNode message, size_t bytes) {
     decline(message);  // The log sends its own messages again.
     return;
   }
-  Parked& parked = parked_.try_emplace(stream, Parked{Clock::now()}).first->second;
+  Parked& parked = parked_.try_emplace(stream, Parked{parts_.loop.now()}).first->second;
   parked.messages.push_back(std::move(message));
   parked.bytes += bytes + kParkedOverhead;
   parked_bytes_ += bytes + kParkedOverhead;
@@ -243,7 +243,7 @@ void Session::handle(const roundlog::Request& request) {
 
 void Session::handle(const wire::Subscribe& subscribe) {
   subscriptions_.erase(subscribe.stream);
-  auto stream = parts_.streams.use(subscribe.stream, Clock::now());
+  auto stream = parts_.streams.use(subscribe.stream, parts_.loop.now());
   if (stream && stream->record.has_token(subscribe.token)) {
     subscriptions_.try_emplace(subscribe.stream, parts_, channel_, std::move(stream), subscribe);
     return;
@@ -267,7 +267,7 @@ void Session::handle(const wire::Cancel& cancel) {
 }
 
 void Session::handle(const wire::Reading& reading) {
-  const Time now = Clock::now();
+  const Time now = parts_.loop.now();
   wire::Saved saved;
   for (const wire::Reading::Stream& progress : reading.streams) {
     authorise(progress.id);

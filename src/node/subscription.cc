@@ -104,7 +104,7 @@ void Subscription::deliver(CorrectionBatch batch) {
   parts_.traffic.defects_decoded += batch.defects;
   channel_.send(wire::Corrections{stream_->record.id, number_, std::move(batch)});
   if (timed_ && !segment_ready(windowing(), next_, timed_->committed)) {
-    stream_->lag = Clock::now() - std::exchange(timed_, std::nullopt)->since;
+    stream_->lag = parts_.loop.now() - std::exchange(timed_, std::nullopt)->since;
     time_segment();
   }
   pump();
@@ -117,7 +117,7 @@ void Subscription::tell_saved() {
 
 void Subscription::time_segment() {
   const Position& committed = stream_->view.committed;
-  if (!timed_ && segment_ready(windowing(), next_, committed)) timed_ = Timed{committed, Clock::now()};
+  if (!timed_ && segment_ready(windowing(), next_, committed)) timed_ = Timed{committed, parts_.loop.now()};
 }
 
 void Subscription::decline(wire::Declined declined) {

@@ -1,1 +1,1 @@
-seamgrid_module(pool USES sg_grid sg_net TEST_USES sg_grid_testing)
+seamgrid_module(pool USES sg_grid sg_system TEST_USES sg_grid_testing sg_runtime_testing)

@@ -3,13 +3,14 @@
 #include <deque>
 #include <unordered_map>
 
+#include "pool/own_units.h"
 #include "pool/shm/switchboard.h"
 #include "pool/supervisor.h"
 
 namespace seamgrid::pool {
 
 /// This machine's units. It fills their queues, wakes as few as will do, and follows who has taken what.
-class LocalUnits final : public Units {
+class LocalUnits final : public OwnUnits {
  public:
   LocalUnits(asio::io_context& io, const PoolOptions& options, const ModelStore& models, Handlers handlers);
 
@@ -21,17 +22,15 @@ class LocalUnits final : public Units {
   std::vector<Running> running() const override;
   void cancel(AttemptId attempt, Time now) override;
   void relay(Relay relay) override;
-
-  /// Passes on whatever has arrived, without waiting for the event loop or calling `on_quiet`.
-  void poll(Time now);
-  /// Brings `backlog` and `running` up to date.
-  void note_takers(Time now);
-  /// Wakes units for what has been started. Call it before the thread sleeps.
-  void wake_units(Time now);
-  /// Looks for units that have stopped. Call it every few milliseconds while `has_work`.
-  void tick(Time now);
-  bool has_work() const { return !gangs_.empty(); }
-  const Supervisor& supervisor() const { return supervisor_; }
+  void poll(Time now) override;
+  void note_takers(Time now) override;
+  void wake_units(Time now) override;
+  void tick(Time now) override;
+  bool has_work() const override { return !gangs_.empty(); }
+  std::vector<pid_t> pids() const override { return supervisor_.pids(); }
+  double cpu_seconds() const override { return supervisor_.cpu_seconds(); }
+  uint64_t restarts() const override { return supervisor_.restarts(); }
+  std::string trouble() const override { return supervisor_.trouble(); }
 
  private:
   struct Entry {

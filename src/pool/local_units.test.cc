@@ -17,7 +17,7 @@ TEST(LocalUnits, ReplacesAUnitThatStaysSilentForAMinute) {
   const ModelStore models;
   LocalUnits units(io, test_pool_options(1), models, {[](const Answer&) {}, [](const Relay&) {}, [] {}});
   run_until(io, [&] { return units.responsive() == 1; });
-  const pid_t pid = units.supervisor().pids().front();
+  const pid_t pid = units.pids().front();
   kill(pid, SIGSTOP);
   siginfo_t stopped{};
   ASSERT_EQ(waitid(P_PID, pid, &stopped, WSTOPPED), 0);
@@ -29,12 +29,12 @@ TEST(LocalUnits, ReplacesAUnitThatStaysSilentForAMinute) {
   EXPECT_EQ(units.responsive(), 0);
   units.tick(start + seconds(60));
   io.run_for(std::chrono::milliseconds(50));
-  ASSERT_EQ(units.supervisor().restarts(), 0);
+  ASSERT_EQ(units.restarts(), 0);
 
   units.tick(start + seconds(62));
   units.cancel(1, start + seconds(62));
-  run_until(io, [&] { return units.supervisor().restarts() == 1 && units.responsive() == 1; });
-  EXPECT_NE(units.supervisor().pids().front(), pid);
+  run_until(io, [&] { return units.restarts() == 1 && units.responsive() == 1; });
+  EXPECT_NE(units.pids().front(), pid);
 }
 
 }  // namespace

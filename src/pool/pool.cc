@@ -1,10 +1,7 @@
 #include "pool/pool.h"
 
-#include <asio/io_context.hpp>
-#include <asio/post.hpp>
-
 #include "base/error.h"
-#include "pool/local_units.h"
+#include "pool/own_units.h"
 #include "pool/remote/borrower.h"
 #include "pool/remote/lender.h"
 #include "pool/stream/ordered_stream.h"
@@ -15,23 +12,18 @@ using namespace pool;
 
 /// Joins the scheduler to its units, local and borrowed, and to the event loop.
 struct Pool::State {
-  State(asio::io_context& io, const PoolOptions& options)
-      : io(io),
-        scheduler(units, options.late_windows),
-        lender(io, scheduler, units,
-               {.on_quiet = std::bind_front(&State::dispatch_soon, this),
-                .prepare = std::bind_front(&State::prepare, this)}),
-        units(io, options, *store, handlers()) {}
-
-  /// On any thread.
-  std::shared_ptr<const PoolModel> prepare(const Model& model) const {
-    return std::make_shared<const PoolModel>(store, model);
-  }
+  State(PoolSeams given, LateWindows late_windows)
+      : seams(std::move(given)),
+        units(seams.start_units(handlers())),
+        scheduler(*units, late_windows),
+        lender(loop, scheduler, *units,
+               {.on_quiet = std::bind_front(&State::dispatch_soon, this), .prepare = seams.prepare}) {}
+  ~State() { units.reset(); }  // They must die before their models are released.
 
   Units::Handlers handlers() {
     return {.on_answer =
                 [this](Answer answer) {
-                  if (!lender.take(answer)) scheduler.answered(std::move(answer), Clock::now());
+                  if (!lender.take(answer)) scheduler.answered(std::move(answer), loop.now());
                 },
             .on_relay =
                 [this](Relay relay) {
@@ -43,38 +35,39 @@ struct Pool::State {
   /// Once for all that is ready in this turn of the event loop.
   void dispatch_soon() {
     if (std::exchange(dispatch_is_due, true)) return;
-    asio::post(io, [this, alive = std::weak_ptr(ticker)] {
-      if (!alive.expired()) dispatch(Clock::now());
+    loop.defer([this, weak = std::weak_ptr(alive)] {
+      if (!weak.expired()) dispatch(loop.now());
     });
   }
 
   void dispatch(Time now) {
     constexpr Duration kTick = std::chrono::milliseconds(2);
     dispatch_is_due = false;
-    units.note_takers(now);
+    units->note_takers(now);
     scheduler.dispatch(now);
-    units.wake_units(now);
+    units->wake_units(now);
     for (const auto& borrower : borrowers) borrowed_orders += borrower->flush();
-    if (!(scheduler.has_work() || units.has_work()) || std::exchange(ticking, true)) return;
-    ticker->expires_after(kTick);
-    ticker->async_wait([this, alive = std::weak_ptr(ticker)](auto) {
-      if (alive.expired()) return;
-      // Answers that waited for this thread don't make their units late.
-      const Time now = Clock::now();
-      units.poll(now);
-      units.tick(now);
-      scheduler.tick(now);
-      ticking = false;
-      dispatch(now);
-    });
+    if (!(scheduler.has_work() || units->has_work()) || std::exchange(ticking, true)) return;
+    ticker->set(now + kTick);
   }
 
-  asio::io_context& io;
-  const std::shared_ptr<ModelStore> store = std::make_shared<ModelStore>();
-  std::shared_ptr<asio::steady_timer> ticker = std::make_shared<asio::steady_timer>(io);
+  void tick() {
+    // Answers that waited for this thread don't make their units late.
+    const Time now = loop.now();
+    units->poll(now);
+    units->tick(now);
+    scheduler.tick(now);
+    ticking = false;
+    dispatch(now);
+  }
+
+  const PoolSeams seams;
+  Loop& loop = *seams.loop;
+  const std::shared_ptr<int> alive = std::make_shared<int>();
+  const std::unique_ptr<Timer> ticker = loop.make_timer([this] { tick(); });
+  std::unique_ptr<OwnUnits> units;
   Scheduler scheduler;
   Lender lender;
-  LocalUnits units;  ///< After those two, so that units die before their models are released.
   std::vector<std::shared_ptr<Borrower>> borrowers;
   bool dispatch_is_due = false;
   bool ticking = false;
@@ -82,21 +75,22 @@ struct Pool::State {
   uint64_t borrowed_orders = 0;
 };
 
-Pool::Pool(asio::io_context& io, const PoolOptions& options) : state_(std::make_unique<State>(io, options)) {}
+Pool::Pool(PoolSeams seams, LateWindows late_windows)
+    : state_(std::make_unique<State>(std::move(seams), late_windows)) {}
 Pool::~Pool() = default;
 
-std::shared_ptr<const PoolModel> Pool::prepare(const Model& model) { return state_->prepare(model); }
+std::shared_ptr<const PoolModel> Pool::prepare(const Model& model) { return state_->seams.prepare(model); }
 
 std::unique_ptr<StreamDecoder> Pool::open(std::shared_ptr<const PoolModel> model,
                                           const DecodeOptions& options, Deliver deliver) {
   if (options.grid && options.protocol) check_protocol(*options.protocol, *options.grid);
   TaskSource source{std::move(model), options, ++state_->streams_opened};
   if (!options.on_crash) {
-    source.options.on_crash = [&io = state_->io](const std::string& reason) {
-      asio::post(io, [reason] { throw Error("{}", reason); });
+    source.options.on_crash = [&loop = state_->loop](const std::string& reason) {
+      loop.post([reason] { throw Error("{}", reason); });
     };
   }
-  return std::make_unique<OrderedStream>(state_->scheduler,
+  return std::make_unique<OrderedStream>(state_->loop, state_->scheduler,
                                          std::bind_front(&State::dispatch_soon, state_.get()),
                                          std::move(source), std::move(deliver));
 }
@@ -114,7 +108,8 @@ void Pool::borrow_from(const std::vector<LenderAddress>& lenders) {
   std::erase_if(state.borrowers, is_dropped);
   for (const LenderAddress& lender : lenders) {
     if (std::ranges::count(state.borrowers, lender.address, &Borrower::address) != 0) continue;
-    state.borrowers.push_back(std::make_shared<Borrower>(state.io, lender, state.handlers()));
+    state.borrowers.push_back(
+        std::make_shared<Borrower>(state.loop, state.seams.connect, lender, state.handlers()));
     state.borrowers.back()->connect();
   }
   std::vector<Units*> machines;
@@ -128,19 +123,19 @@ std::unique_ptr<Loan> Pool::lend_to(std::shared_ptr<Connection> borrower) {
   return state_->lender.lend(std::move(borrower));
 }
 
-std::vector<pid_t> Pool::unit_pids() const { return state_->units.supervisor().pids(); }
-double Pool::unit_cpu_seconds() const { return state_->units.supervisor().cpu_seconds(); }
+std::vector<pid_t> Pool::unit_pids() const { return state_->units->pids(); }
+double Pool::unit_cpu_seconds() const { return state_->units->cpu_seconds(); }
 
 PoolStats Pool::stats() const {
   const State& state = *state_;
   uint32_t borrowed_units = 0;
   for (const auto& borrower : state.borrowers) borrowed_units += borrower->responsive();
-  return {.responsive_units = state.units.responsive(),
+  return {.responsive_units = state.units->responsive(),
           .borrowed_units = borrowed_units,
           .borrowed_orders = state.borrowed_orders,
-          .restarts = state.units.supervisor().restarts(),
+          .restarts = state.units->restarts(),
           .repeated_windows = state.scheduler.retries(),
-          .trouble = state.units.supervisor().trouble()};
+          .trouble = state.units->trouble()};
 }
 
 }  // namespace seamgrid

@@ -13,12 +13,17 @@
 #include "grid/window_part.h"
 #include "net/connection.h"
 #include "rounds/batch.h"
+#include "runtime/loop.h"
 
 namespace asio {
 class io_context;
 }
 
 namespace seamgrid {
+
+namespace pool {
+struct PoolSeams;
+}
 
 /// What becomes of a window whose unit is silent.
 enum class LateWindows : uint8_t {
@@ -119,6 +124,8 @@ class Pool {
 
   /// Units die with the thread that makes the pool. Its decoders must be destroyed before it is.
   Pool(asio::io_context& io, const PoolOptions& options);
+  /// On units, a loop and a network that may be simulated.
+  Pool(pool::PoolSeams seams, LateWindows late_windows);
   ~Pool();
 
   /// Builds the kernel's tables. Slow, so it may be called from any thread.

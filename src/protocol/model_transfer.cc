@@ -1,7 +1,6 @@
 #include "protocol/model_transfer.h"
 
 #include "protocol/frames.h"
-#include "system/asio_loop.h"
 
 namespace seamgrid {
 namespace {
@@ -63,20 +62,6 @@ void ModelTransfer::finish(wire::Response response) {
   timer_.reset();
   connection_.reset();
   std::exchange(done_, nullptr)(std::move(response));
-}
-
-wire::Response ask_once(const Address& address, const TlsContext& tls, const wire::Hello& hello,
-                        wire::Request::Body request, Duration timeout, Duration silence) {
-  AsioLoop loop;
-  TcpNetwork network(loop.io(), tls);
-  wire::Response result;
-  const ModelTransfer transfer(loop, network, {address, hello, timeout, silence}, std::move(request),
-                               [&](wire::Response response) {
-                                 result = std::move(response);
-                                 loop.stop();
-                               });
-  loop.run();
-  return result;
 }
 
 }  // namespace seamgrid

@@ -45,8 +45,4 @@ class ModelTransfer {
   std::shared_ptr<Connection> connection_;
 };
 
-/// A `ModelTransfer` that blocks.
-wire::Response ask_once(const Address& address, const TlsContext& tls, const wire::Hello& hello,
-                        wire::Request::Body request, Duration timeout, Duration silence);
-
 }  // namespace seamgrid

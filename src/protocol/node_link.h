@@ -18,7 +18,7 @@ class NodeLink {
     std::function<void(wire::FromNode& message)> on_message;
     /// Some of what was sent may never arrive, and the node has forgotten this end.
     std::function<void()> on_lost;
-    std::function<Time()> now = Clock::now;
+    std::function<Time()> now;
   };
 
   NodeLink(Network& network, Address address, wire::Hello hello, Handlers handlers);

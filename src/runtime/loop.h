@@ -19,7 +19,7 @@ class Timer {
 };
 
 /// An event loop: one thread that runs callbacks, in turns. Code on it takes time, threads and chance from
-/// here alone, so that a test can simulate all three. Only `post` may be called from other threads.
+/// here alone, so that a test can simulate all three. Only `now` and `post` may be called from other threads.
 class Loop {
  public:
   using Task = std::function<void()>;

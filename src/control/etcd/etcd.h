@@ -83,6 +83,8 @@ class EtcdServer {
   /// Why it last ended by itself.
   virtual std::string failure() const = 0;
   virtual EtcdVersion version() const = 0;
+  /// Of all its processes, those that have ended included. Any thread may call it.
+  virtual double cpu_seconds() const = 0;
 };
 
 }  // namespace seamgrid

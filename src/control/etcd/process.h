@@ -32,7 +32,7 @@ class EtcdProcess final : public EtcdServer {
 
   // Any thread may call these.
   bool has_data() const override;
-  double cpu_seconds() const;
+  double cpu_seconds() const override;
 
  private:
   void start(const std::string& initial_cluster, const std::string& cluster_state);

@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "base/background_loop.h"
+#include "base/guarded.h"
 #include "catalog/copy.h"
 #include "control/etcd/etcd.h"
 #include "control/etcd/membership_rules.h"

@@ -203,7 +203,7 @@ void EtcdNetwork::propose(EtcdHost& at, LogEntry entry) {
 }
 
 EtcdHost& SimulatedEtcd::call(const Member& at) {
-  pause_();
+  pause_(at.id);
   EtcdHost& host = network_.hosts.at(at.id);
   if (!host.running || host.side != self_.side || host.data->log.empty()) throw Unavailable("no answer");
   return host;

@@ -106,7 +106,7 @@ struct Blindness {
 class SimulatedEtcd final : public Etcd, public EtcdServer {
  public:
   /// `pause` is called before each request, and lets the rest of the world go on, or throws.
-  SimulatedEtcd(EtcdNetwork& network, NodeId self, Blindness blind, std::function<void()> pause)
+  SimulatedEtcd(EtcdNetwork& network, NodeId self, Blindness blind, std::function<void(NodeId at)> pause)
       : network_(network), self_(network.hosts.at(self)), blind_(blind), pause_(std::move(pause)) {}
 
   EtcdListing list(const Member& at, const EtcdQuery& query) override;
@@ -132,6 +132,7 @@ class SimulatedEtcd final : public Etcd, public EtcdServer {
   bool has_data() const override { return self_.data.has_value(); }
   std::string failure() const override { return self_.failure; }
   EtcdVersion version() const override { return blind_.versions ? 0 : self_.version; }
+  double cpu_seconds() const override { return 0; }
 
  private:
   EtcdHost& call(const Member& at);
@@ -139,7 +140,7 @@ class SimulatedEtcd final : public Etcd, public EtcdServer {
   EtcdNetwork& network_;
   EtcdHost& self_;
   const Blindness blind_;
-  const std::function<void()> pause_;
+  const std::function<void(NodeId at)> pause_;
   const EtcdHost* watched_ = nullptr;
   uint64_t watched_through_ = 0;
 };

@@ -39,7 +39,7 @@ Process::Process(World& world, NodeId id)
             {.terms = world.bug == Bug::kFollowsAForkThatHasCaughtUp,
              .local_damage = world.bug == Bug::kNeverChecksItsStore,
              .versions = world.bug == Bug::kIgnoresEtcdVersions},
-            [&world] { world.interrupt(); }),
+            [&world](NodeId) { world.interrupt(); }),
       copy_(saved_or_blank(disk_, file_), {[](auto&&...) {}, [](auto&&...) {}}),
       follower_(file_, id, etcd_, copy_,
                 {.now = [&world] { return world.now; },

@@ -17,11 +17,11 @@ constexpr size_t kMaxSharedModelBytes = kMaxFrameBytes / 2;
 
 }  // namespace
 
-Borrower::Borrower(asio::io_context& io, LenderAddress lender, Handlers handlers)
-    : io_(io), lender_(std::move(lender)), handlers_(std::move(handlers)), reconnect_(io) {}
+Borrower::Borrower(Loop& loop, Connect connect, LenderAddress lender, Handlers handlers)
+    : loop_(loop), connect_(std::move(connect)), lender_(std::move(lender)), handlers_(std::move(handlers)) {}
 
 void Borrower::connect() {
-  connection_ = connect_to(io_, lender_.address, lender_.tls);
+  connection_ = connect_(lender_);
   const auto on_frame = [this](ByteView frame) {
     const std::shared_ptr<Borrower> self = shared_from_this();
     for (ToBorrower& message : unpack<std::vector<ToBorrower>>(frame)) {
@@ -31,10 +31,7 @@ void Borrower::connect() {
   };
   const auto on_closed = [this](const std::string& reason) {
     spdlog::debug("can't borrow units from {}: {}", to_string(lender_.address), reason);
-    reconnect_.expires_after(kReconnectDelay);
-    reconnect_.async_wait([weak = weak_from_this()](auto) {
-      if (const std::shared_ptr<Borrower> self = weak.lock()) self->connect();
-    });
+    reconnect_->set(loop_.now() + kReconnectDelay);
     disconnect();
     handlers_.on_quiet();
   };
@@ -72,7 +69,7 @@ void Borrower::on_message(Answer answer) {
   backlog_ -= sent.mapped().cost;
   if (!answer.outcome && answer.mishap != Mishap::kGaveUp) {
     answer.mishap = Mishap::kDeclined;  // Its units' deaths say nothing of the task.
-    rests_until_ = Clock::now() + policy::kRestAfterDecline;
+    rests_until_ = loop_.now() + policy::kRestAfterDecline;
   }
   handlers_.on_answer(std::move(answer));
 }

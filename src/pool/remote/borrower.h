@@ -1,6 +1,5 @@
 #pragma once
 
-#include <asio/steady_timer.hpp>
 #include <map>
 
 #include "pool/pool.h"
@@ -12,7 +11,9 @@ namespace seamgrid::pool {
 /// The units of another machine's pool. It reconnects for as long as it lives.
 class Borrower final : public Units, public std::enable_shared_from_this<Borrower> {
  public:
-  Borrower(asio::io_context& io, LenderAddress lender, Handlers handlers);
+  using Connect = std::function<std::shared_ptr<Connection>(const LenderAddress&)>;
+
+  Borrower(Loop& loop, Connect connect, LenderAddress lender, Handlers handlers);
 
   void connect();
   /// Declines all orders under way.
@@ -47,10 +48,11 @@ class Borrower final : public Units, public std::enable_shared_from_this<Borrowe
   void on_message(Answer answer);
   void on_message(Relay relay) const { handlers_.on_relay(std::move(relay)); }
 
-  asio::io_context& io_;
+  Loop& loop_;
+  const Connect connect_;
   const LenderAddress lender_;
   const Handlers handlers_;
-  asio::steady_timer reconnect_;
+  const std::unique_ptr<Timer> reconnect_ = loop_.make_timer([this] { connect(); });
   std::shared_ptr<Connection> connection_;
   uint32_t units_ = 0;  ///< 0 without a connection.
   std::map<uint64_t, Shared> models_;

@@ -2,9 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <asio/io_context.hpp>
-#include <asio/post.hpp>
-
 #include "base/pack.h"
 #include "pool/schedule/policy.h"
 
@@ -17,7 +14,7 @@ class Lender::OpenLoan final : public Loan {
     session_->tell(Offer{.units = lender_.units_.count()});
   }
   ~OpenLoan() override {
-    for (const auto& [theirs, ours] : session_->attempts) lender_.units_.cancel(ours, Clock::now());
+    for (const auto& [theirs, ours] : session_->attempts) lender_.units_.cancel(ours, lender_.loop_.now());
     lender_.sessions_.erase(session_);
   }
 
@@ -37,8 +34,8 @@ void Lender::Session::tell(ToBorrower message) const {
   connection->send(pack(std::tuple(std::move(message))));
 }
 
-Lender::Lender(asio::io_context& io, Scheduler& scheduler, Units& units, Hooks hooks)
-    : io_(io), scheduler_(scheduler), units_(units), hooks_(std::move(hooks)) {}
+Lender::Lender(Loop& loop, Scheduler& scheduler, Units& units, Hooks hooks)
+    : loop_(loop), scheduler_(scheduler), units_(units), hooks_(std::move(hooks)) {}
 
 std::unique_ptr<Loan> Lender::lend(std::shared_ptr<Connection> borrower) {
   return std::make_unique<OpenLoan>(*this,
@@ -50,18 +47,19 @@ void Lender::on_message(const SessionPtr& session, const ShareModel& share) {
   if (session->models.size() >= kMaxSharedModels || !session->models.emplace(share.key, nullptr).second) {
     throw Error("a borrower of units sent a model twice, or more than {}", kMaxSharedModels);
   }
-  if (!preparer_) preparer_.emplace(1);
-  asio::post(*preparer_, [this, share, weak = std::weak_ptr(session)] {
+  const auto model = std::make_shared<std::shared_ptr<const PoolModel>>();
+  const auto prepare = [model, bytes = share.bytes, prepare = hooks_.prepare] {
     try {
-      asio::post(io_, [key = share.key, weak, model = hooks_.prepare(Model(share.bytes))] {
-        const SessionPtr open = weak.lock();
-        if (!open || !open->models.contains(key)) return;
-        open->models[key] = model;
-        open->tell(ModelReady{key});
-      });
+      *model = prepare(Model(bytes));
     } catch (const Error& error) {
       spdlog::warn("can't lend units for a model: {}", error.what());
     }
+  };
+  loop_.offload(prepare, [model, key = share.key, weak = std::weak_ptr(session)] {
+    const SessionPtr open = weak.lock();
+    if (!*model || !open || !open->models.contains(key)) return;
+    open->models[key] = *model;
+    open->tell(ModelReady{key});
   });
 }
 
@@ -69,7 +67,7 @@ void Lender::on_message(const SessionPtr& session, Gang gang) {
   std::vector<Order>& orders = gang.orders;
   if (orders.empty() || session->attempts.contains(orders.front().attempt))
     throw Error("a borrower of units sent an attempt twice, or one without orders");
-  const Time now = Clock::now();
+  const Time now = loop_.now();
   const AttemptId theirs = orders.front().attempt;
   const auto model = session->models.find(orders.front().model.offset);
   const uint32_t units = units_.responsive();
@@ -91,7 +89,7 @@ void Lender::on_message(const SessionPtr& session, Gang gang) {
 
 void Lender::on_message(const SessionPtr& session, const Cancel& cancel) {
   const auto ours = session->attempts.find(cancel.attempt);
-  if (ours != session->attempts.end()) units_.cancel(ours->second, Clock::now());
+  if (ours != session->attempts.end()) units_.cancel(ours->second, loop_.now());
 }
 
 void Lender::on_message(const SessionPtr& session, Relay relay) {

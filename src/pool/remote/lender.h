@@ -1,6 +1,5 @@
 #pragma once
 
-#include <asio/thread_pool.hpp>
 #include <set>
 
 #include "pool/remote/peer_messages.h"
@@ -15,11 +14,11 @@ class Lender {
   struct Hooks {
     /// After each frame from a borrower.
     std::function<void()> on_quiet;
-    /// Called on another thread.
+    /// Called on another thread, perhaps after the lender has gone.
     std::function<std::shared_ptr<const PoolModel>(const Model&)> prepare;
   };
 
-  Lender(asio::io_context& io, Scheduler& scheduler, Units& units, Hooks hooks);
+  Lender(Loop& loop, Scheduler& scheduler, Units& units, Hooks hooks);
 
   /// The loan must be destroyed before this is.
   std::unique_ptr<Loan> lend(std::shared_ptr<Connection> borrower);
@@ -52,13 +51,12 @@ class Lender {
   void on_message(const SessionPtr& session, const Cancel& cancel);
   void on_message(const SessionPtr& session, Relay relay);
 
-  asio::io_context& io_;
+  Loop& loop_;
   Scheduler& scheduler_;
   Units& units_;
   Hooks hooks_;
   std::set<SessionPtr> sessions_;
   std::map<AttemptId, Guest> guests_;  ///< By our id.
-  std::optional<asio::thread_pool> preparer_;
 };
 
 }  // namespace seamgrid::pool

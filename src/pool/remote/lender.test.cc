@@ -9,6 +9,7 @@
 #include "base/pack.h"
 #include "pool/simulated_units.testing.h"
 #include "pool/test_stream.testing.h"
+#include "system/io_loop.h"
 
 namespace seamgrid {
 namespace {
@@ -117,7 +118,8 @@ TEST_P(BusyLender, Declines) {
   SimulatedUnits own(4);
   SimulatedUnits lent(4);
   Scheduler scheduler(own, LateWindows::kWait);
-  Lender lender(io, scheduler, lent, {[] {}, [&](const Model&) { return prepared; }});
+  IoLoop loop(io);
+  Lender lender(loop, scheduler, lent, {[] {}, [&](const Model&) { return prepared; }});
   std::unique_ptr<Loan> loan;
   const Listener listener(io, {"127.0.0.1", 0}, nullptr, [&](const std::shared_ptr<Connection>& accepted) {
     accepted->start({.on_frame = [](ByteView) {}, .on_closed = [](auto) {}});

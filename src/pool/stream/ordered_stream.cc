@@ -21,9 +21,10 @@ double weight_of(size_t bytes, Round rounds) { return static_cast<double>(bytes 
 
 }  // namespace
 
-OrderedStream::OrderedStream(Scheduler& scheduler, std::function<void()> dispatch, TaskSource source,
-                             Pool::Deliver deliver)
-    : scheduler_(scheduler),
+OrderedStream::OrderedStream(const Loop& loop, Scheduler& scheduler, std::function<void()> dispatch,
+                             TaskSource source, Pool::Deliver deliver)
+    : loop_(loop),
+      scheduler_(scheduler),
       dispatch_(std::move(dispatch)),
       source_(std::make_shared<const TaskSource>(std::move(source))),
       deliver_(std::make_shared<Pool::Deliver>(std::move(deliver))),
@@ -32,7 +33,7 @@ OrderedStream::OrderedStream(Scheduler& scheduler, std::function<void()> dispatc
 
 OrderedStream::~OrderedStream() {
   for (const Entry& each : entries_) {
-    if (each.task) scheduler_.cancel(*each.task, Clock::now());
+    if (each.task) scheduler_.cancel(*each.task, loop_.now());
   }
 }
 
@@ -104,7 +105,7 @@ void OrderedStream::submit(uint64_t number, Work work, Duration cost) {
   };
   entry(number).task = std::make_shared<Task>(
       Task{.source = source_, .work = std::move(work), .cost = cost, .on_result = on_result});
-  scheduler_.submit(entry(number).task, Clock::now());
+  scheduler_.submit(entry(number).task, loop_.now());
 }
 
 void OrderedStream::on_job(uint64_t number, TaskResult result) {

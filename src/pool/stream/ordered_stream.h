@@ -11,13 +11,13 @@ namespace seamgrid::pool {
 class OrderedStream final : public StreamDecoder {
  public:
   /// `dispatch` is called after `feed` has queued tasks.
-  OrderedStream(Scheduler& scheduler, std::function<void()> dispatch, TaskSource source,
+  OrderedStream(const Loop& loop, Scheduler& scheduler, std::function<void()> dispatch, TaskSource source,
                 Pool::Deliver deliver);
   ~OrderedStream() override;
 
   void feed(const RoundBatch& batch) override;
   bool wants_more() const override;
-  double cores() const override { return source_->cpu.units(Clock::now()); }
+  double cores() const override { return source_->cpu.units(loop_.now()); }
 
  private:
   /// A job, until its corrections are delivered.
@@ -46,6 +46,7 @@ class OrderedStream final : public StreamDecoder {
   void deliver_ready();
   Entry& entry(uint64_t number) { return entries_[number - first_number_]; }
 
+  const Loop& loop_;
   Scheduler& scheduler_;
   std::function<void()> dispatch_;
   std::shared_ptr<const TaskSource> source_;

@@ -6,6 +6,7 @@
 #include "model/fixtures.testing.h"
 #include "pool/simulated_units.testing.h"
 #include "rounds/codec.h"
+#include "runtime/simulated_loop.testing.h"
 
 namespace seamgrid::pool {
 namespace {
@@ -17,8 +18,9 @@ TEST(OrderedStream, KeepsGiantsFromThePromptWorkersOnceTheFirstShowsItsCost) {
   Scheduler scheduler(units, LateWindows::kWait);
   const auto model = std::make_shared<PoolModel>(std::make_shared<ModelStore>(),
                                                  compile_model(surface_code_dem({.distance = 5}), "surface"));
+  const SimulatedLoop loop;
   OrderedStream stream(
-      scheduler, [&] { scheduler.dispatch({}); }, {model, {.grid = GridShape{}}},
+      loop, scheduler, [&] { scheduler.dispatch({}); }, {model, {.grid = GridShape{}}},
       [](const CorrectionBatch&) {});
 
   // Each looks like a few milliseconds of work.

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "control/catalog_result.h"
+#include "control/control_messages.h"
+#include "control/data_directory.h"
+#include "control/etcd/etcd.h"
+#include "runtime/loop.h"
+#include "runtime/threads.h"
+
+namespace seamgrid {
+
+/// What a control plane offers on its node's control port. Any thread may call these, and none blocks.
+struct ControlBackend {
+  /// Throws `Error` for a caller who isn't admitted.
+  std::function<Caller(const std::string& peer_name)> identify;
+  std::function<EtcdReport()> etcd_report;
+  /// It leaves out what only the machine knows: the process, the directory and the certificate.
+  std::function<void(std::function<void(NodeStatus)>)> status;
+  /// With `kDone`, the callback gets the catalog that results.
+  std::function<void(const CatalogChange&, std::function<void(CatalogResult, Catalog)>)> change;
+  std::function<void(const RebuildCatalog&)> rebuild;
+  std::function<void()> accept_losses;
+};
+
+/// All that a control plane needs of the world, for one run of its node. `LocalControlMachine` is the real
+/// one.
+class ControlMachine {
+ public:
+  /// Whether a caller of this name may reach etcd.
+  using Admits = std::function<bool(const std::string& peer_name)>;
+
+  virtual ~ControlMachine() = default;
+
+  virtual Loop& loop() = 0;
+  virtual Threads& threads() = 0;
+  virtual DataDirectory& directory() = 0;
+  /// Without `admits`, anyone may reach it.
+  virtual std::unique_ptr<EtcdServer> make_etcd_server(const Admits& admits) = 0;
+  virtual std::unique_ptr<Etcd> make_etcd_client() = 0;
+  /// Asks them all at once, and leaves out those that don't answer. Blocks.
+  virtual std::map<NodeId, EtcdReport> survey(const std::map<NodeId, Member>& nodes) = 0;
+  /// Opens the control port and the status page, until the result is dropped.
+  virtual std::shared_ptr<void> serve(ControlBackend backend) = 0;
+};
+
+}  // namespace seamgrid

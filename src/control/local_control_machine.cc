@@ -1,0 +1,113 @@
+#include "control/local_control_machine.h"
+
+#include <unistd.h>
+
+#include "control/certificate_facts.h"
+#include "control/control_service.h"
+#include "control/etcd/gateway.h"
+#include "control/etcd/process.h"
+#include "control/free_ports.h"
+#include "control/monitor/page_server.h"
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A killed node lets go of its directory some time before it and its etcd close their sockets.
+DataDirectory take_over(const Path& data_dir, const ClusterFile& cluster, NodeId self) {
+  if (const TlsIdentity tls = node_identity(cluster, self);
+      tls.enabled() && !read_certificate(tls.certificate_and_key).is_for(cluster.node(self).host)) {
+    throw Error("node {}'s certificate isn't for {}; `seamgrid credentials` makes a new one", self,
+                cluster.node(self).host);
+  }
+  DataDirectory directory(data_dir, cluster, self);
+  wait_for_ports(cluster, self);
+  return directory;
+}
+
+/// Runs `start`, and waits for it to pass a value to the function that it is given.
+template <class T, class Start>
+T await(Duration timeout, const char* failure, Start start) {
+  const auto promise = std::make_shared<std::promise<T>>();
+  std::future<T> future = promise->get_future();
+  start([promise](T value) { promise->set_value(std::move(value)); });
+  if (future.wait_for(timeout) != std::future_status::ready) throw Unavailable("{}", failure);
+  return future.get();
+}
+
+Catalog change(const ControlBackend& backend, const CatalogChange& wanted) {
+  using Reply = std::pair<CatalogResult, Catalog>;
+  auto [result, catalog] = await<Reply>(8s, "the change is still under way", [&](const auto& deliver) {
+    backend.change(wanted, [deliver](CatalogResult end, Catalog after) {
+      deliver({std::move(end), std::move(after)});
+    });
+  });
+  if (result.outcome == CatalogResult::Outcome::kUnavailable) throw Unavailable("{}", result.reason);
+  if (result.outcome == CatalogResult::Outcome::kRefused) throw Error("{}", result.reason);
+  return std::move(catalog);
+}
+
+struct Servers {
+  Servers(const ClusterFile& cluster, NodeId self, const LocalAccess& access,
+          const ControlService::Backend& backend)
+      : service(cluster, self, backend), page(cluster, self, access, backend.status) {}
+
+  ControlService service;
+  PageServer page;
+};
+
+}  // namespace
+
+LocalControlMachine::LocalControlMachine(Loop& loop, ClusterFile cluster, NodeId self, const Path& data_dir,
+                                         const LocalAccess& access)
+    : loop_(loop),
+      cluster_(std::move(cluster)),
+      self_(self),
+      control_dir_(data_dir / "control"),
+      access_(access),
+      tls_(node_identity(cluster_, self)),
+      directory_(take_over(data_dir, cluster_, self)),
+      peers_(cluster_, tls_) {}
+
+std::unique_ptr<EtcdServer> LocalControlMachine::make_etcd_server(const Admits& admits) {
+  return std::make_unique<EtcdProcess>(cluster_.node(self_), tls_, control_dir_, admits);
+}
+
+std::unique_ptr<Etcd> LocalControlMachine::make_etcd_client() { return std::make_unique<EtcdGateway>(tls_); }
+
+std::map<NodeId, EtcdReport> LocalControlMachine::survey(const std::map<NodeId, Member>& nodes) {
+  std::map<NodeId, EtcdReport> reports;
+  for (auto& [id, answer] : peers_.ask_all<EtcdReport>(nodes, EtcdReportRequest{}, 1s)) {
+    if (answer.reply) reports[id] = std::move(*answer.reply);
+  }
+  return reports;
+}
+
+std::shared_ptr<void> LocalControlMachine::serve(ControlBackend backend) {
+  return std::make_shared<Servers>(cluster_, self_, access_,
+                                   ControlService::Backend{
+                                       .identify = backend.identify,
+                                       .etcd_report = backend.etcd_report,
+                                       .status = [this, backend] { return status(backend); },
+                                       .change = std::bind_front(change, backend),
+                                       .rebuild = backend.rebuild,
+                                       .accept_losses = backend.accept_losses,
+                                   });
+}
+
+NodeStatus LocalControlMachine::status(const ControlBackend& backend) const {
+  auto status = await<NodeStatus>(2s, "it is too busy to report", backend.status);
+  if (certificate_expiry_ != 0 && std::time(nullptr) >= certificate_expiry_) {
+    status.report.trouble = "its certificate has expired; `seamgrid credentials` makes a new one";
+  }
+  std::error_code unknown;
+  const std::filesystem::space_info space = std::filesystem::space(control_dir_, unknown);
+  status.pid = getpid();
+  status.data_dir = directory_.real_data_dir();
+  status.free_disk_bytes = unknown ? 0 : space.available;
+  status.certificate_expiry = certificate_expiry_;
+  return status;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "control/control_client.h"
+#include "control/control_machine.h"
+#include "control/local_access.h"
+#include "system/os_threads.h"
+
+namespace seamgrid {
+
+/// The real `ControlMachine`: files, an etcd process and HTTP.
+class LocalControlMachine final : public ControlMachine {
+ public:
+  /// Locks `data_dir`, and keeps its own files in `data_dir`/control. Throws `Error` if the directory belongs
+  /// to another node or cluster, or it or a port is still in use after a wait.
+  LocalControlMachine(Loop& loop, ClusterFile cluster, NodeId self, const Path& data_dir,
+                      const LocalAccess& access);
+
+  Loop& loop() override { return loop_; }
+  Threads& threads() override { return threads_; }
+  DataDirectory& directory() override { return directory_; }
+  /// Throws `Error` if etcd isn't installed.
+  std::unique_ptr<EtcdServer> make_etcd_server(const Admits& admits) override;
+  std::unique_ptr<Etcd> make_etcd_client() override;
+  std::map<NodeId, EtcdReport> survey(const std::map<NodeId, Member>& nodes) override;
+  std::shared_ptr<void> serve(ControlBackend backend) override;
+
+ private:
+  NodeStatus status(const ControlBackend& backend) const;
+
+  Loop& loop_;
+  OsThreads threads_;
+  const ClusterFile cluster_;
+  const NodeId self_;
+  const Path control_dir_;
+  const LocalAccess access_;
+  const TlsIdentity tls_;
+  const int64_t certificate_expiry_ = tls_.enabled() ? tls_.expiry() : 0;
+  DataDirectory directory_;
+  const ControlClient peers_;
+};
+
+}  // namespace seamgrid

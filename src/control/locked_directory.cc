@@ -1,0 +1,64 @@
+#include "control/locked_directory.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include <thread>
+
+#include "base/error.h"
+#include "control/free_ports.h"
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+
+Fd lock_directory(const Path& directory) {
+  Fd lock = open_file(directory, O_RDONLY | O_DIRECTORY);
+  const Time deadline = Clock::now() + kPredecessorTimeout;
+  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (Clock::now() > deadline) throw Error("another node is using {}", directory.string());
+    std::this_thread::sleep_for(20ms);
+  }
+  return lock;
+}
+
+}  // namespace
+
+LockedDirectory::LockedDirectory(const Path& data_dir)
+    : Directory(data_dir / "control"), lock_(lock_directory(data_dir)) {
+  for (const char* part : {"control", "journal", "models"}) {  // Version 1 left them open to all.
+    std::error_code absent;
+    fs::permissions(data_dir / part, fs::perms::owner_all, absent);
+  }
+  if (exists(kForeignMark)) set_foreign_data_aside(data_dir);
+}
+
+Path LockedDirectory::path() const {
+  return fs::read_symlink(fmt::format("/proc/self/fd/{}", lock_.get())) / "control";
+}
+
+// It may be interrupted, and then runs again.
+void LockedDirectory::set_foreign_data_aside(const Path& node) const {
+  const Path control = node / "control";
+  const Path name = Path(text_of(read_file(control / kForeignMark))).filename();
+  const Path aside = control / name;
+  make_directories(aside / "control");
+  if (fs::exists(node / "models")) {  // They stay too, since the folder may hold files that aren't ours.
+    fs::copy(
+        node / "models", aside / "models",
+        fs::copy_options::create_hard_links | fs::copy_options::skip_existing | fs::copy_options::recursive);
+  }
+  for (const char* part : {"journal", "control/etcd", "control/catalog"}) {
+    if (fs::exists(node / part)) fs::rename(node / part, aside / part);
+  }
+  for (const Path& changed : {aside / "control", aside, node, control}) sync_directory(changed);
+  fs::remove(control / kForeignMark);
+  sync_directory(control);
+  spdlog::warn("this directory held the data of another cluster of the same name; that is now in {}",
+               (path() / name).string());
+}
+
+}  // namespace seamgrid

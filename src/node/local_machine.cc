@@ -1,0 +1,48 @@
+#include "node/local_machine.h"
+
+#include <sys/resource.h>
+
+#include "control/credentials.h"
+#include "system/directory.h"
+
+namespace seamgrid {
+
+LocalMachine::LocalMachine(AsioLoop& loop, const NodeOptions& node, LocalMachineOptions options)
+    : loop_(loop),
+      options_(std::move(options)),
+      self_(node.cluster.node(node.id)),
+      tls_(node_tls(node.cluster, node.id)),
+      network_(loop.io(), tls_),
+      control_(loop, node.cluster, node.id, options_.data_dir, node.access) {}
+
+std::shared_ptr<void> LocalMachine::listen(Listener::OnAccept on_accept) {
+  return std::make_shared<Listener>(loop_.io(), Address{listen_host(self_), self_.port}, tls_,
+                                    std::move(on_accept));
+}
+
+// Connections get at most half of the process's descriptors, so that the journal, the units and the links to
+// other nodes always find one.
+size_t LocalMachine::most_connections() const {
+  constexpr rlim_t kMost = 4096;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min(kMost, limit.rlim_cur / 2);
+}
+
+std::unique_ptr<roundlog::Disk> LocalMachine::open_journal() {
+  return roundlog::open_file_disk(options_.data_dir / "journal", std::bind_front(&Loop::post, &loop_));
+}
+
+std::unique_ptr<Files> LocalMachine::open_models() {
+  return std::make_unique<Directory>(options_.data_dir / "models");
+}
+
+std::optional<uint64_t> LocalMachine::free_disk_bytes() const {
+  std::error_code error;
+  const uint64_t available = std::filesystem::space(options_.data_dir, error).available;
+  return error ? std::nullopt : std::optional(available);
+}
+
+double LocalMachine::cpu_seconds() const { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+}  // namespace seamgrid

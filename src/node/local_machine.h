@@ -1,0 +1,41 @@
+#pragma once
+
+#include "control/local_control_machine.h"
+#include "node/node.h"
+#include "system/asio_loop.h"
+
+namespace seamgrid {
+
+struct LocalMachineOptions {
+  Path data_dir;
+  PoolOptions pool;
+};
+
+/// The real `Machine`.
+class LocalMachine final : public Machine {
+ public:
+  /// Locks the data directory. Throws `Error`.
+  LocalMachine(AsioLoop& loop, const NodeOptions& node, LocalMachineOptions options);
+
+  ControlMachine& control() override { return control_; }
+  void set_least_period(Duration period) override { loop_.set_least_period(period); }
+  Network& network() override { return network_; }
+  TlsContext tls() const override { return tls_; }
+  std::shared_ptr<void> listen(Listener::OnAccept on_accept) override;
+  size_t most_connections() const override;
+  std::unique_ptr<roundlog::Disk> open_journal() override;
+  std::unique_ptr<Files> open_models() override;
+  std::optional<uint64_t> free_disk_bytes() const override;
+  std::unique_ptr<Pool> start_pool() override { return std::make_unique<Pool>(loop_.io(), options_.pool); }
+  double cpu_seconds() const override;
+
+ private:
+  AsioLoop& loop_;
+  const LocalMachineOptions options_;
+  const Member self_;
+  const TlsContext tls_;
+  TcpNetwork network_;
+  LocalControlMachine control_;
+};
+
+}  // namespace seamgrid

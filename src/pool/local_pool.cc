@@ -1,0 +1,26 @@
+// A pool on this machine's own processes and sockets.
+
+#include "pool/local_units.h"
+#include "pool/pool_model.h"
+#include "system/io_loop.h"
+
+namespace seamgrid {
+namespace {
+
+pool::PoolSeams local_seams(asio::io_context& io, const PoolOptions& options) {
+  const auto store = std::make_shared<pool::ModelStore>();
+  return {.loop = std::make_shared<IoLoop>(io),
+          .prepare = [store](const Model& model) { return std::make_shared<const PoolModel>(store, model); },
+          .start_units =
+              [&io, options, store](pool::Units::Handlers handlers) {
+                return std::make_unique<pool::LocalUnits>(io, options, *store, std::move(handlers));
+              },
+          .connect = [&io](const LenderAddress& to) { return connect_to(io, to.address, to.tls); }};
+}
+
+}  // namespace
+
+Pool::Pool(asio::io_context& io, const PoolOptions& options)
+    : Pool(local_seams(io, options), options.late_windows) {}
+
+}  // namespace seamgrid
