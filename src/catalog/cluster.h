@@ -66,7 +66,9 @@ struct ClusterFile {
   std::string name;
   /// Sorted by id. They found the cluster; from then on the catalog says who belongs to it.
   std::vector<Member> nodes;
-  /// Copies of each new stream. 0 means one on every node.
+  /// Copies of each new stream. With 3 or 5, throughput grows with the machines. It is off, for one copy on
+  /// every node, because a stream then survives any minority of the cluster. Set it past five machines. See
+  /// journal/scaling.md.
   uint32_t replicas = 0;
   Limits limits;
   /// The directory of certificates. Empty for a cluster without TLS, whose hosts are all loopback.

@@ -11,11 +11,13 @@ struct LocalClusterOptions {
   uint32_t nodes = 0;
   /// For each node. 0 shares the machine's cores between the nodes.
   uint32_t units = 0;
-  /// For a new cluster. 0 means one on every node.
+  /// For a new cluster: see `ClusterFile::replicas`.
   uint32_t replicas = 0;
   /// Starts and awaits only this node.
   std::optional<NodeId> only;
-  /// A new cluster gets credentials, as one on several machines must.
+  /// A new cluster gets credentials, so that several Unix users can share it, each kept to their own streams.
+  /// It is off because it encrypts every copy of every round, and one owner needs none of that. Turn it on
+  /// for colleagues. See journal/local-clusters.md.
   bool tls = false;
   /// See `LocalAccess`.
   bool shared = false;

@@ -29,7 +29,9 @@ std::string to_string(const GridShape& shape);
 enum class Cuts : uint8_t {
   /// Boxes get equal work, and cuts keep off seams.
   kBalanced,
-  /// Boxes get equal room. With two modules in a row and an even `x`, a cut lies on the seam.
+  /// Boxes get equal room. With two modules in a row and an even `x`, a cut lies on the seam. That is the
+  /// worst
+  /// case for a grid, so choose it only to measure the messages there. See journal/settling.md.
   kEven,
 };
 

@@ -13,6 +13,8 @@ namespace seamgrid {
 /// How long settle-alone tries. When clusters percolate across the cuts, all units regrow them over and over.
 enum class Effort : uint8_t {
   kBounded,  ///< The window fails once one unit would long have finished.
+  /// Shows a grid's own tail, which has no bound near percolation. Only for measuring. See
+  /// journal/flat-time.md.
   kUnbounded,
 };
 
