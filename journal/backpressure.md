@@ -1,5 +1,8 @@
 # Backpressure
 
+**Roofline.** Admission is a few comparisons for each batch and nothing for each defect. Its limit is traffic: an overloaded node should receive
+only what it accepts, a ratio of 1. It reached 1.05, as the tables below show.
+
 ## The problem
 
 A hog, or a consumer that stalls, must be refused before anyone else, and overload must not lower throughput. Two things make

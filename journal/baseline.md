@@ -1,5 +1,8 @@
 # The baseline, and the gain over it
 
+**Roofline.** The night's floor is an estimated 17 ns a defect on a Zen 5: 10 for a unit's job, 3.3 for three nodes and their queues, and 3.5 for the
+sweep. The first release took 100 there. [node-loop.md](node-loop.md) has each stage beside its floor.
+
 **The baseline is `b851700`**, which added `seamgrid sweep`. It is the first commit that runs the whole job: `night.toml`'s 400
 streams through three nodes, the log and grids of units, with every correction checked.
 

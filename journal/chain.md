@@ -1,5 +1,8 @@
 # The chain: lock step on the vector kernel
 
+**Roofline.** At d=51 and 0.5% a window is 12M cycles of work under `plain`. Its longest chain of dependent steps, on the best number of time
+slices, is 182 µs (simulated). That bounds its time per round at 0.81 of d=15's on one core. This chain reached 1.6 to 2.1.
+
 This is the first chain, under version 1 of the rules. [grid-strides.md](grid-strides.md) has what version 2 changed, and the roofline.
 
 Figures are from a virtual machine with 32 hardware threads of an AMD Zen 5, on two modules with a 10% seam. Others used it between

@@ -1,5 +1,8 @@
 # Delivery and failover
 
+**Roofline.** Delivery's floor is one hop for each window, and failover's is one round trip to notice and one window to decode again. At half the
+night the whole path's floor is an estimated median lag of 1.2 ms and a p99 of 4.5. The first release had 5.8 and 13.4, mostly from timers that save wake-ups.
+
 ## The problem
 
 A correction is a pure function of the log, so any replica can decode any stream from any segment. What remains is to choose

@@ -1,5 +1,7 @@
 # The generator and the sweep's client
 
+**Roofline.** Drawing, coding and checking need an estimated 1.2 ns a defect, and the rest of the sweep and its client 2.3. This version took 8.4 and 13 on a Zen 5.
+
 One machine has to run three nodes, the generators and the checkers at 125 to 290 million defects/s. Every 10 ns that the
 client spends on a defect is up to three cores taken from the decoder, so the client needed as much care as the servers.
 

@@ -1,5 +1,8 @@
 # The kernel
 
+**Roofline.** A unit's job took 61 ns a defect of the night with this kernel, on a Zen 5 under `plain`. The floor of the design that replaced it is
+an estimated 10 ns, which [kernel-2.md](kernel-2.md#roofline) derives step by step.
+
 This is the kernel of version 1 of the rules. [kernel-2.md](kernel-2.md) is about the one that replaced it.
 
 **Problem.** The design study's flooding sketch was fast enough, at 32 to 59 ns a defect, but it needed AVX-512, a lattice

@@ -1,5 +1,8 @@
 # The round log
 
+**Roofline.** The night writes 87 MB/s to each replica. One disk syncs 1.0 GB/s in frames of 256 KiB, so bytes are no bound. The cost is by the
+frame: a direct write and sync of 112 KiB takes 47 µs of CPU, and 175 µs in all. [log-traffic.md](log-traffic.md) has the bytes beside their floor.
+
 ## The problem
 
 Rounds must be on a majority before they are acknowledged, at 100 to 300 MB/s a node, and no one machine's pause may

@@ -5,6 +5,11 @@ with the code open.
 
 ## A decoder from the page
 
+The decoder for version 2 of the rules is a test. Its widest run was on 600 drawn models, with 8 shots each under all three rules: Stim's
+codes, modules, per-qubit noise, bias, erasure, no coordinates and irregular graphs, with cores of 2 to 9 rounds and buffers of 1 to 4.
+It also ran on four circuits of Shalby and others and three models of PyMatching's, whole and in windows. No edge differed. It takes a window's
+size as given, so the formulas for the default size aren't checked this way. What follows is about version 1.
+
 A model compiler and a decoder were written in Python from `docs/rule.md` and `docs/models.md`, with Stim parsing and
 unrolling the text. On the first run they gave the program's edges and observables under both rules, on all 88 models:
 

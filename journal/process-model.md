@@ -1,5 +1,8 @@
 # The process model
 
+**Roofline.** Handing rounds to a unit and taking its edges back is two copies of about a byte a defect: an estimated 0.3 ns. This design took 3.3 on a
+Zen 5, mostly in wake-ups. [scheduler.md](scheduler.md) has the design that followed.
+
 Figures are from a shared 32-core Intel virtual machine unless they say "quiet machine", which is a 32-core AMD EPYC with
 AVX2 only. On the shared one, other work kept the load between 20 and 40, so only CPU times mean much.
 

@@ -1,5 +1,8 @@
 # Scaling out
 
+**Roofline.** Five replicas make a client send 440 MB/s for the night, and a connection here carried 67 to 460 MB/s. A byte costs 0.17 ns through TCP and
+0.31 to encrypt. The ideal is throughput in proportion to the machines, once `replicas` is set.
+
 All machines were 8-vCPU virtual machines (AMD EPYC with AVX-512) on shared hosts, with TLS and a round trip of 0.5 to 2 ms. The
 network ran through tunnels that use the machines' own cores. So speeds vary between runs and between machines.
 

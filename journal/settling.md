@@ -1,5 +1,8 @@
 # Settling a window across units
 
+**Roofline.** An exchange costs about a microsecond inside a machine, and a millisecond between the test machines. So across machines the floor is the
+number of exchanges, and inside one it is the work of growing the largest cluster once ([flat-time.md](flat-time.md#the-clusters)).
+
 **Decision.** For grids that cut space or span machines, settle-alone, in a symmetric form with halos and no hosts. Lock step stays as
 the baseline. The planner's own grids run [a third protocol](chain.md), which is faster than both. All use one settle tree. All figures are at d=51 with two modules and a 10% seam, on 255-round windows.
 

@@ -1,5 +1,8 @@
 # Stragglers: stopped units, giant windows and cold memory
 
+**Roofline.** A stopped unit must cost its window the time to notice, and one more decoding. It need cost other windows nothing. With one ideal queue the load would hold up to
+95% busy (simulated); this pool held to between 75 and 90%.
+
 "Quiet machine" is a 32-core AMD EPYC virtual machine with AVX2 only, whose host had other tenants. Other figures are from a
 shared 32-core Intel one under a load of 20 to 40.
 

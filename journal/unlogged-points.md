@@ -1,5 +1,7 @@
 # Points without a clock
 
+**Roofline.** A shot needs only drawing, decoding and checking: an estimated 11 ns a defect on a Zen 5, with no wake-up, socket or disk. Through three nodes the floor is 17.
+
 ## The problem
 
 A point without a clock is only statistics, yet its rounds went through three nodes' journals: 209 MB/s of synced writes on 8

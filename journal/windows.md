@@ -1,5 +1,7 @@
 # Windows
 
+**Roofline.** The floor is the work of whole shots, 1. Independent windows with a core C and a buffer B take 1 + 2B / C of that, which is 1.2 for the default core of 10B.
+
 **Problem.** An endless shot must be corrected as it arrives, a backlog must drain on many cores, and any replica must be
 able to take over a stream without a checkpoint.
 
