@@ -7,8 +7,10 @@
 //   time   the nanoseconds of CPU
 //   steps  each step's cycles
 //   warm   the same, if each job has just been run
+//   memory the bytes of scratch
 
 #include <fmt/format.h>
+#include <jemalloc/jemalloc.h>
 
 #include <algorithm>
 #include <atomic>
@@ -41,6 +43,13 @@ double thread_nanoseconds() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return 1e9 * time.tv_sec + time.tv_nsec;
+}
+
+uint64_t heap_count(const char* name) {
+  uint64_t bytes = 0;
+  size_t size = sizeof bytes;
+  mallctl(name, &bytes, &size, nullptr, 0);
+  return bytes;
 }
 
 void on_threads(size_t threads, const std::function<void(size_t)>& work) {
@@ -147,6 +156,18 @@ class Benchmark {
     return fmt::format("{} {}", defects.load(), nanoseconds.load());
   }
 
+  /// The bytes that a new unit holds after these jobs.
+  std::string memory(Rule rule, size_t slice, size_t slices) {
+    const std::span<const Work> work = work_for(rule, slice, slices);
+    std::string line;
+    std::jthread([&] {
+      Corrector corrector;
+      const size_t defects = run(corrector, rule, work);
+      line = fmt::format("{} {}", defects, heap_count("thread.allocated") - heap_count("thread.deallocated"));
+    }).join();
+    return line;
+  }
+
 #if __has_include("decode/step_clock.h")
   std::string steps(Rule rule, size_t slice, size_t slices, bool is_warm) {
     const std::span<const Work> work = work_for(rule, slice, slices);
@@ -234,8 +255,12 @@ int main(int argc, char** argv) {
   std::string name;
   for (size_t slice = 0, slices = 0; std::cin >> request >> name >> slice >> slices;) {
     const seamgrid::Rule rule = seamgrid::parse_rule(name);
-    std::cout << (request == "time" ? benchmark.time(rule, slice, slices)
-                                    : benchmark.steps(rule, slice, slices, request == "warm"))
-              << std::endl;
+    if (request == "time") {
+      std::cout << benchmark.time(rule, slice, slices) << std::endl;
+    } else if (request == "memory") {
+      std::cout << benchmark.memory(rule, slice, slices) << std::endl;
+    } else {
+      std::cout << benchmark.steps(rule, slice, slices, request == "warm") << std::endl;
+    }
   }
 }

@@ -141,6 +141,7 @@ def main() -> None:
     parser.add_argument("--passes", type=int, default=7)
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--warm", action="store_true", help="also time the steps of each job's second run")
+    parser.add_argument("--memory", action="store_true", help="also print the scratch that a unit ends with")
     parser.add_argument("--build_for", type=Path, metavar="CHECKOUT")
     args = parser.parse_args()
 
@@ -175,6 +176,8 @@ def main() -> None:
                 place = (share + its.index((i, request)) * slices // len(its)) % slices
                 answers[i, request][place].append(ask(programs[path], f"{request} {rule} {place} {slices}"))
     report(args.entries, answers)
+    for path, rule in entries if args.memory else []:
+        print(f"{path}:{rule}: {ask(programs[path], f'memory {rule} 0 1')[1] / 1e6:.1f} MB of scratch")
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 #include "cli/allocator.h"
 
+#include <fmt/format.h>
 #include <jemalloc/jemalloc.h>
 #include <pthread.h>
 #include <sys/mman.h>
@@ -7,6 +8,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <cstdlib>
 #include <thread>
 
 // The program is linked with jemalloc, which reads its options from this variable. A node and its units touch
@@ -88,6 +90,17 @@ void keep_heap_warm() {
   if (mallctl("arenas.create", &arena, &size, static_cast<void*>(&chosen), sizeof(void*)) != 0) return;
   mallctl("thread.arena", nullptr, nullptr, &arena, sizeof arena);
   std::thread(touch_ahead).detach();
+}
+
+void warm_heap_once(size_t bytes) {
+  if (mallctl == nullptr) return;
+  // jemalloc keeps the addresses of a freed block, and hands them out next. Touching them only after its
+  // purge keeps it from giving the pages back.
+  void* volatile block = std::aligned_alloc(kHugePage, bytes);
+  const auto start = reinterpret_cast<uintptr_t>(block);
+  std::free(block);
+  mallctl(fmt::format("arena.{}.purge", MALLCTL_ARENAS_ALL).c_str(), nullptr, nullptr, nullptr, 0);
+  madvise(reinterpret_cast<void*>(start), bytes, MADV_POPULATE_WRITE);  // NOLINT(performance-no-int-to-ptr)
 }
 
 }  // namespace seamgrid

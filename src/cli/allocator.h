@@ -1,10 +1,15 @@
 #pragma once
 
+#include <cstddef>
+
 namespace seamgrid {
 
 /// From now on the calling thread allocates memory that another thread has already touched. On a virtual
 /// machine a first touch can take 2 ms a megabyte, which is half the time of a node whose cache is filling.
 /// Call it once. It does nothing if the system refuses the address space.
 void keep_heap_warm();
+
+/// Touches the next `bytes` that the calling thread will allocate, a multiple of 2 MiB.
+void warm_heap_once(size_t bytes);
 
 }  // namespace seamgrid

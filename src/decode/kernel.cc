@@ -65,8 +65,8 @@ void Kernel::start_batch(const KernelModel& model) {
     state_->clock = clock;
     largest_batch_ = 0;
   }
-  state_->may_shorten_labels = true;
   kernel::start_batch(*state_, model.kernel_tables());
+  state_->may_shorten_labels = true;
 }
 
 bool Kernel::add_window(const Slab& window, RoundsView defects) {

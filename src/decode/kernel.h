@@ -47,6 +47,8 @@ class Kernel final : public HalfPassRunner {
   Progress advance() override;
 
   StepClock& clock();
+  /// Between batches, a grid's slice on the same thread may work in this memory.
+  kernel::State& state() { return *state_; }
 
  private:
   std::unique_ptr<kernel::State> state_;

@@ -5,6 +5,20 @@
 
 SG_BEGIN_LANES
 
+/// Calls `take(first_round, piece)` for consecutive pieces of `lists`, each of whole rounds and with few
+/// enough items for a loop's columns to stay in the first cache.
+SG_INLINE void in_pieces(RoundsView lists, const auto& take) {
+  constexpr uint32_t kItems = 1024;
+  const std::span<const uint32_t> starts = lists.starts;
+  for (size_t first = 0, end = 0; first < lists.rounds(); first = end) {
+    end = lists.rounds();
+    if (starts[end] - starts[first] > kItems + kItems / 2) {
+      for (end = first + 1; starts[end] - starts[first] < kItems;) end++;
+    }
+    take(first, lists.slice(first, end - first));
+  }
+}
+
 /// Calls `fill(round)`, and then its result with places among `lists.all_items()`, so that it can store a
 /// vector of the round's values at each. Later rounds overwrite what passes a round's end, and up to 32 words
 /// after the last may change. A loop over those columns then has full vectors, however small the rounds are.

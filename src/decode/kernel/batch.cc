@@ -49,6 +49,7 @@ void add_outside(State& state, const RoundTables& tables) {
 void start_batch(State& state, const Tables& tables) {
   state.tables = &tables;
   state.steps = &SG_FOR_INSTRUCTION_SET(tables.instructions, kernel_steps)(tables.is_uniform);
+  state.may_shorten_labels = false;
   state.windows.clear();
   state.round_count = 0;
   state.layers = 1;
@@ -89,9 +90,8 @@ bool add_window(State& state, const Slab& window, RoundsView defects) {
 
 void end_batch(State& state) {
   const Tables& tables = *state.tables;
-  state.cells = state.cell_memory.room(state.positions() + 2 * size_t{tables.margin}) + tables.margin;
-  state.labels.room(state.positions());
-  if (tables.has_hubs) state.entrances.room(state.positions());
+  state.cells = state.cell_memory.fresh_room(state.positions() + 2 * size_t{tables.margin}) + tables.margin;
+  if (tables.has_hubs) state.entrances.fresh_room(state.positions());
   for (const size_t p : kDecodedParts) {
     PartState& part = state.parts[p];
     if (!tables.sites_have_stencils)

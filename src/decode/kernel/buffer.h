@@ -9,7 +9,7 @@ namespace seamgrid::kernel {
 /// The untyped part of `Buffer`.
 class RawBuffer {
  protected:
-  void grow(size_t items, size_t item_bytes);
+  void grow(size_t items, size_t item_bytes, bool keeps_items);
 
   void* data_ = nullptr;
   size_t capacity_ = 0;
@@ -19,7 +19,8 @@ class RawBuffer {
   size_t bytes_ = 0;
 };
 
-/// Scratch memory that only grows, and keeps its items when it does. New items are 0.
+/// Scratch memory that only grows. New items hold anything, and their pages stay untouched until they are
+/// used.
 template <class T>
 class Buffer : RawBuffer {
  public:
@@ -27,9 +28,16 @@ class Buffer : RawBuffer {
   static constexpr size_t kSlack = 128;
 
   bool has_room(size_t items) const { return items + kSlack <= capacity_; }
+  /// It keeps the items so far.
   T* room(size_t items) {
     if (!has_room(items)) [[unlikely]]
-      grow(items + kSlack, sizeof(T));
+      grow(items + kSlack, sizeof(T), true);
+    return data();
+  }
+  /// It may lose them, and so needn't hold the old memory and the new at once.
+  T* fresh_room(size_t items) {
+    if (!has_room(items)) [[unlikely]]
+      grow(items + kSlack, sizeof(T), false);
     return data();
   }
   T* data() const { return static_cast<T*>(data_); }

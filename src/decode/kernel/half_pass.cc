@@ -120,6 +120,7 @@ void pair_defects(State& state) {
 void start_growth(State& state) {
   state.has_short_labels =
       state.may_shorten_labels && 16 * (state.unpaired->size + state.hubs.size) <= UINT16_MAX;
+  state.labels.fresh_room(state.positions() * state.label_bytes() / sizeof(uint32_t));
   clear_outside_labels(state);
   state.steps->make_owners(state);
   state.tick = 0;

@@ -27,14 +27,13 @@ inline void find_stencils(State& state, const PartState& part, const uint32_t* p
   }
 }
 
-inline void place_defects(State& state, RoundsView defects) {
+inline void place_piece(State& state, const BatchRound* rounds, RoundsView defects) {
   const Tables& tables = *state.tables;
   const uint32_t* const detectors = defects.all_items().data();
   const size_t size = defects.all_items().size();
 
   uint32_t* const sites = state.words.room(size);
   uint32_t* const layers = state.more_words.room(size);
-  const BatchRound* const rounds = &state.rounds[state.round_count - defects.rounds()];
   spread_rounds(defects, [&](size_t r) SG_INLINE_LAMBDA {
     return [=, site = rounds[r].tables->sites / 4, layer = rounds[r].first_layer](size_t i) SG_INLINE_LAMBDA {
       store(sites + i, site);
@@ -77,6 +76,18 @@ inline void place_defects(State& state, RoundsView defects) {
     if (has_heralds) take(Part::kHeralds, tables.pitch[index_of(Part::kHeralds)]);
   }
   for (size_t p = 0; p < kPartCount; p++) state.parts[p].defects.size = sizes[p];
+}
+
+inline void place_defects(State& state, RoundsView defects) {
+  for (const Part part : {Part::kFirst, Part::kSecond}) {  // A guess, which saves growing piece by piece.
+    PartState& its = state.parts[index_of(part)];
+    const size_t half = its.defects.size + defects.all_items().size() / 2;
+    its.defects.reserve(half);
+    its.stencils.room(half);
+  }
+  const BatchRound* const rounds = &state.rounds[state.round_count - defects.rounds()];
+  in_pieces(defects, [&](size_t first, RoundsView piece)
+                         SG_INLINE_LAMBDA { place_piece(state, rounds + first, piece); });
 }
 
 SG_END_KERNEL

@@ -13,7 +13,7 @@ void fill_plane(State& state, Part which) {
   PartState& part = state.parts[index_of(which)];
   const size_t size =
       size_t{state.layers} * tables.pitch[index_of(which)] * tables.plane_width() + 2 * size_t{tables.margin};
-  uint8_t* const memory = part.plane_memory.room(size);
+  uint8_t* const memory = part.plane_memory.fresh_room(size);
   std::memset(memory, 0, size);
   uint8_t* const plane = part.plane = memory + tables.margin;
 #pragma GCC unroll 4
