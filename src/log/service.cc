@@ -439,10 +439,12 @@ std::optional<RoundBatch> Service::read(ReadPoint& point) {
                 first_round);
   }
   const Index index = point.next ? *point.next : replica->index_of(point.from);
-  if (index >= replica->commit() || replica->slot(index).closes) return std::nullopt;
+  if (index >= (point.reads_ahead ? replica->end() : replica->commit()) || replica->slot(index).closes)
+    return std::nullopt;
   const Slot& slot = replica->slot(index);
   if (slot.payload) {
     point.next = index + 1;
+    if (index >= replica->commit()) point.unconfirmed = Mark{index + 1, slot.hash};
     return RoundBatch{slot.extent, *slot.payload};
   }
   if (replica->unreadable.contains(index))
@@ -455,6 +457,15 @@ std::optional<RoundBatch> Service::read(ReadPoint& point) {
     });
   }
   return std::nullopt;
+}
+
+bool Service::is_replaced(ReadPoint& point) const {
+  if (!point.unconfirmed) return false;
+  // A mark's hash covers all entries before it.
+  const Replica* replica = state_->find(point.stream);
+  if (replica == nullptr || !replica->holds(*point.unconfirmed)) return true;
+  if (point.unconfirmed->index <= replica->commit()) point.unconfirmed.reset();
+  return false;
 }
 
 ServiceStatus Service::status(const std::set<StreamId>& nameless) const {

@@ -96,7 +96,11 @@ struct StreamView {
 struct ReadPoint {
   StreamId stream = 0;
   Round from = 0;
-  std::optional<Index> next;  ///< The service's own.
+  /// Uncommitted batches are read too. The reader must then ask `is_replaced` after each change.
+  bool reads_ahead = false;
+  // The service's own.
+  std::optional<Index> next;
+  std::optional<Mark> unconfirmed;  ///< After the last batch that was read, until that is committed.
 };
 
 struct ServiceStatus {
@@ -143,9 +147,11 @@ class Service {
   void tick();
 
   std::optional<StreamView> view(StreamId stream) const;
-  /// The next committed batch. If there is none in memory, `on_change` says when to try again. Throws `Error`
+  /// The next batch. If there is none in memory, `on_change` says when to try again. Throws `Error`
   /// if the stream isn't here, the rounds are discarded, or the disk can't give them just now.
   std::optional<RoundBatch> read(ReadPoint& point);
+  /// Whether some batch that was read ahead may no longer be in the log.
+  bool is_replaced(ReadPoint& point) const;
   /// The `nameless` streams don't count as catching up: the catalog lacks them, so the peers may too.
   ServiceStatus status(const std::set<StreamId>& nameless = {}) const;
 

@@ -237,6 +237,27 @@ TEST_F(WriterTest, CursorsAreFencedAndTrimTheLog) {
   EXPECT_THROW(nodes[0].service->read(point), Error);
 }
 
+TEST_F(WriterTest, AReaderThatIsAheadLearnsThatItsBatchWasReplaced) {
+  Service& service = *nodes[0].service;
+  const auto send = [&](uint32_t generation, uint32_t rounds, Index commit) {
+    const Append append{{generation, 9}, 0, {}, {{{{{}, rounds}}}}, 0, commit};
+    nodes[0].receive(kFirstClient + 99, {stream, stream, append});
+  };
+  const auto rounds_read = [&](ReadPoint& point) {
+    return service.read(point).value_or(RoundBatch{}).extent.rounds;
+  };
+  send(8, 3, 0);
+  ReadPoint behind{stream};
+  ReadPoint ahead{.stream = stream, .reads_ahead = true};
+  EXPECT_EQ(rounds_read(behind), 0U);
+  EXPECT_EQ(rounds_read(ahead), 3U);
+  EXPECT_FALSE(service.is_replaced(ahead));
+  send(9, 5, 1);
+  EXPECT_TRUE(service.is_replaced(ahead));
+  EXPECT_EQ(rounds_read(behind), 5U);
+  EXPECT_FALSE(service.is_replaced(behind));
+}
+
 TEST_F(WriterTest, ReplicasIgnoreMalformedAppends) {
   const Epoch epoch{9, 9};
   const auto send = [&](const Mark& after, const Entry& entry, Index commit) {

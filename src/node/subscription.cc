@@ -34,12 +34,11 @@ Subscription::Subscription(const Parts& parts, Channel& channel, std::shared_ptr
         units < 1 || units > kMaxGridUnits) {
       throw Error("a grid must have 1 to {} units, not {}", kMaxGridUnits, units);
     }
-    check_.emplace(model_->model, next_);
+    rewind();
   } catch (const Error& error) {
     decline({.reason = error.what(), .everywhere = true});
     return;
   }
-  read_point_ = {.stream = stream_->record.id, .from = check_->first_round()};
   tell_saved();
   on_stream_changed();
 }
@@ -55,18 +54,34 @@ void Subscription::on_stream_changed() {
   if (ended_) return;
   if (stream_->gone) return decline({.reason = "the stream is no longer on this node"});
   if (stream_->view.closed && !told_closed_) tell_saved();
+  if (parts_.log.is_replaced(read_point_)) rewind();
+  gate_.on_committed(stream_->view.committed);
   time_segment();
-  pump();
+  send_committed();
+}
+
+void Subscription::rewind() {
+  decoder_.reset();
+  gate_ = {};
+  check_.emplace(model_->model, next_);
+  read_point_ = {stream_->record.id, check_->first_round(), read_point_.reads_ahead};
 }
 
 void Subscription::pump() {
   if (ended_ || credit_ <= 0 || !channel_.has_room_for_corrections()) return;
-  if (!decoder_ && !segment_ready(windowing(), next_, stream_->view.committed)) return;
+  if (!decoder_ && !segment_ready(windowing(), next_, stream_->view.end)) return;
   try {
     feed();
   } catch (const Error& error) {
-    decline({.reason = error.what(), .everywhere = true});
+    on_fault({.reason = error.what(), .everywhere = true});
   }
+}
+
+void Subscription::on_fault(wire::Declined declined) {
+  if (!gate_.has_uncommitted()) return decline(std::move(declined));
+  read_point_.reads_ahead = false;
+  rewind();
+  pump();
 }
 
 void Subscription::feed() {
@@ -79,11 +94,13 @@ void Subscription::feed() {
                                 .grid = grid_,
                                 .on_crash = [this](const std::string& reason) {
                                   spdlog::error("stream {}: {}", stream_->record.id, reason);
-                                  decline({.reason = reason, .cannot_decode = true});
+                                  on_fault({.reason = reason, .cannot_decode = true});
                                 }};
     parts_.traffic.decoders_opened++;
-    decoder_ = parts_.pool.open(model_->prepared, options,
-                                [this](CorrectionBatch batch) { deliver(std::move(batch)); });
+    decoder_ = parts_.pool.open(model_->prepared, options, [this](CorrectionBatch batch) {
+      gate_.push(std::move(batch));
+      send_committed();
+    });
   }
   while (decoder_->wants_more()) {
     std::optional<RoundBatch> batch;
@@ -93,11 +110,17 @@ void Subscription::feed() {
       return decline({.reason = error.what()});
     }
     if (!batch) return;
+    if (batch->extent.end() > stream_->view.committed) gate_.on_fed(batch->extent);
     if (check_->wanted(batch->extent)) decoder_->feed(*batch);
   }
 }
 
-void Subscription::deliver(CorrectionBatch batch) {
+void Subscription::send_committed() {
+  while (std::optional<CorrectionBatch> batch = gate_.pop()) send(std::move(*batch));
+  pump();
+}
+
+void Subscription::send(CorrectionBatch batch) {
   next_ = batch.extent.end();
   credit_ -= wire::cost_of(batch);
   parts_.traffic.rounds_decoded += batch.extent.rounds;
@@ -107,7 +130,6 @@ void Subscription::deliver(CorrectionBatch batch) {
     stream_->lag = parts_.loop.now() - std::exchange(timed_, std::nullopt)->since;
     time_segment();
   }
-  pump();
 }
 
 void Subscription::tell_saved() {

@@ -2,14 +2,15 @@
 
 #include "node/batch_check.h"
 #include "node/channel.h"
+#include "node/commit_gate.h"
 
 namespace seamgrid {
 
 /// A user's number in the pool.
 inline uint64_t owner_of(const std::string& user) { return std::hash<std::string>()(user); }
 
-/// Feeds a stream's committed batches to a decoder, and sends the corrections to a consumer. Without credit
-/// it decodes nothing: corrections are never stored.
+/// Feeds a stream's batches to a decoder as they come, and sends each correction to a consumer once its
+/// rounds are committed. Without credit it decodes nothing: corrections are never stored.
 class Subscription final : public StreamWatcher {
  public:
   /// The stream must have its model.
@@ -35,8 +36,13 @@ class Subscription final : public StreamWatcher {
     Time since;
   };
 
+  /// Drops all that was read, and reads again from `next_`.
+  void rewind();
   void feed();
-  void deliver(CorrectionBatch batch);
+  /// Only what is committed can be held against the stream.
+  void on_fault(wire::Declined declined);
+  void send_committed();
+  void send(CorrectionBatch batch);
   void tell_saved();
   void time_segment();
   void decline(wire::Declined declined);
@@ -51,7 +57,8 @@ class Subscription final : public StreamWatcher {
   Position next_;  ///< Of the next corrections.
   int64_t credit_;
   std::optional<ReadCheck> check_;
-  roundlog::ReadPoint read_point_;
+  roundlog::ReadPoint read_point_{.reads_ahead = true};
+  CommitGate gate_;
   /// Opened only when the first segment is whole, so that a hedge that is soon cancelled costs nothing.
   std::unique_ptr<StreamDecoder> decoder_;
   std::optional<Timed> timed_;

@@ -1,0 +1,39 @@
+#include "node/commit_gate.h"
+
+#include <gtest/gtest.h>
+
+namespace seamgrid {
+namespace {
+
+Extent rounds(Round first, uint32_t count) { return {{first, 0, first}, count}; }
+
+TEST(CommitGate, HoldsACorrectionUntilItsWholeWindowIsCommitted) {
+  CommitGate gate;
+  for (const Round first : {0, 10, 20}) gate.on_fed(rounds(first, 10));
+  gate.push({.extent = rounds(0, 10), .depends_until = 20});
+  gate.push({.extent = rounds(10, 10), .depends_until = 30});
+  gate.on_committed(rounds(0, 10).end());
+  EXPECT_FALSE(gate.pop());
+  // The last batch may be refused for long, and must not hold up what doesn't need it.
+  gate.on_committed(rounds(10, 10).end());
+  EXPECT_EQ(gate.pop().value_or(CorrectionBatch{}).extent, rounds(0, 10));
+  EXPECT_FALSE(gate.pop());
+  gate.on_committed(rounds(20, 10).end());
+  EXPECT_EQ(gate.pop().value_or(CorrectionBatch{}).extent, rounds(10, 10));
+  EXPECT_FALSE(gate.has_uncommitted());
+}
+
+TEST(CommitGate, HoldsAWindowThatASealCutShortUntilTheSealIsCommitted) {
+  CommitGate gate;
+  const Extent seal{.first = rounds(0, 10).end(), .sealed = true};
+  gate.on_fed(rounds(0, 10));
+  gate.on_fed(seal);
+  gate.push({.extent = rounds(0, 10), .depends_until = 10});
+  gate.on_committed(seal.first);
+  EXPECT_FALSE(gate.pop());
+  gate.on_committed(seal.end());
+  EXPECT_TRUE(gate.pop());
+}
+
+}  // namespace
+}  // namespace seamgrid
