@@ -6,6 +6,7 @@
 
 #include "catalog/cluster.h"
 #include "catalog/cluster_version.h"
+#include "catalog/job.h"
 
 namespace seamgrid {
 
@@ -34,8 +35,11 @@ struct StreamRecord {
   uint64_t token = 0;
   /// A replica deletes it once its client seems to be gone. That client must be able to start over.
   bool temporary = false;
+  /// The run of a job that it belongs to, or 0, and its place among that run's streams.
+  RunTag job_run = 0;
+  uint32_t job_stream = 0;
   SG_FIELDS(id, user, name, model_id, rule, rule_version, background, replicas, placement, moving_to, token,
-            temporary)
+            temporary, job_run, job_stream)
   bool operator==(const StreamRecord&) const = default;
 
   /// In either list.
@@ -137,8 +141,9 @@ struct Catalog {
   /// `k1` while `revision` is 0.
   ClusterVersion version = ClusterVersion::k1;
   Lineage lineage;
+  JobRecords jobs;
   SG_FIELDS(revision, members, users, streams, founding, deleted_rounds, deleted_streams, last_deleted,
-            identity, version, lineage)
+            identity, version, lineage, jobs)
   bool operator==(const Catalog&) const = default;
 
   /// Whether every node understands what came with version 2. Once true, it stays true.

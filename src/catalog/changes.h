@@ -52,6 +52,43 @@ struct RemoveNode {
   NodeId id = 0;
   SG_FIELDS(id)
 };
+/// Queues a run, in a new job or after the others of one that exists.
+struct AddRun {
+  std::string name;
+  bool extends = false;
+  JobRun run;
+  SG_FIELDS(name, extends, run)
+};
+struct CancelJob {
+  SG_FIELDS()
+};
+struct DeleteJob {
+  SG_FIELDS()
+};
+/// For nodes, like the next. It does nothing unless the run is the job's current one, and is short of `to`.
+struct AdvanceRun {
+  RunTag run = 0;
+  RunState to = RunState::kOpening;
+  int64_t start_ms = 0;
+  JobFile result;
+  std::string failure;
+  SG_FIELDS(run, to, start_ms, result, failure)
+};
+/// It does nothing unless the run is opening.
+struct CreateRunStreams {
+  RunTag run = 0;
+  std::vector<StreamRecord> streams;
+  SG_FIELDS(run, streams)
+};
+/// The five above are steps of this.
+struct JobChange {
+  std::string id;
+  std::variant<AddRun, CancelJob, DeleteJob, AdvanceRun, CreateRunStreams> step;
+  // The node that is asked fills these in, so they aren't sent.
+  Caller caller;
+  int64_t time_ms = 0;
+  SG_FIELDS(id, step)
+};
 /// Changes nothing, and so reads the present catalog.
 struct NoChange {
   SG_FIELDS()
@@ -59,6 +96,6 @@ struct NoChange {
 
 /// Each can be repeated without harm. It is answered with the catalog that results.
 using CatalogChange = std::variant<NoChange, AddUser, LimitUser, RevokeUser, DeleteStreams, RegisterNode,
-                                   AdmitNode, DrainNode, RemoveNode>;
+                                   AdmitNode, DrainNode, RemoveNode, JobChange>;
 
 }  // namespace seamgrid

@@ -24,6 +24,8 @@ class CatalogEdit {
   void put(const Member& member);
   void put(const User& user);
   void put(const StreamRecord& stream);
+  void put(const JobRecord& job);
+  void erase(const JobRecord& job);
   void create(StreamRecord stream);
   void erase(const Member& member);
   void erase(const StreamRecord& stream, uint64_t acknowledged);

@@ -50,6 +50,7 @@ void ClusterMetadata::put_in(Catalog& catalog) const {
 
 void StreamCounts::change(const StreamRecord& stream, int by) {
   count(of_user_, stream.user, by);
+  if (stream.job_run != 0) of_jobs_ += by;
   for (const NodeId node : stream.replicas) count(held_, node, by);
   if (stream.replicas.empty()) return;
   count(decoded_, stream.replicas.front(), by);
@@ -91,6 +92,8 @@ std::vector<StreamId> IndexedCatalog::apply(const CatalogUpdate& update) {
       [&](const Member& member) { catalog_.members[member.id] = member; },
       [&](const MemberRemoval& removal) { catalog_.members.erase(removal.id); },
       [&](const User& user) { catalog_.users[user.name] = user; },
+      [&](const JobRecord& job) { catalog_.jobs[job.id] = job; },
+      [&](const JobDeletion& deletion) { catalog_.jobs.erase(deletion.id); },
       [&](const Tombstone& tombstone) { catalog_.last_deletion[tombstone.group] = tombstone.revision; },
       [&](const DeletionCount& count) {
         const DeletionCount old = std::exchange(catalog_.deleted_by[count.node], count);

@@ -38,8 +38,12 @@ struct StreamDeletion {
   std::string name;
 };
 
+struct JobDeletion {
+  std::string id;
+};
+
 using CatalogWrite = std::variant<ClusterMetadata, Member, User, StreamRecord, Tombstone, DeletionCount,
-                                  MemberRemoval, StreamDeletion>;
+                                  MemberRemoval, StreamDeletion, JobRecord, JobDeletion>;
 
 /// The writes that take a catalog from one revision to a later one, in order.
 struct CatalogUpdate {
@@ -54,6 +58,7 @@ class StreamCounts {
   void remove(const StreamRecord& stream) { change(stream, -1); }
 
   size_t of_user(const std::string& user) const;
+  size_t of_jobs() const { return of_jobs_; }
   size_t held_by(NodeId node) const;
   size_t decoded_by(NodeId node) const;
   size_t decoded_by(NodeId node, const std::string& model_id) const;
@@ -61,6 +66,7 @@ class StreamCounts {
  private:
   void change(const StreamRecord& stream, int by);
 
+  size_t of_jobs_ = 0;
   // None holds a zero.
   std::map<std::string, size_t> of_user_;
   std::map<NodeId, size_t> held_;

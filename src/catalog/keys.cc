@@ -66,6 +66,10 @@ std::vector<EtcdTransaction> CatalogKeys::restoring(const Catalog& catalog) cons
   add_all(catalog.members);
   add_all(catalog.users);
   add_all(catalog.streams);
+  for (const auto& [id, job] : catalog.jobs) {  // A record may be a good part of what etcd takes at once.
+    transactions.back().writes.push_back({of(job), write_record(job)});
+    transactions.emplace_back();
+  }
   transactions.back().writes.push_back(
       {metadata(), write_record(ClusterMetadata::of(catalog), catalog.version)});
   return transactions;
@@ -81,6 +85,7 @@ CatalogWrite CatalogKeys::decode(const EtcdEntry& entry, const Catalog& origin) 
   if (entry.key == metadata()) return completed(read_record<ClusterMetadata>(entry.value), entry);
   if (entry.key.starts_with(members())) return read(Member{});
   if (entry.key.starts_with(of(User{}))) return read(User{});
+  if (entry.key.starts_with(jobs())) return read(JobRecord{});
   if (entry.key.starts_with(deletion_counts())) return read(DeletionCount{});
   if (entry.key.starts_with(tombstones())) {
     return Tombstone{read(Tombstone{}).group, first_of(entry.written, origin.lineage)};
@@ -94,6 +99,7 @@ CatalogWrite CatalogKeys::decode_deletion(const std::string& key) const {
     std::from_chars(&key[members().size()], key.data() + key.size(), removal.id);
     return removal;
   }
+  if (key.starts_with(jobs())) return JobDeletion{key.substr(jobs().size())};
   const size_t user = streams().size();
   const size_t line_end = key.find('\n');
   if (!key.starts_with(streams()) || line_end == std::string::npos) {

@@ -38,7 +38,7 @@ struct EtcdTransaction {
   std::set<std::string> unchanged_prefixes;
 };
 
-/// How a cluster's catalog lies in etcd: a key for each member, user, stream, tombstone and count of
+/// How a cluster's catalog lies in etcd: a key for each member, user, stream, job, tombstone and count of
 /// deletions, and one for the metadata.
 class CatalogKeys {
  public:
@@ -53,6 +53,7 @@ class CatalogKeys {
   /// None is a prefix of another.
   std::string of(const Tombstone& tombstone) const;
   std::string of(const DeletionCount& count) const { return deletion_counts() + std::to_string(count.node); }
+  std::string of(const JobRecord& job) const { return jobs() + job.id; }
   std::string streams_of(const std::string& user) const { return streams() + user + "\n"; }
   std::string of(const StreamRecord& stream) const { return streams_of(stream.user) + stream.name; }
 
@@ -71,6 +72,7 @@ class CatalogKeys {
 
  private:
   std::string streams() const { return prefix_ + "/stream/"; }
+  std::string jobs() const { return prefix_ + "+job/"; }
   std::string tombstones() const { return prefix_ + "+vacancy/"; }
   std::string deletion_counts() const { return prefix_ + "+deleted/"; }
   CatalogWrite decode(const EtcdEntry& entry, const Catalog& origin) const;

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "catalog/job_plans.h"
 
 namespace seamgrid {
 namespace {
@@ -77,6 +78,7 @@ struct ChangePlanner {
   }
 
   void operator()(const NoChange&) const {}
+  void operator()(const JobChange& change) const { plan_job_change(change, context, edit); }
 
   void operator()(const AddUser& change) const {
     User added = user(change.name);

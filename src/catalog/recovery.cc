@@ -38,6 +38,9 @@ void merge(const Catalog& copy, const Catalog& newest, IndexedCatalog& merged, R
   for (const auto& [name, user] : copy.users) {
     if (!merged->users.contains(name)) put(user);
   }
+  for (const auto& [id, job] : copy.jobs) {
+    if (!merged->jobs.contains(id) && copy.lineage.base == newest.lineage.base) put(job);
+  }
   for (auto [id, stream] : copy.streams) {
     if (const StreamRecord* const same_id = merged->stream(id)) {
       if (same_id->token != stream.token && std::ranges::count(result.left_out, stream) == 0) {

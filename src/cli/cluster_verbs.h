@@ -7,6 +7,13 @@
 
 namespace seamgrid {
 
+inline void add_cluster_flag(CLI::App& app, auto& cluster_file) {
+  app.add_option("--cluster", cluster_file, "The cluster file")
+      ->envname("SEAMGRID_CLUSTER")
+      ->required()
+      ->type_name("FILE");
+}
+
 /// The verbs of a command such as `user`, each of which works on a running cluster.
 class ClusterVerbs {
  public:
@@ -17,7 +24,7 @@ class ClusterVerbs {
   /// Returns the verb, for adding its other options.
   CLI::App& add(const char* name, const char* summary, Run run) {
     CLI::App* const verb = command_.add_subcommand(name, summary);
-    verb->add_option("--cluster", *cluster_file_, "The cluster file")->required();
+    add_cluster_flag(*verb, *cluster_file_);
     verbs_[verb] = std::move(run);
     return *verb;
   }

@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "cli/command.h"
+#include "cli/cluster_verbs.h"
 #include "control/local_cluster.h"
 #include "control/status_json.h"
 #include "control/text_table.h"
@@ -46,7 +46,7 @@ Command::Action configure(CLI::App& app) {
     double timeout_s = 1;
   };
   const auto options = std::make_shared<Options>();
-  app.add_option("--cluster", options->cluster_file, "The cluster file")->required();
+  add_cluster_flag(app, options->cluster_file);
   app.add_flag("--json", options->json, "Print JSON, with every stream");
   app.add_option("--timeout_s", options->timeout_s, "How long each node has to answer")
       ->capture_default_str()

@@ -7,7 +7,7 @@
 #include <csignal>
 
 #include "base/error.h"
-#include "cli/command.h"
+#include "cli/workload_flags.h"
 
 namespace seamgrid {
 namespace {
@@ -87,13 +87,10 @@ int run(Arguments& arguments) try {
 Command::Action configure(CLI::App& app) {
   auto arguments = std::make_shared<Arguments>();
   SweepOptions& sweep = arguments->sweep;
-  app.add_option("workload", sweep.workload, "A TOML file of streams")->required()->type_name("FILE");
+  add_workload_flags(app, sweep.workload, sweep.changes);
   app.add_option("--out", sweep.out, "Where the results go. Results that are there are extended")
       ->type_name("DIR");
   app.add_option("--cluster", sweep.cluster_file, "A cluster.toml. Default: this machine")->type_name("FILE");
-  app.add_option("--seconds", sweep.changes.seconds, "Replaces the workload's `seconds`");
-  app.add_option("--scale", sweep.changes.scale, "Multiplies every clock");
-  app.add_option("--seed", sweep.changes.seed, "Replaces the workload's `seed`");
   app.add_flag("--check", arguments->check, "Only checks the workload and builds its models");
   app.add_flag("--detach", arguments->detach, "Runs in the background, and logs to DIR/sweep.log");
   app.add_option("--save_failures", sweep.failures.per_point,

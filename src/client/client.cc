@@ -100,9 +100,10 @@ struct Client::InProcess {
 };
 
 Client::Client(const Path& cluster_file, ClientOptions options)
-    : cluster_(read_cluster_file(std::filesystem::absolute(cluster_file))),
-      options_(std::move(options)),
-      in_process_(connect()) {}
+    : Client(read_cluster_file(std::filesystem::absolute(cluster_file)), std::move(options)) {}
+
+Client::Client(ClusterFile cluster, ClientOptions options)
+    : cluster_(std::move(cluster)), options_(std::move(options)), in_process_(connect()) {}
 
 Client::~Client() { delete in_process_.load(); }
 
@@ -179,6 +180,21 @@ std::shared_ptr<ConsumerHandle> Client::open_consumer_handle(const StreamName& n
       state, *stream, model_of(model_of_stream(*state, *stream, timeout)), std::move(on_readable), grid);
   wait_until_open(*state, *handle, timeout);
   return handle;
+}
+
+Client::Ends Client::take_over(const StreamRecord& stream, const std::shared_ptr<const Model>& model,
+                               std::function<void()> on_readable,
+                               const std::function<void(Round)>& on_acknowledged, Duration timeout) {
+  const Timeout in_all(Clock::now(), timeout);
+  // Whichever wins first, the cursor is within what the producer finds: only saved rounds are corrected.
+  const auto consumer =
+      std::make_shared<ConsumerHandle>(state(), stream, model, std::move(on_readable), std::nullopt);
+  const auto producer = std::make_shared<ProducerHandle>(state(), stream, model);
+  wait_until_open(*state(), *producer, in_all);
+  wait_until_open(*state(), *consumer, in_all);
+  producer->watch(on_acknowledged);
+  return {std::make_unique<ClusterConsumer>(consumer), std::make_unique<ClusterProducer>(producer),
+          producer->last()};
 }
 
 void Client::delete_stream(const StreamName& name, Duration in_all) {

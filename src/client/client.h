@@ -17,6 +17,8 @@
 
 namespace seamgrid {
 
+struct StreamRecord;
+
 struct StreamName {
   std::string user;  ///< Empty for the client's own.
   std::string name;
@@ -46,6 +48,8 @@ struct ClientOptions {
   std::function<void()> check_interrupt;
   /// Optional. Each node's status lists it for as long as this client is connected there.
   std::string name;
+  /// It presents this node's certificate, as a process that the node has started does.
+  std::optional<NodeId> as_node;
 };
 
 struct Refusal {
@@ -136,6 +140,7 @@ class Client {
   static constexpr Duration kCatalogTimeout = std::chrono::seconds(60);
 
   explicit Client(const Path& cluster_file, ClientOptions options = {});
+  Client(ClusterFile cluster, ClientOptions options);
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
   ~Client();
@@ -150,6 +155,16 @@ class Client {
   /// The same, but decoded on a grid of this shape, in place of the one that the nodes would choose.
   std::unique_ptr<Consumer> open_consumer_on_grid(const StreamName& name, std::optional<GridShape> grid,
                                                   std::function<void()> on_readable = {});
+  struct Ends {
+    std::unique_ptr<Consumer> consumer;
+    std::unique_ptr<Producer> producer;
+    std::optional<Extent> last;  ///< The last batch that the stream holds.
+  };
+  /// Opens both ends of a stream whose record and model the caller has, so it needs the stream's replicas but
+  /// no catalog. It gives up after `timeout`, and outbids nobody from then on.
+  Ends take_over(const StreamRecord& stream, const std::shared_ptr<const Model>& model,
+                 std::function<void()> on_readable, const std::function<void(Round)>& on_acknowledged,
+                 Duration timeout);
   /// Discards the stream, unread rounds included. Does nothing if there is none.
   void delete_stream(const StreamName& name, Duration timeout = kCatalogTimeout);
 

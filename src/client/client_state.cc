@@ -6,7 +6,7 @@
 namespace seamgrid {
 
 ClientState::ClientState(const ClusterFile& cluster, ClientOptions options) : options_(std::move(options)) {
-  const TlsContext tls = client_tls(cluster);
+  const TlsContext tls = options_.as_node ? node_tls(cluster, *options_.as_node) : client_tls(cluster);
   const wire::Hello hello{.cluster = cluster.name, .client = options_.name};
   while (threads_.size() < std::max<size_t>(options_.loops, 1)) threads_.emplace_back(cluster, tls, hello);
 }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+
+#include "catalog/copy.h"
 #include "control/catalog_result.h"
 #include "control/control_messages.h"
 #include "control/data_directory.h"
@@ -20,6 +23,11 @@ struct ControlBackend {
   std::function<void(const CatalogChange&, std::function<void(CatalogResult, Catalog)>)> change;
   std::function<void(const RebuildCatalog&)> rebuild;
   std::function<void()> accept_losses;
+  // For jobs. See `JobHost`.
+  const CatalogCopy* catalog = nullptr;
+  std::function<bool()> follows_catalog;
+  std::function<std::set<NodeId>()> down;
+  std::function<void(std::function<void(JobSurvey)>)> survey_jobs;
 };
 
 /// All that a control plane needs of the world, for one run of its node. `LocalControlMachine` is the real

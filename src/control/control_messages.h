@@ -7,6 +7,7 @@
 
 #include "catalog/changes.h"
 #include "control/etcd/report.h"
+#include "control/job_messages.h"
 #include "control/node_report.h"
 
 namespace seamgrid {
@@ -34,7 +35,7 @@ struct AcceptLosses {
 
 struct ControlRequest {
   std::string cluster;  ///< The cluster's name.
-  std::variant<EtcdReportRequest, AskStatus, CatalogChange, RebuildCatalog, AcceptLosses> body;
+  std::variant<EtcdReportRequest, AskStatus, CatalogChange, RebuildCatalog, AcceptLosses, JobRequest> body;
   SG_FIELDS(cluster, body)
 };
 

@@ -138,7 +138,12 @@ class ControlPlane::State {
                   order.catalog ? supervisor_.restore(*order.catalog) : supervisor_.stand_down(order.base);
                   supervisor_loop_->wake();
                 },
-            .accept_losses = [this] { on_loop(handlers_.on_losses_accepted); }};
+            .accept_losses = [this] { on_loop(handlers_.on_losses_accepted); },
+            .catalog = &copy_,
+            .follows_catalog = [this] { return follower_.following(); },
+            .down = [this] { return down_.get(); },
+            .survey_jobs =
+                [this](const auto& done) { on_loop([this, done] { done(handlers_.survey_jobs()); }); }};
   }
 
   /// Runs `work` on the loop, unless the control plane is destroyed first, or is about to be.

@@ -28,6 +28,8 @@ class ControlPlane {
     /// The node's state can't follow the cluster's catalog, as when its directory is another cluster's.
     /// Destroy the node, this included, and make it again.
     std::function<void()> on_restart_needed;
+    /// See `JobHost::Hooks::survey`.
+    std::function<JobSurvey()> survey_jobs = [] { return JobSurvey{}; };
   };
   using Done = std::function<void(const CatalogResult&)>;
 

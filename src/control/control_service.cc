@@ -11,6 +11,7 @@ namespace {
 void hide_others(const Caller& caller, Catalog& catalog) {
   std::erase_if(catalog.users, [&](const auto& user) { return !caller.may_touch(user.first); });
   std::erase_if(catalog.streams, [&](const auto& stream) { return !caller.may_touch(stream.second.user); });
+  std::erase_if(catalog.jobs, [&](const auto& job) { return !caller.may_touch(job.second.owner); });
   if (caller.role != Caller::Role::kUser) return;
   catalog.deleted_rounds = catalog.deleted_streams = 0;
   catalog.last_deleted.clear();
@@ -55,6 +56,7 @@ Bytes ControlService::answer(const httplib::Request& http) const {
 
   if (std::holds_alternative<EtcdReportRequest>(request.body)) return pack(backend_.etcd_report());
   if (const auto* wanted = std::get_if<CatalogChange>(&request.body)) return pack(change(caller, *wanted));
+  if (const auto* wanted = std::get_if<JobRequest>(&request.body)) return backend_.jobs(caller, *wanted);
   if (!std::holds_alternative<AskStatus>(request.body)) {
     if (caller.role == Caller::Role::kUser) throw Error("only the administrator may recover the cluster");
     const auto* const order = std::get_if<RebuildCatalog>(&request.body);
@@ -77,7 +79,9 @@ Catalog ControlService::change(const Caller& caller, CatalogChange change) const
         kAdministratorName);
   }
   auto* const deletion = std::get_if<DeleteStreams>(&change);
-  if (caller.role == Caller::Role::kUser && deletion == nullptr &&
+  auto* const of_job = std::get_if<JobChange>(&change);
+  if (of_job != nullptr) std::tie(of_job->caller, of_job->time_ms) = std::pair(caller, unix_milliseconds());
+  if (caller.role == Caller::Role::kUser && deletion == nullptr && of_job == nullptr &&
       !std::holds_alternative<NoChange>(change)) {
     throw Error("only the administrator may change users or machines");
   }

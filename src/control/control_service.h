@@ -15,6 +15,7 @@ class ControlService {
     std::function<Catalog(const CatalogChange&)> change;
     std::function<void(const RebuildCatalog&)> rebuild;
     std::function<void()> accept_losses;
+    std::function<Bytes(const Caller&, const JobRequest&)> jobs;
   };
 
   ControlService(const ClusterFile& cluster, NodeId self, Backend backend);

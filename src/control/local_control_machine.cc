@@ -7,6 +7,7 @@
 #include "control/etcd/gateway.h"
 #include "control/etcd/process.h"
 #include "control/free_ports.h"
+#include "control/job_host.h"
 #include "control/monitor/page_server.h"
 
 namespace seamgrid {
@@ -50,9 +51,12 @@ Catalog change(const ControlBackend& backend, const CatalogChange& wanted) {
 
 struct Servers {
   Servers(const ClusterFile& cluster, NodeId self, const LocalAccess& access,
-          const ControlService::Backend& backend)
-      : service(cluster, self, backend), page(cluster, self, access, backend.status) {}
+          std::unique_ptr<JobHost> job_host, const ControlService::Backend& backend)
+      : jobs(std::move(job_host)),
+        service(cluster, self, backend),
+        page(cluster, self, access, backend.status) {}
 
+  std::unique_ptr<JobHost> jobs;
   ControlService service;
   PageServer page;
 };
@@ -85,7 +89,14 @@ std::map<NodeId, EtcdReport> LocalControlMachine::survey(const std::map<NodeId, 
 }
 
 std::shared_ptr<void> LocalControlMachine::serve(ControlBackend backend) {
-  return std::make_shared<Servers>(cluster_, self_, access_,
+  const auto survey = [backend] {
+    return await<JobSurvey>(2s, "it is too busy to report", backend.survey_jobs);
+  };
+  auto jobs =
+      std::make_unique<JobHost>(cluster_, self_, control_dir_.parent_path(), *backend.catalog, peers_,
+                                threads_, JobHost::Hooks{survey, backend.follows_catalog, backend.down});
+  JobHost* const host = jobs.get();
+  return std::make_shared<Servers>(cluster_, self_, access_, std::move(jobs),
                                    ControlService::Backend{
                                        .identify = backend.identify,
                                        .etcd_report = backend.etcd_report,
@@ -93,6 +104,7 @@ std::shared_ptr<void> LocalControlMachine::serve(ControlBackend backend) {
                                        .change = std::bind_front(change, backend),
                                        .rebuild = backend.rebuild,
                                        .accept_losses = backend.accept_losses,
+                                       .jobs = std::bind_front(&JobHost::answer, host),
                                    });
 }
 

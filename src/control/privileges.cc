@@ -33,7 +33,7 @@ Account account_for(const Path& directory, const ClusterFile& cluster) {
 
 /// So that a mistyped `--dir` can't give away someone's files.
 void check_is_for_a_node(const Path& directory) {
-  constexpr std::array kUsual{"control", "journal", "models", "lost+found"};
+  constexpr std::array kUsual{"control", "journal", "models", "jobs", "lost+found"};
   if (fs::exists(directory / "control" / "catalog")) return;
   for (const auto& entry : fs::directory_iterator(directory)) {
     const Path name = entry.path().filename();

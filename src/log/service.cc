@@ -429,6 +429,11 @@ std::optional<StreamView> Service::view(StreamId stream) const {
   };
 }
 
+SavedCursor Service::cursor(StreamId stream) const {
+  const Replica* replica = state_->find(stream);
+  return replica != nullptr ? replica->votes.cursor.cursor : SavedCursor{};
+}
+
 std::optional<RoundBatch> Service::read(ReadPoint& point) {
   Store& store = state_->store;
   Replica* replica = state_->find(point.stream);

@@ -147,6 +147,8 @@ class Service {
   void tick();
 
   std::optional<StreamView> view(StreamId stream) const;
+  /// Its own copy, which a quorum may have passed, or may not hold yet. Empty if the stream isn't here.
+  SavedCursor cursor(StreamId stream) const;
   /// The next batch. If there is none in memory, `on_change` says when to try again. Throws `Error`
   /// if the stream isn't here, the rounds are discarded, or the disk can't give them just now.
   std::optional<RoundBatch> read(ReadPoint& point);

@@ -3,6 +3,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "control/job_messages.h"
 #include "control/node_report.h"
 #include "log/service.h"
 #include "node/admission.h"
@@ -83,6 +84,8 @@ class HeldStreams {
   /// Call it every 100 ms or so.
   void tick(Time now);
   void add_to(NodeReport& report) const;
+  /// Without their cursors.
+  std::vector<StreamSighting> of_jobs(Time now) const;
   std::set<std::string> model_ids() const;
 
  private:

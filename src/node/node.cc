@@ -28,7 +28,8 @@ class Node::State final : roundlog::Host {
                   .report = [this] { return report(); },
                   .on_disk_current = [this] { log_.forget_old_disk(); },
                   .on_losses_accepted = [this] { log_.accept_losses(); },
-                  .on_restart_needed = [] { throw RestartNeeded(); }}),
+                  .on_restart_needed = [] { throw RestartNeeded(); },
+                  .survey_jobs = [this] { return survey_jobs(); }}),
         pool_(machine.start_pool()),
         models_(loop_, machine.control().threads(), *pool_, machine.open_models()),
         peers_(loop_, machine.network(), options_.cluster.name, options_.id, machine.tls()),
@@ -244,6 +245,18 @@ class Node::State final : roundlog::Host {
 
   double cpu_seconds() const {
     return machine_.cpu_seconds() + pool_->unit_cpu_seconds() + control_.etcd_cpu_seconds();
+  }
+
+  JobSurvey survey_jobs() const {
+    JobSurvey survey{.streams = streams_.of_jobs(now()),
+                     .cores = static_cast<uint32_t>(pool_->unit_pids().size() + 1),
+                     .cpu_seconds = cpu_seconds()};
+    for (StreamSighting& stream : survey.streams) {
+      const roundlog::SavedCursor cursor = log_.cursor(stream.id);
+      stream.round = cursor.progress.position.round;
+      stream.cursor.rest = cursor.state;
+    }
+    return survey;
   }
 
   std::set<StreamId> nameless_streams() const {

@@ -24,6 +24,7 @@ struct RequestHandler {
   void operator()(wire::Open& open) const {
     StreamRecord& wanted = open.wanted;
     wanted.user = owner(wanted.user);
+    wanted.job_run = wanted.job_stream = 0;
     check_name("stream name", wanted.name);
     if (!has_rule(wanted.rule_version, static_cast<Rule>(wanted.rule))) {
       throw Error("the client asks for version {} of rule {}, which a node of rule version {} doesn't have",

@@ -25,36 +25,11 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-/// Below 2^53, so that TOML and every JSON reader keep it whole.
-uint64_t fresh_seed() {
-  std::random_device entropy;
-  return std::uniform_int_distribution<uint64_t>(0, (uint64_t{1} << 53) - 1)(entropy);
-}
-
 std::vector<PreparedEntry> prepare(const Workload& workload, ModelCache& cache, bool has_cluster) {
   StatusLine status;
-  const auto show = [&](size_t done) {
-    status.show(fmt::format("Building models: {} of {} ready", done, workload.entries.size()));
-  };
-  show(0);
-  std::vector<PreparedEntry> entries = prepare_entries(workload, cache, show);
+  std::vector<PreparedEntry> entries = build_models(workload, cache, status);
   status.say(describe(workload, choose_paths(entries, has_cluster)));
   return entries;
-}
-
-Json run_record(const SweepOptions& options, const Workload& workload, uint64_t seed,
-                const ModelCache& cache) {
-  return {{"name", workload.name},
-          {"started", fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr)))},
-          {"seed", seed},
-          {"seconds", workload.seconds ? Json(*workload.seconds) : Json()},
-          {"scale", options.changes.scale},
-          {"source", std::filesystem::absolute(options.workload)},
-          {"versions",
-           {{"seamgrid", SEAMGRID_VERSION},
-            {"rule", kRuleVersion},
-            {"generator", kGeneratorVersion},
-            {"stim", cache.stim_version()}}}};
 }
 
 /// This run's streams are the last of the open ones.
@@ -102,6 +77,27 @@ std::string try_to_save(Recorder& recorder, const OutDirectory& out, const Json&
   }
 }
 
+}  // namespace
+
+uint64_t fresh_seed() {
+  std::random_device entropy;
+  return std::uniform_int_distribution<uint64_t>(0, (uint64_t{1} << 53) - 1)(entropy);
+}
+
+Json run_record(const Workload& workload, const RunOrigin& origin) {
+  return {{"name", workload.name},
+          {"started", fmt::format("{:%FT%TZ}", fmt::gmtime(origin.started))},
+          {"seed", origin.seed},
+          {"seconds", workload.seconds ? Json(*workload.seconds) : Json()},
+          {"scale", origin.scale},
+          {"source", std::filesystem::absolute(origin.source)},
+          {"versions",
+           {{"seamgrid", SEAMGRID_VERSION},
+            {"rule", kRuleVersion},
+            {"generator", kGeneratorVersion},
+            {"stim", origin.stim_version}}}};
+}
+
 void plot_and_fit(const Path& out) {
   try {
     std::fputs(printable(run_python("seamgrid.analysis", {"--after_sweep", out})).c_str(), stdout);
@@ -111,7 +107,13 @@ void plot_and_fit(const Path& out) {
   }
 }
 
-}  // namespace
+std::vector<PreparedEntry> build_models(const Workload& workload, ModelCache& cache, StatusLine& status) {
+  const auto show = [&](size_t done) {
+    status.show(fmt::format("Building models: {} of {} ready", done, workload.entries.size()));
+  };
+  show(0);
+  return prepare_entries(workload, cache, show);
+}
 
 void check_sweep(const SweepOptions& options) {
   const Workload workload = read_workload(options.workload, options.changes);
@@ -160,7 +162,9 @@ bool run_sweep(const SweepOptions& options) {
       .stop_requests = options.stop_requests,
       .on_start =
           [&] {
-            out.add_run(run_record(options, workload, run.seed, cache), workload.text);
+            out.add_run(run_record(workload, {std::time(nullptr), run.seed, options.changes.scale,
+                                              options.workload, cache.stim_version()}),
+                        workload.text);
             if (run.number > 1)
               status->say(
                   fmt::format("Adding run {} to the results in {}.", run.number, options.out.string()));

@@ -2,8 +2,8 @@
 
 #include <functional>
 
-#include "sweep/results/failed_shots.h"
-#include "sweep/workload.h"
+#include "sweep/plan.h"
+#include "sweep/results/status_line.h"
 
 namespace seamgrid {
 
@@ -25,5 +25,24 @@ void check_sweep(const SweepOptions& options);
 /// Runs the workload, writes the results and prints them. Returns whether every saved round got a right
 /// correction.
 bool run_sweep(const SweepOptions& options);
+
+// Steps that a job takes too.
+
+/// Below 2^53, so that TOML and every JSON reader keep it whole.
+uint64_t fresh_seed();
+/// `prepare_entries`, showing its progress.
+std::vector<PreparedEntry> build_models(const Workload& workload, ModelCache& cache, StatusLine& status);
+
+struct RunOrigin {
+  std::time_t started = 0;
+  uint64_t seed = 0;
+  double scale = 1;
+  Path source;  ///< The workload's file.
+  std::string stim_version;
+};
+/// For run.json.
+nlohmann::ordered_json run_record(const Workload& workload, const RunOrigin& origin);
+/// Prints the fits. It only warns if it can't make them.
+void plot_and_fit(const Path& out);
 
 }  // namespace seamgrid

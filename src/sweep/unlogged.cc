@@ -42,11 +42,17 @@ EntriesByPath choose_paths(const std::vector<PreparedEntry>& entries, bool has_c
   return paths;
 }
 
-std::string describe(const Workload& workload, const EntriesByPath& entries) {
+ShotSource shots_of(const PreparedEntry& prepared, const RunIdentity& run) {
+  const auto& [entry, device, shot_length, point] = prepared;
+  return {device, entry.rule, shot_length, run.noise_key(point.strong_id, 0)};
+}
+
+std::string describe(const Workload& workload, const EntriesByPath& entries, std::string_view where) {
   if (entries.unlogged.empty()) return describe(workload, entries.logged);
   std::set<std::string> points;
   for (const PreparedEntry& entry : entries.unlogged) points.insert(entry.point.strong_id);
-  const std::string text = counted(points.size(), "point") + " without a clock, counted in this process";
+  const std::string text =
+      fmt::format("{} without a clock, counted {}", counted(points.size(), "point"), where);
   if (!entries.logged.empty()) return fmt::format("{} Also {}.", describe(workload, entries.logged), text);
   return fmt::format("{}: {}, {}.", workload.name, text, duration_text(workload));
 }
@@ -57,12 +63,13 @@ UnloggedCount::UnloggedCount(const std::vector<PreparedEntry>& entries, const Op
   const RunIdentity& identity = run.identity;
   Tallies& tallies = recorder.tallies();
   std::map<std::string, size_t> index_of;
-  for (const auto& [entry, device, shot_length, point] : entries) {
+  for (const PreparedEntry& prepared : entries) {
+    const auto& [entry, device, shot_length, point] = prepared;
     const auto [index, is_new] = index_of.try_emplace(point.strong_id, points_.size());
     if (is_new) {
       const std::string name = fmt::format("the point {:.16}", point.strong_id);
       points_.push_back({.name = name,
-                         .source = {device, entry.rule, shot_length, identity.noise_key(point.strong_id, 0)},
+                         .source = shots_of(prepared, identity),
                          .earlier = tallies.points.at(point.strong_id).tally});
       tallies.open_runs.try_emplace(identity.tag, run);
       tallies.open_streams.push_back({identity.tag, {entry.user, name}, point.strong_id, 0});
@@ -108,7 +115,11 @@ size_t UnloggedCount::finish(StatusLine& status) {
 
 void UnloggedCount::report(bool interrupted, nlohmann::ordered_json& report) const {
   if (!run_) return;
-  const RangeProgress outcome = run_->progress();
+  report_unlogged(run_->progress(), report);
+  if (interrupted) report["interrupted"] = true;
+}
+
+void report_unlogged(const RangeProgress& outcome, nlohmann::ordered_json& report) {
   const double seconds = std::max(outcome.seconds, 1e-6);
   report["unlogged"] = {{"points", outcome.counts.size()},
                         {"seconds", outcome.seconds},
@@ -121,7 +132,6 @@ void UnloggedCount::report(bool interrupted, nlohmann::ordered_json& report) con
                         {"reference_rounds", outcome.compared_with_reference},
                         {"reference_cpu_seconds", outcome.reference_cpu_seconds}};
   report["wrong"] = report.at("wrong").get<Round>() + outcome.wrong;
-  if (interrupted) report["interrupted"] = true;
   for (const std::string& failure : outcome.failures) report.at("failures").push_back(failure);
 }
 

@@ -19,8 +19,15 @@ struct EntriesByPath {
 /// none asks to be logged, and a shot fits in a thread's memory.
 EntriesByPath choose_paths(const std::vector<PreparedEntry>& entries, bool has_cluster);
 
-/// What the entries ask for, in a few lines.
-std::string describe(const Workload& workload, const EntriesByPath& entries);
+/// The shots of an unlogged entry's point.
+ShotSource shots_of(const PreparedEntry& entry, const RunIdentity& run);
+
+/// What the entries ask for, in a few lines. The unlogged ones are counted `where`.
+std::string describe(const Workload& workload, const EntriesByPath& entries,
+                     std::string_view where = "in this process");
+
+/// Adds the key `unlogged` to a run's report, and what went wrong to its `wrong` and `failures`.
+void report_unlogged(const RangeProgress& outcome, nlohmann::ordered_json& report);
 
 /// A run's unlogged points, of which there may be none. For one thread at a time.
 class UnloggedCount {
@@ -37,7 +44,7 @@ class UnloggedCount {
   /// Waits for the end, showing the progress and saving the tallies. Returns how many open streams may now be
   /// forgotten: all of its own, or none if their last shots couldn't be saved.
   size_t finish(StatusLine& status);
-  /// Adds the key `unlogged` to the run's report, and what went wrong to its `wrong` and `failures`.
+  /// See `report_unlogged`.
   void report(bool interrupted, nlohmann::ordered_json& report) const;
 
  private:

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/fields.h"
 #include "decode/rule.h"
 #include "model/limits.h"
 #include "model/windowing.h"
@@ -16,18 +17,21 @@ struct Burst {
   double every_s = 1;
   double for_s = 0;
   double factor = 1;
+  SG_FIELDS(every_s, for_s, factor)
 };
 
 /// The consumer stops reading while the producer goes on.
 struct ConsumerStall {
   double at_s = 0;
   double for_s = 0;
+  SG_FIELDS(at_s, for_s)
 };
 
 /// When a point has enough shots, counting all its streams and all earlier runs.
 struct StopRules {
   std::optional<uint64_t> max_shots;
   std::optional<uint64_t> max_errors;
+  SG_FIELDS(max_shots, max_errors)
 };
 
 /// `count` independent streams of one device. Times are from the start of the run.
@@ -48,6 +52,9 @@ struct StreamEntry {
   std::optional<double> stop_s;
   StopRules stop_rules;
   std::optional<ConsumerStall> consumer_stall;
+  // A job's plan stores these.
+  SG_FIELDS(user, count, source, file_label, stated_rounds, metadata, rule, windows.core, windows.buffer,
+            rate, logged, burst, start_s, stop_s, stop_rules, consumer_stall)
 };
 
 /// A workload file, with its lists multiplied out and the command line's changes made.

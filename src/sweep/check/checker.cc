@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "decode/reference.h"
 
 namespace seamgrid {
@@ -31,6 +32,26 @@ Checker::Checker(const StreamPlan& plan, Options options)
       delays_{.last_arrival = options_.run_start},
       mistakes_(observable_words(plan.device->model)) {}
 
+Checker::Saved Checker::save() const {
+  const std::lock_guard lock(mutex_);
+  return {deliveries_, mistakes_, carried_, seal_owed_, spoilt_};
+}
+
+void Checker::resume(const Saved& saved, const Extent& last) {
+  const Position& from = saved.deliveries.position;
+  const Round unread = last.end().round - from.round;
+  if (unread > UINT32_MAX)
+    throw Error("its cursor is at round {}, and its end at {}", from.round, last.end().round);
+  // With no digest, the ledger draws those rounds again.
+  if (unread != 0) ledger_.add({{from, static_cast<uint32_t>(unread), last.shot_length}, Clock::now()});
+  const std::lock_guard lock(mutex_);
+  deliveries_ = saved.deliveries;
+  if (saved.mistakes.size() == mistakes_.size()) mistakes_ = saved.mistakes;
+  carried_ = saved.carried;
+  seal_owed_ = saved.seal_owed;
+  spoilt_ = saved.spoilt;
+}
+
 Findings Checker::examine(const CorrectionBatch& batch, Time arrived) {
   thread_local RoundLists edges;
   Findings findings = seamgrid::examine(plan_, ledger_, batch, arrived, edges);
@@ -52,6 +73,7 @@ bool Checker::compare_with_reference() {
   std::unique_lock lock(mutex_);
   const std::optional<SampledSegment> sampled = std::exchange(sampled_, std::nullopt);
   if (!sampled) return false;
+  comparing_ = true;
   lock.unlock();
 
   const Model& model = plan_.device->model;
@@ -69,7 +91,14 @@ bool Checker::compare_with_reference() {
   deliveries_.compared_with_reference += edges.rounds();
   if (expected != edges) report_wrong(first.round, edges.rounds(), "its edges are not the reference's");
   sample_wanted_ = true;
+  comparing_ = false;
   return true;
+}
+
+bool Checker::end_comparisons() {
+  const std::lock_guard lock(mutex_);
+  sampled_.reset();
+  return !comparing_;
 }
 
 void Checker::accept(const Findings& findings) {
@@ -184,6 +213,11 @@ Deliveries Checker::deliveries() const {
 Delays Checker::delays() const {
   const std::lock_guard lock(mutex_);
   return delays_;
+}
+
+Delays Checker::take_delays() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(delays_, {.last_arrival = delays_.last_arrival});
 }
 
 std::vector<std::pair<Duration, Round>> Checker::take_recent_lags() {

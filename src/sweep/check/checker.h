@@ -18,6 +18,7 @@ struct Deliveries {
   Round compared_with_reference = 0;
   uint64_t defects = 0;
   uint64_t multi_unit_defects = 0;
+  SG_FIELDS(position, tally, delivered, wrong, compared_with_reference, defects, multi_unit_defects)
 
   /// Adds all but the position.
   Deliveries& operator+=(const Deliveries& other);
@@ -42,8 +43,22 @@ class Checker {
     size_t kept_failed_shots = 0;  ///< How many shots with logical errors to remember.
   };
 
+  /// All that another checker needs to go on from `deliveries.position`, in mid-shot too.
+  struct Saved {
+    Deliveries deliveries;
+    std::vector<uint64_t> mistakes;
+    Fingerprint carried = 0;
+    std::optional<Round> seal_owed;
+    bool spoilt = false;
+    SG_FIELDS(deliveries, mistakes, carried, seal_owed, spoilt)
+  };
+
   /// `plan` must outlive this.
   Checker(const StreamPlan& plan, Options options);
+
+  Saved save() const;
+  /// Call it first, if at all. `last` is the last batch that the stream holds.
+  void resume(const Saved& saved, const Extent& last);
 
   /// Call before a batch is first offered.
   void expect(SentBatch batch) { ledger_.add(std::move(batch)); }
@@ -58,9 +73,13 @@ class Checker {
   bool compare_with_reference();
   /// Lets a segment of the next batch take the place of the one that waits.
   void renew_sample() { sample_wanted_ = true; }
+  /// Drops the segment that waits. False while one is being compared, which may yet add to `wrong`.
+  bool end_comparisons();
 
   Deliveries deliveries() const;
   Delays delays() const;
+  /// The same, and the histograms start again.
+  Delays take_delays();
   /// The lags since the last call, with the rounds of each.
   std::vector<std::pair<Duration, Round>> take_recent_lags();
   /// Where the first shots with logical errors start.
@@ -89,6 +108,7 @@ class Checker {
   Delays delays_;
   std::vector<std::pair<Duration, Round>> recent_lags_;
   std::optional<SampledSegment> sampled_;
+  bool comparing_ = false;
   std::vector<Position> failed_shots_;
   size_t faults_ = 0;
   // Of the shot under way:

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <utility>
+
+#include "base/error.h"
 
 namespace seamgrid {
 namespace {
@@ -23,6 +26,37 @@ Duration end_of(size_t bucket) {
 }
 
 }  // namespace
+
+Histogram::Histogram(const Summary& summary) : max_(summary.max_ns) {
+  size_t bucket = 0;
+  for (size_t i = 0; i < summary.steps.size(); ++i) {
+    bucket += summary.steps[i];
+    if (i >= summary.counts.size() || bucket > bucket_of(INT64_MAX)) throw Error("a histogram is malformed");
+    buckets_.resize(bucket + 1);
+    buckets_[bucket] += summary.counts[i];
+    count_ += summary.counts[i];
+  }
+}
+
+Histogram::Summary Histogram::summary(double slack) const {
+  Summary summary{.max_ns = max_.count()};
+  uint64_t above = count_;  // From the last group's first bucket on.
+  size_t last = 0;
+  for (size_t bucket = 0; bucket < buckets_.size(); ++bucket) {
+    const uint64_t count = buckets_[bucket];
+    if (count == 0) continue;
+    const auto step = static_cast<uint32_t>(bucket - std::exchange(last, bucket));
+    if (summary.counts.empty() ||
+        static_cast<double>(summary.counts.back() + count) > slack * static_cast<double>(above)) {
+      above -= summary.counts.empty() ? 0 : summary.counts.back();
+      summary.steps.push_back(0);
+      summary.counts.push_back(0);
+    }
+    summary.steps.back() += step;
+    summary.counts.back() += count;
+  }
+  return summary;
+}
 
 void Histogram::add(Duration delay, uint64_t count) {
   delay = std::max(delay, Duration::zero());

@@ -4,12 +4,28 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/fields.h"
 
 namespace seamgrid {
 
 /// Counts delays in a few kilobytes, to within 1% or a microsecond.
 class Histogram {
  public:
+  /// A histogram in a few hundred bytes.
+  struct Summary {
+    std::vector<uint32_t> steps;  ///< From each bucket that has a count to the next.
+    std::vector<uint64_t> counts;
+    int64_t max_ns = 0;
+    SG_FIELDS(steps, counts, max_ns)
+  };
+
+  Histogram() = default;
+  /// Throws `Error` if it is malformed.
+  explicit Histogram(const Summary& summary);
+  /// Moves counts up to later buckets, but only so far that the delay which a share s of all exceed becomes
+  /// at most the one which s * (1 - slack) exceed.
+  Summary summary(double slack) const;
+
   /// A negative delay counts as 0.
   void add(Duration delay, uint64_t count = 1);
   void add(const Histogram& other);

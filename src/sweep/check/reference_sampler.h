@@ -20,6 +20,10 @@ class ReferenceSampler {
   /// The checkers must outlive this. `run_cpu_seconds` says what the run has used, this included.
   ReferenceSampler(std::vector<Checker*> checkers, std::function<double()> run_cpu_seconds);
 
+  /// For any thread.
+  void add(Checker& checker) {
+    workers_.post([this, &checker] { checkers_.push_back(&checker); });
+  }
   /// Stops, after a last turn through the streams, for up to about `time`.
   void finish(Duration time);
   double cpu_seconds() const { return cpu_seconds_; }
@@ -30,7 +34,7 @@ class ReferenceSampler {
   /// Compares the segment of the next stream that has one waiting. False if none has.
   bool compare_next();
 
-  const std::vector<Checker*> checkers_;
+  std::vector<Checker*> checkers_;
   const std::function<double()> run_cpu_seconds_;
   size_t next_ = 0;
   std::atomic<double> cpu_seconds_{0};

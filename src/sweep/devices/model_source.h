@@ -4,6 +4,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/fields.h"
 #include "base/file.h"
 #include "model/model.h"
 
@@ -22,6 +23,7 @@ struct ModularCircuit {
   std::optional<std::string> noise;
   std::optional<std::string> seam;
   std::optional<double> p_wait;
+  SG_FIELDS(distance, columns, rows, p_bulk, p_seam, basis, shot_length, noise, seam, p_wait)
   auto operator<=>(const ModularCircuit&) const = default;
 };
 
@@ -30,6 +32,7 @@ struct StimFile {
   enum class Kind : uint8_t { kCircuit, kDem };
   Kind kind = Kind::kDem;
   Path path;
+  SG_FIELDS(kind)  // The path means nothing on another machine.
   auto operator<=>(const StimFile&) const = default;
 };
 

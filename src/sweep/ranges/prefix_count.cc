@@ -35,6 +35,14 @@ double PrefixCount::shots_left() const {
   return end - shots;
 }
 
+std::optional<uint64_t> PrefixCount::errors_left() const {
+  std::optional<uint64_t> left;
+  for (const auto& [max_shots, max_errors] : rules_) {
+    if (max_errors > count_.errors) left = std::min(left.value_or(UINT64_MAX), *max_errors - count_.errors);
+  }
+  return left;
+}
+
 void PrefixCount::add(RangeOutcome outcome) {
   if (is_done()) return;
   const uint64_t first = outcome.range.first;

@@ -22,10 +22,14 @@ class PrefixCount {
   bool is_done() const { return count_.shots >= end(); }
   /// About how many more shots it takes, which may be infinite.
   double shots_left() const;
+  /// How many more errors meet the next rule that is still unmet, if any has `max_errors`.
+  std::optional<uint64_t> errors_left() const;
   const StreamCount& count() const { return count_; }
 
   /// Ranges may come in any order, and must not overlap.
   void add(RangeOutcome outcome);
+  /// Of the next shots, which were counted elsewhere. They must not pass `end` or `errors_left`.
+  void add_counted(const Tally& tally) { count_ += tally; }
   void add_seconds(double seconds) { count_.seconds += seconds; }
 
  private:

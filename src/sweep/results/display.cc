@@ -75,24 +75,6 @@ Row columns_of(const Json& points) {
   return keys;
 }
 
-std::string points_table(const Json& points) {
-  const Row keys = columns_of(points);
-  std::vector<Row> rows{keys};
-  rows[0].insert(rows[0].end(),
-                 {"rule", "shots", "errors", "per shot (95% interval)", "per round (95% interval)"});
-  std::string notes;
-  for (const Json& point : points) {
-    Row& row = rows.emplace_back();
-    for (const std::string& key : keys) row.push_back(cell(point.value(key, Json())));
-    const bool superseded = point.at("superseded");
-    row.insert(row.end(), {cell(point.at("rule")) + (superseded ? "*" : ""), cell(point.at("shots")),
-                           cell(point.at("errors")), rate_cell(point, "shot"), rate_cell(point, "round")});
-    if (superseded)
-      notes = "* Counted by an earlier version, and kept apart. CHANGELOG.md says what to run again.\n";
-  }
-  return aligned(rows) + notes;
-}
-
 std::string streams_text(const Json& report) {
   const auto number = [&](const char* pointer) {
     return report.at(Json::json_pointer(pointer)).get<double>();
@@ -117,7 +99,7 @@ std::string streams_text(const Json& report) {
                   number("/lag_ms/p50"), number("/lag_ms/p99"), number("/lag_ms/max"),
                   number("/worst_stream_lag_p99_ms"));
   text +=
-      fmt::format("cores    {:.1f} in servers ({:.0f} ns a defect), {:.1f} in this client ({:.0f} ns)\n",
+      fmt::format("cores    {:.1f} in servers ({:.0f} ns a defect), {:.1f} in generators ({:.0f} ns)\n",
                   number("/cpu_seconds/servers") / (seconds + drain), number("/cpu_ns_per_defect/servers"),
                   number("/cpu_seconds/clients") / (seconds + drain), number("/cpu_ns_per_defect/clients"));
   text += fmt::format(
@@ -129,7 +111,7 @@ std::string streams_text(const Json& report) {
 std::string unlogged_text(const Json& unlogged, bool interrupted) {
   const auto number = [&](const char* key) { return unlogged.at(key).get<double>(); };
   return fmt::format(
-      "unlogged {} shots in {}{}, {} a second, on {:.1f} cores of this process\n"
+      "unlogged {} shots in {}{}, {} a second, on {:.1f} cores\n"
       "checks   {} wrong; syndrome of all {} unlogged rounds, {} against the reference\n",
       short_count(number("shots")), short_time(number("seconds")), interrupted ? ", until interrupted" : "",
       short_count(number("shots_per_s")), number("cpu_seconds") / std::max(number("seconds"), 1e-3),
@@ -155,6 +137,27 @@ std::string short_time(double seconds) {
 
 std::string counted(size_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+std::string points_table(const Json& points) {
+  const Row keys = columns_of(points);
+  std::vector<Row> rows{keys};
+  rows[0].insert(rows[0].end(),
+                 {"rule", "shots", "errors", "per shot (95% interval)", "per round (95% interval)"});
+  rows[0].emplace_back("time left");
+  std::string notes;
+  for (const Json& point : points) {
+    Row& row = rows.emplace_back();
+    for (const std::string& key : keys) row.push_back(cell(point.value(key, Json())));
+    const bool superseded = point.at("superseded");
+    row.insert(row.end(), {cell(point.at("rule")) + (superseded ? "*" : ""), cell(point.at("shots")),
+                           cell(point.at("errors")), rate_cell(point, "shot"), rate_cell(point, "round")});
+    const Json left = point.value("seconds_left", Json(0));
+    row.push_back(left.is_null() ? "unknown" : left == 0 ? "-" : short_time(left));
+    if (superseded)
+      notes = "* Counted by an earlier version, and kept apart. CHANGELOG.md says what to run again.\n";
+  }
+  return aligned(rows) + notes;
 }
 
 std::string report_text(const Json& report) {

@@ -15,7 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kFormatVersion = 2;
 constexpr const char* kTallies = "tallies.json";
 constexpr const char* kRuns = "run.json";
 constexpr const char* kStats = "stats.csv";
@@ -83,9 +82,9 @@ nlohmann::ordered_json OutDirectory::read_json(const std::string& name) const {
   if (!fs::exists(file)) return nullptr;
   try {
     auto json = nlohmann::ordered_json::parse(read_file(file));
-    if (const int version = json.at("version"); version < 1 || version > kFormatVersion) {
+    if (const int version = json.at("version"); version < 1 || version > kResultsVersion) {
       throw Error("{} has format version {}, and this program reads up to version {}", file.string(), version,
-                  kFormatVersion);
+                  kResultsVersion);
     }
     return json;
   } catch (const nlohmann::json::exception& error) {
@@ -131,13 +130,13 @@ StatsRows OutDirectory::read_stats(Tallies& tallies) {
 
 void OutDirectory::write_tallies(Tallies& tallies) {
   if (!fs::exists(path() / kRuns))
-    write(kRuns, fmt::format(R"({{"version": {}, "runs": []}})", kFormatVersion));
+    write(kRuns, fmt::format(R"({{"version": {}, "runs": []}})", kResultsVersion));
   // Whatever a running `sinter collect` wrote to a file that we had replaced would be lost, so then we
   // append.
   const bool append = is_open_for_writing(path() / kStats);
   StatsRows rows = read_stats(tallies);
   nlohmann::json json = stored_form(tallies);
-  json["version"] = kFormatVersion;
+  json["version"] = kResultsVersion;
   write(kTallies, json.dump() + '\n');
 
   const Path file = path() / kStats;
@@ -151,11 +150,13 @@ void OutDirectory::write_tallies(Tallies& tallies) {
   write(kStats, fmt::format("{}\n{}{}", kStatsHeader, ours, rows.others));
 }
 
-uint32_t OutDirectory::next_run() const { return read_json(kRuns)["runs"].size() + 1; }
+nlohmann::ordered_json OutDirectory::runs() const { return read_json(kRuns)["runs"]; }
+
+uint32_t OutDirectory::next_run() const { return runs().size() + 1; }
 
 void OutDirectory::add_run(nlohmann::ordered_json record, std::string_view workload) const {
   nlohmann::ordered_json json = read_json(kRuns);
-  json["version"] = kFormatVersion;
+  json["version"] = kResultsVersion;
   const uint32_t number = json["runs"].size() + 1;
   const std::string copy = free_name(number == 1 ? "workload.toml" : fmt::format("workload-{}.toml", number));
   record["run"] = number;

@@ -23,6 +23,8 @@ class OutDirectory {
   /// our own points are added to `tallies`, as sinter would add them.
   void write_tallies(Tallies& tallies);
 
+  /// The records in run.json.
+  nlohmann::ordered_json runs() const;
   /// From 1.
   uint32_t next_run() const;
   /// Adds that run to run.json with a copy of its workload. The last run's report becomes report-N.json.

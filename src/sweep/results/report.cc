@@ -12,13 +12,6 @@ using Json = nlohmann::ordered_json;
 double milliseconds(Duration duration) { return std::round(to_seconds(duration) * 1e6) / 1e3; }
 double ratio(double part, double whole) { return whole > 0 ? part / whole : 0; }
 
-Json quantiles(const Histogram& delays) {
-  return {{"p50", milliseconds(delays.quantile(0.5))},
-          {"p99", milliseconds(delays.quantile(0.99))},
-          {"p999", milliseconds(delays.quantile(0.999))},
-          {"max", milliseconds(delays.max())}};
-}
-
 /// Some streams together.
 struct Totals {
   void add(const StreamOutcome& stream) {
@@ -140,6 +133,13 @@ Json points_json(const Tallies& tallies) {
 }
 
 }  // namespace
+
+Json quantiles(const Histogram& delays) {
+  return {{"p50", milliseconds(delays.quantile(0.5))},
+          {"p99", milliseconds(delays.quantile(0.99))},
+          {"p999", milliseconds(delays.quantile(0.999))},
+          {"max", milliseconds(delays.max())}};
+}
 
 Json make_report(const std::vector<NamedPlan>& plans, const RunOutcome& outcome, const Tallies& tallies) {
   Totals all;

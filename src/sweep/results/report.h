@@ -9,6 +9,9 @@ namespace seamgrid {
 nlohmann::ordered_json make_report(const std::vector<NamedPlan>& plans, const RunOutcome& outcome,
                                    const Tallies& tallies);
 
+/// As a report gives delays: `p50`, `p99`, `p999` and `max`, in milliseconds.
+nlohmann::ordered_json quantiles(const Histogram& delays);
+
 /// Whether a report shows every saved round corrected, and nothing wrong.
 bool is_sound(const nlohmann::ordered_json& report);
 

@@ -8,6 +8,9 @@
 
 namespace seamgrid {
 
+/// Of tallies.json and run.json.
+constexpr int kResultsVersion = 2;
+
 /// What sets one run apart from the others that it is added to.
 struct RunIdentity {
   uint64_t seed = 0;

@@ -45,6 +45,14 @@ void BatchSchedule::restart(const Position& sealed_end) {
   plan_end();
 }
 
+void BatchSchedule::resume(const Extent& last) {
+  const Position end = last.end();
+  next_ = end.round;
+  shots_started_ = end.shot + (end.round_in_shot != 0 ? 1 : 0);
+  length_declared_ = last.shot_length != plan_.shot_length;
+  end_ = last.sealed ? next_ : length_declared_ ? last.shot_length : std::max(end_, next_);
+}
+
 void BatchSchedule::plan_end() {
   if (start_ >= run_stop_) end_at(0);
   if (clock_ && stream_stop_ != Time::max()) finish_shot(clock_->due_by(stream_stop_));
@@ -75,6 +83,7 @@ std::optional<Extent> BatchSchedule::claim(Time now, Round delivered) {
     length_declared_ = true;
   }
   extent.sealed = end == end_ && extent.at(extent.rounds).round_in_shot != 0;
+  extent.resumable = plan_.resumable;
   next_ = end;
   return extent;
 }

@@ -30,6 +30,8 @@ class BatchSchedule {
   void stop(Time time);
   /// Goes back to where the stream was sealed, and on from there with a new shot.
   void restart(const Position& sealed_end);
+  /// Goes on after `last`, which another process sent by the same plan. Call it first, if at all.
+  void resume(const Extent& last);
 
   /// Rounds that the clock has called for. Without a clock, those claimed.
   Round due_by(Time now) const;

@@ -32,6 +32,13 @@ Feeder::Feeder(const StreamPlan& plan, BatchSchedule schedule, Checker& checker,
                Workers& workers)
     : plan_(plan), checker_(checker), acks_(acks), workers_(workers), schedule_(schedule) {}
 
+void Feeder::resume(const Extent& last) {
+  const std::lock_guard lock(mutex_);
+  schedule_.resume(last);
+  offers_.taken = offers_.acknowledged = last.end().round;
+  offers_.complete = last.end().round_in_shot == 0;
+}
+
 void Feeder::start(std::shared_ptr<Producer> producer) {
   const std::lock_guard lock(mutex_);
   producer_ = std::move(producer);

@@ -34,6 +34,8 @@ class Feeder {
   /// All must outlive the tasks of `workers`.
   Feeder(const StreamPlan& plan, BatchSchedule schedule, Checker& checker, AckTimer& acks, Workers& workers);
 
+  /// See `BatchSchedule::resume`.
+  void resume(const Extent& last);
   void start(std::shared_ptr<Producer> producer);
   /// See `BatchSchedule::stop`.
   void stop_clock(Time time);

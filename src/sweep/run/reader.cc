@@ -93,12 +93,24 @@ void Reader::flush(Time deadline) {
   if (consumer_) consumer_->flush(deadline - Clock::now());
 }
 
+void Reader::confirm_again() {
+  const std::lock_guard lock(mutex_);
+  if (consumer_) consumer_->confirm(make_cursor_());
+}
+
+bool Reader::all_saved() {
+  const std::lock_guard lock(mutex_);
+  return consumer_ && consumer_->flush(Duration::zero());
+}
+
 void Reader::confirm_locked(Time now) {
   if (!consumer_ || (now < confirmed_at_ + kConfirmEvery && unconfirmed_defects_ < kConfirmEveryDefects))
     return;
   const Deliveries seen = checker_.deliveries();
   if (seen.position == confirmed_) return;
-  consumer_->confirm(StreamCount{seen.tally, checker_.failed_shots()}.cursor_at(seen.position));
+  consumer_->confirm(make_cursor_
+                         ? make_cursor_()
+                         : StreamCount{seen.tally, checker_.failed_shots()}.cursor_at(seen.position));
   confirmed_ = seen.position;
   unconfirmed_defects_ = 0;
   confirmed_at_ = now;

@@ -19,6 +19,9 @@ class Reader {
   /// All must outlive the tasks of `workers`. `on_error` is told when the stream can't go on.
   Reader(Checker& checker, Workers& workers, std::function<void(const std::exception&)> on_error);
 
+  /// Call it before `start`, to save other cursors. `make_cursor` is called while the checker accepts
+  /// nothing.
+  void save_cursors_from(std::function<Cursor()> make_cursor) { make_cursor_ = std::move(make_cursor); }
   void start(std::unique_ptr<Consumer> consumer);
   /// There may be something to read. Never blocks.
   void notify();
@@ -27,6 +30,10 @@ class Reader {
   void confirm(Time now);
   /// Saves it now, and waits until the cluster has it or the deadline passes.
   void flush(Time deadline);
+  /// Saves it now, even if only its state has changed.
+  void confirm_again();
+  /// Whether the cluster has the last one. Throws `Error` if the consumer has failed.
+  bool all_saved();
   /// Reads nothing more, and lets go of the consumer.
   void abandon();
   /// What examining the corrections took. See `CpuSample`.
@@ -39,6 +46,7 @@ class Reader {
   Checker& checker_;
   Workers& workers_;
   const std::function<void(const std::exception&)> on_error_;
+  std::function<Cursor()> make_cursor_;
   std::atomic<bool> posted_{false};
   std::atomic<bool> stalled_{false};
 

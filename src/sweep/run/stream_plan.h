@@ -20,6 +20,14 @@ struct StreamPlan {
   Round shot_length = kEndless;
   NoiseKey key;
   std::shared_ptr<PointCounts> point = std::make_shared<PointCounts>();
+  bool resumable = false;  ///< Another process would go on in mid-shot, so the nodes seal none.
+
+  /// Whether its `consumer_stall` covers this time from the start of the run.
+  bool consumer_stalls(Duration elapsed) const {
+    const std::optional<ConsumerStall>& stall = entry.consumer_stall;
+    const double seconds = std::max(0.0, to_seconds(elapsed));
+    return stall && seconds >= stall->at_s && seconds < stall->at_s + stall->for_s;
+  }
 
   /// Nothing for a stream without a rate.
   std::optional<RoundClock> clock(Time run_start) const {

@@ -88,7 +88,7 @@ void StreamRun::tick(Time now) {
   look(now);
   if (failed_) return feeder_->abandon();
   if (busy) return;
-  reader_->set_stalled(consumer_stalls(now));
+  reader_->set_stalled(now < run_stop_ && plan_.consumer_stalls(now - run_start_));
   try {
     reader_->confirm(now);
   } catch (const Error& error) {
@@ -190,12 +190,6 @@ void StreamRun::fail(const std::exception& error) {
     failed_ = true;
     spdlog::error("the stream {} can't go on: {}", name_.name, failure_);
   });
-}
-
-bool StreamRun::consumer_stalls(Time now) const {
-  const std::optional<ConsumerStall>& stall = plan_.entry.consumer_stall;
-  const double elapsed = std::max(0.0, to_seconds(now - run_start_));
-  return stall && now < run_stop_ && elapsed >= stall->at_s && elapsed < stall->at_s + stall->for_s;
 }
 
 }  // namespace seamgrid

@@ -97,7 +97,6 @@ class StreamRun {
   /// Runs `task` off this thread. No step is taken until it ends.
   void run_blocking(std::function<void()> task);
   void fail(const std::exception& error);
-  bool consumer_stalls(Time now) const;
 
   const StreamName name_;
   const StreamPlan& plan_;

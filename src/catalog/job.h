@@ -1,0 +1,80 @@
+#pragma once
+
+// What the catalog holds of a job. docs/internals/jobs.md says how the parts work together.
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/fields.h"
+
+namespace seamgrid {
+
+/// Random, and never 0. It tells one run of one job from any other.
+using RunTag = uint64_t;
+
+/// Too large for the catalog. Every node keeps its pieces for as long as a record names them.
+struct JobFile {
+  static constexpr size_t kPieceBytes = size_t{8} << 20;
+
+  uint64_t bytes = 0;
+  std::vector<std::string> pieces;  ///< Each one's `content_id`. All but the last have `kPieceBytes`.
+  SG_FIELDS(bytes, pieces)
+  bool operator==(const JobFile&) const = default;
+};
+
+/// It only rises, and stays at the first of the last three that it reaches.
+enum class RunState : uint8_t { kQueued, kOpening, kRunning, kDone, kCancelled, kFailed };
+
+/// One workload of a job. Extending the job adds another.
+struct JobRun {
+  RunTag tag = 0;
+  RunState state = RunState::kQueued;
+  bool cancelling = false;  ///< It ends as soon as its counts have been gathered.
+  /// By user: how many streams it opens. A user who has only points without a clock has 0.
+  std::map<std::string, uint32_t> streams;
+  double cores = 0;  ///< What its clocks are expected to take.
+  JobFile plan;
+  JobFile devices;  ///< Empty once it has ended.
+  JobFile curves;   ///< For the status page.
+  JobFile result;   ///< Of all runs up to this one. Empty until it has ended, or if it never counted.
+  // In Unix milliseconds, or 0 until then.
+  int64_t submitted_ms = 0;
+  int64_t started_ms = 0;  ///< When its clocks start.
+  int64_t ended_ms = 0;
+  std::string failure;
+  SG_FIELDS(tag, state, cancelling, streams, cores, plan, devices, curves, result, submitted_ms, started_ms,
+            ended_ms, failure)
+  bool operator==(const JobRun&) const = default;
+
+  bool has_ended() const { return state >= RunState::kDone; }
+  bool is_active() const { return state == RunState::kOpening || state == RunState::kRunning; }
+  size_t stream_count() const;
+};
+
+struct JobRecord {
+  std::string id;
+  std::string owner;
+  std::string name;
+  /// Invariant: not empty, and a run is active only if all before it have ended.
+  std::vector<JobRun> runs;
+  SG_FIELDS(id, owner, name, runs)
+  bool operator==(const JobRecord&) const = default;
+
+  /// The first run that hasn't ended, or else the last.
+  const JobRun& current() const;
+  /// Null if it has none such.
+  const JobRun* run(RunTag tag) const;
+  /// From 1.
+  uint32_t number_of(const JobRun& run) const { return static_cast<uint32_t>(&run - runs.data()) + 1; }
+  /// As users see it: queued, running, done, cancelled or failed.
+  const char* state_name() const;
+};
+
+using JobRecords = std::map<std::string, JobRecord>;  ///< By id.
+
+/// Null if no job has the run.
+const JobRecord* job_with_run(const JobRecords& jobs, RunTag tag);
+
+}  // namespace seamgrid

@@ -1,0 +1,176 @@
+#include "catalog/job_plans.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/error.h"
+
+namespace seamgrid {
+namespace {
+
+// Every node keeps every record, and sends them with its status.
+constexpr size_t kMostJobsOfAUser = 500;
+constexpr size_t kMostRuns = 100;
+
+void check_file(const JobFile& file) {
+  const auto is_content_id = [](const std::string& id) {
+    return id.size() == 64 && id.find_first_not_of("0123456789abcdef") == std::string::npos;
+  };
+  if (file.pieces.size() != file.bytes / JobFile::kPieceBytes + (file.bytes % JobFile::kPieceBytes != 0) ||
+      !std::ranges::all_of(file.pieces, is_content_id))
+    throw Error("a job's file is listed wrongly");
+}
+
+void end_run(JobRun& run, RunState state, int64_t time_ms) {
+  run.state = state;
+  run.ended_ms = time_ms;
+  run.devices = {};
+}
+
+struct JobPlanner {
+  const JobChange& change;
+  const PlanContext& context;
+  CatalogEdit& edit;
+  const Catalog& catalog = *edit.catalog();
+
+  /// Another user's job is as good as absent.
+  const JobRecord* find() const {
+    const auto found = catalog.jobs.find(change.id);
+    return found != catalog.jobs.end() && change.caller.may_touch(found->second.owner) ? &found->second
+                                                                                       : nullptr;
+  }
+
+  const JobRecord& existing() const {
+    if (find() == nullptr) throw Error("there is no job {}; `seamgrid job list` shows yours", change.id);
+    return *find();
+  }
+
+  UserLimits limits_of(const std::string& user) const {
+    return catalog.limits_of(user, context.cluster.limits.user);
+  }
+
+  void check_is_node() const {
+    if (change.caller.role != Caller::Role::kNode) throw Error("only a node may advance a job");
+  }
+
+  void check_limits(const std::string& owner, const JobRun& run, bool is_new_job) const {
+    check_run_limits(catalog, context.cluster.limits.user, change.caller, run);
+    size_t jobs = is_new_job ? 1 : 0;
+    uint64_t bytes = run.plan.bytes + run.devices.bytes + run.curves.bytes;
+    for (const JobRecord& job : catalog.jobs | std::views::values) {
+      if (job.owner != owner) continue;
+      ++jobs;
+      for (const JobRun& other : job.runs)
+        bytes += other.plan.bytes + other.devices.bytes + other.curves.bytes;
+    }
+    if (jobs > kMostJobsOfAUser)
+      throw Error("user {} has {} jobs already; fetch and delete some", owner, kMostJobsOfAUser);
+    if (bytes > limits_of(owner).model_bytes) {
+      throw Error(
+          "the models of user {}'s unfinished jobs would take {} MiB, and the cluster allows {}; wait for "
+          "some, or raise the limit with `seamgrid user limit --model_mib`",
+          owner, bytes >> 20, limits_of(owner).model_bytes >> 20);
+    }
+  }
+
+  void operator()(const AddRun& add) const {
+    if (!catalog.upgraded()) throw Error("the cluster takes jobs only once all its nodes are upgraded");
+    if (find() != nullptr && find()->run(add.run.tag) != nullptr) return;
+    if (add.run.tag == 0 || job_with_run(catalog.jobs, add.run.tag) != nullptr ||
+        (!add.extends && catalog.jobs.contains(change.id)))
+      throw Error("the id {} is taken; submit the workload again", change.id);
+    check_name("job's id", change.id);
+    check_name("workload's name", add.name);
+    JobRecord job = add.extends ? existing() : JobRecord{change.id, change.caller.user, add.name};
+    if (job.runs.size() >= kMostRuns) throw Error("a job has at most {} runs; submit another", kMostRuns);
+    const JobRun& run = add.run;
+    for (const JobFile* file : {&run.plan, &run.devices, &run.curves}) check_file(*file);
+    if (!(run.cores >= 0 && run.cores < 1e12)) throw Error("a job can't take {} cores", run.cores);
+    check_limits(job.owner, run, !add.extends);
+    job.runs.push_back({.tag = run.tag,
+                        .streams = run.streams,
+                        .cores = run.cores,
+                        .plan = run.plan,
+                        .devices = run.devices,
+                        .curves = run.curves,
+                        .submitted_ms = change.time_ms});
+    edit.put(job);
+  }
+
+  void operator()(const CancelJob&) const {
+    JobRecord job = existing();
+    for (JobRun& run : job.runs) {
+      if (run.state == RunState::kQueued) end_run(run, RunState::kCancelled, change.time_ms);
+      run.cancelling |= run.is_active();
+    }
+    edit.put(job);
+  }
+
+  void operator()(const DeleteJob&) const {
+    const JobRecord* const job = find();
+    if (job == nullptr) return;
+    if (!job->current().has_ended())
+      throw Error("job {} is {}; cancel it first, or wait for it", job->id, job->state_name());
+    edit.erase(*job);
+  }
+
+  void operator()(const AdvanceRun& advance) const {
+    check_is_node();
+    if (find() == nullptr) return;
+    JobRecord job = *find();
+    JobRun& run = job.runs[job.number_of(job.current()) - 1];
+    if (run.tag != advance.run || run.has_ended() || advance.to <= run.state) return;
+    if (advance.to > RunState::kFailed) throw Error("a job has no such state");
+    run.state = advance.to;
+    if (advance.to == RunState::kRunning) run.started_ms = advance.start_ms;
+    if (run.has_ended()) {
+      check_file(advance.result);
+      end_run(run, advance.to, change.time_ms);
+      run.result = advance.result;
+      run.failure = advance.failure;
+    }
+    edit.put(job);
+  }
+
+  void operator()(const CreateRunStreams& creation) const {
+    check_is_node();
+    const JobRun* const run = find() != nullptr ? find()->run(creation.run) : nullptr;
+    if (run == nullptr || run->state != RunState::kOpening) return;
+    for (const StreamRecord& wanted : creation.streams) {
+      if (edit.full()) break;
+      if (!run->streams.contains(wanted.user))
+        throw Error("the job's plan names user {}, and its record doesn't", wanted.user);
+      const StreamRecord* const there = edit.catalog().stream(wanted.user, wanted.name);
+      if (there != nullptr && there->job_run != creation.run)
+        throw Error("user {} has a stream named {} already", wanted.user, wanted.name);
+      plan_creation(wanted, kAnyRevision, context, edit);
+    }
+  }
+};
+
+}  // namespace
+
+void check_run_limits(const Catalog& catalog, const UserLimits& defaults, const Caller& caller,
+                      const JobRun& run) {
+  for (const auto& [user, streams] : run.streams) {
+    check_name("user's name", user);
+    if (!caller.may_touch(user)) {
+      throw Error(
+          "the workload has streams of user {}, but you are {}; only an administrator may name another "
+          "user",
+          user, caller.user);
+    }
+    if (streams > catalog.limits_of(user, defaults).streams) {
+      throw Error(
+          "user {} would have {} streams at once, and the cluster allows {}; split the workload, or raise "
+          "the limit with `seamgrid user limit`",
+          user, streams, catalog.limits_of(user, defaults).streams);
+    }
+  }
+}
+
+void plan_job_change(const JobChange& change, const PlanContext& context, CatalogEdit& edit) {
+  std::visit(JobPlanner{change, context, edit}, change.step);
+}
+
+}  // namespace seamgrid

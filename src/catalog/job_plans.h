@@ -1,0 +1,15 @@
+#pragma once
+
+#include "catalog/plans.h"
+
+namespace seamgrid {
+
+/// Throws `Error` if the caller may not name the run's users, or one of them could never have so many
+/// streams.
+void check_run_limits(const Catalog& catalog, const UserLimits& defaults, const Caller& caller,
+                      const JobRun& run);
+
+/// A plan, as in catalog/plans.h. It also checks that the change's caller may make it.
+void plan_job_change(const JobChange& change, const PlanContext& context, CatalogEdit& edit);
+
+}  // namespace seamgrid

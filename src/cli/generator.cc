@@ -1,0 +1,22 @@
+#include "job/generator.h"
+
+#include <csignal>
+
+#include "cli/command.h"
+
+namespace seamgrid {
+namespace {
+
+Command::Action configure(CLI::App& app) {
+  const auto setup = std::make_shared<Path>();
+  app.add_option("setup", *setup)->required();
+  return [setup]() -> int {
+    std::signal(SIGPIPE, SIG_IGN);
+    run_generator(*setup);
+  };
+}
+
+const Command kGenerator("generator", "", configure);
+
+}  // namespace
+}  // namespace seamgrid

@@ -1,0 +1,123 @@
+#include "base/printable.h"
+#include "cli/cluster_verbs.h"
+#include "cli/workload_flags.h"
+#include "control/text_table.h"
+#include "job/job_client.h"
+#include "job/submit.h"
+#include "sweep/results/display.h"
+#include "sweep/sweep.h"
+
+namespace seamgrid {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr const char* kExamples = R"(Examples:
+  seamgrid job list --cluster cluster.toml
+  export SEAMGRID_CLUSTER=cluster.toml
+  seamgrid job show 3f9c01ab
+  seamgrid job wait 3f9c01ab && seamgrid job fetch 3f9c01ab --out results
+  seamgrid job extend 3f9c01ab night.toml --seconds 3600
+
+See docs/jobs.md.)";
+
+struct Options {
+  std::string id;
+  bool json = false;
+  Path out;
+  Path workload;
+  WorkloadChanges changes;
+};
+
+void list(const Options& options, const Administration& cluster) {
+  Json jobs = Json::array();
+  for (const JobRecord& job : JobClient(cluster).list()) jobs.push_back(job_summary(job));
+  fmt::print("{}", options.json ? json_text(jobs)
+                                : text_table(jobs, {"id", "user", "name", "state", "runs", "streams",
+                                                    "submitted", "seconds"}));
+}
+
+void show(const Options& options, const Administration& cluster) {
+  const Json job = JobClient(cluster).show(options.id);
+  if (options.json) return fmt::print("{}", json_text(job));
+  std::string text = fmt::format("Job {} ({}) of {}: {}", options.id, job.at("name").get<std::string>(),
+                                 job.at("user").get<std::string>(), job.at("state").get<std::string>());
+  if (job.at("runs") != 1) text += fmt::format(", run {} of {}", job.at("run").dump(), job.at("runs").dump());
+  if (!job.at("started").is_null()) text += ", after " + short_time(job.at("seconds"));
+  if (job.at("ended").is_null() && !job.at("seconds_left").is_null())
+    text += fmt::format(", about {} left", short_time(job.at("seconds_left")));
+  if (job.at("failure") != "") text += ": " + job.at("failure").get<std::string>();
+  fmt::print("{}", printable(text + "\n\n" + points_table(job.at("points"))));
+}
+
+JobRecord wait_for_end(const std::string& id, const Administration& cluster) {
+  StatusLine status;
+  JobRecord job = JobClient(cluster).wait(id, [&](const std::string& line) { status.show(line); });
+  status.say("");
+  return job;
+}
+
+void wait(const Options& options, const Administration& cluster) {
+  const JobRecord job = wait_for_end(options.id, cluster);
+  if (job.current().state == RunState::kFailed)
+    throw Error("job {} has failed: {}", job.id, job.current().failure);
+  if (job.current().state == RunState::kCancelled) throw Error("job {} was cancelled", job.id);
+  fmt::print("Job {} is done.\n", job.id);
+}
+
+void cancel(const Options& options, const Administration& cluster) {
+  cluster.change(JobChange{options.id, CancelJob{}});
+  const JobRecord job = wait_for_end(options.id, cluster);
+  fmt::print("Job {} is {}. What it counted stays until you delete it.\n", job.id, job.state_name());
+}
+
+void fetch(const Options& options, const Administration& cluster) {
+  fmt::print("{}", report_text(JobClient(cluster).fetch(options.id, options.out)));
+  std::fflush(stdout);
+  plot_and_fit(options.out);
+  fmt::print("The results are in {}.\n", options.out.string());
+}
+
+void extend(const Options& options, const Administration& cluster) {
+  fmt::print("Extended job {}\n", submit_job(cluster, options.workload, options.changes, options.id));
+}
+
+void erase(const Options& options, const Administration& cluster) {
+  JobClient(cluster).find(options.id);  // The change itself may be repeated, so it takes absence for success.
+  cluster.change(JobChange{options.id, DeleteJob{}});
+  fmt::print("Deleted job {}.\n", options.id);
+}
+
+Command::Action configure(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.footer(kExamples);
+  ClusterVerbs verbs(app);
+  const auto add = [&](const char* name, const char* summary,
+                       void (*run)(const Options&, const Administration&)) {
+    CLI::App& verb = verbs.add(name, summary, [=](const Administration& cluster) { run(*options, cluster); });
+    if (run != list) {
+      verb.add_option("id", options->id, "As `submit` printed it")
+          ->required()
+          ->check([](const std::string& id) { return id.empty() ? "is empty" : ""; });
+    }
+    return &verb;
+  };
+  add("list", "List your jobs", list)->add_flag("--json", options->json, "Print JSON");
+  add("show", "Show each point's shots, errors and time left", show)
+      ->add_flag("--json", options->json, "Print JSON");
+  add("wait", "Wait for a job's end. The exit status is 1 unless it is done", wait);
+  add("cancel", "Stop a job, and keep what it has counted", cancel);
+  add("fetch", "Write the files that a sweep writes, as of now", fetch)
+      ->add_option("--out", options->out, "A new directory, or one that this job was fetched to")
+      ->required()
+      ->type_name("DIR");
+  add_workload_flags(*add("extend", "Add another run, whose shots add to the job's", extend),
+                     options->workload, options->changes);
+  add("delete", "Discard a job that has ended, and its results", erase);
+  return verbs.action();
+}
+
+const Command kJob("job", "List, watch, cancel, extend and fetch jobs", configure);
+
+}  // namespace
+}  // namespace seamgrid

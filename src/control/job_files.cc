@@ -1,0 +1,140 @@
+#include "control/job_files.h"
+
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+#include <ranges>
+
+#include "base/hash.h"
+#include "base/random.h"
+
+namespace seamgrid {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+/// For each of connecting, writing and reading. Saving a piece takes a sync.
+constexpr Duration kFetchTimeout = 2s;
+constexpr Duration kSaveTimeout = 10s;
+constexpr Duration kUploadRetriesFor = 30s;
+
+/// All of them, from the `first`-th on.
+std::vector<Member> in_turn(const std::map<NodeId, Member>& nodes, uint64_t first) {
+  const auto all = nodes | std::views::values;
+  std::vector<Member> turn(all.begin(), all.end());
+  if (!turn.empty()) std::ranges::rotate(turn, turn.begin() + first % turn.size());
+  return turn;
+}
+
+}  // namespace
+
+Path JobFiles::folder_of(RunTag run) const { return directory_ / fmt::format("{:016x}", run); }
+
+void JobFiles::save(RunTag run, ByteView piece) const {
+  make_directories(folder_of(run));
+  replace_file(folder_of(run) / content_id(piece), piece);
+}
+
+bool JobFiles::has(RunTag run, const std::string& id) const { return fs::exists(folder_of(run) / id); }
+
+std::optional<Blob> JobFiles::load(RunTag run, const std::string& id) const {
+  if (id.empty() || id.find_first_not_of("0123456789abcdef") != std::string::npos || !has(run, id))
+    return std::nullopt;
+  const Path path = folder_of(run) / id;
+  try {
+    Blob piece(read_file(path));
+    if (content_id(piece.view()) == id) return piece;
+  } catch (const Error& error) {
+    spdlog::warn("{}", error.what());
+    return std::nullopt;  // The error may pass.
+  }
+  spdlog::warn("{} is damaged, and will be fetched again", path.string());
+  fs::remove(path);
+  return std::nullopt;
+}
+
+Blob JobFiles::load(RunTag run, const JobFile& file) const {
+  return join_pieces(file, [&](const std::string& id) {
+    const std::optional<Blob> piece = load(run, id);
+    if (!piece) throw Unavailable("this node lacks a piece of the job's files");
+    return *piece;
+  });
+}
+
+std::vector<RunTag> JobFiles::runs() const {
+  std::vector<RunTag> tags;
+  std::error_code absent;
+  for (const auto& entry : fs::directory_iterator(directory_, absent)) {
+    const std::string name = entry.path().filename();
+    RunTag tag = 0;
+    std::from_chars(name.data(), name.data() + name.size(), tag, 16);
+    if (entry.path() == folder_of(tag)) tags.push_back(tag);
+  }
+  return tags;
+}
+
+Blob join_pieces(const JobFile& file, const std::function<Blob(const std::string& id)>& piece) {
+  Bytes whole;
+  for (const std::string& id : file.pieces) {
+    const Blob part = piece(id);
+    whole.insert(whole.end(), part.view().begin(), part.view().end());
+  }
+  return Blob(std::move(whole));
+}
+
+Blob fetch_job_piece(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
+                     const std::string& id) {
+  std::string failure;
+  for (const Member& node : in_turn(nodes, random_id() / 2)) {
+    try {
+      auto piece = client.ask<Blob>(node, JobRequest(GetJobPiece{run, id}), kFetchTimeout);
+      if (content_id(piece.view()) == id) return piece;
+    } catch (const Error& error) {
+      failure = error.what();
+    }
+  }
+  throw Unavailable("no node that answers has the job's files: {}", failure);
+}
+
+void JobFileUpload::append(ByteView bytes) {
+  while (!bytes.empty()) {
+    const ByteView part = bytes.first(std::min(bytes.size(), JobFile::kPieceBytes - piece_.size()));
+    piece_.insert(piece_.end(), part.begin(), part.end());
+    bytes = bytes.subspan(part.size());
+    if (piece_.size() == JobFile::kPieceBytes) send_piece();
+  }
+}
+
+JobFile JobFileUpload::finish() {
+  if (!piece_.empty()) send_piece();
+  return std::exchange(file_, {});
+}
+
+void JobFileUpload::send_piece() {
+  const Blob piece(std::exchange(piece_, {}));
+  size_t wanted = majority_of(replicas_ != 0 ? std::min<size_t>(replicas_, nodes_.size()) : nodes_.size());
+  // Each piece goes to other nodes, so that all of them can help to spread the file.
+  std::vector<Member> untried = in_turn(nodes_, run_ / 2 + wanted * file_.pieces.size());
+  for (const Time deadline = Clock::now() + kUploadRetriesFor; wanted != 0;) {
+    std::ranges::stable_partition(untried, [&](const Member& node) { return !failed_.contains(node.id); });
+    std::map<NodeId, Member> chosen;
+    for (const Member& node : untried | std::views::take(wanted)) chosen[node.id] = node;
+    untried.erase(untried.begin(), untried.begin() + wanted);
+    for (const auto& [id, answer] :
+         client_.ask_all<bool>(chosen, JobRequest(PutJobPiece{run_, piece}), kSaveTimeout)) {
+      if (answer.refused) throw Error("{}", answer.failure);
+      if (answer.reply) {
+        --wanted;
+        continue;
+      }
+      if (Clock::now() > deadline) throw Unavailable("can't save the job's files: {}", answer.failure);
+      if (!failed_.insert(id).second) std::this_thread::sleep_for(100ms);
+      untried.push_back(chosen.at(id));
+    }
+  }
+  file_.bytes += piece.size();
+  file_.pieces.push_back(content_id(piece.view()));
+}
+
+}  // namespace seamgrid

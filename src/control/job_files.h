@@ -1,0 +1,63 @@
+#pragma once
+
+#include <set>
+
+#include "control/control_client.h"
+
+namespace seamgrid {
+
+/// The pieces of jobs' files on a node's disk: a folder for each run, and in it a file for each piece, named
+/// by its content. Every call blocks, and may come from any thread, the generator's too.
+class JobFiles {
+ public:
+  explicit JobFiles(const Path& data_dir) : directory_(data_dir / "jobs") {}
+
+  const Path& directory() const { return directory_; }
+  Path folder_of(RunTag run) const;
+
+  void save(RunTag run, ByteView piece) const;
+  bool has(RunTag run, const std::string& id) const;
+  /// Nothing if it is absent. A damaged piece is removed, so that it is fetched again.
+  std::optional<Blob> load(RunTag run, const std::string& id) const;
+  /// The whole file. Throws `Unavailable` if a piece is absent.
+  Blob load(RunTag run, const JobFile& file) const;
+  /// Those that have a folder.
+  std::vector<RunTag> runs() const;
+
+ private:
+  Path directory_;
+};
+
+/// Joins the pieces that `piece` gives for each id.
+Blob join_pieces(const JobFile& file, const std::function<Blob(const std::string& id)>& piece);
+
+/// Asks the nodes in turn, from a random one on. Throws `Unavailable` if none has it.
+Blob fetch_job_piece(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
+                     const std::string& id);
+
+/// Writes a file to the cluster, a piece at a time. Each is saved on a majority of as many nodes as a stream
+/// has replicas. Once a record names it, the others fetch it.
+class JobFileUpload {
+ public:
+  /// `client` must outlive this.
+  JobFileUpload(const ControlClient& client, std::map<NodeId, Member> nodes, uint32_t replicas, RunTag run)
+      : client_(client), nodes_(std::move(nodes)), replicas_(replicas), run_(run) {}
+
+  /// These two throw `Error` if a node refuses, and `Unavailable` if too few answer.
+  void append(ByteView bytes);
+  /// It may then be used for another file.
+  JobFile finish();
+
+ private:
+  void send_piece();
+
+  const ControlClient& client_;
+  const std::map<NodeId, Member> nodes_;
+  const uint32_t replicas_;
+  const RunTag run_;
+  std::set<NodeId> failed_;  ///< They are tried last.
+  Bytes piece_;
+  JobFile file_;
+};
+
+}  // namespace seamgrid

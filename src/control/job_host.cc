@@ -1,0 +1,214 @@
+#include "control/job_host.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <ranges>
+
+#include "base/overloaded.h"
+#include "base/process.h"
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+using Detail = StreamSighting::Detail;
+
+constexpr Duration kStep = 250ms;
+/// A generator that hasn't polled for so many steps is killed. Unlike time, they don't pass in a pause.
+constexpr uint32_t kHungAfterSteps = 120;
+constexpr Duration kRestartEvery = 1s;
+/// A generator polls ten times as often, and a lead visits three times as often.
+constexpr Duration kGeneratorSilence = 1s;
+constexpr Duration kLeadSilence = 3s;
+/// Mail may be lost: the lead deals a range again if it hears nothing of it.
+constexpr size_t kMostMail = 64;
+
+void post(std::vector<Blob>& box, const Blob& mail) {
+  if (mail.size() != 0 && box.size() < kMostMail) box.push_back(mail);
+}
+
+/// Whoever owns a stream can write its cursor, so that may hold anything.
+JobCursor read_cursor(const Blob& state, Detail detail) try {
+  if (detail == Detail::kAll) return unpack<JobCursor>(state.view());
+  if (detail == Detail::kDone) return {std::get<0>(unpack<std::tuple<bool>>(state.view()))};
+  const auto [done, tally] = unpack<std::pair<bool, Blob>>(state.view());
+  return {done, tally};
+} catch (const Error&) {
+  return {};
+}
+
+}  // namespace
+
+JobHost::JobHost(const ClusterFile& cluster, NodeId self, const Path& data_dir, const CatalogCopy& catalog,
+                 const ControlClient& peers, Threads& threads, Hooks hooks)
+    : cluster_(cluster),
+      self_(self),
+      data_dir_(std::filesystem::absolute(data_dir)),
+      catalog_(catalog),
+      hooks_(std::move(hooks)),
+      store_(cluster, self, data_dir_, catalog, peers, threads, hooks_.down),
+      supervisor_(threads.repeat([this] { return supervise(); })) {}
+
+JobHost::~JobHost() {
+  supervisor_.reset();
+  stop_generator();
+}
+
+Bytes JobHost::answer(const Caller& caller, const JobRequest& request) {
+  const bool is_node = caller.role == Caller::Role::kNode;
+  if (!is_node &&
+      (std::holds_alternative<GeneratorPoll>(request) || std::holds_alternative<LeadVisit>(request)))
+    throw Error("only a node may speak as one");
+  return std::visit(Overloaded{[&](const PutJobPiece& put) {
+                                 store_.put(caller, put);
+                                 return pack(true);
+                               },
+                               [&](const GetJobPiece& get) {
+                                 check_may_see(caller, get.run);
+                                 const std::optional<Blob> piece = store_.files().load(get.run, get.id);
+                                 if (!piece) throw Unavailable("it lacks that piece");
+                                 return pack(*piece);
+                               },
+                               [&](const SurveyJobs& wanted) {
+                                 check_may_see(caller, wanted.run);
+                                 JobSurvey found = survey(wanted);
+                                 if (!is_node) found.generator.reset();
+                                 return pack(found);
+                               },
+                               [&](const GeneratorPoll& message) { return pack(poll(message)); },
+                               [&](const LeadVisit& message) { return pack(visit(message)); }},
+                    request);
+}
+
+void JobHost::check_may_see(const Caller& caller, RunTag run) const {
+  if (caller.role != Caller::Role::kUser) return;
+  catalog_.read([&](const IndexedCatalog& catalog) {
+    const JobRecord* const job = job_with_run(catalog->jobs, run);
+    if (job == nullptr || job->owner != caller.user) throw Unavailable("it knows no such job of yours");
+  });
+}
+
+JobSurvey JobHost::survey(const SurveyJobs& wanted) const {
+  JobSurvey found = wanted.streams ? hooks_.survey() : JobSurvey{};
+  const auto is_unwanted = [&](RunTag run) { return wanted.run != 0 && run != wanted.run; };
+  std::erase_if(found.streams, [&](const StreamSighting& stream) { return is_unwanted(stream.run); });
+  for (StreamSighting& stream : found.streams) {
+    if (stream.cursor.rest.size() != 0) stream.cursor = read_cursor(stream.cursor.rest, *wanted.streams);
+  }
+  if (wanted.progress) found.progress = store_.progress();
+  std::erase_if(found.progress, [&](const auto& entry) { return is_unwanted(entry.first); });
+  const std::lock_guard lock(mutex_);
+  if (Clock::now() < polled_at_ + kGeneratorSilence) found.generator = report_;
+  return found;
+}
+
+GeneratorView JobHost::poll(const GeneratorPoll& poll) {
+  GeneratorView view{.following = hooks_.follows_catalog(),
+                     .streams = survey({.streams = Detail::kDone}).streams};
+  catalog_.read([&](const IndexedCatalog& catalog) {
+    if (catalog->revision != poll.revision) view.catalog = part_of(catalog);
+  });
+  const std::lock_guard lock(mutex_);
+  report_ = poll.report;
+  polled_at_ = Clock::now();
+  silent_steps_ = 0;
+  post(for_lead_, poll.for_lead);
+  view.from_lead = std::exchange(for_generator_, {});
+  view.has_better_lead = lead_ < self_ && polled_at_ < lead_seen_at_ + kLeadSilence;
+  if (const uint64_t version = store_.progress_version(); std::exchange(polled_progress_, version) != version)
+    view.progress = store_.progress();
+  return view;
+}
+
+LeadReply JobHost::visit(const LeadVisit& visit) {
+  store_.add_progress(visit.progress);
+  LeadReply reply{.accepted = true, .survey = survey(visit.survey)};
+  const std::lock_guard lock(mutex_);
+  if (visit.from > lead_ && Clock::now() < lead_seen_at_ + kLeadSilence) return {};
+  lead_ = visit.from;
+  lead_seen_at_ = Clock::now();
+  post(for_generator_, visit.for_generator);
+  reply.from_generator = std::exchange(for_lead_, {});
+  return reply;
+}
+
+JobCatalog JobHost::part_of(const IndexedCatalog& catalog) const {
+  JobCatalog part{.revision = catalog->revision, .members = catalog->members};
+  for (const auto& [id, job] : catalog->jobs) {
+    const JobRun& run = job.current();
+    if (run.has_ended()) continue;
+    part.jobs[id] = job;
+    if (run.is_active()) part.stream_counts[run.tag] = 0;
+    part.users[job.owner];
+    for (const auto& [user, streams] : run.streams) part.users[user];
+  }
+  for (auto& [user, share] : part.users) {
+    const UserLimits limits = catalog->limits_of(user, cluster_.limits.user);
+    const auto held = static_cast<uint32_t>(catalog.counts().of_user(user));
+    share = {limits.weight, limits.streams - std::min(limits.streams, held)};
+  }
+  for (const auto& [id, stream] : catalog->streams) {
+    if (stream.job_run == 0) continue;
+    if (const auto active = part.stream_counts.find(stream.job_run); active != part.stream_counts.end()) {
+      ++active->second;
+      if (stream.is_on(self_)) part.streams.push_back(stream);
+    } else {
+      part.orphans.push_back(id);
+    }
+  }
+  return part;
+}
+
+Duration JobHost::supervise() try {
+  catalog_.read([&](const IndexedCatalog& catalog) {
+    if (std::exchange(revision_, catalog->revision) == catalog->revision) return;
+    has_work_ = std::ranges::any_of(catalog->jobs,
+                                    [](const auto& job) { return !job.second.current().has_ended(); }) ||
+                catalog.counts().of_jobs() != 0;
+  });
+  if (const auto ended = generator_ != 0 ? reap_child(generator_, WNOHANG) : std::nullopt) {
+    spdlog::warn("the generator has ended with status {}; its log is in {}", ended->status,
+                 store_.files().directory().string());
+    generator_ = 0;
+  }
+  bool is_hung = false;
+  {
+    const std::lock_guard lock(mutex_);
+    is_hung = generator_ != 0 && ++silent_steps_ > kHungAfterSteps;
+  }
+  if (is_hung) spdlog::warn("the generator is silent, and will be started again");
+  if (!has_work_ || is_hung) stop_generator();
+  if (has_work_ && generator_ == 0 && Clock::now() >= next_start_) start_generator();
+  return kStep;
+} catch (const std::exception& error) {
+  spdlog::warn("can't start the generator: {}", error.what());
+  return kRestartEvery;
+}
+
+void JobHost::start_generator() {
+  next_start_ = Clock::now() + kRestartEvery;
+  const Path& directory = store_.files().directory();
+  GeneratorSetup setup{cluster_.name,         {},       cluster_.replicas, cluster_.credentials, self_,
+                       hooks_.survey().cores, data_dir_};
+  std::ranges::copy(catalog_.head().members | std::views::values, std::back_inserter(setup.nodes));
+  make_directories(directory);
+  replace_file(directory / "generator.setup", pack(setup));
+  {
+    const std::lock_guard lock(mutex_);
+    polled_progress_ = silent_steps_ = 0;
+    for_generator_.clear();
+  }
+  generator_ = spawn({.program = "/proc/self/exe",
+                      .arguments = {"generator", directory / "generator.setup"},
+                      .log = directory / "generator.log"});
+}
+
+void JobHost::stop_generator() {
+  if (generator_ == 0) return;
+  kill(generator_, SIGKILL);  // It holds nothing worth saving.
+  reap_child(std::exchange(generator_, 0), 0);
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "control/job_store.h"
+
+namespace seamgrid {
+
+/// A node's part in jobs. It answers `JobRequest`s, and runs a generator process while any job is unfinished.
+/// For any threads.
+class JobHost {
+ public:
+  struct Hooks {
+    /// The node's cores, CPU time and streams, each with its cursor's whole state in `JobCursor::rest`. It
+    /// may block, and throw `Unavailable`.
+    std::function<JobSurvey()> survey;
+    std::function<bool()> follows_catalog;
+    std::function<std::set<NodeId>()> down;
+  };
+
+  /// `catalog` and `peers` must outlive this.
+  JobHost(const ClusterFile& cluster, NodeId self, const Path& data_dir, const CatalogCopy& catalog,
+          const ControlClient& peers, Threads& threads, Hooks hooks);
+  ~JobHost();
+
+  /// The packed reply. Throws `Error` if the caller may not ask that.
+  Bytes answer(const Caller& caller, const JobRequest& request);
+  const JobStore& store() const { return store_; }
+
+ private:
+  void check_may_see(const Caller& caller, RunTag run) const;
+  JobSurvey survey(const SurveyJobs& wanted) const;
+  GeneratorView poll(const GeneratorPoll& poll);
+  LeadReply visit(const LeadVisit& visit);
+  JobCatalog part_of(const IndexedCatalog& catalog) const;
+
+  Duration supervise();
+  void start_generator();
+  void stop_generator();
+
+  const ClusterFile cluster_;
+  const NodeId self_;
+  const Path data_dir_;
+  const CatalogCopy& catalog_;
+  const Hooks hooks_;
+  JobStore store_;
+
+  mutable std::mutex mutex_;  ///< Guards all down to the next comment.
+  GeneratorReport report_;
+  Time polled_at_;
+  uint64_t polled_progress_ = 0;
+  uint32_t silent_steps_ = 0;
+  NodeId lead_ = 0;
+  Time lead_seen_at_;
+  std::vector<Blob> for_generator_;
+  std::vector<Blob> for_lead_;
+
+  // The supervising thread's.
+  pid_t generator_ = 0;
+  uint64_t revision_ = 0;
+  bool has_work_ = false;
+  Time next_start_;
+  std::unique_ptr<Repeater> supervisor_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,26 @@
+#include "control/job_messages.h"
+
+#include <algorithm>
+#include <chrono>
+
+namespace seamgrid {
+
+int64_t unix_milliseconds() {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+}
+
+double seconds_run(const JobRun& run) {
+  const int64_t until = run.has_ended() ? run.ended_ms : unix_milliseconds();
+  return run.started_ms == 0 ? 0 : std::max(0.0, 1e-3 * static_cast<double>(until - run.started_ms));
+}
+
+void JobProgress::merge(const JobProgress& other) {
+  points.resize(std::max(points.size(), other.points.size()));
+  for (size_t i = 0; i < other.points.size(); ++i) {
+    if (other.points[i].shots >= points[i].shots) points[i] = other.points[i];
+  }
+  server_cpu_seconds = std::max(server_cpu_seconds, other.server_cpu_seconds);
+  generator_cpu_seconds = std::max(generator_cpu_seconds, other.generator_cpu_seconds);
+}
+
+}  // namespace seamgrid

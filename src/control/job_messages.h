@@ -1,0 +1,182 @@
+#pragma once
+
+// What is said about jobs on a node's control port. A node keeps jobs' files, shows its replicas of their
+// streams, and passes mail between its generator and the lead. Blobs are src/job's business.
+
+#include <optional>
+#include <variant>
+
+#include "base/bytes.h"
+#include "catalog/catalog.h"
+
+namespace seamgrid {
+
+/// The wall clock, which is all that machines share.
+int64_t unix_milliseconds();
+/// Since its clocks started, and 0 until then.
+double seconds_run(const JobRun& run);
+
+/// The state in the cursor of a job's stream.
+struct JobCursor {
+  bool done = false;  ///< The stream has no more rounds, and all are counted.
+  Blob tally;
+  Blob rest;
+  SG_FIELDS(done, tally, rest)
+};
+
+/// A job's stream, as one replica sees it. Its cursor may be behind the others', but is never wrong: a tally
+/// is a function of the seed and the position.
+struct StreamSighting {
+  enum class Detail : uint8_t { kDone, kTally, kAll };  ///< How much of the cursor.
+
+  RunTag run = 0;
+  uint32_t index = 0;
+  StreamId id = 0;
+  uint64_t round = 0;      ///< Of the cursor.
+  uint32_t unused_ms = 0;  ///< Since any client last spoke of it here.
+  JobCursor cursor;
+  SG_FIELDS(run, index, id, round, unused_ms, cursor)
+};
+
+struct PointProgress {
+  uint64_t shots = 0;
+  uint64_t errors = 0;
+  double seconds_left = 0;  ///< Infinite while there is no telling.
+  Blob unlogged;            ///< All that was counted of a point without a clock, which nothing else holds.
+  SG_FIELDS(shots, errors, seconds_left, unlogged)
+};
+
+/// What an active run has counted, by the lead's last look.
+struct JobProgress {
+  std::vector<PointProgress> points;  ///< In the plan's order.
+  // CPU time since its clocks started, of any job.
+  double server_cpu_seconds = 0;
+  double generator_cpu_seconds = 0;
+  SG_FIELDS(points, server_cpu_seconds, generator_cpu_seconds)
+
+  /// Keeps whichever has counted more of each point.
+  void merge(const JobProgress& other);
+};
+using JobsProgress = std::map<RunTag, JobProgress>;
+
+/// The contents of `JobRun::curves`: where the status page draws each point, in the plan's order.
+struct JobCurves {
+  struct Point {
+    std::string curve;
+    double x = 0;
+    SG_FIELDS(curve, x)
+  };
+  std::string x_name;
+  std::vector<Point> points;
+  SG_FIELDS(x_name, points)
+};
+
+/// What a generator says of itself.
+struct GeneratorReport {
+  /// The runs whose devices it has loaded, each with the number of streams that it has open.
+  std::map<RunTag, uint32_t> ready;
+  double cpu_seconds = 0;  ///< Without its ranges'.
+  SG_FIELDS(ready, cpu_seconds)
+};
+
+// A job's owner may ask these, and each names its reply.
+
+/// Saves a piece durably, for a run that is about to be submitted or to end. `bool`.
+struct PutJobPiece {
+  RunTag run = 0;
+  Blob bytes;
+  SG_FIELDS(run, bytes)
+};
+
+/// `Blob`.
+struct GetJobPiece {
+  RunTag run = 0;
+  std::string id;
+  SG_FIELDS(run, id)
+};
+
+/// `JobSurvey`.
+struct SurveyJobs {
+  RunTag run = 0;  ///< 0 for all.
+  std::optional<StreamSighting::Detail> streams;
+  bool progress = false;
+  SG_FIELDS(run, streams, progress)
+};
+
+struct JobSurvey {
+  std::vector<StreamSighting> streams;
+  JobsProgress progress;
+  std::optional<GeneratorReport> generator;  ///< If it runs, and only for a node.
+  uint32_t cores = 0;
+  double cpu_seconds = 0;  ///< Of the node, its units and its etcd, if `streams` were asked for.
+  SG_FIELDS(streams, progress, generator, cores, cpu_seconds)
+};
+
+// Only nodes may ask these.
+
+/// From a node's own generator, ten times a second. `GeneratorView`.
+struct GeneratorPoll {
+  uint64_t revision = 0;  ///< Of the last `JobCatalog` that it got.
+  GeneratorReport report;
+  Blob for_lead;
+  SG_FIELDS(revision, report, for_lead)
+};
+
+/// The part of the catalog that a generator needs.
+struct JobCatalog {
+  uint64_t revision = 0;
+  std::map<NodeId, Member> members;
+  JobRecords jobs;                    ///< Those that haven't ended.
+  std::vector<StreamRecord> streams;  ///< The active runs' that are placed on this node.
+  std::map<RunTag, uint32_t> stream_counts;
+  std::vector<StreamId> orphans;  ///< The streams of runs that have ended.
+  struct Share {
+    uint32_t weight = 1;
+    uint32_t free_streams = 0;
+    SG_FIELDS(weight, free_streams)
+  };
+  std::map<std::string, Share> users;  ///< Those whom `jobs` name.
+  SG_FIELDS(revision, members, jobs, streams, stream_counts, orphans, users)
+};
+
+struct GeneratorView {
+  std::optional<JobCatalog> catalog;  ///< If it has changed.
+  bool following = false;             ///< The node hears etcd.
+  bool has_better_lead = false;       ///< One of a lower id has visited lately.
+  std::vector<StreamSighting> streams;
+  JobsProgress progress;  ///< If it has changed.
+  std::vector<Blob> from_lead;
+  SG_FIELDS(catalog, following, has_better_lead, streams, progress, from_lead)
+};
+
+/// `LeadReply`.
+struct LeadVisit {
+  NodeId from = 0;
+  SurveyJobs survey;
+  JobsProgress progress;
+  Blob for_generator;
+  SG_FIELDS(from, survey, progress, for_generator)
+};
+
+struct LeadReply {
+  bool accepted = false;  ///< No lead of a lower id has visited lately. If one has, the rest is empty.
+  JobSurvey survey;
+  std::vector<Blob> from_generator;
+  SG_FIELDS(accepted, survey, from_generator)
+};
+
+using JobRequest = std::variant<PutJobPiece, GetJobPiece, SurveyJobs, GeneratorPoll, LeadVisit>;
+
+/// What a node tells its generator, in a file.
+struct GeneratorSetup {
+  std::string cluster;
+  std::vector<Member> nodes;
+  uint32_t replicas = 0;
+  std::string credentials;
+  NodeId self = 0;
+  uint32_t cores = 0;
+  std::string data_dir;
+  SG_FIELDS(cluster, nodes, replicas, credentials, self, cores, data_dir)
+};
+
+}  // namespace seamgrid

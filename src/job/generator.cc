@@ -1,0 +1,258 @@
+#include "job/generator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/guarded.h"
+#include "control/credentials.h"
+#include "job/lead.h"
+#include "job/range_workers.h"
+#include "job/run_share.h"
+#include "job/takeover.h"
+
+namespace seamgrid {
+namespace {
+
+using Detail = StreamSighting::Detail;
+
+constexpr Duration kLeadStep = std::chrono::milliseconds(50);
+
+ClusterFile cluster_of(const GeneratorSetup& setup) {
+  return {.name = setup.cluster,
+          .nodes = setup.nodes,
+          .replicas = setup.replicas,
+          .credentials = setup.credentials};
+}
+
+std::set<RunTag> ready_runs(const std::optional<GeneratorReport>& report) {
+  std::set<RunTag> runs;
+  for (const auto& [run, open] : report.value_or(GeneratorReport{}).ready) runs.insert(run);
+  return runs;
+}
+
+bool is_ready(const auto& future) {
+  return future.valid() && future.wait_for(Duration::zero()) == std::future_status::ready;
+}
+
+class GeneratorProcess {
+ public:
+  explicit GeneratorProcess(GeneratorSetup setup)
+      : setup_(std::move(setup)),
+        cluster_(cluster_of(setup_)),
+        files_(setup_.data_dir),
+        control_(cluster_, node_identity(cluster_, setup_.self)),
+        client_(cluster_, {.loops = std::clamp<size_t>(setup_.cores / 8, 1, 8),
+                           .saves_when_dropped = false,
+                           .as_node = setup_.self}),
+        ranges_(setup_.cores),
+        takeover_(setup_.self),
+        votes_(control_),
+        lead_loop_(OsThreads().repeat([this] { return lead(); })) {}
+
+  void step() {
+    GeneratorPoll poll{.revision = catalog_->revision, .report = report()};
+    if (const std::vector<RangeResult> results = ranges_.take_results(); !results.empty())
+      poll.for_lead = Blob(pack(results));
+    auto view =
+        control_.ask<GeneratorView>(cluster_.node(setup_.self), JobRequest(poll), JobPolicy::kRequestTimeout);
+    const Time now = Clock::now();
+    if (view.catalog) catalog_ = std::make_shared<const JobCatalog>(std::move(*view.catalog));
+    for (const auto& [tag, progress] : view.progress) progress_[tag] = progress;
+    follow_runs();
+    for (const Blob& mail : view.from_lead) take_leases(unpack<std::vector<RangeLease>>(mail.view()));
+    takeover_.on_answer(setup_.self, view.streams, {}, now);
+    take_streams(now);
+    publish(view, now);
+  }
+
+ private:
+  /// An active run. It is read in two steps, since the lead needs only the first.
+  struct Run {
+    std::shared_ptr<const PlannedRun> planned;
+    std::shared_ptr<const RunDevices> devices;
+    std::string failure;
+    std::unique_ptr<RunShare> share;  ///< If it has streams and devices.
+    std::set<std::string> stored_models;
+    std::future<std::function<void(Run&)>> loading;
+  };
+
+  GeneratorReport report() const {
+    GeneratorReport report{.cpu_seconds = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - ranges_.cpu_seconds()};
+    for (const auto& [tag, run] : runs_) {
+      if (run.devices) report.ready[tag] = run.share ? run.share->open_streams() : 0;
+    }
+    return report;
+  }
+
+  void follow_runs() {
+    std::erase_if(ending_, [](const auto& ending) { return is_ready(ending); });
+    std::erase_if(progress_, [&](const auto& run) { return !catalog_->stream_counts.contains(run.first); });
+    for (auto at = runs_.begin(); at != runs_.end();) {
+      if (catalog_->stream_counts.contains(at->first)) {
+        ++at;
+      } else {  // Its threads may take a while to stop.
+        ending_.push_back(
+            std::async(std::launch::async, [run = runs_.extract(at++)]() mutable { run = {}; }));
+      }
+    }
+    for (const auto& [id, job] : catalog_->jobs) {
+      const JobRun& record = job.current();
+      if (!record.is_active()) continue;
+      Run& run = runs_[record.tag];
+      if (is_ready(run.loading)) run.loading.get()(run);
+      if (!run.loading.valid() && run.failure.empty()) load(job, run);
+      if (!run.share) continue;
+      if (progress_.contains(record.tag)) run.share->on_progress(progress_.at(record.tag));
+      if (record.started_ms != 0) run.share->start(record.started_ms);
+    }
+  }
+
+  /// Starts the next step of getting ready, if there is one.
+  void load(const JobRecord& job, Run& run) {
+    const auto in_background = [&](auto work) {
+      run.loading = std::async(std::launch::async, [id = job.id, work]() -> std::function<void(Run&)> {
+        try {
+          return work();
+        } catch (const Unavailable&) {
+          return [](Run&) {};  // The node is fetching the files.
+        } catch (const std::exception& error) {
+          spdlog::error("can't load job {}: {}", id, error.what());
+          return [failure = std::string(error.what())](Run& failed) { failed.failure = failure; };
+        }
+      });
+    };
+    if (!run.planned) {
+      return in_background([this, job] {
+        const auto planned = std::make_shared<const PlannedRun>(
+            job, job.current(), [this](RunTag tag, const JobFile& file) { return files_.load(tag, file); });
+        return [planned](Run& loaded) { loaded.planned = planned; };
+      });
+    }
+    if (!run.devices) {
+      return in_background([this, record = job.current(), planned = run.planned] {
+        const auto devices = std::make_shared<const RunDevices>(planned->plan, record, files_);
+        return [this, devices](Run& loaded) {
+          loaded.devices = devices;
+          if (!loaded.planned->streams.empty())
+            loaded.share = std::make_unique<RunShare>(loaded.planned, devices, client_);
+        };
+      });
+    }
+    std::map<std::string, Model> models;
+    for (const StreamRecord& stream : catalog_->streams) {
+      if (stream.job_run == run.planned->tag && run.stored_models.insert(stream.model_id).second)
+        models.emplace(stream.model_id,
+                       (*run.devices)[run.planned->places.at(stream.job_stream).device]->model);
+    }
+    if (!models.empty()) in_background([this, models] { return store_models(models); });
+  }
+
+  /// Puts them in the node's store, where its replicas look first. No client uploads a job's models.
+  std::function<void(Run&)> store_models(const std::map<std::string, Model>& models) const {
+    try {
+      for (const auto& [id, model] : models) {
+        const Path path = Path(setup_.data_dir) / "models" / model.id();
+        if (!std::filesystem::exists(path)) replace_file(path, model.bytes().view());
+      }
+      return [](Run&) {};
+    } catch (const std::exception& error) {
+      spdlog::warn("{}", error.what());
+      std::this_thread::sleep_for(JobPolicy::kRequestTimeout);
+      return [](Run& run) { run.stored_models.clear(); };
+    }
+  }
+
+  void take_leases(const std::vector<RangeLease>& leases) {
+    for (const RangeLease& lease : leases) {
+      if (const auto run = runs_.find(lease.run); run != runs_.end() && run->second.devices)
+        ranges_.add({lease, run->second.planned, run->second.devices});
+    }
+  }
+
+  void take_streams(Time now) {
+    for (const auto& [node, survey] : votes_.take_replies()) {
+      if (survey) takeover_.on_answer(node, survey->streams, ready_runs(survey->generator), now);
+    }
+    std::vector<Takeover::Candidate> candidates;
+    for (const auto& [id, job] : catalog_->jobs) {
+      const JobRun& record = job.current();
+      if (!record.is_active() || record.cancelling || !runs_.at(record.tag).share) continue;
+      const std::set<uint32_t> held = runs_.at(record.tag).share->held();
+      for (const StreamRecord& stream : catalog_->streams) {
+        if (stream.job_run == record.tag && !held.contains(stream.job_stream))
+          candidates.push_back({&stream, record.started_ms != 0});
+      }
+    }
+    const auto [bids, to_ask] = takeover_.decide(candidates, now);
+    for (const auto& [stream, last_heard] : bids) runs_.at(stream->job_run).share->bid(*stream, last_heard);
+    if (!bids.empty()) spdlog::info("bidding for {} streams, such as {}", bids.size(), bids[0].record->name);
+    for (const NodeId node : to_ask) {
+      if (catalog_->members.contains(node))
+        votes_.ask(catalog_->members.at(node), SurveyJobs{.streams = Detail::kDone});
+    }
+  }
+
+  void publish(const GeneratorView& view, Time now) {
+    if (view.following) followed_at_ = now;
+    if (view.has_better_lead || now > followed_at_ + JobPolicy::kLeadPatience) free_since_ = now;
+    const auto place = catalog_->members.find(setup_.self);
+    GeneratorState state{catalog_};
+    state.may_lead =
+        place != catalog_->members.end() &&
+        now > free_since_ + std::distance(catalog_->members.begin(), place) * JobPolicy::kLeadTurn;
+    for (const auto& [tag, run] : runs_) {
+      if (run.planned) state.runs[tag] = run.planned;
+      if (!run.failure.empty()) state.failures[tag] = run.failure;
+    }
+    state_.set({now, std::move(state)});
+  }
+
+  Duration lead() try {
+    const auto [published, state] = state_.get();
+    const Time now = Clock::now();
+    const bool leads = state.may_lead && now < published + JobPolicy::kLeadPatience;
+    if (leads != lead_.has_value()) spdlog::info(leads ? "leading" : "no longer leading");
+    if (!leads) lead_.reset();
+    if (leads && !lead_) lead_.emplace(setup_.self, setup_.replicas, control_);
+    if (leads) lead_->step(state, now);
+    return kLeadStep;
+  } catch (const Error& error) {
+    spdlog::warn("{}", error.what());
+    return kLeadStep;
+  }
+
+  const GeneratorSetup setup_;
+  const ClusterFile cluster_;
+  const JobFiles files_;
+  const ControlClient control_;
+  Client client_;
+  RangeWorkers ranges_;
+  Takeover takeover_;
+  NodeRequests<JobSurvey> votes_;
+  std::shared_ptr<const JobCatalog> catalog_ = std::make_shared<const JobCatalog>();
+  JobsProgress progress_;
+  std::map<RunTag, Run> runs_;
+  std::vector<std::future<void>> ending_;
+  Time followed_at_ = Time::min();
+  Time free_since_ = Clock::now();  ///< It has followed the catalog, with no better lead, from then on.
+
+  Guarded<std::pair<Time, GeneratorState>> state_;
+  std::optional<Lead> lead_;  ///< The next thread's.
+  const std::unique_ptr<Repeater> lead_loop_;
+};
+
+}  // namespace
+
+void run_generator(const Path& setup) {
+  GeneratorProcess generator(unpack<GeneratorSetup>(read_file(setup)));
+  spdlog::info("the generator starts");
+  for (std::string complaint;; std::this_thread::sleep_for(JobPolicy::kPoll)) {
+    try {
+      generator.step();
+      complaint.clear();
+    } catch (const Error& error) {
+      if (std::exchange(complaint, error.what()) != error.what()) spdlog::warn("{}", error.what());
+    }
+  }
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,174 @@
+#include "job/job_client.h"
+
+#include <fmt/chrono.h>
+
+#include <cmath>
+
+#include "control/job_files.h"
+#include "job/policy.h"
+#include "sweep/results/display.h"
+#include "sweep/results/out_directory.h"
+
+namespace seamgrid {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Detail = StreamSighting::Detail;
+
+Json time_json(int64_t unix_ms) {
+  return unix_ms == 0 ? Json()
+                      : Json(fmt::format("{:%FT%TZ}", fmt::gmtime(static_cast<std::time_t>(unix_ms / 1000))));
+}
+
+Json if_finite(double seconds) {
+  return std::isfinite(seconds) ? Json(std::round(seconds * 10) / 10) : Json();
+}
+
+std::string progress_line(const JobRecord& job, const JobProgress& progress) {
+  const JobRun& run = job.current();
+  if (run.state != RunState::kRunning || progress.points.empty())
+    return run.state == RunState::kQueued ? "Queued" : "Starting";
+  PointProgress sum;
+  for (const PointProgress& point : progress.points)
+    sum = {sum.shots + point.shots, sum.errors + point.errors,
+           std::max(sum.seconds_left, point.seconds_left)};
+  return fmt::format("{}, {} left | {} shots, {} errors", short_time(seconds_run(run)),
+                     std::isinf(sum.seconds_left) ? "unknown time" : short_time(sum.seconds_left),
+                     short_count(sum.shots), short_count(sum.errors));
+}
+
+}  // namespace
+
+Json job_summary(const JobRecord& job) {
+  const JobRun& run = job.current();
+  return {{"id", job.id},
+          {"user", job.owner},
+          {"name", job.name},
+          {"state", job.state_name()},
+          {"run", job.number_of(run)},
+          {"runs", job.runs.size()},
+          {"streams", run.stream_count()},
+          {"cores", std::round(run.cores * 10) / 10},
+          {"submitted", time_json(job.runs.front().submitted_ms)},
+          {"started", time_json(run.started_ms)},
+          {"ended", time_json(run.ended_ms)},
+          {"seconds", if_finite(seconds_run(run))},
+          {"failure", run.failure}};
+}
+
+const Catalog& JobClient::read_catalog() {
+  catalog_ = cluster_.client().change(
+      catalog_.members.empty() ? cluster_.cluster().members() : catalog_.members, NoChange{});
+  return catalog_;
+}
+
+std::vector<JobRecord> JobClient::list() {
+  std::vector<JobRecord> jobs;
+  for (const auto& [id, job] : read_catalog().jobs) jobs.push_back(job);
+  std::ranges::sort(jobs, {}, [](const JobRecord& job) { return job.runs.front().submitted_ms; });
+  return jobs;
+}
+
+JobRecord JobClient::find(const std::string& id) {
+  if (!read_catalog().jobs.contains(id))
+    throw Error("there is no job {}; `seamgrid job list` shows yours", id);
+  return catalog_.jobs.at(id);
+}
+
+ReadJobFile JobClient::reader() const {
+  return [this](RunTag run, const JobFile& file) {
+    return join_pieces(file, [&](const std::string& id) {
+      return fetch_job_piece(cluster_.client(), catalog_.members, run, id);
+    });
+  };
+}
+
+RunResults JobClient::results_now(const JobRecord& job, const JobRun& run, Detail detail,
+                                  std::map<std::string, PointProgress>* progress) {
+  if (run.result.bytes != 0) return RunResults::from(read_result(run, reader()));
+  const PlannedRun planned(job, run, reader());
+  RunCounts counts;
+  if (run.state == RunState::kRunning) {
+    counts.gather(cluster_.client(), catalog_.members, run.tag, detail);
+    // If it has ended meanwhile, its streams may have gone.
+    const JobRecord later = find(job.id);
+    if (const JobRun* same = later.run(run.tag); same != nullptr && same->has_ended())
+      return results_now(later, *same, detail);
+  }
+  for (size_t i = 0; progress != nullptr && i < planned.points.size(); ++i) {
+    const std::vector<PointProgress>& points = counts.progress.points;
+    (*progress)[planned.points[i].strong_id] =
+        i < points.size() ? points[i] : PointProgress{.seconds_left = INFINITY};
+  }
+  return results_of(planned, counts, seconds_run(run), run.has_ended());
+}
+
+Json JobClient::show(const std::string& id) {
+  const JobRecord job = find(id);
+  std::map<std::string, PointProgress> progress;
+  Json points = results_now(job, job.current(), Detail::kTally, &progress).report.at("points");
+  double longest = 0;
+  for (Json& point : points) {
+    const double left = job.current().has_ended() ? 0 : progress[point.at("strong_id")].seconds_left;
+    point["seconds_left"] = if_finite(left);
+    longest = std::max(longest, left);
+  }
+  Json shown = job_summary(job);
+  shown["seconds_left"] = if_finite(longest);
+  shown["points"] = std::move(points);
+  return shown;
+}
+
+JobRecord JobClient::wait(const std::string& id, const std::function<void(const std::string&)>& on_progress) {
+  // A cluster that is down from the start is more likely a mistake than an outage.
+  JobRecord job = find(id);
+  for (size_t turn = 0; !job.current().has_ended(); ++turn) {
+    try {
+      const RunTag run = job.current().tag;
+      const Member node = std::next(catalog_.members.begin(), turn % catalog_.members.size())->second;
+      const SurveyJobs survey{.run = run, .progress = true};
+      on_progress(progress_line(
+          job,
+          cluster_.client().ask<JobSurvey>(node, JobRequest(survey), JobPolicy::kCountEvery).progress[run]));
+    } catch (const Unavailable&) {
+      // The next turn asks another node.
+    }
+    // Short jobs are seen to end soon, and long ones cost the nodes little.
+    std::this_thread::sleep_for(JobPolicy::kVisitEvery * std::min<size_t>(1 + turn / 20, 8));
+    try {
+      job = find(id);
+    } catch (const Unavailable& outage) {
+      on_progress(fmt::format("Waiting for the cluster: {}", outage.what()));
+    }
+  }
+  return job;
+}
+
+Json JobClient::fetch(const std::string& id, const Path& path) {
+  const JobRecord job = find(id);
+  OutDirectory out(path);
+  const Json known = out.runs();
+  const uint32_t last = job.number_of(job.current());
+  if (known.size() > last ||
+      !std::ranges::all_of(known, [&](const Json& run) { return run.value("job", "") == id; }))
+    throw Error("{} holds other results than job {}'s; choose another --out", path.string(), id);
+  out.read_tallies();  // So that the rows of an earlier fetch are known to be ours.
+  Json report;
+  for (auto number = static_cast<uint32_t>(std::max<size_t>(known.size(), 1)); number <= last; ++number) {
+    const JobRun& run = job.runs[number - 1];
+    RunResults results = results_now(job, run, Detail::kAll);
+    if (number > known.size()) {
+      const JobPlan plan = read_plan(run, reader());
+      Json record = Json::parse(plan.record);
+      record.update(
+          {{"job", id}, {"started", time_json(run.started_ms != 0 ? run.started_ms : run.submitted_ms)}});
+      if (number == 1) out.write_tallies(results.tallies);  // It creates run.json.
+      out.add_run(record, plan.workload);
+    }
+    out.write_tallies(results.tallies);
+    out.write_report(report = std::move(results.report));
+  }
+  return report;
+}
+
+}  // namespace seamgrid

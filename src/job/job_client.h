@@ -1,0 +1,40 @@
+#pragma once
+
+#include "control/administration.h"
+#include "job/job_report.h"
+
+namespace seamgrid {
+
+/// A user's view of their jobs, from any machine. Each call throws `Error` if there is no such job of theirs,
+/// and `Unavailable` if too few nodes answer.
+class JobClient {
+ public:
+  /// `cluster` must outlive this.
+  explicit JobClient(const Administration& cluster) : cluster_(cluster) {}
+
+  /// Oldest first.
+  std::vector<JobRecord> list();
+  JobRecord find(const std::string& id);
+  /// Its state, and each point's shots, errors and time left.
+  nlohmann::ordered_json show(const std::string& id);
+  /// Until its last run has ended, through any outage. `on_progress` gets a line now and then.
+  JobRecord wait(const std::string& id, const std::function<void(const std::string&)>& on_progress);
+  /// Writes what a sweep writes, as of now, and returns the last run's report. `out` must be new, or hold an
+  /// earlier fetch of this job.
+  nlohmann::ordered_json fetch(const std::string& id, const Path& out);
+
+ private:
+  const Catalog& read_catalog();
+  ReadJobFile reader() const;
+  /// What the run has counted so far. Its points' progress goes to `progress`, by `strong_id`.
+  RunResults results_now(const JobRecord& job, const JobRun& run, StreamSighting::Detail detail,
+                         std::map<std::string, PointProgress>* progress = nullptr);
+
+  const Administration& cluster_;
+  Catalog catalog_;
+};
+
+/// A line of `job list`.
+nlohmann::ordered_json job_summary(const JobRecord& job);
+
+}  // namespace seamgrid

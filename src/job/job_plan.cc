@@ -1,0 +1,109 @@
+#include "job/job_plan.h"
+
+#include "catalog/record.h"
+#include "sweep/unlogged.h"
+
+namespace seamgrid {
+namespace {
+
+Tallies earlier_tallies(const JobRecord& job, uint32_t number, const ReadJobFile& read) {
+  for (uint32_t before = number - 1; before > 0; --before) {
+    if (const JobRun& run = job.runs[before - 1]; run.result.bytes != 0)
+      return tallies_from(nlohmann::json::parse(read_result(run, read).tallies));
+  }
+  return {};
+}
+
+PreparedEntry prepared(const JobPlan::Entry& stored) {
+  return {stored.entry, nullptr, stored.shot_length,
+          SweepPoint{.strong_id = stored.strong_id,
+                     .rule = std::string(rule_name(stored.entry.rule)),
+                     .metadata = nlohmann::json::parse(stored.metadata),
+                     .decoder = stored.decoder}};
+}
+
+/// The record is what the catalog checked against the submitter's rights and limits.
+void check_plan(const JobPlan& plan, const JobRecord& job, const JobRun& run) {
+  std::map<std::string, uint64_t> streams;
+  for (const JobPlan::Entry& stored : plan.entries) {
+    const StreamEntry& entry = stored.entry;
+    streams[entry.user.empty() ? job.owner : entry.user] += stored.unlogged ? 0 : entry.count;
+    if (stored.device >= plan.devices.size() || !has_rule(kRuleVersion, entry.rule) ||
+        (stored.unlogged && (stored.shot_length == kEndless || !(stored.shot_work >= 1))))
+      throw Error("the job's plan is malformed");
+  }
+  if (!std::ranges::equal(streams, run.streams, [](const auto& planned, const auto& recorded) {
+        return planned.first == recorded.first && planned.second == recorded.second;
+      }))
+    throw Error("the job's plan has other streams than its record");
+}
+
+}  // namespace
+
+JobPlan read_plan(const JobRun& run, const ReadJobFile& read) {
+  return read_record<JobPlan>(text_of(read(run.tag, run.plan).view()));
+}
+
+JobResult read_result(const JobRun& run, const ReadJobFile& read) {
+  return read_record<JobResult>(text_of(read(run.tag, run.result).view()));
+}
+
+PlannedRun::PlannedRun(const JobRecord& job, const JobRun& run, const ReadJobFile& read) try
+    : job_id(job.id),
+      owner(job.owner),
+      tag(run.tag),
+      number(job.number_of(run)),
+      plan(read_plan(run, read)),
+      earlier(earlier_tallies(job, number, read)) {
+  check_plan(plan, job, run);
+  const RunIdentity identity{plan.seed, number, job.id};
+  std::vector<SweepPoint> new_points;
+  std::map<std::string, uint32_t> index_of;
+  std::vector<PreparedEntry> logged;
+  for (const JobPlan::Entry& stored : plan.entries) {
+    const PreparedEntry entry = prepared(stored);
+    const auto [index, is_new] = index_of.try_emplace(stored.strong_id, points.size());
+    if (is_new) {
+      new_points.push_back(entry.point);
+      points.push_back({.strong_id = stored.strong_id, .stop_s = 0});
+    }
+    Point& point = points[index->second];
+    point.stop_rules.push_back(stored.entry.stop_rules);
+    point.stop_s =
+        point.stop_s && stored.entry.stop_s ? std::max(point.stop_s, stored.entry.stop_s) : std::nullopt;
+    if (stored.unlogged) {
+      point.shots = shots_of(entry, identity);
+      point.device = stored.device;
+      point.shot_work = stored.shot_work;
+      point.user = stored.entry.user.empty() ? owner : stored.entry.user;
+    } else {
+      logged.push_back(entry);
+      places.insert(places.end(), stored.entry.count, {index->second, stored.device});
+    }
+  }
+  earlier.add_points(new_points);
+  for (Point& point : points) point.earlier = earlier.points.at(point.strong_id).tally;
+  Tallies with_streams = earlier;
+  streams = plan_streams(logged, {identity}, plan.seconds, with_streams);
+  for (size_t i = 0; i < streams.size(); ++i) {
+    StreamName& name = streams[i].name;
+    name = {name.user.empty() ? owner : name.user, fmt::format("job-{}-{}-{}", job.id, number, i)};
+  }
+} catch (const nlohmann::json::exception& error) {
+  throw Error("the job's files are malformed: {}", error.what());
+}
+
+StreamRecord PlannedRun::wanted_stream(uint32_t index) const {
+  const auto& [name, stream, strong_id] = streams.at(index);
+  const JobPlan::StoredDevice& device = plan.devices[places[index].device];
+  return {.user = name.user,
+          .name = name.name,
+          .model_id = device.model_id,
+          .rule = static_cast<uint8_t>(stream.entry.rule),
+          .rule_version = device.model_version,
+          .background = !stream.entry.rate,
+          .job_run = tag,
+          .job_stream = index};
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,91 @@
+#pragma once
+
+#include "control/job_messages.h"
+#include "sweep/plan.h"
+#include "sweep/ranges/range_run.h"
+
+namespace seamgrid {
+
+/// The contents of `JobRun::plan`: a workload with its models built, so that nodes need no Python.
+struct JobPlan {
+  struct Entry {
+    StreamEntry entry;
+    uint32_t device = 0;
+    Round shot_length = kEndless;
+    bool unlogged = false;
+    double shot_work = 0;  ///< If it is unlogged. See `work_of_shot`.
+    // Its `SweepPoint`.
+    std::string strong_id;
+    std::string metadata;
+    std::string decoder;
+    SG_FIELDS(entry, device, shot_length, unlogged, shot_work, strong_id, metadata, decoder)
+  };
+  /// `JobRun::devices` holds each one's `stored_form`, in this order.
+  struct StoredDevice {
+    uint64_t bytes = 0;
+    std::string model_id;
+    uint32_t model_version = 0;
+    SG_FIELDS(bytes, model_id, model_version)
+  };
+
+  std::string program = SEAMGRID_VERSION;  ///< No other version reads the devices.
+  uint64_t seed = 0;
+  std::optional<double> seconds;
+  std::string workload;  ///< The file's text.
+  std::string record;    ///< For run.json.
+  std::vector<Entry> entries;
+  std::vector<StoredDevice> devices;
+  SG_FIELDS(program, seed, seconds, workload, record, entries, devices)
+};
+
+/// The contents of `JobRun::result`.
+struct JobResult {
+  std::string tallies;  ///< tallies.json, of all runs so far.
+  std::string report;   ///< report.json, of this one.
+  SG_FIELDS(tallies, report)
+};
+
+/// Gives the whole of a file of a run. It may throw `Unavailable`.
+using ReadJobFile = std::function<Blob(RunTag, const JobFile&)>;
+
+/// What a run has to do. Whoever works it out gets the same, from the plan and the results of earlier runs.
+/// Its streams and points have no devices.
+struct PlannedRun {
+  struct Point {
+    std::string strong_id;
+    std::vector<StopRules> stop_rules;  ///< Of each of its entries.
+    Tally earlier;
+    std::optional<double> stop_s;  ///< If all its entries have one, the last.
+    // The rest is for an unlogged point.
+    std::optional<ShotSource> shots;
+    uint32_t device = 0;
+    double shot_work = 0;
+    std::string user;
+  };
+  struct StreamPlace {
+    uint32_t point = 0;
+    uint32_t device = 0;
+  };
+
+  /// Throws `Error` if the files make no sense.
+  PlannedRun(const JobRecord& job, const JobRun& run, const ReadJobFile& read);
+
+  /// What the catalog is asked to create.
+  StreamRecord wanted_stream(uint32_t index) const;
+
+  std::string job_id;
+  std::string owner;
+  RunTag tag;
+  uint32_t number;
+  JobPlan plan;
+  Tallies earlier;            ///< With this run's points too.
+  std::vector<Point> points;  ///< In the order in which the plan's entries first name them.
+  std::vector<NamedPlan> streams;
+  std::vector<StreamPlace> places;  ///< As in `streams`.
+};
+
+/// Both are stored with a format version and a checksum.
+JobPlan read_plan(const JobRun& run, const ReadJobFile& read);
+JobResult read_result(const JobRun& run, const ReadJobFile& read);
+
+}  // namespace seamgrid

@@ -1,0 +1,205 @@
+#include "job/job_report.h"
+
+#include "job/policy.h"
+#include "job/range_lease.h"
+#include "sweep/results/report.h"
+#include "sweep/unlogged.h"
+
+namespace seamgrid {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr Duration kGatherTimeout = std::chrono::seconds(5);
+
+StreamFigures figures_of(const RunCounts& counts, uint32_t index) try {
+  const auto found = counts.streams.find(index);
+  return found != counts.streams.end() ? StreamFigures::in(found->second.cursor) : StreamFigures{};
+} catch (const Error& error) {
+  return {.done = true, .failure = fmt::format("its cursor can't be read: {}", error.what())};
+}
+
+StreamOutcome outcome_of(const StreamFigures& figures) {
+  StreamOutcome outcome{{figures.offers, figures.checker.deliveries, false},
+                        {figures.lag, figures.age, figures.longest_gap},
+                        figures.ack,
+                        figures.failure};
+  outcome.delays.lag.add(figures.lag_after_moves);
+  // What was saved after the cursor is still to come, and isn't missing.
+  if (!figures.done) outcome.offers.acknowledged = outcome.deliveries.delivered;
+  return outcome;
+}
+
+/// Lines up the streams' samples. It ends where the first unfinished stream's do.
+void merge_timelines(const PlannedRun& run, std::vector<StreamFigures>& streams, RunOutcome& outcome) {
+  double interval = StreamTimeline().interval_s;
+  for (const StreamFigures& stream : streams) interval = std::max(interval, stream.timeline.interval_s);
+  auto samples = static_cast<size_t>(
+      std::clamp<double>(outcome.clocked_seconds / interval, 0, StreamTimeline::kMostSamples));
+  for (StreamFigures& stream : streams) {
+    while (stream.timeline.interval_s < interval) stream.timeline.double_interval();
+    if (!stream.done) samples = std::min(samples, stream.timeline.samples.size());
+  }
+  for (size_t at = 0; at < samples; ++at) {
+    Timeline::Sample sum{.seconds = interval * static_cast<double>(at + 1)};
+    for (size_t i = 0; i < streams.size(); ++i) {
+      const auto& own = streams[i].timeline.samples;
+      const Offers& last = streams[i].offers;
+      const StreamTimeline::Sample sample =
+          at < own.size() ? own[at] : StreamTimeline::Sample{last.due, 0, last.refused};
+      sum.due += sample.due;
+      sum.delivered += sample.due - sample.backlog;
+      sum.refused += sample.refused;
+      if (sample.worst_lag_us == 0) continue;
+      const Duration lag = std::chrono::microseconds(sample.worst_lag_us);
+      outcome.timeline.add_lag(lag, 1);
+      if (run.streams[i].plan.entry.rate) outcome.spikes.add(sum.seconds, i, lag);
+    }
+    outcome.timeline.record(sum);
+  }
+}
+
+void report_moves(const std::vector<StreamFigures>& streams, Json& report) {
+  Histogram outside;
+  Histogram after;
+  Histogram longest;
+  Histogram p99s;
+  uint64_t moves = 0;
+  size_t moved = 0;
+  Round refused = 0;
+  for (size_t i = 0; i < streams.size(); ++i) {
+    const StreamFigures& stream = streams[i];
+    outside.add(stream.lag);
+    after.add(stream.lag_after_moves);
+    longest.add(stream.longest_move);
+    p99s.add(stream.lag.quantile(0.99));
+    moves += stream.moves;
+    moved += stream.moves != 0 ? 1 : 0;
+    refused += stream.offers.refused - stream.refused_after_moves;
+    report["by_stream"][i].update({{"moves", stream.moves}, {"lag_outside_moves_ms", quantiles(stream.lag)}});
+  }
+  report["moves"] = {{"count", moves},
+                     {"streams", moved},
+                     {"longest_gap_ms", quantiles(longest).at("max")},
+                     {"excused_seconds", to_seconds(JobPolicy::kMoveExcuse)},
+                     {"lag_ms", quantiles(after)}};
+  report["outside_moves"] = {{"lag_ms", quantiles(outside)},
+                             {"worst_stream_lag_p99_ms", quantiles(p99s).at("max")},
+                             {"refused", refused}};
+}
+
+/// Nothing if the run has no such points.
+std::optional<RangeProgress> count_unlogged(const PlannedRun& run, const JobProgress& progress,
+                                            double seconds, Tallies& tallies) {
+  RangeProgress sum{.seconds = seconds};
+  RangeEffort effort;
+  for (size_t i = 0; i < run.points.size(); ++i) {
+    if (!run.points[i].shots) continue;
+    const bool has_count = i < progress.points.size() && progress.points[i].unlogged.size() != 0;
+    const auto count = has_count ? unpack<RangeCount>(progress.points[i].unlogged.view()) : RangeCount{};
+    tallies.points.at(run.points[i].strong_id).tally += count.tally;
+    sum.counts.push_back({count.tally});
+    effort += count.effort;
+    if (!count.failure.empty())
+      sum.failures.push_back(fmt::format("the point {:.16}: {}", run.points[i].strong_id, count.failure));
+  }
+  std::tie(sum.rounds, sum.defects, sum.wrong, sum.compared_with_reference, sum.cpu_seconds,
+           sum.reference_cpu_seconds) = effort.fields();
+  return sum.counts.empty() ? std::nullopt : std::optional(sum);
+}
+
+}  // namespace
+
+void RunCounts::add(const StreamSighting& stream) {
+  const auto [kept, is_new] = streams.try_emplace(stream.index, stream);
+  if (std::pair(stream.cursor.done, stream.round) >= std::pair(kept->second.cursor.done, kept->second.round))
+    kept->second = stream;
+}
+
+void RunCounts::gather(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
+                       StreamSighting::Detail detail) {
+  size_t answered = 0;
+  std::string failure;
+  for (auto& [node, answer] :
+       client.ask_all<JobSurvey>(nodes, JobRequest(SurveyJobs{run, detail, true}), kGatherTimeout)) {
+    if (!answer.reply) {
+      failure = answer.failure;
+      continue;
+    }
+    ++answered;
+    for (const StreamSighting& stream : answer.reply->streams) add(stream);
+    progress.merge(answer.reply->progress[run]);
+  }
+  if (answered < majority_of(nodes.size()))
+    throw Unavailable("only {} of {} nodes gave the job's counts: {}", answered, nodes.size(), failure);
+}
+
+std::vector<Tally> RunCounts::logged_tallies(const PlannedRun& run) const {
+  std::vector<Tally> tallies(run.points.size());
+  for (const auto& [index, stream] : streams) {
+    try {
+      if (index < run.places.size())
+        tallies[run.places[index].point] +=
+            StreamFigures::in({.tally = stream.cursor.tally}).checker.deliveries.tally;
+    } catch (const Error&) {
+      continue;  // The report lists it among the failures.
+    }
+  }
+  return tallies;
+}
+
+bool RunCounts::all_streams_done(const PlannedRun& run) const {
+  return std::ranges::count_if(streams, [](const auto& stream) { return stream.second.cursor.done; }) ==
+         std::ssize(run.streams);
+}
+
+JobResult RunResults::stored() const {
+  nlohmann::json json = stored_form(tallies);
+  json["version"] = kResultsVersion;
+  return {json.dump(), report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
+}
+
+RunResults RunResults::from(const JobResult& stored) {
+  return {tallies_from(nlohmann::json::parse(stored.tallies)), Json::parse(stored.report)};
+}
+
+RunResults results_of(const PlannedRun& run, const RunCounts& counts, double seconds, bool interrupted) {
+  RunResults results{run.earlier};
+  const std::vector<Tally> logged = counts.logged_tallies(run);
+  for (size_t i = 0; i < logged.size(); ++i)
+    results.tallies.points.at(run.points[i].strong_id).tally += logged[i];
+  const std::optional<RangeProgress> unlogged = count_unlogged(
+      run, counts.progress, std::min(seconds, run.plan.seconds.value_or(seconds)), results.tallies);
+
+  RunOutcome outcome{.interrupted = interrupted,
+                     .server_cpu_seconds = counts.progress.server_cpu_seconds,
+                     .client_cpu_seconds = counts.progress.generator_cpu_seconds};
+  std::vector<StreamFigures> streams;
+  double last_arrival_s = 0;
+  for (uint32_t i = 0; i < run.streams.size(); ++i) {
+    const StreamFigures& figures = streams.emplace_back(figures_of(counts, i));
+    outcome.streams.push_back(outcome_of(figures));
+    outcome.making_delays.add(figures.making);
+    outcome.clocked_seconds = std::max(outcome.clocked_seconds, figures.clocked_seconds);
+    outcome.delivered_by_stop += figures.delivered_by_stop;
+    outcome.checking_cpu_seconds += figures.checking_cpu_seconds;
+    last_arrival_s = std::max(last_arrival_s, figures.last_arrival_s);
+  }
+  outcome.drain_seconds = std::max(0.0, last_arrival_s - outcome.clocked_seconds);
+  merge_timelines(run, streams, outcome);
+
+  const Json record = Json::parse(run.plan.record);
+  Json& report = results.report = {{"name", record.at("name")},   {"job", run.job_id},
+                                   {"run", run.number},           {"seed", run.plan.seed},
+                                   {"scale", record.at("scale")}, {"unreachable_seconds", 0}};
+  report.update(make_report(run.streams, outcome, results.tallies));
+  // No generator keeps these.
+  report.erase("lag_after_stop_ms");
+  report["client_ns_per_defect"].erase("reference");
+  report["reference_sample"].erase("cpu_seconds");
+  report_moves(streams, report);
+  if (unlogged) report_unlogged(*unlogged, report);
+  return results;
+}
+
+}  // namespace seamgrid

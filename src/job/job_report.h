@@ -1,0 +1,35 @@
+#pragma once
+
+#include "control/control_client.h"
+#include "job/job_plan.h"
+#include "job/stream_figures.h"
+
+namespace seamgrid {
+
+/// What the nodes hold of one run. Each stream and point has one count, the furthest that any node has, so
+/// nothing is added twice however many nodes say it.
+struct RunCounts {
+  std::map<uint32_t, StreamSighting> streams;  ///< By index.
+  JobProgress progress;
+
+  void add(const StreamSighting& stream);
+  /// Asks all nodes. Throws `Unavailable` unless a majority answers.
+  void gather(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
+              StreamSighting::Detail detail);
+  /// The tallies of the run's streams, by point.
+  std::vector<Tally> logged_tallies(const PlannedRun& run) const;
+  bool all_streams_done(const PlannedRun& run) const;
+};
+
+struct RunResults {
+  Tallies tallies;  ///< Of all runs so far.
+  nlohmann::ordered_json report;
+
+  JobResult stored() const;
+  static RunResults from(const JobResult& stored);
+};
+
+/// What a sweep would write, `seconds` after its clocks started.
+RunResults results_of(const PlannedRun& run, const RunCounts& counts, double seconds, bool interrupted);
+
+}  // namespace seamgrid

@@ -1,0 +1,209 @@
+#include "job/job_stream.h"
+
+#include <spdlog/spdlog.h>
+
+#include "job/policy.h"
+
+namespace seamgrid {
+namespace {
+
+/// Beyond these, the ledger draws a round again to check it.
+constexpr Round kKeptRounds = 1 << 18;
+
+}  // namespace
+
+JobStream::JobStream(std::string name, StreamPlan plan, std::optional<Time> vacant_since, Open open,
+                     RunWorkers& workers)
+    : name_(std::move(name)),
+      plan_(std::move(plan)),
+      checked_plan_(plan_),
+      vacant_since_(vacant_since),
+      workers_(workers) {
+  checked_plan_.point = std::make_shared<PointCounts>();
+  workers_.blocking.post([this, open = std::move(open)] { bid(open); });
+}
+
+void JobStream::bid(const Open& open) try {
+  const auto on_readable = [this] {
+    if (Reader* reader = to_notify_) reader->notify();
+  };
+  ends_ = open(on_readable, [this](Round end) {
+    acks_.on_acknowledged(end);
+    if (acks_.delays().count() != 0 && acks_wanted_.exchange(false)) ack_delays_.publish(acks_.delays());
+  });
+  stage_ = Stage::kOpened;
+} catch (const Error& error) {
+  spdlog::warn("can't take {}: {}", name_, error.what());
+  stage_ = Stage::kOver;
+}
+
+bool JobStream::tick(Time now, const std::optional<RunClock>& clock) try {
+  if (!is_open()) return false;
+  if (stage_ != Stage::kOpened) {
+    step(now);
+    return false;
+  }
+  if (!clock) {
+    ends_.consumer->flush(Duration::zero());  // Only to find out if it has been fenced.
+    return false;
+  }
+  start(*clock);
+  return true;
+} catch (const Error& error) {
+  spdlog::info("leaving {}: {}", name_, error.what());
+  drop();
+  return false;
+}
+
+void JobStream::start(const RunClock& clock) {
+  clock_ = clock;
+  Workers& workers = plan_.entry.rate ? workers_.clocked : workers_.unclocked;
+  checker_.emplace(checked_plan_,
+                   Checker::Options{.name = name_, .run_start = clock.start, .kept_rounds = kKeptRounds});
+  feeder_.emplace(plan_, BatchSchedule(plan_, clock.start, clock.stop), *checker_, acks_, workers);
+  reader_.emplace(*checker_, workers, [this](const std::exception& error) {
+    const std::lock_guard lock(mutex_);
+    read_failure_ = error.what();
+  });
+  std::string failure;
+  try {
+    const Cursor saved = ends_.consumer->saved();
+    if (!saved.state.empty()) figures_ = StreamFigures::in(unpack<JobCursor>(saved.state));
+    if (figures_.checker.deliveries.position != saved.position)
+      throw Error("someone else has moved its cursor");
+    if (ends_.last) {
+      checker_->resume(figures_.checker, *ends_.last);
+      feeder_->resume(*ends_.last);
+    }
+  } catch (const Error& error) {
+    failure = error.what();
+    figures_.checker.deliveries.position = ends_.consumer->saved().position;
+  }
+  if (figures_.done) return drop();
+  is_excused_ = awaits_first_ = vacant_since_.has_value();
+  figures_.moves += is_excused_ ? 1 : 0;
+  producer_ = std::move(ends_.producer);
+  reader_->save_cursors_from([this] { return make_cursor(); });
+  reader_->set_stalled(!failure.empty());
+  to_notify_ = &*reader_;
+  reader_->start(std::move(ends_.consumer));
+  if (!failure.empty()) return finish(failure);
+  feeder_->start(producer_);
+  stage_ = Stage::kFeeding;
+}
+
+void JobStream::step(Time now) {
+  if (stage_ == Stage::kSavingLast) return reader_->all_saved() ? drop() : void();
+  reader_->all_saved();  // It throws if another generator has the cursor.
+  const Round delivered = checker_->deliveries().position.round;
+  const Offers offers = feeder_->offers(now);
+  if (!offers.obstacle.empty()) throw Error("{}", offers.obstacle);
+  note(now, offers);
+  std::unique_lock lock(mutex_);
+  std::string failure = read_failure_;
+  lock.unlock();
+  if (!failure.empty()) return finish(std::move(failure));
+
+  reader_->set_stalled(now < clock_.stop.value_or(Time::max()) && !offers.finished &&
+                       plan_.consumer_stalls(now - clock_.start));
+  reader_->confirm(now);
+  if (stage_ == Stage::kFeeding && offers.finished) {
+    // The time ran out between two batches of a stream without a clock.
+    if (const Position end = producer_->next();
+        end.round_in_shot != 0 &&
+        producer_->offer({{.first = end, .shot_length = plan_.shot_length, .sealed = true}}))
+      return;
+    end_ = offers.taken;
+    stage_ = Stage::kDraining;
+  } else if (stage_ == Stage::kDraining && delivered >= end_ && checker_->end_comparisons()) {
+    finish("");
+  }
+}
+
+void JobStream::finish(std::string failure) {
+  if (!failure.empty()) spdlog::error("the stream {} can't go on: {}", name_, failure);
+  feeder_->abandon();
+  {
+    const std::lock_guard lock(mutex_);
+    figures_.done = true;
+    figures_.failure = std::move(failure);
+  }
+  reader_->confirm_again();
+  stage_ = Stage::kSavingLast;
+}
+
+void JobStream::drop() {
+  if (!is_open()) return;
+  if (feeder_) feeder_->abandon();
+  if (reader_) reader_->abandon();
+  if (checker_) {
+    checker_->withdraw_from(0);
+    checker_->end_comparisons();
+  }
+  producer_ = nullptr;
+  ends_ = {};
+  stage_ = Stage::kOver;
+}
+
+void JobStream::note(Time now, const Offers& offers) {
+  const double checking = reader_->cpu_seconds();
+  const std::vector<std::pair<Duration, Round>> lags = checker_->take_recent_lags();
+  const Round delivered = checker_->deliveries().delivered;
+  const std::lock_guard lock(mutex_);
+  checking_cpu_seconds_ = checking;
+  if (is_excused_) figures_.refused_after_moves += offers.refused - offers_.refused;
+  offers_ = offers;
+  for (const auto& [lag, rounds] : lags) worst_lag_ = std::max(worst_lag_, lag);
+  if (!lags.empty() && std::exchange(awaits_first_, false))
+    figures_.longest_move =
+        std::max(figures_.longest_move, std::min(now - *vacant_since_, lags.front().first));
+  if (is_excused_ && now >= *vacant_since_ + JobPolicy::kMoveExcuse) {
+    take_delays();
+    is_excused_ = false;
+  }
+  const Time stop = clock_.stop.value_or(Time::max());
+  if (stage_ == Stage::kFeeding) figures_.clocked_seconds = to_seconds(std::min(now, stop) - clock_.start);
+  if (now <= stop) figures_.delivered_by_stop = delivered;
+  add_samples(std::min(now, stop), offers, delivered);
+}
+
+void JobStream::add_samples(Time now, const Offers& offers, Round delivered) {
+  StreamTimeline& timeline = figures_.timeline;
+  const std::optional<RoundClock> clock = plan_.clock(clock_.start);
+  for (Time end; (end = clock_.start + from_seconds(timeline.next_s())) <= now;) {
+    // While no generator had the stream, the clock went on and nothing was delivered.
+    const bool is_missed = clock && vacant_since_ && now - end > 2 * JobPolicy::kPoll;
+    const Round due = is_missed ? std::min(clock->due_by(end), offers.due) : offers.due;
+    timeline.add({due, due - std::min(due, delivered), figures_.offers.refused + offers.refused,
+                  static_cast<uint64_t>(std::exchange(worst_lag_, {}) / std::chrono::microseconds(1))});
+  }
+}
+
+void JobStream::take_delays() {
+  const Delays delays = checker_->take_delays();
+  (is_excused_ ? figures_.lag_after_moves : figures_.lag).add(delays.lag);
+  figures_.age.add(delays.age);
+  figures_.longest_gap = std::max(figures_.longest_gap, delays.longest_gap);
+  figures_.last_arrival_s = std::max(figures_.last_arrival_s, to_seconds(delays.last_arrival - clock_.start));
+}
+
+Cursor JobStream::make_cursor() {
+  const Histogram making = feeder_->making_delays();
+  const std::lock_guard lock(mutex_);
+  take_delays();
+  StreamFigures figures = figures_;
+  if (const Checker::Saved checked = checker_->save();
+      checked.deliveries.position >= figures.checker.deliveries.position)
+    figures.checker = checked;
+  figures.offers += offers_;
+  // These two count from the start of the stream, and may be a tick behind the checker.
+  figures.offers.acknowledged = std::max(offers_.acknowledged, figures.checker.deliveries.position.round);
+  figures.offers.due = std::max(offers_.due, figures.offers.acknowledged);
+  figures.checking_cpu_seconds += checking_cpu_seconds_;
+  figures.making.add(making);
+  figures.ack.add(ack_delays_.read());
+  acks_wanted_ = true;
+  return figures.cursor();
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,85 @@
+#pragma once
+
+#include "job/stream_figures.h"
+#include "runtime/latest.h"
+#include "sweep/run/stream_run.h"
+
+namespace seamgrid {
+
+/// One generator's spell with a job's stream: it takes both ends, goes on from the cursor, and runs the
+/// sweep's feeder and checker until the stream is done or another generator has it. One thread calls these
+/// methods.
+///
+/// Unlike a sweep's stream, it abandons nothing when the clock stops. So its shots depend on the plan alone.
+class JobStream {
+ public:
+  /// Blocks, and throws `Error` if the bid fails.
+  using Open = std::function<Client::Ends(std::function<void()> on_readable,
+                                          std::function<void(Round)> on_acknowledged)>;
+  struct RunClock {
+    Time start;
+    std::optional<Time> stop;
+  };
+
+  /// `vacant_since` is when an earlier generator was last heard, if the clocks had started. `workers` must
+  /// stop before this goes.
+  JobStream(std::string name, StreamPlan plan, std::optional<Time> vacant_since, Open open,
+            RunWorkers& workers);
+
+  /// Call it every 50 ms or so. Returns true once, when `checker` has come to exist.
+  bool tick(Time now, const std::optional<RunClock>& clock);
+  /// Lets go of the stream, as if this process had died.
+  void drop();
+
+  Checker& checker() { return *checker_; }
+  bool is_open() const { return stage_ != Stage::kBidding && stage_ != Stage::kOver; }
+  /// If not, no task refers to it once it is over.
+  bool has_started() const { return checker_.has_value(); }
+  bool is_over() const { return stage_ == Stage::kOver; }
+
+ private:
+  enum class Stage : uint8_t { kBidding, kOpened, kFeeding, kDraining, kSavingLast, kOver };
+
+  void bid(const Open& open);
+  void start(const RunClock& clock);
+  void step(Time now);
+  void finish(std::string failure);
+  void note(Time now, const Offers& offers);
+  /// These two need `mutex_`.
+  void take_delays();
+  void add_samples(Time now, const Offers& offers, Round delivered);
+  Cursor make_cursor();
+
+  const std::string name_;
+  const StreamPlan plan_;
+  /// The same with errors of its own. `max_errors` goes by what the lead has seen saved, or shots that are
+  /// decoded again after a move would count twice towards it.
+  StreamPlan checked_plan_;
+  const std::optional<Time> vacant_since_;
+  RunWorkers& workers_;
+
+  std::atomic<Stage> stage_{Stage::kBidding};
+  AckTimer acks_;  ///< It outlives the producer, which tells it.
+  std::atomic<bool> acks_wanted_{true};
+  Latest<Histogram> ack_delays_;
+  std::optional<Checker> checker_;
+  std::optional<Feeder> feeder_;
+  std::optional<Reader> reader_;
+  std::atomic<Reader*> to_notify_{nullptr};
+  Client::Ends ends_;  ///< The bid's, until kOpened.
+  std::shared_ptr<Producer> producer_;
+  RunClock clock_;
+  Round end_ = 0;  ///< Fixed from kDraining on.
+
+  SpinFirstMutex mutex_;  ///< Guards all below. The reader's lock is taken first.
+  std::string read_failure_;
+  /// As the cursor had them, plus what has been taken from the checker and sampled since.
+  StreamFigures figures_;
+  Offers offers_;  ///< This spell's, as of the last tick.
+  double checking_cpu_seconds_ = 0;
+  Duration worst_lag_{};       ///< Since the last sample.
+  bool is_excused_ = false;    ///< The lag is that of a move.
+  bool awaits_first_ = false;  ///< No correction has come since the move.
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,312 @@
+#include "job/lead.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+#include "catalog/record.h"
+#include "control/job_files.h"
+#include "job/queue.h"
+#include "sweep/results/report.h"
+
+namespace seamgrid {
+namespace {
+
+using Detail = StreamSighting::Detail;
+
+/// A node gives up on a change after 8 s.
+constexpr Duration kChangeTimeout = std::chrono::seconds(10);
+constexpr uint32_t kStreamsPerChange = 1024;
+
+bool is_idle(const std::future<void>& task) {
+  return !task.valid() || task.wait_for(Duration::zero()) == std::future_status::ready;
+}
+
+/// Runs `work` unless `task` is under way. What fails is decided afresh by a later step.
+void launch(std::future<void>& task, std::function<void()> work) {
+  if (!is_idle(task)) return;
+  task = std::async(std::launch::async, [work = std::move(work)] {
+    try {
+      work();
+    } catch (const std::exception& error) {
+      spdlog::warn("{}", error.what());
+    }
+    std::this_thread::sleep_for(2 *
+                                JobPolicy::kPoll);  // Until then the generator may not have seen its effect.
+  });
+}
+
+/// A count starts again when its process does.
+double gain(std::optional<double>& last, double now) {
+  return std::max(0.0, now - std::exchange(last, now).value_or(now));
+}
+
+double seconds_left(const PlannedRun& run, const PlannedRun::Point& point, const Tally& tally,
+                    double elapsed) {
+  PrefixCount count({.key = NoiseKey("")}, point.stop_rules, point.earlier, 0);
+  count.add_counted(tally);
+  if (count.is_done()) return 0;
+  const double by_rules =
+      tally.shots == 0 ? INFINITY : count.shots_left() / static_cast<double>(tally.shots) * elapsed;
+  const double by_clock =
+      std::min(run.plan.seconds.value_or(INFINITY), point.stop_s.value_or(INFINITY)) - elapsed;
+  return std::max(0.0, std::min(by_rules, by_clock));
+}
+
+}  // namespace
+
+void Lead::step(const GeneratorState& state, Time now) {
+  const JobCatalog& catalog = *state.catalog;
+  follow_catalog(state);
+  for (const auto& [id, reply] : visits_.take_replies()) {
+    if (reply && reply->accepted && nodes_.contains(id)) on_reply(id, *reply, catalog, now);
+  }
+  if (now >= counted_at_ + JobPolicy::kCountEvery) {
+    counted_at_ = now;
+    count(catalog);
+  }
+  for (const auto& [id, member] : catalog.members) visit(member, catalog, now);
+  if (present(now).size() < majority_of(catalog.members.size())) return;
+  for (const auto& [id, job] : catalog.jobs) {
+    if (const auto run = runs_.find(job.current().tag); run != runs_.end() && is_idle(run->second.task))
+      advance(job, run->second, state, now);
+  }
+  tend_cluster(catalog, now);
+}
+
+void Lead::follow_catalog(const GeneratorState& state) {
+  const JobCatalog& catalog = *state.catalog;
+  std::erase_if(nodes_, [&](const auto& node) { return !catalog.members.contains(node.first); });
+  std::erase_if(last_tasks_, is_idle);
+  for (auto at = runs_.begin(); at != runs_.end();) {
+    if (catalog.stream_counts.contains(at->first)) {
+      ++at;
+      continue;
+    }
+    dealer_.remove_run(at->first);
+    for (const auto& [index, stream] : at->second.counts.streams) rounds_[stream.id] = stream.round;
+    last_tasks_.push_back(std::move(at->second.task));
+    at = runs_.erase(at);
+  }
+  for (const auto& [tag, streams] : catalog.stream_counts) {
+    Run& run = runs_[tag];
+    if (run.planned || !state.runs.contains(tag)) continue;
+    run.planned = state.runs.at(tag);
+    run.counts.progress.points.resize(run.planned->points.size());
+    dealer_.add_run(*run.planned);
+  }
+}
+
+std::vector<const Lead::Node*> Lead::present(Time now) const {
+  std::vector<const Node*> found;
+  for (const auto& [id, node] : nodes_) {
+    if (node.cores != 0 && now < node.accepted_at + JobPolicy::kLeadPatience) found.push_back(&node);
+  }
+  return found;
+}
+
+void Lead::on_reply(NodeId id, const LeadReply& reply, const JobCatalog& catalog, Time now) {
+  const JobSurvey& survey = reply.survey;
+  Node& node = nodes_.at(id);
+  node.accepted_at = now;
+  node.generator = survey.generator;
+  for (const auto& [tag, saved] : survey.progress) {
+    if (!runs_.contains(tag) || !runs_.at(tag).planned) continue;
+    runs_.at(tag).counts.progress.merge(saved);
+    for (const auto& [index, point] : dealer_.points_of(tag)) {
+      if (index < saved.points.size() && saved.points[index].unlogged.size() != 0)
+        point->adopt(unpack<RangeCount>(saved.points[index].unlogged.view()));
+    }
+  }
+  for (const Blob& mail : reply.from_generator) {
+    for (const RangeResult& result : unpack<std::vector<RangeResult>>(mail.view()))
+      dealer_.on_result(id, result);
+  }
+  if (survey.cores == 0) return;  // It wasn't asked for its streams.
+  node.cores = survey.cores;
+  for (const StreamSighting& stream : survey.streams) {
+    if (const auto run = runs_.find(stream.run); run != runs_.end()) run->second.counts.add(stream);
+  }
+  const double servers = gain(node.cpu_seconds, survey.cpu_seconds);
+  const double generators =
+      survey.generator ? gain(node.generator_cpu_seconds, survey.generator->cpu_seconds) : 0;
+  for (const auto& [job_id, job] : catalog.jobs) {
+    if (seconds_run(job.current()) == 0) continue;
+    JobProgress& progress = runs_.at(job.current().tag).counts.progress;
+    progress.server_cpu_seconds += servers;
+    progress.generator_cpu_seconds += generators;
+  }
+}
+
+void Lead::count(const JobCatalog& catalog) {
+  for (const auto& [id, job] : catalog.jobs) {
+    const auto found = runs_.find(job.current().tag);
+    if (found == runs_.end() || !found->second.planned) continue;
+    const PlannedRun& planned = *found->second.planned;
+    std::vector<PointProgress>& points = found->second.counts.progress.points;
+    std::vector<Tally> tallies = found->second.counts.logged_tallies(planned);
+    for (const auto& [index, point] : dealer_.points_of(planned.tag)) {
+      tallies[index] = point->count().tally;
+      points[index].unlogged = Blob(pack(point->count()));
+    }
+    const double elapsed = seconds_run(job.current());
+    for (size_t i = 0; i < tallies.size(); ++i) {
+      points[i] = {tallies[i].shots, tallies[i].errors,
+                   seconds_left(planned, planned.points[i], tallies[i], elapsed), points[i].unlogged};
+    }
+  }
+}
+
+void Lead::visit(const Member& member, const JobCatalog& catalog, Time now) {
+  Node& node = nodes_[member.id];
+  if (visits_.is_asking(member.id) || now < node.visited_at + JobPolicy::kVisitEvery) return;
+  const bool is_present = now < node.accepted_at + JobPolicy::kLeadPatience;
+  bool is_busy = false;
+  RangeDealer::Taker taker{member.id, std::max(node.cores, 1U)};
+  for (const auto& [id, job] : catalog.jobs) {
+    const JobRun& record = job.current();
+    const auto run = runs_.find(record.tag);
+    if (run == runs_.end() || !run->second.planned) continue;
+    const double elapsed = seconds_run(record);
+    const bool has_ranges = std::ranges::any_of(run->second.planned->points,
+                                                [](const auto& point) { return point.shots.has_value(); });
+    is_busy |= has_ranges || record.state == RunState::kOpening;
+    if (is_present && node.generator && node.generator->ready.contains(record.tag) && !record.cancelling &&
+        elapsed > 0 && elapsed < run->second.planned->plan.seconds.value_or(INFINITY))
+      taker.runs.insert(record.tag);
+  }
+  const bool counts = now >= node.counted_at + JobPolicy::kCountEvery;
+  if (!counts && !is_busy) return;
+  node.visited_at = now;
+
+  LeadVisit visit{.from = self_};
+  if (counts) {
+    node.counted_at = now;
+    // Another lead may have counted meanwhile, so what the node has saved is always read back.
+    visit.survey = {.streams = Detail::kTally, .progress = true};
+    for (const auto& [tag, run] : runs_) {
+      if (run.planned) visit.progress[tag] = run.counts.progress;
+    }
+  }
+  std::map<std::string, uint32_t> weights;
+  for (const auto& [user, share] : catalog.users) weights[user] = share.weight;
+  if (const std::vector<RangeLease> leases = dealer_.deal(taker, weights, now); !leases.empty())
+    visit.for_generator = Blob(pack(leases));
+  visits_.ask(member, std::move(visit));
+}
+
+void Lead::advance(const JobRecord& job, Run& run, const GeneratorState& state, Time now) {
+  const JobRun& record = job.current();
+  const size_t created = state.catalog->stream_counts.at(record.tag);
+  const auto failure = state.failures.find(record.tag);
+  std::optional<AdvanceRun> end;
+  if (failure != state.failures.end()) {
+    end = {.run = record.tag, .to = RunState::kFailed, .failure = failure->second};
+  } else if (record.cancelling) {
+    end = {.run = record.tag, .to = RunState::kCancelled};
+  } else if (!run.planned) {
+    return;
+  } else if (record.state == RunState::kOpening) {
+    if (created >= run.planned->streams.size()) return start_when_open(job, run, *state.catalog, now);
+    return launch(run.task, [this, catalog = state.catalog, planned = run.planned] {
+      create_streams(*catalog, *planned);
+    });
+  } else if (has_finished(record, run)) {
+    end = {.run = record.tag, .to = RunState::kDone};
+  }
+  if (record.state == RunState::kRunning && created < record.stream_count())
+    end = {.run = record.tag, .to = RunState::kFailed, .failure = "some of its streams were deleted"};
+  if (!end) return;
+  if (record.state == RunState::kOpening)  // It has counted nothing.
+    return launch(run.task, [this, catalog = state.catalog, id = job.id, end] {
+      change(*catalog, JobChange{id, *end});
+    });
+  if (!run.planned) return;
+  count(*state.catalog);
+  launch(run.task, [this, catalog = state.catalog, job, planned = run.planned, counts = run.counts, end] {
+    end_run(*catalog, job, *planned, counts, *end);
+  });
+}
+
+void Lead::start_when_open(const JobRecord& job, Run& run, const JobCatalog& catalog, Time now) {
+  const RunTag tag = run.planned->tag;
+  size_t open = 0;
+  size_t ready = 0;
+  for (const Node* node : present(now)) {
+    if (!node->generator || !node->generator->ready.contains(tag)) continue;
+    ++ready;
+    open += node->generator->ready.at(tag);
+  }
+  if (ready == 0 || open < run.planned->streams.size()) return;
+  if (!run.opened_at) run.opened_at = now;
+  if (ready < present(now).size() && now < *run.opened_at + JobPolicy::kWaitForStandbys) return;
+  const int64_t start_ms = unix_milliseconds() + JobPolicy::kHeadStart / JobPolicy::Ms(1);
+  launch(run.task, [this, catalog, id = job.id, tag, start_ms] {
+    change(catalog, JobChange{id, AdvanceRun{tag, RunState::kRunning, start_ms}});
+  });
+}
+
+bool Lead::has_finished(const JobRun& record, Run& run) {
+  const bool is_out_of_time = seconds_run(record) >= run.planned->plan.seconds.value_or(INFINITY);
+  return run.counts.all_streams_done(*run.planned) &&
+         (is_out_of_time || std::ranges::all_of(dealer_.points_of(record.tag),
+                                                [](const auto& point) { return point.second->is_done(); }));
+}
+
+void Lead::tend_cluster(const JobCatalog& catalog, Time now) {
+  double cores = 0;
+  for (const Node* node : present(now)) cores += node->cores;
+  if (const JobRecord* const job = is_idle(starting_) ? next_to_start(catalog, cores) : nullptr) {
+    launch(starting_, [this, catalog, id = job->id, tag = job->current().tag] {
+      change(catalog, JobChange{id, AdvanceRun{tag, RunState::kOpening}});
+    });
+  }
+  if (catalog.orphans.empty()) return rounds_.clear();
+  if (!is_idle(deleting_)) return;
+  DeleteStreams deletion;
+  for (const StreamId id :
+       std::span(catalog.orphans).first(std::min<size_t>(catalog.orphans.size(), kStreamsPerChange)))
+    deletion.acknowledged[id] = rounds_[id];
+  launch(deleting_, [this, catalog, deletion] { change(catalog, deletion); });
+}
+
+void Lead::change(const JobCatalog& catalog, const CatalogChange& change) const {
+  client_.ask<Catalog>(catalog.members.at(self_), change, kChangeTimeout);
+}
+
+void Lead::create_streams(const JobCatalog& catalog, const PlannedRun& run) const try {
+  for (uint32_t first = 0; first < run.streams.size(); first += kStreamsPerChange) {
+    CreateRunStreams creation{run.tag};
+    for (uint32_t i = first; i < std::min<size_t>(first + kStreamsPerChange, run.streams.size()); ++i)
+      creation.streams.push_back(run.wanted_stream(i));
+    change(catalog, JobChange{run.job_id, std::move(creation)});
+  }
+} catch (const Unavailable&) {
+  throw;
+} catch (const Error& error) {
+  change(catalog,
+         JobChange{run.job_id, AdvanceRun{.run = run.tag, .to = RunState::kFailed, .failure = error.what()}});
+}
+
+void Lead::end_run(const JobCatalog& catalog, const JobRecord& job, const PlannedRun& run, RunCounts counts,
+                   AdvanceRun end) const {
+  // A stream that was deleted keeps the tally that was last seen. The others get their figures.
+  counts.gather(client_, catalog.members, run.tag, Detail::kAll);
+  const auto lacks_figures = [](const auto& stream) { return stream.second.cursor.rest.size() == 0; };
+  if (end.to == RunState::kDone && std::ranges::any_of(counts.streams, lacks_figures))
+    throw Unavailable("job {} waits for a replica that has the last cursor of one of its streams", job.id);
+  const RunResults results = results_of(run, counts, seconds_run(job.current()), end.to != RunState::kDone);
+  if (end.to != RunState::kFailed && !is_sound(results.report)) {
+    const auto& failures = results.report.at("failures");
+    end.to = RunState::kFailed;
+    end.failure =
+        failures.empty() ? "some corrections were wrong or missing" : failures[0].get<std::string>();
+  }
+  JobFileUpload upload(client_, catalog.members, replicas_, run.tag);
+  upload.append(bytes_of(write_record(results.stored(), ClusterVersion::k2)));
+  end.result = upload.finish();
+  change(catalog, JobChange{job.id, end});
+  spdlog::info("run {} of job {} has ended", run.number, job.id);
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,79 @@
+#pragma once
+
+#include "job/job_report.h"
+#include "job/node_requests.h"
+#include "job/range_dealer.h"
+
+namespace seamgrid {
+
+/// What a generator knows at one moment.
+struct GeneratorState {
+  std::shared_ptr<const JobCatalog> catalog = std::make_shared<const JobCatalog>();
+  std::map<RunTag, std::shared_ptr<const PlannedRun>> runs;  ///< The active ones whose plans it has read.
+  std::map<RunTag, std::string> failures;                    ///< Of those that it can never load.
+  bool may_lead = false;
+};
+
+/// What one generator does for all jobs: it starts queued runs, creates their streams, deals ranges of
+/// unlogged shots, tells every node the counts, and saves the results. It never sees a round, and streams run
+/// and move without it.
+///
+/// It holds nothing that the nodes don't, and each of its changes to the catalog can be made twice. So two
+/// leads at once only waste work.
+class Lead {
+ public:
+  /// `client` must outlive this, which waits for its requests when it goes.
+  Lead(NodeId self, uint32_t replicas, const ControlClient& client)
+      : self_(self), replicas_(replicas), client_(client), visits_(client) {}
+
+  /// Call it every 50 ms or so. It doesn't block.
+  void step(const GeneratorState& state, Time now);
+
+ private:
+  struct Node {
+    Time visited_at;
+    Time counted_at;   ///< When it was last asked for counts.
+    Time accepted_at;  ///< When it last took this lead for its own.
+    uint32_t cores = 0;
+    std::optional<GeneratorReport> generator;
+    std::optional<double> cpu_seconds;
+    std::optional<double> generator_cpu_seconds;
+  };
+  struct Run {
+    std::shared_ptr<const PlannedRun> planned;
+    RunCounts counts;
+    std::optional<Time> opened_at;
+    std::future<void> task;
+  };
+
+  void follow_catalog(const GeneratorState& state);
+  void on_reply(NodeId id, const LeadReply& reply, const JobCatalog& catalog, Time now);
+  void count(const JobCatalog& catalog);
+  void visit(const Member& member, const JobCatalog& catalog, Time now);
+  void advance(const JobRecord& job, Run& run, const GeneratorState& state, Time now);
+  void start_when_open(const JobRecord& job, Run& run, const JobCatalog& catalog, Time now);
+  bool has_finished(const JobRun& record, Run& run);
+  void tend_cluster(const JobCatalog& catalog, Time now);
+  std::vector<const Node*> present(Time now) const;
+
+  // These block, on threads of their own.
+  void change(const JobCatalog& catalog, const CatalogChange& change) const;
+  void create_streams(const JobCatalog& catalog, const PlannedRun& run) const;
+  void end_run(const JobCatalog& catalog, const JobRecord& job, const PlannedRun& run, RunCounts counts,
+               AdvanceRun end) const;
+
+  const NodeId self_;
+  const uint32_t replicas_;
+  const ControlClient& client_;
+  std::map<NodeId, Node> nodes_;
+  RangeDealer dealer_;
+  std::map<StreamId, uint64_t> rounds_;  ///< For the cluster's count of deleted rounds.
+  Time counted_at_;
+  std::map<RunTag, Run> runs_;
+  std::vector<std::future<void>> last_tasks_;  ///< Of runs that have ended.
+  std::future<void> starting_;
+  std::future<void> deleting_;
+  NodeRequests<LeadReply> visits_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,75 @@
+#pragma once
+
+#include "base/clock.h"
+
+namespace seamgrid {
+
+/// The times and sizes by which jobs run. journal/jobs.md has the reasons.
+struct JobPolicy {
+  using Ms = std::chrono::milliseconds;
+
+  /// How often a generator asks its node for news.
+  static constexpr Duration kPoll = Ms(100);
+  /// For any request to a node that changes nothing.
+  static constexpr Duration kRequestTimeout = Ms(3000);
+
+  // Takeover.
+
+  /// A consumer reports to every replica ten times a second. After this much silence, the others are asked.
+  static constexpr Duration kSuspectAfter = Ms(400);
+  /// A stream that a majority has heard nothing of for this long has lost its generator.
+  static constexpr Duration kVacantAfter = Ms(800);
+  /// A replica whose last answer is older is taken to be away.
+  static constexpr Duration kAnswerLifetime = Ms(500);
+  /// For each replica before it that could take a vacant stream, a generator waits this long. Before the
+  /// clocks start there is no hurry, and those may still be loading their devices.
+  static constexpr Duration kTurn = Ms(1000);
+  static constexpr Duration kTurnWhileOpening = Ms(30'000);
+  /// A bid that hasn't won by then is dropped.
+  static constexpr Duration kBidTimeout = Ms(4000);
+  /// A stream's first replica takes it back once it has done without it for this long.
+  static constexpr Duration kReturnAfter = Ms(30'000);
+  /// The lag of a stream that moves is reported apart for this long, from its last generator's last word.
+  static constexpr Duration kMoveExcuse = Ms(5000);
+
+  // The lead.
+
+  /// How long a generator waits, for each node of a lower id, before it leads.
+  static constexpr Duration kLeadTurn = Ms(200);
+  /// A lead that hasn't heard from etcd or from a node for this long gives up on it.
+  static constexpr Duration kLeadPatience = Ms(3000);
+  /// It gathers the counts this often, and deals ranges at each visit.
+  static constexpr Duration kCountEvery = Ms(1000);
+  static constexpr Duration kVisitEvery = Ms(250);
+  /// Time for every generator to hear when the clocks start.
+  static constexpr Duration kHeadStart = Ms(1000);
+  /// Once the streams are open, how long the start waits for the generators that would only take over.
+  static constexpr Duration kWaitForStandbys = Ms(30'000);
+
+  // Ranges of shots.
+
+  static constexpr double kLeaseSeconds = 0.25;
+  /// Defects and rounds that a core is taken to do in a second, until a point has been timed.
+  static constexpr double kWorkPerSecond = 10e6;
+  /// A thread's leases cover the way to the lead and back.
+  static constexpr uint32_t kLeasesPerCore = 5;
+  /// A lease is dealt again after this, though its first result still counts.
+  static constexpr Duration kLeaseLifetime = Ms(5000);
+  /// What a user or a point has had counts half after this.
+  static constexpr Duration kShareHalfLife = Ms(2000);
+
+  // The queue.
+
+  /// CPU time of the nodes and generators together, a little above what `night.toml` takes on a Zen 3.
+  static constexpr double kSecondsPerDefect = 120e-9;
+  static constexpr double kSecondsPerRound = 200e-9;
+  /// Lag's tail breaks before the cores run out.
+  static constexpr double kUsableShare = 0.8;
+};
+
+static_assert(JobPolicy::kSuspectAfter + 2 * JobPolicy::kPoll < JobPolicy::kVacantAfter);
+static_assert(JobPolicy::kVacantAfter + JobPolicy::kTurn < std::chrono::seconds(2));
+static_assert(JobPolicy::kLeasesPerCore * JobPolicy::kLeaseSeconds * 1000 <
+              JobPolicy::kLeaseLifetime / JobPolicy::Ms(1));
+
+}  // namespace seamgrid

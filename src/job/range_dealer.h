@@ -1,0 +1,91 @@
+#pragma once
+
+#include <set>
+
+#include "job/job_plan.h"
+#include "job/range_lease.h"
+
+namespace seamgrid {
+
+/// The count of one unlogged point, from leases that any generators decode. It is a prefix of the point's
+/// shots that ends at the very shot that meets the stop rules, so it depends on the seed alone.
+class LeasedPoint {
+ public:
+  LeasedPoint(RunTag run, uint32_t index, const PlannedRun::Point& point);
+
+  RangeCount count() const { return {prefix_.count(), effort_, failure_}; }
+  bool is_done() const { return prefix_.is_done() || !failure_.empty(); }
+  double shots_left() const { return prefix_.shots_left(); }
+  double seconds_per_shot() const;
+
+  bool wants_lease(Time now) const;
+  /// Only if it wants one.
+  RangeLease deal(Time now);
+  void on_result(const RangeResult& result);
+  /// Goes on from what another lead has counted, if that is more.
+  void adopt(const RangeCount& saved);
+
+ private:
+  struct Range {
+    uint64_t shots = 0;
+    Time deal_again_at;
+    std::optional<RangeResult> result;
+  };
+  using Ranges = std::map<uint64_t, Range>;
+
+  Ranges::const_iterator overdue(Time now) const;
+  uint64_t dealt() const;
+  void count_prefix();
+
+  RunTag run_;
+  uint32_t index_;
+  double shot_work_;
+  PrefixCount start_;  ///< With nothing counted.
+  PrefixCount prefix_;
+  RangeEffort effort_;
+  std::string failure_;
+  Ranges ranges_;  ///< By first shot. Invariant: they follow each other without a gap, from where the count
+                   ///< ends.
+};
+
+/// Shares the generators' free cores among the unlogged points of all running jobs: among their users by
+/// weight, and equally among each user's points. It has no clock or socket of its own.
+class RangeDealer {
+ public:
+  void add_run(const PlannedRun& run);
+  void remove_run(RunTag run);
+  /// By index among the run's points. Empty for an unknown run.
+  std::map<uint32_t, LeasedPoint*> points_of(RunTag run);
+
+  struct Taker {
+    NodeId node = 0;
+    uint32_t cores = 1;
+    std::set<RunTag> runs;  ///< That it may be given.
+  };
+  /// As many as keep it busy until the next call. A user who isn't in `weights` has 1.
+  std::vector<RangeLease> deal(const Taker& taker, const std::map<std::string, uint32_t>& weights, Time now);
+  void on_result(NodeId from, const RangeResult& result);
+
+ private:
+  using PointKey = std::pair<RunTag, uint32_t>;
+  struct Point {
+    LeasedPoint leased;
+    std::string user;
+    double had = 0;  ///< CPU seconds that it was dealt lately.
+  };
+  struct Node {
+    /// How many leases it may hold. It grows with each that comes back in time, and halves with any that
+    /// doesn't, so a machine whose cores are taken by clocked streams holds up few counts.
+    uint32_t window = 0;
+    std::map<std::pair<PointKey, uint64_t>, Time> held;
+  };
+
+  void age_shares(Time now);
+
+  std::map<PointKey, Point> points_;
+  std::map<std::string, double> had_by_user_;
+  std::map<NodeId, Node> nodes_;
+  Time aged_at_;
+};
+
+}  // namespace seamgrid

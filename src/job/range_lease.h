@@ -1,0 +1,59 @@
+#pragma once
+
+// The mail between the lead and the generators. Either may be lost, or come twice.
+
+#include <optional>
+
+#include "catalog/job.h"
+#include "model/model.h"
+#include "sweep/check/tally.h"
+
+namespace seamgrid {
+
+/// Asks for the count of some shots of an unlogged point, up to the very shot of their `max_errors`-th error.
+struct RangeLease {
+  RunTag run = 0;
+  uint32_t point = 0;
+  uint64_t first = 0;
+  uint64_t shots = 0;
+  std::optional<uint64_t> max_errors;
+  bool urgent = false;  ///< It has been dealt before, so later ones are waiting for it.
+  SG_FIELDS(run, point, first, shots, max_errors, urgent)
+};
+
+/// What decoding some shots took and found, whether or not they came to count.
+struct RangeEffort {
+  Round rounds = 0;
+  uint64_t defects = 0;
+  Round wrong = 0;
+  Round compared_with_reference = 0;
+  double cpu_seconds = 0;
+  double reference_cpu_seconds = 0;  ///< Part of those.
+  SG_FIELDS(rounds, defects, wrong, compared_with_reference, cpu_seconds, reference_cpu_seconds)
+
+  RangeEffort& operator+=(const RangeEffort& other) {
+    rounds += other.rounds;
+    defects += other.defects;
+    wrong += other.wrong;
+    compared_with_reference += other.compared_with_reference;
+    cpu_seconds += other.cpu_seconds;
+    reference_cpu_seconds += other.reference_cpu_seconds;
+    return *this;
+  }
+};
+
+/// Of the shots from some first one on. From shot 0, it is `PointProgress::unlogged`.
+struct RangeCount {
+  Tally tally;
+  RangeEffort effort;
+  std::string failure;  ///< Why the point can't go on, or "".
+  SG_FIELDS(tally, effort, failure)
+};
+
+struct RangeResult {
+  RangeLease lease;
+  RangeCount count;
+  SG_FIELDS(lease, count)
+};
+
+}  // namespace seamgrid

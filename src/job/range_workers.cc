@@ -1,0 +1,105 @@
+#include "job/range_workers.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <cmath>
+
+#include "job/policy.h"
+#include "sweep/check/reference_sampler.h"
+
+namespace seamgrid {
+namespace {
+
+/// Defects and rounds between two looks at `max_errors`.
+constexpr double kPartWork = 200e3;
+constexpr int kLowestPriority = 19;
+
+}  // namespace
+
+RangeCount count_lease(const RangeLease& lease, const ShotSource& source, double shot_work,
+                       RangeDecoder& decoder, const std::function<bool(const RangeEffort&)>& compares) {
+  const auto clock = [] { return cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID); };
+  const double start = clock();
+  PrefixCount prefix(source, {{lease.first + lease.shots, lease.max_errors}}, {}, 0);
+  prefix.add_counted({.shots = lease.first});
+  RangeEffort effort;
+  while (!prefix.is_done()) {
+    const uint64_t first = prefix.count().shots;
+    const ShotRange part{first, std::min<uint64_t>(std::ceil(kPartWork / shot_work), prefix.end() - first)};
+    RangeOutcome outcome = decoder.decode(part);
+    effort +=
+        {part.shots * source.shot_length, outcome.defects, outcome.discarded.size() * source.shot_length};
+    if (compares(effort)) {
+      const double before = clock();
+      const auto [rounds, agrees] =
+          decoder.compare_with_reference(outcome, RoundRandom::mix(Clock::now().time_since_epoch().count()));
+      effort += {.wrong = agrees ? 0 : rounds,
+                 .compared_with_reference = rounds,
+                 .reference_cpu_seconds = clock() - before};
+    }
+    prefix.add(std::move(outcome));
+    effort.cpu_seconds = clock() - start;
+  }
+  RangeCount count{prefix.count(), effort};
+  count.tally.shots -= lease.first;
+  count.tally.seconds = effort.cpu_seconds - effort.reference_cpu_seconds;
+  return count;
+}
+
+RangeWorkers::RangeWorkers(size_t threads) {
+  while (threads_.size() < threads)
+    threads_.emplace_back([this](const std::stop_token& stop) { work(stop); });
+}
+
+void RangeWorkers::add(Work work) {
+  const std::lock_guard lock(mutex_);
+  queue_.emplace(work.lease.urgent ? queue_.begin() : queue_.end(), Clock::now(), std::move(work));
+  added_.notify_one();
+}
+
+std::vector<RangeResult> RangeWorkers::take_results() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(results_, {});
+}
+
+double RangeWorkers::cpu_seconds() const {
+  const std::lock_guard lock(mutex_);
+  return total_.cpu_seconds;
+}
+
+void RangeWorkers::work(const std::stop_token& stop) {
+  setpriority(PRIO_PROCESS, gettid(), kLowestPriority);
+  RangeEffort own;
+  const auto compares = [&](const RangeEffort& lease) {
+    return own.reference_cpu_seconds + lease.reference_cpu_seconds <=
+           ReferenceSampler::kShareOfCpu * (own.cpu_seconds + lease.cpu_seconds);
+  };
+  for (std::unique_lock lock(mutex_); added_.wait(lock, stop, [&] { return !queue_.empty(); });) {
+    const auto [added, work] = std::move(queue_.front());
+    queue_.pop_front();
+    if (Clock::now() > added + JobPolicy::kLeaseLifetime) continue;  // It has been dealt again.
+    lock.unlock();
+    RangeResult result{work.lease};
+    try {
+      const PlannedRun::Point& point = work.run->points.at(work.lease.point);
+      ShotSource source = point.shots.value();
+      source.device = (*work.devices)[point.device];
+      RangeDecoder decoder(source, work.devices->tables(point.device));
+      result.count = count_lease(work.lease, source, point.shot_work, decoder, compares);
+    } catch (const std::exception& error) {
+      result.count.failure = error.what();
+    }
+    if (result.count.effort.wrong != 0) {
+      spdlog::error("job {}: a correction among {} shots from {} of its point {} is wrong", work.run->job_id,
+                    work.lease.shots, work.lease.first, work.lease.point);
+    }
+    own += result.count.effort;
+    lock.lock();
+    total_ += result.count.effort;
+    results_.push_back(std::move(result));
+  }
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+
+#include "job/range_lease.h"
+#include "job/run_devices.h"
+
+namespace seamgrid {
+
+/// Draws, decodes and checks a lease's shots on the calling thread. `compares` is asked before each part
+/// whether to compare one of its shots with the reference.
+RangeCount count_lease(const RangeLease& lease, const ShotSource& source, double shot_work,
+                       RangeDecoder& decoder, const std::function<bool(const RangeEffort& so_far)>& compares);
+
+/// Counts leases at the lowest priority, so on the cores that streams leave free. For any threads.
+class RangeWorkers {
+ public:
+  struct Work {
+    RangeLease lease;
+    std::shared_ptr<const PlannedRun> run;
+    std::shared_ptr<const RunDevices> devices;
+  };
+
+  explicit RangeWorkers(size_t threads);
+
+  void add(Work work);
+  std::vector<RangeResult> take_results();
+  double cpu_seconds() const;
+
+ private:
+  void work(const std::stop_token& stop);
+
+  mutable std::mutex mutex_;  ///< Guards all below but the threads.
+  std::condition_variable_any added_;
+  std::deque<std::pair<Time, Work>> queue_;
+  std::vector<RangeResult> results_;
+  RangeEffort total_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "control/job_files.h"
+#include "job/job_plan.h"
+
+namespace seamgrid {
+
+/// A run's devices in a generator's memory. For any threads.
+class RunDevices {
+ public:
+  /// Throws `Unavailable` while the node lacks a piece, and `Error` if they can't be read.
+  RunDevices(const JobPlan& plan, const JobRun& run, const JobFiles& files);
+
+  const std::shared_ptr<const Device>& operator[](uint32_t device) const { return slots_.at(device).device; }
+  /// The first call builds them.
+  const KernelModel& tables(uint32_t device) const;
+
+ private:
+  struct Slot {
+    std::shared_ptr<const Device> device;
+    mutable std::once_flag built;
+    mutable std::optional<KernelModel> tables;
+  };
+
+  SharedTables shared_;
+  std::vector<Slot> slots_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,92 @@
+#include "job/run_share.h"
+
+#include "job/policy.h"
+
+namespace seamgrid {
+namespace {
+
+constexpr Duration kTick = std::chrono::milliseconds(50);
+/// For `calls_at_once`: one machine's streams are taken over in a wave or two.
+constexpr size_t kBidsAtOnce = 64;
+
+}  // namespace
+
+RunShare::RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const RunDevices> devices,
+                   Client& client)
+    : run_(std::move(run)),
+      devices_(std::move(devices)),
+      client_(client),
+      workers_(std::min(run_->streams.size(), 16 * kBidsAtOnce)),
+      sampler_({}, [before = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID)] {
+        return cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - before;
+      }) {
+  for (const PlannedRun::Point& point : run_->points)
+    errors_.emplace_back(std::make_shared<PointCounts>())->errors = point.earlier.errors;
+  ticker_ = OsThreads().repeat([this] { return tick(); });
+}
+
+RunShare::~RunShare() {
+  ticker_.reset();
+  workers_.stop();
+  for (const auto& [index, stream] : streams_) stream->drop();
+}
+
+void RunShare::start(int64_t started_ms) {
+  const std::lock_guard lock(mutex_);
+  if (clock_) return;
+  const Time start = Clock::now() + std::chrono::milliseconds(started_ms - unix_milliseconds());
+  const std::optional<double>& seconds = run_->plan.seconds;
+  clock_ = {start, seconds ? std::optional(start + from_seconds(*seconds)) : std::nullopt};
+}
+
+void RunShare::on_progress(const JobProgress& progress) {
+  for (size_t i = 0; i < std::min(errors_.size(), progress.points.size()); ++i)
+    errors_[i]->errors = run_->points[i].earlier.errors + progress.points[i].errors;
+}
+
+void RunShare::bid(const StreamRecord& stream, Time last_heard) {
+  const uint32_t index = stream.job_stream;
+  const auto [point, device] = run_->places.at(index);
+  StreamPlan plan = run_->streams[index].plan;
+  plan.device = (*devices_)[device];
+  plan.point = errors_[point];
+  plan.resumable = true;
+  const auto open = [this, stream, model = std::shared_ptr<const Model>(plan.device, &plan.device->model)](
+                        std::function<void()> on_readable,
+                        const std::function<void(Round)>& on_acknowledged) {
+    return client_.take_over(stream, model, std::move(on_readable), on_acknowledged, JobPolicy::kBidTimeout);
+  };
+  const std::lock_guard lock(mutex_);
+  if (streams_.contains(index)) return;
+  const auto vacant_since = clock_ ? std::optional(std::max(last_heard, clock_->start)) : std::nullopt;
+  streams_[index] = std::make_shared<JobStream>(stream.name, std::move(plan), vacant_since, open, workers_);
+}
+
+std::set<uint32_t> RunShare::held() const {
+  const std::lock_guard lock(mutex_);
+  std::set<uint32_t> indices;
+  for (const auto& [index, stream] : streams_) indices.insert(index);
+  return indices;
+}
+
+uint32_t RunShare::open_streams() const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::count_if(streams_, [](const auto& stream) { return stream.second->is_open(); });
+}
+
+Duration RunShare::tick() {
+  std::unique_lock lock(mutex_);
+  const auto streams = streams_;
+  const auto clock = clock_;
+  lock.unlock();
+  for (const auto& [index, stream] : streams) {
+    if (stream->tick(Clock::now(), clock)) sampler_.add(stream->checker());
+    if (!stream->is_over()) continue;
+    const std::lock_guard held(mutex_);
+    if (stream->has_started()) over_.push_back(stream);
+    streams_.erase(index);
+  }
+  return kTick;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,118 @@
+#include "job/submit.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/random.h"
+#include "catalog/job_plans.h"
+#include "catalog/record.h"
+#include "control/job_files.h"
+#include "job/curves.h"
+#include "job/job_client.h"
+#include "job/job_plan.h"
+#include "job/policy.h"
+#include "sweep/results/display.h"
+#include "sweep/sweep.h"
+#include "sweep/unlogged.h"
+
+namespace seamgrid {
+namespace {
+
+/// Those of the shot under way are saved in a stream's cursor.
+constexpr uint32_t kMostObservables = 2048;
+
+/// The user whom the nodes take this client for.
+Caller caller_at(const ClusterStatus& status) {
+  for (const auto& [id, node] : status.nodes) {
+    if (node.reply) return node.reply->caller;
+  }
+  return {};
+}
+
+double cores_for(const std::vector<PreparedEntry>& logged) {
+  double rounds_per_s = 0;
+  for (const PreparedEntry& prepared : logged)
+    rounds_per_s += prepared.entry.count * prepared.entry.rate.value_or(0);
+  return JobPolicy::kSecondsPerDefect * clocked_defects_per_s(logged) +
+         JobPolicy::kSecondsPerRound * rounds_per_s;
+}
+
+/// Adds the entries to the plan, and returns their distinct devices.
+std::vector<const Device*> add_entries(const EntriesByPath& paths, const std::string& owner, JobPlan& plan,
+                                       JobRun& run) {
+  std::vector<const Device*> devices;
+  std::map<const Device*, uint32_t> index_of;
+  for (const bool unlogged : {false, true}) {
+    for (const auto& [entry, device, shot_length, point] : unlogged ? paths.unlogged : paths.logged) {
+      if (!unlogged && device->model.observable_count() > kMostObservables) {
+        throw Error("{} has {} observables, and a job's streams may have {}; use `seamgrid sweep`",
+                    entry.file_label, device->model.observable_count(), kMostObservables);
+      }
+      const auto [index, is_new] = index_of.try_emplace(device.get(), devices.size());
+      if (is_new) devices.push_back(device.get());
+      plan.entries.push_back({entry, index->second, shot_length, unlogged,
+                              unlogged ? work_of_shot(device->model, shot_length) : 0, point.strong_id,
+                              point.metadata.dump(), point.decoder});
+      run.streams[entry.user.empty() ? owner : entry.user] += unlogged ? 0 : entry.count;
+    }
+  }
+  return devices;
+}
+
+}  // namespace
+
+std::string submit_job(const Administration& cluster, const Path& file, const WorkloadChanges& changes,
+                       const std::string& extended) {
+  const Workload workload = read_workload(file, changes);
+  check_name("workload's name", workload.name);
+  const ClusterStatus before = cluster.status();
+  const Caller caller = caller_at(before);
+  const std::string owner = extended.empty() ? caller.user : JobClient(cluster).find(extended).owner;
+
+  StatusLine status;
+  ModelCache cache;
+  const EntriesByPath paths = choose_paths(build_models(workload, cache, status), /*has_cluster=*/false);
+  JobRun run{.tag = random_id(), .cores = cores_for(paths.logged)};
+  JobPlan plan{
+      .seed = workload.seed.value_or(fresh_seed()), .seconds = workload.seconds, .workload = workload.text};
+  plan.record = run_record(workload, {0, plan.seed, changes.scale, file, cache.stim_version()})
+                    .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  const std::vector<const Device*> devices = add_entries(paths, owner, plan, run);
+  const std::string id = extended.empty() ? random_name().substr(0, 8) : extended;
+  // The cluster checks this again, but by then the models would have been sent.
+  check_run_limits(before.catalog, cluster.cluster().limits.user, caller, run);
+  double cores = 0;
+  for (const auto& [node_id, node] : before.nodes) {
+    if (node.reply && node.reply->version != plan.program)
+      throw Error("node {} runs version {}, and this program is {}; a job needs the same", node_id,
+                  node.reply->version, plan.program);
+    if (node.reply) cores += static_cast<double>(node.reply->report.unit_pids.size() + 1);
+  }
+  status.say(describe(workload, paths, "on the cluster's free cores"));
+  if (run.cores > cores)
+    spdlog::warn(
+        "its clocks may take {:.0f} cores, and the nodes have {:.0f}; it will run alone, and may fall behind",
+        run.cores, cores);
+
+  JobFileUpload upload(cluster.client(), before.catalog.members, cluster.cluster().replicas, run.tag);
+  for (const Device* device : devices) {
+    status.show(fmt::format("Sending models: {} of {}", plan.devices.size(), devices.size()));
+    const Bytes stored = device->stored_form();
+    upload.append(stored);
+    plan.devices.push_back({stored.size(), device->model.id(), device->model.version()});
+  }
+  run.devices = upload.finish();
+  upload.append(bytes_of(write_record(plan, ClusterVersion::k2)));
+  run.plan = upload.finish();
+  upload.append(bytes_of(write_record(curves_of(plan), ClusterVersion::k2)));
+  run.curves = upload.finish();
+  try {
+    cluster.change(JobChange{id, AddRun{workload.name, !extended.empty(), run}});
+  } catch (const Unavailable& error) {
+    throw Unavailable("{}. Job {} may have been accepted all the same; `seamgrid job list` tells",
+                      error.what(), id);
+  }
+  status.say("");
+  return id;
+}
+
+}  // namespace seamgrid

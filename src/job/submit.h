@@ -1,0 +1,13 @@
+#pragma once
+
+#include "control/administration.h"
+#include "sweep/workload.h"
+
+namespace seamgrid {
+
+/// Builds the workload's models, saves them on the cluster, and queues it: as a new job, or as another run of
+/// the job `extended`. Returns the job's id. Throws `Error` with the cause if it can't run there.
+std::string submit_job(const Administration& cluster, const Path& workload, const WorkloadChanges& changes,
+                       const std::string& extended = "");
+
+}  // namespace seamgrid
