@@ -46,8 +46,6 @@ struct HalfPass {
   Strides strides() const { return guides == 0 ? kUnguidedStrides : kGuidedStrides; }
 };
 
-constexpr size_t kMaxHalfPasses = 6;
-
 /// The half-passes of a rule, in order. Each part that is present, but for the heralds, has one or more.
 std::vector<HalfPass> half_passes(const PartTraits& parts, Rule rule);
 

@@ -19,9 +19,8 @@ class Adjacency {
   const Model& model() const { return model_; }
   uint32_t sites() const { return first_site_.back(); }
   Site site(uint32_t kind, DetectorIndex detector) const { return first_site_[kind] + detector; }
-  /// The kinds that may come in the round after, or before, one of this kind.
+  /// The kinds that may come in the round after one of this kind.
   std::span<const uint32_t> kinds_after(uint32_t kind) const { return kinds_[kind].after; }
-  std::span<const uint32_t> kinds_before(uint32_t kind) const { return kinds_[kind].before; }
 
   /// The edges of a kind whose `to` is this detector, in the same round or the next as `far` says.
   std::span<const EdgeIndex> arriving(uint32_t kind, Far far, DetectorIndex to) const {

@@ -14,7 +14,7 @@ using SendRequest = std::function<void(NodeId to, const Request&)>;
 struct ProposerOptions {
   StreamId stream = 0;
   Placement placement;
-  uint64_t identity = 0;  ///< `fresh_identity()`.
+  uint64_t identity = 0;  ///< Random, and so different for each proposer.
   SendRequest send;
   /// Set by a node that acts in the owner's place: the greatest epoch that it has seen.
   std::optional<Epoch> coordinates_for;

@@ -44,7 +44,7 @@ class Host {
 
 struct ServiceOptions {
   NodeId self = 0;
-  uint64_t run = 0;  ///< `fresh_identity()`.
+  uint64_t run = 0;  ///< Random, and so different for each run of a node.
   /// A shot whose writer has been silent for this long is sealed. A live writer speaks every second.
   Duration seal_after = std::chrono::seconds(60);
   size_t cache_bytes = size_t{256} << 20;  ///< Of recent entries, which are read without the disk.

@@ -6,6 +6,7 @@
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
 
+#include "base/random.h"
 #include "log/writer.h"
 
 namespace seamgrid::roundlog {
@@ -22,7 +23,7 @@ class Bench final : public Host {
       const auto send = [this](NodeId, const Request& request) {
         asio::post(io_, [this, request] { service_.receive_from_client(0, request); });
       };
-      writers_.emplace_back(ProposerOptions{stream, {stream, {0}}, fresh_identity(), send}, now());
+      writers_.emplace_back(ProposerOptions{stream, {stream, {0}}, random_id(), send}, now());
     }
   }
 

@@ -3,7 +3,6 @@
 #include <array>
 
 #include "base/hash.h"
-#include "base/random.h"
 
 namespace seamgrid::roundlog {
 
@@ -14,8 +13,6 @@ std::vector<NodeId> Placement::members() const {
   }
   return all;
 }
-
-uint64_t fresh_identity() { return random_id(); }
 
 Mark Mark::after(const Entry& entry) const {
   const Extent& extent = entry.batch.extent;

@@ -75,9 +75,6 @@ struct Epoch {
   bool same_owner(const Epoch& other) const { return generation == other.generation && owner == other.owner; }
 };
 
-/// Random, and so different for each writer, cursor writer and run of a node.
-uint64_t fresh_identity();
-
 struct Entry {
   RoundBatch batch;
   /// Ends the stream. The batch is empty, and readers never see it.

@@ -209,8 +209,7 @@ void Session::handle(wire::Request& request) {
         wire::Response{request.number, wire::Response::Outcome::kUnavailable, "too many requests at once"});
   }
   open_requests_++;
-  const auto* const get = std::get_if<wire::GetModel>(&request.body);
-  const bool in_pieces = get && get->in_pieces;
+  const bool in_pieces = std::holds_alternative<wire::GetModel>(request.body);
   handle_request(parts_, *caller_, std::move(request.body),
                  [weak = weak_from_this(), number = request.number, in_pieces](wire::Response response) {
                    const auto self = weak.lock();

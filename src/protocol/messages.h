@@ -90,7 +90,7 @@ struct HasModel {
 
 struct GetModel {
   StreamId stream = 0;
-  bool in_pieces = false;  ///< The node may send several answers, each with a piece.
+  bool in_pieces = true;  ///< Models always come so. Only the first release's nodes read this.
   SG_FIELDS(stream, in_pieces)
 };
 

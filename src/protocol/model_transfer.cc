@@ -22,7 +22,6 @@ ModelTransfer::ModelTransfer(Loop& loop, Network& network, const Options& option
                       .on_closed = [this](const std::string& reason) { fail(reason); }});
   FrameQueue frames;  // It shares the model's bytes, so the loop copies none.
   wire::encode<wire::ToNode>(options.hello, frames);
-  if (auto* const get = std::get_if<wire::GetModel>(&request)) get->in_pieces = true;
   if (auto* const put = std::get_if<wire::PutModel>(&request)) {
     while (put->bytes.size() > wire::kModelPieceBytes) {
       const Blob piece = wire::take_piece(put->bytes);
