@@ -49,6 +49,9 @@ class Slab:
                 self.ends[edge] = [*inside, BOUNDARY][:2]
                 for end in inside:
                     self.edges_at[end].append(edge)
+        # What docs/gap.md needs of the latest decoding: each part's last reaches and guides.
+        self.reaches: dict[int, int] = {}
+        self.guides: dict[int, set[int]] | None = {}  # None after the last resort.
 
     def other_end(self, edge: Edge, vertex: int) -> int:
         return sum(self.ends[edge]) - vertex
@@ -77,7 +80,8 @@ def grow_forest(
     defects: set[int],
     sleepers: dict[int, tuple[Edge, int]],
     strides: Iterator[int],
-) -> list[Edge]:
+) -> tuple[list[Edge], dict[int, int]]:
+    """The forest, and the reaches of the vertices that are awake in the end."""
     cluster = {vertex: {vertex} for vertex in (*slab.detectors, BOUNDARY)}
     awake = dict.fromkeys(defects - sleepers.keys() | {BOUNDARY}, 0)  # With their reaches.
     tick, forest = 0, []
@@ -116,7 +120,7 @@ def grow_forest(
                 larger |= smaller
                 cluster.update(dict.fromkeys(smaller, larger))
                 forest.append(edge)
-    return forest
+    return forest, awake
 
 
 def half_pass(
@@ -125,7 +129,9 @@ def half_pass(
     sleepers = pair(slab, weights, defects - model.hubs)
     strides = chain([6], repeat(2)) if is_guided else chain([9], repeat(3))
     branches = defaultdict(set)
-    for edge in grow_forest(model, slab, weights, defects, sleepers, strides):
+    forest, awake = grow_forest(model, slab, weights, defects, sleepers, strides)
+    slab.reaches |= {sleeper: limit for sleeper, (_, limit) in sleepers.items()} | awake
+    for edge in forest:
         for end in slab.ends[edge]:
             branches[end].add(edge)
     odd, result = defects - sleepers.keys(), {edge for edge, _ in sleepers.values()}
@@ -159,6 +165,7 @@ def decode_slab(model: Model, slab: Slab, rule: str, fired: set[int]) -> set[Edg
         if HERALDS in graph.parts
         else {}
     )
+    slab.reaches, slab.guides = {}, {}
     try:
         for part in model.half_passes(rule):
             guides = {
@@ -168,8 +175,11 @@ def decode_slab(model: Model, slab: Slab, rule: str, fired: set[int]) -> set[Edg
             }
             weights = guided_weights(graph, slab, part, guides) if guides else model.weights
             defects = {d for d in fired if graph.parts[d] == part}
+            slab.reaches = {d: reach for d, reach in slab.reaches.items() if graph.parts[d] != part}
+            slab.guides[part] = set(guides)
             results[part] = half_pass(model, slab, weights, defects, is_guided=bool(guides))
     except PassFailed:
+        slab.guides = None
         weights = {edge: weight for edge, (weight, _, _) in graph.edges.items() if weight}
         return half_pass(model, slab, weights, fired, is_guided=False)
     return set().union(*results.values())

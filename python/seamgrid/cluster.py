@@ -79,10 +79,13 @@ class Cluster(SavedOnLeaving):
         )
         return Producer(opened, model, circuit)
 
-    def open_consumer(self, name: str, *, user: str = "") -> Consumer:
-        """Starts to read a stream from its saved cursor. Any earlier consumer of it is fenced off."""
+    def open_consumer(self, name: str, *, user: str = "", gaps: bool = False) -> Consumer:
+        """Starts to read a stream from its saved cursor. Any earlier consumer of it is fenced off.
+
+        With `gaps`, this process also finds the confidence in each shot's prediction (docs/gap.md).
+        """
         save_at_exit()
-        return Consumer(_core.Consumer(self._handle, _core.StreamName(user, name)))
+        return Consumer(_core.Consumer(self._handle, _core.StreamName(user, name), gaps))
 
     def delete_stream(self, name: str, *, user: str = "") -> None:
         """Discards a stream, unread rounds included. Does nothing if there is none."""

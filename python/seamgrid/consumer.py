@@ -27,6 +27,8 @@ class Correction:
     rounds_per_shot: int  #: `ENDLESS`, while the shot's end isn't known.
     end: Position  #: Where the next correction starts.
     _receipt: bytes = field(default=b"", repr=False)  # What `confirm` saves.
+    #: If the consumer asked: the confidence in each observable. NaN unless it has read a whole shot.
+    gaps: NDArray[np.float64] | None = None
 
     @property
     def completes_shot(self) -> bool:
@@ -44,6 +46,7 @@ class Predictions:
     failed: NDArray[np.bool_]
     end: Position  #: Where the next correction starts.
     _receipt: bytes = field(default=b"", repr=False)
+    gaps: NDArray[np.float64] | None = None  #: As in `Correction`.
 
     @property
     def complete(self) -> NDArray[np.bool_]:
@@ -89,8 +92,8 @@ class Consumer(SavedOnLeaving):
         if peeked is None:
             self._check_finished(timeout)
             return None
-        fields, end, receipt = peeked
-        correction = Correction(*fields, Position(*end), receipt)
+        fields, end, receipt, gaps = peeked
+        correction = Correction(*fields, Position(*end), receipt, gaps)
         # `take` is a property: Python looks for Ctrl-C after a call, but not between here and the caller.
         return correction if self._handle.take else None
 
@@ -100,8 +103,8 @@ class Consumer(SavedOnLeaving):
         if peeked is None:
             self._check_finished(timeout)
             return None
-        fields, end, receipt = peeked
-        predictions = Predictions(*fields, Position(*end), receipt)
+        fields, end, receipt, gaps = peeked
+        predictions = Predictions(*fields, Position(*end), receipt, gaps)
         return predictions if self._handle.take else None
 
     def __iter__(self) -> Iterator[Correction]:

@@ -65,7 +65,7 @@ class Decoder(GraphMethods):
             super().__init__(Model.from_detector_error_model(text), text)
         self.rule = _choose_rule(rule, enable_correlations)
         self._cluster_file = None if cluster_file is None else Path(cluster_file).absolute()
-        self._idle_engines: dict[str, list[_core.Engine]] = {}
+        self._idle_engines: dict[tuple[str, bool], list[_core.Engine]] = {}
         if not self._is_from_graph:  # The first call to decode shouldn't pay for the tables.
             idle, engine = self._take_engine(None)
             idle.append(engine)
@@ -144,7 +144,9 @@ class Decoder(GraphMethods):
         """
         if return_weight or self._is_from_graph:
             rows = self._one_row(syndrome)
-            predictions, weights = self._decode_rows(rows, False, False, return_weight, enable_correlations)
+            predictions, weights, _ = self._decode_rows(
+                rows, False, False, return_weight, False, enable_correlations
+            )
             return (predictions[0], float(weights[0])) if return_weight else predictions[0]
         events = as_bytes(syndrome, dimensions=1)
         idle, engine = self._take_engine(enable_correlations)
@@ -158,6 +160,7 @@ class Decoder(GraphMethods):
         shots: ArrayLike,
         *,
         return_weights: Literal[False] = ...,
+        return_gaps: Literal[False] = ...,
         bit_packed_shots: bool = ...,
         bit_packed_predictions: bool = ...,
         enable_correlations: bool | None = ...,
@@ -168,27 +171,56 @@ class Decoder(GraphMethods):
         shots: ArrayLike,
         *,
         return_weights: Literal[True],
+        return_gaps: Literal[False] = ...,
         bit_packed_shots: bool = ...,
         bit_packed_predictions: bool = ...,
         enable_correlations: bool | None = ...,
     ) -> tuple[NDArray[np.uint8], NDArray[np.float64]]: ...
+    @overload
+    def decode_batch(
+        self,
+        shots: ArrayLike,
+        *,
+        return_weights: Literal[False] = ...,
+        return_gaps: Literal[True],
+        bit_packed_shots: bool = ...,
+        bit_packed_predictions: bool = ...,
+        enable_correlations: bool | None = ...,
+    ) -> tuple[NDArray[np.uint8], NDArray[np.float64]]: ...
+    @overload
+    def decode_batch(
+        self,
+        shots: ArrayLike,
+        *,
+        return_weights: Literal[True],
+        return_gaps: Literal[True],
+        bit_packed_shots: bool = ...,
+        bit_packed_predictions: bool = ...,
+        enable_correlations: bool | None = ...,
+    ) -> tuple[NDArray[np.uint8], NDArray[np.float64], NDArray[np.float64]]: ...
     def decode_batch(
         self,
         shots: ArrayLike,
         *,
         return_weights: bool = False,
+        return_gaps: bool = False,
         bit_packed_shots: bool = False,
         bit_packed_predictions: bool = False,
         enable_correlations: bool | None = None,
     ) -> Any:
-        """A row of predicted observables for each row of detection events. Packed bits are little-endian."""
+        """A row of predicted observables for each row of detection events. Packed bits are little-endian.
+
+        The weights and then the gaps follow, if they are asked for. The gaps have a row for each shot, with
+        the confidence in each observable: higher is surer (docs/gap.md).
+        """
         rows = as_bytes(shots, dimensions=2)
         if self._is_from_graph:
             rows, bit_packed_shots = self._graph.events_of(rows, bit_packed=bit_packed_shots), False
-        decoded = self._decode_rows(
-            rows, bit_packed_shots, bit_packed_predictions, return_weights, enable_correlations
+        predictions, weights, gaps = self._decode_rows(
+            rows, bit_packed_shots, bit_packed_predictions, return_weights, return_gaps, enable_correlations
         )
-        return decoded if return_weights else decoded[0]
+        extras = [weights] * return_weights + [gaps] * return_gaps
+        return (predictions, *extras) if extras else predictions
 
     def decode_to_edges_array(
         self, syndrome: ArrayLike, *, enable_correlations: bool | None = None
@@ -216,23 +248,29 @@ class Decoder(GraphMethods):
         packed_rows: bool,
         packs: bool,
         weighs: bool,
+        finds_gaps: bool,
         enable_correlations: bool | None,
-    ) -> tuple[NDArray[np.uint8], NDArray[np.float64]]:
-        """The predictions, and the weights if it `weighs`."""
-        idle, engine = self._take_engine(enable_correlations)
-        given = packing(bit_packed=packed_rows)
+    ) -> tuple[NDArray[np.uint8], NDArray[np.float64], NDArray[np.float64]]:
+        """The predictions, the weights if it `weighs`, and the gaps if it finds them."""
         predicts = not self._is_from_graph or self._decodable.has_observables
+        if finds_gaps and not predicts:
+            raise _core.Error("this graph has too many fault ids for gaps; give only the observables ids")
+        idle, engine = self._take_engine(enable_correlations, finds_gaps)
+        given, gaps = packing(bit_packed=packed_rows), np.empty(0)
         corrections = engine.edges(rows, given) if weighs or not predicts else []
         if predicts:
-            predictions = engine.predict(rows, given, packing(bit_packed=packs))
+            predictions, gaps = engine.predict(rows, given, packing(bit_packed=packs))
         else:
             faults = [self._decodable.faults_of(edges) for edges in corrections]
             predictions = np.array(faults, np.uint8).reshape(len(rows), self.num_fault_ids)
             predictions = np.packbits(predictions, axis=1, bitorder="little") if packs else predictions
         idle.append(engine)
-        return predictions, np.array([self._decodable.weight_of(edges) for edges in corrections if weighs])
+        weights = np.array([self._decodable.weight_of(edges) for edges in corrections if weighs])
+        return predictions, weights, gaps.reshape(len(rows), self.num_fault_ids) if finds_gaps else gaps
 
-    def _take_engine(self, enable_correlations: bool | None) -> tuple[list[_core.Engine], _core.Engine]:
+    def _take_engine(
+        self, enable_correlations: bool | None, finds_gaps: bool = False
+    ) -> tuple[list[_core.Engine], _core.Engine]:
         """An engine that no other thread is using, and the list to put it back in.
 
         After an exception it must not go back, since a stream may have been left in mid-batch.
@@ -240,11 +278,11 @@ class Decoder(GraphMethods):
         rule = self.rule
         if enable_correlations is not None and enable_correlations == (rule == "plain"):
             rule = _choose_rule(None, enable_correlations)
-        idle = self._idle_engines.setdefault(rule, [])
+        idle = self._idle_engines.setdefault((rule, finds_gaps), [])
         try:
             return idle, idle.pop()
         except IndexError:
-            return idle, _core.Engine(self.model._compiled, rule, self._cluster_file)
+            return idle, _core.Engine(self.model._compiled, rule, self._cluster_file, finds_gaps)
 
     def _on_graph_changed(self) -> None:
         super()._on_graph_changed()

@@ -34,6 +34,8 @@ FileFlags::FileFlags(CLI::App& app, std::string default_format) : format_(std::m
                  "The rounds read on either side of a core (default: enough to add no errors)");
   app.add_option("--edges_out", options_.edges_out,
                  "Write each shot's correction as a line of u:v detector pairs");
+  app.add_option("--gaps_out", options_.gaps_out,
+                 "Write each shot's confidence as a line, with the cluster gap of each observable");
   app.add_flag("--time", prints_time_, "Print the time spent reading and decoding the shots");
   auto* threads = app.add_option("--threads", engine.threads, "Decode this many shots at once")
                       ->check(CLI::Range(1U, kMaxThreads))
@@ -52,9 +54,13 @@ FileOptions FileFlags::options(const Path& other_input) const {
   for (const Path& input : {options_.dem, options_.shots, other_input, options_.engine.cluster_file}) {
     refuse_overwrite(out_, input);
     refuse_overwrite(options_.edges_out, input);
+    refuse_overwrite(options_.gaps_out, input);
   }
   refuse_overwrite(out_, options_.edges_out);
+  refuse_overwrite(out_, options_.gaps_out);
+  refuse_overwrite(options_.edges_out, options_.gaps_out);
   FileOptions options = options_;
+  options.engine.finds_gaps = !options.gaps_out.empty();
   options.format = parse_sample_format(format_);
   if (is_correlated_) options.engine.rule = Rule::kCorrelated;
   if (!rule_.empty()) options.engine.rule = parse_rule(rule_);

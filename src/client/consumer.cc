@@ -18,6 +18,7 @@ ConsumerHandle::ConsumerHandle(std::shared_ptr<ClientState> client, const Stream
                                std::optional<GridShape> grid)
     : StreamHandle(std::move(client), record),
       model_(std::move(model)),
+      rule_(static_cast<Rule>(record.rule)),
       stream_identity_(checksum(bytes_of(title()), record.id ^ record.token)),
       on_readable_(std::move(on_readable)) {
   const auto on_corrections = [this](CorrectionBatch batch) {

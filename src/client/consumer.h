@@ -22,6 +22,7 @@ class ConsumerHandle final : public StreamHandle {
   // As in `Consumer`.
 
   const Model& model() const { return *model_; }
+  Rule rule() const { return rule_; }
   Cursor saved();
   std::optional<CorrectionBatch> read(Duration timeout);
   bool finished();
@@ -43,6 +44,7 @@ class ConsumerHandle final : public StreamHandle {
   Unsaved unsaved() override;
 
   const std::shared_ptr<const Model> model_;
+  const Rule rule_;
   const uint64_t stream_identity_;
   /// Invariant: corrections come here before any status that counts them.
   Mailbox<CorrectionBatch> unread_;

@@ -105,14 +105,16 @@ void Kernel::start(const HalfPass& pass) { pass_ = pass; }
 
 Progress Kernel::advance() {
   kernel::State& state = *state_;
-  if (state.parts[index_of(pass_.part)].defects.size == 0) return Progress::kFinished;
-  kernel::start_half_pass(state, pass_);
-  kernel::pair_defects(state);
-  kernel::start_growth(state);
-  if (!kernel::grow_clusters(state)) return Progress::kStuck;
-  state.clock.turn_to(Step::kPeel);
-  state.steps->peel(state);
-  state.steps->trace_paths(state);
+  if (state.parts[index_of(pass_.part)].defects.size != 0) {
+    kernel::start_half_pass(state, pass_);
+    kernel::pair_defects(state);
+    kernel::start_growth(state);
+    if (!kernel::grow_clusters(state)) return Progress::kStuck;
+    state.clock.turn_to(Step::kPeel);
+    state.steps->peel(state);
+    state.steps->trace_paths(state);
+  }
+  if (observer_) observer_(pass_, state);
   return Progress::kFinished;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "decode/half_pass.h"
@@ -46,12 +47,17 @@ class Kernel final : public HalfPassRunner {
   void start(const HalfPass& pass) override;
   Progress advance() override;
 
+  /// From now on it shows `observer` each half-pass that finishes. The cells are stale if it had no defects.
+  using Observer = std::function<void(const HalfPass&, const kernel::State&)>;
+  void observe(Observer observer) { observer_ = std::move(observer); }
+
   StepClock& clock();
   /// Between batches, a grid's slice on the same thread may work in this memory.
   kernel::State& state() { return *state_; }
 
  private:
   std::unique_ptr<kernel::State> state_;
+  Observer observer_;
   HalfPass pass_{};
   size_t largest_batch_ = 0;    ///< In positions, with an awake row as sixteen.
   uint32_t small_batches_ = 0;  ///< Since the last of about that size.

@@ -26,24 +26,6 @@ void sort_and_cancel(std::vector<uint32_t>& items, size_t first) {
   items.resize(size);
 }
 
-/// Appends a round's defects, toggled by edges of the round before and of its own.
-void append_toggled(const Model& model, Round shot_length, Round round,
-                    std::span<const DetectorIndex> defects, std::span<const EdgeIndex> before,
-                    std::span<const EdgeIndex> own, RoundLists& out) {
-  out.items.insert(out.items.end(), defects.begin(), defects.end());
-  for (const EdgeIndex e : before) {
-    const Edge& edge = model.kind(round - 1, shot_length).edges[e];
-    if (edge.far == Far::kNextRound) out.items.push_back(edge.to);
-  }
-  const RoundKind& kind = model.kind(round, shot_length);
-  for (const EdgeIndex e : own) {
-    out.items.push_back(kind.edges[e].from);
-    if (kind.edges[e].far == Far::kSameRound) out.items.push_back(kind.edges[e].to);
-  }
-  sort_and_cancel(out.items, out.starts.back());
-  out.end_round();
-}
-
 /// The number in its shot of a round of a slab that may hold several shots.
 Round in_shot(Round round, Round shot_length) {
   return shot_length == kEndless || round < shot_length ? round : round % shot_length;
@@ -63,6 +45,23 @@ class KernelEdges final : public WindowEdges {
 };
 
 }  // namespace
+
+void append_toggled(const Model& model, Round shot_length, Round round,
+                    std::span<const DetectorIndex> defects, std::span<const EdgeIndex> before,
+                    std::span<const EdgeIndex> own, RoundLists& out) {
+  out.items.insert(out.items.end(), defects.begin(), defects.end());
+  for (const EdgeIndex e : before) {
+    const Edge& edge = model.kind(round - 1, shot_length).edges[e];
+    if (edge.far == Far::kNextRound) out.items.push_back(edge.to);
+  }
+  const RoundKind& kind = model.kind(round, shot_length);
+  for (const EdgeIndex e : own) {
+    out.items.push_back(kind.edges[e].from);
+    if (kind.edges[e].far == Far::kSameRound) out.items.push_back(kind.edges[e].to);
+  }
+  sort_and_cancel(out.items, out.starts.back());
+  out.end_round();
+}
 
 bool has_likely_edges(const Model& model) {
   return std::ranges::any_of(model.kinds(), [](const RoundKind& kind) { return !kind.likely_edges.empty(); });

@@ -23,6 +23,11 @@ bool fits_model(const Model& model, const Slab& slab, RoundsView defects);
 
 bool has_likely_edges(const Model& model);
 
+/// Appends a round's defects, toggled by edges of the round before and of its own.
+void append_toggled(const Model& model, Round shot_length, Round round,
+                    std::span<const DetectorIndex> defects, std::span<const EdgeIndex> before,
+                    std::span<const EdgeIndex> own, RoundLists& out);
+
 /// The slab's defects as they would be without the model's likely edges: `defects` itself for most models,
 /// otherwise a view of `scratch`.
 RoundsView assume_likely_edges(const Model& model, const Slab& slab, RoundsView defects, RoundLists& scratch);

@@ -16,7 +16,7 @@ constexpr Duration kDeleteTimeout = std::chrono::milliseconds(500);
 class OwnStream final : public StreamEngine {
  public:
   OwnStream(const Model& model, const EngineOptions& options)
-      : StreamEngine(model),
+      : StreamEngine(model, options),
         client_(options.cluster_file,
                 {.saves_when_dropped = false, .check_interrupt = options.check_interrupt}),
         name_{.name = "predict-" + random_name()},

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "decode/gap/gap.h"
 #include "decode/rule.h"
 #include "grid/shape.h"
 #include "rounds/round_lists.h"
@@ -21,6 +22,7 @@ struct Shot {
   bool is_explained = false;          ///< If not, there is no correction, and the rest means nothing.
   std::vector<uint64_t> observables;  ///< The prediction, as in `Model::observables`.
   RoundLists corrections;             ///< Only if `wants_edges`.
+  std::vector<Gap> gaps;              ///< By observable, if the engine `finds_gaps`.
 };
 
 /// What decodes the shots. Each choice gives the same edges.
@@ -39,6 +41,9 @@ struct EngineOptions {
   /// Unset, the grid runs its quickest protocol. Set it only to check or time settle-alone on a shape that a
   /// chain can run. See journal/settling.md.
   std::optional<GridProtocol> protocol;
+  /// Gives each shot its gaps. It is off because they take longer than decoding. Turn it on to discard
+  /// doubtful shots. See journal/gap.md.
+  bool finds_gaps = false;
   Path program = "/proc/self/exe";  ///< Runs a grid's units.
   Path cluster_file;
   std::function<void()> check_interrupt;  ///< As in `ClientOptions`.

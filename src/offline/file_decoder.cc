@@ -8,22 +8,39 @@
 #include "rounds/samples/splitter.h"
 
 namespace seamgrid {
+namespace {
+
+std::string line_of(std::span<const Gap> gaps) {
+  std::string line;
+  for (const Gap gap : gaps)
+    fmt::format_to(std::back_inserter(line), "{}{}", line.empty() ? "" : " ", to_number(gap));
+  return line + '\n';
+}
+
+}  // namespace
+
 FileDecoder::FileDecoder(const FileOptions& options)
     : model_(with_chosen_windows(compile_model_file(options.dem), options.windows)),
       shape_{whole_shot_detectors(model_), options.has_observables ? model_.observable_count() : 0},
       reader_(options.shots, options.format, shape_),
       engine_(make_engine(model_, options.engine)) {
   if (!options.edges_out.empty()) edges_out_.emplace(options.edges_out);
+  if (!options.gaps_out.empty()) gaps_out_.emplace(options.gaps_out);
 }
 
 void FileDecoder::run(const OnShot& on_shot) {
   try {
     decode_all(on_shot);
   } catch (const Error&) {
-    if (edges_out_) edges_out_->flush();
+    flush();
     throw;
   }
+  flush();
+}
+
+void FileDecoder::flush() {
   if (edges_out_) edges_out_->flush();
+  if (gaps_out_) gaps_out_->flush();
 }
 
 void FileDecoder::decode_all(const OnShot& on_shot) {
@@ -64,6 +81,7 @@ void FileDecoder::decode_batch(std::span<Shot> shots, std::span<const uint64_t> 
     const Shot& shot = shots[index];
     if (!shot.is_explained) throw Error("{}: {}", reader_.place_of(positions[index]), kUnexplained);
     if (edges_out_) write_edges(shot);
+    if (gaps_out_) gaps_out_->write(line_of(shot.gaps));
     on_shot(shot.observables, shot.detectors);
   }
 }

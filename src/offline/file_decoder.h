@@ -17,6 +17,7 @@ struct FileOptions {
   SampleFormat format = SampleFormat::kB8;
   bool has_observables = false;  ///< Each shot has them after its detectors.
   Path edges_out;                ///< Empty for none.
+  Path gaps_out;                 ///< Empty unless the engine `finds_gaps`.
   WindowChoice windows;
   EngineOptions engine;
 };
@@ -40,12 +41,14 @@ class FileDecoder {
   void decode_all(const OnShot& on_shot);
   void decode_batch(std::span<Shot> shots, std::span<const uint64_t> positions, const OnShot& on_shot);
   void write_edges(const Shot& shot);
+  void flush();
 
   Model model_;
   SampleShape shape_;
   SampleReader reader_;
   std::unique_ptr<Engine> engine_;
   std::optional<OutputFile> edges_out_;
+  std::optional<OutputFile> gaps_out_;
 };
 
 }  // namespace seamgrid

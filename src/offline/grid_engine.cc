@@ -9,7 +9,7 @@ namespace {
 class GridEngine final : public StreamEngine {
  public:
   GridEngine(const Model& model, const EngineOptions& options)
-      : StreamEngine(model),
+      : StreamEngine(model, options),
         pool_(io_, {.units = options.grid->units(), .program = options.program}),
         decoder_(pool_.open(pool_.prepare(model),
                             {.rule = options.rule, .grid = options.grid, .protocol = options.protocol},

@@ -2,6 +2,7 @@
 #include <atomic>
 #include <future>
 
+#include "decode/gap_decoder.h"
 #include "decode/reference.h"
 #include "decode/segment_steps.h"
 #include "decode/shot_decoder.h"
@@ -15,9 +16,11 @@ namespace {
 /// One thread's means of decoding.
 class Worker {
  public:
-  /// Without a `kernel_model`, it uses the reference.
-  Worker(const Model& model, const std::optional<KernelModel>& kernel_model, const EngineOptions& options)
+  /// Without a `kernel_model`, it uses the reference. Without a `gap_graph`, it finds no gaps.
+  Worker(const Model& model, const std::optional<KernelModel>& kernel_model,
+         std::shared_ptr<const GapGraph> gap_graph, const EngineOptions& options)
       : model_(model), options_(options) {
+    if (gap_graph) gap_decoder_.emplace(std::move(gap_graph));
     if (kernel_model)
       together_ = decoder_.emplace(*kernel_model, options.rule).shots_together(model.source_length());
   }
@@ -26,10 +29,16 @@ class Worker {
   size_t together() const { return together_; }
 
   void decode(std::span<Shot> shots) {
-    const bool is_done =
-        shots.size() > 1 && std::ranges::none_of(shots, &Shot::wants_edges) && predict(shots);
-    if (is_done) return;
-    for (Shot& shot : shots) decode_alone(shot);
+    const bool may_predict = decoder_ && (shots.size() > 1 || gap_decoder_);
+    if (may_predict && std::ranges::none_of(shots, &Shot::wants_edges) && predict(shots)) return;
+    for (Shot& shot : shots) {
+      const Round length = model_.source_length();
+      const RoundsView defects = splitter_.split(model_, length, 0, length, shot.detectors);
+      decode_alone(defects, shot);
+      if (!gap_decoder_ || !shot.is_explained) continue;
+      shot.gaps.resize(model_.observable_count());
+      gap_decoder_->find(defects, shot.observables, shot.gaps);
+    }
   }
 
  private:
@@ -43,22 +52,29 @@ class Worker {
       shot.is_explained = true;
       shot.observables.assign(constant.begin(), constant.end());
       const RoundsView defects = splitter_.split(model_, length, 0, length, shot.detectors);
-      if (defects.all_items().empty() && !has_likely_edges_) continue;
+      if (defects.all_items().empty() && !has_likely_edges_) {
+        if (gap_decoder_) shot.gaps = gap_decoder_->of_quiet_shot();
+        continue;
+      }
       defects_.add_rounds(defects);
       with_defects_.push_back(&shot);
     }
     observables_.resize(with_defects_.size() * constant.size());
-    if (!decoder_->predict_together(length, defects_, observables_)) return false;
+    const size_t gaps = gap_decoder_ ? model_.observable_count() : 0;
+    gaps_.resize(with_defects_.size() * gaps);
+    if (gap_decoder_ ? !gap_decoder_->predict(defects_, observables_, gaps_)
+                     : !decoder_->predict_together(length, defects_, observables_))
+      return false;
     for (size_t i = 0; i < with_defects_.size(); i++) {
       std::copy_n(observables_.data() + i * constant.size(), constant.size(),
                   with_defects_[i]->observables.data());
+      with_defects_[i]->gaps.assign(gaps_.data() + i * gaps, gaps_.data() + (i + 1) * gaps);
     }
     return true;
   }
 
-  void decode_alone(Shot& shot) {
+  void decode_alone(RoundsView defects, Shot& shot) {
     const Round length = model_.source_length();
-    const RoundsView defects = splitter_.split(model_, length, 0, length, shot.detectors);
     shot.observables.assign(model_.observables(0).size(), 0);
     if (decoder_ && !shot.wants_edges) {
       shot.is_explained = decoder_->predict(length, defects, shot.observables);
@@ -79,10 +95,12 @@ class Worker {
   const bool has_likely_edges_ = has_likely_edges(model_);  ///< Then even a shot without defects has edges.
   RoundSplitter splitter_;
   std::optional<ShotDecoder> decoder_;
+  std::optional<GapDecoder> gap_decoder_;
   size_t together_ = 1;
   RoundLists defects_;
   std::vector<Shot*> with_defects_;
   std::vector<uint64_t> observables_;
+  std::vector<Gap> gaps_;
 };
 
 class LocalEngine final : public Engine {
@@ -90,8 +108,13 @@ class LocalEngine final : public Engine {
   LocalEngine(const Model& model, const EngineOptions& options)
       : model_(model), options_(options), detectors_(whole_shot_detectors(model)) {
     if (!options.use_reference) kernel_model_.emplace(model);
+    std::shared_ptr<const GapGraph> gap_graph;
+    if (options.finds_gaps) {
+      gap_graph = std::make_shared<GapGraph>(kernel_model_ ? *kernel_model_ : KernelModel(model),
+                                             options.rule, model.source_length());
+    }
     for (uint32_t thread = 0; thread < options.threads; thread++) {
-      workers_.push_back(std::make_unique<Worker>(model_, kernel_model_, options_));
+      workers_.push_back(std::make_unique<Worker>(model_, kernel_model_, gap_graph, options_));
     }
   }
 

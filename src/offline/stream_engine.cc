@@ -22,8 +22,12 @@ void record(const ShotPart& part, Shot& shot) {
 
 }  // namespace
 
-StreamEngine::StreamEngine(const Model& model)
-    : model_(model), detectors_(whole_shot_detectors(model)), cutter_({}), tracker_(model) {}
+StreamEngine::StreamEngine(const Model& model, const EngineOptions& options)
+    : model_(model), detectors_(whole_shot_detectors(model)), cutter_({}), tracker_(model) {
+  if (!options.finds_gaps) return;
+  check_has_gaps(model, model.source_length());
+  gaps_.emplace(model, options.rule);
+}
 
 size_t StreamEngine::batch_size() const {
   // The stream drains between batches, so each should take much longer than a round trip.
@@ -49,8 +53,11 @@ void StreamEngine::decode(std::span<Shot> shots) {
         throw Error("corrections came for round {}, but round {} was next", corrections->extent.first.round,
                     received.round);
       }
-      tracker_.add(*corrections,
-                   [&](const ShotPart& part) { record(part, shots[part.extent.first.shot - first_shot]); });
+      tracker_.add(*corrections, [&](const ShotPart& part) {
+        Shot& shot = shots[part.extent.first.shot - first_shot];
+        record(part, shot);
+        if (gaps_) shot.gaps = gaps_->add(part).value_or(std::vector<Gap>());
+      });
       received = corrections->extent.end();
       heard = Clock::now();
     } else if (Clock::now() - heard > kLongestSilence) {

@@ -3,6 +3,7 @@
 #include "offline/batch_cutter.h"
 #include "offline/engine.h"
 #include "offline/shot_tracker.h"
+#include "offline/stream_gaps.h"
 #include "rounds/samples/splitter.h"
 
 namespace seamgrid {
@@ -14,7 +15,7 @@ class StreamEngine : public Engine {
   void decode(std::span<Shot> shots) final;
 
  protected:
-  explicit StreamEngine(const Model& model);
+  StreamEngine(const Model& model, const EngineOptions& options);
 
  private:
   /// False if the stream can't take the batch yet.
@@ -27,6 +28,7 @@ class StreamEngine : public Engine {
   RoundSplitter splitter_;
   BatchCutter cutter_;
   ShotTracker tracker_;
+  std::optional<StreamGaps> gaps_;
 };
 
 }  // namespace seamgrid

@@ -3,8 +3,11 @@
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/tuple.h>
 
+#include <cmath>
+
 #include "base/pack.h"
 #include "offline/shot_tracker.h"
+#include "offline/stream_gaps.h"
 #include "python/streams.h"
 #include "rounds/samples/bits.h"
 
@@ -37,7 +40,8 @@ struct Parts {
 
   std::vector<Part> parts;
   RoundLists edges;
-  Bytes observables;  ///< Packed, for each part: those of its shot so far.
+  Bytes observables;         ///< Packed, for each part: those of its shot so far.
+  std::vector<double> gaps;  ///< If they were asked for: by part and observable, or NaN.
   size_t taken = 0;
 };
 
@@ -49,12 +53,14 @@ std::tuple<uint64_t, Round, Round> to_tuple(const Position& at) {
 /// a `peek` makes the result and leaves it in place, and `take` removes it.
 class PartConsumer {
  public:
-  PartConsumer(Client& client, const StreamName& name)
+  PartConsumer(Client& client, const StreamName& name, bool finds_gaps)
       : consumer_(client.open_consumer_handle(name)),
         model_(handle().model()),
         width_((model_.observable_count() + 7) / 8),
         tracker_(model_, total_in(handle().saved().state)),
-        taken_until_(handle().saved().position) {}
+        taken_until_(handle().saved().position) {
+    if (finds_gaps) gaps_.emplace(model_, handle().rule());
+  }
   PartConsumer(const PartConsumer&) = delete;
   PartConsumer& operator=(const PartConsumer&) = delete;
   ~PartConsumer() {
@@ -88,13 +94,16 @@ class PartConsumer {
     }
     Bytes observables;
     append_observables(batch, batch.taken, observables);
+    std::vector<double> gaps;
+    append_gaps(batch, batch.taken, gaps);
     peeked_ = 1;
     return nb::make_tuple(
         nb::make_tuple(extent.first.shot, extent.first.round_in_shot, extent.rounds,
                        to_array(std::move(pairs)), to_array<int64_t>(std::move(edge_rounds)),
                        to_array<uint8_t>(std::move(observables)), extent.sealed, part.failed,
                        extent.shot_length),
-        to_tuple(extent.end()), receipt_of(batch, batch.taken));
+        to_tuple(extent.end()), receipt_of(batch, batch.taken),
+        gap_array(std::move(gaps), {model_.observable_count()}));
   }
 
   /// The same for `Predictions`, of all that has come.
@@ -103,6 +112,7 @@ class PartConsumer {
     peeked_ = 0;
     std::vector<int64_t> shots;
     Bytes observables;
+    std::vector<double> gaps;
     Bytes sealed;
     Bytes failed;
     size_t batches = 0;
@@ -113,6 +123,7 @@ class PartConsumer {
         if (part.extent.end().round_in_shot != 0) continue;
         shots.push_back(part.extent.first.shot);
         append_observables(batch, at, observables);
+        append_gaps(batch, at, gaps);
         sealed.push_back(part.extent.sealed);
         failed.push_back(part.failed);
       }
@@ -123,7 +134,8 @@ class PartConsumer {
         nb::make_tuple(to_array<int64_t>(std::move(shots)),
                        to_array<uint8_t>(std::move(observables), {count, model_.observable_count()}),
                        to_array<bool>(std::move(sealed)), to_array<bool>(std::move(failed))),
-        to_tuple(last.parts.back().extent.end()), receipt_of(last, last.parts.size() - 1));
+        to_tuple(last.parts.back().extent.end()), receipt_of(last, last.parts.size() - 1),
+        gap_array(std::move(gaps), {count, model_.observable_count()}));
   }
 
   /// Removes what was last peeked at.
@@ -177,6 +189,15 @@ class PartConsumer {
     append_bits(observables_of(batch, part), model_.observable_count(), out);
   }
 
+  void append_gaps(const Parts& batch, size_t part, std::vector<double>& out) const {
+    const size_t count = gaps_ ? model_.observable_count() : 0;
+    std::ranges::copy(std::span(batch.gaps).subspan(part * count, count), std::back_inserter(out));
+  }
+
+  nb::object gap_array(std::vector<double> gaps, std::initializer_list<size_t> shape) const {
+    return gaps_ ? nb::cast(to_array<double>(std::move(gaps), shape)) : nb::none();
+  }
+
   nb::bytes receipt_of(const Parts& batch, size_t part) const {
     Bytes header{kStateVersion, batch.parts[part].failed};
     std::ranges::copy(observables_of(batch, part), std::back_inserter(header));
@@ -213,6 +234,11 @@ class PartConsumer {
     Parts batch;
     try {
       tracker_.add(corrections, [&](const ShotPart& part) {
+        if (gaps_) {
+          const std::vector<Gap> gaps = gaps_->add(part).value_or(std::vector<Gap>());
+          std::ranges::transform(gaps, std::back_inserter(batch.gaps), to_number);
+          batch.gaps.resize((batch.parts.size() + 1) * model_.observable_count(), NAN);
+        }
         batch.parts.push_back({part.extent, batch.edges.rounds(), part.total.failed});
         batch.edges.add_rounds(part.edges);
         std::ranges::copy(bits_of(part.total.observables).first(width_),
@@ -228,6 +254,7 @@ class PartConsumer {
   const Model model_;
   const size_t width_;  ///< Of packed observables.
   ShotTracker tracker_;
+  std::optional<StreamGaps> gaps_;
   std::deque<Parts> unread_;  ///< Invariant: each has a part that isn't taken.
   size_t peeked_ = 0;         ///< In parts.
   Position taken_until_;
@@ -239,7 +266,7 @@ class PartConsumer {
 
 void bind_consumer(nb::module_& module) {
   nb::class_<PartConsumer>(module, "Consumer")
-      .def(nb::init<Client&, const StreamName&>(), WithoutGil())
+      .def(nb::init<Client&, const StreamName&, bool>(), WithoutGil())
       .def("model", [](const PartConsumer& self) { return self.model(); })
       .def("finished", &PartConsumer::finished)
       .def("saved", [](const PartConsumer& self) { return self.saved(); })

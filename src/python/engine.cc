@@ -3,6 +3,7 @@
 #include <nanobind/stl/filesystem.h>
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string_view.h>
+#include <nanobind/stl/tuple.h>
 
 #include <algorithm>
 
@@ -20,23 +21,29 @@ using Packing = BitRows::Packing;
 /// An `Engine` for arrays. Python gives it to one thread at a time.
 class ArrayEngine {
  public:
-  ArrayEngine(const Model& model, std::string_view rule, const std::optional<Path>& cluster_file)
+  ArrayEngine(const Model& model, std::string_view rule, const std::optional<Path>& cluster_file,
+              bool finds_gaps)
       : model_(model),
         detectors_(whole_shot_detectors(model)),
         engine_(make_engine(model, {.rule = parse_rule(rule),
+                                    .finds_gaps = finds_gaps,
                                     .cluster_file = cluster_file.value_or(Path()),
                                     .check_interrupt = check_interrupt})) {}
 
+  /// The predictions, and all their gaps in a row if the engine finds any.
   auto predict(const ByteRows& detectors, Packing given, Packing wanted) {
     const size_t count = model_.observable_count();
     const size_t width = wanted == Packing::kOneBitAByte ? count : (count + 7) / 8;
-    return to_array<uint8_t>(predictions(BitRows(detectors, given, detectors_), wanted),
-                             {detectors.shape(0), width});
+    std::vector<double> gaps;
+    Bytes observables = predictions(BitRows(detectors, given, detectors_), wanted, gaps);
+    return std::tuple(to_array<uint8_t>(std::move(observables), {detectors.shape(0), width}),
+                      to_array<double>(std::move(gaps)));
   }
 
   auto predict_one(const Events& events) {
     const BitRows row(events.data(), 1, events.size(), Packing::kOneBitAByte, detectors_);
-    return to_array<uint8_t>(predictions(row, Packing::kOneBitAByte));
+    std::vector<double> gaps;
+    return to_array<uint8_t>(predictions(row, Packing::kOneBitAByte, gaps));
   }
 
   nb::list edges(const ByteRows& detectors, Packing given) {
@@ -50,10 +57,11 @@ class ArrayEngine {
   }
 
  private:
-  Bytes predictions(const BitRows& rows, Packing packing) {
+  Bytes predictions(const BitRows& rows, Packing packing, std::vector<double>& gaps) {
     const uint32_t count = model_.observable_count();
     Bytes out;
     decode(rows, false, [&](const Shot& shot) {
+      std::ranges::transform(shot.gaps, std::back_inserter(gaps), to_number);
       const ByteView bits = bits_of(shot.observables).first((count + 7) / 8);
       packing == Packing::kOneBitAByte ? append_bits(bits, count, out)
                                        : void(out.insert(out.end(), bits.begin(), bits.end()));
@@ -93,8 +101,8 @@ class ArrayEngine {
 
 void bind_engine(nb::module_& module) {
   nb::class_<ArrayEngine>(module, "Engine")
-      .def(nb::init<const Model&, std::string_view, const std::optional<Path>&>(), nb::arg(), nb::arg(),
-           nb::arg().none(), WithoutGil())
+      .def(nb::init<const Model&, std::string_view, const std::optional<Path>&, bool>(), nb::arg(), nb::arg(),
+           nb::arg().none(), nb::arg(), WithoutGil())
       .def("predict", &ArrayEngine::predict)
       .def("predict_one", &ArrayEngine::predict_one)
       .def("edges", &ArrayEngine::edges);

@@ -1,0 +1,1 @@
+#include "decode/gap/search_lanes.h"

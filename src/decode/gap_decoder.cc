@@ -1,0 +1,97 @@
+#include "decode/gap_decoder.h"
+
+#include "base/error.h"
+#include "decode/kernel/state.h"
+#include "decode/syndrome_check.h"
+
+namespace seamgrid {
+
+GapDecoder::GapDecoder(std::shared_ptr<const GapGraph> graph)
+    : shared_graph_(std::move(graph)),
+      model_(graph_.kernel_model.model()),
+      has_likely_edges_(has_likely_edges(model_)),
+      whole_(model_.observables(0).size()),
+      predicted_(whole_.size()),
+      scratch_(graph_) {
+  steps_.kernel().observe([this](const HalfPass& pass, const kernel::State& state) { observe(pass, state); });
+}
+
+void GapDecoder::observe(const HalfPass& pass, const kernel::State& state) {
+  finished_passes_++;
+  const size_t part = index_of(pass.part);
+  cells_[part].clear();
+  if (graph_.first_vertex[part] == 0 || state.parts[part].defects.size == 0) return;
+  const size_t first = size_t{state.rounds[0].first_layer} * state.tables->layer_size();
+  cells_[part].assign(state.cells + first, state.cells + state.positions() + kLanes);
+}
+
+bool GapDecoder::predict(RoundsView shots, std::span<uint64_t> observables, std::span<Gap> gaps) {
+  const Round length = graph_.shot_length;
+  return segment_at(model_.windowing(), length, 0).end == length && decode_whole(shots, observables, gaps);
+}
+
+bool GapDecoder::decode_whole(RoundsView shots, std::span<uint64_t> observables, std::span<Gap> gaps) {
+  const Round length = graph_.shot_length;
+  const size_t count = shots.rounds() / length;
+  SG_CHECK(shots.rounds() % length == 0 && gaps.size() == count * model_.observable_count());
+  if (count == 0) return true;
+  const SegmentInput all{{0, shots.rounds(), {length, 0, shots.rounds()}}, shots};
+  corrections_.carried.emplace();
+  corrections_.rounds.clear();
+  finished_passes_ = 0;
+  bool is_explained = false;
+  steps_.decode(graph_.kernel_model, graph_.rule, {&all, 1}, corrections_,
+                [&](size_t /*segment*/, bool is_corrected) { is_explained = is_corrected; });
+  if (!is_explained || finished_passes_ != graph_.kernel_model.half_passes(graph_.rule).size()) return false;
+
+  std::ranges::fill(observables, 0);
+  const auto find_gaps = SG_FOR_INSTRUCTION_SET(graph_.kernel_model.instructions(), find_gaps);
+  for (size_t shot = 0; shot < count; shot++) {
+    gap::Decoded decoded{.result = RoundsView(corrections_.rounds).slice(shot * length, length)};
+    flip_observables(model_, length, 0, decoded.result,
+                     observables.subspan(shot * whole_.size(), whole_.size()));
+    if (has_likely_edges_) {
+      result_.clear();
+      for (Round r = 0; r < length; r++, result_.end_round()) {
+        std::ranges::set_symmetric_difference(decoded.result[r], model_.kind(r, length).likely_edges,
+                                              std::back_inserter(result_.items));
+      }
+      decoded.result = result_;
+    }
+    for (size_t part = 0; part < kPartCount; part++)
+      decoded.cells[part] = cells_[part].empty() ? nullptr : &cells_[part][shot * graph_.positions];
+    find_gaps(graph_, decoded, scratch_,
+              gaps.subspan(shot * model_.observable_count(), model_.observable_count()));
+  }
+  return true;
+}
+
+void GapDecoder::find(RoundsView defects, std::span<const uint64_t> predicted, std::span<Gap> gaps) {
+  const bool has_gaps = decode_whole(defects, whole_, gaps);
+  for (size_t i = 0; i < gaps.size(); i++) {
+    if (!has_gaps || ((whole_[i / 64] ^ predicted[i / 64]) >> i % 64 & 1) != 0) gaps[i] = 0;
+  }
+}
+
+void GapDecoder::find_for_correction(RoundsView correction, std::span<Gap> gaps) {
+  defects_.clear();
+  for (Round r = 0; r < correction.rounds(); r++) {
+    append_toggled(model_, graph_.shot_length, r, {},
+                   r == 0 ? std::span<const EdgeIndex>() : correction[r - 1], correction[r], defects_);
+  }
+  std::ranges::fill(predicted_, 0);
+  flip_observables(model_, graph_.shot_length, 0, correction, predicted_);
+  find(defects_, predicted_, gaps);
+}
+
+const std::vector<Gap>& GapDecoder::of_quiet_shot() {
+  if (quiet_gaps_.empty()) {
+    quiet_gaps_.resize(model_.observable_count());
+    defects_.clear();
+    defects_.starts.resize(graph_.shot_length + 1);
+    decode_whole(defects_, whole_, quiet_gaps_);
+  }
+  return quiet_gaps_;
+}
+
+}  // namespace seamgrid
