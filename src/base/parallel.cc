@@ -1,6 +1,7 @@
 #include "base/parallel.h"
 
 #include <sched.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -8,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/cgroup.h"
 #include "base/error.h"
 
 namespace seamgrid {
@@ -15,7 +17,12 @@ namespace seamgrid {
 size_t usable_cores() {
   cpu_set_t cores;
   if (sched_getaffinity(0, sizeof cores, &cores) != 0) throw_errno("can't count the cores");
-  return CPU_COUNT(&cores);
+  return std::min<size_t>(CPU_COUNT(&cores), own_cgroup_limits().cores.value_or(SIZE_MAX));
+}
+
+uint64_t usable_memory() {
+  return std::min(static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE),
+                  own_cgroup_limits().memory_bytes.value_or(UINT64_MAX));
 }
 
 void parallel_for(size_t count, size_t threads, const std::function<void(size_t)>& task) {

@@ -5,7 +5,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
@@ -160,8 +159,7 @@ std::vector<std::shared_ptr<const Device>> ModelCache::load_all(
   std::vector<std::shared_ptr<const Device>> devices(sources.size());
   std::mutex progress_mutex;
   size_t done = 0;
-  const uint64_t memory = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-  const size_t threads = std::clamp<size_t>(memory / kBytesPerBuild, 1, usable_cores());
+  const size_t threads = std::clamp<size_t>(usable_memory() / kBytesPerBuild, 1, usable_cores());
   parallel_for(largest_first.size(), threads, [&](size_t group) {
     for (const size_t i : *largest_first[group]) devices[i] = load(sources[i]);
     const std::lock_guard lock(progress_mutex);
