@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "decode/kernel/state.h"
+#include "grid/scratch.h"
 #include "grid/settle_alone/finishers.h"
 #include "grid/settle_alone/settle_tree.h"
 
@@ -17,7 +19,8 @@ class Simulator final : public Outbox {
       : window_(window), random_(random), longest_delay_(uint64_t{1} << random() % 8) {
     for (BoxIndex box = 0; box < window.shape.units(); box++) {
       const RoundRange rounds = input_rounds(window.model->model(), window, box);
-      units_.push_back({start_part(window, box, defects.slice(rounds.begin, rounds.size()))});
+      const auto state = borrow_scratch<kernel::State>();
+      units_.push_back({state, start_part(window, box, defects.slice(rounds.begin, rounds.size()), *state)});
       wake(box);
     }
   }
@@ -49,6 +52,7 @@ class Simulator final : public Outbox {
 
  private:
   struct Unit {
+    std::shared_ptr<kernel::State> state;
     std::unique_ptr<WindowPart> part;
     bool will_move = false;
     std::map<BoxIndex, uint64_t> latest_from;

@@ -82,7 +82,7 @@ bool fits_grid(const KernelModel& model, const Slab& window);
 RoundRange input_rounds(const Model& model, const Split& split, BoxIndex box);
 
 /// `defects` has the rounds `input_rounds`, whole, valid for the model and with its likely edges assumed. The
-/// part copies what it needs.
-std::unique_ptr<WindowPart> start_part(const GridWindow& window, BoxIndex box, RoundsView defects);
+/// part copies what it needs. It has `state` to itself for as long as it lives.
+std::unique_ptr<WindowPart> start_part(const GridWindow& window, BoxIndex box, RoundsView defects, kernel::State& state);
 
 }  // namespace seamgrid

@@ -99,7 +99,7 @@ struct Memory {
 /// One slice's letters, and the order of its steps.
 class ChainPart final : public WindowPart, private HalfPassRunner {
  public:
-  ChainPart(const GridWindow& window, BoxIndex box, RoundsView defects)
+  ChainPart(const GridWindow& window, BoxIndex box, RoundsView defects, kernel::State& state)
       : place_(window.model->model(), window, box),
         all_passes_(window.model->half_passes(window.rule)),
         passes_(place_.chains == 1 ? all_passes_ : all_passes_.subspan(place_.chain, 1)),
@@ -115,7 +115,7 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
       return place_.has_cut(side) ? std::optional(cut_round(side)) : std::nullopt;
     };
     const Slab& slab = window.slab;
-    slice_.load(*window.model,
+    slice_.load(state, *window.model,
                 {slab.shot_length, slab.begin + place_.input.begin, slab.begin + place_.input.end}, defects,
                 {cut(kEarlier), cut(kLater)});
   }
@@ -368,8 +368,8 @@ RoundRange chain_input_rounds(const Model& model, const Split& split, BoxIndex b
   return chain::Place(model, split, box).input;
 }
 
-std::unique_ptr<WindowPart> start_chain(const GridWindow& window, BoxIndex box, RoundsView defects) {
-  return std::make_unique<chain::ChainPart>(window, box, defects);
+std::unique_ptr<WindowPart> start_chain(const GridWindow& window, BoxIndex box, RoundsView defects, kernel::State& state) {
+  return std::make_unique<chain::ChainPart>(window, box, defects, state);
 }
 
 }  // namespace seamgrid

@@ -5,8 +5,11 @@
 // Two slices share the round between them, their *cut*. Every awake vertex of a cut is an owner in both, so a
 // cluster that reaches a cut can be *named* there by any of those vertices, and no name has to be agreed.
 
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <span>
+#include <utility>
 
 #include "decode/kernel/buffer.h"
 
@@ -30,10 +33,16 @@ struct Link {
   uint32_t defects;
 };
 
-/// What the neighbours know of a cluster.
+/// What the neighbours know of a cluster, by side.
 struct Border {
-  std::array<Name, 2> names;  ///< By side.
-  uint32_t known;             ///< Its defects, as a neighbour with a name for it counts them.
+  std::array<Name, 2> names;
+  std::array<uint32_t, 2> told;  ///< Its defects, as that neighbour counts them. Invariant: 0 without a name.
+
+  bool has_name() const { return std::bit_cast<uint64_t>(names) != 0; }
+  bool spans() const { return std::min(names[kEarlier], names[kLater]) != kNoName; }
+  void tell_all(uint32_t defects) {
+    for (const Side side : kSides) told[side] = names[side] != kNoName ? defects : 0;
+  }
 };
 
 /// A list that grows without clearing its memory, and that loops may fill without branches.
@@ -51,28 +60,113 @@ struct List {
   std::span<T> all() const { return {items.data(), size}; }
 };
 
-/// Works out what some links mean to each neighbour.
+/// The root of an owner's set. It halves the path.
+inline uint32_t find_root(uint32_t* parents, uint32_t owner) {
+  for (owner = parents[owner]; parents[owner] != owner;) [[unlikely]]
+    owner = parents[owner] = parents[parents[owner]];
+  return owner;
+}
+
+/// Disjoint sets of owners, as columns. The least owner of a set is its root, so the boundary always is one.
+struct Sets {
+  uint32_t* parents;
+  uint32_t* defects;  ///< By root.
+  Border* borders;    ///< By root.
+
+  uint32_t find(uint32_t owner) const { return find_root(parents, owner); }
+};
+
+/// What some joins mean to each neighbour.
+struct News {
+  std::array<List<Link>, 2> links;  ///< Between names on that side. They close no cycle.
+  List<uint32_t> changed;           ///< The roots of the sets with a name that changed, perhaps repeated.
+};
+
+/// Joins sets, and writes the news of that in the same pass. Only a set with a name costs more than the join.
 class NewsWriter {
  public:
-  /// `borders` and `defects` are by owner, and say how things stood before the links.
-  void write(std::span<const Border> borders, const uint32_t* defects, std::span<const Link> own,
-             std::span<const Link> heard = {});
+  /// It replaces `news`. At most `calls` calls of `join` and `gain` may follow, and then `finish`.
+  NewsWriter(Sets sets, News& news, size_t calls)
+      : sets_(sets),
+        news_(news),
+        next_{news.links[kEarlier].items.room(2 * calls), news.links[kLater].items.room(2 * calls)},
+        changed_(news.changed.items.room(calls)) {}
 
-  /// Between names on that side. They close no cycle.
-  std::span<const Link> news(Side side) const { return news_[side].all(); }
-  /// Whether the links leave a cluster of theirs with names on both sides, and without the boundary.
-  bool spans() const { return spans_; }
+  /// Returns the root that was absorbed, or 0 if they were one set.
+  [[gnu::always_inline]] uint32_t join(uint32_t one, uint32_t other) {
+    const uint32_t a = sets_.find(one);
+    const uint32_t b = sets_.find(other);
+    const uint32_t root = std::min(a, b);
+    const uint32_t absorbed = a ^ b ^ root;
+    const uint32_t moved = std::exchange(sets_.defects[absorbed], 0);
+    sets_.defects[root] += moved;
+    sets_.parents[absorbed] = root;
+    // Fills come in the order of their rounds, so this is seldom mispredicted.
+    if ((sets_.borders[a].has_name() || sets_.borders[b].has_name()) && a != b) join_borders(root, absorbed);
+    return a != b ? absorbed : 0;
+  }
+
+  /// With no defects, it notes that the caller has added some.
+  void gain(uint32_t owner, uint32_t defects) {
+    const uint32_t root = *changed_ = sets_.find(owner);
+    sets_.defects[root] += defects;
+    changed_ += sets_.borders[root].has_name() ? 1 : 0;
+  }
+
+  /// Tells the defects that the sets have gained.
+  void finish();
 
  private:
-  struct Set {
-    uint32_t parent;
-    std::array<Name, 2> names;
-    std::array<uint32_t, 2> untold;  ///< The defects that each neighbour hasn't heard of.
-  };
+  [[gnu::always_inline]] void join_borders(uint32_t root, uint32_t absorbed) {
+    Border& kept = sets_.borders[root];
+    const Border other = sets_.borders[absorbed];
+#pragma GCC unroll 2
+    for (const Side side : kSides) {
+      const Name name = kept.names[side];
+      *next_[side] = {name, other.names[side], 0};
+      next_[side] += std::min(name, other.names[side]) != kNoName ? 1 : 0;
+      kept.names[side] = std::max(name, other.names[side]);
+      kept.told[side] += other.told[side];
+    }
+    *changed_++ = root;
+  }
 
-  kernel::Buffer<Set> sets_;  ///< By owner. Only those of the links are valid.
-  std::array<List<Link>, 2> news_;
-  bool spans_ = false;
+  const Sets sets_;
+  News& news_;
+  std::array<Link*, 2> next_;
+  uint32_t* changed_;
+};
+
+inline void NewsWriter::finish() {
+  news_.changed.size = changed_ - news_.changed.items.data();
+  for (uint32_t& root : news_.changed.all()) {
+    root = sets_.find(root);
+    Border& border = sets_.borders[root];
+#pragma GCC unroll 2
+    for (const Side side : kSides) {
+      const Name name = border.names[side];
+      const uint32_t untold = name != kNoName ? sets_.defects[root] - border.told[side] : 0;
+      *next_[side] = {name, name, untold};
+      next_[side] += std::min(root, untold) != 0 ? 1 : 0;
+      border.told[side] += untold;
+    }
+  }
+  for (const Side side : kSides) news_.links[side].size = next_[side] - news_.links[side].items.data();
+}
+
+/// Works out what one neighbour's links mean to the other, on copies of the few sets that they touch.
+class Relay {
+ public:
+  /// There are `owners` in `sets`, which stay as they are. The news lasts until the next call.
+  std::span<const Link> pass_on(Sets sets, size_t owners, std::span<const Link> heard,
+                                std::span<const Link> own, Side to);
+
+ private:
+  kernel::Column parents_;
+  kernel::Column defects_;
+  kernel::Buffer<Border> borders_;
+  List<Link> links_;  ///< Between roots.
+  News news_;
 };
 
 }  // namespace seamgrid::chain

@@ -2,6 +2,8 @@
 
 #include "grid/chain/slice.h"
 
+#include <numeric>
+
 namespace seamgrid::chain {
 
 namespace {
@@ -15,18 +17,19 @@ std::span<const uint32_t> within(const kernel::RowList& rows, uint32_t begin, ui
 }  // namespace
 
 uint32_t Slice::round_start(uint32_t round) const {
-  const kernel::BatchRound& last = state_.rounds[state_.round_count - 1];
+  const kernel::BatchRound& last = state_->rounds[state_->round_count - 1];
   const uint32_t layer =
-      round < state_.round_count ? state_.rounds[round].first_layer : last.first_layer + last.tables->layers;
-  return layer * state_.tables->layer_size();
+      round < state_->round_count ? state_->rounds[round].first_layer : last.first_layer + last.tables->layers;
+  return layer * state_->tables->layer_size();
 }
 
-void Slice::load(const KernelModel& model, const Slab& slab, RoundsView defects,
+void Slice::load(kernel::State& state, const KernelModel& model, const Slab& slab, RoundsView defects,
                  std::array<std::optional<uint32_t>, 2> cuts) {
-  kernel::start_batch(state_, model.kernel_tables());
-  SG_CHECK(kernel::add_window(state_, slab, defects));
-  kernel::end_batch(state_);
-  own_edges_ = own_rows_ = inner_rows_ = deep_rows_ = {0, static_cast<uint32_t>(state_.positions())};
+  state_ = &state;
+  kernel::start_batch(*state_, model.kernel_tables());
+  SG_CHECK(kernel::add_window(*state_, slab, defects));
+  kernel::end_batch(*state_);
+  own_edges_ = own_rows_ = inner_rows_ = deep_rows_ = {0, static_cast<uint32_t>(state_->positions())};
   cuts_ = {};
   if (const std::optional<uint32_t> round = cuts[kEarlier]) {
     cuts_[kEarlier] = {round_start(*round), round_start(*round + 1)};
@@ -43,26 +46,26 @@ void Slice::load(const KernelModel& model, const Slab& slab, RoundsView defects,
 }
 
 size_t Slice::pair(const HalfPass& pass) {
-  kernel::start_half_pass(state_, pass);
-  state_.steps->choose(state_);
-  state_.steps->couple(state_);
-  kernel::RowList& left = *state_.unpaired;
+  kernel::start_half_pass(*state_, pass);
+  state_->steps->choose(*state_);
+  state_->steps->couple(*state_);
+  kernel::RowList& left = *state_->unpaired;
   for (const uint32_t position : std::span(left.position.data(), left.size))
-    state_.cells[position] = kernel::kEmpty;
+    state_->cells[position] = kernel::kEmpty;
   keep_own(left);
-  keep_own(state_.hubs);
-  return state_.part->defects.size;
+  keep_own(state_->hubs);
+  return state_->part->defects.size;
 }
 
 void Slice::write_leftovers(Side cut, uint32_t begin, uint32_t end, Bytes& letter) const {
-  for (const uint32_t position : within(*state_.unpaired, round_start(begin), round_start(end)))
+  for (const uint32_t position : within(*state_->unpaired, round_start(begin), round_start(end)))
     put(letter, position - cuts_[cut].begin);
 }
 
 void Slice::hear_leftovers(Side cut, MessageReader letter) {
   const std::span<const uint32_t> places = letter.view_rest<uint32_t>();
-  const kernel::RowList& defects = state_.part->defects;
-  kernel::RowList& left = *state_.unpaired;
+  const kernel::RowList& defects = state_->part->defects;
+  kernel::RowList& left = *state_->unpaired;
   left.reserve(left.size + places.size());
   size_t defect =
       cut == kEarlier ? 0 : within(defects, 0, own_rows_.end).size();  // Both list them in one order.
@@ -76,23 +79,23 @@ void Slice::hear_leftovers(Side cut, MessageReader letter) {
 }
 
 void Slice::pair_again() {
-  kernel::mark_unpaired(state_);
-  state_.steps->choose(state_);
-  state_.steps->couple(state_);
-  kernel::RowList& left = *state_.unpaired;
+  kernel::mark_unpaired(*state_);
+  state_->steps->choose(*state_);
+  state_->steps->couple(*state_);
+  kernel::RowList& left = *state_->unpaired;
   while (left.size != 0 && !own_rows_.contains(left.position[left.size - 1])) left.size--;
-  uint32_t* const toggles = state_.part->toggles.data();
+  uint32_t* const toggles = state_->part->toggles.data();
   const Range own = own_edges_;
   size_t kept = 0;
-  for (const uint32_t name : std::span(toggles, state_.part->toggle_count)) {
+  for (const uint32_t name : std::span(toggles, state_->part->toggle_count)) {
     toggles[kept] = name;
     kept += own.contains(name / 16) ? 1 : 0;
   }
-  state_.part->toggle_count = kept;
+  state_->part->toggle_count = kept;
 
-  singles_ = state_.unpaired->size + state_.hubs.size;
-  kernel::start_growth(state_);
-  state_.fills.reserve(singles_);
+  singles_ = state_->unpaired->size + state_->hubs.size;
+  kernel::start_growth(*state_);
+  state_->fills.reserve(singles_);
   name_singles();
   is_peeling_ = waits_ = false;
   spanning_.clear();
@@ -110,20 +113,21 @@ void Slice::keep_own(kernel::RowList& rows) const {
 
 void Slice::name_singles() {
   Border* const borders = borders_.room(singles_ + 1);
-  std::fill_n(borders, singles_ + 1, Border{{kNoName, kNoName}, 1});
+  std::fill_n(borders, singles_ + 1, Border{});
   borders[0].names = {kBoundaryName, kBoundaryName};
   cut_owners_.clear();
   for (uint32_t owner = 1; owner <= singles_; owner++) {
-    const uint32_t position = state_.awake.position[owner];
+    const uint32_t position = state_->awake.position[owner];
     if (inner_rows_.contains(position)) continue;
     const Side side = position < inner_rows_.begin ? kEarlier : kLater;
     borders[owner].names[side] = position - cuts_[side].begin + 1;
+    borders[owner].told[side] = 1;
     cut_owners_.push_back({owner, side, borders[owner].names[side]});
   }
 }
 
 uint32_t Slice::add_fill(uint32_t name, uint32_t other_name, uint32_t owner, uint32_t other_owner) {
-  kernel::Fills& fills = state_.fills;
+  kernel::Fills& fills = state_->fills;
   const uint32_t fill = fills.size++;
   fills.reserve(fills.size);
   fills.lesser_name[fill] = std::min(name, other_name);
@@ -134,66 +138,50 @@ uint32_t Slice::add_fill(uint32_t name, uint32_t other_name, uint32_t owner, uin
 }
 
 void Slice::grow() {
-  kernel::start_stride(state_);
-  first_waking_ = state_.owners.size;
+  kernel::start_stride(*state_);
+  first_waking_ = state_->owners.size;
   wakings_.clear();
-  entered_ = links_.size = 0;
-  linked_fills_ = state_.fills.size;
+  entered_ = merges_.size = absorbed_.size = late_.size = displaced_.size = news_.changed.size = 0;
   later_claims_.clear();
   for (const Side side : kSides) {
     woken_[side].clear();
-    heard_[side].size = 0;
+    heard_[side].size = news_.links[side].size = 0;
   }
-  if (state_.growing.size != 0) {
-    const size_t rows = state_.awake.size;
-    state_.steps->grow(state_);
-    divert_claims();
-    kernel::wake_claimed(state_);
-    enter_wakings();
-    state_.steps->find_fills(state_);
-    drop_later_fills();
-    list_wakings();
-    if (state_.awake.size != rows) last_change_ = std::max(last_change_, state_.tick);
-
-    // The neighbours count the sleepers that a cluster with a name has gained.
-    Link* next = links_.extend(state_.sleepers.size);
-    for (const uint32_t label : std::span(state_.sleepers.owner.data(), state_.sleepers.size)) {
-      const uint32_t root = state_.owners.root[label / 16];
-      *next = {root, root, 0};
-      next += (borders_[root].names[kEarlier] | borders_[root].names[kLater]) != kNoName ? 1 : 0;
-    }
-    links_.size = next - links_.items.data();
-    list_links();
-  }
-  start_exchange();
-}
-
-void Slice::start_exchange() {
-  written_fills_ = linked_fills_ = state_.fills.size;
-  writer_.write(borders(), state_.owners.defects.data(), links_.all());
-  relays_ = writer_.spans() || !spanning_.empty();
+  if (state_->growing.size == 0) return;
+  const size_t rows = state_->awake.size;
+  state_->steps->grow(*state_);
+  divert_claims();
+  kernel::wake_claimed(*state_);
+  enter_wakings();
+  state_->steps->find_fills(*state_);
+  drop_later_fills();
+  list_wakings();
+  if (state_->awake.size != rows) last_change_ = std::max(last_change_, state_->tick);
+  merge_own();
 }
 
 void Slice::write(Side to, Bytes& letter) {
   const std::span<const Link> heard = heard_[opposite(to)].all();
-  const bool passes_on = relays_ && (!heard.empty() || state_.fills.size != written_fills_);
-  if (passes_on) {
-    list_links();
-    relay_writer_.write(borders(), state_.owners.defects.data(), links_.all(), heard);
-  }
-  const std::span<const Link> news = (passes_on ? relay_writer_ : writer_).news(to);
-  if (woken_[to].empty() && news.empty()) return;
+  const std::span<const Link> relayed = relays() && !heard.empty()
+                                            ? relay_.pass_on(sets(), state_->owners.size, heard, late_.all(), to)
+                                            : std::span<const Link>();
+  if (woken_[to].empty() && news_.links[to].size == 0 && relayed.empty()) return;
   put(letter, static_cast<uint32_t>(woken_[to].size()));
   put_all<Woken>(letter, woken_[to]);
-  put_all(letter, news);
+  put_all<Link>(letter, news_.links[to].all());
+  put_all(letter, relayed);
 }
 
 void Slice::hear(Side from, MessageReader letter) {
   if (letter.at_end()) return;
+  const kernel::Fills& fills = state_->fills;
+  const size_t earlier_fills = fills.size;
   hear_wakings(from, letter.view<Woken>(letter.get<uint32_t>()));
+  for (size_t fill = earlier_fills; fill < fills.size; fill++)
+    late_.push({fills.owner[fill], fills.other_owner[fill], 0});
   const auto node = [&](Name name) {
     const uint32_t owner = owner_named(from, name);
-    return is_peeling_ ? owner : state_.owners.root[owner];
+    return is_peeling_ ? owner : state_->owners.root[owner];
   };
   const std::span<const Link> links = letter.view_rest<Link>();
   std::ranges::transform(links, heard_[from].extend(links.size()), [&](const Link& link) {
@@ -204,56 +192,70 @@ void Slice::hear(Side from, MessageReader letter) {
 
 void Slice::end_stride() {
   enter_wakings();
-  list_links();
-  const bool has_changed = links_.size + heard_[kEarlier].size + heard_[kLater].size + wakings_.size() != 0;
+  const bool has_changed =
+      merges_.size + news_.changed.size + heard_[kEarlier].size + heard_[kLater].size + wakings_.size() != 0;
   if (has_changed) {
     for (const Waking& waking : wakings_)
-      state_.cells[waking.position] =
+      state_->cells[waking.position] =
           waking.reach - (waking.is_claimed ? std::min(waking.reach, kWakingLoss) : 0);
-    merge_in_order();
-    note_borders();
-    last_change_ = std::max(last_change_, state_.tick);
+    merge_heard();
+    last_change_ = std::max(last_change_, state_->tick);
   }
-  const uint32_t next_tick = state_.tick + state_.weighting->pass.strides().later;
-  if (has_changed || waits_ || (next_tick <= kLastWaitingTick && state_.growing.size != 0))
-    waits_ = state_.steps->relabel(state_, next_tick);
+  const uint32_t next_tick = state_->tick + state_->weighting->pass.strides().later;
+  if (has_changed || waits_ || (next_tick <= kLastWaitingTick && state_->growing.size != 0))
+    waits_ = state_->steps->relabel(*state_, next_tick);
 }
 
 // Peeling has one more exchange, about this slice's own trees. A neighbour's links then stand for the forest
 // on its side: they are branches with no edge.
 
+void Slice::count_parities() {
+  uint32_t* const parities = state_->owners.defects.data();
+  std::fill_n(std::fill_n(parities + 1, singles_, 1), state_->owners.size - 1 - singles_, 0);
+}
+
 void Slice::start_peeling() {
   is_peeling_ = true;
-  const size_t owners = state_.owners.size;
-  uint32_t* const parities = state_.owners.defects.data();
-  std::fill_n(std::fill_n(parities + 1, singles_, 1), owners - 1 - singles_, 0);
-  std::fill_n(borders_.data() + 1, owners - 1, Border{});
+  // The other clusters lie wholly within this slice.
+  const kernel::Fills& fills = state_->fills;
+  const uint32_t* const roots = state_->owners.root.data();
+  const Sets trees = sets();
+  uint32_t* const branches = scratch_.room(fills.size);
+  size_t size = 0;
+  for (size_t fill = 0, end = fills.size; fill < end; fill++) {
+    branches[size] = fill;
+    size += int{fills.is_branch[fill] != 0} & int{trees.borders[roots[fills.owner[fill]]].has_name()};
+  }
+
+  const size_t owners = state_->owners.size;
+  std::iota(trees.parents, trees.parents + owners, 0);
+  count_parities();
+  std::fill_n(trees.borders + 1, owners - 1, Border{});
   for (const auto [owner, side, name] : cut_owners_) {
-    borders_[owner].names[side] = name;
-    borders_[owner].known = parities[owner];
+    trees.borders[owner].names[side] = name;
+    trees.borders[owner].told[side] = trees.defects[owner];
   }
-  const kernel::Fills& fills = state_.fills;
-  Link* next = links_.items.room(fills.size);
-  for (size_t fill = 0; fill < fills.size; fill++) {
-    *next = {fills.owner[fill], fills.other_owner[fill], 0};
-    next += fills.is_branch[fill] != 0 ? 1 : 0;
-  }
-  links_.size = next - links_.items.data();
+  NewsWriter writer(trees, news_, size);
+  for (const uint32_t fill : std::span(branches, size)) writer.join(fills.owner[fill], fills.other_owner[fill]);
+  writer.finish();
+
   for (const Side side : kSides) {
     woken_[side].clear();
     heard_[side].size = 0;
   }
+  late_.size = 0;
   spanning_.clear();
-  start_exchange();
+  note_spanning();
 }
 
 void Slice::end_peeling() {
   // Name 0 is outside the window, so it has no edge to toggle and no path.
   const auto add_branch = [&](uint32_t a, uint32_t b) {
     const uint32_t fill = add_fill(0, 0, std::max(a, b), std::min(a, b));
-    state_.fills.is_branch[fill] = 1;
+    state_->fills.is_branch[fill] = 1;
   };
-  uint32_t* const parities = state_.owners.defects.data();
+  count_parities();
+  uint32_t* const parities = state_->owners.defects.data();
   for (const Side side : kSides) {
     for (const Link& link : heard_[side].all()) {
       if (link.a != link.b) add_branch(link.a, link.b);
@@ -262,21 +264,21 @@ void Slice::end_peeling() {
   }
   // The kernel takes every owner for a defect, so each even one gets a leaf that cancels it.
   const auto make_odd = [&](uint32_t owner) {
-    if (parities[owner] % 2 == 0) add_branch(owner, state_.owners.size++);
+    if (parities[owner] % 2 == 0) add_branch(owner, state_->owners.size++);
   };
-  const uint32_t owners = state_.owners.size;
+  const uint32_t owners = state_->owners.size;
   for (const CutOwner& cut : cut_owners_) {
     if (cut.owner <= singles_) make_odd(cut.owner);
   }
   for (uint32_t owner = singles_ + 1; owner < owners; owner++) make_odd(owner);
-  state_.steps->peel(state_);
-  state_.steps->trace_paths(state_);
+  state_->steps->peel(*state_);
+  state_->steps->trace_paths(*state_);
 }
 
 void Slice::write_edges(Side cut, uint32_t begin, uint32_t end, Bytes& letter) {
   const Range wanted{round_start(begin), round_start(end)};
   const uint32_t origin = 16 * cuts_[cut].begin;
-  const kernel::PartState& part = *state_.part;
+  const kernel::PartState& part = *state_->part;
   uint32_t* const kept = scratch_.room(part.toggle_count);
   size_t size = 0;
   for (const uint32_t name : std::span(part.toggles.data(), part.toggle_count)) {
@@ -287,7 +289,7 @@ void Slice::write_edges(Side cut, uint32_t begin, uint32_t end, Bytes& letter) {
 }
 
 void Slice::hear_edges(Side cut, Part which, MessageReader letter) {
-  kernel::PartState& part = state_.parts[index_of(which)];
+  kernel::PartState& part = state_->parts[index_of(which)];
   const std::span<const uint32_t> names = letter.view_rest<uint32_t>();
   const uint32_t origin = 16 * cuts_[cut].begin;
   std::ranges::transform(names, part.toggles.room(part.toggle_count + names.size()) + part.toggle_count,

@@ -23,8 +23,8 @@ class Slice {
   static_assert(kPairings == 2);
 
   /// `defects` has the rounds of `slab`, which reaches far enough past each cut for pairing and its backers.
-  /// `cuts` are rounds of the slab, by side.
-  void load(const KernelModel& model, const Slab& slab, RoundsView defects,
+  /// `cuts` are rounds of the slab, by side. The slice has `state` to itself until its edges are taken.
+  void load(kernel::State& state, const KernelModel& model, const Slab& slab, RoundsView defects,
             std::array<std::optional<uint32_t>, 2> cuts);
 
   /// Starts a half-pass with its first pairing, and returns how many defects that took. It is exact from cut
@@ -40,15 +40,15 @@ class Slice {
   void end_stride();
   /// Whether nothing will change here without news from a neighbour.
   bool is_quiet() const {
-    return !has_odd_cluster() || state_.tick > last_change_ + kMaxWeight + state_.stride;
+    return !has_odd_cluster() || state_->tick > last_change_ + kMaxWeight + state_->stride;
   }
-  bool has_odd_cluster() const { return state_.growing.size != 0 || waits_; }
+  bool has_odd_cluster() const { return state_->growing.size != 0 || waits_; }
 
   void start_peeling();
   void end_peeling();
 
   /// Whether a cluster joins both cuts. A letter must then wait for the one from the other side.
-  bool relays() const { return relays_; }
+  bool relays() const { return !spanning_.empty(); }
   /// Appends nothing if there is no news.
   void write(Side to, Bytes& letter);
   void hear(Side from, MessageReader letter);
@@ -59,7 +59,7 @@ class Slice {
   void hear_edges(Side cut, Part part, MessageReader letter);
   /// Rounds `begin` up to `end` of the shot.
   void append_edges(Round begin, Round end, RoundLists& edges) {
-    kernel::append_edges(state_, 0, begin, end, edges);
+    kernel::append_edges(*state_, 0, begin, end, edges);
   }
 
  private:
@@ -74,6 +74,7 @@ class Slice {
   struct Waking {
     uint32_t position;
     uint32_t reach;
+    uint32_t defects;
     uint32_t claim = kNoClaim;  ///< The first fill that woke it, unless the earlier slice has one.
     bool is_claimed = false;    ///< By either slice.
   };
@@ -85,6 +86,12 @@ class Slice {
         claimant;  ///< The writer's number for the cluster that claimed it, or 0 if it woke with its mate.
     Name claimant_name;
   };
+  /// A new fill, with the roots that its ends had when the stride began.
+  struct Merge {
+    uint32_t fill;
+    uint32_t a;
+    uint32_t b;
+  };
   struct CutOwner {
     uint32_t owner;
     Side side;
@@ -95,9 +102,9 @@ class Slice {
   uint32_t round_start(uint32_t round) const;
   void keep_own(kernel::RowList& rows) const;
   void name_singles();
-  void start_exchange();
+  void count_parities();
   uint32_t add_fill(uint32_t name, uint32_t other_name, uint32_t owner, uint32_t other_owner);
-  std::span<const Border> borders() const { return {borders_.data(), state_.owners.size}; }
+  Sets sets() const { return {state_->owners.parent.data(), state_->owners.defects.data(), borders_.data()}; }
 
   // slice_waking.cc
   std::optional<Side> cut_of(uint32_t position) const;
@@ -109,18 +116,20 @@ class Slice {
   void enter_wakings();
   void list_wakings();
   void hear_wakings(Side from, std::span<const Woken> woken);
-  uint32_t owner_at(uint32_t position) const { return state_.labels[position] / 16; }
+  uint32_t owner_at(uint32_t position) const { return state_->labels[position] / 16; }
   uint32_t owner_named(Side side, Name name) const {
     return name == kBoundaryName ? 0 : owner_at(cuts_[side].begin + name - 1);
   }
 
   // slice_merging.cc
   void drop_later_fills();
-  void list_links();
-  void merge_in_order();
-  void note_borders();
+  Merge merge_of(uint32_t fill) const;
+  void merge_own();
+  void note_spanning();
+  void merge_heard();
+  void repair_forest();
 
-  kernel::State state_;
+  kernel::State* state_ = nullptr;
   std::array<Range, 2> cuts_;  ///< Empty at the window's ends.
   Range own_edges_;            ///< Their lower ends.
   Range own_rows_;
@@ -130,7 +139,7 @@ class Slice {
   // The half-pass.
   bool is_peeling_ = false;
   uint32_t singles_ = 0;            ///< Owners 1 up to this are unpaired defects.
-  kernel::Buffer<Border> borders_;  ///< By root, or while peeling by owner.
+  kernel::Buffer<Border> borders_;  ///< By root: of a cluster, or while peeling of a tree.
   std::vector<CutOwner> cut_owners_;
   std::vector<uint32_t> spanning_;  ///< The roots with names on both cuts, but for the boundary.
   bool waits_ = false;
@@ -141,15 +150,17 @@ class Slice {
   std::vector<Waking> wakings_;
   size_t entered_ = 0;                       ///< The kernel has the rows of the wakings before this.
   std::array<std::vector<Woken>, 2> woken_;  ///< To tell.
-  List<Link> links_;                         ///< Own.
-  size_t linked_fills_ = 0;                  ///< `links_` has the new fills before this.
+  List<Merge> merges_;       ///< In edge order, and then those of `late_`.
+  List<uint32_t> absorbed_;  ///< The roots that are no longer, in order.
+  News news_;                ///< Of this slice's own fills.
+  List<Link> late_;          ///< The fills between mates that a letter woke.
   std::array<List<Link>, 2> heard_;
   std::vector<Link> later_claims_;  ///< The later slice's winning claims, which come before all fills.
-  bool relays_ = false;
-  NewsWriter writer_;         ///< Of the own links alone, as they were when the exchange began.
-  size_t written_fills_ = 0;  ///< The fills by then.
-  NewsWriter relay_writer_;
+  /// Members of the clusters in which a neighbour's edge comes before one of `merges_`, and may displace it.
+  List<uint32_t> displaced_;
+  Relay relay_;
 
+  std::vector<uint8_t> is_displaced_;  ///< By root. Invariant: all 0 outside `repair_forest`.
   List<std::array<uint32_t, 2>> scratch_pairs_;
   kernel::Column scratch_;
 };

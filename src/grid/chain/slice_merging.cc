@@ -1,4 +1,6 @@
-// A stride's merges: this slice's fills, among its neighbours' links.
+// A stride's merges. Clusters need no order, so a slice joins its own fills before it hears its neighbours.
+// The forest does: the winning claims, the earlier slices' edges, this one's, and the later slices'. It is
+// built again only in the clusters where that makes a difference.
 
 #include "grid/chain/slice.h"
 
@@ -6,7 +8,7 @@ namespace seamgrid::chain {
 
 /// The rows of the later cut meet each other, and the boundary, by the later slice's edges.
 void Slice::drop_later_fills() {
-  kernel::Fills& fills = state_.fills;
+  kernel::Fills& fills = state_->fills;
   const uint32_t end = 16 * own_edges_.end;
   for (size_t fill = fills.size; fill-- != fills.joined;) {
     if (fills.lesser_name[fill] < end) continue;
@@ -17,84 +19,145 @@ void Slice::drop_later_fills() {
   }
 }
 
-void Slice::list_links() {
-  const kernel::Fills& fills = state_.fills;
-  const uint32_t* const roots = state_.owners.root.data();
-  Link* next = links_.extend(fills.size - linked_fills_);
-  for (size_t fill = linked_fills_; fill < fills.size; fill++)
-    *next++ = {roots[fills.owner[fill]], roots[fills.other_owner[fill]], 0};
-  links_.size += fills.size - std::exchange(linked_fills_, fills.size);
+Slice::Merge Slice::merge_of(uint32_t fill) const {
+  const uint32_t* const roots = state_->owners.root.data();
+  return {fill, roots[state_->fills.owner[fill]], roots[state_->fills.other_owner[fill]]};
 }
 
-/// The rule's order is the winning claims, the earlier slices' edges, this one's, and the later slices'.
-void Slice::merge_in_order() {
-  kernel::Fills& fills = state_.fills;
-  const size_t new_fills = fills.size - fills.joined;
-  const uint32_t* const roots = state_.owners.root.data();
-  uint32_t* const parents = state_.owners.parent.data();
-  uint32_t* const defects = state_.owners.defects.data();
-  Border* const borders = borders_.data();
-  uint32_t* const absorbed = scratch_.room(state_.owners.size);
-  size_t merges = 0;
-  const auto find = [&](uint32_t owner) {
-    for (owner = parents[owner]; parents[owner] != owner;) owner = parents[owner] = parents[parents[owner]];
-    return owner;
-  };
-  const auto join = [&](const Link& link) {
-    const uint32_t a = find(link.a);
-    const uint32_t b = find(link.b);
-    const uint32_t root = std::min(a, b);
-    const uint32_t other = absorbed[merges] = a ^ b ^ root;
-    const uint32_t moved = std::exchange(defects[other], 0);
-    defects[root] += moved + link.defects;
-    parents[other] = root;
-    for (const Side side : kSides)
-      borders[root].names[side] = std::max(borders[a].names[side], borders[b].names[side]);
-    merges += a != b ? 1 : 0;
-    return a != b;
-  };
-  const auto join_fill = [&](size_t fill) {
-    fills.is_branch[fill] |= join({roots[fills.owner[fill]], roots[fills.other_owner[fill]], 0}) ? 1 : 0;
-  };
-
-  std::fill_n(&fills.is_branch[fills.joined], new_fills, 0);
-  for (const Waking& waking : wakings_) {
-    if (waking.claim != kNoClaim) join_fill(waking.claim);
+void Slice::merge_own() {
+  kernel::Fills& fills = state_->fills;
+  const size_t size = merges_.size = fills.size - fills.joined;
+  Merge* const merges = merges_.items.room(size);
+  if (size != 0) {
+    const uint32_t* const order = state_->steps->sort_fills(*state_);
+    for (size_t i = 0; i < size; i++) merges[i] = merge_of(fills.joined + order[i]);
   }
-  std::ranges::for_each(later_claims_, join);
-  std::ranges::for_each(heard_[kEarlier].all(), join);
-  if (new_fills != 0) {
-    for (const uint32_t place : std::span(state_.steps->sort_fills(state_), new_fills))
-      join_fill(fills.joined + place);
-  }
-  std::ranges::for_each(heard_[kLater].all(), join);
   fills.joined = fills.size;
 
-  while (merges-- != 0) {
-    const uint32_t owner = absorbed[merges];
-    parents[owner] = parents[parents[owner]];
-    defects[owner] = defects[parents[owner]];
+  NewsWriter writer(sets(), news_, size + wakings_.size() + state_->sleepers.size);
+  uint32_t* absorbed = absorbed_.items.room(size);
+  const auto join = [&](const Merge& merge) __attribute__((always_inline)) {
+    const uint32_t root = *absorbed = writer.join(merge.a, merge.b);
+    absorbed += root != 0 ? 1 : 0;
+    return root;
+  };
+  for (const Waking& waking : wakings_) {
+    if (waking.claim != kNoClaim) join(merge_of(waking.claim));
+  }
+  uint32_t* const is_branch = fills.is_branch.data();
+  for (const Merge& merge : std::span(merges, size)) is_branch[merge.fill] = join(merge);
+  absorbed_.size = absorbed - absorbed_.items.data();
+
+  const uint32_t* const roots = state_->owners.root.data();
+  for (const uint32_t label : std::span(state_->sleepers.owner.data(), state_->sleepers.size))
+    writer.gain(roots[label / 16], 0);
+  writer.finish();
+  note_spanning();
+}
+
+/// Only this slice's own edges can make a set span it.
+void Slice::note_spanning() {
+  const Sets all = sets();
+  const auto add = [&](uint32_t root, size_t size) {
+    const auto end = spanning_.begin() + static_cast<ptrdiff_t>(size);
+    return root != 0 && std::find(spanning_.begin(), end, root) == end;
+  };
+  size_t kept = 0;
+  for (const uint32_t old : spanning_) {
+    const uint32_t root = all.find(old);
+    if (add(root, kept)) spanning_[kept++] = root;
+  }
+  spanning_.resize(kept);
+  for (const uint32_t root : news_.changed.all()) {
+    if (all.borders[root].spans() && add(root, spanning_.size())) spanning_.push_back(root);
   }
 }
 
-/// The neighbours now know all that this slice does of the clusters that they have names for.
-void Slice::note_borders() {
-  const uint32_t* const parents = state_.owners.parent.data();
-  const uint32_t* const defects = state_.owners.defects.data();
-  Border* const borders = borders_.data();
-  for (const List<Link>* links : {&links_, &heard_[kEarlier], &heard_[kLater]}) {
-    for (const Link& link : links->all()) {
-      const uint32_t root = parents[link.a];
-      borders[root].known = defects[root];
-      if ((root != 0) & (std::min(borders[root].names[kEarlier], borders[root].names[kLater]) != kNoName))
-        spanning_.push_back(root);
-    }
+void Slice::merge_heard() {
+  kernel::Fills& fills = state_->fills;
+  const Sets all = sets();
+  const size_t most = late_.size + later_claims_.size() + heard_[kEarlier].size + heard_[kLater].size;
+  uint32_t* absorbed = absorbed_.extend(most);
+  // Both neighbours now know all that this slice does of the clusters that they have names for.
+  const auto join = [&](const Link& link) __attribute__((always_inline)) {
+    const uint32_t a = all.find(link.a);
+    const uint32_t b = all.find(link.b);
+    const uint32_t root = std::min(a, b);
+    const uint32_t other = *absorbed = a ^ b ^ root;
+    const uint32_t moved = std::exchange(all.defects[other], 0);
+    all.defects[root] += moved + link.defects;
+    all.parents[other] = root;
+    Border& border = all.borders[root];
+#pragma GCC unroll 2
+    for (const Side side : kSides) border.names[side] = std::max(border.names[side], all.borders[other].names[side]);
+    border.tell_all(all.defects[root]);
+    absorbed += a != b ? 1 : 0;
+    return a != b;
+  };
+
+  for (const Link& link : late_.all()) {
+    merges_.push({static_cast<uint32_t>(fills.joined), link.a, link.b});
+    fills.is_branch[fills.joined++] = join(link) ? 1 : 0;
   }
-  if (spanning_.empty()) return;
-  for (uint32_t& root : spanning_) root = parents[root];
-  std::erase(spanning_, 0);
-  std::ranges::sort(spanning_);
-  spanning_.erase(std::unique(spanning_.begin(), spanning_.end()), spanning_.end());
+  uint32_t* displaced = displaced_.extend(most);
+  for (const Link& link : later_claims_) {
+    join(link);
+    *displaced++ = link.a;
+  }
+  for (const Link& link : heard_[kEarlier].all()) {
+    *displaced = link.a;
+    displaced += int{!join(link)} & int{link.a != link.b};
+  }
+  displaced_.size = displaced - displaced_.items.data();
+  for (const Link& link : heard_[kLater].all()) join(link);
+
+  while (absorbed != absorbed_.items.data()) {
+    const uint32_t owner = *--absorbed;
+    all.parents[owner] = all.parents[all.parents[owner]];
+    all.defects[owner] = all.defects[all.parents[owner]];
+  }
+  if (displaced_.size != 0) repair_forest();
+  for (const Waking& waking : wakings_) {
+    if (waking.claim != kNoClaim) fills.is_branch[waking.claim] = 1;
+  }
+}
+
+void Slice::repair_forest() {
+  const uint32_t* const clusters = state_->owners.parent.data();
+  if (is_displaced_.size() < state_->owners.size) is_displaced_.resize(2 * state_->owners.size);
+  uint8_t* const is_displaced = is_displaced_.data();
+  for (const uint32_t member : displaced_.all()) is_displaced[clusters[member]] = 1;
+  Merge* end = merges_.items.data();
+  for (const Merge merge : merges_.all()) {
+    *end = merge;
+    end += is_displaced[clusters[merge.a]];
+  }
+  for (const uint32_t member : displaced_.all()) is_displaced[clusters[member]] = 0;
+  const std::span<const Merge> merges(merges_.items.data(), end);
+
+  const auto for_each_before = [&](const auto& visit) {
+    for (const Waking& waking : wakings_) {
+      if (waking.claim != kNoClaim) visit(merge_of(waking.claim));
+    }
+    std::ranges::for_each(later_claims_, visit);
+    std::ranges::for_each(heard_[kEarlier].all(), visit);
+  };
+  uint32_t* const parents = scratch_.room(state_->owners.size);
+  const auto part = [&](const auto& link) {
+    parents[link.a] = link.a;
+    parents[link.b] = link.b;
+  };
+  const auto join = [&](const auto& link) {
+    const uint32_t a = find_root(parents, link.a);
+    const uint32_t b = find_root(parents, link.b);
+    parents[std::max(a, b)] = std::min(a, b);
+    return a ^ b;
+  };
+  for_each_before(part);
+  std::ranges::for_each(merges, part);
+  for_each_before(join);
+  uint32_t* const is_branch = state_->fills.is_branch.data();
+  for (const Merge& merge : merges) is_branch[merge.fill] = join(merge);
 }
 
 }  // namespace seamgrid::chain

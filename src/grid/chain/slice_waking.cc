@@ -19,40 +19,41 @@ std::optional<Side> Slice::cut_of(uint32_t position) const {
 
 /// Leaves the kernel the claims that have nothing to do with a cut.
 void Slice::divert_claims() {
-  uint32_t* const targets = state_.claims.target.data();
-  uint32_t* const labels = state_.claims.label.data();
-  const uint8_t* const cells = state_.cells;
-  const size_t size = state_.claims.size;
-  std::array<uint32_t, 2>* const near = scratch_pairs_.items.room(size);
-  const Range own = own_rows_;
-  const Range inner = inner_rows_;
+  uint32_t* const targets = state_->claims.target.data();
+  uint32_t* const labels = state_->claims.label.data();
+  size_t size = state_->claims.size;
+  uint32_t* const near = scratch_.room(size);
   const Range deep = deep_rows_;
-  size_t kept = 0;
-  size_t diverted = 0;
+  size_t shallow = 0;
+#pragma GCC unroll 4
   for (size_t i = 0; i < size; i++) {
-    const uint32_t target = targets[kept] = targets[i];
-    const uint32_t label = labels[kept] = labels[i];
-    near[diverted] = {target, label};
-    const Range far = is_asleep(cells[target]) ? deep : inner;
-    const bool is_far = far.contains(target);
-    kept += is_far;
-    diverted += int{own.contains(target)} - int{is_far};
+    near[shallow] = i;
+    shallow += deep.contains(targets[i]) ? 0 : 1;
   }
-  for (const auto [target, label] : std::span(near, diverted)) {
-    if (take_claim(target, label)) continue;
-    targets[kept] = target;
-    labels[kept++] = label;
+  // Off the cuts, only a sleeper can have a mate there.
+  const uint8_t* const cells = state_->cells;
+  const Range inner = inner_rows_;
+  size_t diverted = 0;
+  for (const uint32_t i : std::span(near, shallow)) {
+    near[diverted] = i;
+    diverted += int{is_asleep(cells[targets[i]])} | int{!inner.contains(targets[i])};
   }
-  state_.claims.size = kept;
+  while (diverted-- != 0) {
+    const uint32_t i = near[diverted];
+    if (own_rows_.contains(targets[i]) && !take_claim(targets[i], labels[i])) continue;
+    targets[i] = targets[--size];
+    labels[i] = labels[size];
+  }
+  state_->claims.size = size;
 }
 
 bool Slice::take_claim(uint32_t target, uint32_t label) {
-  const kernel::Shape& shape = state_.shape_at(target);
+  const kernel::Shape& shape = state_->shape_at(target);
   const uint32_t name = 16 * target + label % 16;
   const uint32_t source_name = 16 * target + shape.steps[label % 16];
   if (!own_edges_.contains(std::min(name, source_name) / 16)) return true;
   const uint32_t vertex = target - shape.row;
-  if (const uint8_t cell = state_.cells[vertex]; !is_awake(cell)) {
+  if (const uint8_t cell = state_->cells[vertex]; !is_awake(cell)) {
     if (inner_rows_.contains(vertex) && inner_rows_.contains((16 * vertex + shape.steps[cell % 16]) / 16))
       return false;
     wake(vertex);
@@ -60,7 +61,7 @@ bool Slice::take_claim(uint32_t target, uint32_t label) {
   const uint32_t owner = owner_at(vertex);
   const uint32_t fill = add_fill(name, source_name, label / 16, owner);
   Waking& waking = wakings_[owner - first_waking_];
-  if (!waking.is_claimed || state_.fills.lesser_name[fill] < state_.fills.lesser_name[waking.claim])
+  if (!waking.is_claimed || state_->fills.lesser_name[fill] < state_->fills.lesser_name[waking.claim])
     waking.claim = fill;
   waking.is_claimed = true;
   return true;
@@ -68,13 +69,13 @@ bool Slice::take_claim(uint32_t target, uint32_t label) {
 
 /// A sleeper wakes its mate too, and fills their edge.
 void Slice::wake(uint32_t position) {
-  const uint8_t cell = state_.cells[position];
+  const uint8_t cell = state_->cells[position];
   if (!is_asleep(cell)) {
     add_waking(position, 0);
     return;
   }
   const uint32_t name = 16 * position + cell % 16;
-  const uint32_t mate_name = state_.other_name(name);
+  const uint32_t mate_name = state_->other_name(name);
   const uint32_t mate = mate_name / 16;
   // The two defects count on the cut, where both slices see them.
   const auto defects = [&](uint32_t one, uint32_t other) { return !cut_of(one) ? 0 : cut_of(other) ? 1 : 2; };
@@ -89,15 +90,16 @@ void Slice::wake(uint32_t position) {
 }
 
 uint32_t Slice::add_waking(uint32_t position, uint32_t defects) {
-  const uint32_t owner = kernel::add_owner(state_);
-  state_.owners.defects[owner] = defects;
-  const uint32_t half_reach = state_.cells[position] / 16 % 8;
-  wakings_.push_back({position, std::min(2 * half_reach, state_.tick)});
-  state_.cells[position] = 0;
-  state_.labels[position] = 16 * owner | kernel::kOwnLane;
-  Border& border = borders_.room(owner + 1)[owner] = {{kNoName, kNoName}, defects};
+  const uint32_t owner = kernel::add_owner(*state_);
+  state_->owners.defects[owner] = defects;
+  const uint32_t half_reach = state_->cells[position] / 16 % 8;
+  wakings_.push_back({position, std::min(2 * half_reach, state_->tick), defects});
+  state_->cells[position] = 0;
+  state_->labels[position] = 16 * owner | kernel::kOwnLane;
+  Border& border = borders_.room(owner + 1)[owner] = {};
   if (const std::optional<Side> side = cut_of(position)) {
     border.names[*side] = position - cuts_[*side].begin + 1;
+    border.told[*side] = defects;
     cut_owners_.push_back({owner, *side, border.names[*side]});
   }
   return owner;
@@ -105,14 +107,14 @@ uint32_t Slice::add_waking(uint32_t position, uint32_t defects) {
 
 void Slice::enter_wakings() {
   if (entered_ == wakings_.size()) return;
-  kernel::RowList& rows = state_.growing;
+  kernel::RowList& rows = state_->growing;
   const size_t begin = rows.size;
   rows.reserve(begin + wakings_.size());
   for (; entered_ < wakings_.size(); entered_++, rows.size++) {
     rows.position[rows.size] = wakings_[entered_].position;
-    rows.label[rows.size] = state_.labels[wakings_[entered_].position];
+    rows.label[rows.size] = state_->labels[wakings_[entered_].position];
   }
-  kernel::wake_rows(state_, begin);
+  kernel::wake_rows(*state_, begin);
   rows.size = begin;  // They grow once `relabel` says so.
 }
 
@@ -120,7 +122,7 @@ void Slice::list_wakings() {
   for (const Waking& waking : wakings_) {
     const std::optional<Side> side = cut_of(waking.position);
     if (!side) continue;
-    const uint32_t claimant = waking.is_claimed ? state_.owners.root[state_.fills.owner[waking.claim]] : 0;
+    const uint32_t claimant = waking.is_claimed ? state_->owners.root[state_->fills.owner[waking.claim]] : 0;
     woken_[*side].push_back(
         {waking.position - cuts_[*side].begin + 1, claimant, borders_[claimant].names[*side]});
   }
@@ -132,17 +134,17 @@ void Slice::hear_wakings(Side from, std::span<const Woken> woken) {
   scratch_pairs_.size = 0;
   for (const auto [name, claimant, claimant_name] : woken) {
     const uint32_t position = cuts_[from].begin + name - 1;
-    if (!is_awake(state_.cells[position])) wake(position);
+    if (!is_awake(state_->cells[position])) wake(position);
     if (claimant == 0) continue;
     const uint32_t owner = owner_at(position);
     Waking& waking = wakings_[owner - first_waking_];
     const bool was_claimed = std::exchange(waking.is_claimed, true);
-    if (from == kEarlier) waking.claim = kNoClaim;
-    if (from == kEarlier || was_claimed || borders_[owner].known != 2) continue;
+    if (from == kEarlier && std::exchange(waking.claim, kNoClaim) != kNoClaim) displaced_.push(owner);
+    if (from == kEarlier || was_claimed || waking.defects != 2) continue;
     if (claimant_name == kNoName) {
       scratch_pairs_.push({claimant, owner});
     } else {
-      later_claims_.push_back({owner, state_.owners.root[owner_named(from, claimant_name)], 0});
+      later_claims_.push_back({owner, state_->owners.root[owner_named(from, claimant_name)], 0});
     }
   }
   const std::span by_claimant = scratch_pairs_.all();

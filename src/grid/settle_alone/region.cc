@@ -4,13 +4,12 @@
 
 #include <ranges>
 
-#include "grid/scratch.h"
 #include "model/dem/observable_sets.h"
 
 namespace seamgrid {
 
-Region::Region(const GridWindow& window, const Box& box, RoundsView defects)
-    : box_(box), state_(borrow_scratch<kernel::State>()) {
+Region::Region(const GridWindow& window, const Box& box, RoundsView defects, kernel::State& state)
+    : box_(box), state_(&state) {
   // A piece may go anywhere, so the kernel has all the window's rounds.
   const RoundRange given = wanted_rounds(window.model->model(), window, box.index());
   RoundLists all;
@@ -86,7 +85,7 @@ void Region::keep_known_facts() {
 /// Makes the rows around the halo count as the boundary.
 void Region::fence_halo() {
   uint8_t* const cells = state_->cells;
-  uint32_t* const labels = state_->labels.data();
+  uint32_t* const labels = state_->labels.fresh_room(state_->positions());
   const RoundRange rounds = box_.known_rounds().widened(1, state_->round_count);
   for (uint32_t round = rounds.begin; round < rounds.end; round++) {
     if (box_.graph().kind(round).detectors == 0) continue;

@@ -24,7 +24,7 @@ using Mail = std::map<BoxIndex, Bytes>;
 class Region {
  public:
   /// `defects` has the box's `wanted_rounds`.
-  Region(const GridWindow& window, const Box& box, RoundsView defects);
+  Region(const GridWindow& window, const Box& box, RoundsView defects, kernel::State& state);
 
   /// Starts a half-pass: pairs, and grows the halo as if all else were the boundary, for a first guess at the
   /// pieces that meet the box.
@@ -95,7 +95,7 @@ class Region {
   void share_backers(SlabVertex vertex, BoxMask boxes, Mail& mail);
 
   const Box& box_;
-  const std::shared_ptr<kernel::State> state_;
+  kernel::State* const state_;
   std::optional<WindowRows> rows_;
   std::array<std::vector<uint32_t>, kPartCount> defects_;    ///< Positions, in order.
   std::array<std::vector<uint32_t>, kPartCount> own_edges_;  ///< Of each part's latest result.

@@ -30,11 +30,11 @@ struct Header {
 /// anything left to do.
 class SettleAlonePart final : public WindowPart, private HalfPassRunner {
  public:
-  SettleAlonePart(const GridWindow& window, BoxIndex box, RoundsView defects)
+  SettleAlonePart(const GridWindow& window, BoxIndex box, RoundsView defects, kernel::State& state)
       : window_(window),
         passes_(window.model->half_passes(window.rule)),
         box_(window, box),
-        region_(window, box_, defects),
+        region_(window, box_, defects, state),
         finishers_(window.shape, window.slab),
         tree_(box, window.shape.units()),
         run_(passes_) {}
@@ -196,8 +196,8 @@ class SettleAlonePart final : public WindowPart, private HalfPassRunner {
 
 }  // namespace
 
-std::unique_ptr<WindowPart> start_settle_alone(const GridWindow& window, BoxIndex box, RoundsView defects) {
-  return std::make_unique<SettleAlonePart>(window, box, defects);
+std::unique_ptr<WindowPart> start_settle_alone(const GridWindow& window, BoxIndex box, RoundsView defects, kernel::State& state) {
+  return std::make_unique<SettleAlonePart>(window, box, defects, state);
 }
 
 }  // namespace seamgrid

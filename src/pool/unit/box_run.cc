@@ -21,7 +21,7 @@ void BoxRun::receive(const BoxHeader& header, ByteView body) {
 
 std::optional<Answer> BoxRun::advance(MappedModels& cache, Corrector& corrector) {
   Answer answer{.attempt = order_.attempt};
-  if (!part_ && !start(cache)) return answer;
+  if (!part_ && !start(cache, corrector)) return answer;
   ready_ = !part_->finished() && part_->advance(*this);
   if (!part_->finished()) return std::nullopt;
   ready_ = false;
@@ -31,7 +31,7 @@ std::optional<Answer> BoxRun::advance(MappedModels& cache, Corrector& corrector)
   return answer;
 }
 
-bool BoxRun::start(MappedModels& cache) {
+bool BoxRun::start(MappedModels& cache, Corrector& corrector) {
   const BoxJob& box = box_job();
   model_ = cache.model(order_.model);
   segment_ = box.job.segment(model_->model().windowing(), 0);
@@ -48,7 +48,7 @@ bool BoxRun::start(MappedModels& cache) {
     return false;
   }
   RoundLists assumed;
-  part_ = start_part(grid, box.box, assume_likely_edges(model_->model(), input, defects_, assumed));
+  part_ = start_part(grid, box.box, assume_likely_edges(model_->model(), input, defects_, assumed), corrector.kernel().state());
   for (const auto& [from, message] : std::exchange(early_, {})) part_->receive(from, message);
   return true;
 }

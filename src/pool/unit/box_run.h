@@ -27,7 +27,7 @@ class BoxRun final : private Outbox {
   void send(BoxIndex to, ByteView message) override;
   const BoxJob& box_job() const { return std::get<BoxJob>(order_.work); }
   /// False if the rounds are malformed, or the window is not for a grid.
-  bool start(MappedModels& cache);
+  bool start(MappedModels& cache, Corrector& corrector);
   std::optional<Outcome> finish(Corrector& corrector);
 
   Order order_;
