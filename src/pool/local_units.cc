@@ -89,7 +89,7 @@ void LocalUnits::push_waiting(Priority priority) {
 std::vector<Units::Running> LocalUnits::running() const {
   std::vector<Running> running;
   running.reserve(running_.size());
-  for (const Gang* gang : running_) running.push_back({gang->attempt, *gang->started});
+  for (const Gang* gang : running_) running.push_back({gang->attempt, std::max(*gang->started, gang->last_step)});
   return running;
 }
 
@@ -154,6 +154,16 @@ bool LocalUnits::note_takers(Gang& gang, Time now) {
   }
   for (Relay& frame : std::exchange(gang.unsent, {})) relay(std::move(frame));
   return any_open;
+}
+
+void LocalUnits::note_steps(Gang& gang, Time now) {
+  // Past that, it is a giant that didn't look like one.
+  if (gang.entries.size() == 1 || now - *gang.started > policy::kLongTimeout) return;
+  uint32_t steps = 0;
+  for (const Entry& entry : gang.entries) {
+    if (entry.worker && !entry.answered) steps += backplane_.box_steps(*entry.worker).load(std::memory_order_relaxed);
+  }
+  if (std::exchange(gang.steps, steps) != steps) gang.last_step = now;
 }
 
 void LocalUnits::close(Gang& gang, Entry& entry) {
@@ -232,7 +242,8 @@ void LocalUnits::tick(Time now) {
   const auto suspect = [&](uint32_t worker) {
     if (!workers_[worker].unresponsive_since) workers_[worker].unresponsive_since = now;
   };
-  for (const Gang* gang : running_) {
+  for (Gang* gang : running_) {
+    note_steps(*gang, now);
     if (!gang->cancelled || now - *gang->cancelled < policy::kTimeout) continue;
     for (const Entry& entry : gang->entries) {
       if (entry.worker && !entry.answered) suspect(*entry.worker);

@@ -47,7 +47,9 @@ class LocalUnits final : public OwnUnits {
     BoxIndex first_box = 0;
     std::vector<Entry> entries;
     std::optional<WorkQueue::Ticket> first_ticket;  ///< Unset while the queue is too full for it.
-    std::optional<Time> started;
+    std::optional<Time> started;  ///< When a unit last took one of its orders.
+    Time last_step;               ///< When a box was last seen to move.
+    uint32_t steps = 0;           ///< The sum of its units' `box_steps`, then.
     std::optional<Time> cancelled;
     bool is_queued = true;
     std::vector<Relay> unsent;  ///< Frames for boxes that no unit has taken yet.
@@ -71,6 +73,7 @@ class LocalUnits final : public OwnUnits {
   void push_waiting(Priority priority);
   /// Returns whether any entry is still open.
   bool note_takers(Gang& gang, Time now);
+  void note_steps(Gang& gang, Time now);
   void close(Gang& gang, Entry& entry);
   void finish(Answer answer, Time now);
   void erase_if_done(const Gang& gang);
@@ -92,7 +95,7 @@ class LocalUnits final : public OwnUnits {
   Switchboard links_;  ///< By worker. It has none while its unit is dead.
   std::vector<WorkerState> workers_;
   std::unordered_map<AttemptId, Gang> gangs_;
-  std::vector<const Gang*> running_;  ///< Those that have started, and have orders unanswered.
+  std::vector<Gang*> running_;  ///< Those that have started, and have orders unanswered.
   std::array<Queue, kPriorities.size()> queues_;
   std::vector<Answer> withdrawn_;  ///< For orders that no unit took. They are passed on in `poll`.
   Bytes frame_;

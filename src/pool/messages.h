@@ -10,7 +10,7 @@
 namespace seamgrid::pool {
 
 /// Covers the messages here and in pool/remote, and the layout of the `Backplane`.
-constexpr uint32_t kPoolVersion = 3;
+constexpr uint32_t kPoolVersion = 4;
 
 /// Names one try at a task. A pool's ids rise from 1.
 using AttemptId = uint64_t;
@@ -62,8 +62,7 @@ struct Answer {
   GridCounts counts;
   BoxIndex box = 0;
   Mishap mishap = Mishap::kGaveUp;
-  uint64_t held_ns = 0;  ///< How long a box kept its unit, waits included.
-  SG_FIELDS(attempt, outcome, cpu_ns, counts, box, mishap, held_ns)
+  SG_FIELDS(attempt, outcome, cpu_ns, counts, box, mishap)
 };
 
 struct Cancel {

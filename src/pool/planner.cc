@@ -58,18 +58,20 @@ Planner::Planner(const Model& model)
                              1, kMaxGridUnits)),
       plain_has_two_chains_(has_independent_parts(model, Rule::kPlain)) {}
 
-GridShape Planner::plan(Rule rule, Duration cost, uint32_t units, double load) const {
-  const double idleness = std::max(1 - load / kBusyLoad, 0.0);
-  const double box_seconds = std::lerp(to_seconds(kBusyBox), to_seconds(kIdleBox), idleness);
-  const double wanted =
-      std::min(to_seconds(cost) / box_seconds, std::max<double>(std::round(idleness * units), kNarrowGrid));
-  const GridShape needed = narrowest(rule, cost, units);
+GridShape Planner::plan(Rule rule, Duration cost, const PoolLoad& pool) const {
+  const double idleness = std::max(1 - pool.busy / kBusyLoad, 0.0);
+  const double box_seconds =
+      std::max(std::lerp(to_seconds(kBusyBox), to_seconds(kIdleBox), idleness), to_seconds(pool.wait));
+  const double wanted = std::min(to_seconds(cost) / box_seconds,
+                                 std::max<double>(std::round(idleness * pool.units), kNarrowGrid));
+  const GridShape needed = narrowest(rule, cost, pool);
   return wanted < needed.units() + 1 ? needed
-                                     : quickest(rule, cost, std::min(static_cast<uint32_t>(wanted), units));
+                                     : quickest(rule, cost, std::min(static_cast<uint32_t>(wanted), pool.units));
 }
 
-GridShape Planner::narrowest(Rule rule, Duration cost, uint32_t units) const {
-  return quickest(rule, cost, static_cast<uint32_t>(std::min<int64_t>(cost / kLongBox + 1, units)));
+GridShape Planner::narrowest(Rule rule, Duration cost, const PoolLoad& pool) const {
+  const Duration box = std::clamp(2 * pool.wait, kLongBox, kLongestBox);
+  return quickest(rule, cost, static_cast<uint32_t>(std::min<int64_t>(cost / box + 1, pool.units)));
 }
 
 GridShape Planner::quickest(Rule rule, Duration cost, uint32_t units) const {
@@ -92,7 +94,7 @@ GridShape Planner::quickest(Rule rule, double defects, uint32_t units) const {
 }
 
 GridShape plan_grid(const Model& model, Rule rule, uint32_t units) {
-  return Planner(model).plan(rule, window_cost(model, rule), units, 0);
+  return Planner(model).plan(rule, window_cost(model, rule), {units});
 }
 
 }  // namespace seamgrid

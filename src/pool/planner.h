@@ -28,16 +28,25 @@ struct WindowSize {
 
 inline Duration window_cost(const Model& model, Rule rule) { return WindowSize(model).cost(rule); }
 
+/// The pool that a window is planned for.
+struct PoolLoad {
+  uint32_t units = 1;
+  double busy = 0;  ///< The share of their time, lately.
+  /// What a new order would wait for a unit. A box that is shorter gains the window little, and its cut delays
+  /// all that follow. So grids that stall, as on a machine short of cores, make the next ones narrower.
+  Duration wait{};
+};
+
 /// Picks the grid for each window of one model. All its grids are chains.
 class Planner {
  public:
   explicit Planner(const Model& model);
 
-  /// For the service. `cost` is the window's time on one unit, and `load` the share of their time that the
-  /// pool's `units` are busy. Cuts add work, so a grid is wide on an idle pool, and narrow on a busy one.
-  GridShape plan(Rule rule, Duration cost, uint32_t units, double load) const;
+  /// For the service. `cost` is the window's time on one unit. Cuts add work, so a grid is wide on an idle
+  /// pool, and narrow on a busy one.
+  GridShape plan(Rule rule, Duration cost, const PoolLoad& pool) const;
   /// The fewest units that finish the window in good time.
-  GridShape narrowest(Rule rule, Duration cost, uint32_t units) const;
+  GridShape narrowest(Rule rule, Duration cost, const PoolLoad& pool) const;
   /// The quickest grid of at most `units` for a window with so many defects, whatever work that takes.
   GridShape quickest(Rule rule, double defects, uint32_t units) const;
 

@@ -66,7 +66,6 @@ void SimulatedUnits::run(Duration step, Time now, Scheduler& scheduler) {
     Answer answer{
         .attempt = order->attempt, .cpu_ns = static_cast<uint64_t>(spent.count()), .box = order->box()};
     const bool is_box = std::holds_alternative<BoxJob>(order->work);
-    if (is_box) answer.held_ns = answer.cpu_ns;
     if (static_cast<double>(answer.cpu_ns) >=
         static_cast<double>(order->expected_ns) * slowness * (is_box ? box_slowness : 1)) {
       const Job* const job = std::get_if<Job>(&order->work);

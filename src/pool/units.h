@@ -34,7 +34,7 @@ class Units {
 
   struct Running {
     AttemptId attempt = 0;
-    Time since;  ///< When a unit last took one of its orders, as far as is known.
+    Time since;  ///< When a unit last took one of its orders, or its grid last moved, as far as is known.
   };
 
   virtual ~Units() = default;

@@ -42,12 +42,6 @@ constexpr Duration kLongBox = milliseconds(8);
 /// A window that all units together can't finish in this time would keep others past their lag. It is bulk.
 constexpr Duration kLongestBox = milliseconds(25);
 static_assert(kIdleBox < kBusyBox && kBusyBox < kLongBox && kLongBox < kLongestBox);
-/// A grid keeps its units for longer, in all, than one unit would take: much longer if one of them loses its
-/// core. A busy pool spends one part in this many of its work on that, and past it cuts only what is too long
-/// for one.
-constexpr uint32_t kWorkPerGridOverhead = 25;
-/// The most that it saves up for that, or owes.
-constexpr Duration kGridCredit = milliseconds(20);
 /// How long a grid that was asked for waits for enough units, before its windows go to one.
 constexpr Duration kForcedGridWait = std::chrono::seconds(10);
 
@@ -56,9 +50,14 @@ constexpr Duration kForcedGridWait = std::chrono::seconds(10);
 /// Waiting this long for a unit that is awake is better than waking another, which costs both sides 27 µs.
 constexpr Duration kShortWait = microseconds(300);
 
+/// How long a box polls for its neighbours before it sleeps. If that is less than a wake-up takes, the
+/// neighbour falls asleep in its turn, and each of a window's hundred exchanges costs one.
+constexpr Duration kSpinForNeighbours = microseconds(500);
+
 // Late and dead units.
 
-/// An attempt is late after twice its expected time and this much. Both double with each attempt.
+/// An attempt is late after twice its expected time and this much. Both double with each attempt. A grid's
+/// time counts from its last step, since retrying one that is only slow would throw its work away.
 constexpr Duration kTimeout = milliseconds(10);
 /// The same where the system may starve a worker, or a grid that was asked for would start from nothing.
 constexpr Duration kLongTimeout = milliseconds(250);

@@ -24,9 +24,9 @@ bool may_travel(const Task& task) {
 void Scheduler::set_lenders(std::vector<Units*> lenders) {
   lenders_ = std::move(lenders);
   for (auto& [id, attempt] : attempts_) {
-    for (Part& part : attempt.parts) {
-      if (std::ranges::count(lenders_, part.units) == 0) part.units = &local_;  // They ignore others' boxes.
-    }
+    std::erase_if(attempt.parts, [&](const Part& part) {
+      return part.units != &local_ && std::ranges::count(lenders_, part.units) == 0;
+    });
   }
 }
 
@@ -47,9 +47,9 @@ void Scheduler::place(const TaskPtr& task, Time now) {
   if (options.grid && options.grid->units() > 1 && may_use_a_grid(*task))
     return task->attempts == 0 ? forced_.push_back(task) : forced_.push_front(task);
   if (Units* const lender = lender_for(*task, now))
-    return start(task, {}, {{lender, 1}}, Priority::kPrompt, now);
+    return start(task, {}, {{lender, 0, 1}}, Priority::kPrompt, now);
   if (std::holds_alternative<Junction>(task->work))
-    return start(task, {}, {{&local_, 1}}, Priority::kUrgent, now);
+    return start(task, {}, {{&local_, 0, 1}}, Priority::kUrgent, now);
 
   if (options.background || task->attempts >= kMostPromptAttempts ||
       !bulk_.is_within_share(options.owner, kAllowancePerUnit * units(), now)) {
@@ -59,14 +59,14 @@ void Scheduler::place(const TaskPtr& task, Time now) {
   if (task->cost >= 2 * kIdleBox && !options.grid && may_use_a_grid(*task)) {
     const Planner& planner = task->source->model->planner();
     const uint32_t units = std::max(local_.responsive(), 1U);
+    const PoolLoad pool{units, load(now), local_.backlog(Priority::kPrompt) / units};
     // A retry follows a stall, so it needs as few units as will do.
-    const bool is_affordable = task->attempts == 0 && (grid_credit_ > Duration() || load(now) < kBusyLoad);
-    shape = is_affordable ? planner.plan(options.rule, task->cost, units, load(now))
-                          : planner.narrowest(options.rule, task->cost, units);
+    shape = task->attempts == 0 ? planner.plan(options.rule, task->cost, pool)
+                                : planner.narrowest(options.rule, task->cost, pool);
   }
   if (task->cost > kLongestBox * shape.units()) return bulk_.push(task);
   const Priority priority = task->attempts != 0 && shape.units() == 1 ? Priority::kUrgent : Priority::kPrompt;
-  start(task, shape, {{&local_, shape.units()}}, priority, now);
+  start(task, shape, {{&local_, 0, shape.units()}}, priority, now);
 }
 
 bool Scheduler::has_no_units(Time now) const { return without_units_since_ < now - kLongTimeout; }
@@ -97,7 +97,7 @@ void Scheduler::dispatch(Time now) {
   while (local_.backlog(Priority::kBulk) < ahead) {
     const TaskPtr task = bulk_.pop(now);
     if (!task) break;
-    if (task->on_result) start(task, {}, {{&local_, 1}}, Priority::kBulk, now);
+    if (task->on_result) start(task, {}, {{&local_, 0, 1}}, Priority::kBulk, now);
   }
   bulk_.update_level(now);
 }
@@ -111,8 +111,8 @@ bool Scheduler::start_forced(const TaskPtr& task, Time now) {
   const auto use = [&](Units& machine) {
     if (placed == shape.units() || machine.responsive() == 0 || !machine.accept(*task->source->model, now))
       return;
-    placed = std::min(placed + machine.responsive(), shape.units());
-    parts.push_back({&machine, placed});
+    parts.push_back({&machine, placed, std::min(placed + machine.responsive(), shape.units())});
+    placed = parts.back().end;
   };
   use(local_);
   for (Units* const lender : lenders_) {
@@ -150,22 +150,16 @@ void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<P
   if (task->attempts++ != 0) retries_++;
   bulk_.charge(task->options().owner, task->cost, now);
   if (!task->options().background) {
-    add_grid_credit(task->cost / kWorkPerGridOverhead);
     recent_work_.add(task->cost, now);
     task->source->recent_work.add(task->cost, now);
   }
-  BoxIndex box = 0;
   for (const Part& part : attempt.parts) {
     std::vector<Order> orders;
-    orders.reserve(part.end - box);
-    for (; box < part.end; box++)
+    orders.reserve(part.end - part.begin);
+    for (BoxIndex box = part.begin; box < part.end; box++)
       orders.push_back(make_order(*task, id, shape, box, attempt.parts.size() > 1));
     part.units->start(std::move(orders), priority, now);
   }
-}
-
-void Scheduler::add_grid_credit(Duration time) {
-  grid_credit_ = std::clamp(grid_credit_ + time, -kGridCredit, kGridCredit);
 }
 
 void Scheduler::relay(Relay relay) {
@@ -173,7 +167,7 @@ void Scheduler::relay(Relay relay) {
   if (attempt == attempts_.end() || !attempt->second.live) return;
   const std::vector<Part>& parts = attempt->second.parts;
   const auto part = std::ranges::upper_bound(parts, relay.header.to, {}, &Part::end);
-  if (part != parts.end()) part->units->relay(std::move(relay));
+  if (part != parts.end() && part->begin <= relay.header.to) part->units->relay(std::move(relay));
 }
 
 void Scheduler::answered(Answer answer, Time now) {
@@ -181,7 +175,6 @@ void Scheduler::answered(Answer answer, Time now) {
   Attempt& attempt = attempts_.at(id);
   const TaskPtr task = attempt.task;
   attempt.result.cpu += std::chrono::nanoseconds(answer.cpu_ns);
-  attempt.held += std::chrono::nanoseconds(answer.held_ns);
   attempt.result.counts.add(answer.counts);
   if (answer.outcome) {
     (attempt.outcomes.empty() ? attempt.result.outcome.emplace() : attempt.outcomes.at(answer.box)) =
@@ -194,7 +187,6 @@ void Scheduler::answered(Answer answer, Time now) {
   Attempt ended = std::move(attempts_.extract(id).mapped());
   bulk_.charge(task->options().owner, ended.result.cpu - task->cost, now);
   task->source->cpu.add(ended.result.cpu, now);
-  if (ended.result.units > 1) add_grid_credit((ended.live ? task->cost : Duration()) - ended.held);
   if (!ended.live) return;
   std::erase(task->live, id);
   if (!ended.outcomes.empty())

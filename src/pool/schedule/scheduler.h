@@ -47,14 +47,14 @@ class Scheduler {
   /// Consecutive boxes, on one machine.
   struct Part {
     Units* units;
-    BoxIndex end;  ///< They start where the part before ends.
+    BoxIndex begin;
+    BoxIndex end;
   };
   /// Lasts until all its orders are answered, since until then units may read its model.
   struct Attempt {
     TaskPtr task;
-    std::vector<Part> parts;
+    std::vector<Part> parts;  ///< In order, without those of lenders that were dropped.
     Duration timeout{};
-    Duration held{};  ///< The time for which its boxes have kept their units, in all.
     Time queued;
     bool live = true;
     bool retried = false;
@@ -72,7 +72,6 @@ class Scheduler {
   bool start_forced(const TaskPtr& task, Time now);
   void start(const TaskPtr& task, const GridShape& shape, std::vector<Part> parts, Priority priority,
              Time now);
-  void add_grid_credit(Duration time);
   void on_mishap(AttemptId id, Mishap mishap, Time now);
   /// The oldest first.
   std::set<AttemptId> late_attempts(Time now) const;
@@ -89,7 +88,6 @@ class Scheduler {
   AttemptId last_attempt_ = 0;
   RecentWork recent_work_;  ///< Of prompt tasks, and of those lent out.
   Time without_units_since_ = Time::max();
-  Duration grid_credit_{};  ///< See `policy::kWorkPerGridOverhead`.
   uint64_t retries_ = 0;
   Time retries_paid_at_;  ///< When the retries so far will be within their share of the units.
 };

@@ -169,22 +169,24 @@ TEST_F(SchedulerTest, GridsAreWideWhileIdleAndNarrowUnderLoad) {
   EXPECT_EQ(huge.result.value().units, kUnits);
 }
 
-TEST_F(SchedulerTest, ABusyPoolSpendsLittleOnGridsThatItCanDoWithout) {
+TEST_F(SchedulerTest, ABusyPoolCutsOnlyAsManyWindowsAsItCanKeepUpWith) {
   const auto share_on_grids = [&](double box_slowness) {
     local_.box_slowness = box_slowness;
     records_.clear();
     for (int i = 0; i < 1000; i++) {
-      submit(milliseconds(4), {});
-      run_for(milliseconds(2));
+      submit(milliseconds(3), {});
+      run_for(milliseconds(1));
     }
     run_for(milliseconds(20));
+    EXPECT_LT(std::ranges::max(records_, {}, &Record::took).took, milliseconds(20));
     return std::ranges::count_if(records_,
                                  [](const Record& record) { return record.result.value().units > 1; }) /
            1e3;
   };
-  EXPECT_GT(share_on_grids(1), 0.95);
-  EXPECT_NEAR(share_on_grids(1.2), 0.2, 0.05);
-  EXPECT_NEAR(share_on_grids(2), 0.04, 0.02);
+  // The windows alone take three of the four units.
+  EXPECT_GT(share_on_grids(1.2), 0.95);
+  EXPECT_GT(share_on_grids(2), 0.2);  // The spare unit is worth a third.
+  EXPECT_GT(share_on_grids(4), 0.05);
 }
 
 TEST_F(SchedulerTest, AHogWithManyStreamsDelaysNobodyElse) {

@@ -21,6 +21,10 @@ struct Label {
   uint32_t units;
 };
 
+struct alignas(64) Counter {
+  std::atomic<uint32_t> value;
+};
+
 size_t unit_rings_offset(size_t units) { return kHeaderBytes + 2 * kLanes.size() * units * kWorkerRingBytes; }
 size_t total_bytes(size_t units) { return unit_rings_offset(units) + units * units * kUnitRingBytes; }
 
@@ -32,6 +36,7 @@ struct Backplane::Header {
   std::array<Doorbell, kMaxUnits * kLanes.size()> doorbells;
   std::array<WorkQueue, kPriorities.size()> queues;
   std::array<Sleepers, kLanes.size()> sleepers;
+  std::array<Counter, kMaxUnits> box_steps;
   std::array<ShownCore, kMaxUnits + 1> cores;  ///< Of the prompt workers, and then of the pool.
 };
 
@@ -70,6 +75,8 @@ WorkQueue& Backplane::queue(Priority priority) const {
   return header().queues[static_cast<size_t>(priority)];
 }
 Sleepers& Backplane::sleepers(Lane lane) const { return header().sleepers[static_cast<size_t>(lane)]; }
+
+std::atomic<uint32_t>& Backplane::box_steps(uint32_t unit) const { return header().box_steps[unit].value; }
 
 std::span<ShownCore> Backplane::cores() const { return {header().cores.data(), units_ + 1}; }
 Seat Backplane::pool_seat() const { return {cores(), units_}; }

@@ -29,6 +29,11 @@ void Seat::avoid_others() {
   move();
 }
 
+bool Seat::is_elsewhere(size_t other) const {
+  const uint16_t shown = read(table_[other]);
+  return shown != 0 && shown != read(own_);
+}
+
 void Seat::move() {
   cpu_set_t allowed;
   if (sched_getaffinity(0, sizeof allowed, &allowed) != 0) return;

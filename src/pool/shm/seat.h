@@ -23,6 +23,8 @@ class Seat {
   void leave() { show(0); }
   /// If another thread shows the same core, moves the calling one to a core that none shows. It isn't pinned.
   void avoid_others();
+  /// Whether the thread with that entry is awake, and was last seen on another core than this one.
+  bool is_elsewhere(size_t other) const;
 
  private:
   void show(uint16_t entry);

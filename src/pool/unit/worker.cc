@@ -5,12 +5,13 @@
 #include <thread>
 
 #include "base/pack.h"
+#include "pool/schedule/policy.h"
 
 namespace seamgrid::pool {
 namespace {
 
-/// A neighbour on a core of its own answers within microseconds, and waking from sleep takes ten or more.
-constexpr Duration kSpinForNeighbours = std::chrono::microseconds(40);
+/// Any more between two looks at the clock was another thread's time.
+constexpr Duration kLongestPolls = std::chrono::microseconds(40);
 /// Nobody rings when a box is taken.
 constexpr auto kSleepForUntakenBox = std::chrono::microseconds(50);
 constexpr int kPollsBetweenClocks = 32;
@@ -86,7 +87,6 @@ Answer Worker::run_whole(const Order& order) {
 }
 
 Answer Worker::run_box(Order order, const WorkQueue& queue, const WorkQueue::Taken& taken, Duration& polled) {
-  const Time start = Clock::now();
   box_.attempt = order.attempt;
   box_.queue = &queue;
   box_.first_ticket = taken.first;
@@ -95,25 +95,24 @@ Answer Worker::run_box(Order order, const WorkQueue& queue, const WorkQueue::Tak
   BoxRun run(std::move(order), std::bind_front(&Worker::send_box_frame, this));
   box_.run = &run;
   seat_->avoid_others();
+  std::atomic<uint32_t>& steps = backplane_.box_steps(id_);
   std::optional<Answer> answer;
   for (uint32_t turn = 1; box_.run && !(answer && box_.unsent.empty()); turn++) {
     if (!answer && run.is_ready()) {
       answer = run.advance(cache_, corrector_);
+      steps.store(steps.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
       poll_links();
     } else {
       wait_for_neighbours(polled);
     }
-    if (!box_.unsent.empty() && find_units()) {
-      for (const Relay& frame : std::exchange(box_.unsent, {}))
-        send_box_frame(frame.header, frame.body.view());
+    if (!box_.unsent.empty()) {
+      std::erase_if(box_.unsent, [&](const Relay& frame) { return try_send(frame.header, frame.body.view()); });
     }
     if (turn % kTurnsBetweenConfirms == 0) links_.confirm();
   }
   box_.run = nullptr;
   box_.unsent.clear();
-  if (!answer) answer = Answer{.attempt = box_.attempt};
-  answer->held_ns = std::chrono::nanoseconds(Clock::now() - start).count();
-  return std::move(*answer);
+  return answer ? std::move(*answer) : Answer{.attempt = box_.attempt};
 }
 
 template <class IsDone>
@@ -128,11 +127,27 @@ bool Worker::poll_for(Duration spin, Duration& polled, const IsDone& is_done) {
       start = last = now;
       seat_->avoid_others();  // A worker that polls would hold up another on its core.
     }
-    polled += std::min(now - std::exchange(last, now), kSpinForNeighbours);  // Any more was another thread's.
+    polled += std::min(now - std::exchange(last, now), kLongestPolls);
     if (now - start >= spin) return false;
-    // The unit that this one waits for may be waiting for this core.
-    if (now - start > kSpinForNeighbours) std::this_thread::yield();
+    if (now - start > kLongestPolls && may_hold_up_others()) std::this_thread::yield();
   }
+}
+
+// Yielding to any other thread would lose the core for milliseconds, and so stall the whole grid.
+bool Worker::may_hold_up_others() {
+  if (!box_.run) return true;
+  seat_->take();
+  for (size_t index = 0; index < box_.units.size(); index++) {
+    const std::optional<uint32_t> unit = unit_of(index);
+    if (!unit || (*unit != id_ && !seat_->is_elsewhere(*unit))) return true;
+  }
+  return false;
+}
+
+std::optional<uint32_t> Worker::unit_of(size_t index) {
+  std::optional<uint32_t>& unit = box_.units[index];
+  if (!unit) unit = box_.queue->taker(box_.first_ticket + index);
+  return unit;
 }
 
 void Worker::wait_for_orders() {
@@ -148,10 +163,9 @@ void Worker::wait_for_orders() {
 
 void Worker::wait_for_neighbours(Duration& polled) {
   const auto has_new_neighbour = [this] {
-    return !box_.unsent.empty() &&
-           box_.queue->taker(box_.first_ticket + box_.unsent.front().header.to - box_.first_box);
+    return !box_.unsent.empty() && unit_of(box_.unsent.front().header.to - box_.first_box);
   };
-  if (poll_for(std::max(spin_, kSpinForNeighbours), polled, has_new_neighbour)) return;
+  if (poll_for(std::max(spin_, policy::kSpinForNeighbours), polled, has_new_neighbour)) return;
   if (links_.stop_watching(std::bind_front(&Worker::serve, this))) return;
   seat_->leave();
   backplane_.doorbell(id_).wait(box_.unsent.empty() ? std::nullopt : std::optional(kSleepForUntakenBox));
@@ -180,25 +194,23 @@ void Worker::on_box_frame(const BoxHeader& header, ByteView body) {
 }
 
 void Worker::send_box_frame(const BoxHeader& header, ByteView body) {
+  if (!try_send(header, body)) box_.unsent.push_back({header, Blob(Bytes(body.begin(), body.end()))});
+}
+
+bool Worker::try_send(const BoxHeader& header, ByteView body) {
   const size_t index = size_t{header.to} - box_.first_box;
-  if (index >= box_.units.size()) return tell_pool(Relay{header, Blob(nullptr, body)});
-  if (!box_.units[index] && box_.unsent.empty()) find_units();
-  if (!box_.units[index]) return box_.unsent.push_back({header, Blob(Bytes(body.begin(), body.end()))});
+  if (index >= box_.units.size()) {
+    tell_pool(Relay{header, Blob(nullptr, body)});
+    return true;
+  }
+  const std::optional<uint32_t> unit = unit_of(index);
+  if (!unit) return false;
   const auto* start = reinterpret_cast<const uint8_t*>(&header);
   frame_.assign(start, start + sizeof header);
   frame_.insert(frame_.end(), body.begin(), body.end());
-  neighbour(*box_.units[index]);
-  links_.post(*box_.units[index], frame_);
-}
-
-bool Worker::find_units() {
-  bool found = false;
-  for (size_t index = 0; index < box_.units.size(); index++) {
-    if (box_.units[index]) continue;
-    box_.units[index] = box_.queue->taker(box_.first_ticket + index);
-    found |= box_.units[index].has_value();
-  }
-  return found;
+  neighbour(*unit);
+  links_.post(*unit, frame_);
+  return true;
 }
 
 RingLink& Worker::neighbour(uint32_t unit) {

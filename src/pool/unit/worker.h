@@ -41,12 +41,16 @@ class Worker {
   /// Polls the links until anything comes or `is_done`, for at most `spin`. Returns whether either happened.
   template <class IsDone>
   bool poll_for(Duration spin, Duration& polled, const IsDone& is_done);
+  /// Whether a unit that this one waits for may be waiting for its core.
+  bool may_hold_up_others();
   void wait_for_orders();
   void wait_for_neighbours(Duration& polled);
   void on_box_frame(const BoxHeader& header, ByteView body);
   void send_box_frame(const BoxHeader& header, ByteView body);
-  /// Returns whether any box that had no unit now has one.
-  bool find_units();
+  /// False if no unit has taken the box yet.
+  bool try_send(const BoxHeader& header, ByteView body);
+  /// Of one of this machine's boxes, from 0, if a unit has taken it.
+  std::optional<uint32_t> unit_of(size_t index);
   RingLink& neighbour(uint32_t unit);
   void tell_pool(const FromWorker& message);
 
