@@ -23,7 +23,8 @@ RoundRange input_rounds(const Model& model, const Split& split, BoxIndex box) {
                                                 : wanted_rounds(model, split, box);
 }
 
-std::unique_ptr<WindowPart> start_part(const GridWindow& window, BoxIndex box, RoundsView defects, kernel::State& state) {
+std::unique_ptr<WindowPart> start_part(const GridWindow& window, BoxIndex box, RoundsView defects,
+                                       kernel::State& state) {
   return window.protocol == GridProtocol::kChain ? start_chain(window, box, defects, state)
                                                  : start_settle_alone(window, box, defects, state);
 }

@@ -83,6 +83,7 @@ RoundRange input_rounds(const Model& model, const Split& split, BoxIndex box);
 
 /// `defects` has the rounds `input_rounds`, whole, valid for the model and with its likely edges assumed. The
 /// part copies what it needs. It has `state` to itself for as long as it lives.
-std::unique_ptr<WindowPart> start_part(const GridWindow& window, BoxIndex box, RoundsView defects, kernel::State& state);
+std::unique_ptr<WindowPart> start_part(const GridWindow& window, BoxIndex box, RoundsView defects,
+                                       kernel::State& state);
 
 }  // namespace seamgrid

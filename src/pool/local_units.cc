@@ -89,7 +89,8 @@ void LocalUnits::push_waiting(Priority priority) {
 std::vector<Units::Running> LocalUnits::running() const {
   std::vector<Running> running;
   running.reserve(running_.size());
-  for (const Gang* gang : running_) running.push_back({gang->attempt, std::max(*gang->started, gang->last_step)});
+  for (const Gang* gang : running_)
+    running.push_back({gang->attempt, std::max(*gang->started, gang->last_step)});
   return running;
 }
 
@@ -161,7 +162,8 @@ void LocalUnits::note_steps(Gang& gang, Time now) {
   if (gang.entries.size() == 1 || now - *gang.started > policy::kLongTimeout) return;
   uint32_t steps = 0;
   for (const Entry& entry : gang.entries) {
-    if (entry.worker && !entry.answered) steps += backplane_.box_steps(*entry.worker).load(std::memory_order_relaxed);
+    if (entry.worker && !entry.answered)
+      steps += backplane_.box_steps(*entry.worker).load(std::memory_order_relaxed);
   }
   if (std::exchange(gang.steps, steps) != steps) gang.last_step = now;
 }

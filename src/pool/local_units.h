@@ -47,9 +47,9 @@ class LocalUnits final : public OwnUnits {
     BoxIndex first_box = 0;
     std::vector<Entry> entries;
     std::optional<WorkQueue::Ticket> first_ticket;  ///< Unset while the queue is too full for it.
-    std::optional<Time> started;  ///< When a unit last took one of its orders.
-    Time last_step;               ///< When a box was last seen to move.
-    uint32_t steps = 0;           ///< The sum of its units' `box_steps`, then.
+    std::optional<Time> started;                    ///< When a unit last took one of its orders.
+    Time last_step;                                 ///< When a box was last seen to move.
+    uint32_t steps = 0;                             ///< The sum of its units' `box_steps`, then.
     std::optional<Time> cancelled;
     bool is_queued = true;
     std::vector<Relay> unsent;  ///< Frames for boxes that no unit has taken yet.

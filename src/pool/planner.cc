@@ -65,8 +65,9 @@ GridShape Planner::plan(Rule rule, Duration cost, const PoolLoad& pool) const {
   const double wanted = std::min(to_seconds(cost) / box_seconds,
                                  std::max<double>(std::round(idleness * pool.units), kNarrowGrid));
   const GridShape needed = narrowest(rule, cost, pool);
-  return wanted < needed.units() + 1 ? needed
-                                     : quickest(rule, cost, std::min(static_cast<uint32_t>(wanted), pool.units));
+  return wanted < needed.units() + 1
+             ? needed
+             : quickest(rule, cost, std::min(static_cast<uint32_t>(wanted), pool.units));
 }
 
 GridShape Planner::narrowest(Rule rule, Duration cost, const PoolLoad& pool) const {

@@ -32,8 +32,9 @@ inline Duration window_cost(const Model& model, Rule rule) { return WindowSize(m
 struct PoolLoad {
   uint32_t units = 1;
   double busy = 0;  ///< The share of their time, lately.
-  /// What a new order would wait for a unit. A box that is shorter gains the window little, and its cut delays
-  /// all that follow. So grids that stall, as on a machine short of cores, make the next ones narrower.
+  /// What a new order would wait for a unit. A box that is shorter gains the window little, and its cut
+  /// delays all that follow. So grids that stall, as on a machine short of cores, make the next ones
+  /// narrower.
   Duration wait{};
 };
 

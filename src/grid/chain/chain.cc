@@ -368,7 +368,8 @@ RoundRange chain_input_rounds(const Model& model, const Split& split, BoxIndex b
   return chain::Place(model, split, box).input;
 }
 
-std::unique_ptr<WindowPart> start_chain(const GridWindow& window, BoxIndex box, RoundsView defects, kernel::State& state) {
+std::unique_ptr<WindowPart> start_chain(const GridWindow& window, BoxIndex box, RoundsView defects,
+                                        kernel::State& state) {
   return std::make_unique<chain::ChainPart>(window, box, defects, state);
 }
 

@@ -15,6 +15,7 @@ uint32_t least_slice_rounds(const Model& model);
 bool has_independent_parts(const Model& model, Rule rule);
 
 RoundRange chain_input_rounds(const Model& model, const Split& split, BoxIndex box);
-std::unique_ptr<WindowPart> start_chain(const GridWindow& window, BoxIndex box, RoundsView defects, kernel::State& state);
+std::unique_ptr<WindowPart> start_chain(const GridWindow& window, BoxIndex box, RoundsView defects,
+                                        kernel::State& state);
 
 }  // namespace seamgrid

@@ -62,8 +62,8 @@ struct List {
 
 /// The root of an owner's set. It halves the path.
 inline uint32_t find_root(uint32_t* parents, uint32_t owner) {
-  for (owner = parents[owner]; parents[owner] != owner;) [[unlikely]]
-    owner = parents[owner] = parents[parents[owner]];
+  for (owner = parents[owner]; parents[owner] != owner;)
+    [[unlikely]] owner = parents[owner] = parents[parents[owner]];
   return owner;
 }
 

@@ -18,8 +18,8 @@ std::span<const uint32_t> within(const kernel::RowList& rows, uint32_t begin, ui
 
 uint32_t Slice::round_start(uint32_t round) const {
   const kernel::BatchRound& last = state_->rounds[state_->round_count - 1];
-  const uint32_t layer =
-      round < state_->round_count ? state_->rounds[round].first_layer : last.first_layer + last.tables->layers;
+  const uint32_t layer = round < state_->round_count ? state_->rounds[round].first_layer
+                                                     : last.first_layer + last.tables->layers;
   return layer * state_->tables->layer_size();
 }
 
@@ -162,9 +162,9 @@ void Slice::grow() {
 
 void Slice::write(Side to, Bytes& letter) {
   const std::span<const Link> heard = heard_[opposite(to)].all();
-  const std::span<const Link> relayed = relays() && !heard.empty()
-                                            ? relay_.pass_on(sets(), state_->owners.size, heard, late_.all(), to)
-                                            : std::span<const Link>();
+  const std::span<const Link> relayed =
+      relays() && !heard.empty() ? relay_.pass_on(sets(), state_->owners.size, heard, late_.all(), to)
+                                 : std::span<const Link>();
   if (woken_[to].empty() && news_.links[to].size == 0 && relayed.empty()) return;
   put(letter, static_cast<uint32_t>(woken_[to].size()));
   put_all<Woken>(letter, woken_[to]);
@@ -236,7 +236,8 @@ void Slice::start_peeling() {
     trees.borders[owner].told[side] = trees.defects[owner];
   }
   NewsWriter writer(trees, news_, size);
-  for (const uint32_t fill : std::span(branches, size)) writer.join(fills.owner[fill], fills.other_owner[fill]);
+  for (const uint32_t fill : std::span(branches, size))
+    writer.join(fills.owner[fill], fills.other_owner[fill]);
   writer.finish();
 
   for (const Side side : kSides) {

@@ -89,7 +89,8 @@ void Slice::merge_heard() {
     all.parents[other] = root;
     Border& border = all.borders[root];
 #pragma GCC unroll 2
-    for (const Side side : kSides) border.names[side] = std::max(border.names[side], all.borders[other].names[side]);
+    for (const Side side : kSides)
+      border.names[side] = std::max(border.names[side], all.borders[other].names[side]);
     border.tell_all(all.defects[root]);
     absorbed += a != b ? 1 : 0;
     return a != b;

@@ -196,7 +196,8 @@ class SettleAlonePart final : public WindowPart, private HalfPassRunner {
 
 }  // namespace
 
-std::unique_ptr<WindowPart> start_settle_alone(const GridWindow& window, BoxIndex box, RoundsView defects, kernel::State& state) {
+std::unique_ptr<WindowPart> start_settle_alone(const GridWindow& window, BoxIndex box, RoundsView defects,
+                                               kernel::State& state) {
   return std::make_unique<SettleAlonePart>(window, box, defects, state);
 }
 

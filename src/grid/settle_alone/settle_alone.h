@@ -7,6 +7,7 @@
 
 namespace seamgrid {
 
-std::unique_ptr<WindowPart> start_settle_alone(const GridWindow& window, BoxIndex box, RoundsView defects, kernel::State& state);
+std::unique_ptr<WindowPart> start_settle_alone(const GridWindow& window, BoxIndex box, RoundsView defects,
+                                               kernel::State& state);
 
 }  // namespace seamgrid

@@ -68,7 +68,8 @@ class Backplane {
   Doorbell& doorbell(uint32_t worker) const;
   WorkQueue& queue(Priority priority) const;
   Sleepers& sleepers(Lane lane) const;
-  /// Counts the steps of the boxes that a unit has run, so that the pool can tell a slow grid from a stalled one.
+  /// Counts the steps of the boxes that a unit has run, so that the pool can tell a slow grid from a stalled
+  /// one.
   std::atomic<uint32_t>& box_steps(uint32_t unit) const;
   Seat pool_seat() const;
   /// A bulk worker gives way to any other thread, so it has none.

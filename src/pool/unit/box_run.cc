@@ -11,6 +11,8 @@ void BoxRun::send(BoxIndex to, ByteView message) {
 }
 
 void BoxRun::receive(const BoxHeader& header, ByteView body) {
+  // This unit may have given up another box of the same attempt.
+  if (header.attempt != order_.attempt || header.to != box_job().box) return;
   ready_ = true;
   if (!part_) {
     early_.emplace_back(header.from, Bytes(body.begin(), body.end()));
@@ -48,7 +50,8 @@ bool BoxRun::start(MappedModels& cache, Corrector& corrector) {
     return false;
   }
   RoundLists assumed;
-  part_ = start_part(grid, box.box, assume_likely_edges(model_->model(), input, defects_, assumed), corrector.kernel().state());
+  part_ = start_part(grid, box.box, assume_likely_edges(model_->model(), input, defects_, assumed),
+                     corrector.kernel().state());
   for (const auto& [from, message] : std::exchange(early_, {})) part_->receive(from, message);
   return true;
 }

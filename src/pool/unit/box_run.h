@@ -17,6 +17,7 @@ class BoxRun final : private Outbox {
   /// `order` holds a `BoxJob`.
   BoxRun(Order order, Send send);
 
+  /// Drops a frame for another box.
   void receive(const BoxHeader& header, ByteView body);
   /// Whether `advance` has something to do.
   bool is_ready() const { return ready_; }

@@ -106,7 +106,8 @@ Answer Worker::run_box(Order order, const WorkQueue& queue, const WorkQueue::Tak
       wait_for_neighbours(polled);
     }
     if (!box_.unsent.empty()) {
-      std::erase_if(box_.unsent, [&](const Relay& frame) { return try_send(frame.header, frame.body.view()); });
+      std::erase_if(box_.unsent,
+                    [&](const Relay& frame) { return try_send(frame.header, frame.body.view()); });
     }
     if (turn % kTurnsBetweenConfirms == 0) links_.confirm();
   }
@@ -190,7 +191,7 @@ bool Worker::serve(uint32_t source) {
 
 // A frame is sent only to a unit that has taken its box, and the unit reads none between taking and starting.
 void Worker::on_box_frame(const BoxHeader& header, ByteView body) {
-  if (box_.run && header.attempt == box_.attempt) box_.run->receive(header, body);
+  if (box_.run) box_.run->receive(header, body);
 }
 
 void Worker::send_box_frame(const BoxHeader& header, ByteView body) {
