@@ -7,8 +7,7 @@
 namespace seamgrid {
 
 std::shared_ptr<uint8_t[]> map_huge_pages(size_t size) {
-  constexpr size_t kHugePage = 2 << 20;
-  const size_t used = (size + kHugePage - 1) / kHugePage * kHugePage;
+  const size_t used = huge_page_aligned(size);
   void* const start =
       mmap(nullptr, used + kHugePage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (start == MAP_FAILED) throw std::bad_alloc();

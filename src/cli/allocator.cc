@@ -11,6 +11,8 @@
 #include <cstdlib>
 #include <thread>
 
+#include "base/huge_pages.h"
+
 // The program is linked with jemalloc, which reads its options from this variable. A node and its units touch
 // hundreds of streams and models in turn, and on small pages spend much of their time on misses of the TLB.
 [[gnu::visibility("default")]] const char* malloc_conf =
@@ -22,7 +24,6 @@ namespace seamgrid {
 namespace {
 
 constexpr size_t kRegionBytes = size_t{1} << 37;
-constexpr size_t kHugePage = size_t{2} << 20;
 constexpr size_t kWarmAhead = size_t{48} << 20;
 
 /// The heap is one region, which jemalloc takes into use from the bottom up.
@@ -38,7 +39,7 @@ void* hand_out(extent_hooks_t*, void* wanted, size_t size, size_t alignment, boo
                unsigned) {
   const size_t room = size + std::max(alignment, kHugePage) - kHugePage;
   if (wanted != nullptr || room > kRegionBytes - handed_out) return nullptr;
-  const size_t offset = handed_out.fetch_add((room + kHugePage - 1) / kHugePage * kHugePage);
+  const size_t offset = handed_out.fetch_add(huge_page_aligned(room));
   if (offset + room > kRegionBytes) return nullptr;
   *zero = *commit;
   return region + offset + (-reinterpret_cast<uintptr_t>(region + offset) & (alignment - 1));

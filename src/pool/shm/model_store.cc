@@ -9,7 +9,9 @@ namespace seamgrid::pool {
 namespace {
 
 uint64_t kernel_offset(const ModelPlace& place) { return page_aligned(place.model_bytes); }
-uint64_t room_of(const ModelPlace& place) { return kernel_offset(place) + page_aligned(place.kernel_bytes); }
+uint64_t size_of(const ModelPlace& place) { return kernel_offset(place) + place.kernel_bytes; }
+/// What lies past its size is a hole, and takes no memory.
+uint64_t room_of(const ModelPlace& place) { return huge_page_aligned(size_of(place)); }
 
 }  // namespace
 
@@ -22,6 +24,9 @@ ModelPlace ModelStore::add(const Model& model) {
   try {
     write_shared(file_, place.offset, model.bytes().view());
     write_shared(file_, place.offset + kernel_offset(place), kernel.view());
+    // Or each unit's first window of each model would take dozens of page faults, all in a run's first
+    // second.
+    use_huge_pages(file_, place.offset, size_of(place));
   } catch (const Error&) {
     release(place);
     throw;

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/file.h"
+#include "base/huge_pages.h"
 
 namespace seamgrid::pool {
 
@@ -14,6 +15,10 @@ constexpr uint64_t page_aligned(uint64_t size) {
   constexpr uint64_t kAlignment = 1 << 16;
   return (size + kAlignment - 1) / kAlignment * kAlignment;
 }
+
+/// Puts the whole huge pages of this part, which must be written, on huge pages if the system can. `offset`
+/// is that of a huge page.
+void use_huge_pages(const Fd& file, uint64_t offset, uint64_t size);
 
 /// Lengthens the file if need be.
 void write_shared(const Fd& file, uint64_t offset, ByteView bytes);
