@@ -42,7 +42,8 @@ struct Order {
   Rule rule = Rule::kPlain;
   std::variant<Job, Junction, BoxJob> work;
   uint64_t expected_ns = 0;
-  SG_FIELDS(attempt, model, rule, work, expected_ns)
+  uint64_t owner = 0;  ///< Whom a lender charges.
+  SG_FIELDS(attempt, model, rule, work, expected_ns, owner)
 
   BoxIndex box() const { return std::holds_alternative<BoxJob>(work) ? std::get<BoxJob>(work).box : 0; }
 };

@@ -15,6 +15,7 @@ class Lender::OpenLoan final : public Loan {
   }
   ~OpenLoan() override {
     for (const auto& [theirs, ours] : session_->attempts) lender_.units_.cancel(ours, lender_.loop_.now());
+    for (const auto& [theirs, task] : session_->tasks) lender_.scheduler_.cancel(*task, lender_.loop_.now());
     lender_.sessions_.erase(session_);
   }
 
@@ -65,14 +66,17 @@ void Lender::on_message(const SessionPtr& session, const ShareModel& share) {
 
 void Lender::on_message(const SessionPtr& session, Gang gang) {
   std::vector<Order>& orders = gang.orders;
-  if (orders.empty() || session->attempts.contains(orders.front().attempt))
+  if (orders.empty() || session->attempts.contains(orders.front().attempt) ||
+      session->tasks.contains(orders.front().attempt))
     throw Error("a borrower of units sent an attempt twice, or one without orders");
   const Time now = loop_.now();
   const AttemptId theirs = orders.front().attempt;
   const auto model = session->models.find(orders.front().model.offset);
   const uint32_t units = units_.responsive();
-  if (model == session->models.end() || !model->second || orders.size() > units ||
-      scheduler_.load(now) > policy::kMostLoadToLend ||
+  const bool has_model = model != session->models.end() && model->second;
+  if (has_model && !std::holds_alternative<BoxJob>(orders.front().work))
+    return submit(session, model->second, std::move(orders.front()));
+  if (!has_model || orders.size() > units || scheduler_.load(now) > policy::kMostLoadToLend ||
       units_.backlog(Priority::kPrompt) > 2 * policy::kBorrowedPerUnit * units) {
     for (const Order& order : orders)
       session->tell(Answer{.attempt = theirs, .box = order.box(), .mishap = Mishap::kDeclined});
@@ -87,7 +91,32 @@ void Lender::on_message(const SessionPtr& session, Gang gang) {
   units_.start(std::move(orders), Priority::kPrompt, now);
 }
 
+void Lender::submit(const SessionPtr& session, std::shared_ptr<const PoolModel> model, Order order) {
+  const DecodeOptions options{.rule = order.rule, .owner = order.owner, .grid = GridShape{}};
+  // The loan cancels its tasks before its session goes.
+  const auto on_result = [&session = *session, attempt = order.attempt](TaskResult result) {
+    const auto cpu_ns = static_cast<uint64_t>(std::chrono::nanoseconds(result.cpu).count());
+    session.tell(Answer{.attempt = attempt,
+                        .outcome = std::move(result.outcome),
+                        .cpu_ns = cpu_ns,
+                        .mishap = Mishap::kDeclined});
+    session.tasks.erase(attempt);
+  };
+  Job* const job = std::get_if<Job>(&order.work);
+  const TaskPtr task = session->tasks[order.attempt] = std::make_shared<Task>(
+      Task{.source = std::make_shared<TaskSource>(
+               TaskSource{.model = std::move(model), .options = options, .is_guest = true}),
+           .work = job != nullptr ? Work(std::move(*job)) : std::get<Junction>(order.work),
+           .cost = std::chrono::nanoseconds(order.expected_ns),
+           .on_result = on_result});
+  scheduler_.submit(task, loop_.now());
+}
+
 void Lender::on_message(const SessionPtr& session, const Cancel& cancel) {
+  if (const auto task = session->tasks.extract(cancel.attempt)) {
+    scheduler_.cancel(*task.mapped(), loop_.now());
+    return session->tell(Answer{.attempt = cancel.attempt, .mishap = Mishap::kGaveUp});
+  }
   const auto ours = session->attempts.find(cancel.attempt);
   if (ours != session->attempts.end()) units_.cancel(ours->second, loop_.now());
 }

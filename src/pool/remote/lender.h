@@ -7,8 +7,10 @@
 
 namespace seamgrid::pool {
 
-/// Runs other machines' orders on this pool's units, when its own streams leave room. An order that it
-/// declines, or whose unit dies, is answered without an outcome, so the borrower needn't wait.
+/// Runs other machines' orders on this pool's units. A whole task takes its turn in the scheduler, in its
+/// owner's share, so a user with one stream gets as much of a cluster as one with many. A grid's boxes start
+/// at once if this pool's own streams leave room. An order that it declines is answered without an outcome,
+/// so the borrower needn't wait.
 class Lender {
  public:
   struct Hooks {
@@ -33,11 +35,12 @@ class Lender {
   struct Session {
     std::shared_ptr<Connection> connection;
     std::map<uint64_t, std::shared_ptr<const PoolModel>> models;  ///< Null while being prepared.
-    std::map<AttemptId, AttemptId> attempts;                      ///< Ours, by the borrower's.
+    std::map<AttemptId, AttemptId> attempts;                      ///< Of boxes: ours, by the borrower's.
+    std::map<AttemptId, TaskPtr> tasks;                           ///< By the borrower's attempt.
 
     void tell(ToBorrower message) const;
   };
-  /// The orders of one of a borrower's attempts. It lasts until all are answered, even if the borrower goes.
+  /// The boxes of one of a borrower's attempts. It lasts until all are answered, even if the borrower goes.
   struct Guest {
     std::weak_ptr<Session> session;
     AttemptId theirs = 0;
@@ -48,6 +51,7 @@ class Lender {
 
   void on_message(const SessionPtr& session, const ShareModel& share);
   void on_message(const SessionPtr& session, Gang gang);
+  void submit(const SessionPtr& session, std::shared_ptr<const PoolModel> model, Order order);
   void on_message(const SessionPtr& session, const Cancel& cancel);
   void on_message(const SessionPtr& session, Relay relay);
 

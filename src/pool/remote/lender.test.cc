@@ -110,7 +110,7 @@ TEST_F(LendingTest, ALoanRefusesAMalformedFrame) {
 /// The parameter says whether its own streams make it busy, or a queue of lent work.
 using BusyLender = testing::TestWithParam<bool>;
 
-TEST_P(BusyLender, Declines) {
+TEST_P(BusyLender, DeclinesBoxesAndQueuesWholeTasks) {
   using namespace pool;
   asio::io_context io;
   const Model model = windowed_surface_code().model;
@@ -136,7 +136,8 @@ TEST_P(BusyLender, Declines) {
   run_until(io, [&] { return heard.size() == 2; });
   const auto is_lent = [&](AttemptId attempt, Duration cost) {
     const size_t before = lent.orders_by_priority[Priority::kPrompt];
-    ask(Gang{{Order{.attempt = attempt, .expected_ns = static_cast<uint64_t>(cost.count())}}});
+    ask(Gang{
+        {Order{.attempt = attempt, .work = BoxJob{}, .expected_ns = static_cast<uint64_t>(cost.count())}}});
     return lent.orders_by_priority[Priority::kPrompt] > before;
   };
 
@@ -152,6 +153,13 @@ TEST_P(BusyLender, Declines) {
   ASSERT_FALSE(is_lent(3, {}));
   run_until(io, [&] { return heard.size() == 3; });
   EXPECT_EQ(std::get<Answer>(heard.back()).mishap, Mishap::kDeclined);
+
+  const size_t before = own.orders_by_priority[Priority::kPrompt];
+  ask(Gang{{Order{.attempt = 4, .owner = 7}}});
+  EXPECT_EQ(own.orders_by_priority[Priority::kPrompt], before + 1);
+  ask(Cancel{4});
+  run_until(io, [&] { return heard.size() == 4; });
+  EXPECT_EQ(std::get<Answer>(heard.back()).attempt, 4U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Pool, BusyLender, testing::Bool());

@@ -75,11 +75,12 @@ constexpr Duration kHungAfter = std::chrono::minutes(1);
 
 // Other machines.
 
-/// With this much waiting for each unit, a stream that makes most of a pool's work spreads to other machines.
+/// With this much waiting for each unit, a stream that takes this share of a pool spreads to other machines.
 constexpr Duration kOutgrownPerUnit = milliseconds(2);
+constexpr double kLeastLoadToBorrow = 0.25;
 /// Another machine is given this much for each of its units, which covers a round trip.
 constexpr Duration kBorrowedPerUnit = milliseconds(5);
-/// A pool lends only while its own streams take less than this share of its units' time.
+/// A pool lends units to a grid only while its own streams take less than this share of its units' time.
 constexpr double kMostLoadToLend = 0.5;
 /// A lender that declines is busy, and each order offered to it costs the network a window.
 constexpr Duration kRestAfterDecline = milliseconds(100);

@@ -38,7 +38,9 @@ uint32_t Scheduler::units() const {
 
 void Scheduler::submit(const TaskPtr& task, Time now) {
   place(task, now);
-  if (!task->options().background) bulk_.add_unfinished(task->options().owner, task->cost);
+  task->is_in_share =
+      !task->options().background && (task->live.empty() || !attempts_.at(task->live[0]).is_lent);
+  if (task->is_in_share) bulk_.add_unfinished(task->options().owner, task->cost);
 }
 
 void Scheduler::place(const TaskPtr& task, Time now) {
@@ -52,7 +54,7 @@ void Scheduler::place(const TaskPtr& task, Time now) {
     return start(task, {}, {{&local_, 0, 1}}, Priority::kUrgent, now);
 
   if (options.background || task->attempts >= kMostPromptAttempts ||
-      !bulk_.is_within_share(options.owner, kAllowancePerUnit * units(), now)) {
+      !bulk_.is_within_share(options.owner, kAllowancePerUnit * local_.count(), now)) {
     return bulk_.push(task);
   }
   GridShape shape;
@@ -72,14 +74,14 @@ void Scheduler::place(const TaskPtr& task, Time now) {
 bool Scheduler::has_no_units(Time now) const { return without_units_since_ < now - kLongTimeout; }
 
 Units* Scheduler::lender_for(const Task& task, Time now) const {
-  if (lenders_.empty() || task.options().background) return nullptr;
+  if (lenders_.empty() || task.options().background || task.source->is_guest) return nullptr;
   if (!has_no_units(now)) {
     // The model must travel first, so a burst isn't reason enough. And when many streams overload a node, the
     // others are as busy, and moving windows only adds to it.
     const uint32_t units = local_.count();
     const bool outgrows =
         local_.backlog(Priority::kPrompt) + local_.backlog(Priority::kBulk) > kOutgrownPerUnit * units &&
-        2 * task.source->recent_work.units(now) > std::max<double>(recent_work_.units(now), units);
+        task.source->recent_work.units(now) > kLeastLoadToBorrow * units;
     if (!outgrows || task.attempts != 0 || std::holds_alternative<Junction>(task.work)) return nullptr;
   }
   if (!may_travel(task) || !bulk_.is_under_limit(task.options().owner, now)) return nullptr;
@@ -148,7 +150,8 @@ void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<P
   task->waiting = false;
   task->live.push_back(id);
   if (task->attempts++ != 0) retries_++;
-  bulk_.charge(task->options().owner, task->cost, now);
+  attempt.is_lent = attempt.parts.front().units != &local_ && boxes == 1;
+  if (!attempt.is_lent) bulk_.charge(task->options().owner, task->cost, now);
   if (!task->options().background) {
     recent_work_.add(task->cost, now);
     task->source->recent_work.add(task->cost, now);
@@ -185,7 +188,7 @@ void Scheduler::answered(Answer answer, Time now) {
   if (--attempt.unanswered != 0) return;
 
   Attempt ended = std::move(attempts_.extract(id).mapped());
-  bulk_.charge(task->options().owner, ended.result.cpu - task->cost, now);
+  if (!ended.is_lent) bulk_.charge(task->options().owner, ended.result.cpu - task->cost, now);
   task->source->cpu.add(ended.result.cpu, now);
   if (!ended.live) return;
   std::erase(task->live, id);
@@ -218,8 +221,8 @@ void Scheduler::abandon(AttemptId id, Time now) {
 }
 
 void Scheduler::cancel(Task& task, Time now) {
-  if (std::exchange(task.on_result, nullptr) && !task.options().background)
-    bulk_.add_unfinished(task.options().owner, -task.cost);
+  task.on_result = nullptr;
+  if (std::exchange(task.is_in_share, false)) bulk_.add_unfinished(task.options().owner, -task.cost);
   while (!task.live.empty()) abandon(task.live.back(), now);
 }
 

@@ -58,6 +58,7 @@ class Scheduler {
     Time queued;
     bool live = true;
     bool retried = false;
+    bool is_lent = false;  ///< Wholly, so the lender charges its owner.
     size_t unanswered = 0;
     std::vector<Outcome> outcomes;  ///< By box.
     TaskResult result;

@@ -321,5 +321,14 @@ TEST_F(SchedulerTest, OnlyAStreamThatOutgrowsThePoolBorrows) {
   EXPECT_LT(fast.worst, milliseconds(30));
 }
 
+TEST_F(SchedulerTest, WhatAUserBorrowsDoesNotCountAgainstTheirShareAtHome) {
+  scheduler_.set_lenders({&lender_});
+  const Load& one = add_load(20, milliseconds(1), {.owner = 1});
+  for (int stream = 0; stream < 10; stream++) add_load(0.8, milliseconds(1), {.owner = 2});
+  run_for(milliseconds(2000));
+  // All the lender's units, and half of those at home.
+  EXPECT_NEAR(to_seconds(one.served) / 2, kUnits + kUnits / 2.0, 0.3);
+}
+
 }  // namespace
 }  // namespace seamgrid::pool

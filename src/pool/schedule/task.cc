@@ -15,7 +15,8 @@ Order make_order(const Task& task, AttemptId attempt, const GridShape& shape, Bo
       .attempt = attempt,
       .model = model.place(),
       .rule = options.rule,
-      .expected_ns = static_cast<uint64_t>(std::chrono::nanoseconds(task.cost).count()) / shape.units()};
+      .expected_ns = static_cast<uint64_t>(std::chrono::nanoseconds(task.cost).count()) / shape.units(),
+      .owner = options.owner};
   if (shape.units() == 1) {
     std::visit([&](const auto& work) { order.work = work; }, task.work);
     return order;

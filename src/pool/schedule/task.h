@@ -14,7 +14,8 @@ namespace seamgrid::pool {
 struct TaskSource {
   std::shared_ptr<const PoolModel> model;
   DecodeOptions options;
-  uint64_t stream = 0;  ///< Tells it from the pool's other streams.
+  uint64_t stream = 0;    ///< Tells it from the pool's other streams.
+  bool is_guest = false;  ///< Another pool has lent it out, so it goes no further.
 
   // The scheduler keeps these.
   mutable RecentWork recent_work;           ///< Expected, of the attempts that have started.
@@ -45,6 +46,7 @@ struct Task {
   std::vector<AttemptId> live;  ///< The attempts that may yet give the result.
   bool waiting = false;         ///< For its next attempt.
   bool needs_one_unit = false;  ///< A grid has failed on it.
+  bool is_in_share = false;     ///< It counts among its owner's unfinished work here.
   uint32_t attempts = 0;
   uint32_t deaths = 0;   ///< Of units while they ran it.
   uint32_t crashes = 0;  ///< Of those deaths, the ones that came from within.
