@@ -36,6 +36,11 @@ std::vector<CodePiece> slice_pieces(std::span<const CodePiece> pieces, Round fir
 
 bool decode_pieces(std::span<const CodePiece> pieces, Round first, Round end, RoundLists& defects) {
   defects.clear();
+  // Another core wrote them, and each would be waited for in turn.
+  for (const CodePiece& piece : pieces.first(std::min<size_t>(pieces.size(), 8))) {
+    for (size_t at = 0; at < std::min<size_t>(piece.code.size(), 256); at += 64)
+      __builtin_prefetch(piece.code.view().data() + at);
+  }
   try {
     for_each_overlap(pieces, first, end, [&](const CodePiece& piece, Round from, uint32_t count) {
       decode_rounds(piece.code.view(), piece.skip + (from - piece.first), count, defects);

@@ -100,12 +100,7 @@ void start_half_pass(State& state, const HalfPass& pass) {
   mark_unpaired(state);
 }
 
-void mark_unpaired(State& state) {
-  uint8_t* const cells = state.cells;
-#pragma GCC unroll 8
-  for (const uint32_t position : std::span(state.unpaired->position.data(), state.unpaired->size))
-    cells[position] = kUnpaired;
-}
+void mark_unpaired(State& state) { state.steps->mark(state); }
 
 void pair_defects(State& state) {
   for (uint32_t pairing = 0; pairing < kPairings; pairing++) {

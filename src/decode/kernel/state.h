@@ -181,8 +181,9 @@ struct State {
   size_t taken_count = 0;
 
   // Scratch that no step expects to keep.
+  RowList queue;
   Buffer<uint8_t> cell_memory;
-  Buffer<uint8_t> bytes, more_bytes;
+  Buffer<uint8_t> bytes;
   Buffer<uint16_t> halves, more_halves;
   Column words, more_words, found_stencils, news;
   Buffer<uint64_t> long_words;

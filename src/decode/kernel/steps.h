@@ -17,6 +17,8 @@ struct Steps {
   /// Sets the weights and shapes of the rows from `begin` on, given the first one's stencil and the rest.
   void (*weigh)(State&, RowList& rows, size_t begin, const uint32_t* stencils);
 
+  /// Sets the cell of each of `unpaired` to kUnpaired.
+  void (*mark)(State&);
   /// Sets the cell of each of `unpaired` to its choice among the cells that are kUnpaired.
   void (*choose)(State&);
   /// Toggles the edges of those that chose each other, which now sleep. `unpaired` becomes the rest.

@@ -9,6 +9,8 @@ SG_BEGIN_KERNEL
 constexpr uint32_t kRows = 2;
 using Rows = uint8_t __attribute__((vector_size(32)));
 
+constexpr bool kReadsBoundaryAsZero = true;
+
 SG_INLINE Rows each_row(const auto& row) { return Rows(_mm256_set_m128i(__m128i(row(1)), __m128i(row(0)))); }
 
 template <uint32_t kLoads, uint32_t kLoadBytes>
@@ -133,18 +135,24 @@ SG_INLINE Mask test_bits(const uint32_t* bits, uint32_t size, Vec index, Mask li
   return live & has_bit(words, index);
 }
 
-SG_INLINE void store_chosen(uint32_t* to, uint32_t set, const int32_t* steps, const uint32_t* position) {
-  const __m256i members = _mm256_cvtepu8_epi32(_mm_loadu_si64(&kLaneMembers[set]));
-  store_as(to, _mm256_add_epi32(_mm256_slli_epi32(_mm256_set1_epi32(*position), 4),
-                                _mm256_permutevar8x32_epi32(load_half(steps), members)));
+using SG_LANES_NAMESPACE::load;
+SG_INLINE Vec load(const uint16_t* from) {
+  return {_mm256_cvtepu16_epi32(load_as<__m128i>(from)), _mm256_cvtepu16_epi32(load_as<__m128i>(from + 8))};
 }
-SG_INLINE void store_eight(uint32_t* to, const uint32_t* value) { store_as(to, _mm256_set1_epi32(*value)); }
-
-SG_INLINE void store_halves(uint16_t* to, Vec values) {
-  store_as(to, _mm256_permute4x64_epi64(_mm256_packus_epi32(values.low, values.high), 0xD8));
+SG_INLINE Vec shift_left(Vec a, Vec by) {
+  return {_mm256_sllv_epi32(a.low, by.low), _mm256_sllv_epi32(a.high, by.high)};
+}
+SG_INLINE Vec place_of_bit(Vec bit) {
+  return (Vec(__m256i(_mm256_cvtepi32_ps(bit.low)), __m256i(_mm256_cvtepi32_ps(bit.high))) >> 23) - 127;
 }
 
 SG_INLINE uint32_t signs(Vec words) { return half_bits(words.low) | half_bits(words.high) << 8; }
+
+SG_INLINE void store_signs(uint8_t* to, Vec words) {
+  volatile uint8_t* const bytes = to;  // Joining them takes longer than a second store.
+  bytes[0] = half_bits(words.low);
+  bytes[1] = half_bits(words.high);
+}
 
 SG_INLINE uint64_t nonzero_words(const uint64_t* words) {
   uint64_t zeros = 0;

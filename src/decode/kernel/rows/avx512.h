@@ -9,6 +9,8 @@ SG_BEGIN_KERNEL
 constexpr uint32_t kRows = 4;
 using Rows = uint8_t __attribute__((vector_size(64)));
 
+constexpr bool kReadsBoundaryAsZero = false;
+
 SG_INLINE Rows each_row(const auto& row) {
   const __m256i low = _mm256_set_m128i(__m128i(row(1)), __m128i(row(0)));
   const __m256i high = _mm256_set_m128i(__m128i(row(3)), __m128i(row(2)));
@@ -134,11 +136,14 @@ SG_INLINE Mask test_bits(const uint32_t* bits, uint32_t size, Vec index, Mask li
   return live & has_bit(words, index);
 }
 
-SG_INLINE void store_halves(uint16_t* to, Vec values) {
-  _mm256_storeu_epi8(to, _mm512_cvtepi32_epi16(values.raw));
-}
+using SG_LANES_NAMESPACE::load;
+SG_INLINE Vec load(const uint16_t* from) { return _mm512_cvtepu16_epi32(_mm256_loadu_epi8(from)); }
+SG_INLINE Vec shift_left(Vec a, Vec by) { return _mm512_sllv_epi32(a.raw, by.raw); }
+SG_INLINE Vec place_of_bit(Vec bit) { return count_bits(bit - 1); }
 
 SG_INLINE uint32_t signs(Vec words) { return _cvtmask16_u32(_mm512_movepi32_mask(words.raw)); }
+
+SG_INLINE void store_signs(uint8_t* to, Vec words) { store_as<uint16_t>(to, signs(words)); }
 
 SG_INLINE uint64_t nonzero_words(const uint64_t* words) {
   const __m512i low = _mm512_loadu_si512(words);
@@ -146,9 +151,9 @@ SG_INLINE uint64_t nonzero_words(const uint64_t* words) {
   return _mm512_kunpackb(_mm512_test_epi64_mask(high, high), _mm512_test_epi64_mask(low, low));
 }
 
-/// `base` plus the places of the set bits, a byte each.
-SG_INLINE __m512i places_of(uint64_t bits, uint8_t base = 0) {
-  const auto all = __m512i(Rows((iota() * 0x04040404 + 0x03020100).raw) + base);
+/// The places of the set bits, a byte each.
+SG_INLINE __m512i places_of(uint64_t bits) {
+  const __m512i all = (iota() * 0x04040404 + 0x03020100).raw;
   return _mm512_mask_compress_epi8(all, bits, all);
 }
 SG_INLINE Vec first_sixteen(__m512i bytes) { return _mm512_cvtepu8_epi32(_mm512_castsi512_si128(bytes)); }
@@ -159,12 +164,6 @@ SG_INLINE uint32_t* list_many_bits(uint32_t* to, uint64_t bits, uint32_t base) {
 #pragma GCC unroll 4
   for (uint32_t i = 0; i < 64; i += 16, places = after_sixteen(places))
     store(to + i, first_sixteen(places) + base);
-  return to + std::popcount(bits);
-}
-
-/// Stores `base` plus the place of each set bit, and returns the end of them. 64 more bytes may change.
-SG_INLINE uint8_t* list_places(uint8_t* to, uint64_t bits, uint8_t base) {
-  _mm512_storeu_epi8(to, places_of(bits, base));
   return to + std::popcount(bits);
 }
 

@@ -11,6 +11,9 @@ constexpr uint32_t kRows = 1;
 using Rows = Row;
 using RowHalves = uint64_t __attribute__((vector_size(16)));
 
+/// Whether `read_rows` leaves 0 in the boundary's lane.
+constexpr bool kReadsBoundaryAsZero = false;
+
 /// From a function of the row's place among them.
 SG_INLINE Rows each_row(const auto& row) { return row(0); }
 
@@ -79,14 +82,18 @@ SG_INLINE Mask test_bits(const uint32_t* bits, uint32_t /*size*/, const Vec& ind
   return live & has_bit(gather(bits, index >> 5, live), index);
 }
 
-/// The low half of each lane.
-SG_INLINE void store_halves(uint16_t* to, const Vec& values) { std::copy_n(values.lane, kLanes, to); }
-
-/// Stores 16 * `*position` plus each of the eight steps that is in the set. Eight words may change.
-SG_INLINE void store_chosen(uint32_t* to, uint32_t set, const int32_t* steps, const uint32_t* position) {
-  for (; set != 0; set &= set - 1) *to++ = 16 * *position + steps[lowest(set)];
+using SG_LANES_NAMESPACE::load;
+SG_INLINE Vec load(const uint16_t* from) {
+  return make_lanes([&](uint32_t i) { return from[i]; });
 }
-SG_INLINE void store_eight(uint32_t* to, const uint32_t* value) { std::fill_n(to, 8, *value); }
+/// Each lane by its own count, below 32.
+SG_INLINE Vec shift_left(const Vec& a, const Vec& by) {
+  return make_lanes([&](uint32_t i) { return a.lane[i] << by.lane[i]; });
+}
+/// For the lanes that have one bit.
+SG_INLINE Vec place_of_bit(const Vec& bit) {
+  return make_lanes([&](uint32_t i) { return lowest(bit.lane[i]); });
+}
 
 /// The top bit of each lane.
 SG_INLINE uint32_t signs(const Vec& words) {
@@ -94,6 +101,9 @@ SG_INLINE uint32_t signs(const Vec& words) {
   for (uint32_t i = 0; i < kLanes; i++) bits |= words.lane[i] >> 31 << i;
   return bits;
 }
+
+/// The same, into two bytes.
+SG_INLINE void store_signs(uint8_t* to, Vec words) { store_as<uint16_t>(to, signs(words)); }
 
 /// A bit for each of sixteen words that isn't 0.
 SG_INLINE uint64_t nonzero_words(const uint64_t* words) {

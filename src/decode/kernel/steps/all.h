@@ -18,6 +18,7 @@ constexpr Steps kSteps{
     .place_defects = place_defects,
     .find_stencils = find_stencils,
     .weigh = weigh<kUniform>,
+    .mark = mark,
     .choose = choose<kUniform>,
     .couple = couple<kUniform>,
     .make_owners = make_owners<kUniform>,

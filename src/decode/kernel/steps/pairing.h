@@ -3,9 +3,18 @@
 // Pairing: two defects that choose each other become a couple, which costs two bytes until a cluster wakes
 // it.
 
+#include "decode/kernel/steps/lookahead.h"
 #include "decode/kernel/steps/neighbours.h"
 
 SG_BEGIN_KERNEL
+
+inline void mark(State& state) {
+  uint8_t* const cells = state.cells;
+  const uint32_t* const positions = state.unpaired->position.data();
+  Lookahead(state, cells).for_each(positions, state.unpaired->size, [=](size_t i) SG_INLINE_LAMBDA {
+    cells[positions[i]] = kUnpaired;
+  });
+}
 
 template <class Read>
 struct Choose {
@@ -18,11 +27,13 @@ struct Choose {
     const uint8_t* const weights = state.weights;
     uint8_t* const choices = state.bytes.room(size);
     const Read read(state);
+    const Lookahead fetch(state, state.cells + state.tables->layer_size());
     const Rows no_neighbours = repeat(Row{255, 255});
     static_assert(may_pair(20, 10) && !may_pair(21, 10) && sleeping_reach(10, 9) == 6 &&
                       sleeping_reach(16, 8) == 6 && sleeping_reach(99, 99) == 14,
                   "the loop has these functions' formulas");
     for (size_t i = 0; i < size; i += kLanes) {
+      fetch(position + i);
       Rows all[kLanes / kRows];
       Rows to_defects[kLanes / kRows];
 #pragma GCC unroll 8
@@ -40,8 +51,9 @@ struct Choose {
       store(choices + i, select(chooses_none, kUnpaired, half_reach << 4 | (best & 15) | kEmpty));
     }
     uint8_t* const cells = state.cells;
-#pragma GCC unroll 8
-    for (size_t i = 0; i < size; i++) cells[position[i]] = choices[i];
+    Lookahead(state, cells).for_each(position, size, [=](size_t i) SG_INLINE_LAMBDA {
+      cells[position[i]] = choices[i];
+    });
   }
 };
 
@@ -66,8 +78,10 @@ void couple(State& state) {
   const uint8_t* const choices = state.bytes.data();
   const uint8_t* const cells = state.cells;
   const Crosser<kUniform> cross(state);
+  const Lookahead fetch(state, cells + state.tables->layer_size());
   size_t left = 0;
   for (size_t i = 0; i < size; i += kLanes) {
+    fetch(from.position + i);
     const Mask live = first_lanes(size - i);
     const Vec position = load(from.position + i);
     const Vec shape = load(from.shape + i);

@@ -12,22 +12,21 @@ SG_BEGIN_KERNEL
 // instructions than masks.
 
 /// An odd cluster of `too_many` defects or more waits. Returns whether any does.
+template <bool kMayWait>
 SG_INLINE bool write_news(const Owners& owners, uint32_t too_many, uint32_t* news) {
   const uint32_t* const parents = owners.parent.data();
   const uint32_t* const counts = owners.defects.data();
   Vec waits = 0;
   Vec root = iota();
-  for (size_t group = 0, size = owners.size; group < size; group += 64) {
-#pragma GCC unroll 4
-    for (size_t i = group; i < group + 64; i += kLanes, root = root + kLanes) {
-      const Vec parent = load(parents + i);
-      const Vec defects = load(counts + i);
-      const Vec moved = parent - root;
-      const Vec is_odd = defects << 31 & (Vec(0) - parent);
-      const Vec grows = is_odd & (defects - too_many);
-      waits = waits | ((is_odd ^ grows) & (moved ^ ~0U));
-      news[i / kLanes] = signs(grows) | signs(moved) << 16;
-    }
+  for (size_t i = 0, end = (owners.size + 63) / 64 * 64; i < end; i += kLanes, root = root + kLanes) {
+    const Vec parent = load(parents + i);
+    const Vec defects = load(counts + i);
+    const Vec moved = parent - root;
+    const Vec is_odd = defects << 31 & (Vec(0) - parent);
+    const Vec grows = kMayWait ? is_odd & (defects - too_many) : is_odd;
+    if (kMayWait) waits = waits | ((is_odd ^ grows) & (moved ^ ~0U));
+    store_signs(reinterpret_cast<uint8_t*>(news + i / kLanes), grows);
+    store_signs(reinterpret_cast<uint8_t*>(news + i / kLanes) + 2, moved);
   }
   return signs(waits) != 0;
 }
@@ -132,8 +131,9 @@ template <bool kUniform>
 bool relabel(State& state, uint32_t next_tick) {
   Owners& owners = state.owners;
   uint32_t* const news = state.news.room(owners.size / kLanes);
-  const bool waits =
-      write_news(owners, next_tick <= kLastWaitingTick ? kFewestThatWait[next_tick] : INT32_MAX, news);
+  const bool waits = next_tick <= kLastWaitingTick
+                         ? write_news<true>(owners, kFewestThatWait[next_tick], news)
+                         : write_news<false>(owners, 0, news);
   uint32_t* const queue = state.words.room(std::max(owners.size, state.awake.size));
   const size_t resumed = read_news(owners, news, queue, state.more_words.room(owners.size)) - queue;
   drop_resting_rows<kUniform>(state);

@@ -3,7 +3,7 @@
 // A row's weights. In a guided half-pass it pulls them: it reads its backers' bits from the guides' planes,
 // and takes the least of what those offer. Most rows have no backer there, and keep their stencil's weights.
 
-#include "decode/kernel/rows/rows.h"
+#include "decode/kernel/steps/lookahead.h"
 
 SG_BEGIN_KERNEL
 
@@ -16,9 +16,12 @@ void fill_plane(State& state, Part which) {
   uint8_t* const memory = part.plane_memory.fresh_room(size);
   std::memset(memory, 0, size);
   uint8_t* const plane = part.plane = memory + tables.margin;
-#pragma GCC unroll 4
-  for (const uint32_t name : std::span(part.toggles.data(), part.toggle_count))
-    plane[name / (kUniform ? 16 : 8)] ^= 1 << name % 8;
+  constexpr uint32_t kShift = kUniform ? 4 : 3;
+  const uint32_t* const names = part.toggles.data();
+  Lookahead(state, plane, kShift).for_each(names, part.toggle_count, [=](size_t i) SG_INLINE_LAMBDA {
+    const uint32_t name = names[i];
+    plane[name >> kShift] ^= 1 << name % 8;
+  });
 }
 
 /// Finds a row's own byte in a guide's plane.
@@ -60,12 +63,13 @@ struct Weighed {
 };
 
 template <class Read>
-[[gnu::noinline]] void read_shared_backers(const Read& held, const uint8_t* plane, const Weighed& rows,
-                                           uint64_t* slots) {
+[[gnu::noinline]] void read_shared_backers(const State& state, const Read& held, const uint8_t* plane,
+                                           const Weighed& rows, uint64_t* slots) {
   const Read read = held;
   const uint32_t* const positions = rows.positions;
-#pragma GCC unroll 2
-  for (size_t i = 0, size = rows.size; i < size; i++) slots[i] = read(plane + positions[i]);
+  Lookahead(state, plane + state.tables->layer_size())
+      .for_each(positions, rows.size,
+                [&](size_t i) SG_INLINE_LAMBDA { slots[i] = read(plane + positions[i]); });
 }
 
 /// Sets `slots` for each row to those of its first backing's backers that are in the plane.
@@ -74,9 +78,10 @@ inline void find_backers(const State& state, Part guide, const Weighed& rows, ui
   const Guidance& guidance = state.weighting->guidance[index_of(guide)];
   const PlaneFinder own_byte(state, guide);
   if (guidance.shared_backers != 0) {
-    return with_held_backers(
-        *tables.at<Backers>(guidance.shared_backers),
-        [&](const auto& read) SG_INLINE_LAMBDA { read_shared_backers(read, own_byte.plane, rows, slots); });
+    return with_held_backers(*tables.at<Backers>(guidance.shared_backers),
+                             [&](const auto& read) SG_INLINE_LAMBDA {
+                               read_shared_backers(state, read, own_byte.plane, rows, slots);
+                             });
   }
   const auto* const backings = tables.at<Backing>(guidance.backings);
   const uint32_t loads = guidance.loads;
