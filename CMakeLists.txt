@@ -10,7 +10,7 @@ include(cmake/libraries.cmake)
 include(cmake/module.cmake)
 
 # In dependency order: a module uses only those before it.
-foreach(module base model rounds decode runtime net system grid noise pool log catalog control protocol node client offline sweep job bench cli)
+foreach(module base model rounds decode runtime net system grid noise pool log catalog control protocol node client offline sweep job sim bench cli)
   add_subdirectory(src/${module})
 endforeach()
 if(SEAMGRID_PYTHON)

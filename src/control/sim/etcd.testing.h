@@ -103,7 +103,7 @@ struct Blindness {
 };
 
 /// Both seams, for one node.
-class SimulatedEtcd final : public Etcd, public EtcdServer {
+class SimulatedEtcd : public Etcd, public EtcdServer {
  public:
   /// `pause` is called before each request, and lets the rest of the world go on, or throws.
   SimulatedEtcd(EtcdNetwork& network, NodeId self, Blindness blind, std::function<void(NodeId at)> pause)

@@ -1,0 +1,83 @@
+#include "sim/audit.testing.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "control/etcd/membership_rules.h"
+
+namespace seamgrid::simulator {
+namespace {
+
+std::map<std::string, const Stream*> streams_by_name(std::deque<Client>& clients) {
+  std::map<std::string, const Stream*> streams;
+  for (Client& client : clients) {
+    for (const Stream& stream : client.streams()) streams[stream.checker.name()] = &stream;
+  }
+  return streams;
+}
+
+void audit_placement(const StreamRecord& stream, const Catalog& catalog, size_t copies) {
+  for (const std::vector<NodeId>* nodes : {&stream.replicas, &stream.moving_to}) {
+    if (nodes == &stream.moving_to && nodes->empty()) continue;
+    const std::set<NodeId> distinct(nodes->begin(), nodes->end());
+    require(distinct.size() == nodes->size() && distinct.size() >= copies, "{} is on {} different nodes",
+            stream.name, distinct.size());
+    for (const NodeId node : distinct)
+      require(catalog.members.contains(node), "{} is on node {}, which is no member", stream.name, node);
+  }
+}
+
+}  // namespace
+
+void audit_catalogs(Cluster& cluster, std::deque<Client>& clients) {
+  const auto streams = streams_by_name(clients);
+  for (const NodeId node : cluster.nodes()) {
+    const std::optional<NodeStatus> status = cluster.server(node).status();
+    if (!status) continue;
+    for (const auto& [name, stream] : streams) {
+      const std::optional<StreamRecord>& record = stream->checker.record();
+      require(!record || stream->stage >= Stream::Stage::kDeleting || !status->catalog.deleted(record->id),
+              "node {} discards {}, which nobody deleted", node, name);
+    }
+    for (const auto& [id, record] : status->catalog.streams) {
+      const std::optional<StreamRecord>& known = streams.at(record.name)->checker.record();
+      require(!known || (known->id == id && known->token == record.token), "node {} has another {}", node,
+              record.name);
+      audit_placement(record, status->catalog, std::max<size_t>(cluster.file.replicas, kLeastReplicas));
+    }
+  }
+}
+
+void audit_etcd(Cluster& cluster) {
+  const sim::EtcdData* newest = nullptr;
+  for (const NodeId node : cluster.nodes()) {
+    const sim::EtcdHost& host = cluster.server(node).etcd();
+    if (!host.running) continue;
+    require(newest == nullptr || newest->cluster == host.data->cluster, "there are two clusters of etcd");
+    if (newest == nullptr || host.data->applied > newest->applied) newest = &*host.data;
+  }
+  require(newest != nullptr, "no etcd runs");
+  const auto members = newest->store.members | std::views::values;
+  const size_t voters = std::ranges::count(members, false, &EtcdMember::learner);
+  require(voters == members.size() && voters == std::min(cluster.file.nodes.size(), kMaxVoters),
+          "etcd has {} members and {} voters, for {} nodes", members.size(), voters,
+          cluster.file.nodes.size());
+}
+
+bool nodes_agree_with_users(Cluster& cluster, std::deque<Client>& clients) {
+  std::set<StreamId> running;
+  for (const auto& [name, stream] : streams_by_name(clients)) {
+    if (stream->stage == Stream::Stage::kRunning) running.insert(stream->checker.record().value().id);
+  }
+  return std::ranges::all_of(cluster.nodes(), [&](NodeId node) {
+    const std::optional<NodeStatus> status = cluster.server(node).status();
+    if (!status || !std::ranges::equal(status->catalog.streams | std::views::keys, running)) return false;
+    std::set<StreamId> placed = running;
+    std::erase_if(placed, [&](StreamId id) { return !status->catalog.stream(id)->is_on(node); });
+    std::set<StreamId> held;
+    for (const StreamReport& stream : status->report.streams) held.insert(stream.id);
+    return held == placed && status->report.nameless_streams.empty();
+  });
+}
+
+}  // namespace seamgrid::simulator

@@ -1,0 +1,37 @@
+#include <gtest/gtest.h>
+
+#include "base/setting.testing.h"
+#include "sim/story.testing.h"
+
+namespace seamgrid::simulator {
+namespace {
+
+/// SEAMGRID_FIRST_SEED and SEAMGRID_SEEDS choose others. A single seed prints its story.
+TEST(Stories, KeepEveryPromise) {
+  constexpr uint64_t kQuickSeeds = 24;
+  const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
+  const uint64_t seeds = setting("SEAMGRID_SEEDS", kQuickSeeds);
+  Counters counters;
+  Duration simulated{};
+  for (uint64_t seed = first; seed < first + seeds; seed++) {
+    if (seeds > kQuickSeeds)
+      fmt::print(stderr, "seed {}\r", seed);  // For a failed check, which ends the program.
+    const Verdict verdict = run_story(seed, static_cast<Bug>(setting("SEAMGRID_BUG", 0)), seeds == 1);
+    if (!verdict.violation.empty()) ADD_FAILURE() << "seed " << seed << ", " << verdict.violation;
+    for (const auto& [what, count] : verdict.counters) counters[what] += count;
+    simulated += verdict.simulated;
+  }
+  for (const auto& [what, count] : counters) fmt::print("{:>10} {}\n", count, what);
+  fmt::print("{:>10.0f} simulated seconds\n", to_seconds(simulated));
+}
+
+TEST(Stories, AreReplayedExactlyFromTheirSeeds) {
+  const Verdict first = run_story(1);
+  EXPECT_NE(run_story(0).digest, first.digest);
+  const Verdict again = run_story(1);
+  EXPECT_EQ(again.digest, first.digest);
+  EXPECT_EQ(again.counters, first.counters);
+}
+
+}  // namespace
+}  // namespace seamgrid::simulator

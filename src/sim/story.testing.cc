@@ -1,0 +1,191 @@
+#include "sim/story.testing.h"
+
+#include <algorithm>
+
+#include "sim/audit.testing.h"
+#include "sim/faults.testing.h"
+
+namespace seamgrid::simulator {
+namespace {
+
+using Stage = Stream::Stage;
+
+/// For a healthy majority to do what it was asked. It is far more than any timeout of the product's.
+constexpr Duration kProgressLimit = 60s;
+constexpr size_t kMostStreams = 5;
+
+ClusterOptions draw_cluster(uint64_t seed) {
+  constexpr std::array<std::pair<NodeId, uint32_t>, 8> kShapes{
+      {{3, 0}, {5, 0}, {3, 0}, {4, 3}, {5, 0}, {7, 3}, {4, 0}, {10, 5}}};
+  World dice(~seed);
+  ClusterOptions options;
+  std::tie(options.nodes, options.replicas) = kShapes[seed % kShapes.size()];
+  if (dice.chance(0.3)) options.network.most_delay = 5ms;
+  if (dice.chance(0.3)) options.network.buffer_bytes = 256;
+  if (dice.chance(0.3)) options.limits.stream = {.undecoded_bytes = 2 << 10, .unread_bytes = 8 << 10};
+  if (dice.chance(0.3)) options.limits.seal_after_s = 2;
+  if (dice.chance(0.5)) options.log.cache_bytes = 2 << 10;
+  options.units.count = 1 + dice.below(3);
+  return options;
+}
+
+class Story {
+ public:
+  Story(uint64_t seed, const ClusterOptions& options) : cluster(seed, options) {}
+
+  void run() {
+    cluster.found();
+    for (HostId host = kFirstClient; host < kFirstClient + 2; host++) {
+      clients_.emplace_back(cluster, host);
+      open_stream();
+    }
+    suffer_passing_faults();
+    if (world_.chance(0.3)) suffer_passing_faults();
+    suffer_lasting_faults();
+  }
+
+  Cluster cluster;
+
+ private:
+  std::vector<Stream*> streams_in(Stage first, Stage last) {
+    std::vector<Stream*> found;
+    for (Client& client : clients_) {
+      for (Stream& stream : client.streams()) {
+        if (stream.stage >= first && stream.stage <= last) found.push_back(&stream);
+      }
+    }
+    return found;
+  }
+
+  void open_stream() {
+    clients_[world_.below(clients_.size())].open(
+        {.model = world_.below(Shots::kModels),
+         .rule = world_.chance(0.5) ? Rule::kPlain : Rule::kCorrelated,
+         .batch_rounds = uint32_t(5 + world_.below(30)),
+         .batch_period = world_.between(30ms, 200ms),
+         .confirm_period = world_.between(0s, 1s)});
+  }
+
+  void act_as_user() {
+    const std::vector<Stream*> streams = streams_in(Stage::kOpening, Stage::kRunning);
+    if (world_.below(kMostStreams) >= streams.size()) return open_stream();
+    Stream& stream = *streams[world_.below(streams.size())];
+    if (world_.chance(0.7)) {
+      stream.closing = true;
+    } else {
+      world_.count("consumer gone");
+      stream.is_read = false;
+      world_.after(world_.between(0s, 3s), [&stream] { stream.is_read = true; });
+    }
+  }
+
+  /// Each stream that is to run delivers new rounds, and each that is to close is read to its end and
+  /// deleted.
+  void await_progress(std::string_view when) {
+    std::map<const Stream*, Position> acknowledged;
+    for (const Stream* stream : streams_in(Stage::kOpening, Stage::kDeleting))
+      acknowledged[stream] = stream->checker.acknowledged();
+    try {
+      cluster.await(kProgressLimit, fmt::format("progress {}", when), [&] {
+        std::erase_if(acknowledged, [](const auto& entry) {
+          const auto& [stream, before] = entry;
+          return stream->closing ? stream->stage == Stage::kDeleted : stream->checker.confirmed() > before;
+        });
+        return acknowledged.empty();
+      });
+    } catch (const Violation& violation) {
+      throw Violation(violation.what() + describe_waiting(acknowledged));
+    }
+  }
+
+  std::string describe_waiting(const std::map<const Stream*, Position>& waiting) {
+    std::string text;
+    for (const Stream* stream : streams_in(Stage::kOpening, Stage::kDeleting)) {
+      const StreamChecker& checker = stream->checker;
+      if (!waiting.contains(stream)) continue;
+      text += fmt::format(
+          " Waiting: {} (id {}), at stage {}{}, with {} rounds acknowledged, {} delivered and {} confirmed.",
+          checker.name(), checker.record() ? checker.record()->id : 0, int(stream->stage),
+          stream->closing ? " and closing" : "", checker.acknowledged().round, checker.delivered().round,
+          checker.confirmed().round);
+    }
+    return text;
+  }
+
+  void change_machines() {
+    const std::vector<NodeId> nodes = cluster.nodes();
+    const NodeId chosen = nodes[world_.below(nodes.size())];
+    const uint64_t kind = world_.below(3);
+    if (kind == 0 && nodes.size() > std::max<size_t>(cluster.file.replicas, kLeastReplicas)) {
+      world_.count("machine removed");
+      cluster.remove_machine(chosen);
+    } else {
+      cluster.add_machine(kind == 1 ? std::nullopt : std::optional(chosen));
+    }
+  }
+
+  void suffer_passing_faults() {
+    const bool machines_change = world_.chance(0.3);
+    machines_change ? world_.run_for(300ms) : faults_.allow_data_loss();
+    const Duration span = world_.between(500ms, 4s);
+    for (uint64_t left = 2 + world_.below(14); left != 0; left--) {
+      world_.after(world_.between(0s, span), [this] { faults_.strike(); });
+      if (world_.chance(0.7)) world_.after(world_.between(0s, span), [this] { act_as_user(); });
+    }
+    const Time last_strike = world_.now() + span;
+    if (machines_change) change_machines();
+    while (world_.now() <= std::max(last_strike, faults_.calm_at())) {
+      world_.run_for(300ms);
+      audit_catalogs(cluster, clients_);
+    }
+    faults_.forbid_data_loss();
+    await_progress("after the faults");
+    settle();
+  }
+
+  void suffer_lasting_faults() {
+    faults_.strike_for_good();
+    world_.run_for(world_.between(0s, 1s));
+    open_stream();
+    await_progress("from a healthy majority");
+    for (Stream* stream : streams_in(Stage::kOpening, Stage::kRunning)) stream->closing |= world_.chance(0.8);
+    await_progress("from a healthy majority, in closing");
+    faults_.heal();
+    settle();
+  }
+
+  void settle() {
+    cluster.await_health();
+    audit_etcd(cluster);
+    audit_catalogs(cluster, clients_);
+    cluster.await(kProgressLimit, "the nodes to keep just the users' streams",
+                  [this] { return nodes_agree_with_users(cluster, clients_); });
+    for (Stream* stream : streams_in(Stage::kOpening, Stage::kDeleted)) {
+      if (std::exchange(stream->refused_rounds, 0) != 0) world_.count("rounds refused");
+    }
+  }
+
+  World& world_ = cluster.world;
+  std::deque<Client> clients_;
+  Faults faults_{cluster, clients_};
+};
+
+}  // namespace
+
+Verdict run_story(uint64_t seed, Bug bug, bool tracing) {
+  ClusterOptions options = draw_cluster(seed);
+  options.bug = bug;
+  options.tracing = tracing;
+  Story story(seed, options);
+  const World& world = story.cluster.world;
+  const Time start = world.now();
+  std::string violation;
+  try {
+    story.run();
+  } catch (const std::exception& error) {
+    violation = fmt::format("at {:.4f} s: {}", to_seconds(world.now() - start), error.what());
+  }
+  return {violation, world.counters, story.cluster.wires.digest(), world.now() - start};
+}
+
+}  // namespace seamgrid::simulator
