@@ -17,7 +17,7 @@ Links::Links(Loop& loop, Network& network, const std::vector<Member>& members, w
 }
 
 void Links::send_soonest(NodeId node, const roundlog::Request& request, const roundlog::Placement& placement,
-                         Outbox::Priority priority) {
+                         SendQueue::Priority priority) {
   const std::optional<NodeId> via = detours_.via(node, request.stream, placement);
   via ? send(*via, wire::Relay{node, request}, priority) : send(node, request, priority);
 }
@@ -44,7 +44,7 @@ void Links::tick(Time now) {
   review_health(now);
   for (auto& [id, node] : nodes_) {
     // A ping measures the delay of the rounds.
-    if (health_.take_ping(id, now)) send(id, wire::Ping{}, Outbox::Priority::kBehindRounds);
+    if (health_.take_ping(id, now)) send(id, wire::Ping{}, SendQueue::Priority::kBehindRounds);
     node.link.tick(now);
   }
 }

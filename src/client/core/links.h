@@ -3,8 +3,8 @@
 #include <map>
 
 #include "client/core/health.h"
-#include "client/core/outbox.h"
 #include "client/core/pending.h"
+#include "client/core/send_queue.h"
 
 namespace seamgrid {
 
@@ -26,7 +26,8 @@ class Links {
 
   /// What can't be sent for want of a connection is dropped.
   template <class Message>
-  void send(NodeId node, const Message& message, Outbox::Priority priority = Outbox::Priority::kUrgent) {
+  void send(NodeId node, const Message& message,
+            SendQueue::Priority priority = SendQueue::Priority::kUrgent) {
     // The log sends its own messages again.
     constexpr bool kMayBeDropped =
         std::is_same_v<Message, roundlog::Request> || std::is_same_v<Message, wire::Relay>;
@@ -38,7 +39,7 @@ class Links {
   }
   /// The same, but through another node if the stream needs a detour.
   void send_soonest(NodeId node, const roundlog::Request& request, const roundlog::Placement& placement,
-                    Outbox::Priority priority);
+                    SendQueue::Priority priority);
   void flush();
   /// Whether all that is meant for usable nodes has been handed to the system.
   bool all_sent() const;
@@ -72,7 +73,7 @@ class Links {
 
     size_t unsent() const { return outbox.size() + link.queued_bytes(); }
 
-    Outbox outbox;
+    SendQueue outbox;
     NodeLink link;
   };
 

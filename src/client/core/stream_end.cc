@@ -30,7 +30,7 @@ void StreamEnd::send(NodeId to, const roundlog::Request& request) {
   const bool is_commit = std::holds_alternative<roundlog::Commit>(request.body);
   asked_ |= !is_commit && !std::holds_alternative<roundlog::Release>(request.body);
   if (is_commit || std::holds_alternative<roundlog::Append>(request.body)) {
-    const auto priority = is_commit ? Outbox::Priority::kUrgent : Outbox::Priority::kBehindRounds;
+    const auto priority = is_commit ? SendQueue::Priority::kUrgent : SendQueue::Priority::kBehindRounds;
     core_.links().send_soonest(to, request, proposer().placement(), priority);
   } else {
     core_.links().send(to, request);

@@ -10,7 +10,7 @@ namespace seamgrid {
 /// What waits to be sent to one node. Rounds stay here until the connection is nearly ready for them, so that
 /// small messages can pass them. Otherwise each round would wait in a backlog twice: once to be saved, and
 /// once for its commit point.
-class Outbox {
+class SendQueue {
  public:
   enum class Priority : uint8_t { kUrgent, kBehindRounds };
 
@@ -30,7 +30,7 @@ class Outbox {
   size_t size() const { return urgent_.size() + rounds_.size() + older_bytes_; }
 
   /// Gives the link all that is urgent and some rounds now, and the rest as it makes room. If the link loses
-  /// its connection, the outbox must be replaced.
+  /// its connection, the queue must be replaced.
   void drain_to(NodeLink& link);
 
  private:

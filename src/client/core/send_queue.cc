@@ -1,8 +1,8 @@
-#include "client/core/outbox.h"
+#include "client/core/send_queue.h"
 
 namespace seamgrid {
 
-void Outbox::drain_to(NodeLink& link) {
+void SendQueue::drain_to(NodeLink& link) {
   while (size() != urgent_.size() && link.queued_bytes() < 2 * kPartBytes) {
     if (older_.empty()) {
       link.send(rounds_);
