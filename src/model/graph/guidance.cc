@@ -13,7 +13,7 @@ constexpr double kTrustInGuide = 0.75;
 
 }  // namespace
 
-GuidanceFinder::GuidanceFinder(const WeightedGraph& weighted, const Parts& parts)
+GuidanceFinder::GuidanceFinder(const WeightedGraph& weighted, const GraphParts& parts)
     : weighted_(weighted), parts_(parts), errors_(weighted.chances.size(), [&](const auto& add) {
         for (uint32_t index = 0; index < weighted.joint_errors.size(); index++) {
           for (const uint32_t edge : weighted.pieces_of(weighted.joint_errors[index])) add(edge, index);

@@ -21,7 +21,7 @@ struct EdgeGuidance {
 class GuidanceFinder {
  public:
   /// Both must outlive it.
-  GuidanceFinder(const WeightedGraph& weighted, const Parts& parts);
+  GuidanceFinder(const WeightedGraph& weighted, const GraphParts& parts);
 
   /// For an edge that isn't absent. Valid until the next call.
   const EdgeGuidance& find(uint32_t edge);
@@ -32,7 +32,7 @@ class GuidanceFinder {
   void find_offers();
 
   const WeightedGraph& weighted_;
-  const Parts& parts_;
+  const GraphParts& parts_;
   Buckets<uint32_t> errors_;                         ///< By edge: its joint errors.
   std::vector<std::pair<uint32_t, double>> shared_;  ///< A backer, and the chance of an error that it backs.
   EdgeGuidance found_;

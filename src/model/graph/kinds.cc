@@ -115,7 +115,7 @@ class KindBuilder {
   const Layers& layers_;
   const PointFinder points_;
   const WeightedGraph weighted_;
-  const Parts parts_;
+  const GraphParts parts_;
   const RuleOrder order_;
   GuidanceFinder guidance_;
   uint32_t backer_reach_ = 0;

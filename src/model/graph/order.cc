@@ -6,8 +6,8 @@
 namespace seamgrid {
 namespace {
 
-void order_detectors(const FlatDem& dem, const Layers& layers, const Parts& parts, const PointFinder& points,
-                     RuleOrder& order) {
+void order_detectors(const FlatDem& dem, const Layers& layers, const GraphParts& parts,
+                     const PointFinder& points, RuleOrder& order) {
   order.vertex_of.resize(dem.detectors);
   std::vector<std::tuple<Part, uint8_t, float, float, uint32_t>> sorted;
   for (uint32_t round = 0; round < layers.rounds(); round++) {
@@ -52,7 +52,7 @@ void order_edges(const Graph& graph, const Layers& layers, const WeightedGraph& 
 }  // namespace
 
 RuleOrder find_rule_order(const FlatDem& dem, const Graph& graph, const Layers& layers,
-                          const WeightedGraph& weighted, const Parts& parts, const PointFinder& points) {
+                          const WeightedGraph& weighted, const GraphParts& parts, const PointFinder& points) {
   RuleOrder order;
   order_detectors(dem, layers, parts, points, order);
   order_edges(graph, layers, weighted, order);

@@ -19,6 +19,6 @@ struct RuleOrder {
 
 /// With coordinates, the order doesn't depend on how the user numbered a layer's detectors.
 RuleOrder find_rule_order(const FlatDem& dem, const Graph& graph, const Layers& layers,
-                          const WeightedGraph& weighted, const Parts& parts, const PointFinder& points);
+                          const WeightedGraph& weighted, const GraphParts& parts, const PointFinder& points);
 
 }  // namespace seamgrid

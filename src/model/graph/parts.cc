@@ -137,9 +137,9 @@ bool is_tangled(Part part, const WeightedGraph& weighted, std::span<const Part> 
 
 }  // namespace
 
-Parts find_parts(const Graph& graph, const WeightedGraph& weighted) {
+GraphParts find_parts(const Graph& graph, const WeightedGraph& weighted) {
   const Components components = find_components(graph, weighted);
-  Parts parts{.of_detector = assign_parts(graph, weighted, components)};
+  GraphParts parts{.of_detector = assign_parts(graph, weighted, components)};
   for (const GraphEdge& edge : graph.edges) parts.of_edge.push_back(parts.of_detector[edge.low]);
   for (uint32_t detector = 0; detector < graph.detectors(); detector++) {
     parts.traits.present |= bit_of(parts.of_detector[detector]);

@@ -6,7 +6,7 @@
 
 namespace seamgrid {
 
-struct Parts {
+struct GraphParts {
   std::vector<Part> of_detector;
   std::vector<Part> of_edge;  ///< That of its `low`.
   PartTraits traits;
@@ -14,6 +14,6 @@ struct Parts {
 
 /// Finds the heralds, and puts the other components that share the most errors in opposite parts. Those with
 /// observables go second where they can, since the second part is guided by the first.
-Parts find_parts(const Graph& graph, const WeightedGraph& weighted);
+GraphParts find_parts(const Graph& graph, const WeightedGraph& weighted);
 
 }  // namespace seamgrid
