@@ -142,10 +142,10 @@ void Faults::strike_disk(Server& server, Duration span) {
   switch (world_.below(4)) {
     case 0:
       note("stuck disk", server.id());
-      return server.stall_disk(world_.now() + span, /*full=*/false);
+      return server.stall_disk_for(span, /*full=*/false);
     case 1:
       note("full disk", server.id());
-      return server.stall_disk(world_.now() + span, /*full=*/true);
+      return server.stall_disk_for(span, /*full=*/true);
     case 2:
       note("failed sync", server.id());
       server.journal().fails_next_sync = true;
@@ -220,7 +220,7 @@ void Faults::harm_for_good(Server& server) {
     }
     case 4:
       note("disk stuck or full for good", server.id());
-      return server.stall_disk(Time::max(), world_.chance(0.5));
+      return server.stall_disk_for(kForGood, world_.chance(0.5));
     case 5:
       note("units crash for good", server.id());
       server.units().all_crash = true;
@@ -241,7 +241,7 @@ void Faults::heal() {
     Server& server = cluster_.server(id);
     if (server.is_up() && (server.journal().stalled_until == Time::max() || server.units().all_crash))
       server.kill();
-    server.stall_disk({}, /*full=*/false);
+    server.stall_disk_for({}, /*full=*/false);
     server.start();
   }
 }

@@ -249,10 +249,10 @@ std::shared_ptr<void> Server::slow_down(double factor) {
   return on_drop([=] { set(1 / factor, {}); });
 }
 
-void Server::stall_disk(Time until, bool full) {
-  stalled_until_ = until;
+void Server::stall_disk_for(Duration span, bool full) {
+  stalled_until_ = span == Duration::max() ? Time::max() : world_.now() + span;
   is_full_ = full;
-  if (is_up()) journal().stalled_until = until;
+  if (is_up()) journal().stalled_until = stalled_until_;
 }
 
 bool Server::disk_is_stalled() const { return world_.now() < stalled_until_; }

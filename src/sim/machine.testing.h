@@ -47,8 +47,9 @@ class Server {
   /// Its units, its disk and its network.
   std::shared_ptr<void> slow_down(double factor);
 
-  /// No write ends before then. A full disk also says that it is full.
-  void stall_disk(Time until, bool full);
+  /// No write ends until then, and with `Duration::max()` none ever does. A full disk also says that it is
+  /// full.
+  void stall_disk_for(Duration span, bool full);
   /// What is synced.
   DiskImage image() const;
   /// Only while the node is down.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "log/sim/world.testing.h"
 #include "runtime/loop.h"

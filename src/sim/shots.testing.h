@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "decode/schedule.h"
 #include "model/compile.h"
 

@@ -33,5 +33,18 @@ TEST(Stories, AreReplayedExactlyFromTheirSeeds) {
   EXPECT_EQ(again.counters, first.counters);
 }
 
+TEST(Stories, FindEachPlantedBug) {
+  for (const Bug bug : {Bug::kAcknowledgesBeforeSync, Bug::kPlacesTwoCopiesOnOneNode, Bug::kForgetsAMove,
+                        Bug::kCommitsWithoutConditions, Bug::kSkipsAChange, Bug::kKeepsRemovedMembers,
+                        Bug::kFoundsInsteadOfRestarting}) {
+    uint64_t seed = 0;
+    std::string violation;
+    while (violation.empty() && seed < 100) violation = run_story(seed++, bug).violation;
+    EXPECT_NE(violation, "") << "bug " << static_cast<int>(bug);
+    EXPECT_EQ(run_story(seed - 1).violation, "");
+    fmt::print("bug {}, seed {}, {}\n", static_cast<int>(bug), seed - 1, violation);
+  }
+}
+
 }  // namespace
 }  // namespace seamgrid::simulator

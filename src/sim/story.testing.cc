@@ -13,6 +13,7 @@ using Stage = Stream::Stage;
 /// For a healthy majority to do what it was asked. It is far more than any timeout of the product's.
 constexpr Duration kProgressLimit = 60s;
 constexpr size_t kMostStreams = 5;
+constexpr size_t kMostEtcdEntries = 1000;
 
 ClusterOptions draw_cluster(uint64_t seed) {
   constexpr std::array<std::pair<NodeId, uint32_t>, 8> kShapes{
@@ -34,6 +35,7 @@ class Story {
   Story(uint64_t seed, const ClusterOptions& options) : cluster(seed, options) {}
 
   void run() {
+    watch_for_livelock();
     cluster.found();
     for (HostId host = kFirstClient; host < kFirstClient + 2; host++) {
       clients_.emplace_back(cluster, host);
@@ -55,6 +57,13 @@ class Story {
       }
     }
     return found;
+  }
+
+  void watch_for_livelock() {
+    for (const auto& [node, host] : cluster.etcd.hosts) {
+      require(!host.data || host.data->log.size() < kMostEtcdEntries, "etcd is written to without end");
+    }
+    world_.after(100ms, [this] { watch_for_livelock(); });
   }
 
   void open_stream() {
