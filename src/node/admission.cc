@@ -1,6 +1,7 @@
 #include "node/admission.h"
 
 #include "base/error.h"
+#include "rounds/batch.h"
 
 namespace seamgrid {
 namespace {
@@ -127,7 +128,10 @@ std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes) const 
   const auto undecoded = [](const std::string& whose) {
     return BoundReached{"undecoded_bytes of the " + whose, kWaitForDecoding};
   };
-  if (stream.holding.unread_bytes >= limits_.stream.unread_bytes) {
+  // One batch may fill the bound, and it stays until later rounds have completed its last window.
+  const uint64_t excused =
+      stream.holding.within_reserve && stream.holding.holds_read_rounds ? kMaxBatchBytes : 0;
+  if (stream.holding.unread_bytes >= limits_.stream.unread_bytes + excused) {
     return unread(fmt::format("stream ({})", limits_.stream.unread_bytes));
   }
   // Two windows may outgrow their estimate, and must still be finished. But a client can say that it has

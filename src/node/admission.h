@@ -19,6 +19,9 @@ struct Holding {
   uint64_t reserved_bytes = 0;
   /// It holds fewer rounds than two windows, going by the client's own cursor.
   bool within_reserve = true;
+  /// Its cursor is inside its oldest batch. Part of `unread_bytes` has then been read, but can't be
+  /// discarded.
+  bool holds_read_rounds = false;
 };
 
 struct BoundReached {

@@ -34,6 +34,21 @@ TEST_F(AdmissionTest, NamesAStreamsOwnBounds) {
   EXPECT_GT(admission.judge(1, 1)->retry_after, Duration::zero());
 }
 
+TEST_F(AdmissionTest, ABatchThatFillsTheBoundAndIsMostlyReadLetsItsLastWindowEnd) {
+  add(1, "ada", 0, 0);
+  const auto bound_with = [&](Holding holding) {
+    admission.hold(1, holding);
+    return bound(1);
+  };
+  EXPECT_EQ(bound_with({.unread_bytes = 1500, .holds_read_rounds = true}), "");
+  for (const Holding& full :
+       {Holding{.unread_bytes = 1500},
+        Holding{.unread_bytes = 1500, .within_reserve = false, .holds_read_rounds = true},
+        Holding{.unread_bytes = 5 << 20, .holds_read_rounds = true}}) {
+    EXPECT_EQ(bound_with(full), "unread_bytes of the stream (1000)");
+  }
+}
+
 TEST_F(AdmissionTest, DeadConsumersStopBeforeTheirUsersLiveOnes) {
   for (const StreamId dead : {1, 2, 3, 4}) add(dead, "ada", 0, 800);
   add(5, "ada", 10, 100);

@@ -26,6 +26,7 @@ Holding holding_of(const HeldStream& stream, Time now) {
   holding.within_reserve =
       view.end.round < confirmed.round + kReservedWindows * stream.model->window_rounds ||
       !segment_ready(windowing, confirmed, view.end);
+  holding.holds_read_rounds = view.released.first_needed > view.first_round;
   const Position delivered = std::max(stream.delivered, confirmed);
   const bool decodable = segment_ready(windowing, delivered, view.committed);
   if (now < stream.awaited_until && decodable &&

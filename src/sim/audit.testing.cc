@@ -48,7 +48,7 @@ void audit_catalogs(Cluster& cluster, std::deque<Client>& clients) {
   }
 }
 
-void audit_etcd(Cluster& cluster) {
+bool etcd_is_whole(Cluster& cluster) {
   const sim::EtcdData* newest = nullptr;
   for (const NodeId node : cluster.nodes()) {
     const sim::EtcdHost& host = cluster.server(node).etcd();
@@ -59,9 +59,7 @@ void audit_etcd(Cluster& cluster) {
   require(newest != nullptr, "no etcd runs");
   const auto members = newest->store.members | std::views::values;
   const size_t voters = std::ranges::count(members, false, &EtcdMember::learner);
-  require(voters == members.size() && voters == std::min(cluster.file.nodes.size(), kMaxVoters),
-          "etcd has {} members and {} voters, for {} nodes", members.size(), voters,
-          cluster.file.nodes.size());
+  return voters == members.size() && voters == std::min(cluster.file.nodes.size(), kMaxVoters);
 }
 
 bool nodes_agree_with_users(Cluster& cluster, std::deque<Client>& clients) {

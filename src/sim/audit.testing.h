@@ -9,8 +9,8 @@ namespace seamgrid::simulator {
 /// At any time: no node takes a stream for deleted that its user still has, or has one that was deleted come
 /// back. Each stream has all its copies, on different members.
 void audit_catalogs(Cluster& cluster, std::deque<Client>& clients);
-/// Once all nodes are healthy: one etcd cluster, with the right number of voters and nothing else.
-void audit_etcd(Cluster& cluster);
+/// Whether etcd has the right number of voters, and no other members. There must be only one cluster of it.
+bool etcd_is_whole(Cluster& cluster);
 /// Whether each node's catalog has just the running streams, and each node keeps just those placed on it.
 bool nodes_agree_with_users(Cluster& cluster, std::deque<Client>& clients);
 

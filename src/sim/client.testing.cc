@@ -1,5 +1,7 @@
 #include "sim/client.testing.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "client/core/consumer_core.h"
@@ -88,6 +90,7 @@ class Client::Device {
   void on_created(const StreamRecord* record) {
     if (record == nullptr) return request_.reset();
     checker_.on_record(*record);
+    spdlog::info("{} is stream {}, on {}", checker_.name(), record->id, fmt::join(record->replicas, " "));
     record_ = *record;
     refused_ = 0;
     producer_ = std::make_unique<ProducerCore>(
@@ -102,6 +105,7 @@ class Client::Device {
     if (!end_ || std::exchange(seals_, status.seals) != status.seals) {
       const Position found = status.last ? status.last->end() : Position();
       checker_.on_producer_open(found, end_ ? acknowledged_ : before);
+      spdlog::info("{} goes on from round {}", checker_.name(), found.round);
       checker_.on_acknowledged(found);
       end_ = acknowledged_ = found;
       seals_ = status.seals;

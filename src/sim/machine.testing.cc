@@ -148,8 +148,9 @@ class Server::Run final : public Machine, public ControlMachine {
       const auto leads_there = [&](const auto& other) {
         return other.second.matched && other.second.side == host.side;
       };
-      const bool is_silent = host.side != server_.etcd().side || !cluster_.wires.host(at).powered ||
-                             (host.running && std::ranges::none_of(cluster_.etcd.hosts, leads_there));
+      if (host.running && std::ranges::none_of(cluster_.etcd.hosts, leads_there))
+        process->block_until(process->now() + kRequestTimeout);
+      const bool is_silent = host.side != server_.etcd().side || !cluster_.wires.host(at).powered;
       process->block_for(is_silent ? kRequestTimeout : server_.world_.between(300us, 3ms));
     });
   }

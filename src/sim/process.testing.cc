@@ -156,6 +156,10 @@ void Process::block_for(Duration span) {
   if (blocked_) *blocked_ += span;
 }
 
+void Process::block_until(Time end) {
+  if (blocked_) blocked_ = std::max(*blocked_, end - now());
+}
+
 Duration Process::run_on_thread(const Task& work) {
   blocked_.emplace();
   work();

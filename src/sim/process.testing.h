@@ -41,6 +41,8 @@ class Process final : public Loop, public Threads, public std::enable_shared_fro
   void after(Duration delay, Task task);
   /// For work on another thread: the call that it is making takes this long.
   void block_for(Duration span);
+  /// The same, for a wait that may be over by the time of the work's next call. Such waits don't add up.
+  void block_until(Time end);
 
   void pause() { pauses_++; }
   void resume();

@@ -165,7 +165,8 @@ class Story {
 
   void settle() {
     cluster.await_health();
-    audit_etcd(cluster);
+    cluster.await(kProgressLimit, "etcd to have its voters", [this] { return etcd_is_whole(cluster); });
+    cluster.await_health();
     audit_catalogs(cluster, clients_);
     cluster.await(kProgressLimit, "the nodes to keep just the users' streams",
                   [this] { return nodes_agree_with_users(cluster, clients_); });
