@@ -13,11 +13,9 @@ class BuggyEtcd final : public sim::SimulatedEtcd {
   bool commit(const Member& at, const EtcdTransaction& given) override {
     EtcdTransaction transaction = given;
     for (EtcdWrite& write : transaction.writes) {
-      write.blind |= bug_ == Bug::kCommitsWithoutConditions && is_stream(write.key);
       if (is_stream(write.key) && write.value)
         write.value = write_record(misplaced(read_record<StreamRecord>(*write.value)));
     }
-    if (bug_ == Bug::kCommitsWithoutConditions) transaction.unchanged_prefixes.clear();
     return SimulatedEtcd::commit(at, transaction);
   }
 

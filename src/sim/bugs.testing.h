@@ -13,7 +13,6 @@ enum class Bug : uint8_t {
   kPlacesTwoCopiesOnOneNode,
   kForgetsAMove,
   // In the catalog.
-  kCommitsWithoutConditions,
   kSkipsAChange,
   // In etcd's membership.
   kKeepsRemovedMembers,

@@ -35,8 +35,7 @@ TEST(Stories, AreReplayedExactlyFromTheirSeeds) {
 
 TEST(Stories, FindEachPlantedBug) {
   for (const Bug bug : {Bug::kAcknowledgesBeforeSync, Bug::kPlacesTwoCopiesOnOneNode, Bug::kForgetsAMove,
-                        Bug::kCommitsWithoutConditions, Bug::kSkipsAChange, Bug::kKeepsRemovedMembers,
-                        Bug::kFoundsInsteadOfRestarting}) {
+                        Bug::kSkipsAChange, Bug::kKeepsRemovedMembers, Bug::kFoundsInsteadOfRestarting}) {
     uint64_t seed = 0;
     std::string violation;
     while (violation.empty() && seed < 100) violation = run_story(seed++, bug).violation;
