@@ -180,23 +180,48 @@ def test_recover_brings_back_what_one_disk_holds(
     assert "revoked" in Cluster(tmp_path / "ada").run("stream", "list", check=False).stderr
 
 
-def test_recover_names_a_stream_that_no_saved_catalog_has_and_ends_whole(cluster: Cluster) -> None:
+def saved_catalog_names(cluster: Cluster, node: int, name: str) -> bool:
+    saved = disk(cluster, node) / "control/catalog"
+    return saved.exists() and name.encode() in saved.read_bytes()
+
+
+def test_recover_keeps_a_stream_that_no_saved_catalog_has(cluster: Cluster) -> None:
     cluster.kill(0)  # So that node 2 must save the rounds.
     write(cluster, "early", 1)
+    wait_until(lambda: saved_catalog_names(cluster, 2, "early"))
     saved = disk(cluster, 2) / "control/catalog"
-    wait_until(lambda: saved.exists() and b"early" in saved.read_bytes())
     before = saved.read_bytes()
     write(cluster, "late", 2)
-    (late,) = (stream["id"] for stream in cluster.status()["streams"] if stream["name"] == "late")
     cluster.down()
     saved.write_bytes(before)  # As if the node had been killed before it saved the opening.
     for node in (0, 1):
         put_back(cluster, node, None)
     start(cluster, 0, 1, 2)
-    told = cluster.run("recover", "--yes").stdout
-    assert f"their rounds stay in the journals: {late}\n" in told
-    assert "The cluster serves" in told
+    assert "The cluster serves" in cluster.run("recover", "--yes").stdout
     check(cluster, "early", 1)
+    check(cluster, "late", 2)
+    cluster.run("stream", "delete", "late")
+    assert "needs no recovery" in cluster.run("recover").stdout
+
+
+def test_catalogs_that_went_back_without_their_journals_do_not_resume(cluster: Cluster) -> None:
+    wait_until(lambda: all((disk(cluster, node) / "control/catalog").exists() for node in range(3)))
+    cluster.down()
+    for node in range(3):
+        shutil.copytree(disk(cluster, node) / "control", cluster.directory / f"control{node}")
+    cluster.up()
+    write(cluster, "late", 1)
+    wait_until(lambda: all(saved_catalog_names(cluster, node, "late") for node in range(3)))
+    cluster.down()
+    cluster.up()  # Each journal now surely knows how far its catalog had got.
+    cluster.down()
+    for node in range(3):
+        shutil.rmtree(disk(cluster, node) / "control")
+        (cluster.directory / f"control{node}").rename(disk(cluster, node) / "control")
+    start(cluster, 0, 1, 2)
+    wait_until(lambda: "seamgrid recover" in cluster.node(0)["problem"])
+    assert "The cluster serves" in cluster.run("recover", "--yes").stdout
+    check(cluster, "late", 1)
 
 
 def test_recover_doubts_a_node_that_has_yet_to_miss_its_quorum(cluster: Cluster) -> None:

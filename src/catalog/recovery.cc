@@ -32,6 +32,16 @@ std::vector<NodeId> own_clusters_nodes(const std::map<NodeId, Catalog>& copies) 
   return groups.front();
 }
 
+void keep(StreamRecord stream, IndexedCatalog& merged, RebuiltCatalog& result) {
+  if (const StreamRecord* const same_id = merged->stream(stream.id)) {
+    if (same_id->token != stream.token && std::ranges::count(result.left_out, stream) == 0)
+      result.left_out.push_back(stream);
+    return;
+  }
+  if (merged.stream(stream.user, stream.name)) stream.name = fmt::format("recovered-{}", stream.id);
+  merged.apply({merged->revision, {stream}});
+}
+
 /// Takes in what a copy has seen that the newest never did.
 void merge(const Catalog& copy, const Catalog& newest, IndexedCatalog& merged, RebuiltCatalog& result) {
   const auto put = [&](const CatalogWrite& write) { merged.apply({merged->revision, {write}}); };
@@ -41,16 +51,17 @@ void merge(const Catalog& copy, const Catalog& newest, IndexedCatalog& merged, R
   for (const auto& [id, job] : copy.jobs) {
     if (!merged->jobs.contains(id) && copy.lineage.base == newest.lineage.base) put(job);
   }
-  for (auto [id, stream] : copy.streams) {
-    if (const StreamRecord* const same_id = merged->stream(id)) {
-      if (same_id->token != stream.token && std::ranges::count(result.left_out, stream) == 0) {
-        result.left_out.push_back(stream);
-      }
-    } else if (copy.lineage.base == newest.lineage.base || !newest.deleted(id)) {
-      if (merged.stream(stream.user, stream.name)) stream.name = fmt::format("recovered-{}", id);
-      put(stream);
-    }
+  for (const auto& [id, stream] : copy.streams) {
+    if (copy.lineage.base == newest.lineage.base || !newest.deleted(id)) keep(stream, merged, result);
   }
+}
+
+/// Or it would never count as deleted.
+void take_out_of_gaps(StreamId id, Lineage& lineage) {
+  const auto gap = std::ranges::find_if(lineage.gaps, [&](auto each) { return each.first <= id && id <= each.second; });
+  if (gap == lineage.gaps.end()) return;
+  lineage.gaps.emplace(gap + 1, id + 1, std::exchange(gap->second, id - 1));
+  std::erase_if(lineage.gaps, [](auto each) { return each.first > each.second; });
 }
 
 }  // namespace
@@ -60,7 +71,8 @@ uint64_t recovery_base(uint64_t newest) {
   return (newest / kLeap + 2) * kLeap;
 }
 
-RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t base) {
+RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t base,
+                               const std::map<NodeId, std::vector<StreamRecord>>& unlisted) {
   const std::vector<NodeId> nodes = own_clusters_nodes(copies);
   RebuiltCatalog result;
   result.source = std::ranges::max(nodes, {}, [&](NodeId node) { return copies.at(node).revision; });
@@ -70,6 +82,14 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
   for (const NodeId node : nodes) {
     if (ancestry(copies.at(node), newest) != Ancestry::kDescendant)
       merge(copies.at(node), newest, merged, result);
+  }
+  std::vector<StreamRecord> in_journals;
+  for (const auto& [node, streams] : unlisted) {
+    if (std::ranges::count(nodes, node) != 0) std::ranges::copy(streams, std::back_inserter(in_journals));
+  }
+  std::ranges::sort(in_journals, std::greater(), &StreamRecord::placement);
+  for (const StreamRecord& stream : in_journals) {
+    if (!stream.name.empty() && !newest.deleted(stream.id)) keep(stream, merged, result);
   }
 
   Catalog& catalog = result.catalog = *merged;
@@ -83,6 +103,7 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
   catalog.deleted_by.clear();
   catalog.lineage.terms.clear();
   catalog.lineage.gaps.emplace_back(newest.revision + 1, base);
+  for (const auto& [id, stream] : catalog.streams) take_out_of_gaps(id, catalog.lineage);
   catalog.lineage.base = catalog.revision = base;
   return result;
 }

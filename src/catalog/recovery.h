@@ -18,8 +18,9 @@ struct RebuiltCatalog {
 uint64_t recovery_base(uint64_t newest);
 
 /// The copies of other clusters than most belong to are ignored. Throws `Error` if there is no copy, or no
-/// cluster has most.
-RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t base);
+/// cluster has most. `unlisted` has the streams that each node's journal holds, and its copy lacks.
+RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t base,
+                               const std::map<NodeId, std::vector<StreamRecord>>& unlisted = {});
 
 /// The users whose certificate `copy` has revoked, and `catalog` accepts.
 std::vector<std::string> revived_users(const Catalog& copy, const Catalog& catalog);

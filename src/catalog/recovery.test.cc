@@ -80,6 +80,16 @@ TEST(Rebuild, KeepsBothSidesOfAForkAndEveryRevocation) {
   EXPECT_FALSE(catalog.deleted(3072)) << "an absent node may hold its rounds";
 }
 
+TEST(Rebuild, KeepsStreamsThatOnlyAJournalNamesUntilTheyAreDeleted) {
+  const StreamRecord late{.id = 1152, .user = "ada", .name = "late", .placement = 1152, .token = 2};
+  const StreamRecord deleted{.id = 640, .user = "ada", .name = "deleted", .placement = 640, .token = 3};
+  Catalog catalog = rebuild_catalog({{0, trunk()}}, recovery_base(1000), {{0, {late, deleted}}}).catalog;
+  EXPECT_THAT(catalog.streams, ElementsAre(testing::Key(512), testing::Pair(1152, late)));
+  catalog.streams.erase(1152);
+  EXPECT_TRUE(catalog.deleted(1152));
+  EXPECT_FALSE(catalog.deleted(1151) || catalog.deleted(1153));
+}
+
 TEST(Rebuild, TakesNothingFromAnotherCluster) {
   Catalog foreign = branch(31, 1024, "foreign", 2000);
   foreign.identity = 8;

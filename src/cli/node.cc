@@ -30,7 +30,8 @@ void allow_all_descriptors() {
 }
 
 /// False if the node is to be made again.
-bool run_node(const NodeOptions& options, const LocalMachineOptions& local) {
+bool run_node(NodeOptions options, const LocalMachineOptions& local) {
+  options.log.started_at = std::chrono::system_clock::now();
   AsioLoop loop;
   asio::signal_set stop(loop.io(), SIGTERM, SIGINT);
   stop.async_wait([&](std::error_code, int) { loop.stop(); });

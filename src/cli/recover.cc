@@ -21,7 +21,7 @@ void print_catalog(const RebuiltCatalog& rebuilt) {
   const Catalog& catalog = rebuilt.catalog;
   fmt::print("The catalog is to be rebuilt from the nodes' copies, of which node {}'s is the newest.\n",
              rebuilt.source);
-  fmt::print("It keeps {} machines and {} streams. Streams opened after that copy was made are lost.\n",
+  fmt::print("It keeps {} machines and {} streams. Streams opened after that copy was made are lost, unless a journal has them.\n",
              catalog.members.size(), catalog.streams.size());
   std::vector<std::string> admitted;
   for (const auto& [name, user] : catalog.users) {

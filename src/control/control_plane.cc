@@ -44,6 +44,7 @@ class ControlPlane::State {
   ~State() { save(); }
 
   const IndexedCatalog& catalog() const { return catalog_; }
+  uint64_t saved_revision() const { return saved_revision_; }
   double etcd_cpu_seconds() const { return etcd_->cpu_seconds(); }
 
   void observe(const DiskAge& disk, const std::set<NodeId>& down) {
@@ -189,11 +190,12 @@ class ControlPlane::State {
     const std::lock_guard lock(save_mutex_);
     if (!unsaved_.exchange(false)) return 200ms;
     const Time start = loop_.now();
-    const std::string record =
-        copy_.read([&](const IndexedCatalog& catalog) { return directory_.record_of(*catalog); });
+    const auto [revision, record] = copy_.read(
+        [&](const IndexedCatalog& catalog) { return std::pair(catalog->revision, directory_.record_of(*catalog)); });
     const Duration effort = loop_.now() - start;
     try {
       directory_.save(record);
+      saved_revision_ = revision;
       return std::clamp<Duration>(kRestsPerEffort * effort, 200ms, 2s);
     } catch (const Error& error) {
       spdlog::warn("{}", error.what());
@@ -234,6 +236,7 @@ class ControlPlane::State {
   Guarded<DiskAge> disk_;
   Guarded<std::set<NodeId>> down_;
   std::atomic<bool> unsaved_ = false;
+  std::atomic<uint64_t> saved_revision_ = catalog_->revision;
   std::atomic<bool> retired_ = false;  ///< `copy_` holds a catalog that this run of the node must not see.
   std::mutex save_mutex_;
   const std::unique_ptr<EtcdServer> etcd_;
@@ -259,6 +262,8 @@ const Catalog& ControlPlane::catalog() const { return *state_->catalog(); }
 const StreamRecord* ControlPlane::stream(const std::string& user, const std::string& name) const {
   return state_->catalog().stream(user, name);
 }
+
+uint64_t ControlPlane::saved_revision() const { return state_->saved_revision(); }
 
 void ControlPlane::observe(const DiskAge& disk, const std::set<NodeId>& down) { state_->observe(disk, down); }
 

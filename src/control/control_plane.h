@@ -44,6 +44,9 @@ class ControlPlane {
   /// In that copy.
   const StreamRecord* stream(const std::string& user, const std::string& name) const;
 
+  /// Of the copy on the disk, or of an earlier one.
+  uint64_t saved_revision() const;
+
   /// Tells it what the node has heard from its peers. Call it every 100 ms or so. Those that are `down` are
   /// the last choice for a replica.
   void observe(const DiskAge& disk, const std::set<NodeId>& down);

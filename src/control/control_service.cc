@@ -68,6 +68,8 @@ Bytes ControlService::answer(const httplib::Request& http) const {
   hide_others(caller, status.catalog);
   std::erase_if(status.report.streams,
                 [&](const StreamReport& stream) { return !status.catalog.streams.contains(stream.id); });
+  std::erase_if(status.report.unlisted_streams,
+                [&](const StreamRecord& stream) { return !caller.may_touch(stream.user); });
   return pack(status);
 }
 

@@ -64,10 +64,10 @@ struct NodeReport {
   std::vector<std::string> clients;
   /// Streams that wait because too few whole copies of them answer, and so may have lost rounds.
   std::vector<StreamId> streams_in_doubt;
-  /// In its journal, and not in its copy of the catalog. A recovery leaves those that no saved copy had.
-  std::vector<StreamId> nameless_streams;
+  /// In its journal, and not in its copy of the catalog. One that the first release saved last has only its id.
+  std::vector<StreamRecord> unlisted_streams;
   SG_FIELDS(streams_catching_up, trouble, unit_pids, cpu_seconds, journal_bytes, rounds_saved, rounds_decoded,
-            refusals, streams, counters, clients, streams_in_doubt, nameless_streams)
+            refusals, streams, counters, clients, streams_in_doubt, unlisted_streams)
 };
 
 }  // namespace seamgrid

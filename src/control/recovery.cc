@@ -38,13 +38,35 @@ bool may_resume_by_itself(const ClusterStatus& status) {
   return count_nodes(status, can_vote) >= majority_of(std::min(status.nodes.size(), kMaxVoters));
 }
 
+/// As when a node that was away during a recovery has returned.
+bool has_forgotten_stream(const ClusterStatus& status) {
+  return count_nodes(status, [&](const NodeStatus& node) {
+           return node.settled && std::ranges::any_of(node.report.unlisted_streams, [&](const StreamRecord& stream) {
+                    return !stream.name.empty() && !status.catalog.stream(stream.id) && !status.catalog.deleted(stream.id);
+                  });
+         }) != 0;
+}
+
+/// A cluster that has only just started mustn't be taken for one that is stuck. Nor must it be taken for sound
+/// while a node has yet to notice the loss of its quorum, or to hear that its disk is old.
+bool is_past_doubt(const ClusterStatus& status) {
+  if (count_nodes(status, [](const NodeStatus& node) { return node.etcd.diverged; }) != 0) return true;
+  if (!may_resume_by_itself(status)) return !catalog_is_sound(status);
+  return catalog_is_sound(status) && count_nodes(status, [](const NodeStatus& node) {
+           const NodeReport& report = node.report;
+           return !node.etcd.failing && (!node.settled || report.streams_catching_up > report.streams_in_doubt.size());
+         }) == 0;
+}
+
 RebuiltCatalog rebuild_from(const ClusterStatus& status, uint64_t base) {
   std::map<NodeId, Catalog> copies;
+  std::map<NodeId, std::vector<StreamRecord>> unlisted;
   for (const auto& [id, node] : status.nodes) {
     if (!node.reply) continue;
     if (node.reply->etcd.program < kProgramVersion)
       throw Error("node {} runs an older program; upgrade it first", id);
     copies[id] = node.reply->catalog;
+    unlisted[id] = node.reply->report.unlisted_streams;
   }
   // Or the rest might go on as a second cluster.
   if (copies.size() < majority_of(status.nodes.size())) {
@@ -52,7 +74,7 @@ RebuiltCatalog rebuild_from(const ClusterStatus& status, uint64_t base) {
         "only {} of the {} nodes answer; start a majority, with empty directories where a disk is gone",
         copies.size(), status.nodes.size());
   }
-  return rebuild_catalog(copies, base);
+  return rebuild_catalog(copies, base, unlisted);
 }
 
 uint64_t next_base(const ClusterStatus& status) {
@@ -80,8 +102,8 @@ std::set<StreamId> nameless_streams(const ClusterStatus& status, const Catalog& 
   std::set<StreamId> found;
   for (const auto& [id, node] : status.nodes) {
     if (!node.reply || node.reply->catalog.identity != rebuilt.identity) continue;
-    for (const StreamId stream : node.reply->report.nameless_streams) {
-      if (!rebuilt.stream(stream) && !rebuilt.deleted(stream)) found.insert(stream);
+    for (const StreamRecord& stream : node.reply->report.unlisted_streams) {
+      if (!rebuilt.stream(stream.id) && !rebuilt.deleted(stream.id)) found.insert(stream.id);
     }
   }
   return found;
@@ -97,14 +119,8 @@ ClusterStatus Recovery::status() const {
 
 RecoveryReport Recovery::examine() const {
   ClusterStatus now = status();
-  // A cluster that has only just started mustn't be taken for one that is stuck, nor a node that has yet to
-  // notice the loss of its quorum for one that serves. So wait while the nodes' word and their disks
-  // disagree.
-  for (const Time deadline = Clock::now() + 2 * MembershipRules::kResumeAllAfter; Clock::now() < deadline;
-       now = status()) {
-    if (catalog_is_sound(now) == may_resume_by_itself(now) ||
-        count_nodes(now, [](const NodeStatus& node) { return node.etcd.diverged; }) != 0)
-      break;
+  for (const Time deadline = Clock::now() + 2 * MembershipRules::kResumeAllAfter;
+       !is_past_doubt(now) && Clock::now() < deadline; now = status()) {
     std::this_thread::sleep_for(kPollPeriod);
   }
 
@@ -112,7 +128,7 @@ RecoveryReport Recovery::examine() const {
   for (const auto& [id, node] : now.nodes) {
     if (!node.reply) report.absent.push_back(id);
   }
-  if (!catalog_is_sound(now)) report.rebuilt = rebuild_from(now, next_base(now));
+  if (!catalog_is_sound(now) || has_forgotten_stream(now)) report.rebuilt = rebuild_from(now, next_base(now));
   note_doubts(now, report.rebuilt ? report.rebuilt->catalog : now.catalog, report);
   if (!report.rebuilt) return report;
   report.nameless = nameless_streams(now, report.rebuilt->catalog);

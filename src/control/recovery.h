@@ -12,7 +12,7 @@ struct RecoveryReport {
   std::optional<RebuiltCatalog> rebuilt;
   /// The streams that may have lost rounds or cursors.
   std::map<StreamId, StreamRecord> in_doubt;
-  /// Streams that a journal holds and the rebuilt catalog lacks, since no node had saved their opening.
+  /// Streams that a journal holds and the rebuilt catalog lacks, since the first release saved them unnamed.
   std::set<StreamId> nameless;
 
   bool has_work() const { return rebuilt || !in_doubt.empty(); }

@@ -44,6 +44,8 @@ class Disk {
   /// A location that can't be read comes back short.
   virtual void read(std::vector<Location> locations, ReadFrom source,
                     std::function<void(std::vector<Blob>)> done) = 0;
+  /// Keeps the segments as they are by then where no run will find them, however they are removed later.
+  virtual void keep_copy() {}
   /// Unfinished reads of it may return anything.
   virtual void remove(uint64_t segment) = 0;
 };

@@ -190,7 +190,8 @@ struct RecoveryRequest {
   uint64_t nonce = 0;
   Incarnation incarnation = 0;  ///< The sender's new one, or 0 while it finds out its last.
   Token token = 0;
-  SG_FIELDS(stream, nonce, incarnation, token)
+  Stamp yours;  ///< So that an old disk answers as one.
+  SG_FIELDS(stream, nonce, incarnation, token, yours)
 };
 
 struct RecoveryResponse {

@@ -25,6 +25,14 @@ Epoch epoch_of(const Reply& reply) {
   return std::visit(find, reply.body);
 }
 
+/// The epoch under which the replica holds its log or cursor, if the reply says.
+Epoch accepted_in(const Reply& reply) {
+  if (const auto* promise = std::get_if<Promise>(&reply.body)) return promise->accepted;
+  if (const auto* claimed = std::get_if<CursorClaimed>(&reply.body)) return claimed->version.epoch;
+  if (const auto* fenced = std::get_if<Fenced>(&reply.body)) return fenced->accepted;
+  return {};
+}
+
 }  // namespace
 
 Proposer::Proposer(ProposerOptions options)
@@ -39,13 +47,27 @@ void Proposer::receive(NodeId from, const Reply& reply, Time now) {
   }
   if (is_opening() && epoch_of(reply).owner == options_.identity) note_predecessor(from, reply);
   if (epoch_of(reply) != epoch_) return;
+  if (is_newer_owner(accepted_in(reply))) {
+    superseded_ = true;
+    return;
+  }
   if (const auto* fenced = std::get_if<Fenced>(&reply.body)) return on_fenced(*fenced, now);
   for (const auto& [node, count] : reply.incarnations.counts) {
     if (!incarnations_.raise(node, count)) continue;
     std::erase(voters_, node);
     if (!campaigning_) on_rejoined(node, now);
   }
-  if (!backing_off_ && reply.incarnations.of(from) == incarnations_.of(from)) on_reply(from, reply, now);
+  if (backing_off_) return;
+  std::erase(dissenters_, from);
+  if (reply.incarnations.of(from) == incarnations_.of(from)) return on_reply(from, reply, now);
+  count_dissent(from, now);
+}
+
+bool Proposer::count_dissent(NodeId from, Time now) {
+  dissenters_.push_back(from);
+  if (!placement().has_quorum([&](NodeId node) { return contains(dissenters_, node); })) return false;
+  campaign(now);
+  return true;
 }
 
 void Proposer::tick(Time now) {
@@ -80,6 +102,7 @@ void Proposer::campaign(Time now) {
   }
   greatest_seen_ = epoch_;
   voters_.clear();
+  dissenters_.clear();
   incarnations_ = {};
   campaigning_ = true;
   backing_off_ = generation_is_taken_ = false;
@@ -103,7 +126,7 @@ bool Proposer::count_promise(NodeId from) {
 }
 
 void Proposer::settle_ownership() {
-  owns_ = true;
+  owned_ = epoch_;
   defeats_ = 0;
 }
 
@@ -118,11 +141,18 @@ bool Proposer::is_successor(const Epoch& accepted) const {
   return accepted > predecessor_ && !accepted.same_owner(predecessor_) && accepted.owner != options_.identity;
 }
 
+bool Proposer::is_newer_owner(const Epoch& accepted) const {
+  return owned_ && accepted > *owned_ && accepted.owner != owned_->owner;
+}
+
 void Proposer::on_fenced(const Fenced& fenced, Time now) {
   const Epoch& promised = fenced.promised;
   // A replica may deny an opener that is too late, but that matters only while it has no quorum.
   if (promised <= epoch_ && !(campaigning_ && is_opening())) return;
-  if (options_.coordinates_for || (owns_ ? !promised.same_owner(epoch_) : is_successor(fenced.accepted))) {
+  // A rival in the owner's own generation began no later than it did, and has only a promise from a replica
+  // that missed the opening. The owner outbids that, and its quorum would show if the rival had opened after all.
+  const auto is_later_rival = [&] { return promised.generation > owned_->generation && promised.owner != owned_->owner; };
+  if (options_.coordinates_for || (owned_ ? is_later_rival() : is_successor(fenced.accepted))) {
     superseded_ = true;
     return;
   }

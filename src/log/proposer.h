@@ -42,6 +42,8 @@ class Proposer {
   bool take_doubt() { return std::exchange(doubt_, false); }
   /// A newer owner has opened the stream, perhaps while this proposer was still opening. This is for good.
   bool superseded() const { return superseded_; }
+  /// It is `superseded` because the replicas no longer have what they had acknowledged.
+  bool found_loss() const { return found_loss_; }
 
  protected:
   explicit Proposer(ProposerOptions options);
@@ -53,13 +55,17 @@ class Proposer {
   const std::vector<NodeId>& voters() const { return voters_; }
   /// From now on a newer owner ends this proposer, where before it was outbid.
   void settle_ownership();
+  /// The replica's answer doesn't fit what it or others said before. Every quorum has one that does, unless
+  /// disks have gone back, so a quorum of these starts a campaign, which will tell. True if it has.
+  bool count_dissent(NodeId from, Time now);
+  void stop_for_loss() { superseded_ = found_loss_ = true; }
 
   void send(NodeId to, decltype(Request::body) body) const;
   void broadcast(decltype(Request::body) body) const;
   void wake_at(Time time) { deadline_ = std::min(deadline_, time); }
   bool campaigning() const { return campaigning_; }
   const Epoch& epoch() const { return epoch_; }
-  bool is_opening() const { return !owns_ && !options_.coordinates_for; }
+  bool is_opening() const { return !owned_ && !options_.coordinates_for; }
 
  private:
   virtual decltype(Request::body) bid() const = 0;
@@ -72,6 +78,7 @@ class Proposer {
 
   void note_predecessor(NodeId from, const Reply& reply);
   bool is_successor(const Epoch& accepted) const;
+  bool is_newer_owner(const Epoch& accepted) const;
   void on_fenced(const Fenced& fenced, Time now);
   void send_bids(Time now);
 
@@ -84,6 +91,7 @@ class Proposer {
   Epoch predecessor_;
   Incarnations incarnations_;  ///< From the replies in this epoch.
   std::vector<NodeId> voters_;
+  std::vector<NodeId> dissenters_;  ///< By their last answer in this epoch.
   Time deadline_ = Time::max();
   Duration bid_interval_{};
   uint32_t defeats_ = 0;  ///< In a row.
@@ -91,7 +99,8 @@ class Proposer {
   bool backing_off_ = false;  ///< `epoch_` is beaten, and the next campaign starts at the deadline.
   bool generation_is_taken_ =
       false;  ///< `epoch_` is the greatest, but a rival opened first in its generation.
-  bool owns_ = false;
+  std::optional<Epoch> owned_;  ///< The last under which a quorum saved something of its own.
+  bool found_loss_ = false;
   bool superseded_ = false;
   bool doubt_ = false;
 };

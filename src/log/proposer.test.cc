@@ -53,6 +53,21 @@ TEST_P(PausedOpener, NeverEvictsItsSuccessor) {
 
 INSTANTIATE_TEST_SUITE_P(Moments, PausedOpener, testing::Range(0, 30, 2));
 
+TEST_F(ProposerTest, AnOpenerThatWakesFencesNobodyThroughAReplicaThatMissedItsSuccessor) {
+  ASSERT_TRUE(append(7));
+  for (const Endpoint other : {Endpoint{0}, Endpoint{1}, kFirstClient}) world.cuts.emplace(other, 2);
+  ASSERT_EQ(reopen(), 7U);
+  world.cuts.erase({kFirstClient, 2});
+  send_to_all({stream, stream, Prepare{{.generation = 2, .owner = UINT64_MAX}, /*is_opening=*/true}});
+  ASSERT_EQ(replay_copy(world, nodes[2].platter).replicas.at(stream).votes.promised.owner, UINT64_MAX);
+  world.cuts.clear();
+  for (int i = 0; i < 20; ++i) {
+    ASSERT_TRUE(append(7));
+    world.run_for(100ms);
+  }
+  EXPECT_EQ(producer->writer.acknowledged().round, 147U);
+}
+
 TEST_F(ProposerTest, TheLastEpochBlocksNoStream) {
   Consumer consumer(cluster, stream);
   ASSERT_TRUE(consumer.saves());

@@ -81,7 +81,11 @@ class Service::State {
     if (replica != nullptr && !take_token(*replica, placement.token)) replica = nullptr;
     if (replica != nullptr && placement.version < replica->votes.placement.version) return;
     if (!placement.has(options.self)) return remove(stream);
-    if (replica != nullptr) return learn_placement(*replica, placement);
+    if (replica != nullptr) {
+      Blob label = host.label_of(stream);
+      if (label.size() != 0 && std::exchange(replica->label, label) != label) store.save_state(*replica);
+      return learn_placement(*replica, placement);
+    }
     if (!current_revision) {
       unplaced[stream] = placement;
       return;
@@ -153,6 +157,9 @@ class Service::State {
 
   void receive(NodeId from, const PeerMessage& message, bool directly) {
     if (from == options.self || !std::visit([&](const auto& body) { return is_ours(body); }, message)) return;
+    // A machine that came after a copy of this disk was made may be the only one to know that it is old.
+    if (const auto* hello = std::get_if<Hello>(&message); hello && !contains(cluster.members, from))
+      return peers.check_disk(from, hello->yours);
     peers.heard(from, directly);
     if (!is_deaf() || std::holds_alternative<Hello>(message) || std::holds_alternative<Forwarded>(message))
       dispatch(from, message);
@@ -173,7 +180,10 @@ class Service::State {
   }
   void on(NodeId from, const Reply& reply) { anti_entropy.on_reply(from, reply); }
   void on(NodeId from, const Hello& hello) { peers.on_hello(from, hello); }
-  void on(NodeId from, const RecoveryRequest& request) { rejoin.on_request(from, request); }
+  void on(NodeId from, const RecoveryRequest& request) {
+    peers.check_disk(from, request.yours);
+    rejoin.on_request(from, request);
+  }
   void on(NodeId from, const Fetch& fetch) { repair.on_fetch(from, fetch); }
   void on(NodeId from, const Gossip& gossip) {
     if (Replica* replica = absorb(gossip.stream, gossip.summary))
@@ -188,7 +198,10 @@ class Service::State {
     Replica* replica = absorb(copy.stream, copy.summary);
     if (replica == nullptr) return;
     mender.on_copy(from, *replica, copy);
-    repair.on_copy(from, *replica, copy);
+    if (replica->contradicts(copy.after.mark)) rejoin.on_fork(*replica, copy.summary);
+    // Between lost replicas, entries may fill holes.
+    if (replica->standing == Standing::kLost || rejoin.heeds(*replica, copy.summary))
+      repair.on_copy(from, *replica, copy);
     rejoin.advance(*replica);
   }
   void dispatch(NodeId from, const PeerMessage& message) {
@@ -274,10 +287,11 @@ class Service::State {
   void adopt(StreamId stream, const Placement& placement, Standing standing) {
     if (store.find(stream) != nullptr) {
       spdlog::warn("the journal's stream {} isn't the catalog's; this node will copy the catalog's", stream);
+      disk.keep_copy();
       remove(stream);
       standing = Standing::kLost;
     }
-    Replica& replica = store.create(stream, placement, standing);
+    Replica& replica = store.create(stream, placement, standing, host.label_of(stream));
     if (standing == Standing::kVoter && placement.version == stream) replica.opened_at = host.now();
     take_up(replica);
     if (placement.version != stream) repair.request(replica);
@@ -303,11 +317,38 @@ class Service::State {
 
   void on_old_disk() {
     store.distrust();
+    rejoin.distrust_votes();
     if (current_revision) note_all_streams_known();
   }
 
   void note_all_streams_known() {
     if (!std::exchange(store.node().knows_all_streams, true)) store.save_node();
+  }
+
+  /// Returns whether a promise or the cursor has grown.
+  bool take_progress(Replica& replica, const Summary& other) {
+    Votes& votes = replica.votes;
+    bool grew = false;
+    const auto raise = [&](auto& mine, const auto& theirs) {
+      if (theirs <= mine) return false;
+      mine = theirs;
+      return grew = true;
+    };
+    raise(votes.promised, other.promised);
+    if (other.cursor) {
+      raise(votes.cursor.promised, other.cursor->promised);
+      SavedCursor lesser = other.cursor->cursor;
+      if (raise(votes.cursor.version, other.cursor->version)) std::swap(votes.cursor.cursor, lesser);
+      // Versions from two histories say nothing, and the rounds before the further cursor may be gone.
+      if (lesser.progress > votes.cursor.cursor.progress && rejoin.accepts_losses(replica.id)) {
+        votes.cursor.cursor = lesser;
+        raise(votes.cursor.version.sequence, votes.cursor.version.sequence + 1);
+      }
+    }
+    if (replica.holds(other.commit)) store.commit(replica, other.commit.index);
+    if (replica.commit() >= replica.peers_commit.first) replica.peers_commit = {other.commit.index, host.now()};
+    store.release(replica, other.released);
+    return grew;
   }
 
   /// Takes from another replica all that only ever grows. Returns this node's replica, if it has one.
@@ -317,24 +358,15 @@ class Service::State {
     Votes& votes = replica->votes;
     const Incarnation incarnation = votes.incarnations.of(options.self);
     bool grew = votes.incarnations.merge(other.incarnations);
-    const auto raise = [&](auto& mine, const auto& theirs) {
-      if (theirs <= mine) return false;
-      mine = theirs;
-      return grew = true;
-    };
-    raise(votes.promised, other.promised);
-    if (other.cursor) {
-      raise(votes.cursor.promised, other.cursor->promised);
-      if (raise(votes.cursor.version, other.cursor->version)) votes.cursor.cursor = other.cursor->cursor;
+    if (replica->contradicts(other.commit)) {
+      rejoin.on_fork(*replica, other);
+    } else if (rejoin.heeds(*replica, other)) {
+      grew |= take_progress(*replica, other);
     }
     if (grew) {
       store.save_state(*replica);
       store.note_change(*replica);
     }
-    if (replica->holds(other.commit)) store.commit(*replica, other.commit.index);
-    if (replica->commit() >= replica->peers_commit.first)
-      replica->peers_commit = {other.commit.index, host.now()};
-    store.release(*replica, other.released);
     // An earlier run began to rejoin under a higher number, so that writers would ignore this one's votes.
     if (replica->standing == Standing::kVoter && votes.incarnations.of(options.self) > incarnation) {
       replica->standing = Standing::kRestarted;
@@ -389,6 +421,8 @@ std::vector<StreamId> Service::streams() const {
   return ids;
 }
 
+Blob Service::label(StreamId stream) const { return state_->find(stream)->label; }
+
 std::optional<uint64_t> Service::placement_version(StreamId stream) const {
   const Replica* replica = state_->find(stream);
   return replica == nullptr ? std::nullopt : std::optional(replica->votes.placement.version);
@@ -439,17 +473,21 @@ std::optional<RoundBatch> Service::read(ReadPoint& point) {
   Replica* replica = state_->find(point.stream);
   if (replica == nullptr) throw Error("this node has no copy of stream {}", point.stream);
   const Round first_round = replica->start().position().round;
-  if (point.next ? *point.next < replica->first() : point.from < first_round) {
+  if (point.next ? point.next->index < replica->first() : point.from < first_round) {
     throw Error("the stream's rounds before {} are discarded, since its saved cursor has passed them",
                 first_round);
   }
-  const Index index = point.next ? *point.next : replica->index_of(point.from);
+  if (point.next && !replica->holds(*point.next)) {
+    if (point.unconfirmed) return std::nullopt;  // The reader is about to find it replaced.
+    throw Error("this node is copying the stream afresh");
+  }
+  const Index index = point.next ? point.next->index : replica->index_of(point.from);
   if (index >= (point.reads_ahead ? replica->end() : replica->commit()) || replica->slot(index).closes)
     return std::nullopt;
   const Slot& slot = replica->slot(index);
   if (slot.payload) {
-    point.next = index + 1;
-    if (index >= replica->commit()) point.unconfirmed = Mark{index + 1, slot.hash};
+    point.next = Mark{index + 1, slot.hash};
+    if (index >= replica->commit()) point.unconfirmed = point.next;
     return RoundBatch{slot.extent, *slot.payload};
   }
   if (replica->unreadable.contains(index))
@@ -492,6 +530,13 @@ void Service::forget_old_disk() {
   if (!state_->is_at_home() || !std::exchange(state_->store.node().known_old, false)) return;
   state_->store.save_node();
   state_->end_turn();
+}
+
+void Service::note_saved_catalog(uint64_t revision) {
+  if (!state_->is_at_home() || revision == 0) return;
+  NodeRecord& node = state_->store.node();  // The next stamp saves it.
+  if (revision < std::exchange(node.saved_catalog, revision) && !std::exchange(node.known_old, true))
+    spdlog::warn("the catalog's files are older than the journal; this node's etcd won't vote from them");
 }
 
 void Service::accept_losses() {

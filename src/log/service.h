@@ -33,6 +33,9 @@ class Host {
   virtual bool take_on_trust(StreamId stream, uint64_t bytes) = 0;
   /// Whether the node has saved what it takes to decode the stream. If not, it vouches for no entry.
   virtual bool has_model(StreamId stream) const = 0;
+  /// What the catalog says of a stream that is being placed. The journal saves it before the first vote, so it
+  /// names the stream even if no copy of the catalog does.
+  virtual Blob label_of(StreamId /*stream*/) const { return {}; }
   /// The stream's `view` has changed, or a `read` that came back empty may now succeed.
   virtual void on_change(StreamId stream) = 0;
   /// The stream is safe on `moving_to`. If its placement still has this version, the catalog should now make
@@ -53,6 +56,8 @@ struct ServiceOptions {
   size_t copy_bytes = size_t{1} << 20;       ///< Of committed entries in one message, or one read.
   /// The node kept streams before, as its copy of the catalog shows. So an empty journal has been lost.
   bool had_streams = false;
+  /// The calendar's time. It only helps to tell which of two runs from copies of one disk came later.
+  std::chrono::system_clock::time_point started_at;
   // Stored entries are read back at this rate, with this rest after each pass.
   size_t scrub_bytes_per_s = size_t{2} << 20;
   Duration scrub_rest = std::chrono::seconds(30);
@@ -99,7 +104,7 @@ struct ReadPoint {
   /// Uncommitted batches are read too. The reader must then ask `is_replaced` after each change.
   bool reads_ahead = false;
   // The service's own.
-  std::optional<Index> next;
+  std::optional<Mark> next;
   std::optional<Mark> unconfirmed;  ///< After the last batch that was read, until that is committed.
 };
 
@@ -138,6 +143,8 @@ class Service {
   void catalog_is_current(uint64_t revision);
   /// Those of which it has a copy.
   std::vector<StreamId> streams() const;
+  /// That of its copy, which must exist. It is empty if the first release saved it last.
+  Blob label(StreamId stream) const;
   /// That of its copy, if it has one.
   std::optional<uint64_t> placement_version(StreamId stream) const;
 
@@ -159,6 +166,8 @@ class Service {
 
   DiskAge disk_age() const;
   void forget_old_disk();
+  /// The catalog's copy beside the journal is saved up to this revision. One that goes back is an old disk's.
+  void note_saved_catalog(uint64_t revision);
   /// An operator's order, for every node: each stream that is now in doubt goes on from the best log and
   /// cursor that any of its replicas holds, as soon as all of them answer.
   void accept_losses();

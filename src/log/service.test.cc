@@ -14,7 +14,7 @@ class IdentityTest : public Scenario {
         for_each_record(frame, [&](Record& record, size_t offset, size_t size) {
           if (auto* state = std::get_if<StateRecord>(&record)) state->votes.placement.token = 0;
           if (auto* own = std::get_if<NodeRecord>(&record))
-            *own = {own->knows_all_streams, 1000, own->witnessed};
+            *own = {own->knows_all_streams, own->stamp, own->witnessed};
           rewritten.add(record, frame.bytes.view().subspan(offset, size));
         });
         rewritten.finish(number, frame.number, frame.first_live);

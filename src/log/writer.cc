@@ -121,8 +121,9 @@ void Writer::recover(Time now) {
   }
   const Mark recovered = end_of(*best);
   base_ = recovered.index;
+  if (base_ < commit_) return stop_for_loss();
 
-  if (goal_ == Goal::kAppend && (base_ < commit_ || base_ > end_.mark.index || mark_at(base_) != recovered)) {
+  if (goal_ == Goal::kAppend && (base_ > end_.mark.index || mark_at(base_) != recovered)) {
     goal_ = Goal::kInterrupted;
     refusal_.reset();
   }
@@ -208,6 +209,7 @@ void Writer::on_appended(Follower& follower, const Appended& appended, Time now)
     follower.unanswered_probes = 0;
     // If going back didn't help, going back again at once might spin.
     follower.paused = appended.missing && (held < oldest() || follower.went_back_to == held);
+    if (follower.paused && count_dissent(follower.node, now)) return;
     follower.went_back_to = appended.missing && !follower.paused ? std::optional(held) : std::nullopt;
     follower.is_full = appended.refused || appended.full;
     if (follower.is_full) follower.refusal = appended.refused ? appended.refused : appended.full;

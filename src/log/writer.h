@@ -16,7 +16,7 @@ class Writer final : public Proposer {
     kOpen,     ///< Through reopening too, which the caller doesn't see.
     kSealing,  ///< Until `seal` or `close` is acknowledged.
     kClosed,
-    kSuperseded,  ///< For good: a newer producer has opened the stream.
+    kSuperseded,  ///< For good: a newer producer has opened the stream, or see `found_loss`.
     /// The nodes sealed the shot during a long silence. What was unacknowledged is dropped. Only `seal` and
     /// `close` lead on from here.
     kInterrupted,

@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "base/pack.h"
 #include "node/disk_gauge.h"
 #include "node/peers.h"
 #include "node/session.h"
@@ -68,6 +69,7 @@ class Node::State final : roundlog::Host {
                     [this](uint64_t free) { streams_.set_disk_room(free + log_.status().journal_bytes); }),
         timer_(loop_.make_timer([this] { tick(); })) {
     on_catalog(all_streams());
+    inform_control_plane();
     refresh_catalog();
     tick();
   }
@@ -107,6 +109,11 @@ class Node::State final : roundlog::Host {
   }
 
   bool has_model(StreamId stream) const override { return streams_.has_model(stream); }
+
+  Blob label_of(StreamId stream) const override {
+    const StreamRecord* const record = control_.catalog().stream(stream);
+    return record != nullptr ? Blob(pack(*record)) : Blob();
+  }
 
   void on_change(StreamId stream) override {
     if (const auto view = log_.view(stream)) streams_.on_view(stream, *view, now());
@@ -239,6 +246,7 @@ class Node::State final : roundlog::Host {
     for (const auto& [id, member] : members_) {
       if (id != options_.id && peers_.is_down(id)) down.insert(id);
     }
+    log_.note_saved_catalog(control_.saved_revision());
     const roundlog::DiskAge disk = log_.disk_age();
     control_.observe({disk.known_old, disk.compared_with}, down);
   }
@@ -278,7 +286,10 @@ class Node::State final : roundlog::Host {
                       .rounds_saved = log.rounds_saved,
                       .rounds_decoded = traffic_.rounds_decoded,
                       .streams_in_doubt = log.streams_in_doubt};
-    report.nameless_streams.assign(nameless.begin(), nameless.end());
+    for (const StreamId id : nameless) {
+      const Blob label = log_.label(id);
+      report.unlisted_streams.push_back(label.size() != 0 ? unpack<StreamRecord>(label.view()) : StreamRecord{id});
+    }
     const PoolStats units = pool_->stats();
     if (report.trouble.empty()) report.trouble = units.trouble;
     report.counters = {

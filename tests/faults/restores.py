@@ -241,13 +241,13 @@ class Schedule:
         self.counts["recoveries"] += "The cluster serves" in result.stdout
         return result.stdout
 
-    def _stream_ids(self) -> dict[str, int]:
+    def _list_streams(self, field: str) -> dict[str, int]:
         listed = json.loads(self._machines.run("stream", "list", "--json").stdout)
-        return {stream["name"]: stream["id"] for stream in listed}
+        return {stream["name"]: stream[field] for stream in listed}
 
     def _judge_streams(self, recover_said: str, earlier_ids: dict[str, int]) -> None:
         """`recover` names the kept streams that may have lost rounds. It can't name the others."""
-        listed = self._stream_ids()
+        listed, rounds = self._list_streams("id"), self._list_streams("acknowledged")
         kept = {
             name for name, _ in listed.items() & earlier_ids.items()
         }  # A client may have made others anew.
@@ -255,7 +255,7 @@ class Schedule:
         for stream in self._streams:
             contents = None
             if stream_name(stream) in listed:
-                reader = Client(tagged_clients.read, self._machines.file, stream)
+                reader = Client(tagged_clients.read, self._machines.file, stream, rounds[stream_name(stream)])
                 if not (found := reader.finish(TIMEOUT_S)):
                     raise Stuck(f"stream {stream} can't be read: {reader.error}")
                 contents = found[0]
@@ -278,7 +278,7 @@ class Schedule:
         if self._rng.random() < 0.6:
             self._rest()
         self._use()
-        ids = self._stream_ids()
+        ids = self._list_streams("id")
         self._harm_disks()
         self._come_back()
         kind = "majority" if len(ledger.harmed) >= ledger.majority else "minority"

@@ -79,9 +79,11 @@ def confirm(file: Path, report: Report, stream: int) -> None:
         report(correction.shot + 1)
 
 
-def read(file: Path, report: Report, stream: int) -> None:
+def read(file: Path, report: Report, stream: int, acknowledged: int) -> None:
     """Reports the stream's `Contents`."""
     cluster = seamgrid.Cluster(file)
+    if not acknowledged:  # Only then may its model be on a minority of the disks, and so be gone.
+        cluster.open_producer(stream_name(stream), _model(stream))
     consumer = cluster.open_consumer(stream_name(stream))
     cursor, state = consumer.saved.position.shot, consumer.saved.state
     end = cluster.open_producer(stream_name(stream), _model(stream)).position.shot

@@ -25,7 +25,7 @@ std::optional<std::vector<Mark>> checked_marks(const Excerpt& excerpt) {
 Extended extend(Store& store, Replica& replica, const Excerpt& excerpt, const Gate& gate) {
   const Index from = excerpt.after.index;
   if (from >= replica.first() && !replica.holds(excerpt.after)) {
-    return from <= replica.commit() ? Extended::kInvalid : Extended::kGap;
+    return from <= replica.commit() ? Extended::kForked : Extended::kGap;
   }
   const Index last = from + excerpt.entries.size();
   if (last < replica.first()) return Extended::kJoined;
@@ -40,7 +40,7 @@ Extended extend(Store& store, Replica& replica, const Excerpt& excerpt, const Ga
     if (next.index >= replica.first() && !replica.holds(next)) break;
     shared = next;
   }
-  if (shared.index < std::min(last, replica.commit())) return Extended::kInvalid;
+  if (shared.index < std::min(last, replica.commit())) return Extended::kForked;
 
   const Epoch& accepted = replica.votes.accepted;
   const bool adopts = excerpt.epoch > accepted && last >= std::max(excerpt.base, replica.commit());

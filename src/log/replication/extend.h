@@ -18,7 +18,8 @@ struct Excerpt {
 enum class Extended : uint8_t {
   kJoined,   ///< The excerpt starts within the replica's log, which has taken what it may.
   kGap,      ///< The replica lacks the mark where it starts.
-  kInvalid,  ///< Damaged, malformed, too long, or at odds with what is committed. Nothing changed.
+  kInvalid,  ///< Damaged, malformed or too long. Nothing changed.
+  kForked,   ///< At odds with what is committed. Nothing changed.
   kDoubted,  ///< `Gate::trust` said no. Nothing changed.
 };
 

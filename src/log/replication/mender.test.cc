@@ -78,6 +78,30 @@ TEST_F(MenderTest, EachNodeMayLoseABlockOfItsOwn) {
   EXPECT_TRUE(all_read_everything());
 }
 
+TEST_F(MenderTest, FramesLostWholeOnEveryNodeLoseNothingThatOneOfThemHolds) {
+  for (const NodeId node : {0, 1, 2}) {
+    nodes[node].crash();
+    const Replayed whole = on_disk(node);
+    for (const Index index : {3 + 4 * node, 30 - 4 * node}) {
+      const Location at = whole.replicas.at(stream).slot(index).location;
+      const size_t end = whole.replicas.at(stream).slot(index + 2).location.offset;
+      Bytes& bytes = nodes[node].platter[at.segment];
+      std::fill(bytes.begin() + at.offset / kDiskBlock * kDiskBlock, bytes.begin() + end / kDiskBlock * kDiskBlock, 0);
+    }
+    ASSERT_LT(on_disk(node).replicas.at(stream).end(), 12U);
+  }
+  producer.reset();
+  for (const int run : {1, 2}) {
+    for (const NodeId node : {0, 1, 2}) restart(node);
+    world.run_for(run == 1 ? 20ms : 3s);
+  }
+  for (Node& node : nodes) node.run([&] { node.service->accept_losses(); });
+  EXPECT_TRUE(all_read_everything());
+  for (const NodeId node : {0, 1, 2}) restart(node);
+  EXPECT_TRUE(all_read_everything());
+  EXPECT_TRUE(world.run_until(15s, [&] { return world.chance(0.05) && is_spotless(0); }));
+}
+
 TEST_F(MenderTest, DamageThatNobodyReadsIsFoundAndLeavesTheDisk) {
   for (Node& node : nodes) node.reads = false;
   flip(0, 3);

@@ -28,7 +28,8 @@ Peers::Peers(const ServiceOptions& options, Store& store, Host& host, Handlers h
       last_beat_(host.now() - kBeatInterval) {
   NodeRecord& node = store.node();
   if (node.stamp == 0) node.stamp = node.told_others = node.stamp_offset + store.journal().synced_frame();
-  node.stamp++;
+  // Stamps grow more slowly than this, so a run outgrows any earlier one that went on from the same disk.
+  node.stamp = std::max<uint64_t>(node.stamp + 1, options.started_at.time_since_epoch() / 1ms);
 }
 
 void Peers::set_members(const std::vector<NodeId>& members) {
@@ -150,8 +151,8 @@ void Peers::check_disk(NodeId node, const Stamp& remembered) {
   if (remembered.count <= std::max(record.told_others, told != record.told.end() ? told->second : 0)) return;
   // All that was lost is now accounted for, even if a peer that is away remembers a later stamp.
   constexpr uint64_t kPastAnyLostStamp = uint64_t{1} << 32;
-  record.told_others = remembered.count + kPastAnyLostStamp;
-  record.stamp = std::max(record.stamp, record.told_others);
+  if (remembered.count >= record.stamp) record.stamp = remembered.count + kPastAnyLostStamp;  // A clock went back.
+  record.told_others = record.stamp;
   if (!std::exchange(disk_was_old_, true)) {
     spdlog::warn("the journal has less than this node once wrote; it will catch up before it votes");
     record.known_old = true;

@@ -1,5 +1,7 @@
 #include "log/replication/rejoin.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/hash.h"
 
 namespace seamgrid::roundlog {
@@ -16,13 +18,33 @@ bool is_blank(const Summary& summary) {
          summary.cursor.value_or(CursorCopy{}).version == CursorVersion{};
 }
 
+/// Of two histories, the one with more committed entries goes on.
+bool outlasts(const Summary& one, const Summary& other) {
+  return std::tie(one.commit.index, one.commit.hash) > std::tie(other.commit.index, other.commit.hash);
+}
+
 }  // namespace
 
 void Rejoin::begin(Replica& replica) {
-  forget(replica.id);
+  attempts_.erase(replica.id);
   if (replica.standing == Standing::kVoter || !replica.votes.placement.has(options_.self)) return;
   send_requests(replica, attempts_[replica.id] = {fresh_nonce()});
   advance(replica);
+}
+
+void Rejoin::forget(StreamId stream) {
+  attempts_.erase(stream);
+  on_disks_word_.erase(stream);
+}
+
+void Rejoin::distrust_votes() {
+  for (const StreamId stream : std::exchange(on_disks_word_, {})) {
+    Replica& replica = *store_.find(stream);
+    replica.standing = Standing::kLost;
+    store_.save_state(replica);
+    store_.note_change(replica);
+    begin(replica);
+  }
 }
 
 uint64_t Rejoin::fresh_nonce() { return checksum({}, checksum({}, options_.run) + nonces_++); }
@@ -35,6 +57,7 @@ void Rejoin::retry(Replica& replica) {
     return peers_.is_absent(given.first) || attempt->second.unanswered[given.first] >= kMostUnanswered;
   });
   send_requests(replica, attempt->second);
+  if (store_.stranded().contains(replica.id)) repair_.request(replica);
   advance(replica);
 }
 
@@ -50,7 +73,7 @@ void Rejoin::send_requests(const Replica& replica, const Attempt& attempt) {
   for (const NodeId node : replica.votes.placement.members()) {
     if (node == options_.self || peers_.is_absent(node)) continue;
     peers_.send(
-        node, RecoveryRequest{replica.id, attempt.nonce, attempt.incarnation, replica.votes.placement.token});
+        node, RecoveryRequest{replica.id, attempt.nonce, attempt.incarnation, replica.votes.placement.token, peers_.witnessed(node)});
   }
 }
 
@@ -68,6 +91,9 @@ void Rejoin::on_request(NodeId from, const RecoveryRequest& request) {
 void Rejoin::on_response(NodeId from, Replica& replica, const RecoveryResponse& response) {
   const auto attempt = attempts_.find(replica.id);
   if (attempt == attempts_.end() || attempt->second.nonce != response.nonce) return;
+  // Another history may have given it a higher incarnation, and its word counts only once it has outgrown that.
+  if (response.summary.incarnations.of(from) < replica.votes.incarnations.of(from))
+    peers_.send(from, Gossip{replica.id, replica.summary(), UINT32_MAX});
   attempt->second.responses[from] = response;
   attempt->second.lately_answered.push_back(from);
   attempt->second.unanswered[from] = 0;
@@ -107,6 +133,7 @@ bool Rejoin::suffices(const Replica& replica, const Attempt& attempt) const {
   if (!replica.votes.placement.moving_to.empty() && !catalog_is_current_) return false;
   const size_t replicas = replica.votes.placement.replicas.size();
   const Tally found = tally(replica, attempt);
+  if (attempt.forked) return found.answered == replicas && attempt.accepts_losses;
   if (found.voters >= meeting_every_majority(replicas)) return true;
   // No better evidence can be had, as after a power loss everywhere, and a majority says so itself.
   if (replica.standing == Standing::kRestarted && found.whole >= meeting_every_majority(replicas) &&
@@ -118,6 +145,81 @@ bool Rejoin::suffices(const Replica& replica, const Attempt& attempt) const {
   return found.answered == replicas && (is_new || attempt.accepts_losses);
 }
 
+bool Rejoin::has_enough_voters(const Replica& replica, const Attempt& attempt) const {
+  return tally(replica, attempt).voters >= meeting_every_majority(replica.votes.placement.replicas.size());
+}
+
+bool Rejoin::defers_to_voters(const Replica& replica, const Attempt& attempt) const {
+  return replica.standing == Standing::kLost && !attempt.accepts_losses && has_enough_voters(replica, attempt);
+}
+
+bool Rejoin::accepts_losses(StreamId stream) const {
+  const auto attempt = attempts_.find(stream);
+  return attempt != attempts_.end() && attempt->second.accepts_losses;
+}
+
+bool Rejoin::heeds(const Replica& replica, const Summary& other) const {
+  return other.standing != Standing::kLost || accepts_losses(replica.id);
+}
+
+void Rejoin::on_fork(Replica& replica, const Summary& other) {
+  if (!heeds(replica, other)) return;
+  if (replica.standing == Standing::kVoter) {
+    replica.standing = Standing::kRestarted;
+    store_.note_change(replica);
+    begin(replica);
+  }
+  const auto found = attempts_.find(replica.id);
+  if (found == attempts_.end()) return;
+  Attempt& attempt = found->second;
+  if (attempt.accepts_losses ? outlasts(other, replica.summary())
+                             : other.standing == Standing::kVoter && defers_to_voters(replica, attempt)) {
+    spdlog::warn("stream {} goes on from other rounds than this node's; it will copy them", replica.id);
+    discard(replica);
+    attempt.forked = false;
+    attempt.incarnation = 0;  // So that it asks again for what it has just dropped.
+  } else if (replica.standing != Standing::kLost && !std::exchange(attempt.forked, true)) {
+    spdlog::error("stream {} has two histories, and waits for `seamgrid recover`", replica.id);
+  }
+}
+
+/// The voters have all that was ever acknowledged, so it needs to keep only the entries that spare it copying.
+void Rejoin::give_up_claims(Replica& replica, const Attempt& attempt) {
+  Index end = 0;
+  Round first_needed = 0;
+  for (const auto& [node, response] : attempt.responses) {
+    if (response.summary.standing != Standing::kVoter) continue;
+    end = std::max(end, response.summary.end.index);
+    first_needed = std::max(first_needed, response.summary.cursor.value_or(CursorCopy{}).cursor.progress.first_needed);
+  }
+  replica.votes = {replica.votes.placement, replica.votes.incarnations};
+  store_.truncate(replica, replica.commit());
+  store_.drop_stranded(replica.id);
+  if (replica.commit() > end || replica.start().position().round > first_needed) store_.restart_at(replica, {});
+  store_.save_state(replica);
+}
+
+void Rejoin::discard(Replica& replica) {
+  replica.votes = {replica.votes.placement, replica.votes.incarnations, replica.votes.promised};
+  replica.standing = Standing::kLost;
+  replica.peers_commit = {};
+  store_.drop_stranded(replica.id);
+  store_.restart_at(replica, {});
+  store_.save_state(replica);
+}
+
+/// The rounds before the cursor were delivered, so losing them must not make it hide their successors. Each
+/// replica that has the same log and cursor skips to the same mark.
+void Rejoin::skip_to_cursor(Replica& replica) {
+  CursorCopy& copy = replica.votes.cursor;
+  const Checkpoint end = replica.checkpoint_at(replica.end());
+  const Extent seal{.first = copy.cursor.progress.position, .sealed = true};
+  copy.cursor.progress = {seal.end(), seal.end().round};
+  copy.version.sequence++;
+  store_.restart_at(replica, end.after({{seal}}));
+  store_.release(replica, copy.cursor.progress);
+}
+
 std::vector<StreamId> Rejoin::streams_in_doubt() const {
   std::vector<StreamId> streams;
   for (const auto& [stream, attempt] : attempts_) {
@@ -125,7 +227,8 @@ std::vector<StreamId> Rejoin::streams_in_doubt() const {
     const size_t replicas = replica.votes.placement.replicas.size();
     const Tally found = tally(replica, attempt);
     const size_t lost = found.answered - found.whole;
-    if (replicas - lost < meeting_every_majority(replicas) && !suffices(replica, attempt))
+    const bool is_spoilt = attempt.forked || replicas - lost < meeting_every_majority(replicas);
+    if (attempt.cursor_is_past_end || (is_spoilt && !suffices(replica, attempt)))
       streams.push_back(stream);
   }
   return streams;
@@ -133,7 +236,8 @@ std::vector<StreamId> Rejoin::streams_in_doubt() const {
 
 void Rejoin::accept_losses() {
   for (const StreamId stream : streams_in_doubt()) {
-    attempts_.at(stream).accepts_losses = true;
+    Attempt& attempt = attempts_.at(stream);
+    if (!std::exchange(attempt.accepts_losses, true)) attempt.incarnation = 0;  // It now heeds more replicas.
     advance(*store_.find(stream));
   }
 }
@@ -152,6 +256,7 @@ void Rejoin::advance(Replica& replica) {
   const Incarnation last = std::max(votes.incarnations.of(options_.self),
                                     (votes.placement.version - replica.id) << kIncarnationBits);
   if (attempt.incarnation == 0 || attempt.incarnation < last) {
+    if (defers_to_voters(replica, attempt)) give_up_claims(replica, attempt);
     attempt.nonce = fresh_nonce();
     attempt.incarnation = last + 1;
     attempt.responses.clear();
@@ -165,13 +270,25 @@ void Rejoin::advance(Replica& replica) {
   for (const auto& [node, response] : attempt.responses) {
     const Summary& other = response.summary;
     const auto key = [](const Summary& summary) { return std::tie(summary.accepted, summary.end.index); };
-    if (is_behind(replica, other) && (best == nullptr || key(other) > key(*best))) {
+    if (!heeds(replica, other)) continue;
+    if (replica.contradicts(other.commit)) {
+      if (other.standing != Standing::kLost || outlasts(other, replica.summary())) return;  // One must yield.
+    } else if (is_behind(replica, other) && (best == nullptr || key(other) > key(*best))) {
       best = &other;
       source = node;
     }
   }
   if (best != nullptr) return repair_.request(replica, source);
 
+  const bool by_voters = has_enough_voters(replica, attempt);
+  const Checkpoint end = replica.checkpoint_at(replica.end());
+  attempt.cursor_is_past_end = !by_voters && !end.closed && votes.cursor.cursor.progress.position > end.position();
+  if (attempt.cursor_is_past_end) {
+    if (!attempt.accepts_losses) return;
+    skip_to_cursor(replica);
+  }
+  if (!by_voters && !attempt.accepts_losses && replica.standing == Standing::kRestarted) on_disks_word_.insert(replica.id);
+  store_.drop_stranded(replica.id);
   attempts_.erase(found);
   replica.standing = Standing::kVoter;
   store_.save_state(replica);

@@ -6,6 +6,10 @@ namespace seamgrid::roundlog {
 
 /// Wins back the vote of replicas that may have forgotten what they promised or saved. Each takes a new
 /// incarnation, which voids its votes still in flight, and then copies the best of what its peers hold.
+///
+/// Once a majority's disks have gone back, a stream may have two histories, and an old disk may come from the
+/// one that was given up. So a lost replica has no say, and two whole ones that contradict each other both stop
+/// voting. Only an operator overrides either.
 class Rejoin {
  public:
   Rejoin(const ServiceOptions& options, Store& store, Peers& peers, Repair& repair)
@@ -13,14 +17,22 @@ class Rejoin {
 
   /// Starts afresh, if the replica is a member of its placement and doesn't vote.
   void begin(Replica& replica);
-  void forget(StreamId stream) { attempts_.erase(stream); }
+  void forget(StreamId stream);
   void catalog_is_current() { catalog_is_current_ = true; }
   /// Asks again. Call it every so often while the replica doesn't vote.
   void retry(Replica& replica);
   /// Goes as far as the responses so far, and the replica's log, allow.
   void advance(Replica& replica);
 
-  /// The streams that wait although their replicas answer, since too few of those are whole.
+  /// For a disk that is found to be old: each vote that was won on its word is lost with it.
+  void distrust_votes();
+  bool accepts_losses(StreamId stream) const;
+  /// Whether the replica may take the other's promises, cursor and epoch.
+  bool heeds(const Replica& replica, const Summary& other) const;
+  /// The other has committed entries that contradict the replica's.
+  void on_fork(Replica& replica, const Summary& other);
+
+  /// The streams that wait although their replicas answer, since too few of those are whole, or they disagree.
   std::vector<StreamId> streams_in_doubt() const;
   /// Lets each replica that now waits go on from the best that any replica holds, once all have answered.
   void accept_losses();
@@ -38,6 +50,8 @@ class Rejoin {
     /// For each replica, how many requests in a row it has left unanswered while a majority answered.
     std::map<NodeId, uint32_t> unanswered;
     bool accepts_losses = false;
+    bool cursor_is_past_end = false;
+    bool forked = false;  ///< The replica is whole, and so is another that contradicts it.
   };
 
   /// What the replicas that answered amount to, this one included.
@@ -54,12 +68,19 @@ class Rejoin {
   Tally tally(const Replica& replica, const Attempt& attempt) const;
   void send_requests(const Replica& replica, const Attempt& attempt);
   bool suffices(const Replica& replica, const Attempt& attempt) const;
+  bool has_enough_voters(const Replica& replica, const Attempt& attempt) const;
+  /// Whether it is lost, and goes on from what voters say.
+  bool defers_to_voters(const Replica& replica, const Attempt& attempt) const;
+  void give_up_claims(Replica& replica, const Attempt& attempt);
+  void discard(Replica& replica);
+  void skip_to_cursor(Replica& replica);
 
   const ServiceOptions& options_;
   Store& store_;
   Peers& peers_;
   Repair& repair_;
   std::map<StreamId, Attempt> attempts_;
+  std::set<StreamId> on_disks_word_;  ///< Voters that didn't have enough other voters to go by.
   uint64_t nonces_ = 0;
   bool catalog_is_current_ = false;
 };

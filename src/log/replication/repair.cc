@@ -85,6 +85,7 @@ void Repair::on_copy(NodeId from, Replica& replica, const Copy& copy) {
     if (copy.end_hash) known.push_back({copy.after.mark.index + copy.entries.size(), *copy.end_hash});
     extend(store_, replica,
            {other.accepted, other.end.index, other.commit.index, copy.after.mark, copy.entries, known});
+    store_.take_stranded(replica);
   }
   if (fetching_.erase(replica.id) > 0) wanted_.erase(replica.id);
   const bool gained = before != std::pair(replica.commit(), replica.rank());

@@ -23,6 +23,7 @@ class SimulatedDisk final : public Disk {
   void read(std::vector<Location> locations, ReadFrom source,
             std::function<void(std::vector<Blob>)> done) override;
   void set_aside() override;
+  void keep_copy() override { world_.count("journal copied aside"); }
   void remove(uint64_t segment) override;
 
   /// Each unsynced write is kept, lost or torn, and each recent removal may be undone.

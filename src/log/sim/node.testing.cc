@@ -78,6 +78,7 @@ void Node::start() {
   ServiceOptions options = cluster_.options.service;
   options.self = id_;
   options.run = run_;
+  options.started_at = std::chrono::system_clock::time_point(now().time_since_epoch());
   options.had_streams = saved_cluster.identity != 0 && !cluster_.catalog.empty();
   service = std::make_unique<Service>(options, *disk, *this);
   service->set_cluster(saved_cluster);

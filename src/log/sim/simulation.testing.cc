@@ -238,6 +238,8 @@ class Simulation {
   std::map<StreamId, Load> loads_;
 };
 
+}  // namespace
+
 void print_disks(Cluster& cluster) {
   for (NodeId id = 0; id < cluster.nodes.size(); ++id) {
     for (const auto& [stream, replica] : replay_copy(cluster.world, cluster.nodes[id].platter).replicas) {
@@ -245,16 +247,14 @@ void print_disks(Cluster& cluster) {
       const auto view = cluster.nodes[id].is_up() ? cluster.nodes[id].service->view(stream) : std::nullopt;
       fmt::print(
           "node {} stream {}: placement {}, incarnations {}, promised {}, accepted {}, entries "
-          "{}..{}..{}{}{}\n",
+          "{}..{}..{} (hash {:x}), cursor at {}{}{}\n",
           id, stream, placement.fields(), incarnations.counts, promised.fields(), accepted.fields(),
-          replica.first(), replica.commit(), replica.end(),
+          replica.first(), replica.commit(), replica.end(), replica.mark_at(replica.end()).hash, cursor.cursor.progress.position.round,
           replica.standing == Standing::kLost ? ", lost" : "",
           view && view->catching_up ? ", catching up" : "");
     }
   }
 }
-
-}  // namespace
 
 bool is_level(Cluster& cluster, StreamId stream) {
   const std::vector<NodeId>& replicas = cluster.catalog.at(stream).replicas;

@@ -18,6 +18,8 @@ struct SimulationOptions {
 /// seed picks the cluster's shape too.
 Outcome simulate(uint64_t seed, const SimulationOptions& options = {});
 
+void print_disks(Cluster& cluster);
+
 /// Whether each of the stream's replicas votes, and has committed and read all that is known to be saved.
 bool is_level(Cluster& cluster, StreamId stream);
 

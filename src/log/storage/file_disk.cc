@@ -91,6 +91,10 @@ class FileDisk final : public Disk {
     });
   }
 
+  void keep_copy() override {
+    asio::post(remover_, [this, segments = files_.numbers()] { files_.link_aside(segments); });
+  }
+
   void remove(uint64_t segment) override {
     asio::post(remover_, [this, segment, file = files_.release(segment)] { files_.recycle(segment); });
   }

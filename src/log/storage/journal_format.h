@@ -34,7 +34,8 @@ struct StateRecord {
   Checkpoint start;
   Index commit = 0;
   Mark end;
-  SG_FIELDS(stream, votes, lost, start, commit, end)
+  Blob label;
+  SG_FIELDS(stream, votes, lost, start, commit, end, label)
 };
 
 struct DropRecord {
@@ -58,8 +59,9 @@ struct NodeRecord {
   uint64_t told_others = 0;
   bool known_old = false;      ///< See `DiskAge`.
   bool has_lost_data = false;  ///< Ever. So a replica that is empty may not always have been.
+  uint64_t saved_catalog = 0;  ///< The revision that the catalog's copy beside the journal had reached.
   SG_FIELDS(knows_all_streams, stamp_offset, witnessed, damage_known_until, cluster, stamp, told, told_others,
-            known_old, has_lost_data)
+            known_old, has_lost_data, saved_catalog)
 };
 
 using Record = std::variant<EntryRecord, StateRecord, DropRecord, NodeRecord>;

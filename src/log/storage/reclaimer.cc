@@ -15,7 +15,7 @@ void Reclaimer::step() {
   const uint64_t allowed = 2 * store_.held_bytes() + kSpareSegments * options_.segment_bytes +
                            kBytesForEachStream * store_.replicas().size();
   const bool is_due = journal.bytes() > allowed || journal.has_condemned_segment();
-  if (loading_ || !is_due || store_.backlogged()) return;
+  if (loading_ || !is_due || store_.backlogged() || !store_.stranded().empty()) return;
   JournalSegment* segment = journal.oldest_segment();
   if (segment == nullptr || !move_entries(*segment)) return;
   for (auto& [id, replica] : store_.replicas()) {

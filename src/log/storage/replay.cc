@@ -1,5 +1,6 @@
 #include "log/storage/replay.h"
 
+#include <ranges>
 #include <set>
 
 #include "base/error.h"
@@ -118,22 +119,45 @@ class Replayer {
     const StateRecord& state = *pieces.state;
     Replica& replica = result_.replicas.try_emplace(id, id, state.start).first->second;
     replica.votes = state.votes;
+    replica.label = state.label;
     replica.standing = state.lost ? Standing::kLost : Standing::kRestarted;
     replica.state_segment = pieces.state_segment;
     // With a frame missing, an entry may be one that the frame replaced; only its running hash can tell.
     Index commit = last_gap_ == 0 ? state.commit : 0;
     for (auto at = pieces.slots.find(replica.end()); at != pieces.slots.end() && at->first == replica.end();
          ++at) {
-      replica.push(std::move(at->second.slot));
+      replica.push(at->second.slot);
       if (!check_last_entry(replica, at->first < state.commit)) break;
       commit = std::max(commit, at->second.commit);
     }
-    pieces.slots.clear();
+    const std::map<Index, Piece> slots = std::exchange(pieces.slots, {});
     if (replica.mark_at(replica.end()) == state.end) return replica.commit_to(state.commit);
     replica.commit_to(commit);
     replica.truncate(replica.commit());
     replica.votes.accepted = {};
     replica.standing = Standing::kLost;
+    if (last_gap_ == 0) return;
+    if (Stranded rest = stranded(slots, replica.end(), state); !rest.empty())
+      result_.stranded[id] = std::move(rest);
+  }
+
+  /// From the last entry back, since later entries say which earlier ones of their chain are committed.
+  Stranded stranded(const std::map<Index, Piece>& slots, Index from, const StateRecord& state) {
+    Stranded found;
+    Index commit = 0;
+    for (const auto& [index, piece] : slots | std::views::reverse) {
+      if (index < from) break;
+      const Mark mark{index + 1, piece.slot.hash};
+      commit = std::max({commit, piece.commit, mark == state.end ? state.commit : 0});
+      Slot slot = piece.slot;
+      slot.payload = disk_.read_now(slot.location);
+      const auto before = index > from ? slots.find(index - 1) : slots.end();
+      const bool follows = before != slots.end() && Mark{index, before->second.slot.hash}.after(slot.entry()) == mark;
+      if (follows) slot.payload.reset();
+      if (index < commit) found[index] = std::move(slot);
+      if (!follows) commit = 0;
+    }
+    return found;
   }
 
   /// Loads its payload if it is uncommitted. False, with the entry dropped, if the log must end before it.

@@ -51,6 +51,7 @@ class Replica {
 
   const StreamId id;
   Votes votes;
+  Blob label;  ///< See `Host::label_of`.
   Standing standing = Standing::kLost;
   uint64_t last_frame = 0;      ///< What it says must wait until this frame is synced.
   uint64_t state_segment = 0;   ///< Holds its latest `StateRecord`.
@@ -79,6 +80,10 @@ class Replica {
   uint64_t cost_from(Index index) const { return cost_before(end()) - cost_before(index); }
 
   bool holds(const Mark& mark) const;
+  /// Whether it has committed other entries than those that lead to this mark.
+  bool contradicts(const Mark& mark) const {
+    return mark.index >= first() && mark.index <= commit() && mark_at(mark.index) != mark;
+  }
   /// Whether these are the bytes of that entry, which must be here.
   bool is_payload(Index index, const Blob& bytes) const;
   /// The first committed entry that ends after `round`, or else `commit`.

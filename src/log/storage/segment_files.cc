@@ -70,7 +70,7 @@ auto SegmentFiles::persist(const Path& path, Call call) const {
 }
 
 SegmentFiles::SegmentFiles(Path directory, const std::atomic<bool>& closing)
-    : directory_(std::move(directory)), closing_(closing) {
+    : directory_(std::move(directory)), aside_(directory_ / ("aside-" + random_name())), closing_(closing) {
   std::error_code error;
   std::filesystem::create_directories(directory_, error);
   for (const auto& file : std::filesystem::directory_iterator(directory_, error)) {
@@ -125,6 +125,21 @@ void SegmentFiles::set_aside() {
                aside.string());
 }
 
+void SegmentFiles::link_aside(const std::vector<uint64_t>& segments) const {
+  try {
+    make_directories(aside_);
+    for (const uint64_t segment : segments) {
+      const Path path = path_of(segment);
+      if (link(path.c_str(), (aside_ / path.filename()).c_str()) != 0 && errno != EEXIST)
+        throw_errno("can't link " + path.string());
+    }
+    sync_directory(aside_);
+    spdlog::warn("the journal as it was stays in {}, which you may delete", aside_.string());
+  } catch (const std::exception& error) {
+    spdlog::error("can't keep a copy of the journal: {}", error.what());
+  }
+}
+
 std::shared_ptr<const Fd> SegmentFiles::release(uint64_t segment) {
   const std::scoped_lock lock(mutex_);
   auto file = files_.extract(segment);
@@ -133,7 +148,9 @@ std::shared_ptr<const Fd> SegmentFiles::release(uint64_t segment) {
 
 void SegmentFiles::recycle(uint64_t segment) const {
   const Path path = path_of(segment);
-  for (int spare = 0; spare < kSpareFiles; ++spare) {
+  std::error_code gone;
+  const bool is_shared = std::filesystem::hard_link_count(path, gone) != 1;  // Reuse would spoil the copy.
+  for (int spare = 0; spare < kSpareFiles && !is_shared; ++spare) {
     if (renameat2(AT_FDCWD, path.c_str(), AT_FDCWD, path_of_spare(spare).c_str(), RENAME_NOREPLACE) == 0)
       return;
   }

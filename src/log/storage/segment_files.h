@@ -22,6 +22,8 @@ class SegmentFiles {
   std::shared_ptr<const Fd> find(uint64_t segment) const;
   /// Moves the segments into a folder of their own.
   void set_aside();
+  /// Gives them second names in such a folder, which is the same throughout a run. It only logs a failure.
+  void link_aside(const std::vector<uint64_t>& segments) const;
 
   /// Forgets the segment. Hold the result until after `recycle`: closing a removed file can take long.
   std::shared_ptr<const Fd> release(uint64_t segment);
@@ -53,6 +55,7 @@ class SegmentFiles {
   void put_back(uint64_t segment, const Fd& removed);
 
   const Path directory_;
+  const Path aside_;
   const std::atomic<bool>& closing_;
   mutable std::mutex mutex_;  ///< For `files_`. No system call is made under it.
   std::map<uint64_t, std::shared_ptr<const Fd>> files_;

@@ -12,6 +12,7 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
       handlers_(std::move(handlers)),
       journal_(disk, std::move(replayed.extent), options, {handlers_.after_disk, handlers_.on_failure}),
       node_(std::move(replayed.node)),
+      stranded_(std::move(replayed.stranded)),
       replicas_(std::move(replayed.replicas)),
       last_vote_frame_(journal_.synced_frame()) {
   for (auto& [id, replica] : replicas_) {
@@ -42,12 +43,13 @@ Replica* Store::find(StreamId stream) {
   return found != index_.end() && found->first == stream ? found->second : nullptr;
 }
 
-Replica& Store::create(StreamId stream, const Placement& placement, Standing standing) {
+Replica& Store::create(StreamId stream, const Placement& placement, Standing standing, Blob label) {
   SG_CHECK(find(stream) == nullptr);
   Replica& replica = replicas_.try_emplace(stream, stream).first->second;
   index_.emplace(place_in_index(stream), stream, &replica);
   replica.votes.placement = placement;
   replica.standing = standing;
+  replica.label = std::move(label);
   journal_.add(DropRecord{stream});  // Damage may have left entries without a state.
   save_state(replica);
   return replica;
@@ -59,6 +61,7 @@ void Store::drop(Replica& replica) {
   held_bytes_ -= replica.cost_from(replica.first());
   index_.erase(place_in_index(id));
   replicas_.erase(id);
+  drop_stranded(id);
 }
 
 Location Store::add(Replica& replica, const Record& record, ByteView payload) {
@@ -67,8 +70,12 @@ Location Store::add(Replica& replica, const Record& record, ByteView payload) {
 }
 
 void Store::save_state(Replica& replica) {
-  const StateRecord record{replica.id,      replica.votes,    replica.standing == Standing::kLost,
-                           replica.start(), replica.commit(), replica.mark_at(replica.end())};
+  StateRecord record{replica.id,      replica.votes,    replica.standing == Standing::kLost,
+                           replica.start(), replica.commit(), replica.mark_at(replica.end()), replica.label};
+  if (const auto found = stranded_.find(replica.id); found != stranded_.end()) {
+    const auto& [index, last] = *found->second.rbegin();  // So that the next start finds them again.
+    if (index >= replica.end()) std::tie(record.commit, record.end) = std::pair(index + 1, Mark{index + 1, last.hash});
+  }
   replica.state_segment = add(replica, record).segment;
   replica.state_is_stale = false;
 }
@@ -131,6 +138,26 @@ void Store::release(Replica& replica, const Progress& progress) {
   replica.state_is_stale = true;
   shrink(replica, [&] { replica.trim(); });
   note_change(replica);
+}
+
+void Store::take_stranded(Replica& replica) {
+  const auto found = stranded_.find(replica.id);
+  if (found == stranded_.end()) return;
+  const Stranded& slots = found->second;
+  const Index end = replica.end();
+  shrink(replica, [&] {
+    for (auto at = slots.find(end); at != slots.end() && at->first == replica.end(); ++at) {
+      Slot slot = at->second;
+      const Mark mark = replica.mark_at(replica.end());
+      if (slot.payload ? mark.after(slot.entry()).hash != slot.hash : std::prev(at)->second.hash != mark.hash)
+        break;
+      slot.payload.reset();
+      replica.push(std::move(slot));
+    }
+  });
+  if (replica.end() == end) return;
+  commit(replica, replica.end());
+  save_state(replica);
 }
 
 void Store::distrust() {

@@ -30,7 +30,7 @@ class Store {
 
   Replica* find(StreamId stream);
   std::map<StreamId, Replica>& replicas() { return replicas_; }
-  Replica& create(StreamId stream, const Placement& placement, Standing standing);
+  Replica& create(StreamId stream, const Placement& placement, Standing standing, Blob label = {});
   void drop(Replica& replica);
 
   /// Call it after changing a replica's votes.
@@ -42,6 +42,11 @@ class Store {
   void restart_at(Replica& replica, const Checkpoint& start);
   void commit(Replica& replica, Index index);
   void release(Replica& replica, const Progress& progress);
+  /// Extends the log with its stranded entries, if it has reached them.
+  void take_stranded(Replica& replica);
+  void drop_stranded(StreamId stream) { stranded_.erase(stream); }
+  /// Their segments must stay.
+  const std::map<StreamId, Stranded>& stranded() const { return stranded_; }
   /// For a disk that has lost something: marks lost every replica that doesn't vote yet.
   void distrust();
 
@@ -114,6 +119,7 @@ class Store {
   Handlers handlers_;
   Journal journal_;
   NodeRecord node_;
+  std::map<StreamId, Stranded> stranded_;
   std::map<StreamId, Replica> replicas_;
   /// The same, in order. Each message looks one up, and a tree's nodes are seldom in the processor's cache.
   std::vector<std::pair<StreamId, Replica*>> index_;
