@@ -42,7 +42,8 @@ A copy of a running sweep's directory lists that run's streams, and extending th
 | A stream with a lease | A killed run looks alive until the lease ends, so the next run can't free its streams. It takes one of the user's streams too. |
 | **A name on the client's connections, which nodes list in their status** | Chosen. A kill shows at once, and a pause doesn't. Older nodes ignore the field. |
 
-A run that no node can reach looks dead, and so does one on nodes of the first release.
+That alone took a run that no node could reach for dead, so the first option was added to it: only the directory that the run had locked may
+clear up after it. A copy of a killed run now leaves its streams, and says so. That costs disk, where the other mistake cost a night.
 
 ## The order of writing
 

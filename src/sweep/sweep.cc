@@ -141,7 +141,8 @@ bool run_sweep(const SweepOptions& options) {
   options.on_ready();
 
   status.emplace().show("Opening the streams");
-  const RunIdentity run{workload.seed.value_or(fresh_seed()), out.next_run(), random_name(), cluster.name()};
+  const RunIdentity run{workload.seed.value_or(fresh_seed()), out.next_run(), random_name(), cluster.name(),
+                        out.inode()};
   const StreamService service =
       paths.logged.empty() ? StreamService{} : cluster.connect(paths.logged, run.tag, [&] {
         if (options.stop_requests() >= 2) throw Error("the sweep was told to stop waiting for the cluster");

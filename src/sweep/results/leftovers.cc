@@ -27,13 +27,22 @@ std::vector<Leftover> find_leftovers(const ClusterSurvey& survey, const RunIdent
     if (by_name.contains(stream.name.name)) visible.emplace(stream.run, stream.name.user);
   }
   std::vector<Leftover> found;
+  std::set<std::string> warned;
   for (size_t i = 0; i < tallies.open_streams.size(); ++i) {
     const OpenStream& stream = tallies.open_streams[i];
     const bool is_own = stream.run == own.tag;
-    if (tallies.open_runs.at(stream.run).identity.cluster != own.cluster) continue;
+    const RunIdentity& run = tallies.open_runs.at(stream.run).identity;
+    if (run.cluster != own.cluster) continue;
     if (!is_own && survey.clients.contains(stream.run)) continue;
     if (const auto there = by_name.find(stream.name.name); there != by_name.end()) {
-      found.push_back({i, there->second});
+      if (run.directory == own.directory || run.directory == 0) {
+        found.push_back({i, there->second});
+      } else if (warned.insert(run.tag).second) {
+        spdlog::warn(
+            "these results are a copy, so the streams of run {}, such as {}, are left to the original; "
+            "if that is gone, `seamgrid stream delete` frees them",
+            run.number, stream.name.name);
+      }
     } else {
       gone[i] = is_own || survey.sees_all_users || visible.contains({stream.run, stream.name.user});
     }

@@ -15,7 +15,8 @@ class KilledRun : public testing::Test {
     const auto device = small_plan(10, std::nullopt).device;
     entries = {{{.count = 4}, device, 10, point_of({}, *device, "m")}};
     Recorder recorder = open();
-    const OpenRun run{{.tag = "killed", .cluster = "c"}, kGeneratorVersion, {.per_point = 42}};
+    const OpenRun run{
+        {.tag = "killed", .cluster = "c", .directory = out.inode()}, kGeneratorVersion, {.per_point = 42}};
     const auto plans = plan_streams(entries, run, {}, recorder.tallies());
     for (OpenStream& stream : recorder.tallies().open_streams) recorder.count(stream, counted(100, 10));
     recorder.save();
@@ -35,7 +36,7 @@ class KilledRun : public testing::Test {
   /// Returns the streams that the results still list.
   size_t collect(const std::string& cluster_name = "c") {
     Recorder recorder = open();
-    collect_leftovers(service, {.tag = "next", .cluster = cluster_name}, recorder);
+    collect_leftovers(service, {.tag = "next", .cluster = cluster_name, .directory = out.inode()}, recorder);
     recorder.save();
     return recorder.tallies().open_streams.size();
   }
@@ -74,6 +75,18 @@ TEST_F(KilledRun, NothingIsTouchedWhileItIsAlive) {
   EXPECT_EQ(cluster.stream_count(), 3);
 }
 
+TEST_F(KilledRun, ACopyTouchesNothingThoughNoNodeHearsFromIt) {
+  const TemporaryDirectory elsewhere;
+  std::filesystem::copy(directory.path() / "tallies.json", elsewhere.path());
+  replace_file(elsewhere.path() / "run.json", bytes_of("{}"));
+  OutDirectory copy(elsewhere.path());
+  Recorder recorder(copy, copy.read_tallies(), entries);
+  collect_leftovers(service, {.tag = "next", .cluster = "c", .directory = copy.inode()}, recorder);
+  EXPECT_EQ(cluster.stream_count(), 3);
+  collect();
+  EXPECT_EQ(stored(), whole);
+}
+
 TEST_F(KilledRun, AColleagueWhoCannotSeeItsStreamsLeavesThemListed) {
   service.survey = [] { return ClusterSurvey(); };
   EXPECT_EQ(collect(), 4);
@@ -95,7 +108,7 @@ TEST_F(KilledRun, NoStreamIsDeletedBeforeItsTallyIsStored) {
   Recorder recorder = open();
   std::filesystem::remove(directory.path() / "tallies.json");
   make_directories(directory.path() / "tallies.json/in the way");
-  EXPECT_THROW(collect_leftovers(service, {.cluster = "c"}, recorder), Error);
+  EXPECT_THROW(collect_leftovers(service, {.cluster = "c", .directory = out.inode()}, recorder), Error);
   EXPECT_EQ(cluster.stream_count(), 3);
 }
 

@@ -77,6 +77,12 @@ Path OutDirectory::path() const {
   return fs::read_symlink(fmt::format("/proc/self/fd/{}", directory_.get()));
 }
 
+uint64_t OutDirectory::inode() const {
+  struct stat status {};
+  if (fstat(directory_.get(), &status) != 0) throw_errno("can't examine the output directory");
+  return status.st_ino;
+}
+
 nlohmann::ordered_json OutDirectory::read_json(const std::string& name) const {
   const Path file = path() / name;
   if (!fs::exists(file)) return nullptr;

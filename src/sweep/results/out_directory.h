@@ -18,6 +18,8 @@ class OutDirectory {
 
   /// Where it is now.
   Path path() const;
+  /// It stays through a rename, and a copy has another.
+  uint64_t inode() const;
   Tallies read_tallies();
   /// Writes tallies.json, and then stats.csv. That keeps the rows that others have put there, and those of
   /// our own points are added to `tallies`, as sinter would add them.

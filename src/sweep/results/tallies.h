@@ -15,10 +15,11 @@ constexpr int kResultsVersion = 2;
 struct RunIdentity {
   uint64_t seed = 0;
   uint32_t number = 1;  ///< Within its output directory.
-  /// Random. It is in the names of the run's streams, and it is the name of its clients: the run is alive for
-  /// as long as a node has a connection of that name.
+  /// Random. It is in the names of the run's streams, and it is the name of its clients.
   std::string tag;
   std::string cluster;  ///< Its name, or "" if streams can't outlive the run, as on the sweep's own nodes.
+  /// The inode of its output directory, which it locks. 0 for the first release's runs.
+  uint64_t directory = 0;
 
   /// Shots are added up only within a point, where the run's number and the stream's place differ.
   NoiseKey noise_key(const std::string& strong_id, uint32_t place) const;
