@@ -58,7 +58,8 @@ void merge(const Catalog& copy, const Catalog& newest, IndexedCatalog& merged, R
 
 /// Or it would never count as deleted.
 void take_out_of_gaps(StreamId id, Lineage& lineage) {
-  const auto gap = std::ranges::find_if(lineage.gaps, [&](auto each) { return each.first <= id && id <= each.second; });
+  const auto gap =
+      std::ranges::find_if(lineage.gaps, [&](auto each) { return each.first <= id && id <= each.second; });
   if (gap == lineage.gaps.end()) return;
   lineage.gaps.emplace(gap + 1, id + 1, std::exchange(gap->second, id - 1));
   std::erase_if(lineage.gaps, [](auto each) { return each.first > each.second; });

@@ -21,8 +21,10 @@ void print_catalog(const RebuiltCatalog& rebuilt) {
   const Catalog& catalog = rebuilt.catalog;
   fmt::print("The catalog is to be rebuilt from the nodes' copies, of which node {}'s is the newest.\n",
              rebuilt.source);
-  fmt::print("It keeps {} machines and {} streams. Streams opened after that copy was made are lost, unless a journal has them.\n",
-             catalog.members.size(), catalog.streams.size());
+  fmt::print(
+      "It keeps {} machines and {} streams. Streams opened after that copy was made are lost, unless a "
+      "journal has them.\n",
+      catalog.members.size(), catalog.streams.size());
   std::vector<std::string> admitted;
   for (const auto& [name, user] : catalog.users) {
     if (!user.key_id.empty() && !user.revoked) admitted.push_back(printable(name));
@@ -89,7 +91,7 @@ Command::Action configure(CLI::App& app) {
   app.add_flag("--yes", options->yes, "Recover; without this it only says what it would do");
   app.add_option("--timeout_s", options->timeout_s, "How long to wait for each step")->capture_default_str();
   app.footer(
-      "For nodes that run but wait, because most of their disks are old or gone. It deletes nothing, and\n"
+      "For nodes that run but wait, because most of their disks are old or gone. It\n"
       "changes nothing on a healthy cluster.\n\nExample:\n  seamgrid recover --cluster cluster.toml --yes");
   return [options] { return recover(*options); };
 }

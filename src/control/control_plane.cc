@@ -190,8 +190,9 @@ class ControlPlane::State {
     const std::lock_guard lock(save_mutex_);
     if (!unsaved_.exchange(false)) return 200ms;
     const Time start = loop_.now();
-    const auto [revision, record] = copy_.read(
-        [&](const IndexedCatalog& catalog) { return std::pair(catalog->revision, directory_.record_of(*catalog)); });
+    const auto [revision, record] = copy_.read([&](const IndexedCatalog& catalog) {
+      return std::pair(catalog->revision, directory_.record_of(*catalog));
+    });
     const Duration effort = loop_.now() - start;
     try {
       directory_.save(record);

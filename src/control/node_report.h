@@ -64,7 +64,8 @@ struct NodeReport {
   std::vector<std::string> clients;
   /// Streams that wait because too few whole copies of them answer, and so may have lost rounds.
   std::vector<StreamId> streams_in_doubt;
-  /// In its journal, and not in its copy of the catalog. One that the first release saved last has only its id.
+  /// In its journal, and not in its copy of the catalog. One that the first release saved last has only its
+  /// id.
   std::vector<StreamRecord> unlisted_streams;
   SG_FIELDS(streams_catching_up, trouble, unit_pids, cpu_seconds, journal_bytes, rounds_saved, rounds_decoded,
             refusals, streams, counters, clients, streams_in_doubt, unlisted_streams)

@@ -41,20 +41,24 @@ bool may_resume_by_itself(const ClusterStatus& status) {
 /// As when a node that was away during a recovery has returned.
 bool has_forgotten_stream(const ClusterStatus& status) {
   return count_nodes(status, [&](const NodeStatus& node) {
-           return node.settled && std::ranges::any_of(node.report.unlisted_streams, [&](const StreamRecord& stream) {
-                    return !stream.name.empty() && !status.catalog.stream(stream.id) && !status.catalog.deleted(stream.id);
+           return node.settled &&
+                  std::ranges::any_of(node.report.unlisted_streams, [&](const StreamRecord& stream) {
+                    return !stream.name.empty() && !status.catalog.stream(stream.id) &&
+                           !status.catalog.deleted(stream.id);
                   });
          }) != 0;
 }
 
-/// A cluster that has only just started mustn't be taken for one that is stuck. Nor must it be taken for sound
-/// while a node has yet to notice the loss of its quorum, or to hear that its disk is old.
+/// A cluster that has only just started mustn't be taken for one that is stuck. Nor must it be taken for
+/// sound while a node has yet to notice the loss of its quorum, or to hear that its disk is old.
 bool is_past_doubt(const ClusterStatus& status) {
   if (count_nodes(status, [](const NodeStatus& node) { return node.etcd.diverged; }) != 0) return true;
   if (!may_resume_by_itself(status)) return !catalog_is_sound(status);
-  return catalog_is_sound(status) && count_nodes(status, [](const NodeStatus& node) {
+  return catalog_is_sound(status) &&
+         count_nodes(status, [](const NodeStatus& node) {
            const NodeReport& report = node.report;
-           return !node.etcd.failing && (!node.settled || report.streams_catching_up > report.streams_in_doubt.size());
+           return !node.etcd.failing &&
+                  (!node.settled || report.streams_catching_up > report.streams_in_doubt.size());
          }) == 0;
 }
 

@@ -19,7 +19,7 @@ struct RecoveryReport {
 };
 
 /// `seamgrid recover`: brings a cluster back with what its disks hold, when a majority's data is old or gone.
-/// It deletes nothing, and can be interrupted and run again.
+/// It can be interrupted and run again.
 class Recovery {
  public:
   explicit Recovery(const Administration& cluster) : cluster_(cluster) {}

@@ -150,8 +150,11 @@ void Proposer::on_fenced(const Fenced& fenced, Time now) {
   // A replica may deny an opener that is too late, but that matters only while it has no quorum.
   if (promised <= epoch_ && !(campaigning_ && is_opening())) return;
   // A rival in the owner's own generation began no later than it did, and has only a promise from a replica
-  // that missed the opening. The owner outbids that, and its quorum would show if the rival had opened after all.
-  const auto is_later_rival = [&] { return promised.generation > owned_->generation && promised.owner != owned_->owner; };
+  // that missed the opening. The owner outbids that, and its quorum would show if the rival had opened after
+  // all.
+  const auto is_later_rival = [&] {
+    return promised.generation > owned_->generation && promised.owner != owned_->owner;
+  };
   if (options_.coordinates_for || (owned_ ? is_later_rival() : is_successor(fenced.accepted))) {
     superseded_ = true;
     return;

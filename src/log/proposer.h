@@ -98,7 +98,7 @@ class Proposer {
   bool campaigning_ = true;
   bool backing_off_ = false;  ///< `epoch_` is beaten, and the next campaign starts at the deadline.
   bool generation_is_taken_ =
-      false;  ///< `epoch_` is the greatest, but a rival opened first in its generation.
+      false;                    ///< `epoch_` is the greatest, but a rival opened first in its generation.
   std::optional<Epoch> owned_;  ///< The last under which a quorum saved something of its own.
   bool found_loss_ = false;
   bool superseded_ = false;

@@ -346,7 +346,8 @@ class Service::State {
       }
     }
     if (replica.holds(other.commit)) store.commit(replica, other.commit.index);
-    if (replica.commit() >= replica.peers_commit.first) replica.peers_commit = {other.commit.index, host.now()};
+    if (replica.commit() >= replica.peers_commit.first)
+      replica.peers_commit = {other.commit.index, host.now()};
     store.release(replica, other.released);
     return grew;
   }

@@ -33,8 +33,8 @@ class Host {
   virtual bool take_on_trust(StreamId stream, uint64_t bytes) = 0;
   /// Whether the node has saved what it takes to decode the stream. If not, it vouches for no entry.
   virtual bool has_model(StreamId stream) const = 0;
-  /// What the catalog says of a stream that is being placed. The journal saves it before the first vote, so it
-  /// names the stream even if no copy of the catalog does.
+  /// What the catalog says of a stream that is being placed. The journal saves it before the first vote, so
+  /// it names the stream even if no copy of the catalog does.
   virtual Blob label_of(StreamId /*stream*/) const { return {}; }
   /// The stream's `view` has changed, or a `read` that came back empty may now succeed.
   virtual void on_change(StreamId stream) = 0;

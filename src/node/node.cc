@@ -288,7 +288,8 @@ class Node::State final : roundlog::Host {
                       .streams_in_doubt = log.streams_in_doubt};
     for (const StreamId id : nameless) {
       const Blob label = log_.label(id);
-      report.unlisted_streams.push_back(label.size() != 0 ? unpack<StreamRecord>(label.view()) : StreamRecord{id});
+      report.unlisted_streams.push_back(label.size() != 0 ? unpack<StreamRecord>(label.view())
+                                                          : StreamRecord{id});
     }
     const PoolStats units = pool_->stats();
     if (report.trouble.empty()) report.trouble = units.trouble;

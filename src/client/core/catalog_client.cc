@@ -33,11 +33,11 @@ class Retrying {
   void start_after(Duration wait) { timer_->set(loop_.now() + wait); }
 
   void ask(wire::Request::Body body, std::vector<NodeId> preferred = {}) {
-    step_ = requests_.ask_any({std::move(body), timeout_, affinity_, std::move(preferred)},
-                              [this](Result<Response> result) {
-                                if (result.index() == 0) return on_response(std::get<0>(result));
-                                finish(timed_out_ && loop_.now() >= timeout_.deadline ? timed_out_ : std::get<1>(result));
-                              });
+    step_ = requests_.ask_any(
+        {std::move(body), timeout_, affinity_, std::move(preferred)}, [this](Result<Response> result) {
+          if (result.index() == 0) return on_response(std::get<0>(result));
+          finish(timed_out_ && loop_.now() >= timeout_.deadline ? timed_out_ : std::get<1>(result));
+        });
   }
 
   /// The node didn't do what was asked.
@@ -122,8 +122,11 @@ class CatalogClient::Download final : public Retrying<Model> {
   void start() override { ask(wire::HasModel{stream_}); }
 
   void on_response(const Response& response) override {
-    timed_out_ = response.answer.outcome != Outcome::kLacksModel ? nullptr : std::make_exception_ptr(
-          Unavailable("the nodes lack the stream's model; opening a producer of the stream gives it to them"));
+    timed_out_ =
+        response.answer.outcome != Outcome::kLacksModel
+            ? nullptr
+            : std::make_exception_ptr(Unavailable(
+                  "the nodes lack the stream's model; opening a producer of the stream gives it to them"));
     if (response.answer.outcome != Outcome::kDone) return try_elsewhere(response.answer);
     step_ = links_.transfer(response.from, wire::GetModel{stream_}, timeout_,
                             [this](const wire::Response& answer) {

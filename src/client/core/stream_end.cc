@@ -76,7 +76,8 @@ void StreamEnd::touch() {
 }
 
 Time StreamEnd::end_turn(Time now) {
-  if (proposer().found_loss()) fail("the cluster has lost rounds that it had acknowledged; open it again to see where it ends");
+  if (proposer().found_loss())
+    fail("the cluster has lost rounds that it had acknowledged; open it again to see where it ends");
   if (proposer().superseded()) {
     fail(fmt::format("a newer {} has opened it", role_ == Role::kProducer ? "producer" : "consumer"));
   }

@@ -105,7 +105,8 @@ void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip)
   if (agrees(replica, gossip.summary) && !contains(watch.agreeing, from)) watch.agreeing.push_back(from);
   // A writer that reaches this replica will send what it lacks, or else tell it to fetch.
   const bool is_fed = replica.standing == Standing::kVoter && now - watch.writer.here < kWriterSilentAfter;
-  if (!is_fed && rejoin_.heeds(replica, gossip.summary) && is_behind(replica, gossip.summary) && replica.votes.placement.has(options_.self)) {
+  if (!is_fed && rejoin_.heeds(replica, gossip.summary) && is_behind(replica, gossip.summary) &&
+      replica.votes.placement.has(options_.self)) {
     repair_.request(replica, from);
   }
   if (gossip.wants_reply) peers_.send(from, gossip_of(replica.full_summary(), replica.id, watch));

@@ -86,7 +86,8 @@ TEST_F(MenderTest, FramesLostWholeOnEveryNodeLoseNothingThatOneOfThemHolds) {
       const Location at = whole.replicas.at(stream).slot(index).location;
       const size_t end = whole.replicas.at(stream).slot(index + 2).location.offset;
       Bytes& bytes = nodes[node].platter[at.segment];
-      std::fill(bytes.begin() + at.offset / kDiskBlock * kDiskBlock, bytes.begin() + end / kDiskBlock * kDiskBlock, 0);
+      std::fill(bytes.begin() + at.offset / kDiskBlock * kDiskBlock,
+                bytes.begin() + end / kDiskBlock * kDiskBlock, 0);
     }
     ASSERT_LT(on_disk(node).replicas.at(stream).end(), 12U);
   }

@@ -151,7 +151,8 @@ void Peers::check_disk(NodeId node, const Stamp& remembered) {
   if (remembered.count <= std::max(record.told_others, told != record.told.end() ? told->second : 0)) return;
   // All that was lost is now accounted for, even if a peer that is away remembers a later stamp.
   constexpr uint64_t kPastAnyLostStamp = uint64_t{1} << 32;
-  if (remembered.count >= record.stamp) record.stamp = remembered.count + kPastAnyLostStamp;  // A clock went back.
+  if (remembered.count >= record.stamp)
+    record.stamp = remembered.count + kPastAnyLostStamp;  // A clock went back.
   record.told_others = record.stamp;
   if (!std::exchange(disk_was_old_, true)) {
     spdlog::warn("the journal has less than this node once wrote; it will catch up before it votes");

@@ -72,8 +72,8 @@ void Rejoin::count_unanswered(const Replica& replica, Attempt& attempt) const {
 void Rejoin::send_requests(const Replica& replica, const Attempt& attempt) {
   for (const NodeId node : replica.votes.placement.members()) {
     if (node == options_.self || peers_.is_absent(node)) continue;
-    peers_.send(
-        node, RecoveryRequest{replica.id, attempt.nonce, attempt.incarnation, replica.votes.placement.token, peers_.witnessed(node)});
+    peers_.send(node, RecoveryRequest{replica.id, attempt.nonce, attempt.incarnation,
+                                      replica.votes.placement.token, peers_.witnessed(node)});
   }
 }
 
@@ -91,7 +91,8 @@ void Rejoin::on_request(NodeId from, const RecoveryRequest& request) {
 void Rejoin::on_response(NodeId from, Replica& replica, const RecoveryResponse& response) {
   const auto attempt = attempts_.find(replica.id);
   if (attempt == attempts_.end() || attempt->second.nonce != response.nonce) return;
-  // Another history may have given it a higher incarnation, and its word counts only once it has outgrown that.
+  // Another history may have given it a higher incarnation, and its word counts only once it has outgrown
+  // that.
   if (response.summary.incarnations.of(from) < replica.votes.incarnations.of(from))
     peers_.send(from, Gossip{replica.id, replica.summary(), UINT32_MAX});
   attempt->second.responses[from] = response;
@@ -150,7 +151,8 @@ bool Rejoin::has_enough_voters(const Replica& replica, const Attempt& attempt) c
 }
 
 bool Rejoin::defers_to_voters(const Replica& replica, const Attempt& attempt) const {
-  return replica.standing == Standing::kLost && !attempt.accepts_losses && has_enough_voters(replica, attempt);
+  return replica.standing == Standing::kLost && !attempt.accepts_losses &&
+         has_enough_voters(replica, attempt);
 }
 
 bool Rejoin::accepts_losses(StreamId stream) const {
@@ -183,19 +185,22 @@ void Rejoin::on_fork(Replica& replica, const Summary& other) {
   }
 }
 
-/// The voters have all that was ever acknowledged, so it needs to keep only the entries that spare it copying.
+/// The voters have all that was ever acknowledged, so it needs to keep only the entries that spare it
+/// copying.
 void Rejoin::give_up_claims(Replica& replica, const Attempt& attempt) {
   Index end = 0;
   Round first_needed = 0;
   for (const auto& [node, response] : attempt.responses) {
     if (response.summary.standing != Standing::kVoter) continue;
     end = std::max(end, response.summary.end.index);
-    first_needed = std::max(first_needed, response.summary.cursor.value_or(CursorCopy{}).cursor.progress.first_needed);
+    first_needed =
+        std::max(first_needed, response.summary.cursor.value_or(CursorCopy{}).cursor.progress.first_needed);
   }
   replica.votes = {replica.votes.placement, replica.votes.incarnations};
   store_.truncate(replica, replica.commit());
   store_.drop_stranded(replica.id);
-  if (replica.commit() > end || replica.start().position().round > first_needed) store_.restart_at(replica, {});
+  if (replica.commit() > end || replica.start().position().round > first_needed)
+    store_.restart_at(replica, {});
   store_.save_state(replica);
 }
 
@@ -228,8 +233,7 @@ std::vector<StreamId> Rejoin::streams_in_doubt() const {
     const Tally found = tally(replica, attempt);
     const size_t lost = found.answered - found.whole;
     const bool is_spoilt = attempt.forked || replicas - lost < meeting_every_majority(replicas);
-    if (attempt.cursor_is_past_end || (is_spoilt && !suffices(replica, attempt)))
-      streams.push_back(stream);
+    if (attempt.cursor_is_past_end || (is_spoilt && !suffices(replica, attempt))) streams.push_back(stream);
   }
   return streams;
 }
@@ -282,12 +286,14 @@ void Rejoin::advance(Replica& replica) {
 
   const bool by_voters = has_enough_voters(replica, attempt);
   const Checkpoint end = replica.checkpoint_at(replica.end());
-  attempt.cursor_is_past_end = !by_voters && !end.closed && votes.cursor.cursor.progress.position > end.position();
+  attempt.cursor_is_past_end =
+      !by_voters && !end.closed && votes.cursor.cursor.progress.position > end.position();
   if (attempt.cursor_is_past_end) {
     if (!attempt.accepts_losses) return;
     skip_to_cursor(replica);
   }
-  if (!by_voters && !attempt.accepts_losses && replica.standing == Standing::kRestarted) on_disks_word_.insert(replica.id);
+  if (!by_voters && !attempt.accepts_losses && replica.standing == Standing::kRestarted)
+    on_disks_word_.insert(replica.id);
   store_.drop_stranded(replica.id);
   attempts_.erase(found);
   replica.standing = Standing::kVoter;

@@ -8,8 +8,8 @@ namespace seamgrid::roundlog {
 /// incarnation, which voids its votes still in flight, and then copies the best of what its peers hold.
 ///
 /// Once a majority's disks have gone back, a stream may have two histories, and an old disk may come from the
-/// one that was given up. So a lost replica has no say, and two whole ones that contradict each other both stop
-/// voting. Only an operator overrides either.
+/// one that was given up. So a lost replica has no say, and two whole ones that contradict each other both
+/// stop voting. Only an operator overrides either.
 class Rejoin {
  public:
   Rejoin(const ServiceOptions& options, Store& store, Peers& peers, Repair& repair)
@@ -32,7 +32,8 @@ class Rejoin {
   /// The other has committed entries that contradict the replica's.
   void on_fork(Replica& replica, const Summary& other);
 
-  /// The streams that wait although their replicas answer, since too few of those are whole, or they disagree.
+  /// The streams that wait although their replicas answer, since too few of those are whole, or they
+  /// disagree.
   std::vector<StreamId> streams_in_doubt() const;
   /// Lets each replica that now waits go on from the best that any replica holds, once all have answered.
   void accept_losses();

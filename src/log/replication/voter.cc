@@ -71,7 +71,8 @@ struct Voter {
         store, replica, {append.epoch, append.base, append.commit, append.after, append.entries, known},
         {trust, admit});
     if (extended == Extended::kInvalid) return {};
-    if (extended == Extended::kForked) return {Appended{.epoch = append.epoch, .pass = append.pass, .missing = true}};
+    if (extended == Extended::kForked)
+      return {Appended{.epoch = append.epoch, .pass = append.pass, .missing = true}};
     // If a quorum did take them, a peer has them. An answer would only make the writer send them again.
     if (extended == Extended::kDoubted) return {.needs_repair = true};
     reply.counts = votes.accepted == append.epoch;

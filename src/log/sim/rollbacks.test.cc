@@ -13,7 +13,8 @@ namespace {
 
 class Rollbacks {
  public:
-  Rollbacks(uint64_t seed, bool trace) : cluster_(seed, {.nodes = seed % 3 == 0 ? 5U : 3U}), copies_(nodes_.size()), trace_(trace) {
+  Rollbacks(uint64_t seed, bool trace)
+      : cluster_(seed, {.nodes = seed % 3 == 0 ? 5U : 3U}), copies_(nodes_.size()), trace_(trace) {
     if (trace) spdlog::set_level(spdlog::level::info);
     for (Node& node : nodes_) node.reads = false;
     world_.run_for(300ms);
@@ -50,14 +51,15 @@ class Rollbacks {
     if (!producer.reaches(Writer::State::kOpen, limit)) return false;
     if (world_.chance(0.5)) return true;
     std::optional<CursorWriter> consumer;
-    const Endpoint client =
-        cluster_.add_client([&](NodeId from, const Reply& reply) { consumer->receive(from, reply, world_.now()); });
+    const Endpoint client = cluster_.add_client(
+        [&](NodeId from, const Reply& reply) { consumer->receive(from, reply, world_.now()); });
     consumer.emplace(cluster_.proposer_options(client, stream_), world_.now());
     const auto saves = [&] {
       return world_.run_until(limit, [&] { return consumer->tick(world_.now()), consumer->all_saved(); });
     };
     const Position end = producer.writer.acknowledged();
-    if (saves() && consumer->saved().progress.position < end) consumer->save({{end, end.round}}, world_.now());
+    if (saves() && consumer->saved().progress.position < end)
+      consumer->save({{end, end.round}}, world_.now());
     const bool saved = saves();
     cluster_.clients.erase(client);
     return saved;
@@ -110,7 +112,8 @@ class Rollbacks {
     require(steady.reaches(Writer::State::kOpen, 10s), "a whole cluster doesn't serve");
     const bool is_alone = world_.chance(0.3);
     steady.paused_until = is_alone ? Time() : Time::max();
-    for (int i = 0; is_alone && i < 3; ++i) require(!steady.offer(7) && steady.reaches(Writer::State::kOpen), "no ack");
+    for (int i = 0; is_alone && i < 3; ++i)
+      require(!steady.offer(7) && steady.reaches(Writer::State::kOpen), "no ack");
     harm(nodes_.size() - world_.below((nodes_.size() + 1) / 2));
     come_back(!is_alone);
     for (int orders = 0; !is_whole(); ++orders) {
@@ -122,8 +125,9 @@ class Rollbacks {
     if (!is_alone) return;
     tell("whole again");
     if (steady.writer.state() == Writer::State::kOpen) std::ignore = steady.offer(7);
-    require(world_.run_until(10s, [&] { return steady.writer.all_acknowledged() || steady.writer.superseded(); }),
-            "a producer waits for ever");
+    require(
+        world_.run_until(10s, [&] { return steady.writer.all_acknowledged() || steady.writer.superseded(); }),
+        "a producer waits for ever");
     if (steady.writer.found_loss()) world_.count("producer told of a loss");
   }
 
@@ -178,7 +182,8 @@ TEST(Simulation, AgreesAgainAfterMostDisksGoBack) {
     for (const auto& [what, count] : story.counters()) counters[what] += count;
   }
   if (seeds == 1) return;
-  for (const char* rare : {"losses accepted", "producer told of a loss"}) EXPECT_GT(counters[rare], 0U) << rare;
+  for (const char* rare : {"losses accepted", "producer told of a loss"})
+    EXPECT_GT(counters[rare], 0U) << rare;
 }
 
 }  // namespace

@@ -249,8 +249,8 @@ void print_disks(Cluster& cluster) {
           "node {} stream {}: placement {}, incarnations {}, promised {}, accepted {}, entries "
           "{}..{}..{} (hash {:x}), cursor at {}{}{}\n",
           id, stream, placement.fields(), incarnations.counts, promised.fields(), accepted.fields(),
-          replica.first(), replica.commit(), replica.end(), replica.mark_at(replica.end()).hash, cursor.cursor.progress.position.round,
-          replica.standing == Standing::kLost ? ", lost" : "",
+          replica.first(), replica.commit(), replica.end(), replica.mark_at(replica.end()).hash,
+          cursor.cursor.progress.position.round, replica.standing == Standing::kLost ? ", lost" : "",
           view && view->catching_up ? ", catching up" : "");
     }
   }

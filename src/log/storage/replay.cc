@@ -152,7 +152,8 @@ class Replayer {
       Slot slot = piece.slot;
       slot.payload = disk_.read_now(slot.location);
       const auto before = index > from ? slots.find(index - 1) : slots.end();
-      const bool follows = before != slots.end() && Mark{index, before->second.slot.hash}.after(slot.entry()) == mark;
+      const bool follows =
+          before != slots.end() && Mark{index, before->second.slot.hash}.after(slot.entry()) == mark;
       if (follows) slot.payload.reset();
       if (index < commit) found[index] = std::move(slot);
       if (!follows) commit = 0;

@@ -71,10 +71,12 @@ Location Store::add(Replica& replica, const Record& record, ByteView payload) {
 
 void Store::save_state(Replica& replica) {
   StateRecord record{replica.id,      replica.votes,    replica.standing == Standing::kLost,
-                           replica.start(), replica.commit(), replica.mark_at(replica.end()), replica.label};
+                     replica.start(), replica.commit(), replica.mark_at(replica.end()),
+                     replica.label};
   if (const auto found = stranded_.find(replica.id); found != stranded_.end()) {
     const auto& [index, last] = *found->second.rbegin();  // So that the next start finds them again.
-    if (index >= replica.end()) std::tie(record.commit, record.end) = std::pair(index + 1, Mark{index + 1, last.hash});
+    if (index >= replica.end())
+      std::tie(record.commit, record.end) = std::pair(index + 1, Mark{index + 1, last.hash});
   }
   replica.state_segment = add(replica, record).segment;
   replica.state_is_stale = false;
