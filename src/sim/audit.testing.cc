@@ -74,7 +74,7 @@ bool nodes_agree_with_users(Cluster& cluster, std::deque<Client>& clients) {
     std::erase_if(placed, [&](StreamId id) { return !status->catalog.stream(id)->is_on(node); });
     std::set<StreamId> held;
     for (const StreamReport& stream : status->report.streams) held.insert(stream.id);
-    return held == placed && status->report.nameless_streams.empty();
+    return held == placed && status->report.unlisted_streams.empty();
   });
 }
 
