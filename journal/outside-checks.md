@@ -117,3 +117,10 @@ refused large noise tables. `base/unpacker.h` reads straight into the fields ins
 |---|---|---|---|---|
 | 30 fields and 2,000 bytes | 167 to 191 | 84 to 96 | 223 to 294 | 84 to 89 |
 | With 1,000 edges | 4,450 to 5,600 | 2,740 to 2,990 | 4,160 to 4,410 | 910 to 990 |
+
+## What the thread sanitizer's suppressions hide
+
+`race:memcmp` is the widest, since it matches any race that a comparison of strings takes part in. Without it, three runs of the
+control, node, client, pool, offline and sweep tests gave one report, over and over: httplib's threads reading one of its own statics.
+So it hides nothing of ours today. The reports came from the nodes that tests start. Those go to the nodes' logs and fail no test;
+`TSAN_OPTIONS=log_path=...` collects them.
