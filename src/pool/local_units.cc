@@ -30,8 +30,8 @@ LocalUnits::LocalUnits(asio::io_context& io, const PoolOptions& options, const M
       supervisor_(io, options, {backplane_, models, orders_},
                   {.before_start =
                        [this](uint32_t unit) {
-                         for (const Lane lane : kLanes) {
-                           const uint32_t worker = backplane_.worker(unit, lane);
+                         for (const WorkerClass worker_class : kWorkerClasses) {
+                           const uint32_t worker = backplane_.worker(unit, worker_class);
                            links_.set_link(worker, backplane_.fresh_link_to_worker(worker));
                          }
                        },
@@ -40,7 +40,7 @@ LocalUnits::LocalUnits(asio::io_context& io, const PoolOptions& options, const M
 }
 
 uint32_t LocalUnits::responsive() const {
-  const Sleepers& sleepers = backplane_.sleepers(Lane::kPrompt);
+  const Sleepers& sleepers = backplane_.sleepers(WorkerClass::kPrompt);
   uint32_t count = 0;
   for (uint32_t unit = 0; unit < backplane_.units(); unit++) {
     const WorkerState& worker = workers_[unit];
@@ -198,10 +198,10 @@ void LocalUnits::erase_if_done(const Gang& gang) {
 
 void LocalUnits::wake_units(Time now) {
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  for (const Lane lane : kLanes) wake_lane(lane, now);
+  for (const WorkerClass worker_class : kWorkerClasses) wake_class(worker_class, now);
 }
 
-void LocalUnits::wake_lane(Lane lane, Time now) {
+void LocalUnits::wake_class(WorkerClass worker_class, Time now) {
   // Each box needs a unit at once. Whole jobs can share one, or wait a moment for one that is awake.
   const uint32_t units = backplane_.units();
   uint32_t for_boxes = 0;
@@ -210,7 +210,7 @@ void LocalUnits::wake_lane(Lane lane, Time now) {
     return static_cast<uint32_t>((of_jobs + policy::kShortWait - Duration(1)) / policy::kShortWait);
   };
   for (const Priority priority : kPriorities) {
-    if (lane_of(priority) != lane) continue;
+    if (class_for(priority) != worker_class) continue;
     for (const Gang* gang : queue_of(priority).gangs) {
       if (for_boxes + for_jobs() >= units) break;
       for (const Entry& entry : gang->entries) {
@@ -221,9 +221,9 @@ void LocalUnits::wake_lane(Lane lane, Time now) {
     }
   }
   uint32_t wanted = for_boxes + for_jobs();
-  Sleepers& sleepers = backplane_.sleepers(lane);
+  Sleepers& sleepers = backplane_.sleepers(worker_class);
   for (uint32_t unit = 0; unit < units && wanted != 0; unit++) {
-    const WorkerState& worker = workers_[backplane_.worker(unit, lane)];
+    const WorkerState& worker = workers_[backplane_.worker(unit, worker_class)];
     const bool comes_soon =
         worker.is_running && !sleepers.has(unit) && abs(worker.free_at - now) < policy::kShortWait;
     if (comes_soon && (worker.held == 0 || wanted > for_boxes)) wanted--;
@@ -232,7 +232,7 @@ void LocalUnits::wake_lane(Lane lane, Time now) {
   for (uint32_t unit = 0; unit < units && wanted != 0; unit++) {
     if (!sleepers.has(unit)) continue;
     sleepers.remove(unit);
-    const uint32_t worker = backplane_.worker(unit, lane);
+    const uint32_t worker = backplane_.worker(unit, worker_class);
     workers_[worker].free_at = now;
     workers_[worker].unresponsive_since.reset();
     BellPush(backplane_.doorbell(worker), Backplane::kPoolSource).ring();
@@ -255,7 +255,7 @@ void LocalUnits::tick(Time now) {
   const bool is_stuck = !queue.gangs.empty() && now - queue.last_moved > policy::kTimeout;
   for (uint32_t unit = 0; unit < backplane_.units(); unit++) {
     WorkerState& worker = workers_[unit];
-    if (!worker.is_running || backplane_.sleepers(Lane::kPrompt).has(unit)) {
+    if (!worker.is_running || backplane_.sleepers(WorkerClass::kPrompt).has(unit)) {
       worker.unresponsive_since.reset();
     } else if (is_stuck && worker.held == 0 && now - worker.free_at > policy::kTimeout) {
       suspect(unit);
@@ -267,11 +267,11 @@ void LocalUnits::tick(Time now) {
 
 void LocalUnits::on_death(uint32_t unit, Mishap mishap) {
   const Time now = Clock::now();
-  for (const Lane lane : kLanes) {
-    const uint32_t worker = backplane_.worker(unit, lane);
+  for (const WorkerClass worker_class : kWorkerClasses) {
+    const uint32_t worker = backplane_.worker(unit, worker_class);
     serve(worker);
     links_.set_link(worker, nullptr);
-    backplane_.sleepers(lane).remove(unit);
+    backplane_.sleepers(worker_class).remove(unit);
     workers_[worker].is_running = false;
   }
   note_takers(now);
@@ -295,7 +295,7 @@ void LocalUnits::send(uint32_t worker, const ToWorker& message) {
 }
 
 void LocalUnits::listen() {
-  seat_.leave();
+  placement_.leave();
   if (links_.stop_watching(std::bind_front(&LocalUnits::serve, this))) handlers_.on_quiet();
   // News that came meanwhile waits for its turn in the event loop, like any other.
   if (!backplane_.pool_doorbell().try_sleep()) eventfd_write(doorbell_.native_handle(), 1);
@@ -313,7 +313,7 @@ void LocalUnits::spin() {
     handlers_.on_quiet();
   }
   if (spin_ == Duration::zero() || Clock::now() - last_heard_ > spin_) return listen();
-  seat_.take();
+  placement_.take();
   asio::post(io_, [this, alive = std::weak_ptr(rings_)] {
     if (!alive.expired()) spin();
   });

@@ -77,7 +77,7 @@ class LocalUnits final : public OwnUnits {
   void close(Gang& gang, Entry& entry);
   void finish(Answer answer, Time now);
   void erase_if_done(const Gang& gang);
-  void wake_lane(Lane lane, Time now);
+  void wake_class(WorkerClass worker_class, Time now);
   void on_death(uint32_t unit, Mishap mishap);
   void send(uint32_t worker, const ToWorker& message);
   void listen();
@@ -90,7 +90,7 @@ class LocalUnits final : public OwnUnits {
   const Handlers handlers_;
   Backplane backplane_;
   OrderStore orders_;
-  Seat seat_ = backplane_.pool_seat();
+  CorePlacement placement_ = backplane_.pool_placement();
   asio::posix::stream_descriptor doorbell_;
   Switchboard links_;  ///< By worker. It has none while its unit is dead.
   std::vector<WorkerState> workers_;

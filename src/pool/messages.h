@@ -63,7 +63,9 @@ struct Answer {
   GridCounts counts;
   BoxIndex box = 0;
   Mishap mishap = Mishap::kGaveUp;
-  SG_FIELDS(attempt, outcome, cpu_ns, counts, box, mishap)
+  uint64_t cold_ns = 0;     ///< Roughly, the part of `cpu_ns` in which the system supplied fresh memory.
+  uint64_t starved_ns = 0;  ///< The time for which a prompt worker had the order, was awake, and had no core.
+  SG_FIELDS(attempt, outcome, cpu_ns, counts, box, mishap, cold_ns, starved_ns)
 };
 
 struct Cancel {

@@ -18,6 +18,14 @@ constexpr double kSliceWork = 1.3;          ///< For each defect, if time is cut
 /// Clusters span thinner slices too often, and each tick's news must then pass through several.
 constexpr Round kLeastSliceRounds = 15;
 
+/// A box's time on a pool that is short of units or of cores.
+Duration lengthened(Duration box, const PoolLoad& pool) {
+  const double shortage = std::min(pool.starved / kMostStarved, 1.0);
+  const double ease = 1 - shortage * shortage;
+  if (to_seconds(box) >= ease * to_seconds(kLongestBox)) return kLongestBox;
+  return std::min(std::max(from_seconds(to_seconds(box) / ease), pool.wait), kLongestBox);
+}
+
 }  // namespace
 
 Duration defect_cost(Rule rule) {
@@ -59,11 +67,12 @@ Planner::Planner(const Model& model)
       plain_has_two_chains_(has_independent_parts(model, Rule::kPlain)) {}
 
 GridShape Planner::plan(Rule rule, Duration cost, const PoolLoad& pool) const {
-  const double idleness = std::max(1 - pool.busy / kBusyLoad, 0.0);
-  const double box_seconds =
-      std::max(std::lerp(to_seconds(kBusyBox), to_seconds(kIdleBox), idleness), to_seconds(pool.wait));
-  const double wanted = std::min(to_seconds(cost) / box_seconds,
-                                 std::max<double>(std::round(idleness * pool.units), kNarrowGrid));
+  const double idleness = std::max(1 - pool.busy_with_others / kBusyLoad, 0.0);
+  const Duration box = from_seconds(std::lerp(to_seconds(kBusyBox), to_seconds(kIdleBox), idleness));
+  const double affordable =
+      std::min<double>(1 + (kFullLoad / std::max(pool.busy, 1e-3) - 1) / kWorkPerBox, pool.units);
+  const double wanted = std::min(to_seconds(cost) / to_seconds(lengthened(box, pool)),
+                                 std::max<double>(std::round(idleness * affordable), kNarrowGrid));
   const GridShape needed = narrowest(rule, cost, pool);
   return wanted < needed.units() + 1
              ? needed
@@ -71,8 +80,8 @@ GridShape Planner::plan(Rule rule, Duration cost, const PoolLoad& pool) const {
 }
 
 GridShape Planner::narrowest(Rule rule, Duration cost, const PoolLoad& pool) const {
-  const Duration box = std::clamp(2 * pool.wait, kLongBox, kLongestBox);
-  return quickest(rule, cost, static_cast<uint32_t>(std::min<int64_t>(cost / box + 1, pool.units)));
+  const int64_t boxes = cost / lengthened(kLongBox, pool) + 1;
+  return quickest(rule, cost, static_cast<uint32_t>(std::min<int64_t>(boxes, pool.units)));
 }
 
 GridShape Planner::quickest(Rule rule, Duration cost, uint32_t units) const {

@@ -65,6 +65,7 @@ void SimulatedUnits::run(Duration step, Time now, Scheduler& scheduler) {
     if (!unit.prompt || may_run(*order)) spent += step;
     Answer answer{
         .attempt = order->attempt, .cpu_ns = static_cast<uint64_t>(spent.count()), .box = order->box()};
+    answer.starved_ns = static_cast<uint64_t>(static_cast<double>(answer.cpu_ns) * starvation);
     const bool is_box = std::holds_alternative<BoxJob>(order->work);
     if (static_cast<double>(answer.cpu_ns) >=
         static_cast<double>(order->expected_ns) * slowness * (is_box ? box_slowness : 1)) {

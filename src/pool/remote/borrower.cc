@@ -71,6 +71,7 @@ void Borrower::on_message(Answer answer) {
     answer.mishap = Mishap::kDeclined;  // Its units' deaths say nothing of the task.
     rests_until_ = loop_.now() + policy::kRestAfterDecline;
   }
+  answer.starved_ns = 0;  // Its cores are not ours.
   handlers_.on_answer(std::move(answer));
 }
 

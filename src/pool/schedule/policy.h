@@ -42,6 +42,16 @@ constexpr Duration kLongBox = milliseconds(8);
 /// A window that all units together can't finish in this time would keep others past their lag. It is bulk.
 constexpr Duration kLongestBox = milliseconds(25);
 static_assert(kIdleBox < kBusyBox && kBusyBox < kLongBox && kLongBox < kLongestBox);
+/// A stream that has a pool to itself is cut as widely as keeps the pool under this load, if each further box
+/// adds this share of a window's work.
+constexpr double kFullLoad = 0.75;
+constexpr double kWorkPerBox = 0.2;
+/// Free units don't prove that cores are free, and a grid stalls whenever any of its units lacks one. So
+/// boxes lengthen as units spend more of their time waiting for a core, until at this share only giants are
+/// cut.
+constexpr double kMostStarved = 0.4;
+/// A longer job that isn't cut goes ahead of the others, since it has the least time to spare.
+constexpr Duration kLongJob = milliseconds(3);
 /// How long a grid that was asked for waits for enough units, before its windows go to one.
 constexpr Duration kForcedGridWait = std::chrono::seconds(10);
 

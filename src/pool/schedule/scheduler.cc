@@ -60,15 +60,30 @@ void Scheduler::place(const TaskPtr& task, Time now) {
   GridShape shape;
   if (task->cost >= 2 * kIdleBox && !options.grid && may_use_a_grid(*task)) {
     const Planner& planner = task->source->model->planner();
-    const uint32_t units = std::max(local_.responsive(), 1U);
-    const PoolLoad pool{units, load(now), local_.backlog(Priority::kPrompt) / units};
+    const PoolLoad pool = load_for(*task, now);
     // A retry follows a stall, so it needs as few units as will do.
     shape = task->attempts == 0 ? planner.plan(options.rule, task->cost, pool)
                                 : planner.narrowest(options.rule, task->cost, pool);
   }
   if (task->cost > kLongestBox * shape.units()) return bulk_.push(task);
-  const Priority priority = task->attempts != 0 && shape.units() == 1 ? Priority::kUrgent : Priority::kPrompt;
+  const bool is_urgent = shape.units() == 1 && (task->attempts != 0 || task->cost > kLongJob);
+  const Priority priority = is_urgent ? Priority::kUrgent : Priority::kPrompt;
   start(task, shape, {{&local_, 0, shape.units()}}, priority, now);
+}
+
+Duration Scheduler::clocked_backlog() const {
+  return local_.backlog(Priority::kUrgent) + local_.backlog(Priority::kPrompt);
+}
+
+PoolLoad Scheduler::load_for(const Task& task, Time now) const {
+  const uint32_t units = std::max(local_.responsive(), 1U);
+  const double starved = starved_.units(now);
+  return {.units = units,
+          .busy = load(now),
+          .busy_with_others = std::max(load(now) - task.source->recent_work.units(now) / local_.count(), 0.0),
+          // One more unit's worth, so that a stall on an idle pool is soon forgotten.
+          .starved = starved / (starved + recent_work_.units(now) + 1),
+          .wait = clocked_backlog() / units};
 }
 
 bool Scheduler::has_no_units(Time now) const { return without_units_since_ < now - kLongTimeout; }
@@ -80,7 +95,7 @@ Units* Scheduler::lender_for(const Task& task, Time now) const {
     // others are as busy, and moving windows only adds to it.
     const uint32_t units = local_.count();
     const bool outgrows =
-        local_.backlog(Priority::kPrompt) + local_.backlog(Priority::kBulk) > kOutgrownPerUnit * units &&
+        clocked_backlog() + local_.backlog(Priority::kBulk) > kOutgrownPerUnit * units &&
         task.source->recent_work.units(now) > kLeastLoadToBorrow * units;
     if (!outgrows || task.attempts != 0 || std::holds_alternative<Junction>(task.work)) return nullptr;
   }
@@ -178,6 +193,8 @@ void Scheduler::answered(Answer answer, Time now) {
   Attempt& attempt = attempts_.at(id);
   const TaskPtr task = attempt.task;
   attempt.result.cpu += std::chrono::nanoseconds(answer.cpu_ns);
+  attempt.result.cold += std::chrono::nanoseconds(answer.cold_ns);
+  starved_.add(std::chrono::nanoseconds(answer.starved_ns), now);
   attempt.result.counts.add(answer.counts);
   if (answer.outcome) {
     (attempt.outcomes.empty() ? attempt.result.outcome.emplace() : attempt.outcomes.at(answer.box)) =

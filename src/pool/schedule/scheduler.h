@@ -65,6 +65,8 @@ class Scheduler {
   };
 
   void place(const TaskPtr& task, Time now);
+  Duration clocked_backlog() const;
+  PoolLoad load_for(const Task& task, Time now) const;
   /// For longer than a busy machine would starve them.
   bool has_no_units(Time now) const;
   /// A machine with room for the task, if this one should spread its stream.
@@ -88,6 +90,7 @@ class Scheduler {
   std::unordered_map<AttemptId, Attempt> attempts_;
   AttemptId last_attempt_ = 0;
   RecentWork recent_work_;  ///< Of prompt tasks, and of those lent out.
+  RecentWork starved_;      ///< The local units' waits for a core.
   Time without_units_since_ = Time::max();
   uint64_t retries_ = 0;
   Time retries_paid_at_;  ///< When the retries so far will be within their share of the units.

@@ -189,6 +189,43 @@ TEST_F(SchedulerTest, ABusyPoolCutsOnlyAsManyWindowsAsItCanKeepUpWith) {
   EXPECT_GT(share_on_grids(4), 0.05);
 }
 
+TEST_F(SchedulerTest, UnitsThatLackCoresCutOnlyGiants) {
+  add_load(2, milliseconds(1), {.owner = 1});
+  const auto units_for = [&](Duration cost, double starvation) {
+    local_.starvation = starvation;
+    run_for(milliseconds(500));
+    const Record& window = submit(cost, {});
+    run_for(milliseconds(50));
+    return window.result.value().units;
+  };
+  EXPECT_EQ(units_for(milliseconds(12), 0.1), 2);
+  EXPECT_EQ(units_for(milliseconds(12), 2), 1);
+  EXPECT_EQ(units_for(milliseconds(40), 2), 2);
+  EXPECT_EQ(units_for(milliseconds(12), 0), 2);
+}
+
+TEST_F(SchedulerTest, AStreamWithThePoolToItselfIsCutAsWidelyAsThePoolHasRoomFor) {
+  const auto units_at = [&](Duration every) {
+    const auto source = stream({});
+    uint32_t units = 0;
+    run_for(milliseconds(1000));
+    for (const Time end = now_ + milliseconds(500); now_ < end; run_for(every))
+      submit(source, microseconds(1600), [&](const TaskResult& result) { units = result.units; });
+    run_for(milliseconds(10));
+    return units;
+  };
+  EXPECT_EQ(units_at(milliseconds(2)), kUnits);
+  EXPECT_EQ(units_at(microseconds(600)), 2);
+}
+
+TEST_F(SchedulerTest, ALongWindowOnOneUnitGoesAheadOfShortOnes) {
+  for (int i = 0; i < 40; i++) submit(milliseconds(1));
+  const Record& window = submit(milliseconds(4));
+  run_for(milliseconds(20));
+  EXPECT_LT(window.took, milliseconds(5));
+  EXPECT_TRUE(window.result);
+}
+
 TEST_F(SchedulerTest, AHogWithManyStreamsDelaysNobodyElse) {
   for (int i = 0; i < 50; i++) add_load(1, milliseconds(1), {.owner = 1});
   const Load& first = add_load(0.5, milliseconds(1), {.owner = 2});

@@ -29,6 +29,7 @@ struct TaskResult {
   Duration cpu{};
   uint32_t units = 1;
   GridCounts counts;
+  Duration cold{};  ///< The part of `cpu` that went on fresh memory.
 };
 
 using Work = std::variant<Job, Junction>;

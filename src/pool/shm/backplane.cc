@@ -25,7 +25,9 @@ struct alignas(64) Counter {
   std::atomic<uint32_t> value;
 };
 
-size_t unit_rings_offset(size_t units) { return kHeaderBytes + 2 * kLanes.size() * units * kWorkerRingBytes; }
+size_t unit_rings_offset(size_t units) {
+  return kHeaderBytes + 2 * kWorkerClasses.size() * units * kWorkerRingBytes;
+}
 size_t total_bytes(size_t units) { return unit_rings_offset(units) + units * units * kUnitRingBytes; }
 
 }  // namespace
@@ -33,9 +35,9 @@ size_t total_bytes(size_t units) { return unit_rings_offset(units) + units * uni
 struct Backplane::Header {
   Label label;
   Doorbell pool_doorbell;
-  std::array<Doorbell, kMaxUnits * kLanes.size()> doorbells;
+  std::array<Doorbell, kMaxUnits * kWorkerClasses.size()> doorbells;
   std::array<WorkQueue, kPriorities.size()> queues;
-  std::array<Sleepers, kLanes.size()> sleepers;
+  std::array<Sleepers, kWorkerClasses.size()> sleepers;
   std::array<Counter, kMaxUnits> box_steps;
   std::array<ShownCore, kMaxUnits + 1> cores;  ///< Of the prompt workers, and then of the pool.
 };
@@ -44,7 +46,7 @@ Backplane::Backplane(uint32_t units)
     : memory_(create_shared_file("seamgrid-rings")),
       pool_eventfd_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       units_(units) {
-  static_assert(sizeof(Header) <= kHeaderBytes && kMaxUnits * kLanes.size() <= Doorbell::kSources);
+  static_assert(sizeof(Header) <= kHeaderBytes && kMaxUnits * kWorkerClasses.size() <= Doorbell::kSources);
   if (units == 0 || units > kMaxUnits) throw Error("{} units were asked for; give 1 to {}", units, kMaxUnits);
   if (pool_eventfd_.get() < 0) throw_errno("making the pool's doorbell");
   if (ftruncate(memory_.get(), total_bytes(units)) != 0) throw_errno("sizing the units' shared memory");
@@ -74,15 +76,17 @@ Doorbell& Backplane::doorbell(uint32_t worker) const { return header().doorbells
 WorkQueue& Backplane::queue(Priority priority) const {
   return header().queues[static_cast<size_t>(priority)];
 }
-Sleepers& Backplane::sleepers(Lane lane) const { return header().sleepers[static_cast<size_t>(lane)]; }
+Sleepers& Backplane::sleepers(WorkerClass worker_class) const {
+  return header().sleepers[static_cast<size_t>(worker_class)];
+}
 
 std::atomic<uint32_t>& Backplane::box_steps(uint32_t unit) const { return header().box_steps[unit].value; }
 
 std::span<ShownCore> Backplane::cores() const { return {header().cores.data(), units_ + 1}; }
-Seat Backplane::pool_seat() const { return {cores(), units_}; }
-std::optional<Seat> Backplane::seat(uint32_t worker) const {
+CorePlacement Backplane::pool_placement() const { return {cores(), units_}; }
+std::optional<CorePlacement> Backplane::placement(uint32_t worker) const {
   if (worker >= units_) return std::nullopt;
-  return Seat(cores(), worker);
+  return CorePlacement(cores(), worker);
 }
 
 Ring Backplane::worker_ring(uint32_t index) const {

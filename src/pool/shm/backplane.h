@@ -4,9 +4,9 @@
 #include <optional>
 
 #include "base/file.h"
+#include "pool/shm/core_placement.h"
 #include "pool/shm/doorbell.h"
 #include "pool/shm/ring_link.h"
-#include "pool/shm/seat.h"
 #include "pool/shm/work_queue.h"
 #include "pool/units.h"
 
@@ -15,17 +15,17 @@ namespace seamgrid::pool {
 constexpr uint32_t kMaxUnits = 512;
 
 /// Each unit process runs two workers, on threads of their own.
-enum class Lane : uint8_t {
+enum class WorkerClass : uint8_t {
   kPrompt,  ///< Takes from `Priority::kUrgent`, and then from `kPrompt`.
   kBulk,  ///< Takes from `Priority::kBulk`, and runs at a low priority, so that it yields at any instruction.
 };
-constexpr std::array kLanes{Lane::kPrompt, Lane::kBulk};
+constexpr std::array kWorkerClasses{WorkerClass::kPrompt, WorkerClass::kBulk};
 
-constexpr Lane lane_of(Priority priority) {
-  return priority == Priority::kBulk ? Lane::kBulk : Lane::kPrompt;
+constexpr WorkerClass class_for(Priority priority) {
+  return priority == Priority::kBulk ? WorkerClass::kBulk : WorkerClass::kPrompt;
 }
 
-/// The units whose worker in one lane sleeps for want of work. A worker adds itself and then looks at its
+/// The units whose worker of one class sleeps for want of work. A worker adds itself and then looks at its
 /// queues once more. The pool fills a queue and then removes those that it wakes.
 class Sleepers {
  public:
@@ -58,22 +58,26 @@ class Backplane {
   const Fd& pool_eventfd() const { return pool_eventfd_; }
 
   uint32_t units() const { return units_; }
-  uint32_t workers() const { return units_ * kLanes.size(); }
+  uint32_t workers() const { return units_ * kWorkerClasses.size(); }
   /// A unit's prompt worker has the unit's number.
-  uint32_t worker(uint32_t unit, Lane lane) const { return lane == Lane::kPrompt ? unit : units_ + unit; }
-  Lane lane(uint32_t worker) const { return worker < units_ ? Lane::kPrompt : Lane::kBulk; }
+  uint32_t worker(uint32_t unit, WorkerClass worker_class) const {
+    return worker_class == WorkerClass::kPrompt ? unit : units_ + unit;
+  }
+  WorkerClass class_of(uint32_t worker) const {
+    return worker < units_ ? WorkerClass::kPrompt : WorkerClass::kBulk;
+  }
 
   /// Its sources are workers.
   Doorbell& pool_doorbell() const;
   Doorbell& doorbell(uint32_t worker) const;
   WorkQueue& queue(Priority priority) const;
-  Sleepers& sleepers(Lane lane) const;
+  Sleepers& sleepers(WorkerClass worker_class) const;
   /// Counts the steps of the boxes that a unit has run, so that the pool can tell a slow grid from a stalled
   /// one.
   std::atomic<uint32_t>& box_steps(uint32_t unit) const;
-  Seat pool_seat() const;
+  CorePlacement pool_placement() const;
   /// A bulk worker gives way to any other thread, so it has none.
-  std::optional<Seat> seat(uint32_t worker) const;
+  std::optional<CorePlacement> placement(uint32_t worker) const;
 
   /// Discards what the worker's last process left, so call it only while there is none.
   std::unique_ptr<RingLink> fresh_link_to_worker(uint32_t worker) const;

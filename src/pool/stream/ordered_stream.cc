@@ -111,7 +111,9 @@ void OrderedStream::submit(uint64_t number, Work work, Duration cost) {
 void OrderedStream::on_job(uint64_t number, TaskResult result) {
   Entry& done = entry(number);
   results_ = std::min(results_ + 1, kResultsRemembered - 1);
-  const double seconds = to_seconds(result.cpu) / (result.units > 1 ? kGridWork : 1);
+  // A unit's first large window says little of the next, and would send them to more units that are cold.
+  const Duration warm = std::max(result.cpu - result.cold, std::min(result.cpu, done.cost));
+  const double seconds = to_seconds(warm) / (result.units > 1 ? kGridWork : 1);
   seconds_per_weight_ += (std::max(seconds / done.weight, 1e-9) - seconds_per_weight_) / (results_ + 1);
   if (source_->options.on_window) source_->options.on_window(result.units, result.counts);
   done.outcome = std::move(result.outcome);

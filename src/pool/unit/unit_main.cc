@@ -44,9 +44,9 @@ void run_unit(const UnitArguments& arguments) {
 
   std::thread([&] {
     [[maybe_unused]] const int niceness = nice(kBulkNiceness);  // On Linux, of this thread only.
-    run_worker(backplane, store, orders, backplane.worker(arguments.index, Lane::kBulk), {});
+    run_worker(backplane, store, orders, backplane.worker(arguments.index, WorkerClass::kBulk), {});
   }).detach();
-  run_worker(backplane, store, orders, backplane.worker(arguments.index, Lane::kPrompt),
+  run_worker(backplane, store, orders, backplane.worker(arguments.index, WorkerClass::kPrompt),
              std::chrono::microseconds(arguments.spin_us));
 }
 

@@ -1,7 +1,6 @@
 #include "pool/unit/worker.h"
 
 #include <cstring>
-#include <ctime>
 #include <thread>
 
 #include "base/pack.h"
@@ -24,12 +23,6 @@ void relax() {
 #endif
 }
 
-Duration thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
 }  // namespace
 
 Worker::Worker(const Backplane& backplane, const ModelStore& models, const OrderStore& orders, uint32_t id,
@@ -38,11 +31,11 @@ Worker::Worker(const Backplane& backplane, const ModelStore& models, const Order
       orders_(orders),
       id_(id),
       spin_(spin),
-      seat_(backplane.seat(id)),
+      placement_(backplane.placement(id)),
       links_(backplane.doorbell(id)),
       cache_(models) {
   for (const Priority priority : kPriorities) {
-    if (lane_of(priority) == backplane.lane(id)) queues_.push_back(&backplane.queue(priority));
+    if (class_for(priority) == backplane.class_of(id)) queues_.push_back(&backplane.queue(priority));
   }
   links_.set_link(Backplane::kPoolSource, backplane.link_to_pool(id));
 }
@@ -62,17 +55,15 @@ bool Worker::run_next_order() {
   for (WorkQueue* const queue : queues_) {
     const std::optional<WorkQueue::Taken> taken = queue->take(id_, backplane_.units());
     if (!taken) continue;
-    const Duration start = thread_cpu_time();
+    meter_.start();
     auto order = unpack<Order>(orders_.read(taken->order).view());
     const BoxIndex box = order.box();
-    Duration polled{};
-    if (seat_) seat_->take();
-    Answer answer = std::holds_alternative<BoxJob>(order.work)
-                        ? run_box(std::move(order), *queue, *taken, polled)
-                        : run_whole(order);
+    if (placement_) placement_->take();
+    Answer answer = std::holds_alternative<BoxJob>(order.work) ? run_box(std::move(order), *queue, *taken)
+                                                               : run_whole(order);
     answer.box = box;
-    answer.cpu_ns =
-        std::chrono::nanoseconds(std::max(thread_cpu_time() - start - polled, Duration())).count();
+    meter_.stop(answer);
+    if (backplane_.class_of(id_) == WorkerClass::kBulk) answer.starved_ns = 0;  // It is meant to give way.
     tell_pool(std::move(answer));
     return true;
   }
@@ -86,7 +77,7 @@ Answer Worker::run_whole(const Order& order) {
   return {order.attempt, corrector_.run(*model, std::get<Junction>(order.work))};
 }
 
-Answer Worker::run_box(Order order, const WorkQueue& queue, const WorkQueue::Taken& taken, Duration& polled) {
+Answer Worker::run_box(Order order, const WorkQueue& queue, const WorkQueue::Taken& taken) {
   box_.attempt = order.attempt;
   box_.queue = &queue;
   box_.first_ticket = taken.first;
@@ -94,7 +85,7 @@ Answer Worker::run_box(Order order, const WorkQueue& queue, const WorkQueue::Tak
   box_.units.assign(taken.gang_size, std::nullopt);
   BoxRun run(std::move(order), std::bind_front(&Worker::send_box_frame, this));
   box_.run = &run;
-  seat_->avoid_others();
+  placement_->avoid_others();
   std::atomic<uint32_t>& steps = backplane_.box_steps(id_);
   std::optional<Answer> answer;
   for (uint32_t turn = 1; box_.run && !(answer && box_.unsent.empty()); turn++) {
@@ -103,7 +94,7 @@ Answer Worker::run_box(Order order, const WorkQueue& queue, const WorkQueue::Tak
       steps.store(steps.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
       poll_links();
     } else {
-      wait_for_neighbours(polled);
+      wait_for_neighbours();
     }
     if (!box_.unsent.empty()) {
       std::erase_if(box_.unsent,
@@ -117,7 +108,7 @@ Answer Worker::run_box(Order order, const WorkQueue& queue, const WorkQueue::Tak
 }
 
 template <class IsDone>
-bool Worker::poll_for(Duration spin, Duration& polled, const IsDone& is_done) {
+bool Worker::poll_for(Duration spin, const IsDone& is_done) {
   if (spin == Duration::zero()) return false;
   for (Time start{}, last{};; links_.confirm()) {
     for (int polls = 0; polls < kPollsBetweenClocks; polls++, relax()) {
@@ -126,9 +117,9 @@ bool Worker::poll_for(Duration spin, Duration& polled, const IsDone& is_done) {
     const Time now = Clock::now();
     if (start == Time()) {
       start = last = now;
-      seat_->avoid_others();  // A worker that polls would hold up another on its core.
+      placement_->avoid_others();  // A worker that polls would hold up another on its core.
     }
-    polled += std::min(now - std::exchange(last, now), kLongestPolls);
+    meter_.add_polling(std::min(now - std::exchange(last, now), kLongestPolls));
     if (now - start >= spin) return false;
     if (now - start > kLongestPolls && may_hold_up_others()) std::this_thread::yield();
   }
@@ -137,10 +128,10 @@ bool Worker::poll_for(Duration spin, Duration& polled, const IsDone& is_done) {
 // Yielding to any other thread would lose the core for milliseconds, and so stall the whole grid.
 bool Worker::may_hold_up_others() {
   if (!box_.run) return true;
-  seat_->take();
+  placement_->take();
   for (size_t index = 0; index < box_.units.size(); index++) {
     const std::optional<uint32_t> unit = unit_of(index);
-    if (!unit || (*unit != id_ && !seat_->is_elsewhere(*unit))) return true;
+    if (!unit || (*unit != id_ && !placement_->is_elsewhere(*unit))) return true;
   }
   return false;
 }
@@ -152,25 +143,27 @@ std::optional<uint32_t> Worker::unit_of(size_t index) {
 }
 
 void Worker::wait_for_orders() {
-  if (Duration polled{}; poll_for(spin_, polled, [this] { return has_orders(); })) return;
+  if (poll_for(spin_, [this] { return has_orders(); })) return;
   if (links_.stop_watching(std::bind_front(&Worker::serve, this))) return;
-  if (seat_) seat_->leave();
-  Sleepers& sleepers = backplane_.sleepers(backplane_.lane(id_));
+  if (placement_) placement_->leave();
+  Sleepers& sleepers = backplane_.sleepers(backplane_.class_of(id_));
   const uint32_t unit = id_ % backplane_.units();
   sleepers.add(unit);
   if (!has_orders()) backplane_.doorbell(id_).wait();
   sleepers.remove(unit);
 }
 
-void Worker::wait_for_neighbours(Duration& polled) {
+void Worker::wait_for_neighbours() {
   const auto has_new_neighbour = [this] {
     return !box_.unsent.empty() && unit_of(box_.unsent.front().header.to - box_.first_box);
   };
-  if (poll_for(std::max(spin_, policy::kSpinForNeighbours), polled, has_new_neighbour)) return;
+  if (poll_for(std::max(spin_, policy::kSpinForNeighbours), has_new_neighbour)) return;
   if (links_.stop_watching(std::bind_front(&Worker::serve, this))) return;
-  seat_->leave();
+  placement_->leave();
+  const Time asleep = Clock::now();
   backplane_.doorbell(id_).wait(box_.unsent.empty() ? std::nullopt : std::optional(kSleepForUntakenBox));
-  seat_->take();
+  meter_.add_sleep(Clock::now() - asleep);
+  placement_->take();
 }
 
 bool Worker::serve(uint32_t source) {

@@ -3,6 +3,7 @@
 #include "pool/shm/backplane.h"
 #include "pool/shm/switchboard.h"
 #include "pool/unit/box_run.h"
+#include "pool/unit/work_meter.h"
 
 namespace seamgrid::pool {
 
@@ -32,19 +33,18 @@ class Worker {
   bool run_next_order();
   bool has_orders() const;
   Answer run_whole(const Order& order);
-  /// Adds the time that it spends polling to `polled`.
-  Answer run_box(Order order, const WorkQueue& queue, const WorkQueue::Taken& taken, Duration& polled);
+  Answer run_box(Order order, const WorkQueue& queue, const WorkQueue::Taken& taken);
 
   /// Returns whether anything had come from the pool or neighbour `source`.
   bool serve(uint32_t source);
   bool poll_links() { return links_.poll(std::bind_front(&Worker::serve, this)); }
   /// Polls the links until anything comes or `is_done`, for at most `spin`. Returns whether either happened.
   template <class IsDone>
-  bool poll_for(Duration spin, Duration& polled, const IsDone& is_done);
+  bool poll_for(Duration spin, const IsDone& is_done);
   /// Whether a unit that this one waits for may be waiting for its core.
   bool may_hold_up_others();
   void wait_for_orders();
-  void wait_for_neighbours(Duration& polled);
+  void wait_for_neighbours();
   void on_box_frame(const BoxHeader& header, ByteView body);
   void send_box_frame(const BoxHeader& header, ByteView body);
   /// False if no unit has taken the box yet.
@@ -59,10 +59,11 @@ class Worker {
   const uint32_t id_;
   const Duration spin_;
   std::vector<WorkQueue*> queues_;  ///< The most pressing first.
-  std::optional<Seat> seat_;
+  std::optional<CorePlacement> placement_;
   Switchboard links_;  ///< Those to other units are made on first use.
   MappedModels cache_;
   Corrector corrector_;
+  WorkMeter meter_;
   Bytes frame_;
   Box box_;
 };

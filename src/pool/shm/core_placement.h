@@ -14,9 +14,9 @@ using ShownCore = std::atomic<uint16_t>;
 /// idle, and takes milliseconds to part them, in which a chain runs at a fraction of its speed.
 ///
 /// Each thread writes only its own entry of a shared table, and the entries are only hints.
-class Seat {
+class CorePlacement {
  public:
-  Seat(std::span<ShownCore> table, size_t own) : table_(table), own_(table[own]) {}
+  CorePlacement(std::span<ShownCore> table, size_t own) : table_(table), own_(table[own]) {}
 
   /// Shows the calling thread's core to the others.
   void take();

@@ -1,4 +1,4 @@
-#include "pool/shm/seat.h"
+#include "pool/shm/core_placement.h"
 
 #include <sched.h>
 
@@ -14,13 +14,13 @@ uint16_t read(const ShownCore& entry) { return entry.load(std::memory_order_rela
 
 }  // namespace
 
-void Seat::show(uint16_t entry) {
+void CorePlacement::show(uint16_t entry) {
   if (read(own_) != entry) own_.store(entry, std::memory_order_relaxed);
 }
 
-void Seat::take() { show(sched_getcpu() + 1); }
+void CorePlacement::take() { show(sched_getcpu() + 1); }
 
-void Seat::avoid_others() {
+void CorePlacement::avoid_others() {
   take();
   if (std::ranges::count(table_, read(own_), read) < 2) return;
   const Time now = Clock::now();
@@ -29,12 +29,12 @@ void Seat::avoid_others() {
   move();
 }
 
-bool Seat::is_elsewhere(size_t other) const {
+bool CorePlacement::is_elsewhere(size_t other) const {
   const uint16_t shown = read(table_[other]);
   return shown != 0 && shown != read(own_);
 }
 
-void Seat::move() {
+void CorePlacement::move() {
   cpu_set_t allowed;
   if (sched_getaffinity(0, sizeof allowed, &allowed) != 0) return;
   cpu_set_t vacant = allowed;

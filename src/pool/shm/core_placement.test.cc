@@ -1,4 +1,4 @@
-#include "pool/shm/seat.h"
+#include "pool/shm/core_placement.h"
 
 #include <gtest/gtest.h>
 #include <sched.h>
@@ -26,27 +26,27 @@ void on_cores(size_t count, const std::function<void(const std::vector<uint16_t>
   }).join();
 }
 
-TEST(Seat, LeavesACoreThatAnotherShowsAndStaysUnpinned) {
+TEST(CorePlacement, LeavesACoreThatAnotherShowsAndStaysUnpinned) {
   if (usable_cores() < 2) GTEST_SKIP() << "it needs two cores";
   on_cores(2, [](const std::vector<uint16_t>& entries) {
     for (int turn = 0; turn < 20; turn++) {
       std::array<ShownCore, 2> table{};
       table[0] = entries[turn % 2];
-      Seat(table, 1).avoid_others();
+      CorePlacement(table, 1).avoid_others();
       EXPECT_EQ(table[1], entries[1 - turn % 2]);
       EXPECT_EQ(usable_cores(), 2);
     }
   });
 }
 
-TEST(Seat, StaysIfNoCoreIsVacantAndShowsNothingOnceItLeaves) {
+TEST(CorePlacement, StaysIfNoCoreIsVacantAndShowsNothingOnceItLeaves) {
   on_cores(1, [](const std::vector<uint16_t>& entries) {
     std::array<ShownCore, 2> table{};
     table[0] = entries[0];
-    Seat seat(table, 1);
-    seat.avoid_others();
+    CorePlacement placement(table, 1);
+    placement.avoid_others();
     EXPECT_EQ(table[1], entries[0]);
-    seat.leave();
+    placement.leave();
     EXPECT_EQ(table[1], 0);
     EXPECT_EQ(table[0], entries[0]);
   });
