@@ -58,13 +58,13 @@ void LocalUnits::start(std::vector<Order> orders, Priority priority, Time now) {
   Gang& gang =
       gangs_[attempt] = {.attempt = attempt, .priority = priority, .first_box = orders.front().box()};
   Queue& queue = queue_of(priority);
+  gang.unanswered = orders.size();
   gang.entries.reserve(orders.size());
   for (const Order& order : orders) {
-    frame_.clear();
-    pack(order, frame_);
-    gang.entries.push_back({orders_.add(frame_), std::chrono::nanoseconds(order.expected_ns)});
+    gang.entries.push_back({.cost = std::chrono::nanoseconds(order.expected_ns)});
     queue.backlog += gang.entries.back().cost;
   }
+  gang.stored = store_orders(std::move(orders), orders_);
   if (queue.gangs.empty()) queue.last_moved = now;
   queue.gangs.push_back(&gang);
   push_waiting(priority);
@@ -72,17 +72,14 @@ void LocalUnits::start(std::vector<Order> orders, Priority priority, Time now) {
 
 void LocalUnits::push_waiting(Priority priority) {
   Queue& queue = queue_of(priority);
-  std::vector<OrderPlace> places;
   for (; queue.pushed < queue.gangs.size(); queue.pushed++) {
     Gang& gang = *queue.gangs[queue.pushed];
     const WorkQueue::Ticket oldest = queue.gangs.front()->first_ticket.value_or(queue.next_ticket);
     if (queue.next_ticket + gang.entries.size() > oldest + kMostOpenEntries) return;
     gang.first_ticket = queue.next_ticket;
     if (gang.cancelled) continue;
-    places.clear();
-    for (const Entry& entry : gang.entries) places.push_back(entry.order);
-    backplane_.queue(priority).push(queue.next_ticket, places);
-    queue.next_ticket += places.size();
+    backplane_.queue(priority).push(queue.next_ticket, gang.stored.orders);
+    queue.next_ticket += gang.entries.size();
   }
 }
 
@@ -179,7 +176,8 @@ void LocalUnits::finish(Answer answer, Time now) {
   if (entry.is_open) note_takers(gang, now);
   SG_CHECK(!entry.is_open && !entry.answered);
   entry.answered = true;
-  orders_.release(entry.order);
+  orders_.release(gang.stored.orders[answer.box - gang.first_box]);
+  if (--gang.unanswered == 0 && gang.stored.rounds) orders_.release(*gang.stored.rounds);
   if (entry.worker) {
     WorkerState& worker = workers_[*entry.worker];
     if (--worker.held == 0) worker.free_at = now;
@@ -191,7 +189,7 @@ void LocalUnits::finish(Answer answer, Time now) {
 }
 
 void LocalUnits::erase_if_done(const Gang& gang) {
-  if (!std::ranges::all_of(gang.entries, &Entry::answered)) return;
+  if (gang.unanswered != 0) return;
   std::erase(running_, &gang);
   if (!gang.is_queued) gangs_.erase(AttemptId{gang.attempt});
 }

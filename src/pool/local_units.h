@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "pool/own_units.h"
+#include "pool/shm/stored_orders.h"
 #include "pool/shm/switchboard.h"
 #include "pool/supervisor.h"
 
@@ -34,7 +35,6 @@ class LocalUnits final : public OwnUnits {
 
  private:
   struct Entry {
-    OrderPlace order;
     Duration cost{};
     std::optional<uint32_t> worker;
     bool is_open = true;  ///< Neither seen to be taken, nor withdrawn.
@@ -46,6 +46,8 @@ class LocalUnits final : public OwnUnits {
     Priority priority = Priority::kPrompt;
     BoxIndex first_box = 0;
     std::vector<Entry> entries;
+    size_t unanswered = 0;
+    StoredOrders stored;
     std::optional<WorkQueue::Ticket> first_ticket;  ///< Unset while the queue is too full for it.
     std::optional<Time> started;                    ///< When a unit last took one of its orders.
     Time last_step;                                 ///< When a box was last seen to move.

@@ -21,21 +21,27 @@ OrderStore::OrderStore()
 OrderStore::OrderStore(Fd file)
     : file_(std::move(file)), mapping_(map_shared(file_, 0, kMappedBytes, PROT_READ)) {}
 
-OrderPlace OrderStore::add(ByteView order) {
-  if (const int bits = block_bits(order.size()); bits <= kLargestBlockBits) {
+OrderPlace OrderStore::add_joined(std::span<const ByteView> parts) {
+  uint64_t size = 0;
+  for (const ByteView part : parts) size += part.size();
+  if (const int bits = block_bits(size); bits <= kLargestBlockBits) {
     std::vector<uint64_t>& blocks = free_blocks_[bits];
     const uint64_t end = mapped_end_ + (uint64_t{1} << bits);
     if (blocks.empty() && end <= kMappedBytes) blocks.push_back(std::exchange(mapped_end_, end));
     if (!blocks.empty()) {
-      const OrderPlace place{blocks.back(), order.size()};
+      const OrderPlace place{blocks.back(), size};
       blocks.pop_back();
-      std::copy(order.begin(), order.end(), mapping_.get() + place.offset);
+      uint8_t* next = mapping_.get() + place.offset;
+      for (const ByteView part : parts) next = std::copy(part.begin(), part.end(), next);
       return place;
     }
   }
-  const OrderPlace place{unmapped_end_, order.size()};
-  unmapped_end_ += page_aligned(order.size());
-  write_shared(file_, place.offset, order);
+  const OrderPlace place{unmapped_end_, size};
+  unmapped_end_ += page_aligned(size);
+  for (uint64_t next = place.offset; const ByteView part : parts) {
+    write_shared(file_, next, part);
+    next += part.size();
+  }
   return place;
 }
 
@@ -45,6 +51,7 @@ void OrderStore::release(const OrderPlace& place) {
 }
 
 Blob OrderStore::read(const OrderPlace& place) const {
+  if (place.size == 0) return {};
   if (place.offset < kMappedBytes) return {nullptr, {mapping_.get() + place.offset, place.size}};
   const std::shared_ptr<uint8_t> mapping = map_shared(file_, place.offset, place.size, PROT_READ);
   return {mapping, {mapping.get(), place.size}};

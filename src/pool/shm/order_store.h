@@ -24,7 +24,8 @@ class OrderStore {
 
   const Fd& file() const { return file_; }
 
-  OrderPlace add(ByteView order);
+  OrderPlace add(ByteView bytes) { return add_joined({&bytes, 1}); }
+  OrderPlace add_joined(std::span<const ByteView> parts);
   /// No unit may still read it.
   void release(const OrderPlace& place);
   /// Valid until the place is released.

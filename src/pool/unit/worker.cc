@@ -5,6 +5,7 @@
 
 #include "base/pack.h"
 #include "pool/schedule/policy.h"
+#include "pool/shm/stored_orders.h"
 
 namespace seamgrid::pool {
 namespace {
@@ -56,7 +57,7 @@ bool Worker::run_next_order() {
     const std::optional<WorkQueue::Taken> taken = queue->take(id_, backplane_.units());
     if (!taken) continue;
     meter_.start();
-    auto order = unpack<Order>(orders_.read(taken->order).view());
+    Order order = load_order(orders_, taken->order);
     const BoxIndex box = order.box();
     if (placement_) placement_->take();
     Answer answer = std::holds_alternative<BoxJob>(order.work) ? run_box(std::move(order), *queue, *taken)
