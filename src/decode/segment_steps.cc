@@ -1,6 +1,7 @@
 #include "decode/segment_steps.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/error.h"
 #include "decode/edge_sort.h"
@@ -14,6 +15,19 @@ namespace {
 
 /// Sorts the items from `first` on, and drops those that occur an even number of times.
 void sort_and_cancel(std::vector<uint32_t>& items, size_t first) {
+  const std::span unsorted = std::span(items).subspan(first);
+  // A large device's round has hundreds, and sorting them took most of its junction's time.
+  if (const size_t words = unsorted.empty() ? 0 : std::ranges::max(unsorted) / 64 + 1;
+      words <= 4 * unsorted.size()) {
+    std::vector<uint64_t> bits(words);
+    for (const uint32_t item : unsorted) bits[item / 64] ^= uint64_t{1} << item % 64;
+    items.resize(first);
+    for (uint32_t word = 0; word < words; word++) {
+      for (uint64_t left = bits[word]; left != 0; left &= left - 1)
+        items.push_back(64 * word + std::countr_zero(left));
+    }
+    return;
+  }
   std::sort(items.begin() + first, items.end());
   size_t size = first;
   for (size_t i = first; i < items.size(); i++) {
