@@ -5,7 +5,7 @@
 #include <optional>
 #include <thread>
 
-#include "net/doorbell.h"
+#include "net/waker.h"
 
 namespace seamgrid {
 namespace {
@@ -30,10 +30,10 @@ struct Search {
       result.error = failure.code();
     }
     finished = true;
-    doorbell.ring();
+    waker.wake();
   }
 
-  Doorbell doorbell;
+  Waker waker;
   Result result;  ///< The thread's, until `finished`.
   std::atomic<bool> finished = false;
 };
@@ -43,7 +43,7 @@ struct Search {
 struct Lookup::Waiter {
   Done done;
   std::shared_ptr<Search> search;
-  std::optional<Doorbell::Watch> watch;
+  std::optional<Waker::Watch> watch;
 };
 
 Lookup::Lookup(asio::io_context& io, const Address& address, Done done)
@@ -60,7 +60,7 @@ Lookup::Lookup(asio::io_context& io, const Address& address, Done done)
   try {
     const auto search = waiter_->search = std::make_shared<Search>();
     std::thread([search, address] { search->run(address); }).detach();
-    waiter_->watch.emplace(io, search->doorbell).wait([search, finish] {
+    waiter_->watch.emplace(io, search->waker).wait([search, finish] {
       if (search->finished) finish(search->result);
     });
   } catch (const std::runtime_error&) {  // Out of descriptors or threads.

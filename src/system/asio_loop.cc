@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/random.h"
-#include "net/doorbell.h"
+#include "net/waker.h"
 #include "runtime/mailbox.h"
 
 namespace seamgrid {
@@ -48,18 +48,18 @@ class AsioLoop::ListedTimer final : public Timer {
 struct AsioLoop::Inbox {
   void post(Task task) {
     tasks.push(std::move(task));
-    if (asleep && asleep.exchange(false)) doorbell.ring();
+    if (asleep && asleep.exchange(false)) waker.wake();
   }
 
   Mailbox<Task> tasks;
   /// The loop sets it before its last look at `tasks`, and a sender reads it after pushing. So one sees the
   /// other.
   std::atomic<bool> asleep = false;
-  Doorbell doorbell;
+  Waker waker;
 };
 
 struct AsioLoop::Reactor {
-  explicit Reactor(const Doorbell& doorbell) : watch(io, doorbell) { listen(); }
+  explicit Reactor(const Waker& waker) : watch(io, waker) { listen(); }
 
   void listen() {
     watch.wait([this] { listen(); });
@@ -78,12 +78,12 @@ struct AsioLoop::Reactor {
 
   asio::io_context io{1};
   asio::steady_timer alarm{io};
-  Doorbell::Watch watch;
+  Waker::Watch watch;
   bool is_drained = true;  ///< By the last `poll`.
 };
 
 AsioLoop::AsioLoop()
-    : inbox_(std::make_shared<Inbox>()), reactor_(std::make_unique<Reactor>(inbox_->doorbell)) {}
+    : inbox_(std::make_shared<Inbox>()), reactor_(std::make_unique<Reactor>(inbox_->waker)) {}
 
 AsioLoop::~AsioLoop() {
   inbox_->tasks.pop_all([](const Task&) {});  // They may own things that need the `io_context`.

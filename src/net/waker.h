@@ -7,28 +7,28 @@
 namespace seamgrid {
 
 /// Lets any thread wake an `io_context` without touching it: with no lock, and even after it is gone.
-class Doorbell {
+class Waker {
  public:
-  Doorbell();
-  Doorbell(const Doorbell&) = delete;
-  Doorbell& operator=(const Doorbell&) = delete;
-  ~Doorbell();
+  Waker();
+  Waker(const Waker&) = delete;
+  Waker& operator=(const Waker&) = delete;
+  ~Waker();
 
-  void ring() const;
+  void wake() const;
 
-  /// The end that listens. Use it on the thread of `io`, while the doorbell lives.
+  /// The end that listens. Use it on the thread of `io`, while the waker lives.
   class Watch {
    public:
-    Watch(asio::io_context& io, const Doorbell& doorbell);
+    Watch(asio::io_context& io, const Waker& waker);
     ~Watch();
 
-    /// Calls `action` once the bell has rung since the last call. Destroying the watch ends the wait, unless
+    /// Calls `action` once it has been woken since the last call. Destroying the watch ends the wait, unless
     /// the call is already due.
     void wait(std::function<void()> action);
 
    private:
     asio::posix::stream_descriptor descriptor_;
-    uint64_t rings_ = 0;
+    uint64_t wakes_ = 0;
   };
 
  private:
