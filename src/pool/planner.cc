@@ -80,7 +80,9 @@ GridShape Planner::plan(Rule rule, Duration cost, const PoolLoad& pool) const {
 }
 
 GridShape Planner::narrowest(Rule rule, Duration cost, const PoolLoad& pool) const {
-  const int64_t boxes = cost / lengthened(kLongBox, pool) + 1;
+  const double of_usual = std::min(to_seconds(cost) / to_seconds(window_.cost(rule) + Duration(1)), 1.0);
+  const auto by_size = static_cast<int64_t>(of_usual * window_.detectors / kMostBoxDetectors);
+  const int64_t boxes = std::max(cost / lengthened(kLongBox, pool), by_size) + 1;
   return quickest(rule, cost, static_cast<uint32_t>(std::min<int64_t>(boxes, pool.units)));
 }
 

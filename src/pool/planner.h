@@ -48,7 +48,7 @@ class Planner {
   /// For the service. `cost` is the window's time on one unit. Cuts add work, so a grid is wide on an idle
   /// pool, and narrow on a busy one.
   GridShape plan(Rule rule, Duration cost, const PoolLoad& pool) const;
-  /// The fewest units that finish the window in good time.
+  /// The fewest units that finish the window in good time, and within their caches.
   GridShape narrowest(Rule rule, Duration cost, const PoolLoad& pool) const;
   /// The quickest grid of at most `units` for a window with so many defects, whatever work that takes.
   GridShape quickest(Rule rule, double defects, uint32_t units) const;

@@ -42,6 +42,9 @@ constexpr Duration kLongBox = milliseconds(8);
 /// A window that all units together can't finish in this time would keep others past their lag. It is bulk.
 constexpr Duration kLongestBox = milliseconds(25);
 static_assert(kIdleBox < kBusyBox && kBusyBox < kLongBox && kLongBox < kLongestBox);
+/// A box of more detectors outgrows a core's cache, and a defect then costs two or three times as much. This
+/// also bounds a unit's scratch, whose first use takes milliseconds for each megabyte.
+constexpr double kMostBoxDetectors = 2.2e6;
 /// A stream that has a pool to itself is cut as widely as keeps the pool under this load, if each further box
 /// adds this share of a window's work.
 constexpr double kFullLoad = 0.75;
