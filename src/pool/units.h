@@ -13,7 +13,7 @@ class PoolModel;
 namespace seamgrid::pool {
 
 enum class Priority : uint8_t {
-  kUrgent,  ///< Holds up finished work, or has little time to spare. Never a grid.
+  kUrgent,  ///< Holds up finished work. Never a grid.
   kPrompt,  ///< Has a clock to keep up with.
   kBulk,    ///< Gets the time that the others leave. Never a grid.
 };

@@ -53,8 +53,6 @@ constexpr double kWorkPerBox = 0.2;
 /// boxes lengthen as units spend more of their time waiting for a core, until at this share only giants are
 /// cut.
 constexpr double kMostStarved = 0.4;
-/// A longer job that isn't cut goes ahead of the others, since it has the least time to spare.
-constexpr Duration kLongJob = milliseconds(3);
 /// How long a grid that was asked for waits for enough units, before its windows go to one.
 constexpr Duration kForcedGridWait = std::chrono::seconds(10);
 

@@ -66,13 +66,8 @@ void Scheduler::place(const TaskPtr& task, Time now) {
                                 : planner.narrowest(options.rule, task->cost, pool);
   }
   if (task->cost > kLongestBox * shape.units()) return bulk_.push(task);
-  const bool is_urgent = shape.units() == 1 && (task->attempts != 0 || task->cost > kLongJob);
-  const Priority priority = is_urgent ? Priority::kUrgent : Priority::kPrompt;
+  const Priority priority = task->attempts != 0 && shape.units() == 1 ? Priority::kUrgent : Priority::kPrompt;
   start(task, shape, {{&local_, 0, shape.units()}}, priority, now);
-}
-
-Duration Scheduler::clocked_backlog() const {
-  return local_.backlog(Priority::kUrgent) + local_.backlog(Priority::kPrompt);
 }
 
 PoolLoad Scheduler::load_for(const Task& task, Time now) const {
@@ -83,7 +78,7 @@ PoolLoad Scheduler::load_for(const Task& task, Time now) const {
           .busy_with_others = std::max(load(now) - task.source->recent_work.units(now) / local_.count(), 0.0),
           // One more unit's worth, so that a stall on an idle pool is soon forgotten.
           .starved = starved / (starved + recent_work_.units(now) + 1),
-          .wait = clocked_backlog() / units};
+          .wait = local_.backlog(Priority::kPrompt) / units};
 }
 
 bool Scheduler::has_no_units(Time now) const { return without_units_since_ < now - kLongTimeout; }
@@ -95,7 +90,7 @@ Units* Scheduler::lender_for(const Task& task, Time now) const {
     // others are as busy, and moving windows only adds to it.
     const uint32_t units = local_.count();
     const bool outgrows =
-        clocked_backlog() + local_.backlog(Priority::kBulk) > kOutgrownPerUnit * units &&
+        local_.backlog(Priority::kPrompt) + local_.backlog(Priority::kBulk) > kOutgrownPerUnit * units &&
         task.source->recent_work.units(now) > kLeastLoadToBorrow * units;
     if (!outgrows || task.attempts != 0 || std::holds_alternative<Junction>(task.work)) return nullptr;
   }

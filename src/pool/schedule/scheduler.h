@@ -65,7 +65,6 @@ class Scheduler {
   };
 
   void place(const TaskPtr& task, Time now);
-  Duration clocked_backlog() const;
   PoolLoad load_for(const Task& task, Time now) const;
   /// For longer than a busy machine would starve them.
   bool has_no_units(Time now) const;

@@ -218,14 +218,6 @@ TEST_F(SchedulerTest, AStreamWithThePoolToItselfIsCutAsWidelyAsThePoolHasRoomFor
   EXPECT_EQ(units_at(microseconds(600)), 2);
 }
 
-TEST_F(SchedulerTest, ALongWindowOnOneUnitGoesAheadOfShortOnes) {
-  for (int i = 0; i < 40; i++) submit(milliseconds(1));
-  const Record& window = submit(milliseconds(4));
-  run_for(milliseconds(20));
-  EXPECT_LT(window.took, milliseconds(5));
-  EXPECT_TRUE(window.result);
-}
-
 TEST_F(SchedulerTest, AHogWithManyStreamsDelaysNobodyElse) {
   for (int i = 0; i < 50; i++) add_load(1, milliseconds(1), {.owner = 1});
   const Load& first = add_load(0.5, milliseconds(1), {.owner = 2});
