@@ -40,9 +40,11 @@ void audit_catalogs(Cluster& cluster, std::deque<Client>& clients) {
               "node {} discards {}, which nobody deleted", node, name);
     }
     for (const auto& [id, record] : status->catalog.streams) {
-      const std::optional<StreamRecord>& known = streams.at(record.name)->checker.record();
-      require(!known || (known->id == id && known->token == record.token), "node {} has another {}", node,
-              record.name);
+      if (record.job_run == 0) {
+        const std::optional<StreamRecord>& known = streams.at(record.name)->checker.record();
+        require(!known || (known->id == id && known->token == record.token), "node {} has another {}", node,
+                record.name);
+      }
       audit_placement(record, status->catalog, std::max<size_t>(cluster.file.replicas, kLeastReplicas));
     }
   }
@@ -62,19 +64,23 @@ bool etcd_is_whole(Cluster& cluster) {
   return voters == members.size() && voters == std::min(cluster.file.nodes.size(), kMaxVoters);
 }
 
-bool nodes_agree_with_users(Cluster& cluster, std::deque<Client>& clients) {
+bool nodes_agree_with_users(Cluster& cluster, std::deque<Client>& clients, bool job_runs) {
   std::set<StreamId> running;
   for (const auto& [name, stream] : streams_by_name(clients)) {
     if (stream->stage == Stream::Stage::kRunning) running.insert(stream->checker.record().value().id);
   }
   return std::ranges::all_of(cluster.nodes(), [&](NodeId node) {
     const std::optional<NodeStatus> status = cluster.server(node).status();
-    if (!status || !std::ranges::equal(status->catalog.streams | std::views::keys, running)) return false;
-    std::set<StreamId> placed = running;
-    std::erase_if(placed, [&](StreamId id) { return !status->catalog.stream(id)->is_on(node); });
+    if (!status) return false;
+    std::set<StreamId> listed;
+    std::set<StreamId> placed;
+    for (const auto& [id, record] : status->catalog.streams) {
+      if (record.job_run == 0 || !job_runs) listed.insert(id);
+      if (record.is_on(node)) placed.insert(id);
+    }
     std::set<StreamId> held;
     for (const StreamReport& stream : status->report.streams) held.insert(stream.id);
-    return held == placed && status->report.unlisted_streams.empty();
+    return listed == running && held == placed && status->report.unlisted_streams.empty();
   });
 }
 

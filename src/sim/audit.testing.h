@@ -12,6 +12,6 @@ void audit_catalogs(Cluster& cluster, std::deque<Client>& clients);
 /// Whether etcd has the right number of voters, and no other members. There must be only one cluster of it.
 bool etcd_is_whole(Cluster& cluster);
 /// Whether each node's catalog has just the running streams, and each node keeps just those placed on it.
-bool nodes_agree_with_users(Cluster& cluster, std::deque<Client>& clients);
+bool nodes_agree_with_users(Cluster& cluster, std::deque<Client>& clients, bool job_runs);
 
 }  // namespace seamgrid::simulator

@@ -17,6 +17,9 @@ enum class Bug : uint8_t {
   // In etcd's membership.
   kKeepsRemovedMembers,
   kFoundsInsteadOfRestarting,
+  // Double counts in a job.
+  kSavesACountAheadOfItsCursor,
+  kAddsASavedCountToItsOwn,
 };
 
 /// A node's way to etcd. See `sim::SimulatedEtcd`.

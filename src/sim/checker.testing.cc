@@ -8,7 +8,7 @@
 
 namespace seamgrid::simulator {
 
-void Tally::add(std::span<const uint32_t> edges_of_round) {
+void Chain::add(std::span<const uint32_t> edges_of_round) {
   hash = checksum({reinterpret_cast<const uint8_t*>(edges_of_round.data()), edges_of_round.size_bytes()},
                   hash + ++rounds);
 }
@@ -64,14 +64,14 @@ void StreamChecker::on_refusal(const roundlog::Refused& refused) const {
           name_);
 }
 
-void StreamChecker::on_consumer_open(const Position& at, const Tally& tally, const Position& before) const {
+void StreamChecker::on_consumer_open(const Position& at, const Chain& chain, const Position& before) const {
   require(at >= before, "{}: a consumer resumes at round {}, but a cursor was saved at {}", name_, at.round,
           before.round);
-  require(tallies_.contains(at.round) && tallies_.at(at.round) == tally,
+  require(chains_.contains(at.round) && chains_.at(at.round) == chain,
           "{}: the cursor at round {} has a tally that isn't that of the rounds before it", name_, at.round);
 }
 
-void StreamChecker::on_corrections(const Position& next, const CorrectionBatch& batch, Tally& tally) {
+void StreamChecker::on_corrections(const Position& next, const CorrectionBatch& batch, Chain& chain) {
   const Extent& extent = batch.extent;
   require(extent.first == next, "{}: corrections from round {} follow those up to {}", name_,
           extent.first.round, next.round);
@@ -93,8 +93,12 @@ void StreamChecker::on_corrections(const Position& next, const CorrectionBatch& 
     require(offset + rounds <= extent.rounds, "{}: corrections end inside the segment at round {}", name_,
             at.round);
     check_segment(at, segment, RoundsView(edges).slice(offset, rounds), carried);
-    for (const Round end = offset + rounds; offset < end; offset++) tally.add(edges[offset]);
-    require(tallies_.try_emplace(at.round + rounds, tally).first->second == tally,
+    for (const Round end = offset + rounds; offset < end; offset++) chain.add(edges[offset]);
+    if (segment.end == shots_.length()) {
+      chain.shots++;
+      chain.errors += is_error(at.shot) ? 1 : 0;
+    }
+    require(chains_.try_emplace(at.round + rounds, chain).first->second == chain,
             "{}: two consumers have different tallies at round {}", name_, at.round + rounds);
   }
   note_place(extent.end());

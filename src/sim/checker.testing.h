@@ -10,11 +10,13 @@
 namespace seamgrid::simulator {
 
 /// What a consumer saves with its cursor. It depends on each correction before that, and on their order.
-struct Tally {
+struct Chain {
   uint64_t rounds = 0;
   uint64_t hash = 0;
-  SG_FIELDS(rounds, hash)
-  bool operator==(const Tally&) const = default;
+  uint64_t shots = 0;  ///< That are whole.
+  uint64_t errors = 0;
+  SG_FIELDS(rounds, hash, shots, errors)
+  bool operator==(const Chain&) const = default;
 
   void add(std::span<const uint32_t> edges_of_round);
 };
@@ -32,6 +34,9 @@ class StreamChecker {
   /// The rounds depend on their places alone, so any producer can go on from anywhere.
   RoundBatch batch(const Position& first, uint32_t rounds) const;
 
+  /// Stands in for a wrong prediction, which depends on the shot alone.
+  bool is_error(uint64_t shot) const { return drawn_shot(shot) % 5 == 0; }
+
   /// Opening a name gives the same stream each time.
   void on_record(const StreamRecord& record);
   /// A producer finds all that was acknowledged `before` it began to open.
@@ -39,12 +44,12 @@ class StreamChecker {
   void on_acknowledged(const Position& until);
   /// A refusal names a bound and a time to wait.
   void on_refusal(const roundlog::Refused& refused) const;
-  /// A consumer finds a cursor that is no older than the one saved `before` it began to open, with the tally
+  /// A consumer finds a cursor that is no older than the one saved `before` it began to open, with the chain
   /// of exactly the rounds before it.
-  void on_consumer_open(const Position& at, const Tally& tally, const Position& before) const;
+  void on_consumer_open(const Position& at, const Chain& chain, const Position& before) const;
   /// The batch starts at `next`, cancels its syndrome, and equals the reference's and all earlier deliveries.
-  /// It is added to `tally`.
-  void on_corrections(const Position& next, const CorrectionBatch& batch, Tally& tally);
+  /// It is added to `chain`.
+  void on_corrections(const Position& next, const CorrectionBatch& batch, Chain& chain);
   void on_cursor_saved(const Position& at) { confirmed_ = std::max(confirmed_, at); }
   /// A consumer has read the closed stream to its end, which lacks no acknowledged round.
   void on_end(const Position& at) const;
@@ -72,7 +77,7 @@ class StreamChecker {
   Position delivered_;
   Position confirmed_;
   std::map<uint64_t, Round> shot_starts_;
-  std::map<Round, Tally> tallies_{{0, {}}};  ///< At the end of each segment that has been delivered.
+  std::map<Round, Chain> chains_{{0, {}}};  ///< At the end of each segment that has been delivered.
 };
 
 }  // namespace seamgrid::simulator

@@ -59,6 +59,8 @@ class Cluster {
   sim::Dice etcd_dice;
   sim::EtcdNetwork etcd{etcd_dice};
   ClusterFile file;
+  /// If it is set, what it returns lasts as long as that run of the node.
+  std::function<std::shared_ptr<void>(Server&)> start_companion;
 
  private:
   void tick_etcd();

@@ -65,9 +65,9 @@ class Server::Run final : public Machine, public ControlMachine {
                    cluster_.file, server.id_) {}
 
   void start_node() {
-    process->run([this] {
-      node_.emplace(*this, NodeOptions{cluster_.file, server_.id_, {.shared = true}, cluster_.options.log});
-    });
+    NodeOptions options{cluster_.file, server_.id_, {.shared = true}, cluster_.options.log};
+    options.log.started_at = std::chrono::system_clock::time_point(process->now().time_since_epoch());
+    process->run([&] { node_.emplace(*this, options); });
   }
 
   ControlMachine& control() override { return *this; }
@@ -137,7 +137,7 @@ class Server::Run final : public Machine, public ControlMachine {
 
   std::shared_ptr<void> serve(ControlBackend given) override {
     backend = std::move(given);
-    return nullptr;
+    return cluster_.start_companion ? cluster_.start_companion(server_) : nullptr;
   }
 
  private:
@@ -257,6 +257,10 @@ void Server::stall_disk_for(Duration span, bool full) {
 }
 
 bool Server::disk_is_stalled() const { return world_.now() < stalled_until_; }
+
+void Server::store_model(const Model& model) {
+  if (!disk_is_stalled()) disk_.models.try_emplace(model.id(), model.bytes());
+}
 
 DiskImage Server::image() const {
   DiskImage image = disk_;

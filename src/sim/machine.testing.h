@@ -50,6 +50,8 @@ class Server {
   /// No write ends until then, and with `Duration::max()` none ever does. A full disk also says that it is
   /// full.
   void stall_disk_for(Duration span, bool full);
+  /// As a generator does.
+  void store_model(const Model& model);
   /// What is synced.
   DiskImage image() const;
   /// Only while the node is down.

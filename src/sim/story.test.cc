@@ -35,7 +35,8 @@ TEST(Stories, AreReplayedExactlyFromTheirSeeds) {
 
 TEST(Stories, FindEachPlantedBug) {
   for (const Bug bug : {Bug::kAcknowledgesBeforeSync, Bug::kPlacesTwoCopiesOnOneNode, Bug::kForgetsAMove,
-                        Bug::kSkipsAChange, Bug::kKeepsRemovedMembers, Bug::kFoundsInsteadOfRestarting}) {
+                        Bug::kSkipsAChange, Bug::kKeepsRemovedMembers, Bug::kFoundsInsteadOfRestarting,
+                        Bug::kSavesACountAheadOfItsCursor, Bug::kAddsASavedCountToItsOwn}) {
     uint64_t seed = 0;
     std::string violation;
     while (violation.empty() && seed < 100) violation = run_story(seed++, bug).violation;

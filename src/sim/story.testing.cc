@@ -4,6 +4,7 @@
 
 #include "sim/audit.testing.h"
 #include "sim/faults.testing.h"
+#include "sim/job.testing.h"
 
 namespace seamgrid::simulator {
 namespace {
@@ -12,6 +13,7 @@ using Stage = Stream::Stage;
 
 /// For a healthy majority to do what it was asked. It is far more than any timeout of the product's.
 constexpr Duration kProgressLimit = 60s;
+constexpr Duration kJobLimit = 120s;
 constexpr size_t kMostStreams = 5;
 constexpr size_t kMostEtcdEntries = 1000;
 
@@ -30,6 +32,14 @@ ClusterOptions draw_cluster(uint64_t seed) {
   return options;
 }
 
+JobOptions draw_job(World& dice) {
+  JobOptions job{.streams = uint32_t(1 + dice.below(3)),
+                 .unlogged = {1000 + dice.below(5000), 20 + dice.below(100)}};
+  job.stream.model = dice.below(Shots::kModels);
+  job.clocked_shots = job.streams * (600 + dice.below(1200)) / Shots::of_model(job.stream.model).length();
+  return job;
+}
+
 class Story {
  public:
   Story(uint64_t seed, const ClusterOptions& options) : cluster(seed, options) {}
@@ -41,6 +51,7 @@ class Story {
       clients_.emplace_back(cluster, host);
       open_stream();
     }
+    if (world_.chance(0.4)) job_.submit();
     suffer_passing_faults();
     if (world_.chance(0.3)) suffer_passing_faults();
     suffer_lasting_faults();
@@ -141,6 +152,13 @@ class Story {
       world_.after(world_.between(0s, span), [this] { faults_.strike(); });
       if (world_.chance(0.7)) world_.after(world_.between(0s, span), [this] { act_as_user(); });
     }
+    if (!job_.is_over() && world_.chance(0.5)) {
+      world_.after(world_.between(0s, span),
+                   [this, node = cluster.nodes()[world_.below(cluster.file.nodes.size())]] {
+                     world_.count("generator crashed");
+                     job_.crash_generator(node);
+                   });
+    }
     const Time last_strike = world_.now() + span;
     if (machines_change) change_machines();
     while (world_.now() <= std::max(last_strike, faults_.calm_at())) {
@@ -159,6 +177,7 @@ class Story {
     await_progress("from a healthy majority");
     for (Stream* stream : streams_in(Stage::kOpening, Stage::kRunning)) stream->closing |= world_.chance(0.8);
     await_progress("from a healthy majority, in closing");
+    cluster.await(kJobLimit, "a healthy majority to finish the job", [this] { return job_.is_over(); });
     faults_.heal();
     settle();
   }
@@ -169,7 +188,7 @@ class Story {
     cluster.await_health();
     audit_catalogs(cluster, clients_);
     cluster.await(kProgressLimit, "the nodes to keep just the users' streams",
-                  [this] { return nodes_agree_with_users(cluster, clients_); });
+                  [this] { return nodes_agree_with_users(cluster, clients_, !job_.is_over()); });
     for (Stream* stream : streams_in(Stage::kOpening, Stage::kDeleted)) {
       if (std::exchange(stream->refused_rounds, 0) != 0) world_.count("rounds refused");
     }
@@ -177,6 +196,7 @@ class Story {
 
   World& world_ = cluster.world;
   std::deque<Client> clients_;
+  Job job_{cluster, draw_job(world_)};
   Faults faults_{cluster, clients_};
 };
 
