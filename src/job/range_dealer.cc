@@ -118,10 +118,12 @@ std::vector<RangeLease> RangeDealer::deal(const Taker& taker, const std::map<std
   age_shares(now);
   const uint32_t most = taker.cores * JobPolicy::kLeasesPerCore;
   Node& node = nodes_.try_emplace(taker.node, Node{2 * taker.cores}).first->second;
-  if (std::erase_if(node.held,
-                    [&](const auto& lease) { return lease.second + JobPolicy::kLeaseLifetime <= now; }) != 0)
-    node.window /= 2;
-  node.window = std::clamp(node.window, 1U, most);
+  const bool was_late = std::erase_if(node.held, [&](const auto& lease) {
+                          return lease.second + JobPolicy::kLeaseLifetime <= now;
+                        }) != 0;
+  node.window = std::clamp(was_late ? node.window / 2 : node.window, 1U, most);
+  if (was_late)
+    return {};  // Or it would get those very leases again, and their counts would wait for it alone.
 
   std::map<std::string, std::vector<Point*>> wanting;
   for (auto& [key, point] : points_) {
