@@ -40,6 +40,8 @@ class Cluster {
   void await_health();
   /// Why the node doesn't do its whole part. Empty if it does.
   std::string problem_of(NodeId id);
+  /// Of all nodes, as sentences.
+  std::string problems();
 
   /// Asks one node after another until the change is made. Returns the catalog that results.
   Catalog change(const CatalogChange& change);
@@ -65,7 +67,6 @@ class Cluster {
  private:
   void tick_etcd();
   void move_streams(const CatalogChange& cause);
-  std::string problems();
 
   const SeededIds ids_;
   const std::shared_ptr<void> log_;

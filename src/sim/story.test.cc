@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "base/setting.testing.h"
 #include "sim/story.testing.h"
@@ -34,15 +34,21 @@ TEST(Stories, AreReplayedExactlyFromTheirSeeds) {
 }
 
 TEST(Stories, FindEachPlantedBug) {
-  for (const Bug bug : {Bug::kAcknowledgesBeforeSync, Bug::kPlacesTwoCopiesOnOneNode, Bug::kForgetsAMove,
-                        Bug::kSkipsAChange, Bug::kKeepsRemovedMembers, Bug::kFoundsInsteadOfRestarting,
-                        Bug::kSavesACountAheadOfItsCursor, Bug::kAddsASavedCountToItsOwn}) {
+  for (const auto& [bug, symptom] : {std::pair{Bug::kAcknowledgesBeforeSync, "were acknowledged"},
+                                     {Bug::kPlacesTwoCopiesOnOneNode, "different nodes"},
+                                     {Bug::kForgetsAMove, "etcd is written to without end"},
+                                     {Bug::kSkipsAChange, "deleted"},
+                                     {Bug::kKeepsRemovedMembers, "waited in vain"},
+                                     {Bug::kFoundsInsteadOfRestarting, "waited in vain"},
+                                     {Bug::kSavesACountAheadOfItsCursor, "a tally that isn't"},
+                                     {Bug::kAddsASavedCountToItsOwn, "an undisturbed run"}}) {
     uint64_t seed = 0;
     std::string violation;
-    while (violation.empty() && seed < 100) violation = run_story(seed++, bug).violation;
-    EXPECT_NE(violation, "") << "bug " << static_cast<int>(bug);
+    while (violation.find(symptom) == std::string::npos && seed < 500)
+      violation = run_story(seed++, bug).violation;
+    EXPECT_THAT(violation, testing::HasSubstr(symptom)) << "bug " << static_cast<int>(bug);
     EXPECT_EQ(run_story(seed - 1).violation, "");
-    fmt::print("bug {}, seed {}, {}\n", static_cast<int>(bug), seed - 1, violation);
+    fmt::print("bug {}, seed {}, {:.150}\n", static_cast<int>(bug), seed - 1, violation);
   }
 }
 

@@ -105,16 +105,16 @@ class Story {
     std::map<const Stream*, Position> acknowledged;
     for (const Stream* stream : streams_in(Stage::kOpening, Stage::kDeleting))
       acknowledged[stream] = stream->checker.acknowledged();
-    try {
-      cluster.await(kProgressLimit, fmt::format("progress {}", when), [&] {
-        std::erase_if(acknowledged, [](const auto& entry) {
-          const auto& [stream, before] = entry;
-          return stream->closing ? stream->stage == Stage::kDeleted : stream->checker.confirmed() > before;
-        });
-        return acknowledged.empty();
+    const auto all_have_progressed = [&] {
+      std::erase_if(acknowledged, [](const auto& entry) {
+        const auto& [stream, before] = entry;
+        return stream->closing ? stream->stage == Stage::kDeleted : stream->checker.confirmed() > before;
       });
-    } catch (const Violation& violation) {
-      throw Violation(violation.what() + describe_waiting(acknowledged));
+      return acknowledged.empty();
+    };
+    if (!world_.run_until(kProgressLimit, all_have_progressed)) {
+      throw Violation(fmt::format("waited in vain for progress {}.{}{}", when, describe_waiting(acknowledged),
+                                  cluster.problems()));
     }
   }
 
