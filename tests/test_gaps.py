@@ -1,5 +1,7 @@
 """Cluster gaps against docs/gap.md, through each interface, and what discarding by them gains."""
 
+import itertools
+import json
 import os
 import random
 from collections.abc import Callable
@@ -7,6 +9,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import sinter
 import stim
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import shortest_path
@@ -17,6 +20,7 @@ from harness import seamgrid
 from model_rules import compile_graph
 from seamgrid._core import RULES
 from seamgrid.circuits import error_model, modular_memory
+from sweeping import SMALL, Sweep
 from variants import memory, with_erasure, with_per_qubit_noise, with_xzzx_bias, without_coordinates
 
 TIMEOUT = 120
@@ -220,3 +224,63 @@ def test_shots_past_the_limit_are_refused() -> None:
     decoder = sg.Decoder(memory(3, 0.001, rounds=200_000))
     with pytest.raises(sg.Error, match="gaps need shots of at most 1048576 detectors"):
         decoder.decode_batch(np.zeros((1, decoder.num_detectors), np.uint8), return_gaps=True)
+
+
+def test_a_sweep_counts_its_shots_by_their_gaps(tmp_path: Path) -> None:
+    """Points of one and of several windows, counted in the process and through streams."""
+    point = {"distance": 3, "p_bulk": 0.003, "p_seam": 0.05, "rounds_per_shot": 10, "max_shots": 10_000}
+    windows = {"whole": {}, "windowed": {"core": 2, "buffer": 1}}
+    entries = [
+        {**point, **window, "gaps": True, "logged": logged, "metadata": {"path": f"{name} {logged}"}}
+        for name, window in windows.items()
+        for logged in (False, True)
+    ]
+    sweep = Sweep(tmp_path, *entries, {**point, "metadata": {"path": "without"}}, seed=1)
+    sweep.run(None)
+    assert "less up to 10%" in sweep.printed
+    assert (sweep.out / "analysis" / "against_discards.pdf").exists()
+    rows = {row.json_metadata["path"]: row for row in sweep.stats()}
+    assert not rows.pop("without").custom_counts
+
+    circuit = modular_memory(distance=3, rounds=10, p_bulk=0.003, p_seam=0.05)
+    shots, truth = circuit.compile_detector_sampler(seed=1).sample(100_000, separate_observables=True)
+    for path, row in rows.items():
+        model = sg.Model.from_stim_circuit(circuit).with_window(**windows[path.split()[0]])
+        predictions, gaps = sg.Decoder(model).decode_batch(shots, return_gaps=True)
+        assert sum(row.custom_counts.values()) == row.shots == 10_000
+        assert sum(count for key, count in row.custom_counts.items() if key[0] == "E") == row.errors
+        for letter, cut in itertools.product("CE", (1, 8, 16, 32)):
+            share = np.mean((gaps < cut) & ((predictions != truth) == (letter == "E")))
+            counted = sum(n for key, n in row.custom_counts.items() if key[0] == letter and int(key[1:]) < cut)
+            assert abs(counted - share * row.shots) < 5 * np.sqrt(share * row.shots + 1), (path, letter, cut)
+
+    # A second run adds to the bins, and the analysis reads them.
+    sweep = Sweep(tmp_path, {**entries[0], "max_shots": 15_000}, seed=1)
+    sweep.run(None)
+    (row,) = (row for row in sweep.stats() if row.shots == 15_000)
+    assert not rows["whole False"].custom_counts - row.custom_counts
+    curves = json.loads(seamgrid("analyze", sweep.out, "--json").stdout)["discards"]
+    (cuts,) = (curve["cuts"] for curve in curves if "whole False" in curve["of"])
+    assert (cuts[0]["discarded"], cuts[0]["shots"], cuts[0]["errors"]) == (0, 15_000, row.errors)
+    for cut in cuts:
+        kept = {key: n for key, n in row.custom_counts.items() if int(key[1:]) >= cut["least_gap"]}
+        assert cut["errors"] == sum(n for key, n in kept.items() if key[0] == "E")
+        assert cut["discarded"] == pytest.approx(1 - sum(kept.values()) / 15_000)
+
+
+def test_a_job_counts_the_same_gaps_as_a_sweep(tmp_path: Path, cluster_file: Path) -> None:
+    point = {**SMALL, "gaps": True, "max_shots": 2000}
+    sweep = Sweep(tmp_path, point, {**point, "distance": 4, "logged": True}, seed=1)
+    sweep.run(None)
+    job = seamgrid("submit", sweep.workload, "--cluster", cluster_file).stdout.split()[-1]
+    for verb in (["wait"], ["fetch", "--out", tmp_path / "job"], ["delete"]):
+        seamgrid("job", verb[0], job, *verb[1:], "--cluster", cluster_file)
+    fetched = sinter.read_stats_from_csv_files(tmp_path / "job" / "stats.csv")
+    expected = {row.strong_id: row.custom_counts for row in sweep.stats()}
+    assert [sum(counts.values()) for counts in expected.values()] == [2000, 2000]
+    assert {row.strong_id: row.custom_counts for row in fetched} == expected
+
+
+def test_a_sweep_refuses_gaps_for_endless_shots(tmp_path: Path) -> None:
+    sweep = Sweep(tmp_path, {**SMALL, "rounds_per_shot": 0, "gaps": True}, seconds=1)
+    assert "an endless shot has no gap" in seamgrid("sweep", sweep.workload, "--check", check=False).stderr

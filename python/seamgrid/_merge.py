@@ -62,6 +62,7 @@ def _total(points: Sequence[Point]) -> Point:
         shots=sum(point.shots for point in points),
         errors=sum(point.errors for point in points),
         observable_errors=dict(by_observable),
+        gap_counts=dict(sum((Counter(point.gap_counts) for point in points), Counter[str]())),
     )
 
 

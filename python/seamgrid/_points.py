@@ -38,6 +38,8 @@ class Point:
     shots: int  # Without those that were discarded.
     errors: int
     observable_errors: dict[str, int] = field(default_factory=dict)
+    # C12 and E12 are the correct and the wrong shots in the bin that starts at a gap of 12.
+    gap_counts: dict[str, int] = field(default_factory=dict)
 
     @staticmethod
     def from_row(row: sinter.TaskStats) -> "Point":
@@ -52,8 +54,11 @@ class Point:
             decoder += " (first release)"
             if "file" in metadata:
                 metadata.pop("rounds", None)
-        by_observable = {key: count for key, count in row.custom_counts.items() if re.fullmatch(r"L\d+", key)}
-        return Point(decoder, metadata, row.shots - row.discards, row.errors, by_observable)
+        by_observable, by_gap = (
+            {key: count for key, count in row.custom_counts.items() if count and re.fullmatch(pattern, key)}
+            for pattern in (r"L\d+", "[CE](0|[1-9][0-9]*)")
+        )
+        return Point(decoder, metadata, row.shots - row.discards, row.errors, by_observable, by_gap)
 
     @property
     def rounds(self) -> int | None:

@@ -17,6 +17,7 @@ from matplotlib.backends.backend_pdf import PdfPages
 from matplotlib.ticker import MaxNLocator
 
 from seamgrid import plots
+from seamgrid._discards import Cut, cuts_of, draw_discards, named_points
 from seamgrid._fits import Interval, Suppression, Threshold, Unsupported, fit_suppression, fit_threshold
 from seamgrid._merge import read_points
 from seamgrid._points import (
@@ -32,9 +33,11 @@ from seamgrid._points import (
 )
 
 Fit = TypeVar("Fit", Threshold, Suppression)
+Drawn = TypeVar("Drawn")
 
 _TARGET_RATES = (1e-6, 1e-9, 1e-12)
 _FURTHER = (1.5, 2, 3)  # Times the largest distance that was run.
+_DISCARDED_SHARES = (0, 0.01, 0.1, 0.5)
 _LINES_AFTER_A_SWEEP = 20
 
 
@@ -62,12 +65,15 @@ class Analysis:
         self.points = points
         self.against_noise: list[FittedPanel[Threshold]] = []
         self.against_distance: list[FittedPanel[Suppression]] = []
+        self.against_discards: list[Panel] = []
         counted = families(point for point in points if point.rate.flag != "endless")
         if x is not None and not any(is_numeric(family, x) for family in counted):
             keys = sorted({key for point in points for key in point.settings})
             raise ValueError(f"no points have a number under the key {x}; their keys are {', '.join(keys)}")
         for family in counted:
             key = x if x is not None and is_numeric(family, x) else swept_key(family)
+            if with_gaps := [point for point in family if point.gap_counts]:
+                self.against_discards += panels(with_gaps, key)
             has_distances = is_numeric(family, "d") and min(values_of(family, "d")) > 0
             for panel in panels(family, key) if key != "d" else ():
                 self.against_noise.append(crossings := FittedPanel[Threshold](panel))
@@ -107,6 +113,11 @@ class Analysis:
                 for label, fit in fitted.fits.items()
             ],
             "unsupported": unsupported,
+            "discards": [
+                {"of": ", ".join(filter(None, (panel.title, name))), "cuts": [_cut_summary(cut) for cut in cuts_of(point)]}
+                for panel in self.against_discards
+                for name, point in named_points(panel)
+            ],
             "points": [_point_summary(point) for point in sorted(self.points, key=_reading_order)],
         }
 
@@ -115,8 +126,14 @@ class Analysis:
         (out / "analysis.json").write_text(json.dumps(self.summary(), indent=1) + "\n")
         crossings = [fitted for fitted in self.against_noise if fitted.fits or not only_fits]
         slopes = [fitted for fitted in self.against_distance if fitted.fits or not only_fits]
-        _save_figures(out / "against_noise", crossings, _draw_crossings)
-        _save_figures(out / "against_distance", slopes, _draw_slopes)
+        _save_figures(out / "against_noise", _drawable(crossings), _draw_crossings)
+        _save_figures(out / "against_distance", _drawable(slopes), _draw_slopes)
+        _save_figures(out / "against_discards", self.against_discards, draw_discards)
+
+
+def _cut_summary(cut: Cut) -> dict[str, Any]:
+    rate = cut.per_shot
+    return {**asdict(cut), "per_shot": asdict(Interval(rate.value, rate.low, rate.high))}
 
 
 def _basis_of(fit: Threshold | Suppression) -> dict[str, Any]:
@@ -184,12 +201,15 @@ def _draw_slopes(axes: Axes, fitted: FittedPanel[Suppression]) -> None:
     axes.xaxis.set_major_formatter("{x:g}")
 
 
-def _save_figures(
-    stem: Path, group: Sequence[FittedPanel[Fit]], draw: Callable[[Axes, FittedPanel[Fit]], None]
-) -> None:
-    """A PDF with a page for each panel, and a PNG with all of them. Those with fits come first."""
+def _drawable(group: Sequence[FittedPanel[Fit]]) -> list[FittedPanel[Fit]]:
+    """Those with fits come first."""
     drawable = [f for f in group if any(p.estimate("shot") for c in f.panel.curves.values() for p in c)]
-    shown = sorted(drawable, key=lambda fitted: not fitted.fits)[: plots.MOST_PANELS]
+    return sorted(drawable, key=lambda fitted: not fitted.fits)
+
+
+def _save_figures(stem: Path, group: Sequence[Drawn], draw: Callable[[Axes, Drawn], None]) -> None:
+    """A PDF with a page for each panel, and a PNG with all of them."""
+    shown = group[: plots.MOST_PANELS]
     if not shown:
         for stale in (".pdf", ".png"):
             stem.with_suffix(stale).unlink(missing_ok=True)
@@ -234,6 +254,13 @@ def _points_text(summary: dict[str, Any]) -> Iterator[str]:
     yield from _table(rows)
 
 
+def _cut_text(cuts: Sequence[dict[str, Any]], share: float) -> str:
+    """The rate that is left by the cut that discards the most within this share."""
+    cut = [cut for cut in cuts if cut["discarded"] <= share][-1]
+    rate = f"{cut['per_shot']['value']:.2e}" if cut["errors"] else f"< {cut['per_shot']['high']:.2e}"
+    return f"{rate} at {cut['discarded']:.1%}" if share else rate
+
+
 def _fits_text(summary: dict[str, Any], most: int | None = None) -> Iterator[str]:
     def mark(fit: dict[str, Any]) -> str:
         return str(fit["of"]) + (" [poor fit]" if fit["poor_fit"] else "")
@@ -247,11 +274,13 @@ def _fits_text(summary: dict[str, Any], most: int | None = None) -> Iterator[str
         ]
         for fit in summary["suppression"]
     ]
+    discards = [[*(_cut_text(each["cuts"], share) for share in _DISCARDED_SHARES), each["of"]] for each in summary["discards"]]
     headings = (
         ["threshold (95% interval)", "of"],
         ["Λ (95% interval)", f"code distance for {_TARGET_RATES[-1]}", "of"],
+        ["errors per shot", *(f"less up to {share:.0%}" for share in _DISCARDED_SHARES[1:]), "of"],
     )
-    for heading, rows in zip(headings, (thresholds, factors), strict=True):
+    for heading, rows in zip(headings, (thresholds, factors, discards), strict=True):
         if rows:
             yield from ("", *_table([heading, *rows[:most]]))
         if most is not None and len(rows) > most:
@@ -269,7 +298,7 @@ def _after_sweep(out: Path) -> None:
     plots.draw_sweep(out)
     analysis = Analysis(read_points([out]))
     summary = analysis.summary()
-    if summary["thresholds"] or summary["suppression"]:
+    if summary["thresholds"] or summary["suppression"] or summary["discards"]:
         analysis.save(out / "analysis", only_fits=True)
         print("\n".join(_fits_text(summary, _LINES_AFTER_A_SWEEP)))
 

@@ -39,7 +39,7 @@ MOST_PANELS = 12
 _LINEAR_LAG_MS = 200
 
 
-def _literal(text: object) -> str:
+def literal(text: object) -> str:
     """Keeps Matplotlib from reading a user's text as a formula."""
     return str(text).replace("$", r"\$")
 
@@ -56,7 +56,7 @@ def _file_labels(points: Sequence[Point]) -> dict[Point, str]:
         for key in ("noise_id", "rounds"):
             if len(values_of(alike, key)) > 1:
                 labels |= {point: f"{labels[point]} {key}={point.metadata.get(key)}" for point in alike}
-    return {point: _literal(textwrap.fill(label, 24)) for point, label in labels.items()}
+    return {point: literal(textwrap.fill(label, 24)) for point, label in labels.items()}
 
 
 def _draw_curve(axes: Axes, xs: dict[Point, Any], unit: str, label: str, **style: Any) -> None:
@@ -76,7 +76,7 @@ def _draw_curve(axes: Axes, xs: dict[Point, Any], unit: str, label: str, **style
     ]
     ys = [rates[p].value for p in measured]
     axes.errorbar(
-        [xs[p] for p in measured], ys, bars, capsize=2, markersize=4, label=_literal(label), **style
+        [xs[p] for p in measured], ys, bars, capsize=2, markersize=4, label=literal(label), **style
     )
     highs = [rates[p].high for p in bounded]
     axes.plot([xs[p] for p in bounded], highs, "v", color=color, fillstyle="none", markersize=7)
@@ -89,7 +89,7 @@ def draw_panel(axes: Axes, panel: Panel, unit: str) -> dict[str, Any]:
     """
     points = [point for curve in panel.curves.values() for point in curve]
     is_numeric = panel.x not in ("file", "decoder")
-    xs: dict[Point, Any] = {point: point.metadata.get(panel.x, _literal(point.decoder)) for point in points}
+    xs: dict[Point, Any] = {point: point.metadata.get(panel.x, literal(point.decoder)) for point in points}
     if panel.x == "file":
         xs = _file_labels(points)
     decoders = sorted({point.decoder for point in points})
@@ -105,9 +105,8 @@ def draw_panel(axes: Axes, panel: Panel, unit: str) -> dict[str, Any]:
         shown = label if len(decoders) > 1 or not setting_of[label] else setting_of[label].removesuffix(", ")
         _draw_curve(axes, {point: xs[point] for point in curve}, unit, shown, **style)
     title = ", ".join(filter(None, [panel.title, decoders[0] if len(decoders) == 1 else ""]))
-    axes.set_title(_literal(textwrap.fill(title, 60)), fontsize="medium")
     axes.set(
-        xlabel=_literal(_AXIS_LABELS.get(panel.x, panel.x)), ylabel=f"logical errors per {unit}", yscale="log"
+        xlabel=literal(_AXIS_LABELS.get(panel.x, panel.x)), ylabel=f"logical errors per {unit}", yscale="log"
     )
     ticks = sorted(set(xs.values()))
     if not is_numeric:
@@ -117,11 +116,17 @@ def draw_panel(axes: Axes, panel: Panel, unit: str) -> dict[str, Any]:
     if is_numeric and len(ticks) <= 8:
         axes.set_xticks(ticks, [f"{tick:g}" for tick in ticks])
         axes.xaxis.set_minor_formatter(NullFormatter())
+    finish_axes(axes, title)
+    return colors
+
+
+def finish_axes(axes: Axes, title: str) -> None:
+    """Adds the title, the grid and the legend."""
+    axes.set_title(literal(textwrap.fill(title, 60)), fontsize="medium")
     axes.grid(alpha=0.3)
-    is_crowded = len(panel.curves) > 12
+    is_crowded = len(axes.get_legend_handles_labels()[1]) > 12
     legend = axes.legend(fontsize=4 if is_crowded else "x-small", ncols=1 + is_crowded, framealpha=0.6)
     legend.set_in_layout(False)
-    return colors
 
 
 def make_axes(count: int, per_group: int = 1) -> tuple[Figure, list[Axes]]:
@@ -164,7 +169,7 @@ def error_rate_figure(name: str, points: Sequence[Point]) -> Figure:
             note += (
                 f"\n{heading}: " + ", ".join(f"{count} {why}" for why, count in sorted(counts.items())) + "."
             )
-    figure.suptitle(_literal(name))
+    figure.suptitle(literal(name))
     figure.supxlabel(note, fontsize="small")
     return figure
 
@@ -197,7 +202,7 @@ def timeline_figure(report: dict[str, Any]) -> Figure:
     for axes in (backlog, lag):
         axes.grid(alpha=0.3)
         axes.legend(fontsize="small", loc="upper left", bbox_to_anchor=(0, 1.13), ncols=3, frameon=False)
-    figure.suptitle(_literal(f"{report['name']}, run {report['run']}"))
+    figure.suptitle(literal(f"{report['name']}, run {report['run']}"))
     return figure
 
 

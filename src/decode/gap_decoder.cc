@@ -60,8 +60,14 @@ bool GapDecoder::decode_whole(RoundsView shots, std::span<uint64_t> observables,
     }
     for (size_t part = 0; part < kPartCount; part++)
       decoded.cells[part] = cells_[part].empty() ? nullptr : &cells_[part][shot * graph_.positions];
-    find_gaps(graph_, decoded, scratch_,
-              gaps.subspan(shot * model_.observable_count(), model_.observable_count()));
+    const std::span<Gap> its = gaps.subspan(shot * model_.observable_count(), model_.observable_count());
+    const bool is_quiet = decoded.result.all_items().empty();
+    if (is_quiet && !quiet_gaps_.empty()) {
+      std::ranges::copy(quiet_gaps_, its.begin());
+      continue;
+    }
+    find_gaps(graph_, decoded, scratch_, its);
+    if (is_quiet) quiet_gaps_.assign(its.begin(), its.end());
   }
   return true;
 }
@@ -82,16 +88,6 @@ void GapDecoder::find_for_correction(RoundsView correction, std::span<Gap> gaps)
   std::ranges::fill(predicted_, 0);
   flip_observables(model_, graph_.shot_length, 0, correction, predicted_);
   find(defects_, predicted_, gaps);
-}
-
-const std::vector<Gap>& GapDecoder::of_quiet_shot() {
-  if (quiet_gaps_.empty()) {
-    quiet_gaps_.resize(model_.observable_count());
-    defects_.clear();
-    defects_.starts.resize(graph_.shot_length + 1);
-    decode_whole(defects_, whole_, quiet_gaps_);
-  }
-  return quiet_gaps_;
 }
 
 }  // namespace seamgrid

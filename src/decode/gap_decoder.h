@@ -21,8 +21,6 @@ class GapDecoder {
   void find(RoundsView defects, std::span<const uint64_t> predicted, std::span<Gap> gaps);
   /// The same, from its correction alone, which must have only edges of the model.
   void find_for_correction(RoundsView correction, std::span<Gap> gaps);
-  /// Those of a shot without defects, which all have the same.
-  const std::vector<Gap>& of_quiet_shot();
 
  private:
   /// False if any shot needs the last resort or has no correction.
@@ -42,7 +40,7 @@ class GapDecoder {
   RoundLists defects_;
   std::vector<uint64_t> whole_;  ///< The observables of a shot that is decoded as one slab.
   std::vector<uint64_t> predicted_;
-  std::vector<Gap> quiet_gaps_;  ///< Empty until they are asked for.
+  std::vector<Gap> quiet_gaps_;  ///< Those of every shot without a result, once there has been one.
   gap::Scratch scratch_;
 };
 

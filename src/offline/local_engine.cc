@@ -52,10 +52,7 @@ class Worker {
       shot.is_explained = true;
       shot.observables.assign(constant.begin(), constant.end());
       const RoundsView defects = splitter_.split(model_, length, 0, length, shot.detectors);
-      if (defects.all_items().empty() && !has_likely_edges_) {
-        if (gap_decoder_) shot.gaps = gap_decoder_->of_quiet_shot();
-        continue;
-      }
+      if (defects.all_items().empty() && !has_likely_edges_ && !gap_decoder_) continue;
       defects_.add_rounds(defects);
       with_defects_.push_back(&shot);
     }

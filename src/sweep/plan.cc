@@ -30,6 +30,11 @@ void check_model(const StreamEntry& entry, const Model& model, Round shot_length
   if (model.observable_count() == 0)
     throw Error("{} has no observable, so no shot could fail; add an OBSERVABLE_INCLUDE, or L0 to its errors",
                 name);
+  try {
+    if (entry.gaps) check_has_gaps(model, shot_length);
+  } catch (const Error& error) {
+    throw Error("{}: {}", name, error.what());
+  }
   if (model.bytes().size() > wire::kMaxModelBytes) {
     throw Error(
         "{} compiles to {} MiB, and a cluster takes at most {}: let its rounds repeat in a loop, or decode "
@@ -72,6 +77,11 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
     check_model(entry, model, length);
     prepared.push_back({entry, device, length, point_of(entry, *device, id)});
   }
+  std::set<std::string> with_gaps;  // All entries of a point have them, or none.
+  for (const PreparedEntry& each : prepared) {
+    if (each.entry.gaps) with_gaps.insert(each.point.strong_id);
+  }
+  for (PreparedEntry& each : prepared) each.entry.gaps = with_gaps.contains(each.point.strong_id);
   // Default windows always fit, so only the others' tables need to be built.
   parallel_for(prepared.size(), usable_cores(), [&](size_t i) {
     const auto& [entry, device, shot_length, point] = prepared[i];

@@ -216,6 +216,7 @@ StreamEntry read_timing(const TomlTable& table, double scale) {
   if (const auto user = table.find("user")) entry.user = parse_text(*user, checked_user);
   if (const auto count = table.find("count")) entry.count = count->integer(1, kMaxSweepStreams);
   if (const auto logged = table.find("logged")) entry.logged = logged->flag();
+  if (const auto gaps = table.find("gaps")) entry.gaps = gaps->flag();
   if (const auto rate = table.find("rate")) {
     entry.rate = rate->number(kLeastRate, kMostRate) * scale;
     if (*entry.rate < kLeastRate || *entry.rate > kMostRate) {
@@ -289,7 +290,7 @@ Workload read_workload(const Path& file, const WorkloadChanges& changes) {
                                          "p_seam",   "basis",   "circuit",  "dem",       "rounds_per_shot",
                                          "rate",     "start_s", "stop_s",   "max_shots", "max_errors",
                                          "rule",     "core",    "buffer",   "burst",     "consumer_stall",
-                                         "metadata", "noise",   "seam",     "p_wait",    "logged"});
+                                         "metadata", "noise",   "seam",     "p_wait",    "logged", "gaps"});
     for (StreamEntry& entry : read_entries(table, folder, changes.scale)) {
       if (!workload.seconds && !stops_by_itself(entry)) {
         table.fail(

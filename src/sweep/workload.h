@@ -47,6 +47,9 @@ struct StreamEntry {
   WindowChoice windows;
   std::optional<double> rate;  ///< Rounds a second. Without it, as fast as the cluster accepts.
   bool logged = false;         ///< Whether it goes through a cluster even if it needn't (sweep/unlogged.h).
+  /// Counts the shots by their gaps too. It is off because gaps take longer than decoding. Turn it on for the
+  /// error rate against the share discarded. See journal/gap.md.
+  bool gaps = false;
   Burst burst;
   double start_s = 0;
   std::optional<double> stop_s;
@@ -54,7 +57,7 @@ struct StreamEntry {
   std::optional<ConsumerStall> consumer_stall;
   // A job's plan stores these.
   SG_FIELDS(user, count, source, file_label, stated_rounds, metadata, rule, windows.core, windows.buffer,
-            rate, logged, burst, start_s, stop_s, stop_rules, consumer_stall)
+            rate, logged, burst, start_s, stop_s, stop_rules, consumer_stall, gaps)
 };
 
 /// A workload file, with its lists multiplied out and the command line's changes made.

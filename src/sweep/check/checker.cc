@@ -30,7 +30,10 @@ Checker::Checker(const StreamPlan& plan, Options options)
       options_(std::move(options)),
       ledger_(plan, options_.run_start, options_.kept_rounds),
       delays_{.last_arrival = options_.run_start},
-      mistakes_(observable_words(plan.device->model)) {}
+      mistakes_(observable_words(plan.device->model)) {
+  if (!plan.entry.gaps) return;
+  gaps_.emplace(plan.point->gap_graph.of(plan.device->model, plan.entry.rule, plan.shot_length), *plan.device, plan.key);
+}
 
 Checker::Saved Checker::save() const {
   const std::lock_guard lock(mutex_);
@@ -189,14 +192,16 @@ void Checker::tally_shots(const Findings& findings) {
   for (uint64_t part = 0; part < ended; ++part) {
     add_mistakes(part);
     ++tally.shots;
+    const Position start{extent.first.round - extent.first.round_in_shot + part * plan_.shot_length,
+                         extent.first.shot + part, 0};
+    const bool is_wrong = std::ranges::any_of(mistakes_, std::identity());
+    if (gaps_ && !spoilt_) tally.add_to_gap_bin(gap_bin(gaps_->least_gap(start, mistakes_)), {1, is_wrong ? 1U : 0U});
     if (std::exchange(spoilt_, false)) {
       ++tally.discards;
-    } else if (std::ranges::any_of(mistakes_, std::identity())) {
+    } else if (is_wrong) {
       tally.add_error(mistakes_, plan_.device->model.observable_count());
-      if (failed_shots_.size() < options_.kept_failed_shots && plan_.shot_length != kEndless) {
-        failed_shots_.push_back({extent.first.round - extent.first.round_in_shot + part * plan_.shot_length,
-                                 extent.first.shot + part, 0});
-      }
+      if (failed_shots_.size() < options_.kept_failed_shots && plan_.shot_length != kEndless)
+        failed_shots_.push_back(start);
     }
     std::ranges::fill(mistakes_, 0);
   }

@@ -111,6 +111,7 @@ class Checker {
   bool comparing_ = false;
   std::vector<Position> failed_shots_;
   size_t faults_ = 0;
+  std::optional<ShotGaps> gaps_;  ///< If the entry asks.
   // Of the shot under way:
   std::vector<uint64_t> mistakes_;
   Fingerprint carried_ = 0;

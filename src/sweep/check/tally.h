@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "base/fields.h"
+#include "sweep/check/gap_counts.h"
 
 namespace seamgrid {
 
@@ -21,13 +21,23 @@ struct Tally {
   /// By observable: the shots in which it was predicted wrongly. Zeros at the end are left out. Empty if the
   /// model has only one, or more than kMaxCountedObservables.
   std::vector<uint64_t> observable_errors;
-  SG_FIELDS(shots, errors, discards, seconds, observable_errors)
+  /// By `gap_bin`, for the shots that were asked for their gaps and not discarded. Empty bins at the end are
+  /// left out.
+  std::vector<GapCount> by_gap;
+  SG_FIELDS(shots, errors, discards, seconds, observable_errors, by_gap)
   bool operator==(const Tally&) const = default;
 
   void add_observable_errors(size_t observable, uint64_t count) {
     if (count == 0) return;
     observable_errors.resize(std::max(observable_errors.size(), observable + 1));
     observable_errors[observable] += count;
+  }
+
+  void add_to_gap_bin(size_t bin, GapCount count) {
+    if (count.shots == 0) return;
+    by_gap.resize(std::max(by_gap.size(), bin + 1));
+    by_gap[bin].shots += count.shots;
+    by_gap[bin].errors += count.errors;
   }
 
   /// Of a shot in which a model's `observables` that have a bit in `mistakes` were predicted wrongly.
@@ -44,6 +54,7 @@ struct Tally {
     seconds += other.seconds;
     for (size_t i = 0; i < other.observable_errors.size(); ++i)
       add_observable_errors(i, other.observable_errors[i]);
+    for (size_t bin = 0; bin < other.by_gap.size(); ++bin) add_to_gap_bin(bin, other.by_gap[bin]);
     return *this;
   }
 
@@ -55,6 +66,10 @@ struct Tally {
     for (size_t i = 0; i < observable_errors.size(); ++i) {
       const uint64_t then = i < before.observable_errors.size() ? before.observable_errors[i] : 0;
       gained.add_observable_errors(i, gain(observable_errors[i], then));
+    }
+    for (size_t bin = 0; bin < by_gap.size(); ++bin) {
+      const GapCount then = bin < before.by_gap.size() ? before.by_gap[bin] : GapCount{};
+      gained.add_to_gap_bin(bin, {gain(by_gap[bin].shots, then.shots), gain(by_gap[bin].errors, then.errors)});
     }
     return gained;
   }

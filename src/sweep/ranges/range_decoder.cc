@@ -13,7 +13,9 @@ RangeDecoder::RangeDecoder(const ShotSource& source, const KernelModel& tables)
       decoder_(tables, source.rule),
       words_(observable_words(source.device->model)),
       together_(decoder_.shots_together(source.shot_length)),
-      predicted_(together_ * words_) {}
+      predicted_(together_ * words_) {
+  if (source.gap_graph) gap_decoder_.emplace(source.gap_graph->of(tables.model(), source.rule, source.shot_length));
+}
 
 void RangeDecoder::draw(ShotRange range) {
   const Round length = source_.shot_length;
@@ -41,11 +43,20 @@ RangeOutcome RangeDecoder::decode(ShotRange range) {
     draw({first, shots});
     outcome.defects += sample_.defects.items.size();
     const std::span all = std::span(predicted_).first(shots * words_);
-    const bool all_predicted = shots > 1 && decoder_.predict_together(length, sample_.defects, all);
+    const size_t gap_count = gap_decoder_ ? source_.device->model.observable_count() : 0;
+    gaps_.resize(shots * gap_count);
+    const bool all_predicted = gap_decoder_ ? gap_decoder_->predict(sample_.defects, all, gaps_)
+                                            : shots > 1 && decoder_.predict_together(length, sample_.defects, all);
     for (uint64_t shot = 0; shot < shots; ++shot) {
       const std::span predicted = all.subspan(shot * words_, words_);
       const RoundsView defects = RoundsView(sample_.defects).slice(shot * length, length);
-      if (!all_predicted && !decoder_.predict(length, defects, predicted)) {
+      const bool is_explained = all_predicted || decoder_.predict(length, defects, predicted);
+      if (gap_decoder_) {
+        const std::span gaps = std::span(gaps_).subspan(shot * gap_count, gap_count);
+        if (!all_predicted) gap_decoder_->find(defects, predicted, gaps);
+        outcome.least_gaps.push_back(std::ranges::min(gaps));
+      }
+      if (!is_explained) {
         outcome.discarded.push_back(first + shot);
       } else if (find_mistakes(shot, predicted)) {
         outcome.failed.push_back(first + shot);

@@ -2,6 +2,7 @@
 
 #include "decode/shot_decoder.h"
 #include "noise/generator.h"
+#include "sweep/check/shot_gaps.h"
 
 namespace seamgrid {
 
@@ -11,6 +12,7 @@ struct ShotSource {
   Rule rule = kDefaultRule;
   Round shot_length = 1;
   NoiseKey key;
+  std::shared_ptr<SharedGapGraph> gap_graph;  ///< Null unless the shots are counted by their gaps.
 
   Position start_of(uint64_t shot) const { return {shot * shot_length, shot, 0}; }
 };
@@ -28,6 +30,7 @@ struct RangeOutcome {
   std::vector<uint64_t>
       discarded;  ///< The shots that got no correction that cancels their syndrome, in order.
   uint64_t defects = 0;
+  std::vector<Gap> least_gaps;  ///< By shot, if the source asks.
 };
 
 /// How one segment compared with the reference decoder's.
@@ -59,6 +62,8 @@ class RangeDecoder {
   Generator generator_;
   Sample sample_;
   std::vector<uint64_t> predicted_;
+  std::optional<GapDecoder> gap_decoder_;
+  std::vector<Gap> gaps_;  ///< Of the shots in `sample_`.
 };
 
 }  // namespace seamgrid

@@ -49,9 +49,14 @@ std::optional<Tally> tally_of(const std::vector<std::string>& fields) {
   if (fields[kCounts].empty()) return tally;
   const auto counts = nlohmann::json::parse(fields[kCounts], nullptr, /*allow_exceptions=*/false);
   if (!counts.is_object()) return std::nullopt;
-  for (uint32_t i = 0; i < kMaxCountedObservables; ++i) {
-    const auto count = counts.find(fmt::format("L{}", i));
-    if (count != counts.end() && count->is_number_unsigned()) tally.add_observable_errors(i, *count);
+  const auto count_of = [&](char letter, size_t number) {
+    const auto count = counts.find(fmt::format("{}{}", letter, number));
+    return count != counts.end() && count->is_number_unsigned() ? count->get<uint64_t>() : 0;
+  };
+  for (uint32_t i = 0; i < kMaxCountedObservables; ++i) tally.add_observable_errors(i, count_of('L', i));
+  for (size_t bin = 0; bin < kGapBins; ++bin) {
+    const uint64_t errors = count_of('E', least_gap_in(bin));
+    tally.add_to_gap_bin(bin, {count_of('C', least_gap_in(bin)) + errors, errors});
   }
   return tally;
 }
@@ -63,6 +68,11 @@ std::string stats_row(const SweepPoint& point, const Tally& tally) {
   nlohmann::ordered_json counts;
   for (size_t i = 0; i < tally.observable_errors.size(); ++i) {
     if (tally.observable_errors[i] > 0) counts[fmt::format("L{}", i)] = tally.observable_errors[i];
+  }
+  for (size_t bin = 0; bin < tally.by_gap.size(); ++bin) {
+    const auto [shots, errors] = tally.by_gap[bin];
+    if (shots > errors) counts[fmt::format("C{}", least_gap_in(bin))] = shots - errors;
+    if (errors > 0) counts[fmt::format("E{}", least_gap_in(bin))] = errors;
   }
   return fmt::format("{},{},{},{:.3f},{},{},{},{}\n", tally.shots, tally.errors, tally.discards,
                      tally.seconds, point.decoder, point.strong_id, csv_quoted(point.metadata.dump()),

@@ -4,7 +4,8 @@
 
 namespace seamgrid {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, shots, errors, discards, seconds, observable_errors)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GapCount, shots, errors)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, shots, errors, discards, seconds, observable_errors, by_gap)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SweepPoint, strong_id, rule, metadata, tally, decoder, superseded)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamName, user, name)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunIdentity, seed, number, tag, cluster, directory)
@@ -16,13 +17,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tallies, points, open_runs, open_streams)
 
 namespace {
 
+void add_empty_counts(nlohmann::json& tally) {
+  tally["observable_errors"] = tally["by_gap"] = nlohmann::json::array();
+}
+
 /// Version 1 drew some noise inexactly and added errors at its windows, so its points are set apart. Their
 /// ids can't recur, so they get no more shots, and count towards no stop rule.
 void migrate_from_version_1(nlohmann::json& stored) {
   for (nlohmann::json& point : stored.at("points")) {
     point.update(
         {{"decoder", SweepPoint{.rule = point.at("rule")}.unversioned_decoder()}, {"superseded", true}});
-    point.at("tally")["observable_errors"] = nlohmann::json::array();
+    add_empty_counts(point.at("tally"));
   }
   stored["open_runs"] = nlohmann::json::object();
   for (nlohmann::json& stream : stored.at("open_streams")) {
@@ -31,7 +36,7 @@ void migrate_from_version_1(nlohmann::json& stored) {
     const std::string tag = name.substr(start, name.rfind('-') - start);
     stored["open_runs"][tag] = OpenRun{{.tag = tag, .cluster = stream.at("cluster")}};
     stream.update({{"run", tag}, {"place", 0}});
-    stream.at("counted")["observable_errors"] = nlohmann::json::array();
+    add_empty_counts(stream.at("counted"));
   }
 }
 

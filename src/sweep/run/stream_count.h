@@ -11,7 +11,7 @@ struct StreamCount : Tally {
   /// Where some of the shots with logical errors start. The first is that of error number `first_failed`.
   std::vector<Position> failed_shots;
   uint64_t first_failed = 0;
-  SG_FIELDS(shots, errors, discards, seconds, observable_errors, failed_shots, first_failed)
+  SG_FIELDS(shots, errors, discards, seconds, observable_errors, failed_shots, first_failed, by_gap)
 
   static StreamCount in(const Cursor& cursor) {
     return cursor.state.empty() ? StreamCount{} : unpack<StreamCount>(cursor.state);
@@ -20,8 +20,11 @@ struct StreamCount : Tally {
   /// It holds the latest failed shots that fit, since the earlier ones are likelier to have been saved.
   Cursor cursor_at(const Position& position) const {
     constexpr size_t kPackedPosition = 20;
-    constexpr size_t kRoom = (kMaxCursorState - 100 - 9 * kMaxCountedObservables) / kPackedPosition;
-    const size_t dropped = failed_shots.size() - std::min(failed_shots.size(), kRoom);
+    constexpr size_t kPackedBin = 19;
+    constexpr size_t kFree = kMaxCursorState - 100 - 9 * kMaxCountedObservables;
+    static_assert(kFree > kPackedBin * kGapBins);
+    const size_t room = (kFree - kPackedBin * by_gap.size()) / kPackedPosition;
+    const size_t dropped = failed_shots.size() - std::min(failed_shots.size(), room);
     const std::span kept = std::span(failed_shots).subspan(dropped);
     return {position, pack(StreamCount{Tally(*this), {kept.begin(), kept.end()}, first_failed + dropped})};
   }

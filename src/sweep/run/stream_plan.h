@@ -4,13 +4,15 @@
 #include <memory>
 
 #include "noise/device.h"
+#include "sweep/check/shot_gaps.h"
 #include "sweep/run/round_clock.h"
 
 namespace seamgrid {
 
-/// What a point's `max_errors` looks at. Its streams share it.
+/// What a point's streams share.
 struct PointCounts {
-  std::atomic<uint64_t> errors{0};
+  std::atomic<uint64_t> errors{0};  ///< For its `max_errors`.
+  SharedGapGraph gap_graph;
 };
 
 /// All that is fixed about one stream of a run.
