@@ -3,6 +3,7 @@
 import json
 import shutil
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -43,6 +44,19 @@ def test_the_thresholds_interval_covers_the_truth_about_95_times_in_100(law: Law
     found = [fit for seed in range(150) for fit in Analysis(drawn(law, shots, seed)).summary()["thresholds"]]
     assert len(found) == 150
     assert 135 <= sum(fit["low"] < THRESHOLD < fit["high"] for fit in found) <= 149
+
+
+def test_rows_that_state_no_rounds_cost_the_others_no_fit() -> None:
+    theirs = [
+        replace(p, metadata={"d": p.metadata["d"], "p": p.metadata["p"]}) for p in drawn(power_law, 10**5, 1)
+    ]
+    ours = [replace(p, decoder="y", metadata={**p.metadata, "rounds": 3 * p.metadata["d"]}) for p in theirs]
+    alone = [Analysis(points).summary() for points in (theirs, ours)]
+    together = Analysis(theirs + ours).summary()
+    for kind, count in (("thresholds", 2), ("suppression", 2 * len(NOISES))):
+        fits = {fit["of"]: fit for fit in together[kind]}
+        assert len(fits) == count
+        assert fits == {fit["of"]: fit for summary in alone for fit in summary[kind]}
 
 
 @pytest.mark.parametrize("shots", [30000, 10**8])

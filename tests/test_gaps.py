@@ -237,7 +237,7 @@ def test_a_sweep_counts_its_shots_by_their_gaps(tmp_path: Path) -> None:
     ]
     sweep = Sweep(tmp_path, *entries, {**point, "metadata": {"path": "without"}}, seed=1)
     sweep.run(None)
-    assert "less up to 10%" in sweep.printed
+    assert "discarding up to 10%" in sweep.printed
     assert (sweep.out / "analysis" / "against_discards.pdf").exists()
     rows = {row.json_metadata["path"]: row for row in sweep.stats()}
     assert not rows.pop("without").custom_counts
@@ -251,7 +251,9 @@ def test_a_sweep_counts_its_shots_by_their_gaps(tmp_path: Path) -> None:
         assert sum(count for key, count in row.custom_counts.items() if key[0] == "E") == row.errors
         for letter, cut in itertools.product("CE", (1, 8, 16, 32)):
             share = np.mean((gaps < cut) & ((predictions != truth) == (letter == "E")))
-            counted = sum(n for key, n in row.custom_counts.items() if key[0] == letter and int(key[1:]) < cut)
+            counted = sum(
+                n for key, n in row.custom_counts.items() if key[0] == letter and int(key[1:]) < cut
+            )
             assert abs(counted - share * row.shots) < 5 * np.sqrt(share * row.shots + 1), (path, letter, cut)
 
     # A second run adds to the bins, and the analysis reads them.

@@ -1,13 +1,14 @@
 """The error rate against the share of shots that are discarded for their low gaps."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from itertools import groupby
 
 from matplotlib.axes import Axes
 from matplotlib.ticker import PercentFormatter
 
 from seamgrid import _core, plots
-from seamgrid._points import Panel, Point, sort_key
+from seamgrid._points import Panel, Point, grouped, panels, sort_key
 
 
 @dataclass(frozen=True)
@@ -39,19 +40,30 @@ def cuts_of(point: Point) -> list[Cut]:
     return cuts
 
 
-def named_points(panel: Panel) -> Iterator[tuple[str, Point]]:
-    for label, curve in panel.curves.items():
-        for point in sorted(curve, key=lambda point: sort_key(point.metadata.get(panel.x))):
-            yield (f"{panel.x} = {point.metadata[panel.x]}, " if panel.x in point.metadata else "") + label, point
+def discard_panels(family: Sequence[Point], x: str) -> Iterator[Panel]:
+    """One for each value of the noise `x`, with a curve for each point."""
+    for panel in panels(family, x):
+        labels = {point: label for label, curve in panel.curves.items() for point in curve}
+        for value, points in grouped(labels, lambda point: point.metadata.get(x)).items():
+            title = ", ".join(filter(None, [panel.title, "" if value is None else f"{x} = {value}"]))
+            yield Panel(title, x, grouped(points, labels.__getitem__))
+
+
+def named_points(panel: Panel) -> list[tuple[str, Point]]:
+    named = [(label, point) for label, curve in panel.curves.items() for point in curve]
+    return sorted(named, key=lambda pair: sort_key(pair[1].metadata.get("d")))
 
 
 def draw_discards(axes: Axes, panel: Panel) -> None:
     """A curve for each point, with its 95% band. It ends in an upper bound where no error is left."""
     for name, point in named_points(panel):
-        cuts = cuts_of(point)
+        # A cut that removes no error only makes the rate seem to rise.
+        cuts = [next(alike) for _, alike in groupby(cuts_of(point), key=lambda cut: cut.errors)]
         measured = [cut for cut in cuts if cut.errors]
         shares, rates = [cut.discarded for cut in measured], [cut.per_shot for cut in measured]
-        (line,) = axes.plot(shares, [rate.value for rate in rates], ".-", markersize=3, label=plots.literal(name))
+        (line,) = axes.plot(
+            shares, [rate.value for rate in rates], ".-", markersize=3, label=plots.literal(name)
+        )
         band = [rate.low for rate in rates], [rate.high for rate in rates]
         axes.fill_between(shares, *band, color=line.get_color(), alpha=0.2, linewidth=0)
         for cut in cuts[len(measured) :][:1]:

@@ -144,10 +144,13 @@ def _namer(points: Sequence[Point], key: str, leader: str) -> Callable[[Point], 
         return f"{key} = {point.metadata[key]}" if key in point.metadata else ""
 
     def by_ratio(point: Point) -> str:
+        if key not in point.metadata:
+            return ""
         return f"{key} = {point.metadata[key] / point.metadata[leader]:.6g} {leader}"
 
     namers: list[Callable[[Point], str]] = [by_value]
-    if is_numeric(points, key) and is_numeric(points, leader) and 0 not in values_of(points, leader):
+    having = [point for point in points if key in point.metadata]  # Other decoders' rows may lack `rounds`.
+    if is_numeric(having, key) and is_numeric(having, leader) and 0 not in values_of(having, leader):
         namers.append(by_ratio)
     if key != "rounds" and len(values_of(points, leader)) > 2 and _follows(points, key, leader):
         values = values_of(points, key)

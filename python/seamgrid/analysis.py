@@ -17,7 +17,7 @@ from matplotlib.backends.backend_pdf import PdfPages
 from matplotlib.ticker import MaxNLocator
 
 from seamgrid import plots
-from seamgrid._discards import Cut, cuts_of, draw_discards, named_points
+from seamgrid._discards import Cut, cuts_of, discard_panels, draw_discards, named_points
 from seamgrid._fits import Interval, Suppression, Threshold, Unsupported, fit_suppression, fit_threshold
 from seamgrid._merge import read_points
 from seamgrid._points import (
@@ -73,7 +73,7 @@ class Analysis:
         for family in counted:
             key = x if x is not None and is_numeric(family, x) else swept_key(family)
             if with_gaps := [point for point in family if point.gap_counts]:
-                self.against_discards += panels(with_gaps, key)
+                self.against_discards += discard_panels(with_gaps, key)
             has_distances = is_numeric(family, "d") and min(values_of(family, "d")) > 0
             for panel in panels(family, key) if key != "d" else ():
                 self.against_noise.append(crossings := FittedPanel[Threshold](panel))
@@ -114,7 +114,10 @@ class Analysis:
             ],
             "unsupported": unsupported,
             "discards": [
-                {"of": ", ".join(filter(None, (panel.title, name))), "cuts": [_cut_summary(cut) for cut in cuts_of(point)]}
+                {
+                    "of": ", ".join(filter(None, (panel.title, name))),
+                    "cuts": [_cut_summary(cut) for cut in cuts_of(point)],
+                }
                 for panel in self.against_discards
                 for name, point in named_points(panel)
             ],
@@ -274,11 +277,14 @@ def _fits_text(summary: dict[str, Any], most: int | None = None) -> Iterator[str
         ]
         for fit in summary["suppression"]
     ]
-    discards = [[*(_cut_text(each["cuts"], share) for share in _DISCARDED_SHARES), each["of"]] for each in summary["discards"]]
+    discards = [
+        [*(_cut_text(each["cuts"], share) for share in _DISCARDED_SHARES), each["of"]]
+        for each in summary["discards"]
+    ]
     headings = (
         ["threshold (95% interval)", "of"],
         ["Λ (95% interval)", f"code distance for {_TARGET_RATES[-1]}", "of"],
-        ["errors per shot", *(f"less up to {share:.0%}" for share in _DISCARDED_SHARES[1:]), "of"],
+        ["errors per shot", *(f"discarding up to {share:.0%}" for share in _DISCARDED_SHARES[1:]), "of"],
     )
     for heading, rows in zip(headings, (thresholds, factors, discards), strict=True):
         if rows:

@@ -75,9 +75,7 @@ def _draw_curve(axes: Axes, xs: dict[Point, Any], unit: str, label: str, **style
         [rates[p].high - rates[p].value for p in measured],
     ]
     ys = [rates[p].value for p in measured]
-    axes.errorbar(
-        [xs[p] for p in measured], ys, bars, capsize=2, markersize=4, label=literal(label), **style
-    )
+    axes.errorbar([xs[p] for p in measured], ys, bars, capsize=2, markersize=4, label=literal(label), **style)
     highs = [rates[p].high for p in bounded]
     axes.plot([xs[p] for p in bounded], highs, "v", color=color, fillstyle="none", markersize=7)
 

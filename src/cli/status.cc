@@ -1,5 +1,8 @@
 #include <fmt/format.h>
 
+#include <thread>
+
+#include "base/error.h"
 #include "cli/cluster_verbs.h"
 #include "control/local_cluster.h"
 #include "control/status_json.h"
@@ -9,6 +12,12 @@ namespace seamgrid {
 namespace {
 
 using Json = nlohmann::ordered_json;
+
+constexpr std::chrono::milliseconds kPollInterval{250};
+
+bool all_serve(const ClusterStatus& status) {
+  return std::ranges::all_of(status.nodes, [&](const auto& node) { return status.healthy(node.first); });
+}
 
 /// A node that `up` started can be found on this machine even when it doesn't answer.
 void add_local_facts(const Path& cluster_file, Json& node) {
@@ -44,6 +53,7 @@ Command::Action configure(CLI::App& app) {
     std::string cluster_file;
     bool json = false;
     double timeout_s = 1;
+    double wait_s = 0;
   };
   const auto options = std::make_shared<Options>();
   add_cluster_flag(app, options->cluster_file);
@@ -51,14 +61,20 @@ Command::Action configure(CLI::App& app) {
   app.add_option("--timeout_s", options->timeout_s, "How long each node has to answer")
       ->capture_default_str()
       ->check(CLI::Range(0.01, 600.0));
+  app.add_option("--wait_s", options->wait_s, "First wait up to this long for every node to serve, or fail")
+      ->check(CLI::Range(0.01, 1e6));
   app.footer(
       "Exits with status 1 if no node answers.\n\nExamples:\n"
       "  seamgrid status --cluster cluster/cluster.toml\n"
       "  seamgrid status --cluster cluster/cluster.toml --json | jq '.nodes[].safe_to_stop'");
   return [options] {
     const ClusterFile cluster = read_cluster_file(options->cluster_file);
-    const ClusterStatus status = gather_status(cluster, ControlClient(cluster, client_identity(cluster)),
-                                               from_seconds(options->timeout_s));
+    const ControlClient client(cluster, client_identity(cluster));
+    const Time deadline = Clock::now() + from_seconds(options->wait_s);
+    ClusterStatus status;
+    while (!all_serve(status = gather_status(cluster, client, from_seconds(options->timeout_s))) &&
+           Clock::now() < deadline)
+      std::this_thread::sleep_for(kPollInterval);
     Json json = status_json(cluster, status);
     for (Json& node : json["nodes"]) add_local_facts(options->cluster_file, node);
     if (options->json) {
@@ -67,6 +83,8 @@ Command::Action configure(CLI::App& app) {
       print_text(json);
     }
     status.check_any_answers();
+    if (options->wait_s != 0 && !all_serve(status))
+      throw Error("some nodes don't serve after {} s", options->wait_s);
     return 0;
   };
 }

@@ -44,7 +44,8 @@ EntriesByPath choose_paths(const std::vector<PreparedEntry>& entries, bool has_c
 
 ShotSource shots_of(const PreparedEntry& prepared, const RunIdentity& run) {
   const auto& [entry, device, shot_length, point] = prepared;
-  return {device, entry.rule, shot_length, run.noise_key(point.strong_id, 0), entry.gaps ? std::make_shared<SharedGapGraph>() : nullptr};
+  return {device, entry.rule, shot_length, run.noise_key(point.strong_id, 0),
+          entry.gaps ? std::make_shared<SharedGapGraph>() : nullptr};
 }
 
 std::string describe(const Workload& workload, const EntriesByPath& entries, std::string_view where) {

@@ -290,7 +290,8 @@ Workload read_workload(const Path& file, const WorkloadChanges& changes) {
                                          "p_seam",   "basis",   "circuit",  "dem",       "rounds_per_shot",
                                          "rate",     "start_s", "stop_s",   "max_shots", "max_errors",
                                          "rule",     "core",    "buffer",   "burst",     "consumer_stall",
-                                         "metadata", "noise",   "seam",     "p_wait",    "logged", "gaps"});
+                                         "metadata", "noise",   "seam",     "p_wait",    "logged",
+                                         "gaps"});
     for (StreamEntry& entry : read_entries(table, folder, changes.scale)) {
       if (!workload.seconds && !stops_by_itself(entry)) {
         table.fail(

@@ -46,7 +46,10 @@ struct StreamEntry {
   Rule rule = kDefaultRule;
   WindowChoice windows;
   std::optional<double> rate;  ///< Rounds a second. Without it, as fast as the cluster accepts.
-  bool logged = false;         ///< Whether it goes through a cluster even if it needn't (sweep/unlogged.h).
+  /// Sends a point without a clock through the nodes, which exercises them. It is off because saving rounds
+  /// that can be drawn again only costs time. Turn it on to load or test a cluster. See
+  /// journal/unlogged-points.md.
+  bool logged = false;
   /// Counts the shots by their gaps too. It is off because gaps take longer than decoding. Turn it on for the
   /// error rate against the share discarded. See journal/gap.md.
   bool gaps = false;

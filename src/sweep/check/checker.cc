@@ -32,7 +32,8 @@ Checker::Checker(const StreamPlan& plan, Options options)
       delays_{.last_arrival = options_.run_start},
       mistakes_(observable_words(plan.device->model)) {
   if (!plan.entry.gaps) return;
-  gaps_.emplace(plan.point->gap_graph.of(plan.device->model, plan.entry.rule, plan.shot_length), *plan.device, plan.key);
+  gaps_.emplace(plan.point->gap_graph.of(plan.device->model, plan.entry.rule, plan.shot_length), *plan.device,
+                plan.key);
 }
 
 Checker::Saved Checker::save() const {
@@ -195,7 +196,8 @@ void Checker::tally_shots(const Findings& findings) {
     const Position start{extent.first.round - extent.first.round_in_shot + part * plan_.shot_length,
                          extent.first.shot + part, 0};
     const bool is_wrong = std::ranges::any_of(mistakes_, std::identity());
-    if (gaps_ && !spoilt_) tally.add_to_gap_bin(gap_bin(gaps_->least_gap(start, mistakes_)), {1, is_wrong ? 1U : 0U});
+    if (gaps_ && !spoilt_)
+      tally.add_to_gap_bin(gap_bin(gaps_->least_gap(start, mistakes_)), {1, is_wrong ? 1U : 0U});
     if (std::exchange(spoilt_, false)) {
       ++tally.discards;
     } else if (is_wrong) {

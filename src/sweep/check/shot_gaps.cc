@@ -13,7 +13,8 @@ Gap ShotGaps::least_gap(const Position& start, std::span<const uint64_t> mistake
   const Round length = decoder_.shot_length();
   generator_.generate(device_, key_, {start, static_cast<uint32_t>(length), length}, sample_);
   predicted_.assign(mistakes.begin(), mistakes.end());
-  for (size_t i = 0; i < sample_.observables.size(); ++i) predicted_[i % predicted_.size()] ^= sample_.observables[i];
+  for (size_t i = 0; i < sample_.observables.size(); ++i)
+    predicted_[i % predicted_.size()] ^= sample_.observables[i];
   decoder_.find(sample_.defects, predicted_, gaps_);
   return std::ranges::min(gaps_);
 }

@@ -69,7 +69,8 @@ struct Tally {
     }
     for (size_t bin = 0; bin < by_gap.size(); ++bin) {
       const GapCount then = bin < before.by_gap.size() ? before.by_gap[bin] : GapCount{};
-      gained.add_to_gap_bin(bin, {gain(by_gap[bin].shots, then.shots), gain(by_gap[bin].errors, then.errors)});
+      gained.add_to_gap_bin(bin,
+                            {gain(by_gap[bin].shots, then.shots), gain(by_gap[bin].errors, then.errors)});
     }
     return gained;
   }

@@ -62,9 +62,11 @@ void PrefixCount::count_range(const RangeOutcome& outcome) {
   }
   count_.shots = std::min(outcome.range.first + outcome.range.shots, end());
   count_.discards += std::ranges::lower_bound(outcome.discarded, count_.shots) - outcome.discarded.begin();
-  for (uint64_t i = 0, shot = outcome.range.first; i < outcome.least_gaps.size() && shot < count_.shots; ++i, ++shot) {
+  for (uint64_t i = 0, shot = outcome.range.first; i < outcome.least_gaps.size() && shot < count_.shots;
+       ++i, ++shot) {
     if (std::ranges::binary_search(outcome.discarded, shot)) continue;
-    count_.add_to_gap_bin(gap_bin(outcome.least_gaps[i]), {1, std::ranges::binary_search(outcome.failed, shot) ? 1U : 0U});
+    count_.add_to_gap_bin(gap_bin(outcome.least_gaps[i]),
+                          {1, std::ranges::binary_search(outcome.failed, shot) ? 1U : 0U});
   }
 }
 

@@ -14,7 +14,8 @@ RangeDecoder::RangeDecoder(const ShotSource& source, const KernelModel& tables)
       words_(observable_words(source.device->model)),
       together_(decoder_.shots_together(source.shot_length)),
       predicted_(together_ * words_) {
-  if (source.gap_graph) gap_decoder_.emplace(source.gap_graph->of(tables.model(), source.rule, source.shot_length));
+  if (source.gap_graph)
+    gap_decoder_.emplace(source.gap_graph->of(tables.model(), source.rule, source.shot_length));
 }
 
 void RangeDecoder::draw(ShotRange range) {
@@ -45,8 +46,9 @@ RangeOutcome RangeDecoder::decode(ShotRange range) {
     const std::span all = std::span(predicted_).first(shots * words_);
     const size_t gap_count = gap_decoder_ ? source_.device->model.observable_count() : 0;
     gaps_.resize(shots * gap_count);
-    const bool all_predicted = gap_decoder_ ? gap_decoder_->predict(sample_.defects, all, gaps_)
-                                            : shots > 1 && decoder_.predict_together(length, sample_.defects, all);
+    const bool all_predicted = gap_decoder_
+                                   ? gap_decoder_->predict(sample_.defects, all, gaps_)
+                                   : shots > 1 && decoder_.predict_together(length, sample_.defects, all);
     for (uint64_t shot = 0; shot < shots; ++shot) {
       const std::span predicted = all.subspan(shot * words_, words_);
       const RoundsView defects = RoundsView(sample_.defects).slice(shot * length, length);
