@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -38,8 +39,10 @@ struct StreamRecord {
   /// The run of a job that it belongs to, or 0, and its place among that run's streams.
   RunTag job_run = 0;
   uint32_t job_stream = 0;
+  /// The node that had the model when the stream was opened. Only a hint.
+  std::optional<NodeId> model_source;
   SG_FIELDS(id, user, name, model_id, rule, rule_version, background, replicas, placement, moving_to, token,
-            temporary, job_run, job_stream)
+            temporary, job_run, job_stream, model_source)
   bool operator==(const StreamRecord&) const = default;
 
   /// In either list.

@@ -94,6 +94,14 @@ struct NoChange {
   SG_FIELDS()
 };
 
+/// A node's own request, never an operator's: it starts to move a stream, if its placement is still this one.
+struct ReplaceReplica {
+  StreamId stream = 0;
+  uint64_t placement = 0;
+  NodeId dead = 0;
+  NodeId spare = 0;
+};
+
 /// Each can be repeated without harm. It is answered with the catalog that results.
 using CatalogChange = std::variant<NoChange, AddUser, LimitUser, RevokeUser, DeleteStreams, RegisterNode,
                                    AdmitNode, DrainNode, RemoveNode, JobChange>;

@@ -57,6 +57,8 @@ struct Limits {
   Bounds node{uint64_t{1} << 30, uint64_t{8} << 30};
   /// Nodes seal a shot whose producer has been silent for this long.
   double seal_after_s = 60;
+  /// With `replicas` set, other nodes take the place of one that has been silent for this long.
+  double replace_after_s = 300;
   bool operator==(const Limits&) const = default;
 };
 

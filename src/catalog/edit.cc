@@ -31,6 +31,7 @@ void CatalogEdit::create(StreamRecord stream) {
   stream.id = created_;  // Readers add the revision.
   stream.token = catalog_->upgraded() ? random_id() : 0;
   stream.temporary &= catalog_->upgraded();
+  if (!catalog_->upgraded()) stream.model_source.reset();
   if (!add({.key = keys_.of(stream), .value = write_record(stream)})) return;
   ++created_;
   created_counts_.add(stream);

@@ -4,49 +4,10 @@
 #include <ranges>
 
 #include "base/error.h"
-#include "base/hash.h"
 #include "catalog/job_plans.h"
 
 namespace seamgrid {
 namespace {
-
-/// The nodes, in order of id, form cells of `replicas` each, and the last cell takes those left over. A
-/// stream within one cell is lost only to failures that meet there. Returns the cell of `node`.
-std::set<NodeId> cell_of(NodeId node, const std::vector<NodeId>& nodes, size_t replicas) {
-  const size_t cells = replicas == 0 ? 1 : std::max<size_t>(nodes.size() / replicas, 1);
-  const size_t size = cells == 1 ? nodes.size() : replicas;
-  const size_t cell = std::min<size_t>((std::ranges::find(nodes, node) - nodes.begin()) / size, cells - 1);
-  const auto first = nodes.begin() + cell * size;
-  return {first, cell + 1 == cells ? nodes.end() : first + size};
-}
-
-/// The members that take streams, best first: for decoding `stream`, and then for holding further copies of
-/// it.
-std::vector<NodeId> rank_members(const StreamRecord& stream, const PlanContext& context,
-                                 const CatalogEdit& edit) {
-  const StreamCounts& existing = edit.catalog().counts();
-  const StreamCounts& created = edit.created();
-  std::vector<NodeId> ranked;
-  for (const auto& [id, member] : edit.catalog()->members) {
-    if (!member.draining) ranked.push_back(id);
-  }
-  if (ranked.empty()) return ranked;
-  const std::vector<NodeId> by_id = ranked;
-  // Nodes that place streams at the same moment see the same loads, so ties are broken by the stream's name.
-  const auto lot = [&](NodeId id) { return checksum(bytes_of(stream.name), id); };
-  std::ranges::sort(ranked, {}, [&](NodeId id) {
-    // Models differ in cost a hundredfold, so each is spread by itself.
-    return std::tuple(context.silent.contains(id),
-                      existing.decoded_by(id, stream.model_id) + created.decoded_by(id, stream.model_id),
-                      existing.decoded_by(id) + created.decoded_by(id), lot(id));
-  });
-  const std::set<NodeId> cell = cell_of(ranked.front(), by_id, context.cluster.replicas);
-  std::ranges::sort(ranked | std::views::drop(1), {}, [&](NodeId id) {
-    const size_t held = context.cluster.replicas == 0 ? 0 : existing.held_by(id) + created.held_by(id);
-    return std::tuple(context.silent.contains(id), !cell.contains(id), held, lot(id));
-  });
-  return ranked;
-}
 
 struct ChangePlanner {
   const PlanContext& context;
@@ -158,14 +119,14 @@ struct ChangePlanner {
     set_draining(change.id);
     for (const auto& [id, stream] : catalog.streams) {
       if (!stream.is_on(change.id) || edit.full()) continue;
-      std::vector<NodeId> spares = rank_members(stream, context, edit);
-      std::erase_if(spares, [&stream = stream](NodeId node) { return stream.is_on(node); });
-      std::erase(spares, change.id);
+      std::vector<NodeId> spares = rank_spares(stream, context, edit);
+      spares.resize(std::min(spares.size(), needed));
       std::vector<NodeId> replicas = stream.replicas;
       if (spares.empty()) {
         std::erase(replicas, change.id);
       } else {
-        // Loads don't change within one transaction, so its streams take turns among the spares that answer.
+        // Loads don't change within one transaction, so its streams take turns among the spares that
+        // answer.
         const size_t answering =
             std::ranges::count_if(spares, [&](NodeId node) { return !context.silent.contains(node); });
         std::ranges::replace(replicas, change.id,
@@ -223,14 +184,13 @@ void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext
     edit.defer();
     return;
   }
-  // So may a transaction of each other node.
-  if (held + catalog.members.size() * kStreamsPerTransaction > allowed) edit.hold_streams_of(wanted.user);
+  // So may the transactions of a few other nodes.
+  constexpr size_t kMostRacing = 5;
+  if (held + std::min(catalog.members.size(), kMostRacing) * kStreamsPerTransaction > allowed)
+    edit.hold_streams_of(wanted.user);
   StreamRecord stream = wanted;
   stream.moving_to.clear();
-  stream.replicas = rank_members(stream, context, edit);
-  if (const size_t copies = context.cluster.replicas; copies != 0 && stream.replicas.size() > copies) {
-    stream.replicas.resize(copies);
-  }
+  stream.replicas = choose_replicas(stream, context, edit);
   edit.create(std::move(stream));
 }
 
@@ -240,6 +200,20 @@ void plan_end_of_move(StreamId id, uint64_t placement, CatalogEdit& edit) {
   StreamRecord moved = *moving;
   moved.replicas = std::exchange(moved.moving_to, {});
   edit.put(moved);
+}
+
+void plan_replacement(const ReplaceReplica& wanted, CatalogEdit& edit) {
+  const Catalog& catalog = *edit.catalog();
+  const StreamRecord* stream = catalog.stream(wanted.stream);
+  const auto spare = catalog.members.find(wanted.spare);
+  if (stream == nullptr || stream->placement != wanted.placement || !stream->moving_to.empty() ||
+      spare == catalog.members.end() || spare->second.draining) {
+    return;
+  }
+  StreamRecord moving = *stream;
+  moving.moving_to = stream->replicas;
+  std::ranges::replace(moving.moving_to, wanted.dead, wanted.spare);
+  edit.put(moving);
 }
 
 void plan_upgrade(const std::set<NodeId>& upgraded, CatalogEdit& edit) {

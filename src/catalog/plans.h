@@ -4,19 +4,14 @@
 // once its request has taken effect: that makes every retry harmless. It throws `Error` to refuse.
 
 #include "catalog/changes.h"
-#include "catalog/edit.h"
+#include "catalog/placement.h"
 
 namespace seamgrid {
-
-struct PlanContext {
-  const ClusterFile& cluster;
-  /// Nodes that lately didn't answer. They are the last choice for a replica.
-  std::set<NodeId> silent;
-};
 
 /// Creates nothing if the name may have been deleted after the revision `as_of`.
 void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext& context, CatalogEdit& edit);
 void plan_end_of_move(StreamId id, uint64_t placement, CatalogEdit& edit);
+void plan_replacement(const ReplaceReplica& wanted, CatalogEdit& edit);
 /// Raises the cluster's version, if these nodes, which run this program, are all the members.
 void plan_upgrade(const std::set<NodeId>& upgraded, CatalogEdit& edit);
 void plan_change(const CatalogChange& change, const PlanContext& context, CatalogEdit& edit);

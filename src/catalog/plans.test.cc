@@ -110,6 +110,51 @@ TEST_F(Plans, KeepEachStreamWithinACell) {
   }
 }
 
+class CellPlans : public Plans {
+ protected:
+  CellPlans() { found(25, 5); }
+
+  /// As a client whose links go to these cells, which report these loads.
+  void open(int count, const std::map<NodeId, double>& loads) {
+    context_.near.clear();
+    for (NodeId node = 0; node < 25; node++) {
+      if (loads.contains(node / 5)) context_.near.push_back({node, down.contains(node), loads.at(node / 5)});
+    }
+    for (int index = 0; index < count; ++index) create(std::to_string(names++));
+  }
+  std::vector<size_t> streams_by_cell() const {
+    std::vector<size_t> counts(5);
+    for (const auto& [id, stream] : catalog_->streams) counts[stream.replicas.front() / 5]++;
+    return counts;
+  }
+
+  std::set<NodeId> down;
+  int names = 0;
+};
+
+TEST_F(CellPlans, KeepAClientToItsTwoCellsUntilAnotherHasFarFewerStreams) {
+  open(200, {{1, 0}, {3, 0}});
+  EXPECT_THAT(streams_by_cell(), testing::ElementsAre(0, 100, 0, 100, 0));
+  open(1800, {{1, 0}, {3, 0}});
+  const auto [fewest, most] = std::ranges::minmax(streams_by_cell());
+  EXPECT_LE(most, 1.1 * double(fewest) + 101);
+}
+
+TEST_F(CellPlans, ChooseTheLessLoadedCellAndLeaveTwoThatAreFull) {
+  open(50, {{1, 0.6}, {3, 0.3}});
+  EXPECT_THAT(streams_by_cell(), testing::ElementsAre(0, 0, 0, 50, 0));
+  open(30, {{1, 1.2}, {3, 0.9}});
+  EXPECT_THAT(streams_by_cell(), testing::ElementsAre(10, 0, 10, 50, 10));
+}
+
+TEST_F(CellPlans, BorrowOnlyFromTheNextCellForANodeThatTheClientFindsDown) {
+  down = {7, 16, 17, 18};
+  open(20, {{1, 0.1}, {3, 0}});
+  for (const auto& [id, stream] : catalog_->streams)
+    EXPECT_THAT(stream.replicas,
+                testing::UnorderedElementsAre(5, 6, 8, 9, AllOf(testing::Ge(10), testing::Lt(15))));
+}
+
 TEST_F(Plans, RaiseTheVersionOnlyForAllMembersAndKeepWhatWasCounted) {
   found(3, 0);
   create_many(3);

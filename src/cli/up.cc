@@ -15,7 +15,7 @@ Command::Action configure(CLI::App& app) {
   app.add_option("--dir", options->directory, "Holds the cluster file, and each node's data and log")
       ->required();
   app.add_option("--nodes", options->cluster.nodes, "How many nodes a new cluster has (default 3)")
-      ->check(CLI::Range(1, 64));
+      ->check(CLI::Range(1, 256));
   app.add_option("--units", options->cluster.units, "Unit processes of each node (default: cores / nodes)")
       ->check(CLI::Range(1, 1024));
   app.add_option("--replicas", options->cluster.replicas,

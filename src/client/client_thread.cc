@@ -17,10 +17,11 @@ constexpr double kBatchesTimesLinksForMillisecond = 48'000;
 
 }  // namespace
 
-ClientThread::ClientThread(const ClusterFile& cluster, TlsContext tls, const wire::Hello& hello)
+ClientThread::ClientThread(const ClusterFile& cluster, TlsContext tls, const wire::Hello& hello,
+                           HomeCells home)
     : network_(loop_.io(), std::move(tls)),
-      core_(loop_, network_, cluster.nodes, hello),
-      clock_(kBatchesTimesLinksForMillisecond / double(cluster.nodes.size())),
+      core_(loop_, network_, cluster.nodes, hello, home),
+      clock_(kBatchesTimesLinksForMillisecond / double(core_.links().reachable().size())),
       clock_timer_(loop_.make_timer([this] { set_period(); })),
       thread_([this] {
         pthread_setname_np(pthread_self(), "seamgrid-client");

@@ -13,7 +13,7 @@ namespace seamgrid {
 /// A `ClientCore` on a real loop, with a thread of its own.
 class ClientThread {
  public:
-  ClientThread(const ClusterFile& cluster, TlsContext tls, const wire::Hello& hello);
+  ClientThread(const ClusterFile& cluster, TlsContext tls, const wire::Hello& hello, HomeCells home);
   /// Lingers briefly to send the last commit points and releases, which save the nodes some waiting.
   ~ClientThread();
 

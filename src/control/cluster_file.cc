@@ -34,15 +34,16 @@ auto byte_limits(LimitsType& limits) {
 }
 
 Limits read_limits(const TomlValue& value) {
-  const TomlTable table =
-      value.table({"stream_undecoded_mib", "stream_unread_mib", "user_undecoded_mib", "user_unread_mib",
-                   "node_undecoded_mib", "node_unread_mib", "user_streams", "seal_after_s"});
+  const TomlTable table = value.table({"stream_undecoded_mib", "stream_unread_mib", "user_undecoded_mib",
+                                       "user_unread_mib", "node_undecoded_mib", "node_unread_mib",
+                                       "user_streams", "seal_after_s", "replace_after_s"});
   Limits limits;
   for (const auto& [key, bytes] : byte_limits(limits)) {
     if (const auto given = table.find(key)) *bytes = given->integer(1, INT32_MAX) << kMebibyteShift;
   }
   if (const auto given = table.find("user_streams")) limits.user.streams = given->integer(1, 1'000'000);
   if (const auto given = table.find("seal_after_s")) limits.seal_after_s = given->number(0.1, 1e7);
+  if (const auto given = table.find("replace_after_s")) limits.replace_after_s = given->number(1, 1e9);
   return limits;
 }
 
@@ -139,6 +140,8 @@ void write_cluster_file(const Path& path, const ClusterFile& cluster) {
   }
   text += fmt::format("user_streams = {}\nseal_after_s = {}\n", cluster.limits.user.streams,
                       cluster.limits.seal_after_s);
+  if (cluster.limits.replace_after_s != Limits().replace_after_s)  // The first release doesn't know the key.
+    text += fmt::format("replace_after_s = {}\n", cluster.limits.replace_after_s);
   for (const Member& member : cluster.nodes) {
     text += fmt::format("\n[[nodes]]\nid = {}\naddress = {}\n", member.id,
                         toml_quoted(to_string(member.address())));

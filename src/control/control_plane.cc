@@ -68,9 +68,10 @@ class ControlPlane::State {
   CatalogFollower::Plan plan(const CatalogChange& change) const {
     return [this, change](CatalogEdit& edit) { plan_change(change, {cluster_, down_.get()}, edit); };
   }
-  CatalogFollower::Plan plan(const StreamRecord& wanted, uint64_t as_of) const {
-    return [this, wanted, as_of](CatalogEdit& edit) {
-      plan_creation(wanted, as_of, {cluster_, down_.get()}, edit);
+  CatalogFollower::Plan plan(const StreamRecord& wanted, uint64_t as_of,
+                             const std::vector<NearNode>& near) const {
+    return [this, wanted, as_of, near](CatalogEdit& edit) {
+      plan_creation(wanted, as_of, {cluster_, down_.get(), near}, edit);
     };
   }
 
@@ -260,6 +261,8 @@ ControlPlane::~ControlPlane() = default;
 
 const Catalog& ControlPlane::catalog() const { return *state_->catalog(); }
 
+const IndexedCatalog& ControlPlane::indexed_catalog() const { return state_->catalog(); }
+
 const StreamRecord* ControlPlane::stream(const std::string& user, const std::string& name) const {
   return state_->catalog().stream(user, name);
 }
@@ -268,8 +271,9 @@ uint64_t ControlPlane::saved_revision() const { return state_->saved_revision();
 
 void ControlPlane::observe(const DiskAge& disk, const std::set<NodeId>& down) { state_->observe(disk, down); }
 
-void ControlPlane::create_stream(const StreamRecord& wanted, Done done, uint64_t as_of) {
-  state_->submit(state_->plan(wanted, as_of), wanted, std::move(done));
+void ControlPlane::create_stream(const StreamRecord& wanted, Done done, uint64_t as_of,
+                                 const std::vector<NearNode>& near) {
+  state_->submit(state_->plan(wanted, as_of, near), wanted, std::move(done));
 }
 
 void ControlPlane::find_stream(const std::string& user, const std::string& name, Done done) {
@@ -282,6 +286,11 @@ void ControlPlane::delete_stream(StreamId id, Done done, uint64_t acknowledged) 
 
 void ControlPlane::finish_move(StreamId id, uint64_t placement) {
   state_->submit([=](CatalogEdit& edit) { plan_end_of_move(id, placement, edit); }, std::nullopt,
+                 [](const CatalogResult&) {});
+}
+
+void ControlPlane::replace_replica(const ReplaceReplica& wanted) {
+  state_->submit([=](CatalogEdit& edit) { plan_replacement(wanted, edit); }, std::nullopt,
                  [](const CatalogResult&) {});
 }
 

@@ -5,6 +5,9 @@
 #include <optional>
 #include <set>
 
+#include "catalog/cells.h"
+#include "catalog/changes.h"
+#include "catalog/index.h"
 #include "control/catalog_result.h"
 #include "control/control_machine.h"
 #include "control/local_access.h"
@@ -41,6 +44,7 @@ class ControlPlane {
   /// The local copy, which may be behind but never goes back. After a restart it is the copy last saved. With
   /// none, `revision` is 0 and the members are the cluster file's. Pointers into it last until `on_change`.
   const Catalog& catalog() const;
+  const IndexedCatalog& indexed_catalog() const;
   /// In that copy.
   const StreamRecord* stream(const std::string& user, const std::string& name) const;
 
@@ -55,7 +59,8 @@ class ControlPlane {
 
   /// Creates the stream, choosing its id and replicas, or finds it if it exists with the same model and rule.
   /// If its name may have been deleted after the revision `as_of`, it isn't created, and the result has none.
-  void create_stream(const StreamRecord& wanted, Done done, uint64_t as_of = kAnyRevision);
+  void create_stream(const StreamRecord& wanted, Done done, uint64_t as_of = kAnyRevision,
+                     const std::vector<NearNode>& near = {});
   /// Asks the cluster, not the local copy.
   void find_stream(const std::string& user, const std::string& name, Done done);
   /// By id, so that a late retry can't delete a newer stream of the same name.
@@ -63,6 +68,7 @@ class ControlPlane {
   void delete_stream(StreamId id, Done done, uint64_t acknowledged = 0);
   /// Makes `moving_to` the stream's replicas, if its placement is still this one.
   void finish_move(StreamId id, uint64_t placement);
+  void replace_replica(const ReplaceReplica& wanted);
   /// Brings `catalog()` up to the present.
   void refresh(Done done);
 

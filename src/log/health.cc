@@ -8,6 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLongestSync = 3s;
+/// A writer stops feeding a replica that is silent for twice this.
+constexpr Duration kStalledAfter = 100ms;
 /// A replica of a new stream may take this long to get the model and the first rounds, and still be healthy.
 constexpr Duration kOpeningGrace = 5s;
 /// A healthy replica has by then what a peer said was committed.
@@ -41,6 +43,10 @@ bool Health::is_catching_up(const Replica& replica) const {
   const auto& [commit, since] = replica.peers_commit;
   return repair_.is_repairing(replica.id) || (replica.end() != 0 && !host_.has_model(replica.id)) ||
          (replica.commit() < commit && now - since > kLongestLag);
+}
+
+bool Health::is_stalled() const {
+  return store_.backlogged() || (progress_seen_ && host_.now() - *progress_seen_ > kStalledAfter);
 }
 
 std::string Health::trouble() const {

@@ -16,6 +16,7 @@ class Health {
   uint32_t streams_catching_up(const std::vector<NodeId>& members, const std::set<StreamId>& ignored) const;
   /// Empty, or why the disk can't do its part.
   std::string trouble() const;
+  bool is_stalled() const;
 
  private:
   bool is_catching_up(const Replica& replica) const;

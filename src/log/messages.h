@@ -150,7 +150,9 @@ struct Hello {
   bool hears_you = false;  ///< Lately, and not through a third node.
   /// The sender's peers to which it can't forward a message.
   std::vector<NodeId> unreached;
-  SG_FIELDS(mine, your_run, yours, cluster, hears_you, unreached)
+  /// The sender shares neither a cell nor a stream with the receiver, and only answers its heartbeats.
+  bool only_answers = false;
+  SG_FIELDS(mine, your_run, yours, cluster, hears_you, unreached, only_answers)
 };
 
 /// How far a replica's word can be taken.

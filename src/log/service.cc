@@ -525,6 +525,10 @@ ServiceStatus Service::status(const std::set<StreamId>& nameless) const {
           state_->rejoin.streams_in_doubt()};
 }
 
+const FailureDetector& Service::detector() const { return state_->peers.detector(); }
+
+bool Service::is_stalled() const { return state_->health.is_stalled(); }
+
 DiskAge Service::disk_age() const { return state_->is_at_home() ? state_->peers.disk_age() : DiskAge{}; }
 
 void Service::forget_old_disk() {

@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "log/disk.h"
 #include "log/messages.h"
+#include "runtime/failure_detector.h"
 
 namespace seamgrid::roundlog {
 
@@ -68,6 +69,7 @@ struct ClusterInfo {
   ClusterId identity = 0;
   /// Every node knows identities, so a journal or a peer without one is foreign.
   bool upgraded = false;
+  /// Those with which this node exchanges heartbeats, beside the replicas of its streams.
   std::vector<NodeId> members;
   bool operator==(const ClusterInfo&) const = default;
 };
@@ -163,6 +165,11 @@ class Service {
   bool is_replaced(ReadPoint& point) const;
   /// The `nameless` streams don't count as catching up: the catalog lacks them, so the peers may too.
   ServiceStatus status(const std::set<StreamId>& nameless = {}) const;
+
+  /// Of the nodes with which it exchanges heartbeats. Don't keep the reference.
+  const FailureDetector& detector() const;
+  /// It keeps no stream up to date just now, since its disk has long been busy with one write.
+  bool is_stalled() const;
 
   DiskAge disk_age() const;
   void forget_old_disk();

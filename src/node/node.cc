@@ -3,6 +3,7 @@
 #include "base/pack.h"
 #include "node/disk_gauge.h"
 #include "node/peers.h"
+#include "node/replacer.h"
 #include "node/session.h"
 #include "protocol/placement.h"
 #include "runtime/turn_clock.h"
@@ -14,6 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTick = 10ms;
 constexpr uint64_t kTicksPerSlowTick = 10;
+constexpr uint64_t kTicksPerReplacing = 25;
 constexpr uint64_t kTicksPerDiskGauge = 50;
 constexpr uint64_t kTicksPerCleaning = 500;
 
@@ -33,7 +35,8 @@ class Node::State final : roundlog::Host {
                   .survey_jobs = [this] { return survey_jobs(); }}),
         pool_(machine.start_pool()),
         models_(loop_, machine.control().threads(), *pool_, machine.open_models()),
-        peers_(loop_, machine.network(), options_.cluster.name, options_.id, machine.tls()),
+        peers_(loop_, machine.network(), options_.cluster.name, options_.id, machine.tls(),
+               std::bind_front(&roundlog::Service::detector, &log_)),
         streams_(
             loop_, models_, options_.cluster.limits,
             {.source_of_model = [this](const StreamRecord& stream) { return peers_.source_of_model(stream); },
@@ -60,6 +63,7 @@ class Node::State final : roundlog::Host {
                streams_,
                moves_,
                traffic_,
+               gauge_,
                [this] { refresh_catalog(); },
                [this] { return cpu_seconds(); },
                catalog_was_current_},
@@ -163,13 +167,13 @@ class Node::State final : roundlog::Host {
 
   void on_catalog(const std::vector<StreamId>& changed) {
     const Catalog& catalog = control_.catalog();
-    log_.set_cluster(cluster_info_of(catalog));
     if (catalog.members != members_) {
       members_ = catalog.members;
       peers_.set_members(members_);
-      pool_->borrow_from(peers_.lenders());
+      pool_->borrow_from(peers_.lenders(neighbours_of(options_.id, members_, options_.cluster.replicas)));
       for_sessions(&Session::on_members_changed);
     }
+    choose_neighbours();
     if (catalog.users != users_) {
       users_ = catalog.users;
       for (const auto& [name, user] : users_) {
@@ -181,6 +185,21 @@ class Node::State final : roundlog::Host {
     }
     for (const StreamId id : changed) follow_catalog(id);
     for_sessions(&Session::retry_parked);
+  }
+
+  void choose_neighbours() {
+    roundlog::ClusterInfo info = cluster_info_of(control_.catalog(), options_.id, options_.cluster.replicas);
+    for (const NodeId candidate : replacer_.candidates()) {
+      if (!roundlog::contains(info.members, candidate)) info.members.push_back(candidate);
+    }
+    log_.set_cluster(info);
+  }
+
+  void replace_dead_nodes(Time now) {
+    const std::vector<NodeId> candidates = replacer_.candidates();
+    for (const ReplaceReplica& move : replacer_.review(control_.indexed_catalog(), log_.detector(), now))
+      control_.replace_replica(move);
+    if (replacer_.candidates() != candidates) choose_neighbours();
   }
 
   void follow_catalog(StreamId id) {
@@ -226,6 +245,8 @@ class Node::State final : roundlog::Host {
     ticks_++;
     log_.tick();
     peers_.tick(now);
+    const PoolDemand load = pool_->load(now);
+    gauge_.sample(load.busy, load.queue, log_.is_stalled(), now);
     if (refresh_wanted_) refresh_catalog();
     if (ticks_ % kTicksPerSlowTick == 0) {
       for (const auto& [id, session] : sessions_) session->tick(now);
@@ -235,6 +256,7 @@ class Node::State final : roundlog::Host {
       moves_.review(now);
       inform_control_plane();
     }
+    if (ticks_ % kTicksPerReplacing == 0 && catalog_was_current_) replace_dead_nodes(now);
     if (ticks_ % kTicksPerDiskGauge == 1) disk_gauge_.measure();
     if (ticks_ % kTicksPerCleaning == 0 && catalog_was_current_)
       models_.clean(streams_.model_ids(), now, std::bind_front(&HeldStreams::on_model_lost, &streams_));
@@ -242,13 +264,9 @@ class Node::State final : roundlog::Host {
   }
 
   void inform_control_plane() {
-    std::set<NodeId> down;
-    for (const auto& [id, member] : members_) {
-      if (id != options_.id && peers_.is_down(id)) down.insert(id);
-    }
     log_.note_saved_catalog(control_.saved_revision());
     const roundlog::DiskAge disk = log_.disk_age();
-    control_.observe({disk.known_old, disk.compared_with}, down);
+    control_.observe({disk.known_old, disk.compared_with}, peers_.down());
   }
 
   double cpu_seconds() const {
@@ -317,7 +335,9 @@ class Node::State final : roundlog::Host {
   const std::unique_ptr<roundlog::Disk> disk_;
   roundlog::Service log_;
   WaitingMoves moves_;
+  Replacer replacer_{options_.id, options_.cluster};
   Traffic traffic_;
+  LoadGauge gauge_;
   TurnClock turn_clock_{16'000};
   const Parts parts_;
   std::unordered_map<roundlog::ClientId, std::shared_ptr<Session>> sessions_;

@@ -2,6 +2,7 @@
 
 #include "control/control_plane.h"
 #include "node/held_streams.h"
+#include "node/load_gauge.h"
 #include "node/peers.h"
 #include "node/waiting_moves.h"
 #include "runtime/loop.h"
@@ -30,6 +31,7 @@ struct Parts {
   HeldStreams& streams;
   WaitingMoves& moves;
   Traffic& traffic;
+  LoadGauge& gauge;
   /// Asks for the catalog to be brought up to the present. Sessions hear of it through `retry_parked`.
   std::function<void()> refresh_catalog;
   std::function<double()> cpu_seconds;

@@ -9,25 +9,31 @@ namespace seamgrid {
 using namespace std::chrono_literals;
 
 void Peers::set_members(const std::map<NodeId, Member>& members) {
+  members_ = members;
   std::erase_if(links_, [&](const auto& entry) {
     const auto member = members.find(entry.first);
-    return member == members.end() || member->second.address() != entry.second.address();
+    return member == members.end() || member->second.address() != entry.second.link.address();
   });
-  for (const auto& [id, member] : members) {
-    if (id == self_) continue;
-    links_.try_emplace(id, network_, member.address(), wire::Hello{cluster_name_, id, self_},
-                       NodeLink::Handlers{.on_message = std::bind_front(&Peers::receive, this, id),
-                                          .now = [this] { return loop_.now(); }});
-  }
 }
 
 template <class Message>
 void Peers::send_unless_behind(NodeId node, const Message& message) {
-  const auto link = links_.find(node);
-  if (link == links_.end() || link->second.queued_bytes() >= wire::kMaxQueuedLogBytes) return;
+  auto found = links_.find(node);
+  if (found == links_.end()) {
+    if (node == self_ || !members_.contains(node)) return;
+    const NodeLink::Handlers handlers{.on_message = std::bind_front(&Peers::receive, this, node),
+                                      .now = [this] { return loop_.now(); }};
+    found = links_
+                .try_emplace(node, network_, members_.at(node).address(),
+                             wire::Hello{cluster_name_, node, self_}, handlers)
+                .first;
+  }
+  auto& [link, used] = found->second;
+  used = true;
+  if (link.queued_bytes() >= wire::kMaxQueuedLogBytes) return;
   FrameQueue frames;
   wire::encode<wire::ToNode>(message, frames);
-  link->second.send(frames);
+  link.send(frames);
 }
 
 void Peers::send(NodeId node, const roundlog::PeerMessage& message) { send_unless_behind(node, message); }
@@ -45,45 +51,63 @@ void Peers::receive(NodeId from, wire::FromNode& message) {
 
 void Peers::tick(Time now) {
   std::erase_if(relaying_, [&](const auto& entry) { return entry.second.until <= now; });
-  for (auto& [id, link] : links_) link.tick(now);
-}
-
-bool Peers::is_lively(NodeId node) const {
-  const auto link = links_.find(node);
-  return link != links_.end() && link->second.is_lively(loop_.now());
+  if (now >= next_dropping_) {
+    next_dropping_ = now + 5s;
+    for (auto at = links_.begin(); at != links_.end();)
+      at = std::exchange(at->second.used, false) ? std::next(at) : links_.erase(at);
+  }
+  for (auto& [id, entry] : links_) entry.link.tick(now, kSignOfLifeEvery * 3 / 2);
 }
 
 bool Peers::is_down(NodeId node) const {
-  const auto link = links_.find(node);
-  return link == links_.end() || !link->second.trouble().empty();
+  const auto found = links_.find(node);
+  return !members_.contains(node) || detector_().is_absent(node, loop_.now()) ||
+         (found != links_.end() && !found->second.link.trouble().empty());
 }
 
-std::vector<LenderAddress> Peers::lenders() const {
+std::set<NodeId> Peers::down() const {
+  std::set<NodeId> nodes;
+  for (const auto& [id, entry] : links_) {
+    if (is_down(id)) nodes.insert(id);
+  }
+  return nodes;
+}
+
+bool Peers::may_be_lively(NodeId node) const {
+  return !is_down(node) && (!detector_().watches(node) || detector_().is_lively(node, loop_.now()));
+}
+
+std::vector<LenderAddress> Peers::lenders(const std::vector<NodeId>& neighbours) const {
   constexpr size_t kMostLenders = 4;
-  std::vector<LenderAddress> lenders;
   // Those that follow it in a ring, so that each node lends to as many as it borrows from.
-  for (auto link = links_.upper_bound(self_); lenders.size() < std::min(kMostLenders, links_.size());
-       ++link) {
-    if (link == links_.end()) link = links_.begin();
-    const wire::Hello hello{
-        .cluster = cluster_name_, .to = link->first, .from = self_, .borrows_units = true};
-    lenders.push_back({link->second.address(), tls_, pack(wire::ToNode(hello))});
+  std::vector<NodeId> ring = neighbours;
+  std::ranges::rotate(ring, std::ranges::upper_bound(ring, self_));
+  std::erase(ring, self_);
+  ring.resize(std::min(ring.size(), kMostLenders));
+  std::vector<LenderAddress> lenders;
+  for (const NodeId id : ring) {
+    const wire::Hello hello{.cluster = cluster_name_, .to = id, .from = self_, .borrows_units = true};
+    lenders.push_back({members_.at(id).address(), tls_, pack(wire::ToNode(hello))});
   }
   return lenders;
 }
 
 ReadyModels::Source Peers::source_of_model(const StreamRecord& record) {
-  std::vector<NodeId> ids{self_};
-  for (const auto& [id, link] : links_) {
+  std::vector<NodeId> ids;
+  for (const auto& [id, member] : members_) {
     if (!is_down(id)) ids.push_back(id);
   }
-  // The search starts where clients upload the model. That differs by model, so no node serves them all.
-  std::ranges::sort(ids);
-  std::rotate(ids.begin(), ids.begin() + wire::affinity_of_model(record.model_id) % ids.size(), ids.end());
+  // Without the record's hint, it starts where a client that has a link to every node uploads the model.
+  if (!ids.empty())
+    std::ranges::rotate(ids, ids.begin() + wire::affinity_of_model(record.model_id) % ids.size());
+  if (record.model_source) {
+    std::ranges::stable_sort(
+        ids, {}, [&](NodeId id) { return std::pair(id != record.model_source, !record.is_on(id)); });
+  }
   std::erase(ids, self_);
   std::vector<ModelSearch::Holder> holders;
   holders.reserve(ids.size());
-  for (const NodeId id : ids) holders.push_back({links_.at(id).address(), {cluster_name_, id, self_}});
+  for (const NodeId id : ids) holders.push_back({members_.at(id).address(), {cluster_name_, id, self_}});
   return std::bind_front(&ModelSearch::fetch, &search_, record.id, std::move(holders));
 }
 

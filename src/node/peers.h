@@ -3,19 +3,27 @@
 #include "node/model_search.h"
 #include "node/ready_models.h"
 #include "protocol/node_link.h"
+#include "runtime/failure_detector.h"
 
 namespace seamgrid {
 
-/// A node's connections to the other nodes. The log's messages go one way, and are answered on the other
-/// node's own.
+/// A node's connections to those to which it sends something: its neighbours, and the replicas of its
+/// streams. The log's messages go one way, and are answered on the other node's own.
 class Peers {
  public:
-  Peers(Loop& loop, Network& network, std::string cluster_name, NodeId self, TlsContext tls)
+  using Detector = std::function<const FailureDetector&()>;
+
+  /// On a link from another node, which only needs to know that the connection works.
+  static constexpr Duration kSignOfLifeEvery = std::chrono::seconds(1);
+
+  Peers(Loop& loop, Network& network, std::string cluster_name, NodeId self, TlsContext tls,
+        Detector detector)
       : loop_(loop),
         network_(network),
         cluster_name_(std::move(cluster_name)),
         self_(self),
-        tls_(std::move(tls)) {}
+        tls_(std::move(tls)),
+        detector_(std::move(detector)) {}
 
   void set_members(const std::map<NodeId, Member>& members);
   /// Drops the message if the node is unreachable or far behind.
@@ -25,20 +33,28 @@ class Peers {
   void relay(const wire::Relay& relay, std::function<void(const wire::Relayed&)> on_reply);
   void tick(Time now);
 
-  /// Its connection has failed, or it is no member.
+  /// It is absent, its connection has failed, or it is no member. Of a node without a link nothing is known.
   bool is_down(NodeId node) const;
-  /// The few nodes whose spare units this one may use.
-  std::vector<LenderAddress> lenders() const;
+  std::set<NodeId> down() const;
+  /// The few of its neighbours whose spare units this one may use.
+  std::vector<LenderAddress> lenders(const std::vector<NodeId>& neighbours) const;
   /// Fetches a stream's model from whichever node has it.
   ReadyModels::Source source_of_model(const StreamRecord& stream);
 
  private:
+  struct Link {
+    Link(Network& network, const Address& address, const wire::Hello& hello, NodeLink::Handlers handlers)
+        : link(network, address, hello, std::move(handlers)) {}
+
+    NodeLink link;
+    bool used = true;  ///< Since unused links were last dropped.
+  };
   struct Relaying {
     Time until;
     std::function<void(const wire::Relayed&)> on_reply;
   };
 
-  bool is_lively(NodeId node) const;
+  bool may_be_lively(NodeId node) const;
   template <class Message>
   void send_unless_behind(NodeId node, const Message& message);
   void receive(NodeId from, wire::FromNode& message);
@@ -48,8 +64,11 @@ class Peers {
   const std::string cluster_name_;
   const NodeId self_;
   const TlsContext tls_;
-  ModelSearch search_{loop_, network_, kBriefTimeout, [this](NodeId node) { return is_lively(node); }};
-  std::map<NodeId, NodeLink> links_;
+  const Detector detector_;
+  ModelSearch search_{loop_, network_, kBriefTimeout, [this](NodeId node) { return may_be_lively(node); }};
+  std::map<NodeId, Member> members_;
+  std::map<NodeId, Link> links_;
+  Time next_dropping_;
   std::map<StreamId, Relaying> relaying_;
 };
 

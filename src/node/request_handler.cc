@@ -25,6 +25,8 @@ struct RequestHandler {
     StreamRecord& wanted = open.wanted;
     wanted.user = owner(wanted.user);
     wanted.job_run = wanted.job_stream = 0;
+    wanted.model_source = parts.self;
+    if (open.near.size() > kMaxNodeId + 1) throw Error("an opening names more nodes than a cluster can have");
     check_name("stream name", wanted.name);
     if (!has_rule(wanted.rule_version, static_cast<Rule>(wanted.rule))) {
       throw Error("the client asks for version {} of rule {}, which a node of rule version {} doesn't have",
@@ -46,7 +48,7 @@ struct RequestHandler {
     if (no_room && !parts.control.stream(wanted.user, wanted.name))
       return reply({.outcome = no_room->on_this_disk ? Outcome::kUnavailable : Outcome::kRefused,
                     .reason = no_room->reason});
-    parts.control.create_stream(wanted, pass_on(), open.as_of);
+    parts.control.create_stream(wanted, pass_on(), open.as_of, open.near);
   }
 
   void operator()(const wire::Find& find) const {

@@ -141,8 +141,12 @@ void Session::retry_parked() {
 void Session::tick(Time now) {
   if (!caller_ && now >= close_at_) channel_.close();
   // A ping may be far back in the caller's queue, so show life to anyone who is sending.
-  const bool spoke = channel_.take_spoke();
-  if (std::exchange(heard_, false) && !spoke && caller_ && !loan_) channel_.send(wire::Ping{.unasked = true});
+  if (!peer_ || now >= next_sign_of_life_) {
+    next_sign_of_life_ = now + Peers::kSignOfLifeEvery;
+    const bool spoke = channel_.take_spoke();
+    if (std::exchange(heard_, false) && !spoke && caller_ && !loan_)
+      channel_.send(wire::Ping{true, parts_.gauge.load()});
+  }
   std::erase_if(subscriptions_, [](const auto& entry) { return entry.second.ended(); });
   std::erase_if(parked_, [&](const auto& entry) {
     if (now - entry.second.since < kParkTimeout) return false;
@@ -196,7 +200,7 @@ void Session::handle(const wire::Hello& hello) {
   on_members_changed();
 }
 
-void Session::handle(const wire::Ping& ping) { channel_.send(ping); }
+void Session::handle(const wire::Ping& ping) { channel_.send(wire::Ping{ping.unasked, parts_.gauge.load()}); }
 
 void Session::handle(wire::Request& request) {
   if (auto* const put = std::get_if<wire::PutModel>(&request.body)) {

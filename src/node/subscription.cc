@@ -125,6 +125,7 @@ void Subscription::send(CorrectionBatch batch) {
   credit_ -= wire::cost_of(batch);
   parts_.traffic.rounds_decoded += batch.extent.rounds;
   parts_.traffic.defects_decoded += batch.defects;
+  if (!stream_->record.background) parts_.gauge.count_work(wire::work_of(batch));
   channel_.send(wire::Corrections{stream_->record.id, number_, std::move(batch)});
   if (timed_ && !segment_ready(windowing(), next_, timed_->committed)) {
     stream_->lag = parts_.loop.now() - std::exchange(timed_, std::nullopt)->since;

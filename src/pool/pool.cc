@@ -126,6 +126,11 @@ std::unique_ptr<Loan> Pool::lend_to(std::shared_ptr<Connection> borrower) {
 std::vector<pid_t> Pool::unit_pids() const { return state_->units->pids(); }
 double Pool::unit_cpu_seconds() const { return state_->units->cpu_seconds(); }
 
+PoolDemand Pool::load(Time now) const {
+  const Units& units = *state_->units;
+  return {state_->scheduler.load(now), units.backlog(Priority::kPrompt) / units.count()};
+}
+
 PoolStats Pool::stats() const {
   const State& state = *state_;
   uint32_t borrowed_units = 0;

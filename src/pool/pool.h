@@ -59,6 +59,12 @@ struct PoolStats {
   std::string trouble;            ///< Why the units can't do their work. Empty if they can.
 };
 
+/// What streams with a clock ask of the local units just now.
+struct PoolDemand {
+  double busy = 0;   ///< The share of their time, over about 0.1 s.
+  Duration queue{};  ///< For each.
+};
+
 /// A model made ready for the units of a pool. They share one copy, which goes with the last reference.
 class PoolModel;
 
@@ -147,6 +153,7 @@ class Pool {
   /// Of all units, those that have ended included.
   double unit_cpu_seconds() const;
   PoolStats stats() const;
+  PoolDemand load(Time now) const;
 
  private:
   struct State;

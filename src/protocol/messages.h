@@ -5,7 +5,9 @@
 
 #include <variant>
 
+#include "base/clock.h"
 #include "catalog/catalog.h"
+#include "catalog/cells.h"
 #include "grid/shape.h"
 #include "log/messages.h"
 
@@ -46,10 +48,22 @@ struct Rejected {
   SG_FIELDS(reason)
 };
 
+constexpr Duration kLoadMemory = std::chrono::milliseconds(500);
+
+/// What a node's streams with a clock ask of it, over about the last `kLoadMemory`.
+struct Load {
+  double busy = 0;        ///< The share of its units' time.
+  double queue_s = 0;     ///< The work that waits for each unit.
+  double work_per_s = 0;  ///< The `work_of` what it delivers. With `busy`, that gives its speed.
+  bool stalled = false;   ///< Its disk is stuck, so it is about to lack rounds.
+  SG_FIELDS(busy, queue_s, work_per_s, stalled)
+};
+
 /// A node answers it with another.
 struct Ping {
-  bool unasked = false;  ///< A node's sign of life, which answers nothing.
-  SG_FIELDS(unasked)
+  bool unasked = false;      ///< A node's sign of life, which answers nothing.
+  std::optional<Load> load;  ///< From a node.
+  SG_FIELDS(unasked, load)
 };
 
 // Requests, each of which can be asked twice without harm.
@@ -59,8 +73,10 @@ struct Open {
   StreamRecord wanted;
   /// A revision that the client has heard of. If the name may have been deleted since, nothing is created. So
   /// a node that acts on this late can't bring a deleted stream back.
-  uint64_t as_of = kAnyRevision;
-  SG_FIELDS(wanted, as_of)
+  uint64_t as_of = 0;
+  /// The nodes to which the client has links anyway. The stream goes to one of their cells, if it can.
+  std::vector<NearNode> near;
+  SG_FIELDS(wanted, as_of, near)
 };
 
 struct Find {
@@ -186,6 +202,9 @@ inline int64_t cost_of(const CorrectionBatch& batch) {
   constexpr size_t kOverhead = 256;
   return batch.edges.size() + batch.carried_in.size() * sizeof(EdgeIndex) + kOverhead;
 }
+
+/// Roughly in proportion to the time that it took to decode.
+inline uint64_t work_of(const CorrectionBatch& batch) { return batch.defects + batch.extent.rounds; }
 
 /// The subscription has ended.
 struct Declined {

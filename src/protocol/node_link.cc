@@ -8,9 +8,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPingAfter = 200ms;
-constexpr Duration kLivelyWithin = 2 * kPingAfter;
-static_assert(kLivelyWithin < kBriefTimeout, "a transfer must not be tried again on a node that has stopped");
 constexpr Backoff kRedial{10ms, 200ms};
 
 }  // namespace
@@ -31,18 +28,16 @@ void NodeLink::when_written(std::function<void()> action) {
   if (connection_) connection_->when_written(std::move(action));
 }
 
-void NodeLink::tick(Time now) {
+void NodeLink::tick(Time now, Duration ping_after) {
   if (!connection_) {
     if (now - dialled_ >= redial_wait_) dial(now);
   } else if (pinged_ > last_heard_) {
     if (now - pinged_ >= kHangUpAfter) hang_up("no answer");
-  } else if (now - last_heard_ >= kPingAfter) {
+  } else if (now - last_heard_ >= ping_after) {
     pinged_ = now;
     send(wire::encode<wire::ToNode>(wire::Ping{}));
   }
 }
-
-bool NodeLink::is_lively(Time now) const { return trouble_.empty() && now < last_heard_ + kLivelyWithin; }
 
 void NodeLink::dial(Time now) {
   dialled_ = pinged_ = now;

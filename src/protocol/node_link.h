@@ -30,13 +30,11 @@ class NodeLink {
   size_t queued_bytes() const { return connection_ ? connection_->queued_bytes() : 0; }
   /// As `Connection::when_written`.
   void when_written(std::function<void()> action);
-  /// Call it every 100 ms or more often.
-  void tick(Time now);
+  /// Call it every 100 ms or more often. It pings a node that has been quiet for `ping_after`.
+  void tick(Time now, Duration ping_after = std::chrono::milliseconds(200));
 
   const Address& address() const { return address_; }
   Time last_heard() const { return last_heard_; }
-  /// Heard about as lately as a working node must have been, since the link pings one that is quiet.
-  bool is_lively(Time now) const;
   /// Why the last connection failed. Empty once another is welcomed.
   const std::string& trouble() const { return trouble_; }
   /// Since when the node has rejected every connection that reached it.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "catalog/catalog.h"
+#include "catalog/cells.h"
 #include "log/service.h"
 
 namespace seamgrid {
@@ -9,10 +10,10 @@ inline roundlog::Placement placement_of(const StreamRecord& stream) {
   return {stream.placement, stream.replicas, stream.moving_to, stream.token};
 }
 
-inline roundlog::ClusterInfo cluster_info_of(const Catalog& catalog) {
-  roundlog::ClusterInfo info{catalog.identity, catalog.upgraded()};
-  for (const auto& [id, member] : catalog.members) info.members.push_back(id);
-  return info;
+/// Nodes of the first release know no cells, so until all are upgraded there is one.
+inline roundlog::ClusterInfo cluster_info_of(const Catalog& catalog, NodeId self, size_t replicas) {
+  return {catalog.identity, catalog.upgraded(),
+          neighbours_of(self, catalog.members, catalog.upgraded() ? replicas : 0)};
 }
 
 }  // namespace seamgrid

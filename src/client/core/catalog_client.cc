@@ -81,7 +81,10 @@ class CatalogClient::Creation final : public Retrying<StreamRecord> {
         open_{std::move(wanted), client.requests_.revision_heard()} {}
 
  private:
-  void start() override { ask(open_, std::exchange(holder_, {})); }
+  void start() override {
+    open_.near = client_.links_.near(loop_.now());
+    ask(open_, std::exchange(holder_, {}));
+  }
 
   void on_response(const Response& response) override {
     const wire::Response& answer = response.answer;

@@ -15,12 +15,13 @@ static_assert(kIdleTick < kHangUpAfter);
 
 }  // namespace
 
-ClientCore::ClientCore(Loop& loop, Network& network, const std::vector<Member>& members, wire::Hello hello)
+ClientCore::ClientCore(Loop& loop, Network& network, const std::vector<Member>& members, wire::Hello hello,
+                       HomeCells home)
     : loop_(loop),
-      links_(loop, network, members, std::move(hello),
+      links_(loop, network, members, std::move(hello), home,
              {.on_message = std::bind_front(&ClientCore::receive, this),
               .on_lost = [this](NodeId node) { consumers_.on_lost(node); },
-              .on_health_changed =
+              .on_view_changed =
                   [this](Time now) {
                     consumers_.review(now);
                     requests_.review();

@@ -14,7 +14,8 @@ class StreamEnd;
 /// touched tells its owner once, and each connection is written once.
 class ClientCore {
  public:
-  ClientCore(Loop& loop, Network& network, const std::vector<Member>& members, wire::Hello hello);
+  ClientCore(Loop& loop, Network& network, const std::vector<Member>& members, wire::Hello hello,
+             HomeCells home = {});
   ClientCore(const ClientCore&) = delete;
   ClientCore& operator=(const ClientCore&) = delete;
 
@@ -44,9 +45,9 @@ class ClientCore {
   Links links_;
   Requests requests_;
   CatalogClient catalog_{loop_, links_, requests_};
-  ConsumerSet consumers_{links_};
   StreamTable<StreamEnd> producer_ends_;
   StreamTable<StreamEnd> consumer_ends_;
+  ConsumerSet consumers_{links_, producer_ends_};
   /// Each end's next timeout, so that a tick touches only the ends that are due. Invariant: an end's `alarm`
   /// is its index here.
   std::vector<std::pair<Time, StreamEnd*>> alarms_;

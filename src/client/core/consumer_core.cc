@@ -38,7 +38,7 @@ bool ConsumerCore::advance(Time now) {
   if (!cursor_writer_.open()) return false;
   if (!route_) {
     status_.start = cursor_writer_.saved().progress.position;
-    route_.emplace(record_, options_.windowing, *status_.start);
+    route_.emplace(core_.links().view(), record_, options_.windowing, *status_.start);
     core_.consumers().add(*this, now);
   }
   status_.ended = all_received();
@@ -55,13 +55,12 @@ bool ConsumerCore::advance(Time now) {
 
 void ConsumerCore::on_corrections(NodeId from, wire::Corrections& corrections, Time now) {
   CorrectionBatch& batch = corrections.batch;
-  const bool wanted =
-      route_->on_corrections(from, corrections.subscription, batch.extent, core_.links().health(), now);
+  const bool wanted = route_->on_corrections(from, corrections.subscription, batch.extent, now);
   if (wanted) credit_ -= wire::cost_of(batch);
   follow_route();
   if (!wanted) return;
   unreported_ += wire::cost_of(batch);
-  fresh_work_ += batch.defects + batch.extent.rounds;
+  fresh_work_ += wire::work_of(batch);
   if (credit_ <= 0) route_->on_full();
   if (unreported_ >= kReportEveryBytes) {
     const wire::Reading reading{{progress()}};
@@ -74,7 +73,7 @@ void ConsumerCore::on_corrections(NodeId from, wire::Corrections& corrections, T
 void ConsumerCore::on_declined(NodeId from, const wire::Declined& declined, Time now) {
   if (!route_->on_declined(from, declined.subscription, now)) return;
   if (declined.everywhere) fail(declined.reason);
-  if (declined.cannot_decode && route_->on_cannot_decode(from, core_.links().health(), now)) {
+  if (declined.cannot_decode && route_->on_cannot_decode(from, now)) {
     status_.undecodable =
         fmt::format("no replica can decode round {}: {}", route_->next().round, declined.reason);
     touch();
@@ -95,17 +94,24 @@ void ConsumerCore::on_saved(NodeId from, const wire::Saved::Stream& saved, Time 
   }
 }
 
+void ConsumerCore::on_acknowledged(const Position& saved, Time now) {
+  if (credit_ > 0) route_->on_acknowledged(saved, now);
+}
+
 void ConsumerCore::review(Time now) {
   if (const roundlog::Placement& placement = cursor_writer_.placement(); placement.version != placement_) {
     placement_ = placement.version;
     route_->set_replicas(placement.members());
   }
-  wants_more() ? route_->review(core_.links().health(), now) : route_->cancel_all();
+  wants_more() ? route_->review(now) : route_->cancel_all();
   follow_route();
 }
 
-void ConsumerCore::report(std::map<NodeId, wire::Reading>& reports) {
+void ConsumerCore::report(std::map<NodeId, wire::Reading>& reports, Duration interval, Time now) {
   if (!wants_more()) return;
+  work_per_s_ +=
+      (std::exchange(fresh_work_, 0) - work_per_s_ * to_seconds(interval)) / to_seconds(wire::kLoadMemory);
+  route_->balance(work_per_s_, now);
   route_->on_asked();
   const wire::Reading::Stream stream = progress();
   for (const NodeId node : cursor_writer_.placement().members()) reports[node].streams.push_back(stream);
@@ -114,13 +120,6 @@ void ConsumerCore::report(std::map<NodeId, wire::Reading>& reports) {
 wire::Reading::Stream ConsumerCore::progress() {
   unreported_ = 0;
   return {id(), route_->next(), credit_ > 0, record_.token};
-}
-
-std::optional<StreamLoad> ConsumerCore::measure_load(Time now) {
-  work_ += (std::exchange(fresh_work_, 0) - work_) / 20;
-  const std::optional<NodeId> node = route_->destination();
-  if (!node) return std::nullopt;
-  return StreamLoad{id(), work_, *node, route_->alternatives(core_.links().health(), now)};
 }
 
 void ConsumerCore::follow_route() {

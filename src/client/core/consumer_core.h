@@ -1,6 +1,5 @@
 #pragma once
 
-#include "client/core/balance.h"
 #include "client/core/route.h"
 #include "client/core/stream_end.h"
 #include "log/cursor_writer.h"
@@ -47,11 +46,10 @@ class ConsumerCore final : public StreamEnd {
   void on_corrections(NodeId from, wire::Corrections& corrections, Time now);
   void on_declined(NodeId from, const wire::Declined& declined, Time now);
   void on_saved(NodeId from, const wire::Saved::Stream& saved, Time now);
+  void on_acknowledged(const Position& saved, Time now);
   void review(Time now);
-  /// Adds the stream to the report for each of its replicas.
-  void report(std::map<NodeId, wire::Reading>& reports);
-  /// Call it at even intervals. Nothing while no node serves the stream.
-  std::optional<StreamLoad> measure_load(Time now);
+  /// Adds the stream to the report for each of its replicas, and lets it follow their loads.
+  void report(std::map<NodeId, wire::Reading>& reports, Duration interval, Time now);
   Route& route() { return *route_; }
 
  private:
@@ -70,8 +68,8 @@ class ConsumerCore final : public StreamEnd {
   int64_t credit_ = kRoom;       ///< What the serving node has, once all in flight has arrived.
   int64_t unreported_ = 0;       ///< Received since the replicas were told of the progress.
   std::optional<Position> end_;  ///< Of a closed stream.
-  double fresh_work_ = 0;        ///< Since the load was last measured.
-  double work_ = 0;              ///< For each interval, smoothed.
+  double fresh_work_ = 0;        ///< Since the last report.
+  double work_per_s_ = 0;        ///< Smoothed as a node's is.
   std::optional<roundlog::SavedCursor>
       next_cursor_;  ///< The latest, until the cursor writer has saved the one before.
   uint64_t confirms_ = 0;

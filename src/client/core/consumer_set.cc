@@ -8,6 +8,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kReportEvery = 100ms;
+/// Deadlines are checked this often, unless there are so many streams that it would cost much.
+constexpr Duration kReviewEvery = 20ms;
+constexpr Duration kRestPerStream = 20us;
 
 }  // namespace
 
@@ -47,21 +50,26 @@ void ConsumerSet::review(Time now) {
 }
 
 void ConsumerSet::tick(Time now) {
-  if (now < next_report_) return;
+  if (now >= next_review_) {
+    next_review_ = now + std::clamp(kRestPerStream * int64_t(consumers_.size()), kReviewEvery, kReportEvery);
+    links_.view().set_streams(consumers_.size());
+    for (const auto& [id, consumer] : consumers_) {
+      for (const auto& producer : producers_.find(id))
+        consumer->on_acknowledged(producer.object->acknowledged(), now);
+      consumer->review(now);
+    }
+  }
+  if (now >= next_report_) report(now);
+}
+
+void ConsumerSet::report(Time now) {
   next_report_ = now + kReportEvery;
-  std::map<NodeId, size_t> late;
-  for (const auto& [id, consumer] : consumers_) {
-    const Route& route = consumer->route();
-    if (route.late(now) && route.serving()) late[*route.serving()]++;
-  }
-  links_.health().set_late_streams(std::move(late), now);
-  review(now);
   std::map<NodeId, wire::Reading> reports;
-  for (const auto& [id, consumer] : consumers_) consumer->report(reports);
+  for (const auto& [id, consumer] : consumers_) consumer->report(reports, kReportEvery, now);
   for (const auto& [node, reading] : reports) {
-    if (links_.health().usable(node)) links_.send(node, reading);
+    // Reports must not pile up for a node that has stopped.
+    links_.view().is_down(node, now) ? links_.keep(node) : links_.send(node, reading);
   }
-  rebalance(now);
 }
 
 bool ConsumerSet::flowing(Time now) const { return !consumers_.empty() && now - last_delivery_ < 2s; }
@@ -69,14 +77,6 @@ bool ConsumerSet::flowing(Time now) const { return !consumers_.empty() && now - 
 ConsumerCore* ConsumerSet::find(StreamId stream) const {
   const auto found = consumers_.find(stream);
   return found.empty() ? nullptr : found.front().object;
-}
-
-void ConsumerSet::rebalance(Time now) {
-  std::vector<StreamLoad> loads;
-  for (const auto& [id, consumer] : consumers_) {
-    if (auto load = consumer->measure_load(now)) loads.push_back(std::move(*load));
-  }
-  for (const Move& move : balance(loads)) find(move.stream)->route().move_soon(move.to);
 }
 
 }  // namespace seamgrid

@@ -6,12 +6,14 @@
 namespace seamgrid {
 
 class ConsumerCore;
+class StreamEnd;
 
 /// Watches over all of a client's consumers: passes on what the nodes send them, reports their progress, and
-/// spreads their work.
+/// keeps their deadlines.
 class ConsumerSet {
  public:
-  explicit ConsumerSet(Links& links) : links_(links) {}
+  /// A consumer whose producer is among these knows at once when a window is due.
+  ConsumerSet(Links& links, const StreamTable<StreamEnd>& producers) : links_(links), producers_(producers) {}
 
   /// It fails this client's earlier consumer of the stream.
   void add(ConsumerCore& consumer, Time now);
@@ -21,7 +23,7 @@ class ConsumerSet {
   void receive(NodeId from, const wire::Declined& declined, Time now);
   void receive(NodeId from, const wire::Saved& saved, Time now);
   void on_lost(NodeId node);
-  /// Call it whenever the nodes' health has changed.
+  /// Call it whenever the view of the nodes has changed.
   void review(Time now);
   void tick(Time now);
 
@@ -30,12 +32,14 @@ class ConsumerSet {
 
  private:
   ConsumerCore* find(StreamId stream) const;
-  void rebalance(Time now);
+  void report(Time now);
 
   Links& links_;
+  const StreamTable<StreamEnd>& producers_;
   StreamTable<ConsumerCore> consumers_;  ///< At most one for a stream.
   Time last_delivery_;
   Time next_report_;
+  Time next_review_;
 };
 
 }  // namespace seamgrid

@@ -1,6 +1,7 @@
 #include "client/core/links.h"
 
 #include "base/error.h"
+#include "catalog/cells.h"
 
 namespace seamgrid {
 namespace {
@@ -8,17 +9,42 @@ namespace {
 /// A user who was added a moment ago may be unknown to some nodes.
 constexpr Duration kRejectionIsFinal = std::chrono::seconds(1);
 
+/// A link outside the home cells goes once it has been unused for this long.
+constexpr Duration kUnusedFor = std::chrono::seconds(10);
+constexpr Duration kInUseFor = std::chrono::seconds(1);
+
 }  // namespace
 
 Links::Links(Loop& loop, Network& network, const std::vector<Member>& members, wire::Hello hello,
-             Handlers handlers)
-    : loop_(loop), network_(network), hello_(std::move(hello)), handlers_(std::move(handlers)) {
+             HomeCells home, Handlers handlers)
+    : loop_(loop),
+      network_(network),
+      hello_(std::move(hello)),
+      home_cells_(home),
+      handlers_(std::move(handlers)) {
   set_members(members);
+}
+
+Links::Node* Links::use(NodeId id) {
+  auto found = nodes_.find(id);
+  if (found == nodes_.end()) {
+    if (!members_.contains(id)) return nullptr;
+    const NodeLink::Handlers handlers{[this, id](wire::FromNode& message) { receive(id, message); },
+                                      [this, id] { on_lost(id); }, [this] { return loop_.now(); }};
+    addresses_[id] = members_.at(id).address();
+    found = nodes_.try_emplace(id, network_, addresses_[id], hello_to(id), handlers).first;
+  }
+  found->second.used = true;
+  return &found->second;
+}
+
+void Links::keep_all() {
+  for (const auto& [id, member] : members_) keep(id);
 }
 
 void Links::send_soonest(NodeId node, const roundlog::Request& request, const roundlog::Placement& placement,
                          SendQueue::Priority priority) {
-  const std::optional<NodeId> via = detours_.via(node, request.stream, placement);
+  const std::optional<NodeId> via = view_.relay_for(node, request.stream, placement);
   via ? send(*via, wire::Relay{node, request}, priority) : send(node, request, priority);
 }
 
@@ -41,20 +67,60 @@ Pending Links::transfer(NodeId node, wire::Request::Body request, const Timeout&
 }
 
 void Links::tick(Time now) {
-  review_health(now);
+  drop_unused(now);
+  review(now);
+  bool any_may_answer = false;
   for (auto& [id, node] : nodes_) {
-    // A ping measures the delay of the rounds.
-    if (health_.take_ping(id, now)) send(id, wire::Ping{}, SendQueue::Priority::kBehindRounds);
+    if (view_.take_ping(id, now, now - node.last_used < kInUseFor)) {
+      // It measures the delay of the rounds.
+      node.outbox.push(wire::Ping{}, SendQueue::Priority::kBehindRounds);
+      handlers_.on_queued();
+    }
     node.link.tick(now);
+    any_may_answer |= !is_down(id, now);
+  }
+  if (!any_may_answer) keep_all();
+}
+
+void Links::drop_unused(Time now) {
+  // While its home cells are away, a client keeps whatever else answers.
+  const bool is_at_home = std::ranges::any_of(home_, [&](NodeId id) { return view_.prompt(id); });
+  std::vector<NodeId> unused;
+  for (auto& [id, node] : nodes_) {
+    if (std::exchange(node.used, false)) node.last_used = now;
+    if (now - node.last_used > kUnusedFor && !home_.contains(id) && is_at_home) unused.push_back(id);
+  }
+  for (const NodeId id : unused) {
+    nodes_.erase(id);
+    view_.lost(id, now - routing::kProbation.first);
+    handlers_.on_lost(id);
   }
 }
 
 std::vector<NodeId> Links::usable() const {
   std::vector<NodeId> ids;
-  for (const auto& [id, node] : nodes_) {
-    if (health_.usable(id)) ids.push_back(id);
+  for (const auto test : {&ClusterView::prompt, &ClusterView::connected}) {
+    for (const auto& [id, node] : nodes_) {
+      if ((view_.*test)(id)) ids.push_back(id);
+    }
+    if (!ids.empty()) break;
   }
   return ids;
+}
+
+std::vector<NearNode> Links::near(Time now) const {
+  std::vector<NearNode> near;
+  near.reserve(nodes_.size());
+  for (const auto& [id, node] : nodes_) {
+    near.push_back({id, is_down(id, now), view_.load(id).value_or(0)});
+  }
+  return near;
+}
+
+bool Links::is_down(NodeId id, Time now) const {
+  const NodeLink& link = nodes_.at(id).link;
+  const bool is_connecting = link.trouble().empty() && !view_.connected(id);
+  return !is_connecting && view_.is_down(id, now);
 }
 
 std::vector<NodeId> Links::reachable() const {
@@ -68,7 +134,7 @@ std::vector<NodeId> Links::reachable() const {
 std::string Links::troubles() const {
   std::string text;
   for (const auto& [id, node] : nodes_) {
-    if (health_.usable(id)) continue;
+    if (view_.prompt(id)) continue;
     const std::string& trouble = node.link.trouble();
     text += fmt::format("; node {} at {}: {}", id, to_string(node.link.address()),
                         trouble.empty() ? "silent" : trouble);
@@ -80,7 +146,7 @@ std::optional<Links::Rejection> Links::rejection(Time now) const {
   size_t rejections = 0;
   const std::string* reason = nullptr;
   for (const auto& [id, node] : nodes_) {
-    if (health_.usable(id)) return std::nullopt;
+    if (view_.connected(id)) return std::nullopt;
     if (now - node.link.rejected_since().value_or(now) < kRejectionIsFinal) continue;
     rejections++;
     reason = &node.link.trouble();
@@ -96,29 +162,33 @@ wire::Hello Links::hello_to(NodeId node) const {
 }
 
 void Links::set_members(const std::vector<Member>& members) {
+  members_.clear();
+  for (const Member& member : members) members_.emplace(member.id, member);
   // A link that works is kept, since the node that sent the list may be behind.
   std::erase_if(nodes_, [&](const auto& entry) {
     const NodeLink& link = entry.second.link;
-    const auto member = std::ranges::find(members, entry.first, &Member::id);
-    return !link.trouble().empty() && (member == members.end() || member->address() != link.address());
+    const auto member = members_.find(entry.first);
+    return !link.trouble().empty() &&
+           (member == members_.end() || member->second.address() != link.address());
   });
-  for (const Member& member : members) {
-    const NodeId id = member.id;
-    if (!nodes_.contains(id)) addresses_[id] = member.address();
-    nodes_.try_emplace(id, network_, member.address(), hello_to(id),
-                       NodeLink::Handlers{[this, id](wire::FromNode& message) { receive(id, message); },
-                                          [this, id] { on_lost(id); }, [this] { return loop_.now(); }});
+  const Cells cells(members_, home_cells_.cell_size);
+  const size_t first = home_cells_.seed % cells.count();
+  const size_t second =
+      (first + 1 + (home_cells_.seed >> 32) % std::max<size_t>(cells.count() - 1, 1)) % cells.count();
+  home_.clear();
+  for (const auto& [id, member] : members_) {
+    if (cells.index_of(id) == first || cells.index_of(id) == second) keep(*home_.insert(id).first);
   }
 }
 
 void Links::receive(NodeId from, wire::FromNode& message) {
   const Time now = nodes_.at(from).link.last_heard();
-  health_.heard(from, now);
+  view_.heard(from, now);
   if (const auto* welcome = std::get_if<wire::Welcome>(&message)) {
     set_members(welcome->members);
-    review_health(now);
+    review(now);
   } else if (const auto* ping = std::get_if<wire::Ping>(&message)) {
-    if (!ping->unasked) health_.answered(from, now);
+    view_.on_ping(from, *ping, now);
   } else {
     handlers_.on_message(from, message, now);
   }
@@ -127,15 +197,13 @@ void Links::receive(NodeId from, wire::FromNode& message) {
 void Links::on_lost(NodeId node) {
   const Time now = loop_.now();
   nodes_.at(node).outbox = {};
-  health_.lost(node, now);
+  view_.lost(node, now);
   handlers_.on_lost(node);
-  review_health(now);
+  review(now);
 }
 
-void Links::review_health(Time now) {
-  const bool changed = health_.review(now);
-  if (changed || !detours_.slow.empty()) detours_ = health_.detours(now);
-  if (changed) handlers_.on_health_changed(now);
+void Links::review(Time now) {
+  if (view_.review(now)) handlers_.on_view_changed(now);
 }
 
 }  // namespace seamgrid

@@ -1,45 +1,53 @@
 #pragma once
 
 #include <map>
+#include <set>
 
-#include "client/core/health.h"
+#include "client/core/cluster_view.h"
 #include "client/core/pending.h"
 #include "client/core/send_queue.h"
 
 namespace seamgrid {
 
-/// A client's one connection to each node, and what it believes of the nodes. It follows the cluster's
-/// members.
+/// Which two cells a client keeps to. Its loops should agree.
+struct HomeCells {
+  size_t cell_size = 0;  ///< The cluster file's `replicas`.
+  uint64_t seed = 0;
+};
+
+/// A client's connections: one to each node of its two home cells, and to any other for as long as it sends
+/// something there. It follows the cluster's members.
 class Links {
  public:
   struct Handlers {
     std::function<void(NodeId from, wire::FromNode& message, Time now)> on_message;
     std::function<void(NodeId)> on_lost;
-    std::function<void(Time now)> on_health_changed;
+    std::function<void(Time now)> on_view_changed;
     /// Something waits for `flush`.
     std::function<void()> on_queued;
   };
 
   /// `hello` is for all nodes, whatever its `to`.
-  Links(Loop& loop, Network& network, const std::vector<Member>& members, wire::Hello hello,
+  Links(Loop& loop, Network& network, const std::vector<Member>& members, wire::Hello hello, HomeCells home,
         Handlers handlers);
 
   /// What can't be sent for want of a connection is dropped.
   template <class Message>
-  void send(NodeId node, const Message& message,
-            SendQueue::Priority priority = SendQueue::Priority::kUrgent) {
+  void send(NodeId id, const Message& message, SendQueue::Priority priority = SendQueue::Priority::kUrgent) {
     // The log sends its own messages again.
     constexpr bool kMayBeDropped =
         std::is_same_v<Message, roundlog::Request> || std::is_same_v<Message, wire::Relay>;
-    const auto found = nodes_.find(node);
-    if (found == nodes_.end() || (kMayBeDropped && found->second.unsent() >= wire::kMaxQueuedLogBytes))
-      return;
-    found->second.outbox.push(message, priority);
+    Node* const node = use(id);
+    if (node == nullptr || (kMayBeDropped && node->unsent() >= wire::kMaxQueuedLogBytes)) return;
+    node->outbox.push(message, priority);
     handlers_.on_queued();
   }
-  /// The same, but through another node if the stream needs a detour.
+  /// The same, but through another node if the stream can't do without a slow link.
   void send_soonest(NodeId node, const roundlog::Request& request, const roundlog::Placement& placement,
                     SendQueue::Priority priority);
+  /// Makes or keeps a link, as sending does.
+  void keep(NodeId node) { use(node); }
+  void keep_all();
   void flush();
   /// Whether all that is meant for usable nodes has been handed to the system.
   bool all_sent() const;
@@ -51,12 +59,14 @@ class Links {
   /// Pings and redials. The more often it is called, the sooner a pause is noticed.
   void tick(Time now);
 
-  Health& health() { return health_; }
-  /// In order of id.
+  ClusterView& view() { return view_; }
+  /// The prompt nodes, or if there are none the connected ones, in order of id.
   std::vector<NodeId> usable() const;
-  /// Those whose last connection hasn't failed.
+  /// Those with a link whose last connection hasn't failed.
   std::vector<NodeId> reachable() const;
-  /// What is wrong with each node that isn't usable, for a message.
+  /// For the node that places a new stream.
+  std::vector<NearNode> near(Time now) const;
+  /// What is wrong with each node that isn't prompt, for a message.
   std::string troubles() const;
 
   struct Rejection {
@@ -75,23 +85,32 @@ class Links {
 
     SendQueue outbox;
     NodeLink link;
+    bool used = false;  ///< Since the last tick.
+    Time last_used;     ///< As of the last tick.
   };
 
+  /// Null if it is no member.
+  Node* use(NodeId id);
+  bool is_down(NodeId id, Time now) const;
   wire::Hello hello_to(NodeId node) const;
   void set_members(const std::vector<Member>& members);
+  /// Also brings `last_used` up to date.
+  void drop_unused(Time now);
   void receive(NodeId from, wire::FromNode& message);
   void on_lost(NodeId node);
-  void review_health(Time now);
+  void review(Time now);
 
   Loop& loop_;
   Network& network_;
   const wire::Hello hello_;
+  const HomeCells home_cells_;
   const Handlers handlers_;
-  Health health_;
-  Detours detours_;
+  ClusterView view_{loop_.random()};
+  std::map<NodeId, Member> members_;
+  std::set<NodeId> home_;
   std::map<NodeId, Node> nodes_;
-  std::map<NodeId, Address>
-      addresses_;  ///< Of all nodes that ever had a link, since one may leave as it answers.
+  /// Of all nodes that ever had a link, since one may leave as it answers.
+  std::map<NodeId, Address> addresses_;
 };
 
 }  // namespace seamgrid

@@ -37,6 +37,7 @@ class ProducerCore final : public StreamEnd {
   ProducerCore(ClientCore& core, StreamRecord record, std::function<void()> on_change);
 
   const Status& status() const { return status_; }
+  Position acknowledged() const override { return writer_.acknowledged(); }
 
   /// Takes any batch that follows the last. The caller bounds them, by `settled_cost`.
   void append(RoundBatch batch, Code code);

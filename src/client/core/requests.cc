@@ -112,13 +112,15 @@ class Requests::AllNodes final : public Waiter {
            Callback<std::vector<Response>> done)
       : Waiter(requests), deadline_(deadline), done_(std::move(done)) {
     Links& links = requests.links_;
-    for (const NodeId node : links.reachable()) links.send(node, wire::Request{number_, body});
+    links.keep_all();
+    asked_ = links.reachable();
+    for (const NodeId node : asked_) links.send(node, wire::Request{number_, body});
   }
 
  private:
   void advance(Time now) override {
     const auto answered = [&](NodeId node) {
-      return std::ranges::count(responses, node, &Response::from) != 0;
+      return !roundlog::contains(asked_, node) || std::ranges::count(responses, node, &Response::from) != 0;
     };
     if (now >= deadline_ || std::ranges::all_of(requests_.links_.reachable(), answered)) {
       return finish(done_, std::move(responses));
@@ -127,6 +129,7 @@ class Requests::AllNodes final : public Waiter {
   }
 
   const Time deadline_;
+  std::vector<NodeId> asked_;
   Callback<std::vector<Response>> done_;
 };
 

@@ -33,7 +33,7 @@ class Requests {
   bool empty() const { return waiting_.empty(); }
 
   void on_answer(NodeId from, wire::Response answer);
-  /// Call it when the nodes' health has changed.
+  /// Call it when the view of the nodes has changed.
   void review();
 
  private:

@@ -15,8 +15,8 @@ constexpr Duration kShunAfterCrashes = 2s;
 
 }  // namespace
 
-Route::Route(const StreamRecord& stream, const Windowing& windowing, const Position& next)
-    : id_(stream.id), background_(stream.background), windowing_(windowing), next_(next) {
+Route::Route(ClusterView& view, const StreamRecord& stream, const Windowing& windowing, const Position& next)
+    : view_(view), background_(stream.background), windowing_(windowing), next_(next) {
   set_replicas(stream.replicas);
 }
 
@@ -24,30 +24,13 @@ void Route::set_replicas(const std::vector<NodeId>& nodes) {
   std::vector<Replica> replicas;
   for (const NodeId node : nodes) {
     Replica* const known = find(node);
-    replicas.push_back(known ? *known : Replica{.node = node});
+    // A newcomer must first say that it has the stream.
+    replicas.push_back(known ? *known : Replica{.node = node, .behind = last_subscription_ != 0});
     if (known) known->subscription = 0;
   }
   for (Replica& dropped : replicas_) cancel(dropped);
-  // The second choice varies with the stream, so that a failed node's work spreads over all the others.
-  if (const size_t count = replicas.size(); count > 2) {
-    constexpr uint64_t kScramble = 0x9E3779B97F4A7C15;
-    std::rotate(replicas.begin() + 1, replicas.begin() + 1 + (id_ * kScramble >> 32) % (count - 1),
-                replicas.end());
-  }
   replicas_ = std::move(replicas);
 }
-
-std::optional<NodeId> Route::serving() const {
-  const Replica* oldest = nullptr;
-  for (const Replica& replica : replicas_) {
-    if (replica.subscription != 0 && (!oldest || replica.subscription < oldest->subscription)) {
-      oldest = &replica;
-    }
-  }
-  return oldest ? std::optional(oldest->node) : std::nullopt;
-}
-
-std::optional<NodeId> Route::destination() const { return moving_to_ ? moving_to_ : serving(); }
 
 std::vector<NodeId> Route::subscribed() const {
   std::vector<NodeId> nodes;
@@ -57,17 +40,7 @@ std::vector<NodeId> Route::subscribed() const {
   return nodes;
 }
 
-std::vector<NodeId> Route::alternatives(const Health& health, Time now) const {
-  std::vector<NodeId> nodes;
-  for (const Replica& replica : replicas_) {
-    const bool fit = !replica.behind && now >= replica.shunned_until && health.trusted(replica.node, now);
-    if (fit && replica.subscription == 0) nodes.push_back(replica.node);
-  }
-  return nodes;
-}
-
-bool Route::on_corrections(NodeId node, uint32_t subscription, const Extent& extent, Health& health,
-                           Time now) {
+bool Route::on_corrections(NodeId node, uint32_t subscription, const Extent& extent, Time now) {
   Replica* const replica = find(node);
   if (!replica || subscription == 0 || replica->subscription != subscription) return false;
   if (extent.first != next_) {
@@ -75,16 +48,21 @@ bool Route::on_corrections(NodeId node, uint32_t subscription, const Extent& ext
     replica->shunned_until = now + kShunAfterDecline;
     return false;
   }
-  if (accused_ && *accused_ != node) health.blame(*accused_, now);
+  if (accused_ && *accused_ != node) view_.blame(*accused_, now);
   accused_.reset();
   cancel_all_but(*replica);
   next_ = extent.end();
-  if (awaited_) awaited_->progressed = now;
-  if (awaited_ && !segment_ready(windowing_, next_, awaited_->saved)) awaited_.reset();
-  if (const auto to = std::exchange(moving_to_, std::nullopt); to && health.trusted(*to, now)) {
-    move_to(*to);
-  } else if (const Replica* const other = health.prompt(node) ? nullptr : relief(health, now)) {
-    move_to(other->node);  // With corrections queued on their way, it would win every race.
+  if (awaited_ && segment_ready(windowing_, next_, awaited_->saved)) {
+    awaited_->progressed = now;
+  } else {
+    const Duration wait = awaited_ ? now - std::exchange(awaited_, std::nullopt)->since : Duration();
+    usual_wait_ += (std::min(wait, routing::kStuck) - usual_wait_) / 8;
+  }
+  const std::optional<NodeId> wanted = std::exchange(moving_to_, std::nullopt);
+  Replica* const to = wanted ? find(*wanted) : background_ || view_.prompt(node) ? nullptr : spare(now);
+  if (to != replica && is_fit(to)) {
+    cancel(*replica);
+    subscribe(*to);
   }
   return true;
 }
@@ -94,6 +72,10 @@ void Route::on_saved(NodeId node, const Position& saved, Time now) {
     replica->behind = saved.round < asked_at_;
     replica->saved = saved;
   }
+  on_acknowledged(saved, now);
+}
+
+void Route::on_acknowledged(const Position& saved, Time now) {
   if (!awaited_ && segment_ready(windowing_, next_, saved)) awaited_ = Awaited{saved, now};
 }
 
@@ -109,64 +91,66 @@ bool Route::on_declined(NodeId node, uint32_t subscription, Time now) {
   return true;
 }
 
-bool Route::on_cannot_decode(NodeId node, Health& health, Time now) {
+bool Route::on_cannot_decode(NodeId node, Time now) {
   Replica& replica = *find(node);
   replica.undecodable = next_;
   replica.shunned_until = now + kShunAfterCrashes;
-  health.blame(node, now);
+  view_.blame(node, now);
   return std::ranges::all_of(replicas_, [&](const Replica& each) { return each.undecodable == next_; });
-}
-
-void Route::move_to(NodeId node) {
-  Replica* const replica = find(node);
-  if (!replica) return;
-  cancel_all_but(*replica);
-  if (replica->subscription == 0) subscribe(*replica);
 }
 
 void Route::cancel_all() {
   for (Replica& replica : replicas_) cancel(replica);
 }
 
-void Route::review(Health& health, Time now) {
-  const auto served_by_one = [&](bool (Health::*fit)(NodeId) const) {
-    return std::ranges::any_of(replicas_, [&](const Replica& replica) {
-      return replica.subscription != 0 && (health.*fit)(replica.node);
-    });
+void Route::review(Time now) {
+  const auto serves_promptly = [&](const Replica& each) {
+    return each.subscription != 0 && view_.prompt(each.node);
   };
-  if (!served_by_one(&Health::usable)) {
-    if (Replica* const replica = spare(health, now)) subscribe(*replica);
-    awaited_.reset();
-  } else if (Replica* const other = served_by_one(&Health::prompt) ? nullptr : relief(health, now)) {
-    subscribe(*other);
-  } else if (awaited_) {
-    if (now - awaited_->since >= timeout_) act_on_overdue(health, now);
-  } else if (const auto node = serving(); node && health.prompt(*node) && !accused_) {
-    cancel_all_but(*find(*node));  // It was only paused.
+  Replica* const current = serving();
+  if (std::ranges::none_of(replicas_, serves_promptly)) {
+    Replica* const other = spare(now);
+    if (other && (!current || is_fit(other))) {
+      subscribe(*other);
+      return awaited_.reset();
+    }
   }
-  if (now - last_overdue_ > 2 * kMostTimeout) timeout_ = kLeastTimeout;
+  if (!current) return;
+  if (awaited_) {
+    if (now - awaited_->since >= timeout()) act_on_overdue(*current, now);
+  } else if (view_.prompt(current->node) && !accused_) {
+    cancel_all_but(*current);  // It was only paused.
+  }
 }
 
-void Route::act_on_overdue(Health& health, Time now) {
+void Route::act_on_overdue(Replica& current, Time now) {
   const Duration without_delivery = now - awaited_->progressed.value_or(awaited_->since);
-  const bool stalled = without_delivery >= timeout_;
-  Replica* const other = spare(health, now);
+  const bool stalled = without_delivery >= timeout();
   // A background stream is meant to have a backlog.
-  if (!other || (!stalled && (background_ || other->behind))) return;
-  const NodeId node = *serving();
+  Replica* const other = stalled || !background_ ? spare(now) : nullptr;
+  if (!other) return;
   // However busy the other is, it does better than a node that still lacks the rounds.
-  const bool must_leave =
-      without_delivery >= kStuck || (stalled && lacks_rounds(*find(node)) && !lacks_rounds(*other));
-  if (!must_leave && (background_ || !health.take_late_stream(node, other->node))) return;
-  timeout_ = std::min(2 * timeout_, kMostTimeout);  // The windows may just be huge.
-  last_overdue_ = now;
+  const bool must_leave = without_delivery >= std::max(routing::kStuck, timeout()) ||
+                          (stalled && lacks_rounds(current) && !lacks_rounds(*other));
+  const bool may_gain = !background_ && is_fit(other) && !view_.is_overloaded(other->node) &&
+                        (stalled || current.behind || view_.load(other->node) < view_.load(current.node));
+  if (!must_leave && !(may_gain && view_.take_hedge(now))) return;
+  usual_wait_ = std::min(timeout(), routing::kStuck);  // The windows may just be huge.
   awaited_.reset();
-  if (stalled) {
-    accused_ = node;
-    subscribe(*other);
-  } else {
-    move_to(other->node);  // A node that is slow but steady would win every race.
-  }
+  if (!stalled) moving_to_ = other->node;
+  accused_ = current.node;
+  subscribe(*other);
+}
+
+void Route::balance(double work_per_s, Time now) {
+  const Replica* const current = serving();
+  if (!current || moving_to_) return;
+  // Without a load to go by, the catalog's choice spreads the streams.
+  const bool goes_by_load = !background_ && view_.load(current->node);
+  const Replica* const other = goes_by_load ? spare(now) : &replicas_.front();
+  if (other == current || !is_fit(other) || !view_.trusted(other->node, now) || now < other->shunned_until)
+    return;
+  if (!goes_by_load || view_.should_move(work_per_s, current->node, other->node)) moving_to_ = other->node;
 }
 
 bool Route::lacks_rounds(const Replica& replica) const {
@@ -178,22 +162,29 @@ Route::Replica* Route::find(NodeId node) {
   return found == replicas_.end() ? nullptr : &*found;
 }
 
-Route::Replica* Route::spare(const Health& health, Time now) {
-  const auto faults = [&](const Replica& replica) {
-    return std::tuple(replica.undecodable == next_, replica.behind, !health.prompt(replica.node),
-                      !health.trusted(replica.node, now));
-  };
-  Replica* best = nullptr;
+Route::Replica* Route::serving() {
+  Replica* oldest = nullptr;
   for (Replica& replica : replicas_) {
-    if (replica.subscription != 0 || !health.usable(replica.node) || now < replica.shunned_until) continue;
-    if (!best || faults(replica) < faults(*best)) best = &replica;
+    if (replica.subscription != 0 && (!oldest || replica.subscription < oldest->subscription))
+      oldest = &replica;
   }
-  return best;
+  return oldest;
 }
 
-Route::Replica* Route::relief(const Health& health, Time now) {
-  Replica* const best = background_ ? nullptr : spare(health, now);
-  return best && !best->behind && health.prompt(best->node) ? best : nullptr;
+Route::Replica* Route::spare(Time now) {
+  Replica* best = nullptr;
+  std::tuple<bool, bool, bool, bool, double> least;
+  for (Replica& replica : replicas_) {
+    if (replica.subscription != 0 || !view_.connected(replica.node) || now < replica.shunned_until) continue;
+    // Streams that open together have no load yet, so the catalog's choice comes first.
+    const bool is_preferred = last_subscription_ == 0 && &replica == &replicas_.front();
+    const std::tuple faults(replica.undecodable == next_, !view_.prompt(replica.node), replica.behind,
+                            !view_.trusted(replica.node, now),
+                            is_preferred ? view_.load(replica.node).value_or(0) - routing::kLoadNoise / 2
+                                         : view_.draw_load(replica.node));
+    if (!best || faults < least) std::tie(best, least) = std::pair(&replica, faults);
+  }
+  return best;
 }
 
 void Route::subscribe(Replica& replica) {

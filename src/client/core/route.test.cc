@@ -19,38 +19,45 @@ Extent segment(Round first) { return {.first = at(first), .rounds = kWindows.cor
 
 struct RouteTest : testing::Test {
   RouteTest() {
-    for (const NodeId node : {0, 1, 2}) health.heard(node, now);
-    route.review(health, now);
+    for (const NodeId node : {0, 1, 2}) view.heard(node, now);
+    route.review(now);
     first = route.take_steps().at(0);
   }
 
-  void pause(NodeId node) {
-    health.take_ping(node, now += 10ms);
-    health.heard((node + 1) % 3, now += 300ms);
-    health.review(now);
-  }
-  void lag(NodeId slow) {
-    health.take_ping(slow, now += 10ms);
-    now += 20ms;
+  /// The others answer a later ping than the one that it owes.
+  void overtake(NodeId slow, bool talks) {
+    view.take_ping(slow, now += 10ms);
+    now += 50ms;
     for (const NodeId node : {0, 1, 2}) {
-      health.take_ping(node, now);
-      health.heard(node, now);
-      if (node != slow) health.answered(node, now);
+      if (node == slow && !talks) continue;
+      view.heard(node, now);
+      if (node != slow) answer(node);
     }
-    health.review(now);
+    view.review(now);
+  }
+  void pause(NodeId node) { overtake(node, false); }
+  void lag(NodeId node) { overtake(node, true); }
+  void answer(NodeId node, std::optional<wire::Load> load = {}) {
+    view.take_ping(node, now);
+    view.heard(node, now);
+    view.on_ping(node, {.load = load}, now);
+  }
+  void overload_all() {
+    for (const NodeId node : {0, 1, 2})
+      answer(node, wire::Load{.busy = 1, .queue_s = 0.05, .work_per_s = 1e6});
   }
   std::vector<Route::Step> review() {
-    route.review(health, now);
+    route.review(now);
     return route.take_steps();
   }
   bool deliver(const Route::Step& by, Round round) {
-    return route.on_corrections(by.node, by.subscription, segment(round), health, now);
+    return route.on_corrections(by.node, by.subscription, segment(round), now);
   }
   static Route::Step cancel(const Route::Step& step) { return {Kind::kCancel, step.node, step.subscription}; }
 
-  Health health;
+  ClusterView view{1};
   Time now = Time() + 1h;
-  Route route{{.id = 7, .replicas = {1, 0, 2}}, kWindows, {}};
+  Route route{view, {.id = 7, .replicas = {1, 0, 2}}, kWindows, {}};
   Route::Step first{};
 };
 
@@ -62,7 +69,7 @@ TEST_F(RouteTest, StaysWithThePreferredReplicaWhileNothingIsDue) {
 }
 
 TEST_F(RouteTest, LeavesALostNodeAtOnce) {
-  health.lost(1, now);
+  view.lost(1, now);
   route.on_lost(1);
   const Route::Step second = review().at(0);
   EXPECT_NE(second.node, 1);
@@ -99,27 +106,30 @@ TEST_F(RouteTest, KeepsALaggingNodeIfTheOthersLackRounds) {
 }
 
 TEST_F(RouteTest, LeavesANodeThatLacksTheRoundsThoughAllAreBusy) {
-  health.set_late_streams({{0, 9}, {1, 9}, {2, 9}}, now);
+  overload_all();
   for (const NodeId node : {0, 2}) route.on_saved(node, at(12), now);
   route.on_saved(1, at(11), now);
-  now += Route::kLeastTimeout;
+  now += route.timeout();
   EXPECT_EQ(review().at(0).kind, Kind::kSubscribe);
 }
 
 TEST_F(RouteTest, CancelsAHedgeWhenThePausedNodeWakes) {
   pause(1);
   const Route::Step hedge = review().at(0);
-  health.heard(1, now);
+  answer(1);
+  now += 5ms;
+  answer(1);
+  view.review(now);
   EXPECT_THAT(review(), ElementsAre(cancel(hedge)));
 }
 
 TEST_F(RouteTest, HedgesANodeThatAnswersButDeliversNothing) {
   route.on_saved(0, at(12), now);
-  now += Route::kLeastTimeout;
+  now += route.timeout();
   const Route::Step hedge = review().at(0);
   EXPECT_THAT(review(), IsEmpty());
   EXPECT_TRUE(deliver(hedge, 0));
-  EXPECT_FALSE(health.trusted(1, now));
+  EXPECT_FALSE(view.trusted(1, now));
 }
 
 TEST_F(RouteTest, LeavesANodeThatFallsBehindForOneThatIsCurrent) {
@@ -127,16 +137,61 @@ TEST_F(RouteTest, LeavesANodeThatFallsBehindForOneThatIsCurrent) {
   route.on_asked();
   route.on_saved(0, at(5), now);
   route.on_saved(2, at(1000), now);
-  now += Route::kLeastTimeout;
+  answer(1, wire::Load{.busy = 0.9});
+  answer(2, wire::Load{.busy = 0.5});
+  now += route.timeout();
   EXPECT_TRUE(deliver(first, 10));
-  EXPECT_THAT(review(), ElementsAre(cancel(first), Route::Step{Kind::kSubscribe, 2, 2}));
+  EXPECT_THAT(review(), ElementsAre(Route::Step{Kind::kSubscribe, 2, 2}));
+  EXPECT_TRUE(deliver(first, 20));
+  EXPECT_THAT(route.subscribed(), ElementsAre(2)) << "though the slow node won the race";
 }
 
 TEST_F(RouteTest, AMoveForBalanceWaitsForADelivery) {
-  route.move_soon(2);
+  answer(0, wire::Load{.busy = 0.9, .work_per_s = 1e6});
+  answer(1, wire::Load{.busy = 0.9, .work_per_s = 1e6});
+  answer(2, wire::Load{.busy = 0.1, .work_per_s = 1e5});
+  for (int report = 0; report < 1000; report++) route.balance(1e3, now);
   EXPECT_THAT(review(), IsEmpty());
   EXPECT_TRUE(deliver(first, 0));
   EXPECT_THAT(route.take_steps(), ElementsAre(cancel(first), Route::Step{Kind::kSubscribe, 2, 2}));
+}
+
+TEST_F(RouteTest, LeavesANodeWhoseDiskHasStalled) {
+  answer(1, wire::Load{.stalled = true});
+  view.review(now);
+  EXPECT_EQ(review().at(0).kind, Kind::kSubscribe);
+  EXPECT_TRUE(deliver(first, 0));
+  EXPECT_THAT(route.subscribed(), ElementsAre(testing::Ne(1)));
+}
+
+TEST_F(RouteTest, TheTimeoutFollowsTheStreamsUsualWait) {
+  Round round = 0;
+  const auto deliver_after = [&](Duration wait) {
+    for (int window = 0; window < 50; window++, round += 10) {
+      route.on_acknowledged(at(round + 12), now);
+      now += wait;
+      ASSERT_THAT(review(), IsEmpty());
+      ASSERT_TRUE(deliver(first, round));
+    }
+  };
+  deliver_after(100ms);
+  EXPECT_GT(route.timeout(), 240ms);
+  deliver_after(2ms);
+  EXPECT_LT(route.timeout(), 60ms);
+}
+
+TEST_F(RouteTest, WithoutReportedLoadsItReturnsToThePreferredReplica) {
+  view.lost(1, now);
+  route.on_lost(1);
+  const Route::Step second = review().at(0);
+  view.heard(1, now += 5s);
+  route.balance(1, now);
+  EXPECT_TRUE(deliver(second, 0));
+  EXPECT_THAT(route.take_steps(), IsEmpty()) << "it hasn't said that it has the rounds";
+  route.on_saved(1, at(10), now);
+  route.balance(1, now);
+  EXPECT_TRUE(deliver(second, 10));
+  EXPECT_THAT(route.subscribed(), ElementsAre(1));
 }
 
 TEST_F(RouteTest, AFullConsumerBlamesNobody) {
@@ -147,14 +202,14 @@ TEST_F(RouteTest, AFullConsumerBlamesNobody) {
 }
 
 TEST_F(RouteTest, StaysPutWhenEveryNodeIsOverloadedUnlessItIsStuck) {
-  health.set_late_streams({{0, 30}, {1, 50}, {2, 40}}, now);
+  overload_all();
   route.on_saved(0, at(1'000'000), now);
   for (Round round = 0; round < 1000; round += 10) {
     now += 500ms;
     ASSERT_THAT(review(), IsEmpty());
     ASSERT_TRUE(deliver(first, round));
   }
-  now += Route::kStuck;
+  now += routing::kStuck;
   EXPECT_EQ(review().at(0).kind, Kind::kSubscribe);
 }
 
@@ -171,7 +226,7 @@ TEST_F(RouteTest, AcceptsEachRoundOnceWhateverHappens) {
         pause(node);
         break;
       case 1:
-        health.lost(node, now);
+        view.lost(node, now);
         route.on_lost(node);
         break;
       case 2:
@@ -181,11 +236,12 @@ TEST_F(RouteTest, AcceptsEachRoundOnceWhateverHappens) {
         route.on_saved(node, at(received + 100), now);
         break;
       case 4:
-        for (const NodeId other : route.alternatives(health, now)) route.move_soon(other);
+        route.balance(1, now);
         break;
       default:
-        health.heard(step.node, now);
-        health.heard(node, now);
+        view.heard(step.node, now);
+        answer(node);
+        view.review(now);
         if (deliver(step, std::exchange(round, round + 10))) {
           ASSERT_EQ(round, received += 10);
         }

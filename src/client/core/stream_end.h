@@ -31,6 +31,8 @@ class StreamEnd {
   void fail(const std::string& reason);
   /// Returns when to call `tick`.
   Time end_turn(Time now);
+  /// How far a producer knows the stream to be on a majority.
+  virtual Position acknowledged() const { return {}; }
 
   size_t alarm = 0;
 

@@ -28,6 +28,7 @@ class StreamTable {
   /// Adding or removing any object ends the range's life.
   auto find(StreamId id) const { return std::ranges::equal_range(entries_, id, {}, &Entry::id); }
 
+  size_t size() const { return entries_.size(); }
   bool empty() const { return entries_.empty(); }
   auto begin() const { return entries_.begin(); }
   auto end() const { return entries_.end(); }

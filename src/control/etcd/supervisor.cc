@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/cells.h"
 #include "catalog/edit.h"
 #include "catalog/history.h"
 #include "catalog/record.h"
@@ -278,6 +279,21 @@ bool EtcdSupervisor::is_at_rest() {
   return true;
 }
 
+// Only a node's neighbours remember its disk. They speak for the other members, once it has heard enough of
+// them to meet every majority.
+std::vector<NodeId> EtcdSupervisor::nodes_compared_with(const Catalog& own) const {
+  std::vector<NodeId> compared = disk_.compared_with;
+  if (!own.upgraded()) return compared;
+  const std::vector<NodeId> neighbours = neighbours_of(self_.id, own.members, cluster_.replicas);
+  const auto is_compared = [&](NodeId id) { return id == self_.id || std::ranges::count(compared, id) != 0; };
+  if (server_.has_data() && 2 * size_t(std::ranges::count_if(neighbours, is_compared)) < neighbours.size())
+    return compared;
+  for (const NodeId id : own.members | std::views::keys) {
+    if (!std::ranges::binary_search(neighbours, id) && !is_compared(id)) compared.push_back(id);
+  }
+  return compared;
+}
+
 EtcdReport EtcdSupervisor::own_report() {
   const Time now = host_.now();
   const bool running = server_.running();
@@ -292,6 +308,7 @@ EtcdReport EtcdSupervisor::own_report() {
     if (std::exchange(founding_, false)) server_.wipe();
   }
   Catalog own = copy_.head();
+  std::vector<NodeId> compared_with = nodes_compared_with(own);
   return {.running = running,
           .serving = serving,
           .lost_quorum = !quorum_ && (!last_quorum_ || now - *last_quorum_ >= kQuorumLostAfter),
@@ -302,7 +319,7 @@ EtcdReport EtcdSupervisor::own_report() {
           .identity = own.identity,
           .members = std::move(own.members),
           .newest_base = newest_base_,
-          .compared_with = disk_.compared_with,
+          .compared_with = std::move(compared_with),
           .etcd_version = server_.version(),
           .failed_starts = failed_starts_};
 }

@@ -72,6 +72,7 @@ class EtcdSupervisor {
   void check_store();
   bool is_at_rest();
   bool data_is_old() const;
+  std::vector<NodeId> nodes_compared_with(const Catalog& own) const;
   EtcdReport own_report();
   MembershipAction decide();
   void publish(const MembershipAction& action);

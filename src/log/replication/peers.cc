@@ -9,9 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kBeatInterval = 100ms;
-constexpr Duration kLivelyWithin = 400ms;
-constexpr Duration kAbsentAfter = 1s;
+constexpr Duration kBeatInterval = FailureDetector::Policy::kHeartbeat;
+constexpr Duration kLivelyWithin = FailureDetector::Policy::kLivelyWithin;
 /// A stamp is written this long before the heartbeat that should carry it.
 constexpr Duration kStampLead = 20ms;
 /// A node that writes nothing else still writes stamps, or a copy of its disk would never be seen to age.
@@ -24,7 +23,6 @@ Peers::Peers(const ServiceOptions& options, Store& store, Host& host, Handlers h
       store_(store),
       host_(host),
       handlers_(std::move(handlers)),
-      listening_since_(host.now()),
       last_beat_(host.now() - kBeatInterval) {
   NodeRecord& node = store.node();
   if (node.stamp == 0) node.stamp = node.told_others = node.stamp_offset + store.journal().synced_frame();
@@ -34,29 +32,50 @@ Peers::Peers(const ServiceOptions& options, Store& store, Host& host, Handlers h
 
 void Peers::set_members(const std::vector<NodeId>& members) {
   members_ = members;
-  for (const NodeId node : members) meet(node);
-  part();
+  for (const NodeId node : members) {
+    if (node != options_.self) meet(node).is_wanted = true;
+  }
+  may_have_parted_ = true;
+}
+
+void Peers::part() {
+  const auto is_outsider = [&](const auto& known) { return !contains(members_, known.first); };
+  may_have_parted_ |= std::ranges::any_of(peers_, is_outsider);
 }
 
 void Peers::meet(const Placement& placement) {
-  for (const NodeId node : placement.members()) meet(node);
+  for (const NodeId node : placement.members()) {
+    if (node != options_.self) meet(node).is_wanted = true;
+  }
 }
 
-void Peers::meet(NodeId node) {
-  if (node != options_.self && !is_known(node)) peers_.emplace(node, Peer{host_.now()});
+Peers::Peer& Peers::meet(NodeId node) {
+  const auto [peer, is_new] = peers_.try_emplace(node);
+  if (is_new) detector_.watch(node, host_.now());
+  return peer->second;
 }
 
-/// A stamp from before two nodes parted would later make a whole disk look old.
-void Peers::forget_strangers() {
+void Peers::review_wanted() {
   std::set<NodeId> wanted(members_.begin(), members_.end());
   for (const auto& [id, replica] : store_.replicas()) {
     const Placement& placement = replica.votes.placement;
     wanted.insert(placement.replicas.begin(), placement.replicas.end());
     wanted.insert(placement.moving_to.begin(), placement.moving_to.end());
   }
-  const auto is_stranger = [&](const auto& known) { return !wanted.contains(known.first); };
-  std::erase_if(peers_, is_stranger);
-  std::erase_if(store_.node().witnessed, is_stranger);
+  for (auto& [node, known] : peers_) known.is_wanted = wanted.contains(node);
+  std::erase_if(store_.node().witnessed,
+                [&](const auto& stamp) { return !wanted.contains(stamp.first) && !is_known(stamp.first); });
+}
+
+/// A stamp from before two nodes parted would later make a whole disk look old.
+void Peers::forget_strangers() {
+  std::erase_if(peers_, [&](const auto& entry) {
+    const auto& [node, known] = entry;
+    if (known.is_wanted || (is_lively(node) && !known.hello.only_answers)) return false;
+    detector_.forget(node);
+    std::erase_if(store_.node().witnessed, [&](const auto& stamp) { return stamp.first == entry.first; });
+    return true;
+  });
 }
 
 void Peers::tick() {
@@ -64,10 +83,11 @@ void Peers::tick() {
   if (now - last_beat_ < kBeatInterval - kStampLead) return;
   if (last_stamp_ <= last_beat_) advance_stamp(now);
   if (now - last_beat_ < kBeatInterval) return;
-  if (now - last_beat_ > kLivelyWithin) listening_since_ = now;  // The silence was this node's own pause.
+  detector_.tick(now);
   last_beat_ = now;
 
-  if (std::exchange(may_have_parted_, false)) forget_strangers();
+  if (std::exchange(may_have_parted_, false)) review_wanted();
+  forget_strangers();
   for (const auto& [node, known] : peers_) greet(node, known);
 }
 
@@ -98,7 +118,8 @@ void Peers::greet(NodeId node, const Peer& peer) {
               .your_run = peer.hello.mine.run,
               .yours = witnessed(node),
               .cluster = store_.node().cluster,
-              .hears_you = is_recent(peer.last_heard_directly)};
+              .hears_you = is_recent(peer.last_heard_directly),
+              .only_answers = !peer.is_wanted};
   for (const auto& [other, known] : peers_) {
     if (!reaches(other)) hello.unreached.push_back(other);
   }
@@ -123,10 +144,9 @@ bool Peers::send_round(NodeId node, const PeerMessage& message) {
 
 void Peers::heard(NodeId node, bool directly) {
   const bool returns = !is_lively(node);
-  meet(node);
-  Peer& sender = peers_.at(node);
-  sender.last_heard = host_.now();
-  if (directly) sender.last_heard_directly = sender.last_heard;
+  Peer& sender = meet(node);
+  detector_.heard(node, host_.now());
+  if (directly) sender.last_heard_directly = host_.now();
   if (returns) handlers_.on_return(node);
 }
 
@@ -140,7 +160,7 @@ void Peers::on_hello(NodeId node, const Hello& hello) {
     stamps.emplace_back(node, hello.mine);
   }
   if (std::exchange(sender.hello, hello).mine.run != hello.mine.run) {
-    greet(node, sender);
+    if (sender.is_wanted || !hello.only_answers) greet(node, sender);
     handlers_.on_return(node);
   }
 }
@@ -177,20 +197,6 @@ DiskAge Peers::disk_age() const {
 }
 
 bool Peers::is_recent(const std::optional<Time>& heard) const { return heard > host_.now() - kLivelyWithin; }
-
-bool Peers::is_lively(NodeId node) const {
-  if (node == options_.self) return true;
-  const auto found = peers_.find(node);
-  return found != peers_.end() && is_recent(found->second.last_heard);
-}
-
-bool Peers::is_absent(NodeId node) const {
-  const auto found = peers_.find(node);
-  const Time now = host_.now();
-  if (found == peers_.end() || now - last_beat_ > kLivelyWithin) return false;
-  const Peer& known = found->second;
-  return now - std::max(listening_since_, known.last_heard.value_or(known.known_since)) > kAbsentAfter;
-}
 
 bool Peers::reaches(NodeId node) const {
   const auto found = peers_.find(node);

@@ -4,7 +4,7 @@
 
 namespace seamgrid::roundlog {
 
-/// The cluster's other nodes: who is heard, by which way each is reached, and how far each one's disk had
+/// A node's neighbours: who is heard, by which way each is reached, and how far each one's disk had
 /// got. A node can't recognise an old copy of its own disk, but its peers can.
 class Peers {
  public:
@@ -19,7 +19,7 @@ class Peers {
   void set_members(const std::vector<NodeId>& members);
   void meet(const Placement& placement);
   /// A stream has gone or moved.
-  void part() { may_have_parted_ = true; }
+  void part();
   void tick();
 
   /// Through a third node, if the link is cut and there is one.
@@ -33,23 +33,24 @@ class Peers {
   DiskAge disk_age() const;
 
   bool is_known(NodeId node) const { return peers_.contains(node); }
-  /// Heard within the last few heartbeats, or this node itself.
-  bool is_lively(NodeId node) const;
-  /// Not heard for long, through which this node was listening.
-  bool is_absent(NodeId node) const;
+  const FailureDetector& detector() const { return detector_; }
+  bool is_lively(NodeId node) const {
+    return node == options_.self || detector_.is_lively(node, host_.now());
+  }
+  bool is_absent(NodeId node) const { return detector_.is_absent(node, host_.now()); }
   bool takes_forwarded(NodeId node) const { return is_known(node) && peers_.at(node).hello.cluster != 0; }
 
  private:
   struct Peer {
-    Time known_since;
-    std::optional<Time> last_heard;
+    bool is_wanted = false;  ///< By this node. If not, it is kept only for as long as it wants this one.
     std::optional<Time> last_heard_directly;
     Hello hello;               ///< Its last.
     bool has_checked = false;  ///< It has told this run what it remembers.
     uint64_t stamp = 0;        ///< What it is told. The disk will show at least this at the next start.
   };
 
-  void meet(NodeId node);
+  Peer& meet(NodeId node);
+  void review_wanted();
   void forget_strangers();
   void advance_stamp(Time now);
   void greet(NodeId node, const Peer& peer);
@@ -65,10 +66,10 @@ class Peers {
   Handlers handlers_;
   std::vector<NodeId> members_;
   std::map<NodeId, Peer> peers_;
+  FailureDetector detector_;  ///< Invariant: it watches exactly `peers_`.
   bool disk_was_old_ = false;
   uint64_t stamp_frame_ = 0;  ///< Holds the latest stamp.
   Time last_stamp_;
-  Time listening_since_;
   Time last_beat_;
   bool may_have_parted_ = true;
 };

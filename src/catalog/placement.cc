@@ -1,0 +1,158 @@
+#include "catalog/placement.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/hash.h"
+
+namespace seamgrid {
+namespace {
+
+/// A stream that has just opened shows in no reported load, so each counts as this much of a cell.
+constexpr double kLoadOfStream = 1.0 / 2000;
+/// A client gets a further cell once its own hold this many times the streams of that one, and this many
+/// more,
+constexpr double kToleratedRatio = 1.1;
+constexpr double kToleratedStreams = 100;
+/// or have this load and more streams.
+constexpr double kHighLoad = 0.8;
+
+class Placer {
+ public:
+  Placer(const StreamRecord& stream, const PlanContext& context, const CatalogEdit& edit)
+      : stream_(stream),
+        context_(context),
+        existing_(edit.catalog().counts()),
+        created_(edit.created()),
+        cells_(edit.catalog()->members, context.cluster.replicas),
+        silent_(context.silent) {
+    for (const NearNode& node : context.near) {
+      if (node.down) silent_.insert(node.id);
+    }
+  }
+
+  const Cells& cells() const { return cells_; }
+
+  /// Nothing if no member takes streams.
+  std::optional<NodeId> decoder() const {
+    const std::optional<size_t> chosen = cell_for_client();
+    std::vector<NodeId> nodes;
+    for (size_t cell = 0; cell < cells_.count(); cell++) {
+      if (cell == chosen.value_or(cell)) nodes.insert(nodes.end(), cells_[cell].begin(), cells_[cell].end());
+    }
+    // Models differ in cost a hundredfold, so each is spread by itself.
+    sort_by(nodes, [&](NodeId id) {
+      return std::tuple(
+          silent_.contains(id),
+          existing_.decoded_by(id, stream_.model_id) + created_.decoded_by(id, stream_.model_id),
+          existing_.decoded_by(id) + created_.decoded_by(id), lot(id));
+    });
+    return nodes.empty() ? std::nullopt : std::optional(nodes.front());
+  }
+
+  /// All that take streams. Only the next cell stands in for one, so that few further links are needed.
+  std::vector<NodeId> holders_around(size_t home) const {
+    std::vector<NodeId> nodes;
+    for (size_t cell = 0; cell < cells_.count(); cell++)
+      nodes.insert(nodes.end(), cells_[cell].begin(), cells_[cell].end());
+    sort_by(nodes, [&](NodeId id) {
+      const size_t distance = (cells_.index_of(id) + cells_.count() - home) % cells_.count();
+      return std::tuple(silent_.contains(id), distance, context_.cluster.replicas == 0 ? 0 : held(id),
+                        lot(id));
+    });
+    return nodes;
+  }
+
+ private:
+  template <class Key>
+  static void sort_by(std::vector<NodeId>& nodes, const Key& key) {
+    std::vector<std::pair<std::invoke_result_t<Key, NodeId>, NodeId>> keyed;
+    keyed.reserve(nodes.size());
+    for (const NodeId id : nodes) keyed.emplace_back(key(id), id);
+    std::ranges::sort(keyed);
+    std::ranges::transform(keyed, nodes.begin(), [](const auto& each) { return each.second; });
+  }
+
+  /// Nodes that place streams at the same moment see the same loads, so ties are broken by the stream's name.
+  uint64_t lot(NodeId id) const { return checksum(bytes_of(stream_.name), id); }
+  size_t held(NodeId id) const { return existing_.held_by(id) + created_.held_by(id); }
+
+  /// The mean over its nodes that answer.
+  double streams_in(size_t cell) const {
+    double streams = 0;
+    size_t nodes = 0;
+    for (const NodeId id : cells_[cell]) {
+      if (silent_.contains(id)) continue;
+      streams += double(held(id));
+      nodes++;
+    }
+    return 2 * nodes > cells_[cell].size() ? streams / double(nodes) : HUGE_VAL;
+  }
+
+  /// The mean over its nodes, if the client reaches most of them.
+  std::optional<double> reported_load(size_t cell) const {
+    double load = 0;
+    size_t nodes = 0;
+    for (const NearNode& node : context_.near) {
+      if (silent_.contains(node.id) || !std::ranges::binary_search(cells_[cell], node.id)) continue;
+      load += node.load > 0 ? std::min(node.load, 2.0) : 0;
+      nodes++;
+    }
+    return 2 * nodes > cells_[cell].size() ? std::optional(load / double(nodes)) : std::nullopt;
+  }
+
+  /// The least loaded of the client's cells, unless another has far fewer streams.
+  std::optional<size_t> cell_for_client() const {
+    if (cells_.count() == 1) return std::nullopt;
+    using Choice = std::tuple<double, uint64_t, size_t>;
+    std::optional<Choice> own;
+    std::optional<Choice> other;
+    for (size_t cell = 0; cell < cells_.count(); cell++) {
+      const std::optional<double> load = reported_load(cell);
+      const Choice choice(load.value_or(0) + kLoadOfStream * streams_in(cell), lot(cells_[cell].front()),
+                          cell);
+      std::optional<Choice>& best = load ? own : other;
+      best = std::min(best.value_or(choice), choice);
+    }
+    if (!own) return std::nullopt;
+    const size_t cell = std::get<2>(*own);
+    if (!other) return cell;
+    const double fewest = streams_in(std::get<2>(*other));
+    const double tolerated =
+        *reported_load(cell) >= kHighLoad ? fewest : kToleratedRatio * fewest + kToleratedStreams;
+    return streams_in(cell) > tolerated ? std::get<2>(*other) : cell;
+  }
+
+  const StreamRecord& stream_;
+  const PlanContext& context_;
+  const StreamCounts& existing_;
+  const StreamCounts& created_;
+  const Cells cells_;
+  std::set<NodeId> silent_;
+};
+
+}  // namespace
+
+std::vector<NodeId> choose_replicas(const StreamRecord& stream, const PlanContext& context,
+                                    const CatalogEdit& edit) {
+  const Placer placer(stream, context, edit);
+  const std::optional<NodeId> decoder = placer.decoder();
+  if (!decoder) return {};
+  std::vector<NodeId> replicas = placer.holders_around(placer.cells().index_of(*decoder));
+  const auto first = std::ranges::find(replicas, *decoder);
+  std::rotate(replicas.begin(), first, first + 1);
+  if (const size_t copies = context.cluster.replicas; copies != 0 && replicas.size() > copies)
+    replicas.resize(copies);
+  return replicas;
+}
+
+std::vector<NodeId> rank_spares(const StreamRecord& stream, const PlanContext& context,
+                                const CatalogEdit& edit) {
+  const Placer placer(stream, context, edit);
+  std::vector<NodeId> spares =
+      placer.holders_around(placer.cells().index_of(std::ranges::min(stream.replicas)));
+  std::erase_if(spares, [&](NodeId node) { return stream.is_on(node); });
+  return spares;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,107 @@
+#include "client/core/cluster_view.h"
+
+#include <algorithm>
+
+namespace seamgrid {
+
+using namespace routing;
+
+void ClusterView::heard(NodeId id, Time now) {
+  if (!connected(id)) {
+    detector_.watch(id, now);
+    nodes_[id].prompt = changed_ = true;
+  }
+  detector_.heard(id, now);
+}
+
+void ClusterView::on_ping(NodeId id, const wire::Ping& ping, Time now) {
+  if (!ping.unasked) detector_.answered(id, now);
+  if (ping.load) nodes_[id].load = ping.load;
+}
+
+void ClusterView::lost(NodeId id, Time now) {
+  changed_ |= connected(id);
+  detector_.forget(id);
+  Node& node = nodes_[id];
+  node = {.trusted_from = std::max(node.trusted_from, now + kProbation.first), .probation = node.probation};
+}
+
+void ClusterView::blame(NodeId id, Time now) {
+  Node& node = nodes_[id];
+  if (now < node.trusted_from) return;  // All the streams that it held up count as one offence.
+  const bool again = now < node.trusted_from + kProbation.longest;
+  node.probation = kProbation.after(again ? node.probation : Duration());
+  node.trusted_from = now + node.probation;
+}
+
+bool ClusterView::take_ping(NodeId node, Time now, bool in_use) {
+  using Policy = FailureDetector::Policy;
+  const Duration rest = in_use || !prompt(node) ? Policy::kProbeRest : Policy::kHeartbeat;
+  return connected(node) && detector_.take_probe(node, now, rest);
+}
+
+bool ClusterView::review(Time now) {
+  detector_.tick(now);
+  // When most links are slow, relaying would only add to their load.
+  const bool may_relay = detector_.usual_delay() < FailureDetector::Policy::kLeastTimeout;
+  any_slow_ = false;
+  for (auto& [id, node] : nodes_) {
+    if (!connected(id)) continue;
+    const bool suspect = detector_.is_suspect(id);
+    const bool prompt = !suspect && !detector_.is_absent(id, now) && !(node.load && node.load->stalled);
+    changed_ |= std::exchange(node.prompt, prompt) != prompt;
+    if (!prompt) node.trusted_from = std::max(node.trusted_from, now + kProbation.first);
+    if (suspect && may_relay && detector_.is_lively(id, now)) node.slow_until = now + kRelayFor;
+    any_slow_ |= node.slow = now < node.slow_until;
+  }
+  return std::exchange(changed_, false);
+}
+
+const ClusterView::Node& ClusterView::state(NodeId node) const {
+  static const Node unknown;
+  const auto found = nodes_.find(node);
+  return found == nodes_.end() ? unknown : found->second;
+}
+
+std::optional<double> ClusterView::load(NodeId node) const {
+  const std::optional<wire::Load>& load = state(node).load;
+  return load ? std::optional(load->busy + load->queue_s / to_seconds(kFullQueue)) : std::nullopt;
+}
+
+bool ClusterView::is_overloaded(NodeId node) const {
+  const std::optional<wire::Load>& load = state(node).load;
+  return load && 2 * load->queue_s > to_seconds(kFullQueue);
+}
+
+bool ClusterView::should_move(double work_per_s, NodeId from, NodeId to) {
+  const std::optional<wire::Load>& source = state(from).load;
+  const std::optional<wire::Load>& target = state(to).load;
+  if (!source || !target || !(source->work_per_s > 0)) return false;
+  // A node that does little work says little of its speed, and is taken to be as fast as the other.
+  const wire::Load& judged = target->work_per_s > work_per_s ? *target : *source;
+  const double added = judged.busy * std::min(work_per_s / judged.work_per_s, 1.0);
+  const double here = *load(from);
+  const double gap = here - *load(to);
+  return gap - added > kLeastGap + kLeastRelativeGap * here && chance() * here < kGain * gap;
+}
+
+bool ClusterView::take_hedge(Time now) {
+  constexpr size_t kLeastStreams = 8;
+  if (hedges_paid_ - now > kTimePerHedge / 2) return false;
+  hedges_paid_ = std::max(hedges_paid_, now) + kTimePerHedge / int64_t(std::max(streams_, kLeastStreams));
+  return true;
+}
+
+std::optional<NodeId> ClusterView::relay_for(NodeId replica, StreamId stream,
+                                             const roundlog::Placement& placement) const {
+  if (!any_slow_ || !state(replica).slow) return std::nullopt;
+  const auto is_quick = [&](NodeId node) { return prompt(node) && !state(node).slow; };
+  if (placement.has_quorum(is_quick)) return std::nullopt;
+  std::vector<NodeId> quick = placement.members();
+  std::erase_if(quick, std::not_fn(is_quick));
+  if (quick.empty()) return std::nullopt;
+  constexpr uint64_t kScramble = 0x9E3779B97F4A7C15;  // Most ids are multiples of a power of two.
+  return quick[(stream * kScramble >> 32) % quick.size()];
+}
+
+}  // namespace seamgrid

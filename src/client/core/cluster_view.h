@@ -1,0 +1,110 @@
+#pragma once
+
+#include <map>
+#include <random>
+
+#include "base/backoff.h"
+#include "protocol/messages.h"
+#include "runtime/failure_detector.h"
+
+namespace seamgrid {
+
+/// Every figure by which a client chooses among replicas. journal/routing.md says what each gains.
+namespace routing {
+
+using std::chrono::milliseconds;
+
+/// A node gets work that is going well elsewhere only after this long without trouble. Each time that a hedge
+/// beats it soon afterwards, the wait doubles.
+constexpr Backoff kProbation{milliseconds(1000), milliseconds(32000)};
+/// A link that lagged counts as slow for this long, since relaying relieves it and so hides its state.
+constexpr Duration kRelayFor = milliseconds(300);
+
+/// A whole segment may stay undelivered for this long, and twice the stream's usual wait.
+constexpr Duration kLeastTimeout = milliseconds(50);
+/// A stream that gets nothing for this long is hedged, whatever the budget and the other nodes' loads.
+constexpr Duration kStuck = milliseconds(2000);
+/// The budget gives each stream a hedge in this time, and half of them can be had at once.
+constexpr Duration kTimePerHedge = milliseconds(5000);
+
+/// A queue this long counts as much as all units being busy. A node with half of it takes no hedges.
+constexpr Duration kFullQueue = milliseconds(20);
+/// Loads are compared with up to this much added by chance, so that streams don't all choose one node.
+constexpr double kLoadNoise = 0.5;
+/// A stream moves only if its node would still have more load than the other, by this much and this share.
+constexpr double kLeastGap = 0.02;
+constexpr double kLeastRelativeGap = 0.1;
+/// The share of the gap between two nodes that all clients together move at each report. An idle node gets
+/// that from each of the others, and with twice this it overshoots.
+constexpr double kGain = 0.03;
+
+}  // namespace routing
+
+/// What a client believes about the nodes to which it is connected: the failure detector's verdicts, and the
+/// loads that they report. It is told the time.
+class ClusterView {
+ public:
+  explicit ClusterView(uint64_t seed) : random_(seed) {}
+
+  /// Any frame counts. The first makes the node connected.
+  void heard(NodeId node, Time now);
+  /// The frame was a ping. Call it after `heard`.
+  void on_ping(NodeId node, const wire::Ping& ping, Time now);
+  /// Its connection is gone.
+  void lost(NodeId node, Time now);
+  /// It answered, but another node had to do its work.
+  void blame(NodeId node, Time now);
+  /// True if the caller must ping the node now. Only a link that is in use is worth hundreds of pings a
+  /// second.
+  bool take_ping(NodeId node, Time now, bool in_use = true);
+  /// Returns whether any node has become connected or prompt, or ceased to be, since the last call.
+  bool review(Time now);
+
+  bool connected(NodeId node) const { return detector_.watches(node); }
+  /// Connected, neither suspect nor absent, and not stalled by its own account.
+  bool prompt(NodeId node) const { return state(node).prompt; }
+  /// Prompt, and off probation.
+  bool trusted(NodeId node, Time now) const { return prompt(node) && now >= state(node).trusted_from; }
+  bool is_down(NodeId node, Time now) const { return !connected(node) || detector_.is_absent(node, now); }
+
+  /// About 1 when it is full. Nothing from a node of the first release.
+  std::optional<double> load(NodeId node) const;
+  /// The same for choosing among nodes, with some chance in it.
+  double draw_load(NodeId node) { return load(node).value_or(0) + routing::kLoadNoise * chance(); }
+  bool is_overloaded(NodeId node) const;
+  /// Whether a stream with this much `wire::work_of` a second should move now. Each says yes by chance, so
+  /// that clients who can't see each other together move no more than evens the loads.
+  bool should_move(double work_per_s, NodeId from, NodeId to);
+
+  void set_streams(size_t count) { streams_ = count; }
+  /// False if the budget is spent.
+  bool take_hedge(Time now);
+
+  /// A majority usually does without the replica behind a slow link, but not once others are down. Then its
+  /// appends go through the node that this gives.
+  std::optional<NodeId> relay_for(NodeId replica, StreamId stream,
+                                  const roundlog::Placement& placement) const;
+
+ private:
+  struct Node {
+    bool prompt = false;
+    bool slow = false;  ///< Its link lags, or did before `slow_until`.
+    Time slow_until;
+    Time trusted_from;
+    Duration probation{};  ///< The last one for blame.
+    std::optional<wire::Load> load;
+  };
+
+  const Node& state(NodeId node) const;
+  double chance() { return std::uniform_real_distribution<>()(random_); }
+
+  FailureDetector detector_;
+  std::map<NodeId, Node> nodes_;
+  std::minstd_rand random_;
+  size_t streams_ = 0;
+  Time hedges_paid_;  ///< When the hedges so far will be within the budget.
+  bool any_slow_ = false;
+  bool changed_ = false;
+};
+
+}  // namespace seamgrid
