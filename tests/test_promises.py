@@ -44,6 +44,7 @@ def record(folder: Path) -> list[Event]:
 def test_every_promise_holds_through_faults(folder: Path, record: list[Event]) -> None:
     assert [str(violation) for violation in check(folder, record)] == []
     assert len(of_kind(record, "whole")) == len(QUICK)
+    assert sum(job["moves"] for job in of_kind(record, "job")) > 0
     assert any("unread" in refusal["bound"] for refusal in of_kind(record, "refused"))
 
 
@@ -101,6 +102,10 @@ def count_a_round_twice(record: list[Event]) -> None:
     find(record, "opened")[-1]["tally"][0] += 1
 
 
+def count_a_jobs_shot_twice(record: list[Event]) -> None:
+    next(iter(of_kind(record, "job")[0]["counts"].values()))[0] += 1
+
+
 def forget_a_saved_cursor(record: list[Event]) -> None:
     find(record, "opened")[-1].update(round=0, tally=[0, 0])
 
@@ -126,6 +131,7 @@ def fail_the_last_consumer(record: list[Event]) -> None:
         (add_an_edge_twice, "reference"),
         (change_a_second_reading, "same"),
         (count_a_round_twice, "once"),
+        (count_a_jobs_shot_twice, "job"),
         (forget_a_saved_cursor, "once"),
         (refuse_without_a_reason, "refusal"),
         (fail_the_last_consumer, "service"),

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <nlohmann/json.hpp>
+
 #include "control/job_store.h"
 
 namespace seamgrid {
@@ -23,7 +25,9 @@ class JobHost {
 
   /// The packed reply. Throws `Error` if the caller may not ask that.
   Bytes answer(const Caller& caller, const JobRequest& request);
-  const JobStore& store() const { return store_; }
+  /// For the status page: every unfinished job and the latest others, with what a running one's run has
+  /// counted.
+  nlohmann::ordered_json jobs_json() const;
 
  private:
   void check_may_see(const Caller& caller, RunTag run) const;

@@ -14,10 +14,18 @@ double seconds_run(const JobRun& run) {
   return run.started_ms == 0 ? 0 : std::max(0.0, 1e-3 * static_cast<double>(until - run.started_ms));
 }
 
+PointProgress JobProgress::total() const {
+  PointProgress sum;
+  for (const PointProgress& point : points)
+    sum = {sum.shots + point.shots, sum.errors + point.errors,
+           std::max(sum.seconds_left, point.seconds_left)};
+  return sum;
+}
+
 void JobProgress::merge(const JobProgress& other) {
-  points.resize(std::max(points.size(), other.points.size()));
   for (size_t i = 0; i < other.points.size(); ++i) {
-    if (other.points[i].shots >= points[i].shots) points[i] = other.points[i];
+    if (i == points.size()) points.push_back(other.points[i]);
+    if (other.points[i].shots > points[i].shots) points[i] = other.points[i];
   }
   server_cpu_seconds = std::max(server_cpu_seconds, other.server_cpu_seconds);
   generator_cpu_seconds = std::max(generator_cpu_seconds, other.generator_cpu_seconds);

@@ -54,7 +54,9 @@ struct JobProgress {
   double generator_cpu_seconds = 0;
   SG_FIELDS(points, server_cpu_seconds, generator_cpu_seconds)
 
-  /// Keeps whichever has counted more of each point.
+  /// The sums of the counts, and the longest time left.
+  PointProgress total() const;
+  /// Keeps whichever has counted more of each point, and its own in a tie.
   void merge(const JobProgress& other);
 };
 using JobsProgress = std::map<RunTag, JobProgress>;
@@ -75,8 +77,9 @@ struct JobCurves {
 struct GeneratorReport {
   /// The runs whose devices it has loaded, each with the number of streams that it has open.
   std::map<RunTag, uint32_t> ready;
-  double cpu_seconds = 0;  ///< Without its ranges'.
-  SG_FIELDS(ready, cpu_seconds)
+  double cpu_seconds = 0;                  ///< Without its ranges'.
+  std::map<RunTag, std::string> failures;  ///< Why it couldn't load a run, when it last tried.
+  SG_FIELDS(ready, cpu_seconds, failures)
 };
 
 // A job's owner may ask these, and each names its reply.

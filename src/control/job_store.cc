@@ -87,8 +87,11 @@ void JobStore::add_progress(const JobsProgress& progress) {
   if (progress.empty()) return;
   const std::lock_guard lock(mutex_);
   for (const auto& [run, counted] : progress) {
-    progress_[run].merge(counted);
-    unsaved_.insert(run);
+    JobProgress& kept = progress_[run];
+    kept.merge(std::exchange(kept, counted));
+    // Streams' counts are in their cursors, and a sync would only delay the journal's.
+    const auto is_unlogged = [](const PointProgress& point) { return point.unlogged.size() != 0; };
+    if (std::ranges::any_of(kept.points, is_unlogged)) unsaved_.insert(run);
   }
   ++progress_version_;
 }

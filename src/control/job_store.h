@@ -19,7 +19,7 @@ class JobStore {
   /// Counts a piece that no record names against the caller's limit on models.
   void put(const Caller& caller, const PutJobPiece& put);
 
-  /// It is on the disk a moment later.
+  /// The counts of unlogged points are on the disk a moment later.
   void add_progress(const JobsProgress& progress);
   JobsProgress progress() const;
   /// Rises with each `add_progress`.

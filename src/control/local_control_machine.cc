@@ -54,7 +54,7 @@ struct Servers {
           std::unique_ptr<JobHost> job_host, const ControlService::Backend& backend)
       : jobs(std::move(job_host)),
         service(cluster, self, backend),
-        page(cluster, self, access, backend.status) {}
+        page(cluster, self, access, backend.status, [this] { return jobs->jobs_json(); }) {}
 
   std::unique_ptr<JobHost> jobs;
   ControlService service;

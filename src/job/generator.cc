@@ -70,6 +70,7 @@ class GeneratorProcess {
     std::shared_ptr<const PlannedRun> planned;
     std::shared_ptr<const RunDevices> devices;
     std::string failure;
+    Time load_again_at;
     std::unique_ptr<RunShare> share;  ///< If it has streams and devices.
     std::set<std::string> stored_models;
     std::future<std::function<void(Run&)>> loading;
@@ -79,6 +80,7 @@ class GeneratorProcess {
     GeneratorReport report{.cpu_seconds = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - ranges_.cpu_seconds()};
     for (const auto& [tag, run] : runs_) {
       if (run.devices) report.ready[tag] = run.share ? run.share->open_streams() : 0;
+      if (!run.devices && !run.failure.empty()) report.failures[tag] = run.failure;
     }
     return report;
   }
@@ -99,7 +101,7 @@ class GeneratorProcess {
       if (!record.is_active()) continue;
       Run& run = runs_[record.tag];
       if (is_ready(run.loading)) run.loading.get()(run);
-      if (!run.loading.valid() && run.failure.empty()) load(job, run);
+      if (!run.loading.valid() && Clock::now() >= run.load_again_at) load(job, run);
       if (!run.share) continue;
       if (progress_.contains(record.tag)) run.share->on_progress(progress_.at(record.tag));
       if (record.started_ms != 0) run.share->start(record.started_ms);
@@ -116,7 +118,7 @@ class GeneratorProcess {
           return [](Run&) {};  // The node is fetching the files.
         } catch (const std::exception& error) {
           spdlog::error("can't load job {}: {}", id, error.what());
-          return [failure = std::string(error.what())](Run& failed) { failed.failure = failure; };
+          return [failure = std::string(error.what())](Run& failed) { failed.failure = failure; failed.load_again_at = Clock::now() + JobPolicy::kLoadAgainAfter; };
         }
       });
     };
@@ -139,25 +141,24 @@ class GeneratorProcess {
     }
     std::map<std::string, Model> models;
     for (const StreamRecord& stream : catalog_->streams) {
-      if (stream.job_run == run.planned->tag && run.stored_models.insert(stream.model_id).second)
+      if (stream.job_run == run.planned->tag && !run.stored_models.contains(stream.model_id))
         models.emplace(stream.model_id,
                        (*run.devices)[run.planned->places.at(stream.job_stream).device]->model);
     }
-    if (!models.empty()) in_background([this, models] { return store_models(models); });
+    if (models.empty()) return;
+    in_background([this, models] {
+      store_models(models);
+      return [models](Run& loaded) {
+        for (const auto& [id, model] : models) loaded.stored_models.insert(id);
+      };
+    });
   }
 
   /// Puts them in the node's store, where its replicas look first. No client uploads a job's models.
-  std::function<void(Run&)> store_models(const std::map<std::string, Model>& models) const {
-    try {
-      for (const auto& [id, model] : models) {
-        const Path path = Path(setup_.data_dir) / "models" / model.id();
-        if (!std::filesystem::exists(path)) replace_file(path, model.bytes().view());
-      }
-      return [](Run&) {};
-    } catch (const std::exception& error) {
-      spdlog::warn("{}", error.what());
-      std::this_thread::sleep_for(JobPolicy::kRequestTimeout);
-      return [](Run& run) { run.stored_models.clear(); };
+  void store_models(const std::map<std::string, Model>& models) const {
+    for (const auto& [id, model] : models) {
+      const Path path = Path(setup_.data_dir) / "models" / model.id();
+      if (!std::filesystem::exists(path)) replace_file(path, model.bytes().view());
     }
   }
 
@@ -193,7 +194,7 @@ class GeneratorProcess {
 
   void publish(const GeneratorView& view, Time now) {
     if (view.following) followed_at_ = now;
-    if (view.has_better_lead || now > followed_at_ + JobPolicy::kLeadPatience) free_since_ = now;
+    if (view.has_better_lead || now > followed_at_ + JobPolicy::kLeadTimeout) free_since_ = now;
     const auto place = catalog_->members.find(setup_.self);
     GeneratorState state{catalog_};
     state.may_lead =
@@ -201,7 +202,6 @@ class GeneratorProcess {
         now > free_since_ + std::distance(catalog_->members.begin(), place) * JobPolicy::kLeadTurn;
     for (const auto& [tag, run] : runs_) {
       if (run.planned) state.runs[tag] = run.planned;
-      if (!run.failure.empty()) state.failures[tag] = run.failure;
     }
     state_.set({now, std::move(state)});
   }
@@ -209,7 +209,7 @@ class GeneratorProcess {
   Duration lead() try {
     const auto [published, state] = state_.get();
     const Time now = Clock::now();
-    const bool leads = state.may_lead && now < published + JobPolicy::kLeadPatience;
+    const bool leads = state.may_lead && now < published + JobPolicy::kLeadTimeout;
     if (leads != lead_.has_value()) spdlog::info(leads ? "leading" : "no longer leading");
     if (!leads) lead_.reset();
     if (leads && !lead_) lead_.emplace(setup_.self, setup_.replicas, control_);

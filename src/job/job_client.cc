@@ -28,10 +28,7 @@ std::string progress_line(const JobRecord& job, const JobProgress& progress) {
   const JobRun& run = job.current();
   if (run.state != RunState::kRunning || progress.points.empty())
     return run.state == RunState::kQueued ? "Queued" : "Starting";
-  PointProgress sum;
-  for (const PointProgress& point : progress.points)
-    sum = {sum.shots + point.shots, sum.errors + point.errors,
-           std::max(sum.seconds_left, point.seconds_left)};
+  const PointProgress sum = progress.total();
   return fmt::format("{}, {} left | {} shots, {} errors", short_time(seconds_run(run)),
                      std::isinf(sum.seconds_left) ? "unknown time" : short_time(sum.seconds_left),
                      short_count(sum.shots), short_count(sum.errors));

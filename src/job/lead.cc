@@ -93,14 +93,17 @@ void Lead::follow_catalog(const GeneratorState& state) {
     if (run.planned || !state.runs.contains(tag)) continue;
     run.planned = state.runs.at(tag);
     run.counts.progress.points.resize(run.planned->points.size());
-    dealer_.add_run(*run.planned);
+    dealer_.add_run(tag, run.planned->points);
+    run.has_ranges = !dealer_.points_of(tag).empty();
+    for (auto& [id, node] : nodes_)
+      std::tie(node.read_back_at, node.is_reading_back) = std::pair(Time(), false);
   }
 }
 
 std::vector<const Lead::Node*> Lead::present(Time now) const {
   std::vector<const Node*> found;
   for (const auto& [id, node] : nodes_) {
-    if (node.cores != 0 && now < node.accepted_at + JobPolicy::kLeadPatience) found.push_back(&node);
+    if (node.cores != 0 && now < node.accepted_at + JobPolicy::kLeadTimeout) found.push_back(&node);
   }
   return found;
 }
@@ -109,6 +112,7 @@ void Lead::on_reply(NodeId id, const LeadReply& reply, const JobCatalog& catalog
   const JobSurvey& survey = reply.survey;
   Node& node = nodes_.at(id);
   node.accepted_at = now;
+  if (node.is_reading_back) node.read_back_at = now;
   node.generator = survey.generator;
   for (const auto& [tag, saved] : survey.progress) {
     if (!runs_.contains(tag) || !runs_.at(tag).planned) continue;
@@ -160,17 +164,17 @@ void Lead::count(const JobCatalog& catalog) {
 void Lead::visit(const Member& member, const JobCatalog& catalog, Time now) {
   Node& node = nodes_[member.id];
   if (visits_.is_asking(member.id) || now < node.visited_at + JobPolicy::kVisitEvery) return;
-  const bool is_present = now < node.accepted_at + JobPolicy::kLeadPatience;
+  const bool is_present = now < node.accepted_at + JobPolicy::kLeadTimeout;
   bool is_busy = false;
+  size_t points = 0;
   RangeDealer::Taker taker{member.id, std::max(node.cores, 1U)};
   for (const auto& [id, job] : catalog.jobs) {
     const JobRun& record = job.current();
     const auto run = runs_.find(record.tag);
     if (run == runs_.end() || !run->second.planned) continue;
     const double elapsed = seconds_run(record);
-    const bool has_ranges = std::ranges::any_of(run->second.planned->points,
-                                                [](const auto& point) { return point.shots.has_value(); });
-    is_busy |= has_ranges || record.state == RunState::kOpening;
+    points += run->second.planned->points.size();
+    is_busy |= run->second.has_ranges || record.state == RunState::kOpening;
     if (is_present && node.generator && node.generator->ready.contains(record.tag) && !record.cancelling &&
         elapsed > 0 && elapsed < run->second.planned->plan.seconds.value_or(INFINITY))
       taker.runs.insert(record.tag);
@@ -182,8 +186,12 @@ void Lead::visit(const Member& member, const JobCatalog& catalog, Time now) {
   LeadVisit visit{.from = self_};
   if (counts) {
     node.counted_at = now;
-    // Another lead may have counted meanwhile, so what the node has saved is always read back.
-    visit.survey = {.streams = Detail::kTally, .progress = true};
+    visit.survey.streams = Detail::kTally;
+  }
+  visit.survey.progress = node.is_reading_back =
+      node.read_back_at == Time() || now >= node.read_back_at + JobPolicy::kReadBackEvery;
+  if (counts && now >= node.told_at + points * catalog.members.size() * JobPolicy::kTimeToTellAPoint) {
+    node.told_at = now;
     for (const auto& [tag, run] : runs_) {
       if (run.planned) visit.progress[tag] = run.counts.progress;
     }
@@ -198,10 +206,9 @@ void Lead::visit(const Member& member, const JobCatalog& catalog, Time now) {
 void Lead::advance(const JobRecord& job, Run& run, const GeneratorState& state, Time now) {
   const JobRun& record = job.current();
   const size_t created = state.catalog->stream_counts.at(record.tag);
-  const auto failure = state.failures.find(record.tag);
   std::optional<AdvanceRun> end;
-  if (failure != state.failures.end()) {
-    end = {.run = record.tag, .to = RunState::kFailed, .failure = failure->second};
+  if (const auto failure = failure_of_majority(record.tag, state.catalog->members.size(), now)) {
+    end = {.run = record.tag, .to = RunState::kFailed, .failure = *failure};
   } else if (record.cancelling) {
     end = {.run = record.tag, .to = RunState::kCancelled};
   } else if (!run.planned) {
@@ -251,6 +258,15 @@ bool Lead::has_finished(const JobRun& record, Run& run) {
   return run.counts.all_streams_done(*run.planned) &&
          (is_out_of_time || std::ranges::all_of(dealer_.points_of(record.tag),
                                                 [](const auto& point) { return point.second->is_done(); }));
+}
+
+std::optional<std::string> Lead::failure_of_majority(RunTag run, size_t nodes, Time now) const {
+  size_t failed = 0;
+  for (const Node* node : present(now)) {
+    if (node->generator && node->generator->failures.contains(run) && ++failed == majority_of(nodes))
+      return node->generator->failures.at(run);
+  }
+  return std::nullopt;
 }
 
 void Lead::tend_cluster(const JobCatalog& catalog, Time now) {

@@ -10,7 +10,6 @@ namespace seamgrid {
 struct GeneratorState {
   std::shared_ptr<const JobCatalog> catalog = std::make_shared<const JobCatalog>();
   std::map<RunTag, std::shared_ptr<const PlannedRun>> runs;  ///< The active ones whose plans it has read.
-  std::map<RunTag, std::string> failures;                    ///< Of those that it can never load.
   bool may_lead = false;
 };
 
@@ -34,6 +33,9 @@ class Lead {
     Time visited_at;
     Time counted_at;   ///< When it was last asked for counts.
     Time accepted_at;  ///< When it last took this lead for its own.
+    Time told_at;  ///< When it was last sent the progress.
+    Time read_back_at;  ///< When it last gave the progress that it has saved.
+    bool is_reading_back = false;
     uint32_t cores = 0;
     std::optional<GeneratorReport> generator;
     std::optional<double> cpu_seconds;
@@ -41,6 +43,7 @@ class Lead {
   };
   struct Run {
     std::shared_ptr<const PlannedRun> planned;
+    bool has_ranges = false;
     RunCounts counts;
     std::optional<Time> opened_at;
     std::future<void> task;
@@ -53,6 +56,8 @@ class Lead {
   void advance(const JobRecord& job, Run& run, const GeneratorState& state, Time now);
   void start_when_open(const JobRecord& job, Run& run, const JobCatalog& catalog, Time now);
   bool has_finished(const JobRun& record, Run& run);
+  /// One machine's trouble, such as too little memory, fails no job.
+  std::optional<std::string> failure_of_majority(RunTag run, size_t nodes, Time now) const;
   void tend_cluster(const JobCatalog& catalog, Time now);
   std::vector<const Node*> present(Time now) const;
 

@@ -12,6 +12,8 @@ struct JobPolicy {
   static constexpr Duration kPoll = Ms(100);
   /// For any request to a node that changes nothing.
   static constexpr Duration kRequestTimeout = Ms(3000);
+  /// After a run's files couldn't be loaded.
+  static constexpr Duration kLoadAgainAfter = Ms(10'000);
 
   // Takeover.
 
@@ -37,10 +39,14 @@ struct JobPolicy {
   /// How long a generator waits, for each node of a lower id, before it leads.
   static constexpr Duration kLeadTurn = Ms(200);
   /// A lead that hasn't heard from etcd or from a node for this long gives up on it.
-  static constexpr Duration kLeadPatience = Ms(3000);
+  static constexpr Duration kLeadTimeout = Ms(3000);
   /// It gathers the counts this often, and deals ranges at each visit.
   static constexpr Duration kCountEvery = Ms(1000);
   static constexpr Duration kVisitEvery = Ms(250);
+  /// It tells the nodes the counts less often where points and nodes are so many that this would load it.
+  static constexpr Duration kTimeToTellAPoint = std::chrono::microseconds(5);
+  /// Another lead may have counted meanwhile, so what the nodes have saved is read back.
+  static constexpr Duration kReadBackEvery = Ms(10'000);
   /// Time for every generator to hear when the clocks start.
   static constexpr Duration kHeadStart = Ms(1000);
   /// Once the streams are open, how long the start waits for the generators that would only take over.

@@ -88,10 +88,10 @@ void LeasedPoint::adopt(const RangeCount& saved) {
   ranges_.clear();
 }
 
-void RangeDealer::add_run(const PlannedRun& run) {
-  for (uint32_t i = 0; i < run.points.size(); ++i) {
-    if (const PlannedRun::Point& point = run.points[i]; point.shots)
-      points_.try_emplace({run.tag, i}, Point{LeasedPoint(run.tag, i, point), point.user});
+void RangeDealer::add_run(RunTag run, const std::vector<PlannedRun::Point>& points) {
+  for (uint32_t i = 0; i < points.size(); ++i) {
+    if (const PlannedRun::Point& point = points[i]; point.shots)
+      points_.try_emplace({run, i}, Point{LeasedPoint(run, i, point), point.user});
   }
 }
 

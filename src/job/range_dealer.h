@@ -52,7 +52,8 @@ class LeasedPoint {
 /// weight, and equally among each user's points. It has no clock or socket of its own.
 class RangeDealer {
  public:
-  void add_run(const PlannedRun& run);
+  /// It leaves out the points that have streams.
+  void add_run(RunTag run, const std::vector<PlannedRun::Point>& points);
   void remove_run(RunTag run);
   /// By index among the run's points. Empty for an unknown run.
   std::map<uint32_t, LeasedPoint*> points_of(RunTag run);

@@ -88,8 +88,10 @@ void RangeWorkers::work(const std::stop_token& stop) {
       source.device = (*work.devices)[point.device];
       RangeDecoder decoder(source, work.devices->tables(point.device));
       result.count = count_lease(work.lease, source, point.shot_work, decoder, compares);
-    } catch (const std::exception& error) {
+    } catch (const Error& error) {
       result.count.failure = error.what();
+    } catch (const std::exception& error) {
+      spdlog::warn("a range is left for another machine: {}", error.what());  // A result with no shots is ignored.
     }
     if (result.count.effort.wrong != 0) {
       spdlog::error("job {}: a correction among {} shots from {} of its point {} is wrong", work.run->job_id,

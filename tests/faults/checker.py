@@ -94,8 +94,19 @@ def _check_errors(events: list[Event]) -> Iterator[Violation]:
             yield Violation("service", error, error["message"])
 
 
+def _check_jobs(record: list[Event]) -> Iterator[Violation]:
+    """A job finishes with each shot counted once. A sealed shot would show in its rounds."""
+    for job in of_kind(record, "job"):
+        if job["state"] != "done":
+            yield Violation("job", job, f"it ended as {job['state']}: {job['failure']}")
+        for key in ("counts", "rounds"):
+            if job[key] != job[f"undisturbed_{key}"]:
+                yield Violation("job", job, f"its {key} are {job[key]}, not {job[f'undisturbed_{key}']}")
+
+
 def check(folder: Path, record: list[Event], streams: Iterable[Stream] = STREAMS) -> list[Violation]:
     found = [Violation(event["promise"], event, event["message"]) for event in of_kind(record, "problem")]
+    found += _check_jobs(record)
     edges = [event["time"] for event in of_kind(record, "majority_lost", "majority_back")]
     outages = list(zip(edges[::2], [*edges[1::2], float("inf")], strict=False))
     by_stream = group_by(record, "stream")

@@ -16,6 +16,7 @@ that the cluster may have seen and nothing that it didn't say, wherever the clie
 | error | both | `message` |
 | fault, mended, whole | runner | `name` |
 | majority_lost, majority_back | runner | |
+| job | runner | `state`, `failure`, `moves`; `counts` and `rounds`, each also as `undisturbed_` |
 | problem | runner | `promise`, `message` |
 """
 

@@ -29,6 +29,7 @@ def _flowing(traffic: Traffic, workload: Path, scale: float) -> Iterator[None]:
 def _suffer(machines: Machines, traffic: Traffic, fault: Fault, rng: random.Random, hold_s: float) -> None:
     scene = Scene(machines, traffic, sorted(rng.sample(machines.members, fault.victims)), rng)
     name = f"{fault.name} {scene.nodes}"
+    traffic.expect_a_running_job()
     print(time.strftime("%T"), name, flush=True)
     traffic.note("fault", name=name)
     with fault.inflict(scene):

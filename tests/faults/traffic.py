@@ -1,4 +1,4 @@
-"""The recording clients, and a sweep that loads the cluster beside them."""
+"""The recording clients, and a sweep and jobs that load the cluster beside them."""
 
 import json
 import os
@@ -12,6 +12,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from faults.job_load import JobLoad
 from faults.record import Event, Reader, Recorder
 from faults.streams import HOG, STREAMS, Samples, draw_samples, model_file
 from harness import PROGRAM, seamgrid
@@ -42,6 +43,7 @@ class Traffic:
         self._started: list[subprocess.Popen[bytes]] = []
         self._last: dict[tuple[str, str], Event] = {}  # By stream and kind.
         self._counts: Counter[tuple[str, str]] = Counter()  # By process and kind.
+        self._jobs = JobLoad(cluster_file, directory, seed, self.note)
         draw_samples(self.folder, seed)
 
     def begin(self, workload: Path, scale: float) -> None:
@@ -56,6 +58,12 @@ class Traffic:
         expect("the sweep's clock", lambda: " left " in log.read_text())
         expect("the hog to be refused", lambda: self._look() and ("refused", "refused") in self._last)
         self.expect_service()
+        self.expect_a_running_job()
+
+    def expect_a_running_job(self) -> None:
+        """Call it while the cluster is whole."""
+        self._jobs.keep_one_running()
+        expect("the job to count shots", self._jobs.has_shots)
 
     def start(self, role: str) -> None:
         """Starts a process, and waits until it has opened every stream."""
@@ -104,6 +112,8 @@ class Traffic:
         self.start("consumer")
         (self.folder / "finish").touch()
         expect("the clients to end", lambda: all(p.poll() is not None for p in self.latest.values()))
+        expect("the job to end", self._jobs.has_ended)
+        self._jobs.judge()
         report_file = self._directory / "sweep" / "report.json"
         report = json.loads(report_file.read_text()) if report_file.exists() else {}
         keys = ("acknowledged", "delivered", "wrong", "missing", "refused", "failures", "rounds_per_s")
@@ -113,6 +123,7 @@ class Traffic:
             self.note("problem", promise="sweep", message=f"it gave {sweep.returncode}: {figures}")
 
     def close(self) -> None:
+        self._jobs.close()
         for process in self._started:
             process.kill()
             process.wait()

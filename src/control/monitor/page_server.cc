@@ -23,6 +23,11 @@ bool names_loopback(const httplib::Request& request) {
 nlohmann::ordered_json without_names(nlohmann::ordered_json status) {
   for (auto& user : status["users"]) user["name"] = "(hidden)";
   for (auto& stream : status["streams"]) stream["user"] = stream["name"] = "(hidden)";
+  for (auto& job : status["jobs"]) {
+    job["id"] = job["user"] = job["name"] = "(hidden)";
+    job["x_name"] = job["shots"] = job["errors"] = nullptr;
+    job["points"].clear();
+  }
   for (auto& node : status["nodes"]) node["data_dir"] = nullptr;
   return status;
 }
@@ -30,11 +35,12 @@ nlohmann::ordered_json without_names(nlohmann::ordered_json status) {
 }  // namespace
 
 PageServer::PageServer(ClusterFile cluster, NodeId self, const LocalAccess& access,
-                       std::function<NodeStatus()> own_status)
+                       std::function<NodeStatus()> own_status, std::function<nlohmann::ordered_json()> jobs)
     : cluster_(std::move(cluster)),
       access_(access),
       client_(cluster_, node_identity(cluster_, self)),
-      own_status_(std::move(own_status)) {
+      own_status_(std::move(own_status)),
+      jobs_(std::move(jobs)) {
   try {
     server_.emplace(Address{cluster_.page_host, cluster_.node(self).page_port}, TlsIdentity{},
                     [this](httplib::Server& server) { add_routes(server); });
@@ -80,6 +86,7 @@ nlohmann::ordered_json PageServer::recent_status(bool with_names) {
   const std::lock_guard lock(mutex_);
   if (Clock::now() >= stale_at_) {
     status_ = status_json(cluster_, gather_status(cluster_, client_, 1s));
+    status_["jobs"] = jobs_();
     stale_at_ = Clock::now() + 1s;
   }
   return with_names ? status_ : without_names(status_);

@@ -12,9 +12,9 @@ namespace seamgrid {
 /// changes anything.
 class PageServer {
  public:
-  /// `own_status` is called on the server's threads.
+  /// The two functions are called on the server's threads.
   PageServer(ClusterFile cluster, NodeId self, const LocalAccess& access,
-             std::function<NodeStatus()> own_status);
+             std::function<NodeStatus()> own_status, std::function<nlohmann::ordered_json()> jobs);
 
  private:
   void add_routes(httplib::Server& server);
@@ -25,6 +25,7 @@ class PageServer {
   const LocalAccess access_;
   const ControlClient client_;
   const std::function<NodeStatus()> own_status_;
+  const std::function<nlohmann::ordered_json()> jobs_;
   std::mutex mutex_;
   nlohmann::ordered_json status_;  ///< Guarded by `mutex_`, as is the next.
   Time stale_at_;

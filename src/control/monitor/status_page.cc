@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "control/monitor/job_charts.h"
+
 namespace seamgrid {
 namespace {
 
@@ -24,6 +26,8 @@ section { overflow-x: auto } table { border-collapse: collapse; width: 100% }
 th, td { padding: .25rem .6rem; border-bottom: 1px solid #8884; text-align: left; white-space: nowrap }
 td.text { white-space: normal; overflow-wrap: break-word; max-width: 20rem }
 .number { text-align: right; font-variant-numeric: tabular-nums }
+figure { display: flex; flex-wrap: wrap; gap: 1rem; margin: 1rem 0 }
+svg { width: 32rem; max-width: 100%; fill: currentColor; font-size: 12px }
 .good { color: #1a8a45 } .bad { color: #d63b2f; font-weight: 600 }
 </style>
 )";
@@ -36,17 +40,8 @@ struct Column {
   Style style;
 };
 
-std::string escaped(std::string_view text) {
-  std::string html;
-  for (const char c : text) {
-    html += std::string_view("&<>\"'").find(c) == std::string_view::npos ? std::string(1, c)
-                                                                         : fmt::format("&#{};", int{c});
-  }
-  return html;
-}
-
 std::string text_html(const Json& value) {
-  return escaped(value.is_string() ? value.get<std::string>() : value.dump());
+  return html_escaped(value.is_string() ? value.get<std::string>() : value.dump());
 }
 
 std::string count_html(uint64_t count) { return fmt::to_string(fmt::group_digits(count)); }
@@ -135,10 +130,34 @@ std::string streams_html(const Json& all) {
   return html;
 }
 
+std::string jobs_html(const Json& jobs) {
+  if (jobs.empty()) return {};
+  std::string html = table_html("Jobs", jobs,
+                                {{"id", "Job", Style::kText},
+                                 {"user", "User", Style::kText},
+                                 {"name", "Name", Style::kText},
+                                 {"state", "State", Style::kText},
+                                 {"seconds", "Seconds", Style::kCount},
+                                 {"seconds_left", "Seconds left", Style::kCount},
+                                 {"shots", "Shots", Style::kCount},
+                                 {"errors", "Errors", Style::kCount}});
+  for (const Json& job : jobs) html += error_rate_chart(job);
+  return html;
+}
+
 }  // namespace
 
+std::string html_escaped(std::string_view text) {
+  std::string html;
+  for (const char c : text) {
+    html += std::string_view("&<>\"'").find(c) == std::string_view::npos ? std::string(1, c)
+                                                                         : fmt::format("&#{};", int{c});
+  }
+  return html;
+}
+
 std::string status_page(const Json& status) {
-  return std::string(kHead) + summary_html(status) +
+  return std::string(kHead) + summary_html(status) + jobs_html(status.at("jobs")) +
          table_html("Machines", status.at("nodes"),
                     {{"id", "Node", Style::kText},
                      {"state", "State", Style::kState},

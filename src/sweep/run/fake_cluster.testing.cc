@@ -46,7 +46,7 @@ struct FakeCluster::Stream {
     }
     decoded = batch.extent.end();
     for (CorrectionBatch& out : cluster.tamper ? cluster.tamper(batch, emitted++) : std::vector{batch}) {
-      unread.push_back(std::move(out));
+      unread.push_back(corrected.emplace_back(std::move(out)));
     }
     return true;
   }
@@ -61,6 +61,9 @@ struct FakeCluster::Stream {
   std::vector<EdgeIndex> carried;
   size_t emitted = 0;
   std::deque<CorrectionBatch> unread;
+  std::vector<CorrectionBatch> corrected;
+  size_t reads_left = SIZE_MAX;
+  Position read_until;
   Cursor cursor;
   std::function<void()> on_readable;
   bool deleted = false;
@@ -107,7 +110,9 @@ class Handle : public Producer, public Consumer {
   Cursor saved() const override { return (lock(), Cursor(stream_->cursor)); }
   std::optional<CorrectionBatch> read(Duration) override {
     const auto held = lock();
-    if (stream_->unread.empty()) return std::nullopt;
+    if (stream_->unread.empty() || stream_->reads_left == 0) return std::nullopt;
+    --stream_->reads_left;
+    stream_->read_until = stream_->unread.front().extent.end();
     CorrectionBatch batch = std::move(stream_->unread.front());
     stream_->unread.pop_front();
     return batch;
@@ -171,6 +176,32 @@ size_t FakeCluster::stream_count() const {
 RoundLists FakeCluster::saved_rounds(const std::string& name) const {
   const std::lock_guard lock(mutex_);
   return streams_.at(name)->rounds;
+}
+
+Cursor FakeCluster::cursor_of(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  return Handle(streams_.at(name)).saved();
+}
+
+Client::Ends FakeCluster::take_over(const std::string& name, std::function<void()> on_readable,
+                                    size_t reads) {
+  const std::lock_guard lock(mutex_);
+  const std::shared_ptr<Stream>& stream = streams_.at(name);
+  const std::lock_guard held(stream->mutex);
+  stream->on_readable = std::move(on_readable);
+  stream->reads_left = reads;
+  stream->unread.clear();
+  std::ranges::copy_if(
+      stream->corrected, std::back_inserter(stream->unread),
+      [&](const CorrectionBatch& batch) { return batch.extent.first >= stream->cursor.position; });
+  return {std::make_unique<Handle>(stream), std::make_unique<Handle>(stream), stream->last};
+}
+
+bool FakeCluster::has_stopped_at_cursor(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  Stream& stream = *streams_.at(name);
+  const std::lock_guard held(stream.mutex);
+  return stream.reads_left == 0 && stream.cursor.position == stream.read_until;
 }
 
 void FakeCluster::plant(const std::string& name, const Model& model, const Cursor& cursor) {

@@ -32,6 +32,11 @@ class FakeCluster {
   RoundLists saved_rounds(const std::string& name) const;
   /// Makes a stream that has only a cursor.
   void plant(const std::string& name, const Model& model, const Cursor& cursor);
+  Cursor cursor_of(const std::string& name) const;
+  /// As `Client::take_over`, but the consumer gets only so many corrections.
+  Client::Ends take_over(const std::string& name, std::function<void()> on_readable, size_t reads);
+  /// Whether that consumer has had them all, and has saved its cursor after the last.
+  bool has_stopped_at_cursor(const std::string& name) const;
 
  private:
   mutable std::mutex mutex_;

@@ -1,0 +1,117 @@
+#include "job/job_stream.h"
+
+#include <gtest/gtest.h>
+
+#include "base/pack.h"
+#include "sweep/run/fake_cluster.testing.h"
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Spells {
+  StreamFigures figures;
+  size_t in_mid_shot = 0;
+};
+
+/// Runs a stream whose clock started long ago, by generators that each die after `reads` corrections.
+/// `tamper` sees what each successor finds in the cursor.
+Spells run_in_spells(
+    const StreamPlan& plan, std::optional<double> seconds, size_t reads,
+    const std::function<void(StreamFigures&)>& tamper = [](StreamFigures&) {}) {
+  FakeCluster cluster;
+  cluster.unread_bound = 150;
+  cluster.plant("s", plan.device->model, {});
+  const Time start = Clock::now() - 1h;
+  const JobStream::RunClock clock{start,
+                                  seconds ? std::optional(start + from_seconds(*seconds)) : std::nullopt};
+  const auto saved = [&] { return cluster.cursor_of("s"); };
+  Spells spells;
+  for (std::optional<Time> vacant_since; !spells.figures.done; vacant_since = Clock::now()) {
+    RunWorkers workers(1);
+    JobStream stream(
+        "s", plan, vacant_since,
+        [&](std::function<void()> on_readable, const auto&) {
+          return cluster.take_over("s", std::move(on_readable), reads);
+        },
+        workers);
+    // Each tick seems a while later than the last, so each saves the cursor.
+    for (Time now = Clock::now(); !stream.is_over() && !cluster.has_stopped_at_cursor("s"); now += 2s) {
+      stream.tick(now, clock);
+      std::this_thread::yield();
+    }
+    workers.stop();
+    stream.drop();
+    spells.figures = StreamFigures::in(unpack<JobCursor>(saved().state));
+    spells.in_mid_shot += saved().position.round_in_shot != 0 ? 1 : 0;
+    tamper(spells.figures);
+    cluster.take_over("s", {}, 1).consumer->confirm(spells.figures.cursor());
+  }
+  return spells;
+}
+
+std::tuple<uint64_t, uint64_t, Round, Round> counts(const Deliveries& seen) {
+  return {seen.tally.shots, seen.tally.errors, seen.delivered, seen.wrong};
+}
+
+Deliveries undisturbed(const StreamPlan& plan) {
+  FakeCluster cluster;
+  return run_streams({{{"user", "s"}, plan}}, cluster.service(), {}).streams.at(0).deliveries;
+}
+
+StreamPlan hundred_shots() {
+  StreamPlan plan = small_plan(70, 1e6);
+  plan.entry.stop_rules.max_shots = 100;
+  return plan;
+}
+
+TEST(JobStream, TakeoversInMidShotChangeNoCount) {
+  const Deliveries expected = undisturbed(hundred_shots());
+  ASSERT_GT(expected.tally.errors, 3);
+  const auto [figures, in_mid_shot] = run_in_spells(hundred_shots(), std::nullopt, 7);
+  EXPECT_GT(in_mid_shot, 20);
+  EXPECT_GE(figures.moves, in_mid_shot);
+  EXPECT_EQ(counts(figures.checker.deliveries), counts(expected));
+  EXPECT_EQ(figures.age.count(), 7000);
+  EXPECT_EQ(figures.lag.count() + figures.lag_after_moves.count(), 7000);
+  EXPECT_EQ(figures.offers.due, 7000);
+}
+
+TEST(JobStream, ThatTestFindsASuccessorThatForgetsTheShotUnderWay) {
+  const auto forgetful = run_in_spells(hundred_shots(), std::nullopt, 7,
+                                       [](StreamFigures& figures) { figures.checker.mistakes = {0}; });
+  EXPECT_NE(counts(forgetful.figures.checker.deliveries), counts(undisturbed(hundred_shots())));
+}
+
+TEST(JobStream, AnEndlessShotAndALastShotThatIsSealedEndWhereTheyWould) {
+  for (const Round length : {kEndless, Round{70}}) {
+    const StreamPlan plan = small_plan(length, 1000);
+    const Deliveries expected = run_in_spells(plan, 0.531, SIZE_MAX).figures.checker.deliveries;
+    EXPECT_EQ(expected.delivered, 531);
+    EXPECT_EQ(expected.tally.shots, length == kEndless ? 1 : 7);
+    EXPECT_EQ(expected.wrong, 0);
+    EXPECT_EQ(counts(run_in_spells(plan, 0.531, 1).figures.checker.deliveries), counts(expected));
+  }
+}
+
+TEST(StreamFigures, TheLargestFitInACursorAndKeepTheirP99) {
+  StreamFigures figures;
+  figures.checker.mistakes.assign(32, UINT64_MAX);
+  figures.checker.deliveries.tally.observable_errors.assign(kMaxCountedObservables, 1'000'000);
+  for (Histogram* histogram :
+       {&figures.lag, &figures.lag_after_moves, &figures.age, &figures.ack, &figures.making}) {
+    for (int i = 1; i < 20'000; ++i) histogram->add(i * i * 1us, uint64_t{1'000'000'000} / i / i);
+  }
+  for (size_t i = 1; i < StreamTimeline::kMostSamples; ++i)
+    figures.timeline.add({1ULL << 40, 1 << 20, 1 << 20, 1 << 20});
+  const StreamFigures read = StreamFigures::in(unpack<JobCursor>(figures.cursor().state));
+  EXPECT_EQ(read.checker.deliveries.tally, figures.checker.deliveries.tally);
+  EXPECT_EQ(read.lag.count(), figures.lag.count());
+  EXPECT_EQ(read.lag.max(), figures.lag.max());
+  EXPECT_GE(read.lag.quantile(0.99), figures.lag.quantile(0.99));
+  EXPECT_LE(read.lag.quantile(0.99), figures.lag.quantile(0.997));
+}
+
+}  // namespace
+}  // namespace seamgrid

@@ -1,0 +1,59 @@
+#include "job/queue.h"
+
+#include <gtest/gtest.h>
+
+namespace seamgrid {
+namespace {
+
+class Queue : public testing::Test {
+ protected:
+  void add(const std::string& id, const std::string& owner, double cores,
+           RunState state = RunState::kQueued) {
+    const JobRun run{
+        .state = state, .streams = {{owner, cores == 0 ? 0 : 10}}, .cores = cores, .submitted_ms = ++now_};
+    catalog_.jobs[id] = {id, owner, "", {run}};
+    catalog_.users.try_emplace(owner, JobCatalog::Share{1, 100});
+  }
+  std::string next() const {
+    const JobRecord* const job = next_to_start(catalog_, 100);
+    return job != nullptr ? job->id : "none";
+  }
+
+  JobCatalog catalog_;
+  int64_t now_ = 0;
+};
+
+TEST_F(Queue, ClocksThatDoNotFitWaitAndAreNotPassedByLaterOnes) {
+  add("running", "ada", 50, RunState::kRunning);
+  add("large", "grace", 500);
+  add("small", "grace", 1);
+  EXPECT_EQ(next(), "none");
+  add("unclocked", "ada", 0);
+  EXPECT_EQ(next(), "unclocked");
+  catalog_.jobs.erase("unclocked");
+  catalog_.jobs.erase("running");
+  EXPECT_EQ(next(), "large");
+}
+
+TEST_F(Queue, TheOwnerWithLeastRunningForTheirWeightGoesFirst) {
+  add("running", "ada", 20, RunState::kRunning);
+  add("also running", "grace", 10, RunState::kRunning);
+  add("older", "ada", 10);
+  add("younger", "grace", 10);
+  EXPECT_EQ(next(), "younger");
+  catalog_.users["ada"].weight = 3;
+  EXPECT_EQ(next(), "older");
+}
+
+TEST_F(Queue, ARunOverItsUsersStreamsWaitsAndHoldsUpNoOther) {
+  add("opening", "ada", 1, RunState::kOpening);
+  add("too many", "ada", 1);
+  catalog_.users["ada"].free_streams = 19;
+  EXPECT_EQ(next(), "none");
+  add("running", "grace", 30, RunState::kRunning);
+  add("other", "grace", 1);
+  EXPECT_EQ(next(), "other");
+}
+
+}  // namespace
+}  // namespace seamgrid

@@ -1,0 +1,79 @@
+"""Jobs that run through the faults. Each must count exactly what an undisturbed sweep of its seed counts."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+from faults.record import Recorder
+from harness import Cluster, seamgrid
+from jobs import Job, counts
+from sweeping import SMALL, Sweep
+
+# About 15 s. The long shots are nearly always cut by a takeover, and the last entry has no clock.
+_STREAMS: list[dict[str, object]] = [
+    {**SMALL, "count": 5, "rate": 1000, "max_shots": 7501},
+    {
+        **SMALL,
+        "p_seam": 0.004,
+        "p_bulk": 0.0005,
+        "rounds_per_shot": 900,
+        "count": 5,
+        "rate": 2000,
+        "max_shots": 166,
+    },
+    {**SMALL, "distance": 5, "max_errors": 200_000},
+]
+
+
+class JobLoad:
+    def __init__(self, cluster_file: Path, directory: Path, seed: int, note: Recorder) -> None:
+        self._cluster = Cluster(cluster_file.parent)
+        self._cluster.file = cluster_file
+        self._directory, self._seed, self._note = directory, seed, note
+        self._job: Job | None = None
+        self._count = 0
+        self._undisturbed = self._sweep("undisturbed")
+        self._reference = self._undisturbed.start(None)
+
+    def keep_one_running(self) -> None:
+        """Call it while the cluster is whole."""
+        if self._job and self.has_ended():
+            self.judge()
+        if not self._job:
+            self._count += 1
+            self._job = Job(self._cluster, self._sweep(f"job{self._count}"))
+
+    def has_shots(self) -> bool:
+        return self._job is not None and max(self._job.shots(), default=0) > 0
+
+    def has_ended(self) -> bool:
+        assert self._job
+        return self._job.show()["state"] not in ("queued", "running")
+
+    def judge(self) -> None:
+        """Records the job that has ended, and deletes it."""
+        assert self._job and self._reference.wait() == 0
+        shown = self._job.show()
+        seamgrid("job", "fetch", self._job.id, "--out", self._job.sweep.out, "--cluster", self._cluster.file)
+        report: Any = json.loads((self._job.sweep.out / "report.json").read_text())
+        print(f"  job {self._job.id}: {shown['state']}, with moves {report['moves']}", flush=True)
+        undisturbed = self._undisturbed.report()
+        self._note(
+            "job",
+            state=shown["state"],
+            failure=shown["failure"],
+            counts=counts(report),
+            rounds=report["delivered"],
+            undisturbed_counts=counts(undisturbed),
+            undisturbed_rounds=undisturbed["delivered"],
+            moves=report["moves"]["count"],
+        )
+        self._cluster.run("job", "delete", self._job.id)
+        self._job = None
+
+    def close(self) -> None:
+        self._reference.kill()
+        self._reference.wait()
+
+    def _sweep(self, name: str) -> Sweep:
+        return Sweep(self._directory / name, *_STREAMS, seed=self._seed)
