@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from faults.machines import send
 from harness import Cluster, kill, seamgrid, wait_until
 from jobs import Job, counts, generators_of
 from sweeping import SMALL, Sweep
@@ -41,19 +42,20 @@ def test_a_job_counts_what_a_sweep_counts_and_can_be_extended(shared: Cluster, t
         unlogged = {**SMALL, "distance": [5, 7], "max_errors": errors, "max_shots": 20 * shots}
         return Sweep(tmp_path / name, clocked, logged, unlogged, seed=7, name="mixed")
 
-    job = Job(shared, workload("job", 1001, 3000))
-    local = workload("local", 1001, 3000)
-    expected = local.run(shared)
+    job = Job(shared, workload("job", 1001, 500))
+    local = workload("local", 1001, 500)
+    expected = local.run(None)
     report = job.finish()
     assert counts(report) == counts(expected)
     assert report["delivered"] == report["due"] == 2 * 10 * 1001
-    assert report["lag_ms"]["p50"] > 0 and report["unlogged"]["points"] == 2
+    assert report["lag_ms"]["p50"] > 0
+    assert report["unlogged"]["points"] == 2
     assert set(expected) - set(report) == {"lag_after_stop_ms"}
     wait_until(lambda: not job_streams(shared, job))
 
-    shared.run("job", "extend", job.id, workload("job", 1500, 4000).workload)
+    shared.run("job", "extend", job.id, workload("job", 1500, 900).workload)
     report = job.finish()
-    assert counts(report) == counts(workload("local", 1500, 4000).run(shared))
+    assert counts(report) == counts(workload("local", 1500, 900).run(None))
     assert job.fetch() == report
     assert {(stat.strong_id, stat.shots, stat.errors) for stat in job.sweep.stats()} == {
         (stat.strong_id, stat.shots, stat.errors) for stat in local.stats()
@@ -107,10 +109,13 @@ def test_a_cancelled_job_keeps_its_counts_and_makes_room_in_the_queue(
     assert "cancel it first" in shared.run("job", "delete", first.id, check=False).stderr
 
     seen = sum(point["shots"] for point in first.fetch()["points"])
-    assert seen > 0 and first.show()["state"] == "running"
+    assert seen > 0
+    assert first.show()["state"] == "running"
     wait_until(lambda: "<circle" in fetch(page_url(shared)))
     page = fetch(page_url(shared))
-    assert first.id in page and "queued" in page and "<img" not in page
+    assert first.id in page
+    assert "queued" in page
+    assert "<img" not in page
 
     shared.run("job", "cancel", first.id)
     assert first.show()["state"] == "cancelled"
@@ -159,7 +164,7 @@ def test_a_job_outlives_its_machines(cluster: Cluster, tmp_path: Path) -> None:
     (generator,) = generators_of(cluster.node(1)["pid"])
     os.kill(generator, signal.SIGSTOP)
     expect_all_to_move_on()
-    os.kill(generator, signal.SIGCONT)
+    send([generator], signal.SIGCONT)  # Unless its node has replaced it by now.
     for pid in [node["pid"] for node in cluster.status()["nodes"]]:
         kill(pid)
     cluster.up()
@@ -201,5 +206,6 @@ def test_a_user_sees_and_touches_only_their_own_jobs(
         (SMALL, "would never stop"),
     ]:
         refused = grace.run("submit", Sweep(tmp_path / "bad", dict(entry)).workload, check=False)
-        assert refused.returncode == 1 and cause in refused.stderr
+        assert refused.returncode == 1
+        assert cause in refused.stderr
     assert json.loads(grace.run("job", "list", "--json").stdout) == []

@@ -52,7 +52,8 @@ class JobLoad:
 
     def judge(self) -> None:
         """Records the job that has ended, and deletes it."""
-        assert self._job and self._reference.wait() == 0
+        assert self._job
+        assert self._reference.wait() == 0
         shown = self._job.show()
         seamgrid("job", "fetch", self._job.id, "--out", self._job.sweep.out, "--cluster", self._cluster.file)
         report: Any = json.loads((self._job.sweep.out / "report.json").read_text())
