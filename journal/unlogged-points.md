@@ -45,4 +45,4 @@ Part of that is the new kernel. Before it, dropping the log alone gave 1.8 times
 
 ## Not done
 
-With `--cluster`, such points still go through the log. Ranges are not yet handed to a cluster's units.
+With `sweep --cluster`, such points still go through the log. A [job](jobs.md) counts them on the cluster's free cores.

@@ -22,6 +22,15 @@ PreparedEntry prepared(const JobPlan::Entry& stored) {
                      .decoder = stored.decoder}};
 }
 
+/// `read_workload` is stricter. This keeps the clocks' arithmetic finite.
+bool has_sound_clock(const StreamEntry& entry) {
+  const auto within = [](double value, double least, double most) { return value >= least && value <= most; };
+  const auto [every_s, for_s, factor] = entry.burst;
+  return within(entry.rate.value_or(1), 1e-6, 1e12) && within(entry.start_s, 0, kMaxSweepSeconds) &&
+         within(entry.stop_s.value_or(0), 0, kMaxSweepSeconds) && within(every_s, 1e-6, kMaxSweepSeconds) &&
+         within(for_s, 0, every_s) && within(factor, 1e-6, 1e6);
+}
+
 /// The record is what the catalog checked against the submitter's rights and limits.
 void check_plan(const JobPlan& plan, const JobRecord& job, const JobRun& run) {
   std::map<std::string, uint64_t> streams;
@@ -29,6 +38,7 @@ void check_plan(const JobPlan& plan, const JobRecord& job, const JobRun& run) {
     const StreamEntry& entry = stored.entry;
     streams[entry.user.empty() ? job.owner : entry.user] += stored.unlogged ? 0 : entry.count;
     if (stored.device >= plan.devices.size() || !has_rule(kRuleVersion, entry.rule) ||
+        !has_sound_clock(entry) || !(plan.seconds.value_or(0) <= kMaxSweepSeconds) ||
         (stored.unlogged && (stored.shot_length == kEndless || !(stored.shot_work >= 1))))
       throw Error("the job's plan is malformed");
   }
@@ -39,6 +49,14 @@ void check_plan(const JobPlan& plan, const JobRecord& job, const JobRun& run) {
 }
 
 }  // namespace
+
+std::set<Round> JobPlan::shot_lengths(size_t device) const {
+  std::set<Round> lengths;
+  for (const Entry& entry : entries) {
+    if (entry.device == device) lengths.insert(entry.shot_length);
+  }
+  return lengths;
+}
 
 JobPlan read_plan(const JobRun& run, const ReadJobFile& read) {
   return read_record<JobPlan>(text_of(read(run.tag, run.plan).view()));

@@ -36,6 +36,8 @@ struct JobPlan {
   std::vector<Entry> entries;
   std::vector<StoredDevice> devices;
   SG_FIELDS(program, seed, seconds, workload, record, entries, devices)
+
+  std::set<Round> shot_lengths(size_t device) const;
 };
 
 /// The contents of `JobRun::result`.

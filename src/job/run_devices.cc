@@ -1,6 +1,7 @@
 #include "job/run_devices.h"
 
 #include "base/parallel.h"
+#include "sweep/unlogged.h"
 
 namespace seamgrid {
 namespace {
@@ -46,14 +47,15 @@ RunDevices::RunDevices(const JobPlan& plan, const JobRun& run, const JobFiles& f
     ByteView rest = part.view().subspan(offset % kPiece);
     for (size_t index = first; index < end; ++index) {
       const size_t size = plan.devices[index].bytes;
-      Device device(std::exchange(rest, rest.subspan(size)).first(size));
+      Device device =
+          Device::checked(std::exchange(rest, rest.subspan(size)).first(size), plan.shot_lengths(index));
       device.share_tables(shared_);
       slots_[index].device = std::make_shared<const Device>(std::move(device));
     }
   });
   for (const JobPlan::Entry& entry : plan.entries) {
-    if (!slots_[entry.device].device->model.allows_length(entry.shot_length))
-      throw Error("the job's plan has shots that its model lacks");
+    if (entry.unlogged && needs_log({entry.entry, slots_[entry.device].device, entry.shot_length}))
+      throw Error("the job's plan has an unlogged point that needs the log");
   }
 }
 

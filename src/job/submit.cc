@@ -97,6 +97,7 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   for (const Device* device : devices) {
     status.show(fmt::format("Sending models: {} of {}", plan.devices.size(), devices.size()));
     const Bytes stored = device->stored_form();
+    Device::checked(stored, plan.shot_lengths(plan.devices.size()));  // As the generators will.
     upload.append(stored);
     plan.devices.push_back({stored.size(), device->model.id(), device->model.version()});
   }

@@ -119,6 +119,7 @@ class RandomNoise {
 /// By detector, and for kObservable: whether each shot flips it. The batches have random sizes.
 std::map<uint32_t, std::vector<bool>> draw_shots(const Device& device, uint32_t shots) {
   const Round length = device.model.source_length();
+  EXPECT_NO_THROW(Device::checked(device.stored_form(), {length}));
   const Extent all{{}, static_cast<uint32_t>(shots * length), length};
   std::map<uint32_t, std::vector<bool>> flips;
   const auto flip = [&](uint32_t x, uint64_t shot) {

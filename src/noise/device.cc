@@ -1,10 +1,12 @@
 #include "noise/device.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/hash.h"
 #include "base/huge_pages.h"
 #include "base/pack.h"
+#include "noise/table_check.h"
 
 namespace seamgrid {
 namespace {
@@ -27,6 +29,23 @@ Round reach_of(const Device& device) {
                                 std::max(folding.period, 1U);
   const Round long_enough = folding.slots() + periods * folding.period;
   return std::max(reach_in_shot(long_enough), reach_in_shot(std::min(long_enough, model.source_length())));
+}
+
+/// Each round's noise must be for as many detectors as the model's round has.
+void check_shots(const Device& device, Round length) {
+  constexpr Round kMostRounds = Round{1} << 26;
+  const Folding& own = device.folding;
+  const Folding& graph = device.model.folding();
+  // Past so many rounds from either end, the two foldings only repeat.
+  const Round ends = Round{own.slots()} + graph.slots() + std::lcm<Round>(own.period, graph.period);
+  if (!device.model.allows_length(length) || (own.period == 0 && length != own.head) || ends > kMostRounds)
+    throw Error("a device has no shots of {} rounds", length);
+  for (Round i = 0; i < (length == kEndless ? ends : std::min(ends, length)); ++i) {
+    for (const Round round : {i, length == kEndless ? i : length - 1 - i}) {
+      if (device.noise_of(round, length).detectors != device.model.kind(round, length).detectors)
+        throw Error("a device's noise doesn't fit its model");
+    }
+  }
 }
 
 }  // namespace
@@ -83,6 +102,27 @@ Device::Stored Device::build(const Model& model, const CircuitNoise& noise) {
 }
 
 Device::Device(ByteView stored) : Device(unpack<Stored>(stored)) {}
+
+Device Device::checked(ByteView bytes, const std::set<Round>& shot_lengths) {
+  auto stored = unpack<Stored>(bytes);
+  const Model model(stored.model);
+  const auto [head, period, tail] = stored.folding;
+  const size_t words = (model.observable_count() + 63) / 64;
+  const bool folds = period != 0 ? model.folding().period != 0 : tail == 0 && head == model.source_length();
+  if (!folds || words == 0 || stored.slot_tables.size() != uint64_t{head} + period + tail ||
+      std::ranges::max(stored.slot_tables) >= stored.noise.size())
+    throw Error("a device's rounds are malformed");
+  const uint32_t most_detectors = std::ranges::max(model.kinds(), {}, &RoundKind::detectors).detectors;
+  for (const NoiseTable& table : stored.noise) {
+    if (table.detectors > most_detectors) throw Error("a device's noise doesn't fit its model");
+    check_table(table, stored.observable_sets.size() / words);
+  }
+  Device device(std::move(stored));
+  for (const Round length : shot_lengths) check_shots(device, length);
+  // An endless shot ends in a tail too.
+  if (shot_lengths.contains(kEndless)) check_shots(device, device.model.source_length());
+  return device;
+}
 
 Bytes Device::stored_form() const {
   return pack(Stored{model.bytes(),

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "model/compile.h"
 #include "noise/edge_ends.h"
@@ -32,7 +33,11 @@ struct Device {
   /// From its `stored_form`.
   explicit Device(ByteView stored);
 
-  /// For a cache that only this build reads.
+  /// The same, for bytes that may come from anyone. Throws `Error` unless shots of these lengths can be
+  /// drawn.
+  static Device checked(ByteView stored, const std::set<Round>& shot_lengths);
+
+  /// Only this build reads it.
   Bytes stored_form() const;
 
   void share_tables(SharedTables& tables);

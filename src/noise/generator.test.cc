@@ -16,6 +16,9 @@ namespace seamgrid {
 namespace {
 
 Sample generate(const Device& device, const Extent& extent, std::string_view key = "key") {
+  if (extent.first == Position{} && device.model.observable_count() != 0) {
+    EXPECT_NO_THROW(Device::checked(device.stored_form(), {extent.shot_length}));
+  }
   Sample sample;
   Generator().generate(device, NoiseKey(key), extent, sample);
   return sample;

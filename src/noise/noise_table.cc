@@ -182,25 +182,6 @@ struct Layout {
   }
 };
 
-void add_lane_tables(const Layout& layout, NoiseTable& table) {
-  NoiseTable::LaneClasses classes{};
-  for (size_t i = 0; i < layout.classes.size(); ++i) {
-    const auto [shape, first, count] = layout.classes[i];
-    classes.first[i] = first;
-    classes.count[i] = count;
-    for (uint32_t place = 1; place < kPlaces; ++place)
-      classes.shape[place - 1][i] = shape >> place * kPlaceBits;
-  }
-  NoiseTable::LaneAliases aliases{};
-  for (size_t i = 0; i < NoiseTable::kLaneClasses; ++i) {
-    const uint64_t column = table.event_class.view().columns[i];
-    aliases.threshold[i] = column >> 48;
-    aliases.alias[i] = column % NoiseTable::kLaneClasses;
-  }
-  table.lane_classes = blob_of(std::vector{classes});
-  table.lane_aliases = blob_of(std::vector{aliases});
-}
-
 }  // namespace
 
 NoiseTable::NoiseTable(const RoundErrors& errors, uint32_t detectors_) : detectors(detectors_) {
@@ -223,9 +204,26 @@ NoiseTable::NoiseTable(const RoundErrors& errors, uint32_t detectors_) : detecto
   if (groups != 0) first_groups = layout.first_groups;
   event_count = PoissonTable(sum_of(layout.mean_events));
   if (layout.classes.empty()) return;
-  const bool suits_lanes = layout.classes.size() <= kLaneClasses && layout.members.size() <= UINT16_MAX;
-  event_class = AliasTable(layout.mean_events, suits_lanes ? kLaneClassBits : 1);
-  if (suits_lanes) add_lane_tables(layout, *this);
+  event_class = AliasTable(layout.mean_events, suits_lanes() ? kLaneClassBits : 1);
+  if (suits_lanes()) std::tie(lane_classes, lane_aliases) = lane_tables();
+}
+
+std::pair<Blob, Blob> NoiseTable::lane_tables() const {
+  LaneClasses lanes{};
+  for (size_t i = 0; i < classes.size() / sizeof(Class); ++i) {
+    const auto [shape, first, count] = array_in<Class>(classes)[i];
+    lanes.first[i] = first;
+    lanes.count[i] = count;
+    for (uint32_t place = 1; place < kPlaces; ++place)
+      lanes.shape[place - 1][i] = shape >> place * kPlaceBits;
+  }
+  LaneAliases aliases{};
+  for (size_t i = 0; i < kLaneClasses; ++i) {
+    const uint64_t column = event_class.view().columns[i];
+    aliases.threshold[i] = column >> 48;
+    aliases.alias[i] = column % kLaneClasses;
+  }
+  return {blob_of(std::vector{lanes}), blob_of(std::vector{aliases})};
 }
 
 }  // namespace seamgrid

@@ -51,6 +51,12 @@ struct NoiseTable {
     return Scaled(random * RoundRandom::kGolden, count).choice;
   }
 
+  bool suits_lanes() const {
+    return classes.size() / sizeof(Class) <= kLaneClasses && members.size() / sizeof(Flips) <= UINT16_MAX;
+  }
+  /// What `lane_classes` and `lane_aliases` hold, if it suits them.
+  std::pair<Blob, Blob> lane_tables() const;
+
   uint32_t detectors = 0;
   uint32_t target_span = 0;  ///< Above every target.
   PoissonTable event_count;

@@ -14,13 +14,6 @@ namespace {
 constexpr double kMostShotWork = 4e6;
 constexpr double kLongestUnsavedSeconds = 10;
 
-bool needs_log(const PreparedEntry& prepared) {
-  const StreamEntry& entry = prepared.entry;
-  return entry.logged || entry.rate || entry.start_s != 0 || entry.stop_s || entry.consumer_stall ||
-         prepared.shot_length == kEndless ||
-         work_of_shot(prepared.device->model, prepared.shot_length) > kMostShotWork;
-}
-
 std::string progress_text(const RangeProgress& progress) {
   return fmt::format("{}, {} left | {} shots, {} a second | {} of {} points done | wrong {}",
                      short_time(progress.seconds),
@@ -30,6 +23,13 @@ std::string progress_text(const RangeProgress& progress) {
 }
 
 }  // namespace
+
+bool needs_log(const PreparedEntry& prepared) {
+  const StreamEntry& entry = prepared.entry;
+  return entry.logged || entry.rate || entry.start_s != 0 || entry.stop_s || entry.consumer_stall ||
+         prepared.shot_length == kEndless ||
+         work_of_shot(prepared.device->model, prepared.shot_length) > kMostShotWork;
+}
 
 EntriesByPath choose_paths(const std::vector<PreparedEntry>& entries, bool has_cluster) {
   std::set<std::string> logged;

@@ -15,8 +15,9 @@ struct EntriesByPath {
   std::vector<PreparedEntry> unlogged;
 };
 
-/// A point is unlogged if the sweep has no cluster of the user's, its entries have no clock and no times,
-/// none asks to be logged, and a shot fits in a thread's memory.
+/// False if it has no clock and no times, doesn't ask to be logged, and a shot fits in a thread's memory.
+bool needs_log(const PreparedEntry& prepared);
+/// A point is unlogged if the sweep has no cluster of the user's, and none of its entries needs the log.
 EntriesByPath choose_paths(const std::vector<PreparedEntry>& entries, bool has_cluster);
 
 /// The shots of an unlogged entry's point.
