@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <algorithm>
 
@@ -91,6 +92,10 @@ struct Window {
 /// Each test keeps one kernel through all of its models, as a unit does.
 class KernelTest : public testing::Test {
  protected:
+  /// New scratch memory is then all 0x7F, which is the worst for a step that reads a cell that was never set.
+  KernelTest() { mallopt(M_PERTURB, 0x80); }
+  ~KernelTest() override { mallopt(M_PERTURB, 0); }
+
   /// A window's edges, with the last resort if the kernel asks for it.
   std::optional<std::vector<SlabEdge>> decode_alone(const KernelModel& model, Rule rule,
                                                     const Window& window) {

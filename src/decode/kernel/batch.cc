@@ -90,7 +90,8 @@ bool add_window(State& state, const Slab& window, RoundsView defects) {
 
 void end_batch(State& state) {
   const Tables& tables = *state.tables;
-  state.cells = state.cell_memory.fresh_room(state.positions() + 2 * size_t{tables.margin}) + tables.margin;
+  // Lanes without an edge may read the margins, and kNoEdge only outweighs real cells.
+  state.cells = state.cell_memory.zeroed_room(state.positions() + 2 * size_t{tables.margin}) + tables.margin;
   if (tables.has_hubs) state.entrances.fresh_room(state.positions());
   for (const size_t p : kDecodedParts) {
     PartState& part = state.parts[p];

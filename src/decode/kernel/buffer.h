@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -38,6 +39,14 @@ class Buffer : RawBuffer {
   T* fresh_room(size_t items) {
     if (!has_room(items)) [[unlikely]]
       grow(items + kSlack, sizeof(T), false);
+    return data();
+  }
+  /// The same, but each item is then 0 or one that was stored earlier.
+  T* zeroed_room(size_t items) {
+    if (!has_room(items)) [[unlikely]] {
+      fresh_room(items);
+      std::fill_n(data(), capacity_, T{});
+    }
     return data();
   }
   T* data() const { return static_cast<T*>(data_); }
