@@ -1,4 +1,5 @@
 #include "sim/ends.testing.h"
+#include <fmt/ranges.h>
 
 #include <spdlog/spdlog.h>
 

@@ -1,6 +1,7 @@
 #include "control/etcd/membership_rules.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <ranges>
