@@ -33,7 +33,7 @@ void audit_catalogs(Cluster& cluster, std::deque<Client>& clients) {
   const auto streams = streams_by_name(clients);
   for (const NodeId node : cluster.nodes()) {
     const std::optional<NodeStatus> status = cluster.server(node).status();
-    if (!status) continue;
+    if (!status || status->catalog.identity != cluster.identity) continue;  // It may have a foreign disk.
     for (const auto& [name, stream] : streams) {
       const std::optional<StreamRecord>& record = stream->checker.record();
       require(!record || stream->stage >= Stream::Stage::kDeleting || !status->catalog.deleted(record->id),
@@ -47,6 +47,31 @@ void audit_catalogs(Cluster& cluster, std::deque<Client>& clients) {
       }
       audit_placement(record, status->catalog, std::max<size_t>(cluster.file.replicas, kLeastReplicas));
     }
+  }
+}
+
+void audit_disks(Cluster& cluster, std::deque<Client>& clients) {
+  Catalog newest;
+  for (const NodeId node : cluster.nodes()) {
+    std::optional<NodeStatus> status = cluster.server(node).status();
+    if (status && status->catalog.revision > newest.revision) newest = std::move(status->catalog);
+  }
+  std::map<NodeId, roundlog::Replayed> disks;
+  for (const NodeId node : cluster.nodes())
+    disks[node] = roundlog::sim::replay_copy(cluster.world, cluster.server(node).image().journal);
+  for (const auto& [name, stream] : streams_by_name(clients)) {
+    const StreamRecord* const record = stream->stage == Stream::Stage::kRunning
+                                           ? newest.stream(stream->checker.record().value().id)
+                                           : nullptr;
+    const Round acknowledged = stream->checker.acknowledged().round;
+    if (record == nullptr || !record->moving_to.empty() || acknowledged == 0) continue;
+    const auto holds = [&](NodeId node) {
+      const auto found = disks[node].replicas.find(record->id);
+      return found != disks[node].replicas.end() &&
+             found->second.checkpoint_at(found->second.end()).position().round >= acknowledged;
+    };
+    require(roundlog::is_majority(record->replicas, holds),
+            "{}: {} rounds were acknowledged, and only a minority of disks have them", name, acknowledged);
   }
 }
 

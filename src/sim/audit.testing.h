@@ -9,6 +9,9 @@ namespace seamgrid::simulator {
 /// At any time: no node takes a stream for deleted that its user still has, or has one that was deleted come
 /// back. Each stream has all its copies, on different members.
 void audit_catalogs(Cluster& cluster, std::deque<Client>& clients);
+/// Unless a disk has lost data: if all lost power now, a majority of each stream's replicas would still hold
+/// all that was acknowledged.
+void audit_disks(Cluster& cluster, std::deque<Client>& clients);
 /// Whether etcd has the right number of voters, and no other members. There must be only one cluster of it.
 bool etcd_is_whole(Cluster& cluster);
 /// Whether each node's catalog has just the running streams, and each node keeps just those placed on it.

@@ -75,7 +75,6 @@ void StreamChecker::on_corrections(const Position& next, const CorrectionBatch& 
   const Extent& extent = batch.extent;
   require(extent.first == next, "{}: corrections from round {} follow those up to {}", name_,
           extent.first.round, next.round);
-  require(!batch.failed, "{}: round {} has a failure record, though a correction exists", name_, next.round);
   RoundLists edges;
   try {
     decode_rounds(batch.edges.view(), 0, extent.rounds, edges);
@@ -92,7 +91,9 @@ void StreamChecker::on_corrections(const Position& next, const CorrectionBatch& 
     const Round rounds = segment.end - segment.begin;
     require(offset + rounds <= extent.rounds, "{}: corrections end inside the segment at round {}", name_,
             at.round);
-    check_segment(at, segment, RoundsView(edges).slice(offset, rounds), carried);
+    require(batch.failed == shots_.must_fail(drawn_shot(at.shot), segment),
+            "{}: round {} {} a failure record", name_, at.round, batch.failed ? "has" : "lacks");
+    if (!batch.failed) check_segment(at, segment, RoundsView(edges).slice(offset, rounds), carried);
     for (const Round end = offset + rounds; offset < end; offset++) chain.add(edges[offset]);
     if (segment.end == shots_.length()) {
       chain.shots++;

@@ -48,7 +48,7 @@ class StreamChecker {
   /// of exactly the rounds before it.
   void on_consumer_open(const Position& at, const Chain& chain, const Position& before) const;
   /// The batch starts at `next`, cancels its syndrome, and equals the reference's and all earlier deliveries.
-  /// It is added to `chain`.
+  /// It is a failure record if, and only if, no correction exists. It is added to `chain`.
   void on_corrections(const Position& next, const CorrectionBatch& batch, Chain& chain);
   void on_cursor_saved(const Position& at) { confirmed_ = std::max(confirmed_, at); }
   /// A consumer has read the closed stream to its end, which lacks no acknowledged round.

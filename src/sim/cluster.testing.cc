@@ -75,6 +75,7 @@ std::vector<NodeId> Cluster::nodes() const {
 void Cluster::found() {
   for (Server& each : servers_) world.after(world.between(0s, 100ms), [&each] { each.start(); });
   await_health();
+  identity = servers_.front().status().value().catalog.identity;
 }
 
 void Cluster::await(Duration limit, std::string_view what, const std::function<bool()>& done) {

@@ -61,6 +61,7 @@ class Cluster {
   sim::Dice etcd_dice;
   sim::EtcdNetwork etcd{etcd_dice};
   ClusterFile file;
+  uint64_t identity = 0;  ///< Once it is founded.
   /// If it is set, what it returns lasts as long as that run of the node.
   std::function<std::shared_ptr<void>(Server&)> start_companion;
 

@@ -125,8 +125,13 @@ void Consumer::on_corrections(const CorrectionBatch& batch) {
   StreamChecker& checker = stream_.checker;
   require(next_.has_value(), "{}: corrections came before the cursor", checker.name());
   require(!batch.extent.sealed || !stream_.options.job_rounds, "{}: a job's shot was sealed", checker.name());
-  if (batch.extent.end() > checker.delivered() && !stream_.closing)
-    stream_.lags.push_back(world_.now() - stream_.due(batch.depends_until));
+  if (next_ >= checker.delivered() && !stream_.closing) {
+    const Segment first =
+        segment_at(checker.shots().model().windowing(), checker.shots().length(), next_->round_in_shot);
+    const Round depends_until = std::min(next_->round + first.window.end - first.begin, batch.depends_until);
+    stream_.lags.push_back(world_.now() - stream_.due(depends_until));
+  }
+  if (batch.failed) world_.count("failure record");
   checker.on_corrections(*next_, batch, chain_);
   last_batch_ = std::exchange(*next_, batch.extent.end());
   unreported_cost_ += wire::cost_of(batch);

@@ -39,8 +39,8 @@ struct Stream {
   Stage stage = Stage::kOpening;
   Time asked_at;
   Time opened_at;  ///< Round 0 was due then.
-  /// From a correction's last round being due to its delivery, for each batch that was new. Anyone may clear
-  /// it.
+  /// From the last round that a correction depends on being due to its delivery, for the first of each new
+  /// batch. Anyone may clear it.
   std::vector<Duration> lags;
   uint64_t refused_rounds = 0;
   // That were ever made. One may be fenced only if there was another.

@@ -171,10 +171,29 @@ void Faults::strike_client(Client& client, Duration span) {
 }
 
 void Faults::lose_data(Server& server, Duration span) {
-  const bool is_old = world_.chance(0.6);
-  note(is_old ? "old disk" : "empty disk", server.id());
   server.lose_power();
-  server.put_disk(is_old ? images_.at(server.id()) : DiskImage());
+  const bool is_old = world_.chance(0.6);
+  DiskImage other = is_old ? images_.at(server.id()) : DiskImage();
+  DiskImage disk = server.image();
+  const uint64_t part = world_.below(8);
+  if (part == 0) {
+    note(is_old ? "old journal" : "empty journal", server.id());
+    disk.journal = std::move(other.journal);
+  } else if (part == 1) {
+    note(is_old ? "old control folder" : "empty control folder", server.id());
+    disk.control = std::move(other.control);
+    disk.etcd = std::move(other.etcd);
+  } else if (part == 2) {
+    note("models lost", server.id());
+    disk.models.clear();
+  } else if (part < 6 && server.id() < foreign_disks_.size()) {
+    note("foreign disk", server.id());
+    disk = foreign_disks_[server.id()];
+  } else {
+    note(is_old ? "old disk" : "empty disk", server.id());
+    disk = std::move(other);
+  }
+  server.put_disk(std::move(disk));
   restart_after(span, server);
 }
 

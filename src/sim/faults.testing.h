@@ -7,8 +7,12 @@ namespace seamgrid::simulator {
 /// Chooses faults that the promises cover.
 class Faults {
  public:
-  Faults(Cluster& cluster, std::deque<Client>& clients)
-      : cluster_(cluster), world_(cluster.world), clients_(clients) {}
+  /// `foreign_disks` are by node, and may be empty.
+  Faults(Cluster& cluster, std::deque<Client>& clients, std::vector<DiskImage> foreign_disks)
+      : cluster_(cluster),
+        world_(cluster.world),
+        clients_(clients),
+        foreign_disks_(std::move(foreign_disks)) {}
 
   /// Call it while all nodes are healthy. It lets time pass until each has told its peers of a later state,
   /// and then allows a minority of disks to be emptied or put back to this one.
@@ -44,6 +48,7 @@ class Faults {
   Cluster& cluster_;
   World& world_;
   std::deque<Client>& clients_;
+  const std::vector<DiskImage> foreign_disks_;
   std::map<NodeId, DiskImage> images_;  ///< Of the nodes that may lose data.
   Time calm_at_;
 };

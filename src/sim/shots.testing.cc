@@ -8,6 +8,10 @@
 namespace seamgrid::simulator {
 namespace {
 
+constexpr size_t kMalformedShot = 7;
+constexpr Round kMalformedRound = 3;
+constexpr uint32_t kNoSuchDetector = 1000;
+
 NoisyModel surface_code(double noise, const Windowing& windowing) {
   NoisyModel noisy = compile_noisy_model(surface_code_dem({.distance = 3, .p_bulk = noise}), "surface");
   noisy.model = noisy.model.with_windowing(windowing);
@@ -31,6 +35,14 @@ Shots::Shots(const NoisyModel& noisy, Round length) : model_(noisy.model), lengt
     for (Round round = 0; round < length; round++)
       encode_rounds(defects(shot).slice(round, 1), codes_[shot].emplace_back());
   }
+  if (!must_fail(kMalformedShot, segment_at(model_.windowing(), length, 0))) return;
+  RoundLists malformed;
+  malformed.add_round(std::array{kNoSuchDetector});
+  encode_rounds(malformed, codes_[kMalformedShot][kMalformedRound] = {});
+}
+
+bool Shots::must_fail(size_t shot, const Segment& segment) const {
+  return length_ < model_.windowing().core && shot == kMalformedShot && segment.window.end > kMalformedRound;
 }
 
 const RoundLists& Shots::reference(size_t shot, Rule rule, const Segment& segment) {

@@ -24,6 +24,9 @@ class Shots {
   RoundsView defects(size_t shot) const { return defects_[shot]; }
   /// `encode_rounds` of one round.
   ByteView code(size_t shot, Round round) const { return codes_[shot][round]; }
+  /// Whether no correction explains it. One shot of the model with one segment has a detector that the model
+  /// lacks.
+  bool must_fail(size_t shot, const Segment& segment) const;
   /// The segment is cut short if the shot was sealed inside its window.
   const RoundLists& reference(size_t shot, Rule rule, const Segment& segment);
 

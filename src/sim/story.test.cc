@@ -23,6 +23,11 @@ TEST(Stories, KeepEveryPromise) {
   }
   for (const auto& [what, count] : counters) fmt::print("{:>10} {}\n", count, what);
   fmt::print("{:>10.0f} simulated seconds\n", to_seconds(simulated));
+  if (seeds < kQuickSeeds) return;
+  for (const char* usual : {"consumer resumed from its cursor", "failure record", "job counted", "link cut",
+                            "pause", "power loss everywhere", "read from disk", "stream deleted"}) {
+    EXPECT_GT(counters[usual], 0) << usual;
+  }
 }
 
 TEST(Stories, AreReplayedExactlyFromTheirSeeds) {

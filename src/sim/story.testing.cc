@@ -40,9 +40,25 @@ JobOptions draw_job(World& dice) {
   return job;
 }
 
+/// Of an earlier cluster with the same file, whose streams had the same ids.
+std::vector<DiskImage> disks_of_another_cluster(uint64_t seed, const ClusterOptions& options) {
+  Cluster other(~seed, {.nodes = options.nodes, .replicas = options.replicas, .log = options.log});
+  other.etcd.last_id = 1'000'000;
+  other.found();
+  Client client(other, kFirstClient);
+  for (int i = 0; i < 3; i++) {
+    client.open({.model = 1, .batch_period = 50ms, .confirm_period = 100ms});
+    other.world.run_for(200ms);
+  }
+  std::vector<DiskImage> disks;
+  for (const NodeId node : other.nodes()) disks.push_back(other.server(node).image());
+  return disks;
+}
+
 class Story {
  public:
-  Story(uint64_t seed, const ClusterOptions& options) : cluster(seed, options) {}
+  Story(uint64_t seed, const ClusterOptions& options, std::vector<DiskImage> foreign_disks)
+      : cluster(seed, options), faults_(cluster, clients_, std::move(foreign_disks)) {}
 
   void run() {
     watch_for_livelock();
@@ -172,7 +188,10 @@ class Story {
 
   void suffer_lasting_faults() {
     faults_.strike_for_good();
-    world_.run_for(world_.between(0s, 1s));
+    for (int audit = 0; audit < 3; audit++) {
+      world_.run_for(world_.between(0s, 300ms));
+      audit_disks(cluster, clients_);
+    }
     open_stream();
     await_progress("from a healthy majority");
     for (Stream* stream : streams_in(Stage::kOpening, Stage::kRunning)) stream->closing |= world_.chance(0.8);
@@ -197,7 +216,7 @@ class Story {
   World& world_ = cluster.world;
   std::deque<Client> clients_;
   Job job_{cluster, draw_job(world_)};
-  Faults faults_{cluster, clients_};
+  Faults faults_;
 };
 
 }  // namespace
@@ -206,7 +225,8 @@ Verdict run_story(uint64_t seed, Bug bug, bool tracing) {
   ClusterOptions options = draw_cluster(seed);
   options.bug = bug;
   options.tracing = tracing;
-  Story story(seed, options);
+  Story story(seed, options,
+              seed % 5 == 0 ? disks_of_another_cluster(seed, options) : std::vector<DiskImage>());
   const World& world = story.cluster.world;
   const Time start = world.now();
   std::string violation;
