@@ -113,11 +113,15 @@ TEST(RangeDealer, GivesFewLeasesToAMachineThatReturnsNone) {
   RangeDealer dealer;
   dealer.add_run(kRun, {point_with({{}})});
   size_t last = 0;
-  for (int visit = 0; visit < 10; ++visit)
-    last = dealer
-               .deal({.node = 1, .cores = 8, .runs = {kRun}}, {},
-                     Time() + 1h + visit * JobPolicy::kLeaseLifetime)
-               .size();
+  for (int visit = 0; visit < 10; ++visit) {
+    const auto deal = [&] {
+      return dealer
+          .deal({.node = 1, .cores = 8, .runs = {kRun}}, {}, Time() + 1h + visit * JobPolicy::kLeaseLifetime)
+          .size();
+    };
+    EXPECT_TRUE(visit == 0 || deal() == 0) << "other machines get the first chance at its overdue leases";
+    last = deal();
+  }
   EXPECT_EQ(last, 1);
 }
 

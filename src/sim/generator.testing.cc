@@ -51,9 +51,9 @@ void Generator::step() {
   job.current().is_active() ? take_streams(catalog) : held_.clear();
 
   const Time now = world_.now();
-  const bool has_better_lead = best_lead_ < self_ && now < lead_seen_at_ + JobPolicy::kLeadPatience;
+  const bool has_better_lead = best_lead_ < self_ && now < lead_seen_at_ + JobPolicy::kLeadTimeout;
   if (has_better_lead || !server_.control().follows_catalog()) free_since_ = now;
-  now > free_since_ + self_* JobPolicy::kLeadTurn ? lead(catalog, job) : lead_.reset();
+  now > free_since_ + JobPolicy::kLeadTurn* self_ ? lead(catalog, job) : lead_.reset();
 }
 
 void Generator::ask(NodeId node, Visit visit, std::function<void(const Reply&)> on_reply) {
@@ -79,7 +79,7 @@ void Generator::ask(NodeId node, Visit visit, std::function<void(const Reply&)> 
 Generator::Reply Generator::answer(const Visit& visit) {
   if (!visit.lead) return {.has_generator = true};
   saved_.merge(visit.progress);
-  if (*visit.lead > best_lead_ && world_.now() < lead_seen_at_ + JobPolicy::kLeadPatience) return {};
+  if (*visit.lead > best_lead_ && world_.now() < lead_seen_at_ + JobPolicy::kLeadTimeout) return {};
   best_lead_ = *visit.lead;
   lead_seen_at_ = world_.now();
   for (const RangeLease& lease : visit.leases) decode(lease);
@@ -151,13 +151,13 @@ void Generator::lead(const Catalog& catalog, const JobRecord& job) {
   if (!lead_) {
     world_.count("generator leads");
     lead_ = std::make_shared<Lead>();
-    lead_->dealer.add_run(job_.planned());
+    lead_->dealer.add_run(job_.planned().tag, job_.planned().points);
   }
   if (world_.now() < lead_->next_visit || job_.is_over()) return;
   lead_->next_visit = world_.now() + JobPolicy::kVisitEvery;
   size_t present = 0;
   for (const auto& [node, member] : catalog.members) {
-    const bool is_present = world_.now() < lead_->accepted_at[node] + JobPolicy::kLeadPatience;
+    const bool is_present = world_.now() < lead_->accepted_at[node] + JobPolicy::kLeadTimeout;
     present += is_present ? 1 : 0;
     visit(node, is_present && job.current().state == RunState::kRunning);
   }
