@@ -24,6 +24,8 @@ struct Split {
   GridProtocol protocol = GridProtocol::kSettleAlone;
   Slab slab;  ///< It is open.
   Rule rule = Rule::kPlain;
+  /// For a chain: by box, how quick its unit is, from 1. Quicker ones get more rounds. Empty if all are alike.
+  std::span<const uint8_t> speeds;
 };
 
 /// What all units of one window agree on beforehand. The model and the layout must outlive the parts.

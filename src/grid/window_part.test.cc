@@ -95,8 +95,10 @@ class GridTest : public testing::Test {
       expected[rule] = reference_slab(model_->model(), rule, slab, defects);
       if (expected[rule] && is_stuck(rule, slab, defects)) expected[rule].reset();
       const auto run = [&](const GridShape& shape, GridProtocol protocol) {
+        Bytes speeds(delays_() % 2 * shape.units());
+        for (uint8_t& speed : speeds) speed = 1 + delays_() % 255;
         const SimulatedWindow got = simulate_window(
-            {{shape, protocol, slab, rule}, &*model_, &layout, Effort::kUnbounded}, defects, delays_);
+            {{shape, protocol, slab, rule, speeds}, &*model_, &layout, Effort::kUnbounded}, defects, delays_);
         EXPECT_TRUE(got.edges == expected[rule])
             << "window " << seen_.windows << " on " << to_string(shape) << ", " << rule_name(rule) << ", "
             << protocol_name(protocol);

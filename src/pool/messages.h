@@ -32,7 +32,8 @@ struct BoxJob {
   GridProtocol protocol = GridProtocol::kSettleAlone;
   Effort effort = Effort::kBounded;
   BoxIndex box = 0;
-  SG_FIELDS(job, shape, cuts, protocol, effort, box)
+  Bytes speeds;  ///< As in `Split`.
+  SG_FIELDS(job, shape, cuts, protocol, effort, box, speeds)
 };
 
 /// Gets exactly one `Answer`.
@@ -65,7 +66,9 @@ struct Answer {
   Mishap mishap = Mishap::kGaveUp;
   uint64_t cold_ns = 0;     ///< Roughly, the part of `cpu_ns` in which the system supplied fresh memory.
   uint64_t starved_ns = 0;  ///< The time for which a prompt worker had the order, was awake, and had no core.
-  SG_FIELDS(attempt, outcome, cpu_ns, counts, box, mishap, cold_ns, starved_ns)
+  /// For a box: what each of its rounds took until its first letter, which tells the speed of its core.
+  uint64_t round_ns = 0;
+  SG_FIELDS(attempt, outcome, cpu_ns, counts, box, mishap, cold_ns, starved_ns, round_ns)
 };
 
 struct Cancel {

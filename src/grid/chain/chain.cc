@@ -21,10 +21,20 @@ struct Place {
     halo = least_slice_rounds(model);
     const uint64_t rounds = window.slab.rounds();
     slices = std::clamp<uint64_t>(rounds / halo, 1, window.shape.units() / chains);
-    const auto start = [&](uint32_t of) {
-      return static_cast<uint32_t>(std::min(of, slices) * rounds / slices);
+    // Each slice has its least rounds, and a share of the rest. Twins go at the pace of the slower.
+    uint64_t before = 0;
+    uint64_t through = 0;
+    uint64_t all = 0;
+    for (uint32_t each = 0; each < slices; each++) {
+      all += window.speeds.empty() ? 1 : std::ranges::min(window.speeds.subspan(each * chains, chains));
+      before = each < slice ? all : before;
+      through = each <= slice ? all : through;
+    }
+    const uint64_t least = std::min<uint64_t>(halo, rounds);
+    const auto start = [&](uint32_t of, uint64_t speed) {
+      return static_cast<uint32_t>(std::min(of, slices) * least + (rounds - slices * least) * speed / all);
     };
-    own = {start(slice), start(slice + 1)};
+    own = {start(slice, before), start(slice + 1, through)};
     input = {own.begin - (has_cut(kEarlier) ? halo : 0), own.end + (has_cut(kLater) ? halo : 0)};
   }
 

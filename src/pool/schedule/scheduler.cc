@@ -156,7 +156,10 @@ void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<P
                                       .queued = now,
                                       .unanswered = boxes,
                                       .result = {.units = boxes}};
-  if (boxes > 1) attempt.outcomes.resize(boxes);
+  if (boxes > 1) {
+    attempt.outcomes.resize(boxes);
+    attempt.round_times.resize(boxes);
+  }
   task->waiting = false;
   task->live.push_back(id);
   if (task->attempts++ != 0) retries_++;
@@ -166,11 +169,12 @@ void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<P
     recent_work_.add(task->cost, now);
     task->source->recent_work.add(task->cost, now);
   }
+  const Bytes speeds = task->source->box_speeds.of(boxes);
   for (const Part& part : attempt.parts) {
     std::vector<Order> orders;
     orders.reserve(part.end - part.begin);
     for (BoxIndex box = part.begin; box < part.end; box++)
-      orders.push_back(make_order(*task, id, shape, box, attempt.parts.size() > 1));
+      orders.push_back(make_order(*task, id, shape, box, attempt.parts.size() > 1, speeds));
     part.units->start(std::move(orders), priority, now);
   }
 }
@@ -190,6 +194,7 @@ void Scheduler::answered(Answer answer, Time now) {
   attempt.result.cpu += std::chrono::nanoseconds(answer.cpu_ns);
   attempt.result.cold += std::chrono::nanoseconds(answer.cold_ns);
   starved_.add(std::chrono::nanoseconds(answer.starved_ns), now);
+  if (!attempt.round_times.empty()) attempt.round_times.at(answer.box) = static_cast<double>(answer.round_ns);
   attempt.result.counts.add(answer.counts);
   if (answer.outcome) {
     (attempt.outcomes.empty() ? attempt.result.outcome.emplace() : attempt.outcomes.at(answer.box)) =
@@ -204,8 +209,10 @@ void Scheduler::answered(Answer answer, Time now) {
   task->source->cpu.add(ended.result.cpu, now);
   if (!ended.live) return;
   std::erase(task->live, id);
-  if (!ended.outcomes.empty())
+  if (!ended.outcomes.empty()) {
     ended.result.outcome = join_outcomes(std::get<Job>(task->work), ended.outcomes);
+    task->source->box_speeds.add(ended.round_times);
+  }
   finish(*task, std::move(ended.result), now);
 }
 

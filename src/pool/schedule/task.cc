@@ -8,7 +8,7 @@ bool Task::is_one_window() const {
 }
 
 Order make_order(const Task& task, AttemptId attempt, const GridShape& shape, BoxIndex box,
-                 bool spans_machines) {
+                 bool spans_machines, const Bytes& speeds) {
   const DecodeOptions& options = task.source->options;
   const PoolModel& model = *task.source->model;
   Order order{
@@ -27,7 +27,7 @@ Order make_order(const Task& task, AttemptId attempt, const GridShape& shape, Bo
   // A chain's hundreds of exchanges would each take a trip over the network.
   const GridProtocol protocol = options.protocol.value_or(
       spans_machines ? GridProtocol::kSettleAlone : default_protocol(shape, options.cuts));
-  const RoundRange rounds = input_rounds(model.model(), {shape, protocol, window, options.rule}, box);
+  const RoundRange rounds = input_rounds(model.model(), {shape, protocol, window, options.rule, speeds}, box);
   const bool has_junction = rounds.contains(segment.begin - window.begin);
   const Round start = job.shot_start(0) + window.begin;
   order.work = BoxJob{.job = {job.extent, slice_pieces(job.input, start + rounds.begin, start + rounds.end),
@@ -36,7 +36,7 @@ Order make_order(const Task& task, AttemptId attempt, const GridShape& shape, Bo
                       .cuts = options.cuts,
                       .protocol = protocol,
                       .effort = options.effort,
-                      .box = box};
+                      .box = box, .speeds = speeds};
   return order;
 }
 

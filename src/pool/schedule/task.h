@@ -6,6 +6,7 @@
 #include "pool/messages.h"
 #include "pool/pool.h"
 #include "pool/pool_model.h"
+#include "pool/schedule/box_speeds.h"
 #include "pool/schedule/recent_work.h"
 
 namespace seamgrid::pool {
@@ -21,6 +22,7 @@ struct TaskSource {
   mutable RecentWork recent_work;           ///< Expected, of the attempts that have started.
   mutable WorkRate<2000> cpu;               ///< Taken by those that have ended.
   mutable std::optional<Time> short_since;  ///< Of units for the grid that it asked for.
+  mutable BoxSpeeds box_speeds;
 };
 
 struct TaskResult {
@@ -61,6 +63,6 @@ using TaskPtr = std::shared_ptr<Task>;
 
 /// The order for one box, or for the whole task if the shape has one box.
 Order make_order(const Task& task, AttemptId attempt, const GridShape& shape, BoxIndex box,
-                 bool spans_machines);
+                 bool spans_machines, const Bytes& speeds);
 
 }  // namespace seamgrid::pool

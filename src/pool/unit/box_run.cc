@@ -23,12 +23,15 @@ void BoxRun::receive(const BoxHeader& header, ByteView body) {
 
 std::optional<Answer> BoxRun::advance(MappedModels& cache, Corrector& corrector) {
   Answer answer{.attempt = order_.attempt};
-  if (!part_ && !start(cache, corrector)) return answer;
+  const std::optional<Time> started = part_ ? std::nullopt : std::optional(Clock::now());
+  if (started && !start(cache, corrector)) return answer;
   ready_ = !part_->finished() && part_->advance(*this);
+  if (started) round_time_ = (Clock::now() - *started) / std::max(input_rounds_.size(), 1U);
   if (!part_->finished()) return std::nullopt;
   ready_ = false;
   if (part_->failed()) return answer;
   answer.outcome = finish(corrector);
+  answer.round_ns = std::chrono::nanoseconds(round_time_).count();
   answer.counts = part_->counts();
   return answer;
 }
@@ -41,7 +44,7 @@ bool BoxRun::start(MappedModels& cache, Corrector& corrector) {
   if (!fits_grid(*model_, window)) return false;
   if (box.protocol != GridProtocol::kChain) layout_ = cache.layout(order_.model, box.shape, box.cuts);
   const GridWindow grid{
-      {box.shape, box.protocol, window, order_.rule}, model_.get(), layout_.get(), box.effort};
+      {box.shape, box.protocol, window, order_.rule, box.speeds}, model_.get(), layout_.get(), box.effort};
   input_rounds_ = input_rounds(model_->model(), grid, box.box);
   const Slab input{window.shot_length, window.begin + input_rounds_.begin, window.begin + input_rounds_.end};
   const Round shot_start = box.job.shot_start(0);

@@ -34,6 +34,7 @@ class BoxRun final : private Outbox {
   Order order_;
   Send send_;
   bool ready_ = true;
+  Duration round_time_{};
   std::vector<std::pair<BoxIndex, Bytes>> early_;  ///< Protocol messages that came before `start`.
 
   std::shared_ptr<const KernelModel> model_;
