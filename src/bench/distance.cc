@@ -86,10 +86,7 @@ class Way {
     elapsed_ += timed.elapsed;
     for (const Duration time : timed.times) seconds_.push_back(to_seconds(time));
     counts_.insert(counts_.end(), timed.counts.begin(), timed.counts.end());
-    for (const CorrectionBatch& batch : timed.corrections) {
-      defects_ += batch.defects;
-      multi_unit_defects_ += batch.multi_unit_defects;
-    }
+    for (const CorrectionBatch& batch : timed.corrections) defects_ += batch.defects;
     return digest(timed.corrections);
   }
 
@@ -108,7 +105,7 @@ class Way {
     return spread_of(std::move(values));
   }
 
-  double multi_unit_share() const { return defects_ == 0 ? 1 : double(multi_unit_defects_) / defects_; }
+  double share_on_grid() const { return double(counts_.size()) / seconds_.size(); }
   double defects_per_window() const { return double(defects_) / seconds_.size(); }
   double defects_grown_per_window() const {
     GridCounts all;
@@ -122,7 +119,6 @@ class Way {
   std::vector<double> seconds_;
   std::vector<GridCounts> counts_;
   uint64_t defects_ = 0;
-  uint64_t multi_unit_defects_ = 0;
 };
 
 }  // namespace
@@ -185,7 +181,7 @@ DistancePoint measure_distance(uint32_t distance, const Device& device, const Di
   point.tree_messages = on_grid.spread(&GridCounts::tree_messages);
   const double passes = half_passes(device.model.parts(), options.rule).size() / 2.0;
   const double alone = point.defects_per_round * (core - 1 + 2 * buffer) * passes;
-  if (point.grid.units() > 1) point.given_up = 1 - on_grid.multi_unit_share();
+  if (point.grid.units() > 1) point.given_up = 1 - on_grid.share_on_grid();
   if (alone > 0 && point.grid.units() > 1) point.growth_work = on_grid.defects_grown_per_window() / alone;
   return point;
 }

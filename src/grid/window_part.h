@@ -24,7 +24,8 @@ struct Split {
   GridProtocol protocol = GridProtocol::kSettleAlone;
   Slab slab;  ///< It is open.
   Rule rule = Rule::kPlain;
-  /// For a chain: by box, how quick its unit is, from 1. Quicker ones get more rounds. Empty if all are alike.
+  /// For a chain: by box, how quick its unit is, from 1. Quicker ones get more rounds. Empty if all are
+  /// alike.
   std::span<const uint8_t> speeds;
 };
 
@@ -75,6 +76,8 @@ class WindowPart : public WindowEdges {
   /// boxes, they part the window.
   virtual RoundRange result_rounds() const = 0;
   virtual GridCounts counts() const = 0;
+  /// False if each unit had whole parts of the graph, with no edge between them.
+  virtual bool cuts_edges() const = 0;
 };
 
 /// Other windows are one unit's job.

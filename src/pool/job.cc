@@ -79,6 +79,9 @@ Outcome join_outcomes(const Job& job, std::span<Outcome> boxes) {
   Outcome joined;
   CorrectionBatch whole{.extent = job.extent, .depends_until = job.input_end};
   Bytes code;
+  size_t bytes = 0;
+  for (const Outcome& box : boxes) bytes += box.batches.empty() ? 0 : box.batches.front().edges.size();
+  code.reserve(bytes);
   Round next = job.extent.first.round;
   for (Outcome& box : boxes) {
     if (box.batches.empty()) continue;
@@ -88,11 +91,11 @@ Outcome join_outcomes(const Job& job, std::span<Outcome> boxes) {
     next += part.extent.rounds;
     code.insert(code.end(), part.edges.view().begin(), part.edges.view().end());
     whole.defects += part.defects;
+    whole.multi_unit_defects += part.multi_unit_defects;
     joined.carried_out = std::move(box.carried_out);
   }
   SG_CHECK(next == job.extent.end().round);
   whole.edges = Blob(std::move(code));
-  whole.multi_unit_defects = whole.defects;
   joined.batches.push_back(std::move(whole));
   return joined;
 }

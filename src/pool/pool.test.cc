@@ -200,7 +200,9 @@ TEST_F(PoolTest, GridsGiveTheReferenceEdges) {
         if (protocol == GridProtocol::kChain && shape.y != 1) continue;
         const TestReader reader(pool, stream, {.grid = shape, .protocol = protocol, .cuts = Cuts::kEven});
         read_all(reader);
-        EXPECT_GT(reader.multi_unit_defects, 0);
+        const bool only_parts_x_from_z =
+            rule == Rule::kPlain && protocol == GridProtocol::kChain && shape.units() == 2;
+        EXPECT_EQ(reader.multi_unit_defects == 0, only_parts_x_from_z);
       }
     }
   }

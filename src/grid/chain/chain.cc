@@ -163,6 +163,7 @@ class ChainPart final : public WindowPart, private HalfPassRunner {
   bool failed() const override { return progress_ == Progress::kStuck; }
   RoundRange result_rounds() const override { return place_.result(place_.chain); }
   GridCounts counts() const override { return counts_; }
+  bool cuts_edges() const override { return place_.slices > 1; }
   void append(Round begin, Round end, RoundLists& edges) override { slice_.append_edges(begin, end, edges); }
 
  private:

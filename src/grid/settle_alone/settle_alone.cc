@@ -58,6 +58,7 @@ class SettleAlonePart final : public WindowPart, private HalfPassRunner {
   GridCounts counts() const override {
     return {messages_, tree_.messages_sent(), region_.defects_grown(), exchanges_};
   }
+  bool cuts_edges() const override { return window_.shape.units() > 1; }
   void append(Round begin, Round end, RoundLists& edges) override { region_.append_edges(begin, end, edges); }
 
  private:

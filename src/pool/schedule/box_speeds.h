@@ -9,9 +9,9 @@
 
 namespace seamgrid::pool {
 
-/// How quickly each box of a stream's chain has lately run. An idle pool gives a box to the same unit each time,
-/// and a core that shares its hardware with a busy one is up to twice as slow. A chain goes at the pace of its
-/// slowest slice, so those get fewer rounds.
+/// How quickly each box of a stream's chain has lately run. An idle pool gives a box to the same unit each
+/// time, and a core that shares its hardware with a busy one is up to twice as slow. A chain goes at the pace
+/// of its slowest slice, so those get fewer rounds.
 class BoxSpeeds {
  public:
   /// For `Split::speeds`.
@@ -28,7 +28,8 @@ class BoxSpeeds {
     if (mean == 0) return;
     if (slowness_.size() != times.size()) slowness_.assign(times.size(), 1);
     for (size_t box = 0; box < times.size(); box++)
-      slowness_[box] += (std::clamp(times[box] / mean, 1 / kMostRatio, kMostRatio) - slowness_[box]) / kWindows;
+      slowness_[box] +=
+          (std::clamp(times[box] / mean, 1 / kMostRatio, kMostRatio) - slowness_[box]) / kWindows;
   }
 
  private:

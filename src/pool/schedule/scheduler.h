@@ -60,7 +60,7 @@ class Scheduler {
     bool retried = false;
     bool is_lent = false;  ///< Wholly, so the lender charges its owner.
     size_t unanswered = 0;
-    std::vector<Outcome> outcomes;  ///< By box.
+    std::vector<Outcome> outcomes;    ///< By box.
     std::vector<double> round_times;  ///< By box.
     TaskResult result;
   };

@@ -36,7 +36,8 @@ Order make_order(const Task& task, AttemptId attempt, const GridShape& shape, Bo
                       .cuts = options.cuts,
                       .protocol = protocol,
                       .effort = options.effort,
-                      .box = box, .speeds = speeds};
+                      .box = box,
+                      .speeds = speeds};
   return order;
 }
 

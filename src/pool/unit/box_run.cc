@@ -64,9 +64,12 @@ std::optional<Outcome> BoxRun::finish(Corrector& corrector) {
   const Round begin = std::max(start + part_->result_rounds().begin, segment_.begin);
   const Round end = std::min(start + part_->result_rounds().end, segment_.end);
   if (begin >= end) return Outcome{};
-  return corrector.finish(*model_, box_job().job, begin,
-                          RoundsView(defects_).slice(begin - start - input_rounds_.begin, end - begin),
-                          *part_);
+  std::optional<Outcome> outcome =
+      corrector.finish(*model_, box_job().job, begin,
+                       RoundsView(defects_).slice(begin - start - input_rounds_.begin, end - begin), *part_);
+  if (outcome && part_->cuts_edges())
+    outcome->batches.front().multi_unit_defects = outcome->batches.front().defects;
+  return outcome;
 }
 
 }  // namespace seamgrid::pool

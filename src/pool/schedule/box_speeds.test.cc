@@ -1,0 +1,19 @@
+#include "pool/schedule/box_speeds.h"
+
+#include <gtest/gtest.h>
+
+namespace seamgrid::pool {
+namespace {
+
+TEST(BoxSpeeds, FollowSlowCoresButNotPauses) {
+  BoxSpeeds boxes;
+  for (int window = 0; window < 50; window++) boxes.add({100, 150, 100, 100});
+  EXPECT_NEAR(1.0 * boxes.of(4)[0] / boxes.of(4)[1], 1.5, 0.05);
+  EXPECT_TRUE(boxes.of(3).empty());
+
+  boxes.add({100, 150, 100, 1e6});
+  EXPECT_LT(1.0 * boxes.of(4)[0] / boxes.of(4)[3], 1.4);
+}
+
+}  // namespace
+}  // namespace seamgrid::pool
