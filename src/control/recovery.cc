@@ -82,6 +82,19 @@ RebuiltCatalog rebuild_from(const ClusterStatus& status, uint64_t base) {
   return rebuild_catalog(copies, base, unlisted);
 }
 
+/// The oldest etcd founds, since it couldn't join a newer one.
+NodeId founder(const ClusterStatus& status, const RebuiltCatalog& rebuilt) {
+  const auto version = [&](NodeId id) { return status.nodes.at(id).reply->etcd.etcd_version; };
+  NodeId chosen = rebuilt.source;
+  for (const auto& [id, node] : status.nodes) {
+    if (!node.reply || !rebuilt.catalog.members.contains(id) || version(id) == 0) continue;
+    const Catalog& copy = node.reply->catalog;
+    if ((copy.revision == 0 || copy.identity == rebuilt.catalog.identity) && version(id) < version(chosen))
+      chosen = id;
+  }
+  return chosen;
+}
+
 uint64_t next_base(const ClusterStatus& status) {
   uint64_t newest = 0;
   for (const auto& [id, node] : status.nodes) {
@@ -165,8 +178,8 @@ void Recovery::rebuild_catalog(RecoveryReport& report) const {
            }) == 0;
   });
   const RebuiltCatalog& rebuilt = report.rebuilt.emplace(rebuild_from(now, base));
-  cluster_.client().ask<bool>(now.catalog.members.at(rebuilt.source), RebuildCatalog{base, rebuilt.catalog},
-                              kRequestTimeout);
+  cluster_.client().ask<bool>(now.catalog.members.at(founder(now, rebuilt)),
+                              RebuildCatalog{base, rebuilt.catalog}, kRequestTimeout);
 }
 
 void Recovery::resume_streams(RecoveryReport& report) const {
