@@ -94,8 +94,8 @@ std::optional<std::vector<SlabEdge>> last_resort(const Model& model, const Slab&
 
 std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rule, const Slab& slab,
                                                     RoundsView defects) {
+  if (model.version() == 1) return reference::run_version_1(model, rule, slab, defects);
   const SlabGraph graph(model, slab);
-  if (model.version() == 1) return run_version_1(graph, rule, defects);
   Results results(graph);
   results.replace(Part::kHeralds, edges_of_heralds(graph, defects));
   for (const HalfPass& pass : half_passes(model.parts(), rule)) {

@@ -33,7 +33,7 @@ Duration defect_cost(Rule rule) {
 }
 
 Duration defect_cost(const Model& model, Rule rule) {
-  constexpr int kReferenceSlowness = 80;
+  constexpr int kReferenceSlowness = 50;
   return defect_cost(rule) * (model.version() == kModelVersion ? 1 : kReferenceSlowness);
 }
 

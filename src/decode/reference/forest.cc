@@ -8,6 +8,8 @@ Forest::Forest(Vertex boundary) : boundary_(boundary), at_(boundary + 1) {
   for (Vertex v = 0; v < at_.size(); v++) at_[v].parent = v;
 }
 
+Vertex Forest::add_vertex() { return at_.emplace_back(Node{static_cast<uint32_t>(at_.size())}).parent; }
+
 void Forest::add_defect(Vertex v, bool unexplained) {
   at_[v].defects = 1;
   at_[v].unexplained = unexplained;

@@ -11,6 +11,8 @@ class Forest {
  public:
   explicit Forest(Vertex boundary);
 
+  /// A further detector, numbered after the boundary and the others.
+  Vertex add_vertex();
   /// Call it before any edge joins the vertex. Peeling explains only the defects that are `unexplained`.
   void add_defect(Vertex v, bool unexplained = true);
   /// Merges the clusters at its ends, if they differ, and then keeps the edge.

@@ -1,8 +1,9 @@
 #include "decode/reference/version1.h"
 
 #include <algorithm>
-#include <limits>
-#include <tuple>
+#include <map>
+#include <numeric>
+#include <unordered_map>
 #include <utility>
 
 #include "decode/reference/forest.h"
@@ -10,153 +11,276 @@
 namespace seamgrid::reference {
 namespace {
 
-/// The weights that the first pass's result lowers.
-using Lowered = std::map<SlabEdge, Weight>;
+/// An edge with a weight, as one of its ends sees it.
+struct Arc {
+  EdgeIndex edge;
+  DetectorIndex other;
+  Weight weight;
+  int8_t step;  ///< The other end's round, less this one's.
+  bool to_boundary;
+};
 
-class Pass {
+/// Lists of arcs by detector, in one array.
+class ArcLists {
  public:
-  Pass(const SlabGraph& graph, const Lowered& lowered, RoundsView defects)
-      : graph_(graph), lowered_(lowered), forest_(graph.boundary()), at_(graph.boundary() + 1) {
-    for (size_t round = 0; round < defects.rounds(); round++) {
-      for (const DetectorIndex detector : defects[round]) {
-        const Vertex v = graph.vertex(round, detector);
-        at_[v].defect = true;
-        forest_.add_defect(v);
-        reach(v);
-        active_.push_back(v);
+  /// Those of a round's own edges at its own detectors, or else at the next round's.
+  ArcLists(const RoundKind& kind, bool in_next_round) {
+    const auto for_each_arc = [&](const auto& visit) {
+      for (EdgeIndex index = 0; index < kind.edges.size(); index++) {
+        const Edge& edge = kind.edges[index];
+        if (edge.weight == 0) continue;
+        const bool leaves = edge.far == Far::kNextRound;
+        if (!in_next_round)
+          visit(edge.from, Arc{index, edge.to, edge.weight, leaves, edge.far == Far::kBoundary});
+        if (edge.far == (in_next_round ? Far::kNextRound : Far::kSameRound))
+          visit(edge.to, Arc{index, edge.from, edge.weight, static_cast<int8_t>(leaves ? -1 : 0)});
       }
+    };
+    for_each_arc([&](DetectorIndex at, const Arc&) {
+      if (first_.size() < at + 2) first_.resize(at + 2);
+      first_[at]++;
+    });
+    std::partial_sum(first_.begin(), first_.end(), first_.begin());
+    arcs_.resize(first_.back());
+    for_each_arc([&](DetectorIndex at, const Arc& arc) { arcs_[--first_[at]] = arc; });
+  }
+
+  std::span<const Arc> at(DetectorIndex detector) const {
+    if (detector + 1 >= first_.size()) return {};
+    return {arcs_.data() + first_[detector], arcs_.data() + first_[detector + 1]};
+  }
+
+ private:
+  std::vector<uint32_t> first_{0};
+  std::vector<Arc> arcs_;
+};
+
+struct Graph {
+  struct Layer {
+    size_t first = 0;  ///< Its first vertex.
+    const ArcLists* own = nullptr;
+    const ArcLists* arriving = nullptr;  ///< Null in a shot's first round.
+  };
+
+  Graph(const Model& model, const Slab& slab) : is_closed(slab.sides == Sides::kClosed) {
+    const auto lists_of = [&](Round round, bool in_next_round) {
+      const RoundKind& kind = model.kind(round, slab.shot_length);
+      return &lists.try_emplace({&kind, in_next_round}, kind, in_next_round).first->second;
+    };
+    for (Round round = slab.begin; round < slab.end; round++) {
+      layers.push_back({boundary, lists_of(round, false), round == 0 ? nullptr : lists_of(round - 1, true)});
+      boundary += model.kind(round, slab.shot_length).detectors;
     }
   }
 
+  const bool is_closed;
+  size_t boundary = 0;  ///< The last vertex.
+  std::vector<Layer> layers;
+  std::map<std::pair<const RoundKind*, bool>, ArcLists> lists;
+};
+
+/// An edge's place in edge order. Its round is from -1.
+uint64_t place_of(int64_t round, EdgeIndex edge) { return static_cast<uint64_t>(round + 1) << 32 | edge; }
+
+/// The weights that the first pass's result lowers.
+struct Lowered {
+  std::unordered_map<uint64_t, Weight> by_place;
+  std::vector<bool> near;  ///< By vertex: it is an end of such an edge. Empty if there are none.
+};
+
+/// Only reached vertices are in the forest, numbered as they come. The boundary is its first.
+class Pass {
+ public:
+  Pass(const Graph& graph, const Lowered& lowered, RoundsView defects)
+      : graph_(graph), lowered_(lowered), cells_(graph.boundary + 1), numbers_(graph.boundary + 1) {
+    for (uint32_t round = 0; round < defects.rounds(); round++) {
+      for (const DetectorIndex detector : defects[round]) {
+        active_.push_back(reach(round, detector));
+        forest_.add_defect(active_.back());
+      }
+    }
+    last_defect_ = active_.size();
+  }
+
   std::optional<std::vector<SlabEdge>> run() && {
-    for (int64_t tick = 0; grow(); tick++) {
-      std::vector<Link> filled;
-      if (!find_filled(tick, filled)) return std::nullopt;
-      merge_in_order(filled);
+    for (; grow(); tick_++) {
+      if (growing_.empty()) return std::nullopt;
+      for (const uint32_t number : growing_) {
+        if (reached_[number].due <= tick_) find_filled(number);
+      }
+      merge_in_order();
     }
     return std::move(forest_).peel();
   }
 
  private:
-  struct State {
-    int reach = 0;
-    bool defect = false;
-    bool reached = false;
-    bool growing = false;  // In this tick.
-    uint32_t place = 0;    // In `reached_`.
-  };
+  /// A cell is a vertex's reach, and this while it grows. The reach stops once all its edges have filled.
+  static constexpr uint8_t kGrowing = 128;
+  static constexpr uint32_t kNever = UINT32_MAX;
+
   struct Reached {
-    Vertex vertex;
-    std::vector<Link> links;  // All that have not filled, and some that filled from their other end.
-    uint32_t next;            // A ring through the places of its cluster, unless that has the boundary.
-    int64_t due = 0;          // None of `links` can fill before this tick.
+    size_t vertex = 0;
+    uint32_t round = 0;
+    uint32_t next = 0;  ///< In its cluster's list of those that may have an edge to fill.
+    uint32_t due = 0;   ///< No edge of it fills before this tick.
+    uint32_t list = 0;  ///< At a root: that list's first. Like `next`, 0 for none.
+    uint32_t last = 0;
   };
+  struct Filled {
+    uint64_t order;  ///< Its weight in this pass, or the most unless it joins two defects, above its place.
+    uint32_t from;   ///< A number.
+    uint32_t other_round;
+    size_t other;  ///< A vertex.
+  };
+  static constexpr int kPlaceBits = 56;
 
-  void reach(Vertex v) {
-    std::vector<Link> links = graph_.links(v);
-    std::erase_if(links, [](const Link& link) { return link.weight == 0; });
-    for (Link& link : links) {
-      const auto found = link.round < 0 ? lowered_.end() : lowered_.find({uint32_t(link.round), link.edge});
-      if (found != lowered_.end()) link.weight = found->second;
-    }
-    at_[v].reached = true;
-    at_[v].place = reached_.size();
-    reached_.push_back({v, std::move(links), at_[v].place});
-  }
-
-  void merge(const Link& link) {
-    if (forest_.root(link.lower) == forest_.root(link.upper)) return;
-    forest_.merge(link);
-    if (link.lower != graph_.boundary() && link.upper != graph_.boundary())
-      std::swap(reached_[at_[link.lower].place].next, reached_[at_[link.upper].place].next);
+  uint32_t reach(uint32_t round, DetectorIndex detector) {
+    const auto number = static_cast<uint32_t>(forest_.add_vertex());
+    reached_.push_back(
+        {.vertex = graph_.layers[round].first + detector, .round = round, .list = number, .last = number});
+    return numbers_[reached_.back().vertex] = number;
   }
 
   /// False if no cluster is active.
   bool grow() {
-    for (const uint32_t place : growing_) at_[reached_[place].vertex].growing = false;
+    for (const uint32_t number : growing_) cells_[reached_[number].vertex] &= ~kGrowing;
     growing_.clear();
     // Only a growing cluster fills edges, so every active one holds one that was active before.
-    for (const Vertex start : std::exchange(active_, {})) {
-      if (at_[start].growing || !forest_.is_active(start)) continue;
-      active_.push_back(start);
-      for (uint32_t place = at_[start].place; !at_[reached_[place].vertex].growing;
-           place = reached_[place].next) {
-        State& state = at_[reached_[place].vertex];
-        state.growing = true;
-        state.reach++;
-        growing_.push_back(place);
-      }
-    }
+    for (uint32_t& number : active_) number = forest_.root(number);
+    std::erase_if(active_, [&](uint32_t root) { return !forest_.is_active(root) || !grow_cluster(root); });
     return !active_.empty();
   }
 
-  /// False if the active clusters had no edge left to fill. An edge may be listed from both ends.
-  bool find_filled(int64_t tick, std::vector<Link>& filled) {
-    bool any_left = false;
-    for (const uint32_t place : growing_) {
-      Reached& end = reached_[place];
-      if (tick < end.due) {
-        any_left |= !end.links.empty();
-        continue;
-      }
-      int64_t least_left = std::numeric_limits<Weight>::max();
-      std::erase_if(end.links, [&](const Link& link) {
-        const State& other = at_[link.other(end.vertex)];
-        const int64_t left = link.weight - at_[end.vertex].reach - other.reach;
-        if (left + 1 + other.growing <= 0) return true;
-        any_left = true;
-        if (left <= 0) filled.push_back(link);
-        if (left > 0) least_left = std::min(least_left, left);
-        return left <= 0;
-      });
-      end.due = tick + (least_left + 1) / 2;
+  /// False if it has grown in this tick already.
+  bool grow_cluster(uint32_t root) {
+    Reached& cluster = reached_[root];
+    if (cluster.list != 0 && (cells_[reached_[cluster.list].vertex] & kGrowing) != 0) return false;
+    uint32_t* link = &cluster.list;
+    for (uint32_t number = *link; number != 0; number = reached_[number].next) {
+      Reached& end = reached_[number];
+      if (end.due == kNever) continue;
+      cells_[end.vertex] += kGrowing + 1;
+      growing_.push_back(cluster.last = *link = number);
+      link = &end.next;
     }
-    return any_left;
+    *link = 0;
+    return true;
   }
 
-  void merge_in_order(std::vector<Link>& filled) {
-    std::map<Vertex, Link> entries;
-    for (const Link& link : filled) {
-      for (const Vertex v : {link.lower, link.upper}) {
-        if (v == graph_.boundary() || at_[v].reached) continue;
-        Link& best = entries.try_emplace(v, link).first->second;
-        if (link.other(v) > best.other(v)) best = link;
+  void find_filled(uint32_t number) {
+    Reached& end = reached_[number];
+    const Graph::Layer& layer = graph_.layers[end.round];
+    const int own_reach = cells_[end.vertex] - kGrowing;
+    const bool is_near = !lowered_.near.empty() && lowered_.near[end.vertex];
+    int least_ticks = kGrowing;
+    for (const ArcLists* lists : {layer.arriving, layer.own}) {
+      for (const Arc& arc : lists != nullptr ? lists->at(end.vertex - layer.first) : std::span<const Arc>()) {
+        const uint32_t round = end.round + arc.step;
+        const bool is_outside = round >= graph_.layers.size();
+        if (is_outside && graph_.is_closed) continue;
+        const size_t other =
+            is_outside || arc.to_boundary ? graph_.boundary : graph_.layers[round].first + arc.other;
+        const uint64_t place = place_of(int64_t{end.round} + std::min<int>(arc.step, 0), arc.edge);
+        const Weight weight = is_near ? weight_of(place, arc) : arc.weight;
+        const int other_grows = cells_[other] / kGrowing;
+        const int left = weight - own_reach - cells_[other] % kGrowing;
+        if (left > 0) {
+          // A neighbour that has never grown counts as still, and says so when it starts.
+          const int ticks = cells_[other] == 0 ? left : (left + 1) / 2;
+          least_ticks = std::min(least_ticks, ticks);
+          if (own_reach == 1 && tick_ != 0 && cells_[other] != 0) {
+            uint32_t& due = reached_[numbers_[other]].due;
+            due = std::min(due, tick_ + ticks);
+          }
+        } else if (left + other_grows >= 0) {
+          const bool between_defects = number <= last_defect_ && numbers_[other] - 1 < last_defect_;
+          filled_.push_back(
+              {uint64_t{between_defects ? weight : kGrowing} << kPlaceBits | place, number, round, other});
+        }
       }
     }
-    for (const auto& [v, link] : entries) {
-      reach(v);
-      merge(link);
+    end.due = least_ticks == kGrowing ? kNever : tick_ + least_ticks;
+  }
+
+  Weight weight_of(uint64_t place, const Arc& arc) const {
+    const auto found = lowered_.by_place.find(place);
+    return found == lowered_.by_place.end() ? arc.weight : found->second;
+  }
+
+  void merge_in_order() {
+    const size_t first_new = reached_.size();
+    entries_.clear();
+    for (const Filled& edge : filled_) {
+      if (edge.other == graph_.boundary) continue;
+      if (numbers_[edge.other] == 0) {
+        reach(edge.other_round, edge.other - graph_.layers[edge.other_round].first);
+        entries_.push_back(&edge);
+      } else if (numbers_[edge.other] >= first_new) {
+        const Filled*& best = entries_[numbers_[edge.other] - first_new];
+        if (reached_[edge.from].vertex > reached_[best->from].vertex) best = &edge;
+      }
     }
-    std::ranges::sort(filled, {}, [&](const Link& link) {
-      const bool between_defects = at_[link.lower].defect && at_[link.upper].defect;
-      return std::tuple(!between_defects, between_defects ? link.weight : 0, link.place());
+    for (const Filled* edge : entries_) merge(*edge);
+    std::erase_if(filled_, [&](const Filled& edge) {
+      return forest_.root(edge.from) == forest_.root(numbers_[edge.other]);
     });
-    for (const Link& link : filled) merge(link);
+    std::ranges::sort(filled_, {}, &Filled::order);
+    for (const Filled& edge : filled_) merge(edge);
+    filled_.clear();
   }
 
-  const SlabGraph& graph_;
+  void merge(const Filled& edge) {
+    const uint32_t other = numbers_[edge.other];
+    const Reached& joining = reached_[forest_.root(other)];
+    Reached& root = reached_[forest_.root(edge.from)];
+    if (&joining == &root) return;
+    const int64_t round = static_cast<int64_t>(edge.order % (uint64_t{1} << kPlaceBits) >> 32) - 1;
+    forest_.merge({round, static_cast<EdgeIndex>(edge.order), other, edge.from});
+    if (joining.list == 0) return;
+    (root.list == 0 ? root.list : reached_[root.last].next) = joining.list;
+    root.last = joining.last;
+  }
+
+  const Graph& graph_;
   const Lowered& lowered_;
-  Forest forest_;
-  std::vector<State> at_;
-  std::vector<Reached> reached_;
-  std::vector<Vertex> active_;     // One or more in each active cluster, among others.
-  std::vector<uint32_t> growing_;  // The places that grow in this tick.
+  Forest forest_{0};
+  uint32_t tick_ = 0;
+  uint32_t last_defect_ = 0;       // The defects are numbered from 1 to this.
+  std::vector<uint8_t> cells_;     // By vertex.
+  std::vector<uint32_t> numbers_;  // By vertex. 0 unless it is a reached detector.
+  std::vector<Reached> reached_{Reached{}};
+  std::vector<uint32_t> active_;  // One or more in each active cluster, among others.
+  std::vector<uint32_t> growing_;
+  std::vector<Filled> filled_;          // In this tick. An edge may be listed from both ends.
+  std::vector<const Filled*> entries_;  // Of the detectors that were reached in this tick.
 };
 
 }  // namespace
 
-std::optional<std::vector<SlabEdge>> run_version_1(const SlabGraph& graph, Rule rule, RoundsView defects) {
+std::optional<std::vector<SlabEdge>> run_version_1(const Model& model, Rule rule, const Slab& slab,
+                                                   RoundsView defects) {
+  const Graph graph(model, slab);
   Lowered lowered;
   auto first = Pass(graph, lowered, defects).run();
   if (!first || rule == Rule::kPlain) return first;
+  const auto kind_of = [&](size_t round) -> const RoundKind& {
+    return model.kind(slab.begin + round, slab.shot_length);
+  };
+  lowered.near.resize(graph.boundary);
   for (const SlabEdge& edge : *first) {
-    const RoundKind::Version1& kind = graph.kind(edge.round).version1;
+    const RoundKind::Version1& kind = kind_of(edge.round).version1;
     for (uint32_t p = kind.first_partner[edge.edge]; p < kind.first_partner[edge.edge + 1]; p++) {
       const Partner& partner = kind.partners[p];
-      const int64_t round = int64_t{edge.round} + partner.round_offset;
-      if (round < 0 || round >= graph.rounds()) continue;
-      Weight& least = lowered.try_emplace({uint32_t(round), partner.edge}, partner.weight).first->second;
+      const uint32_t round = edge.round + partner.round_offset;
+      if (round >= slab.rounds()) continue;
+      Weight& least =
+          lowered.by_place.try_emplace(place_of(round, partner.edge), partner.weight).first->second;
       least = std::min(least, partner.weight);
+      const Edge& ends = kind_of(round).edges[partner.edge];
+      lowered.near[graph.layers[round].first + ends.from] = true;
+      const uint32_t far_round = round + (ends.far == Far::kNextRound ? 1 : 0);
+      if (ends.far != Far::kBoundary && far_round < slab.rounds())
+        lowered.near[graph.layers[far_round].first + ends.to] = true;
     }
   }
   return Pass(graph, lowered, defects).run();
