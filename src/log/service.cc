@@ -361,7 +361,7 @@ class Service::State {
     bool grew = votes.incarnations.merge(other.incarnations);
     if (replica->contradicts(other.commit)) {
       rejoin.on_fork(*replica, other);
-    } else if (rejoin.heeds(*replica, other)) {
+    } else if (rejoin.heeds(*replica, other) && !rejoin.is_undecided(*replica)) {
       grew |= take_progress(*replica, other);
     }
     if (grew) {

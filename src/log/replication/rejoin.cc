@@ -164,6 +164,12 @@ bool Rejoin::heeds(const Replica& replica, const Summary& other) const {
   return other.standing != Standing::kLost || accepts_losses(replica.id);
 }
 
+bool Rejoin::is_undecided(const Replica& replica) const {
+  if (replica.standing != Standing::kLost) return false;
+  const auto attempt = attempts_.find(replica.id);
+  return attempt != attempts_.end() && attempt->second.incarnation == 0;
+}
+
 void Rejoin::on_fork(Replica& replica, const Summary& other) {
   if (!heeds(replica, other)) return;
   if (replica.standing == Standing::kVoter) {
@@ -273,7 +279,10 @@ void Rejoin::advance(Replica& replica) {
   NodeId source = 0;
   for (const auto& [node, response] : attempt.responses) {
     const Summary& other = response.summary;
-    const auto key = [](const Summary& summary) { return std::tie(summary.accepted, summary.end.index); };
+    const auto key = [&](const Summary& summary) {
+      const Mark history = attempt.accepts_losses ? summary.commit : Mark{};  // As in `outlasts`.
+      return std::tuple(history.index, history.hash, summary.accepted, summary.end.index);
+    };
     if (!heeds(replica, other)) continue;
     if (replica.contradicts(other.commit)) {
       if (other.standing != Standing::kLost || outlasts(other, replica.summary())) return;  // One must yield.

@@ -29,6 +29,8 @@ class Rejoin {
   bool accepts_losses(StreamId stream) const;
   /// Whether the replica may take the other's promises, cursor and epoch.
   bool heeds(const Replica& replica, const Summary& other) const;
+  /// It is lost, and keeps its cursor and rounds as they are until voters or an operator decide.
+  bool is_undecided(const Replica& replica) const;
   /// The other has committed entries that contradict the replica's.
   void on_fork(Replica& replica, const Summary& other);
 
