@@ -15,6 +15,7 @@ import stim
 
 import seamgrid as sg
 from harness import PROGRAM, Cluster, seamgrid, wait_until
+from test_machines import bring_in
 
 CIRCUIT = stim.Circuit.generated(
     "repetition_code:memory", distance=3, rounds=4, after_clifford_depolarization=0.05
@@ -222,6 +223,23 @@ def test_catalogs_that_went_back_without_their_journals_do_not_resume(cluster: C
     wait_until(lambda: "seamgrid recover" in cluster.node(0)["problem"])
     assert "The cluster serves" in cluster.run("recover", "--yes").stdout
     check(cluster, "late", 1)
+
+
+def test_recover_from_before_a_replacement_needs_no_machine_that_has_left(cluster: Cluster) -> None:
+    cluster.kill(1)  # So that node 0 must save the rounds.
+    write(cluster, "stream", 1)
+    wait_until(lambda: saved_catalog_names(cluster, 0, "stream"))
+    copy = keep_copy(cluster, 0)
+    cluster.kill(2)
+    bring_in(cluster, 3, "replace", 2)
+    cluster.down()
+    for node in (0, 1, 3):
+        put_back(cluster, node, copy if node == 0 else None)
+    start(cluster, 1, 3, 0)
+    assert "Node 3 takes the place of node 2" in cluster.run("recover", "--yes").stdout
+    assert [node["id"] for node in cluster.status()["nodes"]] == [0, 1, 3]
+    cluster.kill(0)
+    check(cluster, "stream", 1)
 
 
 def test_recover_doubts_a_node_that_has_yet_to_miss_its_quorum(cluster: Cluster) -> None:

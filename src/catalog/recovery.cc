@@ -109,6 +109,17 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
   return result;
 }
 
+void replace_machine(RebuiltCatalog& rebuilt, NodeId gone, NodeId successor) {
+  rebuilt.replaced[gone] = successor;
+  rebuilt.catalog.members.erase(gone);
+  for (auto& [id, stream] : rebuilt.catalog.streams) {
+    if (!stream.is_on(gone) || stream.is_on(successor)) continue;
+    std::ranges::replace(stream.replicas, gone, successor);
+    std::ranges::replace(stream.moving_to, gone, successor);
+    stream.placement = rebuilt.catalog.revision;
+  }
+}
+
 std::vector<std::string> revived_users(const Catalog& copy, const Catalog& catalog) {
   std::vector<std::string> names;
   for (const auto& [name, user] : catalog.users) {

@@ -12,6 +12,8 @@ struct RebuiltCatalog {
   NodeId source = 0;
   /// Streams of a history that parted from the newest, whose ids the newest has given to others.
   std::vector<StreamRecord> left_out;
+  /// Machines that have left, each with the one that has its streams now.
+  std::map<NodeId, NodeId> replaced;
 };
 
 /// A `Lineage::base` for a recovery: far past `newest`, the highest revision or base that any node has named.
@@ -21,6 +23,9 @@ uint64_t recovery_base(uint64_t newest);
 /// cluster has most. `unlisted` has the streams that each node's journal holds, and its copy lacks.
 RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t base,
                                const std::map<NodeId, std::vector<StreamRecord>>& unlisted = {});
+
+/// `successor` must be a member.
+void replace_machine(RebuiltCatalog& rebuilt, NodeId gone, NodeId successor);
 
 /// The users whose certificate `copy` has revoked, and `catalog` accepts.
 std::vector<std::string> revived_users(const Catalog& copy, const Catalog& catalog);

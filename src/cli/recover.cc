@@ -26,6 +26,9 @@ void print_catalog(const RebuiltCatalog& rebuilt) {
       "It keeps {} machines and {} streams. Streams opened after that copy was made are lost, unless a "
       "journal has them.\n",
       catalog.members.size(), catalog.streams.size());
+  for (const auto& [gone, successor] : rebuilt.replaced)
+    fmt::print("Node {} takes the place of node {}, which the cluster file no longer names.\n", successor,
+               gone);
   std::vector<std::string> admitted;
   for (const auto& [name, user] : catalog.users) {
     if (!user.key_id.empty() && !user.revoked) admitted.push_back(printable(name));

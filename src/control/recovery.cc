@@ -14,6 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kRequestTimeout = 15s;
+constexpr Duration kStatusTimeout = 5s;
 constexpr Duration kPollPeriod = 250ms;
 
 template <class Predicate>
@@ -63,7 +64,36 @@ bool is_past_doubt(const ClusterStatus& status) {
          }) == 0;
 }
 
-RebuiltCatalog rebuild_from(const ClusterStatus& status, uint64_t base) {
+/// The machines that the cluster file names, that run, and that no copy of the catalog knows.
+std::map<NodeId, Answer<NodeStatus>> newcomers(const Administration& cluster, const ClusterStatus& status) {
+  std::map<NodeId, Member> unknown = cluster.cluster().members();
+  std::erase_if(unknown, [&](const auto& member) { return status.nodes.contains(member.first); });
+  auto answers = cluster.client().ask_all<NodeStatus>(unknown, AskStatus{}, kStatusTimeout);
+  std::erase_if(answers, [](const auto& answer) { return !answer.second.reply; });
+  return answers;
+}
+
+/// Every disk may be from before machines were changed. A newcomer then takes the place of a machine that is
+/// silent and not in the cluster file, as if it were that machine with an empty disk.
+std::map<NodeId, NodeId> replacements(const ClusterFile& file, const ClusterStatus& status) {
+  std::vector<NodeId> gone;
+  for (const auto& [id, node] : status.nodes) {
+    if (!node.reply && !file.members().contains(id)) gone.push_back(id);
+  }
+  std::map<NodeId, NodeId> successors;
+  for (const auto& [id, node] : status.nodes) {
+    if (!status.catalog.members.contains(id) && successors.size() < gone.size())
+      successors.emplace(gone[successors.size()], id);
+  }
+  return successors;
+}
+
+/// Adds the newcomers to `status`, and takes out those whom they replace.
+RebuiltCatalog rebuild_from(const Administration& cluster, ClusterStatus& status, uint64_t base) {
+  const std::map<NodeId, Answer<NodeStatus>> arrived = newcomers(cluster, status);
+  status.nodes.insert(arrived.begin(), arrived.end());
+  const std::map<NodeId, NodeId> successors = replacements(cluster.cluster(), status);
+  for (const auto& [gone, successor] : successors) status.nodes.erase(gone);
   std::map<NodeId, Catalog> copies;
   std::map<NodeId, std::vector<StreamRecord>> unlisted;
   for (const auto& [id, node] : status.nodes) {
@@ -79,7 +109,10 @@ RebuiltCatalog rebuild_from(const ClusterStatus& status, uint64_t base) {
         "only {} of the {} nodes answer; start a majority, with empty directories where a disk is gone",
         copies.size(), status.nodes.size());
   }
-  return rebuild_catalog(copies, base, unlisted);
+  RebuiltCatalog rebuilt = rebuild_catalog(copies, base, unlisted);
+  for (const auto& [id, answer] : arrived) rebuilt.catalog.members.emplace(id, cluster.cluster().node(id));
+  for (const auto& [gone, successor] : successors) replace_machine(rebuilt, gone, successor);
+  return rebuilt;
 }
 
 /// The oldest etcd founds, since it couldn't join a newer one.
@@ -130,7 +163,7 @@ std::set<StreamId> nameless_streams(const ClusterStatus& status, const Catalog& 
 }  // namespace
 
 ClusterStatus Recovery::status() const {
-  ClusterStatus status = gather_status(cluster_.cluster(), cluster_.client(), 5s);
+  ClusterStatus status = gather_status(cluster_.cluster(), cluster_.client(), kStatusTimeout);
   status.check_any_answers();
   return status;
 }
@@ -143,10 +176,11 @@ RecoveryReport Recovery::examine() const {
   }
 
   RecoveryReport report;
+  if (!catalog_is_sound(now) || has_forgotten_stream(now))
+    report.rebuilt = rebuild_from(cluster_, now, next_base(now));
   for (const auto& [id, node] : now.nodes) {
     if (!node.reply) report.absent.push_back(id);
   }
-  if (!catalog_is_sound(now) || has_forgotten_stream(now)) report.rebuilt = rebuild_from(now, next_base(now));
   note_doubts(now, report.rebuilt ? report.rebuilt->catalog : now.catalog, report);
   if (!report.rebuilt) return report;
   report.nameless = nameless_streams(now, report.rebuilt->catalog);
@@ -177,8 +211,8 @@ void Recovery::rebuild_catalog(RecoveryReport& report) const {
              return node.etcd.running || node.etcd.newest_base < base;
            }) == 0;
   });
-  const RebuiltCatalog& rebuilt = report.rebuilt.emplace(rebuild_from(now, base));
-  cluster_.client().ask<bool>(now.catalog.members.at(founder(now, rebuilt)),
+  const RebuiltCatalog& rebuilt = report.rebuilt.emplace(rebuild_from(cluster_, now, base));
+  cluster_.client().ask<bool>(rebuilt.catalog.members.at(founder(now, rebuilt)),
                               RebuildCatalog{base, rebuilt.catalog}, kRequestTimeout);
 }
 
