@@ -129,3 +129,15 @@ class Cluster:
 
     def kill(self, node_id: int) -> None:
         kill(self.node(node_id)["pid"])
+
+
+def bring_in(cluster: Cluster, node: int, *verb: object) -> None:
+    """Runs `machine add` or `machine replace`, and starts the new node while that waits."""
+    words = [PROGRAM, "machine", *verb, "--id", node, "--address", free_address(), "--cluster", cluster.file]
+    with subprocess.Popen([str(word) for word in words]) as command:
+        try:
+            wait_until(lambda: f"id = {node}\n" in cluster.file.read_text())
+            cluster.up("--only", node)
+            assert command.wait(timeout=300) == 0
+        finally:
+            command.kill()

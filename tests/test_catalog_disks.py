@@ -14,8 +14,7 @@ import pytest
 import stim
 
 import seamgrid as sg
-from harness import PROGRAM, Cluster, seamgrid, wait_until
-from test_machines import bring_in
+from harness import PROGRAM, Cluster, bring_in, seamgrid, wait_until
 
 CIRCUIT = stim.Circuit.generated(
     "repetition_code:memory", distance=3, rounds=4, after_clifford_depolarization=0.05

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import PROGRAM, Cluster, free_address, kill, wait_until
+from harness import PROGRAM, Cluster, bring_in, kill, wait_until
 from sweeping import SMALL, Sweep
 
 STREAMS = 12
@@ -37,18 +37,6 @@ def load(cluster: Cluster, directory: Path) -> Iterator[None]:
         finally:
             process.kill()
     assert sweep.report()["delivered"] > 0
-
-
-def bring_in(cluster: Cluster, node: int, *verb: object) -> None:
-    """Runs `machine add` or `machine replace`, and starts the new node while that waits."""
-    words = [PROGRAM, "machine", *verb, "--id", node, "--address", free_address(), "--cluster", cluster.file]
-    with subprocess.Popen([str(word) for word in words]) as command:
-        try:
-            wait_until(lambda: f"id = {node}\n" in cluster.file.read_text())
-            cluster.up("--only", node)
-            assert command.wait(timeout=300) == 0
-        finally:
-            command.kill()
 
 
 def placements(cluster: Cluster) -> list[set[int]]:

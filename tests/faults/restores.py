@@ -163,7 +163,10 @@ class Schedule:
 
     def _copy(self, nodes: list[int]) -> None:
         """As a snapshot of the file system would, or while they are stopped."""
-        frozen = self._machines.family(self._running.intersection(nodes))
+        running = self._running.intersection(nodes)
+        # The nodes first, since one can't stop while its vfork waits for a stopped child.
+        pause([pid for node in running for pid in self._machines.family([node])[:1]])
+        frozen = self._machines.family(running)
         pause(frozen)
         for node in nodes:
             copy = self._machines.hosts.disk(node) / f"copy{next(self._serials)}"

@@ -180,8 +180,12 @@ void Rejoin::on_fork(Replica& replica, const Summary& other) {
   const auto found = attempts_.find(replica.id);
   if (found == attempts_.end()) return;
   Attempt& attempt = found->second;
-  if (attempt.accepts_losses ? outlasts(other, replica.summary())
-                             : other.standing == Standing::kVoter && defers_to_voters(replica, attempt)) {
+  // A voter doesn't hear a lost replica out, so its history goes on.
+  const bool yields = replica.standing == Standing::kLost && tally(replica, attempt).voters != 0
+                          ? other.standing == Standing::kVoter &&
+                                (attempt.accepts_losses || defers_to_voters(replica, attempt))
+                          : attempt.accepts_losses && outlasts(other, replica.summary());
+  if (yields) {
     spdlog::warn("stream {} goes on from other rounds than this node's; it will copy them", replica.id);
     discard(replica);
     attempt.forked = false;
@@ -203,6 +207,7 @@ void Rejoin::give_up_claims(Replica& replica, const Attempt& attempt) {
         std::max(first_needed, response.summary.cursor.value_or(CursorCopy{}).cursor.progress.first_needed);
   }
   replica.votes = {replica.votes.placement, replica.votes.incarnations};
+  replica.peers_commit = {};
   store_.truncate(replica, replica.commit());
   store_.drop_stranded(replica.id);
   if (replica.commit() > end || replica.start().position().round > first_needed)
@@ -280,8 +285,9 @@ void Rejoin::advance(Replica& replica) {
   for (const auto& [node, response] : attempt.responses) {
     const Summary& other = response.summary;
     const auto key = [&](const Summary& summary) {
-      const Mark history = attempt.accepts_losses ? summary.commit : Mark{};  // As in `outlasts`.
-      return std::tuple(history.index, history.hash, summary.accepted, summary.end.index);
+      const Mark history = attempt.accepts_losses ? summary.commit : Mark{};  // As in `on_fork`.
+      const bool leads = attempt.accepts_losses && summary.standing == Standing::kVoter;
+      return std::tuple(leads, history.index, history.hash, summary.accepted, summary.end.index);
     };
     if (!heeds(replica, other)) continue;
     if (replica.contradicts(other.commit)) {
