@@ -54,8 +54,7 @@ The second was missed in 500 seeds until stories began with a backup and then gr
 
 - A replica of a stream that the catalog lacks waited for peers that never had it, so its node stayed `catching_up` and `recover` timed
   out. Such replicas no longer count. Nodes report them, and `recover` prints their ids.
-- Those streams are **still lost**. Saving the catalog before the first vote would put a sync of the whole catalog into each opening,
-  and there was no time to measure that. Reading the intact node's etcd store during a recovery would cost openings nothing.
+- Those streams were still lost then. [Two histories](two-histories.md) has the cure, and those of that check's other findings.
 - `recover` believed a node that had yet to notice the loss of its quorum. While too few nodes have a disk that can vote, it now watches
   a serving etcd for up to 20 s before it calls the catalog sound.
 - A running replica that had only heard of rounds, which were then lost with both other disks, stayed `catching_up` for ever. It now
@@ -63,8 +62,7 @@ The second was missed in 500 seeds until stories began with a backup and then gr
 
 ## Known gaps
 
-- The mix of versions was tried in the simulator, and with an etcd that misreports its version. No real etcd 3.5 was at hand.
-- Stamps live in the journal. If only `control/` goes back on a majority, the marks show the fork, but nothing prevents it.
-- A stream that was opened in the last 200 ms before every disk stopped may be in no saved copy. After a recovery its rounds stay in the
-  journals, but no name leads to them.
+- Real etcds were 3.4.23 and 3.5.30, alone and mixed. No 3.6 or 3.7 was at hand, so their flags come from etcd's own notes, and are
+  tested only against a script that refuses the dropped ones.
+- If only `control/etcd` goes back on a majority, the nodes' copies show the fork and `recover` mends it, but nothing prevents it.
 - For a second or two after a recovery, the new etcd has one voter.

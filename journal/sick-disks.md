@@ -33,13 +33,17 @@ That left the next start, where one checksum covered a whole frame, and a frame 
 | A second checksum, of the records alone | Tells a payload's damage from a record's, but a flip in a record, or in a state, still costs every vote. |
 | **Repeat the records in a trailer** | Chosen. No single flip costs more than one payload, and the first release skips it. It is about 50 bytes a batch, where a frame's padding averages 2 KB. The idea is CTRL's (Alagappan and others, protocol-aware recovery). |
 | **Repeat each trailer in the next frame** | Added. A small frame is one block, trailer and all, and disks lose whole blocks. |
-| Keep the entries that follow a frame lost whole | Not built. Such a frame still marks every stream lost. The committed entries before it are now kept, where all were dropped. |
+| Keep the entries that follow a frame lost whole | [Built later](two-histories.md#holes). Such a frame still marks every stream lost. |
 
 A frame with bad payloads may be torn rather than damaged. It counts only if the journal went on after it, and a run that drops a torn frame
 reuses its number, so the two can't be confused later.
 
 A batch with no good copy anywhere would pin its segment, and so all later ones, until the disk was full. After 40 wrong reads its bytes are
 moved as they are. One that can't be read at all does pin them; `status` names its stream.
+
+**Mending hid a dead disk.** A test that made every disk unreadable failed once in CI: `status` never said so. After a quick restart two nodes
+still had the batch in memory, since they hadn't saved its commit, so the third was mended at once, wrote it to the same bad disk, and showed as
+`serving`. Killing two nodes just after the write repeated it in one try of two. A node now reads one mended batch back until the disk gives it.
 
 **A read error at the start** could be taken for damage. But on one machine all nodes have it at once, and would all mark everything
 lost. So the node waits 5 s and exits. The price is that a bad sector which lasts needs an operator, unless the running node met it first.
@@ -69,7 +73,8 @@ A cut link is better crossed than timed out, so messages go through a third node
 An opener outbid whoever fenced it, so one that woke from a pause evicted its successor. "Bid once" fails an honest opener that meets a dead
 one's promise on a minority. Comparing ages needs clocks that run through a suspend. We use neither: whoever had opened the stream before this opener began
 is no greater than what its first quorum of answers showed, so a greater epoch that has been *accepted* is a successor's. Two openers can also pick the same
-generation, so a replica denies the one that comes second. A replica that has missed the successor entirely can still let the sleeper fence it; both then fail with an error.
+generation, so a replica denies the one that comes second. A replica that has missed the successor entirely can still give the sleeper its promise, which
+used to end both. An owner now outbids a rival of its own generation, and stops only if its quorum shows that the rival had opened.
 
 ## Each fault, put back
 

@@ -76,6 +76,7 @@ TEST_F(IdentityTest, AnotherStreamWithTheSameIdGivesThePeersNothing) {
   nodes[2].read_catalog();
   EXPECT_TRUE(levels());
   EXPECT_EQ(view(2).released, Progress{});
+  EXPECT_EQ(world.counters["journal copied aside"], 1U);
 }
 
 class StatusTest : public Scenario {

@@ -40,6 +40,27 @@ TEST_F(StampTest, AnOldDiskDoesNotGrowYoungOutOfItsWitnessesHearing) {
   EXPECT_TRUE(world.run_until(1s, [&] { return is_known_old(0); }));
 }
 
+TEST_F(StampTest, AMachineThatTheDiskNeverKnewExposesIt) {
+  const Platter copy = nodes[0].platter;
+  world.run_for(1s);
+  for (const NodeId node : {0, 1}) nodes[node].crash();
+  nodes[0].saved_cluster.members = {0, 1};
+  nodes[0].reaches_catalog = false;
+  restart_with(0, copy);
+  EXPECT_TRUE(world.run_until(1s, [&] { return is_known_old(0); }));
+}
+
+TEST_F(StampTest, ACatalogThatWentBackBesideTheJournalIsOld) {
+  nodes[0].service->note_saved_catalog(900);
+  world.run_for(1s);
+  restart(0);
+  for (const uint64_t revision : {0, 900}) nodes[0].service->note_saved_catalog(revision);
+  ASSERT_FALSE(is_known_old(0)) << "a missing copy says nothing of etcd's data";
+  restart(0);
+  nodes[0].service->note_saved_catalog(800);
+  EXPECT_TRUE(is_known_old(0));
+}
+
 TEST_F(StampTest, NodesWithNoStreamsWitnessEachOtherAndRememberUntilTold) {
   producer.reset();
   cluster.delete_stream(stream);

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
@@ -63,6 +64,22 @@ TEST_F(FileDiskTest, ReadsPiecesAndReusesRemovedFiles) {
   ASSERT_EQ(write(5, 0, large), "");
   EXPECT_EQ(disk->read_now({5, 0, static_cast<uint32_t>(large.size())}), large);
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(path), {}), 2);
+}
+
+TEST_F(FileDiskTest, AKeptCopyOutlivesTheReuseOfItsSegments) {
+  reopen();
+  ASSERT_EQ(write(1, 0, small), "");
+  disk->keep_copy();
+  disk->remove(1);
+  reopen();
+  ASSERT_EQ(write(2, 0, large), "");
+  EXPECT_EQ(disk->segments(), std::vector<uint64_t>{2});
+  const std::filesystem::directory_iterator files(path);
+  const auto aside = std::ranges::find_if(files, [](const auto& file) { return file.is_directory(); });
+  ASSERT_NE(aside, end(files));
+  path = aside->path();
+  reopen();
+  EXPECT_EQ(disk->read_now({1, 0, kDiskBlock}), small);
 }
 
 TEST_F(FileDiskTest, ReadsWithNoDescriptorToSpare) {
