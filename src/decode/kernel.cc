@@ -55,7 +55,7 @@ void check_fits_kernel(const KernelModel& model, Round shot_length) {
 Kernel::Kernel() : state_(std::make_unique<kernel::State>()) {}
 Kernel::~Kernel() = default;
 
-void Kernel::start_batch(const KernelModel& model) {
+void Kernel::start_batch(const kernel::Tables& tables) {
   // So that one huge window doesn't hold its memory for good. Windows of its size may alternate with others.
   constexpr size_t kHuge = 1 << 24;
   constexpr uint32_t kSmallBatches = 1 << 12;
@@ -65,7 +65,7 @@ void Kernel::start_batch(const KernelModel& model) {
     state_->clock = clock;
     largest_batch_ = 0;
   }
-  kernel::start_batch(*state_, model.kernel_tables());
+  kernel::start_batch(*state_, tables);
   state_->may_shorten_labels = true;
 }
 

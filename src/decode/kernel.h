@@ -31,7 +31,8 @@ class Kernel final : public HalfPassRunner {
   ~Kernel() override;
 
   /// `model` must last until the batch's edges are taken.
-  void start_batch(const KernelModel& model);
+  void start_batch(const KernelModel& model) { start_batch(model.kernel_tables()); }
+  void start_batch(const kernel::Tables& tables);
   /// `defects` has the window's rounds, with likely edges assumed. A window from round 0 may go on past its
   /// shot's end, for several whole shots. Returns false, and adds nothing, if the model lacks one of the
   /// detectors. Throws `Error` unless the window `fits_kernel`.

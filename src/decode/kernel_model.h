@@ -32,6 +32,7 @@ class KernelModel {
   const kernel::Tables& kernel_tables() const {
     return *reinterpret_cast<const kernel::Tables*>(sections_[0].data());
   }
+  ByteView kernel_table_bytes() const { return sections_[0]; }
   /// As `build_check_tables` made them.
   ByteView check_tables() const { return sections_[1]; }
   /// As `build_junction_tables` made them.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "decode/flat_shots.h"
 #include "decode/segment_steps.h"
 #include "decode/syndrome_check.h"
 
@@ -30,16 +31,24 @@ struct ShotDecoder::State {
   std::vector<Bytes> is_observed = observed_edges(model);
 
   SegmentSteps steps;
+  Round flat_length = kEndless;  ///< The last for which `flat` was made, or found unsuited.
+  std::optional<FlatShots> flat;
   std::vector<SegmentInput> segments;
+  std::vector<uint32_t> shot_of_segment;
   Corrections corrections;
   std::vector<const uint8_t*> flags_by_round;
   std::vector<uint32_t> rounds_ended;  ///< By edge: those before it, if one ends just there.
   std::vector<SlabEdge> observed;
 
-  /// Replaces `segments` with the shot's. It leaves out those that can have no edges, since their window and
-  /// the one before are empty.
+  /// Replaces `segments` with the shot's.
   void cut_into_segments(Round shot_length, RoundsView shot) {
     segments.clear();
+    add_segments(shot_length, shot);
+    shot_of_segment.assign(segments.size(), 0);
+  }
+
+  /// It leaves out those that can have no edges, since their window and the one before are empty.
+  void add_segments(Round shot_length, RoundsView shot) {
     bool follows_empty = false;
     for (Segment segment; segment.end < shot.rounds();) {
       segment = segment_at(model.windowing(), shot_length, segment.end);
@@ -51,7 +60,7 @@ struct ShotDecoder::State {
     }
   }
 
-  /// Calls `take(first_round, corrections)` for each of `segments`, unless one fails.
+  /// Calls `take(segment, corrections)` for each of `segments`, unless one fails.
   template <class Take>
   bool decode_segments(Take take) {
     bool is_explained = true;
@@ -59,7 +68,7 @@ struct ShotDecoder::State {
     corrections.rounds.clear();
     steps.decode(kernel_model, rule, segments, corrections, [&](size_t segment, bool is_corrected) {
       is_explained = is_explained && is_corrected;
-      if (is_explained) take(segments[segment].segment.begin, RoundsView(corrections.rounds));
+      if (is_explained) take(segment, RoundsView(corrections.rounds));
       corrections.rounds.clear();
     });
     return is_explained;
@@ -97,8 +106,11 @@ struct ShotDecoder::State {
 
   bool predict(Round shot_length, std::span<uint64_t> observables) {
     std::ranges::fill(observables, 0);
-    return decode_segments(
-        [&](Round first, RoundsView rounds) { flip(shot_length, first, rounds, observables); });
+    const size_t words = model.observables(0).size();
+    return decode_segments([&](size_t segment, RoundsView rounds) {
+      flip(shot_length, segments[segment].segment.begin, rounds,
+           observables.subspan(shot_of_segment[segment] * words));
+    });
   }
 
   bool is_one_segment(Round shot_length) const {
@@ -113,8 +125,8 @@ bool ShotDecoder::decode(Round shot_length, RoundsView defects, RoundLists& corr
   corrections.clear();
   const auto pad_to = [&](Round round) { corrections.starts.resize(round + 1, corrections.items.size()); };
   state_->cut_into_segments(shot_length, defects);
-  const bool is_explained = state_->decode_segments([&](Round first, RoundsView rounds) {
-    pad_to(first);
+  const bool is_explained = state_->decode_segments([&](size_t segment, RoundsView rounds) {
+    pad_to(state_->segments[segment].segment.begin);
     corrections.add_rounds(rounds);
   });
   pad_to(defects.rounds());
@@ -131,7 +143,7 @@ size_t ShotDecoder::shots_together(Round shot_length) const {
   constexpr double kDefects = 6000;
   constexpr double kPlaces = 1 << 20;
   constexpr double kRounds = 1 << 14;
-  if (state_->model.version() == 1 || !state_->is_one_segment(shot_length) || shot_length > kRounds) return 1;
+  if (state_->model.version() == 1 || shot_length == kEndless || shot_length > kRounds) return 1;
   const Model& model = state_->model;
   std::vector<double> defects_by_kind;
   size_t widest = 1;
@@ -146,10 +158,40 @@ size_t ShotDecoder::shots_together(Round shot_length) const {
 }
 
 bool ShotDecoder::predict_together(Round shot_length, RoundsView shots, std::span<uint64_t> observables) {
-  SG_CHECK(state_->is_one_segment(shot_length) && shots.rounds() % shot_length == 0);
+  SG_CHECK(shot_length != kEndless && shots.rounds() % shot_length == 0);
   if (shots.rounds() == 0) return true;
-  state_->segments.assign(1, {{0, shots.rounds(), {shot_length, 0, shots.rounds()}}, shots});
-  return state_->predict(shot_length, observables);
+  State& state = *state_;
+  if (takes_flat(shot_length)) {
+    const std::optional<RoundsView> flat = state.flat->flatten(shots);
+    return flat && predict_flat(shot_length, *flat, observables);
+  }
+  if (state.is_one_segment(shot_length)) {
+    state.segments.assign(1, {{0, shots.rounds(), {shot_length, 0, shots.rounds()}}, shots});
+    state.shot_of_segment.assign(1, 0);
+  } else {
+    state.segments.clear();
+    state.shot_of_segment.clear();
+    for (uint32_t shot = 0; shot * shot_length < shots.rounds(); shot++) {
+      state.add_segments(shot_length, shots.slice(shot * shot_length, shot_length));
+      state.shot_of_segment.resize(state.segments.size(), shot);
+    }
+  }
+  return state.predict(shot_length, observables);
+}
+
+bool ShotDecoder::takes_flat(Round shot_length) {
+  State& state = *state_;
+  if (std::exchange(state.flat_length, shot_length) != shot_length) {
+    state.flat.reset();
+    if (FlatShots::suit(state.kernel_model, shot_length)) state.flat.emplace(state.kernel_model, shot_length);
+  }
+  return state.flat.has_value();
+}
+
+bool ShotDecoder::predict_flat(Round shot_length, RoundsView shots, std::span<uint64_t> observables) {
+  SG_CHECK(takes_flat(shot_length));
+  return shots.rounds() == 0 ||
+         state_->flat->predict(state_->steps.kernel(), state_->rule, shots, observables);
 }
 
 }  // namespace seamgrid

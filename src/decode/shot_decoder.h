@@ -26,9 +26,14 @@ class ShotDecoder {
   /// How many whole shots `predict_together` should get. If it is 1, use `predict`.
   size_t shots_together(Round shot_length) const;
   /// `predict` for whole shots, one after another in both arguments. They share the kernel's strides, which
-  /// small shots would leave nearly empty. Returns false if any needs the last resort or has no correction:
-  /// then use `predict`.
+  /// small shots would leave nearly empty. Returns false if any has no correction, and may if one needs the
+  /// last resort: then use `predict`.
   bool predict_together(Round shot_length, RoundsView shots, std::span<uint64_t> observables);
+
+  /// Whether shots of this length are small enough for `predict_flat`.
+  bool takes_flat(Round shot_length);
+  /// `predict_together`, given one list for each shot: its detectors' numbers in the shot.
+  bool predict_flat(Round shot_length, RoundsView shots, std::span<uint64_t> observables);
 
  private:
   struct State;

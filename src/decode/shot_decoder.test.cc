@@ -89,5 +89,39 @@ TEST(ShotDecoder, PredictsShotsTogetherAsItDoesEachAlone) {
   EXPECT_GT(failed, 0);
 }
 
+TEST(ShotDecoder, PredictsFlatShotsAndShotsOfSeveralWindowsTogetherAsTheReferenceDoes) {
+  constexpr size_t kShots = 40;
+  std::mt19937_64 random(1);
+  const NoisyModel noisy =
+      compile_noisy_model(surface_code_dem({.distance = 5, .rounds = 9, .p_bulk = 0.004}), "test");
+  for (const Windowing windowing : {Windowing{}, Windowing{.core = 5, .buffer = 2}}) {
+    const KernelModel model(noisy.model.with_windowing(windowing));
+    for (const Rule rule : kRules) {
+      ShotDecoder decoder(model, rule);
+      for (const Round length : {noisy.model.source_length(), noisy.model.source_length() + 12}) {
+        EXPECT_EQ(decoder.takes_flat(length), windowing.core == 0);
+        EXPECT_GE(decoder.shots_together(length), 2);
+        RoundLists all;
+        std::vector<uint64_t> expected(kShots);
+        for (uint64_t& observables : expected) {
+          const RoundLists defects = random() % 4 == 0
+                                         ? random_defects(noisy.model, {length, 0, length}, 0.002, random)
+                                         : sample_shot(noisy, length, random).defects;
+          flip_observables(model.model(), length, 0,
+                           reference_shot(model.model(), rule, length, defects).value(), {&observables, 1});
+          all.add_rounds(defects);
+        }
+        std::vector<uint64_t> predicted(kShots, 2);
+        ASSERT_TRUE(decoder.predict_together(length, all, predicted));
+        EXPECT_EQ(predicted, expected);
+
+        all.items.push_back(model.model().kind(length - 1, length).detectors);
+        all.starts.back()++;
+        EXPECT_FALSE(decoder.predict_together(length, all, predicted));
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace seamgrid

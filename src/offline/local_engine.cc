@@ -2,12 +2,14 @@
 #include <atomic>
 #include <future>
 
+#include "base/error.h"
 #include "decode/gap_decoder.h"
 #include "decode/reference.h"
 #include "decode/segment_steps.h"
 #include "decode/shot_decoder.h"
 #include "decode/syndrome_check.h"
 #include "offline/engine.h"
+#include "rounds/samples/bits.h"
 #include "rounds/samples/splitter.h"
 
 namespace seamgrid {
@@ -29,7 +31,7 @@ class Worker {
   size_t together() const { return together_; }
 
   void decode(std::span<Shot> shots) {
-    const bool may_predict = decoder_ && (shots.size() > 1 || gap_decoder_);
+    const bool may_predict = decoder_ && (shots.size() > 1 || gap_decoder_ || is_flat());
     if (may_predict && std::ranges::none_of(shots, &Shot::wants_edges) && predict(shots)) return;
     for (Shot& shot : shots) {
       const Round length = model_.source_length();
@@ -42,16 +44,29 @@ class Worker {
   }
 
  private:
+  bool is_flat() { return !gap_decoder_ && decoder_->takes_flat(model_.source_length()); }
+
+  /// The shot's defects, as one list.
+  RoundsView list_defects(const Shot& shot) {
+    SG_CHECK(detectors_ <= 8 * shot.detectors.size());
+    listed_.items.resize(detectors_ + kListSlack);
+    uint32_t* const items = listed_.items.data();
+    listed_.starts = {0, static_cast<uint32_t>(list_set_bits(shot.detectors, 0, detectors_, items) - items)};
+    return listed_;
+  }
+
   /// False if any shot has no correction.
   bool predict(std::span<Shot> shots) {
     const Round length = model_.source_length();
     const std::span<const uint64_t> constant = model_.observables(model_.constant_observables());
     defects_.clear();
     with_defects_.clear();
+    const bool flat = is_flat();
     for (Shot& shot : shots) {
       shot.is_explained = true;
       shot.observables.assign(constant.begin(), constant.end());
-      const RoundsView defects = splitter_.split(model_, length, 0, length, shot.detectors);
+      const RoundsView defects =
+          flat ? list_defects(shot) : splitter_.split(model_, length, 0, length, shot.detectors);
       if (defects.all_items().empty() && !has_likely_edges_ && !gap_decoder_) continue;
       defects_.add_rounds(defects);
       with_defects_.push_back(&shot);
@@ -60,6 +75,7 @@ class Worker {
     const size_t gaps = gap_decoder_ ? model_.observable_count() : 0;
     gaps_.resize(with_defects_.size() * gaps);
     if (gap_decoder_ ? !gap_decoder_->predict(defects_, observables_, gaps_)
+        : flat       ? !decoder_->predict_flat(length, defects_, observables_)
                      : !decoder_->predict_together(length, defects_, observables_))
       return false;
     for (size_t i = 0; i < with_defects_.size(); i++) {
@@ -90,7 +106,9 @@ class Worker {
   const Model& model_;
   const EngineOptions& options_;
   const bool has_likely_edges_ = has_likely_edges(model_);  ///< Then even a shot without defects has edges.
+  const uint64_t detectors_ = whole_shot_detectors(model_);
   RoundSplitter splitter_;
+  RoundLists listed_;
   std::optional<ShotDecoder> decoder_;
   std::optional<GapDecoder> gap_decoder_;
   size_t together_ = 1;

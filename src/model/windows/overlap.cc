@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <queue>
 
+#include "model/graph/buckets.h"
 #include "model/portable_math.h"
 
 namespace seamgrid {
@@ -16,16 +17,39 @@ constexpr double kNegligibleCost = 70;
 
 /// The terms of sums over walks that never step straight back.
 struct Walks {
-  explicit Walks(const PeriodGraph& graph_) : graph(graph_), diagonal(graph.detectors, 1) {
+  /// A link, from one of its ends.
+  struct Step {
+    double size;
+    uint32_t to;
+    bool crosses_rounds;
+    bool flips;
+  };
+  /// A link, for sums over all.
+  struct Term {
+    double size;
+    uint32_t u;
+    uint32_t v;
+  };
+
+  explicit Walks(const PeriodGraph& graph_)
+      : graph(graph_), diagonal(graph.detectors, 1), steps(graph.detectors, [&](const auto& add) {
+          for (const Link& link : graph_.links) {
+            add(link.u, Step{size_of(link), link.v, link.crosses_rounds, link.flips});
+            add(link.v, Step{size_of(link), link.u, link.crosses_rounds, link.flips});
+          }
+        }) {
     for (const Link& link : graph.links) {
-      steps.push_back(link.chance / (1 - link.chance * link.chance));
-      for (const uint32_t end : {link.u, link.v}) diagonal[end] += steps.back() * link.chance;
+      (link.crosses_rounds ? in_time : in_space).push_back({2 * size_of(link), link.u, link.v});
+      for (const uint32_t end : {link.u, link.v}) diagonal[end] += size_of(link) * link.chance;
     }
   }
+  static double size_of(const Link& link) { return link.chance / (1 - link.chance * link.chance); }
 
   const PeriodGraph& graph;
-  std::vector<double> steps;     ///< By link.
   std::vector<double> diagonal;  ///< By detector.
+  Buckets<Step> steps;           ///< By detector, in the links' order, which fixes each sum's rounding.
+  std::vector<Term> in_space;
+  std::vector<Term> in_time;
 };
 
 /// The pattern of long walks through time that fades most slowly.
@@ -42,7 +66,12 @@ struct SlowestMode {
 SlowestMode slowest_mode(const Walks& walks) {
   const PeriodGraph& graph = walks.graph;
   std::vector<double> shape(graph.detectors, 1);
-  std::vector<double> next;
+  std::vector<double> next(graph.detectors);
+  const auto sum_of = [&](const std::vector<Walks::Term>& terms) {
+    double sum = 0;
+    for (const Walks::Term& term : terms) sum += term.size * shape[term.u] * shape[term.v];
+    return sum;
+  };
   SlowestMode mode;
   for (int iteration = 0; iteration < kIterations; iteration++) {
     double norm = 0;
@@ -54,25 +83,18 @@ SlowestMode slowest_mode(const Walks& walks) {
       squares += square;
       fourths += square * square;
     }
-    double in_space = 0;
-    double in_time = 0;
-    for (size_t i = 0; i < graph.links.size(); i++) {
-      const Link& link = graph.links[i];
-      (link.crosses_rounds ? in_time : in_space) += 2 * walks.steps[i] * shape[link.u] * shape[link.v];
-    }
-    mode = {in_space / norm, in_time / norm, squares * squares / fourths / graph.rounds};
+    mode = {sum_of(walks.in_space) / norm, sum_of(walks.in_time) / norm,
+            squares * squares / fourths / graph.rounds};
 
-    const double stretch = mode.stretch();
-    next.assign(graph.detectors, 0);
-    for (size_t i = 0; i < graph.links.size(); i++) {
-      const Link& link = graph.links[i];
-      const double step = link.crosses_rounds ? walks.steps[i] * stretch : walks.steps[i];
-      next[link.u] += step * shape[link.v];
-      next[link.v] += step * shape[link.u];
-    }
+    const std::array<double, 2> stretches{1, mode.stretch()};
     const double length = std::sqrt(squares);
-    for (uint32_t v = 0; v < graph.detectors; v++)
-      shape[v] = std::max((shape[v] + next[v] / walks.diagonal[v]) / length, 1e-60);
+    for (uint32_t v = 0; v < graph.detectors; v++) {
+      double sum = 0;
+      for (const Walks::Step& step : walks.steps[v])
+        sum += step.size * stretches[step.crosses_rounds] * shape[step.to];
+      next[v] = std::max((shape[v] + sum / walks.diagonal[v]) / length, 1e-60);
+    }
+    shape.swap(next);
   }
   return mode;
 }
@@ -92,18 +114,24 @@ double least_decay(const PeriodGraph& graph, const SlowestMode& mode) {
 double logical_walks(const Walks& walks, double damping) {
   const PeriodGraph& graph = walks.graph;
   std::vector<double> to_boundary(graph.exits.size());  // Numbered as `exits` is.
-  std::vector<double> next;
+  std::vector<double> next(to_boundary.size());
   for (int iteration = 0; iteration < kIterations; iteration++) {
-    next = graph.exits;
-    for (size_t i = 0; i < graph.links.size(); i++) {
-      const Link& link = graph.links[i];
-      for (const bool parity : {false, true}) {
-        next[2 * link.u + parity] += walks.steps[i] * to_boundary[2 * link.v + (parity != link.flips)];
-        next[2 * link.v + parity] += walks.steps[i] * to_boundary[2 * link.u + (parity != link.flips)];
+    for (size_t v = 0; v < graph.detectors; v++) {
+      double even = graph.exits[2 * v];
+      double odd = graph.exits[2 * v + 1];
+      for (const Walks::Step& step : walks.steps[v]) {
+        const size_t to = 2 * size_t{step.to} + step.flips;
+        even += step.size * to_boundary[to];
+        odd += step.size * to_boundary[to ^ 1];
       }
+      const auto damped = [&](double sum) {
+        return sum > 0 ? std::max(sum / (damping * walks.diagonal[v]), 1e-200) : 0;
+      };
+      next[2 * v] = damped(even);
+      next[2 * v + 1] = damped(odd);
     }
-    for (size_t i = 0; i < next.size(); i++)
-      to_boundary[i] = next[i] > 0 ? std::max(next[i] / (damping * walks.diagonal[i / 2]), 1e-200) : 0;
+    if (next == to_boundary) break;
+    to_boundary.swap(next);
   }
   double total = 0;
   for (size_t i = 0; i < to_boundary.size(); i++) total += to_boundary[i] * graph.exits[i ^ 1] / 2;
