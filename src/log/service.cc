@@ -157,9 +157,6 @@ class Service::State {
 
   void receive(NodeId from, const PeerMessage& message, bool directly) {
     if (from == options.self || !std::visit([&](const auto& body) { return is_ours(body); }, message)) return;
-    // A machine that came after a copy of this disk was made may be the only one to know that it is old.
-    if (const auto* hello = std::get_if<Hello>(&message); hello && !contains(cluster.members, from))
-      return peers.check_disk(from, hello->yours);
     peers.heard(from, directly);
     if (!is_deaf() || std::holds_alternative<Hello>(message) || std::holds_alternative<Forwarded>(message))
       dispatch(from, message);
@@ -433,6 +430,12 @@ void Service::receive_from_client(ClientId client, const Request& request) {
   if (state_->is_deaf()) return;
   state_->serve(request,
                 [&host = state_->host, client](const Reply& reply) { host.send_to_client(client, reply); });
+  state_->end_turn();
+}
+
+void Service::receive_from_stranger(NodeId node, const Hello& hello) {
+  if (!state_->is_at_home() || state_->store.journal().failed() || !state_->is_ours(hello)) return;
+  state_->peers.check_disk(node, hello.yours);
   state_->end_turn();
 }
 

@@ -295,9 +295,9 @@ void Session::handle(const wire::Relay& relay) {
 void Session::handle(const roundlog::PeerMessage& message) {
   if (!peer_) throw Error("only a node may send a node's messages");
   // A node that has just joined may be unknown here for a moment, and one that was removed has no say.
-  // But either may know that this disk is old.
-  if (parts_.control.catalog().members.contains(*peer_) || std::holds_alternative<roundlog::Hello>(message))
-    parts_.log.receive_from_peer(*peer_, message);
+  if (parts_.control.catalog().members.contains(*peer_)) return parts_.log.receive_from_peer(*peer_, message);
+  if (const auto* hello = std::get_if<roundlog::Hello>(&message))
+    parts_.log.receive_from_stranger(*peer_, *hello);
 }
 
 }  // namespace seamgrid

@@ -214,6 +214,8 @@ void Node::receive(NodeId peer, PeerMessage message) {
     if (auto* hello = std::get_if<Hello>(&message)) hello->yours = {};
     if (std::holds_alternative<RecoveryResponse>(message)) return;
   }
+  const auto* const hello = std::get_if<Hello>(&message);
+  if (hello && !contains(saved_cluster.members, peer)) return service->receive_from_stranger(peer, *hello);
   service->receive_from_peer(peer, message);
 }
 
