@@ -122,9 +122,9 @@ void EtcdSupervisor::survey() {
   asked.erase(self_.id);
   answers_ = host_.survey(asked);
   if (!quorum_ && is_outnumbered(*answers_)) {
-    halted_ = true;
     server_.stop();
-    host_.on_foreign();
+    host_.on_foreign();  // On a full disk it throws, and the next step tries again.
+    halted_ = true;
   }
 
   const uint64_t identity = copy_.head().identity;
