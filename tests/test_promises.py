@@ -64,6 +64,11 @@ def acknowledge_without_a_majority(record: list[Event]) -> None:
     of_kind(record, "majority_back")[0]["time"] = of_kind(record, "whole")[1]["time"]
 
 
+def correct_without_a_majority(record: list[Event]) -> None:
+    lost, back = of_kind(record, "majority_lost", "majority_back")[:2]
+    find(record, "corrected")[-1]["time"] = (lost["time"] + back["time"]) / 2
+
+
 def let_an_old_producer_write(record: list[Event]) -> None:
     first, second = find(record, "opened", "producer")[:2]
     late = {**first, "time": second["time"] + 1}
@@ -123,6 +128,7 @@ def fail_the_last_consumer(record: list[Event]) -> None:
     [
         (lose_acknowledged_rounds, "saved"),
         (acknowledge_without_a_majority, "majority"),
+        (correct_without_a_majority, "majority"),
         (let_an_old_producer_write, "fenced"),
         (skip_a_correction, "order"),
         (repeat_a_correction, "order"),

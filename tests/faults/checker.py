@@ -47,6 +47,16 @@ def _check_outages(events: list[Event], outages: list[tuple[float, float]]) -> I
                         yield Violation("majority", event, f"round {event['round']} was saved without one")
 
 
+def _check_early_corrections(events: list[Event], outages: list[tuple[float, float]]) -> Iterator[Violation]:
+    """A node decodes rounds as they come, but must hold their corrections until a majority has them."""
+    for start, end in outages:
+        offers = [event for event in of_kind(events, "offered") if event["time"] < start]
+        sent_before = max((offer["round"] + offer["rounds"] for offer in offers), default=0)
+        for event in of_kind(events, "corrected"):
+            if start < event["time"] < end and event["round"] + event["rounds"] > sent_before:
+                yield Violation("majority", event, f"round {event['round']} was corrected without one")
+
+
 def _check_order(events: list[Event]) -> Iterator[Violation]:
     for session in sessions(events, "consumer"):
         expected = session[0]["round"]
@@ -121,6 +131,7 @@ def check(folder: Path, record: list[Event], streams: Iterable[Stream] = STREAMS
             *_check_handovers(events, "producer"),
             *_check_handovers(events, "consumer"),
             *_check_outages(events, outages),
+            *_check_early_corrections(events, outages),
             *_check_order(events),
             *_check_refusals(events),
             *_check_ending(events),
