@@ -195,6 +195,18 @@ TEST_F(KernelTest, MatchesTheReferenceOnLatticesWithSeams) {
   EXPECT_GT(uniform, 10);
 }
 
+TEST_F(KernelTest, MatchesTheReferenceWhenNeighboursLieTooFarApartForThreeLoads) {
+  Random random(8);
+  const Models models =
+      for_each_set(compile_model(surface_code_dem({.distance = 33, .rounds = 3, .p_bulk = 0.004}), "test"));
+  for (const KernelModel& model : models) {
+    const bool is_narrow = model.kernel_tables().load_bytes == kernel::kNarrowLoadBytes;
+    EXPECT_EQ(is_narrow, model.instructions() == InstructionSet::kAvx2);
+  }
+  const Round length = models[0].model().source_length();
+  for (const double density : {0.01, 0.06}) expect_reference(models, {length, 0, length}, density, random);
+}
+
 TEST_F(KernelTest, MatchesTheReferenceOnRandomGraphs) {
   for (uint64_t seed = 0; seed < 200 && !HasFailure(); seed++) {
     SCOPED_TRACE(seed);

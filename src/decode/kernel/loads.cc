@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 #include <numeric>
+#include <set>
 
 namespace seamgrid::kernel {
 namespace {
@@ -24,15 +26,69 @@ void permute_into(std::array<std::array<uint8_t, kBytes>, kMaxLoads>& shuffles, 
   shuffles[std::max(load, 1U)][to] = from + (load == 0 ? 0 : load_bytes);
 }
 
-}  // namespace
+/// Sets the `offsets` of narrow loads that hold these bytes, and returns where each then lies.
+std::optional<std::map<int32_t, uint8_t>> plan_narrow_loads(const std::set<int32_t>& bytes,
+                                                            std::array<int32_t, kMaxLoads>& offsets) {
+  std::vector<int32_t> loads;
+  std::vector<int32_t> lone;
+  for (auto byte = bytes.begin(); byte != bytes.end(); ++byte) {
+    const bool has_next = bytes.contains(*byte + 1);
+    (has_next ? loads : lone).push_back(*byte);
+    if (has_next) ++byte;
+  }
+  if (loads.size() > kTwoByteLoads || loads.size() + lone.size() > kNarrowLoads) return std::nullopt;
+  std::map<int32_t, uint8_t> places;
+  for (uint32_t load = 0; load < loads.size(); load++) places[loads[load] + 1] = 2 * load + 1;
+  loads.insert(loads.end(), lone.begin(), lone.end());
+  for (uint32_t load = 0; load < loads.size(); load++)
+    places[offsets[load] = loads[load]] = load + std::min(load, kTwoByteLoads);
+  return places;
+}
 
-Shape plan_shape(const Neighbours& neighbours, InstructionSet instructions, uint32_t load_bytes) {
+Shape shape_without_loads(const Neighbours& neighbours, InstructionSet instructions) {
   Shape shape;
   std::memset(&shape, 0, sizeof shape);
   shape.steps = neighbours.steps;
   shape.row = neighbours.row;
   shape.rows = neighbours.rows;
   clear_shuffles(shape.shuffles, instructions);
+  return shape;
+}
+
+}  // namespace
+
+std::optional<Shape> plan_narrow_shape(const Neighbours& neighbours) {
+  Shape shape = shape_without_loads(neighbours, InstructionSet::kAvx2);
+  std::set<int32_t> cells;
+  for (const int32_t step : shape.steps) cells.insert(step >> 4);
+  const auto places = plan_narrow_loads(cells, shape.offsets);
+  if (!places) return std::nullopt;
+  shape.loads = kNarrowLoads;
+  for (uint32_t lane = kOwnLane; lane < 16; lane++)
+    shape.shuffles[0][lane] = shape.shuffles[0][16 + lane] = places->at(shape.steps[lane] >> 4);
+  return shape;
+}
+
+std::optional<BackerPlan> plan_narrow_backers(std::span<const int32_t> bits) {
+  BackerPlan plan;
+  Backers& backers = plan.backers;
+  std::memset(&backers, 0, sizeof backers);
+  std::set<int32_t> bytes;
+  for (const int32_t bit : bits) bytes.insert(bit >> 3);
+  const auto places = plan_narrow_loads(bytes, backers.offsets);
+  if (!places || bits.size() > 64) return std::nullopt;
+  backers.is_narrow = true;
+  backers.first_slot = 64 - bits.size();
+  for (uint32_t slot = backers.first_slot; const int32_t bit : bits) {
+    backers.bits[slot] = 1 << (bit & 7);
+    backers.shuffles[slot / 32][slot % 32] = places->at(bit >> 3);
+    plan.slots.push_back(slot++);
+  }
+  return plan;
+}
+
+Shape plan_shape(const Neighbours& neighbours, InstructionSet instructions, uint32_t load_bytes) {
+  Shape shape = shape_without_loads(neighbours, instructions);
   std::vector<std::pair<int32_t, uint32_t>> cells;
   for (uint32_t lane = kOwnLane; lane < 16; lane++) {
     if (shape.steps[lane] != 0) cells.emplace_back(shape.steps[lane] >> 4, lane);
@@ -82,14 +138,14 @@ BackerPlan plan_backers(std::span<const int32_t> bits, InstructionSet instructio
 
   // The slots end at 64, where they can, so that a list by slot is short.
   backers.first_slot = has_halves ? 0 : 64 - plan.slots.size();
-  backers.has_narrow_ends = true;
+  backers.has_short_ends = true;
   if (instructions != InstructionSet::kPortable) clear_shuffles(backers.shuffles, instructions);
   for (size_t i = 0; i < plan.slots.size(); i++) {
     const uint32_t slot = plan.slots[i] += backers.first_slot;
     const uint32_t load = load_of[i];
     const uint32_t byte = (bits[i] >> 3) - backers.offsets[load];
     backers.bits[slot] = 1 << (bits[i] & 7);
-    if (byte >= 32 && (load == 0 || load + 1 == backers.loads)) backers.has_narrow_ends = false;
+    if (byte >= 32 && (load == 0 || load + 1 == backers.loads)) backers.has_short_ends = false;
     if (instructions == InstructionSet::kAvx512) permute_into(backers.shuffles, load, 64, byte, slot);
     if (instructions == InstructionSet::kAvx2) backers.shuffles[load][slot % 32] = byte;
     if (instructions == InstructionSet::kPortable) backers.bytes[slot] = bits[i] >> 3;

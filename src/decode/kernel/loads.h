@@ -2,6 +2,7 @@
 
 // Plans the wide loads and shuffles that read scattered bytes, for one instruction set.
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -31,5 +32,9 @@ struct BackerPlan {
 /// `bits` are sorted and distinct, and count from the row's first bit in the plane.
 BackerPlan plan_backers(std::span<const int32_t> bits, InstructionSet instructions);
 Offset add_backers(Arena& arena, const Backers& backers, InstructionSet instructions, uint32_t least_loads);
+
+// For AVX2, if narrow loads can hold all.
+std::optional<Shape> plan_narrow_shape(const Neighbours& neighbours);
+std::optional<BackerPlan> plan_narrow_backers(std::span<const int32_t> bits);
 
 }  // namespace seamgrid::kernel

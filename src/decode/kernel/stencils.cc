@@ -122,6 +122,8 @@ std::optional<BackerPlan> plan_shared(std::span<const RowOffers> rows, Instructi
     bits = std::move(both);
     if (bits.size() > 64) return std::nullopt;
   }
+  if (auto narrow = instructions == InstructionSet::kAvx2 ? plan_narrow_backers(bits) : std::nullopt)
+    return narrow;
   BackerPlan plan = plan_backers(bits, instructions);
   if (plan.slots.size() < bits.size()) return std::nullopt;
   return plan;

@@ -221,6 +221,12 @@ class Builder {
     const bool are_few =
         std::max(usual_loads(Part::kFirst, 32), usual_loads(Part::kSecond, 32)) == kCompiledLoads[0];
     tables_.load_bytes = are_few || tables_.instructions != InstructionSet::kAvx512 ? 32 : 64;
+    const auto is_narrow = [&](Part part) {
+      return plan_narrow_shape({layout_.uniform_steps(part)}).has_value();
+    };
+    if (!are_few && tables_.instructions == InstructionSet::kAvx2 && tables_.is_uniform &&
+        std::ranges::all_of(kDecodedParts, is_narrow))
+      tables_.load_bytes = kNarrowLoadBytes;
     for (const Part part : kDecodedParts) {
       const uint32_t loads = tables_.loads[index_of(part)] = usual_loads(part, tables_.load_bytes);
       tables_.shapes[index_of(part)] =
@@ -232,6 +238,7 @@ class Builder {
   }
 
   Shape uniform_shape(Part part, uint32_t load_bytes) const {
+    if (load_bytes == kNarrowLoadBytes) return plan_narrow_shape({layout_.uniform_steps(part)}).value();
     return plan_shape({layout_.uniform_steps(part)}, tables_.instructions, load_bytes);
   }
 

@@ -42,6 +42,11 @@ struct alignas(16) Weights : std::array<Weight, 16> {};
 constexpr uint32_t kMaxLoads = 15;
 /// The numbers of loads for which the steps that read rows are compiled.
 constexpr std::array<uint32_t, 6> kCompiledLoads{3, 4, 5, 6, 9, kMaxLoads};
+/// AVX2 can also fill sixteen bytes by *narrow* loads: first of two bytes each, and then of one. Where cells
+/// lie far apart, that takes half the instructions of wide loads.
+constexpr uint32_t kNarrowLoads = 9;
+constexpr uint32_t kTwoByteLoads = 7;
+constexpr uint32_t kNarrowLoadBytes = 2;
 /// Every `Backers` has shuffles for this many loads, and for an even number.
 constexpr uint32_t kLeastBackerLoads = 4;
 
@@ -63,7 +68,8 @@ struct alignas(32) Shape {
 struct alignas(64) Backers {
   uint16_t loads;
   uint8_t first_slot;
-  bool has_narrow_ends;                    ///< Whether 32 bytes will do for the first and the last load.
+  bool is_narrow : 1;                      ///< Then two shuffles fill the slots from those sixteen bytes.
+  bool has_short_ends : 1;                 ///< Whether 32 bytes will do for the first and the last load.
   std::array<int32_t, kMaxLoads> offsets;  ///< By load, from the row's own byte of the plane.
   std::array<uint8_t, 64> bits;            ///< By slot: its bit in its byte, or 0.
   union {
@@ -125,7 +131,7 @@ struct alignas(64) Tables {
   uint32_t backer_layers;  ///< The most from a row to one of its backers.
   uint32_t margin;         ///< No load of cells or of a plane goes further than this outside the batch.
 
-  uint32_t load_bytes;                     ///< Of a shape's loads: 32 or 64.
+  uint32_t load_bytes;                     ///< Of a shape's loads: kNarrowLoadBytes, 32 or 64.
   std::array<uint32_t, kPartCount> loads;  ///< Enough for nearly all rows. Every shape has shuffles for them.
   std::array<Offset, kPartCount> shapes;  ///< If uniform, the one `Shape`. Otherwise its `Offset` by stencil.
 

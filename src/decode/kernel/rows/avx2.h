@@ -13,8 +13,27 @@ constexpr bool kReadsBoundaryAsZero = true;
 
 SG_INLINE Rows each_row(const auto& row) { return Rows(_mm256_set_m128i(__m128i(row(1)), __m128i(row(0)))); }
 
+SG_INLINE __m128i load_narrow(const uint8_t* from, const auto* offsets) {
+  static_assert(kTwoByteLoads == 7 && kNarrowLoads == 9);
+  const auto two = [&](size_t load) SG_INLINE_LAMBDA { return load_as<int16_t>(from + offsets[load]); };
+  __m128i bytes = _mm_loadu_si32(from + offsets[0]);
+  bytes = _mm_insert_epi16(bytes, two(1), 1);
+  bytes = _mm_insert_epi16(bytes, two(2), 2);
+  bytes = _mm_insert_epi16(bytes, two(3), 3);
+  bytes = _mm_insert_epi16(bytes, two(4), 4);
+  bytes = _mm_insert_epi16(bytes, two(5), 5);
+  bytes = _mm_insert_epi16(bytes, two(6), 6);
+  bytes = _mm_insert_epi8(bytes, from[offsets[7]], 14);
+  return _mm_insert_epi8(bytes, from[offsets[8]], 15);
+}
+
 template <uint32_t kLoads, uint32_t kLoadBytes>
 SG_INLINE Rows read_rows(const auto& cell_of, const auto& shape_of) {
+  if constexpr (kLoadBytes == kNarrowLoadBytes) {
+    const Rows bytes = each_row(
+        [&](uint32_t j) SG_INLINE_LAMBDA { return Row(load_narrow(cell_of(j), shape_of(j).offsets)); });
+    return Rows(_mm256_shuffle_epi8(__m256i(bytes), load_half(&shape_of(0).shuffles[0])));
+  }
   // A shuffle stays within its half, so each cell ends up in one half or the other.
   const auto halves = [&](const uint8_t* cell, const auto& shape) SG_INLINE_LAMBDA {
     __m256i cells{};
@@ -111,7 +130,27 @@ struct HeldBackers {
   }
 };
 
+struct NarrowBackers {
+  ptrdiff_t offsets[kNarrowLoads];
+  __m256i shuffles[2];
+  __m256i bits[2];
+
+  SG_INLINE explicit NarrowBackers(const Backers& all)
+      : shuffles{load_half(&all.shuffles[0]), load_half(&all.shuffles[1])},
+        bits{load_half(&all.bits[0]), load_half(&all.bits[32])} {
+    std::copy_n(all.offsets.data(), kNarrowLoads, offsets);
+  }
+  SG_INLINE uint64_t operator()(const uint8_t* own) const {
+    const __m256i bytes = _mm256_broadcastsi128_si256(load_narrow(own, offsets));
+    const auto absent = [&](size_t half) SG_INLINE_LAMBDA {
+      return top_bits(Rows(Rows(_mm256_shuffle_epi8(bytes, shuffles[half]) & bits[half]) == 0));
+    };
+    return ~(absent(0) | absent(1) << 32);
+  }
+};
+
 SG_INLINE void with_held_backers(const Backers& backers, const auto& use) {
+  if (backers.is_narrow) return use(NarrowBackers(backers));
   if (backers.loads <= 5) return use(HeldBackers<5>(backers));
   if (backers.loads <= 7) return use(HeldBackers<7>(backers));
   if (backers.loads <= 9) return use(HeldBackers<9>(backers));

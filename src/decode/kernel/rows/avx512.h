@@ -87,7 +87,7 @@ SG_INLINE uint64_t read_backers(const uint8_t* own, const Backers& backers, uint
   return _mm512_test_epi8_mask(bytes, _mm512_load_si512(&backers.bits));
 }
 
-template <uint32_t kLoads, bool kNarrowEnds>
+template <uint32_t kLoads, bool kShortEnds>
 struct HeldBackers {
   ptrdiff_t offsets[kLoads];
   __m512i shuffles[kLoads];
@@ -102,9 +102,8 @@ struct HeldBackers {
   }
   SG_INLINE uint64_t operator()(const uint8_t* own) const {
     const auto read = [&](uint32_t i) SG_INLINE_LAMBDA {
-      return kNarrowEnds && i % (kLoads - 1) == 0
-                 ? _mm512_castsi256_si512(_mm256_loadu_epi8(own + offsets[i]))
-                 : _mm512_loadu_epi8(own + offsets[i]);
+      return kShortEnds && i % (kLoads - 1) == 0 ? _mm512_castsi256_si512(_mm256_loadu_epi8(own + offsets[i]))
+                                                 : _mm512_loadu_epi8(own + offsets[i]);
     };
     __m512i bytes = read(0);
 #pragma GCC unroll 8
@@ -114,8 +113,8 @@ struct HeldBackers {
 };
 
 SG_INLINE void with_held_backers(const Backers& backers, const auto& use) {
-  if (backers.has_narrow_ends && backers.loads == 3) return use(HeldBackers<3, true>(backers));
-  if (backers.has_narrow_ends && backers.loads == 4) return use(HeldBackers<4, true>(backers));
+  if (backers.has_short_ends && backers.loads == 3) return use(HeldBackers<3, true>(backers));
+  if (backers.has_short_ends && backers.loads == 4) return use(HeldBackers<4, true>(backers));
   if (backers.loads <= 3) return use(HeldBackers<3, false>(backers));
   if (backers.loads == 4) return use(HeldBackers<4, false>(backers));
   if (backers.loads == 5) return use(HeldBackers<5, false>(backers));
@@ -158,6 +157,10 @@ SG_INLINE __m512i places_of(uint64_t bits) {
 }
 SG_INLINE Vec first_sixteen(__m512i bytes) { return _mm512_cvtepu8_epi32(_mm512_castsi512_si128(bytes)); }
 SG_INLINE __m512i after_sixteen(__m512i bytes) { return _mm512_alignr_epi32(bytes, bytes, 4); }
+
+SG_INLINE uint32_t* list_few_bits(uint32_t* to, uint64_t bits, uint32_t base) {
+  return list_bits(to, bits, base);
+}
 
 SG_INLINE uint32_t* list_many_bits(uint32_t* to, uint64_t bits, uint32_t base) {
   __m512i places = places_of(bits);

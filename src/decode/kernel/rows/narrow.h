@@ -6,6 +6,17 @@
 
 SG_BEGIN_KERNEL
 
+/// `list_bits` for a word with a few bits.
+SG_INLINE uint32_t* list_few_bits(uint32_t* to, uint64_t bits, uint32_t base) {
+  uint32_t* const end = to + std::popcount(bits);
+  volatile uint32_t* next = to;  // Building a vector of them takes longer.
+  do {
+#pragma GCC unroll 4
+    for (int i = 0; i < 4; i++, bits &= bits - 1) *next++ = base + lowest(bits);
+  } while (bits != 0);
+  return end;
+}
+
 /// Finds those of the `size` bytes at `from` that aren't 0. It appends them to `bytes`, and their places from
 /// `base` on to `places`. Both had `found` items, and their new size is returned.
 SG_INLINE size_t list_bytes(const uint8_t* from, size_t size, uint32_t base, uint32_t* places, uint8_t* bytes,

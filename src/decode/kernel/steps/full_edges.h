@@ -41,7 +41,7 @@ template <bool kUniform>
   Meetings& meetings = state.meetings;
   claims.size = meetings.size = 0;
   const Crosser<kUniform> cross(state);
-  constexpr size_t kAtOnce = 256;
+  constexpr size_t kAtOnce = 1024;
   constexpr size_t kMostEdges = 15;  // Of a row.
   state.queue.reserve(kMostEdges * kAtOnce);
   for (size_t first = 0; first < size; first += kAtOnce) {

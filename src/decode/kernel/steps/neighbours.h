@@ -46,6 +46,10 @@ void run_with_reader(State& state) {
     constexpr uint32_t kWide = kRows == 4 ? 64 : 32;
     if (kRows == 4 && state.tables->load_bytes == 32)
       return Step<Reader<kUniform, kCompiledLoads[0], 32>>::run(state);
+    if constexpr (kRows == 2 && kUniform) {
+      if (state.tables->load_bytes == kNarrowLoadBytes)
+        return Step<Reader<true, kNarrowLoads, kNarrowLoadBytes>>::run(state);
+    }
     switch (state.tables->loads[index_of(state.which_part())]) {
       case kCompiledLoads[0]:
         return Step<Reader<kUniform, kCompiledLoads[0], kWide>>::run(state);

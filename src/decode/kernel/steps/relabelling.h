@@ -63,8 +63,8 @@ SG_INLINE uint32_t* read_news(Owners& owners, const uint32_t* news, uint32_t* re
     } else {
       read([&](Vec root) SG_INLINE_LAMBDA { return gather(news, root >> 4, first_lanes(kLanes)); });
     }
-    resumed = list_bits(resumed, grow & ~load_as<uint64_t>(growing + group / 32), group);
-    moved_end = list_bits(moved_end, move, group);
+    resumed = list_few_bits(resumed, grow & ~load_as<uint64_t>(growing + group / 32), group);
+    moved_end = list_few_bits(moved_end, move, group);
     store_as(growing + group / 32, grow);
   }
   const uint32_t* const parents = owners.parent.data();
