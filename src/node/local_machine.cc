@@ -43,6 +43,18 @@ std::optional<uint64_t> LocalMachine::free_disk_bytes() const {
   return error ? std::nullopt : std::optional(available);
 }
 
+std::unique_ptr<Decoders> LocalMachine::start_pool() {
+  if (options_.pool.units < PoolThread::kLeastUnits) return std::make_unique<Pool>(loop_.io(), options_.pool);
+  auto pool = std::make_unique<PoolThread>(loop_, options_.pool);
+  pool_thread_ = pool.get();
+  return pool;
+}
+
+void LocalMachine::set_least_period(Duration period) {
+  loop_.set_least_period(period);
+  if (pool_thread_ != nullptr) pool_thread_->set_least_period(period);
+}
+
 double LocalMachine::cpu_seconds() const { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 }  // namespace seamgrid

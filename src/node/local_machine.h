@@ -2,6 +2,7 @@
 
 #include "control/local_control_machine.h"
 #include "node/node.h"
+#include "pool/pool_thread.h"
 #include "system/asio_loop.h"
 
 namespace seamgrid {
@@ -18,7 +19,7 @@ class LocalMachine final : public Machine {
   LocalMachine(AsioLoop& loop, const NodeOptions& node, LocalMachineOptions options);
 
   ControlMachine& control() override { return control_; }
-  void set_least_period(Duration period) override { loop_.set_least_period(period); }
+  void set_least_period(Duration period) override;
   Network& network() override { return network_; }
   TlsContext tls() const override { return tls_; }
   std::shared_ptr<void> listen(Listener::OnAccept on_accept) override;
@@ -26,7 +27,7 @@ class LocalMachine final : public Machine {
   std::unique_ptr<roundlog::Disk> open_journal() override;
   std::unique_ptr<Files> open_models() override;
   std::optional<uint64_t> free_disk_bytes() const override;
-  std::unique_ptr<Pool> start_pool() override { return std::make_unique<Pool>(loop_.io(), options_.pool); }
+  std::unique_ptr<Decoders> start_pool() override;
   double cpu_seconds() const override;
 
  private:
@@ -36,6 +37,7 @@ class LocalMachine final : public Machine {
   const TlsContext tls_;
   TcpNetwork network_;
   LocalControlMachine control_;
+  PoolThread* pool_thread_ = nullptr;  ///< The node's, if it has one.
 };
 
 }  // namespace seamgrid

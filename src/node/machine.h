@@ -30,7 +30,7 @@ class Machine {
   /// Blocks. Nothing if it can't be told.
   virtual std::optional<uint64_t> free_disk_bytes() const = 0;
 
-  virtual std::unique_ptr<Pool> start_pool() = 0;
+  virtual std::unique_ptr<Decoders> start_pool() = 0;
   /// Of the node's own process.
   virtual double cpu_seconds() const = 0;
 };

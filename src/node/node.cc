@@ -328,7 +328,7 @@ class Node::State final : roundlog::Host {
   Loop& loop_ = machine_.control().loop();
   const NodeOptions options_;
   ControlPlane control_;
-  const std::unique_ptr<Pool> pool_;
+  const std::unique_ptr<Decoders> pool_;
   ReadyModels models_;
   Peers peers_;
   HeldStreams streams_;

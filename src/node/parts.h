@@ -25,7 +25,7 @@ struct Parts {
   NodeId self;
   ControlPlane& control;
   roundlog::Service& log;
-  Pool& pool;
+  Decoders& pool;
   ReadyModels& models;
   Peers& peers;
   HeldStreams& streams;

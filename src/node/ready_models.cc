@@ -30,7 +30,7 @@ ReadyModel with_window_size(std::shared_ptr<const PoolModel> prepared) {
 
 }  // namespace
 
-ReadyModels::ReadyModels(Loop& loop, Threads& threads, Pool& pool, std::unique_ptr<Files> files)
+ReadyModels::ReadyModels(Loop& loop, Threads& threads, Decoders& pool, std::unique_ptr<Files> files)
     : loop_(loop),
       pool_(pool),
       files_(loop, std::move(files)),

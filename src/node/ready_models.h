@@ -31,7 +31,7 @@ class ReadyModels {
   /// loop.
   using Source = std::function<void(std::function<void(std::optional<Blob>)> give)>;
 
-  ReadyModels(Loop& loop, Threads& threads, Pool& pool, std::unique_ptr<Files> files);
+  ReadyModels(Loop& loop, Threads& threads, Decoders& pool, std::unique_ptr<Files> files);
 
   /// Null unless it is in memory.
   std::shared_ptr<const ReadyModel> find(const std::string& id);
@@ -69,7 +69,7 @@ class ReadyModels {
   void finish_job(const std::string& id, const Result& result);
 
   Loop& loop_;
-  Pool& pool_;
+  Decoders& pool_;
   ModelFiles files_;
   std::map<std::string, Entry> entries_;
   size_t jobs_ = 0;

@@ -196,7 +196,8 @@ void Session::handle(const wire::Hello& hello) {
   peer_ = hello.from;
   if (!hello.client.empty()) check_name("client name", hello.client);
   client_name_ = hello.client;
-  if (hello.borrows_units) loan_ = parts_.pool.lend_to(channel_.connection());
+  if (hello.borrows_units)
+    loan_ = parts_.pool.lend_to([to = channel_.connection()](ByteView frame) { to->send(frame); });
   on_members_changed();
 }
 

@@ -92,10 +92,12 @@ void Subscription::feed() {
                                 .background = record.background,
                                 .owner = owner_of(record.user),
                                 .grid = grid_,
-                                .on_crash = [this](const std::string& reason) {
-                                  spdlog::error("stream {}: {}", stream_->record.id, reason);
-                                  on_fault({.reason = reason, .cannot_decode = true});
-                                }};
+                                .on_crash =
+                                    [this](const std::string& reason) {
+                                      spdlog::error("stream {}: {}", stream_->record.id, reason);
+                                      on_fault({.reason = reason, .cannot_decode = true});
+                                    },
+                                .on_room = [this] { pump(); }};
     parts_.traffic.decoders_opened++;
     decoder_ = parts_.pool.open(model_->prepared, options, [this](CorrectionBatch batch) {
       gate_.push(std::move(batch));

@@ -119,9 +119,7 @@ void Pool::borrow_from(const std::vector<LenderAddress>& lenders) {
   state.dispatch_soon();
 }
 
-std::unique_ptr<Loan> Pool::lend_to(std::shared_ptr<Connection> borrower) {
-  return state_->lender.lend(std::move(borrower));
-}
+std::unique_ptr<Loan> Pool::lend_to(Loan::Send borrower) { return state_->lender.lend(std::move(borrower)); }
 
 std::vector<pid_t> Pool::unit_pids() const { return state_->units->pids(); }
 double Pool::unit_cpu_seconds() const { return state_->units->cpu_seconds(); }

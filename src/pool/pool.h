@@ -86,6 +86,8 @@ struct DecodeOptions {
   /// Units keep crashing on the next window, so nothing more is delivered. That says nothing of the window:
   /// another machine may decode it. It may destroy the decoder. Unset, an `Error` leaves the event loop.
   std::function<void(const std::string& reason)> on_crash;
+  /// `wants_more` may have become true without a delivery. Only a `PoolThread` calls it, and needs it.
+  std::function<void()> on_room;
   /// Optional: told what each job cost, before it is delivered. The counts are 0 on one unit.
   std::function<void(uint32_t units, const GridCounts&)> on_window;
 };
@@ -115,45 +117,66 @@ struct LenderAddress {
 /// Lets another machine's pool use this one's spare units, until it is destroyed.
 class Loan {
  public:
+  /// Takes each frame for the borrower.
+  using Send = std::function<void(ByteView frame)>;
+
   virtual ~Loan() = default;
 
   /// Takes each frame of the connection after the greeting. Throws `Error` if it is malformed.
   virtual void receive(ByteView frame) = 0;
 };
 
-/// The unit processes of one machine, and the scheduling of windows on them. It restarts units that die and
-/// works around those that stall. Use it from the thread that runs `io`, which does no work for each defect.
-class Pool {
+/// A machine's pool of units, as its users see it from one loop.
+class Decoders {
  public:
-  /// Called on `io`'s thread, never from inside `feed`. It may feed or destroy the decoder.
+  /// Called on the loop, never from inside `feed`. It may feed or destroy the decoder.
   using Deliver = std::function<void(CorrectionBatch)>;
 
-  /// Units die with the thread that makes the pool. Its decoders must be destroyed before it is.
+  /// Its decoders and loans must be destroyed before it is.
+  virtual ~Decoders() = default;
+
+  /// Builds the kernel's tables. Slow, so it may be called from any thread.
+  virtual std::shared_ptr<const PoolModel> prepare(const Model& model) = 0;
+  /// Cheap. Throws `Error` if the protocol can't run on the grid.
+  virtual std::unique_ptr<StreamDecoder> open(std::shared_ptr<const PoolModel> model,
+                                              const DecodeOptions& options, Deliver deliver) = 0;
+
+  /// It reaches running streams.
+  virtual void set_share(uint64_t owner, const CpuShare& share) = 0;
+
+  /// Sets the pools whose units get the windows of a stream that outgrows this one. It keeps a
+  /// connection to each. Repeating an address costs nothing.
+  virtual void borrow_from(const std::vector<LenderAddress>& lenders) = 0;
+  /// The borrower must be trusted, as another node of the cluster is.
+  virtual std::unique_ptr<Loan> lend_to(Loan::Send borrower) = 0;
+
+  virtual std::vector<pid_t> unit_pids() const = 0;
+  /// Of all units, those that have ended included.
+  virtual double unit_cpu_seconds() const = 0;
+  virtual PoolStats stats() const = 0;
+  virtual PoolDemand load(Time now) const = 0;
+};
+
+/// The unit processes of one machine, and the scheduling of windows on them. It restarts units that die and
+/// works around those that stall. Use it from the thread that runs `io`, which does no work for each defect.
+class Pool final : public Decoders {
+ public:
+  /// Units die with the thread that makes the pool.
   Pool(asio::io_context& io, const PoolOptions& options);
   /// On units, a loop and a network that may be simulated.
   Pool(pool::PoolSeams seams, LateWindows late_windows);
-  ~Pool();
+  ~Pool() override;
 
-  /// Builds the kernel's tables. Slow, so it may be called from any thread.
-  std::shared_ptr<const PoolModel> prepare(const Model& model);
-  /// Cheap. Throws `Error` if the protocol can't run on the grid.
+  std::shared_ptr<const PoolModel> prepare(const Model& model) override;
   std::unique_ptr<StreamDecoder> open(std::shared_ptr<const PoolModel> model, const DecodeOptions& options,
-                                      Deliver deliver);
-
-  /// It reaches running streams.
-  void set_share(uint64_t owner, const CpuShare& share);
-
-  /// Sets the pools whose spare units get the windows of a stream that outgrows this one. It keeps a
-  /// connection to each. Repeating an address costs nothing.
-  void borrow_from(const std::vector<LenderAddress>& lenders);
-  /// The borrower must be trusted, as another node of the cluster is. Destroy the loan before the pool.
-  std::unique_ptr<Loan> lend_to(std::shared_ptr<Connection> borrower);
-
-  std::vector<pid_t> unit_pids() const;
-  /// Of all units, those that have ended included.
-  double unit_cpu_seconds() const;
-  PoolStats stats() const;
-  PoolDemand load(Time now) const;
+                                      Deliver deliver) override;
+  void set_share(uint64_t owner, const CpuShare& share) override;
+  void borrow_from(const std::vector<LenderAddress>& lenders) override;
+  std::unique_ptr<Loan> lend_to(Loan::Send borrower) override;
+  std::vector<pid_t> unit_pids() const override;
+  double unit_cpu_seconds() const override;
+  PoolStats stats() const override;
+  PoolDemand load(Time now) const override;
 
  private:
   struct State;

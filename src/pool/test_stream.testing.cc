@@ -92,8 +92,9 @@ void TestStream::expect_shot(const Position& first, Round length, RoundsView def
   }
 }
 
-TestReader::TestReader(Pool& pool, const TestStream& stream, DecodeOptions options) : stream_(stream) {
+TestReader::TestReader(Decoders& pool, const TestStream& stream, DecodeOptions options) : stream_(stream) {
   options.rule = stream.rule();
+  options.on_room = [this] { feed(); };
   while (stream.segments().at(next_segment_).first != options.from) next_segment_++;
   const Round needed = first_needed_round(stream.model().windowing(), options.from);
   while (stream.batches().at(next_batch_).extent.end().round <= needed) next_batch_++;

@@ -65,7 +65,7 @@ class TestStream {
 class TestReader {
  public:
   /// `options.from` starts one of the stream's segments.
-  TestReader(Pool& pool, const TestStream& stream, DecodeOptions options = {});
+  TestReader(Decoders& pool, const TestStream& stream, DecodeOptions options = {});
 
   bool done() const { return next_segment_ == stream_.segments().size(); }
   size_t segments_read() const { return next_segment_; }

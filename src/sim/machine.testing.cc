@@ -96,7 +96,7 @@ class Server::Run final : public Machine, public ControlMachine {
     return server_.disk_is_stalled() && server_.is_full_ ? 0 : uint64_t{1} << 40;
   }
 
-  std::unique_ptr<Pool> start_pool() override {
+  std::unique_ptr<Decoders> start_pool() override {
     const auto start_units = [this](Units::Handlers handlers) {
       auto made = std::make_unique<Units>(server_.world_, *process, cluster_.options.units, server_.slowness,
                                           std::move(handlers));

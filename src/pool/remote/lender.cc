@@ -31,16 +31,13 @@ class Lender::OpenLoan final : public Loan {
   SessionPtr session_;
 };
 
-void Lender::Session::tell(ToBorrower message) const {
-  connection->send(pack(std::tuple(std::move(message))));
-}
+void Lender::Session::tell(ToBorrower message) const { send(pack(std::tuple(std::move(message)))); }
 
 Lender::Lender(Loop& loop, Scheduler& scheduler, Units& units, Hooks hooks)
     : loop_(loop), scheduler_(scheduler), units_(units), hooks_(std::move(hooks)) {}
 
-std::unique_ptr<Loan> Lender::lend(std::shared_ptr<Connection> borrower) {
-  return std::make_unique<OpenLoan>(*this,
-                                    std::make_shared<Session>(Session{.connection = std::move(borrower)}));
+std::unique_ptr<Loan> Lender::lend(Loan::Send borrower) {
+  return std::make_unique<OpenLoan>(*this, std::make_shared<Session>(Session{.send = std::move(borrower)}));
 }
 
 void Lender::on_message(const SessionPtr& session, const ShareModel& share) {

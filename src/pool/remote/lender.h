@@ -23,7 +23,7 @@ class Lender {
   Lender(Loop& loop, Scheduler& scheduler, Units& units, Hooks hooks);
 
   /// The loan must be destroyed before this is.
-  std::unique_ptr<Loan> lend(std::shared_ptr<Connection> borrower);
+  std::unique_ptr<Loan> lend(Loan::Send borrower);
 
   /// Each returns whether the message was for a borrower, and is dealt with.
   bool take(Answer& answer);
@@ -33,7 +33,7 @@ class Lender {
   class OpenLoan;
 
   struct Session {
-    std::shared_ptr<Connection> connection;
+    Loan::Send send;
     std::map<uint64_t, std::shared_ptr<const PoolModel>> models;  ///< Null while being prepared.
     std::map<AttemptId, AttemptId> attempts;                      ///< Of boxes: ours, by the borrower's.
     std::map<AttemptId, TaskPtr> tasks;                           ///< By the borrower's attempt.

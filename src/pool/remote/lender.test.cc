@@ -36,7 +36,7 @@ class LendingPool {
     Client& client = clients_.emplace_back(Client{std::move(connection)});
     const auto on_frame = [this, &client](ByteView frame) {
       if (client.loan) return client.loan->receive(frame);
-      client.loan = pool.lend_to(client.connection);
+      client.loan = pool.lend_to([&client](ByteView reply) { client.connection->send(reply); });
     };
     client.connection->start({.on_frame = on_frame, .on_closed = [&client](auto) { client.loan = nullptr; }});
   }
@@ -103,7 +103,7 @@ TEST_F(LendingTest, AGridOutlivesLentUnitsAndConnections) {
 }
 
 TEST_F(LendingTest, ALoanRefusesAMalformedFrame) {
-  const std::unique_ptr<Loan> loan = home_.lend_to(connect_to(io_, first_.address().address, nullptr));
+  const std::unique_ptr<Loan> loan = home_.lend_to([](ByteView) {});
   EXPECT_THROW(loan->receive(Bytes{0x91, 0x92, 0x07, 0x00}), Error);
 }
 
@@ -123,7 +123,7 @@ TEST_P(BusyLender, DeclinesBoxesAndQueuesWholeTasks) {
   std::unique_ptr<Loan> loan;
   const Listener listener(io, {"127.0.0.1", 0}, nullptr, [&](const std::shared_ptr<Connection>& accepted) {
     accepted->start({.on_frame = [](ByteView) {}, .on_closed = [](auto) {}});
-    loan = lender.lend(accepted);
+    loan = lender.lend([accepted](ByteView frame) { accepted->send(frame); });
   });
   std::vector<ToBorrower> heard;
   const auto borrower = connect_to(io, {"127.0.0.1", listener.port()}, nullptr);
