@@ -4,6 +4,7 @@ import json
 import shlex
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -59,6 +60,14 @@ def test_a_sweep_on_its_own_nodes_writes_everything_and_leaves_nothing_else(tmp_
         check=True,
     )
     assert (sweep.out.parent / "plot.png").exists()
+
+
+def test_a_node_with_many_units_serves_a_sweep(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = make_cluster(1, "--units", 13)  # Its pool gets a thread of its own.
+    clocked = {**SMALL, "rate": 2000, "count": 2}
+    report = Sweep(tmp_path / "sweep", clocked, {**clocked, "rounds_per_shot": 0}, seconds=2).run(cluster)
+    assert report["delivered"] == report["acknowledged"] > 0
+    assert len(cluster.node(0)["unit_pids"]) == 13
 
 
 def test_a_user_without_a_home_can_build_models(tmp_path: Path) -> None:

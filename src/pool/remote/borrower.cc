@@ -67,6 +67,7 @@ void Borrower::on_message(Answer answer) {
   const auto sent = unanswered_.extract({answer.attempt, answer.box});
   if (!sent) throw Error("it answered attempt {}, which it never got", answer.attempt);
   backlog_ -= sent.mapped().cost;
+  if (answer.outcome) last_outcome_ = loop_.now();
   if (!answer.outcome && answer.mishap != Mishap::kGaveUp) {
     answer.mishap = Mishap::kDeclined;  // Its units' deaths say nothing of the task.
     rests_until_ = loop_.now() + policy::kRestAfterDecline;
@@ -110,7 +111,8 @@ void Borrower::start(std::vector<Order> orders, Priority, Time now) {
 std::vector<Units::Running> Borrower::running() const {
   std::vector<Running> running;
   for (const auto& [order, sent] : unanswered_) {
-    if (running.empty() || running.back().attempt != order.first) running.push_back({order.first, sent.at});
+    if (running.empty() || running.back().attempt != order.first)
+      running.push_back({order.first, std::max(sent.at, last_outcome_)});
   }
   return running;
 }

@@ -57,6 +57,9 @@ class Borrower final : public Units, public std::enable_shared_from_this<Borrowe
   uint32_t units_ = 0;  ///< 0 without a connection.
   std::map<uint64_t, Shared> models_;
   Time next_replacement_;
+  /// An order may wait long for its turn there, and the lender retries for its own units. So none is late
+  /// while it gives results.
+  Time last_outcome_;
   Time rests_until_;
   Unanswered unanswered_;
   Duration backlog_{};  ///< Of `unanswered_`.

@@ -29,6 +29,11 @@ bool FairQueue::is_under_limit(uint64_t id, Time now) const {
   return owner == owners_.end() || owner->second.is_allowed(now);
 }
 
+size_t FairQueue::waiting_streams(uint64_t id) const {
+  const auto owner = owners_.find(id);
+  return owner == owners_.end() ? 0 : owner->second.streams.size();
+}
+
 void FairQueue::push(TaskPtr task) {
   Owner& owner = owners_[task->options().owner];
   if (owner.streams.empty()) waiting_.push_back(&owner);

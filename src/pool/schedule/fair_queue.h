@@ -25,6 +25,7 @@ class FairQueue {
   bool is_under_limit(uint64_t owner, Time now) const;
 
   bool empty() const { return waiting_.empty(); }
+  size_t waiting_streams(uint64_t owner) const;
   /// A task that has been tried goes ahead of its stream's others.
   void push(TaskPtr task);
   /// Null if all who wait are at their limits. The caller charges it.

@@ -87,11 +87,13 @@ Units* Scheduler::lender_for(const Task& task, Time now) const {
   if (lenders_.empty() || task.options().background || task.source->is_guest) return nullptr;
   if (!has_no_units(now)) {
     // The model must travel first, so a burst isn't reason enough. And when many streams overload a node, the
-    // others are as busy, and moving windows only adds to it.
+    // others are as busy, and moving windows only adds to it. A user with more streams than there are
+    // machines is spread by their routes.
     const uint32_t units = local_.count();
     const bool outgrows =
         local_.backlog(Priority::kPrompt) + local_.backlog(Priority::kBulk) > kOutgrownPerUnit * units &&
-        task.source->recent_work.units(now) > kLeastLoadToBorrow * units;
+        task.source->recent_work.units(now) > kLeastLoadToBorrow * units &&
+        bulk_.waiting_streams(task.options().owner) <= lenders_.size();
     if (!outgrows || task.attempts != 0 || std::holds_alternative<Junction>(task.work)) return nullptr;
   }
   if (!may_travel(task) || !bulk_.is_under_limit(task.options().owner, now)) return nullptr;

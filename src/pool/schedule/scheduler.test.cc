@@ -350,6 +350,14 @@ TEST_F(SchedulerTest, OnlyAStreamThatOutgrowsThePoolBorrows) {
   EXPECT_LT(fast.worst, milliseconds(30));
 }
 
+TEST_F(SchedulerTest, AUserWithMoreStreamsThanMachinesDoesNotBorrow) {
+  for (int stream = 0; stream < 3; stream++) add_load(4, milliseconds(1), {.owner = 1});
+  run_for(milliseconds(200));
+  scheduler_.set_lenders({&lender_});
+  run_for(milliseconds(500));
+  EXPECT_TRUE(lender_.orders_by_priority.empty());
+}
+
 TEST_F(SchedulerTest, WhatAUserBorrowsDoesNotCountAgainstTheirShareAtHome) {
   scheduler_.set_lenders({&lender_});
   const Load& one = add_load(20, milliseconds(1), {.owner = 1});
