@@ -37,9 +37,9 @@ def job_streams(cluster: Cluster, job: Job) -> list[str]:
 
 def test_a_job_counts_what_a_sweep_counts_and_can_be_extended(shared: Cluster, tmp_path: Path) -> None:
     def workload(name: str, shots: int, errors: int) -> Sweep:
-        clocked = {**SMALL, "count": 3, "rate": 5000, "max_shots": shots}
+        clocked = {**SMALL, "count": 3, "rate": 5000, "max_shots": shots, "gaps": True}
         logged = {**SMALL, "basis": "X", "count": 2, "logged": True, "max_shots": shots}
-        unlogged = {**SMALL, "distance": [5, 7], "max_errors": errors, "max_shots": 20 * shots}
+        unlogged = {**SMALL, "distance": [5, 7], "max_errors": errors, "max_shots": 20 * shots, "gaps": True}
         return Sweep(tmp_path / name, clocked, logged, unlogged, seed=7, name="mixed")
 
     job = Job(shared, workload("job", 1001, 500))
@@ -57,9 +57,10 @@ def test_a_job_counts_what_a_sweep_counts_and_can_be_extended(shared: Cluster, t
     report = job.finish()
     assert counts(report) == counts(workload("local", 1500, 900).run(None))
     assert job.fetch() == report
-    assert {(stat.strong_id, stat.shots, stat.errors) for stat in job.sweep.stats()} == {
-        (stat.strong_id, stat.shots, stat.errors) for stat in local.stats()
+    assert {stat.strong_id: (stat.shots, stat.errors, stat.custom_counts) for stat in job.sweep.stats()} == {
+        stat.strong_id: (stat.shots, stat.errors, stat.custom_counts) for stat in local.stats()
     }
+    assert sum(bool(stat.custom_counts) for stat in job.sweep.stats()) == 3
     assert {"report-1.json", "workload-2.toml", "run.json", "error_rates.png"} <= set(
         os.listdir(job.sweep.out)
     )

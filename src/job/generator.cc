@@ -118,7 +118,10 @@ class GeneratorProcess {
           return [](Run&) {};  // The node is fetching the files.
         } catch (const std::exception& error) {
           spdlog::error("can't load job {}: {}", id, error.what());
-          return [failure = std::string(error.what())](Run& failed) { failed.failure = failure; failed.load_again_at = Clock::now() + JobPolicy::kLoadAgainAfter; };
+          return [failure = std::string(error.what())](Run& failed) {
+            failed.failure = failure;
+            failed.load_again_at = Clock::now() + JobPolicy::kLoadAgainAfter;
+          };
         }
       });
     };

@@ -12,18 +12,21 @@ constexpr Round kKeptRounds = 1 << 18;
 
 }  // namespace
 
-JobStream::JobStream(std::string name, StreamPlan plan, std::optional<Time> vacant_since, Open open,
-                     RunWorkers& workers)
+JobStream::JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point,
+                     std::optional<Time> vacant_since, Open open, RunWorkers& workers)
     : name_(std::move(name)),
       plan_(std::move(plan)),
       checked_plan_(plan_),
       vacant_since_(vacant_since),
       workers_(workers) {
-  checked_plan_.point = std::make_shared<PointCounts>();
+  checked_plan_.point = std::move(checkers_point);
   workers_.blocking.post([this, open = std::move(open)] { bid(open); });
 }
 
 void JobStream::bid(const Open& open) try {
+  // The checker would otherwise build this on the thread that ticks all streams.
+  if (plan_.entry.gaps)
+    checked_plan_.point->gap_graph.of(plan_.device->model, plan_.entry.rule, plan_.shot_length);
   const auto on_readable = [this] {
     if (Reader* reader = to_notify_) reader->notify();
   };
@@ -32,7 +35,7 @@ void JobStream::bid(const Open& open) try {
     if (acks_.delays().count() != 0 && acks_wanted_.exchange(false)) ack_delays_.publish(acks_.delays());
   });
   stage_ = Stage::kOpened;
-} catch (const Error& error) {
+} catch (const std::exception& error) {
   spdlog::warn("can't take {}: {}", name_, error.what());
   stage_ = Stage::kOver;
 }

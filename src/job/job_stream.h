@@ -23,8 +23,8 @@ class JobStream {
 
   /// `vacant_since` is when an earlier generator was last heard, if the clocks had started. `workers` must
   /// stop before this goes.
-  JobStream(std::string name, StreamPlan plan, std::optional<Time> vacant_since, Open open,
-            RunWorkers& workers);
+  JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point,
+            std::optional<Time> vacant_since, Open open, RunWorkers& workers);
 
   /// Call it every 50 ms or so. Returns true once, when `checker` has come to exist.
   bool tick(Time now, const std::optional<RunClock>& clock);
@@ -52,7 +52,7 @@ class JobStream {
 
   const std::string name_;
   const StreamPlan plan_;
-  /// The same with errors of its own. `max_errors` goes by what the lead has seen saved, or shots that are
+  /// The same with `checkers_point`. `max_errors` goes by what the lead has seen saved, or shots that are
   /// decoded again after a move would count twice towards it.
   StreamPlan checked_plan_;
   const std::optional<Time> vacant_since_;

@@ -31,7 +31,7 @@ Spells run_in_spells(
   for (std::optional<Time> vacant_since; !spells.figures.done; vacant_since = Clock::now()) {
     RunWorkers workers(1);
     JobStream stream(
-        "s", plan, vacant_since,
+        "s", plan, std::make_shared<PointCounts>(), vacant_since,
         [&](std::function<void()> on_readable, const auto&) {
           return cluster.take_over("s", std::move(on_readable), reads);
         },

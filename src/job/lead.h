@@ -31,9 +31,9 @@ class Lead {
  private:
   struct Node {
     Time visited_at;
-    Time counted_at;   ///< When it was last asked for counts.
-    Time accepted_at;  ///< When it last took this lead for its own.
-    Time told_at;  ///< When it was last sent the progress.
+    Time counted_at;    ///< When it was last asked for counts.
+    Time accepted_at;   ///< When it last took this lead for its own.
+    Time told_at;       ///< When it was last sent the progress.
     Time read_back_at;  ///< When it last gave the progress that it has saved.
     bool is_reading_back = false;
     uint32_t cores = 0;

@@ -91,7 +91,8 @@ void RangeWorkers::work(const std::stop_token& stop) {
     } catch (const Error& error) {
       result.count.failure = error.what();
     } catch (const std::exception& error) {
-      spdlog::warn("a range is left for another machine: {}", error.what());  // A result with no shots is ignored.
+      spdlog::warn("a range is left for another machine: {}",
+                   error.what());  // A result with no shots is ignored.
     }
     if (result.count.effort.wrong != 0) {
       spdlog::error("job {}: a correction among {} shots from {} of its point {} is wrong", work.run->job_id,

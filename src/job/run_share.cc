@@ -20,8 +20,10 @@ RunShare::RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const 
       sampler_({}, [before = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID)] {
         return cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - before;
       }) {
-  for (const PlannedRun::Point& point : run_->points)
+  for (const PlannedRun::Point& point : run_->points) {
     errors_.emplace_back(std::make_shared<PointCounts>())->errors = point.earlier.errors;
+    checkers_points_.push_back(std::make_shared<PointCounts>());
+  }
   ticker_ = OsThreads().repeat([this] { return tick(); });
 }
 
@@ -59,7 +61,8 @@ void RunShare::bid(const StreamRecord& stream, Time last_heard) {
   const std::lock_guard lock(mutex_);
   if (streams_.contains(index)) return;
   const auto vacant_since = clock_ ? std::optional(std::max(last_heard, clock_->start)) : std::nullopt;
-  streams_[index] = std::make_shared<JobStream>(stream.name, std::move(plan), vacant_since, open, workers_);
+  streams_[index] = std::make_shared<JobStream>(stream.name, std::move(plan), checkers_points_[point],
+                                                vacant_since, open, workers_);
 }
 
 std::set<uint32_t> RunShare::held() const {

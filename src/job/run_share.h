@@ -31,7 +31,9 @@ class RunShare {
   const std::shared_ptr<const PlannedRun> run_;
   const std::shared_ptr<const RunDevices> devices_;
   Client& client_;
-  std::vector<std::shared_ptr<PointCounts>> errors_;  ///< By point.
+  // By point. See `JobStream`.
+  std::vector<std::shared_ptr<PointCounts>> errors_;
+  std::vector<std::shared_ptr<PointCounts>> checkers_points_;
   RunWorkers workers_;
 
   mutable std::mutex mutex_;  ///< Guards the three below.
