@@ -54,7 +54,7 @@ neighbouring buckets are joined only while they hold under 4% of the counts abov
 ## Not done
 
 - The lead is one process for all unlogged points. It handles four tallies a second for each core, so 800 cores should be light; that wasn't measured.
-- Each visit and vote is a new HTTP connection, with a TLS handshake. A lasting link would save a few percent of a core on each node.
+- Each vote is a new HTTP connection, with a TLS handshake. Keeping them would take a thread of each node for each of its peers.
 - Devices aren't compressed. zstd takes the largest from 27 MB to 8.
 - Streams are spread by their first replica, which is even for each model, and not by measured load.
 - `--save_failures` for jobs.

@@ -46,7 +46,7 @@ void show(const Options& options, const Administration& cluster) {
   if (!job.at("started").is_null()) text += ", after " + short_time(job.at("seconds"));
   if (job.at("ended").is_null() && !job.at("seconds_left").is_null())
     text += fmt::format(", about {} left", short_time(job.at("seconds_left")));
-  if (job.at("failure") != "") text += ": " + job.at("failure").get<std::string>();
+  if (const std::string failure = job.at("failure"); !failure.empty()) text += ": " + failure;
   fmt::print("{}", printable(text + "\n\n" + points_table(job.at("points"))));
 }
 

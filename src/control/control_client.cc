@@ -2,12 +2,11 @@
 
 namespace seamgrid {
 
-std::string ControlClient::post(const Member& node, const ControlRequest& request, Duration timeout) const {
-  HttpReply reply = HttpClient({node.host, node.control_port}, tls_)
-                        .post(fmt::format("/control/{}", kControlVersion),
-                              std::string(text_of(pack(request))), kControlContentType, timeout);
+std::string ControlClient::Link::post(const ControlRequest& request, Duration timeout) {
+  HttpReply reply = http_.post(fmt::format("/control/{}", kControlVersion),
+                               std::string(text_of(pack(request))), kControlContentType, timeout);
   if (reply.status == kHttpRefused) throw Error("{}", reply.body);
-  if (reply.status != 200) throw Unavailable("node {}: {}", node.id, reply.body.substr(0, 300));
+  if (reply.status != 200) throw Unavailable("node {}: {}", node_, reply.body.substr(0, 300));
   return std::move(reply.body);
 }
 

@@ -24,12 +24,33 @@ struct Answer {
 /// Asks nodes on their control ports. Any number of threads may use it.
 class ControlClient {
  public:
+  /// A connection that stays open between requests, since one with TLS costs each end milliseconds. It holds
+  /// one of the node's few threads, so keep it only to ask every second or so. For one thread at a time.
+  class Link {
+   public:
+    Link(const ControlClient& client, const Member& node)
+        : cluster_(client.cluster_), node_(node.id), http_({node.host, node.control_port}, client.tls_) {}
+
+    /// As `ControlClient::ask`.
+    template <class Reply, class Request>
+    Reply ask(const Request& request, Duration timeout) {
+      return unpack<Reply>(bytes_of(post({cluster_, request}, timeout)));
+    }
+
+   private:
+    std::string post(const ControlRequest& request, Duration timeout);
+
+    std::string cluster_;
+    NodeId node_;
+    HttpClient http_;
+  };
+
   ControlClient(const ClusterFile& cluster, TlsIdentity tls) : cluster_(cluster.name), tls_(std::move(tls)) {}
 
   /// Throws `Error` if the node refuses, and `Unavailable` if it is worth asking again or elsewhere.
   template <class Reply, class Request>
   Reply ask(const Member& node, const Request& request, Duration timeout) const {
-    return unpack<Reply>(bytes_of(post(node, {cluster_, request}, timeout)));
+    return Link(*this, node).ask<Reply>(request, timeout);
   }
 
   /// Asks them all at once.
@@ -57,8 +78,6 @@ class ControlClient {
   Catalog change(const std::map<NodeId, Member>& nodes, const CatalogChange& change) const;
 
  private:
-  std::string post(const Member& node, const ControlRequest& request, Duration timeout) const;
-
   std::string cluster_;
   TlsIdentity tls_;
 };

@@ -71,7 +71,7 @@ void HttpClient::interrupt() { client_->stop(); }
 
 HttpServer::HttpServer(const Address& address, const TlsIdentity& tls,
                        const std::function<void(httplib::Server&)>& add_routes) {
-  constexpr size_t kThreads = 8;
+  constexpr size_t kThreads = 12;
   constexpr size_t kMaxRequestBytes = 32 << 20;  // A recovered catalog is the largest.
   if (tls.enabled()) {
     server_ = std::make_unique<httplib::SSLServer>([&](SSL_CTX& context) {
@@ -82,8 +82,9 @@ HttpServer::HttpServer(const Address& address, const TlsIdentity& tls,
     server_ = std::make_unique<httplib::Server>();
   }
   server_->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
-  server_->set_keep_alive_max_count(1);  // An idle connection would hold a thread.
-  server_->set_keep_alive_timeout(1);
+  // An open connection holds a thread. Only a node's generator and the jobs' lead keep theirs.
+  server_->set_keep_alive_max_count(SIZE_MAX);
+  server_->set_keep_alive_timeout(2);
   server_->set_payload_max_length(kMaxRequestBytes);
   server_->set_tcp_nodelay(true);
   // httplib's own options would let two nodes share a port, and keep only five connections waiting.

@@ -65,12 +65,14 @@ JobHost::JobHost(const ClusterFile& cluster, NodeId self, const Path& data_dir, 
       store_(cluster, self, data_dir_, catalog, peers, threads, hooks_.down),
       supervisor_(threads.repeat([this] { return supervise(); })) {}
 
-JobHost::~JobHost() {
+void JobHost::stop() {
+  has_stopped_ = true;
   supervisor_.reset();
   stop_generator();
 }
 
 Bytes JobHost::answer(const Caller& caller, const JobRequest& request) {
+  if (has_stopped_) throw Unavailable("it is stopping");
   const bool is_node = caller.role == Caller::Role::kNode;
   if (!is_node &&
       (std::holds_alternative<GeneratorPoll>(request) || std::holds_alternative<LeadVisit>(request)))

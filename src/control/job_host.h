@@ -21,7 +21,11 @@ class JobHost {
   /// `catalog` and `peers` must outlive this.
   JobHost(const ClusterFile& cluster, NodeId self, const Path& data_dir, const CatalogCopy& catalog,
           const ControlClient& peers, Threads& threads, Hooks hooks);
-  ~JobHost();
+  ~JobHost() { stop(); }
+
+  /// Ends the generator, and answers nothing more. Call it once the node's loop has stopped, or requests
+  /// would wait for that.
+  void stop();
 
   /// The packed reply. Throws `Error` if the caller may not ask that.
   Bytes answer(const Caller& caller, const JobRequest& request);
@@ -46,6 +50,7 @@ class JobHost {
   const CatalogCopy& catalog_;
   const Hooks hooks_;
   JobStore store_;
+  std::atomic<bool> has_stopped_ = false;
 
   mutable std::mutex mutex_;  ///< Guards all down to the next comment.
   GeneratorReport report_;

@@ -55,6 +55,7 @@ struct Servers {
       : jobs(std::move(job_host)),
         service(cluster, self, backend),
         page(cluster, self, access, backend.status, [this] { return jobs->jobs_json(); }) {}
+  ~Servers() { jobs->stop(); }
 
   std::unique_ptr<JobHost> jobs;
   ControlService service;

@@ -45,15 +45,14 @@ class GeneratorProcess {
                            .as_node = setup_.self}),
         ranges_(setup_.cores),
         takeover_(setup_.self),
-        votes_(control_),
+        votes_(control_, /*keeps_links=*/false),
         lead_loop_(OsThreads().repeat([this] { return lead(); })) {}
 
   void step() {
     GeneratorPoll poll{.revision = catalog_->revision, .report = report()};
     if (const std::vector<RangeResult> results = ranges_.take_results(); !results.empty())
       poll.for_lead = Blob(pack(results));
-    auto view =
-        control_.ask<GeneratorView>(cluster_.node(setup_.self), JobRequest(poll), JobPolicy::kRequestTimeout);
+    auto view = own_node_.ask<GeneratorView>(JobRequest(poll), JobPolicy::kRequestTimeout);
     const Time now = Clock::now();
     if (view.catalog) catalog_ = std::make_shared<const JobCatalog>(std::move(*view.catalog));
     for (const auto& [tag, progress] : view.progress) progress_[tag] = progress;
@@ -227,6 +226,7 @@ class GeneratorProcess {
   const ClusterFile cluster_;
   const JobFiles files_;
   const ControlClient control_;
+  ControlClient::Link own_node_{control_, cluster_.node(setup_.self)};
   Client client_;
   RangeWorkers ranges_;
   Takeover takeover_;

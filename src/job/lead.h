@@ -23,7 +23,7 @@ class Lead {
  public:
   /// `client` must outlive this, which waits for its requests when it goes.
   Lead(NodeId self, uint32_t replicas, const ControlClient& client)
-      : self_(self), replicas_(replicas), client_(client), visits_(client) {}
+      : self_(self), replicas_(replicas), client_(client), visits_(client, /*keeps_links=*/true) {}
 
   /// Call it every 50 ms or so. It doesn't block.
   void step(const GeneratorState& state, Time now);

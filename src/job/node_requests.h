@@ -11,15 +11,19 @@ template <class Reply>
 class NodeRequests {
  public:
   /// `client` must outlive this, which waits for the requests under way when it goes.
-  explicit NodeRequests(const ControlClient& client) : client_(client) {}
+  NodeRequests(const ControlClient& client, bool keeps_links) : client_(client), keeps_links_(keeps_links) {}
 
   bool is_asking(NodeId node) const { return pending_.contains(node); }
   /// Does nothing if it `is_asking`.
   void ask(const Member& node, JobRequest request) {
     if (is_asking(node.id)) return;
-    pending_[node.id] = std::async(std::launch::async, [this, node, request = std::move(request)] {
+    auto& kept = links_[node.id];
+    pending_[node.id] = std::async(std::launch::async, [this, node, &kept, request = std::move(request)] {
       try {
-        return std::optional(client_.ask<Reply>(node, request, JobPolicy::kRequestTimeout));
+        auto link = kept ? std::move(kept) : std::make_unique<ControlClient::Link>(client_, node);
+        std::optional reply = link->template ask<Reply>(request, JobPolicy::kRequestTimeout);
+        if (keeps_links_) kept = std::move(link);
+        return reply;
       } catch (const Error&) {
         return std::optional<Reply>();
       }
@@ -41,6 +45,8 @@ class NodeRequests {
   }
 
   const ControlClient& client_;
+  const bool keeps_links_;
+  std::map<NodeId, std::unique_ptr<ControlClient::Link>> links_;  ///< Each belongs to its node's request.
   std::map<NodeId, std::future<std::optional<Reply>>> pending_;
 };
 

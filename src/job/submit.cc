@@ -77,7 +77,7 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   plan.record = run_record(workload, {0, plan.seed, changes.scale, file, cache.stim_version()})
                     .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   const std::vector<const Device*> devices = add_entries(paths, owner, plan, run);
-  const std::string id = extended.empty() ? random_name().substr(0, 8) : extended;
+  std::string id = extended.empty() ? random_name().substr(0, 8) : extended;
   // The cluster checks this again, but by then the models would have been sent.
   check_run_limits(before.catalog, cluster.cluster().limits.user, caller, run);
   double cores = 0;

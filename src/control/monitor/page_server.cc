@@ -50,6 +50,7 @@ PageServer::PageServer(ClusterFile cluster, NodeId self, const LocalAccess& acce
 }
 
 void PageServer::add_routes(httplib::Server& server) {
+  server.set_keep_alive_max_count(1);  // A browser's idle connection would hold a thread.
   server.set_default_headers({{"Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'"},
                               {"X-Content-Type-Options", "nosniff"},
                               {"Cache-Control", "no-store"}});
