@@ -27,15 +27,17 @@ TIMEOUT = 120
 
 
 def shortest_odd_cycle(edges: dict[tuple[int, int], tuple[int, bool]], vertices: int) -> float:
-    """By SciPy: from each vertex to its twin, in two copies of the graph that the odd edges join."""
+    """By SciPy: from an end of each odd edge to its twin, in two copies of the graph that the odd edges join."""
     arcs = [
         (u % vertices + side * vertices, v % vertices + (side ^ is_odd) * vertices, slack + 1e-6)
         for (u, v), (slack, is_odd) in edges.items()
         for side in (0, 1)
     ]
     starts, ends, lengths = zip(*arcs, strict=True)
-    distances = shortest_path(csr_array((lengths, (starts, ends)), (2 * vertices,) * 2), "D", directed=False)
-    return float(np.round(np.diagonal(distances, vertices).min()))
+    sources = np.unique([u for (u, _), (_, is_odd) in edges.items() if is_odd]).astype(int)
+    twofold = csr_array((lengths, (starts, ends)), (2 * vertices,) * 2)
+    distances = shortest_path(twofold, "D", directed=False, indices=sources)
+    return float(np.round(distances[np.arange(len(sources)), sources + vertices].min(initial=np.inf)))
 
 
 def expected_gaps(decoder: Decoder, fired: set[int], rule: str, observables: int) -> list[float]:

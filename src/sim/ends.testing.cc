@@ -1,6 +1,6 @@
 #include "sim/ends.testing.h"
-#include <fmt/ranges.h>
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "control/job_messages.h"
