@@ -14,7 +14,9 @@ TURNS = 20
 
 def measure(distance: int, modules: tuple[int, int], p_bulk: float, count: int) -> str:
     circuit = modular_memory(distance=distance, modules=modules, rounds=2 * distance, p_bulk=p_bulk)
-    shots, truth = circuit.compile_detector_sampler().sample(count, separate_observables=True, bit_packed=True)
+    shots, truth = circuit.compile_detector_sampler().sample(
+        count, separate_observables=True, bit_packed=True
+    )
     decoder = seamgrid.Decoder(circuit)
     predictions, gaps = decoder.decode_batch(shots, bit_packed_shots=True, return_gaps=True)
     is_wrong = (predictions != truth)[np.argsort(gaps[:, 0], kind="stable"), 0]

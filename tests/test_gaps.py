@@ -27,7 +27,7 @@ TIMEOUT = 120
 
 
 def shortest_odd_cycle(edges: dict[tuple[int, int], tuple[int, bool]], vertices: int) -> float:
-    """By SciPy: from an end of each odd edge to its twin, in two copies of the graph that the odd edges join."""
+    """By SciPy, in two copies of the graph that odd edges join: from an end of each to its twin."""
     arcs = [
         (u % vertices + side * vertices, v % vertices + (side ^ is_odd) * vertices, slack + 1e-6)
         for (u, v), (slack, is_odd) in edges.items()

@@ -81,7 +81,8 @@ Round read_shot_length(const TomlValue& value, const nlohmann::json& known) {
 nlohmann::json read_metadata(const TomlTable& table, const Path& file) {
   const std::optional<TomlValue> value = table.find("metadata");
   if (!value) return nlohmann::json::object();
-  if (!value->is_table() && (file.empty() || !value->is_text() || strcasecmp(value->text().c_str(), "auto") != 0))
+  if (!value->is_table() &&
+      (file.empty() || !value->is_text() || strcasecmp(value->text().c_str(), "auto") != 0))
     value->fail(R"(must be a table such as {p = 0.01}, or "auto" to read a Stim file's name)");
   return blaming(*value, [&] {
     nlohmann::json metadata =
