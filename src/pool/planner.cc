@@ -15,6 +15,9 @@ using namespace pool::policy;
 constexpr double kDefectsForEachBox = 150;  ///< Handing it out and taking its answer.
 constexpr double kDefectsForTicks = 800;    ///< Waiting for neighbours, if time is cut.
 constexpr double kSliceWork = 1.3;          ///< For each defect, if time is cut.
+/// The work of a grid, and the most of one unit on a window that outgrows its cache.
+constexpr double kGridWork = 1.2;
+constexpr double kUncachedWork = 2.5;
 /// Clusters span thinner slices too often, and each tick's news must then pass through several.
 constexpr Round kLeastSliceRounds = 15;
 
@@ -67,8 +70,9 @@ Planner::Planner(const Model& model)
       plain_has_two_chains_(has_independent_parts(model, Rule::kPlain)) {}
 
 GridShape Planner::plan(Rule rule, Duration cost, const PoolLoad& pool) const {
-  const double idleness = std::max(1 - pool.busy_with_others / kBusyLoad, 0.0);
-  const Duration box = from_seconds(std::lerp(to_seconds(kBusyBox), to_seconds(kIdleBox), idleness));
+  const double busyness = pool.busy_with_others / kBusyLoad;
+  const double idleness = std::max(1 - busyness, 0.0);
+  const Duration box = from_seconds(std::lerp(to_seconds(kIdleBox), to_seconds(kBusyBox), busyness));
   const double affordable =
       std::min<double>(1 + (kFullLoad / std::max(pool.busy, 1e-3) - 1) / kWorkPerBox, pool.units);
   const double wanted = std::min(to_seconds(cost) / to_seconds(lengthened(box, pool)),
@@ -84,6 +88,13 @@ GridShape Planner::narrowest(Rule rule, Duration cost, const PoolLoad& pool) con
   const auto by_size = static_cast<int64_t>(of_usual * window_.detectors / kMostBoxDetectors);
   const int64_t boxes = std::max(cost / lengthened(kLongBox, pool), by_size) + 1;
   return quickest(rule, cost, static_cast<uint32_t>(std::min<int64_t>(boxes, pool.units)));
+}
+
+bool Planner::outgrows_cache() const { return window_.detectors > kMostBoxDetectors; }
+
+double Planner::relative_work(uint32_t units) const {
+  if (units > 1) return kGridWork;
+  return std::clamp(window_.detectors / kMostBoxDetectors, 1.0, kUncachedWork);
 }
 
 GridShape Planner::quickest(Rule rule, Duration cost, uint32_t units) const {

@@ -53,6 +53,10 @@ class Planner {
   /// The quickest grid of at most `units` for a window with so many defects, whatever work that takes.
   GridShape quickest(Rule rule, double defects, uint32_t units) const;
 
+  bool outgrows_cache() const;
+  /// The CPU time of a usual window on so many units, over its `cost`.
+  double relative_work(uint32_t units) const;
+
   const WindowSize& window() const { return window_; }
 
  private:

@@ -31,7 +31,8 @@ constexpr Duration kBulkAheadPerUnit = milliseconds(3);
 
 // Grids.
 
-/// The least box of a window on an idle pool, and on a busy one. A cut costs a fixed amount of work.
+/// The least box of a window on an idle pool, and on one that is just busy. It goes on growing with the load,
+/// since a grid takes about 1.4 times the CPU of one unit, and a full machine has none to spare.
 constexpr Duration kIdleBox = microseconds(100);
 constexpr Duration kBusyBox = microseconds(1000);
 /// The share of the units' time from which a pool is busy.
@@ -45,9 +46,10 @@ static_assert(kIdleBox < kBusyBox && kBusyBox < kLongBox && kLongBox < kLongestB
 /// A box of more detectors outgrows a core's cache, and a defect then costs two or three times as much. This
 /// also bounds a unit's scratch, whose first use takes milliseconds for each megabyte.
 constexpr double kMostBoxDetectors = 2.2e6;
-/// A stream that has a pool to itself is cut as widely as keeps the pool under this load, if each further box
-/// adds this share of a window's work.
+/// Under this load a pool has room.
 constexpr double kFullLoad = 0.75;
+/// A stream that has a pool to itself is cut as widely as there is room for, if each further box adds this
+/// share of a window's work.
 constexpr double kWorkPerBox = 0.2;
 /// Free units don't prove that cores are free, and a grid stalls whenever any of its units lacks one. So
 /// boxes lengthen as units spend more of their time waiting for a core, until at this share only giants are

@@ -14,6 +14,14 @@ Duration doubled(Duration duration, uint32_t times) { return duration * (1 << st
 
 bool may_use_a_grid(const Task& task) { return !task.needs_one_unit && task.is_one_window(); }
 
+bool is_for_the_planner(const Task& task) {
+  return task.cost >= 2 * kIdleBox && !task.options().grid && may_use_a_grid(task);
+}
+
+bool may_be_prompt(const Task& task) {
+  return !task.options().background && task.attempts < kMostPromptAttempts;
+}
+
 bool may_travel(const Task& task) {
   const Job* const job = std::get_if<Job>(&task.work);
   return job == nullptr || job->input_bytes() <= kMostBorrowedBytes;
@@ -53,12 +61,10 @@ void Scheduler::place(const TaskPtr& task, Time now) {
   if (std::holds_alternative<Junction>(task->work))
     return start(task, {}, {{&local_, 0, 1}}, Priority::kUrgent, now);
 
-  if (options.background || task->attempts >= kMostPromptAttempts ||
-      !bulk_.is_within_share(options.owner, kAllowancePerUnit * local_.count(), now)) {
+  if (!may_be_prompt(*task) || !bulk_.is_within_share(options.owner, kAllowancePerUnit * local_.count(), now))
     return bulk_.push(task);
-  }
   GridShape shape;
-  if (task->cost >= 2 * kIdleBox && !options.grid && may_use_a_grid(*task)) {
+  if (is_for_the_planner(*task)) {
     const Planner& planner = task->source->model->planner();
     const PoolLoad pool = load_for(*task, now);
     // A retry follows a stall, so it needs as few units as will do.
@@ -108,12 +114,25 @@ void Scheduler::dispatch(Time now) {
   const Duration ahead = kBulkAheadPerUnit * local_.count();
   for (auto next = forced_.begin(); next != forced_.end() && local_.backlog(Priority::kPrompt) < ahead;)
     next = start_forced(*next, now) ? forced_.erase(next) : std::next(next);
-  while (local_.backlog(Priority::kBulk) < ahead) {
+  while (local_.backlog(Priority::kBulk) < ahead &&
+         !(last_turn_was_a_grid_ && local_.backlog(Priority::kPrompt) >= ahead)) {
     const TaskPtr task = bulk_.pop(now);
     if (!task) break;
-    if (task->on_result) start(task, {}, {{&local_, 0, 1}}, Priority::kBulk, now);
+    if (!task->on_result) continue;
+    const GridShape shape = shape_in_turn(*task, now);
+    last_turn_was_a_grid_ = shape.units() > 1;
+    start(task, shape, {{&local_, 0, shape.units()}},
+          last_turn_was_a_grid_ ? Priority::kPrompt : Priority::kBulk, now);
   }
   bulk_.update_level(now);
+}
+
+// Whole, such a window would cost several times as much, so a pool that once fell behind would stay behind.
+GridShape Scheduler::shape_in_turn(const Task& task, Time now) const {
+  const Planner& planner = task.source->model->planner();
+  if (!planner.outgrows_cache() || !may_be_prompt(task) || !is_for_the_planner(task)) return {};
+  const GridShape shape = planner.narrowest(task.options().rule, task.cost, load_for(task, now));
+  return task.cost > kLongestBox * shape.units() ? GridShape{} : shape;
 }
 
 bool Scheduler::start_forced(const TaskPtr& task, Time now) {

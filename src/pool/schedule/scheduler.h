@@ -67,6 +67,8 @@ class Scheduler {
 
   void place(const TaskPtr& task, Time now);
   PoolLoad load_for(const Task& task, Time now) const;
+  /// For a task from the fair queue: one unit, unless its window outgrows a cache.
+  GridShape shape_in_turn(const Task& task, Time now) const;
   /// For longer than a busy machine would starve them.
   bool has_no_units(Time now) const;
   /// A machine with room for the task, if this one should spread its stream.
@@ -85,6 +87,7 @@ class Scheduler {
   const LateWindows late_windows_;
   std::vector<Units*> lenders_;
   FairQueue bulk_;
+  bool last_turn_was_a_grid_ = false;  ///< Then the prompt queue paces the fair one.
   std::deque<TaskPtr> forced_;         ///< Windows that wait for the grid that their streams asked for.
   std::multimap<Time, TaskPtr> held_;  ///< Tasks that units keep dying on, by the time of their next attempt.
   std::unordered_map<AttemptId, Attempt> attempts_;

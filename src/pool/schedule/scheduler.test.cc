@@ -156,37 +156,52 @@ TEST_F(SchedulerTest, RetriesTakeAtMostATwentiethOfTheUnitsAndACredit) {
 TEST_F(SchedulerTest, GridsAreWideWhileIdleAndNarrowUnderLoad) {
   const Record& tiny = submit(microseconds(150), {});
   const Record& idle = submit(milliseconds(4), {});
-  add_load(3, milliseconds(1), {.owner = 1});
+  add_load(0.6, milliseconds(1), {.owner = 1});
   run_for(milliseconds(500));
   const Record& small = submit(microseconds(900), {});
   const Record& busy = submit(milliseconds(4), {});
+  add_load(2.4, milliseconds(1), {.owner = 1});
+  run_for(milliseconds(500));
+  const Record& full = submit(milliseconds(4), {});
   const Record& huge = submit(milliseconds(30), {});
   run_for(milliseconds(20));
   EXPECT_EQ(tiny.result.value().units, 1);
   EXPECT_EQ(idle.result.value().units, kUnits);
   EXPECT_EQ(small.result.value().units, 1);
   EXPECT_EQ(busy.result.value().units, 2);
+  EXPECT_EQ(full.result.value().units, 1);
   EXPECT_EQ(huge.result.value().units, kUnits);
 }
 
-TEST_F(SchedulerTest, ABusyPoolCutsOnlyAsManyWindowsAsItCanKeepUpWith) {
+TEST_F(SchedulerTest, APoolCutsOnlyAsManyWindowsAsItCanKeepUpWith) {
+  const auto source = stream({});
   const auto share_on_grids = [&](double box_slowness) {
     local_.box_slowness = box_slowness;
-    records_.clear();
+    int on_grids = 0;
     for (int i = 0; i < 1000; i++) {
-      submit(milliseconds(3), {});
+      submit(source, milliseconds(3), [&, start = now_](const TaskResult& result) {
+        EXPECT_LT(now_ - start, milliseconds(20));
+        on_grids += result.units > 1;
+      });
       run_for(milliseconds(1));
     }
     run_for(milliseconds(20));
-    EXPECT_LT(std::ranges::max(records_, {}, &Record::took).took, milliseconds(20));
-    return std::ranges::count_if(records_,
-                                 [](const Record& record) { return record.result.value().units > 1; }) /
-           1e3;
+    return on_grids / 1e3;
   };
   // The windows alone take three of the four units.
   EXPECT_GT(share_on_grids(1.2), 0.95);
   EXPECT_GT(share_on_grids(2), 0.2);  // The spare unit is worth a third.
   EXPECT_GT(share_on_grids(4), 0.05);
+}
+
+TEST_F(SchedulerTest, WindowsThatOutgrowACacheGetTheirGridsPastAShareButTakeTurns) {
+  const Load& other = add_load(0.1, milliseconds(1), {.owner = 1});
+  model_ = std::make_shared<PoolModel>(std::make_shared<ModelStore>(),
+                                       model_->model().with_windowing({.core = 40'000, .buffer = 5}));
+  for (int i = 0; i < 100; i++) submit(milliseconds(20), {});
+  run_for(milliseconds(1000));
+  for (const Record& window : records_) EXPECT_GT(window.result.value().units, 1);
+  EXPECT_LT(other.worst, milliseconds(35));  // All of them would take 500.
 }
 
 TEST_F(SchedulerTest, UnitsThatLackCoresCutOnlyGiants) {

@@ -13,8 +13,6 @@ constexpr Duration kJunctionCost = std::chrono::microseconds(20);
 /// The estimate of costs is a mean over about this many results.
 constexpr uint32_t kResultsRemembered = 8;
 constexpr size_t kMaxEntries = 4096;
-/// A grid does about this many times the work of one unit.
-constexpr double kGridWork = 1.2;
 
 /// Stands in for a count of defects, which take about a byte each. Empty rounds cost something too.
 double weight_of(size_t bytes, Round rounds) { return static_cast<double>(bytes + 2 * rounds); }
@@ -113,7 +111,12 @@ void OrderedStream::on_job(uint64_t number, TaskResult result) {
   results_ = std::min(results_ + 1, kResultsRemembered - 1);
   // A unit's first large window says little of the next, and would send them to more units that are cold.
   const Duration warm = std::max(result.cpu - result.cold, std::min(result.cpu, done.cost));
-  const double seconds = to_seconds(warm) / (result.units > 1 ? kGridWork : 1);
+  // Nor may a window that ran whole make the next look too long for a grid.
+  const DecodeOptions& options = source_->options;
+  const bool may_be_cut =
+      result.units > 1 || (!options.background && !options.grid && scheduler_.units() > 1);
+  const double seconds =
+      to_seconds(warm) / (may_be_cut ? source_->model->planner().relative_work(result.units) : 1);
   seconds_per_weight_ += (std::max(seconds / done.weight, 1e-9) - seconds_per_weight_) / (results_ + 1);
   if (source_->options.on_window) source_->options.on_window(result.units, result.counts);
   done.outcome = std::move(result.outcome);

@@ -15,12 +15,14 @@ constexpr Duration kLongestPolls = std::chrono::microseconds(40);
 /// Nobody rings when a box is taken.
 constexpr auto kSleepForUntakenBox = std::chrono::microseconds(50);
 constexpr int kPollsBetweenClocks = 32;
+/// A long wait is for a neighbour's work, and that neighbour may be on the same physical core.
+constexpr int kPausesInLongWait = 4;
 constexpr uint32_t kTurnsBetweenConfirms = 64;
 
 /// Leaves the core to its other hardware thread for a moment.
-void relax() {
+void relax([[maybe_unused]] int times) {
 #ifdef __x86_64__
-  __builtin_ia32_pause();
+  while (times-- != 0) __builtin_ia32_pause();
 #endif
 }
 
@@ -112,7 +114,8 @@ template <class IsDone>
 bool Worker::poll_for(Duration spin, const IsDone& is_done) {
   if (spin == Duration::zero()) return false;
   for (Time start{}, last{};; links_.confirm()) {
-    for (int polls = 0; polls < kPollsBetweenClocks; polls++, relax()) {
+    for (int polls = 0; polls < kPollsBetweenClocks;
+         polls++, relax(start == Time() ? 1 : kPausesInLongWait)) {
       if (poll_links() || is_done()) return true;
     }
     const Time now = Clock::now();
