@@ -64,8 +64,10 @@ struct Answer {
   GridCounts counts;
   BoxIndex box = 0;
   Mishap mishap = Mishap::kGaveUp;
-  uint64_t cold_ns = 0;     ///< Roughly, the part of `cpu_ns` in which the system supplied fresh memory.
-  uint64_t starved_ns = 0;  ///< The time for which a prompt worker had the order, was awake, and had no core.
+  uint64_t cold_ns = 0;  ///< Roughly, the part of `cpu_ns` in which the system supplied fresh memory.
+  /// The time for which a prompt worker had the order and didn't run: it had no core, or slept for a
+  /// neighbour.
+  uint64_t starved_ns = 0;
   /// For a box: what each of its rounds took until its first letter, which tells the speed of its core.
   uint64_t round_ns = 0;
   SG_FIELDS(attempt, outcome, cpu_ns, counts, box, mishap, cold_ns, starved_ns, round_ns)

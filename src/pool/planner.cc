@@ -21,12 +21,15 @@ constexpr double kUncachedWork = 2.5;
 /// Clusters span thinner slices too often, and each tick's news must then pass through several.
 constexpr Round kLeastSliceRounds = 15;
 
-/// A box's time on a pool that is short of units or of cores.
-Duration lengthened(Duration box, const PoolLoad& pool) {
+/// From 1, if the units have cores whenever they want them, to 0.
+double ease_of(const PoolLoad& pool) {
   const double shortage = std::min(pool.starved / kMostStarved, 1.0);
-  const double ease = 1 - shortage * shortage;
-  if (to_seconds(box) >= ease * to_seconds(kLongestBox)) return kLongestBox;
-  return std::min(std::max(from_seconds(to_seconds(box) / ease), pool.wait), kLongestBox);
+  return 1 - shortage * shortage;
+}
+
+/// How many boxes of this time the window makes, and fewer on a pool that is short of units or of cores.
+double boxes_of(Duration box, Duration cost, const PoolLoad& pool) {
+  return ease_of(pool) * to_seconds(cost) / to_seconds(std::max(box, std::min(pool.wait, kLongestBox)));
 }
 
 }  // namespace
@@ -75,8 +78,8 @@ GridShape Planner::plan(Rule rule, Duration cost, const PoolLoad& pool) const {
   const Duration box = from_seconds(std::lerp(to_seconds(kIdleBox), to_seconds(kBusyBox), busyness));
   const double affordable =
       std::min<double>(1 + (kFullLoad / std::max(pool.busy, 1e-3) - 1) / kWorkPerBox, pool.units);
-  const double wanted = std::min(to_seconds(cost) / to_seconds(lengthened(box, pool)),
-                                 std::max<double>(std::round(idleness * affordable), kNarrowGrid));
+  const double wanted =
+      std::min(boxes_of(box, cost, pool), std::max<double>(std::round(idleness * affordable), kNarrowGrid));
   const GridShape needed = narrowest(rule, cost, pool);
   return wanted < needed.units() + 1
              ? needed
@@ -85,9 +88,10 @@ GridShape Planner::plan(Rule rule, Duration cost, const PoolLoad& pool) const {
 
 GridShape Planner::narrowest(Rule rule, Duration cost, const PoolLoad& pool) const {
   const double of_usual = std::min(to_seconds(cost) / to_seconds(window_.cost(rule) + Duration(1)), 1.0);
-  const auto by_size = static_cast<int64_t>(of_usual * window_.detectors / kMostBoxDetectors);
-  const int64_t boxes = std::max(cost / lengthened(kLongBox, pool), by_size) + 1;
-  return quickest(rule, cost, static_cast<uint32_t>(std::min<int64_t>(boxes, pool.units)));
+  const double by_size = ease_of(pool) * of_usual * window_.detectors / kMostBoxDetectors;
+  const double boxes =
+      std::max({boxes_of(kLongBox, cost, pool), by_size, to_seconds(cost) / to_seconds(kLongestBox)}) + 1;
+  return quickest(rule, cost, static_cast<uint32_t>(std::min<double>(boxes, pool.units)));
 }
 
 bool Planner::outgrows_cache() const { return window_.detectors > kMostBoxDetectors; }

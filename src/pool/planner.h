@@ -33,7 +33,7 @@ struct PoolLoad {
   uint32_t units = 1;
   double busy = 0;              ///< The share of their time, lately.
   double busy_with_others = 0;  ///< The part of that which other streams took.
-  double starved = 0;           ///< The share of their work's time in which they had no core.
+  double starved = 0;  ///< The share of their work's time in which they, or their neighbours, had no core.
   /// What a new order would wait for a unit. A box that is shorter gains the window little, and its cut
   /// delays all that follow. So grids that stall, as on a machine short of cores, make the next ones
   /// narrower.

@@ -52,8 +52,8 @@ constexpr double kFullLoad = 0.75;
 /// share of a window's work.
 constexpr double kWorkPerBox = 0.2;
 /// Free units don't prove that cores are free, and a grid stalls whenever any of its units lacks one. So
-/// boxes lengthen as units spend more of their time waiting for a core, until at this share only giants are
-/// cut.
+/// boxes lengthen as units spend more of their time starved, and from this share on only `kLongestBox` cuts a
+/// window.
 constexpr double kMostStarved = 0.4;
 /// How long a grid that was asked for waits for enough units, before its windows go to one.
 constexpr Duration kForcedGridWait = std::chrono::seconds(10);

@@ -131,8 +131,9 @@ void Scheduler::dispatch(Time now) {
 GridShape Scheduler::shape_in_turn(const Task& task, Time now) const {
   const Planner& planner = task.source->model->planner();
   if (!planner.outgrows_cache() || !may_be_prompt(task) || !is_for_the_planner(task)) return {};
-  const GridShape shape = planner.narrowest(task.options().rule, task.cost, load_for(task, now));
-  return task.cost > kLongestBox * shape.units() ? GridShape{} : shape;
+  const PoolLoad pool = load_for(task, now);
+  const GridShape shape = planner.narrowest(task.options().rule, task.cost, pool);
+  return pool.starved > kMostStarved || task.cost > kLongestBox * shape.units() ? GridShape{} : shape;
 }
 
 bool Scheduler::start_forced(const TaskPtr& task, Time now) {

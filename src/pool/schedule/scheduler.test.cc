@@ -197,7 +197,7 @@ TEST_F(SchedulerTest, APoolCutsOnlyAsManyWindowsAsItCanKeepUpWith) {
 TEST_F(SchedulerTest, WindowsThatOutgrowACacheGetTheirGridsPastAShareButTakeTurns) {
   const Load& other = add_load(0.1, milliseconds(1), {.owner = 1});
   model_ = std::make_shared<PoolModel>(std::make_shared<ModelStore>(),
-                                       model_->model().with_windowing({.core = 40'000, .buffer = 5}));
+                                       model_->model().with_windowing({.core = 30'000, .buffer = 5}));
   for (int i = 0; i < 100; i++) submit(milliseconds(20), {});
   run_for(milliseconds(1000));
   for (const Record& window : records_) EXPECT_GT(window.result.value().units, 1);
@@ -210,7 +210,7 @@ TEST_F(SchedulerTest, UnitsThatLackCoresCutOnlyGiants) {
     local_.starvation = starvation;
     run_for(milliseconds(500));
     const Record& window = submit(cost, {});
-    run_for(milliseconds(50));
+    run_for(milliseconds(100));
     return window.result.value().units;
   };
   EXPECT_EQ(units_for(milliseconds(12), 0.1), 2);

@@ -22,16 +22,16 @@ uint64_t nanoseconds_of(Duration time) {
 }  // namespace
 
 void WorkMeter::start() {
-  polled_ = slept_ = {};
+  polled_ = {};
   cpu_at_start_ = thread_cpu_time();
   started_ = Clock::now();
 }
 
 void WorkMeter::stop(Answer& answer) {
-  const Duration awake = Clock::now() - started_ - slept_;
+  const Duration held = Clock::now() - started_;
   const Duration cpu = thread_cpu_time() - cpu_at_start_;
   answer.cpu_ns = nanoseconds_of(cpu - polled_);
-  answer.starved_ns = nanoseconds_of(awake - cpu);
+  answer.starved_ns = nanoseconds_of(held - cpu);
 
   // The system's time is sampled every few milliseconds, which is about what a fresh huge page takes.
   rusage usage{};

@@ -11,7 +11,6 @@ class WorkMeter {
   void start();
   /// Waits for other units are not the order's work.
   void add_polling(Duration time) { polled_ += time; }
-  void add_sleep(Duration time) { slept_ += time; }
   /// Sets the answer's times.
   void stop(Answer& answer);
 
@@ -19,7 +18,6 @@ class WorkMeter {
   Time started_;
   Duration cpu_at_start_{};
   Duration polled_{};
-  Duration slept_{};
   // At the last `stop`.
   int64_t page_faults_ = 0;
   Duration system_time_{};

@@ -164,9 +164,7 @@ void Worker::wait_for_neighbours() {
   if (poll_for(std::max(spin_, policy::kSpinForNeighbours), has_new_neighbour)) return;
   if (links_.stop_watching(std::bind_front(&Worker::serve, this))) return;
   placement_->leave();
-  const Time asleep = Clock::now();
   backplane_.doorbell(id_).wait(box_.unsent.empty() ? std::nullopt : std::optional(kSleepForUntakenBox));
-  meter_.add_sleep(Clock::now() - asleep);
   placement_->take();
 }
 
