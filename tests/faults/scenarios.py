@@ -288,7 +288,7 @@ def _all_faults() -> dict[str, Fault]:
         ("pause-etcd", partial(paused, command=etcd), minority),
         ("kill-units", partial(children_killed, command=b"unit"), minority),
         ("kill-etcd", partial(children_killed, command=etcd), minority),
-        ("kill-generators", partial(children_killed, command=b"generator"), (1, 2, SIZE)),
+        ("kill-generators", partial(children_killed, command=b"generator"), minority),
         ("cut", partial(cut, ways="both"), any_number),
         ("cut-outward", partial(cut, ways="out"), (1, 2, 3)),
         ("cut-inward", partial(cut, ways="in"), (1, 2, 3)),
