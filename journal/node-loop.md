@@ -24,8 +24,9 @@ socket and every unit's answer.
 | A fixed clock of 1, 2 or 4 ms (the tail study) | −4, −6 and −8% of the servers' CPU, for +0.4, +2.6 and +7.8 ms | A round waits for about four turns, which one fast stream can't afford. |
 | Rest in proportion to the last turn's work | Not built. A longer rest brings more work, so it would sit at either end. One fast stream is busy with bytes, and would get the long end. | |
 | A period that follows the rate of batches (chosen) | Below | What a clock saves is wake-ups, so that is what it counts. |
-| Decode on receipt, and release on commit | Not built | It would save about two turns of lag, and no CPU. |
-| Shard streams over several loops | Not built | Needed for one node on a large machine: at three times the night its loop was the limit. |
+| Decode on receipt, and release on commit (chosen) | [Below](#decoding-on-receipt) | It saves lag, and no CPU. |
+| Shard streams over several loops | Not built | It would split the log's recovery, stamps and journal among threads. |
+| The pool on a thread of its own (chosen from 13 units) | [Below](#one-node-with-all-the-cores) | Enough for 32 cores, and not for 100. |
 
 The clock by itself, on a Zen 3 with the whole night and no grids, one run of 8 s each way:
 
@@ -52,3 +53,62 @@ neither is proved. The default windows are now longer, and a slow stream's p99 i
 We had expected the new kernel's smaller scratch to make rehearsals needless. Touching the scratch when a model arrives is the next thing to try.
 
 Median lag rose, from 9.5 to 13.5 ms on the night and from 8.3 to 8.9 at half of it. The node, the client and the sweep's workers each have a clock now, and the windows are longer.
+
+## What held the tail
+
+Both guesses above were half right. We printed, for each job that took over 6 ms, its wall time, CPU time, estimate and page faults, on a quiet machine of 8 cores at 45% load. Every lag over 50 ms had one of two causes.
+
+- **Fresh huge pages.** Windows expected at 6 ms took 25 to 50 ms of CPU with only 4 to 10 faults. On these virtual machines a huge page that the host has yet to supply costs 8 ms, or 4.4 ms a megabyte against 1.3 for
+  small pages. A retry then went to another cold unit. Each unit now touches its scratch before it says that it has started.
+- **Grids that slept.** A chain of three on a window of 20 ms took 21 to 29 ms, with 10 ms of CPU in each box: a box polled for 40 µs, and waking an idle virtual core takes longer, so its neighbour fell asleep in turn.
+  The timeout then threw the nearly finished work away. [The scheduler's entry](scheduler.md) has the cure.
+
+With the first cured and grids off, the night held at 1.7 and 1.85 with a worst stream of 31 to 39 ms, where 1.21 had been the limit.
+
+What is left is the machine. Its 32 virtual cores are 16 real ones, and it saturates with about 27 of them busy, at 2.05 times the night. Past that the cost of a defect seems to jump, from 86 to 107 ns, and we took
+that for a collapse caused by the bulk threads. It isn't: the units decode the same 250 million defects a second, on more threads that are each slower.
+
+Small changes, each by itself. Zen 3, three nodes of ten units, the night at 1.7 without grids, single runs of 15 s on a quiet host:
+
+| Change | Servers, ns a defect | Median lag | Worst stream | Verdict |
+|---|---|---|---|---|
+| A short scheduler slice (300 µs) for the loops, so that they preempt units | 86.4 | 12.7 ms | 32 ms | Dropped. It is inside the others' spread, and the loops waited 3% of the time for a core either way. |
+| The kernel's tables on huge pages | 88.2 | 13.7 ms | 37 ms | No gain in the steady state, though a pointer chase there takes 197 ns for 249. |
+| Windows over 3 ms pass the queue | 85.9 | 13.2 ms | 31 ms | Dropped. The largest windows gain 3 ms, but a hog's 4 ms windows would starve everyone's short ones. |
+
+Whole models did go on huge pages, for the start. The 30 units took 71,000 page faults in a run's first second, most of them reading a model's headers, and a huge page takes one fault for 32. Runs with and without it at 2.05 were
+swamped by the host, so its effect on lag is unmeasured.
+
+## Decoding on receipt
+
+A node feeds a batch to its units while the batch is being saved, and holds the correction until the batch is committed. A mark's hash covers the whole log before it, so one comparison at each change tells whether anything that
+was read has been replaced. The subscription then starts again from its last correction.
+
+Waiting for everything that had been fed would have been simpler, but a minority may hold a refused batch for as long as the refusal lasts, and that would stop the corrections which end the refusal. So a correction waits only for the batches that it depends on.
+
+| Zen 3, half the night, single runs of 10 s | Median lag | p99 | Worst stream | Servers, ns a defect |
+|---|---|---|---|---|
+| First release | 8.0 ms | 16.6 | 42 | 151 |
+| Decoding on commit | 8.7 ms | 18.9 | 53 | 102 |
+| Decoding on receipt | 7.8 ms | 17.3 | 39 | 102 |
+
+## One node with all the cores
+
+With 28 units, one loop was 80% busy at 1.7 times the night, and the worst stream was at 54 ms where three nodes gave 31. Its profile is flat. About 55 µs a batch go to cache misses all along the way: 23% is the system's, 10% copies,
+8% the allocator, 5% hashes, and no function of ours has 2%. The look-ups of a stream's state, which prefetching could hide, come to a quarter.
+
+So the work was split and not trimmed. The pool's half (cutting jobs, scheduling, rings and ordering) touches nothing of the log's, and moved behind two mailboxes. At 2.1 times the night the node's loop is then 57% busy and the pool's 40%.
+A node of about 60 units would fill the first. Moving sockets and TLS to a third thread is the next step, and shards the one after.
+
+## Shares across a cluster
+
+A user with one stream got half of one node, and a colleague with forty got the rest of the cluster, since a busy lender declined everything.
+
+| Option | Verdict |
+|---|---|
+| Nodes tell each other what each user gets | One stream still can't have more than one node. |
+| A lender accepts while the user is within their share there | On paper the user is ahead after 15 ms, is declined, and rests for 100 ms: an eighth of the lender. |
+| A lender queues the window in the user's share, and the borrower doesn't charge it (chosen) | Each node then splits itself evenly. |
+
+Two faults showed on a real cluster. Users with many streams borrowed too, from nodes where they already waited, so now only a user with fewer waiting streams than there are machines does. And windows that waited for their turn at
+a lender were retried as late, up to the retries' whole budget.
