@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/history.h"
 #include "control/etcd/membership_rules.h"
 
 namespace seamgrid {
@@ -28,9 +29,18 @@ bool has_intact_disk(const NodeStatus& node) {
   return node.catalog.revision != 0 && !node.etcd.data_unusable;
 }
 
+/// Both sides of a fork may have used one term's number. Raft then takes their logs for the same, and each
+/// node is content with its own etcd until the next write.
+bool has_forked(const ClusterStatus& status) {
+  return count_nodes(status, [&](const NodeStatus& node) {
+           return node.etcd.diverged ||
+                  (node.settled && ancestry(node.catalog, status.catalog) == Ancestry::kDiverged);
+         }) != 0;
+}
+
 bool catalog_is_sound(const ClusterStatus& status) {
   return count_nodes(status, [](const NodeStatus& node) { return node.etcd.serving; }) != 0 &&
-         count_nodes(status, [](const NodeStatus& node) { return node.etcd.diverged; }) == 0;
+         !has_forked(status);
 }
 
 bool may_resume_by_itself(const ClusterStatus& status) {
@@ -54,7 +64,7 @@ bool has_forgotten_stream(const ClusterStatus& status) {
 /// A cluster that has only just started mustn't be taken for one that is stuck. Nor must it be taken for
 /// sound while a node has yet to notice the loss of its quorum, or to hear that its disk is old.
 bool is_past_doubt(const ClusterStatus& status) {
-  if (count_nodes(status, [](const NodeStatus& node) { return node.etcd.diverged; }) != 0) return true;
+  if (has_forked(status)) return true;
   if (!may_resume_by_itself(status)) return !catalog_is_sound(status);
   return catalog_is_sound(status) &&
          count_nodes(status, [](const NodeStatus& node) {
