@@ -63,3 +63,6 @@ peer's copy reaches them and their hashes follow. The price is that the node fre
 - **The old disk that voted (2056)** dropped the heartbeats of machines that it didn't know. It now reads their stamps. `recover` also waits for each node to
   settle before it sees no need.
 - **Every disk from before a replacement (2046).** `recover` now gives the streams of a machine that is silent and not in the cluster file to one that is new.
+- **Raft doesn't notice every fork.** In two fresh runs (seeds 4016 and 2008), both histories had elected a leader in the same term. Members with different
+  entries then served together, each node content with its own etcd, and `recover` saw no need. The commands now compare the nodes' marks.
+- **Empty newcomers vouched for disks from before the growth (6103).** Two old disks and two empty machines made the majority of five that may resume.

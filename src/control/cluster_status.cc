@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "catalog/history.h"
+
 namespace seamgrid {
 namespace {
 
@@ -43,7 +45,7 @@ void ClusterStatus::check_any_answers() const {
 NodeState ClusterStatus::state(NodeId id) const {
   const std::optional<NodeStatus>& node = nodes.at(id).reply;
   if (!node) return NodeState::kUnreachable;
-  if (!node->report.trouble.empty() || node->etcd.failing) return NodeState::kFailing;
+  if (!node->report.trouble.empty() || node->etcd.failing || follows_a_fork(id)) return NodeState::kFailing;
   if (node->etcd.lost_quorum) return NodeState::kNoQuorum;
   if (!node->settled || node->report.streams_catching_up != 0 ||
       !knows_its_placements(id, node->catalog, catalog)) {
@@ -52,9 +54,17 @@ NodeState ClusterStatus::state(NodeId id) const {
   return catalog.members.at(id).draining ? NodeState::kDraining : NodeState::kServing;
 }
 
+bool ClusterStatus::follows_a_fork(NodeId id) const {
+  const std::optional<NodeStatus>& node = nodes.at(id).reply;
+  return node && node->settled && node->catalog.revision <= catalog.revision &&
+         ancestry(node->catalog, catalog) == Ancestry::kDiverged;
+}
+
 std::string ClusterStatus::problem(NodeId id) const {
   const std::optional<NodeStatus>& node = nodes.at(id).reply;
   if (!node) return nodes.at(id).failure;
+  if (follows_a_fork(id))
+    return "its catalog has another history than other nodes'; `seamgrid recover` merges them";
   const bool both = !node->etcd.problem.empty() && !node->report.trouble.empty();
   return node->etcd.problem + (both ? "; " : "") + node->report.trouble;
 }

@@ -30,6 +30,9 @@ struct ClusterStatus {
   /// Throws `Error` unless some node answered.
   void check_any_answers() const;
   NodeState state(NodeId id) const;
+  /// Both sides of a fork may have used one term's number. Raft then takes their logs for the same, and each
+  /// node is content with its own etcd.
+  bool follows_a_fork(NodeId id) const;
   /// What is wrong with it, or what it waits for. It may be empty.
   std::string problem(NodeId id) const;
   /// It answers, and is a full replica of every stream that it should hold.

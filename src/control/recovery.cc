@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "catalog/history.h"
 #include "control/etcd/membership_rules.h"
 
 namespace seamgrid {
@@ -29,13 +28,10 @@ bool has_intact_disk(const NodeStatus& node) {
   return node.catalog.revision != 0 && !node.etcd.data_unusable;
 }
 
-/// Both sides of a fork may have used one term's number. Raft then takes their logs for the same, and each
-/// node is content with its own etcd until the next write.
 bool has_forked(const ClusterStatus& status) {
-  return count_nodes(status, [&](const NodeStatus& node) {
-           return node.etcd.diverged ||
-                  (node.settled && ancestry(node.catalog, status.catalog) == Ancestry::kDiverged);
-         }) != 0;
+  return std::ranges::any_of(status.nodes, [&](const auto& node) {
+    return node.second.reply && (node.second.reply->etcd.diverged || status.follows_a_fork(node.first));
+  });
 }
 
 bool catalog_is_sound(const ClusterStatus& status) {

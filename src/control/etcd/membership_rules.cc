@@ -155,6 +155,15 @@ MembershipAction MembershipRules::without_quorum(const Observation& seen) {
     return {.kind = Kind::kWait,
             .reason = "waiting to compare disks with a majority, on the port for rounds"};
   }
+  // An empty machine that the disk never knew suggests that the disk is old, so it can't speak for it.
+  const size_t mute = std::ranges::count_if(
+      seen.strangers, [&](NodeId id) { return seen.answers.contains(id) && is_blank(seen.answers.at(id)); });
+  if (compared < majority + mute) {
+    return {.kind = Kind::kWait,
+            .reason =
+                "waiting for a majority with intact disks: this one never knew some of the cluster file's "
+                "nodes, which are empty; `seamgrid recover` brings back what the disks hold"};
+  }
   const bool gathered =
       compared == seen.answers.size() && (compared >= seen.nodes.size() || waited >= kArrivalGrace);
   if ((gathered && among_freshest(seen)) || waited >= kResumeAllAfter) return {Kind::kResume};

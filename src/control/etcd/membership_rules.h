@@ -31,6 +31,7 @@ struct Observation {
   /// This node's etcd data is older than what it once held, or from before a recovery.
   bool data_is_old = false;
   StoreCheck store = StoreCheck::kPending;
+  std::set<NodeId> strangers;  ///< Those of `nodes` that this disk never knew.
 };
 
 struct MembershipAction {

@@ -80,6 +80,15 @@ TEST(MembershipRules, AnOldDiskNeverResumesAndTheWaitIsExplained) {
   EXPECT_THAT(after(1h, 0, seen).reason, HasSubstr("node 0 has old or damaged data, node 1 doesn't answer"));
 }
 
+TEST(MembershipRules, EmptyMachinesThatTheDiskNeverKnewMakeNoMajorityWithIt) {
+  Observation seen = cluster_of(5, {{1, restarted()}, {2, restarted()}, {3, kBlank}, {4, kBlank}});
+  seen.strangers = {3, 4};
+  EXPECT_EQ(after(1h, 1, seen).kind, Kind::kWait);
+  EXPECT_THAT(after(1h, 1, seen).reason, HasSubstr("seamgrid recover"));
+  seen.answers[0] = restarted();
+  EXPECT_EQ(after(1h, 1, seen).kind, Kind::kResume);
+}
+
 TEST(MembershipRules, ANodeWithUnusableDataLeavesWipesAndLearns) {
   MembershipRules rules(2);
   Observation seen =

@@ -335,7 +335,8 @@ MembershipAction EtcdSupervisor::decide() {
     return {Kind::kNone};
   }
   if (!answers_) survey();
-  Observation seen{.nodes = strangers_, .data_is_old = data_is_old(), .store = store_};
+  Observation seen{
+      .nodes = strangers_, .data_is_old = data_is_old(), .store = store_, .strangers = strangers_};
   for (const auto& [id, node] : nodes_) seen.nodes.insert(id);
   for (const auto& [id, report] : *answers_) {
     if (seen.nodes.contains(id)) seen.answers[id] = report;
