@@ -190,13 +190,15 @@ RecoveryReport Recovery::examine() const {
   note_doubts(now, report.rebuilt ? report.rebuilt->catalog : now.catalog, report);
   if (!report.rebuilt) return report;
   report.nameless = nameless_streams(now, report.rebuilt->catalog);
+  const bool all_are_old = std::ranges::any_of(now.nodes | std::views::keys,
+                                               [&](NodeId id) { return !now.catalog.members.contains(id); });
   // A node without a catalog can't yet say what it lacks.
   for (const auto& [id, stream] : report.rebuilt->catalog.streams) {
     const size_t others = std::ranges::count_if(stream.replicas, [&](NodeId node) {
       return !now.nodes.contains(node) || !now.nodes.at(node).reply ||
              !has_intact_disk(*now.nodes.at(node).reply);
     });
-    if (others >= majority_of(stream.replicas.size())) report.in_doubt[id] = stream;
+    if (all_are_old || others >= majority_of(stream.replicas.size())) report.in_doubt[id] = stream;
   }
   return report;
 }
