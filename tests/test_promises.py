@@ -33,7 +33,9 @@ def folder(tmp_path_factory: pytest.TempPathFactory) -> Path:
     directory = tmp_path_factory.mktemp("faults")
     load = Sweep(directory, {**SMALL, "count": 8, "rate": 1000}, seconds=1).workload
     faults = [FAULTS[name] for name in QUICK]
-    return run_faults(Loopback(directory), faults, seed=1, hold_s=1, workload=load, scale=1)
+    return run_faults(
+        Loopback(directory), faults, seed=1, hold_s=1, workload=load, scale=1, job_errors=10_000
+    )
 
 
 @pytest.fixture(scope="module")

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from faults.job_load import JobLoad
+from faults.job_load import JOB_ERRORS, JobLoad
 from faults.record import Event, Reader, Recorder
 from faults.streams import HOG, STREAMS, Samples, draw_samples, model_file
 from harness import PROGRAM, seamgrid
@@ -33,7 +33,7 @@ def expect(what: str, condition: Callable[[], object]) -> None:
 
 
 class Traffic:
-    def __init__(self, cluster_file: Path, directory: Path, seed: int) -> None:
+    def __init__(self, cluster_file: Path, directory: Path, seed: int, job_errors: int = JOB_ERRORS) -> None:
         self.folder = directory / "record"
         self.folder.mkdir(parents=True)
         self.note = Recorder(self.folder, "runner")
@@ -43,7 +43,7 @@ class Traffic:
         self._started: list[subprocess.Popen[bytes]] = []
         self._last: dict[tuple[str, str], Event] = {}  # By stream and kind.
         self._counts: Counter[tuple[str, str]] = Counter()  # By process and kind.
-        self._jobs = JobLoad(cluster_file, directory, seed, self.note)
+        self._jobs = JobLoad(cluster_file, directory, seed, self.note, job_errors)
         draw_samples(self.folder, seed)
 
     def begin(self, workload: Path, scale: float) -> None:
