@@ -71,15 +71,16 @@ double RangeWorkers::cpu_seconds() const {
 
 void RangeWorkers::work(const std::stop_token& stop) {
   setpriority(PRIO_PROCESS, gettid(), kLowestPriority);
-  RangeEffort own;
-  const auto compares = [&](const RangeEffort& lease) {
-    return own.reference_cpu_seconds + lease.reference_cpu_seconds <=
-           ReferenceSampler::kShareOfCpu * (own.cpu_seconds + lease.cpu_seconds);
-  };
   for (std::unique_lock lock(mutex_); added_.wait(lock, stop, [&] { return !queue_.empty(); });) {
     const auto [added, work] = std::move(queue_.front());
     queue_.pop_front();
     if (Clock::now() > added + JobPolicy::kLeaseLifetime) continue;  // It has been dealt again.
+    // One thread at a time compares, within the share of all threads' time.
+    const bool may_compare = !std::exchange(is_comparing_, true);
+    const auto compares = [may_compare, all = total_](const RangeEffort& lease) {
+      return may_compare && all.reference_cpu_seconds + lease.reference_cpu_seconds <=
+                                ReferenceSampler::kShareOfCpu * (all.cpu_seconds + lease.cpu_seconds);
+    };
     lock.unlock();
     RangeResult result{work.lease};
     try {
@@ -98,8 +99,8 @@ void RangeWorkers::work(const std::stop_token& stop) {
       spdlog::error("job {}: a correction among {} shots from {} of its point {} is wrong", work.run->job_id,
                     work.lease.shots, work.lease.first, work.lease.point);
     }
-    own += result.count.effort;
     lock.lock();
+    if (may_compare) is_comparing_ = false;
     total_ += result.count.effort;
     results_.push_back(std::move(result));
   }

@@ -36,6 +36,7 @@ class RangeWorkers {
   std::deque<std::pair<Time, Work>> queue_;
   std::vector<RangeResult> results_;
   RangeEffort total_;
+  bool is_comparing_ = false;
   std::vector<std::jthread> threads_;
 };
 
