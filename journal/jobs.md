@@ -1,6 +1,6 @@
 # Sweeps as jobs
 
-**Roofline.** A job adds nothing to a round's path but its cursor, which grows from about 30 bytes to 1 to 2 KB a second: under 1 MB/s a replica
+**Roofline.** A job adds nothing to a round's path but a larger cursor, of at most 4 KB about once a second: 1.6 MB/s a replica
 for the night's 400 streams, beside about 90 MB/s of rounds. A takeover can't be quicker than the silence that it waits for, 0.8 s, plus a poll, a round
 trip to the other replicas and two synced promises: about 1 s.
 
@@ -25,7 +25,7 @@ someone owns. A cursor that only one replica has, or that a fenced generator wro
 | Who has lost its generator | Each replica's time since any client spoke of the stream, put to a pre-vote | The nodes' failure detector, and an epoch that names the generator's node | A detector of nodes misses a generator that has hung or crashed, or that alone is cut off. Consumers already report to every replica ten times a second, so this needed no new message on a round's path, and no change to the log. |
 | | | One replica's own silence, with no vote | With one cut link, two generators would take the stream from each other for ever. |
 | | | The lead assigns streams | Its own machine's death would add an election to the 2 s. |
-| Where final tallies go | One result file, named by the record; the streams are deleted afterwards | Into the record, as each stream is deleted | With their histograms, 10,000 streams are 10 to 20 MB, and every node sends the catalog with its status. |
+| Where final tallies go | One result file, named by the record; the streams are deleted afterwards | Into the record, as each stream is deleted | With their histograms, 10,000 streams are up to 40 MB, and every node sends the catalog with its status. |
 | | | Keep the closed streams | Ten nights would use up a user's 4,096 streams. |
 | Where lag figures are kept | In the cursor | In each generator, merged at the end | A killed machine would take its streams' figures with it, in just the runs where they matter. |
 | Unlogged points | The lead deals leases, and nodes save the counted prefix | A stream without rounds for each point, and ranges as orders for units | Units answer to one node's scheduler, so a point couldn't use other machines without a second protocol. A prefix is a fact, so it needs no epoch. |
@@ -50,6 +50,27 @@ neighbouring buckets are joined only while they hold under 4% of the counts abov
   60 MB/s through the lead, and a sync beside every journal. Only unlogged counts are saved now, and the period grows with points times nodes.
 - A device's stored form was made for a private cache, and a generator trusted its indices. One user's bad file could have crashed every generator,
   which hold the nodes' certificates. They are all checked now.
+
+## Measured
+
+All on one 32-core Zen 5 that other work kept at a load of 50 to 140, so the times are upper bounds.
+
+| Run | Result |
+|---|---|
+| `scripts/faults run`, five nodes with TLS: 29 faults, among them kills, pauses, cuts either way, empty, old, full and damaged disks, all nodes killed, and machines replaced | Nine jobs, each with the shots, errors and rounds of an undisturbed sweep. A job's longest move took 0.95 to 1.1 s in six, and 1.4, 1.8 and 2.0 s in three. Those met faults of two or of all nodes, and the last counts from a restart. |
+| The same runner with a planted bug: a successor in mid-shot adds that shot to the tally | Caught at the first fault, as 168 shots for 166. |
+| Two unlogged points of 32M shots on five nodes. The lead was killed, then all, and one disk was wiped | The same counts as one process. 43% more shots were decoded than counted. |
+| One unlogged point, 15 s, no faults | 96% of the decoded shots were counted at d=5, and 94% at d=51; the rest were under way at the stop. At d=5 a CPU second did 95% of a sweep's shots. |
+| Twelve unlogged points on three nodes | The nodes together wrote 53 KB/s. |
+| 3,000 slow streams on 15 nodes with TLS and five replicas; the lead and another node were killed | The clocks started 3 s after `submit`, 400 streams moved, and all 1.2M rounds were corrected. |
+| `night.toml` at 0.05 on three nodes | `submit` sent 370 MB in 14 s with the models cached, and the clocks started 13 s later. |
+
+**A wrong guess:** that a TLS connection for each poll would cost a few percent of a core. With a job of four idle streams it took a generator and its node to 10
+to 13% and 12% of a core, and the lead 5% more for five nodes, which would be a whole core at 100. With the connections kept open, those are 5.5%, 6.6% and nothing that shows.
+A node without a job took 2%.
+
+**Found by the simulator:** a very slow node was dealt its own overdue lease again and again, since the lead visits nodes in one order. A node that is late now gets
+nothing on that visit.
 
 ## Not done
 

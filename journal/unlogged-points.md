@@ -43,6 +43,9 @@ The first version had `count = 4` and version 1 of the rule. Sinter had 4 worker
 
 Part of that is the new kernel. Before it, dropping the log alone gave 1.8 times the shots at d=15, and 2.0 at d=51.
 
+Measured again by `bench/unlogged_speed.py`, the ratios to the first version were 8.5, 8.4, 5.9 and 5.9, and to sinter 2.0, 3.8, 4.8 and 7.6.
+[Performance](../docs/performance.md#points-without-a-clock) has that run.
+
 ## Not done
 
 With `sweep --cluster`, such points still go through the log. A [job](jobs.md) counts them on the cluster's free cores.
