@@ -10,41 +10,40 @@ caches and no mispredicted branch. On the Zen 5 that we used, in cycles: an add 
 lines 1.2, a gathered lane 0.9. A mispredicted branch takes 28, and a dependent load 5, 17, 50 and 590 from the three
 caches and memory.
 
-| Step | Work, and cycles for each | Floor | Measured | If the job has just run | With AVX2, on a busier host |
-|---|---|---|---|---|---|
-| Unpack | 1.1 fields of the Rice code, 0.5 | 0.6 | 3.6 | 2.1 | 4.7 |
-| Place | 1.1 look-ups, 0.8 | 0.9 | 6.9 | 4.3 | 7.9 |
-| Guide | 0.74 rows, 3.6; 0.44 with backers, 2; 0.36 bits, 1 | 4.0 | 15.8 | 11.6 | 23.2 |
-| Pair | 1.38 rows of 4 wide loads, 2 stores and a look-up, 6; clearing 42 bytes | 9.0 | 18.7 | 16.1 | 25.4 |
-| Look | 1.9 visits, 5.1; 1.4 full edges, 0.5 | 10.4 | 20.2 | 19.1 | 34.3 |
-| Wake | 0.52 claims, 2; 0.57 rows, 3 | 2.7 | 17.1 | 14.0 | 19.9 |
-| Merge | 1.7 look-ups, 0.9; 0.145 fills, 10 | 3.0 | 10.7 | 9.9 | 13.9 |
-| Relabel | 2.4 rows, 0.2; 0.25 that grow again, 3 | 1.3 | 10.3 | 9.5 | 19.6 |
-| Peel | 0.17 owners, 3; 0.35 steps, 0.9 | 0.8 | 4.9 | 4.3 | 5.9 |
-| List | 0.31 bits, 1; 0.33 lines, 2; 0.55 look-ups, 0.9 | 1.5 | 6.2 | 5.0 | 12.4 |
-| Junction | A guess | 0.5 | 1.4 | 0.7 | 1.5 |
-| Check | 0.55 look-ups, 0.9; a hash, 0.2 | 0.7 | 6.6 | 4.0 | 7.5 |
-| Pack | 0.55 edges, 1 | 0.6 | 2.0 | 1.7 | 2.4 |
-| All, with the rest | | 36 | 125 | 103 | 179 |
+| Step | Work, and cycles for each | Floor | AVX-512 | AVX2 | AVX2 on a quiet Zen 3 | There, if the job has just run |
+|---|---|---|---|---|---|---|
+| Unpack | 1.1 fields of the Rice code, 0.5 | 0.6 | 2.6 | 3.4 | 3.8 | 3.2 |
+| Place | 1.1 look-ups, 0.8 | 0.9 | 4.7 | 5.0 | 5.8 | 4.8 |
+| Guide | 0.74 rows, 3.6; 0.44 with backers, 2; 0.36 bits, 1 | 4.0 | 11.4 | 13.9 | 18.0 | 16.9 |
+| Pair | 1.38 rows of 4 wide loads, 2 stores and a look-up, 6; clearing 42 bytes | 9.0 | 15.7 | 19.6 | 26.7 | 25.8 |
+| Look | 1.9 visits, 5.1; 1.4 full edges, 0.5 | 10.4 | 17.6 | 24.0 | 32.0 | 31.6 |
+| Wake | 0.52 claims, 2; 0.57 rows, 3 | 2.7 | 13.4 | 14.3 | 17.4 | 16.0 |
+| Merge | 1.7 look-ups, 0.9; 0.145 fills, 10 | 3.0 | 9.6 | 10.1 | 13.2 | 12.8 |
+| Relabel | 2.4 rows, 0.2; 0.25 that grow again, 3 | 1.3 | 8.5 | 13.9 | 19.0 | 18.5 |
+| Peel | 0.17 owners, 3; 0.35 steps, 0.9 | 0.8 | 3.5 | 4.0 | 4.6 | 4.3 |
+| List | 0.31 bits, 1; 0.33 lines, 2; 0.55 look-ups, 0.9 | 1.5 | 5.0 | 8.5 | 11.9 | 11.3 |
+| Junction | A guess | 0.5 | 0.6 | 0.6 | 0.6 | 0.4 |
+| Check | 0.55 look-ups, 0.9; a hash, 0.2 | 0.7 | 3.9 | 4.1 | 4.5 | 3.8 |
+| Pack | 0.55 edges, 1 | 0.6 | 1.7 | 1.7 | 2.1 | 1.9 |
+| All, with the rest | | 36 | 99 | 124 | 160 | 152 |
 
-The work was counted on the last prototype. The measurements are from a busy host, where the core's other thread takes a
-share. So the job is 3.5 times its floor there. Only pairing and looking are near twice theirs.
+The work was counted on the last prototype. The Zen 5 was busy, so the core's other thread takes a share. The job is 2.7 times its floor there, and
+only pairing and looking are within twice theirs. The Zen 3's figures are from before the narrow loads below.
 
-As a share of the release's `plain`, on shots that we didn't tune on. Brackets have the range of whole passes.
+As a share of the release's `plain`, on shots that we didn't tune on. Brackets have the range of whole passes, or of turns on 30 threads.
 
 | | `correlated` | `plain` | `accurate` |
 |---|---|---|---|
 | The goal, and with AVX2 | 0.5, 0.6 | 0.42, 0.5 | 0.95, 1.15 |
-| AVX-512 | 0.50 (0.49 to 0.54) | 0.42 (0.42 to 0.44) | 0.89 (0.87 to 0.93) |
-| The same, in a second run | 0.51 (0.50 to 0.54) | 0.44 (0.43 to 0.47) | |
-| AVX2 on both sides | 0.60 (0.60 to 0.61) | 0.50 (0.48 to 0.52) | 1.10 (1.08 to 1.11) |
+| AVX-512, one thread | 0.487 (0.48 to 0.51) | 0.411 (0.40 to 0.43) | 0.87 (0.85 to 0.92) |
+| 30 threads | 0.509 (0.47 to 0.63) | 0.431 (0.35 to 0.50) | 0.88 (0.81 to 1.03) |
+| AVX2 on both sides, one thread | 0.558 (0.55 to 0.57) | 0.467 (0.46 to 0.47) | 1.00 (0.98 to 1.02) |
+| 30 threads | 0.579 (0.51 to 0.67) | 0.480 (0.40 to 0.54) | 1.00 (0.93 to 1.06) |
 
-These are on one thread. Our runs on 30 didn't finish on the shared machine.
+The figures for 30 threads are medians of eleven turns, in each of which the threads share all jobs once. Other programs kept most cores busy too.
 
-Through `count_mistakes --time`, the eight models of `bench/versus_pymatching.py --suite irregular` take 0.36 to 0.67 of the
-release's time under `plain`, and 0.16 to 0.37 under `correlated`. In shorter and noisier runs, Stim's own codes took 0.2 to 0.9 under `correlated`. But
-where a round has less than about two defects, or the noise is 0.1% or less, `plain` is up to twice as slow as the
-release's. It now lists and checks each round's edges, which that release skipped for local shots.
+Through `count_mistakes --time`, the eight models of `bench/versus_pymatching.py --suite irregular` take 0.32 to 0.88 of the
+release's time under `plain`, and 0.16 to 0.37 under `correlated`. Stim's own codes at low noise are under [small shots](#small-shots).
 
 ## Problem
 
@@ -121,6 +120,81 @@ These lost:
 | Batches of 131,000 positions, not 33,000 | 0.4% slower |
 | Prefetching the first tables while the job is unpacked | Placing 0.7 cycles faster, and unpacking 1.1 slower |
 
+### The second round
+
+Under a full load a Zen 3 runs two threads on each core, and the count of instructions then decides. Callgrind counted 386 a defect with AVX2,
+without clearing. These changes took that to about 335, on a slightly different sample of the jobs. On fresh shots they gain 8.3% with AVX2 and 5.5% with AVX-512, with the changes to memory below.
+
+| Change | Gain |
+|---|---|
+| Full edges go through a queue of rows: a vector takes each row's lowest lane, and queues those with more. It replaced one form for AVX-512 and one for the rest | Looking 4.6 cycles with AVX2, and 1.3 with AVX-512 |
+| A sleeper's reach by a signed maximum, not a blend | About 1.2 cycles in looking |
+| Eight bytes with one edge each are numbered as a vector | 1 cycle in listing, with AVX2 |
+| The job's first lines are prefetched together | 0.4 cycles in unpacking |
+| AVX2 reads backers by nine loads of one or two bytes | 2.5 cycles in guidance |
+| The same for cells, where three wide loads don't reach | Nothing measurable on the night, on a Zen 5. At d=45 on four modules, 27% in pairing and looking |
+| Relabelling without spills, and without looking for waiting clusters after tick 40 | About 0.5 cycles |
+
+These lost:
+
+| Change | Result |
+|---|---|
+| An awake row as one item of 16 bytes, so that resuming it misses one line and not four | 3 cycles slower. Entering a row then makes four more stores, which queue behind its label's miss |
+| Unguided strides of 12 and 4, 12 and 6, or 15 and 5 | 3% faster, for 1 to 5% more errors across a seam |
+| A first guided stride of 8 or 10 | 2 or 3.5% faster, for up to 3 or 9% more errors |
+
+Halving the number of strides gains so little because a stride's cost is in its claims, meetings and fills, whose numbers don't change.
+
+## Cold memory
+
+**Problem.** A unit's first large windows took 25 to 50 ms where 6 were expected, with only 4 to 10 page faults. On those virtual machines a fresh
+huge page takes 8 ms. Each buffer also cleared all of its memory whenever it grew, and copied items that nobody would read.
+
+**Decision.** Buffers neither clear nor copy without need, and placing and checking work on 1,024 items at a time. That took the scratch of two samples of the night
+from 19 and 34 MB to 16.5 and 26, and that of the largest default windows from 233 to 185. A unit touches the first 16 MB of its heap before it takes work.
+That covers its lists of input and output and a grid's slice too, which a call that reserves the kernel's buffers would not. Larger windows still meet fresh pages once for each thread.
+
+**A bug that this made.** A lane without an edge may read any cell, and relies on no cell being over 100. The margins now held whatever the allocator left. With a reach over 82,
+which only graphs without a boundary reached in our tests, such a lane seemed full, and the check stopped the process. We had tested with memory filled with 90, which is a valid cell.
+The cells are cleared again when they grow, and the tests fill new memory with 127.
+
+## Windows that outgrow the cache
+
+Windows with millions of rows take 2 to 3 times as long a defect, even on warm memory. On the shared Zen 5 a dependent load from 8 MB took 161 ns, and independent ones
+from 32 MB took 11 ns each.
+
+| Option, on d=33 in the X basis and d=45 on four modules | Result | Verdict |
+|---|---|---|
+| Prefetching 96 items ahead in the sweeps of guidance and pairing | Those steps 20 to 35% faster in three runs of four, and up to 23% slower in the other | Kept, above 2^20 positions |
+| Sorting the growing rows by position before each stride | Looking 10 to 20% slower, and the other steps the same | Lost |
+| Prefetching in looking and waking | Looking 12 to 18% slower | Lost |
+| Both | No gain | Lost |
+
+The sweeps had too few misses in flight, and the strides already have as many as the core allows. Only fewer misses would help those, which means slices of time that fit the cache.
+A chain of slices on several units has that. On one core it would still visit every slice in every stride.
+
+## Small shots
+
+**Problem.** On Stim's codes at 0.1% noise or less, `plain` was slower than the release's. A round there has under one defect, and splitting, placing, listing and checking
+each paid for every round.
+
+**Decision.** A small shot becomes one round, by joining its rounds' tables. The kernel needed no change. As a share of the release's `count_mistakes --time`, best of seven:
+
+| `plain`, d rounds | d=3, 0.1% | d=7, 0.1% | d=11, 0.03% | d=25, 0.1%, which is too large to be flat |
+|---|---|---|---|---|
+| Before | 0.87 | 1.27 | 1.46 | 0.69 |
+| After | 0.85 | 0.73 | 0.76 | 0.79 |
+
+At d=3, reading and listing the bits is most of the time. `decode()` of one shot takes 0.4 to 0.85 of PyMatching's time, from d=3 to 11.
+
+Shots of several windows now share batches too. At d=5, 80 to 200 rounds take 0.66 to 1.1 of their earlier time, in one run of each. But a whole shot of up to 170 rounds is flat, so
+two or three windows take 2.0 to 4.2 times as long as that. Flat windows would need the core and the junctions cut out of a flat result. We didn't build that.
+
+## Compiling
+
+Estimating the windows' overlap was a third of a d=51 model's compilation. Its 2,000 iterations added to neighbours' sums through memory. They now sum by detector, in the same order, so 24 of the night's
+models kept every byte. The model takes 0.50 s, not 0.67, against the release's 0.26. What is left is spread over the overlap, the backers and the tables, which version 1 didn't have.
+
 ## What holds it
 
 A defect takes about 200 micro-operations by our count of the loops, and no function has over 8% of the time. A defect
@@ -130,15 +204,15 @@ that grow again, and 0.13 fills. A stride has only 126 defects' worth of work on
 - **Reading rows** (pairing and looking) is at about twice its floor. Narrower loads, dense planes and skipped looks lost.
 - **Waking, merging and relabelling** are, by the profile, chains of two to four dependent loads from scattered lines, which the floor prices as
   independent. A window's cells and labels don't fit the first cache.
-- **Cold tables and untrained branches** cost 14 to 18%: that is how much faster each job runs a second time. Only running a model's
-  jobs together would win that, and it is the scheduler's to give.
+- **Cold tables and untrained branches** cost 12 to 18% on the shared Zen 5, and 6% on a quiet Zen 3: that is how much faster each job runs a second time. Running a model's
+  jobs together would win only the tables' share of that.
 - **The other thread of the core.** The same program takes 90 cycles a defect when the host is quiet and 150 when it is
   busy, and the release slows alike.
 
 **Wrong guesses.** We took mispredicted ends of short loops for a large cost, and padding them gained nothing. We
 expected prefetching to win most of the cold caches' cost, and it won a fifth. We hoped for 0.35.
 
-**Not tried.** Another layout of the cells, with a row's neighbours on fewer lines. Two windows interleaved on one thread, which we expect to win little while the core's other thread is busy. Junctions no longer use a kernel.
+**Not tried.** Relabelling by lists of each cluster's owners, in place of two scans: we counted about 20 instructions a defect for either. Another layout of the cells, with a row's neighbours on fewer lines. Two windows interleaved on one thread, which we expect to win little while the core's other thread is busy. Junctions no longer use a kernel.
 
 ## Checks
 
@@ -146,3 +220,6 @@ expected prefetching to win most of the cold caches' cost, and it won a fifth. W
 lattices, random graphs, hubs, heralds, rows with over 64 backers, models with over 65,536 stencils, and damaged models
 that still pass validation. It also passed when built with g++ 14, and under ASan and UBSan. A default window across a seam
 (d=25, X basis, 0.5%: 5,753 rounds and 679,000 defects) had the reference's edges, at about 100 ns a defect.
+
+On 100,300 fresh shots of the night's 70 kinds of device, each one window of d rounds, the reference, AVX-512, AVX2 and a chain of two units wrote the same edges.
+Four fifths of those shots had d=15, and 200 had d=51.

@@ -132,7 +132,11 @@ These tries are `accurate`'s errors at a 15% seam, on the same 200,000 and 100,0
 
 The ratio must fall by about 1%. The best of these move it by 0.7%, which is near the noise, and one of seven combinations by 1.9%, which I took for chance. Longer waits changed the errors by 0.3% at most.
 Strides of 1 in the last half-pass ran in the kernel and in both grids with the reference's edges. But they took `accurate` from 0.89 to 0.96 of the time of version 1's `plain` on the night's mix, past its budget
-of 0.95, and alone wouldn't close the gap. So nothing changed. Those strides with 0.9 for the ¾ are the thing to try first, once the kernel has the room. The same gap grows with distance, to 32 errors against 23 for `correlated` at d=51.
+of 0.95, and alone wouldn't close the gap. So nothing changed. The same gap grows with distance, to 32 errors against 23 for `correlated` at d=51.
+
+A second look, with 600,000 and 300,000 shots, put the ratio 3.3% above cPM's, and about 2.5% would do. Strides of 1 in the last half-pass left 2.6%, or 2.5% after a first stride of 3. On other shots, 0.9 for the ¾ took 1.5% off,
+and both together no more. But the weights are `correlated`'s too. On 24 circuits 0.9 changed its errors by −4 to +4%, with no gain in the mean, and it failed on up to 10% more pairs of faults.
+So one change costs the default rule, and the other costs 8% of `accurate`'s time to reach the very edge of the aim. The rule stays.
 
 Honeycombs, yoked codes and heavy hex were measured only on the prototype. The product's splitting is checked against `tests/model_rules.py` on random graphs.
 
