@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <fstream>
@@ -122,18 +123,21 @@ double process_cpu_seconds(pid_t pid) {
   return used.tv_sec + 1e-9 * used.tv_nsec;
 }
 
+std::vector<std::string> arguments_of(pid_t pid) {
+  std::ifstream command_line(fmt::format("/proc/{}/cmdline", pid));
+  std::vector<std::string> words;
+  for (std::string word; std::getline(command_line, word, '\0');) words.push_back(word);
+  if (!words.empty()) words.erase(words.begin());
+  return words;
+}
+
 std::vector<pid_t> find_processes(const std::vector<std::string>& arguments) {
   std::vector<pid_t> found;
   for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
     const std::string name = entry.path().filename();
     if (name.find_first_not_of("0123456789") != std::string::npos) continue;
-    std::ifstream command_line(entry.path() / "cmdline");
-    std::string word;
-    bool matches = !std::getline(command_line, word, '\0').fail();
-    for (const std::string& argument : arguments) {
-      matches = matches && std::getline(command_line, word, '\0') && word == argument;
-    }
-    if (matches) found.push_back(std::stoi(name));
+    const std::vector<std::string> words = arguments_of(std::stoi(name));
+    if (std::ranges::mismatch(arguments, words).in1 == arguments.end()) found.push_back(std::stoi(name));
   }
   return found;
 }

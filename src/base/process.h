@@ -43,6 +43,8 @@ double process_cpu_seconds(pid_t pid);
 
 /// The running processes whose arguments, after the program's name, begin with `arguments`.
 std::vector<pid_t> find_processes(const std::vector<std::string>& arguments);
+/// Without the program's name. None if the process has gone.
+std::vector<std::string> arguments_of(pid_t pid);
 
 /// The last line of a log that holds more than white space, or nothing if there is none.
 std::string last_log_line(const Path& log);

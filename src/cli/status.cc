@@ -20,29 +20,35 @@ bool all_serve(const ClusterStatus& status) {
 }
 
 /// A node that `up` started can be found on this machine even when it doesn't answer.
-void add_local_facts(const Path& cluster_file, Json& node) {
+void add_local_facts(const Path& cluster_file, Json& nodes) {
   const LocalCluster local(std::filesystem::absolute(cluster_file).parent_path());
-  const NodeId id = node["id"];
-  if (!node["pid"].is_null() || !std::filesystem::exists(local.log(id))) return;
-  node["data_dir"] = local.data_dir(id);
-  if (const std::vector<pid_t> pids = local.pids(id); !pids.empty()) {
-    node["pid"] = pids.front();
-  } else {
-    node["state"] = "stopped";
+  std::optional<std::multimap<NodeId, pid_t>> running;
+  for (Json& node : nodes) {
+    const NodeId id = node["id"];
+    if (!node["pid"].is_null() || !std::filesystem::exists(local.log(id))) continue;
+    node["data_dir"] = local.data_dir(id);
+    if (!running) running = local.processes();
+    if (running->contains(id)) {
+      node["pid"] = running->find(id)->second;
+    } else {
+      node["state"] = "stopped";
+    }
   }
 }
 
-void print_text(const Json& status) {
+void print_text(const Json& status, bool all) {
   std::vector<std::string> columns{"id",         "state",        "address",       "version",        "pid",
                                    "etcd_voter", "safe_to_stop", "journal_bytes", "free_disk_bytes"};
   const auto has_certificate = [](const Json& node) { return !node["certificate_expires"].is_null(); };
   if (std::any_of(status["nodes"].begin(), status["nodes"].end(), has_certificate))
     columns.emplace_back("certificate_expires");
   columns.emplace_back("problem");
+  const Json nodes = all ? status["nodes"] : notable_nodes(status["nodes"]);
   fmt::print("Cluster {}. {}\nStreams: {}. Rounds acknowledged: {}.\n\n{}",
              status["cluster"].get<std::string>(), status["promise"].get<std::string>(),
-             status["streams"].size(), status["acknowledged"].get<uint64_t>(),
-             text_table(status["nodes"], columns));
+             status["streams"].size(), status["acknowledged"].get<uint64_t>(), text_table(nodes, columns));
+  if (const size_t others = status["nodes"].size() - nodes.size(); others != 0)
+    fmt::print("The other {} nodes serve, and are safe to stop. --all lists them.\n", others);
   if (status["users"].empty()) return;
   fmt::print("\n{}", text_table(status["users"], {"name", "streams", "backlog", "unread_bytes", "lag_ms",
                                                   "refusals", "cores", "weight"}));
@@ -52,12 +58,14 @@ Command::Action configure(CLI::App& app) {
   struct Options {
     std::string cluster_file;
     bool json = false;
+    bool all = false;
     double timeout_s = 1;
     double wait_s = 0;
   };
   const auto options = std::make_shared<Options>();
   add_cluster_flag(app, options->cluster_file);
   app.add_flag("--json", options->json, "Print JSON, with every stream");
+  app.add_flag("--all", options->all, "List every node of a large cluster, not just the notable ones");
   app.add_option("--timeout_s", options->timeout_s, "How long each node has to answer")
       ->capture_default_str()
       ->check(CLI::Range(0.01, 600.0));
@@ -72,15 +80,16 @@ Command::Action configure(CLI::App& app) {
     const ControlClient client(cluster, client_identity(cluster));
     const Time deadline = Clock::now() + from_seconds(options->wait_s);
     ClusterStatus status;
-    while (!all_serve(status = gather_status(cluster, client, from_seconds(options->timeout_s))) &&
+    while (!all_serve(status = gather_status(cluster, client, from_seconds(options->timeout_s),
+                                             CatalogCopies::kNewest)) &&
            Clock::now() < deadline)
       std::this_thread::sleep_for(kPollInterval);
     Json json = status_json(cluster, status);
-    for (Json& node : json["nodes"]) add_local_facts(options->cluster_file, node);
+    add_local_facts(options->cluster_file, json["nodes"]);
     if (options->json) {
       fmt::print("{}", json_text(json));
     } else {
-      print_text(json);
+      print_text(json, options->all);
     }
     status.check_any_answers();
     if (options->wait_s != 0 && !all_serve(status))

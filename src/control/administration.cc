@@ -33,7 +33,7 @@ Path Administration::renew_administrator(const Path& cluster_file) {
 }
 
 ClusterStatus Administration::status() const {
-  ClusterStatus status = gather_status(cluster_, client_, 2s);
+  ClusterStatus status = gather_status(cluster_, client_, 2s, CatalogCopies::kNewest);
   status.check_any_answers();
   return status;
 }

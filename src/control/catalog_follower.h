@@ -68,6 +68,7 @@ class CatalogFollower {
   bool has_read_whole_ = false;  ///< A saved copy has no tombstones.
   std::deque<Request> active_;   ///< Oldest first. Each arrived before the latest read began.
   Time next_read_;
+  Time gathering_until_;
   std::string last_complaint_;
 };
 

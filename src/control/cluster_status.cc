@@ -19,13 +19,23 @@ void merge(const StreamReport& replica, StreamReport& total) {
   total.closed = total.closed || replica.closed;
 }
 
-/// Whether the node has heard of every stream that the newest catalog has moved to it.
-bool knows_its_placements(NodeId id, const Catalog& own, const Catalog& newest) {
-  return std::ranges::all_of(newest.streams | std::views::values, [&](const StreamRecord& stream) {
-    const StreamRecord* known = own.stream(stream.id);
-    return stream.placement == stream.id || !stream.is_on(id) ||
-           (known && known->placement == stream.placement);
-  });
+std::set<NodeId> nodes_behind_on_moves(const ClusterStatus& status) {
+  std::set<NodeId> behind;
+  for (const auto& [id, stream] : status.catalog.streams) {
+    if (stream.placement == id) continue;
+    for (const auto& [node, answer] : status.nodes) {
+      if (!answer.reply || !stream.is_on(node)) continue;
+      const StreamRecord* const known = answer.reply->catalog.stream(id);
+      if (known == nullptr || known->placement != stream.placement) behind.insert(node);
+    }
+  }
+  return behind;
+}
+
+/// A node that hasn't settled may have another cluster's directory.
+std::pair<bool, uint64_t> freshness(const Answer<NodeStatus>& node) {
+  return node.reply ? std::pair(node.reply->settled, node.reply->catalog.revision)
+                    : std::pair(false, uint64_t{0});
 }
 
 }  // namespace
@@ -47,8 +57,7 @@ NodeState ClusterStatus::state(NodeId id) const {
   if (!node) return NodeState::kUnreachable;
   if (!node->report.trouble.empty() || node->etcd.failing || follows_a_fork(id)) return NodeState::kFailing;
   if (node->etcd.lost_quorum) return NodeState::kNoQuorum;
-  if (!node->settled || node->report.streams_catching_up != 0 ||
-      !knows_its_placements(id, node->catalog, catalog)) {
+  if (!node->settled || node->report.streams_catching_up != 0 || behind.contains(id)) {
     return NodeState::kCatchingUp;
   }
   return catalog.members.at(id).draining ? NodeState::kDraining : NodeState::kServing;
@@ -121,22 +130,31 @@ uint64_t ClusterStatus::acknowledged() const {
   return total;
 }
 
-ClusterStatus gather_status(const ClusterFile& cluster, const ControlClient& client, Duration timeout) {
+ClusterStatus gather_status(const ClusterFile& cluster, const ControlClient& client, Duration timeout,
+                            CatalogCopies copies) {
+  const AskStatus request{copies == CatalogCopies::kNewest && cluster.replicas != 0};
   ClusterStatus status{.catalog = {.members = cluster.members()}};
-  std::pair<bool, uint64_t> best;  // A node that hasn't settled may have another cluster's directory.
+  std::map<NodeId, Member> asked;
+  std::pair<bool, uint64_t> best;
   while (true) {
     std::map<NodeId, Member> unasked = status.catalog.members;
-    std::erase_if(unasked, [&](const auto& member) { return status.nodes.contains(member.first); });
+    std::erase_if(unasked, [&](const auto& member) { return asked.contains(member.first); });
     if (unasked.empty()) break;
-    for (auto& [id, answer] : client.ask_all<NodeStatus>(unasked, AskStatus{}, timeout)) {
-      if (answer.reply && std::pair(answer.reply->settled, answer.reply->catalog.revision) > best) {
-        best = {answer.reply->settled, answer.reply->catalog.revision};
-        status.catalog = answer.reply->catalog;
-      }
-      status.nodes[id] = std::move(answer);
+    status.nodes.merge(client.ask_all<NodeStatus>(unasked, request, timeout));
+    asked.merge(unasked);
+    while (true) {
+      auto& [id, newest] = *std::ranges::max_element(status.nodes, {},
+                                                     [](const auto& node) { return freshness(node.second); });
+      if (freshness(newest) <= best) break;
+      if (request.only_own_streams)
+        newest = client.ask_all<NodeStatus>({*asked.find(id)}, AskStatus{}, timeout)[id];
+      if (freshness(newest) <= best) continue;
+      best = freshness(newest);
+      status.catalog = newest.reply->catalog;
     }
   }
   std::erase_if(status.nodes, [&](const auto& node) { return !status.catalog.members.contains(node.first); });
+  status.behind = nodes_behind_on_moves(status);
   return status;
 }
 

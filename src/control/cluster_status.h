@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "control/control_client.h"
 
 namespace seamgrid {
@@ -26,6 +28,7 @@ struct ClusterStatus {
   /// The newest that any node gave. If none answered, it has only the cluster file's members.
   Catalog catalog;
   std::map<NodeId, Answer<NodeStatus>> nodes;  ///< One for each member.
+  std::set<NodeId> behind;  ///< Those that haven't heard of a stream that has moved to them.
 
   /// Throws `Error` unless some node answered.
   void check_any_answers() const;
@@ -44,8 +47,14 @@ struct ClusterStatus {
   uint64_t acknowledged() const;
 };
 
+enum class CatalogCopies : uint8_t {
+  kAll,
+  kNewest,  ///< Each node's own may have only its own streams, so that a large cluster sends little.
+};
+
 /// Asks every member at once, those that the cluster file doesn't know of included.
-ClusterStatus gather_status(const ClusterFile& cluster, const ControlClient& client, Duration timeout);
+ClusterStatus gather_status(const ClusterFile& cluster, const ControlClient& client, Duration timeout,
+                            CatalogCopies copies = CatalogCopies::kAll);
 
 /// Which failures the cluster survives, as a sentence.
 std::string describe_promise(const ClusterFile& cluster, const Catalog& catalog);

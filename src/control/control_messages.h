@@ -18,7 +18,8 @@ struct EtcdReportRequest {
   SG_FIELDS()
 };
 struct AskStatus {
-  SG_FIELDS()
+  bool only_own_streams = false;  ///< The catalog may leave out the streams that aren't on the node.
+  SG_FIELDS(only_own_streams)
 };
 
 /// Stops the node's etcd for good, since a recovery will found another at this `Lineage::base`. The node that

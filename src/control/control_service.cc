@@ -27,6 +27,7 @@ bool changes_administrator(const CatalogChange& change) {
 
 ControlService::ControlService(const ClusterFile& cluster, NodeId self, Backend backend)
     : cluster_(cluster.name),
+      self_(self),
       backend_(std::move(backend)),
       server_(
           {listen_host(cluster.node(self)), cluster.node(self).control_port}, node_identity(cluster, self),
@@ -70,6 +71,8 @@ Bytes ControlService::answer(const httplib::Request& http) const {
                 [&](const StreamReport& stream) { return !status.catalog.streams.contains(stream.id); });
   std::erase_if(status.report.unlisted_streams,
                 [&](const StreamRecord& stream) { return !caller.may_touch(stream.user); });
+  if (std::get<AskStatus>(request.body).only_own_streams)
+    std::erase_if(status.catalog.streams, [&](const auto& stream) { return !stream.second.is_on(self_); });
   return pack(status);
 }
 

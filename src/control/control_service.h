@@ -25,6 +25,7 @@ class ControlService {
   Catalog change(const Caller& caller, CatalogChange change) const;
 
   const std::string cluster_;
+  const NodeId self_;
   const Backend backend_;
   HttpServer server_;
 };

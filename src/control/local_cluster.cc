@@ -89,19 +89,29 @@ std::vector<std::string> LocalCluster::command(NodeId id) const {
 }
 
 // No pid file is trusted, and a command line is out of date once the folder has been renamed.
-std::vector<pid_t> LocalCluster::pids(std::optional<NodeId> id) const {
-  std::vector<std::string> words = command(id.value_or(0));
-  if (!id) words.pop_back();
-  const std::vector<pid_t> named = find_processes(words);
-  std::vector<pid_t> nodes = find_processes({"node", "--cluster"});
-  std::erase_if(nodes, [&](pid_t pid) {
+std::multimap<NodeId, pid_t> LocalCluster::processes() const {
+  static const std::regex kName("node([0-9]{1,3})");
+  std::multimap<NodeId, pid_t> nodes;
+  for (const pid_t pid : find_processes({"node", "--cluster"})) {
     std::error_code gone;
-    const std::optional<Path> held = locked_directory(pid);
-    if (!held) return std::ranges::count(named, pid) == 0;
-    return (id && held->filename() != data_dir(*id).filename()) ||
-           !std::filesystem::equivalent(*held, directory_ / held->filename(), gone);
-  });
+    std::string name;
+    if (const std::optional<Path> held = locked_directory(pid)) {
+      if (std::filesystem::equivalent(*held, directory_ / held->filename(), gone)) name = held->filename();
+    } else if (const std::vector<std::string> words = arguments_of(pid);
+               words.size() > 4 && words[2] == cluster_file() && words[3] == "--id") {
+      name = "node" + words[4];
+    }
+    if (std::smatch id; std::regex_match(name, id, kName)) nodes.emplace(std::stoul(id[1]), pid);
+  }
   return nodes;
+}
+
+std::vector<pid_t> LocalCluster::pids(std::optional<NodeId> id) const {
+  std::vector<pid_t> found;
+  for (const auto& [node, pid] : processes()) {
+    if (node == id.value_or(node)) found.push_back(pid);
+  }
+  return found;
 }
 
 ClusterFile LocalCluster::read_or_create(const LocalClusterOptions& options) const {
@@ -144,11 +154,14 @@ void LocalCluster::up(const LocalClusterOptions& options) const {
 
   const std::vector<Member> wanted = options.only ? std::vector{cluster.node(*options.only)} : cluster.nodes;
 
+  const Duration rest = std::max<Duration>(50ms, 4ms * cluster.nodes.size());
   std::map<NodeId, pid_t> started;
-  for (const Time deadline = Clock::now() + kStartLimit;; std::this_thread::sleep_for(50ms)) {
+  for (const Time deadline = Clock::now() + kStartLimit;; std::this_thread::sleep_for(rest)) {
     // Checked each time, since a node that was killed a moment ago may have looked alive at first.
+    std::multimap<NodeId, pid_t> running;
+    if (started.size() < wanted.size()) running = processes();
     for (const Member& member : wanted) {
-      if (started.contains(member.id) || !pids(member.id).empty()) continue;
+      if (started.contains(member.id) || running.contains(member.id)) continue;
       std::vector<std::string> arguments = command(member.id);
       arguments.insert(arguments.end(), {"--dir", data_dir(member.id), "--units", std::to_string(units)});
       if (options.shared) arguments.emplace_back("--shared");
@@ -162,7 +175,7 @@ void LocalCluster::up(const LocalClusterOptions& options) const {
         throw Error("node {} ended: {} (see {}); any others were left running", id, last_log_line(log(id)),
                     log(id).string());
     }
-    const ClusterStatus status = gather_status(cluster, client, 2s);
+    const ClusterStatus status = gather_status(cluster, client, 2s, CatalogCopies::kNewest);
     for (const auto& [id, node] : status.nodes) {
       if (started.contains(id) && node.reply && node.reply->etcd.failed_starts > kMostFailedStarts) {
         throw Error("node {}: {}; the nodes were left running", id, status.problem(id));

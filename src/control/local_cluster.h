@@ -36,7 +36,9 @@ class LocalCluster {
 
   Path data_dir(NodeId id) const;
   Path log(NodeId id) const;
-  /// Of one node or of all, if they are running.
+  /// The processes of the nodes that are running.
+  std::multimap<NodeId, pid_t> processes() const;
+  /// Of one node or of all.
   std::vector<pid_t> pids(std::optional<NodeId> id) const;
 
   /// Creates the cluster if need be, starts the nodes that aren't running, and waits until they serve.

@@ -79,6 +79,17 @@ Json users_json(const ClusterFile& cluster, const Catalog& catalog,
 
 }  // namespace
 
+Json notable_nodes(const Json& nodes) {
+  constexpr size_t kFewNodes = 12;
+  Json notable = Json::array();
+  for (const Json& node : nodes) {
+    const bool is_plain =
+        node.at("state") == "serving" && node.at("safe_to_stop") == true && node.at("etcd_voter") == false;
+    if (nodes.size() <= kFewNodes || !is_plain) notable.push_back(node);
+  }
+  return notable;
+}
+
 Json status_json(const ClusterFile& cluster, const ClusterStatus& status) {
   const std::vector<StreamStatus> streams = status.streams();
   Json result = {{"cluster", cluster.name},

@@ -37,7 +37,7 @@ Holding holding_of(const HeldStream& stream, Time now) {
   return holding;
 }
 /// About 10 s. An open consumer reports to every replica ten times a second.
-constexpr uint32_t kTicksToExpiry = 100;
+constexpr uint32_t kVisitsToExpiry = 15;
 
 }  // namespace
 
@@ -52,7 +52,7 @@ void HeldStreams::place(const StreamRecord& record, const Bounds& user_bounds) {
     return;
   }
   stream = std::make_shared<HeldStream>(HeldStream{.record = record, .last_used = loop_.now()});
-  if (record.temporary) temporary_.insert(record.id);
+  if (record.temporary) group_of(record.id).insert(record.id);
   want_model(*stream);
 }
 
@@ -60,8 +60,7 @@ void HeldStreams::remove(StreamId id) {
   const auto removed = streams_.extract(id);
   if (!removed) return;
   admission_.remove(id);
-  active_.erase(id);
-  temporary_.erase(id);
+  group_of(id).erase(id);
   const auto wanted = wanted_.find(removed.mapped()->record.model_id);
   if (wanted != wanted_.end()) wanted->second.streams.erase(id);
   removed.mapped()->gone = true;
@@ -77,7 +76,7 @@ std::shared_ptr<HeldStream> HeldStreams::use(StreamId id, Time now) {
   const auto found = streams_.find(id);
   if (found == streams_.end()) return nullptr;
   found->second->last_used = now;
-  found->second->idle_ticks = 0;
+  found->second->idle_visits = 0;
   if (!found->second->model) want_model(*found->second);
   return found->second;
 }
@@ -99,7 +98,7 @@ void HeldStreams::on_view(StreamId id, const roundlog::StreamView& view, Time no
   const auto found = streams_.find(id);
   if (found == streams_.end()) return;
   HeldStream& stream = *found->second;
-  if (view.committed != stream.view.committed) stream.idle_ticks = 0;
+  if (view.committed != stream.view.committed) stream.idle_visits = 0;
   stream.view = view;
   account(stream, now);
   for (StreamWatcher* watcher : stream.watchers) watcher->on_stream_changed();
@@ -165,17 +164,14 @@ std::optional<NoRoom> HeldStreams::check_room(const StreamRecord& wanted, const 
 }
 
 void HeldStreams::tick(Time now) {
-  std::erase_if(active_, [&](StreamId id) {
+  std::erase_if(visited_[ticks_++ % kTicksPerVisit], [&](StreamId id) {
     HeldStream& stream = *streams_.at(id);
     if (stream.watchers.empty()) stream.lag = {};
     if (stream.watchers.empty() && now - stream.last_used > kIdleAfter) stream.model.reset();
     account(stream, now);
-    return !stream.model;
+    if (stream.record.temporary && ++stream.idle_visits % kVisitsToExpiry == 0) handlers_.on_expired(stream);
+    return !stream.model && !stream.record.temporary;
   });
-  for (const StreamId id : temporary_) {
-    HeldStream& stream = *streams_.at(id);
-    if (++stream.idle_ticks % kTicksToExpiry == 0) handlers_.on_expired(stream);
-  }
   std::erase_if(wanted_,
                 [](const auto& entry) { return entry.second.streams.empty() && !entry.second.loading; });
   for (const auto& [model_id, wanted] : wanted_) {
@@ -251,7 +247,7 @@ void HeldStreams::activate(HeldStream& stream, std::shared_ptr<const ReadyModel>
   stream.model = std::move(model);
   stream.model_bytes = stream.model->model.bytes().size();
   admission_.set_model_bytes(stream.record.id, stream.model_bytes);
-  active_.insert(stream.record.id);
+  group_of(stream.record.id).insert(stream.record.id);
   account(stream, loop_.now());
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <set>
 #include <unordered_map>
 
@@ -31,9 +32,9 @@ struct HeldStream {
   roundlog::StreamView view;
   bool gone = false;  ///< Deleted, or moved to other nodes.
   Time last_used;
-  /// Of a temporary stream: the ticks since it was last used here or changed anywhere. Unlike time, they
+  /// Of a temporary stream: the visits since it was last used here or changed anywhere. Unlike time, they
   /// don't pass while this node is paused.
-  uint32_t idle_ticks = 0;
+  uint32_t idle_visits = 0;
   std::vector<StreamWatcher*> watchers;
 
   Position delivered;  ///< The consumer's last word, whichever node serves it.
@@ -89,6 +90,9 @@ class HeldStreams {
   std::set<std::string> model_ids() const;
 
  private:
+  static constexpr size_t kTicksPerVisit = 7;  ///< A prime, since most ids are multiples of a power of two.
+
+  std::set<StreamId>& group_of(StreamId id) { return visited_[id % kTicksPerVisit]; }
   roundlog::Refused refuse(HeldStream& stream, BoundReached reached);
   /// A model that some streams are waiting for.
   struct WantedModel {
@@ -109,8 +113,9 @@ class HeldStreams {
   const Handlers handlers_;
   Admission admission_;
   std::unordered_map<StreamId, std::shared_ptr<HeldStream>> streams_;
-  std::set<StreamId> active_;  ///< Those with a model. The others cost no time.
-  std::set<StreamId> temporary_;
+  /// Those with a model, and the temporary ones. The others cost no time. Each tick visits one of the groups.
+  std::array<std::set<StreamId>, kTicksPerVisit> visited_;
+  size_t ticks_ = 0;
   std::map<std::string, WantedModel> wanted_;
   uint64_t refusals_ = 0;
 };

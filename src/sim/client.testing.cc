@@ -105,7 +105,8 @@ class Client::Run {
             world_, fmt::format("client {}", host - kFirstClient),
             [](const std::exception_ptr& reason) { std::rethrow_exception(reason); })),
         network_(cluster.wires.attach(host, *process)),
-        core_(*process, *network_, cluster.file.nodes, {.cluster = cluster.file.name}) {}
+        core_(*process, *network_, cluster.file.nodes, {.cluster = cluster.file.name},
+ {cluster.file.replicas, process->random()}) {}
   Run(const Run&) = delete;
   Run& operator=(const Run&) = delete;
   ~Run() { process->end(); }

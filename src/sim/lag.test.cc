@@ -14,6 +14,7 @@ struct Fault {
   const char* name;
   /// It lasts until the result is dropped.
   std::function<std::shared_ptr<void>(Server&)> strike;
+  Duration most_lag = 150ms;
 };
 
 std::shared_ptr<void> restart_on_drop(Server& server) {
@@ -28,7 +29,8 @@ std::vector<Fault> faults() {
           {"cut_off", [](Server& server) { return server.cut_off(); }},
           {"deaf", [](Server& server) { return server.cut_off(/*outgoing=*/false, /*incoming=*/true); }},
           {"mute", [](Server& server) { return server.cut_off(/*outgoing=*/true, /*incoming=*/false); }},
-          {"slow", [](Server& server) { return server.slow_down(10); }},
+          {"half_speed", [](Server& server) { return server.slow_down(2); }},
+          {"slow", [](Server& server) { return server.slow_down(10); }, 1s},
           {"full_disk", [](Server& server) { return server.stall_disk_for(4s, /*full=*/true), nullptr; }}};
 }
 
@@ -90,7 +92,8 @@ TEST_P(Lag, StaysBoundedWhileTwoMachinesFailAndReturn) {
   for (size_t stage = 0; const char* name : {"one down", "two down", "both back"}) {
     const Worst& worst = stages[stage++];
     line += fmt::format("  {} {:4}, {:4}", name, worst.lag / 1ms, worst.opening / 1ms);
-    EXPECT_LT(worst.lag, 2s) << name;
+    EXPECT_LT(worst.lag, GetParam().most_lag) << name;
+    EXPECT_LT(worst.opening, 1500ms) << name;
   }
   fmt::print("{}\n", line);
 }

@@ -72,7 +72,7 @@ Traffic traffic_among(NodeId nodes) {
 }
 
 /// SEAMGRID_NODES chooses the larger size, up to 1,000.
-TEST(Scale, DISABLED_ANodesMessagesDoNotGrowWithTheCluster) {
+TEST(Scale, ANodesMessagesDoNotGrowWithTheCluster) {
   const Traffic small = traffic_among(25);
   const Traffic large = traffic_among(setting("SEAMGRID_NODES", 75));
   EXPECT_LT(large.idle.mean, 1.5 * small.idle.mean);

@@ -29,6 +29,8 @@ ClusterOptions draw_cluster(uint64_t seed) {
   if (dice.chance(0.3)) options.limits.seal_after_s = 2;
   if (dice.chance(0.5)) options.log.cache_bytes = 2 << 10;
   options.units.count = 1 + dice.below(3);
+  if (dice.chance(0.5)) options.limits.replace_after_s = 2;
+  if (options.replicas == 5 && dice.chance(0.25)) options.nodes = 15;
   return options;
 }
 

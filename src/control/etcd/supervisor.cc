@@ -29,6 +29,10 @@ constexpr Duration kStoreCheckPeriod = 60s;
 /// So that an etcd that can't start, as on a full disk, doesn't flood the others with changes of membership.
 constexpr Duration kStartSpacing = 2s;
 constexpr Duration kRetryDataAfter = 15s;
+/// So many nodes, the first by id, see to etcd's membership. The others stand by for this long, and a turn
+/// more for each node before them. Otherwise each election would make every node ask every other.
+constexpr size_t kCandidates = 2 * kMaxVoters;
+constexpr Duration kStandByFor = 10s;
 constexpr std::string_view kDiverged =
     "etcd lacks changes to the catalog that this node has seen; `seamgrid recover` puts them back";
 
@@ -70,6 +74,7 @@ Duration EtcdSupervisor::step() {
     if (const std::shared_ptr<const Catalog> catalog = to_restore_.get()) continue_restoring(*catalog);
     look();
     if (halted_) return kSpareRest;
+    if (quorum_) endpoint_.set(quorum_->endpoint);  // Deciding may wait for a node that is away.
     action = decide();
     publish(action);
     act(action);
@@ -80,13 +85,24 @@ Duration EtcdSupervisor::step() {
     return kVoterRest;
   }
   if (!unsettled_since_) return server_.running() ? kVoterRest : kSpareRest;
-  // Each of these steps asks every node.
+  // Each of these steps may ask every node.
   const bool drags_on = host_.now() - *unsettled_since_ > 2 * MembershipRules::kResumeAllAfter;
-  return std::max<Duration>(drags_on ? 300ms : 50ms, 10ms * nodes_.size());
+  return std::max<Duration>(drags_on ? 300ms : 50ms,
+                            (drags_on || rank() >= kCandidates ? 10ms : 2ms) * nodes_.size());
+}
+
+size_t EtcdSupervisor::rank() const { return std::distance(nodes_.begin(), nodes_.lower_bound(self_.id)); }
+
+bool EtcdSupervisor::may_stand_by() const {
+  if (rank() < kCandidates || server_.running() || server_.has_data()) return false;
+  const Catalog own = copy_.head();
+  return (own.revision == 0 || own.upgraded()) && host_.now() - restless_since_.value_or(host_.now()) <
+                                                      kStandByFor + MembershipRules::kJoinStagger * rank();
 }
 
 void EtcdSupervisor::look() {
   disk_ = host_.disk_age();
+  standing_by_ = may_stand_by();
   answers_.reset();
   fault_.clear();
   std::optional<Quorum> previous = std::exchange(quorum_, std::nullopt);
@@ -101,7 +117,8 @@ void EtcdSupervisor::look() {
     check_store();
     if (store_ != StoreCheck::kSound) quorum_.reset();
   }
-  if (!quorum_ && previous && previous->endpoint.id != self_.id) read_quorum(previous->endpoint);
+  if (!quorum_ && previous && previous->endpoint.id != self_.id)
+    read_quorum(previous->endpoint, &previous->head);
   if (!quorum_) {
     survey();
     std::vector<Member> serving;
@@ -120,6 +137,11 @@ void EtcdSupervisor::survey() {
   std::map<NodeId, Member> asked = nodes_;
   if (!quorum_) asked.merge(cluster_.members());
   asked.erase(self_.id);
+  if (standing_by_) {
+    const NodeId first_other = std::next(nodes_.begin(), kCandidates - 1)->first + 1;
+    std::erase_if(
+        asked, [&](const auto& node) { return node.first >= first_other && !voters_.contains(node.first); });
+  }
   answers_ = host_.survey(asked);
   if (!quorum_ && is_outnumbered(*answers_)) {
     server_.stop();
@@ -155,7 +177,7 @@ bool EtcdSupervisor::is_outnumbered(const std::map<NodeId, EtcdReport>& answers)
          });
 }
 
-bool EtcdSupervisor::read_quorum(const Member& node) {
+bool EtcdSupervisor::read_quorum(const Member& node, const Catalog* last_head) {
   const Catalog own = copy_.head();  // Before the read, so that the follower can't have passed it.
   Quorum quorum{node};
   std::vector<EtcdMember> members;
@@ -164,7 +186,10 @@ bool EtcdSupervisor::read_quorum(const Member& node) {
     // node.
     quorum.head = keys_.read(etcd_.list(node, {keys_.metadata()}));
     members = etcd_.members(node);
-    quorum.head.members = keys_.read(etcd_.list(node, {keys_.members()})).members;
+    const bool is_unchanged = last_head != nullptr && !server_.running() && last_head->revision != 0 &&
+                              last_head->revision == quorum.head.revision;
+    quorum.head.members =
+        is_unchanged ? last_head->members : keys_.read(etcd_.list(node, {keys_.members()})).members;
     if (!accept(node, own, quorum.head)) return false;
   } catch (const Unavailable&) {
     return false;
@@ -180,12 +205,14 @@ bool EtcdSupervisor::read_quorum(const Member& node) {
     nodes_revision_ = quorum.head.revision;
     strangers_.clear();
   }
+  voters_.clear();
   for (const EtcdMember& listed : members) {
     RaftMember& member =
         quorum.membership.emplace_back(RaftMember{.id = listed.id, .learner = listed.learner});
     for (const auto& [id, known] : nodes_) {
       if (etcd_peer_address(known) == listed.peer_address) member.node = id;
     }
+    if (member.node) voters_.insert(*member.node);
     if (member.node == self_.id) learning_ = member.learner;
     // A learner may be sent this member's store.
     if (member.learner && std::exchange(last_learner_, member.id) != member.id) next_store_check_ = {};
@@ -332,7 +359,13 @@ MembershipAction EtcdSupervisor::decide() {
   }
   if (is_at_rest()) {
     rules_.reset();
+    restless_since_.reset();
     return {Kind::kNone};
+  }
+  if (!restless_since_) restless_since_ = host_.now();
+  if (standing_by_) {
+    if (quorum_ && quorum_->head.upgraded()) return {Kind::kNone};
+    return {.kind = Kind::kWait, .reason = "waiting for the catalog's voters"};
   }
   if (!answers_) survey();
   Observation seen{
@@ -350,7 +383,12 @@ MembershipAction EtcdSupervisor::decide() {
 void EtcdSupervisor::publish(const MembershipAction& action) {
   View view{.report = own_report()};
   EtcdReport& report = view.report;
-  endpoint_.set(quorum_ ? std::optional(quorum_->endpoint) : std::nullopt);
+  // Through an election the follower keeps trying this node's own etcd, and so is the first to see its end.
+  const std::optional<Member> last = endpoint_.get();
+  const bool awaits_election = last && last->id == self_.id && report.running &&
+                               store_ == StoreCheck::kSound && !report.data_unusable && !report.lost_quorum &&
+                               fault_.empty();
+  if (quorum_ || !awaits_election) endpoint_.set(quorum_ ? std::optional(quorum_->endpoint) : std::nullopt);
   if (quorum_) {
     view.etcd_members = quorum_->membership.size();
     view.settled =

@@ -63,10 +63,14 @@ class EtcdSupervisor {
     std::vector<RaftMember> membership;
   };
 
+  /// How many members have a lower id.
+  size_t rank() const;
+  bool may_stand_by() const;
   void look();
   void survey();
   bool is_outnumbered(const std::map<NodeId, EtcdReport>& answers) const;
-  bool read_quorum(const Member& node);
+  /// `last_head` is what that node said before. If nothing was written since, its members are reused.
+  bool read_quorum(const Member& node, const Catalog* last_head = nullptr);
   bool accept(const Member& node, const Catalog& own, const Catalog& head);
   bool adopt_catalog_of(const Member& node, const std::string& founding);
   void check_store();
@@ -97,6 +101,7 @@ class EtcdSupervisor {
   // Only `step` uses the rest. First, what the latest look found.
   MembershipRules rules_;
   DiskAge disk_;
+  bool standing_by_ = false;  ///< It asks only likely voters, and leaves etcd's membership to others.
   std::optional<Quorum> quorum_;
   std::optional<std::map<NodeId, EtcdReport>> answers_;  ///< The other nodes', if it asked them.
   std::string fault_;                                    ///< Why a quorum that answered was of no use.
@@ -108,7 +113,9 @@ class EtcdSupervisor {
   uint64_t newest_base_ = 0;    ///< Invariant: at least `data_base_`.
   std::optional<Time> last_quorum_;
   std::optional<Time> unsettled_since_;
-  size_t endpoint_turn_ = 0;  ///< Spreads the nodes that have no etcd over those that have.
+  std::optional<Time> restless_since_;  ///< Since when it hasn't been at rest.
+  std::set<NodeId> voters_;             ///< Of the last quorum.
+  size_t endpoint_turn_ = 0;            ///< Spreads the nodes that have no etcd over those that have.
   Time next_voters_check_;
 
   // This node's etcd.

@@ -86,7 +86,7 @@ void PageServer::add_routes(httplib::Server& server) {
 nlohmann::ordered_json PageServer::recent_status(bool with_names) {
   const std::lock_guard lock(mutex_);
   if (Clock::now() >= stale_at_) {
-    status_ = status_json(cluster_, gather_status(cluster_, client_, 1s));
+    status_ = status_json(cluster_, gather_status(cluster_, client_, 1s, CatalogCopies::kNewest));
     status_["jobs"] = jobs_();
     stale_at_ = Clock::now() + 1s;
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/monitor/job_charts.h"
+#include "control/status_json.h"
 
 namespace seamgrid {
 namespace {
@@ -109,6 +110,20 @@ std::string summary_html(const Json& status) {
          figure("Worst lag", fmt::format("{:.1f} ms", lag_ms)) + "</dl>\n";
 }
 
+/// The page reloads itself, which would close a list that folds. So a large cluster's plain nodes come last.
+std::string machines_html(std::string_view title, const Json& nodes) {
+  return table_html(title, nodes,
+                    {{"id", "Node", Style::kText},
+                     {"state", "State", Style::kState},
+                     {"address", "Address", Style::kText},
+                     {"version", "Version", Style::kText},
+                     {"safe_to_stop", "Safe to stop", Style::kFlag},
+                     {"journal_bytes", "Journal", Style::kBytes},
+                     {"rounds_decoded", "Decoded", Style::kCount},
+                     {"refusals", "Refusals", Style::kCount},
+                     {"problem", "Problem", Style::kText}});
+}
+
 std::string streams_html(const Json& all) {
   std::vector<Json> streams = all;
   std::ranges::stable_sort(streams, std::greater(),
@@ -157,17 +172,11 @@ std::string html_escaped(std::string_view text) {
 }
 
 std::string status_page(const Json& status) {
+  const Json& nodes = status.at("nodes");
+  const Json notable = notable_nodes(nodes);
+  const bool is_large = notable.size() < nodes.size();
   return std::string(kHead) + summary_html(status) + jobs_html(status.at("jobs")) +
-         table_html("Machines", status.at("nodes"),
-                    {{"id", "Node", Style::kText},
-                     {"state", "State", Style::kState},
-                     {"address", "Address", Style::kText},
-                     {"version", "Version", Style::kText},
-                     {"safe_to_stop", "Safe to stop", Style::kFlag},
-                     {"journal_bytes", "Journal", Style::kBytes},
-                     {"rounds_decoded", "Decoded", Style::kCount},
-                     {"refusals", "Refusals", Style::kCount},
-                     {"problem", "Problem", Style::kText}}) +
+         machines_html(is_large ? "Voters, and machines that need attention" : "Machines", notable) +
          table_html("Users", status.at("users"),
                     {{"name", "User", Style::kText},
                      {"revoked", "Revoked", Style::kFlag},
@@ -179,7 +188,7 @@ std::string status_page(const Json& status) {
                      {"weight", "Weight", Style::kCount},
                      {"lag_ms", "Worst lag, ms", Style::kTenths},
                      {"refusals", "Refusals", Style::kCount}}) +
-         streams_html(status.at("streams")) +
+         streams_html(status.at("streams")) + (is_large ? machines_html("All machines", nodes) : "") +
          "<p class=note>Backlog is rounds acknowledged and not yet delivered. Lag runs from a window being "
          "saved to "
          "its correction being sent. Also: <a href=status.json>JSON</a>, <a href=metrics>this node's "
