@@ -11,10 +11,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from stopped_units import seamgrid
-
 from seamgrid import Cluster, Model
 from seamgrid.circuits import modular_memory
+from stopped_units import seamgrid
 
 
 def main() -> None:

@@ -96,14 +96,15 @@ bool FailureDetector::review_probes(Time now) {
   const Time by_most = delays.empty() ? Time() : median(answered_probes, std::greater());
   if (!delays.empty()) usual_delay_ = median(delays, std::less());
 
+  const Duration timeout = Policy::kLeastTimeout + 2 * usual_delay_;
   bool changed = false;
   for (auto& [id, node] : nodes_) {
-    const Duration timeout =
-        std::max(Policy::kLeastTimeout + 2 * usual_delay_, node.hiccup + Policy::kProbeRest);
     const bool may_be_suspected = node.suspicions_paid - now <= Policy::kMostOwed;
-    const Time overtaking = node.last_heard > node.probed ? by_most : by_any;
-    const bool overtaken =
-        node.probed && overtaking - *node.probed >= (may_be_suspected ? timeout : Policy::kLivelyWithin);
+    const Duration wait = may_be_suspected ? timeout : Policy::kLivelyWithin;
+    const Time heard = node.silent_since();
+    const bool overtaken = node.probed && (std::min(by_most, heard) - *node.probed >= wait ||
+                                           by_any - std::max(*node.probed, heard) >=
+                                               std::max(wait, node.hiccup + Policy::kProbeRest));
     if (node.suspect) {
       if (overtaken || (node.delay >= timeout && by_any != Time())) continue;
     } else {

@@ -31,7 +31,7 @@ class FailureDetector {
     static constexpr Duration kProbeRest = Ms(3);
     /// How far a probe may be overtaken, beyond two of most nodes' round trips.
     static constexpr Duration kLeastTimeout = Ms(8);
-    /// A hedge can't beat a delay this short, so the timeout grows to the node's recent ones, which fade.
+    /// A hedge can't beat a silence this short, so one as long as the node's recent delays is waited out.
     static constexpr Duration kLongestHiccup = Ms(30);
     static constexpr Duration kHiccupFading = Ms(5000);
     /// A node is suspected quickly four times in a row, and twice a second after that.

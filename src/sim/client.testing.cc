@@ -106,7 +106,7 @@ class Client::Run {
             [](const std::exception_ptr& reason) { std::rethrow_exception(reason); })),
         network_(cluster.wires.attach(host, *process)),
         core_(*process, *network_, cluster.file.nodes, {.cluster = cluster.file.name},
- {cluster.file.replicas, process->random()}) {}
+              {cluster.file.replicas, process->random()}) {}
   Run(const Run&) = delete;
   Run& operator=(const Run&) = delete;
   ~Run() { process->end(); }

@@ -77,9 +77,10 @@ bool ClusterView::should_move(double work_per_s, NodeId from, NodeId to) {
   const std::optional<wire::Load>& source = state(from).load;
   const std::optional<wire::Load>& target = state(to).load;
   if (!source || !target || !(source->work_per_s > 0)) return false;
-  // A node that does little work says little of its speed, and is taken to be as fast as the other.
-  const wire::Load& judged = target->work_per_s > work_per_s ? *target : *source;
-  const double added = judged.busy * std::min(work_per_s / judged.work_per_s, 1.0);
+  // A node that has done no work for some seconds is taken to be as fast as the other.
+  const bool shows_speed = target->work_per_s > work_per_s / 1000;
+  const double added = shows_speed ? target->busy * work_per_s / target->work_per_s
+                                   : source->busy * std::min(work_per_s / source->work_per_s, 1.0);
   const double here = *load(from);
   const double gap = here - *load(to);
   return gap - added > kLeastGap + kLeastRelativeGap * here && chance() * here < kGain * gap;

@@ -48,7 +48,10 @@ bool Route::on_corrections(NodeId node, uint32_t subscription, const Extent& ext
     replica->shunned_until = now + kShunAfterDecline;
     return false;
   }
-  if (accused_ && *accused_ != node) view_.blame(*accused_, now);
+  if (accused_ && *accused_ != node) {
+    view_.blame(*accused_, now);
+    usual_wait_ = std::min(usual_wait_, routing::kLeastTimeout / 2);  // It was the node, and not the windows.
+  }
   accused_.reset();
   cancel_all_but(*replica);
   next_ = extent.end();

@@ -1,0 +1,55 @@
+# Routing by reported load
+
+## The problem
+
+A client balanced only its own work, by defects, as if all nodes were equally fast. It learned that a node was full when a stream was 90 ms late, and hedged a late window after
+180 to 280 ms. A full disk therefore cost 339 and 477 ms of lag in the simulator, and 471 ms on real nodes. [Delivery](delivery.md) has the design that this replaces. Its race, its
+relaying and its pings behind the rounds are kept.
+
+## Load
+
+A node's answer to each ping says how busy its units are, how much waits for them, and how much work it delivers, all over half a second. The last divided by the first is its speed.
+
+| Option | Verdict |
+|---|---|
+| Each client moves a fixed number of streams from the busiest node | On paper: ten clients move ten times too much. |
+| A node names the streams that should leave it | On paper: it would need the others' loads, and to know which replicas have the rounds. |
+| The node reports each stream's cost | On paper: the figure starts from nothing after each move, and says nothing of the other node's speed. A large stream would go back and forth. |
+| **Each stream moves by chance, in proportion to the gap** | Chosen. The sum is the same for 1, 10 or 400 clients. |
+
+`client/core/balance.test.cc` plays this against nodes that are only a speed. With two of five at half speed and 70% load in all, the busiest goes from over 105% to under 80% within 15 s, in fewer than
+80 moves of 400 streams, and then under ten more in a minute.
+
+**Wrong guess:** a gain of 0.06 for each report, worked out for two nodes. A node that returns gets that from each of four others, and went to 88% where 60% was its share. With 0.03 it stays under 70%.
+
+A stream whose node dies picks the better of the others. The plain better of two would give the least loaded of four half of all the streams, since every client sees the same stale loads. So each load gets a
+random part, of up to half a node.
+
+## One detector
+
+The client had one rule for silence and another for lag. Both are now one comparison of when answered pings were sent, in the class that nodes use too.
+
+**Wrong guess:** that comparing with the median node would do for both. With three of four silent, the median is silent, and a producer whose replicas had all been replaced asked one of them where the stream was. A silent node is
+compared with the quickest. The same test then failed when idle links weren't pinged at all, so they are pinged ten times a second.
+
+**Wrong guess:** that one adaptive timeout would do for both. A link whose delay creeps up teaches it each step, up to 30 ms, and a machine ten times slower kept its streams: 316 ms of lag. Only silences are waited out.
+
+## Late windows
+
+The timeout is 50 ms and twice the stream's usual wait. A consumer whose producer is on the same loop asks it how far the stream is saved, every 20 ms, so a round's path does no more work. Hedges come from a budget,
+and don't go to a node that reports a queue, which replaces counting late streams.
+
+A stuck disk is a special case: the node goes on decoding from memory, looks well, and runs dry only when the writer stops feeding it after 200 ms. It now says so after 100 ms, and its streams leave while it still has their rounds.
+
+## Result
+
+`sim_test --gtest_filter='*Lag*'`: five simulated machines, a third busy. The worst lag in ms with one machine harmed, with two, and after their return. One seed.
+
+| Fault | Before | Now |
+|---|---|---|
+| None | | 29, 28, 28 |
+| Killed, powered off, paused, or cut off either way | under 75 | at most 47, 52, 48 |
+| Full disk | 339, 477 | 31, 41, 39 |
+| Ten times slower | | 109, 316, 318 |
+
+The last row misses 150 ms. A likely cause, not shown: a node with little work says little of its speed, so it is given streams again, and their timeouts have grown.
