@@ -22,10 +22,10 @@ A trace of `1x1x20` at d=51, 0.3% and `correlated`, on a quiet machine with AVX2
 The mean unit is busy for 607 µs. Shared cores explain about 430 of that, and halos, news and each stride's fixed cost the rest. It waits for 300 more, since the busiest slice sets each stride's time.
 No one step holds the gap.
 
-**Result.** The time is not flat ([the figures](../docs/performance.md#time-per-round-against-distance)). A d=51 window takes 0.6 to 0.85 of version 1's time a round, but d=15 on one core
-gained more, so the ratio under `correlated` is 1.6 to 2.5. At 0.3% it stays within 1.12 up to d=33. More units don't help on this machine: 30 slices were no quicker than 20. The prototype reached 0.95 to 1.46, on
+**Result.** The time was not flat at first, and [still isn't](../docs/performance.md#time-per-round-against-distance). A d=51 window took 0.6 to 0.85 of version 1's time a round, but d=15 on one core
+gained more, so the ratio under `correlated` was 1.6 to 2.5. At 0.3% it stayed within 1.12 up to d=33. More units don't help on this machine: 30 slices were no quicker than 20. The prototype reached 0.95 to 1.46, on
 a Zen 5 with AVX-512 and with a hop of 0.3 µs through lines of its own; we had no quiet run on that processor. With many windows in flight on three units, chains of three took 1.3 to 1.8 times as long as
-one unit for each window, polling included. Next: a cheaper hop, cuts that follow the units' speeds, and one order for all boxes.
+one unit for each window, polling included. [Less work at each cut](#less-work-at-each-cut) came next.
 
 ## The chain
 
@@ -55,13 +55,45 @@ The prototype tried these at d=51 on 24 units. Each is the change in a median wi
 |---|---|---|---|
 | Both parts in turn on one chain, not a chain each | +34, +27, +28 | | `2x1xT` has a chain each |
 | A thin slice of each part on each unit | +47, +46, +46 | | No |
-| Even cuts, not cuts that follow the units' busy times | +5, +6, +5 | +3, +5, +6 | Even: units change from window to window |
+| Even cuts, not cuts that follow the units' busy times | +5, +6, +5 | +3, +5, +6 | They follow |
 | The forest built in its stride, not while waiting | +4, +5, +1 | +3, +5, +4 | In its stride |
 | Relayed news always waits for the other side's | +1, +3, 0 | −1, +1, +2 | It waits, so a stride has one letter each way |
 | A hop of 1 µs; of 2 µs; not 0.3 | +17, +10, +9; +49, +32, +27 | +31, +19, +17; +87, +56, +47 | A hop through the pool's rings is the largest loss left |
 | Longer late strides, a change to the rule | −2 | 0 | No |
 
 Cuts by the defects in each round leave the critical path as it is, and several strides between exchanges could save 5%, both by counting. Boxes that cut space with an exchange in each stride were not built.
+
+## Less work at each cut
+
+A trace of 24 slices at d=51 and 0.3% on a busy Zen 5 had half of each unit's busy time in the kernel's steps. The rest was ours. Each stride went over its fills six times: to list them, three times for the news, to merge, and to note
+the borders. A relay did the news again for all of them, at each hop, so the peeling's exchange alone took 67 µs from the first slice to the last.
+
+Clusters need no order, and Kruskal's forest of all edges lies within the earlier slice's news and the forest of our own. So one pass now joins a slice's fills and writes the news, a relay copies only the sets that a letter touches,
+and the forest is built again only in clusters where the news closes a cycle.
+
+| Change | Effect, in µs a window at d=51 and 0.3% |
+|---|---|
+| One pass, and small relays | News, relays, merges and the peeling's news: 110 to 68 for each of 24 units. A median window: 1,131 to 889. Both on a busy host. |
+| The rounds are stored once, and read in place | The last of 24 boxes starts at 33, not 59. The second figure's host was busier. |
+| A bitmap, not a sort, toggles the junction's defects | Its slice ended 30 after the others, and now with them. |
+| Cuts follow the units' speeds | 436 to 401 on 16 units, 453 to 421 on 24, and 476 on 30 either way. Alternating every 8 windows, on a quiet host. |
+
+The speed is that of a box's first step, which is the same work for each round and has no waits. One of the 16 units was 1.5 times slower than the rest for a whole run, which is what moving cuts cure.
+
+What is left, on 16 units of the quiet host, with the trace's own cost of about 15 µs:
+
+| Step | Takes | The mean unit works |
+|---|---|---|
+| The pool cuts, stores and queues | 29 | |
+| Unpack, and pair twice | 67 | 57 |
+| 60 strides | 218 | 140 |
+| Peel and swap edges, twice | 40 | 17 |
+| List, check and pack | 32 | 18 |
+| The pool joins the answers | 15 | |
+| **All** | **401** | **247** |
+
+Flat time allows 210, and sixteen units that each decode whole windows take 141 for one. With 24 or 30 units the mean unit is as busy as with 16, probably since the 32 threads share 16 cores. So even a chain with no waits and no pool
+would miss here. Hops are no longer the largest loss: a stride's letters take a unit about 0.7 µs. Boxes that cut space should draw level at 24 whole cores and win from 40, which no machine of ours has, so they are still not built.
 
 ## Settle-alone
 

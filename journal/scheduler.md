@@ -60,16 +60,10 @@ Measured on a Zen 3 with 32 virtual cores, three nodes of ten units, the whole n
 So in the service a chain of two cost about 1.75 times one unit. The study's 1.25 was for one model on cores of its own. Here the tables are cold on both units, and a unit that loses its core stalls its neighbour. On a machine with three
 runnable threads for each core, the same policy left the units waiting most of the time, and fell 20 s behind.
 
-The old cure was to stop cutting time for 200 times any delay. The new one is a budget. A box reports how long it kept its unit, and a busy pool spends 4% of its work on what grids add. Cheap grids then take many windows and dear ones few,
-and the loss is bounded whatever the cause. Windows too long for one unit are cut regardless. The price is that the share on grids stays under a fifth until a chain of two costs 1.2 times one unit.
+The old cure was to stop cutting time for 200 times any delay. The next was a budget: a busy pool spent 4% of its work on what grids add, and they took 5% of the night.
+[grids-in-service.md](grids-in-service.md) has the cause, and what replaced the budget.
 
 ## Two faults that only load showed
 
 - The search for late attempts walked all that were queued. Under overload that was 31% of the node's thread. It now walks only those that run, which are at most two for each unit.
 - One large window made its stream look as if it had outgrown the pool, so nodes sent each other models: 2.6 to 6.6 MB/s beside 9 MB/s of rounds. A stream must now keep half of the units busy.
-
-## Very large windows
-
-`wide-night` doesn't hold. In a 10 s run on the Zen 3 it cost 420 ns a defect and 9.8 GB. A fifth of the units' profile was the system clearing fresh pages, since every thread grows its scratch to the largest box that it has met. Those faults
-inflate the stream's estimate, which sends its next windows whole to the low-priority threads, which then fault in their own scratch. The first guess of 100 ns a defect, left over from the old kernel, did the same. That guess is corrected; the rest
-needs scratch that is bounded by the box, and a run long enough to pass the start.

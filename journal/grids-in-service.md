@@ -1,0 +1,48 @@
+# Grids in the service
+
+## Roofline
+
+A chain of n does one unit's work, plus its cuts, and in each stride waits for its slowest slice. A trace of three slices of a d=51 window at 0.3% noise has about 16% of their work
+at the cuts and in halos, and waits of 19% of the work. That makes 1.35 to 1.4 times one unit's CPU time, of which only the first part could go with better code. Our aim was 1.3, with a fifth of
+the night on grids and the highest load within 5%. At 1.4 those two can't both hold, and the load comes first.
+
+Figures are from a virtual Zen 5 with 32 threads, which others shared, unless they say Zen 3: that one was quiet. Three nodes of ten units, and one run each.
+
+## Why a chain of two cost 1.75 times one unit
+
+We suspected a cold second kernel state, allocations, and a copy of the order for each box. All three are gone, and none was the cause. A trace of each box was:
+
+| For each window on two units, `night` at 1.5 | Sleeps | Polling, over work | Asleep, over work |
+|---|---|---|---|
+| A box polls for 40 µs (a busy host) | 17.5 | 17% | 88% |
+| For 500 µs (a quieter one) | 0.1 | 17% | 2% |
+
+Waking an idle virtual core takes hundreds of microseconds. So once one box slept, its neighbour's wait passed 40 µs, and that slept too. The hosts differ, so the table overstates the gain.
+Polling also yielded to any thread, which lost the core for a whole time slice. And a slow grid was cancelled at twice its expected time, often when nearly done. Now its time counts from its last step.
+
+## What limits grids, without a budget
+
+| Signal | What it catches | What it misses |
+|---|---|---|
+| The queue's wait: no box is shorter | Stalled grids that hold the units. In the simulator, boxes that are 2 and 4 times too slow leave lag under 20 ms. | Three nodes share a machine, so units can be free while cores aren't. |
+| Starvation: an order's wall time less its CPU time | A machine with no free core. Overloaded, the night cost 78.6 ns a defect with grids and 78.0 without. | Cores that share their hardware: the machine is full before any thread waits. |
+| The pool's load: the least box grows with it | That. | |
+
+With only the first two, the Zen 3 at 1.85 times the night had 21% on grids, took 94 ns a defect against 85, and didn't hold (worst stream 122 ms against 39).
+
+**Tried and dropped:** long windows on one unit in the urgent queue. It cut their p99 from 32 to 29 ms, but a hog's long windows would then starve all short ones.
+
+## Very large windows
+
+`wide-night` fell behind and stayed there, on a machine with cores to spare. Four things fed each other.
+
+1. A unit's first large box takes fresh memory, at 4.4 ms a megabyte on these machines. In the first two seconds that was 12 core-seconds.
+2. That time went into the stream's estimate, so its next window went to more cold units, or to the bulk threads.
+3. Two giants at once passed their owner's share, and went to the bulk threads too.
+4. Those ran them whole. A window that outgrows the cache costs two or three times as much for each defect, and the Zen 3's nodes reached 16 GB. So the estimate and the owner's backlog stayed high.
+
+Units now report the system's time in orders with page faults, and the estimate leaves it out. A box has at most 2.2 million detectors. A giant that is past its share waits in the fair queue, and then gets its grid.
+
+**What failed.** We first let giants ignore the share while the pool had room. A pool that catches up has none, so it stayed behind. We then gave them grids whatever the machine's state: beside 30 busy threads of other
+programs only 13% of the rounds were delivered in time, against 58% before. So starvation overrides the size limit. Cutting nothing at all when starved was worse again, at a quarter of the load (496 ns a defect against 215), since giants then ran whole on cold threads.
+On a machine that others fill, `wide-night` still falls behind.
