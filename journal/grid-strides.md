@@ -120,3 +120,5 @@ At d=51 and 0.1% on `2x2x5`, cut along the seam, on a busy machine, medians of 8
 | Version 2, `correlated`: two half-passes | 360 | 24 | 1,064 | 619 |
 
 So a half-pass needs fewer messages than a pass did, but the two together need more. Running both parts at once under `plain` would halve them.
+
+The same grid on two pools of ten units, joined by TCP on one machine, gave the reference's edges for seven default windows under `correlated`. The median window took 813 messages to neighbours and 477 on the tree.
