@@ -133,11 +133,19 @@ DistancePoint measure_distance(uint32_t distance, const Device& device, const Di
   check_protocol(point.protocol, point.grid);
   asio::io_context io(1);
   const auto keep_running = asio::make_work_guard(io);
-  Pool pool(io, {.units = units,
-                 .spin = units < usable_cores() ? kSpin : Duration(),
-                 .late_windows = LateWindows::kWait});
-  const std::shared_ptr<const PoolModel> model = pool.prepare(device.model);
-  while (pool.stats().responsive_units < units) io.run_one();
+  const auto start_pool = [&](uint32_t size) {
+    const std::shared_ptr<Pool> started =
+        std::make_shared<Pool>(io, PoolOptions{.units = size,
+                                               .spin = size < usable_cores() ? kSpin : Duration(),
+                                               .late_windows = LateWindows::kWait});
+    while (started->stats().responsive_units < size) io.run_one();
+    return std::pair(started, started->prepare(device.model));
+  };
+  const auto whole = start_pool(units);
+  // Spare units that poll would race for the boxes, so that none kept its unit from window to window.
+  const auto [grid_pool, grid_model] = point.grid.units() < units ? start_pool(point.grid.units()) : whole;
+  Pool& pool = *whole.first;
+  const std::shared_ptr<const PoolModel>& model = whole.second;
 
   const DecodeOptions apart{.rule = options.rule, .grid = GridShape{}};
   const DecodeOptions together{.rule = options.rule,
@@ -146,7 +154,7 @@ DistancePoint measure_distance(uint32_t distance, const Device& device, const Di
                                .cuts = options.cuts,
                                .effort = options.effort};
   Way one_core(io, pool, model, apart, InFlight::kOne);
-  Way on_grid(io, pool, model, together, InFlight::kOne);
+  Way on_grid(io, *grid_pool, grid_model, together, InFlight::kOne);
   Way pipelined_on_grid(io, pool, model, together, InFlight::kMany);
   Way pipelined_apart(io, pool, model, apart, InFlight::kMany);
 

@@ -70,7 +70,8 @@ struct Answer {
   uint64_t starved_ns = 0;
   /// For a box: what each of its rounds took until its first letter, which tells the speed of its core.
   uint64_t round_ns = 0;
-  SG_FIELDS(attempt, outcome, cpu_ns, counts, box, mishap, cold_ns, starved_ns, round_ns)
+  uint32_t unit = 0;  ///< That ran the box.
+  SG_FIELDS(attempt, outcome, cpu_ns, counts, box, mishap, cold_ns, starved_ns, round_ns, unit)
 };
 
 struct Cancel {

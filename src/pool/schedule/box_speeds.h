@@ -1,8 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <cmath>
-#include <numeric>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -14,22 +13,31 @@ namespace seamgrid::pool {
 /// of its slowest slice, so those get fewer rounds.
 class BoxSpeeds {
  public:
+  struct Sample {
+    uint32_t unit = 0;
+    double time = 0;  ///< For equal work.
+  };
+
   /// For `Split::speeds`.
   Bytes of(uint32_t boxes) const {
-    if (slowness_.size() != boxes) return {};
+    if (boxes_.size() != boxes) return {};
     Bytes speeds(boxes);
-    std::ranges::transform(slowness_, speeds.begin(), [](double slowness) { return kUsualSpeed / slowness; });
+    std::ranges::transform(boxes_, speeds.begin(), [](const Sample& box) { return kUsualSpeed / box.time; });
     return speeds;
   }
 
-  /// `times` are by box, for equal work.
-  void add(const std::vector<double>& times) {
-    const double mean = std::reduce(times.begin(), times.end()) / static_cast<double>(times.size());
+  /// By box. One that changes units starts afresh, since its past says nothing of the next.
+  void add(const std::vector<Sample>& samples) {
+    double mean = 0;
+    for (const Sample& sample : samples) mean += sample.time / static_cast<double>(samples.size());
     if (mean == 0) return;
-    if (slowness_.size() != times.size()) slowness_.assign(times.size(), 1);
-    for (size_t box = 0; box < times.size(); box++)
-      slowness_[box] +=
-          (std::clamp(times[box] / mean, 1 / kMostRatio, kMostRatio) - slowness_[box]) / kWindows;
+    if (boxes_.size() != samples.size()) boxes_.assign(samples.size(), {UINT32_MAX, 1});
+    for (size_t box = 0; box < samples.size(); box++) {
+      auto& [unit, slowness] = boxes_[box];
+      const double latest = std::clamp(samples[box].time / mean, 1 / kMostRatio, kMostRatio);
+      const bool has_stayed = std::exchange(unit, samples[box].unit) == samples[box].unit;
+      slowness = has_stayed ? slowness + (latest - slowness) / kWindows : 1;
+    }
   }
 
  private:
@@ -37,7 +45,7 @@ class BoxSpeeds {
   static constexpr double kMostRatio = 2;  ///< More than that is a pause.
   static constexpr double kWindows = 6;    ///< That it remembers.
 
-  std::vector<double> slowness_;  ///< By box. Invariant: within kMostRatio of 1.
+  std::vector<Sample> boxes_;  ///< Invariant: each time is within kMostRatio of 1.
 };
 
 }  // namespace seamgrid::pool

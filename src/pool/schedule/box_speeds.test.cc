@@ -5,14 +5,17 @@
 namespace seamgrid::pool {
 namespace {
 
-TEST(BoxSpeeds, FollowSlowCoresButNotPauses) {
+TEST(BoxSpeeds, FollowSlowCoresButNotPausesOrOtherUnits) {
   BoxSpeeds boxes;
-  for (int window = 0; window < 50; window++) boxes.add({100, 150, 100, 100});
+  for (int window = 0; window < 50; window++) boxes.add({{0, 100}, {1, 150}, {2, 100}, {3, 100}});
   EXPECT_NEAR(1.0 * boxes.of(4)[0] / boxes.of(4)[1], 1.5, 0.05);
   EXPECT_TRUE(boxes.of(3).empty());
 
-  boxes.add({100, 150, 100, 1e6});
+  boxes.add({{0, 100}, {1, 150}, {2, 100}, {3, 1e6}});
   EXPECT_LT(1.0 * boxes.of(4)[0] / boxes.of(4)[3], 1.4);
+
+  boxes.add({{1, 150}, {0, 100}, {2, 100}, {3, 100}});
+  EXPECT_EQ(boxes.of(4)[0], boxes.of(4)[1]);
 }
 
 }  // namespace

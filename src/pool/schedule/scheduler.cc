@@ -216,7 +216,8 @@ void Scheduler::answered(Answer answer, Time now) {
   attempt.result.cpu += std::chrono::nanoseconds(answer.cpu_ns);
   attempt.result.cold += std::chrono::nanoseconds(answer.cold_ns);
   starved_.add(std::chrono::nanoseconds(answer.starved_ns), now);
-  if (!attempt.round_times.empty()) attempt.round_times.at(answer.box) = static_cast<double>(answer.round_ns);
+  if (!attempt.round_times.empty())
+    attempt.round_times.at(answer.box) = {answer.unit, static_cast<double>(answer.round_ns)};
   attempt.result.counts.add(answer.counts);
   if (answer.outcome) {
     (attempt.outcomes.empty() ? attempt.result.outcome.emplace() : attempt.outcomes.at(answer.box)) =

@@ -60,8 +60,8 @@ class Scheduler {
     bool retried = false;
     bool is_lent = false;  ///< Wholly, so the lender charges its owner.
     size_t unanswered = 0;
-    std::vector<Outcome> outcomes;    ///< By box.
-    std::vector<double> round_times;  ///< By box.
+    std::vector<Outcome> outcomes;               ///< By box.
+    std::vector<BoxSpeeds::Sample> round_times;  ///< By box.
     TaskResult result;
   };
 

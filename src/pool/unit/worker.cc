@@ -65,6 +65,7 @@ bool Worker::run_next_order() {
     Answer answer = std::holds_alternative<BoxJob>(order.work) ? run_box(std::move(order), *queue, *taken)
                                                                : run_whole(order);
     answer.box = box;
+    answer.unit = id_;
     meter_.stop(answer);
     if (backplane_.class_of(id_) == WorkerClass::kBulk) answer.starved_ns = 0;  // It is meant to give way.
     tell_pool(std::move(answer));
