@@ -25,7 +25,8 @@ seamgrid credentials --cluster "$SEAMGRID_CLUSTER"
 
 # A node's journal belongs on its machine's own disk. The others go on if one of them ends.
 # shellcheck disable=SC2016
-srun --ntasks=${#hosts[@]} --ntasks-per-node=1 --kill-on-bad-exit=0 --wait=0 --no-kill --output="$shared/node%t.log" bash -c '
+srun --ntasks=${#hosts[@]} --ntasks-per-node=1 --cpu-bind=none --kill-on-bad-exit=0 --wait=0 --no-kill \
+  --output="$shared/node%t.log" bash -c '
   data=$(mktemp -d)
   seamgrid node --cluster "$SEAMGRID_CLUSTER" --id "$SLURM_PROCID" --dir "$data" &
   trap "kill $!" TERM
