@@ -14,3 +14,8 @@ A checkout still links nanobind, so the tests don't run the split module. We che
 
 **Following the tutorials** showed one wrong result. PyMatching's rows from `sinter collect` had no `rounds`. Beside them, our own points lost their threshold and Λ, with no
 reason given, because their shots' lengths were no longer seen as one multiple of the distance.
+
+**Slurm.** The tests run `examples/slurm.sh` against stand-ins for its commands. We also ran it under Slurm 22.05, from the wheel and without root, on three hosts that were
+network namespaces of one machine. That Slurm had no task or cgroup plugin, and no machine failed.
+
+**fmt.** With the headers of 11.2 and 12.1, the 188 product files that format anything pass the compiler's syntax check. We didn't link or run those builds.
