@@ -50,6 +50,8 @@ neighbouring buckets are joined only while they hold under 4% of the counts abov
   60 MB/s through the lead, and a sync beside every journal. Only unlogged counts are saved now, and the period grows with points times nodes.
 - A device's stored form was made for a private cache, and a generator trusted its indices. One user's bad file could have crashed every generator,
   which hold the nodes' certificates. They are all checked now.
+- A bid always had 4 s. After a power loss under the night's load, on five separate machines, each promise carried up to 8 MiB of rounds, and the bids
+  were dropped and made again without end. Their time now doubles. The promises also queued without bound in the nodes, which is the larger cause.
 
 ## Measured
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/clock.h"
+#include "base/backoff.h"
 
 namespace seamgrid {
 
@@ -27,8 +27,9 @@ struct JobPolicy {
   /// clocks start there is no hurry, and those may still be loading their devices.
   static constexpr Duration kTurn = Ms(1000);
   static constexpr Duration kTurnWhileOpening = Ms(30'000);
-  /// A bid that hasn't won by then is dropped.
-  static constexpr Duration kBidTimeout = Ms(4000);
+  /// A bid that hasn't won by then is dropped. The next gets twice as long, since after an outage every
+  /// replica's promise carries a long tail of rounds.
+  static constexpr Backoff kBidTimeout{Ms(4000), Ms(64'000)};
   /// A stream's first replica takes it back once it has done without it for this long.
   static constexpr Duration kReturnAfter = Ms(30'000);
   /// The lag of a stream that moves is reported apart for this long, from its last generator's last word.

@@ -53,13 +53,14 @@ void RunShare::bid(const StreamRecord& stream, Time last_heard) {
   plan.device = (*devices_)[device];
   plan.point = errors_[point];
   plan.resumable = true;
-  const auto open = [this, stream, model = std::shared_ptr<const Model>(plan.device, &plan.device->model)](
-                        std::function<void()> on_readable,
-                        const std::function<void(Round)>& on_acknowledged) {
-    return client_.take_over(stream, model, std::move(on_readable), on_acknowledged, JobPolicy::kBidTimeout);
-  };
   const std::lock_guard lock(mutex_);
   if (streams_.contains(index)) return;
+  const Duration timeout = bid_timeouts_[index] = JobPolicy::kBidTimeout.after(bid_timeouts_[index]);
+  const auto open =
+      [this, stream, timeout, model = std::shared_ptr<const Model>(plan.device, &plan.device->model)](
+          std::function<void()> on_readable, const std::function<void(Round)>& on_acknowledged) {
+        return client_.take_over(stream, model, std::move(on_readable), on_acknowledged, timeout);
+      };
   const auto vacant_since = clock_ ? std::optional(std::max(last_heard, clock_->start)) : std::nullopt;
   streams_[index] = std::make_shared<JobStream>(stream.name, std::move(plan), checkers_points_[point],
                                                 vacant_since, open, workers_);
@@ -86,7 +87,10 @@ Duration RunShare::tick() {
     if (stream->tick(Clock::now(), clock)) sampler_.add(stream->checker());
     if (!stream->is_over()) continue;
     const std::lock_guard held(mutex_);
-    if (stream->has_started()) over_.push_back(stream);
+    if (stream->has_started()) {
+      over_.push_back(stream);
+      bid_timeouts_.erase(index);
+    }
     streams_.erase(index);
   }
   return kTick;

@@ -36,9 +36,10 @@ class RunShare {
   std::vector<std::shared_ptr<PointCounts>> checkers_points_;
   RunWorkers workers_;
 
-  mutable std::mutex mutex_;  ///< Guards the three below.
+  mutable std::mutex mutex_;  ///< Guards the four below.
   std::optional<JobStream::RunClock> clock_;
   std::map<uint32_t, std::shared_ptr<JobStream>> streams_;
+  std::map<uint32_t, Duration> bid_timeouts_;  ///< By stream: of its last bid, unless that won.
   /// Tasks that were posted for them may still run, so they stay until the workers have stopped.
   std::vector<std::shared_ptr<JobStream>> over_;
 
