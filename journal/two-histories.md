@@ -66,3 +66,16 @@ peer's copy reaches them and their hashes follow. The price is that the node fre
 - **Raft doesn't notice every fork.** In two fresh runs (seeds 4016 and 2008), both histories had elected a leader in the same term. Members with different
   entries then served together, each node content with its own etcd, and `recover` saw no need. The commands now compare the nodes' marks.
 - **Empty newcomers vouched for disks from before the growth (6103).** Two old disks and two empty machines made the majority of five that may resume.
+
+## Schedules on real nodes
+
+The authors ran these, on a machine at a load of 80 to 170, as the fixes came.
+
+| Seeds | Code | Failed |
+|---|---|---|
+| 3001 to 3060 | The first fixes | 3, all in the seconds when we relinked the clients' library under them |
+| 2041 to 2080, `--change_machines` | The same | 2046, above; 2050, where the player stopped a `vfork`'s child before its parent |
+| 4001 to 4030, etcd 3.4 and 3.5 mixed | With the cure for 2046 | 4016, above |
+| The eleventh check's 1041, 1054, 1183, 1193, 1197, 1227, 2008, 2046 and 2056 | The same | 2008, above |
+| 5001 to 5060; 6001 to 6020, `--change_machines`; 4016 five times; 2008 twice | With the marks compared | None |
+| 6103, `--change_machines` | With its cure | `recover` didn't name a stream. It now names all when it finds new machines, and the seed then passed. |
