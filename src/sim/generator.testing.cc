@@ -122,7 +122,7 @@ void Generator::tend(uint32_t index) {
   Held& held = held_.at(index);
   const bool is_open = held.producer.is_open() && held.consumer.is_open();
   if (held.producer.is_fenced() || held.consumer.is_fenced() || held.consumer.is_done() ||
-      (!is_open && world_.now() > held.bid_at + JobPolicy::kBidTimeout)) {
+      (!is_open && world_.now() > held.bid_at + JobPolicy::kBidTimeout.first)) {
     held_.erase(index);
     return;
   }
