@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "node/parts.h"
+#include "node/tail_limit.h"
 #include "protocol/frames.h"
 #include "protocol/model_pieces.h"
 
@@ -31,6 +32,15 @@ class Channel {
     }
     wire::encode<wire::FromNode>(message, pending_);
     spoke_ = true;
+  }
+
+  /// Drops a promise that `TailLimit` doesn't admit.
+  void send(const roundlog::Reply& reply) {
+    if (!TailLimit::applies_to(reply)) return send<>(reply);
+    if (const TailLimit::Ticket ticket = tails_.admit(reply)) {
+      send<>(reply);
+      when_written([ticket] {});
+    }
   }
 
   /// Sends the response's model a piece at a time.
@@ -89,6 +99,7 @@ class Channel {
   FrameQueue pending_;
   std::deque<wire::Response> models_;  ///< Each with what is left to send of its model.
   size_t model_bytes_ = 0;
+  TailLimit tails_;
   bool spoke_ = false;
   bool awaiting_room_ = false;
   const std::shared_ptr<int> alive_ = std::make_shared<int>();

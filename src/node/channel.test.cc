@@ -75,5 +75,31 @@ TEST(Channel, HoldsBackCorrectionsUntilItsBacklogIsWritten) {
   EXPECT_EQ(calls, 1);
 }
 
+TEST(Channel, QueuesEachTailOnceAndOnlyAFewWhileBidsAreRepeated) {
+  AsioLoop loop;
+  Traffic traffic;
+  const auto connection = std::make_shared<SlowConnection>();
+  Channel channel(loop, traffic, connection, [] {});
+  const roundlog::Entry entry{{.defects = Blob(Bytes(TailLimit::kMostBytes / 2))}};
+  const auto promise = [&](StreamId stream, size_t entries) {
+    channel.send(roundlog::Reply{stream, {}, roundlog::Promise{.tail = std::vector(entries, entry)}});
+    loop.defer([&] { loop.stop(); });
+    loop.run();
+  };
+  const auto take_streams = [&] {
+    std::vector<StreamId> streams;
+    for (; !connection->frames.empty(); connection->take_frame())
+      streams.push_back(
+          std::get<roundlog::Reply>(wire::decode<wire::FromNode>(connection->frames.front())).stream);
+    return streams;
+  };
+  for (const StreamId stream : {1, 1, 2, 3, 1}) promise(stream, 1);
+  promise(4, 0);
+  EXPECT_EQ(take_streams(), (std::vector<StreamId>{1, 2, 4}));
+  promise(1, 1);
+  promise(3, 8);
+  EXPECT_EQ(take_streams(), (std::vector<StreamId>{1, 3})) << "no tail is too long for an idle link";
+}
+
 }  // namespace
 }  // namespace seamgrid

@@ -28,7 +28,7 @@ void Peers::send_unless_behind(NodeId node, const Message& message) {
                              wire::Hello{cluster_name_, node, self_}, handlers)
                 .first;
   }
-  auto& [link, used] = found->second;
+  auto& [link, used, tails] = found->second;
   used = true;
   if (link.queued_bytes() >= wire::kMaxQueuedLogBytes) return;
   FrameQueue frames;
@@ -36,7 +36,16 @@ void Peers::send_unless_behind(NodeId node, const Message& message) {
   link.send(frames);
 }
 
-void Peers::send(NodeId node, const roundlog::PeerMessage& message) { send_unless_behind(node, message); }
+void Peers::send(NodeId node, const roundlog::PeerMessage& message) {
+  const auto* const reply = std::get_if<roundlog::Reply>(&message);
+  const auto found = links_.find(node);
+  if (reply == nullptr || !TailLimit::applies_to(*reply) || found == links_.end())
+    return send_unless_behind(node, message);
+  if (const TailLimit::Ticket ticket = found->second.tails.admit(*reply)) {
+    send_unless_behind(node, message);
+    found->second.link.when_written([ticket] {});
+  }
+}
 
 void Peers::relay(const wire::Relay& relay, std::function<void(const wire::Relayed&)> on_reply) {
   relaying_[relay.request.stream] = {loop_.now() + 2s, std::move(on_reply)};

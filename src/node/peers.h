@@ -2,6 +2,7 @@
 
 #include "node/model_search.h"
 #include "node/ready_models.h"
+#include "node/tail_limit.h"
 #include "protocol/node_link.h"
 #include "runtime/failure_detector.h"
 
@@ -48,6 +49,7 @@ class Peers {
 
     NodeLink link;
     bool used = true;  ///< Since unused links were last dropped.
+    TailLimit tails;
   };
   struct Relaying {
     Time until;
