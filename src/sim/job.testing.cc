@@ -70,7 +70,7 @@ Job::Job(Cluster& cluster, const JobOptions& options)
     streams_.emplace_back(named.name.name, stream);
   }
   cluster.start_companion = [this](Server& server) {
-    const auto seat = std::make_shared<Seat>(*this, server);
+    auto seat = std::make_shared<Seat>(*this, server);
     seats_[server.id()] = seat;
     return seat;
   };
