@@ -19,3 +19,6 @@ reason given, because their shots' lengths were no longer seen as one multiple o
 network namespaces of one machine. That Slurm had no task or cgroup plugin, and no machine failed.
 
 **fmt.** With the headers of 11.2 and 12.1, the 188 product files that format anything pass the compiler's syntax check. We didn't link or run those builds.
+
+**Installed by root.** Nodes that root starts become `nobody`. With the wheel under `/root`, their units then couldn't load its libraries, and no cluster served. Running the tests against the
+wheel showed it. A node now tries its libraries as that user first, and stays root with a warning if it can't read them.

@@ -73,6 +73,20 @@ def test_a_shared_cluster_serves_every_user(make_cluster: Callable[..., Cluster]
     assert as_stranger(make_cluster(1, "--shared"), open_path, "stream", "list").returncode == 0
 
 
+@needs_root
+def test_nodes_stay_root_if_only_root_can_read_their_libraries(
+    make_cluster: Callable[..., Cluster], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """As with a wheel that is installed under /root."""
+    linked = subprocess.run(["ldd", PROGRAM], capture_output=True, text=True, check=True).stdout
+    (private := tmp_path / "libraries").mkdir(mode=0o700)
+    shutil.copy(next(word for word in linked.split() if "/libc.so" in word), private)
+    monkeypatch.setenv("LD_LIBRARY_PATH", str(private))
+    cluster = make_cluster(1)
+    assert Path(f"/proc/{cluster.node(0)['pid']}").stat().st_uid == 0
+    assert "can't run this program" in (cluster.directory / "node0.log").read_text()
+
+
 def test_down_finds_the_nodes_of_a_renamed_folder(
     make_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:

@@ -1,12 +1,16 @@
 #include "control/privileges.h"
 
+#include <fcntl.h>
 #include <grp.h>
+#include <link.h>
 #include <spdlog/spdlog.h>
+#include <sys/fsuid.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <future>
 
 #include "base/error.h"
 #include "control/credentials.h"
@@ -50,6 +54,22 @@ bool hand_over(const Path& directory, const Account& account) {
   return give(directory) && std::ranges::all_of(fs::recursive_directory_iterator(directory), give);
 }
 
+/// A wheel's libraries lie beside its program, perhaps under /root, and each unit loads them again.
+bool can_load_libraries(const Account& account) {
+  const auto is_hidden = [](dl_phdr_info* library, size_t, void*) {
+    return library->dlpi_name[0] == '/' && Fd(open(library->dlpi_name, O_RDONLY | O_CLOEXEC)).get() < 0 ? 1
+                                                                                                        : 0;
+  };
+  // On a thread of its own, since these calls clear their caller's parent-death signal.
+  const bool can_load = std::async(std::launch::async, [&] {
+                          setfsgid(account.group);
+                          setfsuid(account.user);
+                          return dl_iterate_phdr(is_hidden, nullptr) == 0;
+                        }).get();
+  prctl(PR_SET_DUMPABLE, 1);
+  return can_load;
+}
+
 void become(const Account& account) {
   int parent_death_signal = 0;
   prctl(PR_GET_PDEATHSIG, &parent_death_signal);
@@ -74,7 +94,8 @@ void leave_root(ClusterFile& cluster, NodeId self, Path& data_dir) {
   make_directories(data_dir / "control");
   const Account account = account_for(data_dir, cluster);
   const bool runnable =
-      (fs::status("/proc/self/exe").permissions() & fs::perms::others_exec) != fs::perms::none;
+      (fs::status("/proc/self/exe").permissions() & fs::perms::others_exec) != fs::perms::none &&
+      can_load_libraries(account);
   if (!runnable || !hand_over(data_dir, account)) {
     spdlog::warn("running as root, since user {} can't {}", account.user,
                  runnable ? "be given the node's directory" : "run this program");
