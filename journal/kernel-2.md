@@ -222,4 +222,4 @@ that still pass validation. It also passed when built with g++ 14, and under ASa
 (d=25, X basis, 0.5%: 5,753 rounds and 679,000 defects) had the reference's edges, at about 100 ns a defect.
 
 On 100,300 fresh shots of the night's 70 kinds of device, each one window of d rounds, the reference, AVX-512, AVX2 and a chain of two units wrote the same edges.
-Four fifths of those shots had d=15, and 200 had d=51.
+Four fifths of those shots had d=15, and 200 had d=51. Two boxes that settle alone agreed too, on 1,034 further shots.
