@@ -112,3 +112,6 @@ A user with one stream got half of one node, and a colleague with forty got the 
 
 Two faults showed on a real cluster. Users with many streams borrowed too, from nodes where they already waited, so now only a user with fewer waiting streams than there are machines does. And windows that waited for their turn at
 a lender were retried as late, up to the retries' whole budget.
+
+A third showed once clients routed by load. A stream past its share is always overdue, and of two full nodes one always reports a little less, so streams moved 25 times a second in all. Each move threw away a decoder, and with it the
+stream's figure in `status`: the single stream seemed to get 0.3 cores beside 7. A move now needs a clear difference in load, and the figure outlives the decoder.

@@ -184,7 +184,7 @@ void HeldStreams::add_to(NodeReport& report) const {
   for (const auto& [id, stream] : streams_) {
     const roundlog::StreamView& view = stream->view;
     const Round confirmed = view.released.position.round;
-    double cores = 0;
+    double cores = stream->ended_decoders.units(loop_.now());
     for (const StreamWatcher* watcher : stream->watchers) cores += watcher->cores();
     report.streams.push_back({.id = id,
                               .acknowledged = view.committed.round,

@@ -9,6 +9,7 @@
 #include "log/service.h"
 #include "node/admission.h"
 #include "node/ready_models.h"
+#include "pool/schedule/recent_work.h"
 #include "protocol/messages.h"
 
 namespace seamgrid {
@@ -43,7 +44,8 @@ struct HeldStream {
   bool is_refused = false;        ///< Its writer was told so, and no batch has been admitted since.
   bool room_is_promised = false;  ///< For one batch, though a shared bound may have filled since.
   uint64_t refusals = 0;
-  Duration lag{};  ///< Of the latest correction that this node timed.
+  pool::CoresTaken ended_decoders;  ///< A stream may move between nodes every second.
+  Duration lag{};                   ///< Of the latest correction that this node timed.
 };
 
 /// The streams placed on a node: their models, and what each holds against its bounds.

@@ -43,7 +43,15 @@ Subscription::Subscription(const Parts& parts, Channel& channel, std::shared_ptr
   on_stream_changed();
 }
 
-Subscription::~Subscription() { std::erase(stream_->watchers, this); }
+Subscription::~Subscription() {
+  close_decoder();
+  std::erase(stream_->watchers, this);
+}
+
+void Subscription::close_decoder() {
+  stream_->ended_decoders.add_units(cores(), parts_.loop.now());
+  decoder_.reset();
+}
 
 void Subscription::add_credit(uint32_t more) {
   credit_ = std::min(credit_ + more, kMostCredit);
@@ -61,7 +69,7 @@ void Subscription::on_stream_changed() {
 }
 
 void Subscription::rewind() {
-  decoder_.reset();
+  close_decoder();
   gate_ = {};
   check_.emplace(model_->model, next_);
   read_point_ = {stream_->record.id, check_->first_round(), read_point_.reads_ahead};
@@ -150,7 +158,7 @@ void Subscription::decline(wire::Declined declined) {
   declined.subscription = number_;
   channel_.send(declined);
   ended_ = true;
-  decoder_.reset();
+  close_decoder();
 }
 
 }  // namespace seamgrid

@@ -39,6 +39,7 @@ class Subscription final : public StreamWatcher {
   /// Drops all that was read, and reads again from `next_`.
   void rewind();
   void feed();
+  void close_decoder();
   /// Only what is committed can be held against the stream.
   void on_fault(wire::Declined declined);
   void send_committed();

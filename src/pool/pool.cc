@@ -125,8 +125,9 @@ std::vector<pid_t> Pool::unit_pids() const { return state_->units->pids(); }
 double Pool::unit_cpu_seconds() const { return state_->units->cpu_seconds(); }
 
 PoolDemand Pool::load(Time now) const {
+  // The scheduler's figure passes 1 by what is lent out.
   const Units& units = *state_->units;
-  return {state_->scheduler.load(now), units.backlog(Priority::kPrompt) / units.count()};
+  return {std::min(state_->scheduler.load(now), 1.0), units.backlog(Priority::kPrompt) / units.count()};
 }
 
 PoolStats Pool::stats() const {

@@ -73,6 +73,10 @@ bool ClusterView::is_overloaded(NodeId node) const {
   return load && 2 * load->queue_s > to_seconds(kFullQueue);
 }
 
+bool ClusterView::is_less_loaded(NodeId node, NodeId than) const {
+  return load(node).value_or(0) + kLoadNoise / 2 < load(than).value_or(0);
+}
+
 bool ClusterView::should_move(double work_per_s, NodeId from, NodeId to) {
   const std::optional<wire::Load>& source = state(from).load;
   const std::optional<wire::Load>& target = state(to).load;

@@ -72,6 +72,9 @@ class ClusterView {
   /// The same for choosing among nodes, with some chance in it.
   double draw_load(NodeId node) { return load(node).value_or(0) + routing::kLoadNoise * chance(); }
   bool is_overloaded(NodeId node) const;
+  /// By more than chance would make it seem. Full nodes always differ a little, and a move between them only
+  /// wastes work.
+  bool is_less_loaded(NodeId node, NodeId than) const;
   /// Whether a stream with this much `wire::work_of` a second should move now. Each says yes by chance, so
   /// that clients who can't see each other together move no more than evens the loads.
   bool should_move(double work_per_s, NodeId from, NodeId to);

@@ -136,7 +136,7 @@ void Route::act_on_overdue(Replica& current, Time now) {
   const bool must_leave = without_delivery >= std::max(routing::kStuck, timeout()) ||
                           (stalled && lacks_rounds(current) && !lacks_rounds(*other));
   const bool may_gain = !background_ && is_fit(other) && !view_.is_overloaded(other->node) &&
-                        (stalled || current.behind || view_.load(other->node) < view_.load(current.node));
+                        (stalled || current.behind || view_.is_less_loaded(other->node, current.node));
   if (!must_leave && !(may_gain && view_.take_hedge(now))) return;
   usual_wait_ = std::min(timeout(), routing::kStuck);  // The windows may just be huge.
   awaited_.reset();

@@ -10,8 +10,10 @@ namespace seamgrid::pool {
 template <int kMemoryMs>
 class WorkRate {
  public:
-  void add(Duration cost, Time now) {
-    units_ = units(now) + to_seconds(cost) / kMemorySeconds;
+  void add(Duration cost, Time now) { add_units(to_seconds(cost) / kMemorySeconds, now); }
+  /// Takes over the `units` of another with the same memory.
+  void add_units(double more, Time now) {
+    units_ = units(now) + more;
     updated_ = now;
   }
   /// How many units it would keep busy.
@@ -27,5 +29,7 @@ class WorkRate {
 };
 
 using RecentWork = WorkRate<100>;
+/// For `StreamDecoder::cores`.
+using CoresTaken = WorkRate<2000>;
 
 }  // namespace seamgrid::pool

@@ -20,7 +20,7 @@ struct TaskSource {
 
   // The scheduler keeps these.
   mutable RecentWork recent_work;           ///< Expected, of the attempts that have started.
-  mutable WorkRate<2000> cpu;               ///< Taken by those that have ended.
+  mutable CoresTaken cpu;                   ///< Taken by those that have ended.
   mutable std::optional<Time> short_since;  ///< Of units for the grid that it asked for.
   mutable BoxSpeeds box_speeds;
 };
