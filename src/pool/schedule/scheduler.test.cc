@@ -177,15 +177,18 @@ TEST_F(SchedulerTest, APoolCutsOnlyAsManyWindowsAsItCanKeepUpWith) {
   const auto source = stream({});
   const auto share_on_grids = [&](double box_slowness) {
     local_.box_slowness = box_slowness;
+    int ended = 0;
     int on_grids = 0;
     for (int i = 0; i < 1000; i++) {
       submit(source, milliseconds(3), [&, start = now_](const TaskResult& result) {
         EXPECT_LT(now_ - start, milliseconds(20));
+        ended++;
         on_grids += result.units > 1;
       });
       run_for(milliseconds(1));
     }
     run_for(milliseconds(20));
+    EXPECT_EQ(ended, 1000);
     return on_grids / 1e3;
   };
   // The windows alone take three of the four units.
