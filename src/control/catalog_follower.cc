@@ -19,12 +19,12 @@ constexpr Duration kRetryPeriod = 50ms;
 constexpr Duration kDamageRetryPeriod = 500ms;
 /// How long a request waits while etcd can't be reached.
 constexpr Duration kRequestTimeout = 4s;
-/// A step costs the etcds about the same for one request as for dozens. So while several come at once, the
-/// next step waits this long for each, up to a limit, unless they fill much of a transaction already.
-constexpr Duration kGatherPerRequest = 10ms;
-constexpr Duration kLongestGathering = 50ms;
+/// A step costs the etcds about the same for one request as for dozens. So a step that has several is
+/// followed by a rest, for as long as more keep coming. Callers who all wait for an answer soon stop coming.
 constexpr size_t kFewRequests = 2;
-constexpr size_t kEnoughRequests = kStreamsPerTransaction / 2;
+constexpr Duration kLongestGathering = 80ms;
+constexpr Duration kLongestLull = 25ms;
+constexpr size_t kEnoughRequests = 32;
 constexpr size_t kMaxUnanswered = 16384;
 
 }  // namespace
@@ -54,9 +54,11 @@ Duration CatalogFollower::step() {
   if (endpoint && active_.empty() && host_.now() < next_read_ && !etcd_.may_have_changes())
     return kCheckPeriod;
   const Time now = host_.now();
-  if (now < gathering_until_ && active_.size() < kEnoughRequests) return gathering_until_ - now;
-  const auto beyond_few = int64_t(std::max(active_.size(), kFewRequests) - kFewRequests);
-  gathering_until_ = now + std::min(kGatherPerRequest * beyond_few, kLongestGathering);
+  if (!active_.empty() && active_.size() < kEnoughRequests) {
+    const Time until = std::min(gathering_until_, active_.back().submitted + kLongestLull);
+    if (now < until) return until - now;
+  }
+  gathering_until_ = active_.size() > kFewRequests ? now + kLongestGathering : now;
   Duration rest = kRetryPeriod;
   try {
     if (!endpoint) throw Unavailable("etcd has no quorum that this node can reach");
