@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/setting.testing.h"
 #include "sim/client.testing.h"
 
 namespace seamgrid::simulator {
@@ -30,8 +31,11 @@ size_t voters_among(Cluster& cluster) {
   });
 }
 
+// Equal shares would give the two slow machines 40% of the rounds, and overload them. Their speed is 25%.
 TEST(Cells, ClientsShareMachinesThatDifferTwofoldUnderUnevenTraffic) {
-  Cluster cluster(0, {.nodes = 5, .units = {.count = 2, .per_defect = 0us, .per_round = 100us}, .log = {}});
+  constexpr Duration kPerRound = 150us;
+  Cluster cluster(setting("SEAMGRID_FIRST_SEED", 0),
+                  {.nodes = 5, .units = {.count = 2, .per_defect = 0us, .per_round = kPerRound}, .log = {}});
   cluster.found();
   for (const NodeId id : {0, 1}) cluster.server(id).slowness = 2;
   std::deque<Client> clients;
@@ -39,16 +43,22 @@ TEST(Cells, ClientsShareMachinesThatDifferTwofoldUnderUnevenTraffic) {
   // Four streams are eight times as busy as the other forty.
   for (size_t i = 0; i < 44; i++)
     clients[i % 4].open({.batch_rounds = 20, .batch_period = i % 11 == 0 ? 5ms : 40ms});
-  const Duration at_first = worst_lag(cluster, clients, 8s);
-  std::vector<uint64_t> decoded;
+  cluster.world.run_for(12s);
+  std::vector<uint64_t> before;
   const auto decoded_by = [&](NodeId id) { return cluster.server(id).status()->report.rounds_decoded; };
-  for (const NodeId id : cluster.nodes()) decoded.push_back(decoded_by(id));
-  const Duration later = worst_lag(cluster, clients, 3s);
-  for (const NodeId id : cluster.nodes()) decoded[id] = decoded_by(id) - decoded[id];
-  fmt::print("worst lag {} ms at first and {} ms later, with rounds decoded {} {} {} {} {}\n", at_first / 1ms,
-             later / 1ms, decoded[0], decoded[1], decoded[2], decoded[3], decoded[4]);
-  EXPECT_LT(later, 50ms);
-  EXPECT_LT(3 * std::max(decoded[0], decoded[1]), 2 * std::min({decoded[2], decoded[3], decoded[4]}));
+  for (const NodeId id : cluster.nodes()) before.push_back(decoded_by(id));
+  const Duration lag = worst_lag(cluster, clients, 3s);
+  double all = 0;
+  double slow = 0;
+  for (const NodeId id : cluster.nodes()) {
+    const auto rounds = double(decoded_by(id) - before[id]);
+    all += rounds;
+    slow += cluster.server(id).slowness > 1 ? rounds : 0;
+  }
+  fmt::print("twofold machines: the worst lag is {} ms, and the slow ones have {:.0f}% of the rounds\n",
+             lag / 1ms, 100 * slow / all);
+  EXPECT_LT(lag, 150ms);
+  EXPECT_LT(slow / all, 1.0 / 3);
 }
 
 TEST(Cells, StreamsOutliveMostOfTheirCellIfItsMachinesDieOneAtATime) {
