@@ -27,6 +27,9 @@ most nodes have nothing to compare.
 Cells of three are paired for this, since two witnesses are too few for a catalog that must survive two failures. The price is that after a total power loss a voter
 needs half its cell. The first five nodes are both the first cell and the first voters, so that is usually the same condition as before. Until every node is upgraded there is one cell.
 
+**Wrong guess:** that the log's list of members could simply become the neighbours. A check that arrived at the same time took a node outside that list for a stranger, so replicas in two cells never
+heard each other. The simulator found it in 1% of its seeds.
+
 Two nodes may disagree about whether they are neighbours, as when one has an older catalog. A node answers any heartbeat, but marks such an answer. Without the mark, two former
 neighbours would each take the other's answer for a greeting, for ever.
 
@@ -53,18 +56,38 @@ and takes only lively ones. Four moves at a time keep the lag under 150 ms in th
 ## Elections
 
 **Wrong guess:** that opening waited for etcd's election, which takes 0.5 to 1 s. With a machine powered off it took 2 to 4 s. The supervisor took the endpoint away from the follower
-at the first failed read, and gave it back only after a survey, which waits a second for the dead machine. It now leaves the node's own etcd in place through an election. Opening takes at most 1.02 s
-in the simulator's nine faults.
+at the first failed read, and gave it back only after a survey, which waits a second for the dead machine. It now leaves the node's own etcd in place through an election. Opening takes at most 1.03 s
+under the simulator's faults.
+
+Each node that missed the quorum also asked every other, with a thread for each: 65,000 requests among 256. Now ten nodes do, and the rest ask those ten.
 
 ## Results
 
 `bench/idle_nodes.py`, one run each, on a shared 32-core Zen 5 VM with a load average over 100. Percent of a core for each node, with one unit.
 
-RESULTS
+| Nodes | The node and its unit | etcd | In all | Sockets of the median node | `up` | `status` |
+|---|---|---|---|---|---|---|
+| 10 | 1.18 | 0.79 | 1.97 | 69, a voter's | 2.5 s | 0.12 s |
+| 100 | 1.12 | 0.18 | 1.30 | 24 | 6.9 s | 0.28 s |
+| 256 | 1.57 | 0.18 | 1.75 | 25 | 26 s | 0.39 s |
+
+These are means. A voter's etcd serves a fifth of the cluster's reads, so its cost still grows: 1.6% among 10, 3.6% among 100 and 9% among 256. The rise of the node's own share at 256 is unexplained.
+In the simulator an idle node sends 47 messages a second among 25 nodes, and 45 among 75.
+
+A rolling upgrade of ten nodes of the first release, with `replicas = 5` and 400 streams at a hundredth of the night, lost and refused nothing.
 
 ## Opening and deleting
 
 etcd's cost is mostly for each request, not each key. At 200 streams opened and deleted a second on three nodes, each follower made about 130 requests a second. While several requests
-keep coming it now gathers them for up to 50 ms. A lone caller, and a sweep that fills half a transaction, don't wait.
+keep coming it now gathers them.
 
-CHURN
+| Gathering | Cores at 200 a second (`bench/stream_churn.py`) | Median opening | `many-streams.toml`, 16,000 streams |
+|---|---|---|---|
+| None | 1.71 | 44 ms | 18 s |
+| For 50 ms | 1.21, 0.99 | 134 ms | 61 s, at a load average of 159 |
+| Up to 60 ms, until a lull of 12 ms | 1.14 | 105 ms | 18 s |
+| **Up to 80 ms, until a lull of 25 ms** | 0.81 | 132 ms | 23 s |
+
+Each is one run on three local nodes, of 8 to 10 s for the churn, with a load average of 70 to 140 unless it says otherwise. So differences of a quarter mean little. A sweep's callers all wait for their answers,
+so a fixed wait only delays them; we can't say how much of the 61 s was that and how much the host. Most of the fall from 44 s is the sweep's, which now makes 256 calls at once. A node also visits each
+active stream every 0.7 s instead of every 0.1 s, which we didn't measure by itself. While those 16,000 streams run, their lag is about 1 s.

@@ -82,7 +82,7 @@ then went from 50 to 100 ms, with the same election timeout: among five nodes it
 
 With `replicas` set, a stream's copies used to go to the least loaded nodes, so in time any three failures met in some stream. They now
 go to the decoder's cell. Cells follow from the members' ids, so they need no record and no agreement. The decoder is still chosen among all
-nodes, which keeps the load as even as before. Links and heartbeats don't keep to cells yet, and we haven't measured cells on separate machines.
+nodes, which keeps the load as even as before. [Cells](cells.md) has what came next.
 
 ## etcd's memory
 

@@ -3,6 +3,8 @@
 **Roofline.** Delivery's floor is one hop for each window, and failover's is one round trip to notice and one window to decode again. At half the
 night the whole path's floor is an estimated median lag of 1.2 ms and a p99 of 4.5. The first release had 5.8 and 13.4, mostly from timers that save wake-ups.
 
+The choice among replicas, and the timeouts, have since been replaced: see [routing](routing.md).
+
 ## The problem
 
 A correction is a pure function of the log, so any replica can decode any stream from any segment. What remains is to choose

@@ -47,9 +47,13 @@ A stuck disk is a special case: the node goes on decoding from memory, looks wel
 
 | Fault | Before | Now |
 |---|---|---|
-| None | | 29, 28, 28 |
-| Killed, powered off, paused, or cut off either way | under 75 | at most 47, 52, 48 |
-| Full disk | 339, 477 | 31, 41, 39 |
-| Ten times slower | | 109, 316, 318 |
+| None | | 26, 26, 26 |
+| Killed, powered off, paused, or cut off either way | under 75 | at most 44, 49, 49 |
+| Full disk | 339, 477 | 37, 50, 30 |
+| Half as fast | | 36, 37, 38 |
+| Ten times slower | | 59, 46, 38 |
 
-The last row misses 150 ms. A likely cause, not shown: a node with little work says little of its speed, so it is given streams again, and their timeouts have grown.
+With two of five simulated machines at half speed, 68% load in all, four clients and four streams eight times as busy as the other forty, the slow two decode 22 to 32% of the rounds after 12 s, over twelve seeds.
+Their speed is 25%, and equal shares are 40%. The worst lag is 41 to 73 ms. So with few streams the balance is rough: at 32%, one slow machine is full, and lag stays low only through hedges or borrowed units.
+
+Nothing here was measured on separate machines.
