@@ -52,6 +52,8 @@ neighbouring buckets are joined only while they hold under 4% of the counts abov
   which hold the nodes' certificates. They are all checked now.
 - A bid always had 4 s. After a power loss under the night's load, on five separate machines, each promise carried up to 8 MiB of rounds, and the bids
   were dropped and made again without end. Their time now doubles. The promises also queued without bound in the nodes, which is the larger cause.
+- A first replica took its stream back after 30 s whatever its state, which in that same run could fence generators that were catching up. It now waits
+  until the stream has kept up for that long.
 
 ## Measured
 

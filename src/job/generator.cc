@@ -59,7 +59,7 @@ class GeneratorProcess {
     follow_runs();
     for (const Blob& mail : view.from_lead) take_leases(unpack<std::vector<RangeLease>>(mail.view()));
     takeover_.on_answer(setup_.self, view.streams, {}, now);
-    take_streams(now);
+    take_streams(view.streams, now);
     publish(view, now);
   }
 
@@ -171,18 +171,22 @@ class GeneratorProcess {
     }
   }
 
-  void take_streams(Time now) {
+  void take_streams(const std::vector<StreamSighting>& here, Time now) {
     for (const auto& [node, survey] : votes_.take_replies()) {
       if (survey) takeover_.on_answer(node, survey->streams, ready_runs(survey->generator), now);
     }
+    std::map<StreamId, Round> cursors;
+    for (const StreamSighting& stream : here) cursors[stream.id] = stream.round;
     std::vector<Takeover::Candidate> candidates;
     for (const auto& [id, job] : catalog_->jobs) {
       const JobRun& record = job.current();
       if (!record.is_active() || record.cancelling || !runs_.at(record.tag).share) continue;
-      const std::set<uint32_t> held = runs_.at(record.tag).share->held();
+      const RunShare& share = *runs_.at(record.tag).share;
+      const std::set<uint32_t> held = share.held();
       for (const StreamRecord& stream : catalog_->streams) {
         if (stream.job_run == record.tag && !held.contains(stream.job_stream))
-          candidates.push_back({&stream, record.started_ms != 0});
+          candidates.push_back(
+              {&stream, record.started_ms != 0, share.is_behind(stream.job_stream, cursors[stream.id], now)});
       }
     }
     const auto [bids, to_ask] = takeover_.decide(candidates, now);

@@ -30,8 +30,10 @@ struct JobPolicy {
   /// A bid that hasn't won by then is dropped. The next gets twice as long, since after an outage every
   /// replica's promise carries a long tail of rounds.
   static constexpr Backoff kBidTimeout{Ms(4000), Ms(64'000)};
-  /// A stream's first replica takes it back once it has done without it for this long.
+  /// A stream's first replica takes it back once it has kept up elsewhere for this long.
   static constexpr Duration kReturnAfter = Ms(30'000);
+  /// A cursor is saved every second. One that is this far behind its window's end isn't keeping up.
+  static constexpr Duration kBehindBy = Ms(3000);
   /// The lag of a stream that moves is reported apart for this long, from its last generator's last word.
   static constexpr Duration kMoveExcuse = Ms(5000);
 

@@ -42,6 +42,7 @@ void Takeover::consider(const Candidate& candidate, Watch& watch, Time now, Deci
   const Answer* const own = fresh_answer(self_, stream.id, now);
   const auto place = std::ranges::find(stream.replicas, self_);
   if (own == nullptr || own->done.contains(stream.id) || place == stream.replicas.end()) return;
+  if (candidate.is_behind) watch.since = now;
   // Streams are spread evenly by their first replica, which takes them whoever else has.
   const bool is_home = place == stream.replicas.begin() &&
                        (!candidate.has_started || now - watch.since >= JobPolicy::kReturnAfter);

@@ -19,6 +19,8 @@ class Takeover {
   struct Candidate {
     const StreamRecord* record;
     bool has_started;  ///< Its run's clocks have.
+    bool is_behind =
+        false;  ///< Its cursor is far behind its clock, so a needless move would only add to that.
   };
   struct Bid {
     const StreamRecord* record;
@@ -45,7 +47,7 @@ class Takeover {
     std::set<RunTag> ready;
   };
   struct Watch {
-    Time since;  ///< It has been a candidate from then on.
+    Time since;  ///< It has been a candidate, and not behind, from then on.
     std::optional<Time> vacant_since;
   };
 

@@ -31,7 +31,8 @@ class Takeovers : public testing::Test {
       for (auto& [node, generator] : generators_) {
         if (dead_.contains(node) || loading_.contains(node)) continue;
         answer(node, node);
-        const std::vector<Takeover::Candidate> candidates(owner_ == node ? 0 : 1, {&stream_, has_started_});
+        const std::vector<Takeover::Candidate> candidates(owner_ == node ? 0 : 1,
+                                                          {&stream_, has_started_, is_behind_});
         const auto [bids, to_ask] = generator.decide(candidates, now_);
         for (const NodeId other : to_ask) {
           if (reaches(node, other)) answer(node, other);
@@ -62,6 +63,7 @@ class Takeovers : public testing::Test {
   std::map<NodeId, Time> heard_at_;
   std::optional<NodeId> owner_ = 3;
   bool has_started_ = true;
+  bool is_behind_ = false;
   std::set<NodeId> dead_;
   std::set<NodeId> loading_;
   std::set<NodeId> done_at_;
@@ -104,6 +106,14 @@ TEST_F(Takeovers, TheFirstReplicaTakesItsStreamBackOnlyAfterAWhile) {
   owner_ = 1;
   EXPECT_THAT(pass(JobPolicy::kReturnAfter - 1s), IsEmpty());
   EXPECT_THAT(pass(60s), ElementsAre(3));
+}
+
+TEST_F(Takeovers, AStreamThatIsBehindMovesOnlyIfItIsVacant) {
+  owner_ = 1;
+  is_behind_ = true;
+  EXPECT_THAT(pass(120s), IsEmpty());
+  dead_ = {1};
+  EXPECT_THAT(pass(1s), ElementsAre(3));
 }
 
 TEST_F(Takeovers, AStreamThatIsDoneIsLeftAloneUntilThatCursorIsLost) {
