@@ -30,8 +30,35 @@ One thing did change: fetching a model from a peer is now a state machine on the
 | Two classes were named `seamgrid::Outbox`, and two `seamgrid::Parts`, in one program. | The first file to include both didn't compile. | Renamed. |
 | With a machine powered off, opening took 2 to 4 s. The supervisor published its endpoint only after a survey that waited for the dead node. | The lag test | See the control plane's journal. |
 
+With those cured, seeds 0 to 10,001 pass, in four minutes on six busy cores.
+
 Not fixed: on five nodes or more, `machine replace` may return a second or so before the old machine has left etcd. It counts etcd's members, and doesn't look at who they are.
 Two more failures within that second cost the catalog its quorum until one of them returns.
+
+## Mutations of real lines
+
+Each was made by itself, and then undone.
+
+| Part | Mutation | Seeds that fail |
+|---|---|---|
+| Catalog | A copy takes a stream that is newer than itself for deleted. | The first |
+| Catalog | A late opening ignores that its name was deleted. | 35 of 200 |
+| Placement | A move skips its joint phase. | 1 of 200: acknowledged rounds are lost |
+| Jobs | A lead adds a saved count to its own. | 3 of 600 |
+| etcd's membership | A member resumes from data that is known to be old. | **None of 600.** Probably the simulated leader turns such a member away while any majority is up. The catalog's own simulator finds this one. |
+
+## Messages as the cluster grows
+
+Frames, new connections and control requests that a node sends in a second, with `replicas = 5`. "Busy" has a client for each five nodes, and a stream for each node.
+
+| Nodes | Idle, before cells | Idle | Busy, before cells | Busy | The busiest node, when busy | A client |
+|---|---|---|---|---|---|---|
+| 25 | 363 | 47 | 1,743 | 604 | 690 | 2,950 |
+| 75 | 1,114 | | 4,998 | | | |
+| 1,000 | | 47 | | 611 | 1,528 | 2,981 |
+
+The mean is flat. The busiest node has 2.2 times as many at 1,000, probably because clients choose their cells by chance. Most busy messages answer clients' pings.
+etcd's own traffic isn't counted, and its five voters do serve all nodes. The run of 1,000 took 158 s of CPU and 3.6 GB.
 
 ## Wrong guesses
 

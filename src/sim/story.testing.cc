@@ -227,8 +227,13 @@ Verdict run_story(uint64_t seed, Bug bug, bool tracing) {
   ClusterOptions options = draw_cluster(seed);
   options.bug = bug;
   options.tracing = tracing;
-  Story story(seed, options,
-              seed % 5 == 0 ? disks_of_another_cluster(seed, options) : std::vector<DiskImage>());
+  std::vector<DiskImage> foreign_disks;
+  try {
+    if (seed % 5 == 0) foreign_disks = disks_of_another_cluster(seed, options);
+  } catch (const std::exception& error) {
+    return {fmt::format("in an earlier cluster, without faults: {}", error.what())};
+  }
+  Story story(seed, options, std::move(foreign_disks));
   const World& world = story.cluster.world;
   const Time start = world.now();
   std::string violation;
