@@ -71,7 +71,7 @@ Each node that missed the quorum also asked every other, with a thread for each:
 | 100 | 1.12 | 0.18 | 1.30 | 24 | 6.9 s | 0.28 s |
 | 256 | 1.57 | 0.18 | 1.75 | 25 | 26 s | 0.39 s |
 
-These are means. A voter's etcd serves a fifth of the cluster's reads, so its cost still grows: 1.6% among 10, 3.6% among 100 and 9% among 256. The rise of the node's own share at 256 is unexplained.
+With TLS, a node among 100 took 1.68%, and `up` 20 s. These are means. A voter's etcd serves a fifth of the cluster's reads, so its cost still grows: 1.6% among 10, 3.6% among 100 and 9% among 256. The rise of the node's own share at 256 is unexplained.
 In the simulator an idle node sends 47 messages a second among 25 nodes, and 45 among 75.
 
 A rolling upgrade of ten nodes of the first release, with `replicas = 5` and 400 streams at a hundredth of the night, lost and refused nothing.
