@@ -92,7 +92,7 @@ bool ClusterView::should_move(double work_per_s, NodeId from, NodeId to) {
 
 bool ClusterView::take_hedge(Time now) {
   constexpr size_t kLeastStreams = 8;
-  if (hedges_paid_ - now > kTimePerHedge / 2) return false;
+  if (hedges_paid_ - now >= kTimePerHedge) return false;
   hedges_paid_ = std::max(hedges_paid_, now) + kTimePerHedge / int64_t(std::max(streams_, kLeastStreams));
   return true;
 }

@@ -24,7 +24,8 @@ constexpr Duration kRelayFor = milliseconds(300);
 constexpr Duration kLeastTimeout = milliseconds(50);
 /// A stream that gets nothing for this long is hedged, whatever the budget and the other nodes' loads.
 constexpr Duration kStuck = milliseconds(2000);
-/// The budget gives each stream a hedge in this time, and half of them can be had at once.
+/// The budget gives each stream a hedge in this time, and all can be had at once. Leaving a node that is only
+/// suspect counts too: busy nodes are suspect in turn, and each move makes them busier.
 constexpr Duration kTimePerHedge = milliseconds(5000);
 
 /// A queue this long counts as much as all units being busy. A node with half of it takes no hedges.

@@ -135,14 +135,14 @@ TEST_F(ClusterViewTest, APauseOfTheClientMakesNobodyLag) {
   EXPECT_TRUE(view.trusted(0, now));
 }
 
-TEST_F(ClusterViewTest, HalfOfTheStreamsCanHedgeAtOnceAndThenAFifthEachSecond) {
+TEST_F(ClusterViewTest, AllStreamsCanHedgeAtOnceAndThenAFifthEachSecond) {
   view.set_streams(100);
   const auto take_all = [&] {
     int hedges = 0;
     while (view.take_hedge(now)) hedges++;
     return hedges;
   };
-  EXPECT_NEAR(take_all(), 50, 1);
+  EXPECT_NEAR(take_all(), 100, 1);
   now += 1s;
   EXPECT_NEAR(take_all(), 20, 1);
 }

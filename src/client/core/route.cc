@@ -63,7 +63,7 @@ bool Route::on_corrections(NodeId node, uint32_t subscription, const Extent& ext
   }
   const std::optional<NodeId> wanted = std::exchange(moving_to_, std::nullopt);
   Replica* const to = wanted ? find(*wanted) : background_ || view_.prompt(node) ? nullptr : spare(now);
-  if (to != replica && is_fit(to)) {
+  if (to != replica && is_fit(to) && (wanted || view_.take_hedge(now))) {
     cancel(*replica);
     subscribe(*to);
   }
@@ -113,7 +113,8 @@ void Route::review(Time now) {
   Replica* const current = serving();
   if (std::ranges::none_of(replicas_, serves_promptly)) {
     Replica* const other = spare(now);
-    if (other && (!current || is_fit(other))) {
+    if (other &&
+        (!current || (is_fit(other) && (view_.is_down(current->node, now) || view_.take_hedge(now))))) {
       subscribe(*other);
       return awaited_.reset();
     }

@@ -201,6 +201,18 @@ TEST_F(RouteTest, AFullConsumerBlamesNobody) {
   EXPECT_THAT(review(), IsEmpty());
 }
 
+TEST_F(RouteTest, LeavesASuspectNodeOnlyWithinTheBudgetAndALostOneAlways) {
+  lag(1);
+  while (view.take_hedge(now)) {
+  }
+  EXPECT_THAT(review(), IsEmpty());
+  EXPECT_TRUE(deliver(first, 0));
+  EXPECT_THAT(route.take_steps(), IsEmpty());
+  view.lost(1, now);
+  route.on_lost(1);
+  EXPECT_EQ(review().at(0).kind, Kind::kSubscribe);
+}
+
 TEST_F(RouteTest, StaysPutWhenEveryNodeIsOverloadedUnlessItIsStuck) {
   overload_all();
   route.on_saved(0, at(1'000'000), now);
