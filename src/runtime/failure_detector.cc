@@ -109,7 +109,7 @@ bool FailureDetector::review_probes(Time now) {
       if (overtaken || (node.delay >= timeout && by_any != Time())) continue;
     } else {
       if (!overtaken) continue;
-      node.delay = Duration::max();  // Until it answers.
+      node.delay = Policy::kAbsentAfter;  // Until it answers.
       node.suspicions_paid = std::max(node.suspicions_paid, now) + Policy::kCostOfSuspicion;
     }
     node.suspect = !node.suspect;
