@@ -150,7 +150,7 @@ class Slice {
   std::vector<Waking> wakings_;
   size_t entered_ = 0;                       ///< The kernel has the rows of the wakings before this.
   std::array<std::vector<Woken>, 2> woken_;  ///< To tell.
-  List<Merge> merges_;                       ///< In edge order, and then those of `late_`.
+  List<Merge> merges_;                       ///< Invariant: in edge order.
   List<uint32_t> absorbed_;                  ///< The roots that are no longer, in order.
   News news_;                                ///< Of this slice's own fills.
   List<Link> late_;                          ///< The fills between mates that a letter woke.

@@ -97,7 +97,13 @@ void Slice::merge_heard() {
   };
 
   for (const Link& link : late_.all()) {
-    merges_.push({static_cast<uint32_t>(fills.joined), link.a, link.b});
+    // The earlier slice's news may put it on one cycle with any other fill.
+    const Merge merge{static_cast<uint32_t>(fills.joined), link.a, link.b};
+    merges_.push(merge);
+    const std::span<Merge> merges = merges_.all();
+    const auto name_of = [&](const Merge& each) { return fills.lesser_name[each.fill]; };
+    std::rotate(std::ranges::upper_bound(merges.begin(), merges.end() - 1, name_of(merge), {}, name_of),
+                merges.end() - 1, merges.end());
     fills.is_branch[fills.joined++] = join(link) ? 1 : 0;
   }
   uint32_t* displaced = displaced_.extend(most);
