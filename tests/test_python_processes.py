@@ -158,7 +158,8 @@ def test_a_forked_child_reconnects_and_leaves_its_parents_ends_whole(
     start: Start, cluster_file: Path
 ) -> None:
     script = """
-        import pytest
+        import pytest, warnings
+        warnings.filterwarnings("ignore", "This process .* is multi-threaded")  # Python's own, from 3.12.
         producer, consumer = cluster.open_producer(name, dem), cluster.open_consumer(name)
         decoder, unused = (sg.Decoder(producer.model, cluster_file=file) for _ in range(2))
         producer.append([1])
