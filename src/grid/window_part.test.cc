@@ -233,6 +233,26 @@ TEST_F(GridTest, RandomToricAndRepetitionCodesGiveTheReferencesEdges) {
   EXPECT_GT(seen_.failures, 0);
 }
 
+// Some orders of a stride's edges matter only once in tens of thousands of cuts. The kernel, which is tested
+// against the reference, is quick enough for that many.
+TEST_F(GridTest, ManyDenseCutsGiveTheKernelsEdges) {
+  constexpr Round kRounds = 120;
+  use_model(surface_code_dem({.distance = 15, .rounds = 20, .p_bulk = 0.008, .p_seam = 0.15}));
+  const Slab slab{kRounds, 0, kRounds};
+  for (; wants_more(200); seen_.windows++) {
+    const RoundLists defects = sample_shot(*noisy_, kRounds, random_).defects;
+    ASSERT_FALSE(is_stuck(Rule::kCorrelated, slab, defects));
+    RoundLists rounds;
+    kernel_.append_edges(0, 0, kRounds, rounds);
+    std::vector<SlabEdge> expected;
+    for (uint32_t round = 0; round < kRounds; round++) {
+      for (const EdgeIndex edge : rounds[round]) expected.push_back({round, edge});
+    }
+    const GridWindow window{{{1, 1, 40}, GridProtocol::kChain, slab, Rule::kCorrelated}, &*model_};
+    EXPECT_TRUE(simulate_window(window, defects, delays_).edges == expected) << "window " << seen_.windows;
+  }
+}
+
 TEST_F(GridTest, ClustersOnACutSeamSpanManyUnits) {
   use_model(surface_code_dem({.distance = 12, .rounds = 60, .p_bulk = 0.004, .p_seam = 0.2}));
   const BoxLayout layout(model_->model(), {4, 4, 6}, Cuts::kEven);
