@@ -80,6 +80,10 @@ and the forest is built again only in clusters where the news closes a cycle.
 
 The speed is that of a box's first step, which is the same work for each round and has no waits. One of the 16 units was 1.5 times slower than the rest for a whole run, which is what moving cuts cure.
 
+**A wrong answer that the benchmark found.** A sleeper that a letter wakes fills the edge to its mate, and we put that fill after the slice's own, since none of them touches it. But the earlier slice's news can put it on one
+cycle with them. About one d=25 window in 16,000 then had other edges than one unit's, which still cancelled the syndrome. The simulator's small random windows, over 40,000 of them, never met it. A test now compares dense windows
+on 40 slices with the kernel, and without the cure fails at the 56th.
+
 What is left, on 16 units of the quiet host, with the trace's own cost of about 15 µs:
 
 | Step | Takes | The mean unit works |

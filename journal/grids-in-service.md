@@ -45,4 +45,4 @@ Units now report the system's time in orders with page faults, and the estimate 
 
 **What failed.** We first let giants ignore the share while the pool had room. A pool that catches up has none, so it stayed behind. We then gave them grids whatever the machine's state: beside 30 busy threads of other
 programs only 13% of the rounds were delivered in time, against 58% before. So starvation overrides the size limit. Cutting nothing at all when starved was worse again, at a quarter of the load (496 ns a defect against 215), since giants then ran whole on cold threads.
-On a machine that others fill, `wide-night` still falls behind.
+On a machine that others fill, `wide-night` still falls behind. The last two cures, and the least box that grows with the load, have not been measured on a quiet machine.
