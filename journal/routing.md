@@ -56,4 +56,19 @@ A stuck disk is a special case: the node goes on decoding from memory, looks wel
 With two of five simulated machines at half speed, 68% load in all, four clients and four streams eight times as busy as the other forty, the slow two decode 22 to 32% of the rounds after 12 s, over twelve seeds.
 Their speed is 25%, and equal shares are 40%. The worst lag is 41 to 73 ms. So with few streams the balance is rough: at 32%, one slow machine is full, and lag stays low only through hedges or borrowed units.
 
-Nothing here was measured on separate machines.
+## A storm on separate machines
+
+The simulator's nodes have time to spare, so it missed this. On 25 machines, a job of 11M rounds/s fell further behind each second while a third of the cores idled. Cells with equal bytes used 1.4 to 4 cores a node for decoding, and the
+busy ones had opened 400 decoders a second on each node.
+
+A node whose loop is 70% busy is often 8 ms later than its peers, and so suspect. Leaving a suspect node came from no budget, so all its streams left, each decoding a window or two again on the next node. That one then became suspect.
+
+Now only an absent node is left for free. The budget's burst went from half of the streams to all, so that a real failure still finds room in it. The same job, 2,000 streams for 60 s, with a machine killed halfway, one run each:
+
+| | Decoders opened on a node | Refused | Streams with a p99 over 50 ms | p99 lag in a typical second | Servers, ns a defect |
+|---|---|---|---|---|---|
+| Free moves | 460 to 15,700 | 16.7M rounds | 1,604 | 5 s | 121 |
+| Moves from the budget | 570 to 1,700 | 0 | 1,232 | 0.2 s | 91 |
+
+The simulated lags under faults didn't change. The price is that a client whose budget has gone on false alarms leaves a silent node only as the budget refills, or after the 1 s that makes it absent.
+Suspicion is still too quick for these machines, and moving only after it has lasted is the next thing to try.
