@@ -686,6 +686,117 @@ schedules, the second cut short, showed only one such alarm and two of those ref
 Not checked: the full night under faults, lag after a fault, the soak, the `accurate` rule, grids that span machines, sweeps that the cluster runs
 itself, and the promises about error rates. The restores ran without TLS, cuts, deletions, `replicas = 3` or a heavy load.
 
+## The twelfth check
+
+Done by a twelfth model, after jobs, cells, decoding on receipt and the pool's own thread had come in. It had written none of the product, but
+wrote one fix, `node/tail_limit.h`. **No run gave a wrong correction or count. But at the night's full load a cluster that has fallen behind
+can stay behind, and that is open.** Every run is reported, and no limit, workload or seed was changed. The final product code is `8d23c62`.
+
+### New promises
+
+| Promise | Checked by |
+|---|---|
+| No correction is sent for rounds that aren't committed, or are later replaced | Record: `majority`, which now judges corrections too; `reference` under `leave-tail` |
+| A job counts exactly `max_shots`, and an undisturbed run's errors, through any faults | Record: `job`. On separate machines, the night as a job against the same job undisturbed, and small jobs against sweeps. |
+| No outage seals a job's shot | Outages of 26 s, with `seal_after_s = 20` |
+| A user sees and touches only their own jobs; a bad workload is refused; results survive a restart | Each `job` command as a second user, once, on `4ac7edb` |
+| With `replicas` set, a machine that stays away is replaced, and that loses nothing | The runner on nine nodes, with `replicas = 3` and `replace_after_s = 2` |
+| A pool on its own thread, and borrowed units, give the same edges | The runner with 13 units a node; and with one, beside a stream that borrows. Only the sweep's checks see borrowed windows. |
+| A sweep's and a job's error rates are the circuit's | Stim's samples, decoded whole |
+| `recover` joins forked logs, and rebuilds from journals | The restores |
+| A moved stream delivers within 2 s | Met at light load, at 1.0 to 1.2 s. **Missed** in overload, at up to 59 s. |
+| The queue, shares between jobs, and clocks that disagree | Authors |
+
+Blind spots: `watch` runs just one job, at its start, so I submitted others beside it. It doesn't read the generators' logs, so I did.
+The runner's jobs are compared with our own sweep, which is why the rates were compared with Stim's.
+
+### Five nodes and a client, on separate machines
+
+Each had 8 cores of an AMD EPYC, with TLS. The links are tunnels that take over a core of each machine, and carry about 290 MB/s.
+`scripts/faults watch` recorded beside 2 million rounds/s of `night.toml`.
+
+- **The long list** is 16 faults in five minutes. One node, and then two, were killed, paused, cut off both ways and each way, and powered off and
+  wiped; one only lost power. Then a majority was cut off, and all lost power twice, once with only three returning for 18 s.
+- **The short list** is the faults of two nodes, 9 s apart, and one loss of all power.
+
+| Commit | The night ran as | Faults | Night's rounds; its job's moves | Recorded | Small jobs, all exact | Result |
+|---|---|---|---|---|---|---|
+| `4ac7edb` | A sweep | Long | 557 million | 610,581 | 9 | No violation. The client's link couldn't carry the load, so it was behind throughout. |
+| `111bd30` | A job | Long | 640 million; 2,586 | Cut short | 5 | **Collapse**, below. Restarted with the fix, the job ended with an undisturbed run's counts on all 391 points. |
+| `6d2b895` | A job | Short | 400 million; 3,246 | 429,702 | 5 | No violation in the record. **Slow:** 1.1 million rounds/s. |
+| `f786fc2` | A job | Short | 400 million; 2,292 | 427,467 | 5 | The same, at 1.4 million. |
+| `8d23c62` | Half a sweep, half a job | Long | 252 and 350 million; 3,016 | 534,371 | 7 | **Slow, and six streams needed `recover`**, below. The job then had an undisturbed run's counts on all 391 points. |
+
+`majority` was judged in the three outages of the first run and of the last. In the last, faults of one node held up a recorded stream for
+up to 11 s, and faults of two for up to 32 s. Those waits include the opening of a replaced client.
+
+The upgrade from `e471366` ran under that release's own `watch` and clients, with the night at 0.05. Each node was stopped once it was safe
+to stop; one was killed instead, and one came back wiped. Onto `f786fc2` and onto `8d23c62`, it had no violation and no refusal in 13.0 and
+12.6 million swept rounds. The p99 lag was 115 and 127 ms, and the longest 0.76 and 0.61 s.
+
+### One machine
+
+| Commit | Run | Faults | Recorded | Jobs | Violations |
+|---|---|---|---|---|---|
+| `4ac7edb` | Every fault, `--seed 51` | 90 | 1,906,702 | 31 | 0, and the false alarm of `kill-generators:5` |
+| `4ac7edb` | Nine nodes, with replacement | 15 | 527,236 | | 0 |
+| `2cd5c62` | Faults of 26 s | 6 | 311,702 | | 0 |
+| `6d2b895` | 13 units a node | 20 | 329,026 | | 0 |
+| `8d23c62` | Every fault, `--seed 52 --part K 2` | 89 | 1,698,943 | 34 | 0 |
+| `8d23c62` | Nine nodes, with replacement | 12 | 397,776 | 6 | 0 |
+| `8d23c62` | Faults of 26 s | 2 | 87,451 | 1 | 0 |
+| `8d23c62` | 13 units a node | 17 | 333,172 | 6 | 0 |
+| `8d23c62` | One unit a node, and at least 2,413 borrowed orders | 16 | 237,641 | 4 | 0 |
+
+In the full set on `8d23c62`, with one or two nodes killed, paused or cut off, the longest wait for a correction was 0.29 s.
+`kill-generators:5` was taken for a lost majority, and has been removed.
+
+### Copies and restores
+
+| Commit | Seeds | Schedules | Failed |
+|---|---|---|---|
+| `4ac7edb` | From 5001; from 6001 with `--change_machines`. Stopped for a newer build. | 27 | 0 |
+| `67f433d` | 5101 to 5220 | 120 | 0 |
+| `67f433d` | 6101 to 6190, `--change_machines` | 90 | 1: seed 6103 |
+| `8d23c62` | 7001 to 7036, and so on from 7101, 7201, 7301 and 7401 | 180 | 1: seed 7328 |
+| `8d23c62` | 8001 to 8024, and so on from 8101, 8201, 8301 and 8401, `--change_machines` | 120 | 0 |
+
+No stream got another's data, and no minority of disks lost anything. The last two rows ran on the separate machines, nine at once on each.
+
+### Error rates
+
+Seven circuits were sampled by Stim and decoded whole: four modular ones (to d=15, and to 300 rounds), and Stim's rotated, unrotated and repetition
+codes (to 400 rounds). Each had at least 15,000 errors. Each was also run as a sweep and as a job, with a clock and without. On `e167f62` and on
+`8d23c62`, all 28 rates lay within 2.0 standard deviations of Stim's, and within 1.9%.
+
+### Findings
+
+| Finding | State |
+|---|---|
+| **Repeated bids filled every link.** Two wiped nodes and a loss of power left the job's streams with long uncommitted tails. A bid is repeated every 20 to 200 ms, each promise carries the whole tail, and 64 MiB could wait on a connection. So bids timed out and were made again. With all five up, each node sent 90 to 170 MB/s of answers, and the cluster saved 0.06 million rounds/s for three minutes. A recorded stream couldn't be opened in 120 s. | Fixed. A connection now holds each stream's tail once, and few in all; a promise that is left out is asked for again. Restarted with that alone, the same cluster saved 0.9 million rounds/s, and 1.5 million two minutes later. Failed bids now also wait longer. I chose dropping over a queue of promises, which would send those of abandoned bids; I didn't measure the queue. |
+| **A cluster that is behind can stay behind.** After faults a few seconds apart at full load, it saved 1.1 to 1.6 million rounds/s with all five up, until the load ended. Undisturbed and overloaded it saves 3 million. Most streams were `catching_up` on most nodes, unharmed ones too. On `6d2b895` each node's loop was at 100%, and about four bytes were sent to it for each that it saved. | **Open.** Peers' repair was a third of the bytes. Likely, but unproved: on a full link a writer passes for silent, so followers fetch what is on its way, and coordinators make it send its tail again. Each copy also carries the whole tail. A budget for hedges raised 1.1 to 1.4. Faster links may not show it. |
+| **In that state a wiped node isn't whole within 60 s.** One still showed `catching_up` after 104 s, when I wiped two more. Six of 817 streams then waited for `recover`, so presumably it hadn't rejoined those. The sweep gave up, with 284 acknowledged rounds undelivered and status 1. The job waited. | **Open.** Three such disks are outside the promise, and the wait is as documented. But `status` showed only `catching_up` on every node, with no `problem` and no word of `recover`. That named the six, took a second, and left none shorter than `status` had shown it. |
+| **Old disks resumed in silence** (seed 6103). After three nodes had become five, two copies from before the growth and the two emptied newcomers made a majority. Seven streams were gone, and `recover` saw no need. | Fixed by its owner (`two-histories.md`). |
+| **Two recoveries can give out one id twice** (seed 7328). After a first `recover`, every disk was emptied or put back to before it, and `recover` ran again. It announced that later streams were lost. A stream that was then opened under a lost one's name had its id too, so the player took it for the old one, silently shortened. | **Open.** No data was mixed, and the loss was announced. But `operations.md` says that no id is given out twice. |
+| A generator that has just lost a stream can log "the correction … is wrong: no such rounds await corrections". It did so for two streams in the last two runs. Both jobs ended with none wrong. | **Open**, and harmless where seen. The one whose log I kept came 1 ms after the generator had let go. By my reading, two bidders that each won one end could save such a count, and the job would then fail. |
+| `job wait` fails if the cluster is down when it starts, and `job fetch` takes any directory without other results. | The manual now says so. |
+
+### The changed tests
+
+I read every change to an existing test from `978ff37` to `8d23c62`, and the earlier ones that nobody had reviewed (`a955ee4`, `scripts/sanitize`
+and `scripts/lint`). One had stopped requiring that every window of a busy pool ends, and requires it again. These are looser, each for a reason:
+
+- The restores' reader opens a producer first if a stream has no acknowledged round, since its model may be gone.
+- The scheduler's test of a budget for grids, and the client's of late streams, a learnt round trip and a lone stream, went with those mechanisms.
+  Tests of the new ones stand in their place.
+- The simulator's test of twofold machines allows a lag of 150 ms, from 50, at one and a half times the load.
+- The quick faults' unlogged point stops at 10,000 errors, so it is over before most faults.
+- The simulator's measurements don't run under sanitizers, nor its stories under the thread sanitizer.
+
+Not checked: slow or lossy links and slow disks, the soak, `replicas` on separate machines, clock skew, a job during an upgrade, the `accurate` rule under
+faults, and gaps. The recorded streams stop at d=15, and this check didn't see the chains' wrong edges that `bench distance` found meanwhile
+(`grid-strides.md`). These machines still can't show that the journal's `fdatasync` is there.
+
 ## What the first ten found
 
 | Finding | State |
