@@ -126,3 +126,18 @@ At d=51 and 0.1% on `2x2x5`, cut along the seam, on a busy machine, medians of 8
 So a half-pass needs fewer messages than a pass did, but the two together need more. Running both parts at once under `plain` would halve them.
 
 The same grid on two pools of ten units, joined by TCP on one machine, gave the reference's edges for seven default windows under `correlated`. The median window took 813 messages to neighbours and 477 on the tree.
+
+## Five runs before one-pass merging and moving cuts
+
+Zen 3, `correlated`, 2,048 windows at d=15 and 192 at d=51. A single run since then gave 1.50, 1.60 and 1.93 for one window, and 1.05, 0.73 and 1.05 with many in flight. We don't know why the pipelined figure at 0.1% doubled, or whether it would again.
+
+| At d=51: the median run, and the worst | 0.1% | 0.3% | 0.5% |
+|---|---|---|---|
+| One window's time over that at d=15 | 1.59, 1.69 | 2.13, 2.73 | 2.46, 2.69 |
+| The same under `plain` | 1.55, 1.79 | 1.58, 1.83 | 2.06, 3.62 |
+| With many in flight, over one window's at d=15 | 0.46, 0.56 | 0.84, 0.98 | 1.02, 1.11 |
+| The same under `plain` | 0.48, 0.56 | 0.81, 0.86 | 0.97, 1.05 |
+| One window's time over version 1's quickest grid, which runs `plain` | 0.80, 0.87 | 0.85, 1.08 | 0.81, 0.98 |
+| The same under `plain` | 0.69, 0.78 | 0.56, 0.62 | 0.60, 1.29 |
+| One window's p99, µs a round | 2.35, 2.54 | 8.28, 18.6 | 10.3, 16.6 |
+| Exchanges for a window | 74, 75 | 116, 117 | 233, 237 |

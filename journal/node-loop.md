@@ -115,3 +115,21 @@ a lender were retried as late, up to the retries' whole budget.
 
 A third showed once clients routed by load. A stream past its share is always overdue, and of two full nodes one always reports a little less, so streams moved 25 times a second in all. Each move threw away a decoder, and with it the
 stream's figure in `status`: the single stream seemed to get 0.3 cores beside 7. A move now needs a clear difference in load, and the figure outlives the decoder.
+
+
+With both cured, three nodes of five units on the Zen 3 gave 5.6 cores to one stream and 11.4 to forty, 7.4 to three and 7.3 to thirty, and 9.6 to 200 and 8.1 to six. We didn't find what holds the single stream to one node's worth there. On
+three units a node it got 5.5 beside 4.6.
+
+## Beside the first release, with all of it
+
+Zen 3, three nodes of ten units, each build's default rule, alternating.
+
+| | First release | Now |
+|---|---|---|
+| Servers at scale 1, ns a defect | 157, 157, 145 | 85, 95, 83 |
+| The sweep | 33, 33, 29 | 17, 19, 17 |
+| Memory, with units | 5.5 GB | 3.5 GB |
+| Scale: the worst stream's p99 in 60 s | 1.20: 60 ms; 1.10: 60; 1.02: 35 | 2.00: 48 ms; 2.12: 501; 1.95: 96 |
+
+On five machines with TLS and two clients, before the kernel's last tuning, the servers were busy for 16.0 and 15.9 cores in all, against 22.7 and 22.5. Each server's network took about 0.8 of a core in both builds, by the byte and not by the packet.
+Sending a batch to only three replicas would save two fifths of that. It wasn't built: a failure would then start with a second of rounds to catch up on, and an acknowledgement would wait for the slowest of three.
