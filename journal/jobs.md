@@ -83,3 +83,11 @@ nothing on that visit.
 - Devices aren't compressed. zstd takes the largest from 27 MB to 8.
 - Streams are spread by their first replica, which is even for each model, and not by measured load.
 - `--save_failures` for jobs.
+
+## Ninety minutes on five machines
+
+`night.toml` as a job on five virtual machines of 8 cores, with a node killed, paused or wiped every 3 minutes, 29 times. It began on a build with [the routing storm](routing.md#a-storm-on-separate-machines), and from
+minute 43 on each node that restarted had the cure. All 10.8 billion rounds were corrected, and none wrongly. The job ended 35 s after its clocks.
+
+A node's disk stayed at 1.3 to 1.55 GB, its generator at 570 to 820 MB, and its own memory at 300 to 770 MB, highest while it was behind. **Lag did not stay level.** The median was 26 ms, but each two minutes' p99 was 0.2 to 20 s until
+about minute 73. From then on 64 streams fell more than a minute behind, and at worst 7, and caught up only when the clocks stopped. We haven't traced it. It looks like the slow state that [the fault check](fault-check.md) reached with denser faults.
