@@ -5,7 +5,8 @@ from typing import Any
 import pytest
 from matplotlib.axes import Axes
 
-from seamgrid._points import Point, panels
+from seamgrid._curves import panels
+from seamgrid._points import Point
 from seamgrid.plots import error_rate_figure, timeline_figure
 
 

@@ -8,7 +8,8 @@ from matplotlib.axes import Axes
 from matplotlib.ticker import PercentFormatter
 
 from seamgrid import _core, plots
-from seamgrid._points import Panel, Point, grouped, panels, sort_key
+from seamgrid._curves import Panel, panels
+from seamgrid._points import Point, grouped, sort_key
 
 
 @dataclass(frozen=True)
@@ -50,7 +51,11 @@ def discard_panels(family: Sequence[Point], x: str) -> Iterator[Panel]:
 
 
 def named_points(panel: Panel) -> list[tuple[str, Point]]:
-    named = [(label, point) for label, curve in panel.curves.items() for point in curve]
+    named = [
+        (f"{label}, {point.origin}" if len(curve) > 1 else label, point)
+        for label, curve in panel.curves.items()
+        for point in curve
+    ]
     return sorted(named, key=lambda pair: sort_key(pair[1].metadata.get("d")))
 
 

@@ -212,7 +212,8 @@ def fit_suppression(points: Sequence[Point]) -> Suppression:
         line = np.linalg.solve(information, design.T @ (means * np.log(means / exposures) + counts - means))
         means = np.maximum(exposures * np.exp(design @ line), 1e-100)
     deviance = 2 * np.sum(counts * np.log(np.maximum(counts, 1e-100) / means) - counts + means)
-    misfit = Misfit(max(float(deviance), 0), len(rows) - 2)
+    # A point without errors adds twice its mean to the deviance, so one that expects none can't stray.
+    misfit = Misfit(max(float(deviance), 0), int(np.sum((counts > 0) | (means >= 0.5))) - 2)
     covariance = np.linalg.inv(information) * misfit.widening
     rounds = {point.code_distance: (unit == "round" and point.rounds) or 1 for point in points}
     lengthening = (rounds[max(distances)] / rounds[min(distances)]) ** (2 / np.ptp(distances))

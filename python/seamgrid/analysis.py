@@ -17,20 +17,11 @@ from matplotlib.backends.backend_pdf import PdfPages
 from matplotlib.ticker import MaxNLocator
 
 from seamgrid import plots
+from seamgrid._curves import Panel, across_distances, families, panels, rivals, swept_key, with_one_distance
 from seamgrid._discards import Cut, cuts_of, discard_panels, draw_discards, named_points
 from seamgrid._fits import Interval, Suppression, Threshold, Unsupported, fit_suppression, fit_threshold
 from seamgrid._merge import read_points
-from seamgrid._points import (
-    Panel,
-    Point,
-    across_distances,
-    families,
-    is_numeric,
-    panels,
-    sort_key,
-    swept_key,
-    values_of,
-)
+from seamgrid._points import Point, is_numeric, sort_key, values_of
 
 Fit = TypeVar("Fit", Threshold, Suppression)
 Drawn = TypeVar("Drawn")
@@ -39,6 +30,15 @@ _TARGET_RATES = (1e-6, 1e-9, 1e-12)
 _FURTHER = (1.5, 2, 3)  # Times the largest distance that was run.
 _DISCARDED_SHARES = (0, 0.01, 0.1, 0.5)
 _LINES_AFTER_A_SWEEP = 20
+
+
+def _check_one_circuit_a_setting(points: Sequence[Point]) -> None:
+    for group in rivals(points):
+        names = " and ".join(point.origin for point in group[:2])
+        raise Unsupported(
+            f"{names} are different circuits with the same settings: give them `metadata` that differs, "
+            "or leave one out"
+        )
 
 
 @dataclass
@@ -50,6 +50,7 @@ class FittedPanel(Generic[Fit]):
     def fit_each(self, groups: dict[str, list[Point]], fit: Callable[[list[Point]], Fit]) -> None:
         for label, points in groups.items():
             try:
+                _check_one_circuit_a_setting(points)
                 self.fits[label] = fit(points)
             except Unsupported as reason:
                 self.unsupported[label] = str(reason)
@@ -62,7 +63,7 @@ class Analysis:
     """The fits of some points against the key `x`, or against whichever noise each family of them varies."""
 
     def __init__(self, points: Sequence[Point], x: str | None = None) -> None:
-        self.points = points
+        self.points = points = with_one_distance(points)
         self.against_noise: list[FittedPanel[Threshold]] = []
         self.against_distance: list[FittedPanel[Suppression]] = []
         self.against_discards: list[Panel] = []

@@ -12,17 +12,20 @@ import sys
 import textwrap
 from collections import Counter, defaultdict
 from collections.abc import Sequence
+from functools import reduce
+from operator import add
 from pathlib import Path
 from typing import Any
 
 import numpy as np
-import sinter
 from matplotlib import colormaps
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import EngFormatter, NullFormatter
 
-from seamgrid._points import Panel, Point, families, grouped, panels, swept_key, values_of
+from seamgrid._curves import Panel, families, panels, swept_key
+from seamgrid._points import Point, grouped, values_of
+from seamgrid._sources import read_source
 
 __all__ = ["error_rate_figure", "timeline_figure"]
 
@@ -206,7 +209,7 @@ def timeline_figure(report: dict[str, Any]) -> Figure:
 
 def draw_sweep(out: Path) -> None:
     """Writes both plots into a sweep's directory. One that is running or was killed has no timeline yet."""
-    points = [Point.from_row(row) for row in sinter.read_stats_from_csv_files(out / "stats.csv")]
+    points = [Point.from_row(reduce(add, rows)) for rows in read_source(out).rows.values()]
     runs = json.loads((out / "run.json").read_bytes())["runs"]
     error_rate_figure(runs[-1]["name"] if runs else "", points).savefig(out / "error_rates.png", dpi=130)
     if (report := out / "report.json").exists():

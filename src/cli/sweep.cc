@@ -27,14 +27,25 @@ The exit status is 1 if any correction was wrong or missing. See docs/sweeps.md.
 
 std::atomic<int> stop_requests{0};
 
+/// `timeout` and service managers signal a process and then its group, which is one request.
+bool repeats_last_request(const siginfo_t& signal) {
+  static std::atomic<Time> last;                // Two threads may each get one of the signals.
+  if (signal.si_code != SI_USER) return false;  // Each Ctrl-C counts.
+  const Time now = Clock::now();
+  Time before = last;
+  return now - before < std::chrono::seconds(1) || !last.compare_exchange_strong(before, now);
+}
+
 /// The first request stops the clock, the second stops waiting, and the third ends the process.
-void on_stop_request(int number) {
-  if (++stop_requests >= 2) std::signal(number, SIG_DFL);
+void on_stop_request(int number, siginfo_t* signal, void* /*context*/) {
+  if (!repeats_last_request(*signal) && ++stop_requests >= 2) std::signal(number, SIG_DFL);
 }
 
 void take_over_signals() {
-  std::signal(SIGINT, on_stop_request);
-  std::signal(SIGTERM, on_stop_request);
+  struct sigaction action {};
+  action.sa_sigaction = on_stop_request;
+  action.sa_flags = SA_SIGINFO | SA_RESTART;
+  for (const int number : {SIGINT, SIGTERM}) sigaction(number, &action, nullptr);
 }
 
 /// Goes on in a child that has no terminal.

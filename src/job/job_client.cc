@@ -141,6 +141,14 @@ JobRecord JobClient::wait(const std::string& id, const std::function<void(const 
   return job;
 }
 
+std::set<std::string> JobClient::points_of(const std::string& id) {
+  std::set<std::string> points;
+  for (const JobRun& run : find(id).runs) {
+    for (const JobPlan::Entry& entry : read_plan(run, reader()).entries) points.insert(entry.strong_id);
+  }
+  return points;
+}
+
 Json JobClient::fetch(const std::string& id, const Path& path) {
   const JobRecord job = find(id);
   OutDirectory out(path);
@@ -149,7 +157,6 @@ Json JobClient::fetch(const std::string& id, const Path& path) {
   if (known.size() > last ||
       !std::ranges::all_of(known, [&](const Json& run) { return run.value("job", "") == id; }))
     throw Error("{} holds other results than job {}'s; choose another --out", path.string(), id);
-  out.read_tallies();  // So that the rows of an earlier fetch are known to be ours.
   Json report;
   for (auto number = static_cast<uint32_t>(std::max<size_t>(known.size(), 1)); number <= last; ++number) {
     const JobRun& run = job.runs[number - 1];
@@ -159,10 +166,10 @@ Json JobClient::fetch(const std::string& id, const Path& path) {
       Json record = Json::parse(plan.record);
       record.update(
           {{"job", id}, {"started", time_json(run.started_ms != 0 ? run.started_ms : run.submitted_ms)}});
-      if (number == 1) out.write_tallies(results.tallies);  // It creates run.json.
+      if (number == 1) out.replace_tallies(results.tallies);  // It creates run.json.
       out.add_run(record, plan.workload);
     }
-    out.write_tallies(results.tallies);
+    out.replace_tallies(results.tallies);
     out.write_report(report = std::move(results.report));
   }
   return report;

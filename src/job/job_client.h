@@ -19,6 +19,8 @@ class JobClient {
   nlohmann::ordered_json show(const std::string& id);
   /// Until its last run has ended, through any outage. `on_progress` gets a line now and then.
   JobRecord wait(const std::string& id, const std::function<void(const std::string&)>& on_progress);
+  /// The `strong_id` of each point that any of its runs names.
+  std::set<std::string> points_of(const std::string& id);
   /// Writes what a sweep writes, as of now, and returns the last run's report. `out` must be new, or hold an
   /// earlier fetch of this job.
   nlohmann::ordered_json fetch(const std::string& id, const Path& out);

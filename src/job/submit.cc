@@ -70,7 +70,9 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
 
   StatusLine status;
   ModelCache cache;
-  const EntriesByPath paths = choose_paths(build_models(workload, cache, status), /*has_cluster=*/false);
+  std::vector<PreparedEntry> entries = build_models(workload, cache, status);
+  if (!extended.empty()) continue_known_points(JobClient(cluster).points_of(extended), entries);
+  const EntriesByPath paths = choose_paths(entries, /*has_cluster=*/false);
   JobRun run{.tag = random_id(), .cores = cores_for(paths.logged)};
   JobPlan plan{
       .seed = workload.seed.value_or(fresh_seed()), .seconds = workload.seconds, .workload = workload.text};

@@ -4,6 +4,7 @@
 
 #include "python/bindings.h"
 #include "sweep/results/error_rate.h"
+#include "sweep/results/stats_file.h"
 
 namespace seamgrid {
 
@@ -25,6 +26,10 @@ void bind_rates(nb::module_& module) {
             observables);
       },
       nb::arg(), nb::arg(), nb::arg(), nb::arg().none(), nb::arg());
+  module.def("read_stats_file", [](const nb::bytes& path) {
+    const std::string text = read_stats_file(std::string(path.c_str(), path.size()));
+    return nb::bytes(text.data(), text.size());
+  });
 }
 
 }  // namespace seamgrid

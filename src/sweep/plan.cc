@@ -1,7 +1,5 @@
 #include "sweep/plan.h"
 
-#include <set>
-
 #include "base/error.h"
 #include "base/parallel.h"
 #include "decode/kernel.h"
@@ -93,6 +91,17 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
     }
   });
   return prepared;
+}
+
+void continue_known_points(const std::set<std::string>& known, std::vector<PreparedEntry>& entries) {
+  std::map<const Device*, std::string> model_ids;
+  for (auto& [entry, device, shot_length, point] : entries) {
+    if (known.empty() || known.contains(point.strong_id) || !point.metadata.contains("noise_id")) continue;
+    std::string& model_id = model_ids[device.get()];
+    if (model_id.empty()) model_id = device->model.id();
+    SweepPoint older = point_without_length(entry, *device, model_id);
+    if (known.contains(older.strong_id)) point = std::move(older);
+  }
 }
 
 std::vector<NamedPlan> plan_streams(const std::vector<PreparedEntry>& entries, const OpenRun& run,

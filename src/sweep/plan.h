@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "sweep/devices/model_cache.h"
 #include "sweep/results/tallies.h"
 #include "sweep/run/run.h"
@@ -17,6 +19,10 @@ struct PreparedEntry {
 /// Builds the models. Throws `Error` if an entry can't run. `on_progress` gets the number of entries done.
 std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache& cache,
                                            const std::function<void(size_t)>& on_progress);
+
+/// Gives an entry the point that results have for it whose `noise_id` lacks the shot's length, if its
+/// `strong_id` is among the `known`. Its shots then go on adding to that one.
+void continue_known_points(const std::set<std::string>& known, std::vector<PreparedEntry>& entries);
 
 /// Gives each stream its name, its noise and its share of `max_shots`. `tallies` must have the entries'
 /// points. It gains the run, and the streams, in the same order, at the end of its `open_streams`.

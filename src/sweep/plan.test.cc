@@ -55,6 +55,20 @@ TEST(Plan, DividesWhatMaxShotsHasLeft) {
               ElementsAre(0, 1000));
 }
 
+TEST(Plan, APointGoesOnWhileAnyOfItsEntriesWantsMore) {
+  const auto most_shots = [](const StopRules& a, const StopRules& b, uint64_t errors) {
+    const auto plans = plan({{.stop_rules = a}, {.stop_rules = b}});
+    plans[0].plan.point->errors = errors;
+    return plans[0].plan.most_shots() + plans[1].plan.most_shots();
+  };
+  const StopRules grid{.max_shots = 2'000'000, .max_errors = 100};
+  EXPECT_EQ(most_shots(grid, {.max_shots = 5000}, 99), 2'000'000);
+  EXPECT_EQ(most_shots(grid, {.max_shots = 5000}, 100), 5000);
+  EXPECT_EQ(most_shots(grid, {.max_shots = 2'000'000}, 100), 2'000'000);
+  EXPECT_EQ(most_shots({.max_errors = 100}, {.max_shots = 5000}, 100), 5000);
+  EXPECT_EQ(most_shots(grid, {.max_shots = 7, .max_errors = 200}, 200), 0);
+}
+
 TEST(Plan, TheStrongIdCoversTheNoiseTheRuleTheWindowAndTheMetadata) {
   const Device device = *small_plan(10, 1).device;
   Device noisier = device;

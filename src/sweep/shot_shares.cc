@@ -1,6 +1,7 @@
 #include "sweep/shot_shares.h"
 
 #include <algorithm>
+#include <map>
 
 namespace seamgrid {
 namespace {
@@ -24,19 +25,12 @@ bool reaches(const std::vector<StreamPlan*>& streams, Time time, uint64_t goal) 
   return goal == 0;
 }
 
-}  // namespace
-
-void divide_max_shots(const std::vector<StreamPlan*>& streams, uint64_t earlier,
-                      std::optional<double> seconds) {
-  uint64_t goal = 0;
+/// By stream. One that starts after the run's end gets none.
+std::vector<uint64_t> shares_of(uint64_t goal, const std::vector<StreamPlan*>& streams,
+                                std::optional<double> seconds) {
+  const auto starts = [&](const StreamPlan* plan) { return !seconds || plan->entry.start_s < *seconds; };
   std::vector<StreamPlan*> sharing;
-  for (StreamPlan* plan : streams) {
-    std::optional<uint64_t>& most = plan->entry.stop_rules.max_shots;
-    if (!most) continue;
-    goal = std::max(goal, *std::exchange(most, 0));
-    if (!seconds || plan->entry.start_s < *seconds) sharing.push_back(plan);
-  }
-  goal -= std::min(goal, earlier);
+  std::ranges::copy_if(streams, std::back_inserter(sharing), starts);
 
   // Invariant: the streams together are short of the goal at `before`, unless it is 0.
   Time before;
@@ -46,10 +40,39 @@ void divide_max_shots(const std::vector<StreamPlan*>& streams, uint64_t earlier,
     (reaches(sharing, middle, goal) ? after : before) = middle;
   }
   for (const StreamPlan* plan : sharing) goal -= shots_by(*plan, before);
-  for (StreamPlan* plan : sharing) {
-    const uint64_t tied = std::min(goal, shots_by(*plan, after) - shots_by(*plan, before));
-    plan->entry.stop_rules.max_shots = shots_by(*plan, before) + tied;
+  std::vector<uint64_t> shares(streams.size());
+  for (size_t i = 0; i < streams.size(); ++i) {
+    const StreamPlan& plan = *streams[i];
+    if (!starts(&plan)) continue;
+    const uint64_t tied = std::min(goal, shots_by(plan, after) - shots_by(plan, before));
+    shares[i] = shots_by(plan, before) + tied;
     goal -= tied;
+  }
+  return shares;
+}
+
+}  // namespace
+
+void divide_max_shots(const std::vector<StreamPlan*>& streams, uint64_t earlier,
+                      std::optional<double> seconds) {
+  std::vector<StreamPlan*> ruled;
+  std::map<uint64_t, uint64_t, std::greater<>> shots_by_errors;  // The rule that lasts longest comes first.
+  for (StreamPlan* plan : streams) {
+    const auto [max_shots, max_errors] = plan->entry.stop_rules;
+    if (!max_shots && !max_errors) continue;
+    ruled.push_back(plan);
+    uint64_t& most = shots_by_errors[max_errors.value_or(UINT64_MAX)];
+    most = std::max(most, max_shots.value_or(UINT64_MAX));
+  }
+  for (const auto& [errors, shots] : shots_by_errors) {
+    std::vector<uint64_t> shares;
+    if (shots != UINT64_MAX) shares = shares_of(shots - std::min(shots, earlier), ruled, seconds);
+    for (size_t i = 0; i < ruled.size(); ++i) {
+      const bool is_first = errors == shots_by_errors.begin()->first;
+      StopRules& rules = is_first ? ruled[i]->entry.stop_rules : ruled[i]->other_rules.emplace_back();
+      rules.max_shots = shares.empty() ? std::nullopt : std::optional(shares[i]);
+      rules.max_errors = errors == UINT64_MAX ? std::nullopt : std::optional(errors);
+    }
   }
 }
 

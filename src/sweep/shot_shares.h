@@ -7,8 +7,8 @@ namespace seamgrid {
 /// Divides what a point's `max_shots` has left after `earlier` shots among its streams, and makes each one's
 /// `max_shots` its own share. So the shots that are counted depend on the seed alone, and not on speeds.
 ///
-/// Streams with a clock get the shots that they would start first. Where their `max_shots` differ, the
-/// largest holds. Streams without one are left as they are.
+/// Streams with a clock get the shots that they would start first. Where the entries' rules differ, each
+/// stream gets them all, with a share for each. Streams without a rule are left as they are.
 void divide_max_shots(const std::vector<StreamPlan*>& streams, uint64_t earlier,
                       std::optional<double> seconds);
 

@@ -135,7 +135,10 @@ bool run_sweep(const SweepOptions& options) {
   Tallies earlier = out.read_tallies();
   ModelCache cache;
   const bool has_cluster = !options.cluster_file.empty();
-  const std::vector<PreparedEntry> entries = prepare(workload, cache, has_cluster);
+  std::vector<PreparedEntry> entries = prepare(workload, cache, has_cluster);
+  std::set<std::string> known;
+  for (const auto& [strong_id, point] : earlier.points) known.insert(strong_id);
+  continue_known_points(known, entries);
   const EntriesByPath paths = choose_paths(entries, has_cluster);
   if (!has_cluster) check_cluster_limits(paths.logged, {});
   options.on_ready();
@@ -163,9 +166,11 @@ bool run_sweep(const SweepOptions& options) {
       .stop_requests = options.stop_requests,
       .on_start =
           [&] {
-            out.add_run(run_record(workload, {std::time(nullptr), run.seed, options.changes.scale,
-                                              options.workload, cache.stim_version()}),
-                        workload.text);
+            Json record = run_record(workload, {std::time(nullptr), run.seed, options.changes.scale,
+                                                options.workload, cache.stim_version()});
+            record["tag"] = run.tag;
+            recorder.start();
+            out.add_run(record, workload.text);
             if (run.number > 1)
               status->say(
                   fmt::format("Adding run {} to the results in {}.", run.number, options.out.string()));

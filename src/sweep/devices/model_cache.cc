@@ -52,7 +52,7 @@ std::optional<Device> read_device(const Path& file) {
 void trim(const Path& directory) {
   std::vector<std::tuple<fs::file_time_type, uintmax_t, Path>> files;
   std::error_code gone;
-  for (const fs::directory_entry& file : fs::directory_iterator(directory)) {
+  for (const fs::directory_entry& file : fs::directory_iterator(directory, gone)) {
     const uintmax_t size = file.file_size(gone);
     if (!gone && file.path().extension() == ".device")
       files.emplace_back(file.last_write_time(gone), size, file);
@@ -184,18 +184,29 @@ std::shared_ptr<const Device> ModelCache::from_stim(const std::vector<std::strin
   const std::string key =
       content_id(bytes_of(fmt::format("{} {} {}", toolchain(), arguments, content_id(content))));
   return once(key, [&] {
-    fs::create_directories(directory_);
+    // The cache only saves time, so nothing that happens to it may end the sweep.
     const Path file = directory_ / (key + ".device");
-    const Fd held = open_file(file, O_RDWR | O_CREAT);
-    while (flock(held.get(), LOCK_EX) != 0) {
-      if (errno != EINTR) throw_errno("can't lock " + file.string());
+    Fd held;
+    try {
+      fs::create_directories(directory_);
+      held = open_file(file, O_RDWR | O_CREAT);
+      while (flock(held.get(), LOCK_EX) != 0) {
+        if (errno != EINTR) throw_errno("can't lock " + file.string());
+      }
+      futimens(held.get(), nullptr);
+      if (auto device = read_device(file)) return share(std::move(*device));
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("the model cache can't be read: {}", error.what());
     }
-    futimens(held.get(), nullptr);
-    if (auto device = read_device(file)) return share(std::move(*device));
     Device device = compile_device(describe_device(arguments, name, content), name);
-    if (ftruncate(held.get(), 0) != 0) throw_errno("can't write " + file.string());
-    write_all(held, stored_form(device), file);
-    trim(directory_);
+    try {
+      if (ftruncate(held.get(), 0) != 0) throw_errno("can't write " + file.string());
+      write_all(held, stored_form(device), file);
+      trim(directory_);
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("the model of {} isn't cached: {}", name, error.what());
+      unlink(file.c_str());
+    }
     return share(std::move(device));
   });
 }

@@ -74,7 +74,7 @@ ErrorRate error_rate(const Tally& tally, std::optional<Round> rounds, uint32_t o
   const Estimate worst_observable = wilson(shots * chance_of(worst * hazard(value)), shots);
   if (std::max(worst_observable.high, chance_of(worst * hazard(high))) >= 0.5)
     rate.flag = worst_observable.low >= 0.25 ? Flag::kSaturated : Flag::kTooFewShots;
-  if (rounds) {
+  if (rounds && rate.flag != Flag::kSaturated && rate.flag != Flag::kTooFewShots) {
     rate.per_round = {per_round(value, shares, *rounds), least_per_round(low, shares, *rounds),
                       per_round(high, shares, *rounds)};
   }

@@ -14,6 +14,11 @@ ErrorRate rate_of(uint64_t shots, uint64_t errors, std::optional<Round> rounds) 
   return error_rate({shots, errors}, rounds, 1);
 }
 
+TEST(ErrorRate, ThereIsNonePerRoundWhereShotsMayBeSaturated) {
+  EXPECT_FALSE(rate_of(1000, 490, 10).per_round);
+  EXPECT_FALSE(rate_of(3, 1, 10).per_round);
+}
+
 TEST(ErrorRate, HasIntervalsAndFlags) {
   // The Wilson interval of 10 in 100 is 5.52% to 17.44%.
   EXPECT_NEAR(rate_of(100, 10, 1).per_round.value().low, 0.0552, 1e-4);

@@ -56,11 +56,16 @@ void FailedShotsFile::append(const Path& path, SampleFormat format, const Device
                              std::span<const FailedShot> failed) {
   make_directories(path.parent_path());
   trim(path);
-  SampleWriter writer(OutputFile::appending_to(path), format, shape_of(device.model, shot_length));
-  for (const FailedShot& shot : failed) writer.write(packed_shot(device, shot_length, shot));
-  writer.finish();
-  if (fsync(open_file(path, O_RDONLY).get()) != 0) throw_errno("can't save " + path.string());
-  if (shots == 0) sync_directory(path.parent_path());
+  try {
+    SampleWriter writer(OutputFile::appending_to(path), format, shape_of(device.model, shot_length));
+    for (const FailedShot& shot : failed) writer.write(packed_shot(device, shot_length, shot));
+    writer.finish();
+    if (fsync(open_file(path, O_RDONLY).get()) != 0) throw_errno("can't save " + path.string());
+    if (shots == 0) sync_directory(path.parent_path());
+  } catch (const std::exception&) {
+    trim(path);
+    throw;
+  }
   shots += failed.size();
   bytes = std::filesystem::file_size(path);
 }

@@ -27,7 +27,7 @@ struct FailedShotsFile {
 
   /// Cuts off the rest.
   void trim(const Path& path) const;
-  /// Draws the shots again and adds them durably, each with its true observables appended.
+  /// Draws the shots again and adds them durably, each with its true observables appended: all, or none.
   void append(const Path& path, SampleFormat format, const Device& device, Round shot_length,
               std::span<const FailedShot> failed);
 };

@@ -129,6 +129,34 @@ TEST_F(KilledRun, ACopyWithANewerStatsFileCountsNoShotTwice) {
   EXPECT_EQ(stored().shots, 430);
 }
 
+TEST_F(KilledRun, AColleaguesRowCostsNoTally) {
+  const Path stats = directory.path() / "stats.csv";
+  const std::string row = stats_row(entries[0].point, {.shots = 30});
+  replace_file(stats, bytes_of(std::string(text_of(read_file(stats))) + row));
+  EXPECT_EQ(collect(), 0);
+  EXPECT_EQ(stored().shots, whole.shots + 30);
+}
+
+TEST_F(KilledRun, ARunOfItsNumberThatNeverStartedCutsNoFailedShot) {
+  const Path file = std::filesystem::directory_iterator(directory.path() / "failed_shots")->path();
+  const Bytes saved = read_file(file);
+  Recorder refused = open();
+  plan_streams(entries, {{.tag = "refused", .cluster = "down"}, kGeneratorVersion, {.per_point = 42}}, {},
+               refused.tallies());
+  refused.save();
+  EXPECT_EQ(open().tallies().open_streams.size(), 8);
+  EXPECT_EQ(read_file(file), saved);
+}
+
+TEST_F(KilledRun, ARunThatIsStillOpeningChangesNoResult) {
+  const Bytes before = read_file(directory.path() / "tallies.json");
+  Recorder opening = open();
+  plan_streams(entries, {{.tag = "opening", .cluster = "c"}}, {}, opening.tallies());
+  opening.save();
+  EXPECT_EQ(read_file(directory.path() / "tallies.json"), before);
+  EXPECT_TRUE(open().tallies().open_runs.contains("opening"));
+}
+
 TEST(StreamCount, TheLargestFitsInACursor) {
   StreamCount count{
       {UINT64_MAX, UINT64_MAX, UINT64_MAX, 0.1, std::vector(kMaxCountedObservables, UINT64_MAX)},

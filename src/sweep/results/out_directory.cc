@@ -6,9 +6,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <csignal>
+#include <algorithm>
 
 #include "base/error.h"
+#include "sweep/results/stats_file.h"
 
 namespace seamgrid {
 namespace {
@@ -16,16 +17,21 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kTallies = "tallies.json";
+constexpr const char* kOpening = ".opening.json";
 constexpr const char* kRuns = "run.json";
 constexpr const char* kStats = "stats.csv";
 constexpr const char* kReport = "report.json";
 constexpr const char* kLock = ".sweep-lock";
 
-/// Linux grants no lease for reading while anyone has the file open for writing.
-bool is_open_for_writing(const Path& path) {
-  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  fcntl(file.get(), F_SETSIG, SIGURG);  // The default for a broken lease, SIGIO, would end this process.
-  return fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
+uint64_t inode_of(const Path& path) {
+  struct stat status {};
+  return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
+/// Whether the point's first few rows have just so many shots.
+bool has_sum(const StatsRows& rows, const std::string& strong_id, uint64_t shots) {
+  const auto sums = rows.running.find(strong_id);
+  return sums != rows.running.end() && std::ranges::count(sums->second, shots, &Tally::shots) > 0;
 }
 
 bool is_at(const Fd& file, const Path& path) {
@@ -98,62 +104,132 @@ nlohmann::ordered_json OutDirectory::read_json(const std::string& name) const {
   }
 }
 
+Tallies OutDirectory::read_tallies_file(const std::string& name) const try {
+  const nlohmann::json json = read_json(name);
+  return json.is_null() ? Tallies() : tallies_from(json);
+} catch (const nlohmann::json::exception& error) {
+  throw Error("{} is damaged: {}", (path() / name).string(), error.what());
+}
+
+void OutDirectory::write_tallies_file(const std::string& name, const Tallies& tallies) const {
+  nlohmann::json json = stored_form(tallies);
+  json["version"] = kResultsVersion;
+  write(name, json.dump() + '\n');
+}
+
 Tallies OutDirectory::read_tallies() {
-  Tallies tallies;
-  try {
-    if (const nlohmann::json json = read_json(kTallies); !json.is_null()) tallies = tallies_from(json);
-  } catch (const nlohmann::json::exception& error) {
-    throw Error("{} is damaged: {}", (path() / kTallies).string(), error.what());
+  Tallies tallies = read_tallies_file(kTallies);
+  tallies.add_open_runs(read_tallies_file(kOpening));
+  std::string text;
+  StatsRows rows = read_stats(tallies, text);
+  const bool is_same_file = tallies.stats.inode == inode_of(path() / kStats);
+  for (auto& [strong_id, point] : tallies.points) {
+    // The rows have the tally, or only what they had before if that save was cut short, and then others'.
+    const std::vector<Tally>& sums = rows.running[strong_id];
+    const Tally& all = rows.ours[strong_id];
+    const uint64_t before = tallies.stats.shots[strong_id];
+    const auto earlier = std::ranges::find(sums, before, &Tally::shots);
+    Tally& ours = listed_[strong_id] = point.tally;
+    const auto is_our_gain = [&](const Tally& from, const Tally& to) {
+      return to.shots - from.shots == ours.shots - before;
+    };
+    if (has_sum(rows, strong_id, ours.shots) ||
+        std::adjacent_find(earlier, sums.end(), is_our_gain) != sums.end())
+      continue;
+    if (is_same_file && earlier != sums.end()) {
+      ours = *earlier;
+    } else if (is_same_file && before == 0 && all.shots < ours.shots) {
+      ours = {};
+    } else if (!is_same_file && all.shots > ours.shots) {
+      // In a copy of a running sweep, stats.csv may be the newer file. Its extra shots are then those that
+      // the streams' cursors hold too, so nothing more is taken from those.
+      for (OpenStream& stream : tallies.open_streams) {
+        if (stream.strong_id != strong_id) continue;
+        stream.counted.shots = UINT64_MAX;
+        point.tally += all.since(std::exchange(ours, all));
+      }
+    }
   }
-  for (const auto& [strong_id, point] : tallies.points) listed_[strong_id] = point.tally;
-  const std::map<std::string, Tally> stored = listed_;
-  read_stats(tallies);
-  // In a copy of a running sweep, stats.csv may be the newer file. Its extra shots are then those that the
-  // streams' cursors hold too, so nothing more is taken from those.
-  for (OpenStream& stream : tallies.open_streams) {
-    if (listed_.at(stream.strong_id) != stored.at(stream.strong_id)) stream.counted.shots = UINT64_MAX;
-  }
+  add_others_shots(rows, tallies);
   return tallies;
 }
 
-StatsRows OutDirectory::read_stats(Tallies& tallies) {
+StatsRows OutDirectory::read_stats(const Tallies& tallies, std::string& text) const {
   const Path file = path() / kStats;
+  mend_stats_file(file);
   if (!fs::exists(file)) return {};
-  std::optional<StatsRows> rows = parse_stats(text_of(read_file(file)), tallies.points);
-  if (!rows) {
-    const std::string aside = free_name(fmt::format("unread-{}", kStats));
-    fs::rename(file, path() / aside);
-    spdlog::warn("{} is no longer in sinter's format; it is kept as {}, and written anew", file.string(),
-                 aside);
-    return {};
-  }
-  for (const auto& [strong_id, sum] : rows->ours) {
+  text = read_stats_file(file);
+  if (std::optional<StatsRows> rows = parse_stats(text, tallies.points)) return std::move(*rows);
+  const std::string aside = free_name(fmt::format("unread-{}", kStats));
+  fs::rename(file, path() / aside);
+  spdlog::warn("{} is no longer in sinter's format; it is kept as {}, and written anew", file.string(),
+               aside);
+  return {};
+}
+
+void OutDirectory::add_others_shots(const StatsRows& rows, Tallies& tallies) {
+  for (const auto& [strong_id, sum] : rows.ours) {
     Tally& listed = listed_[strong_id];
-    if (sum.shots > listed.shots) tallies.points.at(strong_id).tally += sum.since(std::exchange(listed, sum));
+    if (const auto tried = unsure_.extract(strong_id);
+        tried && has_sum(rows, strong_id, tried.mapped().shots))
+      listed = tried.mapped();
+    if (sum.shots <= listed.shots) continue;
+    const Tally theirs = sum.since(std::exchange(listed, sum));
+    tallies.points.at(strong_id).tally += theirs;
+    tallies.added[strong_id] += theirs;
   }
-  return std::move(*rows);
 }
 
 void OutDirectory::write_tallies(Tallies& tallies) {
   if (!fs::exists(path() / kRuns))
     write(kRuns, fmt::format(R"({{"version": {}, "runs": []}})", kResultsVersion));
-  // Whatever a running `sinter collect` wrote to a file that we had replaced would be lost, so then we
-  // append.
-  const bool append = is_open_for_writing(path() / kStats);
-  StatsRows rows = read_stats(tallies);
-  nlohmann::json json = stored_form(tallies);
-  json["version"] = kResultsVersion;
-  write(kTallies, json.dump() + '\n');
-
   const Path file = path() / kStats;
-  const bool only_gains = append && fs::exists(file) && !fs::is_empty(file);
-  std::string ours;
-  for (const auto& [strong_id, point] : tallies.points) {
-    listed_[strong_id] = point.tally;
-    ours += stats_row(point, only_gains ? point.tally.since(rows.ours[strong_id]) : point.tally);
+  const std::string header = fmt::format("{}\n", kStatsHeader);
+  std::string text;
+  StatsRows rows = read_stats(tallies, text);
+  if (!fs::exists(file)) {
+    if (!fs::exists(path() / kTallies)) write_tallies_file(kTallies, tallies);
+    write(kStats, text = header);
   }
-  if (only_gains) return write_all(open_file(file, O_WRONLY | O_APPEND), bytes_of(ours), file);
-  write(kStats, fmt::format("{}\n{}{}", kStatsHeader, ours, rows.others));
+  add_others_shots(rows, tallies);
+  tallies.stats = {inode_of(file)};
+  std::string totals;
+  std::string gains = text.empty() ? header : "";
+  for (const auto& [strong_id, point] : tallies.points) {
+    const Tally& listed = listed_[strong_id] = rows.ours[strong_id];
+    tallies.stats.shots[strong_id] = listed.shots;
+    totals += stats_row(point, point.tally);
+    gains += stats_row(point, point.tally.since(listed));
+  }
+  write_tallies_file(kTallies, tallies);
+  fs::remove(path() / kOpening);
+
+  // From here the file has either sum, until the write is known to be done.
+  unsure_.clear();
+  for (const auto& [strong_id, point] : tallies.points) unsure_[strong_id] = point.tally;
+  if (!rewrite_stats_file(file, text, header + totals + rows.others)) {
+    for (auto& [strong_id, sum] : unsure_) sum = Tally(listed_[strong_id]) += sum.since(listed_[strong_id]);
+    append_to_stats_file(file, gains);
+  }
+  listed_ = std::exchange(unsure_, {});
+}
+
+void OutDirectory::replace_tallies(Tallies counted) {
+  const Tallies stored = read_tallies();
+  for (const auto& [strong_id, theirs] : counted.added = stored.added) {
+    const auto [point, is_new] = counted.points.try_emplace(strong_id, stored.points.at(strong_id));
+    if (!is_new) point->second.tally += theirs;
+  }
+  write_tallies(counted);
+}
+
+void OutDirectory::note_open_runs(Tallies tallies) const {
+  const Tallies stored = read_tallies_file(kTallies);
+  std::vector<bool> known(tallies.open_streams.size());
+  for (size_t i = 0; i < known.size(); ++i) known[i] = stored.open_runs.contains(tallies.open_streams[i].run);
+  tallies.forget(known);
+  if (!tallies.open_streams.empty()) return write_tallies_file(kOpening, tallies);
+  fs::remove(path() / kOpening);
 }
 
 nlohmann::ordered_json OutDirectory::runs() const { return read_json(kRuns)["runs"]; }
@@ -169,7 +245,7 @@ void OutDirectory::add_run(nlohmann::ordered_json record, std::string_view workl
   record["workload"] = copy;
   json["runs"].push_back(std::move(record));
   write(copy, workload);
-  write(kRuns, json.dump(2) + '\n');
+  write(kRuns, json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + '\n');
   if (fs::exists(path() / kReport))
     fs::rename(path() / kReport, path() / free_name(fmt::format("report-{}.json", number - 1)));
 }

@@ -6,8 +6,8 @@
 
 namespace seamgrid {
 
-/// A sweep's `--out`, which one process has at a time. Each file in it is replaced whole. This holds the
-/// directory and not its name, so the results follow it if it is renamed.
+/// A sweep's `--out`, which one process has at a time. Each file but stats.csv is replaced whole. This holds
+/// the directory and not its name, so the results follow it if it is renamed.
 class OutDirectory {
  public:
   /// Creates it if need be. Throws `Error` if it is in use, or holds results that can't be extended.
@@ -24,6 +24,10 @@ class OutDirectory {
   /// Writes tallies.json, and then stats.csv. That keeps the rows that others have put there, and those of
   /// our own points are added to `tallies`, as sinter would add them.
   void write_tallies(Tallies& tallies);
+  /// Writes what was counted elsewhere in place of the last such count. Others' rows stay.
+  void replace_tallies(Tallies counted);
+  /// Notes the open runs that tallies.json lacks for `read_tallies`, and leaves the results as they are.
+  void note_open_runs(Tallies tallies) const;
 
   /// The records in run.json.
   nlohmann::ordered_json runs() const;
@@ -35,8 +39,12 @@ class OutDirectory {
 
  private:
   void lock();
-  /// Also adds to `tallies` the shots that stats.csv has beyond `listed_`.
-  StatsRows read_stats(Tallies& tallies);
+  Tallies read_tallies_file(const std::string& name) const;
+  void write_tallies_file(const std::string& name, const Tallies& tallies) const;
+  /// Also gives the file's `text`. A file in another format is set aside.
+  StatsRows read_stats(const Tallies& tallies, std::string& text) const;
+  /// Adds to `tallies` the shots that `rows` have beyond `listed_`.
+  void add_others_shots(const StatsRows& rows, Tallies& tallies);
   void write(const std::string& name, std::string_view text) const;
   /// `name`, with `copy-of-` before it for as long as it is taken. The user's own files may lie here too.
   std::string free_name(std::string name) const;
@@ -45,8 +53,10 @@ class OutDirectory {
 
   Fd directory_;
   Fd lock_;
-  /// By `strong_id`. Invariant: at least what our own rows in stats.csv sum to.
+  /// By `strong_id`: the part of its rows in stats.csv that the tallies have.
   std::map<std::string, Tally> listed_;
+  /// What that is instead, if a write of stats.csv that failed took effect all the same.
+  std::map<std::string, Tally> unsure_;
 };
 
 }  // namespace seamgrid

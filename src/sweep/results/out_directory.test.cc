@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 #include <sys/file.h>
 
+#include "sweep/results/stats_file.h"
+
 namespace seamgrid {
 namespace {
 
@@ -116,6 +118,59 @@ TEST_F(Out, LosesNoRowOfAProgramThatHoldsTheFileOpen) {
   EXPECT_EQ(extend(100), 400);
   EXPECT_EQ(stats().others, foreign + foreign);
   EXPECT_EQ(std::ranges::count(read("stats.csv"), '\n'), 4);
+}
+
+TEST_F(Out, LosesNoRowOfAProgramThatFoundTheFileBeforeASave) {
+  extend(100);
+  // It stands for a program that has looked the name up, and opens the file only after the save.
+  const Fd found = open_file(path / "stats.csv", O_PATH);
+  extend(100);
+  write_all(open_file(fmt::format("/proc/self/fd/{}", found.get()), O_WRONLY | O_APPEND), bytes_of(foreign),
+            path);
+  EXPECT_EQ(extend(100), 300);
+  EXPECT_EQ(stats().others, foreign);
+}
+
+TEST_F(Out, MendsARewriteThatWasCutShortAtAnyByte) {
+  extend(90);
+  const std::string before = read("stats.csv");
+  extend(910);
+  const std::string after = read("stats.csv");
+  const std::string padded = before + std::string(after.size() - before.size(), '\n');
+  for (size_t torn = 0; torn <= after.size(); ++torn) {
+    write(".stats.csv-rewrite", padded + after);
+    write("stats.csv", after.substr(0, torn) + padded.substr(torn) + foreign);
+    ASSERT_EQ(read_stats_file(path / "stats.csv"), after + foreign);
+    ASSERT_EQ(OutDirectory(path).read_tallies().points.at("a").tally.shots, 1000);
+    ASSERT_EQ(read("stats.csv"), after + foreign);
+  }
+  write(".stats.csv-rewrite", padded + after);
+  const std::string saved_since = fmt::format("{}\n{}{}", kStatsHeader, foreign, foreign);
+  write("stats.csv", saved_since);
+  EXPECT_EQ(read_stats_file(path / "stats.csv"), saved_since);
+}
+
+TEST_F(Out, TakesInOthersRowsThoughOurLastSaveDidNotReachTheFile) {
+  extend(100);
+  const std::string before = read("stats.csv");
+  extend(100);
+  const std::string stale = before + stats_row(point, {.shots = 30});
+  write_all(open_file(path / "stats.csv", O_WRONLY | O_TRUNC), bytes_of(stale), path);
+  EXPECT_EQ(extend(0), 230);
+}
+
+TEST_F(Out, AFetchKeepsOthersRowsOfItsPoints) {
+  const auto fetch = [&](uint64_t shots) {
+    Tallies counted;
+    counted.add_points({point});
+    counted.points.at("a").tally.shots = shots;
+    OutDirectory(path).replace_tallies(counted);
+    return stats().ours.at("a").shots;
+  };
+  fetch(1000);
+  write("stats.csv", read("stats.csv") + stats_row(point, {.shots = 50}));
+  EXPECT_EQ(fetch(1000), 1050);
+  EXPECT_EQ(fetch(2000), 2050);
 }
 
 TEST_F(Out, SetsAsideAFileInAnotherFormat) {

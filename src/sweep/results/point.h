@@ -24,9 +24,13 @@ struct SweepPoint {  // NOLINT(bugprone-exception-escape): the destructor of a J
   /// The `decoder` of results in format version 1. Later ones add the rule's version.
   std::string unversioned_decoder() const { return "seamgrid-" + rule; }
   ErrorRate rate() const;
+  /// With the metadata that it has in results whose `noise_id` doesn't end in the shot's length.
+  SweepPoint without_length() const;
 };
 
 /// The point that an entry's shots belong to, with an empty tally. `model_id` is `Model::id`.
 SweepPoint point_of(const StreamEntry& entry, const Device& device, const std::string& model_id);
+/// The same point as results have it whose `noise_id` doesn't end in the shot's length.
+SweepPoint point_without_length(const StreamEntry& entry, const Device& device, const std::string& model_id);
 
 }  // namespace seamgrid

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 namespace seamgrid {
 
 Recorder::Recorder(OutDirectory& out, Tallies tallies, const std::vector<PreparedEntry>& entries)
@@ -11,9 +13,24 @@ Recorder::Recorder(OutDirectory& out, Tallies tallies, const std::vector<Prepare
     if (entries_.emplace(entry.point.strong_id, &entry).second) points.push_back(entry.point);
   }
   tallies_.add_points(points);
+  trim_failed_shots();
+}
+
+void Recorder::trim_failed_shots() {
+  std::set<std::string> have_shots;
+  for (const OpenStream& stream : tallies_.open_streams) {
+    if (stream.counted.shots > 0) have_shots.insert(stream.run);
+  }
+  // A run that never started has the number, and so the files' names, of the next one that did.
+  std::set<std::string> started;
+  for (const auto& [tag, run] : tallies_.open_runs) {
+    const auto is_its = [&tag = tag](const auto& record) { return record.value("tag", "") == tag; };
+    if (run.failures.per_point == 0) continue;
+    if (have_shots.contains(tag) || std::ranges::any_of(out_.runs(), is_its)) started.insert(tag);
+  }
   for (const OpenStream& stream : tallies_.open_streams) {
     OpenRun& run = tallies_.open_runs.at(stream.run);
-    if (run.failures.per_point > 0)
+    if (started.contains(stream.run))
       run.failed_shots[stream.strong_id].trim(failed_shots_path(run, stream.strong_id));
   }
 }
@@ -29,23 +46,42 @@ void Recorder::count(OpenStream& stream, const StreamCount& count) {
                        count.failed_shots[error - count.first_failed]});
   }
   tallies_.count(stream, count);
+  has_news_ = true;
+}
+
+void Recorder::start() {
+  has_news_ = true;
+  save();
 }
 
 void Recorder::save() {
+  if (!has_news_) return out_.note_open_runs(tallies_);
+  std::exception_ptr failure;
+  std::map<PointOfRun, FailedShotsFile> appended = append_failed_shots(failure);
+  const auto swap_records = [&] {
+    for (auto& [key, file] : appended)
+      std::swap(tallies_.open_runs.at(key.first).failed_shots[key.second], file);
+  };
+  swap_records();
   try {
-    save_failed_shots();
+    out_.write_tallies(tallies_);
   } catch (const std::exception&) {
-    out_.write_tallies(tallies_);  // They matter more, and may still fit.
+    if (appended.empty()) throw;
+    // The tallies matter more, so the new failed shots give up their room.
+    swap_records();
+    trim_failed_shots();
+    out_.write_tallies(tallies_);
     throw;
   }
-  out_.write_tallies(tallies_);
+  for (const auto& [key, file] : appended) unsaved_.erase(key);
+  if (failure) std::rethrow_exception(failure);
 }
 
-void Recorder::save_failed_shots() {
-  for (auto next = unsaved_.begin(); next != unsaved_.end(); next = unsaved_.erase(next)) {
-    const auto& [tag, strong_id] = next->first;
-    const std::vector<FailedShot>& shots = next->second;
+std::map<Recorder::PointOfRun, FailedShotsFile> Recorder::append_failed_shots(std::exception_ptr& failure) {
+  std::map<PointOfRun, FailedShotsFile> appended;
+  for (auto& [key, shots] : unsaved_) {
     if (shots.empty()) continue;
+    const auto& [tag, strong_id] = key;
     OpenRun& run = tallies_.open_runs.at(tag);
     const auto entry = entries_.find(strong_id);
     if (entry == entries_.end() || run.generator != kGeneratorVersion) {
@@ -53,11 +89,19 @@ void Recorder::save_failed_shots() {
           "the last {} failed shots of run {} for the point {:.16} are counted, but this workload or "
           "version can't draw them again",
           shots.size(), run.identity.number, strong_id);
+      shots.clear();
       continue;
     }
-    run.failed_shots[strong_id].append(failed_shots_path(run, strong_id), run.failures.sample_format(),
-                                       *entry->second->device, entry->second->shot_length, shots);
+    try {
+      FailedShotsFile file = run.failed_shots[strong_id];
+      file.append(failed_shots_path(run, strong_id), run.failures.sample_format(), *entry->second->device,
+                  entry->second->shot_length, shots);
+      appended[key] = file;
+    } catch (const std::exception&) {
+      failure = std::current_exception();
+    }
   }
+  return appended;
 }
 
 Path Recorder::failed_shots_path(const OpenRun& run, const std::string& strong_id) const {

@@ -17,17 +17,27 @@ class Recorder {
   void count(OpenStream& stream, const StreamCount& count);
   /// Saves the failed shots and then the tallies, so that no saved error lacks its shot. If it throws, a
   /// later call saves what is left.
+  ///
+  /// Until a shot is counted or `start` is called, it only notes the open runs. So a run that its cluster
+  /// refuses leaves the results as they were.
   void save();
+  /// The run's streams are open. Saves.
+  void start();
 
  private:
-  void save_failed_shots();
+  using PointOfRun = std::pair<std::string, std::string>;  ///< The run's tag and the `strong_id`.
+
+  /// Cuts each open run's files back to what the tallies record.
+  void trim_failed_shots();
+  /// Appends them to their files, but records nothing. What didn't fit is told in `failure`.
+  std::map<PointOfRun, FailedShotsFile> append_failed_shots(std::exception_ptr& failure);
   Path failed_shots_path(const OpenRun& run, const std::string& strong_id) const;
 
   OutDirectory& out_;
   Tallies tallies_;
   std::map<std::string, const PreparedEntry*> entries_;  ///< By `strong_id`.
-  /// By the run's tag and the `strong_id`.
-  std::map<std::pair<std::string, std::string>, std::vector<FailedShot>> unsaved_;
+  std::map<PointOfRun, std::vector<FailedShot>> unsaved_;
+  bool has_news_ = false;
 };
 
 }  // namespace seamgrid

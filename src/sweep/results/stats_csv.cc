@@ -97,7 +97,7 @@ std::optional<StatsRows> parse_stats(std::string_view text, const std::map<std::
     if (fields.size() <= kId || !points.contains(fields[kId])) {
       rows.others += line + '\n';
     } else if (const auto tally = fields.size() == kColumns ? tally_of(fields) : std::nullopt) {
-      rows.ours[fields[kId]] += *tally;
+      rows.running[fields[kId]].push_back(rows.ours[fields[kId]] += *tally);
     } else {
       return std::nullopt;
     }

@@ -15,8 +15,9 @@ std::string stats_row(const SweepPoint& point, const Tally& tally);
 
 /// What a file in that format holds.
 struct StatsRows {
-  std::map<std::string, Tally> ours;  ///< By `strong_id`: the sum of each known point's rows.
-  std::string others;                 ///< All other rows, as they were written.
+  std::map<std::string, Tally> ours;                  ///< By `strong_id`: the sum of each known point's rows.
+  std::map<std::string, std::vector<Tally>> running;  ///< That sum after each row.
+  std::string others;                                 ///< All other rows, as they were written.
 };
 
 /// Nothing if the text isn't in sinter's format.

@@ -13,7 +13,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureSaving, per_point, format)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailedShotsFile, shots, bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenRun, identity, generator, failures, failed_shots)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenStream, run, name, strong_id, place, counted)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tallies, points, open_runs, open_streams)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StatsMark, inode, shots)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tallies, points, open_runs, open_streams, added, stats)
 
 namespace {
 
@@ -49,7 +50,12 @@ NoiseKey RunIdentity::noise_key(const std::string& strong_id, uint32_t place) co
 void Tallies::add_points(const std::vector<SweepPoint>& current) {
   const auto labels = [](const SweepPoint& point) { return point.decoder + point.metadata.dump(); };
   std::set<std::string> taken;
-  for (const SweepPoint& point : current) taken.insert(labels(point));
+  for (const SweepPoint& point : current) {
+    taken.insert(labels(point));
+    // Without stated rounds, a point whose `noise_id` has no length may be of another circuit.
+    if (!point.metadata.value("rounds", nlohmann::json()).is_null())
+      taken.insert(labels(point.without_length()));
+  }
   for (auto& [strong_id, point] : points) {
     if (!taken.contains(labels(point))) continue;
     point.decoder += fmt::format("-{:.6}", strong_id);
@@ -59,6 +65,16 @@ void Tallies::add_points(const std::vector<SweepPoint>& current) {
     SweepPoint& kept = points[point.strong_id];
     kept.tally = std::exchange(kept, point).tally;
   }
+}
+
+void Tallies::add_open_runs(const Tallies& other) {
+  for (const OpenStream& stream : other.open_streams) {
+    if (open_runs.contains(stream.run)) continue;
+    open_streams.push_back(stream);
+    const auto [point, is_new] = points.try_emplace(stream.strong_id, other.points.at(stream.strong_id));
+    if (is_new) point->second.tally = {};
+  }
+  open_runs.insert(other.open_runs.begin(), other.open_runs.end());
 }
 
 void Tallies::count(OpenStream& stream, const Tally& tally) {
@@ -81,6 +97,8 @@ nlohmann::json stored_form(const Tallies& tallies) { return tallies; }
 
 Tallies tallies_from(nlohmann::json stored) {
   if (stored.at("version") == 1) migrate_from_version_1(stored);
+  stored.emplace("added", nlohmann::json::object());
+  stored.emplace("stats", StatsMark{});
   auto tallies = stored.get<Tallies>();
   std::set<std::string> open_points;
   for (const OpenStream& stream : tallies.open_streams) {

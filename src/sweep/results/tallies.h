@@ -42,14 +42,24 @@ struct OpenStream {
   Tally counted;       ///< What the point's tally already holds of this stream.
 };
 
+/// How stats.csv stood when the tallies were saved, which tells others' rows in it from ours.
+struct StatsMark {
+  uint64_t inode = 0;                     ///< A copy has another.
+  std::map<std::string, uint64_t> shots;  ///< By `strong_id`: what its rows had before that save.
+};
+
 /// All that has been counted in an output directory. It is saved whole, so no shot can be in it twice.
 struct Tallies {
   std::map<std::string, SweepPoint> points;  ///< By `strong_id`.
   std::map<std::string, OpenRun> open_runs;  ///< By tag.
   std::vector<OpenStream> open_streams;
+  std::map<std::string, Tally> added;  ///< By `strong_id`: the part of a point that came as others' rows.
+  StatsMark stats;
 
   /// Adds the points that are new, and marks as superseded any other that has the labels of one of them.
   void add_points(const std::vector<SweepPoint>& current);
+  /// Adds the open runs of `other` that this lacks, with their streams.
+  void add_open_runs(const Tallies& other);
   /// Brings a stream's part of its point up to `tally`. An older tally changes nothing.
   void count(OpenStream& stream, const Tally& tally);
   /// Forgets the open streams whose `gone`, by index, is set, and the runs that are left with none.

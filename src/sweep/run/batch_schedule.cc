@@ -131,7 +131,7 @@ Round BatchSchedule::batch_end(Time now, Round delivered) const {
     most = std::min(most, std::max({next_ + 1, due, clock_->due_by(clock_->due(next_) + kLongestWait)}));
     gather_until =
         std::max(due, std::min(next_ + small_batch_, clock_->due_by(clock_->due(end - 1) + kLinger)));
-  } else if (plan_.entry.stop_rules.max_errors && !plan_.entry.consumer_stall && !length_declared_) {
+  } else if (plan_.awaits_errors() && !plan_.entry.consumer_stall && !length_declared_) {
     most = std::clamp(delivered + allowed_ahead(delivered), origin_.round + next_, origin_.round + most) -
            origin_.round;
   }
@@ -164,10 +164,8 @@ void BatchSchedule::start_shots(Round end) {
   const Round length = plan_.shot_length;
   const uint64_t wanted = (length == kEndless ? 1 : (end + length - 1) / length) - shots_started_;
   if (wanted == 0) return;
-  const StopRules& rules = plan_.entry.stop_rules;
-  const bool wants_errors = plan_.point->errors < rules.max_errors.value_or(UINT64_MAX);
-  const uint64_t left = rules.max_shots.value_or(UINT64_MAX) - shots_before_origin_ - shots_started_;
-  const uint64_t granted = wants_errors ? std::min(wanted, left) : 0;
+  const uint64_t most = plan_.most_shots();
+  const uint64_t granted = std::min(wanted, most - std::min(most, shots_before_origin_ + shots_started_));
   shots_started_ += granted;
   if (granted < wanted) end_at(shots_started_ * length);
 }

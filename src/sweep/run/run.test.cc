@@ -107,6 +107,20 @@ TEST(Run, ALateStreamOutlastsAnOutage) {
   EXPECT_EQ(attempts, 3);
 }
 
+TEST(Run, AnOutageFailsNoStreamThatAwaitsItsDeletion) {
+  FakeCluster cluster;
+  StreamService service = cluster.service();
+  int attempts = 0;
+  service.delete_stream = [&, remove = service.delete_stream](const StreamName& name) {
+    if (++attempts < 3) throw Unavailable("no answer");
+    remove(name);
+  };
+  const StreamOutcome stream =
+      run_streams({{{"user", "s"}, plan_of_shots(10, 4)}}, service, {}).streams.at(0);
+  EXPECT_EQ(stream.failure, "");
+  EXPECT_EQ(cluster.stream_count(), 0);
+}
+
 TEST(Run, IrregularModelsPassEveryCheck) {
   std::vector<NamedPlan> plans;
   for (uint64_t seed = 0; seed < 100; ++seed) {

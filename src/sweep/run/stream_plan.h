@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
 
@@ -23,6 +24,25 @@ struct StreamPlan {
   NoiseKey key;
   std::shared_ptr<PointCounts> point = std::make_shared<PointCounts>();
   bool resumable = false;  ///< Another process would go on in mid-shot, so the nodes seal none.
+  /// Those of the point's other entries, each with this stream's share. It goes on while any wants more.
+  std::vector<StopRules> other_rules;
+
+  /// How many shots it may start in all, by the errors that its point has now.
+  uint64_t most_shots() const {
+    const uint64_t errors = point->errors;
+    const auto allowed_by = [&](const StopRules& rules) {
+      return errors < rules.max_errors.value_or(UINT64_MAX) ? rules.max_shots.value_or(UINT64_MAX) : 0;
+    };
+    uint64_t most = allowed_by(entry.stop_rules);
+    for (const StopRules& rules : other_rules) most = std::max(most, allowed_by(rules));
+    return most;
+  }
+  /// Whether one more error of its point could lower that.
+  bool awaits_errors() const {
+    return entry.stop_rules.max_errors || std::ranges::any_of(other_rules, [&](const StopRules& rules) {
+             return rules.max_errors > point->errors.load();
+           });
+  }
 
   /// Whether its `consumer_stall` covers this time from the start of the run.
   bool consumer_stalls(Duration elapsed) const {

@@ -123,8 +123,12 @@ void StreamRun::delete_if_drained() {
   if (in_blocking_task_ || failed_ || stage_ != Stage::kDrained) return;
   run_blocking([this] {
     reader_->abandon();
-    service_.delete_stream(name_);
-    stage_ = Stage::kFinished;
+    try {
+      service_.delete_stream(name_);
+      stage_ = Stage::kFinished;
+    } catch (const Unavailable& outage) {
+      spdlog::debug("deleting the stream {} will be tried again: {}", name_.name, outage.what());
+    }
   });
 }
 

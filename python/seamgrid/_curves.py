@@ -1,0 +1,187 @@
+"""The curves that points form, and their labels."""
+
+import re
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, replace
+from itertools import pairwise, product
+from pathlib import PurePosixPath
+
+from seamgrid._points import Point, grouped, is_numeric, sort_key, values_of
+
+# These tell the curves of one panel apart.
+_CURVE_KEYS = ("d", "rounds", "core", "buffer")
+
+# Gives the words for a point's setting. It has several if it lies on several curves.
+Namer = Callable[[Point], list[str]]
+
+
+@dataclass(frozen=True)
+class Panel:
+    """Points that differ only along `x` and from curve to curve."""
+
+    title: str
+    x: str
+    curves: dict[str, list[Point]]  # By label.
+
+
+def _may_follow(key: str, leader: str) -> bool:
+    """Distances that were run at different noise are different experiments."""
+    return leader != "d" or not re.fullmatch(r"p|p_.*|.*(noise|error).*", key)
+
+
+def _follows(points: Sequence[Point], key: str, leader: str) -> bool:
+    """Whether each value of `leader` has a value of `key` of its own, and they rise or fall together."""
+    if not (_may_follow(key, leader) and is_numeric(points, key) and is_numeric(points, leader)):
+        return False
+    steps = list(pairwise(sorted({(point.metadata[leader], point.metadata[key]) for point in points})))
+    rises = {after[1] > before[1] for before, after in steps}
+    return len(rises) == 1 and all(a != c and b != d for (a, b), (c, d) in steps)
+
+
+def _span(points: Sequence[Point], key: str, leader: str) -> str:
+    values = values_of(points, key)
+    return f"{key} from {min(values)} to {max(values)}, with {leader}"
+
+
+def _fewest_words(
+    points: Sequence[Point], wordings: Sequence[Callable[[Point], str]], leader: str
+) -> set[str]:
+    """Few words that name every point between them, such as both "rounds = 3 d" and "rounds = 10"."""
+    named: dict[str, set[tuple[str, object]]] = defaultdict(set)
+    for wording, point in product(wordings, points):
+        named[wording(point)].add((wordings[0](point), point.metadata.get(leader)))
+    unnamed = set().union(*named.values())
+    chosen = set()
+    while unnamed:
+        chosen.add(best := max(named, key=lambda words: len(named[words] & unnamed)))
+        unnamed -= named[best]
+    return chosen
+
+
+def _namer(points: Sequence[Point], key: str, leader: str) -> Namer:
+    """Words a setting so that most points share the words: by itself, or in terms of `leader`."""
+
+    def by_value(point: Point) -> str:
+        return f"{key} = {point.metadata[key]}" if key in point.metadata else ""
+
+    def by_ratio(point: Point) -> str:
+        if key not in point.metadata:
+            return ""
+        return f"{key} = {point.metadata[key] / point.metadata[leader]:.6g} {leader}"
+
+    wordings: list[Callable[[Point], str]] = [by_value]
+    having = [point for point in points if key in point.metadata]  # Other decoders' rows may lack `rounds`.
+    is_ratio = is_numeric(having, key) and is_numeric(having, leader) and 0 not in values_of(having, leader)
+    if is_ratio and _may_follow(key, leader):
+        wordings.append(by_ratio)
+    if key != "rounds" and len(values_of(points, leader)) > 2 and _follows(points, key, leader):
+        span = _span(points, key, leader)
+        wordings.append(lambda _: span)
+    choices = [{wording(point) for point in points} for wording in wordings]
+    chosen = min(*choices, _fewest_words(points, wordings, leader), key=len)
+    return lambda point: sorted({wording(point) for wording in wordings} & chosen)
+
+
+def _by_label(points: Iterable[Point], namers: Sequence[Namer]) -> dict[str, list[Point]]:
+    labelled = defaultdict(list)
+    for point in points:
+        for words in product(*(namer(point) for namer in namers)):
+            labelled[", ".join(filter(None, words))].append(point)
+    return dict(labelled)
+
+
+def _decoder(point: Point) -> list[str]:
+    return [point.decoder]
+
+
+def _families(points: Iterable[Point]) -> Iterable[list[Point]]:
+    return grouped(points, lambda point: tuple(sorted(set(point.settings) - set(_CURVE_KEYS[1:])))).values()
+
+
+def with_one_distance(points: Sequence[Point]) -> list[Point]:
+    """A file's `d` is the code's. Other programs' rows name no file, so they go by the sweeps'."""
+    placed = []
+    for family in _families(points):
+        has_only_files = {"file" in point.metadata for point in family if "user" in point.metadata} == {True}
+        placed += [replace(point, stands_beside_files=has_only_files) for point in family]
+    return placed
+
+
+def rivals(points: Iterable[Point]) -> list[list[Point]]:
+    """Groups of points that have one decoder and the same settings, but different circuits."""
+    alike = grouped(points, lambda point: (point.decoder, *sorted(point.settings.items()))).values()
+    return [group for group in alike if len({point.circuit for point in group}) > 1]
+
+
+def _with_sets_of_files(family: list[Point]) -> list[Point]:
+    """Gives files a setting by their folder or their name, if nothing else tells their circuits apart."""
+    if not is_numeric(family, "d") or not rivals(family):
+        return family
+
+    def with_set(name: Callable[[str], str]) -> list[Point]:
+        return [
+            replace(point, metadata={**point.metadata, "files": name(str(point.metadata["file"]))})
+            if "file" in point.metadata
+            else point
+            for point in family
+        ]
+
+    by_folder = with_set(lambda file: str(PurePosixPath(file).with_name("*")))
+    by_name = with_set(lambda file: re.sub(r"\d+(\.\d+)?(e-?\d+)?", "*", file))
+    return min(
+        family, by_folder, by_name, key=lambda each: (len(rivals(each)), len(values_of(each, "files")))
+    )
+
+
+def families(points: Iterable[Point]) -> list[list[Point]]:
+    """Points whose settings have the same keys, and so can share axes."""
+    return [_with_sets_of_files(family) for family in _families(points)]
+
+
+def swept_key(family: Sequence[Point]) -> str:
+    """What the family varies most: the noise if it does, or else the distance, or else the file."""
+    keys = sorted({key for point in family for key in point.settings if is_numeric(family, key)})
+    noises = [key for key in keys if key not in _CURVE_KEYS]
+    # A key that only follows the distance, such as a count of qubits, is no noise.
+    free = [key for key in noises if not _follows(family, key, "d")]
+    most_varied = sorted(free, key=lambda key: -len(values_of(family, key)))
+    candidates = [key for key in (*most_varied[:1], "d", "rounds") if key in keys]
+    varied = [key for key in candidates if len(values_of(family, key)) > 1]
+    if any("file" in point.metadata for point in family) and varied in ([], ["rounds"]):
+        return "file"
+    return next(iter(varied or candidates), "decoder")
+
+
+def panels(family: Sequence[Point], x: str) -> list[Panel]:
+    """Splits a family by every setting but `x`. A curve never joins decoders, or kinds of shot length."""
+    keys = sorted(
+        {key for point in family for key in point.settings} - {x}, key=lambda key: (key != "d", key)
+    )
+    if x == "file":  # Nothing is joined there, so only one file's points must be told apart.
+        by_file = grouped(family, lambda point: point.metadata.get("file")).values()
+        keys = [key for key in keys if any(len(values_of(alike, key)) > 1 for alike in by_file)]
+    along_d = [key for key in keys if x == "file" or key in _CURVE_KEYS or _follows(family, key, "d")]
+    if x == "d" and (noise := swept_key(family)) in keys:
+        along_d += [key for key in keys if key == noise or _follows(family, key, noise)]
+    curve_keys = [key for key in keys if key in along_d]
+    # Only along the distance may the shot's length change, and then in proportion.
+    curve_namers = [_namer(family, key, "d" if x == "d" else "") for key in curve_keys]
+    panel_namers = [_namer(family, key, x) for key in keys if key not in curve_keys]
+
+    result = []
+    for title, members in sorted(_by_label(family, panel_namers).items()):
+        in_order = sorted(
+            members, key=lambda point: sort_key(tuple(point.metadata.get(key) for key in curve_keys))
+        )
+        result.append(Panel(title, x, _by_label(in_order, [*curve_namers, _decoder])))
+    return result
+
+
+def across_distances(panel: Panel) -> dict[str, list[Point]]:
+    """A panel's points by decoder and kind of shot: those whose curves should cross at one threshold."""
+    points = [point for curve in panel.curves.values() for point in curve]
+    namers = [_namer(points, key, "d") for key in _CURVE_KEYS[1:]]
+    others = sorted({key for point in points for key in point.settings} - {*_CURVE_KEYS, panel.x})
+    spans = ", ".join(_span(points, key, "d") for key in others if _follows(points, key, "d"))
+    return dict(sorted(_by_label(points, [*namers, lambda _: [spans], _decoder]).items()))

@@ -1,0 +1,168 @@
+"""`analyze` counts each shot once, and joins only points of one experiment."""
+
+import json
+from collections import Counter
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+import pytest
+import sinter
+import stim
+
+from harness import seamgrid
+from sweeping import SMALL, Sweep
+
+OURS = "seamgrid-correlated-2"
+
+
+def row(metadata: dict[str, Any], rate: float, decoder: str = OURS, shots: int = 10**6) -> sinter.TaskStats:
+    identity = json.dumps([decoder, metadata]).encode().hex()
+    return sinter.TaskStats(identity, decoder, metadata, shots=shots, errors=round(rate * shots), seconds=1.5)
+
+
+def write(path: Path, rows: Iterable[sinter.TaskStats]) -> Path:
+    path.write_text("\n".join([sinter.CSV_HEADER, *(each.to_csv_line() for each in rows)]) + "\n")
+    return path
+
+
+def analyze(*sources: Path) -> Any:
+    return json.loads(seamgrid("analyze", *sources, "--json", "--out", sources[0].parent / "fits").stdout)
+
+
+def assert_refused(*sources: Path) -> None:
+    refused = seamgrid("analyze", *sources, "--out", sources[0].parent / "fits", check=False)
+    assert refused.returncode == 1
+    assert "is a copy" in refused.stderr
+
+
+def law(d: int, p: float) -> float:
+    """It has a threshold at 0.01."""
+    return 0.02 * (p / 0.01) ** ((d + 1) / 2)
+
+
+def test_two_users_circuits_of_different_lengths_stay_apart(tmp_path: Path) -> None:
+    def run(user: str, rounds: int) -> Sweep:
+        sweep = Sweep(tmp_path / user, {"user": user, "circuit": "m.stim", "max_shots": 1000})
+        circuit = stim.Circuit.generated(
+            "repetition_code:memory", distance=3, rounds=rounds, after_clifford_depolarization=0.01
+        )
+        circuit.to_file(tmp_path / user / "m.stim")
+        sweep.run(None)
+        return sweep
+
+    outs = [run(user, rounds).out for user, rounds in (("ada", 10), ("bob", 100), ("cy", 10))]
+    assert sorted(point["metadata"]["user"] for point in analyze(*outs)["points"]) == ["ada+cy", "bob"]
+    points = run("ada", 100).report()["points"]
+    assert [point["superseded"] for point in points] == [False, False]
+
+
+@pytest.mark.parametrize(("rounds", "points"), [(None, 2), (10, 1)])
+def test_a_noise_id_without_a_length_joins_users_only_by_stated_rounds(
+    tmp_path: Path, rounds: int | None, points: int
+) -> None:
+    metadata = {"file": "m.stim", "noise_id": "0123456789ab", "rounds": rounds}
+    rows = [row({**metadata, "user": user}, 0.01) for user in ("ada", "bob")]
+    assert len(analyze(write(tmp_path / "a.csv", rows))["points"]) == points
+
+
+def test_rows_that_two_files_share_are_refused(tmp_path: Path) -> None:
+    first, second, third = (row({"d": 3}, 0.01, "x", shots) for shots in (20000, 1000, 3000))
+    tuesday = write(tmp_path / "tuesday.csv", [first, second])
+    assert_refused(write(tmp_path / "monday.csv", [first]), tuesday)
+    assert_refused(write(tmp_path / "fork.csv", [first, third]), tuesday)
+    rounded = sinter.TaskStats(first.strong_id, "x", {"d": 3}, shots=21000, errors=210, seconds=3.004)
+    assert_refused(write(tmp_path / "combined.csv", [rounded]), tuesday)
+
+    tiny = row({"d": 3}, 0, "x", 1)
+    apart = [write(tmp_path / f"{name}.csv", [tiny, own]) for name, own in (("a", first), ("b", third))]
+    assert analyze(*apart)["points"][0]["shots"] == 23002
+
+
+@pytest.mark.parametrize("distance", [3, 5], ids=["her point", "another point"])
+def test_a_row_that_was_added_to_a_colleagues_results_is_refused(tmp_path: Path, distance: int) -> None:
+    ada = Sweep(tmp_path / "ada", {**SMALL, "max_shots": 2000})
+    bob = Sweep(tmp_path / "bob", {**SMALL, "distance": distance, "max_shots": 2000})
+    for sweep in (ada, bob):
+        sweep.run(None)
+    assert sum(point["shots"] for point in analyze(ada.out, bob.out)["points"]) == 4000
+    with (ada.out / "stats.csv").open("a") as stats:
+        stats.write((bob.out / "stats.csv").read_text().split("\n", 1)[1])
+    assert_refused(ada.out, bob.out)
+    ada.run(None)
+    assert_refused(ada.out, bob.out)
+
+
+def file_rows(name: str, factor: float, noise: str) -> list[sinter.TaskStats]:
+    return [
+        row({"user": "", "d": d, "file": name.format(d), "noise_id": f"{noise}{d}-5"}, factor ** (-d / 2))
+        for d in (3, 5, 7)
+    ]
+
+
+@pytest.mark.parametrize("names", [("v1/d={}.stim", "v2/d={}.stim"), ("d{}/good.stim", "d{}/poor.stim")])
+def test_two_sets_of_circuits_get_a_fit_each(tmp_path: Path, names: tuple[str, str]) -> None:
+    rows = [*file_rows(names[0], 9, "a"), *file_rows(names[1], 16, "b")]
+    fits = analyze(write(tmp_path / "a.csv", rows))["suppression"]
+    assert sorted(fit["value"] for fit in fits) == pytest.approx([9, 16], rel=0.06)
+
+
+def test_a_corrected_file_is_not_fitted_with_its_old_self(tmp_path: Path) -> None:
+    rows = [*file_rows("d={}.stim", 9, "a"), file_rows("d={}.stim", 16, "b")[1]]
+    summary = analyze(write(tmp_path / "a.csv", rows))
+    assert summary["suppression"] == []
+    assert any("different circuits" in each["reason"] for each in summary["unsupported"])
+
+
+@pytest.mark.parametrize(("key", "fits"), [("p_bulk", 0), ("qubits", 1)])
+def test_a_threshold_joins_no_two_noises_and_names_what_else_differs(
+    tmp_path: Path, key: str, fits: int
+) -> None:
+    rows = [row({"d": d, "p": p, key: d**2}, law(d, p)) for d in (5, 9) for p in (0.008, 0.009, 0.011, 0.012)]
+    thresholds = analyze(write(tmp_path / "a.csv", rows))["thresholds"]
+    assert len(thresholds) == fits
+    assert all(f"{key} from 25 to 81" in fit["of"] for fit in thresholds)
+
+
+def test_points_that_say_nothing_change_no_fit(tmp_path: Path) -> None:
+    rows = [row({"d": d}, rate) for d, rate in ((3, 0.03), (5, 0.0088), (7, 0.003))]
+    (before,) = analyze(write(tmp_path / "a.csv", rows))["suppression"]
+    silent = [row({"d": d}, 0, shots=100) for d in range(31, 99, 2)]
+    (after,) = analyze(write(tmp_path / "b.csv", rows + silent))["suppression"]
+    assert before["poor_fit"]
+    assert after["poor_fit"]
+    assert (after["low"], after["high"]) == pytest.approx((before["low"], before["high"]))
+
+
+def test_two_decoders_of_one_file_have_one_distance(tmp_path: Path) -> None:
+    rows = []
+    for d in (3, 5):
+        metadata = {"d": d, "modules": "2x1", "basis": "X"}
+        rows += [row({**metadata, "user": "", "file": f"{d}.stim"}, 0.1**d), row(metadata, 0.1**d, "theirs")]
+    fits = analyze(write(tmp_path / "a.csv", rows))["suppression"]
+    assert [fit["code_distances"] for fit in fits] == [[3, 5], [3, 5]]
+
+
+def test_a_second_kind_of_shot_length_removes_no_fit(tmp_path: Path) -> None:
+    def fits(*lengths: str) -> set[str]:
+        settings = {(d, 15 if length == "15" else 3 * d) for d in (5, 9, 13) for length in lengths}
+        rows = [
+            row({"d": d, "p": p, "rounds": rounds}, law(d, p))
+            for d, rounds in sorted(settings)
+            for p in (0.008, 0.009, 0.011, 0.012)
+        ]
+        summary = analyze(write(tmp_path / "a.csv", rows))
+        return {f"{fit['of']} {fit['value']:.6f}" for fit in summary["thresholds"] + summary["suppression"]}
+
+    assert len(both := fits("3d", "15")) == 10
+    assert both == fits("3d") | fits("15")
+
+
+def test_one_files_points_have_labels_of_their_own(tmp_path: Path) -> None:
+    rows = [
+        row({"file": "m.stim", "noise_id": noise, "core": core}, 0.01).with_edits(
+            custom_counts=Counter(C3=990000, E3=10000)
+        )
+        for noise, core in (("a-5", 2), ("a-5", 50), ("b-5", 50))
+    ]
+    assert len({each["of"] for each in analyze(write(tmp_path / "a.csv", rows))["discards"]}) == 3
