@@ -59,6 +59,21 @@ def test_the_first_releases_results_open_whole_and_stay_apart(tmp_path: Path) ->
     assert len(json.loads((sweep.out / "tallies.json").read_text())["open_streams"]) == 2
 
 
+def test_results_of_version_2_get_more_shots_under_their_own_ids(tmp_path: Path) -> None:
+    stored = ROOT / "tests" / "stored" / "sweep-v2"
+    built_in = {"distance": 3, "p_bulk": 0.003, "rounds_per_shot": 10}
+    sweep = Sweep(tmp_path, {**built_in, "max_shots": 700}, {"circuit": "memory.stim", "max_shots": 700})
+    shutil.copytree(stored, sweep.out)
+    shutil.copy(stored / "memory.stim", tmp_path)
+    before = sweep.stats()
+    assert sweep.run(None)["unlogged"]["shots"] == 400
+    for old, new in zip(before, sweep.stats(), strict=True):
+        assert (new.strong_id, new.json_metadata, new.shots) == (old.strong_id, old.json_metadata, 700)
+        assert (new.decoder, new.custom_counts) == (old.decoder, old.custom_counts)
+    for file in (stored / "failed_shots").iterdir():
+        assert (sweep.out / "failed_shots" / file.name).read_bytes() == file.read_bytes()
+
+
 def test_files_are_told_apart_by_their_folder_and_their_noise(tmp_path: Path, cluster_file: Path) -> None:
     def write(folder: str, chance: float) -> None:
         (tmp_path / folder).mkdir(exist_ok=True)
