@@ -37,7 +37,8 @@ Peak peak_of(const std::vector<const PreparedEntry*>& entries) {
     const uint64_t bytes = prepared->device->model.bytes().size();
     int64_t& sharing = streams_of_model[model_ids.at(prepared->device.get())];
     if (sharing == 0) open.model_bytes += bytes;
-    if ((sharing += streams) == 0) open.model_bytes -= bytes;
+    sharing += streams;
+    if (sharing == 0) open.model_bytes -= bytes;
     open.streams += streams;
     peak = {std::max(peak.streams, open.streams), std::max(peak.model_bytes, open.model_bytes)};
   }
