@@ -25,8 +25,20 @@ struct ChangePlanner {
     return catalog.members.at(id);
   }
 
-  void set_draining(NodeId id) const {
+  size_t least_nodes() const { return std::max<size_t>(kLeastReplicas, context.cluster.replicas); }
+
+  /// The same edit may admit a `successor`.
+  void set_draining(NodeId id, std::optional<NodeId> successor = {}) const {
     Member leaving = member(id);
+    const size_t staying = std::ranges::count_if(
+        catalog.members | std::views::values,
+        [&](const Member& other) { return other.id != id && (!other.draining || other.id == successor); });
+    // A cluster that is smaller than that may still swap one machine for another.
+    const bool is_swap = successor && successor != id && member(*successor).draining;
+    if (!leaving.draining && !is_swap && staying < least_nodes()) {
+      throw Error("without node {} there would be {} nodes, but streams need {}; add or replace one instead",
+                  id, staying, least_nodes());
+    }
     leaving.draining = true;
     edit.put(leaving);
   }
@@ -49,6 +61,8 @@ struct ChangePlanner {
   }
 
   void operator()(const LimitUser& change) const {
+    if (!catalog.upgraded() && (change.model_bytes || change.weight || change.cores))
+      throw Error("limits on models, weight and cores can be set only once all nodes are upgraded");
     User limited = user(change.name);
     Bounds& bounds = limited.limits.bounds;
     bounds.undecoded_bytes = change.undecoded_bytes.value_or(bounds.undecoded_bytes);
@@ -94,11 +108,11 @@ struct ChangePlanner {
     Member admitted = member(change.id);
     admitted.draining = false;
     edit.put(admitted);
-    if (change.replaces) set_draining(*change.replaces);
+    if (change.replaces) set_draining(*change.replaces, change.id);
     for (const auto& [id, stream] : catalog.streams) {
       if (stream.is_on(change.id)) continue;
       std::vector<NodeId> replicas = stream.replicas;
-      if (change.replaces) {
+      if (change.replaces && stream.is_on(*change.replaces)) {
         std::ranges::replace(replicas, *change.replaces, change.id);
       } else if (context.cluster.replicas == 0) {
         replicas.push_back(change.id);
@@ -108,19 +122,11 @@ struct ChangePlanner {
   }
 
   void operator()(const DrainNode& change) const {
-    const size_t needed = std::max<size_t>(kLeastReplicas, context.cluster.replicas);
-    const size_t staying =
-        std::ranges::count_if(catalog.members | std::views::values,
-                              [&](const Member& other) { return !other.draining && other.id != change.id; });
-    if (!member(change.id).draining && staying < needed) {
-      throw Error("without node {} there would be {} nodes, but streams need {}; add or replace one instead",
-                  change.id, staying, needed);
-    }
     set_draining(change.id);
     for (const auto& [id, stream] : catalog.streams) {
       if (!stream.is_on(change.id) || edit.full()) continue;
       std::vector<NodeId> spares = rank_spares(stream, context, edit);
-      spares.resize(std::min(spares.size(), needed));
+      spares.resize(std::min(spares.size(), least_nodes()));
       std::vector<NodeId> replicas = stream.replicas;
       if (spares.empty()) {
         std::erase(replicas, change.id);

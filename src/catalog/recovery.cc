@@ -36,6 +36,14 @@ void keep(StreamRecord stream, IndexedCatalog& merged, RebuiltCatalog& result) {
   if (const StreamRecord* const same_id = merged->stream(stream.id)) {
     if (same_id->token != stream.token && std::ranges::count(result.left_out, stream) == 0)
       result.left_out.push_back(stream);
+    if (same_id->token == stream.token && same_id->placement < stream.placement) {
+      StreamRecord moved = *same_id;
+      std::tie(moved.placement, moved.replicas, moved.moving_to) =
+          std::tie(stream.placement, stream.replicas, stream.moving_to);
+      const auto is_member = [&](NodeId node) { return merged->members.contains(node); };
+      if (std::ranges::all_of(moved.replicas, is_member) && std::ranges::all_of(moved.moving_to, is_member))
+        merged.apply({merged->revision, {moved}});
+    }
     return;
   }
   if (merged.stream(stream.user, stream.name)) stream.name = fmt::format("recovered-{}", stream.id);

@@ -79,7 +79,7 @@ int recover(const Options& options) {
     return 0;
   }
   try {
-    recovery.run(report);
+    recovery.run(report, name_doubts);
   } catch (const Error&) {
     name_doubts();
     throw;

@@ -74,6 +74,10 @@ std::string ClusterStatus::problem(NodeId id) const {
   if (!node) return nodes.at(id).failure;
   if (follows_a_fork(id))
     return "its catalog has another history than other nodes'; `seamgrid recover` merges them";
+  if (const size_t waiting = node->report.streams_in_doubt.size();
+      waiting != 0 && node->etcd.problem.empty() && node->report.trouble.empty())
+    return fmt::format("{} of its streams have too few whole copies, and wait for `seamgrid recover`",
+                       waiting);
   const bool both = !node->etcd.problem.empty() && !node->report.trouble.empty();
   return node->etcd.problem + (both ? "; " : "") + node->report.trouble;
 }
@@ -160,7 +164,8 @@ ClusterStatus gather_status(const ClusterFile& cluster, const ControlClient& cli
 
 std::string describe_promise(const ClusterFile& cluster, const Catalog& catalog) {
   const size_t holders = std::ranges::count(catalog.members | std::views::values, false, &Member::draining);
-  const size_t copies = cluster.replicas == 0 ? holders : cluster.replicas;
+  size_t copies = cluster.replicas == 0 ? holders : cluster.replicas;
+  for (const auto& [id, stream] : catalog.streams) copies = std::min(copies, stream.replicas.size());
   const size_t spare = copies - std::min(copies, majority_of(copies));
   if (spare == 0) return "No node may fail: that takes at least three.";
   std::string promise =

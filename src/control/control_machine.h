@@ -16,6 +16,8 @@ namespace seamgrid {
 struct ControlBackend {
   /// Throws `Error` for a caller who isn't admitted.
   std::function<Caller(const std::string& peer_name)> identify;
+  /// See `ControlPlane::is_awaited_node`.
+  std::function<bool(const std::string& peer_name)> is_awaited_node;
   std::function<EtcdReport()> etcd_report;
   /// It leaves out what only the machine knows: the process, the directory and the certificate.
   std::function<void(std::function<void(NodeStatus)>)> status;

@@ -19,6 +19,17 @@ using Outcome = CatalogResult::Outcome;
 
 }  // namespace
 
+namespace {
+
+bool has_first_release(const Catalog& catalog) { return catalog.revision != 0 && !catalog.upgraded(); }
+
+std::set<NodeId> with_members(std::set<NodeId> nodes, const Catalog& catalog) {
+  for (const auto& [id, member] : catalog.members) nodes.insert(id);
+  return nodes;
+}
+
+}  // namespace
+
 class ControlPlane::State {
  public:
   State(ControlMachine& machine, ClusterFile cluster_file, NodeId self, const LocalAccess& access,
@@ -52,10 +63,19 @@ class ControlPlane::State {
     if (disk_.exchange(disk) != disk) supervisor_loop_->wake();
   }
 
+  void on_journal_named() { holds_back_upgrade_ = false; }
+
+  bool is_awaited_node(const Catalog& catalog, const std::string& peer_name) const {
+    return has_credentials_ && std::ranges::any_of(cluster_.nodes, [&](const Member& node) {
+             return peer_name == node_common_name(node.id) && !catalog.members.contains(node.id) &&
+                    !seen_members_.get().contains(node.id);
+           });
+  }
+
   Caller identify(const Catalog& catalog, const std::string& peer_name) const {
     try {
       if (has_credentials_) return identify_caller(catalog, peer_name);
-      if (access_.admits(peer_name, catalog.upgraded()))
+      if (access_.admits(peer_name, !has_first_release(catalog)))
         return {Caller::Role::kNode, std::string(kDefaultUser)};
       throw Error("this cluster belongs to {}; start your own, or have it started with --shared",
                   unix_user_name(access_.owner));
@@ -93,8 +113,8 @@ class ControlPlane::State {
   ControlMachine::Admits etcds_callers() const {
     if (has_credentials_ || access_.shared) return nullptr;
     return [this](const std::string& peer_name) {
-      return access_.admits(peer_name,
-                            copy_.read([](const IndexedCatalog& catalog) { return catalog->upgraded(); }));
+      return access_.admits(
+          peer_name, copy_.read([](const IndexedCatalog& catalog) { return !has_first_release(*catalog); }));
     };
   }
 
@@ -132,6 +152,11 @@ class ControlPlane::State {
                 [this](const std::string& name) {
                   return copy_.read([&](const IndexedCatalog& catalog) { return identify(*catalog, name); });
                 },
+            .is_awaited_node =
+                [this](const std::string& name) {
+                  return copy_.read(
+                      [&](const IndexedCatalog& catalog) { return is_awaited_node(*catalog, name); });
+                },
             .etcd_report = [this] { return supervisor_.view().report; },
             .status = std::bind_front(&State::status, this),
             .change = std::bind_front(&State::change, this),
@@ -156,7 +181,8 @@ class ControlPlane::State {
     });
   }
 
-  void announce(const std::vector<StreamId>& changed) const {
+  void announce(const std::vector<StreamId>& changed) {
+    if (has_credentials_) seen_members_.set(with_members(seen_members_.get(), *catalog_));
     if (handlers_.on_change) handlers_.on_change(changed);
   }
 
@@ -191,11 +217,16 @@ class ControlPlane::State {
     const std::lock_guard lock(save_mutex_);
     if (!unsaved_.exchange(false)) return 200ms;
     const Time start = loop_.now();
-    const auto [revision, record] = copy_.read([&](const IndexedCatalog& catalog) {
-      return std::pair(catalog->revision, directory_.record_of(*catalog));
+    const auto [revision, upgraded, record] = copy_.read([&](const IndexedCatalog& catalog) {
+      return std::tuple(catalog->revision, catalog->upgraded(), directory_.record_of(*catalog));
     });
+    if (upgraded && holds_back_upgrade_ && !retired_) {
+      unsaved_ = true;
+      return 200ms;
+    }
     const Duration effort = loop_.now() - start;
     try {
+      etcd_->mark_data(revision);
       directory_.save(record);
       saved_revision_ = revision;
       return std::clamp<Duration>(kRestsPerEffort * effort, 200ms, 2s);
@@ -233,8 +264,11 @@ class ControlPlane::State {
   const Handlers handlers_;
   const std::shared_ptr<int> alive_ = std::make_shared<int>();
   DataDirectory& directory_ = machine_.directory();
-  IndexedCatalog catalog_;  ///< For the loop.
-  CatalogCopy copy_;        ///< For the others. Never behind `catalog_`.
+  IndexedCatalog catalog_;                  ///< For the loop.
+  CatalogCopy copy_;                        ///< For the others. Never behind `catalog_`.
+  Guarded<std::set<NodeId>> seen_members_;  ///< In this run. One that the catalog now lacks has been removed.
+  /// The first release's journal is known to be ours only by the catalog of version 1 that lies beside it.
+  std::atomic<bool> holds_back_upgrade_ = has_first_release(*catalog_);
   Guarded<DiskAge> disk_;
   Guarded<std::set<NodeId>> down_;
   std::atomic<bool> unsaved_ = false;
@@ -300,6 +334,12 @@ void ControlPlane::refresh(Done done) {
 
 Caller ControlPlane::identify(const std::string& peer_name) const {
   return state_->identify(catalog(), peer_name);
+}
+
+void ControlPlane::on_journal_named() { state_->on_journal_named(); }
+
+bool ControlPlane::is_awaited_node(const std::string& peer_name) const {
+  return state_->is_awaited_node(catalog(), peer_name);
 }
 
 double ControlPlane::etcd_cpu_seconds() const { return state_->etcd_cpu_seconds(); }

@@ -76,6 +76,13 @@ class ControlPlane {
   /// change. Without TLS a caller whom `LocalAccess` admits counts as a node, with the user name "default".
   Caller identify(const std::string& peer_name) const;
 
+  /// Whether the certificate is that of a node which the cluster file lists, the catalog lacks, and this run
+  /// hasn't seen removed. It may know that this disk is old, so it may ask for the etcd's report and send
+  /// heartbeats.
+  bool is_awaited_node(const std::string& peer_name) const;
+  /// The journal on the disk has the cluster's identity.
+  void on_journal_named();
+
   /// Of this node's etcd processes, those that have ended included.
   double etcd_cpu_seconds() const;
 

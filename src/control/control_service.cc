@@ -51,7 +51,13 @@ Bytes ControlService::answer(const httplib::Request& http) const {
   if (http.get_header_value("Content-Type") != kControlContentType) {
     throw Error("a control request must have the type {}", kControlContentType);
   }
-  const Caller caller = backend_.identify(peer_name(http));
+  const std::string name = peer_name(http);
+  if (backend_.is_awaited_node && backend_.is_awaited_node(name)) {
+    const auto request = unpack<ControlRequest>(bytes_of(http.body));
+    if (request.cluster == cluster_ && std::holds_alternative<EtcdReportRequest>(request.body))
+      return pack(backend_.etcd_report());
+  }
+  const Caller caller = backend_.identify(name);
   const auto request = unpack<ControlRequest>(bytes_of(http.body));
   if (request.cluster != cluster_) throw Unavailable("it belongs to cluster \"{}\"", cluster_);
 

@@ -10,6 +10,7 @@ class ControlService {
   /// Called on the service's threads. They may block, and throw `Error` or `Unavailable`.
   struct Backend {
     std::function<Caller(const std::string& peer_name)> identify;
+    std::function<bool(const std::string& peer_name)> is_awaited_node;
     std::function<EtcdReport()> etcd_report;
     std::function<NodeStatus()> status;
     std::function<Catalog(const CatalogChange&)> change;

@@ -100,6 +100,7 @@ std::shared_ptr<void> LocalControlMachine::serve(ControlBackend backend) {
   return std::make_shared<Servers>(cluster_, self_, access_, std::move(jobs),
                                    ControlService::Backend{
                                        .identify = backend.identify,
+                                       .is_awaited_node = backend.is_awaited_node,
                                        .etcd_report = backend.etcd_report,
                                        .status = [this, backend] { return status(backend); },
                                        .change = std::bind_front(change, backend),

@@ -51,8 +51,10 @@ bool has_forgotten_stream(const ClusterStatus& status) {
   return count_nodes(status, [&](const NodeStatus& node) {
            return node.settled &&
                   std::ranges::any_of(node.report.unlisted_streams, [&](const StreamRecord& stream) {
-                    return !stream.name.empty() && !status.catalog.stream(stream.id) &&
-                           !status.catalog.deleted(stream.id);
+                    const StreamRecord* const listed = status.catalog.stream(stream.id);
+                    if (listed != nullptr)
+                      return listed->token == stream.token && listed->placement < stream.placement;
+                    return !stream.name.empty() && !status.catalog.deleted(stream.id);
                   });
          }) != 0;
 }
@@ -94,6 +96,62 @@ std::map<NodeId, NodeId> replacements(const ClusterFile& file, const ClusterStat
   return successors;
 }
 
+/// Silent is not gone: nodes that are only cut off would go on with a catalog of their own.
+void check_absent_have_no_quorum(const ClusterStatus& status) {
+  std::vector<NodeId> absent;
+  std::vector<std::vector<NodeId>> lists_of_voters;
+  for (const auto& [id, node] : status.nodes) {
+    if (!node.reply) absent.push_back(id);
+    if (node.reply && !node.reply->etcd.voters.empty()) lists_of_voters.push_back(node.reply->etcd.voters);
+  }
+  const size_t quorum = majority_of(std::min(status.nodes.size(), kMaxVoters));
+  if (lists_of_voters.empty()) lists_of_voters.push_back(absent);
+  for (std::vector<NodeId>& voters : lists_of_voters) {
+    std::erase_if(voters, [&](NodeId id) { return std::ranges::count(absent, id) == 0; });
+    if (voters.size() < quorum) continue;
+    throw Error(
+        "nodes {} don't answer, and may be going on with the catalog by themselves; reach or start all but "
+        "{} of "
+        "them, with empty directories where a disk is gone",
+        fmt::join(voters, ", "), quorum - 1);
+  }
+}
+
+/// A machine that was replaced in a stream while it was away may have the best copy that is left. It takes
+/// the place of a replica that has lost its disk.
+void recall_former_holders(const ClusterStatus& status, Catalog& catalog) {
+  std::map<StreamId, std::map<NodeId, uint64_t>> rounds;
+  for (const auto& [id, node] : status.nodes) {
+    if (!node.reply || node.reply->catalog.identity != catalog.identity || !catalog.members.contains(id))
+      continue;
+    for (const StreamReport& stream : node.reply->report.streams) {
+      const StreamRecord* const own = node.reply->catalog.stream(stream.id);
+      const StreamRecord* const listed = catalog.stream(stream.id);
+      if (own && listed && own->token == listed->token) rounds[stream.id][id] = stream.acknowledged;
+    }
+  }
+  for (auto& [id, by_node] : rounds) {
+    StreamRecord& stream = catalog.streams.at(id);
+    const auto held_by = [&by_node = by_node](NodeId node) {
+      return by_node.contains(node) ? by_node.at(node) : 0;
+    };
+    const auto is_spoilt = [&](NodeId node) {
+      const auto found = status.nodes.find(node);
+      return found != status.nodes.end() && found->second.reply && !has_intact_disk(*found->second.reply);
+    };
+    const NodeId best = std::ranges::max(by_node | std::views::keys, {}, [&](NodeId node) {
+      return std::pair(held_by(node), stream.is_on(node));
+    });
+    if (stream.is_on(best) ||
+        size_t(std::ranges::count_if(stream.replicas, is_spoilt)) < majority_of(stream.replicas.size()))
+      continue;
+    const NodeId worst = std::ranges::min(
+        stream.replicas, {}, [&](NodeId node) { return std::pair(!is_spoilt(node), held_by(node)); });
+    std::ranges::replace(stream.replicas, worst, best);
+    stream.placement = catalog.revision;
+  }
+}
+
 /// Adds the newcomers to `status`, and takes out those whom they replace.
 RebuiltCatalog rebuild_from(const Administration& cluster, ClusterStatus& status, uint64_t base) {
   const std::map<NodeId, Answer<NodeStatus>> arrived = newcomers(cluster, status);
@@ -115,7 +173,9 @@ RebuiltCatalog rebuild_from(const Administration& cluster, ClusterStatus& status
         "only {} of the {} nodes answer; start a majority, with empty directories where a disk is gone",
         copies.size(), status.nodes.size());
   }
+  check_absent_have_no_quorum(status);
   RebuiltCatalog rebuilt = rebuild_catalog(copies, base, unlisted);
+  recall_former_holders(status, rebuilt.catalog);
   for (const auto& [id, answer] : arrived) rebuilt.catalog.members.emplace(id, cluster.cluster().node(id));
   for (const auto& [gone, successor] : successors) replace_machine(rebuilt, gone, successor);
   return rebuilt;
@@ -203,9 +263,9 @@ RecoveryReport Recovery::examine() const {
   return report;
 }
 
-void Recovery::run(RecoveryReport& report) const {
+void Recovery::run(RecoveryReport& report, const std::function<void()>& on_doubts) const {
   if (report.rebuilt) rebuild_catalog(report);
-  resume_streams(report);
+  resume_streams(report, on_doubts);
 }
 
 void Recovery::rebuild_catalog(RecoveryReport& report) const {
@@ -224,7 +284,7 @@ void Recovery::rebuild_catalog(RecoveryReport& report) const {
                               RebuildCatalog{base, rebuilt.catalog}, kRequestTimeout);
 }
 
-void Recovery::resume_streams(RecoveryReport& report) const {
+void Recovery::resume_streams(RecoveryReport& report, const std::function<void()>& on_doubts) const {
   const auto is_absent = [&](NodeId node) { return std::ranges::count(report.absent, node) != 0; };
   const uint64_t base = report.rebuilt ? report.rebuilt->catalog.lineage.base : 0;
   cluster_.wait_for("the nodes to serve", [&] {
@@ -241,6 +301,7 @@ void Recovery::resume_streams(RecoveryReport& report) const {
     }
     const std::set<StreamId> doubts = note_doubts(now, now.catalog, report);
     if (doubts.empty()) return all_present([&](NodeId id) { return now.healthy(id); });
+    on_doubts();
     cluster_.client().ask_all<bool>(now.catalog.members, AcceptLosses{}, kRequestTimeout);
     const auto awaits_absent = [&](StreamId id) {
       return std::ranges::any_of(now.catalog.stream(id)->replicas, is_absent);

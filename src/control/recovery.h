@@ -26,13 +26,15 @@ class Recovery {
 
   /// Changes nothing. Throws `Error` if the nodes that answer are too few, or have nothing to recover from.
   RecoveryReport examine() const;
-  /// Returns once the nodes that answered serve. `report` gains what it finds on the way.
-  void run(RecoveryReport& report) const;
+  /// Returns once the nodes that answered serve. `report` gains what it finds on the way, and `on_doubts`
+  /// is called before any of those streams gives up what it has lost.
+  void run(
+      RecoveryReport& report, const std::function<void()>& on_doubts = [] {}) const;
 
  private:
   ClusterStatus status() const;
   void rebuild_catalog(RecoveryReport& report) const;
-  void resume_streams(RecoveryReport& report) const;
+  void resume_streams(RecoveryReport& report, const std::function<void()>& on_doubts) const;
 
   const Administration& cluster_;
 };

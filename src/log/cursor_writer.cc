@@ -35,7 +35,10 @@ void CursorWriter::save(SavedCursor cursor, Time now) {
 
 void CursorWriter::on_reply(NodeId from, const Reply& reply, Time now) {
   if (const auto* claimed = std::get_if<CursorClaimed>(&reply.body)) {
-    if (!campaigning()) return;
+    if (!campaigning()) {
+      if (open_ && claimed->cursor.progress < saved_.progress) count_dissent(from, now);
+      return;
+    }
     claims_[from] = *claimed;
     if (count_promise(from)) recover(now);
   } else if (const auto* saved = std::get_if<CursorSaved>(&reply.body)) {
@@ -51,6 +54,7 @@ void CursorWriter::recover(Time now) {
   for (const NodeId node : voters()) {
     if (claims_.at(node).version > latest->version) latest = &claims_.at(node);
   }
+  if (open_ && latest->cursor.progress < saved_.progress) return stop_for_loss();
   // Once it is open, nobody has saved a cursor later than its own: a recovery coordinator only copies.
   start_saving(open_ ? saving_.value_or(saved_) : latest->cursor, now);
   claims_.clear();

@@ -121,7 +121,9 @@ struct Moved {
 
 /// The node doesn't keep the stream: not yet, or no longer.
 struct NotHere {
-  SG_FIELDS()
+  /// It does keep it, but never saw this epoch's owner open it.
+  std::optional<Epoch> stranger;
+  SG_FIELDS(stranger)
 };
 
 struct Reply {

@@ -41,11 +41,13 @@ Proposer::Proposer(ProposerOptions options)
 void Proposer::receive(NodeId from, const Reply& reply, Time now) {
   if (superseded_ || reply.stream != options_.stream || !placement().has(from)) return;
   if (const auto* moved = std::get_if<Moved>(&reply.body)) return set_placement(moved->placement, now);
-  if (std::holds_alternative<NotHere>(reply.body)) {
-    doubt_ = true;
+  if (const auto* not_here = std::get_if<NotHere>(&reply.body)) {
+    doubt_ |= !not_here->stranger;
+    if (not_here->stranger == epoch_) on_disowned(from, now);
     return;
   }
   if (is_opening() && epoch_of(reply).owner == options_.identity) note_predecessor(from, reply);
+  if (early_defeat_ && has_heard_quorum()) on_fenced(*std::exchange(early_defeat_, std::nullopt), now);
   if (epoch_of(reply) != epoch_) return;
   if (is_newer_owner(accepted_in(reply))) {
     superseded_ = true;
@@ -63,8 +65,19 @@ void Proposer::receive(NodeId from, const Reply& reply, Time now) {
   count_dissent(from, now);
 }
 
+/// A replica may have missed the opening, and its answer may be late. But once a quorum has saved something
+/// of this owner's, every quorum that answers a later bid has one that knows it, unless disks have gone back.
+void Proposer::on_disowned(NodeId from, Time now) {
+  if (!campaigning_) {
+    count_dissent(from, now);
+  } else if (owned_) {
+    if (!contains(disowners_, from)) disowners_.push_back(from);
+    if (placement().has_quorum([&](NodeId node) { return contains(disowners_, node); })) stop_for_loss();
+  }
+}
+
 bool Proposer::count_dissent(NodeId from, Time now) {
-  dissenters_.push_back(from);
+  if (!contains(dissenters_, from)) dissenters_.push_back(from);
   if (!placement().has_quorum([&](NodeId node) { return contains(dissenters_, node); })) return false;
   campaign(now);
   return true;
@@ -103,6 +116,8 @@ void Proposer::campaign(Time now) {
   greatest_seen_ = epoch_;
   voters_.clear();
   dissenters_.clear();
+  disowners_.clear();
+  early_defeat_.reset();
   incarnations_ = {};
   campaigning_ = true;
   backing_off_ = generation_is_taken_ = false;
@@ -130,8 +145,12 @@ void Proposer::settle_ownership() {
   defeats_ = 0;
 }
 
+bool Proposer::has_heard_quorum() const {
+  return placement().has_quorum([&](NodeId node) { return contains(first_answers_, node); });
+}
+
 void Proposer::note_predecessor(NodeId from, const Reply& reply) {
-  if (placement().has_quorum([&](NodeId node) { return contains(first_answers_, node); })) return;
+  if (has_heard_quorum()) return;
   if (!contains(first_answers_, from)) first_answers_.push_back(from);
   const auto* fenced = std::get_if<Fenced>(&reply.body);
   if (fenced != nullptr) predecessor_ = std::max(predecessor_, fenced->promised);
@@ -161,6 +180,11 @@ void Proposer::on_fenced(const Fenced& fenced, Time now) {
   }
   greatest_seen_ = std::max(greatest_seen_, promised);
   if (backing_off_) return;
+  // An opener that then gave up would leave a minority with a promise that ends the next real owner.
+  if (is_opening() && !has_heard_quorum()) {
+    if (!early_defeat_ || promised > early_defeat_->promised) early_defeat_ = fenced;
+    return;
+  }
   generation_is_taken_ = promised <= epoch_;
   if (defeats_++ < 2) return campaign(now);
   // Two rivals that outbid each other at once might never finish, so wait for a time of our own.

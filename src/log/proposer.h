@@ -76,6 +76,8 @@ class Proposer {
   /// Only while it holds an epoch. It must call `wake_at` for whatever is still due.
   virtual void on_deadline(Time now) = 0;
 
+  void on_disowned(NodeId from, Time now);
+  bool has_heard_quorum() const;
   void note_predecessor(NodeId from, const Reply& reply);
   bool is_successor(const Epoch& accepted) const;
   bool is_newer_owner(const Epoch& accepted) const;
@@ -89,7 +91,9 @@ class Proposer {
   /// opened the stream before this proposer began is no greater.
   std::vector<NodeId> first_answers_;
   Epoch predecessor_;
-  Incarnations incarnations_;  ///< From the replies in this epoch.
+  std::optional<Fenced> early_defeat_;  ///< It came before those were a quorum.
+  std::vector<NodeId> disowners_;  ///< They know nothing of this owner, by their answers to its present bid.
+  Incarnations incarnations_;      ///< From the replies in this epoch.
   std::vector<NodeId> voters_;
   std::vector<NodeId> dissenters_;  ///< By their last answer in this epoch.
   Time deadline_ = Time::max();

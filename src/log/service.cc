@@ -63,6 +63,7 @@ class Service::State {
     const bool is_new = store.journal().synced_frame() == 0;
     if (store.node().cluster == 0 && info.identity != 0 && (is_new || !info.upgraded)) {
       store.node().cluster = info.identity;
+      identity_frame = store.journal().open_frame();
       store.save_node();
     }
   }
@@ -115,14 +116,14 @@ class Service::State {
   }
 
   template <class Respond>
-  void serve(const Request& request, Respond respond) {
+  void serve(const Request& request, std::optional<ClientId> client, Respond respond) {
     Replica* replica = store.find(request.stream);
     if (replica == nullptr || !may_be_same(request.token, replica->votes.placement.token))
       return respond(Reply{request.stream, {}, NotHere{}});
     const Placement& placement = replica->votes.placement;
     if (request.placement < placement.version) return respond(Reply{request.stream, {}, Moved{placement}});
     if (request.placement > placement.version || !placement.has(options.self)) return;
-    anti_entropy.on_request(request);
+    anti_entropy.on_request(request, client);
     if (replica->standing != Standing::kVoter) return;
     // Or a recovery coordinator could end a move with the model on a minority. An empty stream's may exist
     // nowhere.
@@ -173,7 +174,7 @@ class Service::State {
       receive(forwarded.from, message, false);
   }
   void on(NodeId from, const Request& request) {
-    serve(request, [this, from](const Reply& reply) { send_to_node(from, reply); });
+    serve(request, std::nullopt, [this, from](const Reply& reply) { send_to_node(from, reply); });
   }
   void on(NodeId from, const Reply& reply) { anti_entropy.on_reply(from, reply); }
   void on(NodeId from, const Hello& hello) { peers.on_hello(from, hello); }
@@ -260,6 +261,7 @@ class Service::State {
   std::map<StreamId, Placement> unplaced;  ///< Waiting for `current_revision`.
   std::set<std::pair<StreamId, Index>> loading_for_readers;
   std::string failure;
+  uint64_t identity_frame = 0;  ///< Has the identity, if this run gave the journal one.
 
  private:
   void after_disk() {
@@ -288,6 +290,8 @@ class Service::State {
       remove(stream);
       standing = Standing::kLost;
     }
+    // A recovery may bring back a stream that this disk, or the catalog that this run first read, never had.
+    if (placement.version <= cluster.recovered_until) standing = Standing::kLost;
     Replica& replica = store.create(stream, placement, standing, host.label_of(stream));
     if (standing == Standing::kVoter && placement.version == stream) replica.opened_at = host.now();
     take_up(replica);
@@ -426,9 +430,15 @@ std::optional<uint64_t> Service::placement_version(StreamId stream) const {
   return replica == nullptr ? std::nullopt : std::optional(replica->votes.placement.version);
 }
 
+const Placement& Service::placement(StreamId stream) const { return state_->find(stream)->votes.placement; }
+
+bool Service::has_saved_identity() const {
+  return state_->is_at_home() && state_->store.journal().synced_frame() >= state_->identity_frame;
+}
+
 void Service::receive_from_client(ClientId client, const Request& request) {
   if (state_->is_deaf()) return;
-  state_->serve(request,
+  state_->serve(request, client,
                 [&host = state_->host, client](const Reply& reply) { host.send_to_client(client, reply); });
   state_->end_turn();
 }

@@ -37,6 +37,8 @@ class Host {
   /// What the catalog says of a stream that is being placed. The journal saves it before the first vote, so
   /// it names the stream even if no copy of the catalog does.
   virtual Blob label_of(StreamId /*stream*/) const { return {}; }
+  /// When anything but a sign of life last came from that client.
+  virtual Time last_delivery(ClientId /*client*/) const { return {}; }
   /// The stream's `view` has changed, or a `read` that came back empty may now succeed.
   virtual void on_change(StreamId stream) = 0;
   /// The stream is safe on `moving_to`. If its placement still has this version, the catalog should now make
@@ -71,6 +73,8 @@ struct ClusterInfo {
   bool upgraded = false;
   /// Those with which this node exchanges heartbeats, beside the replicas of its streams.
   std::vector<NodeId> members;
+  /// Placements up to this version come from before a recovery, and may be unknown to any journal.
+  uint64_t recovered_until = 0;
   bool operator==(const ClusterInfo&) const = default;
 };
 
@@ -149,6 +153,10 @@ class Service {
   Blob label(StreamId stream) const;
   /// That of its copy, if it has one.
   std::optional<uint64_t> placement_version(StreamId stream) const;
+  /// That of its copy, which must exist.
+  const Placement& placement(StreamId stream) const;
+  /// Whether the journal on the disk says whose it is.
+  bool has_saved_identity() const;
 
   void receive_from_client(ClientId client, const Request& request);
   void receive_from_peer(NodeId node, const PeerMessage& message);

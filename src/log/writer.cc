@@ -135,6 +135,7 @@ void Writer::recover(Time now) {
     acknowledged_ = std::max(acknowledged_, end_.position());
     for (const Entry& entry : best->tail) push(entry);
   }
+  if (idle_end_ == recovered) goal_ = Goal::kSeal;
   commit_to(best->committed.mark.index, now);
   promises_.clear();
 

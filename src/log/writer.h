@@ -40,6 +40,8 @@ class Writer final : public Proposer {
   [[nodiscard]] std::optional<Refused> offer(RoundBatch batch, Time now);
   /// Abandons what is unacknowledged, of which a prefix may yet be saved, and seals an unfinished shot.
   void seal(Time now);
+  /// For a recovery coordinator, as soon as it is made: seals the shot only if no more has been written.
+  void seal_if_ends_at(const Mark& end) { idle_end_ = end; }
   /// Seals, and ends the stream.
   void close(Time now);
 
@@ -108,6 +110,7 @@ class Writer final : public Proposer {
   /// Every uncommitted entry, after the committed ones that a slow replica may still want.
   std::deque<Slot> slots_;
   Checkpoint end_;
+  std::optional<Mark> idle_end_;
   Index base_ = 0;  ///< The length of the log that this epoch recovered.
   Index commit_ = 0;
   bool established_ = false;  ///< A quorum holds the recovered log under this epoch.

@@ -246,6 +246,7 @@ void HeldStreams::on_loaded(const std::string& model_id, const std::shared_ptr<c
 void HeldStreams::activate(HeldStream& stream, std::shared_ptr<const ReadyModel> model) {
   stream.model = std::move(model);
   stream.model_bytes = stream.model->model.bytes().size();
+  stream.window_bytes = stream.model->window_bytes;
   admission_.set_model_bytes(stream.record.id, stream.model_bytes);
   group_of(stream.record.id).insert(stream.record.id);
   account(stream, loop_.now());
@@ -253,8 +254,7 @@ void HeldStreams::activate(HeldStream& stream, std::shared_ptr<const ReadyModel>
 
 void HeldStreams::account(const HeldStream& stream, Time now) {
   Holding holding = holding_of(stream, now);
-  if (stream.model && !stream.view.closed)
-    holding.reserved_bytes = kReservedWindows * stream.model->window_bytes;
+  if (!stream.view.closed) holding.reserved_bytes = kReservedWindows * stream.window_bytes;
   admission_.hold(stream.record.id, holding);
 }
 

@@ -29,7 +29,8 @@ struct HeldStream {
   StreamRecord record;
   /// Null until it is loaded, and again once the stream is idle.
   std::shared_ptr<const ReadyModel> model;
-  uint64_t model_bytes = 0;  ///< 0 until the model is known to be on this node's disk.
+  uint64_t model_bytes = 0;   ///< 0 until the model is known to be on this node's disk.
+  uint64_t window_bytes = 0;  ///< The model's, which outlasts its stay in memory.
   roundlog::StreamView view;
   bool gone = false;  ///< Deleted, or moved to other nodes.
   Time last_used;

@@ -43,10 +43,11 @@ void ModelFiles::save(const std::string& id, const Model& model) {
   note_use(id);
   const std::lock_guard lock(writing_);
   files_->replace(id, model.bytes().view());
+  note_damage(id, false);
 }
 
 void ModelFiles::restore(const std::string& id, const Model& model) {
-  spdlog::warn("the file of model {} has been removed; saving it again", id);
+  spdlog::warn("the file of model {} is gone or damaged; saving it again", id);
   files_->make_directory();
   save(id, model);
 }
@@ -55,11 +56,38 @@ std::optional<Model> ModelFiles::load(const std::string& id) {
   note_use(id);
   try {
     if (!files_->exists(id)) return std::nullopt;
-    return checked_model(id, files_->read(id));
+    Model model = checked_model(id, files_->read(id));
+    note_damage(id, false);
+    return model;
   } catch (const Error& error) {
     spdlog::warn("ignoring {}: {}", (files_->path() / id).string(), error.what());
+    note_damage(id, true);
     return std::nullopt;
   }
+}
+
+void ModelFiles::scrub(const std::set<std::string>& ids) {
+  constexpr size_t kBytesAtOnce = size_t{8} << 20;
+  constexpr size_t kCostOfAFile = size_t{64} << 10;
+  for (size_t bytes = 0, files = 0; bytes < kBytesAtOnce && files < ids.size(); ++files) {
+    std::unique_lock lock(mutex_);
+    const auto next = ids.upper_bound(last_scrubbed_);
+    const std::string id = last_scrubbed_ = next != ids.end() ? *next : *ids.begin();
+    lock.unlock();
+    try {
+      if (!files_->exists(id)) continue;
+      const Blob content = files_->read(id);
+      bytes += content.size() + kCostOfAFile;
+      note_damage(id, content_id(content.view()) != id);
+    } catch (const Error&) {
+      note_damage(id, true);
+    }
+  }
+}
+
+void ModelFiles::note_damage(const std::string& id, bool is_damaged) {
+  const std::lock_guard lock(mutex_);
+  is_damaged ? void(damaged_.insert(id)) : void(damaged_.erase(id));
 }
 
 void ModelFiles::remove_unused(const std::set<std::string>& in_use, Time idle_since) {
@@ -72,7 +100,10 @@ void ModelFiles::remove_unused(const std::set<std::string>& in_use, Time idle_si
 }
 
 std::set<std::string> ModelFiles::missing(std::set<std::string> ids) const {
-  std::erase_if(ids, [&](const std::string& id) { return files_->exists(id); });
+  std::unique_lock lock(mutex_);
+  const std::set<std::string> damaged = damaged_;
+  lock.unlock();
+  std::erase_if(ids, [&](const std::string& id) { return !damaged.contains(id) && files_->exists(id); });
   return ids;
 }
 

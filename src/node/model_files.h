@@ -32,17 +32,22 @@ class ModelFiles {
   /// Removes the models that aren't `in_use` and that nobody has saved or loaded after `idle_since`.
   /// Other files stay.
   void remove_unused(const std::set<std::string>& in_use, Time idle_since);
-  /// Those of these models that have no file.
+  /// Checks the next few megabytes of these models' files, in turn.
+  void scrub(const std::set<std::string>& ids);
+  /// Those of these models that have no file, or one whose last reading failed.
   std::set<std::string> missing(std::set<std::string> ids) const;
 
  private:
+  void note_damage(const std::string& id, bool is_damaged);
   void note_use(const std::string& id);
 
   const Loop& clock_;
   const std::unique_ptr<Files> files_;
   const Time started_ = clock_.now();
-  std::mutex writing_;                     ///< Held while the directory changes.
-  std::mutex mutex_;                       ///< Guards `last_used_`.
+  std::mutex writing_;        ///< Held while the directory changes.
+  mutable std::mutex mutex_;  ///< Guards all below.
+  std::set<std::string> damaged_;
+  std::string last_scrubbed_;
   std::map<std::string, Time> last_used_;  ///< A model that isn't here hasn't been used lately.
 };
 

@@ -96,7 +96,7 @@ class Node::State final : roundlog::Host {
   }
 
   void send_to_peer(NodeId node, const roundlog::PeerMessage& message) override {
-    peers_.send(node, message);
+    if (!has_left()) peers_.send(node, message);
   }
 
   std::optional<roundlog::Refused> admit(StreamId stream, const RoundBatch& batch) override {
@@ -119,6 +119,11 @@ class Node::State final : roundlog::Host {
     return record != nullptr ? Blob(pack(*record)) : Blob();
   }
 
+  Time last_delivery(roundlog::ClientId client) const override {
+    const auto found = sessions_.find(client);
+    return found != sessions_.end() && !found->second->closed() ? found->second->last_used() : Time();
+  }
+
   void on_change(StreamId stream) override {
     if (const auto view = log_.view(stream)) streams_.on_view(stream, *view, now());
   }
@@ -131,7 +136,19 @@ class Node::State final : roundlog::Host {
     loop_.post([reason] { throw Error("the journal's disk has failed: {}", reason); });
   }
 
+  /// A machine is its id and its address, so one that has been removed stays out when its id is used again.
+  bool is_displaced() const {
+    const std::map<NodeId, Member>& members = control_.catalog().members;
+    const auto own = members.find(options_.id);
+    return own != members.end() && own->second.address() != options_.cluster.node(options_.id).address();
+  }
+
+  bool has_left() const {
+    return is_displaced() || (catalog_was_current_ && !control_.catalog().members.contains(options_.id));
+  }
+
   void accept(std::shared_ptr<Connection> connection) {
+    if (has_left()) return;
     if (sessions_.size() >= most_sessions_) drop_one_session();
     const roundlog::ClientId id = ++last_session_;
     sessions_.emplace(id, std::make_shared<Session>(parts_, id, std::move(connection)));
@@ -167,6 +184,8 @@ class Node::State final : roundlog::Host {
 
   void on_catalog(const std::vector<StreamId>& changed) {
     const Catalog& catalog = control_.catalog();
+    if (has_left()) sessions_.clear();
+    if (!std::exchange(upgraded_, catalog.upgraded()) && upgraded_) for_sessions(&Session::on_users_changed);
     if (catalog.members != members_) {
       members_ = catalog.members;
       peers_.set_members(members_);
@@ -192,6 +211,7 @@ class Node::State final : roundlog::Host {
     for (const NodeId candidate : replacer_.candidates()) {
       if (!roundlog::contains(info.members, candidate)) info.members.push_back(candidate);
     }
+    info.recovered_until = control_.catalog().lineage.base;
     log_.set_cluster(info);
   }
 
@@ -208,7 +228,7 @@ class Node::State final : roundlog::Host {
       streams_.remove(id);
       moves_.remove(id);
       log_.remove(id);
-    } else if (const StreamRecord* const record = catalog.stream(id)) {
+    } else if (const StreamRecord* const record = catalog.stream(id); record && !is_displaced()) {
       const roundlog::Placement placement = placement_of(*record);
       if (placement.has(options_.id)) {
         streams_.place(*record, catalog.limits_of(record->user, options_.cluster.limits.user).bounds);
@@ -235,6 +255,7 @@ class Node::State final : roundlog::Host {
         on_catalog(all_streams());
         log_.catalog_is_current(control_.catalog().revision);
         catalog_was_current_ = true;
+        if (has_left()) sessions_.clear();
       }
       for_sessions(&Session::retry_parked);
     });
@@ -258,12 +279,43 @@ class Node::State final : roundlog::Host {
     }
     if (ticks_ % kTicksPerReplacing == 0 && catalog_was_current_) replace_dead_nodes(now);
     if (ticks_ % kTicksPerDiskGauge == 1) disk_gauge_.measure();
-    if (ticks_ % kTicksPerCleaning == 0 && catalog_was_current_)
-      models_.clean(streams_.model_ids(), now, std::bind_front(&HeldStreams::on_model_lost, &streams_));
+    if (ticks_ % kTicksPerCleaning == 0 && catalog_was_current_) clean_models(now);
     timer_->set(loop_.now() + kTick);
   }
 
+  /// `recover` may yet bring back the streams that only the journal has, so their models stay too.
+  void clean_models(Time now) {
+    std::set<std::string> needed = streams_.model_ids();
+    bool knows_all = true;
+    for (const StreamId id : nameless_streams()) {
+      const std::string model_id = record_in_journal(id).model_id;
+      knows_all &= !model_id.empty();
+      if (!model_id.empty()) needed.insert(model_id);
+    }
+    models_.clean(std::move(needed), knows_all, now, std::bind_front(&HeldStreams::on_model_lost, &streams_));
+  }
+
+  /// It has only its id if the first release saved it last.
+  StreamRecord record_in_journal(StreamId id) const {
+    const Blob label = log_.label(id);
+    if (label.size() == 0) return {id};
+    auto record = unpack<StreamRecord>(label.view());
+    const roundlog::Placement& placement = log_.placement(id);
+    std::tie(record.placement, record.replicas, record.moving_to) =
+        std::tie(placement.version, placement.replicas, placement.moving_to);
+    return record;
+  }
+
+  /// Whether the journal has a move that the catalog has passed without recording, as after a recovery.
+  bool has_missed_move(StreamId id) const {
+    const Catalog& catalog = control_.catalog();
+    const StreamRecord* const record = catalog.stream(id);
+    const uint64_t version = log_.placement(id).version;
+    return record != nullptr && record->placement < version && version <= catalog.lineage.base;
+  }
+
   void inform_control_plane() {
+    if (log_.has_saved_identity()) control_.on_journal_named();
     log_.note_saved_catalog(control_.saved_revision());
     const roundlog::DiskAge disk = log_.disk_age();
     control_.observe({disk.known_old, disk.compared_with}, peers_.down());
@@ -304,10 +356,9 @@ class Node::State final : roundlog::Host {
                       .rounds_saved = log.rounds_saved,
                       .rounds_decoded = traffic_.rounds_decoded,
                       .streams_in_doubt = log.streams_in_doubt};
-    for (const StreamId id : nameless) {
-      const Blob label = log_.label(id);
-      report.unlisted_streams.push_back(label.size() != 0 ? unpack<StreamRecord>(label.view())
-                                                          : StreamRecord{id});
+    for (const StreamId id : log_.streams()) {
+      if (nameless.contains(id) || has_missed_move(id))
+        report.unlisted_streams.push_back(record_in_journal(id));
     }
     const PoolStats units = pool_->stats();
     if (report.trouble.empty()) report.trouble = units.trouble;
@@ -350,6 +401,7 @@ class Node::State final : roundlog::Host {
   uint64_t ticks_ = 0;
   std::map<NodeId, Member> members_;  // As the sessions last heard, like `users_`.
   std::map<std::string, User> users_;
+  bool upgraded_ = false;
   bool refreshing_ = false;
   bool refresh_wanted_ = false;  // Since the refresh under way began.
   bool catalog_was_current_ = false;

@@ -137,7 +137,7 @@ void ReadyModels::bound_unused_memory() {
   }
 }
 
-void ReadyModels::clean(std::set<std::string> needed_on_disk, Time now,
+void ReadyModels::clean(std::set<std::string> needed_on_disk, bool removes_others, Time now,
                         std::function<void(const std::string& id)> on_lost) {
   std::map<std::string, Model> in_memory;
   for (auto& [id, entry] : entries_) {
@@ -146,14 +146,15 @@ void ReadyModels::clean(std::set<std::string> needed_on_disk, Time now,
     needed_on_disk.insert(id);
   }
   std::erase_if(entries_, [&](const auto& item) { return now - item.second.last_used > kKeepUnused; });
-  workers_->run([this, needed = std::move(needed_on_disk), in_memory = std::move(in_memory), now,
-                 on_lost = std::move(on_lost)] {
+  workers_->run([this, needed = std::move(needed_on_disk), in_memory = std::move(in_memory), removes_others,
+                 now, on_lost = std::move(on_lost)] {
     try {
+      files_.scrub(needed);
       for (const std::string& id : files_.missing(needed)) {
         const auto kept = in_memory.find(id);
         kept != in_memory.end() ? files_.restore(id, kept->second) : loop_.post(std::bind_front(on_lost, id));
       }
-      files_.remove_unused(needed, now - kKeepUnused);
+      if (removes_others) files_.remove_unused(needed, now - kKeepUnused);
     } catch (const std::exception& error) {
       spdlog::warn("can't look after the models' files: {}", error.what());
     }

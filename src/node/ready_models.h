@@ -43,9 +43,9 @@ class ReadyModels {
   /// Whether so many models are being worked on that uploads should wait.
   bool busy() const;
   /// Frees the memory of models that nobody has referred to for a while, and the files of those that no
-  /// stream has needed for a while. A needed model whose file has gone is saved again from memory, or else
-  /// given to `on_lost`.
-  void clean(std::set<std::string> needed_on_disk, Time now,
+  /// stream has needed for a while. A needed model whose file has gone, or is damaged, is saved again from
+  /// memory, or else given to `on_lost`.
+  void clean(std::set<std::string> needed_on_disk, bool removes_others, Time now,
              std::function<void(const std::string& id)> on_lost);
 
  private:

@@ -33,11 +33,13 @@ struct RequestHandler {
                   wanted.rule_version, wanted.rule, kRuleVersion);
     }
     parts.models.get(wanted.model_id, nullptr, [*this, open](const ReadyModels::Result& result) {
-      result.model ? create(open, *result.model) : reply({.outcome = Outcome::kLacksModel});
+      result.model ? create(open, result.model) : reply({.outcome = Outcome::kLacksModel});
     });
   }
 
-  void create(const wire::Open& open, const ReadyModel& model) const {
+  void create(const wire::Open& open, const std::shared_ptr<const ReadyModel>& ready,
+              bool is_current = false) const {
+    const ReadyModel& model = *ready;
     const StreamRecord& wanted = open.wanted;
     if (model.model.version() != wanted.rule_version)
       return reply({.outcome = Outcome::kRefused,
@@ -45,9 +47,20 @@ struct RequestHandler {
     const Catalog& catalog = parts.control.catalog();
     const UserLimits limits = catalog.limits_of(wanted.user, parts.cluster.limits.user);
     const std::optional<NoRoom> no_room = parts.streams.check_room(wanted, limits, model);
-    if (no_room && !parts.control.stream(wanted.user, wanted.name))
-      return reply({.outcome = no_room->on_this_disk ? Outcome::kUnavailable : Outcome::kRefused,
-                    .reason = no_room->reason});
+    const bool is_new = parts.control.stream(wanted.user, wanted.name) == nullptr;
+    // A node judges the room by its own streams, so one that is given none can't.
+    if (const auto own = catalog.members.find(parts.self);
+        is_new && own != catalog.members.end() && own->second.draining)
+      return reply({.outcome = Outcome::kUnavailable, .reason = "this node is draining"});
+    if (no_room && is_new) {
+      if (no_room->on_this_disk) return reply({.outcome = Outcome::kUnavailable, .reason = no_room->reason});
+      if (is_current) return reply({.outcome = Outcome::kRefused, .reason = no_room->reason});
+      // Only a current catalog may refuse for good.
+      return parts.control.refresh([*this, open, ready](const CatalogResult& result) {
+        result.outcome == CatalogResult::Outcome::kDone ? create(open, ready, true)
+                                                        : reply(answer_of(result));
+      });
+    }
     parts.control.create_stream(wanted, pass_on(), open.as_of, open.near);
   }
 

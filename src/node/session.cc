@@ -76,6 +76,9 @@ void Session::on_frame(ByteView frame) {
   if (caller_.has_value() == std::holds_alternative<wire::Hello>(message)) {
     throw Error("a connection must start with one Hello");
   }
+  if (is_stranger_ && !std::holds_alternative<roundlog::PeerMessage>(message) &&
+      !std::holds_alternative<wire::Ping>(message))
+    return;
   if (caller_ && !std::holds_alternative<wire::Ping>(message)) last_used_ = parts_.loop.now();
   if (const std::optional<StreamId> stream = stream_of(message)) {
     authorise(*stream);
@@ -167,11 +170,13 @@ std::optional<std::string> Session::user() const {
 }
 
 void Session::on_users_changed() {
-  if (caller_) guarded([&] { caller_ = parts_.control.identify(channel_.connection()->peer_name()); });
+  if (caller_ && !is_stranger_)
+    guarded([&] { caller_ = parts_.control.identify(channel_.connection()->peer_name()); });
 }
 
 void Session::on_members_changed() {
   if (!caller_ || loan_) return;
+  if (is_stranger_ && peer_ && parts_.control.catalog().members.contains(*peer_)) is_stranger_ = false;
   wire::Welcome welcome;
   for (const auto& [id, member] : parts_.control.catalog().members) welcome.members.push_back(member);
   channel_.send(welcome);
@@ -182,14 +187,16 @@ void Session::dispatch(wire::ToNode& message) {
 }
 
 void Session::handle(const wire::Hello& hello) {
-  const Caller caller = parts_.control.identify(channel_.connection()->peer_name());
+  const std::string& certified = channel_.connection()->peer_name();
+  is_stranger_ = hello.from && !hello.borrows_units && parts_.control.is_awaited_node(certified);
+  const Caller caller = is_stranger_ ? Caller{Caller::Role::kNode, std::string(kAdministratorName)}
+                                     : parts_.control.identify(certified);
   if (hello.cluster != parts_.cluster.name || hello.to != parts_.self) {
     throw Error("this is node {} of cluster \"{}\": the cluster file is another's, or out of date",
                 parts_.self, parts_.cluster.name);
   }
   if ((hello.from || hello.borrows_units) && caller.role != Caller::Role::kNode)
     throw Error("only a node may speak as one");
-  const std::string& certified = channel_.connection()->peer_name();
   if (hello.from && !parts_.cluster.credentials.empty() && certified != node_common_name(*hello.from))
     throw Error("the certificate of \"{}\" isn't that of node {}", certified, *hello.from);
   caller_ = caller;

@@ -74,7 +74,8 @@ class Session : public std::enable_shared_from_this<Session> {
   /// Unless the caller is admitted by then. A rejection needs a moment to leave.
   Time close_at_;
   Time last_used_;
-  Time next_sign_of_life_;  ///< To a node.
+  Time next_sign_of_life_;    ///< To a node.
+  bool is_stranger_ = false;  ///< See `ControlPlane::is_awaited_node`. Only its heartbeats are heard.
   bool rejected_ = false;
   bool heard_ = false;  ///< Since the last tick.
   size_t open_requests_ = 0;

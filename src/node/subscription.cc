@@ -126,7 +126,18 @@ void Subscription::feed() {
 }
 
 void Subscription::send_committed() {
-  while (std::optional<CorrectionBatch> batch = gate_.pop()) send(std::move(*batch));
+  while (std::optional<CorrectionBatch> batch = gate_.pop()) {
+    if (wire::cost_of(*batch) > wire::kMaxCorrectionBytes) {
+      return decline(
+          {.reason = fmt::format(
+               "the correction of the {} rounds from round {} takes {} bytes, and at most {} can be "
+               "sent; decode such shots in windows",
+               batch->extent.rounds, batch->extent.first.round, wire::cost_of(*batch),
+               wire::kMaxCorrectionBytes),
+           .everywhere = true});
+    }
+    send(std::move(*batch));
+  }
   pump();
 }
 

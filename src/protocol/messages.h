@@ -197,6 +197,9 @@ struct Corrections {
   SG_FIELDS(stream, subscription, batch)
 };
 
+/// Of `cost_of`. It leaves room in a frame for the rest of the message.
+constexpr int64_t kMaxCorrectionBytes = kMaxFrameBytes - (size_t{64} << 10);
+
 /// About the memory that a batch takes.
 inline int64_t cost_of(const CorrectionBatch& batch) {
   constexpr size_t kOverhead = 256;

@@ -80,6 +80,13 @@ class EtcdServer {
 
   virtual bool running() = 0;
   virtual bool has_data() const = 0;
+  /// Durably notes beside the data, if there is any, that the catalog's copy is about to be saved at this
+  /// revision. Any thread may call it.
+  virtual void mark_data(uint64_t /*revision*/) {}
+  /// At the start. Data whose mark is behind the saved copy has gone back by itself, and is never marked
+  /// again.
+  virtual void check_mark(uint64_t /*saved_revision*/) {}
+  virtual bool data_is_behind() const { return false; }
   /// Why it last ended by itself.
   virtual std::string failure() const = 0;
   virtual EtcdVersion version() const = 0;

@@ -65,7 +65,7 @@ bool is_blank(const EtcdReport& node) { return !node.running && !node.has_data &
 std::optional<NodeId> founder(const Observation& seen) {
   const auto first = seen.nodes | std::views::take(kMaxVoters);
   if (count_answers(seen, is_blank) != seen.answers.size() ||
-      !std::ranges::all_of(first, [&](NodeId id) { return seen.answers.contains(id); })) {
+      !std::ranges::all_of(seen.nodes, [&](NodeId id) { return seen.answers.contains(id); })) {
     return std::nullopt;
   }
   const NodeId oldest =
@@ -107,11 +107,11 @@ MembershipAction wait_for_quorum(const Observation& seen) {
   }
   if (causes.empty()) return {Kind::kWait};
   const bool hopeless = seen.nodes.size() - unusable < majority_of(wanted_voters(seen));
-  return {
-      .kind = Kind::kWait,
-      .reason = fmt::format("waiting for {}: {}{}", is_new ? "the founders" : "a majority with intact disks",
-                            fmt::join(causes, ", "),
-                            hopeless ? "; `seamgrid recover` brings back what the disks hold" : "")};
+  return {.kind = Kind::kWait,
+          .reason = fmt::format("waiting for {}: {}{}",
+                                is_new ? "every node of a new cluster" : "a majority with intact disks",
+                                fmt::join(causes, ", "),
+                                hopeless ? "; `seamgrid recover` brings back what the disks hold" : "")};
 }
 
 }  // namespace

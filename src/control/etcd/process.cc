@@ -18,6 +18,8 @@
 namespace seamgrid {
 namespace {
 
+constexpr const char* kMark = "seamgrid-revision";
+
 std::string url(const std::string& host, uint16_t port, const TlsIdentity& tls) {
   return tls.scheme() + to_string(Address{host, port});
 }
@@ -171,6 +173,8 @@ void EtcdProcess::stop() {
 }
 
 void EtcdProcess::rename_data(const Path& to) {
+  const std::lock_guard lock(data_mutex_);
+  data_is_behind_ = false;
   stop();
   if (!std::filesystem::exists(data_)) return;
   std::filesystem::rename(data_, to);
@@ -197,6 +201,22 @@ bool EtcdProcess::running() {
 bool EtcdProcess::has_data() const {
   std::error_code unreadable;
   return std::filesystem::exists(data_ / "member" / "wal", unreadable);
+}
+
+void EtcdProcess::mark_data(uint64_t revision) {
+  const std::lock_guard lock(data_mutex_);
+  if (has_data() && !data_is_behind_) replace_file(data_ / kMark, bytes_of(std::to_string(revision)));
+}
+
+void EtcdProcess::check_mark(uint64_t saved_revision) {
+  try {
+    const std::string mark(text_of(read_file(data_ / kMark)));
+    data_is_behind_ = std::strtoull(mark.c_str(), nullptr, 10) < saved_revision;
+  } catch (const Error&) {
+    return;  // New data has no mark, and nor has that of earlier releases.
+  }
+  if (data_is_behind_)
+    spdlog::warn("{} is older than the catalog's copy; etcd won't vote from it", data_.string());
 }
 
 double EtcdProcess::cpu_seconds() const {

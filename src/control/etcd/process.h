@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <mutex>
 
 #include "control/credentials.h"
 #include "control/etcd/etcd.h"
@@ -33,6 +34,9 @@ class EtcdProcess final : public EtcdServer {
   // Any thread may call these.
   bool has_data() const override;
   double cpu_seconds() const override;
+  void mark_data(uint64_t revision) override;
+  void check_mark(uint64_t saved_revision) override;
+  bool data_is_behind() const override { return data_is_behind_; }
 
  private:
   void start(const std::string& initial_cluster, const std::string& cluster_state);
@@ -48,6 +52,8 @@ class EtcdProcess final : public EtcdServer {
   const EtcdVersion version_;
   std::optional<EtcdPortGuard> guard_;
   std::string failure_;
+  std::mutex data_mutex_;  ///< Held while the data is marked or moved.
+  std::atomic<bool> data_is_behind_ = false;
   std::atomic<pid_t> pid_ = 0;  ///< 0 unless there is a child to reap.
   std::atomic<double> ended_cpu_seconds_ = 0;
 };

@@ -52,8 +52,10 @@ struct EtcdReport {
   bool failing = false;
   /// Its copy of the catalog has changes that the quorum has lost.
   bool diverged = false;
+  /// The nodes that had members of etcd when it last reached a quorum. Empty if it hasn't since it started.
+  std::vector<NodeId> voters;
   SG_FIELDS(running, serving, lost_quorum, has_data, data_unusable, revision, program, identity, members,
-            newest_base, compared_with, etcd_version, failed_starts, problem, failing, diverged)
+            newest_base, compared_with, etcd_version, failed_starts, problem, failing, diverged, voters)
 };
 
 }  // namespace seamgrid

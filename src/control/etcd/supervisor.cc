@@ -54,6 +54,7 @@ EtcdSupervisor::EtcdSupervisor(ClusterFile cluster, NodeId self, std::set<NodeId
       newest_base_(copy.head().lineage.base),
       endpoint_turn_(self),
       data_base_(newest_base_) {
+  server_.check_mark(copy.revision());
   view_.set({.report = own_report()});
 }
 
@@ -280,7 +281,8 @@ void EtcdSupervisor::check_store() {
 }
 
 bool EtcdSupervisor::data_is_old() const {
-  return server_.has_data() && ((disk_.known_old && !data_is_new_) || data_base_ < newest_base_);
+  return server_.has_data() &&
+         (((disk_.known_old || server_.data_is_behind()) && !data_is_new_) || data_base_ < newest_base_);
 }
 
 bool EtcdSupervisor::is_at_rest() {
@@ -348,7 +350,8 @@ EtcdReport EtcdSupervisor::own_report() {
           .newest_base = newest_base_,
           .compared_with = std::move(compared_with),
           .etcd_version = server_.version(),
-          .failed_starts = failed_starts_};
+          .failed_starts = failed_starts_,
+          .voters = {voters_.begin(), voters_.end()}};
 }
 
 MembershipAction EtcdSupervisor::decide() {

@@ -1,6 +1,5 @@
 #include "control/monitor/page_server.h"
 
-#include <httplib.h>
 #include <spdlog/spdlog.h>
 
 #include "control/monitor/metrics.h"
@@ -14,8 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 /// A web site can point its own name at loopback, and so have a browser read the page for it.
-bool names_loopback(const httplib::Request& request) {
-  std::string host = request.get_header_value("Host");
+bool names_loopback(const std::string& host) {
   if (host.starts_with('[')) return is_loopback(host.substr(1, host.find(']') - 1));
   return is_loopback(host.substr(0, host.find(':')));
 }
@@ -42,45 +40,25 @@ PageServer::PageServer(ClusterFile cluster, NodeId self, const LocalAccess& acce
       own_status_(std::move(own_status)),
       jobs_(std::move(jobs)) {
   try {
-    server_.emplace(Address{cluster_.page_host, cluster_.node(self).page_port}, TlsIdentity{},
-                    [this](httplib::Server& server) { add_routes(server); });
+    server_.emplace(Address{cluster_.page_host, cluster_.node(self).page_port},
+                    std::bind_front(&PageServer::answer, this));
   } catch (const Error& error) {
     spdlog::error("{}; the node runs without its status page and metrics", error.what());
   }
 }
 
-void PageServer::add_routes(httplib::Server& server) {
-  server.set_keep_alive_max_count(1);  // A browser's idle connection would hold a thread.
-  server.set_default_headers({{"Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'"},
-                              {"X-Content-Type-Options", "nosniff"},
-                              {"Cache-Control", "no-store"}});
-  const auto serve = [&](const char* path, const char* type,
-                         std::function<std::string(bool with_names)> content) {
-    server.Get(
-        path, [this, type, content = std::move(content)](const auto& request, httplib::Response& response) {
-          if (is_loopback(cluster_.page_host) && !names_loopback(request)) {
-            response.status = 403;
-            response.set_content("Ask for this page as localhost, or set page_host in the cluster file.\n",
-                                 "text/plain");
-            return;
-          }
-          try {
-            response.set_content(content(access_.admits(peer_name(request), /*upgraded=*/true)), type);
-          } catch (const Error& error) {
-            response.status = kHttpUnavailable;
-            response.set_content(error.what(), "text/plain");
-          }
-        });
-  };
-  serve("/", "text/html; charset=utf-8",
-        [this](bool with_names) { return status_page(recent_status(with_names)); });
-  serve(R"(/status\.json)", "application/json; charset=utf-8",
-        [this](bool with_names) { return json_text(recent_status(with_names)); });
-  serve("/metrics", "text/plain; version=0.0.4; charset=utf-8", [this](bool with_names) {
-    NodeStatus status = own_status_();
-    if (!with_names) status.report.streams.clear();
-    return metrics_text(status);
-  });
+PageReply PageServer::answer(const PageRequest& request) {
+  if (is_loopback(cluster_.page_host) && !names_loopback(request.host))
+    return {.status = 403, .body = "Ask for this page as localhost, or set page_host in the cluster file.\n"};
+  const bool with_names = access_.admits(request.peer_name, /*upgraded=*/true);
+  if (request.path == "/")
+    return {.type = "text/html; charset=utf-8", .body = status_page(recent_status(with_names))};
+  if (request.path == "/status.json")
+    return {.type = "application/json; charset=utf-8", .body = json_text(recent_status(with_names))};
+  if (request.path != "/metrics") return {.status = 404};
+  NodeStatus status = own_status_();
+  if (!with_names) status.report.streams.clear();
+  return {.type = "text/plain; version=0.0.4; charset=utf-8", .body = metrics_text(status)};
 }
 
 nlohmann::ordered_json PageServer::recent_status(bool with_names) {

@@ -5,6 +5,7 @@
 
 #include "control/control_client.h"
 #include "control/local_access.h"
+#include "control/monitor/page_port.h"
 
 namespace seamgrid {
 
@@ -17,7 +18,7 @@ class PageServer {
              std::function<NodeStatus()> own_status, std::function<nlohmann::ordered_json()> jobs);
 
  private:
-  void add_routes(httplib::Server& server);
+  PageReply answer(const PageRequest& request);
   /// However many people look, the nodes are asked at most once a second.
   nlohmann::ordered_json recent_status(bool with_names);
 
@@ -29,7 +30,7 @@ class PageServer {
   std::mutex mutex_;
   nlohmann::ordered_json status_;  ///< Guarded by `mutex_`, as is the next.
   Time stale_at_;
-  std::optional<HttpServer> server_;  ///< Unset if its port is taken, which is no reason to lose a replica.
+  std::optional<PagePort> server_;  ///< Unset if its port is taken, which is no reason to lose a replica.
 };
 
 }  // namespace seamgrid

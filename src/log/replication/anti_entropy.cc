@@ -14,6 +14,13 @@ constexpr Duration kBusyGossipInterval = 1s;
 /// Longer than a writer with a tail ever keeps quiet. Each replica waits an interval more than the one
 /// before.
 constexpr Duration kWriterSilentAfter = 300ms;
+/// The longest that a client's other messages speak for a writer.
+constexpr Duration kLongestQueue = 10s;
+/// Twice the time between a live writer's keep-alives.
+constexpr Duration kSoonestSeal = 2s;
+constexpr Duration kTestimonyLifetime = 1s;
+/// Replicas that go on disagreeing about a stream that doesn't change ask ever less often.
+constexpr uint32_t kMostAskDoublings = 3;
 constexpr Duration kCoordinatorTimeout = 5s;
 constexpr Duration kMoveReportInterval = 2s;
 
@@ -37,6 +44,7 @@ void AntiEntropy::on_change(StreamId stream) {
   Watch& watch = watches_.at(stream);
   watch.changed = true;
   watch.agreeing.clear();
+  watch.idle_asks = 0;
   wake(stream, watch, host_.now() + kInterval);
 }
 
@@ -48,7 +56,7 @@ void AntiEntropy::on_new_placement(StreamId stream) {
 }
 
 void AntiEntropy::announce(const Replica& replica) {
-  const PeerMessage gossip = gossip_of(replica.summary(), replica.id, watches_.at(replica.id));
+  const PeerMessage gossip = gossip_of(replica.summary(), replica, watches_.at(replica.id));
   for (const NodeId node : replica.votes.placement.members()) {
     if (node != options_.self) peers_.send(node, gossip);
   }
@@ -63,14 +71,16 @@ void AntiEntropy::on_peer_return(NodeId node) {
   for (const auto& [stream, replica] : store_.replicas()) {
     if (!replica.votes.placement.has(node)) continue;
     Watch& watch = watches_.at(stream);
+    watch.idle_asks = 0;
     if (!contains(watch.agreeing, node)) wake(stream, watch, host_.now() + kInterval);
   }
 }
 
-void AntiEntropy::on_request(const Request& request) {
+void AntiEntropy::on_request(const Request& request, std::optional<ClientId> client) {
   Watch& watch = watches_.at(request.stream);
   if (std::holds_alternative<Append>(request.body) || std::holds_alternative<Prepare>(request.body)) {
     watch.writer = {host_.now(), host_.now()};
+    watch.writers_client = client;
   }
   if (std::holds_alternative<SaveCursor>(request.body) || std::holds_alternative<ClaimCursor>(request.body)) {
     watch.cursor_writer = {host_.now(), host_.now()};
@@ -86,34 +96,79 @@ void AntiEntropy::on_reply(NodeId from, const Reply& reply) {
   if (found->second.cursor_writer) found->second.cursor_writer->receive(from, reply, host_.now());
 }
 
-Gossip AntiEntropy::gossip_of(Summary summary, StreamId stream, const Watch& watch) const {
-  const auto silent_ms = [&](const Heard& heard) {
-    return static_cast<uint32_t>(std::min<int64_t>((host_.now() - heard.here) / 1ms, UINT32_MAX));
+Time AntiEntropy::writer_heard_here(const Replica& replica, const Watch& watch) const {
+  const Time heard = watch.writer.here;
+  if (!watch.writers_client || replica.commit() == replica.end()) return heard;
+  return std::clamp(host_.last_delivery(*watch.writers_client), heard, heard + kLongestQueue);
+}
+
+Time AntiEntropy::silent_since(const Replica& replica, const Watch& watch,
+                               std::optional<Time> given_since) const {
+  const Time now = host_.now();
+  const Time here = writer_heard_here(replica, watch);
+  const auto heard_by = [&](NodeId node) {
+    if (node == options_.self) return here;
+    const auto found = watch.testimonies.find(node);
+    const bool has_spoken = found != watch.testimonies.end();
+    if (!given_since) return !peers_.is_lively(node) ? now : has_spoken ? found->second.heard : here;
+    const bool is_fresh =
+        has_spoken && found->second.given >= std::max(*given_since, now - kTestimonyLifetime);
+    return is_fresh ? found->second.heard + (now - found->second.given) : now;
   };
-  return {.stream = stream,
+  const Placement& placement = replica.votes.placement;
+  Time since = now;
+  for (const NodeId node : placement.members()) {
+    const Time heard = heard_by(node);
+    if (heard < since && placement.has_quorum([&](NodeId other) { return heard_by(other) <= heard; }))
+      since = heard;
+  }
+  return std::max(since, here);
+}
+
+Gossip AntiEntropy::gossip_of(Summary summary, const Replica& replica, const Watch& watch) const {
+  const auto silent_ms = [&](Time heard) {
+    return static_cast<uint32_t>(std::min<int64_t>((host_.now() - heard) / 1ms, UINT32_MAX));
+  };
+  return {.stream = replica.id,
           .summary = std::move(summary),
-          .writer_silent_ms = silent_ms(watch.writer),
-          .cursor_writer_silent_ms = silent_ms(watch.cursor_writer)};
+          .writer_silent_ms = silent_ms(writer_heard_here(replica, watch)),
+          .cursor_writer_silent_ms = silent_ms(watch.cursor_writer.here)};
 }
 
 void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip) {
   Watch& watch = watches_.at(replica.id);
   const Time now = host_.now();
-  watch.writer.anywhere = std::max(watch.writer.anywhere, now - 1ms * gossip.writer_silent_ms);
+  const Time heard = now - 1ms * gossip.writer_silent_ms;
+  watch.writer.anywhere = std::max(watch.writer.anywhere, heard);
+  if (gossip.summary.standing == Standing::kVoter) watch.testimonies[from] = {now, heard};
   watch.cursor_writer.anywhere =
       std::max(watch.cursor_writer.anywhere, now - 1ms * gossip.cursor_writer_silent_ms);
   if (agrees(replica, gossip.summary) && !contains(watch.agreeing, from)) watch.agreeing.push_back(from);
   // A writer that reaches this replica will send what it lacks, or else tell it to fetch.
-  const bool is_fed = replica.standing == Standing::kVoter && now - watch.writer.here < kWriterSilentAfter;
+  const bool is_fed =
+      replica.standing == Standing::kVoter && now - writer_heard_here(replica, watch) < kWriterSilentAfter;
   if (!is_fed && rejoin_.heeds(replica, gossip.summary) && is_behind(replica, gossip.summary) &&
       replica.votes.placement.has(options_.self)) {
     repair_.request(replica, from);
   }
-  if (gossip.wants_reply) peers_.send(from, gossip_of(replica.full_summary(), replica.id, watch));
+  if (gossip.wants_reply) peers_.send(from, gossip_of(replica.full_summary(), replica, watch));
+}
+
+/// What this node didn't hear while it was paused or deaf was no silence.
+void AntiEntropy::discount_pause(Duration pause) {
+  for (auto& [stream, watch] : watches_) {
+    for (Heard* heard : {&watch.writer, &watch.cursor_writer}) {
+      heard->here = std::min(heard->here + pause, host_.now());
+      heard->anywhere = std::max(heard->anywhere, heard->here);
+    }
+    watch.asking_since.reset();
+  }
 }
 
 void AntiEntropy::tick() {
   const Time now = host_.now();
+  if (const Duration gap = now - std::exchange(last_tick_, now); gap > kWriterSilentAfter)
+    discount_pause(gap);
   while (!timers_.empty() && timers_.begin()->first <= now) {
     const StreamId stream = timers_.extract(timers_.begin()).value().second;
     Watch& watch = watches_.at(stream);
@@ -141,34 +196,45 @@ void AntiEntropy::attend(Replica& replica, Watch& watch, Time now) {
   if (!busy && replica.state_is_stale) store_.save_state(replica);
   report_move(replica, watch, now);
 
-  // The writer may be silent to this node only, so it asks the others first.
-  const Duties due = duties(replica, watch, now);
-  const bool has_duties = due.recover || due.copy_cursor;
-  if (has_duties && watch.has_asked_around) coordinate(replica, due, now);
-  watch.has_asked_around = has_duties && !watch.has_asked_around;
+  // The writer may be silent to this node only, so it acts only on what a quorum has just answered.
+  const Duties guessed = duties(replica, watch, now);
+  const bool has_duties = guessed.recover || guessed.copy_cursor;
+  const Duties due =
+      has_duties && watch.asking_since ? duties(replica, watch, now, watch.asking_since) : Duties{};
+  const bool acts = due.recover || due.copy_cursor;
+  if (acts) coordinate(replica, due, now);
+  watch.asking_since = has_duties && !acts ? std::optional(watch.asking_since.value_or(now)) : std::nullopt;
 
   bool unsettled = busy || has_duties || replica.commit() < replica.end() || !placement.moving_to.empty();
-  const bool asks = !busy || watch.has_asked_around;
-  if (asks || now - watch.last_gossip >= kBusyGossipInterval) {
+  const bool asks = !busy || watch.asking_since;
+  const bool is_pressing = watch.asking_since || (asks && watch.idle_asks == 0);
+  const Duration rest = asks ? kInterval * (1U << std::min(watch.idle_asks, kMostAskDoublings)) - kInterval
+                             : kBusyGossipInterval;
+  const bool speaks = is_pressing || now - watch.last_gossip >= rest;
+  std::vector<NodeId> hearers = placement.members();
+  std::erase_if(hearers, [&](NodeId node) {
+    return node == options_.self || !peers_.is_lively(node) ||
+           (contains(watch.agreeing, node) && !watch.asking_since);
+  });
+  unsettled |= !hearers.empty();
+  if (speaks && !hearers.empty()) {
     watch.last_gossip = now;
-    Gossip gossip = gossip_of(asks ? replica.full_summary() : replica.summary(), replica.id, watch);
+    watch.idle_asks += asks ? 1 : 0;
+    Gossip gossip = gossip_of(asks ? replica.full_summary() : replica.summary(), replica, watch);
     gossip.wants_reply = asks;
     const PeerMessage message = std::move(gossip);
-    for (const NodeId node : placement.members()) {
-      if (node == options_.self || !peers_.is_lively(node)) continue;
-      if (contains(watch.agreeing, node) && !watch.has_asked_around) continue;
-      peers_.send(node, message);
-      unsettled = true;
-    }
+    for (const NodeId node : hearers) peers_.send(node, message);
   }
   if (unsettled) {
     wake(replica.id, watch, now + kInterval);
   } else if (replica.checkpoint_at(replica.end()).may_be_sealed()) {
-    wake(replica.id, watch, std::max(now + kInterval, watch.writer.anywhere + options_.seal_after));
+    const Time seal_due = silent_since(replica, watch) + std::max(options_.seal_after, kSoonestSeal);
+    wake(replica.id, watch, std::max(now + kInterval, seal_due));
   }
 }
 
-AntiEntropy::Duties AntiEntropy::duties(const Replica& replica, const Watch& watch, Time now) const {
+AntiEntropy::Duties AntiEntropy::duties(const Replica& replica, const Watch& watch, Time now,
+                                        std::optional<Time> given_since) const {
   const Placement& placement = replica.votes.placement;
   if (coordinators_.contains(replica.id) ||
       !placement.has_quorum([&](NodeId node) { return peers_.is_lively(node); })) {
@@ -179,9 +245,12 @@ AntiEntropy::Duties AntiEntropy::duties(const Replica& replica, const Watch& wat
     if (node == options_.self) break;
     if (peers_.is_lively(node)) cutoff -= kInterval;
   }
-  const Duration silence = cutoff - watch.writer.anywhere;
+  const Time since = silent_since(replica, watch, given_since);
+  const Duration silence = cutoff - std::max(since, watch.writer.anywhere);
   const bool moving = !placement.moving_to.empty();
-  const bool seal = silence > options_.seal_after && replica.checkpoint_at(replica.end()).may_be_sealed();
+  // A node that keeps restarting has always just heard the writer, so a seal goes by the quorum alone.
+  const bool seal = cutoff - since > std::max(options_.seal_after, kSoonestSeal) &&
+                    replica.checkpoint_at(replica.end()).may_be_sealed();
   const bool has_tail = replica.commit() < replica.end();
   // Nobody who still speaks is fenced. On slow disks, rivals would each do that before the last had finished.
   return {.recover = seal || ((has_tail || (moving && !watch.log_settled)) && silence > kWriterSilentAfter),
@@ -198,7 +267,7 @@ void AntiEntropy::coordinate(const Replica& replica, const Duties& duties, Time 
   Coordinator& coordinator = coordinators_[replica.id];
   coordinator.until = now + kCoordinatorTimeout;
   if (duties.recover) coordinator.writer.emplace(proposer(replica.votes.promised), now);
-  if (duties.seal) coordinator.writer->seal(now);
+  if (duties.seal) coordinator.writer->seal_if_ends_at(replica.mark_at(replica.end()));
   if (duties.copy_cursor) coordinator.cursor_writer.emplace(proposer(replica.votes.cursor.promised), now);
 }
 

@@ -31,8 +31,8 @@ class AntiEntropy {
   void announce(const Replica& replica);
   void forget(StreamId stream);
   void on_peer_return(NodeId node);
-  /// One that has the replica's own placement.
-  void on_request(const Request& request);
+  /// One that has the replica's own placement. `client` is unset if a peer sent it.
+  void on_request(const Request& request, std::optional<ClientId> client);
   void on_reply(NodeId from, const Reply& reply);
   /// The replica must have absorbed the gossip's summary.
   void on_gossip(NodeId from, Replica& replica, const Gossip& gossip);
@@ -44,6 +44,11 @@ class AntiEntropy {
     Time here;
     Time anywhere;
   };
+  /// A voting peer's latest word on the writer.
+  struct Testimony {
+    Time given;
+    Time heard;
+  };
   struct Watch {
     Time due = Time::max();
     bool changed = false;  ///< Since it was last due.
@@ -51,7 +56,10 @@ class AntiEntropy {
     Time last_gossip;
     Heard writer;
     Heard cursor_writer;
-    bool has_asked_around = false;  ///< Before becoming a recovery coordinator.
+    std::optional<ClientId> writers_client;
+    std::map<NodeId, Testimony> testimonies;
+    std::optional<Time> asking_since;  ///< Before becoming a recovery coordinator.
+    uint32_t idle_asks = 0;            ///< Since the stream last changed.
     // Whether the log and the cursor have been written to a quorum of this placement.
     bool log_settled = false;
     bool cursor_settled = false;
@@ -70,10 +78,17 @@ class AntiEntropy {
 
   void wake(StreamId stream, Watch& watch, Time due);
   void attend(Replica& replica, Watch& watch, Time now);
-  Duties duties(const Replica& replica, const Watch& watch, Time now) const;
+  /// A writer with a tail may be queued behind its client's other streams, so that client speaks for it.
+  Time writer_heard_here(const Replica& replica, const Watch& watch) const;
+  /// Since when this node and a quorum haven't heard the writer. With `given_since`, only what peers have
+  /// said since then counts. Without it, this is a guess at what they would say.
+  Time silent_since(const Replica& replica, const Watch& watch, std::optional<Time> given_since = {}) const;
+  Duties duties(const Replica& replica, const Watch& watch, Time now,
+                std::optional<Time> given_since = {}) const;
+  void discount_pause(Duration pause);
   void coordinate(const Replica& replica, const Duties& duties, Time now);
   void report_move(const Replica& replica, Watch& watch, Time now);
-  Gossip gossip_of(Summary summary, StreamId stream, const Watch& watch) const;
+  Gossip gossip_of(Summary summary, const Replica& replica, const Watch& watch) const;
 
   const ServiceOptions& options_;
   Store& store_;
@@ -86,6 +101,7 @@ class AntiEntropy {
   std::set<std::pair<Time, StreamId>> timers_;  ///< Of each watch that is ever due.
   std::map<StreamId, Coordinator> coordinators_;
   uint64_t coordinator_count_ = 0;
+  Time last_tick_ = host_.now();
 };
 
 }  // namespace seamgrid::roundlog

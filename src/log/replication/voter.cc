@@ -16,21 +16,25 @@ bool is_within_reach(const Epoch& epoch, const Epoch& promised) {
          (epoch.generation <= promised.generation + kLongestStep && epoch.attempt <= attempt + kLongestStep);
 }
 
-template <class Bid>
-bool comes_too_late(const Bid& bid, const Epoch& accepted) {
-  return bid.is_opening && bid.epoch.generation == accepted.generation && !bid.epoch.same_owner(accepted);
-}
-
 struct Voter {
   Store& store;
   Host& host;
   Replica& replica;
+  bool tells_openings;  ///< The first release's requests don't.
 
   /// Nothing if `epoch` now has the promise, or else the answer.
   std::optional<Vote> promise(Epoch& promised, const Epoch& accepted, const Epoch& epoch,
-                              bool too_late = false) const {
+                              bool is_opening = false) const {
     if (!is_within_reach(epoch, promised)) return Vote{.needs_repair = true};
+    const bool too_late =
+        is_opening && epoch.generation == accepted.generation && !epoch.same_owner(accepted);
     if (epoch < promised || too_late) return Vote{Fenced{epoch, promised, accepted}};
+    // Only an opening brings a new owner, or one from before a restore would evict its successor. If this
+    // replica has only missed the opening, its peers know.
+    const bool is_coordinators = epoch.proposer != 0;
+    if (tells_openings && !is_opening && !is_coordinators && epoch.owner != promised.owner &&
+        epoch.owner != accepted.owner)
+      return Vote{NotHere{epoch}, true};
     if (epoch > promised) {
       promised = epoch;
       store.save_state(replica);
@@ -41,8 +45,8 @@ struct Voter {
 
   Vote operator()(const Prepare& prepare) const {
     Votes& votes = replica.votes;
-    const bool too_late = comes_too_late(prepare, votes.accepted);
-    if (auto denial = promise(votes.promised, votes.accepted, prepare.epoch, too_late)) return *denial;
+    if (auto denial = promise(votes.promised, votes.accepted, prepare.epoch, prepare.is_opening))
+      return *denial;
     Promise reply{prepare.epoch, votes.accepted, replica.checkpoint_at(replica.commit())};
     for (Index index = replica.commit(); index < replica.end(); ++index) {
       reply.tail.push_back(replica.slot(index).entry());
@@ -93,8 +97,8 @@ struct Voter {
 
   Vote operator()(const ClaimCursor& claim) const {
     CursorCopy& copy = replica.votes.cursor;
-    const bool too_late = comes_too_late(claim, copy.version.epoch);
-    if (auto denial = promise(copy.promised, copy.version.epoch, claim.epoch, too_late)) return *denial;
+    if (auto denial = promise(copy.promised, copy.version.epoch, claim.epoch, claim.is_opening))
+      return *denial;
     return {CursorClaimed{claim.epoch, copy.version, copy.cursor}};
   }
 
@@ -123,7 +127,7 @@ std::optional<Refused> lack_of_room(const Store& store, Host& host, StreamId str
 }
 
 Vote vote(Store& store, Host& host, Replica& replica, const Request& request) {
-  return std::visit(Voter{store, host, replica}, request.body);
+  return std::visit(Voter{store, host, replica, request.token != 0}, request.body);
 }
 
 }  // namespace seamgrid::roundlog

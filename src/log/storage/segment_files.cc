@@ -32,6 +32,11 @@ struct stat status_of(const Fd& file, const Path& path) {
   return status;
 }
 
+class Removed : public Error {
+ public:
+  using Error::Error;
+};
+
 }  // namespace
 
 Blob read_at(const Fd& file, const Location& location, int& error) {
@@ -58,6 +63,7 @@ auto SegmentFiles::persist(const Path& path, Call call) const {
     const auto result = call();
     if (result >= 0) return result;
     if (errno == EINTR) continue;
+    if (errno == ENOENT && !closing_) throw Removed("can't write {}: it has been removed", path.string());
     const bool is_full = errno == ENOSPC || errno == EDQUOT;
     if ((!is_full && errno != EMFILE && errno != ENFILE) || closing_)
       throw_errno("can't write " + path.string());
@@ -66,6 +72,19 @@ auto SegmentFiles::persist(const Path& path, Call call) const {
               : spdlog::error("no file descriptor is left for {}; waiting for one", path.string());
     }
     std::this_thread::sleep_for(kShortageRetry);
+  }
+}
+
+/// The descriptors hold all that matters, so `step` can start again if something removes the files under it.
+template <class Step>
+void SegmentFiles::despite_removals(Step step) const {
+  for (bool is_first = true;; is_first = false) {
+    try {
+      if (!is_first && mkdir(directory_.c_str(), 0700) == 0) sync_names(directory_.parent_path());
+      return step();
+    } catch (const Removed&) {
+      if (!std::filesystem::exists(directory_.parent_path())) throw;
+    }
   }
 }
 
@@ -173,10 +192,11 @@ void SegmentFiles::open_for_reading(uint64_t segment) {
   files_[segment].swap(file);
 }
 
-void SegmentFiles::open_for_writing(uint64_t segment) {
+void SegmentFiles::open_for_writing(uint64_t segment, int flags) {
+  const Path path = path_of(segment);
   current_segment_ = segment;
-  current_ = open_or_wait(path_of(segment), O_WRONLY | O_CREAT);
-  reserved_ = status_of(current_, path_of(segment)).st_size;
+  current_ = open_or_wait(path, O_WRONLY | flags);
+  reserved_ = status_of(current_, path).st_size;
   fcntl(current_.get(), F_SETFL, O_DIRECT);  // This and `fallocate` only save time, so they may fail.
 }
 
@@ -195,9 +215,11 @@ void SegmentFiles::write(const Location& location, ByteView bytes) {
     for (int spare = 0; spare < kSpareFiles; ++spare) {
       if (rename(path_of_spare(spare).c_str(), path.c_str()) == 0) break;
     }
-    open_for_writing(location.segment);
-    open_for_reading(location.segment);
-    sync_names(directory_);
+    despite_removals([&] {
+      open_for_writing(location.segment, O_CREAT);
+      open_for_reading(location.segment);
+      sync_names(directory_);
+    });
   }
   if (location.offset + bytes.size() > reserved_) {
     reserved_ = location.offset + bytes.size() + kReserveAhead;
@@ -218,19 +240,20 @@ void SegmentFiles::put_back_removed() {
 void SegmentFiles::put_back(uint64_t segment, const Fd& removed) {
   const Path path = path_of(segment);
   spdlog::warn("something removed {}, which this node needs; writing it again", path.string());
-  if (mkdir(directory_.c_str(), 0700) == 0) sync_names(directory_ / "..");
-  const Path partial = directory_ / "partial";
-  const Fd copy = open_or_wait(partial, O_WRONLY | O_CREAT | O_TRUNC);
   const auto size = static_cast<uint32_t>(status_of(removed, path).st_size);
   int error = 0;
   const Blob bytes = read_at(removed, {segment, 0, size}, error);
   if (error != 0) throw Error("can't read {}, which was removed: {}", path.string(), std::strerror(error));
-  write_at(copy, partial, 0, bytes.view());
-  sync_data(copy, partial);
-  persist(path, [&] { return rename(partial.c_str(), path.c_str()); });
-  sync_names(directory_);
-  if (segment == current_segment_) open_for_writing(segment);
-  open_for_reading(segment);
+  despite_removals([&] {
+    const Path partial = directory_ / "partial";
+    const Fd copy = open_or_wait(partial, O_WRONLY | O_CREAT | O_TRUNC);
+    write_at(copy, partial, 0, bytes.view());
+    sync_data(copy, partial);
+    persist(path, [&] { return rename(partial.c_str(), path.c_str()); });
+    sync_names(directory_);
+    if (segment == current_segment_) open_for_writing(segment, 0);
+    open_for_reading(segment);
+  });
 }
 
 }  // namespace seamgrid::roundlog

@@ -50,7 +50,9 @@ class SegmentFiles {
   Fd open_or_wait(const Path& path, int flags) const;
   void sync_names(const Path& directory) const;
   void open_for_reading(uint64_t segment);
-  void open_for_writing(uint64_t segment);
+  void open_for_writing(uint64_t segment, int flags);
+  template <class Step>
+  void despite_removals(Step step) const;
   void write_at(const Fd& file, const Path& path, size_t offset, ByteView bytes);
   void put_back(uint64_t segment, const Fd& removed);
 
