@@ -57,10 +57,13 @@ struct AddRun {
   std::string name;
   bool extends = false;
   JobRun run;
-  SG_FIELDS(name, extends, run)
+  /// A new job isn't added if one of its id may have been deleted after this revision.
+  uint64_t as_of = kAnyRevision;
+  SG_FIELDS(name, extends, run, as_of)
 };
 struct CancelJob {
-  SG_FIELDS()
+  uint32_t runs = 0;  ///< Those after so many are spared, unless it is 0.
+  SG_FIELDS(runs)
 };
 struct DeleteJob {
   SG_FIELDS()
@@ -72,7 +75,8 @@ struct AdvanceRun {
   int64_t start_ms = 0;
   JobFile result;
   std::string failure;
-  SG_FIELDS(run, to, start_ms, result, failure)
+  std::optional<int64_t> ran_ms;  ///< At its end: how long ago its clocks started.
+  SG_FIELDS(run, to, start_ms, result, failure, ran_ms)
 };
 /// It does nothing unless the run is opening.
 struct CreateRunStreams {

@@ -24,8 +24,17 @@ void CatalogEdit::put_in(const Map& existing, const typename Map::key_type& id, 
 void CatalogEdit::put(const Member& member) { put_in(catalog_->members, member.id, member); }
 void CatalogEdit::put(const User& user) { put_in(catalog_->users, user.name, user); }
 void CatalogEdit::put(const StreamRecord& stream) { put_in(catalog_->streams, stream.id, stream); }
-void CatalogEdit::put(const JobRecord& job) { put_in(catalog_->jobs, job.id, job); }
-void CatalogEdit::erase(const JobRecord& job) { add({.key = keys_.of(job), .existed = true}); }
+
+// A job shares the tombstones of streams, as if it were one that has no user.
+
+void CatalogEdit::put(const JobRecord& job) {
+  if (!catalog_->jobs.contains(job.id)) unchanged_.insert(keys_.of(Tombstone{name_group({.name = job.id})}));
+  put_in(catalog_->jobs, job.id, job);
+}
+
+void CatalogEdit::erase(const JobRecord& job) {
+  if (add({.key = keys_.of(job), .existed = true})) deleted_groups_.insert(name_group({.name = job.id}));
+}
 
 void CatalogEdit::create(StreamRecord stream) {
   stream.id = created_;  // Readers add the revision.

@@ -1,7 +1,7 @@
 #include "catalog/job.h"
 
 #include <algorithm>
-#include <array>
+#include <tuple>
 
 namespace seamgrid {
 
@@ -21,9 +21,28 @@ const JobRun* JobRecord::run(RunTag tag) const {
   return found != runs.end() ? &*found : nullptr;
 }
 
+const JobRun* JobRecord::last_result_before(const JobRun& run) const {
+  for (uint32_t before = number_of(run) - 1; before > 0; --before) {
+    if (runs[before - 1].result.bytes != 0) return &runs[before - 1];
+  }
+  return nullptr;
+}
+
 const char* JobRecord::state_name() const {
   constexpr std::array kNames{"queued", "running", "running", "done", "cancelled", "failed"};
   return kNames.at(static_cast<size_t>(current().state));
+}
+
+std::optional<JobRecord> merged(JobRecord job, const JobRecord& other) {
+  const auto worth = [](const JobRun& run) {
+    return std::tuple(run.state == RunState::kDone, run.result.bytes != 0, run.has_ended());
+  };
+  for (size_t i = 0; i < other.runs.size(); ++i) {
+    if (i == job.runs.size()) job.runs.push_back(other.runs[i]);
+    if (job.runs[i].tag != other.runs[i].tag) return std::nullopt;
+    if (worth(other.runs[i]) > worth(job.runs[i])) job.runs[i] = other.runs[i];
+  }
+  return job;
 }
 
 const JobRecord* job_with_run(const JobRecords& jobs, RunTag tag) {
@@ -31,6 +50,22 @@ const JobRecord* job_with_run(const JobRecords& jobs, RunTag tag) {
     if (job.run(tag) != nullptr) return &job;
   }
   return nullptr;
+}
+
+uint64_t submitted_bytes(const JobRecords& jobs, const std::string& owner) {
+  uint64_t bytes = 0;
+  for (const auto& [id, job] : jobs) {
+    if (job.owner != owner) continue;
+    for (const JobRun& run : job.runs) bytes += run.plan.bytes + run.devices.bytes + run.curves.bytes;
+  }
+  return bytes;
+}
+
+bool would_add_to(const JobRecords& jobs, const std::vector<JobRecord>& others) {
+  return std::ranges::any_of(others, [&](const JobRecord& other) {
+    const auto own = jobs.find(other.id);
+    return own == jobs.end() || merged(own->second, other).value_or(own->second) != own->second;
+  });
 }
 
 }  // namespace seamgrid

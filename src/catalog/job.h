@@ -2,8 +2,10 @@
 
 // What the catalog holds of a job. docs/internals/jobs.md says how the parts work together.
 
+#include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -43,6 +45,7 @@ struct JobRun {
   int64_t submitted_ms = 0;
   int64_t started_ms = 0;  ///< When its clocks start.
   int64_t ended_ms = 0;
+  /// Before it has ended, that of a run behind which it was queued. It then ends as failed too.
   std::string failure;
   SG_FIELDS(tag, state, cancelling, streams, cores, plan, devices, curves, result, submitted_ms, started_ms,
             ended_ms, failure)
@@ -51,6 +54,7 @@ struct JobRun {
   bool has_ended() const { return state >= RunState::kDone; }
   bool is_active() const { return state == RunState::kOpening || state == RunState::kRunning; }
   size_t stream_count() const;
+  std::array<const JobFile*, 4> files() const { return {&plan, &curves, &result, &devices}; }
 };
 
 struct JobRecord {
@@ -66,15 +70,25 @@ struct JobRecord {
   const JobRun& current() const;
   /// Null if it has none such.
   const JobRun* run(RunTag tag) const;
+  /// The run whose result that one adds to, or null.
+  const JobRun* last_result_before(const JobRun& run) const;
   /// From 1.
   uint32_t number_of(const JobRun& run) const { return static_cast<uint32_t>(&run - runs.data()) + 1; }
   /// As users see it: queued, running, done, cancelled or failed.
   const char* state_name() const;
 };
 
+/// What two histories of a job have done between them: the longer list of runs, each with its better end.
+/// Nothing if each has a run that the other lacks.
+std::optional<JobRecord> merged(JobRecord job, const JobRecord& other);
+
 using JobRecords = std::map<std::string, JobRecord>;  ///< By id.
 
 /// Null if no job has the run.
 const JobRecord* job_with_run(const JobRecords& jobs, RunTag tag);
+/// The size of what was submitted for the owner's jobs, and is still kept.
+uint64_t submitted_bytes(const JobRecords& jobs, const std::string& owner);
+/// Whether merging these records of other histories would change anything.
+bool would_add_to(const JobRecords& jobs, const std::vector<JobRecord>& others);
 
 }  // namespace seamgrid

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <span>
 
 #include "base/error.h"
 
@@ -55,14 +56,10 @@ struct JobPlanner {
 
   void check_limits(const std::string& owner, const JobRun& run, bool is_new_job) const {
     check_run_limits(catalog, context.cluster.limits.user, change.caller, run);
-    size_t jobs = is_new_job ? 1 : 0;
-    uint64_t bytes = run.plan.bytes + run.devices.bytes + run.curves.bytes;
-    for (const JobRecord& job : catalog.jobs | std::views::values) {
-      if (job.owner != owner) continue;
-      ++jobs;
-      for (const JobRun& other : job.runs)
-        bytes += other.plan.bytes + other.devices.bytes + other.curves.bytes;
-    }
+    const size_t jobs = (is_new_job ? 1 : 0) +
+                        std::ranges::count(catalog.jobs | std::views::values, owner, &JobRecord::owner);
+    const uint64_t bytes =
+        submitted_bytes(catalog.jobs, owner) + run.plan.bytes + run.devices.bytes + run.curves.bytes;
     if (jobs > kMostJobsOfAUser)
       throw Error("user {} has {} jobs already; fetch and delete some", owner, kMostJobsOfAUser);
     if (bytes > limits_of(owner).model_bytes) {
@@ -79,6 +76,7 @@ struct JobPlanner {
     if (add.run.tag == 0 || job_with_run(catalog.jobs, add.run.tag) != nullptr ||
         (!add.extends && catalog.jobs.contains(change.id)))
       throw Error("the id {} is taken; submit the workload again", change.id);
+    if (!add.extends && catalog.may_have_deleted({.name = change.id}, add.as_of)) return;
     check_name("job's id", change.id);
     check_name("workload's name", add.name);
     JobRecord job = add.extends ? existing() : JobRecord{change.id, change.caller.user, add.name};
@@ -97,9 +95,10 @@ struct JobPlanner {
     edit.put(job);
   }
 
-  void operator()(const CancelJob&) const {
+  void operator()(const CancelJob& cancel) const {
     JobRecord job = existing();
-    for (JobRun& run : job.runs) {
+    const size_t named = cancel.runs != 0 ? std::min<size_t>(cancel.runs, job.runs.size()) : job.runs.size();
+    for (JobRun& run : std::span(job.runs).first(named)) {
       if (run.state == RunState::kQueued) end_run(run, RunState::kCancelled, change.time_ms);
       run.cancelling |= run.is_active();
     }
@@ -109,8 +108,7 @@ struct JobPlanner {
   void operator()(const DeleteJob&) const {
     const JobRecord* const job = find();
     if (job == nullptr) return;
-    if (!job->current().has_ended())
-      throw Error("job {} is {}; cancel it first, or wait for it", job->id, job->state_name());
+    check_can_delete(*job);
     edit.erase(*job);
   }
 
@@ -125,9 +123,16 @@ struct JobPlanner {
     if (advance.to == RunState::kRunning) run.started_ms = advance.start_ms;
     if (run.has_ended()) {
       check_file(advance.result);
-      end_run(run, advance.to, change.time_ms);
+      const bool inherits = advance.to == RunState::kDone && !run.failure.empty();
+      end_run(run, inherits ? RunState::kFailed : advance.to,
+              advance.ran_ms ? run.started_ms + *advance.ran_ms : change.time_ms);
       run.result = advance.result;
-      run.failure = advance.failure;
+      if (advance.to == RunState::kFailed) run.failure = advance.failure;
+    }
+    // Whoever waits for the job sees only the end of its last run.
+    for (JobRun& later : job.runs) {
+      if (advance.to == RunState::kFailed && !later.has_ended() && later.failure.empty())
+        later.failure = fmt::format("in run {}, {:.500}", job.number_of(run), advance.failure);
     }
     edit.put(job);
   }
@@ -167,6 +172,11 @@ void check_run_limits(const Catalog& catalog, const UserLimits& defaults, const 
           user, streams, catalog.limits_of(user, defaults).streams);
     }
   }
+}
+
+void check_can_delete(const JobRecord& job) {
+  if (!job.current().has_ended())
+    throw Error("job {} is {}; cancel it first, or wait for it", job.id, job.state_name());
 }
 
 void plan_job_change(const JobChange& change, const PlanContext& context, CatalogEdit& edit) {

@@ -12,4 +12,7 @@ void check_run_limits(const Catalog& catalog, const UserLimits& defaults, const 
 /// A plan, as in catalog/plans.h. It also checks that the change's caller may make it.
 void plan_job_change(const JobChange& change, const PlanContext& context, CatalogEdit& edit);
 
+/// Throws `Error` unless it has ended.
+void check_can_delete(const JobRecord& job);
+
 }  // namespace seamgrid

@@ -56,9 +56,6 @@ void merge(const Catalog& copy, const Catalog& newest, IndexedCatalog& merged, R
   for (const auto& [name, user] : copy.users) {
     if (!merged->users.contains(name)) put(user);
   }
-  for (const auto& [id, job] : copy.jobs) {
-    if (!merged->jobs.contains(id) && copy.lineage.base == newest.lineage.base) put(job);
-  }
   for (const auto& [id, stream] : copy.streams) {
     if (copy.lineage.base == newest.lineage.base || !newest.deleted(id)) keep(stream, merged, result);
   }
@@ -103,8 +100,12 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
 
   Catalog& catalog = result.catalog = *merged;
   for (const NodeId node : nodes) {
-    for (const std::string& name : revived_users(copies.at(node), catalog))
-      catalog.users[name].revoked = true;
+    const Catalog& copy = copies.at(node);
+    for (const std::string& name : revived_users(copy, catalog)) catalog.users[name].revoked = true;
+    if (ancestry(copy, newest) == Ancestry::kDescendant) continue;
+    for (const auto& [id, job] : copy.jobs) {
+      if (copy.lineage.base == newest.lineage.base || catalog.jobs.contains(id)) keep_job(result, job);
+    }
   }
   catalog.founding = random_name();
   catalog.version = kProgramVersion;
@@ -115,6 +116,14 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
   for (const auto& [id, stream] : catalog.streams) take_out_of_gaps(id, catalog.lineage);
   catalog.lineage.base = catalog.revision = base;
   return result;
+}
+
+void keep_job(RebuiltCatalog& rebuilt, const JobRecord& job) {
+  JobRecord& kept = rebuilt.catalog.jobs.try_emplace(job.id, job).first->second;
+  kept = merged(kept, job).value_or(kept);
+  for (const JobRun& run : job.runs) {
+    if (kept.run(run.tag) == nullptr) rebuilt.runs_left_out[job.id].insert(run.tag);
+  }
 }
 
 void replace_machine(RebuiltCatalog& rebuilt, NodeId gone, NodeId successor) {

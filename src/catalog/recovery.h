@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "catalog/catalog.h"
 
 namespace seamgrid {
@@ -12,6 +14,8 @@ struct RebuiltCatalog {
   NodeId source = 0;
   /// Streams of a history that parted from the newest, whose ids the newest has given to others.
   std::vector<StreamRecord> left_out;
+  /// Jobs that two histories have extended, each with the runs of the one that isn't kept.
+  std::map<std::string, std::set<RunTag>> runs_left_out;
   /// Machines that have left, each with the one that has its streams now.
   std::map<NodeId, NodeId> replaced;
 };
@@ -23,6 +27,9 @@ uint64_t recovery_base(uint64_t newest);
 /// cluster has most. `unlisted` has the streams that each node's journal holds, and its copy lacks.
 RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t base,
                                const std::map<NodeId, std::vector<StreamRecord>>& unlisted = {});
+
+/// Takes in what another history has done with the job.
+void keep_job(RebuiltCatalog& rebuilt, const JobRecord& job);
 
 /// `successor` must be a member.
 void replace_machine(RebuiltCatalog& rebuilt, NodeId gone, NodeId successor);

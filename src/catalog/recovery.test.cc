@@ -67,7 +67,7 @@ TEST(Rebuild, KeepsBothSidesOfAForkAndEveryRevocation) {
   shorter.streams[1152] = {.id = 1152, .user = "ada", .name = "same id", .token = 9};
   shorter.users.at("ada").revoked = true;
   const Catalog longer = branch(32, 1152, "same name", 3000);
-  const auto [catalog, source, left_out, replaced] =
+  const auto [catalog, source, left_out, runs_left_out, replaced] =
       rebuild_catalog({{0, shorter}, {1, longer}, {2, {}}}, recovery_base(3000));
 
   EXPECT_EQ(source, 1);

@@ -1,4 +1,5 @@
 #include "base/printable.h"
+#include "catalog/job_plans.h"
 #include "cli/cluster_verbs.h"
 #include "cli/workload_flags.h"
 #include "control/text_table.h"
@@ -66,7 +67,8 @@ void wait(const Options& options, const Administration& cluster) {
 }
 
 void cancel(const Options& options, const Administration& cluster) {
-  cluster.change(JobChange{options.id, CancelJob{}});
+  const auto runs = static_cast<uint32_t>(JobClient(cluster).find(options.id).runs.size());
+  cluster.change(JobChange{options.id, CancelJob{runs}});
   const JobRecord job = wait_for_end(options.id, cluster);
   fmt::print("Job {} is {}. What it counted stays until you delete it.\n", job.id, job.state_name());
 }
@@ -83,7 +85,9 @@ void extend(const Options& options, const Administration& cluster) {
 }
 
 void erase(const Options& options, const Administration& cluster) {
-  JobClient(cluster).find(options.id);  // The change itself may be repeated, so it takes absence for success.
+  // The change itself may be repeated, so it takes absence for success. And it may be late, so none is sent
+  // that would be refused now.
+  check_can_delete(JobClient(cluster).find(options.id));
   cluster.change(JobChange{options.id, DeleteJob{}});
   fmt::print("Deleted job {}.\n", options.id);
 }

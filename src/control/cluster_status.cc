@@ -57,7 +57,8 @@ NodeState ClusterStatus::state(NodeId id) const {
   if (!node) return NodeState::kUnreachable;
   if (!node->report.trouble.empty() || node->etcd.failing || follows_a_fork(id)) return NodeState::kFailing;
   if (node->etcd.lost_quorum) return NodeState::kNoQuorum;
-  if (!node->settled || node->report.streams_catching_up != 0 || behind.contains(id)) {
+  if (!node->settled || node->report.streams_catching_up != 0 || node->report.job_pieces_awaited != 0 ||
+      behind.contains(id)) {
     return NodeState::kCatchingUp;
   }
   return catalog.members.at(id).draining ? NodeState::kDraining : NodeState::kServing;
@@ -78,6 +79,7 @@ std::string ClusterStatus::problem(NodeId id) const {
       waiting != 0 && node->etcd.problem.empty() && node->report.trouble.empty())
     return fmt::format("{} of its streams have too few whole copies, and wait for `seamgrid recover`",
                        waiting);
+  if (node->etcd.problem.empty() && node->report.trouble.empty()) return node->report.jobs_problem;
   const bool both = !node->etcd.problem.empty() && !node->report.trouble.empty();
   return node->etcd.problem + (both ? "; " : "") + node->report.trouble;
 }

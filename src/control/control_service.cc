@@ -77,6 +77,8 @@ Bytes ControlService::answer(const httplib::Request& http) const {
                 [&](const StreamReport& stream) { return !status.catalog.streams.contains(stream.id); });
   std::erase_if(status.report.unlisted_streams,
                 [&](const StreamRecord& stream) { return !caller.may_touch(stream.user); });
+  std::erase_if(status.report.unlisted_jobs,
+                [&](const JobRecord& job) { return !caller.may_touch(job.owner); });
   if (std::get<AskStatus>(request.body).only_own_streams)
     std::erase_if(status.catalog.streams, [&](const auto& stream) { return !stream.second.is_on(self_); });
   return pack(status);

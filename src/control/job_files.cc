@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "base/random.h"
+#include "control/disk_room.h"
 
 namespace seamgrid {
 namespace {
@@ -18,6 +19,15 @@ using namespace std::chrono_literals;
 constexpr Duration kFetchTimeout = 2s;
 constexpr Duration kSaveTimeout = 10s;
 constexpr Duration kUploadRetriesFor = 30s;
+
+constexpr const char* kAside = ".damaged";
+
+std::optional<Blob> read_piece(const Path& path, const std::string& id) try {
+  Blob piece(read_file(path));
+  return content_id(piece.view()) == id ? std::optional(piece) : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
 
 /// All of them, from the `first`-th on.
 std::vector<Member> in_turn(const std::map<NodeId, Member>& nodes, uint64_t first) {
@@ -36,22 +46,26 @@ void JobFiles::save(RunTag run, ByteView piece) const {
   replace_file(folder_of(run) / content_id(piece), piece);
 }
 
-bool JobFiles::has(RunTag run, const std::string& id) const { return fs::exists(folder_of(run) / id); }
+bool JobFiles::has(RunTag run, const std::string& id) const {
+  std::error_code unreadable;
+  return fs::exists(folder_of(run) / id, unreadable);
+}
 
 std::optional<Blob> JobFiles::load(RunTag run, const std::string& id) const {
   if (id.empty() || id.find_first_not_of("0123456789abcdef") != std::string::npos || !has(run, id))
     return std::nullopt;
   const Path path = folder_of(run) / id;
-  try {
-    Blob piece(read_file(path));
-    if (content_id(piece.view()) == id) return piece;
-  } catch (const Error& error) {
-    spdlog::warn("{}", error.what());
-    return std::nullopt;  // The error may pass.
-  }
-  spdlog::warn("{} is damaged, and will be fetched again", path.string());
-  fs::remove(path);
+  if (std::optional<Blob> piece = read_piece(path, id)) return piece;
+  spdlog::warn("{} is damaged or can't be read, and will be fetched again", path.string());
+  std::error_code gone;
+  fs::rename(path, folder_of(run) / (id + kAside), gone);  // The error may pass, and it may be the last copy.
   return std::nullopt;
+}
+
+bool JobFiles::take_back(RunTag run, const std::string& id) const {
+  const std::optional<Blob> piece = read_piece(folder_of(run) / (id + kAside), id);
+  if (piece) save(run, piece->view());
+  return piece.has_value();
 }
 
 Blob JobFiles::load(RunTag run, const JobFile& file) const {
@@ -74,6 +88,22 @@ std::vector<RunTag> JobFiles::runs() const {
   return tags;
 }
 
+void JobFiles::tidy(const JobRun& run) const {
+  std::set<Path> kept;
+  for (const JobFile* file : run.files()) {
+    for (const std::string& id : file->pieces) {
+      kept.insert(id);
+      if (!has(run.tag, id)) kept.insert(id + kAside);
+    }
+  }
+  std::error_code left_for_later;
+  for (const Path& path : std::vector<Path>(fs::directory_iterator(folder_of(run.tag), left_for_later), {})) {
+    if (!kept.contains(path.filename())) fs::remove(path, left_for_later);
+  }
+}
+
+uint64_t JobFiles::room() const { return beyond_reserve(fs::space(directory_.parent_path()).available); }
+
 Blob join_pieces(const JobFile& file, const std::function<Blob(const std::string& id)>& piece) {
   Bytes whole;
   for (const std::string& id : file.pieces) {
@@ -84,7 +114,7 @@ Blob join_pieces(const JobFile& file, const std::function<Blob(const std::string
 }
 
 Blob fetch_job_piece(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
-                     const std::string& id) {
+                     const std::string& id, std::set<NodeId>* lacking) {
   std::string failure;
   for (const Member& node : in_turn(nodes, random_id() / 2)) {
     try {
@@ -92,6 +122,7 @@ Blob fetch_job_piece(const ControlClient& client, const std::map<NodeId, Member>
       if (content_id(piece.view()) == id) return piece;
     } catch (const Error& error) {
       failure = error.what();
+      if (lacking != nullptr && failure.ends_with(kLacksPiece)) lacking->insert(node.id);
     }
   }
   throw Unavailable("no node that answers has the job's files: {}", failure);
@@ -113,7 +144,9 @@ JobFile JobFileUpload::finish() {
 
 void JobFileUpload::send_piece() {
   const Blob piece(std::exchange(piece_, {}));
-  size_t wanted = majority_of(replicas_ != 0 ? std::min<size_t>(replicas_, nodes_.size()) : nodes_.size());
+  size_t wanted = majority_of(nodes_.size());
+  size_t spare = nodes_.size() - wanted;
+  std::string refusal;
   // Each piece goes to other nodes, so that all of them can help to spread the file.
   std::vector<Member> untried = in_turn(nodes_, run_ / 2 + wanted * file_.pieces.size());
   for (const Time deadline = Clock::now() + kUploadRetriesFor; wanted != 0;) {
@@ -123,12 +156,18 @@ void JobFileUpload::send_piece() {
     untried.erase(untried.begin(), untried.begin() + wanted);
     for (const auto& [id, answer] :
          client_.ask_all<bool>(chosen, JobRequest(PutJobPiece{run_, piece}), kSaveTimeout)) {
-      if (answer.refused) throw Error("{}", answer.failure);
+      if (answer.refused) {
+        if (spare-- == 0) throw Error("{}", answer.failure);
+        failed_.insert(id);
+        refusal = answer.failure;
+        continue;
+      }
       if (answer.reply) {
         --wanted;
         continue;
       }
-      if (Clock::now() > deadline) throw Unavailable("can't save the job's files: {}", answer.failure);
+      if (Clock::now() > deadline)
+        throw Unavailable("can't save the job's files: {}", refusal.empty() ? answer.failure : refusal);
       if (!failed_.insert(id).second) std::this_thread::sleep_for(100ms);
       untried.push_back(chosen.at(id));
     }

@@ -17,12 +17,18 @@ class JobFiles {
 
   void save(RunTag run, ByteView piece) const;
   bool has(RunTag run, const std::string& id) const;
-  /// Nothing if it is absent. A damaged piece is removed, so that it is fetched again.
+  /// Nothing if it is absent. A piece that can't be read, or is damaged, is set aside and so absent too.
   std::optional<Blob> load(RunTag run, const std::string& id) const;
+  /// Takes back a piece that was set aside, if it is sound after all.
+  bool take_back(RunTag run, const std::string& id) const;
   /// The whole file. Throws `Unavailable` if a piece is absent.
   Blob load(RunTag run, const JobFile& file) const;
   /// Those that have a folder.
   std::vector<RunTag> runs() const;
+  /// Removes all from an ended run's folder that its record doesn't need.
+  void tidy(const JobRun& run) const;
+  /// The disk's free bytes beyond its reserve.
+  uint64_t room() const;
 
  private:
   Path directory_;
@@ -31,19 +37,23 @@ class JobFiles {
 /// Joins the pieces that `piece` gives for each id.
 Blob join_pieces(const JobFile& file, const std::function<Blob(const std::string& id)>& piece);
 
-/// Asks the nodes in turn, from a random one on. Throws `Unavailable` if none has it.
-Blob fetch_job_piece(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
-                     const std::string& id);
+/// A node's answer to `GetJobPiece`, where any other failure leaves that open.
+constexpr const char* kLacksPiece = "it lacks that piece";
 
-/// Writes a file to the cluster, a piece at a time. Each is saved on a majority of as many nodes as a stream
-/// has replicas. Once a record names it, the others fetch it.
+/// Asks the nodes in turn, from a random one on. Throws `Unavailable` if none has it. Those that say so are
+/// added to `lacking`.
+Blob fetch_job_piece(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
+                     const std::string& id, std::set<NodeId>* lacking = nullptr);
+
+/// Writes a file to the cluster, a piece at a time. Each is saved on a majority of the nodes. Once a record
+/// names it, the others fetch it.
 class JobFileUpload {
  public:
   /// `client` must outlive this.
-  JobFileUpload(const ControlClient& client, std::map<NodeId, Member> nodes, uint32_t replicas, RunTag run)
-      : client_(client), nodes_(std::move(nodes)), replicas_(replicas), run_(run) {}
+  JobFileUpload(const ControlClient& client, std::map<NodeId, Member> nodes, RunTag run)
+      : client_(client), nodes_(std::move(nodes)), run_(run) {}
 
-  /// These two throw `Error` if a node refuses, and `Unavailable` if too few answer.
+  /// These two throw `Error` if too many nodes refuse, and `Unavailable` if too few answer.
   void append(ByteView bytes);
   /// It may then be used for another file.
   JobFile finish();
@@ -53,7 +63,6 @@ class JobFileUpload {
 
   const ControlClient& client_;
   const std::map<NodeId, Member> nodes_;
-  const uint32_t replicas_;
   const RunTag run_;
   std::set<NodeId> failed_;  ///< They are tried last.
   Bytes piece_;

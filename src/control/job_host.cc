@@ -62,7 +62,7 @@ JobHost::JobHost(const ClusterFile& cluster, NodeId self, const Path& data_dir, 
       data_dir_(std::filesystem::absolute(data_dir)),
       catalog_(catalog),
       hooks_(std::move(hooks)),
-      store_(cluster, self, data_dir_, catalog, peers, threads, hooks_.down),
+      store_(cluster, self, data_dir_, catalog, peers, threads, hooks_.down, hooks_.follows_catalog),
       supervisor_(threads.repeat([this] { return supervise(); })) {}
 
 void JobHost::stop() {
@@ -84,7 +84,7 @@ Bytes JobHost::answer(const Caller& caller, const JobRequest& request) {
                                [&](const GetJobPiece& get) {
                                  check_may_see(caller, get.run);
                                  const std::optional<Blob> piece = store_.files().load(get.run, get.id);
-                                 if (!piece) throw Unavailable("it lacks that piece");
+                                 if (!piece) throw Unavailable("{}", kLacksPiece);
                                  return pack(*piece);
                                },
                                [&](const SurveyJobs& wanted) {
@@ -162,8 +162,12 @@ GeneratorView JobHost::poll(const GeneratorPoll& poll) {
   catalog_.read([&](const IndexedCatalog& catalog) {
     if (catalog->revision != poll.revision) view.catalog = part_of(catalog);
   });
+  const std::set<RunTag> hopeless = store_.hopeless_runs();
   const std::lock_guard lock(mutex_);
   report_ = poll.report;
+  for (const RunTag run : hopeless) {
+    if (!report_.ready.contains(run)) report_.failures[run] = kFilesAreLost;
+  }
   polled_at_ = Clock::now();
   silent_steps_ = 0;
   post(for_lead_, poll.for_lead);

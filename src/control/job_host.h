@@ -29,6 +29,11 @@ class JobHost {
 
   /// The packed reply. Throws `Error` if the caller may not ask that.
   Bytes answer(const Caller& caller, const JobRequest& request);
+  /// See `JobStore::add_to`.
+  NodeStatus completed(NodeStatus status) {
+    store_.add_to(status);
+    return status;
+  }
   /// For the status page: every unfinished job and the latest others, with what a running one's run has
   /// counted.
   nlohmann::ordered_json jobs_json() const;

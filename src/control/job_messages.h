@@ -73,6 +73,9 @@ struct JobCurves {
   SG_FIELDS(x_name, points)
 };
 
+/// The one failure to load a run that no other machine can make up for.
+constexpr const char* kFilesAreLost = "no node has its files any more";
+
 /// What a generator says of itself.
 struct GeneratorReport {
   /// The runs whose devices it has loaded, each with the number of streams that it has open.

@@ -2,11 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include <random>
 #include <ranges>
 
-#include "base/parallel.h"
-#include "base/random.h"
 #include "catalog/record.h"
 
 namespace seamgrid {
@@ -16,15 +13,21 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr Duration kStep = 250ms;
-/// The files are looked over this often, and whenever a record changes.
-constexpr Duration kReviewEvery = 10s;
+/// The folders are looked over this often, and whenever a record changes.
+constexpr Duration kCleanEvery = 10s;
 /// An upload that no record has come to name by then was given up.
-constexpr auto kUploadLifetime = 1h;
-constexpr size_t kFetchesAtOnce = 4;
+constexpr Duration kUploadLifetime = 1h;
+/// Of the room that all else leaves on a disk, one user's jobs may take this part.
+constexpr uint64_t kDiskShares = 4;
 constexpr const char* kProgress = "progress";
+constexpr const char* kMemory = "memory";
 
-std::array<const JobFile*, 4> files_of(const JobRun& run) {
-  return {&run.plan, &run.curves, &run.result, &run.devices};
+JobMemory read_memory(const JobFiles& files) try {
+  const Path path = files.directory() / kMemory;
+  return fs::exists(path) ? read_record<JobMemory>(text_of(read_file(path))) : JobMemory{};
+} catch (const Error& error) {
+  spdlog::warn("ignoring the node's own list of jobs: {}", error.what());
+  return {};
 }
 
 JobsProgress read_progress(const JobFiles& files) {
@@ -43,36 +46,46 @@ JobsProgress read_progress(const JobFiles& files) {
 }  // namespace
 
 JobStore::JobStore(const ClusterFile& cluster, NodeId self, const Path& data_dir, const CatalogCopy& catalog,
-                   const ControlClient& peers, Threads& threads, std::function<std::set<NodeId>()> down)
+                   const ControlClient& peers, Threads& threads, std::function<std::set<NodeId>()> down,
+                   std::function<bool()> follows_catalog)
     : default_limits_(cluster.limits.user),
-      self_(self),
       files_(data_dir),
       catalog_(catalog),
-      peers_(peers),
-      down_(std::move(down)),
+      follows_catalog_(std::move(follows_catalog)),
+      pieces_(self, files_, peers, std::move(down)),
+      memory_(read_memory(files_)),
       progress_(read_progress(files_)),
       loop_(threads.repeat([this] { return step(); })) {}
 
 void JobStore::put(const Caller& caller, const PutJobPiece& put) {
   if (put.bytes.size() > JobFile::kPieceBytes) throw Error("a piece of a job's file is too large");
-  if (caller.role == Caller::Role::kUser) {
-    const auto [is_named, allowed] = catalog_.read([&](const IndexedCatalog& catalog) {
-      return std::pair(job_with_run(catalog->jobs, put.run) != nullptr,
-                       catalog->limits_of(caller.user, default_limits_).model_bytes);
-    });
-    if (is_named) throw Error("that run has been submitted already");
+  const auto [is_named, allowed, submitted] = catalog_.read([&](const IndexedCatalog& catalog) {
+    return std::tuple(job_with_run(catalog->jobs, put.run) != nullptr,
+                      catalog->limits_of(caller.user, default_limits_).model_bytes,
+                      submitted_bytes(catalog->jobs, caller.user));
+  });
+  const bool is_user = caller.role == Caller::Role::kUser;
+  if (is_named && is_user) throw Error("that run has been submitted already");
+  if (!is_named) {  // A result is small, and once it is saved the run's models go.
+    const uint64_t room = files_.room();
+    if (room == 0) throw Unavailable("its disk is too full for another job");
     const std::lock_guard lock(mutex_);
     // A file takes a block and a folder, however small it is.
     const uint64_t cost = std::max<uint64_t>(put.bytes.size(), 64 << 10);
-    uint64_t held = cost;
+    uint64_t held = 0;
     for (const Upload& upload : uploads_ | std::views::values)
       held += upload.user == caller.user ? upload.bytes : 0;
-    if (held > allowed) {
+    if (is_user && held + cost > allowed) {
       throw Error(
           "the job's models are over user {}'s limit of {} MiB, which unfinished uploads count against for "
-          "an "
-          "hour; `seamgrid user limit --model_mib` raises it",
+          "an hour; `seamgrid user limit --model_mib` raises it",
           caller.user, allowed >> 20);
+    }
+    if (const uint64_t share = (room + submitted + held) / kDiskShares; submitted + held + cost > share) {
+      throw Error(
+          "the models of user {}'s unfinished jobs and uploads would take over {} MiB, a quarter of the room "
+          "on a node's disk; wait for some, or free the disk",
+          caller.user, share >> 20);
     }
     uploads_.try_emplace(put.run, Upload{caller.user}).first->second.bytes += cost;
   }
@@ -81,6 +94,18 @@ void JobStore::put(const Caller& caller, const PutJobPiece& put) {
   } catch (const std::exception& error) {
     throw Unavailable("{}", error.what());  // Another node may have room.
   }
+}
+
+void JobStore::add_to(NodeStatus& status) {
+  NodeReport& report = status.report;
+  JobPieces::Lack lack = pieces_.lack(status.catalog);
+  report.job_pieces_awaited = lack.awaited;
+  report.jobs_problem = std::move(lack.problem);
+  const std::lock_guard lock(memory_mutex_);
+  follow_catalog();
+  report.unlisted_jobs = memory_.unlisted;
+  if (report.jobs_problem.empty() && would_add_to(status.catalog.jobs, report.unlisted_jobs))
+    report.jobs_problem = "it has runs of jobs that the catalog lacks; `seamgrid recover` brings them back";
 }
 
 void JobStore::add_progress(const JobsProgress& progress) {
@@ -101,85 +126,65 @@ JobsProgress JobStore::progress() const {
   return progress_;
 }
 
-Duration JobStore::step() try {
-  catalog_.read([&](const IndexedCatalog& catalog) {
-    if (std::exchange(revision_, catalog->revision) == catalog->revision || catalog->jobs == jobs_) return;
-    jobs_ = catalog->jobs;
-    next_review_ = {};
+void JobStore::follow_catalog() {
+  std::optional<Catalog> news = catalog_.read([&](const IndexedCatalog& catalog) -> std::optional<Catalog> {
+    if (std::exchange(revision_, catalog->revision) == catalog->revision) return std::nullopt;
+    Catalog part{.revision = catalog->revision, .members = catalog->members, .jobs = catalog->jobs};
+    ClusterMetadata::of(*catalog).put_in(part);
+    return part;
   });
+  if (!news) return;
+  const Catalog& seen = memory_.seen;
+  has_news_ |= news->jobs != seen.jobs || news->members != seen.members || news->founding != seen.founding;
+  std::ranges::copy(memory_.follow(*std::move(news)), std::back_inserter(deleted_));
+}
+
+Duration JobStore::step() try {
+  std::unique_lock lock(memory_mutex_);
+  follow_catalog();
   if (revision_ == 0) return kStep;
-  save_progress(jobs_);
-  if (Clock::now() >= next_review_) {
-    remove_unnamed(jobs_);
-    if (fetch_missing(jobs_)) next_review_ = Clock::now() + kReviewEvery;
+  const bool has_news = std::exchange(has_news_, false);
+  if (has_news) known_ = memory_;
+  const std::vector<RunTag> deleted = std::exchange(deleted_, {});
+  lock.unlock();
+  const bool follows = follows_catalog_();
+  if (follows) followed_for_ += kStep;
+  if (has_news) std::tie(is_memory_saved_, next_cleaning_) = std::pair(false, Time());
+
+  for (const RunTag run : deleted) fs::remove_all(files_.folder_of(run));
+  if (Clock::now() >= next_cleaning_) clean(known_);
+  pieces_.step(known_.seen, has_news, follows);
+  save_progress(known_.seen.jobs);
+  if (!is_memory_saved_ && fs::exists(files_.directory())) {
+    replace_file(files_.directory() / kMemory, bytes_of(write_record(known_)));
+    is_memory_saved_ = true;
   }
   return kStep;
 } catch (const std::exception& error) {
   spdlog::warn("can't look after the jobs' files: {}", error.what());
-  return kReviewEvery;
+  return kCleanEvery;
 }
 
-bool JobStore::fetch_missing(const JobRecords& jobs) const {
-  struct Missing {
-    RunTag run;
-    std::string id;
-    int urgency;  ///< Small files come first, and then the devices of runs that have left the queue.
-  };
-  std::vector<Missing> missing;
-  for (const JobRecord& job : jobs | std::views::values) {
-    for (const JobRun& run : job.runs) {
-      for (const JobFile* file : files_of(run)) {
-        for (const std::string& id : file->pieces) {
-          if (!files_.has(run.tag, id))
-            missing.push_back({run.tag, id, file != &run.devices ? 0 : run.is_active() ? 1 : 2});
-        }
-      }
-    }
-  }
-  if (missing.empty()) return true;
-  // Nodes that fetch in different orders soon have something for each other.
-  std::ranges::shuffle(missing, std::mt19937_64(random_id()));
-  std::ranges::stable_sort(missing, {}, &Missing::urgency);
-  std::map<NodeId, Member> others = catalog_.head().members;
-  others.erase(self_);
-  for (const NodeId node : down_()) others.erase(node);
-  const Time deadline = Clock::now() + 2s;  // The rest can wait for the progress to be saved.
-  parallel_for(missing.size(), kFetchesAtOnce, [&](size_t i) {
-    try {
-      if (Clock::now() < deadline)
-        files_.save(missing[i].run, fetch_job_piece(peers_, others, missing[i].run, missing[i].id).view());
-    } catch (const Unavailable& error) {
-      spdlog::debug("{}", error.what());
-    }
-  });
-  return false;
-}
-
-void JobStore::remove_unnamed(const JobRecords& jobs) {
+void JobStore::clean(const JobMemory& memory) {
+  next_cleaning_ = Clock::now() + kCleanEvery;
+  std::map<RunTag, Duration> unnamed;
   for (const RunTag tag : files_.runs()) {
-    const Path folder = files_.folder_of(tag);
-    const JobRecord* const job = job_with_run(jobs, tag);
-    if (job == nullptr && !named_.contains(tag) &&
-        fs::file_time_type::clock::now() < fs::last_write_time(folder) + kUploadLifetime)
-      continue;
-    {
-      const std::lock_guard lock(mutex_);
-      uploads_.erase(tag);
-    }
-    if (job == nullptr) {
-      fs::remove_all(folder);
-      named_.erase(tag);
+    if (memory.is_unlisted(tag)) continue;
+    if (const JobRecord* const job = job_with_run(memory.seen.jobs, tag)) {
+      if (job->run(tag)->has_ended())
+        files_.tidy(*job->run(tag));  // Until then, its result may be on its way.
       continue;
     }
-    named_.insert(tag);
-    const JobRun& run = *job->run(tag);
-    if (!run.has_ended()) continue;  // Its result may be on its way.
-    std::set<Path> kept;
-    for (const JobFile* file : files_of(run)) kept.insert(file->pieces.begin(), file->pieces.end());
-    for (const Path& path : std::vector<Path>(fs::directory_iterator(folder), {})) {
-      if (!kept.contains(path.filename())) fs::remove(path);
+    const Duration since = unnamed_since_.try_emplace(tag, followed_for_).first->second;
+    if (followed_for_ < since + kUploadLifetime) {
+      unnamed[tag] = since;
+    } else {
+      fs::remove_all(files_.folder_of(tag));
     }
   }
+  unnamed_since_ = std::move(unnamed);
+  const std::lock_guard lock(mutex_);
+  std::erase_if(uploads_, [&](const auto& upload) { return !unnamed_since_.contains(upload.first); });
 }
 
 void JobStore::save_progress(const JobRecords& jobs) {

@@ -97,17 +97,18 @@ std::shared_ptr<void> LocalControlMachine::serve(ControlBackend backend) {
       std::make_unique<JobHost>(cluster_, self_, control_dir_.parent_path(), *backend.catalog, peers_,
                                 threads_, JobHost::Hooks{survey, backend.follows_catalog, backend.down});
   JobHost* const host = jobs.get();
-  return std::make_shared<Servers>(cluster_, self_, access_, std::move(jobs),
-                                   ControlService::Backend{
-                                       .identify = backend.identify,
-                                       .is_awaited_node = backend.is_awaited_node,
-                                       .etcd_report = backend.etcd_report,
-                                       .status = [this, backend] { return status(backend); },
-                                       .change = std::bind_front(change, backend),
-                                       .rebuild = backend.rebuild,
-                                       .accept_losses = backend.accept_losses,
-                                       .jobs = std::bind_front(&JobHost::answer, host),
-                                   });
+  return std::make_shared<Servers>(
+      cluster_, self_, access_, std::move(jobs),
+      ControlService::Backend{
+          .identify = backend.identify,
+          .is_awaited_node = backend.is_awaited_node,
+          .etcd_report = backend.etcd_report,
+          .status = [this, backend, host] { return host->completed(status(backend)); },
+          .change = std::bind_front(change, backend),
+          .rebuild = backend.rebuild,
+          .accept_losses = backend.accept_losses,
+          .jobs = std::bind_front(&JobHost::answer, host),
+      });
 }
 
 NodeStatus LocalControlMachine::status(const ControlBackend& backend) const {

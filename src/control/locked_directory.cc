@@ -51,7 +51,7 @@ void LockedDirectory::set_foreign_data_aside(const Path& node) const {
         node / "models", aside / "models",
         fs::copy_options::create_hard_links | fs::copy_options::skip_existing | fs::copy_options::recursive);
   }
-  for (const char* part : {"journal", "control/etcd", "control/catalog"}) {
+  for (const char* part : {"journal", "jobs", "control/etcd", "control/catalog"}) {
     if (fs::exists(node / part)) fs::rename(node / part, aside / part);
   }
   for (const Path& changed : {aside / "control", aside, node, control}) sync_directory(changed);

@@ -67,8 +67,14 @@ struct NodeReport {
   /// In its journal, and not in its copy of the catalog. One that the first release saved last has only its
   /// id.
   std::vector<StreamRecord> unlisted_streams;
+  /// Pieces of jobs' files that it should have, and can still hope to fetch.
+  uint32_t job_pieces_awaited = 0;
+  std::string jobs_problem;  ///< It keeps no stream from being served.
+  /// See `JobMemory::unlisted`.
+  std::vector<JobRecord> unlisted_jobs;
   SG_FIELDS(streams_catching_up, trouble, unit_pids, cpu_seconds, journal_bytes, rounds_saved, rounds_decoded,
-            refusals, streams, counters, clients, streams_in_doubt, unlisted_streams)
+            refusals, streams, counters, clients, streams_in_doubt, unlisted_streams, job_pieces_awaited,
+            jobs_problem, unlisted_jobs)
 };
 
 }  // namespace seamgrid

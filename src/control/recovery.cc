@@ -59,6 +59,12 @@ bool has_forgotten_stream(const ClusterStatus& status) {
          }) != 0;
 }
 
+bool has_forgotten_job(const ClusterStatus& status) {
+  return count_nodes(status, [&](const NodeStatus& node) {
+           return node.settled && would_add_to(status.catalog.jobs, node.report.unlisted_jobs);
+         }) != 0;
+}
+
 /// A cluster that has only just started mustn't be taken for one that is stuck. Nor must it be taken for
 /// sound while a node has yet to notice the loss of its quorum, or to hear that its disk is old.
 bool is_past_doubt(const ClusterStatus& status) {
@@ -175,6 +181,10 @@ RebuiltCatalog rebuild_from(const Administration& cluster, ClusterStatus& status
   }
   check_absent_have_no_quorum(status);
   RebuiltCatalog rebuilt = rebuild_catalog(copies, base, unlisted);
+  for (const auto& [id, copy] : copies) {
+    if (copy.identity != rebuilt.catalog.identity) continue;
+    for (const JobRecord& job : status.nodes.at(id).reply->report.unlisted_jobs) keep_job(rebuilt, job);
+  }
   recall_former_holders(status, rebuilt.catalog);
   for (const auto& [id, answer] : arrived) rebuilt.catalog.members.emplace(id, cluster.cluster().node(id));
   for (const auto& [gone, successor] : successors) replace_machine(rebuilt, gone, successor);
@@ -242,7 +252,7 @@ RecoveryReport Recovery::examine() const {
   }
 
   RecoveryReport report;
-  if (!catalog_is_sound(now) || has_forgotten_stream(now))
+  if (!catalog_is_sound(now) || has_forgotten_stream(now) || has_forgotten_job(now))
     report.rebuilt = rebuild_from(cluster_, now, next_base(now));
   for (const auto& [id, node] : now.nodes) {
     if (!node.reply) report.absent.push_back(id);

@@ -218,7 +218,7 @@ class GeneratorProcess {
     const bool leads = state.may_lead && now < published + JobPolicy::kLeadTimeout;
     if (leads != lead_.has_value()) spdlog::info(leads ? "leading" : "no longer leading");
     if (!leads) lead_.reset();
-    if (leads && !lead_) lead_.emplace(setup_.self, setup_.replicas, control_);
+    if (leads && !lead_) lead_.emplace(setup_.self, control_);
     if (leads) lead_->step(state, now);
     return kLeadStep;
   } catch (const Error& error) {

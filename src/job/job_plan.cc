@@ -6,12 +6,10 @@
 namespace seamgrid {
 namespace {
 
-Tallies earlier_tallies(const JobRecord& job, uint32_t number, const ReadJobFile& read) {
-  for (uint32_t before = number - 1; before > 0; --before) {
-    if (const JobRun& run = job.runs[before - 1]; run.result.bytes != 0)
-      return tallies_from(nlohmann::json::parse(read_result(run, read).tallies));
-  }
-  return {};
+Tallies earlier_tallies(const JobRecord& job, const JobRun& run, const ReadJobFile& read) {
+  const JobRun* const earlier = job.last_result_before(run);
+  if (earlier == nullptr) return {};
+  return tallies_from(nlohmann::json::parse(read_result(*earlier, read).tallies));
 }
 
 PreparedEntry prepared(const JobPlan::Entry& stored) {
@@ -72,7 +70,7 @@ PlannedRun::PlannedRun(const JobRecord& job, const JobRun& run, const ReadJobFil
       tag(run.tag),
       number(job.number_of(run)),
       plan(read_plan(run, read)),
-      earlier(earlier_tallies(job, number, read)) {
+      earlier(earlier_tallies(job, run, read)) {
   check_plan(plan, job, run);
   const RunIdentity identity{plan.seed, number, job.id};
   std::vector<SweepPoint> new_points;

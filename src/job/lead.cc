@@ -207,7 +207,8 @@ void Lead::advance(const JobRecord& job, Run& run, const GeneratorState& state, 
   const JobRun& record = job.current();
   const size_t created = state.catalog->stream_counts.at(record.tag);
   std::optional<AdvanceRun> end;
-  if (const auto failure = failure_of_majority(record.tag, state.catalog->members.size(), now)) {
+  const auto failure = failure_of_majority(record.tag, state.catalog->members.size(), now);
+  if (failure) {
     end = {.run = record.tag, .to = RunState::kFailed, .failure = *failure};
   } else if (record.cancelling) {
     end = {.run = record.tag, .to = RunState::kCancelled};
@@ -218,13 +219,14 @@ void Lead::advance(const JobRecord& job, Run& run, const GeneratorState& state, 
     return launch(run.task, [this, catalog = state.catalog, planned = run.planned] {
       create_streams(*catalog, *planned);
     });
+  } else if (created < record.stream_count()) {
+    end = {.run = record.tag, .to = RunState::kFailed, .failure = "some of its streams were deleted"};
   } else if (has_finished(record, run)) {
     end = {.run = record.tag, .to = RunState::kDone};
   }
-  if (record.state == RunState::kRunning && created < record.stream_count())
-    end = {.run = record.tag, .to = RunState::kFailed, .failure = "some of its streams were deleted"};
   if (!end) return;
-  if (record.state == RunState::kOpening)  // It has counted nothing.
+  // It has counted nothing, or nothing that can be told without its plan.
+  if (record.state == RunState::kOpening || (!run.planned && failure == kFilesAreLost))
     return launch(run.task, [this, catalog = state.catalog, id = job.id, end] {
       change(*catalog, JobChange{id, *end});
     });
@@ -318,7 +320,7 @@ void Lead::end_run(const JobCatalog& catalog, const JobRecord& job, const Planne
     end.failure =
         failures.empty() ? "some corrections were wrong or missing" : failures[0].get<std::string>();
   }
-  JobFileUpload upload(client_, catalog.members, replicas_, run.tag);
+  JobFileUpload upload(client_, catalog.members, run.tag);
   upload.append(bytes_of(write_record(results.stored(), ClusterVersion::k2)));
   end.result = upload.finish();
   change(catalog, JobChange{job.id, end});

@@ -22,8 +22,8 @@ struct GeneratorState {
 class Lead {
  public:
   /// `client` must outlive this, which waits for its requests when it goes.
-  Lead(NodeId self, uint32_t replicas, const ControlClient& client)
-      : self_(self), replicas_(replicas), client_(client), visits_(client, /*keeps_links=*/true) {}
+  Lead(NodeId self, const ControlClient& client)
+      : self_(self), client_(client), visits_(client, /*keeps_links=*/true) {}
 
   /// Call it every 50 ms or so. It doesn't block.
   void step(const GeneratorState& state, Time now);
@@ -68,7 +68,6 @@ class Lead {
                AdvanceRun end) const;
 
   const NodeId self_;
-  const uint32_t replicas_;
   const ControlClient& client_;
   std::map<NodeId, Node> nodes_;
   RangeDealer dealer_;

@@ -95,7 +95,7 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
         "its clocks may take {:.0f} cores, and the nodes have {:.0f}; it will run alone, and may fall behind",
         run.cores, cores);
 
-  JobFileUpload upload(cluster.client(), before.catalog.members, cluster.cluster().replicas, run.tag);
+  JobFileUpload upload(cluster.client(), before.catalog.members, run.tag);
   for (const Device* device : devices) {
     status.show(fmt::format("Sending models: {} of {}", plan.devices.size(), devices.size()));
     const Bytes stored = device->stored_form();
@@ -109,7 +109,12 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   upload.append(bytes_of(write_record(curves_of(plan), ClusterVersion::k2)));
   run.curves = upload.finish();
   try {
-    cluster.change(JobChange{id, AddRun{workload.name, !extended.empty(), run}});
+    // A node that is paused may carry this out long after another has, so it names a revision. It is passed
+    // over if anything of a similar name was deleted since.
+    Catalog catalog = before.catalog;
+    while (job_with_run(catalog.jobs, run.tag) == nullptr)
+      catalog =
+          cluster.change(JobChange{id, AddRun{workload.name, !extended.empty(), run, catalog.revision}});
   } catch (const Unavailable& error) {
     throw Unavailable("{}. Job {} may have been accepted all the same; `seamgrid job list` tells",
                       error.what(), id);

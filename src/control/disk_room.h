@@ -1,0 +1,18 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace seamgrid {
+
+/// Of a disk's free bytes, those that users' data may take. The rest is left for etcd's log and snapshots,
+/// and the journal's spare segments.
+constexpr uint64_t beyond_reserve(uint64_t free_bytes) {
+  return free_bytes - std::min(free_bytes, uint64_t{512} << 20);
+}
+
+/// Of the bytes that the journal may grow to, those that may be unread. Unfinished windows may pass that
+/// bound twice over, and half of a journal may be rounds that have been read.
+constexpr uint64_t unread_share(uint64_t room) { return room / 4; }
+
+}  // namespace seamgrid

@@ -1,0 +1,45 @@
+#include "control/job_memory.h"
+
+#include <algorithm>
+
+#include "catalog/history.h"
+
+namespace seamgrid {
+
+std::vector<RunTag> JobMemory::follow(Catalog catalog) {
+  // After a restart, the node's copy may be behind.
+  const Ancestry backwards = ancestry(catalog, seen);
+  if (catalog.revision < seen.revision &&
+      (backwards == Ancestry::kDescendant || backwards == Ancestry::kRecovered))
+    return {};
+  const Ancestry forwards = ancestry(seen, catalog);
+  if (forwards == Ancestry::kForeign) *this = {};
+
+  std::vector<RunTag> deleted;
+  for (const auto& [id, job] : seen.jobs) {
+    const bool is_deleted =
+        !catalog.jobs.contains(id) && (forwards == Ancestry::kDescendant ||
+                                       (forwards == Ancestry::kRecovered && catalog.deleted(named_at[id])));
+    if (forwards != Ancestry::kDescendant || is_deleted) unlisted.push_back(job);
+    if (!is_deleted) continue;
+    std::erase_if(unlisted, [&, &id = id](const JobRecord& kept) {
+      if (kept.id != id) return false;
+      for (const JobRun& run : kept.runs) deleted.push_back(run.tag);
+      return true;
+    });
+  }
+  std::erase_if(unlisted, [&](const JobRecord& kept) {
+    const auto listed = catalog.jobs.find(kept.id);
+    return listed != catalog.jobs.end() && merged(listed->second, kept) == listed->second;
+  });
+  std::erase_if(named_at, [&](const auto& job) { return !catalog.jobs.contains(job.first); });
+  for (const auto& [id, job] : catalog.jobs) named_at.try_emplace(id, catalog.revision);
+  seen = std::move(catalog);
+  return deleted;
+}
+
+bool JobMemory::is_unlisted(RunTag run) const {
+  return std::ranges::any_of(unlisted, [&](const JobRecord& job) { return job.run(run) != nullptr; });
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "catalog/catalog.h"
+
+namespace seamgrid {
+
+/// The jobs that a node has seen, so that it can tell a deleted one from one that a recovery has missed.
+struct JobMemory {
+  Catalog seen;                              ///< Only its metadata and its jobs.
+  std::map<std::string, uint64_t> named_at;  ///< By job: the revision at which it was first seen.
+  /// Records of an earlier history that have a run, or a run's end, which the catalog lacks.
+  std::vector<JobRecord> unlisted;
+  SG_FIELDS(seen, named_at, unlisted)
+
+  /// Takes in a catalog, of which it needs what `seen` has. Returns the runs that have been deleted.
+  std::vector<RunTag> follow(Catalog catalog);
+  bool is_unlisted(RunTag run) const;
+};
+
+}  // namespace seamgrid

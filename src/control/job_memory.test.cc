@@ -1,0 +1,55 @@
+#include "control/job_memory.h"
+
+#include <gmock/gmock.h>
+
+#include "catalog/recovery.h"
+
+namespace seamgrid {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+Catalog at(uint64_t revision, bool has_job) {
+  Catalog catalog{.revision = revision, .identity = 7};
+  if (has_job) catalog.jobs["job"] = {"job", "ada", "night", {{.tag = 5, .state = RunState::kDone}}};
+  return catalog;
+}
+
+Catalog recovered_from(const Catalog& copy) {
+  return rebuild_catalog({{0, copy}}, recovery_base(copy.revision)).catalog;
+}
+
+TEST(JobMemory, AJobThatItsOwnHistoryLacksIsDeleted) {
+  for (const Catalog& later : {at(3000, false), recovered_from(at(3000, false))}) {
+    JobMemory memory;
+    memory.follow(at(2000, true));
+    EXPECT_THAT(memory.follow(later), ElementsAre(5));
+    EXPECT_THAT(memory.unlisted, IsEmpty());
+  }
+}
+
+TEST(JobMemory, ACopyThatIsBehindDeletesNothing) {
+  JobMemory memory;
+  memory.follow(at(2000, true));
+  EXPECT_THAT(memory.follow(at(1000, false)), IsEmpty());
+  EXPECT_THAT(memory.unlisted, IsEmpty());
+  EXPECT_EQ(memory.seen.jobs.size(), 1);
+}
+
+TEST(JobMemory, AJobThatARecoveryMissedIsKeptUntilTheNextHasIt) {
+  JobMemory memory;
+  memory.follow(at(2000, true));
+  Catalog first = recovered_from(at(1000, false));
+  EXPECT_THAT(memory.follow(first), IsEmpty());
+  first.revision += 128;
+  EXPECT_THAT(memory.follow(first), IsEmpty());
+  ASSERT_TRUE(memory.is_unlisted(5));
+  RebuiltCatalog second{recovered_from(first)};
+  keep_job(second, memory.unlisted[0]);
+  EXPECT_THAT(memory.follow(second.catalog), IsEmpty());
+  EXPECT_THAT(memory.unlisted, IsEmpty());
+}
+
+}  // namespace
+}  // namespace seamgrid

@@ -1,0 +1,125 @@
+"""Jobs' files are kept, mended and waited for, as streams' replicas are."""
+
+import os
+import shutil
+import subprocess
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from harness import PROGRAM, Cluster, wait_until
+from jobs import Job
+from sweeping import SMALL, Sweep
+
+SHORT = {**SMALL, "max_shots": 100}
+
+
+@contextmanager
+def starting(cluster: Cluster, node: int) -> Iterator[None]:
+    """Leaves once the node serves."""
+    with subprocess.Popen(
+        [PROGRAM, "up", "--dir", cluster.directory, "--only", str(node), "--units", "1"]
+    ) as up:
+        yield
+    assert up.returncode == 0
+
+
+def pieces(cluster: Cluster, node: int) -> dict[str, bytes]:
+    """Nothing for one that goes meanwhile."""
+    try:
+        files = cluster.directory.glob(f"node{node}/jobs/*/{'?' * 64}")
+        return {f"{file.parent.name}/{file.name}": file.read_bytes() for file in files}
+    except FileNotFoundError:
+        return {}
+
+
+def finished_job(cluster: Cluster, directory: Path) -> Job:
+    """Every node has its plan, its labels and its result, and nothing else."""
+    job = Job(cluster, Sweep(directory, SHORT))
+    job.finish()
+
+    def is_spread() -> bool:
+        held = [pieces(cluster, node) for node in range(3)]
+        return len(held[0]) == 3 and held[0] == held[1] == held[2]
+
+    wait_until(is_spread)
+    return job
+
+
+def test_a_node_that_lacks_a_jobs_files_holds_back_the_others(cluster: Cluster, tmp_path: Path) -> None:
+    finished_job(cluster, tmp_path / "job")
+    cluster.kill(2)
+    (folder,) = cluster.directory.glob("node2/jobs/*/")
+    shutil.rmtree(folder)
+    folder.touch()  # So that it can't save them.
+    with starting(cluster, 2):
+        wait_until(lambda: "can't save jobs' files" in cluster.node(2)["problem"], 30)
+        assert cluster.node(2)["state"] == "catching_up"
+        assert not cluster.node(0)["safe_to_stop"]
+        folder.unlink()
+    assert pieces(cluster, 2) == pieces(cluster, 0)
+
+
+def test_a_damaged_piece_is_mended_unasked(cluster: Cluster, tmp_path: Path) -> None:
+    finished_job(cluster, tmp_path / "job")
+    good = pieces(cluster, 0)
+    cluster.kill(0)
+    for name, contents in good.items():
+        (cluster.directory / "node0/jobs" / name).write_bytes(contents[:-1] + bytes([contents[-1] ^ 1]))
+    cluster.up()
+    wait_until(lambda: pieces(cluster, 0) == good, 60)
+
+
+def test_a_run_whose_files_no_node_has_fails_and_the_nodes_serve(cluster: Cluster, tmp_path: Path) -> None:
+    job = Job(cluster, Sweep(tmp_path, {**SMALL, "rate": 100, "stop_s": 10**6}))
+    job.wait_for_shots()
+    cluster.down()
+    for folder in cluster.directory.glob("node*/jobs/*/"):
+        shutil.rmtree(folder)
+    cluster.up()
+    wait_until(lambda: "failed" in cluster.run("job", "list").stdout, 60)
+    assert "no node has its files" in cluster.run("job", "wait", job.id, check=False).stderr
+    wait_until(lambda: "all files of 1 jobs" in cluster.node(0)["problem"])
+    assert cluster.node(0)["state"] == "serving"
+
+
+def test_an_upload_outlasts_a_long_power_loss(cluster: Cluster) -> None:
+    """A node that starts can't tell yet whether some record names it."""
+    cluster.down()
+    upload = cluster.directory / "node0/jobs" / ("a" * 16)
+    upload.mkdir(parents=True)
+    os.utime(upload, (0, 0))
+    cluster.up()
+    assert upload.exists()
+
+
+def test_a_submitted_job_is_on_a_majority_of_the_cluster(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(5, "--replicas", 3, "--units", 1)
+    # The record is refused, so no node fetches what it wasn't sent.
+    cluster.run("user", "limit", "default", "--model_mib", 1)
+    refused = cluster.run("submit", Sweep(tmp_path, {**SHORT, "distance": 25}).workload, check=False)
+    assert "unfinished jobs would take" in refused.stderr
+    copies = Counter(name for node in range(5) for name in pieces(cluster, node))
+    assert set(copies.values()) == {3}
+
+
+def test_recover_brings_back_the_job_of_a_node_that_was_away(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.down()
+    shutil.copytree(cluster.directory / "node0", tmp_path / "copy")
+    cluster.up()
+    job = finished_job(cluster, tmp_path / "job")
+    cluster.down()
+    for node in 0, 1:
+        shutil.rmtree(cluster.directory / f"node{node}")
+    (tmp_path / "copy").rename(cluster.directory / "node0")
+    with starting(cluster, 0), starting(cluster, 1):
+        wait_until(lambda: [node["state"] for node in cluster.status()["nodes"]].count("unreachable") == 1)
+        cluster.run("recover", "--yes")
+    cluster.up()
+    assert "seamgrid recover" in cluster.node(2)["problem"]
+    cluster.run("recover", "--yes")
+    assert job.shots() == [100]
+    assert not cluster.node(2)["problem"]
