@@ -109,6 +109,10 @@ Catalog ControlService::change(const Caller& caller, CatalogChange change) const
                    printable(stream.user), rounds);
     }
   }
+  // In an outage each of these holds a thread for seconds, and the nodes need some to end the outage.
+  const bool only_reads = std::holds_alternative<NoChange>(change);
+  if (only_reads && !readers_.try_acquire()) throw Unavailable("too many callers wait for the catalog");
+  const std::shared_ptr<void> turn(nullptr, [&](void*) { only_reads ? readers_.release() : void(); });
   Catalog catalog = backend_.change(change);
   hide_others(caller, catalog);
   return catalog;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <semaphore>
+
 #include "control/control_client.h"
 
 namespace seamgrid {
@@ -28,6 +30,7 @@ class ControlService {
   const std::string cluster_;
   const NodeId self_;
   const Backend backend_;
+  mutable std::counting_semaphore<> readers_{48};
   HttpServer server_;
 };
 

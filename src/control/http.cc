@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "control/connection_pool.h"
 #include "net/peer_name.h"
 
 namespace seamgrid {
@@ -71,27 +72,38 @@ void HttpClient::interrupt() { client_->stop(); }
 
 HttpServer::HttpServer(const Address& address, const TlsIdentity& tls,
                        const std::function<void(httplib::Server&)>& add_routes) {
-  constexpr size_t kThreads = 12;
   constexpr size_t kMaxRequestBytes = 32 << 20;  // A recovered catalog is the largest.
   if (tls.enabled()) {
     server_ = std::make_unique<httplib::SSLServer>([&](SSL_CTX& context) {
       tls.configure(context);
+      ConnectionPool::watch_handshakes(context);
       return true;
     });
   } else {
     server_ = std::make_unique<httplib::Server>();
   }
-  server_->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
+  server_->new_task_queue = [] { return new ConnectionPool; };
   // An open connection holds a thread. Only a node's generator and the jobs' lead keep theirs.
   server_->set_keep_alive_max_count(SIZE_MAX);
   server_->set_keep_alive_timeout(2);
   server_->set_payload_max_length(kMaxRequestBytes);
+  // That limit is only on a body's stated length.
+  server_->set_pre_routing_handler([](const httplib::Request& request, httplib::Response& response) {
+    if (request.has_header("Content-Length") && !request.has_header("Content-Encoding") &&
+        !request.has_header("Transfer-Encoding"))
+      return httplib::Server::HandlerResponse::Unhandled;
+    response.status = 411;
+    return httplib::Server::HandlerResponse::Handled;
+  });
   server_->set_tcp_nodelay(true);
   // httplib's own options would let two nodes share a port, and keep only five connections waiting.
   const auto listener = std::make_shared<int>(-1);
   server_->set_socket_options([listener](int socket) {
     const int on = 1;
     setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+    // A caller who sends nothing is never accepted.
+    const int silent_seconds = 3600;
+    setsockopt(socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, &silent_seconds, sizeof silent_seconds);
     *listener = socket;
   });
   add_routes(*server_);

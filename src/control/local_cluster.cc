@@ -182,7 +182,10 @@ void LocalCluster::up(const LocalClusterOptions& options) const {
       }
     }
     const auto awaited = std::ranges::find_if(wanted, [&](const Member& node) {
-      if (!status.nodes.contains(node.id) || status.healthy(node.id)) return false;
+      if (!status.nodes.contains(node.id)) return false;
+      // If this folder is a copy, the original's node may be the one that answers.
+      if (status.healthy(node.id))
+        return started.contains(node.id) && status.nodes.at(node.id).reply->pid != started.at(node.id);
       return started.contains(node.id) || !can_do_without(status, node.id) || pids(node.id).empty();
     });
     if (awaited == wanted.end()) return;

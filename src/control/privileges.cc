@@ -114,7 +114,11 @@ void leave_root(ClusterFile& cluster, NodeId self, Path& data_dir) {
   if (credentials.empty()) return;
   cluster.credentials = data_dir / "control" / "credentials";
   fs::create_directories(cluster.credentials);
-  for (const auto& [name, contents] : credentials) replace_file(cluster.credentials / name, contents, 0600);
+  for (const auto& [name, contents] : credentials) {
+    // A node must be able to start on a full disk.
+    const Path copy = cluster.credentials / name;
+    if (!fs::exists(copy) || read_file(copy) != contents) replace_file(copy, contents, 0600);
+  }
 }
 
 }  // namespace seamgrid

@@ -72,7 +72,9 @@ class EtcdGateway::Watch {
   Watch(const Address& server, const TlsIdentity& tls, const std::string& prefix, uint64_t after)
       : server_(server), taken_(after), received_(after), http_(server, tls) {
     Json request = range_of(prefix);
-    request["start_revision"] = std::to_string(after + 1);
+    // etcd leaves out the deletions of the revision that it has compacted up to, and doesn't say so. From one
+    // earlier, it refuses instead. 0 would mean now.
+    request["start_revision"] = std::to_string(std::max<uint64_t>(after, 1));
     thread_ = std::jthread([this, body = Json{{"create_request", request}}.dump()] {
       http_.post_for_lines("/v3/watch", body, [this](std::string_view line) { return receive(line); });
       const std::lock_guard lock(mutex_);
@@ -121,6 +123,7 @@ class EtcdGateway::Watch {
         writes.back().deleted = event.value("type", "") == "DELETE";
       }
       const std::lock_guard lock(mutex_);
+      std::erase_if(writes, [&](const EtcdEntry& write) { return write.written <= received_; });
       if (!writes.empty()) received_ = writes.back().written;
       std::ranges::move(writes, std::back_inserter(writes_));
       signal_.notify_all();
@@ -161,10 +164,26 @@ Json EtcdGateway::call(const Member& at, const std::string& method, const Json& 
 EtcdListing EtcdGateway::list(const Member& at, const EtcdQuery& query) {
   Json request = range_of(query.prefix);
   request["serializable"] = query.local;
-  Json reply = call(at, "kv/range", request, query.timeout);
-  EtcdListing listing{number(reply["header"], "revision"), number(reply["header"], "raft_term"), {}};
-  for (const Json& pair : reply["kvs"]) listing.entries.push_back(entry_in(pair));
-  return listing;
+  // The gateway of etcd before 3.4.17 passes at most 4 MiB, so this reads pages, all at the first's revision.
+  EtcdListing listing;
+  for (uint64_t limit = 2048;;) {
+    request["limit"] = std::to_string(limit);
+    Json reply;
+    try {
+      reply = call(at, "kv/range", request, query.timeout);
+    } catch (const Unavailable& error) {
+      if (limit == 1 || std::string_view(error.what()).find("larger than max") == std::string_view::npos)
+        throw;
+      limit /= 2;
+      continue;
+    }
+    if (listing.revision == 0)
+      listing = {number(reply["header"], "revision"), number(reply["header"], "raft_term"), {}};
+    for (const Json& pair : reply["kvs"]) listing.entries.push_back(entry_in(pair));
+    if (!reply.value("more", false)) return listing;
+    request["key"] = to_base64(listing.entries.back().key + '\0');
+    request["revision"] = std::to_string(listing.revision);
+  }
 }
 
 bool EtcdGateway::commit(const Member& at, const EtcdTransaction& transaction) {

@@ -62,8 +62,10 @@ class Relay : public std::enable_shared_from_this<Relay> {
 
 class Port {
  public:
-  Port(asio::io_context& io, const Address& address, const std::string& socket, EtcdPortGuard::Admits admits)
-      : acceptor_(io), pause_(io), etcd_(socket), admits_(std::move(admits)) {
+  /// `socket` gives the path by which etcd's can be reached just now.
+  Port(asio::io_context& io, const Address& address, std::function<std::string()> socket,
+       EtcdPortGuard::Admits admits)
+      : acceptor_(io), pause_(io), socket_(std::move(socket)), admits_(std::move(admits)) {
     try {
       acceptor_ = tcp::acceptor(io, {asio::ip::make_address(address.host), address.port});
     } catch (const std::system_error& error) {
@@ -80,14 +82,14 @@ class Port {
         return pause_.async_wait([this](std::error_code) { accept(); });
       }
       if (admits_(local_peer_name(caller.native_handle())))
-        std::make_shared<Relay>(std::move(caller))->start(etcd_);
+        std::make_shared<Relay>(std::move(caller))->start(socket_());
       accept();
     });
   }
 
   tcp::acceptor acceptor_;
   asio::steady_timer pause_;
-  const Unix::endpoint etcd_;
+  const std::function<std::string()> socket_;
   const EtcdPortGuard::Admits admits_;
 };
 
@@ -142,15 +144,35 @@ class SocketDirectory {
 class EtcdPortGuard::State {
  public:
   State(const Member& self, const Admits& admits)
-      : client_(io_, {listen_host(self), self.etcd_port}, directory() / kClientSocket, admits),
-        peer_(io_, {listen_host(self), self.etcd_peer_port}, directory() / kPeerSocket, admits),
+      : client_(
+            io_, {listen_host(self), self.etcd_port}, [this] { return way_to(kClientSocket); }, admits),
+        peer_(
+            io_, {listen_host(self), self.etcd_peer_port}, [this] { return way_to(kPeerSocket); }, admits),
         thread_([this] { io_.run(); }) {}
   ~State() { io_.stop(); }
 
-  Path directory() const { return directory_.path(); }
+  Path prepare_directory() {
+    auto fresh = std::make_unique<SocketDirectory>();
+    const std::lock_guard lock(mutex_);
+    sockets_.clear();
+    directory_ = std::move(fresh);
+    return directory_->path();
+  }
 
  private:
-  const SocketDirectory directory_;
+  /// A descriptor leads to a socket even after something that cleans /tmp has removed its name.
+  std::string way_to(const char* wanted) {
+    const std::lock_guard lock(mutex_);
+    for (const char* name : {kClientSocket, kPeerSocket}) {
+      if (sockets_[name].get() < 0)
+        sockets_[name] = Fd(open((directory_->path() / name).c_str(), O_PATH | O_CLOEXEC));
+    }
+    return fmt::format("/proc/self/fd/{}", sockets_[wanted].get());
+  }
+
+  std::mutex mutex_;  ///< Guards the two below.
+  std::unique_ptr<SocketDirectory> directory_ = std::make_unique<SocketDirectory>();
+  std::map<std::string, Fd> sockets_;
   asio::io_context io_{1};
   Port client_;
   Port peer_;
@@ -162,9 +184,6 @@ EtcdPortGuard::EtcdPortGuard(const Member& self, const Admits& admits)
 
 EtcdPortGuard::~EtcdPortGuard() = default;
 
-Path EtcdPortGuard::prepare_directory() const {
-  for (const char* socket : {kClientSocket, kPeerSocket}) fs::remove(state_->directory() / socket);
-  return state_->directory();
-}
+Path EtcdPortGuard::prepare_directory() const { return state_->prepare_directory(); }
 
 }  // namespace seamgrid

@@ -22,7 +22,7 @@ class EtcdPortGuard {
   EtcdPortGuard(const Member& self, const Admits& admits);
   ~EtcdPortGuard();
 
-  /// Removes the sockets of an earlier etcd, and returns the directory for the next one to run in.
+  /// Removes the sockets of an earlier etcd, and returns a new directory for the next one to run in.
   Path prepare_directory() const;
 
  private:

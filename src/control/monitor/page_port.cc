@@ -92,7 +92,7 @@ class PagePort::State {
     const std::string head = visit->text.substr(0, size);
     const bool is_get = head.starts_with("GET ");
     if (!is_get && !head.starts_with("HEAD "))
-      return reply(visit, text_of({.status = 405, .body = "This page can only be read.\n"}, true));
+      return reply(visit, text_of({.status = 404, .body = "This page can only be read.\n"}, true));
     std::error_code gone;
     const Address local = address_of(visit->socket.local_endpoint(gone));
     const Address remote = address_of(visit->socket.remote_endpoint(gone));

@@ -1,0 +1,93 @@
+#include "control/etcd/gateway.h"
+
+#include <gtest/gtest.h>
+#include <httplib.h>
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/error.h"
+#include "control/etcd/process.h"
+#include "control/free_ports.h"
+
+namespace seamgrid {
+namespace {
+
+class RealEtcd : public testing::Test {
+ protected:
+  RealEtcd() {
+    server.found();
+    while (!serves()) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+
+  bool serves() try {
+    revision();
+    return true;
+  } catch (const Unavailable&) {
+    return !server.running();
+  }
+  uint64_t revision() { return gateway.list(node, {.prefix = "none", .timeout = kPatience}).revision; }
+  /// Writes whose answer comes late are repeated, which does no harm here.
+  void write(const std::vector<EtcdWrite>& writes) {
+    for (int attempt = 0; attempt < 30; ++attempt) {
+      try {
+        gateway.commit(node, {.writes = writes});
+        return;
+      } catch (const Unavailable&) {
+        continue;
+      }
+    }
+    FAIL() << "etcd takes no write";
+  }
+
+  static constexpr Duration kPatience = std::chrono::seconds(60);
+  const TemporaryDirectory directory;
+  const Member node = free_local_members(1).front();
+  EtcdProcess server{node, {}, directory.path(), nullptr};
+  EtcdGateway gateway{{}};
+};
+
+TEST_F(RealEtcd, AWatchNeverPassesOverADeletionThatWasCompacted) {
+  write({{.key = "k/a", .value = "1", .blind = true}});
+  const uint64_t before = revision();
+  write({{.key = "k/a", .blind = true}});
+  const nlohmann::json compaction{{"revision", std::to_string(revision())}, {"physical", true}};
+  write({{.key = "k/b", .value = "2", .blind = true}});
+  HttpClient({node.host, node.etcd_port}, {})
+      .post("/v3/kv/compaction", compaction.dump(), "application/json", kPatience);
+
+  const auto changes = gateway.changes(node, "k/", before, revision());
+  EXPECT_TRUE(!changes || changes->front().deleted);
+}
+
+TEST_F(RealEtcd, AListingIsWholeThroughAGatewayThatBoundsItsReplies) {
+  constexpr size_t kKeys = 300;
+  std::vector<EtcdWrite> writes;
+  writes.reserve(kKeys);
+  for (size_t i = 0; i < kKeys; ++i)
+    writes.push_back({.key = fmt::format("k/{:03}", i), .value = std::string(100, 'x'), .blind = true});
+  write(writes);
+
+  // As before etcd 3.4.17, but with a lower bound. It also deletes a key after each page.
+  const Member front = free_local_members(1).front();
+  size_t pages = 0;
+  const HttpServer bounded({front.host, front.etcd_port}, {}, [&](httplib::Server& routes) {
+    routes.Post("/v3/kv/range", [&](const httplib::Request& request, httplib::Response& response) {
+      response.body = HttpClient({node.host, node.etcd_port}, {})
+                          .post(request.path, request.body, "application/json", kPatience)
+                          .body;
+      if (response.body.size() > 20'000) {
+        response.status = 429;
+        response.body = R"({"message": "grpc: received message larger than max"})";
+      } else {
+        write({{.key = fmt::format("k/{:03}", kKeys - ++pages), .blind = true}});
+      }
+    });
+  });
+  const EtcdListing listing = EtcdGateway({}).list(front, {.prefix = "k/", .timeout = kPatience});
+  ASSERT_EQ(listing.entries.size(), kKeys);
+  for (size_t i = 0; i < kKeys; ++i) EXPECT_EQ(listing.entries[i].key, writes[i].key);
+}
+
+}  // namespace
+}  // namespace seamgrid

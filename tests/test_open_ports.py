@@ -1,0 +1,66 @@
+"""Whoever can reach a node's page or control port can neither exhaust the node nor shut others out."""
+
+import os
+import socket
+import zlib
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster
+
+MIB = 1 << 20
+
+
+def address_of(node: dict, port: str) -> tuple[str, int]:
+    host, first = node["address"].split(":")
+    return ("127.0.0.1", node["page_port"]) if port == "page" else (host, int(first) + 1)
+
+
+def peak_memory(pid: int) -> int:
+    return 1024 * int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0])
+
+
+@pytest.mark.parametrize("port", ["page", "control"])
+def test_no_request_fills_the_memory(make_cluster, port: str) -> None:
+    cluster = make_cluster(1)
+    node = cluster.node(0)
+    packed = zlib.compress(bytes(400 * MIB), wbits=31)
+    requests = [
+        [b"Content-Encoding: gzip\r\nContent-Length: %d\r\n\r\n" % len(packed), packed],
+        [b"Transfer-Encoding: chunked\r\n\r\n", *[b"100000\r\n" + bytes(MIB) + b"\r\n"] * 400, b"0\r\n\r\n"],
+    ]
+    if port == "page":
+        requests.append([*[(b"X: " + b"x" * 8000 + b"\r\n") * 131] * 400, b"\r\n"])
+    before = peak_memory(node["pid"])
+    for parts in requests:
+        with socket.create_connection(address_of(node, port)) as caller, suppress(ConnectionError):
+            for part in [b"POST /control/1 HTTP/1.1\r\nHost: localhost\r\n", *parts]:
+                caller.sendall(part)
+            caller.recv(100)
+    assert peak_memory(node["pid"]) - before < 200 * MIB
+    assert cluster.node(0)["pid"] == node["pid"]
+
+
+@pytest.mark.parametrize("sent", [b"", b"\x16"], ids=["silent", "slow"])
+@pytest.mark.parametrize("port", ["page", "control"])
+def test_strangers_connections_take_few_descriptors_and_stop_no_command(
+    make_cluster, port: str, sent: bytes
+) -> None:
+    cluster: Cluster = make_cluster(1, "--tls")
+    node = cluster.node(0)
+    before = len(os.listdir(f"/proc/{node['pid']}/fd"))
+    with ExitStack() as held:
+        for _ in range(600):
+            caller = held.enter_context(socket.create_connection(address_of(node, port)))
+            with suppress(ConnectionError):
+                caller.sendall(sent)
+        if port == "page":  # Once it has answered this, it has accepted all of those.
+            caller = held.enter_context(socket.create_connection(address_of(node, port)))
+            caller.sendall(b"GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n")
+            assert len(os.listdir(f"/proc/{node['pid']}/fd")) < before + 100
+            assert caller.recv(12) == b"HTTP/1.1 200"
+        else:
+            cluster.run("job", "list")
+            assert len(os.listdir(f"/proc/{node['pid']}/fd")) < before + 300
