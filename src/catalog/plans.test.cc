@@ -205,6 +205,31 @@ TEST_F(Plans, RemoveAMachineOnlyOnceItsStreamsHaveMoved) {
   EXPECT_THAT([&] { change(DrainNode{2}); }, ThrowsMessage<Error>(HasSubstr("streams need 3")));
 }
 
+TEST_F(Plans, GiveADrainedMachinesSuccessorEveryStream) {
+  found(5, 0);
+  create("night");
+  change(DrainNode{4});
+  finish_moves();
+  change(RegisterNode{member(5)});
+  change(AdmitNode{5, 4});
+  finish_moves();
+  EXPECT_THAT(catalog_.stream("ada", "night")->replicas, testing::UnorderedElementsAre(0, 1, 2, 3, 5));
+}
+
+TEST_F(Plans, ReplaceNoMachineByAMemberIfTooFewWouldStay) {
+  found(3, 0);
+  EXPECT_THAT([&] { change(AdmitNode{1, 2}); }, ThrowsMessage<Error>(HasSubstr("streams need 3")));
+}
+
+TEST_F(Plans, RefuseLimitsThatTheFirstReleaseWouldErase) {
+  found(3, 0);
+  const LimitUser cores{.name = "ada", .cores = 1};
+  EXPECT_THAT([&] { change(cores); }, ThrowsMessage<Error>(HasSubstr("all nodes are upgraded")));
+  run([](CatalogEdit& edit) { plan_upgrade({0, 1, 2}, edit); });
+  change(cores);
+  EXPECT_EQ(catalog_->users.at("ada").limits.cores, 1);
+}
+
 TEST_F(Plans, NeverRedirectAMove) {
   found(3, 0);
   create("night");

@@ -90,6 +90,18 @@ TEST(Rebuild, KeepsStreamsThatOnlyAJournalNamesUntilTheyAreDeleted) {
   EXPECT_FALSE(catalog.deleted(1151) || catalog.deleted(1153));
 }
 
+TEST(Rebuild, TakesAStreamsLatestMoveFromAJournal) {
+  Catalog copy = trunk();
+  for (NodeId id = 0; id < 4; ++id) copy.members[id] = {id};
+  copy.streams.at(512).replicas = {0, 1, 2};
+  StreamRecord moved = copy.streams.at(512);
+  moved.placement = 1100;
+  moved.replicas = {0, 1, 3};
+  EXPECT_THAT(
+      rebuild_catalog({{0, copy}}, recovery_base(1100), {{0, {moved}}}).catalog.streams.at(512).replicas,
+      ElementsAre(0, 1, 3));
+}
+
 TEST(Rebuild, TakesNothingFromAnotherCluster) {
   Catalog foreign = branch(31, 1024, "foreign", 2000);
   foreign.identity = 8;

@@ -21,5 +21,24 @@ TEST(ClusterStatus, ShowsANodeWhoseCatalogForkedWithinOneTerm) {
   EXPECT_THAT(status.problem(1), testing::HasSubstr("seamgrid recover"));
 }
 
+TEST(ClusterStatus, SaysThatStreamsWaitForRecover) {
+  const Catalog catalog{.revision = 2000, .members = {{0, {0}}}, .identity = 7};
+  ClusterStatus status{.catalog = catalog};
+  status.nodes[0].reply = NodeStatus{.settled = true, .catalog = catalog};
+  EXPECT_EQ(status.problem(0), "");
+  status.nodes[0].reply->report.streams_in_doubt = {512};
+  EXPECT_THAT(status.problem(0), testing::HasSubstr("seamgrid recover"));
+}
+
+TEST(ClusterStatus, PromisesOnlyTheCopiesThatEveryStreamHas) {
+  Catalog catalog;
+  for (NodeId id = 0; id < 5; ++id) catalog.members[id] = {id};
+  ClusterFile cluster;
+  cluster.replicas = 5;
+  EXPECT_THAT(describe_promise(cluster, catalog), testing::HasSubstr("any 2"));
+  catalog.streams[512] = {.id = 512, .replicas = {0, 1, 2}};
+  EXPECT_THAT(describe_promise(cluster, catalog), testing::HasSubstr("any 1"));
+}
+
 }  // namespace
 }  // namespace seamgrid

@@ -46,6 +46,13 @@ TEST(MembershipRules, OnlyTheFirstNodeFoundsAndOnlyWhenAllAreBlank) {
   EXPECT_EQ(after(1h, 0, cluster_of(3, {{0, kBlank}, {1, kBlank}, {2, restarted()}})).kind, Kind::kWait);
 }
 
+TEST(MembershipRules, FiveBlankNodesFoundNothingWhileAnotherIsSilent) {
+  std::map<NodeId, EtcdReport> answers{{0, kBlank}, {1, kBlank}, {2, kBlank}, {3, kBlank}, {4, kBlank}};
+  EXPECT_EQ(after(1h, 0, cluster_of(6, answers)).kind, Kind::kWait);
+  answers[5] = kBlank;
+  EXPECT_EQ(after(0s, 0, cluster_of(6, answers)).kind, Kind::kFound);
+}
+
 TEST(MembershipRules, TheOldestEtcdFounds) {
   Observation seen = cluster_of(3, {{0, kBlank}, {1, kBlank}, {2, kBlank}});
   for (auto& [id, node] : seen.answers) node.etcd_version = id == 1 ? 304 : 305;
