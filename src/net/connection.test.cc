@@ -44,6 +44,18 @@ TEST_F(Echo, KeepsFramesWholeAndInOrder) {
   EXPECT_EQ(client->queued_bytes(), 0);
 }
 
+TEST_F(Echo, AnOversizedFrameEndsOnlyItsConnection) {
+  FrameQueue frames;
+  frames.push(bytes_of("before"));
+  frames.push_packed(std::vector<Blob>(65, Blob(Bytes(size_t{1} << 20))));
+  frames.push(Bytes(kMaxFrameBytes));
+  EXPECT_LT(frames.size(), 100);
+  client->send(frames);
+  client->start({.on_frame = [](ByteView) {}, .on_closed = [](auto) {}});
+  run_until([&] { return !server_closed.empty(); });
+  EXPECT_THAT(server_closed, HasSubstr("over the limit"));
+}
+
 TEST_F(Echo, SaysWhenEarlierFramesAreWrittenThoughMoreFollow) {
   const std::vector<Blob> blobs(3000, Blob(Bytes(5000, 7)));
   FrameQueue frames;

@@ -20,7 +20,7 @@ void FrameQueue::push(ByteView frame) {
 }
 
 void FrameQueue::end_frame(size_t begin, size_t shared_before) {
-  size_ += finish_frame(open_, begin, std::span(shared_).subspan(shared_before));
+  size_ += finish_frame(open_, begin, shared_, shared_before);
   if (open_.size() >= kPartBytes) close_open_part();
 }
 

@@ -1,5 +1,7 @@
 #include "net/framing.h"
 
+#include <spdlog/spdlog.h>
+
 #include <bit>
 #include <cstring>
 
@@ -40,15 +42,16 @@ size_t begin_frame(Bytes& out) {
   return out.size() - sizeof(uint32_t);
 }
 
-size_t finish_frame(Bytes& out, size_t offset, std::span<const SharedBlob> shared) {
+size_t finish_frame(Bytes& out, size_t offset, std::vector<SharedBlob>& shared, size_t shared_before) {
+  const std::span<const SharedBlob> left_out = std::span(shared).subspan(shared_before);
   size_t from = offset + sizeof(uint32_t);
   size_t size = out.size() - from + sizeof(uint64_t);
-  if (shared.empty()) {
+  if (left_out.empty()) {
     append(checksum(ByteView(out).subspan(from)), out);
   } else {
     std::vector<ByteView> pieces;
-    pieces.reserve(2 * shared.size() + 1);
-    for (const auto& [before, blob] : shared) {
+    pieces.reserve(2 * left_out.size() + 1);
+    for (const auto& [before, blob] : left_out) {
       pieces.push_back(ByteView(out).subspan(from, before - from));
       pieces.push_back(blob.view());
       from = before;
@@ -57,8 +60,14 @@ size_t finish_frame(Bytes& out, size_t offset, std::span<const SharedBlob> share
     pieces.push_back(ByteView(out).subspan(from));
     append(checksum(pieces), out);
   }
-  SG_CHECK(size <= kMaxFrameBytes);
-  const uint32_t length = size;
+  const uint32_t length = std::min(size, kMaxFrameBytes + 1);
+  if (size > kMaxFrameBytes) {
+    spdlog::error("a message of {} bytes is over the limit of {}, so its connection ends", size,
+                  kMaxFrameBytes);
+    out.resize(offset + sizeof length);
+    shared.erase(shared.begin() + shared_before, shared.end());
+    size = 0;
+  }
   std::memcpy(out.data() + offset, &length, sizeof length);
   return sizeof length + size;
 }

@@ -15,9 +15,10 @@ namespace seamgrid {
 void append_greeting(Bytes& out);
 /// Leaves room for a frame's length, and returns its offset.
 size_t begin_frame(Bytes& out);
-/// Adds the length and the checksum. `shared` are the frame's bytes that were left out of `out`. Returns the
-/// size of it all.
-size_t finish_frame(Bytes& out, size_t offset, std::span<const SharedBlob> shared);
+/// Adds the length and the checksum. `shared`, from `shared_before` on, are the frame's bytes that were left
+/// out of `out`. Returns the size of it all. Of a frame past `kMaxFrameBytes` only a length is left, at which
+/// the peer ends the connection.
+size_t finish_frame(Bytes& out, size_t offset, std::vector<SharedBlob>& shared, size_t shared_before);
 
 /// Cuts received bytes into frames. Its memory follows the bytes that came, not the lengths that they claim.
 class FrameReader {

@@ -123,7 +123,13 @@ void Borrower::cancel(AttemptId attempt, Time) {
 }
 
 size_t Borrower::flush() {
-  if (!outgoing_.empty() && connection_) connection_->send(pack(outgoing_));
+  if (!outgoing_.empty() && connection_) {
+    if (const Bytes all = pack(outgoing_); all.size() <= kMaxPeerMessageBytes) {
+      connection_->send(all);
+    } else {
+      for (ToLender& message : outgoing_) connection_->send(pack(std::tuple(std::move(message))));
+    }
+  }
   outgoing_.clear();
   return std::exchange(outgoing_orders_, 0);
 }

@@ -31,7 +31,14 @@ class Lender::OpenLoan final : public Loan {
   SessionPtr session_;
 };
 
-void Lender::Session::tell(ToBorrower message) const { send(pack(std::tuple(std::move(message)))); }
+void Lender::Session::tell(ToBorrower message) const {
+  std::tuple frame(std::move(message));
+  const Bytes packed = pack(frame);
+  const Answer* const answer = std::get_if<Answer>(&std::get<0>(frame));
+  if (packed.size() <= kMaxPeerMessageBytes || answer == nullptr) return send(packed);
+  std::get<0>(frame) = Answer{.attempt = answer->attempt, .box = answer->box, .mishap = Mishap::kDeclined};
+  send(pack(frame));
+}
 
 Lender::Lender(Loop& loop, Scheduler& scheduler, Units& units, Hooks hooks)
     : loop_(loop), scheduler_(scheduler), units_(units), hooks_(std::move(hooks)) {}

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/pack.h"
+#include "pool/remote/borrower.h"
 #include "pool/simulated_units.testing.h"
 #include "pool/test_stream.testing.h"
 #include "system/io_loop.h"
@@ -105,6 +106,35 @@ TEST_F(LendingTest, AGridOutlivesLentUnitsAndConnections) {
 TEST_F(LendingTest, ALoanRefusesAMalformedFrame) {
   const std::unique_ptr<Loan> loan = home_.lend_to([](ByteView) {});
   EXPECT_THROW(loan->receive(Bytes{0x91, 0x92, 0x07, 0x00}), Error);
+}
+
+TEST(Borrower, SendsMoreOrdersAtOnceThanAFrameHolds) {
+  using namespace pool;
+  asio::io_context io;
+  IoLoop loop(io);
+  std::shared_ptr<Connection> lender;
+  size_t gangs = 0;
+  bool is_closed = false;
+  const Listener listener(io, {"127.0.0.1", 0}, nullptr, [&](std::shared_ptr<Connection> accepted) {
+    lender = std::move(accepted);
+    lender->start({.on_frame = [&](ByteView frame) { gangs += unpack<std::vector<ToLender>>(frame).size(); },
+                   .on_closed = [&](auto) { is_closed = true; }});
+  });
+  const auto borrower = std::make_shared<Borrower>(
+      loop, [&](const LenderAddress& to) { return connect_to(io, to.address, nullptr); },
+      LenderAddress{{"127.0.0.1", listener.port()}, nullptr, pack(std::vector<ToLender>())},
+      Units::Handlers{.on_answer = [](const Answer&) {}, .on_quiet = [] {}});
+  borrower->connect();
+  const Job job{.input = {{.code = Blob(Bytes(size_t{500} << 10))}}};
+  for (const AttemptId attempt : {1, 2}) {
+    std::vector<Order> orders(70);
+    for (BoxIndex box = 0; box < orders.size(); box++)
+      orders[box] = {.attempt = attempt, .work = BoxJob{.job = job, .box = box}};
+    borrower->start(std::move(orders), Priority::kPrompt, Clock::now());
+  }
+  borrower->flush();
+  run_until(io, [&] { return gangs == 2 || is_closed; });
+  EXPECT_EQ(gangs, 2);
 }
 
 /// The parameter says whether its own streams make it busy, or a queue of lent work.

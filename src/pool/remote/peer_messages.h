@@ -3,6 +3,7 @@
 // What a pool that borrows units says to the pool that lends them, and back. Each frame is a list of
 // messages, taken in one go. Attempts have the borrower's ids.
 
+#include "net/connection.h"
 #include "pool/messages.h"
 
 namespace seamgrid::pool {
@@ -27,6 +28,9 @@ struct ModelReady {
   uint64_t key = 0;
   SG_FIELDS(key)
 };
+
+/// A frame's messages leave room for its checksum.
+constexpr size_t kMaxPeerMessageBytes = kMaxFrameBytes - sizeof(uint64_t);
 
 /// The most models that a lender keeps for one borrower.
 constexpr size_t kMaxSharedModels = 8;

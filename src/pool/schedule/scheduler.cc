@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "net/connection.h"
 #include "pool/schedule/policy.h"
 
 namespace seamgrid::pool {
@@ -25,6 +26,14 @@ bool may_be_prompt(const Task& task) {
 bool may_travel(const Task& task) {
   const Job* const job = std::get_if<Job>(&task.work);
   return job == nullptr || job->input_bytes() <= kMostBorrowedBytes;
+}
+
+/// One machine's boxes travel in one frame, and each may have its own copy of the window.
+uint32_t most_travelling_boxes(const Task& task) {
+  constexpr size_t kOverhead = 32;
+  const Job& job = std::get<Job>(task.work);
+  const size_t items = job.input.size() + (job.carried_in ? job.carried_in->size() : 0);
+  return kMaxFrameBytes * 3 / 4 / (job.input_bytes() + kOverhead * (items + 1));
 }
 
 }  // namespace
@@ -142,15 +151,14 @@ bool Scheduler::start_forced(const TaskPtr& task, Time now) {
   const GridShape& shape = *task->options().grid;
   std::vector<Part> parts;
   BoxIndex placed = 0;
-  const auto use = [&](Units& machine) {
-    if (placed == shape.units() || machine.responsive() == 0 || !machine.accept(*task->source->model, now))
-      return;
-    parts.push_back({&machine, placed, std::min(placed + machine.responsive(), shape.units())});
+  const auto use = [&](Units& machine, uint32_t boxes) {
+    if (placed == shape.units() || boxes == 0 || !machine.accept(*task->source->model, now)) return;
+    parts.push_back({&machine, placed, std::min(placed + boxes, shape.units())});
     placed = parts.back().end;
   };
-  use(local_);
+  use(local_, local_.responsive());
   for (Units* const lender : lenders_) {
-    if (may_travel(*task)) use(*lender);
+    if (may_travel(*task)) use(*lender, std::min(lender->responsive(), most_travelling_boxes(*task)));
   }
   std::optional<Time>& short_since = task->source->short_since;
   if (placed == shape.units()) {
