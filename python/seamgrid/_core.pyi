@@ -71,6 +71,7 @@ class Producer:
     rounds_per_shot: int
     lookahead: int
     acknowledged: int
+    taken: int
     def __init__(
         self,
         client: Client,

@@ -1,5 +1,7 @@
 """A matching graph as PyMatching's users build one: edge by edge, or from a check matrix."""
 
+import bisect
+import functools
 import math
 import operator
 import statistics
@@ -20,9 +22,11 @@ BOUNDARY = -1
 MAX_OBSERVABLES = 4096
 
 # Only the ratios of weights matter, but a model is compiled from probabilities. So the median becomes that of
-# a 1% error, and none is so heavy that its probability would round to 0 or 1.
+# a 1% error, or less, and none is so heavy that its probability would round to 0 or 1.
 _MEDIAN_WEIGHT = math.log(99)
 _WEIGHT_RANGE = (-30, 600)
+# The compiler may leave out an edge that weighs over 21 (docs/models.md, "Weights").
+_HEAVIEST_KEPT = 20.99
 
 
 @dataclass(frozen=True)
@@ -30,6 +34,14 @@ class Edge:
     fault_ids: frozenset[int]
     weight: float
     error_probability: float = -1  #: As in PyMatching, -1 if none was given. Decoding uses only the weight.
+
+
+@dataclass(frozen=True)
+class Origin:
+    """What an error model says beside its edges. The weights of a graph from one are log-odds."""
+
+    constant_faults: frozenset[int]  #: Flipped in every shot, by likely errors without detectors.
+    coordinates: dict[int, list[float]]
 
 
 def _weight(probability: float) -> float:
@@ -45,9 +57,17 @@ def _either(p: float, q: float) -> float:
     return p + q - 2 * p * q
 
 
+def _either_weight(a: float, b: float) -> float:
+    """The weight of `_either`, which large weights' probabilities would round away."""
+    lighter = math.copysign(min(abs(a), abs(b)), a) * math.copysign(1, b)
+    if math.isinf(a) or math.isinf(b):
+        return lighter
+    return lighter + math.log1p(math.exp(-abs(a + b))) - math.log1p(math.exp(-abs(a - b)))
+
+
 def _merge_independent(old: Edge, new: Edge) -> Edge:
     chances = (old.error_probability, new.error_probability)
-    weight = _weight(_either(_probability(old.weight), _probability(new.weight)))
+    weight = _either_weight(old.weight, new.weight)
     return replace(old, weight=weight, error_probability=_either(*chances) if min(chances) >= 0 else -1)
 
 
@@ -57,6 +77,44 @@ _MERGES: dict[str, Callable[[Edge, Edge], Edge]] = {
     "keep-original": lambda old, _new: old,
     "replace": lambda _old, new: new,
 }
+
+
+def _to_log_odds(weights: Iterable[float]) -> Callable[[float], float]:
+    """Maps weights in any unit to the compiler's range (docs/python.md, "Weights of a graph")."""
+    sizes = sorted(abs(weight) for weight in weights if 0 < abs(weight) < math.inf) or [1]
+    substantial = sizes[bisect.bisect(sizes, 0.1) :] or sizes  # Erasures say nothing of the unit.
+    limit, count = max(_HEAVIEST_KEPT, substantial[len(substantial) // 10]), 0
+    while count < (count := bisect.bisect(sizes, limit)):
+        limit = max(limit, 8 * sizes[count // 2])
+    heaviest = sizes[bisect.bisect(sizes, 16 * sizes[count * 9 // 10], hi=count) - 1]
+    scale = min(_MEDIAN_WEIGHT / statistics.median(sizes[:count]), _HEAVIEST_KEPT / heaviest)
+
+    def convert(weight: float) -> float:
+        if abs(weight) > 6 * limit:
+            return math.copysign(max(scale * abs(weight), 4 * _HEAVIEST_KEPT), weight)
+        return math.copysign(min(scale * abs(weight), _HEAVIEST_KEPT), weight)
+
+    return convert
+
+
+def _pieces(error: stim.DemInstruction) -> tuple[dict[tuple[int, ...], frozenset[int]], frozenset[int]]:
+    """The observables of each piece that remains, by its detectors; and the error's own, if none remains."""
+    pieces: dict[tuple[int, ...], frozenset[int]] = {}
+    loose: frozenset[int] = frozenset()
+    for group in error.target_groups():
+        nodes: set[int] = set()
+        faults: set[int] = set()
+        for target in group:
+            (nodes if target.is_relative_detector_id() else faults).symmetric_difference_update([target.val])
+        key = tuple(sorted(nodes))
+        if key and key not in pieces:
+            pieces[key] = frozenset(faults)
+        else:
+            loose ^= faults ^ pieces.pop(key, frozenset())
+    if not pieces:
+        return pieces, loose
+    pieces[next(iter(pieces))] ^= loose
+    return pieces, frozenset()
 
 
 def ends(node1: int, node2: int) -> tuple[int, int]:
@@ -106,22 +164,26 @@ class Graph:
     num_nodes: int = 0
     num_fault_ids: int = 0
     repetitions: int = 1  #: Of a check matrix.
+    origin: Origin | None = None
 
     @classmethod
     def from_detector_error_model(cls, model: stim.DetectorErrorModel) -> Self:
-        graph = cls(num_nodes=model.num_detectors, num_fault_ids=model.num_observables)
+        """With the edges that the compiler finds (docs/models.md, "Edges")."""
+        chances: dict[tuple[int, ...], dict[frozenset[int], float]] = {}
         for error in model.flattened():
             if error.type != "error" or (chance := error.args_copy()[0]) == 0:
                 continue
-            for piece in error.target_groups():
-                nodes: set[int] = set()
-                faults: set[int] = set()
-                for target in piece:
-                    (nodes if target.is_relative_detector_id() else faults).symmetric_difference_update(
-                        [target.val]
-                    )
-                if nodes:
-                    graph.add(sorted(nodes), Edge(frozenset(faults), _weight(chance), chance), "independent")
+            pieces, unseen = _pieces(error)
+            for nodes, faults in (pieces or {(): unseen}).items():
+                parallel = chances.setdefault(nodes, {})
+                parallel[faults] = _either(parallel.get(faults, 0), chance)
+        likely = [faults for faults, chance in chances.pop((), {}).items() if chance > 0.5]
+        origin = Origin(functools.reduce(operator.xor, likely, frozenset()), model.get_detector_coordinates())
+        graph = cls(num_nodes=model.num_detectors, num_fault_ids=model.num_observables, origin=origin)
+        for nodes, parallel in chances.items():
+            faults = max(sorted(parallel, key=sorted), key=parallel.__getitem__)
+            if chance := functools.reduce(_either, parallel.values()):
+                graph.add(list(nodes), Edge(faults, _weight(chance), chance), "disallow")
         return graph
 
     @classmethod
@@ -213,7 +275,7 @@ class Graph:
             nodes = [node for node in key if node != BOUNDARY and node not in self.boundary]
             if nodes and key[0] != key[1] and edge.weight != math.inf:
                 merged.add(nodes, edge, "smallest-weight")
-        return DecodableGraph(merged.edges, self.num_nodes, self.num_fault_ids)
+        return DecodableGraph(merged.edges, self.num_nodes, self.num_fault_ids, self.origin)
 
 
 @dataclass(frozen=True)
@@ -223,6 +285,7 @@ class DecodableGraph:
     edges: dict[tuple[int, int], Edge]
     num_nodes: int
     num_fault_ids: int
+    origin: Origin | None
 
     @property
     def has_observables(self) -> bool:
@@ -237,13 +300,19 @@ class DecodableGraph:
 
     def faults_of(self, correction: NDArray[np.int64]) -> NDArray[np.uint8]:
         faults = [fault for u, v in correction.tolist() for fault in self.edges[u, v].fault_ids]
+        faults += self.origin.constant_faults if self.origin else ()
         return (np.bincount(np.array(faults, int), minlength=self.num_fault_ids) % 2).astype(np.uint8)
 
     def _error_model_lines(self) -> Iterator[str]:
-        sizes = [abs(edge.weight) for edge in self.edges.values() if 0 < abs(edge.weight) < math.inf]
-        scale = _MEDIAN_WEIGHT / statistics.median(sizes or [1])
+        log_odds = float if self.origin else _to_log_odds(edge.weight for edge in self.edges.values())
+        for node, place in self.origin.coordinates.items() if self.origin else ():
+            if place:
+                yield f"detector({', '.join(map(repr, place))}) D{node}"
+        if self.origin and self.origin.constant_faults and self.has_observables:
+            yield "error(1) " + " ".join(f"L{fault}" for fault in self.origin.constant_faults)
         for key, edge in self.edges.items():
-            chance = _probability(min(max(scale * edge.weight, _WEIGHT_RANGE[0]), _WEIGHT_RANGE[1]))
+            chance = _probability(min(max(log_odds(edge.weight), _WEIGHT_RANGE[0]), _WEIGHT_RANGE[1]))
+            chance = 1 if edge.error_probability == 1 and edge.weight == -math.inf else chance
             targets = [f"D{node}" for node in key if node != BOUNDARY]
             targets += [f"L{fault}" for fault in edge.fault_ids if self.has_observables]
             yield f"error({chance!r}) {' '.join(targets)}"

@@ -4,6 +4,7 @@ import atexit
 import functools
 import multiprocessing.util
 import os
+import threading
 from typing import Protocol, Self
 
 from seamgrid import _core
@@ -39,4 +40,26 @@ def _register(_process: int) -> None:
     if multiprocessing.parent_process() is None:
         atexit.register(_core.save_all_streams)
     else:  # A forked worker ends without running `atexit`.
-        multiprocessing.util.Finalize(None, _core.save_all_streams, exitpriority=0)
+        multiprocessing.util.Finalize(None, _save_after_threads, exitpriority=0)
+        if multiprocessing.util.is_exiting():
+            _save_after_threads()
+
+
+def _save_after_threads() -> None:
+    """A worker runs its finalizers first, and then waits for its threads, which may still append."""
+    if _awaited_threads() == [threading.main_thread()] == [threading.current_thread()]:
+        _core.save_all_streams()
+    else:
+        _Saver(name="seamgrid-saver", daemon=False).start()
+
+
+class _Saver(threading.Thread):
+    def run(self) -> None:
+        while threads := _awaited_threads():
+            threads[0].join()
+        _core.save_all_streams()
+
+
+def _awaited_threads() -> list[threading.Thread]:
+    threads = threading.enumerate()
+    return [each for each in threads if each.is_alive() and not each.daemon and not isinstance(each, _Saver)]

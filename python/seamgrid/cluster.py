@@ -55,7 +55,7 @@ class Cluster(SavedOnLeaving):
         """
         if when_full not in get_args(WhenFull):
             raise Error(f"when_full is {when_full!r}; expected 'block' or 'raise'")
-        circuit = source if isinstance(source, stim.Circuit) else None
+        circuit = source.copy() if isinstance(source, stim.Circuit) else None
         if isinstance(source, Model):
             model = source
         else:

@@ -137,5 +137,5 @@ class Producer(SavedOnLeaving):
 
     def _timed_out(self, timeout: float | None) -> TimeoutError:
         return TimeoutError(
-            f"after {timeout} s, {self.acknowledged} of {self.position.stream_round} rounds are saved"
+            f"after {timeout} s, {self.acknowledged} of {self._handle.taken} rounds are saved"
         )

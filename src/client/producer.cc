@@ -77,6 +77,11 @@ std::optional<Extent> ProducerHandle::last() {
   return last_;
 }
 
+bool ProducerHandle::is_sealing() {
+  const Lock lock(mutex_);
+  return sealing(status());
+}
+
 bool ProducerHandle::abandoned() {
   const Lock lock(mutex_);
   return abandoned_;

@@ -37,6 +37,8 @@ class ProducerHandle final : public StreamHandle {
 
   /// The last batch that the stream has or that was taken. It is unchanged until a seal is acknowledged.
   std::optional<Extent> last();
+  /// Whether a seal was asked for and isn't yet acknowledged, as after a timeout.
+  bool is_sealing();
   /// Whether the next seal will drop what is unacknowledged.
   bool abandoned();
   /// Waits until `offer` would take a batch. On a timeout, says why it wouldn't.

@@ -43,13 +43,26 @@ class OwnStream final : public StreamEngine {
     return batch;
   }
 
+  bool is_answered() override {
+    const std::pair replies(producer_->acknowledged(), producer_->refused());
+    if (replies != replies_) {
+      is_held_back_ = replies.second != replies_.second;
+      replies_ = replies;
+      return true;
+    }
+    // Rounds that the nodes have refused wait for room, and not for an answer.
+    return (replies.first == producer_->next().round || is_held_back_) && client_.reaches_cluster();
+  }
+
   Client client_;
   StreamName name_;
   std::unique_ptr<Producer> producer_;
   std::unique_ptr<Consumer> consumer_;
+  std::pair<Round, Round> replies_;  ///< The rounds acknowledged and refused, when last seen.
+  bool is_held_back_ = false;
 };
 
-/// It opens another stream in a forked child, and if the first has expired, as it does while a process is
+/// It opens another stream in a forked child, and whenever one has expired, as it does while a process is
 /// stopped.
 class ClusterEngine final : public Engine {
  public:
@@ -61,12 +74,13 @@ class ClusterEngine final : public Engine {
   size_t batch_size() const override { return batch_size_; }
 
   void decode(std::span<Shot> shots) override {
-    if (stream_->inherited()) open();
-    try {
-      stream_->get()->decode(shots);
-    } catch (const StreamDeleted&) {
-      open();
-      stream_->get()->decode(shots);
+    for (bool is_gone = stream_->inherited();; is_gone = true) {
+      if (is_gone) open();
+      try {
+        return stream_->get()->decode(shots);
+      } catch (const StreamDeleted&) {
+        shots = shots.subspan(stream_->get()->finished());
+      }
     }
   }
 

@@ -32,7 +32,7 @@ EventCutter::Cut finish(BatchCutter& cutter, ByteView held = {}) {
 
 EventCutter::EventCutter(Model model, Round shot_length)
     : model_(std::move(model)), shot_length_(shot_length), tail_events_(tail_events(model_)) {
-  SG_CHECK(model_.allows_length(shot_length));
+  if (!model_.allows_length(shot_length)) throw Error("this model has no shots of {} rounds", shot_length);
 }
 
 Round EventCutter::lookahead() const {
@@ -54,6 +54,8 @@ std::pair<Position, uint64_t> EventCutter::next(const Last& last, size_t held) c
 EventCutter::Cut EventCutter::cut_events(const Last& last, ByteView events) {
   BatchCutter cutter(end_of(last));
   for (Round length = length_after(last); !events.empty(); length = shot_length_) {
+    if (length != kEndless && detectors(0, length, length) == 0)
+      throw Error("the model has no detectors, so it has no place for {} detection events", events.size());
     const uint64_t kept = length == kEndless ? std::min<uint64_t>(tail_events_, events.size()) : 0;
     const Round count = whole_rounds(cutter.next().round_in_shot, length, events.size() - kept);
     if (count != 0) add(cutter, count, length, events);

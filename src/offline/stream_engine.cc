@@ -1,6 +1,7 @@
 #include "offline/stream_engine.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/clock.h"
 #include "base/error.h"
@@ -8,7 +9,11 @@
 namespace seamgrid {
 namespace {
 
+constexpr std::chrono::seconds kLongestOutage{60};
+/// While the cluster answers, it may be at work on a long shot.
 constexpr std::chrono::seconds kLongestSilence{300};
+/// A longer step is a pause of this process, in which it could hear nothing.
+constexpr Duration kLongestStep = std::chrono::seconds(1);
 
 void record(const ShotPart& part, Shot& shot) {
   if (part.extent.sealed) throw Error("the stream was sealed in mid-shot, after a long silence; try again");
@@ -41,11 +46,18 @@ void StreamEngine::decode(std::span<Shot> shots) {
   const uint64_t first_shot = received.shot;
   std::deque<RoundBatch>& batches = cutter_.batches();
   size_t unsent = 0;
-  for (Time heard = Clock::now(); received.shot < first_shot + shots.size();) {
+  Duration silence{};
+  Duration unanswered{};
+  finished_ = 0;
+  for (Time before = Clock::now(); finished_ < shots.size();) {
+    const Time now = Clock::now();
+    const Duration step = std::min(now - std::exchange(before, now), kLongestStep);
     while (batches.empty() && unsent < shots.size()) {
       cutter_.add(length, splitter_.split(model_, length, 0, length, shots[unsent++].detectors));
       if (unsent == shots.size()) cutter_.cut();
     }
+    // No other producer could finish the shot, but a sealed one would be of no use either.
+    if (!batches.empty()) batches.front().extent.resumable = batches.front().extent.end().round_in_shot != 0;
     if (!batches.empty() && offer(batches.front())) {
       batches.pop_front();
     } else if (const std::optional<CorrectionBatch> corrections = receive()) {
@@ -59,8 +71,12 @@ void StreamEngine::decode(std::span<Shot> shots) {
         if (gaps_) shot.gaps = gaps_->add(part).value_or(std::vector<Gap>());
       });
       received = corrections->extent.end();
-      heard = Clock::now();
-    } else if (Clock::now() - heard > kLongestSilence) {
+      finished_ = received.shot - first_shot;
+      silence = unanswered = {};
+    } else if (unanswered = is_answered() ? Duration() : unanswered + step; unanswered > kLongestOutage) {
+      throw Error("the cluster hasn't answered for {} s, at shot {}", kLongestOutage.count(),
+                  received.shot + 1);
+    } else if (silence += step; silence > kLongestSilence) {
       throw Error("no corrections came for {} s, at shot {}", kLongestSilence.count(), received.shot + 1);
     }
   }

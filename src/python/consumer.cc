@@ -21,6 +21,11 @@ constexpr uint8_t kStateVersion = 1;
 /// `peek_shots` takes no further batch once it has this many parts.
 constexpr size_t kMostParts = 1 << 16;
 
+/// Nor does it once it has taken this long, as it can with gaps. Ctrl-C and other threads then get a turn.
+constexpr Duration kLongestPeek = std::chrono::milliseconds(50);
+/// The gaps of fewer detectors are found with the GIL held, in less time than handing it over could take.
+constexpr uint64_t kManyDetectors = 1 << 18;
+
 /// All that confirming a correction saves. Python holds it as bytes, which the user's changes to the
 /// correction's arrays can't reach.
 struct Receipt {
@@ -57,7 +62,7 @@ class PartConsumer {
       : consumer_(client.open_consumer_handle(name)),
         model_(handle().model()),
         width_((model_.observable_count() + 7) / 8),
-        tracker_(model_, total_in(handle().saved().state)),
+        tracker_(model_, total_in(handle().saved())),
         taken_until_(handle().saved().position) {
     if (finds_gaps) gaps_.emplace(model_, handle().rule());
   }
@@ -116,7 +121,9 @@ class PartConsumer {
     Bytes sealed;
     Bytes failed;
     size_t batches = 0;
-    while (peeked_ < kMostParts && (batches < unread_.size() || has_more())) {
+    const Exclusive exclusive(busy_, handle());
+    const Time deadline = Clock::now() + kLongestPeek;
+    while (peeked_ < kMostParts && (batches < unread_.size() || (Clock::now() < deadline && has_more()))) {
       const Parts& batch = unread_[batches++];
       for (size_t at = batch.taken; at < batch.parts.size(); at++, peeked_++) {
         const Parts::Part& part = batch.parts[at];
@@ -171,11 +178,22 @@ class PartConsumer {
  private:
   size_t header_size() const { return 2 + width_; }
 
-  ShotTotal total_in(const Bytes& state) const {
-    if (state.empty()) return {};
-    if (state[0] != kStateVersion || state.size() < header_size()) {
+  ShotTotal total_in(const Cursor& cursor) const {
+    const Bytes& state = cursor.state;
+    if (state.empty() && cursor.position.round_in_shot == 0) return {};
+    if (state.empty()) {
+      throw Error(
+          "{}: its cursor is in round {} of shot {}, and lacks that shot's observables so far. Read on "
+          "with the program that saved it, until it confirms the end of a shot",
+          handle().title(), cursor.position.round_in_shot, cursor.position.shot);
+    }
+    if (state[0] != kStateVersion) {
       throw Error("the stream's cursor has format {}, but this package reads {}", state[0], kStateVersion);
     }
+    const uint32_t last_bits = model_.observable_count() % 8;
+    if (state.size() < header_size() || state[1] > 1 ||
+        (last_bits != 0 && state[1 + width_] >> last_bits != 0))
+      throw Error("{}: its cursor has the state of a program that isn't this package", handle().title());
     ShotTotal total{std::vector<uint64_t>((width_ + 7) / 8), state[1] != 0};
     std::copy_n(state.data() + 2, width_, reinterpret_cast<uint8_t*>(total.observables.data()));
     return total;
@@ -233,8 +251,13 @@ class PartConsumer {
   void add(const CorrectionBatch& corrections) {
     Parts batch;
     try {
+      std::optional<GilReleased> released;
+      uint64_t detectors = 0;
       tracker_.add(corrections, [&](const ShotPart& part) {
         if (gaps_) {
+          const Extent& extent = part.extent;
+          detectors += model_.first_detector(extent.first.round_in_shot + extent.rounds, extent.shot_length);
+          if (detectors >= kManyDetectors && !released) released.emplace();
           const std::vector<Gap> gaps = gaps_->add(part).value_or(std::vector<Gap>());
           std::ranges::transform(gaps, std::back_inserter(batch.gaps), to_number);
           batch.gaps.resize((batch.parts.size() + 1) * model_.observable_count(), NAN);

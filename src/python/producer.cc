@@ -39,7 +39,17 @@ class ArrayProducer {
 
   ProducerHandle& handle() const { return **producer_; }
   const EventCutter& cutter() const { return cutter_; }
-  std::pair<Position, uint64_t> next() const { return cutter_.next(handle().last(), held_.size()); }
+  /// A seal that timed out is still under way, and the next event goes after it.
+  std::pair<Position, uint64_t> next() const {
+    const bool is_sealing = handle().is_sealing();
+    if (is_sealing && handle().abandoned()) {
+      throw Error("{}: the position isn't known until the seal is acknowledged; call seal again",
+                  handle().title());
+    }
+    std::optional<Extent> last = handle().last();
+    if (is_sealing && last) last->sealed = true;
+    return cutter_.next(last, held_.size());
+  }
 
   std::optional<Refusal> append(const Events& events) {
     check_no_observables(events);
@@ -160,6 +170,7 @@ void bind_producer(nb::module_& module) {
       .def_prop_ro("rounds_per_shot", [](const ArrayProducer& self) { return self.cutter().shot_length(); })
       .def_prop_ro("lookahead", [](const ArrayProducer& self) { return self.cutter().lookahead(); })
       .def_prop_ro("acknowledged", [](const ArrayProducer& self) { return self.handle().acknowledged(); })
+      .def_prop_ro("taken", [](const ArrayProducer& self) { return self.handle().next().round; })
       .def("append", &ArrayProducer::append)
       .def("append_shots", &ArrayProducer::append_shots)
       .def("end_shot", &ArrayProducer::end_shot)

@@ -1,0 +1,175 @@
+"""Python's producers, consumers and decoders on a cluster, beside threads, pauses and odd input."""
+
+import json
+import subprocess
+import sys
+import textwrap
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import numpy as np
+import pytest
+import stim
+
+import seamgrid as sg
+from harness import PROGRAM, children, paused, wait_until
+from seamgrid import _core
+from seamgrid.circuits import modular_memory
+
+
+def memory(basis: str = "z", rounds: int = 5) -> stim.Circuit:
+    return stim.Circuit.generated(
+        f"surface_code:rotated_memory_{basis}", distance=5, rounds=rounds, after_clifford_depolarization=0.001
+    )
+
+
+def run_script(script: str, *arguments: object) -> subprocess.CompletedProcess[str]:
+    command = [sys.executable, "-c", textwrap.dedent(script), *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=60, check=True)
+
+
+@pytest.mark.parametrize("opens_in", ["run", "feed"])
+def test_a_worker_saves_what_its_thread_appends_after_its_run(cluster_file, opens_in):
+    script = """
+        import multiprocessing, numpy as np, seamgrid as sg, sys, threading
+
+        class Device(multiprocessing.get_context("fork").Process):
+            def open(self, place):
+                if place == sys.argv[2]:
+                    model = sg.Model.from_detector_error_model("error(0.1) D0 L0")
+                    self.producer = sg.Cluster(sys.argv[1]).open_producer(f"thread-{place}", model)
+
+            def run(self):
+                self.open("run")
+                threading.Thread(target=self.feed).start()
+
+            def feed(self):
+                threading.main_thread().join()
+                self.open("feed")
+                self.producer.append_shots(np.ones((200_000, 1), bool))
+
+        worker = Device()
+        worker.start()
+        worker.join()
+    """
+    assert run_script(script, cluster_file, opens_in).stderr == ""
+    model = sg.Model.from_detector_error_model("error(0.1) D0 L0")
+    assert sg.Cluster(cluster_file).open_producer(f"thread-{opens_in}", model).position.shot == 200_000
+
+
+def test_the_position_is_after_a_seal_that_timed_out(cluster):
+    circuit = memory()
+    events = circuit.compile_detector_sampler(seed=1).sample(10)
+    producer = sg.Cluster(cluster.file).open_producer("run", circuit)
+    producer.append(events[0, :60])
+    producer.flush()
+    first, second = (cluster.node(node)["pid"] for node in (1, 2))
+    with paused(first), paused(second):
+        with pytest.raises(TimeoutError):
+            producer.seal(timeout=0.1)
+        position, detector = producer.position, producer.next_detector
+    assert (position, detector) == (sg.Position(1, 0, 3), 0)
+    producer.append_shots(events[position.shot :])
+    assert producer.position.shot == len(events)
+
+
+def test_a_changed_circuit_changes_no_open_producer(cluster_file):
+    circuit = memory("x")
+    producer = sg.Cluster(cluster_file).open_producer("changed-circuit", circuit)
+    measurements = circuit.compile_sampler(seed=1).sample(100)
+    _, wanted = circuit.compile_m2d_converter().convert(measurements=measurements, separate_observables=True)
+    circuit.clear()
+    circuit += memory("z")
+    assert np.array_equal(producer.append_measurements(measurements), wanted)
+
+
+def test_a_cursor_in_mid_shot_without_its_observables_is_refused(cluster_file):
+    cluster, circuit = sg.Cluster(cluster_file), memory(rounds=200)
+    with cluster.open_producer("bare-cursor", circuit, core=64) as producer:
+        producer.append(np.zeros(producer.model.first_detector(100), bool))
+    with cluster.open_consumer("bare-cursor") as consumer:
+        # A C++ consumer may save no state. A receipt ends in its header: a length, and here three bytes.
+        receipt = consumer.read(60)._receipt
+        assert receipt[-5:-3] == b"\xc4\x03"
+        consumer._handle.confirm(receipt[:-4] + b"\0", b"")
+    with pytest.raises(_core.Error, match="lacks that shot's observables"):
+        cluster.open_consumer("bare-cursor")
+
+
+def test_a_read_with_gaps_returns_though_more_has_come(cluster_file):
+    cluster, circuit = sg.Cluster(cluster_file), modular_memory(distance=25, rounds=50, p_bulk=0.0003)
+    events = circuit.compile_detector_sampler(seed=1).sample(500, bit_packed=True)
+    with cluster.open_producer("many-gaps", circuit) as producer:
+        for _ in range(20):
+            producer.append_shots(events, bit_packed=True)
+    consumer = cluster.open_consumer("many-gaps", gaps=True)
+    for _ in range(5):
+        start = time.thread_time()
+        assert not np.isnan(consumer.read_shots(60).gaps).any()
+        assert time.thread_time() - start < 1
+    cluster.delete_stream("many-gaps")
+
+
+def test_events_for_a_model_without_detectors_are_refused(cluster_file):
+    script = """
+        import resource, seamgrid as sg, sys
+        resource.setrlimit(resource.RLIMIT_CPU, (20, 20))
+        model = sg.Model.from_detector_error_model("error(0.1) L0")
+        try:
+            sg.Cluster(sys.argv[1]).open_producer("no-detectors", model).append([0, 1])
+        except sg.Error as error:
+            print(error)
+    """
+    assert "has no detectors" in run_script(script, cluster_file).stdout
+
+
+def predict_command(tmp_path, cluster):
+    (tmp_path / "model.dem").write_text("error(0.1) D0 L0")
+    return [
+        PROGRAM,
+        "predict",
+        "--dem",
+        tmp_path / "model.dem",
+        "--in_format",
+        "01",
+        "--cluster",
+        cluster.file,
+    ]
+
+
+def acknowledging_streams(cluster) -> list[str]:
+    rows = json.loads(cluster.run("stream", "list", "--json").stdout)
+    return [row["name"] for row in rows if row["acknowledged"]]
+
+
+def test_predict_outlives_two_streams_in_one_batch(make_cluster, tmp_path):
+    cluster = make_cluster(1, "--units", 1)
+    (unit,) = [
+        pid
+        for pid in children(cluster.node(0)["pid"])
+        if b"\0unit" in Path(f"/proc/{pid}/cmdline").read_bytes()
+    ]
+    (tmp_path / "in").write_text("1\n0\n1\n")
+    with ExitStack() as stack:
+        with paused(unit):
+            command = [*predict_command(tmp_path, cluster), "--in", tmp_path / "in"]
+            predict = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+            stack.callback(predict.kill)
+            for _ in range(2):
+                wait_until(lambda: acknowledging_streams(cluster))
+                cluster.run("stream", "delete", *acknowledging_streams(cluster))
+        assert predict.communicate(timeout=120)[0] == "1\n0\n1\n"
+
+
+def test_predict_gives_up_on_a_cluster_that_has_gone(make_cluster, tmp_path):
+    cluster = make_cluster(1, "--units", 1)
+    command = predict_command(tmp_path, cluster)
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as predict:
+        try:
+            wait_until(lambda: json.loads(cluster.run("stream", "list", "--json").stdout))
+            cluster.down()
+            errors = predict.communicate("1\n", timeout=150)[1]
+        finally:
+            predict.kill()
+    assert predict.returncode == 1, errors

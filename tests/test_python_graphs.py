@@ -1,0 +1,94 @@
+"""Graphs that are built or edited in Python keep their weights and their observables."""
+
+import math
+import random
+
+import numpy as np
+import pymatching
+import pytest
+import stim
+
+import seamgrid as sg
+
+
+def ladder(along: float, across: float, *, length: int = 24) -> sg.Decoder:
+    """Rows between two boundaries, with a rung between every other pair of nodes."""
+    graph = sg.Decoder()
+    for first in (0, length):
+        graph.add_boundary_edge(first, 0, along)
+        graph.add_boundary_edge(first + length - 1, None, along)
+        for node in range(first, first + length - 1):
+            graph.add_edge(node, node + 1, None, along)
+    for node in range(0, length, 2):
+        graph.add_edge(node, node + length, None, across)
+    return graph
+
+
+def corrected(graph: sg.Decoder, *defects: int) -> list[list[int]]:
+    syndrome = np.zeros(graph.num_nodes, np.uint8)
+    syndrome[list(defects)] = 1
+    return graph.decode_to_edges_array(syndrome).tolist()
+
+
+@pytest.mark.parametrize("unit", [0.001, 1, 1000])
+@pytest.mark.parametrize("ratio", [5, 7])
+def test_a_heavy_edge_is_taken_where_it_is_the_lightest_correction(unit, ratio):
+    graph = ladder(unit, ratio * unit)
+    assert corrected(graph, 12, 36) == [[12, 36]]
+    assert corrected(graph, 0, 24) == [[0, -1], [24, -1]]
+
+
+@pytest.mark.parametrize("forbidden", [100, 1000, 1e9])
+def test_forbidden_edges_flatten_no_others(forbidden):
+    graph = sg.Decoder()
+    graph.add_boundary_edge(0, 0, 6)
+    graph.add_edge(0, 1, None, 1.4)
+    graph.add_boundary_edge(1, None, 1.4)
+    for node in range(2, 8):
+        graph.add_boundary_edge(node, None, forbidden)
+    assert corrected(graph, 0, 5) == [[0, 1], [1, -1], [5, -1]]
+
+
+@pytest.mark.parametrize(
+    "weights", [(2, 3), (-2, 3), (2000, 3000), (40, -40), (-40, -40), (0, 5), (-3, -900)]
+)
+def test_independent_edges_merge_as_in_pymatching(weights):
+    def merged(module):
+        graph = module.Matching()
+        for weight in weights:
+            graph.add_edge(0, 1, weight=weight, merge_strategy="independent")
+        return graph.get_edge_data(0, 1)["weight"]
+
+    assert math.isclose(merged(sg), merged(pymatching), rel_tol=1e-9, abs_tol=1e-12)
+
+
+def test_an_edit_changes_no_prediction_of_a_model_with_parallel_edges():
+    chance = random.Random(1)
+    shots = np.array([[shot >> bit & 1 for bit in range(4)] for shot in range(16)], np.uint8)
+    for _ in range(200):
+        lines = [f"error({chance.uniform(0.01, 0.1)}) D{node}" for node in range(4)]
+        for _ in range(10):
+            piece = " ".join(f"D{node}" for node in chance.sample(range(4), chance.randint(1, 2)))
+            flips = chance.choice(["", " L0", " L1", " ^ L0", " L0 ^ D3 ^ D3 L1"])
+            lines.append(f"error({chance.uniform(0.001, 0.3)}) {piece}{flips}")
+        lines.append(f"error({chance.choice([0.1, 0.9])}) L1")
+        decoder = sg.Decoder("\n".join(lines), rule="plain")
+        before = decoder.decode_batch(shots)
+        decoder.ensure_num_fault_ids(3)
+        assert np.array_equal(decoder.decode_batch(shots)[:, :2], before), lines
+
+
+def test_an_edit_keeps_the_rounds_of_a_circuit():
+    circuit = stim.Circuit.generated(
+        "repetition_code:memory",
+        distance=5,
+        rounds=100,
+        before_round_data_depolarization=0.1,
+        before_measure_flip_probability=0.03,
+    )
+    decoder = sg.Decoder(circuit, rule="plain")
+    shots = circuit.compile_detector_sampler(seed=1).sample(1000)
+    before, predictions = decoder.model, decoder.decode_batch(shots)
+    decoder.ensure_num_fault_ids(2)
+    assert (decoder.model.rounds, decoder.model.buffer) == (before.rounds, before.buffer)
+    assert np.array_equal(decoder.decode_batch(shots)[:, :1], predictions)
