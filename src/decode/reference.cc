@@ -93,14 +93,15 @@ std::optional<std::vector<SlabEdge>> last_resort(const Model& model, const Slab&
 }
 
 std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rule, const Slab& slab,
-                                                    RoundsView defects) {
+                                                    RoundsView defects, const CheckIn& check_in) {
   if (model.version() == 1) return reference::run_version_1(model, rule, slab, defects);
   const SlabGraph graph(model, slab);
   Results results(graph);
   results.replace(Part::kHeralds, edges_of_heralds(graph, defects));
   for (const HalfPass& pass : half_passes(model.parts(), rule)) {
     const auto weigh = [&](const Link& link) { return guided_weight(graph, link, pass.guides, results); };
-    auto edges = run_half_pass(graph, weigh, pass.strides(), defects_in(bit_of(pass.part), graph, defects));
+    auto edges =
+        run_half_pass(graph, weigh, pass.strides(), defects_in(bit_of(pass.part), graph, defects), check_in);
     if (!edges) return last_resort(model, slab, defects);
     results.replace(pass.part, *std::move(edges));
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -11,9 +12,12 @@ namespace seamgrid {
 // The rule of docs/rule.md in plain, slow code, which the fast path is checked against. Each function
 // returns nothing if no correction explains the defects. The model's version picks the rule's.
 
+/// Called every so often in a long decoding. What it throws ends that.
+using CheckIn = std::function<void()>;
+
 /// The rule on one slab, last resort included. `defects` has the slab's rounds. The edges are sorted.
 std::optional<std::vector<SlabEdge>> reference_slab(const Model& model, Rule rule, const Slab& slab,
-                                                    RoundsView defects);
+                                                    RoundsView defects, const CheckIn& check_in = {});
 
 /// The last resort alone, for a slab on which some half-pass can't finish. The fast path has no other.
 std::optional<std::vector<SlabEdge>> last_resort(const Model& model, const Slab& slab, RoundsView defects);
@@ -22,7 +26,8 @@ std::optional<std::vector<SlabEdge>> last_resort(const Model& model, const Slab&
 /// from `first_round`, which is no later than `first_needed_round`. If they end before the segment's window
 /// does, the shot was sealed there.
 std::optional<RoundLists> reference_segment(const Model& model, Rule rule, Round shot_length, Round begin,
-                                            Round first_round, RoundsView defects);
+                                            Round first_round, RoundsView defects,
+                                            const CheckIn& check_in = {});
 
 /// The corrections of a shot. If `defects` has other than `shot_length` rounds, the shot was sealed.
 std::optional<RoundLists> reference_shot(const Model& model, Rule rule, Round shot_length,

@@ -27,6 +27,7 @@ struct Shot {
   Round length;
   Round first_round;
   RoundsView defects;
+  CheckIn check_in;
 
   const RoundKind& kind(Round round) const { return model.kind(round, length); }
   Set likely(Round round) const { return {kind(round).likely_edges.begin(), kind(round).likely_edges.end()}; }
@@ -55,7 +56,7 @@ struct Shot {
     for (Round round = segment.window.begin; round < segment.window.end; round++) {
       add_round(window, left_after(round, round == 0 ? Set{} : likely(round - 1), likely(round)));
     }
-    const auto edges = reference_slab(model, rule, segment.window, window);
+    const auto edges = reference_slab(model, rule, segment.window, window, check_in);
     if (!edges) return std::nullopt;
     std::vector<Set> kept;
     for (Round round = segment.begin; round < segment.end; round++) kept.push_back(likely(round));
@@ -92,8 +93,8 @@ struct Shot {
 }  // namespace
 
 std::optional<RoundLists> reference_segment(const Model& model, Rule rule, Round shot_length, Round begin,
-                                            Round first_round, RoundsView defects) {
-  const Shot shot{model, rule, shot_length, first_round, defects};
+                                            Round first_round, RoundsView defects, const CheckIn& check_in) {
+  const Shot shot{model, rule, shot_length, first_round, defects, check_in};
   const auto before =
       begin == 0 ? std::nullopt : shot.decode_window(shot.segment(begin - model.windowing().core));
   const auto rounds = shot.decode_segment(shot.segment(begin), before ? before->back() : Set{});

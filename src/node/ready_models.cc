@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "pool/pool_model.h"
+#include "rounds/window_size.h"
 
 namespace seamgrid {
 namespace {
@@ -17,14 +18,8 @@ constexpr size_t kMostUnusedBytes = size_t{512} << 20;
 
 ReadyModel with_window_size(std::shared_ptr<const PoolModel> prepared) {
   const Model& model = prepared->model();
-  const Windowing& windowing = model.windowing();
-  const Round rounds = windowing.core == 0 ? model.source_length() : windowing.core + 2 * windowing.buffer;
-  double defects = 0;
-  for (const RoundKind& kind : model.kinds()) {
-    defects = std::max(defects, expected_defects(kind));
-  }
-  constexpr double kBytesPerDefect = 2;
-  const auto bytes = static_cast<uint64_t>(std::min(rounds * (1 + defects) * kBytesPerDefect, 1e15));
+  const Round rounds = window_rounds(model);
+  const uint64_t bytes = coded_bytes(model, rounds);
   return {model, std::move(prepared), rounds, bytes};
 }
 

@@ -11,8 +11,12 @@ namespace {
 
 class HalfPassRun {
  public:
-  HalfPassRun(const SlabGraph& graph, const Weigh& weigh)
-      : graph_(graph), weigh_(weigh), forest_(graph.boundary()), place_(graph.boundary() + 1) {
+  HalfPassRun(const SlabGraph& graph, const Weigh& weigh, const std::function<void()>& check_in)
+      : graph_(graph),
+        weigh_(weigh),
+        check_in_(check_in),
+        forest_(graph.boundary()),
+        place_(graph.boundary() + 1) {
     met_.push_back({.state = State::kEmpty});
     met_.push_back({.vertex = graph.boundary(), .state = State::kAwake});
     place_[graph.boundary()] = 1;
@@ -52,6 +56,7 @@ class HalfPassRun {
   int64_t reach_of(const Met& met) const { return std::min(met.reach, tick_); }
 
   Met& meet(Vertex v, State state) {
+    if (check_in_ && met_.size() % 1024 == 0) check_in_();
     place_[v] = met_.size();
     Met& met = met_.emplace_back(Met{.vertex = v, .state = state, .links = graph_.links(v)});
     for (Link& link : met.links) link.weight = weigh_(link);
@@ -95,6 +100,7 @@ class HalfPassRun {
 
   /// False if no cluster is active.
   bool grow(int64_t stride) {
+    if (check_in_) check_in_();
     tick_ += stride;
     bool any_active = false;
     for (Met* met : awake_) {
@@ -162,6 +168,7 @@ class HalfPassRun {
 
   const SlabGraph& graph_;
   const Weigh& weigh_;
+  const std::function<void()>& check_in_;
   Forest forest_;
   std::deque<Met> met_;          ///< The first stands for all empty vertices, and never changes.
   std::vector<uint32_t> place_;  ///< By vertex: its place in `met_`.
@@ -173,8 +180,9 @@ class HalfPassRun {
 }  // namespace
 
 std::optional<std::vector<SlabEdge>> run_half_pass(const SlabGraph& graph, const Weigh& weigh,
-                                                   Strides strides, std::span<const Vertex> defects) {
-  return HalfPassRun(graph, weigh).run(strides, defects);
+                                                   Strides strides, std::span<const Vertex> defects,
+                                                   const std::function<void()>& check_in) {
+  return HalfPassRun(graph, weigh, check_in).run(strides, defects);
 }
 
 }  // namespace seamgrid::reference

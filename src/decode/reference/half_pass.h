@@ -12,8 +12,9 @@ namespace seamgrid::reference {
 using Weigh = std::function<int64_t(const Link&)>;
 
 /// Pairs, grows and peels, as "A half-pass" of docs/rule.md says. Gives sorted edges, or nothing if a cluster
-/// can't finish.
+/// can't finish. `check_in` is called now and then, and may throw.
 std::optional<std::vector<SlabEdge>> run_half_pass(const SlabGraph& graph, const Weigh& weigh,
-                                                   Strides strides, std::span<const Vertex> defects);
+                                                   Strides strides, std::span<const Vertex> defects,
+                                                   const std::function<void()>& check_in = {});
 
 }  // namespace seamgrid::reference
