@@ -27,7 +27,9 @@ struct Member {
   uint16_t page_port = 0;       ///< The status page and metrics.
   /// Gets no new streams, and hands over those that it has. Only the catalog sets this.
   bool draining = false;
-  SG_FIELDS(id, host, port, control_port, etcd_port, etcd_peer_port, page_port, draining)
+  /// It has never served, so its empty disk has lost nothing. Only the catalog sets this, too.
+  bool is_new = false;
+  SG_FIELDS(id, host, port, control_port, etcd_port, etcd_peer_port, page_port, draining, is_new)
   bool operator==(const Member&) const = default;
 
   Address address() const { return {host, port}; }

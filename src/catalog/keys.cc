@@ -51,7 +51,10 @@ EtcdTransaction CatalogKeys::founding(const std::map<NodeId, Member>& members, C
   EtcdTransaction transaction;
   transaction.writes.push_back(
       {metadata(), write_record(ClusterMetadata{.founding = random_name(), .version = version}, version)});
-  for (const auto& [id, member] : members) transaction.writes.push_back({of(member), write_record(member)});
+  for (auto [id, member] : members) {
+    member.is_new = true;
+    transaction.writes.push_back({of(member), write_record(member)});
+  }
   return transaction;
 }
 

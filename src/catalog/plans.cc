@@ -100,7 +100,7 @@ struct ChangePlanner {
       }
     }
     Member registered = change.member;
-    registered.draining = true;
+    registered.draining = registered.is_new = true;
     edit.put(registered);
   }
 
@@ -206,6 +206,14 @@ void plan_end_of_move(StreamId id, uint64_t placement, CatalogEdit& edit) {
   StreamRecord moved = *moving;
   moved.replicas = std::exchange(moved.moving_to, {});
   edit.put(moved);
+}
+
+void plan_first_service(NodeId id, CatalogEdit& edit) {
+  const auto found = edit.catalog()->members.find(id);
+  if (found == edit.catalog()->members.end()) return;
+  Member member = found->second;
+  member.is_new = false;
+  edit.put(member);
 }
 
 void plan_replacement(const ReplaceReplica& wanted, CatalogEdit& edit) {

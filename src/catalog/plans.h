@@ -11,6 +11,8 @@ namespace seamgrid {
 /// Creates nothing if the name may have been deleted after the revision `as_of`.
 void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext& context, CatalogEdit& edit);
 void plan_end_of_move(StreamId id, uint64_t placement, CatalogEdit& edit);
+/// The member is no longer new.
+void plan_first_service(NodeId id, CatalogEdit& edit);
 void plan_replacement(const ReplaceReplica& wanted, CatalogEdit& edit);
 /// Raises the cluster's version, if these nodes, which run this program, are all the members.
 void plan_upgrade(const std::set<NodeId>& upgraded, CatalogEdit& edit);

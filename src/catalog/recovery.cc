@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "base/error.h"
 #include "base/random.h"
@@ -32,18 +33,22 @@ std::vector<NodeId> own_clusters_nodes(const std::map<NodeId, Catalog>& copies) 
   return groups.front();
 }
 
+/// Gives the listed stream this placement, unless it names a machine that the catalog lacks.
+void take_placement(const StreamRecord& stream, IndexedCatalog& merged) {
+  StreamRecord moved = *merged->stream(stream.id);
+  std::tie(moved.placement, moved.replicas, moved.moving_to) =
+      std::tie(stream.placement, stream.replicas, stream.moving_to);
+  const auto is_member = [&](NodeId node) { return merged->members.contains(node); };
+  if (std::ranges::all_of(moved.replicas, is_member) && std::ranges::all_of(moved.moving_to, is_member))
+    merged.apply({merged->revision, {moved}});
+}
+
 void keep(StreamRecord stream, IndexedCatalog& merged, RebuiltCatalog& result) {
   if (const StreamRecord* const same_id = merged->stream(stream.id)) {
     if (same_id->token != stream.token && std::ranges::count(result.left_out, stream) == 0)
       result.left_out.push_back(stream);
-    if (same_id->token == stream.token && same_id->placement < stream.placement) {
-      StreamRecord moved = *same_id;
-      std::tie(moved.placement, moved.replicas, moved.moving_to) =
-          std::tie(stream.placement, stream.replicas, stream.moving_to);
-      const auto is_member = [&](NodeId node) { return merged->members.contains(node); };
-      if (std::ranges::all_of(moved.replicas, is_member) && std::ranges::all_of(moved.moving_to, is_member))
-        merged.apply({merged->revision, {moved}});
-    }
+    if (same_id->token == stream.token && same_id->placement < stream.placement)
+      take_placement(stream, merged);
     return;
   }
   if (merged.stream(stream.user, stream.name)) stream.name = fmt::format("recovered-{}", stream.id);
@@ -90,11 +95,22 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
       merge(copies.at(node), newest, merged, result);
   }
   std::vector<StreamRecord> in_journals;
+  std::set<StreamId> missed_moves;
   for (const auto& [node, streams] : unlisted) {
-    if (std::ranges::count(nodes, node) != 0) std::ranges::copy(streams, std::back_inserter(in_journals));
+    if (std::ranges::count(nodes, node) == 0) continue;
+    const Catalog& copy = copies.at(node);
+    for (const StreamRecord& stream : streams) {
+      in_journals.push_back(stream);
+      if (copy.stream(stream.id) && copy.lineage.base == newest.lineage.base) missed_moves.insert(stream.id);
+    }
   }
   std::ranges::sort(in_journals, std::greater(), &StreamRecord::placement);
-  for (const StreamRecord& stream : in_journals) {
+  for (StreamRecord& stream : in_journals) {
+    // A move from replicas that the stream had left can't end, since those that it has won't follow.
+    const StreamRecord* const listed = merged->stream(stream.id);
+    if (missed_moves.erase(stream.id) != 0 && listed && !listed->moving_to.empty() &&
+        listed->placement > stream.placement)
+      stream.placement = base;
     if (!stream.name.empty() && !newest.deleted(stream.id)) keep(stream, merged, result);
   }
 
@@ -107,6 +123,7 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
       if (copy.lineage.base == newest.lineage.base || catalog.jobs.contains(id)) keep_job(result, job);
     }
   }
+  for (auto& [id, member] : catalog.members) member.is_new = false;  // It may have served since this copy.
   catalog.founding = random_name();
   catalog.version = kProgramVersion;
   catalog.last_deleted.clear();

@@ -112,5 +112,32 @@ TEST(Rebuild, TakesNothingFromAnotherCluster) {
   EXPECT_THAT(tie, ThrowsMessage<Error>(HasSubstr("different clusters")));
 }
 
+TEST(Recovery, NoMemberIsNewAfterIt) {
+  Catalog copy = trunk();
+  copy.members[0] = {.is_new = true};
+  EXPECT_FALSE(rebuild_catalog({{0, copy}}, recovery_base(copy.revision), {}).catalog.members.at(0).is_new);
+}
+
+TEST(Recovery, TakesAMoveThatTheLastOneMissedAndUndoesOneThatBeganWithoutIt) {
+  Catalog copy = trunk();
+  for (NodeId id = 0; id < 5; ++id) copy.members[id] = {.id = id};
+  copy.lineage.base = copy.revision = recovery_base(copy.revision);
+  StreamRecord& listed = copy.streams.at(512);
+  listed.replicas = {0, 1, 2};
+  StreamRecord real = listed;
+  real.placement = 2000;
+  real.replicas = {0, 1, 3};
+  const uint64_t base = recovery_base(copy.revision);
+  const auto rebuilt = [&] {
+    return rebuild_catalog({{0, copy}}, base, {{0, {real}}}).catalog.streams.at(512);
+  };
+  EXPECT_EQ(rebuilt(), real);
+  listed.placement = copy.revision += 128;
+  listed.moving_to = {0, 4, 2};
+  EXPECT_EQ(rebuilt().replicas, real.replicas);
+  EXPECT_THAT(rebuilt().moving_to, ElementsAre());
+  EXPECT_EQ(rebuilt().placement, base);
+}
+
 }  // namespace
 }  // namespace seamgrid

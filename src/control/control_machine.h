@@ -24,7 +24,7 @@ struct ControlBackend {
   /// With `kDone`, the callback gets the catalog that results.
   std::function<void(const CatalogChange&, std::function<void(CatalogResult, Catalog)>)> change;
   std::function<void(const RebuildCatalog&)> rebuild;
-  std::function<void()> accept_losses;
+  std::function<void(const AcceptLosses&)> accept_losses;
   // For jobs. See `JobHost`.
   const CatalogCopy* catalog = nullptr;
   std::function<bool()> follows_catalog;

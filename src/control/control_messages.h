@@ -31,7 +31,9 @@ struct RebuildCatalog {
 };
 /// Lets the node's streams that wait for copies that are lost go on from the best that remain.
 struct AcceptLosses {
-  SG_FIELDS()
+  /// The nodes that report each stream among their `left_out_streams`. Their copies count too.
+  std::map<StreamId, std::vector<NodeId>> former_holders;
+  SG_FIELDS(former_holders)
 };
 
 struct ControlRequest {

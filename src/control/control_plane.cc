@@ -165,7 +165,11 @@ class ControlPlane::State {
                   order.catalog ? supervisor_.restore(*order.catalog) : supervisor_.stand_down(order.base);
                   supervisor_loop_->wake();
                 },
-            .accept_losses = [this] { on_loop(handlers_.on_losses_accepted); },
+            .accept_losses =
+                [this](const AcceptLosses& order) {
+                  if (handlers_.on_losses_accepted)
+                    on_loop(std::bind_front(handlers_.on_losses_accepted, order));
+                },
             .catalog = &copy_,
             .follows_catalog = [this] { return follower_.following(); },
             .down = [this] { return down_.get(); },
@@ -326,6 +330,10 @@ void ControlPlane::finish_move(StreamId id, uint64_t placement) {
 void ControlPlane::replace_replica(const ReplaceReplica& wanted) {
   state_->submit([=](CatalogEdit& edit) { plan_replacement(wanted, edit); }, std::nullopt,
                  [](const CatalogResult&) {});
+}
+
+void ControlPlane::begin_service(NodeId id, Done done) {
+  state_->submit([=](CatalogEdit& edit) { plan_first_service(id, edit); }, std::nullopt, std::move(done));
 }
 
 void ControlPlane::refresh(Done done) {

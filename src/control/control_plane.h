@@ -27,7 +27,7 @@ class ControlPlane {
     /// The control plane no longer needs to be told that the disk is `known_old`.
     std::function<void()> on_disk_current;
     /// An operator has accepted the loss of what the streams in doubt are waiting for.
-    std::function<void()> on_losses_accepted;
+    std::function<void(const AcceptLosses&)> on_losses_accepted;
     /// The node's state can't follow the cluster's catalog, as when its directory is another cluster's.
     /// Destroy the node, this included, and make it again.
     std::function<void()> on_restart_needed;
@@ -69,6 +69,8 @@ class ControlPlane {
   /// Makes `moving_to` the stream's replicas, if its placement is still this one.
   void finish_move(StreamId id, uint64_t placement);
   void replace_replica(const ReplaceReplica& wanted);
+  /// Records that the member is about to serve, and so is no longer new.
+  void begin_service(NodeId id, Done done);
   /// Brings `catalog()` up to the present.
   void refresh(Done done);
 

@@ -67,7 +67,8 @@ Bytes ControlService::answer(const httplib::Request& http) const {
   if (!std::holds_alternative<AskStatus>(request.body)) {
     if (caller.role == Caller::Role::kUser) throw Error("only the administrator may recover the cluster");
     const auto* const order = std::get_if<RebuildCatalog>(&request.body);
-    order != nullptr ? backend_.rebuild(*order) : backend_.accept_losses();
+    order != nullptr ? backend_.rebuild(*order)
+                     : backend_.accept_losses(std::get<AcceptLosses>(request.body));
     return pack(true);
   }
   NodeStatus status = backend_.status();

@@ -17,7 +17,7 @@ class ControlService {
     std::function<NodeStatus()> status;
     std::function<Catalog(const CatalogChange&)> change;
     std::function<void(const RebuildCatalog&)> rebuild;
-    std::function<void()> accept_losses;
+    std::function<void(const AcceptLosses&)> accept_losses;
     std::function<Bytes(const Caller&, const JobRequest&)> jobs;
   };
 

@@ -64,17 +64,19 @@ struct NodeReport {
   std::vector<std::string> clients;
   /// Streams that wait because too few whole copies of them answer, and so may have lost rounds.
   std::vector<StreamId> streams_in_doubt;
-  /// In its journal, and not in its copy of the catalog. One that the first release saved last has only its
-  /// id.
+  /// In its journal, and not in its copy of the catalog, or there with a placement that missed a move. One
+  /// that the first release saved last has only its id.
   std::vector<StreamRecord> unlisted_streams;
   /// Pieces of jobs' files that it should have, and can still hope to fetch.
   uint32_t job_pieces_awaited = 0;
   std::string jobs_problem;  ///< It keeps no stream from being served.
   /// See `JobMemory::unlisted`.
   std::vector<JobRecord> unlisted_jobs;
+  /// Placed on other nodes, which have yet to show that they hold the rounds that it has.
+  std::vector<StreamId> left_out_streams;
   SG_FIELDS(streams_catching_up, trouble, unit_pids, cpu_seconds, journal_bytes, rounds_saved, rounds_decoded,
             refusals, streams, counters, clients, streams_in_doubt, unlisted_streams, job_pieces_awaited,
-            jobs_problem, unlisted_jobs)
+            jobs_problem, unlisted_jobs, left_out_streams)
 };
 
 }  // namespace seamgrid

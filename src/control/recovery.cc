@@ -53,7 +53,7 @@ bool has_forgotten_stream(const ClusterStatus& status) {
                   std::ranges::any_of(node.report.unlisted_streams, [&](const StreamRecord& stream) {
                     const StreamRecord* const listed = status.catalog.stream(stream.id);
                     if (listed != nullptr)
-                      return listed->token == stream.token && listed->placement < stream.placement;
+                      return listed->token == stream.token && listed->placement != stream.placement;
                     return !stream.name.empty() && !status.catalog.deleted(stream.id);
                   });
          }) != 0;
@@ -123,41 +123,6 @@ void check_absent_have_no_quorum(const ClusterStatus& status) {
   }
 }
 
-/// A machine that was replaced in a stream while it was away may have the best copy that is left. It takes
-/// the place of a replica that has lost its disk.
-void recall_former_holders(const ClusterStatus& status, Catalog& catalog) {
-  std::map<StreamId, std::map<NodeId, uint64_t>> rounds;
-  for (const auto& [id, node] : status.nodes) {
-    if (!node.reply || node.reply->catalog.identity != catalog.identity || !catalog.members.contains(id))
-      continue;
-    for (const StreamReport& stream : node.reply->report.streams) {
-      const StreamRecord* const own = node.reply->catalog.stream(stream.id);
-      const StreamRecord* const listed = catalog.stream(stream.id);
-      if (own && listed && own->token == listed->token) rounds[stream.id][id] = stream.acknowledged;
-    }
-  }
-  for (auto& [id, by_node] : rounds) {
-    StreamRecord& stream = catalog.streams.at(id);
-    const auto held_by = [&by_node = by_node](NodeId node) {
-      return by_node.contains(node) ? by_node.at(node) : 0;
-    };
-    const auto is_spoilt = [&](NodeId node) {
-      const auto found = status.nodes.find(node);
-      return found != status.nodes.end() && found->second.reply && !has_intact_disk(*found->second.reply);
-    };
-    const NodeId best = std::ranges::max(by_node | std::views::keys, {}, [&](NodeId node) {
-      return std::pair(held_by(node), stream.is_on(node));
-    });
-    if (stream.is_on(best) ||
-        size_t(std::ranges::count_if(stream.replicas, is_spoilt)) < majority_of(stream.replicas.size()))
-      continue;
-    const NodeId worst = std::ranges::min(
-        stream.replicas, {}, [&](NodeId node) { return std::pair(!is_spoilt(node), held_by(node)); });
-    std::ranges::replace(stream.replicas, worst, best);
-    stream.placement = catalog.revision;
-  }
-}
-
 /// Adds the newcomers to `status`, and takes out those whom they replace.
 RebuiltCatalog rebuild_from(const Administration& cluster, ClusterStatus& status, uint64_t base) {
   const std::map<NodeId, Answer<NodeStatus>> arrived = newcomers(cluster, status);
@@ -185,7 +150,6 @@ RebuiltCatalog rebuild_from(const Administration& cluster, ClusterStatus& status
     if (copy.identity != rebuilt.catalog.identity) continue;
     for (const JobRecord& job : status.nodes.at(id).reply->report.unlisted_jobs) keep_job(rebuilt, job);
   }
-  recall_former_holders(status, rebuilt.catalog);
   for (const auto& [id, answer] : arrived) rebuilt.catalog.members.emplace(id, cluster.cluster().node(id));
   for (const auto& [gone, successor] : successors) replace_machine(rebuilt, gone, successor);
   return rebuilt;
@@ -223,6 +187,16 @@ std::set<StreamId> note_doubts(const ClusterStatus& status, const Catalog& catal
     }
   }
   return found;
+}
+
+AcceptLosses order_to_accept_losses(const ClusterStatus& status) {
+  AcceptLosses order;
+  for (const auto& [id, node] : status.nodes) {
+    if (!node.reply) continue;
+    for (const StreamId stream : node.reply->report.left_out_streams)
+      order.former_holders[stream].push_back(id);
+  }
+  return order;
 }
 
 std::set<StreamId> nameless_streams(const ClusterStatus& status, const Catalog& rebuilt) {
@@ -312,7 +286,7 @@ void Recovery::resume_streams(RecoveryReport& report, const std::function<void()
     const std::set<StreamId> doubts = note_doubts(now, now.catalog, report);
     if (doubts.empty()) return all_present([&](NodeId id) { return now.healthy(id); });
     on_doubts();
-    cluster_.client().ask_all<bool>(now.catalog.members, AcceptLosses{}, kRequestTimeout);
+    cluster_.client().ask_all<bool>(now.catalog.members, order_to_accept_losses(now), kRequestTimeout);
     const auto awaits_absent = [&](StreamId id) {
       return std::ranges::any_of(now.catalog.stream(id)->replicas, is_absent);
     };

@@ -186,7 +186,7 @@ class GeneratorProcess {
       for (const StreamRecord& stream : catalog_->streams) {
         if (stream.job_run == record.tag && !held.contains(stream.job_stream))
           candidates.push_back(
-              {&stream, record.started_ms != 0, share.is_behind(stream.job_stream, cursors[stream.id], now)});
+              {&stream, record.started_ms != 0, share.backlog(stream.job_stream, cursors[stream.id], now)});
       }
     }
     const auto [bids, to_ask] = takeover_.decide(candidates, now);

@@ -32,6 +32,8 @@ struct JobPolicy {
   static constexpr Backoff kBidTimeout{Ms(4000), Ms(64'000)};
   /// A stream's first replica takes it back once it has kept up elsewhere for this long.
   static constexpr Duration kReturnAfter = Ms(30'000);
+  /// Or at once, if the pace of this long shows that it would still be behind after `kReturnAfter`.
+  static constexpr Duration kMeasureBacklogEvery = Ms(6000);
   /// A cursor is saved every second. One that is this far behind its window's end isn't keeping up.
   static constexpr Duration kBehindBy = Ms(3000);
   /// The lag of a stream that moves is reported apart for this long, from its last generator's last word.

@@ -66,13 +66,14 @@ void RunShare::bid(const StreamRecord& stream, Time last_heard) {
                                                 vacant_since, open, workers_);
 }
 
-bool RunShare::is_behind(uint32_t stream, Round cursor, Time now) const {
+Round RunShare::backlog(uint32_t stream, Round cursor, Time now) const {
   const StreamPlan& plan = run_->streams.at(stream).plan;
   const Windowing& windowing = (*devices_)[run_->places[stream].device]->model.windowing();
   const Round window = windowing.core == 0 ? plan.shot_length : windowing.core + windowing.buffer;
   const std::lock_guard lock(mutex_);
   const std::optional<RoundClock> clock = clock_ ? plan.clock(clock_->start) : std::nullopt;
-  return clock && clock->due_by(now - JobPolicy::kBehindBy) > cursor + window;
+  const Round due = clock ? clock->due_by(now - JobPolicy::kBehindBy) : 0;
+  return due - std::min(due, cursor + window);
 }
 
 std::set<uint32_t> RunShare::held() const {

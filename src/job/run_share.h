@@ -21,8 +21,8 @@ class RunShare {
   /// `last_heard` is when the stream's last generator was.
   void bid(const StreamRecord& stream, Time last_heard);
 
-  /// Whether a stream with a clock, whose cursor is at that round, is far behind it.
-  bool is_behind(uint32_t stream, Round cursor, Time now) const;
+  /// The rounds that a stream with a clock, whose cursor is at that round, is short of keeping up.
+  Round backlog(uint32_t stream, Round cursor, Time now) const;
   /// The streams that it has, or is bidding for.
   std::set<uint32_t> held() const;
   uint32_t open_streams() const;

@@ -36,16 +36,33 @@ Takeover::Decision Takeover::decide(const std::vector<Candidate>& candidates, Ti
   return decision;
 }
 
+void Takeover::watch_backlog(Round backlog, Watch& watch, Time now) {
+  if (backlog == 0) {
+    watch.backlog.reset();
+    watch.is_stuck = false;
+    return;
+  }
+  watch.since = now;
+  if (watch.backlog && now - watch.backlog->first < JobPolicy::kMeasureBacklogEvery) return;
+  if (watch.backlog) {
+    const Round gained = watch.backlog->second - std::min(watch.backlog->second, backlog);
+    watch.is_stuck = gained * (JobPolicy::kReturnAfter / JobPolicy::kMeasureBacklogEvery) < backlog;
+  }
+  watch.backlog = {now, backlog};
+}
+
 void Takeover::consider(const Candidate& candidate, Watch& watch, Time now, Decision& decision) const {
   const StreamRecord& stream = *candidate.record;
   const std::optional<Time> vacant_since = std::exchange(watch.vacant_since, std::nullopt);
   const Answer* const own = fresh_answer(self_, stream.id, now);
   const auto place = std::ranges::find(stream.replicas, self_);
   if (own == nullptr || own->done.contains(stream.id) || place == stream.replicas.end()) return;
-  if (candidate.is_behind) watch.since = now;
-  // Streams are spread evenly by their first replica, which takes them whoever else has.
-  const bool is_home = place == stream.replicas.begin() &&
-                       (!candidate.has_started || now - watch.since >= JobPolicy::kReturnAfter);
+  watch_backlog(candidate.backlog, watch, now);
+  // Streams are spread evenly by their first replica, which takes them whoever else has. A move would set
+  // back one that is catching up, but faults may pile more on a generator than its link can ever catch up
+  // with.
+  const bool is_home = place == stream.replicas.begin() && (!candidate.has_started || watch.is_stuck ||
+                                                            now - watch.since >= JobPolicy::kReturnAfter);
   if (!is_home && own->unused.at(stream.id) < JobPolicy::kSuspectAfter) return;
   decision.to_ask.insert(stream.replicas.begin(), stream.replicas.end());
 

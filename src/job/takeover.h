@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "control/job_messages.h"
+#include "rounds/batch.h"
 
 namespace seamgrid {
 
@@ -18,9 +19,8 @@ class Takeover {
   /// A stream that is placed on this node, of a run whose devices are loaded, and that this generator hasn't.
   struct Candidate {
     const StreamRecord* record;
-    bool has_started;  ///< Its run's clocks have.
-    bool is_behind =
-        false;  ///< Its cursor is far behind its clock, so a needless move would only add to that.
+    bool has_started;   ///< Its run's clocks have.
+    Round backlog = 0;  ///< See `RunShare::backlog`.
   };
   struct Bid {
     const StreamRecord* record;
@@ -49,10 +49,13 @@ class Takeover {
   struct Watch {
     Time since;  ///< It has been a candidate, and not behind, from then on.
     std::optional<Time> vacant_since;
+    std::optional<std::pair<Time, Round>> backlog;  ///< When it was last measured, while it is behind.
+    bool is_stuck = false;  ///< By its last two measurements, it won't soon catch up where it is.
   };
 
   /// Null unless the node has answered lately, and holds the stream.
   const Answer* fresh_answer(NodeId node, StreamId stream, Time now) const;
+  static void watch_backlog(Round backlog, Watch& watch, Time now);
   void consider(const Candidate& candidate, Watch& watch, Time now, Decision& decision) const;
 
   const NodeId self_;

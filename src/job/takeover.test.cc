@@ -25,6 +25,7 @@ class Takeovers : public testing::Test {
   std::vector<NodeId> pass(Duration time) {
     std::vector<NodeId> bidders;
     for (const Time end = now_ + time; now_ < end; now_ += JobPolicy::kPoll) {
+      backlog_ -= std::min(backlog_, gain_per_poll_);
       for (auto& [node, heard_at] : heard_at_) {
         if (owner_ && reaches(*owner_, node)) heard_at = now_;
       }
@@ -32,7 +33,7 @@ class Takeovers : public testing::Test {
         if (dead_.contains(node) || loading_.contains(node)) continue;
         answer(node, node);
         const std::vector<Takeover::Candidate> candidates(owner_ == node ? 0 : 1,
-                                                          {&stream_, has_started_, is_behind_});
+                                                          {&stream_, has_started_, backlog_});
         const auto [bids, to_ask] = generator.decide(candidates, now_);
         for (const NodeId other : to_ask) {
           if (reaches(node, other)) answer(node, other);
@@ -63,7 +64,8 @@ class Takeovers : public testing::Test {
   std::map<NodeId, Time> heard_at_;
   std::optional<NodeId> owner_ = 3;
   bool has_started_ = true;
-  bool is_behind_ = false;
+  Round backlog_ = 0;
+  Round gain_per_poll_ = 0;
   std::set<NodeId> dead_;
   std::set<NodeId> loading_;
   std::set<NodeId> done_at_;
@@ -108,12 +110,25 @@ TEST_F(Takeovers, TheFirstReplicaTakesItsStreamBackOnlyAfterAWhile) {
   EXPECT_THAT(pass(60s), ElementsAre(3));
 }
 
-TEST_F(Takeovers, AStreamThatIsBehindMovesOnlyIfItIsVacant) {
+TEST_F(Takeovers, AStreamThatIsCatchingUpMovesOnlyIfItIsVacant) {
   owner_ = 1;
-  is_behind_ = true;
-  EXPECT_THAT(pass(120s), IsEmpty());
+  backlog_ = 3000;
+  gain_per_poll_ = 10;
+  EXPECT_THAT(pass(JobPolicy::kReturnAfter + 25s), IsEmpty());
+  backlog_ = 3000;
   dead_ = {1};
   EXPECT_THAT(pass(1s), ElementsAre(3));
+}
+
+TEST_F(Takeovers, AStreamThatCannotCatchUpElsewhereGoesHomeOnce) {
+  for (const Round gain : {0, 1}) {
+    owner_ = 1;
+    backlog_ = 3000;
+    gain_per_poll_ = gain;
+    EXPECT_THAT(pass(5s), IsEmpty());
+    EXPECT_THAT(pass(3s), ElementsAre(3));
+    EXPECT_THAT(pass(120s), IsEmpty());
+  }
 }
 
 TEST_F(Takeovers, AStreamThatIsDoneIsLeftAloneUntilThatCursorIsLost) {

@@ -33,6 +33,10 @@ void CursorWriter::save(SavedCursor cursor, Time now) {
   }
 }
 
+void CursorWriter::note_read(const Mark& mark) {
+  if (mark.index > read_.index) read_ = mark;
+}
+
 void CursorWriter::on_reply(NodeId from, const Reply& reply, Time now) {
   if (const auto* claimed = std::get_if<CursorClaimed>(&reply.body)) {
     if (!campaigning()) {
@@ -62,6 +66,7 @@ void CursorWriter::recover(Time now) {
 
 void CursorWriter::start_saving(SavedCursor cursor, Time now) {
   saving_ = std::move(cursor);
+  asked_for_ = read_;
   sequence_++;
   holders_.clear();
   on_deadline(now);
@@ -81,13 +86,14 @@ void CursorWriter::on_rejoined(NodeId node, Time /*now*/) { std::erase(holders_,
 void CursorWriter::on_deadline(Time now) {
   if (!saving_) {
     if (now >= next_check_) {
-      broadcast(bid());  // Only to be told if it has been fenced.
+      asked_for_ = read_;
+      broadcast(bid());  // Only to be told if it has been fenced, or its rounds are lost.
       next_check_ = now + kIdleCheckInterval;
     }
     return wake_at(next_check_);
   }
   for (const NodeId node : placement().members()) {
-    if (!contains(holders_, node)) send(node, SaveCursor{{epoch(), sequence_}, *saving_});
+    if (!contains(holders_, node)) send(node, SaveCursor{{epoch(), sequence_}, *saving_, asked_for_});
   }
   wake_at(now + kResendInterval);
 }

@@ -22,8 +22,13 @@ class CursorWriter final : public Proposer {
   /// if the cursor goes back or its state is too large.
   void save(SavedCursor cursor, Time now);
 
+  /// The consumer has been given what follows from this committed prefix. If the replicas lose that, it
+  /// stops, as its cursors would hide the rounds that take the place of the lost ones.
+  void note_read(const Mark& mark);
+  const Mark& read() const { return read_; }
+
  private:
-  decltype(Request::body) bid() const override { return ClaimCursor{epoch(), is_opening()}; }
+  decltype(Request::body) bid() const override { return ClaimCursor{epoch(), is_opening(), asked_for_}; }
   void on_reply(NodeId from, const Reply& reply, Time now) override;
   void on_rejoined(NodeId node, Time now) override;
   void on_deadline(Time now) override;
@@ -40,6 +45,9 @@ class CursorWriter final : public Proposer {
   uint64_t sequence_ = 0;        ///< Of `saving_`.
   std::vector<NodeId> holders_;  ///< Of `saving_`.
   Time next_check_;
+  Mark read_;
+  /// `read_`, as of the last save or check. Only denials of one and the same mark prove a loss.
+  Mark asked_for_;
 };
 
 }  // namespace seamgrid::roundlog

@@ -31,7 +31,7 @@ uint32_t Health::streams_catching_up(const std::vector<NodeId>& members,
   const bool is_cut_off = !is_majority(members, is_heard);
   return std::ranges::count_if(store_.replicas(), [&](const auto& entry) {
     const Replica& replica = entry.second;
-    if (ignored.contains(replica.id)) return false;
+    if (ignored.contains(replica.id) || !replica.votes.placement.has(self_)) return false;
     return is_catching_up(replica) || (is_cut_off && !replica.votes.placement.has_quorum(is_heard));
   });
 }
@@ -54,6 +54,7 @@ std::string Health::trouble() const {
     return "its disk is full or too slow";
   if (!store_.node().knows_all_streams)
     return "its journal is new or damaged, and it has yet to read the catalog";
+  if (repair_.lacks_room()) return "its disk has no room for the rounds that it lacks";
   if (const auto stream = mender_.stuck_stream())
     return fmt::format("its disk can't give rounds of stream {}", *stream);
   return {};

@@ -9,8 +9,9 @@ namespace seamgrid::roundlog {
 /// it.
 class Health {
  public:
-  Health(Store& store, const Host& host, const Peers& peers, const Repair& repair, const Mender& mender)
-      : store_(store), host_(host), peers_(peers), repair_(repair), mender_(mender) {}
+  Health(NodeId self, Store& store, const Host& host, const Peers& peers, const Repair& repair,
+         const Mender& mender)
+      : self_(self), store_(store), host_(host), peers_(peers), repair_(repair), mender_(mender) {}
 
   void tick();
   uint32_t streams_catching_up(const std::vector<NodeId>& members, const std::set<StreamId>& ignored) const;
@@ -21,6 +22,7 @@ class Health {
  private:
   bool is_catching_up(const Replica& replica) const;
 
+  const NodeId self_;
   Store& store_;
   const Host& host_;
   const Peers& peers_;

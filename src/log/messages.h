@@ -46,13 +46,17 @@ struct Commit {
 struct ClaimCursor {
   Epoch epoch;
   bool is_opening = false;  ///< As in `Prepare`.
-  SG_FIELDS(epoch, is_opening)
+  Mark read;                ///< As in `SaveCursor`.
+  SG_FIELDS(epoch, is_opening, read)
 };
 
 struct SaveCursor {
   CursorVersion version;
   SavedCursor cursor;
-  SG_FIELDS(version, cursor)
+  /// A committed prefix that covers all that the consumer has read. A replica without it disowns the sender,
+  /// whose rounds may not be this log's.
+  Mark read;
+  SG_FIELDS(version, cursor, read)
 };
 
 /// A quorum of the request's placement has saved a cursor that got this far. There is no reply.
@@ -121,7 +125,7 @@ struct Moved {
 
 /// The node doesn't keep the stream: not yet, or no longer.
 struct NotHere {
-  /// It does keep it, but never saw this epoch's owner open it.
+  /// It does keep it, but never saw this epoch's owner open it, or lacks what that has read.
   std::optional<Epoch> stranger;
   SG_FIELDS(stranger)
 };

@@ -111,5 +111,25 @@ TEST_F(ProposerTest, AClientThatKnowsNoTokensIsServed) {
   EXPECT_TRUE(append(1));
 }
 
+TEST_F(ProposerTest, OpenersThatGaveUpInAnOutageEndNoLaterOwner) {
+  producer.reset();
+  ASSERT_TRUE(Consumer(cluster, stream).saves());
+  for (const NodeId node : {1, 2}) nodes[node].crash();
+  for (int i = 0; i < 5; ++i) {
+    const Consumer consumer(cluster, stream);
+    ASSERT_FALSE(Producer(cluster, stream).reaches(State::kOpen));
+  }
+  nodes[0].crash();
+  for (const NodeId node : {1, 2}) nodes[node].start();
+  ASSERT_EQ(reopen(), 0U);
+  Consumer consumer(cluster, stream);
+  ASSERT_TRUE(consumer.saves());
+  nodes[0].start();
+  world.run_for(3s);
+  EXPECT_TRUE(append(7));
+  consumer.confirm();
+  EXPECT_TRUE(consumer.saves());
+}
+
 }  // namespace
 }  // namespace seamgrid::roundlog::sim

@@ -6,6 +6,7 @@
 #include "base/pack.h"
 #include "log/health.h"
 #include "log/replication/anti_entropy.h"
+#include "log/replication/left_out.h"
 #include "log/replication/voter.h"
 #include "log/replication/waiting_writers.h"
 #include "log/storage/reclaimer.h"
@@ -45,9 +46,10 @@ class Service::State {
         waiting_writers(store, host),
         mender(options, store, peers),
         rejoin(options, store, peers, repair),
+        left_out(store, host, peers),
         anti_entropy(options, store, host, peers, repair, rejoin,
                      [this](NodeId to, const Request& request) { send_to_node(to, request); }),
-        health(store, host, peers, repair, mender) {
+        health(options.self, store, host, peers, repair, mender) {
     for (const auto& [id, replica] : store.replicas()) anti_entropy.on_new_placement(id);
   }
 
@@ -58,7 +60,7 @@ class Service::State {
     if (info == cluster) return;
     SG_CHECK(cluster.identity == 0 || cluster.identity == info.identity);
     cluster = info;
-    peers.set_members(info.members);
+    peers.set_cluster(info);
     // The first release's journal has no identity. It is the cluster's whose catalog lies beside it.
     const bool is_new = store.journal().synced_frame() == 0;
     if (store.node().cluster == 0 && info.identity != 0 && (is_new || !info.upgraded)) {
@@ -80,13 +82,8 @@ class Service::State {
   void place(StreamId stream, const Placement& placement) {
     Replica* replica = find(stream);
     if (replica != nullptr && !take_token(*replica, placement.token)) replica = nullptr;
-    if (replica != nullptr && placement.version < replica->votes.placement.version) return;
+    if (replica != nullptr) return place_copy(*replica, placement);
     if (!placement.has(options.self)) return remove(stream);
-    if (replica != nullptr) {
-      Blob label = host.label_of(stream);
-      if (label.size() != 0 && std::exchange(replica->label, label) != label) store.save_state(*replica);
-      return learn_placement(*replica, placement);
-    }
     if (!current_revision) {
       unplaced[stream] = placement;
       return;
@@ -95,9 +92,49 @@ class Service::State {
     adopt(stream, placement, placement.version > *current_revision ? Standing::kVoter : Standing::kLost);
   }
 
+  void place_copy(Replica& replica, const Placement& placement) {
+    Votes& votes = replica.votes;
+    if (placement.version < votes.placement.version) {
+      // A catalog that only lags never has a recovery between its record and the journal's.
+      if (votes.placement.version > cluster.recovered_until || votes.missed_by >= cluster.recovered_until)
+        return;
+      spdlog::error("the catalog lacks a move of stream {}, which waits for `seamgrid recover`", replica.id);
+      votes.missed_by = cluster.recovered_until;
+      return store.save_state(replica);
+    }
+    if (disputes(replica, placement)) return;
+    Blob label = host.label_of(replica.id);
+    if (label.size() != 0 && std::exchange(replica.label, label) != label) store.save_state(replica);
+    learn_placement(replica, placement);
+    if (placement.has(options.self)) return;
+    rejoin.forget(replica.id);
+    left_out.begin(replica);
+  }
+
+  bool is_missed(const Replica& replica) const {
+    return replica.votes.missed_by != 0 && replica.votes.missed_by >= cluster.recovered_until;
+  }
+
+  bool disputes(const Replica& replica, const Placement& later) const {
+    return is_missed(replica) && later.version >= replica.votes.missed_by;
+  }
+
+  void accept_losses(const FormerHolders& former_holders) {
+    for (const StreamId stream : left_out.streams()) {
+      if (!left_out.is_given_up(stream)) continue;
+      spdlog::warn("stream {} has gone on without the rounds that this node kept of it", stream);
+      store.keep_copy();
+      remove(stream);
+    }
+    rejoin.accept_losses(former_holders);
+    // What a peer once said was committed may be among the losses. If it isn't, the peer will say so again.
+    for (auto& [id, replica] : store.replicas()) replica.peers_commit = {};
+  }
+
   void remove(StreamId stream) {
     unplaced.erase(stream);
     if (!is_at_home()) return;
+    left_out.forget(stream);
     rejoin.forget(stream);
     anti_entropy.forget(stream);
     if (Replica* replica = store.find(stream)) {
@@ -111,7 +148,8 @@ class Service::State {
     current_revision = revision;
     rejoin.catalog_is_current();
     const Standing standing = store.node().knows_all_streams ? Standing::kRestarted : Standing::kLost;
-    for (const auto& [stream, placement] : std::exchange(unplaced, {})) adopt(stream, placement, standing);
+    for (const auto& [stream, placement] : std::exchange(unplaced, {}))
+      adopt(stream, placement, placement.version > revision ? Standing::kVoter : standing);
     note_all_streams_known();
   }
 
@@ -189,8 +227,10 @@ class Service::State {
   }
   void on(NodeId from, const RecoveryResponse& response) {
     peers.check_disk(from, response.yours);
-    if (Replica* replica = absorb(response.stream, response.summary))
-      rejoin.on_response(from, *replica, response);
+    Replica* replica = absorb(response.stream, response.summary);
+    if (replica == nullptr) return;
+    rejoin.on_response(from, *replica, response);
+    if (left_out.on_response(from, *replica, response)) remove(response.stream);
   }
   void on(NodeId from, const Copy& copy) {
     Replica* replica = absorb(copy.stream, copy.summary);
@@ -215,6 +255,7 @@ class Service::State {
     if (is_deaf()) return;
     repair.tick();
     anti_entropy.tick();
+    left_out.tick();
     waiting_writers.tick();
     mender.tick(host.now());
     scrubber.tick(host.now());
@@ -253,6 +294,7 @@ class Service::State {
   WaitingWriters waiting_writers;
   Mender mender;
   Rejoin rejoin;
+  LeftOut left_out;
   AntiEntropy anti_entropy;
   Health health;
   ClusterInfo cluster;
@@ -286,7 +328,7 @@ class Service::State {
   void adopt(StreamId stream, const Placement& placement, Standing standing) {
     if (store.find(stream) != nullptr) {
       spdlog::warn("the journal's stream {} isn't the catalog's; this node will copy the catalog's", stream);
-      disk.keep_copy();
+      store.keep_copy();
       remove(stream);
       standing = Standing::kLost;
     }
@@ -307,7 +349,8 @@ class Service::State {
   }
 
   void learn_placement(Replica& replica, const Placement& placement) {
-    if (placement.version <= replica.votes.placement.version) return;
+    if (placement.version <= replica.votes.placement.version || disputes(replica, placement)) return;
+    if (placement.has(options.self)) left_out.forget(replica.id);
     const Token token = replica.votes.placement.token;  // A node of the first release sends none.
     replica.votes.placement = placement;
     replica.votes.placement.token = token;
@@ -339,9 +382,14 @@ class Service::State {
     if (other.cursor) {
       raise(votes.cursor.promised, other.cursor->promised);
       SavedCursor lesser = other.cursor->cursor;
-      if (raise(votes.cursor.version, other.cursor->version)) std::swap(votes.cursor.cursor, lesser);
+      // One that is behind a release is out of date, or from another history: no match for one that isn't.
+      const bool accepts_losses = rejoin.accepts_losses(replica.id);
+      const bool goes_back =
+          lesser.progress < votes.released && votes.released <= votes.cursor.cursor.progress;
+      if ((!goes_back || accepts_losses) && raise(votes.cursor.version, other.cursor->version))
+        std::swap(votes.cursor.cursor, lesser);
       // Versions from two histories say nothing, and the rounds before the further cursor may be gone.
-      if (lesser.progress > votes.cursor.cursor.progress && rejoin.accepts_losses(replica.id)) {
+      if (lesser.progress > votes.cursor.cursor.progress && accepts_losses) {
         votes.cursor.cursor = lesser;
         raise(votes.cursor.version.sequence, votes.cursor.version.sequence + 1);
       }
@@ -403,15 +451,29 @@ void Service::remove(StreamId stream) {
   state_->end_turn();
 }
 
+void Service::settle_in() {
+  if (state_->is_at_home()) return;
+  SG_CHECK(state_->cluster.identity != 0);
+  state_->disk.set_aside();
+  const std::unique_ptr<State> foreign = std::move(state_);
+  state_ = std::make_unique<State>(foreign->options, foreign->disk, foreign->host);
+  state_->set_cluster(foreign->cluster);
+  state_->unplaced = foreign->unplaced;
+}
+
+void Service::begin_as_new(std::function<void()> on_saved) {
+  settle_in();
+  Store& store = state_->store;
+  NodeRecord& node = store.node();
+  node.has_lost_data = false;
+  node.told_others = node.stamp;  // What peers remember under its id is of another machine.
+  store.journal().when_synced(store.journal().open_frame(), std::move(on_saved));
+  store.save_node();
+  state_->end_turn();
+}
+
 void Service::catalog_is_current(uint64_t revision) {
-  if (!state_->is_at_home()) {
-    SG_CHECK(state_->cluster.identity != 0);
-    state_->disk.set_aside();
-    const std::unique_ptr<State> foreign = std::move(state_);
-    state_ = std::make_unique<State>(foreign->options, foreign->disk, foreign->host);
-    state_->set_cluster(foreign->cluster);
-    state_->unplaced = foreign->unplaced;
-  }
+  settle_in();
   state_->catalog_is_current(revision);
   state_->end_turn();
 }
@@ -431,6 +493,8 @@ std::optional<uint64_t> Service::placement_version(StreamId stream) const {
 }
 
 const Placement& Service::placement(StreamId stream) const { return state_->find(stream)->votes.placement; }
+
+bool Service::catalog_missed_move(StreamId stream) const { return state_->is_missed(*state_->find(stream)); }
 
 bool Service::has_saved_identity() const {
   return state_->is_at_home() && state_->store.journal().synced_frame() >= state_->identity_frame;
@@ -516,6 +580,18 @@ std::optional<RoundBatch> Service::read(ReadPoint& point) {
   return std::nullopt;
 }
 
+std::optional<Mark> Service::committed_mark(const ReadPoint& point) const {
+  const Replica* replica = state_->find(point.stream);
+  if (replica == nullptr || !point.next) return std::nullopt;
+  return point.unconfirmed && point.next->index > replica->commit() ? replica->mark_at(replica->commit())
+                                                                    : *point.next;
+}
+
+bool Service::reaches(StreamId stream, const Mark& mark) const {
+  const Replica* replica = state_->find(stream);
+  return replica != nullptr && replica->reaches(mark);
+}
+
 bool Service::is_replaced(ReadPoint& point) const {
   if (!point.unconfirmed) return false;
   // A mark's hash covers all entries before it.
@@ -529,13 +605,10 @@ ServiceStatus Service::status(const std::set<StreamId>& nameless) const {
   Store& store = state_->store;
   const uint32_t catching_up =
       state_->unplaced.size() + state_->health.streams_catching_up(state_->cluster.members, nameless);
-  return {catching_up,
-          store.journal().bytes(),
-          store.held_bytes(),
-          store.rounds_saved(),
-          store.bytes_saved(),
-          state_->trouble(),
-          state_->rejoin.streams_in_doubt()};
+  std::vector<StreamId> in_doubt = state_->rejoin.streams_in_doubt();
+  std::ranges::copy(state_->left_out.streams_in_doubt(), std::back_inserter(in_doubt));
+  return {catching_up,         store.journal().bytes(), store.held_bytes(),  store.rounds_saved(),
+          store.bytes_saved(), state_->trouble(),       std::move(in_doubt), state_->left_out.streams()};
 }
 
 const FailureDetector& Service::detector() const { return state_->peers.detector(); }
@@ -557,10 +630,9 @@ void Service::note_saved_catalog(uint64_t revision) {
     spdlog::warn("the catalog's files are older than the journal; this node's etcd won't vote from them");
 }
 
-void Service::accept_losses() {
-  state_->rejoin.accept_losses();
-  // What a peer once said was committed may be among the losses. If it isn't, the peer will say so again.
-  for (auto& [id, replica] : state_->store.replicas()) replica.peers_commit = {};
+void Service::accept_losses(const FormerHolders& former_holders) {
+  if (!state_->is_at_home()) return;
+  state_->accept_losses(former_holders);
   state_->end_turn();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 
@@ -12,6 +13,9 @@ namespace seamgrid::roundlog {
 
 /// The host's name for a client's connection.
 using ClientId = uint64_t;
+
+/// For some streams, the nodes that are no longer their replicas, and still have a copy.
+using FormerHolders = std::map<StreamId, std::vector<NodeId>>;
 
 /// What the log needs from its node. Only `on_change` may call back into the service.
 class Host {
@@ -37,6 +41,8 @@ class Host {
   /// What the catalog says of a stream that is being placed. The journal saves it before the first vote, so
   /// it names the stream even if no copy of the catalog does.
   virtual Blob label_of(StreamId /*stream*/) const { return {}; }
+  /// The size at which the journal stops copying other replicas' rounds, since the disk has no more room.
+  virtual uint64_t journal_room() const { return UINT64_MAX; }
   /// When anything but a sign of life last came from that client.
   virtual Time last_delivery(ClientId /*client*/) const { return {}; }
   /// The stream's `view` has changed, or a `read` that came back empty may now succeed.
@@ -57,8 +63,6 @@ struct ServiceOptions {
   size_t segment_bytes = size_t{64} << 20;
   size_t unsynced_bytes = size_t{64} << 20;  ///< With more than this waiting for the disk, it refuses.
   size_t copy_bytes = size_t{1} << 20;       ///< Of committed entries in one message, or one read.
-  /// The node kept streams before, as its copy of the catalog shows. So an empty journal has been lost.
-  bool had_streams = false;
   /// The calendar's time. It only helps to tell which of two runs from copies of one disk came later.
   std::chrono::system_clock::time_point started_at;
   // Stored entries are read back at this rate, with this rest after each pass.
@@ -125,6 +129,8 @@ struct ServiceStatus {
   std::string trouble;        ///< Empty, or why the disk can't do its part.
   /// Those that wait for `accept_losses`, since too few replicas are whole. They may have lost rounds.
   std::vector<StreamId> streams_in_doubt;
+  /// Those that have moved to other nodes, which have yet to show that they hold this node's rounds.
+  std::vector<StreamId> left_out;
 };
 
 /// One node's replicas of many streams, in one journal. Single-threaded; only the constructor blocks.
@@ -139,13 +145,17 @@ class Service {
   /// service is silent until its journal is known to be that cluster's. Another's is set aside once the
   /// catalog is current.
   void set_cluster(const ClusterInfo& cluster);
-  /// Tells it the catalog's record of a stream: each at the start, then each change. It ignores an old one,
-  /// and discards its copy if it is in neither list. A newcomer passes the record on to the other replicas.
+  /// Tells it the catalog's record of a stream: each at the start, then each change. It ignores an old one.
+  /// If it is in neither list, it discards its copy once the replicas hold its rounds. A newcomer passes the
+  /// record on to the other replicas.
   void place(StreamId stream, const Placement& placement);
   /// Discards a deleted stream.
   void remove(StreamId stream);
+  /// A catalog that was just read says that this node has never served. Without that, an empty journal counts
+  /// as a lost one. Once `on_saved` is called, the catalog must stop saying so, before `catalog_is_current`.
+  void begin_as_new(std::function<void()> on_saved);
   /// Call it once, after placing the streams of a catalog that was read from the cluster since this process
-  /// started. Until then it serves only the streams in its journal.
+  /// started. `revision` is that of any such catalog. Until then it serves only the streams in its journal.
   void catalog_is_current(uint64_t revision);
   /// Those of which it has a copy.
   std::vector<StreamId> streams() const;
@@ -155,6 +165,9 @@ class Service {
   std::optional<uint64_t> placement_version(StreamId stream) const;
   /// That of its copy, which must exist.
   const Placement& placement(StreamId stream) const;
+  /// Whether a recovery gave the catalog an older placement than that of its copy, which must exist. It then
+  /// takes no later one, since that would come from the wrong replicas, until the next recovery.
+  bool catalog_missed_move(StreamId stream) const;
   /// Whether the journal on the disk says whose it is.
   bool has_saved_identity() const;
 
@@ -172,6 +185,10 @@ class Service {
   /// The next batch. If there is none in memory, `on_change` says when to try again. Throws `Error`
   /// if the stream isn't here, the rounds are discarded, or the disk can't give them just now.
   std::optional<RoundBatch> read(ReadPoint& point);
+  /// Of the committed batches that have been read. Nothing if there are none, or the stream has gone.
+  std::optional<Mark> committed_mark(const ReadPoint& point) const;
+  /// Whether the stream is here, and goes on from this mark.
+  bool reaches(StreamId stream, const Mark& mark) const;
   /// Whether some batch that was read ahead may no longer be in the log.
   bool is_replaced(ReadPoint& point) const;
   /// The `nameless` streams don't count as catching up: the catalog lacks them, so the peers may too.
@@ -187,11 +204,14 @@ class Service {
   /// The catalog's copy beside the journal is saved up to this revision. One that goes back is an old disk's.
   void note_saved_catalog(uint64_t revision);
   /// An operator's order, for every node: each stream that is now in doubt goes on from the best log and
-  /// cursor that any of its replicas holds, as soon as all of them answer.
-  void accept_losses();
+  /// cursor that any of its replicas or former holders has, as soon as all of them answer.
+  void accept_losses(const FormerHolders& former_holders = {});
 
  private:
   class State;
+  /// Sets another cluster's journal aside. Only a current catalog can tell.
+  void settle_in();
+
   std::unique_ptr<State> state_;
 };
 

@@ -24,8 +24,8 @@ std::pair<Epoch, Index> rank(const Promise& promise) {
   return {promise.accepted, promise.committed.mark.index + promise.tail.size()};
 }
 
-Mark end_of(const Promise& promise) {
-  Mark end = promise.committed.mark;
+Checkpoint end_of(const Promise& promise) {
+  Checkpoint end = promise.committed;
   for (const Entry& entry : promise.tail) end = end.after(entry);
   return end;
 }
@@ -105,7 +105,7 @@ Mark Writer::mark_at(Index index) const {
 
 void Writer::on_reply(NodeId from, const Reply& reply, Time now) {
   if (const auto* promise = std::get_if<Promise>(&reply.body)) {
-    if (!campaigning() || (promise->end_hash && promise->end_hash != end_of(*promise).hash)) return;
+    if (!campaigning() || (promise->end_hash && promise->end_hash != end_of(*promise).mark.hash)) return;
     promises_[from] = *promise;
     if (count_promise(from)) recover(now);
   } else if (const auto* appended = std::get_if<Appended>(&reply.body)) {
@@ -119,9 +119,11 @@ void Writer::recover(Time now) {
   for (const NodeId node : voters()) {
     if (rank(promises_.at(node)) > rank(*best)) best = &promises_.at(node);
   }
-  const Mark recovered = end_of(*best);
+  const Checkpoint found = end_of(*best);
+  const Mark& recovered = found.mark;
   base_ = recovered.index;
-  if (base_ < commit_) return stop_for_loss();
+  // The nodes' seal may have taken the place of a lost batch.
+  if (base_ < commit_ || found.position().round < acknowledged_.round) return stop_for_loss();
 
   if (goal_ == Goal::kAppend && (base_ > end_.mark.index || mark_at(base_) != recovered)) {
     goal_ = Goal::kInterrupted;
@@ -189,6 +191,12 @@ void Writer::send_append(const Follower& follower, Index from, Index to) const {
   append.entries.reserve(to - from);
   for (Index index = from; index < to; ++index) append.entries.push_back(slots_[index - oldest()].entry);
   send(follower.node, std::move(append));
+}
+
+void Writer::send_sign_of_life(const Follower& follower, Index at) const {
+  send_append(follower, at, at);
+  // A replica ends a move on a commit that it has seen in its present run, and no new one may come.
+  if (established_ && !placement().moving_to.empty()) send(follower.node, Commit{mark_at(commit_)});
 }
 
 void Writer::expect_answer(Follower& follower, Time due) {
@@ -324,7 +332,7 @@ void Writer::probe(Follower& follower, Time now) {
   if (follower.unanswered_probes != 0) follower.is_full = false;
   follower.paused = !follower.is_full;
   follower.sent = std::max(follower.sent, oldest());
-  send_append(follower, follower.sent, follower.sent);
+  send_sign_of_life(follower, follower.sent);
   if (++follower.unanswered_probes >= kMostIdleProbes && settled()) follower.due = Time::max();
 }
 
@@ -336,7 +344,7 @@ void Writer::keep_alive(Time now) {
     last_heard_by_all_ = now;
     for (const Follower& follower : followers_) {
       const Index at = std::max(follower.sent, oldest());
-      if (follower.due == Time::max()) send_append(follower, at, at);
+      if (follower.due == Time::max()) send_sign_of_life(follower, at);
     }
   }
   wake_at(last_heard_by_all_ + interval);

@@ -85,6 +85,7 @@ class Writer final : public Proposer {
   void feed_all(Time now);
   void feed(Follower& follower, Time now);
   void send_append(const Follower& follower, Index from, Index to) const;
+  void send_sign_of_life(const Follower& follower, Index at) const;
   void advance_commit(Time now);
   void forget_old_entries(Time now);
   void commit_to(Index index, Time now);

@@ -1,6 +1,7 @@
 #include "node/admission.h"
 
 #include "base/error.h"
+#include "control/disk_room.h"
 #include "rounds/batch.h"
 
 namespace seamgrid {
@@ -60,11 +61,7 @@ std::optional<NoRoom> Admission::check_room(const StreamRecord& stream, const Us
   return NoRoom{"the node's disk is too full for another stream. Delete streams, or free some of it", true};
 }
 
-void Admission::set_disk_room(uint64_t bytes) {
-  // Unfinished windows may pass the bound twice over, and half of a journal may be rounds that have been
-  // read.
-  disk_bound_ = bytes / 4;
-}
+void Admission::set_disk_room(uint64_t bytes) { disk_bound_ = unread_share(bytes); }
 
 void Admission::set_model_bytes(StreamId id, uint64_t bytes) { streams_.at(id).model->second.bytes = bytes; }
 

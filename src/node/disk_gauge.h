@@ -7,10 +7,10 @@ namespace seamgrid {
 /// Measures a disk's free space on a thread of its own, since a sick disk may block the call.
 class DiskGauge {
  public:
-  /// Left for etcd's log and snapshots, and the journal's spare segments.
-  static constexpr uint64_t kReserveBytes = uint64_t{512} << 20;
+  /// Not even rounds that other replicas have acknowledged may take these. Freeing a segment takes room.
+  static constexpr uint64_t kLastBytes = uint64_t{128} << 20;
 
-  /// `on_free` gets the free bytes beyond the reserve, on the loop.
+  /// `on_free` gets the free bytes, on the loop.
   DiskGauge(Machine& machine, std::function<void(uint64_t)> on_free)
       : machine_(machine), on_free_(std::move(on_free)), thread_(machine.control().threads().make_pool(1)) {}
 
@@ -20,7 +20,7 @@ class DiskGauge {
     thread_->run([this] {
       machine_.control().loop().post([this, free = machine_.free_disk_bytes()] {
         measuring_ = false;
-        if (free) on_free_(*free - std::min(*free, kReserveBytes));
+        if (free) on_free_(*free);
       });
     });
   }

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "base/pack.h"
+#include "control/disk_room.h"
 #include "node/disk_gauge.h"
 #include "node/peers.h"
 #include "node/replacer.h"
@@ -30,7 +31,8 @@ class Node::State final : roundlog::Host {
                  {.on_change = [this](const std::vector<StreamId>& changed) { on_catalog(changed); },
                   .report = [this] { return report(); },
                   .on_disk_current = [this] { log_.forget_old_disk(); },
-                  .on_losses_accepted = [this] { log_.accept_losses(); },
+                  .on_losses_accepted =
+                      [this](const AcceptLosses& order) { log_.accept_losses(order.former_holders); },
                   .on_restart_needed = [] { throw RestartNeeded(); },
                   .survey_jobs = [this] { return survey_jobs(); }}),
         pool_(machine.start_pool()),
@@ -69,8 +71,7 @@ class Node::State final : roundlog::Host {
                catalog_was_current_},
         listener_(machine.listen(
             [this](std::shared_ptr<Connection> connection) { accept(std::move(connection)); })),
-        disk_gauge_(machine,
-                    [this](uint64_t free) { streams_.set_disk_room(free + log_.status().journal_bytes); }),
+        disk_gauge_(machine, std::bind_front(&State::on_free_disk, this)),
         timer_(loop_.make_timer([this] { tick(); })) {
     on_catalog(all_streams());
     inform_control_plane();
@@ -84,9 +85,16 @@ class Node::State final : roundlog::Host {
     log.self = options_.id;
     log.run = loop_.random();
     log.seal_after = from_seconds(options_.cluster.limits.seal_after_s);
-    log.had_streams = !control_.catalog().streams.empty();
     return log;
   }
+
+  void on_free_disk(uint64_t free) {
+    const uint64_t journal = log_.status().journal_bytes;
+    streams_.set_disk_room(journal + beyond_reserve(free));
+    journal_room_ = journal + free - std::min(free, DiskGauge::kLastBytes);
+  }
+
+  uint64_t journal_room() const override { return journal_room_; }
 
   Time now() const override { return loop_.now(); }
 
@@ -202,6 +210,9 @@ class Node::State final : roundlog::Host {
       for_sessions(&Session::on_users_changed);
       for (const StreamId id : all_streams()) follow_catalog(id);  // Their bounds may have changed.
     }
+    // A recovery may have missed a stream's move, and so leave its record as it was.
+    const bool is_recovered = std::exchange(recovery_base_, catalog.lineage.base) != catalog.lineage.base;
+    for (const StreamId id : is_recovered ? all_streams() : std::vector<StreamId>{}) follow_catalog(id);
     for (const StreamId id : changed) follow_catalog(id);
     for_sessions(&Session::retry_parked);
   }
@@ -245,20 +256,36 @@ class Node::State final : roundlog::Host {
     refresh_wanted_ = true;
     if (std::exchange(refreshing_, true)) return;
     refresh_wanted_ = false;
-    control_.refresh([this](const CatalogResult& result) {
-      refreshing_ = false;
-      if (result.outcome != CatalogResult::Outcome::kDone) {
-        refresh_wanted_ |= !catalog_was_current_;
-        return;
+    const auto done = std::bind_front(&State::on_refreshed, this);
+    saved_as_new_ && !catalog_was_current_ ? control_.begin_service(options_.id, done)
+                                           : control_.refresh(done);
+  }
+
+  void on_refreshed(const CatalogResult& result) {
+    refreshing_ = false;
+    if (result.outcome != CatalogResult::Outcome::kDone) {
+      refresh_wanted_ |= !catalog_was_current_;
+      return;
+    }
+    if (!catalog_was_current_) {
+      if (!first_revision_) first_revision_ = control_.catalog().revision;
+      if (is_new()) {
+        return log_.begin_as_new([this] {
+          saved_as_new_ = true;
+          refresh_catalog();
+        });
       }
-      if (!catalog_was_current_) {
-        on_catalog(all_streams());
-        log_.catalog_is_current(control_.catalog().revision);
-        catalog_was_current_ = true;
-        if (has_left()) sessions_.clear();
-      }
-      for_sessions(&Session::retry_parked);
-    });
+      on_catalog(all_streams());
+      log_.catalog_is_current(*first_revision_);
+      catalog_was_current_ = true;
+      if (has_left()) sessions_.clear();
+    }
+    for_sessions(&Session::retry_parked);
+  }
+
+  bool is_new() const {
+    const auto own = control_.catalog().members.find(options_.id);
+    return own != control_.catalog().members.end() && own->second.is_new && !is_displaced();
   }
 
   void tick() {
@@ -287,7 +314,8 @@ class Node::State final : roundlog::Host {
   void clean_models(Time now) {
     std::set<std::string> needed = streams_.model_ids();
     bool knows_all = true;
-    for (const StreamId id : nameless_streams()) {
+    for (const StreamId id : log_.streams()) {
+      if (streams_.find(id) != nullptr) continue;
       const std::string model_id = record_in_journal(id).model_id;
       knows_all &= !model_id.empty();
       if (!model_id.empty()) needed.insert(model_id);
@@ -304,14 +332,6 @@ class Node::State final : roundlog::Host {
     std::tie(record.placement, record.replicas, record.moving_to) =
         std::tie(placement.version, placement.replicas, placement.moving_to);
     return record;
-  }
-
-  /// Whether the journal has a move that the catalog has passed without recording, as after a recovery.
-  bool has_missed_move(StreamId id) const {
-    const Catalog& catalog = control_.catalog();
-    const StreamRecord* const record = catalog.stream(id);
-    const uint64_t version = log_.placement(id).version;
-    return record != nullptr && record->placement < version && version <= catalog.lineage.base;
   }
 
   void inform_control_plane() {
@@ -355,9 +375,10 @@ class Node::State final : roundlog::Host {
                       .journal_bytes = log.journal_bytes,
                       .rounds_saved = log.rounds_saved,
                       .rounds_decoded = traffic_.rounds_decoded,
-                      .streams_in_doubt = log.streams_in_doubt};
+                      .streams_in_doubt = log.streams_in_doubt,
+                      .left_out_streams = log.left_out};
     for (const StreamId id : log_.streams()) {
-      if (nameless.contains(id) || has_missed_move(id))
+      if (nameless.contains(id) || log_.catalog_missed_move(id))
         report.unlisted_streams.push_back(record_in_journal(id));
     }
     const PoolStats units = pool_->stats();
@@ -399,6 +420,10 @@ class Node::State final : roundlog::Host {
 
   roundlog::ClientId last_session_ = 0;
   uint64_t ticks_ = 0;
+  uint64_t journal_room_ = UINT64_MAX;
+  uint64_t recovery_base_ = 0;
+  std::optional<uint64_t> first_revision_;  // That this run read from the cluster.
+  bool saved_as_new_ = false;
   std::map<NodeId, Member> members_;  // As the sessions last heard, like `users_`.
   std::map<std::string, User> users_;
   bool upgraded_ = false;

@@ -20,6 +20,7 @@ Subscription::Subscription(const Parts& parts, Channel& channel, std::shared_ptr
       number_(request.subscription),
       grid_(request.grid),
       next_(request.from),
+      read_(request.read),
       credit_(std::clamp(request.credit, -kMostCredit, kMostCredit)) {
   stream_->watchers.push_back(this);
   if (const uint32_t version = stream_->record.rule_version; version > kRuleVersion) {
@@ -77,7 +78,9 @@ void Subscription::rewind() {
 
 void Subscription::pump() {
   if (ended_ || credit_ <= 0 || !channel_.has_room_for_corrections()) return;
-  if (!decoder_ && !segment_ready(windowing(), next_, stream_->view.end)) return;
+  if (!decoder_ && !(segment_ready(windowing(), next_, stream_->view.end) &&
+                     parts_.log.reaches(stream_->record.id, read_)))
+    return;
   try {
     feed();
   } catch (const Error& error) {
@@ -147,7 +150,8 @@ void Subscription::send(CorrectionBatch batch) {
   parts_.traffic.rounds_decoded += batch.extent.rounds;
   parts_.traffic.defects_decoded += batch.defects;
   if (!stream_->record.background) parts_.gauge.count_work(wire::work_of(batch));
-  channel_.send(wire::Corrections{stream_->record.id, number_, std::move(batch)});
+  read_ = parts_.log.committed_mark(read_point_).value_or(read_);
+  channel_.send(wire::Corrections{stream_->record.id, number_, std::move(batch), read_});
   if (timed_ && !segment_ready(windowing(), next_, timed_->committed)) {
     stream_->lag = parts_.loop.now() - std::exchange(timed_, std::nullopt)->since;
     time_segment();

@@ -55,7 +55,8 @@ class Subscription final : public StreamWatcher {
   const std::shared_ptr<const ReadyModel> model_;
   const uint32_t number_;
   const std::optional<GridShape> grid_;
-  Position next_;  ///< Of the next corrections.
+  Position next_;        ///< Of the next corrections.
+  roundlog::Mark read_;  ///< As the consumer has it.
   int64_t credit_;
   std::optional<ReadCheck> check_;
   roundlog::ReadPoint read_point_{.reads_ahead = true};

@@ -175,7 +175,8 @@ struct Subscribe {
   int64_t credit = 0;  ///< The node starts no more decoding once it has sent batches of this `cost_of`.
   std::optional<GridShape> grid;  ///< Unset, the node chooses.
   uint64_t token = 0;             ///< The stream's, as the client knows it.
-  SG_FIELDS(stream, subscription, from, credit, grid, token)
+  roundlog::Mark read;  ///< From the last `Corrections`. A node serves only a log that goes on from it.
+  SG_FIELDS(stream, subscription, from, credit, grid, token, read)
 };
 
 struct Credit {
@@ -194,7 +195,8 @@ struct Corrections {
   StreamId stream = 0;
   uint32_t subscription = 0;
   CorrectionBatch batch;
-  SG_FIELDS(stream, subscription, batch)
+  roundlog::Mark read;  ///< A committed prefix of the log, with all the rounds that the batch comes from.
+  SG_FIELDS(stream, subscription, batch, read)
 };
 
 /// Of `cost_of`. It leaves room in a frame for the rest of the message.

@@ -56,7 +56,10 @@ bool ConsumerCore::advance(Time now) {
 void ConsumerCore::on_corrections(NodeId from, wire::Corrections& corrections, Time now) {
   CorrectionBatch& batch = corrections.batch;
   const bool wanted = route_->on_corrections(from, corrections.subscription, batch.extent, now);
-  if (wanted) credit_ -= wire::cost_of(batch);
+  if (wanted) {
+    credit_ -= wire::cost_of(batch);
+    cursor_writer_.note_read(corrections.read);
+  }
   follow_route();
   if (!wanted) return;
   unreported_ += wire::cost_of(batch);
@@ -126,7 +129,7 @@ void ConsumerCore::follow_route() {
   for (const Route::Step& step : route_->take_steps()) {
     if (step.kind == Route::Step::Kind::kSubscribe) {
       core_.links().send(step.node, wire::Subscribe{id(), step.subscription, route_->next(), credit_,
-                                                    options_.grid, record_.token});
+                                                    options_.grid, record_.token, cursor_writer_.read()});
     } else {
       core_.links().send(step.node, wire::Cancel{id(), step.subscription});
     }

@@ -90,5 +90,16 @@ TEST_F(Newcomer, AnEmptyStreamMovesThoughItsModelIsLost) {
   EXPECT_EQ(nodes[3].service->status().streams_catching_up, 0U);
 }
 
+TEST_F(Newcomer, AMoveEndsAfterARestartThoughItsProducerIsRefused) {
+  ASSERT_TRUE(append(7));
+  for (Node& node : nodes) node.room = 0;
+  ASSERT_FALSE(append(1));
+  cluster.move_stream(stream, {0, 3, 2});
+  world.run_for(100ms);  // The writer has followed, and nobody has copied the cursor yet.
+  ASSERT_FALSE(cluster.catalog.at(stream).moving_to.empty());
+  for (const NodeId node : {0, 1, 2, 3}) restart(node);
+  EXPECT_TRUE(world.run_until(10s, [&] { return cluster.catalog.at(stream).moving_to.empty(); }));
+}
+
 }  // namespace
 }  // namespace seamgrid::roundlog::sim

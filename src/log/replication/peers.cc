@@ -30,9 +30,10 @@ Peers::Peers(const ServiceOptions& options, Store& store, Host& host, Handlers h
   node.stamp = std::max<uint64_t>(node.stamp + 1, options.started_at.time_since_epoch() / 1ms);
 }
 
-void Peers::set_members(const std::vector<NodeId>& members) {
-  members_ = members;
-  for (const NodeId node : members) {
+void Peers::set_cluster(const ClusterInfo& cluster) {
+  members_ = cluster.members;
+  upgraded_ = cluster.upgraded;
+  for (const NodeId node : members_) {
     if (node != options_.self) meet(node).is_wanted = true;
   }
   may_have_parted_ = true;
@@ -100,6 +101,12 @@ void Peers::advance_stamp(Time now) {
   last_stamp_ = now;
   NodeRecord& record = store_.node();
   record.stamp++;
+  if (!upgraded_) {
+    // The first release may yet run on this disk. Its count is the offset plus the frames, and must be no
+    // less than any stamp that was told, and less than the next.
+    record.stamp = std::max(record.stamp, record.stamp_offset + journal.open_frame());
+    record.stamp_offset = record.stamp - journal.open_frame();
+  }
   std::vector<NodeId> told;
   for (const auto& [node, known] : peers_) {
     if (known.has_checked) record.told[told.emplace_back(node)] = record.stamp;

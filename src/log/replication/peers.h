@@ -15,8 +15,8 @@ class Peers {
 
   Peers(const ServiceOptions& options, Store& store, Host& host, Handlers handlers);
 
-  /// Its peers are these, and the replicas of its streams.
-  void set_members(const std::vector<NodeId>& members);
+  /// Its peers are the members, and the replicas of its streams.
+  void set_cluster(const ClusterInfo& cluster);
   void meet(const Placement& placement);
   /// A stream has gone or moved.
   void part();
@@ -65,6 +65,7 @@ class Peers {
   Host& host_;
   Handlers handlers_;
   std::vector<NodeId> members_;
+  bool upgraded_ = false;
   std::map<NodeId, Peer> peers_;
   FailureDetector detector_;  ///< Invariant: it watches exactly `peers_`.
   bool disk_was_old_ = false;

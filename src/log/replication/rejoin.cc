@@ -28,8 +28,31 @@ bool outlasts(const Summary& one, const Summary& other) {
 void Rejoin::begin(Replica& replica) {
   attempts_.erase(replica.id);
   if (replica.standing == Standing::kVoter || !replica.votes.placement.has(options_.self)) return;
-  send_requests(replica, attempts_[replica.id] = {fresh_nonce()});
+  ask_afresh(replica, attempts_[replica.id]);
   advance(replica);
+}
+
+void Rejoin::ask_afresh(const Replica& replica, Attempt& attempt) {
+  attempt.nonce = fresh_nonce();
+  attempt.released = replica.votes.released;
+  attempt.first = replica.first();
+  attempt.responses.clear();
+  send_requests(replica, attempt);
+}
+
+void Rejoin::stop_voting(Replica& replica) {
+  if (replica.standing != Standing::kVoter) return;
+  replica.standing = Standing::kRestarted;
+  store_.note_change(replica);
+  begin(replica);
+}
+
+void Rejoin::on_cursor_lost(Replica& replica) { stop_voting(replica); }
+
+std::vector<NodeId> Rejoin::witnesses(const Replica& replica, const Attempt& attempt) {
+  std::vector<NodeId> nodes = replica.votes.placement.members();
+  nodes.insert(nodes.end(), attempt.former_holders.begin(), attempt.former_holders.end());
+  return nodes;
 }
 
 void Rejoin::forget(StreamId stream) {
@@ -66,11 +89,12 @@ void Rejoin::count_unanswered(const Replica& replica, Attempt& attempt) const {
   const auto has_answered = [&](NodeId node) { return node == options_.self || contains(answered, node); };
   const Placement& placement = replica.votes.placement;
   if (!is_majority(placement.replicas, has_answered)) return;
-  for (const NodeId node : placement.members()) attempt.unanswered[node] += has_answered(node) ? 0 : 1;
+  for (const NodeId node : witnesses(replica, attempt))
+    attempt.unanswered[node] += has_answered(node) ? 0 : 1;
 }
 
 void Rejoin::send_requests(const Replica& replica, const Attempt& attempt) {
-  for (const NodeId node : replica.votes.placement.members()) {
+  for (const NodeId node : witnesses(replica, attempt)) {
     if (node == options_.self || peers_.is_absent(node)) continue;
     peers_.send(node, RecoveryRequest{replica.id, attempt.nonce, attempt.incarnation,
                                       replica.votes.placement.token, peers_.witnessed(node)});
@@ -132,6 +156,12 @@ bool Rejoin::suffices(const Replica& replica, const Attempt& attempt) const {
   // During a move each quorum has a majority of the old replicas, so they are enough, even for a newcomer.
   // But only the catalog can say that the move hadn't ended when this node last voted.
   if (!replica.votes.placement.moving_to.empty() && !catalog_is_current_) return false;
+  const auto is_awaited = [&](NodeId node) {
+    const auto unanswered = attempt.unanswered.find(node);
+    return !attempt.responses.contains(node) &&
+           (unanswered == attempt.unanswered.end() || unanswered->second < kMostUnanswered);
+  };
+  if (std::ranges::any_of(attempt.former_holders, is_awaited)) return false;
   const size_t replicas = replica.votes.placement.replicas.size();
   const Tally found = tally(replica, attempt);
   if (attempt.forked) return found.answered == replicas && attempt.accepts_losses;
@@ -161,6 +191,11 @@ bool Rejoin::accepts_losses(StreamId stream) const {
 }
 
 bool Rejoin::heeds(const Replica& replica, const Summary& other) const {
+  // Copying it would drop a voter's whole log unseen, so it must first show that its history is the voters'.
+  if (replica.standing == Standing::kVoter && other.standing != Standing::kVoter &&
+      other.released.position > replica.checkpoint_at(replica.end()).position()) {
+    return false;
+  }
   return other.standing != Standing::kLost || accepts_losses(replica.id);
 }
 
@@ -172,11 +207,7 @@ bool Rejoin::is_undecided(const Replica& replica) const {
 
 void Rejoin::on_fork(Replica& replica, const Summary& other) {
   if (!heeds(replica, other)) return;
-  if (replica.standing == Standing::kVoter) {
-    replica.standing = Standing::kRestarted;
-    store_.note_change(replica);
-    begin(replica);
-  }
+  stop_voting(replica);
   const auto found = attempts_.find(replica.id);
   if (found == attempts_.end()) return;
   Attempt& attempt = found->second;
@@ -186,10 +217,7 @@ void Rejoin::on_fork(Replica& replica, const Summary& other) {
                                 (attempt.accepts_losses || defers_to_voters(replica, attempt))
                           : attempt.accepts_losses && outlasts(other, replica.summary());
   if (yields) {
-    spdlog::warn("stream {} goes on from other rounds than this node's; it will copy them", replica.id);
-    discard(replica);
-    attempt.forked = false;
-    attempt.incarnation = 0;  // So that it asks again for what it has just dropped.
+    discard(replica, attempt);
   } else if (replica.standing != Standing::kLost && !std::exchange(attempt.forked, true)) {
     spdlog::error("stream {} has two histories, and waits for `seamgrid recover`", replica.id);
   }
@@ -206,7 +234,8 @@ void Rejoin::give_up_claims(Replica& replica, const Attempt& attempt) {
     first_needed =
         std::max(first_needed, response.summary.cursor.value_or(CursorCopy{}).cursor.progress.first_needed);
   }
-  replica.votes = {replica.votes.placement, replica.votes.incarnations};
+  if (replica.commit() > end) store_.keep_copy();
+  replica.votes = replica.votes.without_claims();
   replica.peers_commit = {};
   store_.truncate(replica, replica.commit());
   store_.drop_stranded(replica.id);
@@ -215,13 +244,39 @@ void Rejoin::give_up_claims(Replica& replica, const Attempt& attempt) {
   store_.save_state(replica);
 }
 
-void Rejoin::discard(Replica& replica) {
-  replica.votes = {replica.votes.placement, replica.votes.incarnations, replica.votes.promised};
+void Rejoin::discard(Replica& replica, Attempt& attempt) {
+  spdlog::warn("stream {} goes on from other rounds than this node's; it will copy them", replica.id);
+  store_.keep_copy();
+  const Epoch promised = replica.votes.promised;
+  replica.votes = replica.votes.without_claims();
+  replica.votes.promised = promised;
   replica.standing = Standing::kLost;
   replica.peers_commit = {};
   store_.drop_stranded(replica.id);
   store_.restart_at(replica, {});
   store_.save_state(replica);
+  attempt.forked = false;
+  attempt.incarnation = 0;  // So that it asks again for what it has just dropped.
+}
+
+bool Rejoin::has_lost_cursor(const Replica& replica, const Attempt& attempt) const {
+  const CursorCopy* latest = &replica.votes.cursor;
+  for (const auto& [node, response] : attempt.responses) {
+    const std::optional<CursorCopy>& other = response.summary.cursor;
+    if (heeds(replica, response.summary) && other && other->version > latest->version) latest = &*other;
+  }
+  return latest->cursor.progress < attempt.released;
+}
+
+bool Rejoin::voters_went_on(const Replica& replica, const Attempt& attempt) const {
+  Index end = 0;
+  Epoch accepted;
+  for (const auto& [node, response] : attempt.responses) {
+    if (response.summary.standing != Standing::kVoter) continue;
+    end = std::max(end, response.summary.end.index);
+    accepted = std::max(accepted, response.summary.accepted);
+  }
+  return end < attempt.first && accepted > replica.votes.accepted && has_enough_voters(replica, attempt);
 }
 
 /// The rounds before the cursor were delivered, so losing them must not make it hide their successors. Each
@@ -244,16 +299,31 @@ std::vector<StreamId> Rejoin::streams_in_doubt() const {
     const Tally found = tally(replica, attempt);
     const size_t lost = found.answered - found.whole;
     const bool is_spoilt = attempt.forked || replicas - lost < meeting_every_majority(replicas);
-    if (attempt.cursor_is_past_end || (is_spoilt && !suffices(replica, attempt))) streams.push_back(stream);
+    if (attempt.is_at_odds || (is_spoilt && !suffices(replica, attempt))) streams.push_back(stream);
   }
   return streams;
 }
 
-void Rejoin::accept_losses() {
-  for (const StreamId stream : streams_in_doubt()) {
-    Attempt& attempt = attempts_.at(stream);
+void Rejoin::accept_losses(const FormerHolders& former_holders) {
+  std::vector<StreamId> streams = streams_in_doubt();
+  // An earlier order may have left a stream empty while its last copy was away.
+  for (const auto& [stream, holders] : former_holders) {
+    Replica* const replica = store_.find(stream);
+    if (replica == nullptr || replica->standing != Standing::kVoter || replica->end() != 0) continue;
+    stop_voting(*replica);
+    streams.push_back(stream);
+  }
+  for (const StreamId stream : streams) {
+    const auto found = attempts_.find(stream);
+    if (found == attempts_.end()) continue;
+    Attempt& attempt = found->second;
+    Replica& replica = *store_.find(stream);
+    if (const auto named = former_holders.find(stream); named != former_holders.end()) {
+      attempt.former_holders = named->second;
+      std::erase_if(attempt.former_holders, [&](NodeId node) { return replica.votes.placement.has(node); });
+    }
     if (!std::exchange(attempt.accepts_losses, true)) attempt.incarnation = 0;  // It now heeds more replicas.
-    advance(*store_.find(stream));
+    advance(replica);
   }
 }
 
@@ -272,11 +342,15 @@ void Rejoin::advance(Replica& replica) {
                                     (votes.placement.version - replica.id) << kIncarnationBits);
   if (attempt.incarnation == 0 || attempt.incarnation < last) {
     if (defers_to_voters(replica, attempt)) give_up_claims(replica, attempt);
-    attempt.nonce = fresh_nonce();
     attempt.incarnation = last + 1;
-    attempt.responses.clear();
     votes.incarnations.raise(options_.self, attempt.incarnation);
-    send_requests(replica, attempt);
+    ask_afresh(replica, attempt);
+    return advance(replica);
+  }
+  attempt.is_at_odds = voters_went_on(replica, attempt);
+  if (attempt.is_at_odds) {
+    if (!attempt.accepts_losses) return;
+    discard(replica, attempt);
     return advance(replica);
   }
 
@@ -292,7 +366,8 @@ void Rejoin::advance(Replica& replica) {
     if (!heeds(replica, other)) continue;
     if (replica.contradicts(other.commit)) {
       if (other.standing != Standing::kLost || outlasts(other, replica.summary())) return;  // One must yield.
-    } else if (is_behind(replica, other) && (best == nullptr || key(other) > key(*best))) {
+    } else if (other.end.index >= replica.commit() && is_behind(replica, other) &&
+               (best == nullptr || key(other) > key(*best))) {
       best = &other;
       source = node;
     }
@@ -301,12 +376,18 @@ void Rejoin::advance(Replica& replica) {
 
   const bool by_voters = has_enough_voters(replica, attempt);
   const Checkpoint end = replica.checkpoint_at(replica.end());
-  attempt.cursor_is_past_end =
-      !by_voters && !end.closed && votes.cursor.cursor.progress.position > end.position();
-  if (attempt.cursor_is_past_end) {
-    if (!attempt.accepts_losses) return;
-    skip_to_cursor(replica);
+  const auto is_past_end = [&] {
+    return !by_voters && !end.closed && votes.cursor.cursor.progress.position > end.position();
+  };
+  attempt.is_at_odds = has_lost_cursor(replica, attempt) || is_past_end();
+  if (attempt.is_at_odds && !attempt.accepts_losses) return;
+  if (votes.cursor.cursor.progress < attempt.released) {
+    spdlog::warn("stream {} has lost its cursor's state, and goes on from round {}", replica.id,
+                 votes.released.position.round);
+    votes.cursor.cursor = {votes.released};
+    votes.cursor.version.sequence++;
   }
+  if (is_past_end()) skip_to_cursor(replica);
   if (!by_voters && !attempt.accepts_losses && replica.standing == Standing::kRestarted)
     on_disks_word_.insert(replica.id);
   store_.drop_stranded(replica.id);

@@ -34,11 +34,14 @@ class Rejoin {
   /// The other has committed entries that contradict the replica's.
   void on_fork(Replica& replica, const Summary& other);
 
+  /// A quorum has said that it has no cursor as far as the one that was released.
+  void on_cursor_lost(Replica& replica);
+
   /// The streams that wait although their replicas answer, since too few of those are whole, or they
   /// disagree.
   std::vector<StreamId> streams_in_doubt() const;
   /// Lets each replica that now waits go on from the best that any replica holds, once all have answered.
-  void accept_losses();
+  void accept_losses(const FormerHolders& former_holders);
 
   void on_request(NodeId from, const RecoveryRequest& request);
   /// The replica must have absorbed the response's summary.
@@ -53,7 +56,12 @@ class Rejoin {
     /// For each replica, how many requests in a row it has left unanswered while a majority answered.
     std::map<NodeId, uint32_t> unanswered;
     bool accepts_losses = false;
-    bool cursor_is_past_end = false;
+    std::vector<NodeId> former_holders;  ///< The operator's order named them, and they are heard too.
+    // The replica's, before it asked under this nonce.
+    Progress released;
+    Index first = 0;
+    bool is_at_odds =
+        false;            ///< The answers suffice, but the log and the cursor don't fit them or each other.
     bool forked = false;  ///< The replica is whole, and so is another that contradicts it.
   };
 
@@ -67,6 +75,10 @@ class Rejoin {
   };
 
   uint64_t fresh_nonce();
+  void ask_afresh(const Replica& replica, Attempt& attempt);
+  /// The replicas, and the former holders.
+  static std::vector<NodeId> witnesses(const Replica& replica, const Attempt& attempt);
+  void stop_voting(Replica& replica);
   void count_unanswered(const Replica& replica, Attempt& attempt) const;
   Tally tally(const Replica& replica, const Attempt& attempt) const;
   void send_requests(const Replica& replica, const Attempt& attempt);
@@ -75,7 +87,13 @@ class Rejoin {
   /// Whether it is lost, and goes on from what voters say.
   bool defers_to_voters(const Replica& replica, const Attempt& attempt) const;
   void give_up_claims(Replica& replica, const Attempt& attempt);
-  void discard(Replica& replica);
+  void discard(Replica& replica, Attempt& attempt);
+  /// Whether the latest cursor among the answers is behind what was released before they were asked for. One
+  /// history never has that.
+  bool has_lost_cursor(const Replica& replica, const Attempt& attempt) const;
+  /// Whether a later writer has gone on from a log that ends before the replica's starts. One history never
+  /// has that, and no mark can show that there are two.
+  bool voters_went_on(const Replica& replica, const Attempt& attempt) const;
   void skip_to_cursor(Replica& replica);
 
   const ServiceOptions& options_;

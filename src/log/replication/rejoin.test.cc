@@ -89,6 +89,31 @@ TEST_F(RejoinTest, JournalsThatWereAllRemovedMakeNoEmptyStream) {
   EXPECT_EQ(nodes[0].service->status().streams_in_doubt, std::vector{stream});
 }
 
+TEST_F(RejoinTest, DisksThatWereAllWipedMakeNoEmptyStream) {
+  ASSERT_TRUE(append(7));
+  for (Node& node : nodes) {
+    node.crash();
+    node.saved_cluster = {};
+  }
+  for (const NodeId node : {0, 1, 2}) restart_with(node, {});
+  EXPECT_EQ(reopen(), std::nullopt);
+  EXPECT_EQ(nodes[0].service->status().streams_in_doubt, std::vector{stream});
+}
+
+TEST_F(RejoinTest, CopiesNoMoreThanTheDiskHasRoomForAndSaysSo) {
+  for (int i = 0; i < 100; ++i) ASSERT_FALSE(producer->offer(7, 4000));
+  ASSERT_TRUE(producer->reaches(State::kOpen, 10s));
+  nodes[1].disk_room = 100'000;
+  restart_with(1, {});
+  world.run_for(10s);
+  EXPECT_LT(view(1).held_bytes, 100'000U);
+  EXPECT_EQ(nodes[1].service->status().trouble, "its disk has no room for the rounds that it lacks");
+  nodes[1].disk_room = UINT64_MAX;
+  EXPECT_TRUE(levels(10s));
+  world.run_for(5s);
+  EXPECT_EQ(nodes[1].service->status().trouble, "");
+}
+
 TEST_F(RejoinTest, OnAnOperatorsOrderAReplicaStopsWaitingForRoundsThatItOnlyHeardOf) {
   world.run_for(5s);
   cut_off_clients(2);

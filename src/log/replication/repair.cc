@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMostFetches = 12;
 constexpr Duration kFetchTimeout = std::chrono::milliseconds(700);
+/// Longer than the time between two requests for a replica that is behind.
+constexpr Duration kLackOfRoomLasts = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -22,6 +24,8 @@ void Repair::request(const Replica& replica, std::optional<NodeId> source) {
   fetch_more();
 }
 
+bool Repair::lacks_room() const { return host_.now() < lacks_room_until_; }
+
 void Repair::tick() {
   std::erase_if(fetching_, [&](const auto& entry) {
     const auto& [stream, fetch] = entry;
@@ -32,8 +36,8 @@ void Repair::tick() {
 
 void Repair::fetch_more() {
   // Leave most of the disk's queue to the writers.
-  const bool disk_has_room = store_.journal().unsynced_bytes() <= options_.unsynced_bytes / 4;
-  while (disk_has_room && !queue_.empty() && fetching_.size() < kMostFetches) {
+  const bool disk_keeps_up = store_.journal().unsynced_bytes() <= options_.unsynced_bytes / 4;
+  while (disk_keeps_up && !queue_.empty() && fetching_.size() < kMostFetches) {
     const StreamId stream = queue_.front();
     queue_.pop_front();
     const Replica* replica = store_.find(stream);
@@ -41,6 +45,10 @@ void Repair::fetch_more() {
     if (replica != nullptr) {
       sources = wanted_[stream] ? std::vector{*wanted_[stream]} : replica->votes.placement.members();
       std::erase_if(sources, [&](NodeId node) { return node == options_.self || !peers_.is_lively(node); });
+    }
+    if (!sources.empty() && store_.journal().bytes() >= host_.journal_room()) {
+      lacks_room_until_ = host_.now() + kLackOfRoomLasts;
+      sources.clear();
     }
     if (sources.empty()) {
       wanted_.erase(stream);

@@ -13,6 +13,8 @@ class Repair {
   /// Brings the replica level with `source`, or with any lively peer. It gives up if the peer doesn't answer.
   void request(const Replica& replica, std::optional<NodeId> source = std::nullopt);
   bool is_repairing(StreamId stream) const { return wanted_.contains(stream); }
+  /// Whether it has rounds to copy, and the disk has no room for them.
+  bool lacks_room() const;
   void tick();
 
   void on_fetch(NodeId from, const Fetch& fetch);
@@ -36,7 +38,8 @@ class Repair {
   std::deque<StreamId> queue_;
   std::map<StreamId, Fetching> fetching_;
   std::set<std::pair<StreamId, NodeId>> loading_for_;  ///< Fetches that wait for the disk.
-  size_t turn_ = 0;                                    ///< Spreads fetches over the peers.
+  Time lacks_room_until_;
+  size_t turn_ = 0;  ///< Spreads fetches over the peers.
 };
 
 /// Whether the other replica has entries that this one should copy.

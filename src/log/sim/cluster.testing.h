@@ -44,6 +44,8 @@ class Node final : public Host {
   std::optional<Refused> lack_of_room(StreamId stream) override;
   bool take_on_trust(StreamId stream, uint64_t bytes) override;
   bool has_model(StreamId /*stream*/) const override { return !lacks_models; }
+  uint64_t journal_room() const override { return disk_room; }
+  Time last_delivery(ClientId /*client*/) const override { return other_traffic(); }
   void on_change(StreamId stream) override;
   void on_moved(StreamId stream, const Placement& placement) override;
   void on_disk_failure(const std::string& reason) override;
@@ -59,6 +61,10 @@ class Node final : public Host {
   bool reads = true;          ///< Now and then, every stream that it has.
   ClusterInfo saved_cluster;  ///< By the copy of the catalog that lies beside its journal.
   bool reaches_catalog = true;
+  bool is_new = true;  ///< As the catalog has it.
+  uint64_t disk_room = UINT64_MAX;
+  /// When the client was last heard on any stream, if a test says so.
+  std::function<Time()> other_traffic = [] { return Time(); };
   bool disk_is_full = false;  ///< From its next start.
 
  private:
@@ -77,6 +83,7 @@ class Node final : public Host {
   const NodeId id_;
   uint64_t run_ = 0;
   bool has_catalog_ = false;
+  std::optional<uint64_t> first_revision_;  ///< That this run read.
   std::map<StreamId, Reader> readers_;
   std::map<std::pair<Endpoint, StreamId>, Epoch> unrecorded_prepares_;
 };

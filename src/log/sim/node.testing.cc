@@ -79,7 +79,6 @@ void Node::start() {
   options.self = id_;
   options.run = run_;
   options.started_at = std::chrono::system_clock::time_point(now().time_since_epoch());
-  options.had_streams = saved_cluster.identity != 0 && !cluster_.catalog.empty();
   service = std::make_unique<Service>(options, *disk, *this);
   service->set_cluster(saved_cluster);
   world_.after(world_.between(0s, cluster_.options.longest_catalog_delay),
@@ -95,6 +94,7 @@ void Node::crash() {
   readers_.clear();
   run_ = 0;
   has_catalog_ = false;
+  first_revision_.reset();
   paused_until = {};
 }
 
@@ -134,12 +134,23 @@ void Node::read_catalog() {
     return start();
   }
   service->set_cluster(saved_cluster = cluster_.info);
+  // A copy that was left out may have gone since, and its reader mustn't go on in a new one.
+  std::erase_if(readers_, [&](const auto& reader) { return !service->view(reader.first); });
   for (const auto& [stream, placement] : cluster_.catalog) service->place(stream, placement);
   for (const auto& [stream, checker] : cluster_.checkers) {
     if (!cluster_.catalog.contains(stream)) service->remove(stream);
   }
   std::erase_if(readers_, [&](const auto& reader) { return !service->view(reader.first); });
-  service->catalog_is_current(cluster_.revision);
+  if (!first_revision_) first_revision_ = cluster_.revision;
+  if (is_new) {
+    return service->begin_as_new([this] {
+      world_.after(0s, in_this_run([this] {
+                     is_new = false;
+                     read_catalog();
+                   }));
+    });
+  }
+  service->catalog_is_current(*first_revision_);
   has_catalog_ = true;
 }
 
@@ -180,6 +191,8 @@ void Node::receive(Endpoint client, Request request) {
   if (const auto* append = std::get_if<Append>(&request.body)) {
     for (const Entry& entry : append->entries) bytes_received += entry.batch.defects.size();
   }
+  // With a token, the replica would refuse the entries of an owner whose bid it never saw.
+  if (cluster_.options.bug == Bug::kSkipFence) request.token = 0;
   const auto* prepare = std::get_if<Prepare>(&request.body);
   if (prepare != nullptr && cluster_.options.bug == Bug::kSkipFence) {
     unrecorded_prepares_[{client, request.stream}] = prepare->epoch;

@@ -45,6 +45,29 @@ class Scenario : public testing::Test {
     return producer->reaches(State::kOpen, limit) ? std::optional(producer->writer.acknowledged().round)
                                                   : std::nullopt;
   }
+  /// Stops every node, copies its disk, and starts it again.
+  std::vector<Platter> back_up() {
+    std::vector<Platter> copies;
+    for (Node& node : nodes) node.crash();
+    for (Node& node : nodes) {
+      copies.push_back(node.platter);
+      node.start();
+    }
+    return copies;
+  }
+  /// The checker forgets all, as it knows of one history only.
+  void restore(const std::vector<Platter>& copies) {
+    for (Node& node : nodes) {
+      node.crash();
+      node.reads = false;
+    }
+    world.run_for(100ms);  // No message outlives its history.
+    cluster.checkers[stream] = {};
+    for (NodeId node = 0; node < copies.size(); ++node) restart_with(node, copies[node]);
+  }
+  void accept_losses(const FormerHolders& former_holders = {}) {
+    for (Node& node : nodes) node.run([&] { node.service->accept_losses(former_holders); });
+  }
   void cut_off_clients(NodeId node) { world.cuts.emplace(kFirstClient, node); }
 
   Cluster cluster;

@@ -46,7 +46,7 @@ struct DropRecord {
 struct NodeRecord {
   /// The journal has a state, if only a lost one, for each stream on which this node has a vote that matters.
   bool knows_all_streams = false;
-  /// Only in a record without a `stamp`, which is then this plus the number of the journal's last frame.
+  /// For the first release, whose stamp is this plus the number of the journal's last frame.
   uint64_t stamp_offset = 0;
   std::vector<std::pair<NodeId, Stamp>> witnessed;
   /// Frames missing before this one have been noticed, and all streams marked lost for them.
@@ -58,7 +58,7 @@ struct NodeRecord {
   std::map<NodeId, uint64_t> told;
   uint64_t told_others = 0;
   bool known_old = false;      ///< See `DiskAge`.
-  bool has_lost_data = false;  ///< Ever. So a replica that is empty may not always have been.
+  bool has_lost_data = false;  ///< Perhaps, ever. So a replica that is empty may not always have been.
   uint64_t saved_catalog = 0;  ///< The revision that the catalog's copy beside the journal had reached.
   SG_FIELDS(knows_all_streams, stamp_offset, witnessed, damage_known_until, cluster, stamp, told, told_others,
             known_old, has_lost_data, saved_catalog)

@@ -19,7 +19,13 @@ struct Votes {
   Epoch accepted;
   CursorCopy cursor;
   Progress released;
-  SG_FIELDS(placement, incarnations, promised, accepted, cursor, released)
+  /// The `ClusterInfo::recovered_until` of a catalog that lacked this placement. Else 0.
+  uint64_t missed_by = 0;
+  SG_FIELDS(placement, incarnations, promised, accepted, cursor, released, missed_by)
+
+  Votes without_claims() const {
+    return {.placement = placement, .incarnations = incarnations, .missed_by = missed_by};
+  }
 };
 
 /// One entry of a replica. Only its payload is ever dropped from memory.
@@ -80,6 +86,8 @@ class Replica {
   uint64_t cost_from(Index index) const { return cost_before(end()) - cost_before(index); }
 
   bool holds(const Mark& mark) const;
+  /// Whether its log may have this prefix: it holds the mark, or has discarded all before it.
+  bool reaches(const Mark& mark) const { return mark.index < first() || holds(mark); }
   /// Whether it has committed other entries than those that lead to this mark.
   bool contradicts(const Mark& mark) const {
     return mark.index >= first() && mark.index <= commit() && mark_at(mark.index) != mark;

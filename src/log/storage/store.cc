@@ -25,7 +25,7 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
     if (!replica.unreadable.empty()) damaged_.insert(id);
     node_.has_lost_data |= replica.standing == Standing::kLost && journal_.has_condemned_segment();
   }
-  node_.has_lost_data |= options.had_streams && journal_.synced_frame() == 0;
+  node_.has_lost_data |= journal_.synced_frame() == 0;
   if (journal_.has_condemned_segment())
     spdlog::warn("the journal is damaged; this node will copy what it lacks from the others");
   if (replayed.lost_frames) {

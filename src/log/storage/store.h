@@ -47,6 +47,8 @@ class Store {
   void drop_stranded(StreamId stream) { stranded_.erase(stream); }
   /// Their segments must stay.
   const std::map<StreamId, Stranded>& stranded() const { return stranded_; }
+  /// Before committed entries are given up: the journal as it is outlives them, where no run will find it.
+  void keep_copy() { disk_.keep_copy(); }
   /// For a disk that has lost something: marks lost every replica that doesn't vote yet.
   void distrust();
 

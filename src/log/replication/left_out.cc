@@ -1,0 +1,75 @@
+#include "log/replication/left_out.h"
+
+#include "base/backoff.h"
+
+namespace seamgrid::roundlog {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Backoff kAskAgain{50ms, 1s};
+
+}  // namespace
+
+void LeftOut::begin(Replica& replica) {
+  if (!copies_.try_emplace(replica.id, Question{replica.commit(), host_.now()}).second) return;
+  if (std::exchange(replica.standing, Standing::kLost) != Standing::kLost) store_.save_state(replica);
+}
+
+void LeftOut::tick() {
+  const Time now = host_.now();
+  for (auto& [stream, question] : copies_) {
+    if (now < question.due) continue;
+    question.interval = kAskAgain.after(question.interval);
+    question.due = now + question.interval;
+    const Placement& placement = store_.find(stream)->votes.placement;
+    for (const NodeId node : placement.members()) {
+      if (!peers_.is_absent(node))
+        peers_.send(node, RecoveryRequest{.stream = stream, .token = placement.token});
+    }
+  }
+}
+
+template <class Predicate>
+bool LeftOut::quorum_says(const Replica& replica, Predicate agrees) const {
+  const Question& question = copies_.at(replica.id);
+  const Placement& placement = replica.votes.placement;
+  return placement.has_quorum([&](NodeId node) {
+    const auto found = question.voters.find(node);
+    return found != question.voters.end() && found->second.placement.version == placement.version &&
+           agrees(found->second, question.commit);
+  });
+}
+
+bool LeftOut::on_response(NodeId from, const Replica& replica, const RecoveryResponse& response) {
+  const auto found = copies_.find(replica.id);
+  if (found == copies_.end()) return false;
+  found->second.voters.erase(from);
+  if (response.summary.standing == Standing::kVoter) found->second.voters[from] = response.summary;
+  return quorum_says(replica,
+                     [](const Summary& voter, Index commit) { return voter.commit.index >= commit; });
+}
+
+std::vector<StreamId> LeftOut::streams() const {
+  std::vector<StreamId> streams;
+  streams.reserve(copies_.size());
+  for (const auto& [stream, question] : copies_) streams.push_back(stream);
+  return streams;
+}
+
+std::vector<StreamId> LeftOut::streams_in_doubt() const {
+  std::vector<StreamId> found = streams();
+  std::erase_if(found, [&](StreamId stream) {
+    return !quorum_says(*store_.find(stream),
+                        [](const Summary& voter, Index commit) { return voter.end.index < commit; });
+  });
+  return found;
+}
+
+bool LeftOut::is_given_up(StreamId stream) const {
+  return quorum_says(*store_.find(stream), [](const Summary& voter, Index commit) {
+    return voter.end.index != 0 && voter.end.index < commit;
+  });
+}
+
+}  // namespace seamgrid::roundlog

@@ -1,0 +1,111 @@
+#include "log/sim/scenario.testing.h"
+
+namespace seamgrid::roundlog::sim {
+namespace {
+
+/// The stream has moved from nodes 0, 1 and 2 to 1, 2 and 3, while node 0 was down.
+class LeftOutCopy : public Scenario {
+ protected:
+  LeftOutCopy() : Scenario(5) {}
+
+  void SetUp() override {
+    ASSERT_TRUE(append(70));
+    producer.reset();
+    world.run_for(1s);
+    first = cluster.catalog.at(stream);
+    nodes[0].crash();
+    cluster.move_stream(stream, {1, 2, 3});
+    ASSERT_TRUE(world.run_until(5s, [&] { return cluster.catalog.at(stream).moving_to.empty(); }));
+    world.run_for(1s);
+  }
+
+  void wipe_replicas() {
+    for (const NodeId node : {1, 2, 3}) restart_with(node, {});
+    world.run_for(2s);
+  }
+  bool copy_goes() {
+    return world.run_until(3s, [&] { return !nodes[0].service->view(stream); });
+  }
+  ServiceStatus status(NodeId node) { return nodes[node].service->status(); }
+  void announce_recovery(uint64_t base) {
+    cluster.info.recovered_until = cluster.revision = base;
+    for (Node& node : nodes) node.run([&] { node.read_catalog(); });
+    world.run_for(100ms);
+  }
+
+  Placement first;
+};
+
+TEST_F(LeftOutCopy, GoesOnlyOnceAMajorityOfTheReplicasHoldsItsRounds) {
+  for (const NodeId node : {1, 2}) nodes[node].crash();
+  nodes[0].start();
+  EXPECT_FALSE(copy_goes());
+  EXPECT_EQ(status(0).streams_catching_up, 0U);
+  nodes[1].start();
+  EXPECT_TRUE(copy_goes());
+  EXPECT_EQ(world.counters["journal copied aside"], 0U);
+}
+
+TEST_F(LeftOutCopy, IsWhatTheStreamGoesOnFromIfItsReplicasAreLost) {
+  wipe_replicas();
+  nodes[0].start();
+  ASSERT_FALSE(copy_goes());
+  EXPECT_EQ(status(0).left_out, std::vector{stream});
+  accept_losses({{stream, {0}}});
+  EXPECT_EQ(reopen(), 70U);
+  EXPECT_TRUE(copy_goes());
+}
+
+TEST_F(LeftOutCopy, FillsAStreamThatARecoveryWithoutItLeftEmpty) {
+  wipe_replicas();
+  accept_losses();
+  world.run_for(1s);
+  nodes[0].start();
+  ASSERT_FALSE(copy_goes());
+  EXPECT_EQ(status(0).streams_in_doubt, std::vector{stream});
+  accept_losses({{stream, {0}}});
+  world.run_for(100ms);
+  EXPECT_EQ(reopen(), 70U);
+  EXPECT_TRUE(copy_goes());
+}
+
+TEST_F(LeftOutCopy, IsSetAsideIfTheStreamHasGoneOnWithoutIt) {
+  wipe_replicas();
+  accept_losses();
+  for (Node& node : nodes) node.reads = false;
+  cluster.checkers[stream] = {};
+  ASSERT_EQ(reopen(), 0U);
+  ASSERT_TRUE(append(7));
+  nodes[0].start();
+  ASSERT_FALSE(copy_goes());
+  EXPECT_EQ(status(0).streams_in_doubt, std::vector{stream});
+  accept_losses({{stream, {0}}});
+  EXPECT_TRUE(copy_goes());
+  EXPECT_EQ(world.counters["journal copied aside"], 1U);
+  EXPECT_EQ(reopen(), 7U);
+}
+
+using MissedMove = LeftOutCopy;
+
+TEST_F(MissedMove, NoReplicaFollowsACatalogThatLacksItUntilTheNextRecovery) {
+  const Placement real = std::exchange(cluster.catalog.at(stream), first);
+  announce_recovery(100);
+  EXPECT_TRUE(nodes[1].service->catalog_missed_move(stream));
+  restart(1);
+  cluster.move_stream(stream, {0, 1, 4});
+  world.run_for(3s);
+  for (const NodeId node : {1, 2, 3}) EXPECT_EQ(nodes[node].service->placement(stream), real);
+
+  cluster.catalog.at(stream) = {200, real.replicas, {}, real.token};
+  announce_recovery(200);
+  EXPECT_FALSE(nodes[1].service->catalog_missed_move(stream));
+  EXPECT_EQ(reopen(), 70U);
+}
+
+TEST_F(MissedMove, ACatalogThatOnlyLagsHasMissedNothing) {
+  nodes[1].service->place(stream, first);
+  EXPECT_FALSE(nodes[1].service->catalog_missed_move(stream));
+}
+
+}  // namespace
+}  // namespace seamgrid::roundlog::sim

@@ -1,0 +1,73 @@
+// When the nodes act for a writer, and when they mustn't.
+
+#include "log/sim/scenario.testing.h"
+
+namespace seamgrid::roundlog::sim {
+namespace {
+
+using SilentWriter = Scenario;
+
+TEST_F(SilentWriter, ANodeThatGetsNoAnswersSealsNoLiveShot) {
+  ASSERT_TRUE(append(2));
+  world.run_for(1s);
+  world.cuts = {{kFirstClient, 0}, {0, 1}, {0, 2}};
+  world.run_for(5s);
+  world.cuts.clear();
+  world.run_for(5s);
+  ASSERT_EQ(view(1).end, (Position{2, 0, 2}));
+  EXPECT_TRUE(append(1));
+}
+
+TEST_F(SilentWriter, ACoordinatorSealsNoLogThatHasGrownSinceItWasIdle) {
+  ASSERT_TRUE(append(2));
+  const Mark idle = producer->writer.end().mark;
+  ASSERT_TRUE(append(1));
+  const Mark present = producer->writer.end().mark;
+  producer.reset();
+  for (const Mark& seen : {idle, present}) {
+    std::optional<Writer> coordinator;
+    const Endpoint endpoint = cluster.add_client(
+        [&](NodeId from, const Reply& reply) { coordinator->receive(from, reply, world.now()); });
+    ProposerOptions options = cluster.proposer_options(endpoint, stream);
+    options.coordinates_for = replay_copy(world, nodes[0].platter).replicas.at(stream).votes.promised;
+    coordinator.emplace(options, world.now()).seal_if_ends_at(seen);
+    world.run_for(100ms);
+    ASSERT_TRUE(coordinator->all_acknowledged());
+    EXPECT_EQ(view(0).committed, seen == idle ? (Position{3, 0, 3}) : (Position{3, 1, 0}));
+    cluster.clients.erase(endpoint);
+  }
+}
+
+TEST_F(SilentWriter, ANodeThatKeepsRestartingDelaysNoSeal) {
+  ASSERT_TRUE(append(2));
+  producer.reset();
+  for (int second = 0; second < 6; ++second) {
+    restart(2);
+    world.run_for(1s);
+  }
+  EXPECT_EQ(view(0).committed, (Position{2, 1, 0}));
+}
+
+TEST_F(SilentWriter, OneThatWaitsBehindItsClientsOtherStreamsIsNotFencedForAWhile) {
+  for (Node& node : nodes) node.other_traffic = [this] { return world.now(); };
+  ASSERT_FALSE(producer->offer(2));
+  producer->paused_until = Time::max();
+  world.run_for(9s);
+  EXPECT_EQ(world.counters["coordinator for a writer"], 0U);
+  EXPECT_TRUE(world.run_until(3s, [&] { return view(0).committed.round == 2; }));
+}
+
+struct HastySeals : Scenario {
+  HastySeals() : Scenario(3, {0, 1, 2}, {.seal_after = 100ms}) {}
+};
+
+TEST_F(HastySeals, SpareAnIdleProducer) {
+  ASSERT_TRUE(append(2));
+  world.run_for(10s);
+  EXPECT_EQ(view(0).end, (Position{2, 0, 2}));
+  producer.reset();
+  EXPECT_TRUE(world.run_until(4s, [&] { return view(0).committed == Position{2, 1, 0}; }));
+}
+
+}  // namespace
+}  // namespace seamgrid::roundlog::sim

@@ -1,0 +1,236 @@
+// Disks go back on every node or most, while clients stay open or another disk keeps what they lost.
+
+#include "log/sim/scenario.testing.h"
+
+namespace seamgrid::roundlog::sim {
+namespace {
+
+class Restore : public Scenario {
+ protected:
+  /// Saves a cursor at that round, which starts a shot.
+  bool confirm(Round round) {
+    Consumer consumer(cluster, stream);
+    if (!consumer.saves(5s)) return false;
+    const SavedCursor& saved = consumer.cursor_writer.saved();
+    consumer.cursor_writer.save(cluster.checkers.at(stream).make_cursor(saved, {{round, round / 7}, round}),
+                                world.now());
+    return consumer.saves();
+  }
+  /// Rounds that differ from those of `append`.
+  bool append_others(uint32_t rounds) {
+    for (uint32_t i = 0; i < rounds; ++i) EXPECT_FALSE(producer->offer(1, 50));
+    return producer->reaches(State::kOpen);
+  }
+  std::vector<StreamId> doubts(NodeId node) { return nodes[node].service->status().streams_in_doubt; }
+  bool all_become_whole() {
+    return world.run_until(5s, [&] { return std::ranges::all_of(nodes, &Node::is_whole); });
+  }
+};
+
+/// A proposer that no checker follows, since it outlives its history.
+template <class Kind>
+struct Survivor {
+  Survivor(Cluster& of, StreamId stream)
+      : cluster(of),
+        endpoint(of.add_client(
+            [this](NodeId from, const Reply& reply) { proposer.receive(from, reply, cluster.world.now()); })),
+        proposer(of.proposer_options(endpoint, stream), of.world.now()) {
+    run_for(2s);
+  }
+  ~Survivor() { cluster.clients.erase(endpoint); }
+
+  void run_for(Duration span) {
+    cluster.world.run_until(span, [&] { return proposer.tick(cluster.world.now()), false; });
+  }
+
+  Cluster& cluster;
+  Endpoint endpoint;
+  Kind proposer;
+};
+
+RoundBatch next_rounds(const Writer& writer, uint32_t rounds) {
+  return {{writer.end().position(), rounds, 7}, Blob(Bytes{1})};
+}
+
+TEST_F(Restore, AProducerFromBeforeItIsToldOfItsLossAndEvictsNobody) {
+  producer.reset();
+  for (Node& node : nodes) node.reads = false;
+  const std::vector<Platter> backup = back_up();
+  ASSERT_EQ(reopen(), 0U);
+  producer.reset();
+  Survivor<Writer> old(cluster, stream);
+  ASSERT_FALSE(old.proposer.offer(next_rounds(old.proposer, 7), world.now()));
+  old.run_for(1s);
+  restore(backup);
+  ASSERT_EQ(reopen(), 0U);
+  ASSERT_TRUE(append_others(14));
+  ASSERT_FALSE(old.proposer.offer(next_rounds(old.proposer, 7), world.now()));
+  old.run_for(2s);
+  EXPECT_TRUE(old.proposer.found_loss());
+  EXPECT_TRUE(append(7));
+}
+
+TEST_F(Restore, ASealInThePlaceOfALostBatchIsALoss) {
+  producer.reset();
+  for (Node& node : nodes) node.reads = false;
+  Survivor<Writer> old(cluster, stream);
+  ASSERT_FALSE(old.proposer.offer(next_rounds(old.proposer, 2), world.now()));
+  old.run_for(1s);
+  const std::vector<Platter> backup = back_up();
+  ASSERT_FALSE(old.proposer.offer(next_rounds(old.proposer, 2), world.now()));
+  old.run_for(1s);
+  ASSERT_EQ(old.proposer.acknowledged().round, 4U);
+  restore(backup);
+  ASSERT_TRUE(world.run_until(10s, [&] { return view(0).committed == Position{2, 1, 0}; }));
+  old.run_for(3s);
+  EXPECT_TRUE(old.proposer.found_loss());
+}
+
+/// The parameter is whether it saves a cursor afterwards.
+struct RestoredConsumer : Restore, testing::WithParamInterface<bool> {};
+
+TEST_P(RestoredConsumer, IsToldThatWhatItReadIsLostAndHidesNoNewRound) {
+  Survivor<CursorWriter> old(cluster, stream);
+  const std::vector<Platter> backup = back_up();
+  ASSERT_TRUE(append(7, 3s));
+  old.proposer.note_read(producer->writer.end().mark);
+  old.run_for(3s);
+  ASSERT_FALSE(old.proposer.superseded());
+  producer.reset();
+  restore(backup);
+  ASSERT_EQ(reopen(), 0U);
+  ASSERT_TRUE(append_others(14));
+  if (GetParam()) old.proposer.save({{{7, 1}, 7}}, world.now());
+  old.run_for(3s);
+  EXPECT_TRUE(old.proposer.found_loss());
+  for (const NodeId node : {0, 1, 2}) EXPECT_EQ(nodes[node].service->cursor(stream), SavedCursor{});
+}
+
+INSTANTIATE_TEST_SUITE_P(Saves, RestoredConsumer, testing::Bool());
+
+TEST_F(Restore, AConsumerThatReadFromTheFastestReplicaIsToldOfNoLoss) {
+  Survivor<CursorWriter> consumer(cluster, stream);
+  world.cuts = {{kFirstClient, 2}, {0, 2}, {1, 2}};
+  ASSERT_TRUE(append(7));
+  consumer.proposer.note_read(producer->writer.end().mark);
+  nodes[0].crash();
+  world.cuts.clear();
+  consumer.proposer.save({{{7, 1}, 7}}, world.now());
+  consumer.run_for(3s);
+  EXPECT_FALSE(consumer.proposer.superseded());
+  EXPECT_TRUE(consumer.proposer.all_saved());
+}
+
+/// Nodes 0 and 1 go back unnoticed and resume, while node 2 is away with a log that is trimmed past their
+/// end.
+class BriefRollback : public Restore {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(append(7));
+    world.run_for(1s);
+    const std::vector<Platter> copies{nodes[0].platter, nodes[1].platter};
+    world.cuts = {{0, 2}, {1, 2}};  // It witnesses no later stamp.
+    ASSERT_TRUE(append(35));
+    ASSERT_TRUE(confirm(42));
+    world.run_for(500ms);
+    producer.reset();
+    restore(copies);
+    world.cuts.clear();
+    world.run_for(3s);
+  }
+
+  void node_2_returns() {
+    nodes[2].start();
+    world.run_for(3s);
+  }
+  void expect_everywhere(Round first, Round end) {
+    ASSERT_TRUE(all_become_whole());
+    world.run_for(1s);
+    for (const NodeId node : {0, 1, 2}) {
+      EXPECT_EQ(view(node).committed.round, end);
+      EXPECT_EQ(view(node).first_round, first);
+      EXPECT_EQ(nodes[node].service->cursor(stream).progress.position.round, first);
+    }
+  }
+};
+
+TEST_F(BriefRollback, MendsItselfIfNobodyHasUsedTheStreamSince) {
+  node_2_returns();
+  expect_everywhere(42, 42);
+}
+
+TEST_F(BriefRollback, KeepsTheRoundsThatWereAcknowledgedSince) {
+  ASSERT_EQ(reopen(), 7U);
+  ASSERT_TRUE(append_others(7));
+  for (int i = 0; i < 2; ++i) ASSERT_TRUE(confirm(7));  // This cursor's version is now the greater.
+  node_2_returns();
+  EXPECT_EQ(doubts(2), std::vector{stream});
+  ASSERT_TRUE(append(7));
+  accept_losses();
+  expect_everywhere(7, 21);
+  EXPECT_EQ(world.counters["journal copied aside"], 1U);
+}
+
+TEST_F(BriefRollback, LeavesNoCursorBeforeTheStreamsStart) {
+  for (int i = 0; i < 2; ++i) ASSERT_TRUE(confirm(7));
+  node_2_returns();
+  EXPECT_EQ(doubts(2), std::vector{stream});
+  accept_losses();
+  expect_everywhere(42, 42);
+}
+
+TEST_F(Restore, AReleaseWhoseCursorIsLostEverywhereIsReportedAndBecomesTheCursor) {
+  ASSERT_TRUE(append(14));
+  const SendRequest send =
+      cluster.proposer_options(cluster.add_client([](NodeId, const Reply&) {}), stream).send;
+  for (Node& node : nodes) node.reads = false;
+  send(2, {stream, stream, Release{{{7, 1}, 7}}});
+  world.run_for(3s);
+  for (const NodeId node : {0, 1, 2}) EXPECT_EQ(doubts(node), std::vector{stream});
+  accept_losses();
+  ASSERT_TRUE(all_become_whole());
+  world.run_for(3s);
+  for (const NodeId node : {0, 1, 2}) {
+    EXPECT_TRUE(nodes[node].is_whole());
+    EXPECT_EQ(nodes[node].service->cursor(stream).progress, (Progress{{7, 1}, 7}));
+    EXPECT_EQ(view(node).committed.round, 14U);
+  }
+}
+
+TEST_F(Restore, TheHistoryThatIsGivenUpIsKeptAside) {
+  const std::vector<Platter> backup = back_up();
+  ASSERT_TRUE(append(7, 3s));
+  producer.reset();
+  world.run_for(1s);
+  const Platter other_history = nodes[2].platter;
+  restore(backup);
+  ASSERT_EQ(reopen(), 0U);
+  ASSERT_TRUE(append_others(14));
+  world.run_for(1s);
+  restart_with(2, other_history);
+  ASSERT_TRUE(all_become_whole());
+  EXPECT_EQ(view(2).committed.round, 14U);
+  EXPECT_EQ(world.counters["journal copied aside"], 1U);
+}
+
+TEST_F(Restore, BlankReplicasThatARecoveryListsDoNotOutvoteTheIntactOne) {
+  ASSERT_TRUE(append(7));
+  producer.reset();
+  world.run_for(100ms);
+  // Two nodes start empty, and find a catalog from before the stream.
+  nodes[0].reaches_catalog = false;
+  const auto record = cluster.catalog.extract(stream);
+  cluster.revision = stream - 1;
+  for (const NodeId node : {1, 2}) restart_with(node, {});
+  world.run_for(1s);
+  cluster.catalog[stream] = record.mapped();
+  cluster.info.recovered_until = cluster.revision = 100;
+  for (const NodeId node : {1, 2}) nodes[node].read_catalog();
+  cut_off_clients(0);
+  EXPECT_EQ(reopen(), std::nullopt);
+  accept_losses();
+  EXPECT_EQ(reopen(), 7U);
+}
+
+}  // namespace
+}  // namespace seamgrid::roundlog::sim

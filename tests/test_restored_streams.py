@@ -1,0 +1,72 @@
+"""What an open client, or a machine that was away, has of a stream after disks are lost or put back."""
+
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import pytest
+import stim
+
+import seamgrid
+from harness import Cluster, wait_until
+from test_catalog_disks import start
+
+MODEL = stim.DetectorErrorModel("error(0.1) D0 L0")
+
+
+def append(cluster: Cluster, name: str, shots: int, *, flipped: bool = False) -> int:
+    """Returns the shots that the stream had before."""
+    with seamgrid.Cluster(cluster.file) as client, client.open_producer(name, MODEL) as producer:
+        found = producer.position.shot
+        producer.append_shots(np.full((shots, 1), flipped))
+        producer.flush(60)
+    return found
+
+
+def test_a_consumer_that_read_what_a_restore_took_skips_no_new_round(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(3, "--units", 1)
+    append(cluster, "run", 10)
+    with seamgrid.Cluster(cluster.file) as client, client.open_consumer("run") as consumer:
+        cluster.down()
+        for node in range(3):
+            shutil.copytree(cluster.directory / f"node{node}", tmp_path / f"copy{node}")
+        cluster.up("--units", 1)
+        append(cluster, "run", 10)
+        for _ in range(20):
+            consumer.read(60)  # It confirms nothing, so the copies have its cursor.
+        cluster.down()
+        for node in range(3):
+            shutil.rmtree(cluster.directory / f"node{node}")
+            shutil.move(tmp_path / f"copy{node}", cluster.directory / f"node{node}")
+        cluster.up("--units", 1)
+        assert append(cluster, "run", 20, flipped=True) == 10
+        with pytest.raises(seamgrid.Error, match="has lost rounds"):
+            consumer.read(60)
+
+
+def test_recover_takes_a_stream_from_a_machine_that_it_had_left(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(5, "--replicas", 3, "--units", 1)
+    cluster.down()
+    cluster.file.write_text(cluster.file.read_text().replace("[limits]\n", "[limits]\nreplace_after_s = 2\n"))
+    cluster.up("--units", 1)
+    append(cluster, "run", 100)
+    away = cluster.status()["streams"][0]["replicas"][0]
+    wait_until(lambda: cluster.node(away)["rounds_saved"] == 100)
+    cluster.kill(away)
+    wait_until(lambda: away not in cluster.status()["streams"][0]["replicas"])
+    holders = cluster.status()["streams"][0]["replicas"]
+    cluster.down()
+    for node in holders:
+        shutil.rmtree(cluster.directory / f"node{node}" / "journal")
+    start(cluster, *range(5))
+    wait_until(
+        lambda: all(
+            node["state"] == "serving" or "recover" in str(node["problem"])
+            for node in cluster.status()["nodes"]
+        )
+    )
+    assert "run" in cluster.run("recover", "--yes").stdout
+    assert append(cluster, "run", 1) == 100
