@@ -81,6 +81,14 @@ T unpack(ByteView bytes) {
   return value;
 }
 
+/// The same for what this process or its children have packed, whose lists may have any length.
+template <class T>
+T unpack_own(ByteView bytes) {
+  T value{};
+  Unpacker(bytes, SIZE_MAX).read(value);
+  return value;
+}
+
 }  // namespace seamgrid
 
 namespace msgpack {

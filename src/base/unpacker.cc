@@ -75,7 +75,7 @@ void Unpacker::skip(size_t values) {
 
 void Unpacker::count_items(size_t size) {
   items_ += size;
-  if (items_ > kMaxItems) throw Error("malformed message: its lists have more than {} values", kMaxItems);
+  if (items_ > max_items_) throw Error("malformed message: its lists have more than {} values", max_items_);
 }
 
 void Unpacker::refuse(const char* reason) { throw Error("malformed message: {}", reason); }

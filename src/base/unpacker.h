@@ -20,7 +20,8 @@ class Unpacker {
   /// memory, so a message's size alone bounds too little.
   static constexpr size_t kMaxItems = size_t{1} << 21;
 
-  explicit Unpacker(ByteView bytes) : next_(bytes.data()), end_(bytes.data() + bytes.size()) {}
+  explicit Unpacker(ByteView bytes, size_t max_items = kMaxItems)
+      : next_(bytes.data()), end_(bytes.data() + bytes.size()), max_items_(max_items) {}
 
   template <class T>
   void read(T& value) {
@@ -157,6 +158,7 @@ class Unpacker {
 
   const uint8_t* next_;
   const uint8_t* end_;
+  const size_t max_items_;
   size_t items_ = 0;
 };
 

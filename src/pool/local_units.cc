@@ -261,6 +261,23 @@ void LocalUnits::tick(Time now) {
     if (worker.unresponsive_since && now - *worker.unresponsive_since > policy::kHungAfter)
       supervisor_.replace(unit);
   }
+  if (now >= next_cpu_check_) replace_still_units(now);
+}
+
+bool LocalUnits::has_work_for(uint32_t unit) {
+  return std::ranges::any_of(kPriorities, [&](Priority priority) {
+    const WorkerClass worker_class = class_for(priority);
+    return workers_[backplane_.worker(unit, worker_class)].held != 0 ||
+           (!queue_of(priority).gangs.empty() && !backplane_.sleepers(worker_class).has(unit));
+  });
+}
+
+void LocalUnits::replace_still_units(Time now) {
+  next_cpu_check_ = now + std::chrono::seconds(1);
+  for (uint32_t unit = 0; unit < backplane_.units(); unit++) {
+    if (has_work_for(unit) && supervisor_.still_for(unit, now) > policy::kHungAfter)
+      supervisor_.replace(unit);
+  }
 }
 
 void LocalUnits::on_death(uint32_t unit, Mishap mishap) {
@@ -329,7 +346,7 @@ void LocalUnits::poll(Time now) {
 bool LocalUnits::serve(uint32_t worker) {
   RingLink* const link = links_.link(worker);
   return link != nullptr && link->serve([&](ByteView frame) {
-    auto message = unpack<FromWorker>(frame);
+    auto message = unpack_own<FromWorker>(frame);
     if (auto* const answer = std::get_if<Answer>(&message)) return finish(std::move(*answer), Clock::now());
     if (auto* const relay = std::get_if<Relay>(&message)) return handlers_.on_relay(std::move(*relay));
     workers_[worker].is_running = true;

@@ -80,6 +80,10 @@ class LocalUnits final : public OwnUnits {
   void finish(Answer answer, Time now);
   void erase_if_done(const Gang& gang);
   void wake_class(WorkerClass worker_class, Time now);
+  /// It holds an order, or is awake while one waits.
+  bool has_work_for(uint32_t unit);
+  /// Those that have work and take no CPU time, wherever they stopped and whichever worker has it.
+  void replace_still_units(Time now);
   void on_death(uint32_t unit, Mishap mishap);
   void send(uint32_t worker, const ToWorker& message);
   void listen();
@@ -102,6 +106,7 @@ class LocalUnits final : public OwnUnits {
   std::vector<Answer> withdrawn_;  ///< For orders that no unit took. They are passed on in `poll`.
   Bytes frame_;
   Time last_heard_;
+  Time next_cpu_check_;
   /// Lets handlers that are already queued tell that this is gone.
   std::shared_ptr<uint64_t> rings_ = std::make_shared<uint64_t>();
   Supervisor supervisor_;  ///< Last, so that units die before what they read is released.

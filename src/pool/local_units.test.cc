@@ -37,5 +37,30 @@ TEST(LocalUnits, ReplacesAUnitThatStaysSilentForAMinute) {
   EXPECT_NE(units.pids().front(), pid);
 }
 
+TEST(LocalUnits, ReplacesAStoppedUnitThatHasOnlyBulkWorkOrHasYetToStart) {
+  for (const bool has_started : {true, false}) {
+    asio::io_context io;
+    const ModelStore models;
+    LocalUnits units(io, test_pool_options(1), models, {[](const Answer&) {}, [](const Relay&) {}, [] {}});
+    if (has_started) run_until(io, [&] { return units.responsive() == 1; });
+    const pid_t pid = units.pids().front();
+    kill(pid, SIGSTOP);
+    siginfo_t stopped{};
+    ASSERT_EQ(waitid(P_PID, pid, &stopped, WSTOPPED), 0);
+
+    Time now = Clock::now();
+    units.start({Order{.attempt = 1, .expected_ns = 1}}, Priority::kBulk, now);
+    units.wake_units(now);
+    // Its last moments of CPU time may be counted after it has stopped.
+    const auto has_ended = [&] {
+      units.tick(now += seconds(10));
+      siginfo_t ended{};
+      return waitid(P_PID, pid, &ended, WEXITED | WNOHANG | WNOWAIT) == 0 && ended.si_pid == pid;
+    };
+    for (int tries = 0; tries < 6000 && !has_ended(); tries++) usleep(10'000);
+    ASSERT_TRUE(has_ended());
+  }
+}
+
 }  // namespace
 }  // namespace seamgrid::pool

@@ -15,13 +15,14 @@ constexpr uint32_t kPoolVersion = 4;
 /// Names one try at a task. A pool's ids rise from 1.
 using AttemptId = uint64_t;
 
-/// Where a model and its tables lie in the pool's `ModelStore`. No offset is ever used twice.
+/// Where a model and its tables lie in the pool's `ModelStore`.
 struct ModelPlace {
-  uint64_t offset = 0;
-  // These parts follow one another, each aligned.
+  uint64_t key = 0;  ///< Never used twice, though offsets are.
+  // These parts follow one another from `offset`, each aligned.
   uint64_t model_bytes = 0;
   uint64_t kernel_bytes = 0;
-  SG_FIELDS(offset, model_bytes, kernel_bytes)
+  uint64_t offset = 0;
+  SG_FIELDS(key, model_bytes, kernel_bytes, offset)
 };
 
 /// One box's part in a job of one segment.

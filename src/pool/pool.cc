@@ -56,6 +56,7 @@ struct Pool::State {
     const Time now = loop.now();
     units->poll(now);
     units->tick(now);
+    lender.tick(now);
     scheduler.tick(now);
     ticking = false;
     dispatch(now);

@@ -52,6 +52,11 @@ bool SimulatedUnits::may_run(const Order& order) const {
 
 void SimulatedUnits::run(Duration step, Time now, Scheduler& scheduler) {
   std::vector<Answer> answers;
+  std::erase_if(queues_[static_cast<size_t>(Priority::kPrompt)], [&](const Order& order) {
+    if (!std::holds_alternative<BoxJob>(order.work) || !gangs_.at(order.attempt).cancelled) return false;
+    answers.push_back({.attempt = order.attempt, .box = order.box()});
+    return true;
+  });
   for (Unit& unit : units) {
     if (unit.stopped) continue;
     take(unit.prompt, unit.prompt_spent, Priority::kUrgent, now);

@@ -36,6 +36,8 @@ class SimulatedUnits final : public Units {
   /// Ends and restarts the first unit that has an order. Returns whether there was one.
   bool end_busy_unit(Mishap mishap, Time now, Scheduler& scheduler);
 
+  bool is_cancelled(AttemptId attempt) const { return gangs_.at(attempt).cancelled; }
+
   std::vector<Unit> units;
   std::map<Priority, size_t> orders_by_priority;
   double slowness = 1;      ///< Orders take this many times as long as they expect.

@@ -33,6 +33,7 @@ Supervisor::Supervisor(asio::io_context& io, PoolOptions options, UnitFiles file
 void Supervisor::start(uint32_t unit) {
   handlers_.before_start(unit);
   units_[unit].started = false;
+  units_[unit].cpu_seconds.reset();
   units_[unit].process = std::make_unique<UnitProcess>(io_, options_, unit, files_,
                                                        std::bind_front(&Supervisor::on_exit, this, unit));
 }
@@ -44,6 +45,14 @@ void Supervisor::on_started(uint32_t unit) {
 
 void Supervisor::replace(uint32_t unit) {
   if (units_[unit].process) units_[unit].process->kill();
+}
+
+Duration Supervisor::still_for(uint32_t unit, Time now) {
+  Unit& state = units_[unit];
+  if (!state.process) return {};
+  const double used = state.process->cpu_seconds();
+  if (std::exchange(state.cpu_seconds, used) != used) state.still_since = now;
+  return now - state.still_since;
 }
 
 void Supervisor::on_exit(uint32_t unit, int status) {

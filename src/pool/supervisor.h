@@ -23,6 +23,8 @@ class Supervisor {
   void on_outcome() { crashes_in_a_row_ = 0; }
   /// Kills a unit, which is then restarted like any other.
   void replace(uint32_t unit);
+  /// Since the first call that found its process with the CPU time that it has now.
+  Duration still_for(uint32_t unit, Time now);
 
   std::vector<pid_t> pids() const;
   double cpu_seconds() const;
@@ -36,6 +38,8 @@ class Supervisor {
     bool started = false;                  ///< This process has said so.
     bool failed_to_start = false;          ///< At its last try.
     asio::steady_timer restart;
+    std::optional<double> cpu_seconds;  ///< As `still_for` last found them,
+    Time still_since;                   ///< and first.
   };
 
   void start(uint32_t unit);

@@ -24,6 +24,7 @@ void Borrower::connect() {
   connection_ = connect_(lender_);
   const auto on_frame = [this](ByteView frame) {
     const std::shared_ptr<Borrower> self = shared_from_this();
+    owes_a_word_ = false;
     for (ToBorrower& message : unpack<std::vector<ToBorrower>>(frame)) {
       if (connection_) std::visit([&](auto& held) { on_message(std::move(held)); }, message);
     }
@@ -77,8 +78,8 @@ void Borrower::on_message(Answer answer) {
 }
 
 bool Borrower::accept(const PoolModel& model, Time now) {
-  if (units_ == 0 || now < rests_until_) return false;
-  const uint64_t key = model.place().offset;
+  if (units_ == 0 || owes_a_word_ || now < rests_until_) return false;
+  const uint64_t key = model.place().key;
   if (const auto shared = models_.find(key); shared != models_.end()) {
     shared->second.used = now;
     return shared->second.ready;
@@ -119,7 +120,9 @@ std::vector<Units::Running> Borrower::running() const {
 
 void Borrower::cancel(AttemptId attempt, Time) {
   const auto sent = unanswered_.lower_bound({attempt, 0});
-  if (sent != unanswered_.end() && sent->first.first == attempt) outgoing_.emplace_back(Cancel{attempt});
+  if (sent == unanswered_.end() || sent->first.first != attempt) return;
+  outgoing_.emplace_back(Cancel{attempt});
+  owes_a_word_ = true;
 }
 
 size_t Borrower::flush() {

@@ -61,6 +61,7 @@ class Borrower final : public Units, public std::enable_shared_from_this<Borrowe
   /// while it gives results.
   Time last_outcome_;
   Time rests_until_;
+  bool owes_a_word_ = false;  ///< It has said nothing since an attempt was cancelled, and may be paused.
   Unanswered unanswered_;
   Duration backlog_{};  ///< Of `unanswered_`.
   std::vector<ToLender> outgoing_;

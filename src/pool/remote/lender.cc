@@ -20,6 +20,7 @@ class Lender::OpenLoan final : public Loan {
   }
 
   void receive(ByteView frame) override {
+    session_->last_heard = lender_.loop_.now();
     for (ToLender& message : unpack<std::vector<ToLender>>(frame)) {
       std::visit([&](auto& held) { lender_.on_message(session_, std::move(held)); }, message);
     }
@@ -75,7 +76,7 @@ void Lender::on_message(const SessionPtr& session, Gang gang) {
     throw Error("a borrower of units sent an attempt twice, or one without orders");
   const Time now = loop_.now();
   const AttemptId theirs = orders.front().attempt;
-  const auto model = session->models.find(orders.front().model.offset);
+  const auto model = session->models.find(orders.front().model.key);
   const uint32_t units = units_.responsive();
   const bool has_model = model != session->models.end() && model->second;
   if (has_model && !std::holds_alternative<BoxJob>(orders.front().work))
@@ -87,7 +88,8 @@ void Lender::on_message(const SessionPtr& session, Gang gang) {
     return;
   }
   const AttemptId ours = session->attempts[theirs] = scheduler_.new_attempt_id();
-  guests_[ours] = {session, theirs, model->second, orders.size()};
+  guests_[ours] = {session, theirs, model->second, orders.size(),
+                   std::chrono::nanoseconds(orders.front().expected_ns)};
   for (Order& order : orders) {
     order.attempt = ours;
     order.model = model->second->place();
@@ -130,6 +132,14 @@ void Lender::on_message(const SessionPtr& session, Relay relay) {
   if (ours == session->attempts.end()) return;
   relay.header.attempt = ours->second;
   units_.relay(std::move(relay));
+}
+
+void Lender::tick(Time now) {
+  for (const auto& [ours, guest] : guests_) {
+    const SessionPtr session = guest.session.lock();
+    if (session && now - session->last_heard > policy::kSilentBorrower + 2 * guest.cost)
+      units_.cancel(ours, now);
+  }
 }
 
 bool Lender::take(Answer& answer) {

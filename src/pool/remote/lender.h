@@ -28,6 +28,8 @@ class Lender {
   /// Each returns whether the message was for a borrower, and is dealt with.
   bool take(Answer& answer);
   bool take(Relay& relay);
+  /// Takes units back from silent borrowers. Call it every few milliseconds while the units have work.
+  void tick(Time now);
 
  private:
   class OpenLoan;
@@ -36,7 +38,8 @@ class Lender {
     Loan::Send send;
     std::map<uint64_t, std::shared_ptr<const PoolModel>> models;  ///< Null while being prepared.
     std::map<AttemptId, AttemptId> attempts;                      ///< Of boxes: ours, by the borrower's.
-    std::map<AttemptId, TaskPtr> tasks;                           ///< By the borrower's attempt.
+    Time last_heard;
+    std::map<AttemptId, TaskPtr> tasks;  ///< By the borrower's attempt.
 
     void tell(ToBorrower message) const;
   };
@@ -46,6 +49,7 @@ class Lender {
     AttemptId theirs = 0;
     std::shared_ptr<const PoolModel> model;
     size_t unanswered = 0;
+    Duration cost{};  ///< Expected, of one box.
   };
   using SessionPtr = std::shared_ptr<Session>;
 

@@ -172,6 +172,10 @@ TEST_P(BusyLender, DeclinesBoxesAndQueuesWholeTasks) {
   };
 
   EXPECT_TRUE(is_lent(1, {}));
+  lender.tick(Clock::now() - std::chrono::hours(1));
+  EXPECT_FALSE(lent.is_cancelled(1));
+  lender.tick(Clock::now() + std::chrono::seconds(2));
+  EXPECT_TRUE(lent.is_cancelled(1)) << "a silent borrower keeps no units";
   if (GetParam()) {
     const auto source = std::make_shared<TaskSource>(TaskSource{prepared, {.grid = GridShape{}}, 1});
     const Task task{source, Job{}, std::chrono::hours(1), [](const TaskResult&) {}};

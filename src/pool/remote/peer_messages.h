@@ -16,7 +16,7 @@ struct Offer {
   SG_FIELDS(pool_version, rule_version, units)
 };
 
-/// Models are known by the borrower's `ModelPlace::offset`.
+/// Models are known by the borrower's `ModelPlace::key`.
 struct ShareModel {
   uint64_t key = 0;
   Blob bytes;

@@ -57,6 +57,8 @@ constexpr double kWorkPerBox = 0.2;
 constexpr double kMostStarved = 0.4;
 /// How long a grid that was asked for waits for enough units, before its windows go to one.
 constexpr Duration kForcedGridWait = std::chrono::seconds(10);
+/// For this long after a window with a clock, background windows past `kLongestBox` get no grid.
+constexpr Duration kClockMemory = std::chrono::seconds(10);
 
 // Waking.
 
@@ -97,6 +99,8 @@ constexpr Duration kBorrowedPerUnit = milliseconds(5);
 constexpr double kMostLoadToLend = 0.5;
 /// A lender that declines is busy, and each order offered to it costs the network a window.
 constexpr Duration kRestAfterDecline = milliseconds(100);
+/// Boxes give their units back if their borrower is silent for twice their expected time and this much.
+constexpr Duration kSilentBorrower = std::chrono::seconds(1);
 /// Larger windows stay at home, which keeps the frames between machines small.
 constexpr size_t kMostBorrowedBytes = size_t{512} << 10;
 

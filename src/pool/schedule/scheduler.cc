@@ -25,7 +25,15 @@ bool may_be_prompt(const Task& task) {
 
 bool may_travel(const Task& task) {
   const Job* const job = std::get_if<Job>(&task.work);
-  return job == nullptr || job->input_bytes() <= kMostBorrowedBytes;
+  return job == nullptr || job->input_bytes() + job->input.size() <= kMostBorrowedBytes;
+}
+
+bool would_hold_up_clocks(const Task& task, uint32_t boxes) {
+  return task.options().background && boxes > 1 && task.cost > kLongestBox * boxes;
+}
+
+void note_shortage(const Task& task, Time now) {
+  if (!task.source->short_since) task.source->short_since = now;
 }
 
 /// One machine's boxes travel in one frame, and each may have its own copy of the window.
@@ -54,6 +62,7 @@ uint32_t Scheduler::units() const {
 }
 
 void Scheduler::submit(const TaskPtr& task, Time now) {
+  if (!task->options().background) make_way(now);
   place(task, now);
   task->is_in_share =
       !task->options().background && (task->live.empty() || !attempts_.at(task->live[0]).is_lent);
@@ -145,10 +154,41 @@ GridShape Scheduler::shape_in_turn(const Task& task, Time now) const {
   return pool.starved > kMostStarved || task.cost > kLongestBox * shape.units() ? GridShape{} : shape;
 }
 
+void Scheduler::make_way(Time now) {
+  last_clocked_ = now;
+  for (const AttemptId id : std::exchange(in_the_way_, {})) {
+    const TaskPtr task = attempts_.at(id).task;
+    abandon(id, now);
+    place(task, now);
+  }
+}
+
+void Scheduler::withdraw_queued_grids(Time now) {
+  std::set<AttemptId> queued;
+  for (const auto& [id, attempt] : attempts_) {
+    if (attempt.live && attempt.result.units > 1 && attempt.task->options().grid) queued.insert(id);
+  }
+  for (const auto& [id, since] : local_.running()) queued.erase(id);
+  for (const AttemptId id : queued) {
+    const TaskPtr task = attempts_.at(id).task;
+    abandon(id, now);
+    task->unstarted++;
+    task->waiting = true;
+    forced_.push_back(task);
+  }
+}
+
 bool Scheduler::start_forced(const TaskPtr& task, Time now) {
   if (!task->on_result) return true;
   if (!bulk_.is_under_limit(task->options().owner, now)) return false;
   const GridShape& shape = *task->options().grid;
+  const std::optional<Time>& short_since = task->source->short_since;
+  const bool is_overdue = short_since && now - *short_since >= kForcedGridWait;
+  const bool yields = would_hold_up_clocks(*task, shape.units()) && last_clocked_ > now - kClockMemory;
+  if (yields || (is_overdue && task->attempts != 0)) {
+    bulk_.push(task);
+    return true;
+  }
   std::vector<Part> parts;
   BoxIndex placed = 0;
   const auto use = [&](Units& machine, uint32_t boxes) {
@@ -160,14 +200,12 @@ bool Scheduler::start_forced(const TaskPtr& task, Time now) {
   for (Units* const lender : lenders_) {
     if (may_travel(*task)) use(*lender, std::min(lender->responsive(), most_travelling_boxes(*task)));
   }
-  std::optional<Time>& short_since = task->source->short_since;
   if (placed == shape.units()) {
-    short_since.reset();
     start(task, shape, std::move(parts), Priority::kPrompt, now);
     return true;
   }
-  if (!short_since) short_since = now;
-  if (now - *short_since < kForcedGridWait) return false;
+  note_shortage(*task, now);
+  if (!is_overdue) return false;
   bulk_.push(task);
   return true;
 }
@@ -182,7 +220,7 @@ void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<P
   const AttemptId id = new_attempt_id();
   Attempt& attempt = attempts_[id] = {.task = task,
                                       .parts = std::move(parts),
-                                      .timeout = doubled(timeout, task->attempts),
+                                      .timeout = doubled(timeout, task->attempts - task->unstarted),
                                       .queued = now,
                                       .unanswered = boxes,
                                       .result = {.units = boxes}};
@@ -192,6 +230,7 @@ void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<P
   }
   task->waiting = false;
   task->live.push_back(id);
+  if (would_hold_up_clocks(*task, boxes)) in_the_way_.insert(id);
   if (task->attempts++ != 0) retries_++;
   attempt.is_lent = attempt.parts.front().units != &local_ && boxes == 1;
   if (!attempt.is_lent) bulk_.charge(task->options().owner, task->cost, now);
@@ -240,7 +279,9 @@ void Scheduler::answered(Answer answer, Time now) {
   task->source->cpu.add(ended.result.cpu, now);
   if (!ended.live) return;
   std::erase(task->live, id);
+  in_the_way_.erase(id);
   if (!ended.outcomes.empty()) {
+    task->source->short_since.reset();
     ended.result.outcome = join_outcomes(std::get<Job>(task->work), ended.outcomes);
     task->source->box_speeds.add(ended.round_times);
   }
@@ -250,6 +291,10 @@ void Scheduler::answered(Answer answer, Time now) {
 void Scheduler::on_mishap(AttemptId id, Mishap mishap, Time now) {
   const TaskPtr task = attempts_.at(id).task;
   abandon(id, now);
+  if (mishap == Mishap::kDeclined) {
+    task->unstarted++;
+    note_shortage(*task, now);
+  }
   // One unit decides what fails, so that failures don't depend on the grid.
   task->needs_one_unit |= mishap == Mishap::kGaveUp || mishap == Mishap::kCrashed;
   task->deaths += mishap == Mishap::kKilled || mishap == Mishap::kCrashed ? 1 : 0;
@@ -266,6 +311,7 @@ void Scheduler::abandon(AttemptId id, Time now) {
   Attempt& attempt = attempts_.at(id);
   SG_CHECK(attempt.live);
   attempt.live = false;
+  in_the_way_.erase(id);
   std::erase(attempt.task->live, id);
   for (const Part& part : attempt.parts) part.units->cancel(id, now);
 }
@@ -311,16 +357,22 @@ void Scheduler::tick(Time now) {
   }
   if (late_windows_ == LateWindows::kWait) return;
   retries_paid_at_ = std::max(retries_paid_at_, now);
+  bool grid_has_stalled = false;
   for (const AttemptId id : late_attempts(now)) {
-    if (retries_paid_at_ > now + kRetryCredit) return;
+    if (retries_paid_at_ > now + kRetryCredit) break;
     Attempt& attempt = attempts_.at(id);
     const TaskPtr task = attempt.task;
     retries_paid_at_ += std::min(task->cost / units(), kLongestBox) * kWorkPerRetry;
     attempt.retried = true;
     // The boxes of a grid would hold their units while they wait.
     if (attempt.result.units > 1) abandon(id, now);
+    if (attempt.result.units > 1 && task->options().grid) {
+      grid_has_stalled = true;
+      note_shortage(*task, now);
+    }
     if (!task->waiting) place(task, now);
   }
+  if (grid_has_stalled) withdraw_queued_grids(now);
 }
 
 }  // namespace seamgrid::pool

@@ -73,6 +73,10 @@ class Scheduler {
   bool has_no_units(Time now) const;
   /// A machine with room for the task, if this one should spread its stream.
   Units* lender_for(const Task& task, Time now) const;
+  /// Background grids that would hold the prompt workers for long go on as bulk work.
+  void make_way(Time now);
+  /// Behind a grid that has stalled, each would hold the healthy units until its own timeout.
+  void withdraw_queued_grids(Time now);
   /// Returns whether the task has left `forced_`.
   bool start_forced(const TaskPtr& task, Time now);
   void start(const TaskPtr& task, const GridShape& shape, std::vector<Part> parts, Priority priority,
@@ -92,6 +96,8 @@ class Scheduler {
   std::multimap<Time, TaskPtr> held_;  ///< Tasks that units keep dying on, by the time of their next attempt.
   std::unordered_map<AttemptId, Attempt> attempts_;
   AttemptId last_attempt_ = 0;
+  std::set<AttemptId> in_the_way_;  ///< For `make_way`.
+  std::optional<Time> last_clocked_;
   RecentWork recent_work_;  ///< Of prompt tasks, and of those lent out.
   RecentWork starved_;      ///< The local units' waits for a core.
   Time without_units_since_ = Time::max();

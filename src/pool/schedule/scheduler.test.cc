@@ -351,6 +351,37 @@ TEST_F(SchedulerTest, AForcedGridThatLacksUnitsHoldsUpNobodyAndEndsOnOne) {
   EXPECT_EQ(forced.result.value().units, 1);
 }
 
+TEST_F(SchedulerTest, GridsThatAreQueuedBehindAStoppedUnitHoldUpNobody) {
+  add_load(100, microseconds(200), {.background = true, .owner = 1, .grid = GridShape{1, 1, kUnits}});
+  const Load& other = add_load(0.01, milliseconds(1), {.owner = 2});
+  run_for(milliseconds(100));
+  local_.units.back().stopped = true;
+  run_for(milliseconds(3000));
+  EXPECT_EQ(other.served, milliseconds(31));
+  EXPECT_LT(other.worst, milliseconds(600));
+}
+
+TEST_F(SchedulerTest, AGridThatAlwaysStallsOnALenderEndsOnOneUnit) {
+  scheduler_.set_lenders({&lender_});
+  lender_.box_slowness = 1e9;
+  const Record& window = submit(milliseconds(1), {.grid = GridShape{3, 2, 1}});
+  run_for(milliseconds(20'000));
+  EXPECT_EQ(window.result.value().units, 1);
+}
+
+TEST_F(SchedulerTest, ALongBackgroundGridMakesWayForAClock) {
+  const DecodeOptions on_grid{.background = true, .owner = 1, .grid = GridShape{2, 2, 1}};
+  const Record& alone = submit(milliseconds(2000), on_grid);
+  run_for(milliseconds(600));
+  EXPECT_EQ(alone.result.value().units, kUnits);
+  const Record& beside = submit(milliseconds(2000), on_grid);
+  run_for(milliseconds(10));
+  const Load& clocked = add_load(0.1, milliseconds(1), {.owner = 2});
+  run_for(milliseconds(3000));
+  EXPECT_LT(clocked.worst, milliseconds(20));
+  EXPECT_TRUE(beside.result);
+}
+
 TEST_F(SchedulerTest, OnlyAStreamThatOutgrowsThePoolBorrows) {
   scheduler_.set_lenders({&lender_});
   for (uint64_t owner = 0; owner < 10; owner++) add_load(0.6, milliseconds(1), {.owner = owner});

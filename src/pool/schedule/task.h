@@ -21,7 +21,7 @@ struct TaskSource {
   // The scheduler keeps these.
   mutable RecentWork recent_work;           ///< Expected, of the attempts that have started.
   mutable CoresTaken cpu;                   ///< Taken by those that have ended.
-  mutable std::optional<Time> short_since;  ///< Of units for the grid that it asked for.
+  mutable std::optional<Time> short_since;  ///< Of units for the grid that it asked for, until one ends well.
   mutable BoxSpeeds box_speeds;
 };
 
@@ -51,8 +51,9 @@ struct Task {
   bool needs_one_unit = false;  ///< A grid has failed on it.
   bool is_in_share = false;     ///< It counts among its owner's unfinished work here.
   uint32_t attempts = 0;
-  uint32_t deaths = 0;   ///< Of units while they ran it.
-  uint32_t crashes = 0;  ///< Of those deaths, the ones that came from within.
+  uint32_t unstarted = 0;  ///< Of those, the ones that were declined or withdrawn.
+  uint32_t deaths = 0;     ///< Of units while they ran it.
+  uint32_t crashes = 0;    ///< Of those deaths, the ones that came from within.
 
   const DecodeOptions& options() const { return source->options; }
   /// Whether it is a job that a grid can take.

@@ -20,7 +20,10 @@ ModelStore::ModelStore() : file_(create_shared_file("seamgrid-models")) {}
 ModelPlace ModelStore::add(const Model& model) {
   const Blob kernel = KernelModel(model).tables();
   ModelPlace place{0, model.bytes().size(), kernel.size()};
-  place.offset = end_.fetch_add(room_of(place));
+  std::unique_lock lock(mutex_);
+  place.key = ++last_key_;
+  place.offset = space_.take(room_of(place));
+  lock.unlock();
   try {
     write_shared(file_, place.offset, model.bytes().view());
     write_shared(file_, place.offset + kernel_offset(place), kernel.view());
@@ -41,7 +44,11 @@ Model ModelStore::own(const std::shared_ptr<const ModelStore>& store, const Mode
   return Model::trusted({std::shared_ptr<const void>(bytes.data(), release), bytes});
 }
 
-void ModelStore::release(const ModelPlace& place) const { free_shared(file_, place.offset, room_of(place)); }
+void ModelStore::release(const ModelPlace& place) const {
+  free_shared(file_, place.offset, room_of(place));
+  const std::lock_guard lock(mutex_);
+  space_.give_back(place.offset, room_of(place));
+}
 
 KernelModel ModelStore::map(const ModelPlace& place) const {
   const std::shared_ptr<uint8_t> mapping = map_shared(file_, place.offset, room_of(place), PROT_READ);

@@ -1,10 +1,11 @@
 #pragma once
 
-#include <atomic>
+#include <mutex>
 
 #include "base/file.h"
 #include "decode/kernel.h"
 #include "pool/messages.h"
+#include "pool/shm/file_space.h"
 
 namespace seamgrid::pool {
 
@@ -30,7 +31,9 @@ class ModelStore {
   void release(const ModelPlace& place) const;
 
   Fd file_;
-  std::atomic<uint64_t> end_ = 0;
+  mutable std::mutex mutex_;  ///< Guards all below.
+  mutable FileSpace space_{0};
+  uint64_t last_key_ = 0;
 };
 
 }  // namespace seamgrid::pool

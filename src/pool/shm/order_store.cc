@@ -36,8 +36,7 @@ OrderPlace OrderStore::add_joined(std::span<const ByteView> parts) {
       return place;
     }
   }
-  const OrderPlace place{unmapped_end_, size};
-  unmapped_end_ += page_aligned(size);
+  const OrderPlace place{unmapped_.take(page_aligned(size)), size};
   for (uint64_t next = place.offset; const ByteView part : parts) {
     write_shared(file_, next, part);
     next += part.size();
@@ -46,8 +45,9 @@ OrderPlace OrderStore::add_joined(std::span<const ByteView> parts) {
 }
 
 void OrderStore::release(const OrderPlace& place) {
-  if (place.offset >= kMappedBytes) return free_shared(file_, place.offset, page_aligned(place.size));
-  free_blocks_[block_bits(place.size)].push_back(place.offset);
+  if (place.offset < kMappedBytes) return free_blocks_[block_bits(place.size)].push_back(place.offset);
+  free_shared(file_, place.offset, page_aligned(place.size));
+  unmapped_.give_back(place.offset, page_aligned(place.size));
 }
 
 Blob OrderStore::read(const OrderPlace& place) const {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "pool/shm/file_space.h"
 
 namespace seamgrid::pool {
 
@@ -40,7 +41,7 @@ class OrderStore {
   std::shared_ptr<uint8_t> mapping_;
   std::array<std::vector<uint64_t>, kLargestBlockBits + 1> free_blocks_;  ///< Offsets, by `block_bits`.
   uint64_t mapped_end_ = 0;
-  uint64_t unmapped_end_ = kMappedBytes;
+  FileSpace unmapped_{kMappedBytes};
 };
 
 }  // namespace seamgrid::pool

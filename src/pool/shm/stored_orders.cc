@@ -82,7 +82,7 @@ StoredOrders store_orders(std::vector<Order> orders, OrderStore& store) {
 }
 
 Order load_order(const OrderStore& store, const OrderPlace& place) {
-  auto stored = unpack<StoredOrder>(store.read(place).view());
+  auto stored = unpack_own<StoredOrder>(store.read(place).view());
   const Blob rounds = store.read({stored.rounds_offset, stored.rounds_size});
   for (size_t piece = 0; const auto [offset, size] : stored.codes)
     pieces_of(stored.order)[piece++].code = rounds.slice(offset, size);

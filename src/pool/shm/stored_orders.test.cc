@@ -34,5 +34,13 @@ TEST(StoredOrders, KeepsOverlappingRoundsOnceAndGivesEachBoxItsOwn) {
   }
 }
 
+TEST(StoredOrders, LoadsAWindowOfMoreBatchesThanAMessageMayHave) {
+  OrderStore store;
+  Job job;
+  job.input.assign(Unpacker::kMaxItems / 2 + 1, {.rounds = 1, .code = numbered_bytes(1)});
+  const StoredOrders stored = store_orders({Order{.work = job}}, store);
+  EXPECT_EQ(std::get<Job>(load_order(store, stored.orders[0]).work).input.size(), job.input.size());
+}
+
 }  // namespace
 }  // namespace seamgrid::pool

@@ -16,11 +16,11 @@ class MappedModels {
   explicit MappedModels(const ModelStore& store) : store_(store) {}
 
   std::shared_ptr<const KernelModel> model(const ModelPlace& place) {
-    return models_.get(place.offset, [&] { return std::make_shared<const KernelModel>(store_.map(place)); });
+    return models_.get(place.key, [&] { return std::make_shared<const KernelModel>(store_.map(place)); });
   }
 
   std::shared_ptr<const BoxLayout> layout(const ModelPlace& place, const GridShape& shape, Cuts cuts) {
-    return layouts_.get({place.offset, shape.x, shape.y, shape.t, cuts}, [&] {
+    return layouts_.get({place.key, shape.x, shape.y, shape.t, cuts}, [&] {
       return std::make_shared<const BoxLayout>(model(place)->model(), shape, cuts);
     });
   }
