@@ -48,3 +48,10 @@ def test_a_machine_that_stays_away_is_replaced_under_load(make_cluster: MakeClus
         for node in (first, second):
             cluster.kill(node)
             wait_until(lambda node=node: is_rid_of(node))
+
+
+def test_a_client_of_any_cell_gets_a_streams_model(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(12, "--replicas", 3, "--units", 1)
+    write(cluster, "stream", 1)
+    for _ in range(30):  # Each new client picks two of the four cells.
+        check(cluster, "stream", 1)

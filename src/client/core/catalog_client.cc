@@ -119,7 +119,8 @@ class CatalogClient::Download final : public Retrying<Model> {
       : Retrying(client.loop_, client.requests_, timeout, stream.id, std::move(done)),
         links_(client.links_),
         stream_(stream.id),
-        model_id_(stream.model_id) {}
+        model_id_(stream.model_id),
+        replicas_(stream.replicas) {}
 
  private:
   void start() override { ask(wire::HasModel{stream_}); }
@@ -130,6 +131,10 @@ class CatalogClient::Download final : public Retrying<Model> {
             ? nullptr
             : std::make_exception_ptr(Unavailable(
                   "the nodes lack the stream's model; opening a producer of the stream gives it to them"));
+    // Only the replicas keep the model, and they may be in none of the client's cells.
+    if (response.answer.outcome == Outcome::kLacksModel) {
+      for (const NodeId replica : replicas_) links_.keep(replica);
+    }
     if (response.answer.outcome != Outcome::kDone) return try_elsewhere(response.answer);
     step_ = links_.transfer(response.from, wire::GetModel{stream_}, timeout_,
                             [this](const wire::Response& answer) {
@@ -157,6 +162,7 @@ class CatalogClient::Download final : public Retrying<Model> {
   Links& links_;
   const StreamId stream_;
   const std::string model_id_;
+  const std::vector<NodeId> replicas_;
 };
 
 struct CatalogClient::Upload {
