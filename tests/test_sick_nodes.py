@@ -5,11 +5,14 @@ import os
 import resource
 import shutil
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
 
+import numpy as np
 import pytest
+import stim
 
 import seamgrid as sg
 from harness import PROGRAM, Cluster, kill, seamgrid, wait_until
@@ -145,6 +148,45 @@ def test_removed_journals_come_back(stored: list[tuple[int, bool, bytes]], clust
     cluster.down()
     cluster.up()
     assert read(sg.Cluster(cluster.file), "stream") == stored
+
+
+def test_journals_that_are_removed_again_and_again_come_back(
+    stored: list[tuple[int, bool, bytes]], cluster: Cluster
+) -> None:
+    files = list(cluster.directory.glob("node*/journal/*.segment"))
+    deadline = time.monotonic() + 5
+    while time.monotonic() < deadline:
+        for folder in {file.parent for file in files}:
+            shutil.rmtree(folder, ignore_errors=True)
+    wait_until(lambda: all(file.exists() for file in files))
+    cluster.down()
+    cluster.up()
+    assert read(sg.Cluster(cluster.file), "stream") == stored
+
+
+def test_a_damaged_model_is_mended(stored: list[tuple[int, bool, bytes]], cluster: Cluster) -> None:
+    folder = cluster.directory / "node0/models"
+    wait_until(lambda: [len(file.name) for file in folder.iterdir()] == [64])
+    (file,) = folder.iterdir()
+    good = file.read_bytes()
+    file.write_bytes(good[:-1] + bytes([good[-1] ^ 1]))
+    wait_until(lambda: file.read_bytes() == good)
+
+
+def test_a_correction_too_long_to_send_ends_no_node(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(1)
+    client = sg.Cluster(cluster.file)
+    rounds = 70_000_000  # Each takes a byte of the correction, and a frame holds 64 MiB.
+    circuit = stim.Circuit.generated(
+        "repetition_code:memory", distance=2, rounds=20, before_measure_flip_probability=0.001
+    )
+    with client.open_producer("long", circuit, rounds_per_shot=rounds, core=0) as producer:
+        quiet = np.zeros(1 << 20, np.uint8)
+        for left in range(producer.model.first_detector(rounds, rounds_per_shot=rounds), 0, -len(quiet)):
+            producer.append(quiet[:left])
+    with pytest.raises(sg.Error, match="decode such shots in windows"):
+        client.open_consumer("long").read(600)
+    assert states(cluster) == ["serving"]
 
 
 def test_removed_models_come_back(cluster: Cluster) -> None:

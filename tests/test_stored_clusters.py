@@ -1,6 +1,7 @@
 """Stopped clusters that releases wrote, with their journals, catalog, models, cursors and jobs."""
 
 import json
+import os
 import shutil
 import socket
 import subprocess
@@ -14,8 +15,9 @@ import sinter
 import stim
 
 import seamgrid as sg
-from harness import ROOT, Cluster, wait_until
+from harness import ROOT, Cluster, seamgrid, wait_until
 from sweeping import Sweep
+from test_catalog_disks import start
 
 TIMEOUT = 120
 NAMES = ("closed", "between-shots", "in-mid-shot", "empty")
@@ -38,7 +40,7 @@ FIRST, SECOND = Stored(1, 60), Stored(2, 200)
 
 
 @pytest.fixture
-def stored_cluster(tmp_path: Path, stored: Stored) -> Iterator[Cluster]:
+def stopped_cluster(tmp_path: Path, stored: Stored) -> Iterator[Cluster]:
     """Its addresses are in its catalog, so runs on one machine take turns, by holding a socket's name."""
     with socket.socket(socket.AF_UNIX) as turn:
 
@@ -52,10 +54,15 @@ def stored_cluster(tmp_path: Path, stored: Stored) -> Iterator[Cluster]:
         cluster.directory.mkdir()
         stored.unpack(cluster.directory)
         try:
-            cluster.up()
             yield cluster
         finally:
             cluster.destroy()
+
+
+@pytest.fixture
+def stored_cluster(stopped_cluster: Cluster) -> Cluster:
+    stopped_cluster.up()
+    return stopped_cluster
 
 
 def finish(client: sg.Cluster, stored: Stored, name: str) -> None:
@@ -120,6 +127,24 @@ def test_it_opens_whole(stored_cluster: Cluster, stored: Stored) -> None:
     cluster.kill(1)
     for name in NAMES:
         check(client, stored, name)
+
+
+@pytest.mark.parametrize("stored", [FIRST], ids=["version 1"])
+def test_a_start_that_fails_in_the_upgrade_keeps_the_journal(
+    stopped_cluster: Cluster, stored: Stored
+) -> None:
+    cluster = stopped_cluster
+    start(cluster, 0, 1)
+    data = cluster.directory / "node2"
+    source = Path(__file__).with_name("unreadable_disk.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", data / "disk.so", source], check=True)
+    (data / "unreadable").touch()
+    command = ["node", "--cluster", cluster.file, "--id", 2, "--dir", data, "--units", 1]
+    failed = seamgrid(*command, check=False, cwd=data, env={**os.environ, "LD_PRELOAD": "./disk.so"})
+    assert ".segment: Input/output error" in failed.stderr
+    cluster.up()
+    assert list(cluster.directory.glob("node*/journal/aside-*")) == []
+    check(sg.Cluster(cluster.file), stored, "closed")
 
 
 @pytest.mark.parametrize("stored", [SECOND], ids=["version 2"])

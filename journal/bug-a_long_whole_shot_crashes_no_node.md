@@ -1,0 +1,15 @@
+# One long shot aborted every node
+
+**Found by:** a model that wrote none of the code, testing decoding.
+
+**How it showed, and why:** Its correction passed the 64 MiB of a frame, which was an assertion. The consumer then tried each
+replica.
+
+**Fix:** A replica declines such a correction, and the consumer gets an error that gives the size and says to use windows.
+
+**Test:** `test_a_correction_too_long_to_send_ends_no_node`.
+
+**Cost:** None known.
+
+**Left open:** The shot is acknowledged before this is known, since a correction's size depends on its errors. Its stream can't be
+read past it.

@@ -1,0 +1,14 @@
+# After `recover`, the catalog was behind the journals
+
+**Found by:** a model that wrote none of the code, testing the leads that others had left.
+
+**How it showed, and why:** A rebuilt catalog kept a stream's placement from before a move that absent nodes had made. Their
+journals ignored it, nothing reported the difference, and a later replacement dropped the real copies.
+`recover_agrees_with_a_move_that_it_missed` shows the same.
+
+**Fix:** A node reports each stream whose journal has a placement that the catalog has passed without recording. `recover` then
+has work to do, and takes the latest placement from any copy or journal.
+
+**Test:** `Rebuild.TakesAStreamsLatestMoveFromAJournal`.
+
+**Cost:** None known.

@@ -1,0 +1,13 @@
+# Idle streams lost their reservation
+
+**Found by:** a model that wrote none of the code, testing the guards.
+
+**How it showed, and why:** The reserve was computed from the model in memory, which an idle stream lets go after 10 s.
+
+**Fix:** A stream remembers its window's size.
+
+**Test:** `test_idle_streams_keep_their_room`.
+
+**Cost:** None known.
+
+**Left open:** A node that has just started counts an open stream's reserve only once it has loaded that stream's model.

@@ -1,0 +1,211 @@
+"""A node that is silent may still hold the truth, and one that has left counts for nothing."""
+
+import re
+import shutil
+import signal
+import subprocess
+import time
+from contextlib import ExitStack
+
+import pytest
+import stim
+
+import seamgrid as sg
+from harness import PROGRAM, Cluster, bring_in, kill, wait_until
+from test_catalog_disks import (
+    CIRCUIT,
+    MakeCluster,
+    all_serve,
+    check,
+    disk,
+    keep_copy,
+    put_back,
+    saved_catalog_names,
+    start,
+    write,
+)
+
+
+def replicas(cluster: Cluster, name: str) -> list[int]:
+    return next(stream["replicas"] for stream in cluster.status()["streams"] if stream["name"] == name)
+
+
+def voters(cluster: Cluster) -> list[int]:
+    return [node["id"] for node in cluster.status()["nodes"] if node["etcd_voter"]]
+
+
+def settle(cluster: Cluster) -> None:
+    wait_until(lambda: all(node["safe_to_stop"] for node in cluster.status()["nodes"]))
+
+
+def test_recover_starts_no_catalog_beside_silent_voters(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(7, "--units", 1)
+    wait_until(lambda: len(voters(cluster)) == 5)
+    write(cluster, "stream", 1)
+    pids = [cluster.node(node)["pid"] for node in voters(cluster)[:3]]
+    for pid in pids:
+        kill(pid)
+    wait_until(lambda: not any(node["state"] == "serving" for node in cluster.status()["nodes"]))
+    refused = cluster.run("recover", "--yes", "--timeout_s", 20, check=False)
+    assert "may be going on with the catalog by themselves" in refused.stderr
+    cluster.up("--units", 1)
+    check(cluster, "stream", 1)
+
+
+def test_an_old_etcd_folder_alone_hides_no_stream(cluster: Cluster) -> None:
+    write(cluster, "early", 1)
+    wait_until(lambda: saved_catalog_names(cluster, 0, "early"))
+    cluster.down()
+    old = shutil.copytree(disk(cluster, 0) / "control/etcd", cluster.directory / "old")
+    start(cluster, 0, 1)
+    write(cluster, "late", 2)
+    wait_until(lambda: saved_catalog_names(cluster, 0, "late"))
+    cluster.down()
+    shutil.rmtree(disk(cluster, 0) / "control/etcd")
+    old.rename(disk(cluster, 0) / "control/etcd")
+    start(cluster, 0, 2)
+    wait_until(lambda: "node 0 has old or damaged data" in cluster.node(2)["problem"])
+    cluster.up()
+    check(cluster, "late", 2)
+
+
+def test_recover_recalls_a_machine_that_was_replaced_while_away(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(5, "--replicas", 3)
+    cluster.down()
+    cluster.file.write_text(
+        re.sub(r"(seal_after_s = .*)", r"\1\nreplace_after_s = 3", cluster.file.read_text())
+    )
+    cluster.up()
+    write(cluster, "stream", 1)
+    away, other, _ = replicas(cluster, "stream")
+    wait_until(lambda: saved_catalog_names(cluster, away, "stream"))
+    settle(cluster)
+    time.sleep(2)  # Its last write grows older than a disk's stamps can miss.
+    cluster.kill(away)
+    wait_until(lambda: away not in replicas(cluster, "stream"))
+    lost = replicas(cluster, "stream")
+    assert other in lost
+    cluster.down()
+    for node in lost:
+        put_back(cluster, node, None)
+    start(cluster, *range(5))
+    cluster.run("recover", "--yes")
+    check(cluster, "stream", 1)
+
+
+def test_old_disks_with_credentials_hear_the_machines_added_since(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(3, "--tls")
+    write(cluster, "early", 1)
+    copies = {node: keep_copy(cluster, node) for node in range(3)}
+    for node in (3, 4):
+        bring_in(cluster, node, "add")
+    write(cluster, "late", 2)
+    wait_until(lambda: all(saved_catalog_names(cluster, node, "late") for node in (3, 4)))
+    settle(cluster)
+    cluster.down()
+    for node, copy in copies.items():
+        put_back(cluster, node, copy)
+    start(cluster, 3, 4, 0, 1, 2)
+    wait_until(lambda: "seamgrid recover" in cluster.node(0)["problem"])
+    cluster.run("recover", "--yes")
+    check(cluster, "early", 1)
+    check(cluster, "late", 2)
+
+
+def test_a_majority_with_credentials_resumes_though_one_missed_a_replacement(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster(5, "--tls")
+    write(cluster, "stream", 1)
+    wait_until(lambda: saved_catalog_names(cluster, 0, "stream"))
+    replaced = cluster.node(4)["pid"]
+    cluster.kill(0)
+    bring_in(cluster, 5, "replace", 4)
+    kill(replaced)
+    wait_until(lambda: voters(cluster) == [1, 2, 3, 5])
+    cluster.down()
+    start(cluster, 1, 5, 0)
+    wait_until(lambda: cluster.node(0)["state"] == "serving")
+    check(cluster, "stream", 1)
+
+
+def return_with_more(cluster: Cluster) -> None:
+    """The cluster is recovered from a backup, and node 2 then returns with the only copy of "stream"."""
+    backup = keep_copy(cluster, 0)
+    cluster.kill(1)  # So that node 2 must save the rounds.
+    write(cluster, "stream", 1)
+    wait_until(lambda: any(len(file.name) == 64 for file in (disk(cluster, 2) / "models").iterdir()))
+    cluster.down()
+    put_back(cluster, 0, backup)
+    put_back(cluster, 1, None)
+    start(cluster, 0, 1)
+    cluster.run("recover", "--yes")
+    start(cluster, 2)
+
+
+def test_a_stream_that_awaits_recovery_keeps_its_model(cluster: Cluster) -> None:
+    return_with_more(cluster)
+    unused = disk(cluster, 2) / "models" / (64 * "0")
+    unused.touch()
+    wait_until(lambda: not unused.exists())
+    cluster.run("recover", "--yes", "--timeout_s", 120)
+    check(cluster, "stream", 1)
+
+
+def test_recover_names_a_stream_before_it_accepts_its_loss(cluster: Cluster) -> None:
+    return_with_more(cluster)
+    wait_until(lambda: all_serve(cluster) and "needs no recovery" not in cluster.run("recover").stdout)
+
+    def has_resumed() -> bool:
+        return bool(cluster.status()["streams"]) and all_serve(cluster)
+
+    words = [PROGRAM, "recover", "--yes", "--cluster", cluster.file]
+    with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as recover:
+        while recover.poll() is None:  # In short steps, to end it just after the stream has resumed.
+            time.sleep(0.05)
+            recover.send_signal(signal.SIGSTOP)
+            time.sleep(0.5)
+            recover.send_signal(signal.SIGKILL if has_resumed() else signal.SIGCONT)
+        assert "  stream of default" in recover.communicate()[0]
+
+
+def test_a_removed_machine_acknowledges_nothing_once_its_id_is_used_again(cluster: Cluster) -> None:
+    write(cluster, "earlier", 1)
+    old_file = shutil.copy(cluster.file, cluster.directory / "old.toml")
+    cluster.kill(1)
+    former = disk(cluster, 1).rename(cluster.directory / "former")
+    bring_in(cluster, 3, "replace", 1)
+    stand_in = cluster.node(3)["pid"]
+    bring_in(cluster, 1, "replace", 3)
+    kill(stand_in)
+    with ExitStack() as stack:
+        words = [PROGRAM, "node", "--cluster", old_file, "--id", "1", "--dir", former, "--units", "1"]
+        stack.callback(stack.enter_context(subprocess.Popen(words)).kill)
+        time.sleep(5)  # For it to hear the catalog. Until then it knows no stream that it could acknowledge.
+        producer = sg.Cluster(old_file).open_producer("run", CIRCUIT)
+        shots = CIRCUIT.compile_detector_sampler(seed=2).sample(30)
+        producer.append_shots(shots[:10])
+        producer.flush(120)
+        for node in (1, 2):
+            cluster.kill(node)
+        producer.append_shots(shots[10:])
+        with pytest.raises(TimeoutError):
+            producer.flush(5)
+    cluster.up()
+    producer.close(120)
+    check(cluster, "run", 2)
+
+
+def test_streams_open_beside_a_removed_node_that_still_runs(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(4)
+    client = sg.Cluster(cluster.file)
+    client.open_producer("before", CIRCUIT).close()
+    removed = cluster.node(1)["pid"]
+    cluster.run("machine", "remove", 1)
+    try:
+        for number in range(24):  # Each has a model of its own, and models prefer each node in turn.
+            model = stim.DetectorErrorModel(f"error({0.1 + number / 1000}) D0 L0")
+            client.open_producer(f"point {number}", model).close()
+    finally:
+        kill(removed)
+    assert len(cluster.status()["streams"]) == 25
