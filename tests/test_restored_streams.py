@@ -10,7 +10,7 @@ import stim
 
 import seamgrid
 from harness import Cluster, wait_until
-from test_catalog_disks import start
+from test_catalog_disks import all_serve, start
 
 MODEL = stim.DetectorErrorModel("error(0.1) D0 L0")
 
@@ -54,7 +54,7 @@ def test_recover_takes_a_stream_from_a_machine_that_it_had_left(make_cluster: Ca
     cluster.up("--units", 1)
     append(cluster, "run", 100)
     away = cluster.status()["streams"][0]["replicas"][0]
-    wait_until(lambda: cluster.node(away)["rounds_saved"] == 100)
+    wait_until(lambda: all_serve(cluster))
     cluster.kill(away)
     wait_until(lambda: away not in cluster.status()["streams"][0]["replicas"])
     holders = cluster.status()["streams"][0]["replicas"]
