@@ -173,3 +173,11 @@ def test_predict_gives_up_on_a_cluster_that_has_gone(make_cluster, tmp_path):
         finally:
             predict.kill()
     assert predict.returncode == 1, errors
+
+
+def test_a_shot_that_is_too_large_to_decode_is_refused(cluster_file):
+    circuit = modular_memory(distance=25, rounds=10, p_bulk=0.001)
+    producer = sg.Cluster(cluster_file).open_producer("too-large", circuit, rounds_per_shot=300_000, core=0)
+    with pytest.raises(sg.Error, match="too many to decode at once"):
+        producer.append(np.zeros(100_000, bool))
+    assert producer.position.stream_round == 0

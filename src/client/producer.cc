@@ -1,5 +1,7 @@
 #include "client/producer.h"
 
+#include "decode/kernel.h"
+
 namespace seamgrid {
 
 using std::chrono::milliseconds;
@@ -116,13 +118,16 @@ std::optional<Refusal> ProducerHandle::wait_for_room(Duration timeout) {
   return refused;
 }
 
-void ProducerHandle::check_batch(const std::optional<Extent>& previous, const RoundBatch& batch) const {
+void ProducerHandle::check_batch(const std::optional<Extent>& previous, const RoundBatch& batch) {
   const size_t most = batch.extent.rounds == 0 ? roundlog::kEntryOverhead - 1 : kMaxBatchBytes;
   if (batch.defects.size() > most) {
     throw Error("a batch of {} rounds has {} bytes, over the limit of {}", batch.extent.rounds,
                 batch.defects.size(), most);
   }
   check_follows(*model_, previous, batch.extent);
+  if (batch.extent.rounds == 0 || fitting_length_ == batch.extent.shot_length) return;
+  check_fits_kernel(*model_, batch.extent.shot_length);
+  fitting_length_ = batch.extent.shot_length;
 }
 
 std::optional<Refusal> ProducerHandle::offer(const RoundBatch& batch) {

@@ -65,7 +65,7 @@ class ProducerHandle final : public StreamHandle {
   bool sealing(const Status& status) const { return status.seals != seals_; }
   Position end() const { return last_ ? last_->end() : Position{}; }
   std::optional<Refusal> refusal();
-  void check_batch(const std::optional<Extent>& previous, const RoundBatch& batch) const;
+  void check_batch(const std::optional<Extent>& previous, const RoundBatch& batch);
   void send(const RoundBatch& batch, ProducerCore::Code code);
   Unsaved unsaved() override;
   std::string take_held_back() override;
@@ -84,6 +84,7 @@ class ProducerHandle final : public StreamHandle {
   bool knows_last_ = false;  ///< False while opening or sealing.
   uint64_t taken_cost_ = 0;  ///< Invariant: at least the status's `settled_cost`.
   uint64_t seals_ = 0;
+  std::optional<Round> fitting_length_;  ///< Shots of this length are known to fit the decoder.
   bool closing_ = false;
   /// The user knows that what is unacknowledged now may be lost, so the next seal needn't wait for it.
   bool abandoned_ = false;

@@ -52,6 +52,16 @@ void check_fits_kernel(const KernelModel& model, Round shot_length) {
   }
 }
 
+void check_fits_kernel(const Model& model, Round shot_length) {
+  // A window that padding makes larger still is refused by the unit that gets it.
+  constexpr uint64_t kPadding = 64;
+  const Windowing& windowing = model.windowing();
+  const Round rounds = windowing.core == 0 ? shot_length : windowing.core + 2 * Round{windowing.buffer};
+  const uint64_t widest = std::ranges::max(model.kinds(), {}, &RoundKind::detectors).detectors;
+  if (rounds > kernel::kMaxPositions / kPadding / (widest + 1))
+    check_fits_kernel(KernelModel(model), shot_length);
+}
+
 Kernel::Kernel() : state_(std::make_unique<kernel::State>()) {}
 Kernel::~Kernel() = default;
 
@@ -84,13 +94,15 @@ bool Kernel::is_full(const Slab& window) const {
           !fit(tables, state_->layers + most_layers(tables, window)));
 }
 
-bool Kernel::run(std::span<const HalfPass> passes, ByteView needed_next) {
+bool Kernel::run(std::span<const HalfPass> passes, ByteView needed_next, std::function<bool()> is_hopeless) {
+  is_hopeless_ = std::move(is_hopeless);
   kernel::end_batch(*state_);
   kernel::prefetch_tables(*state_, passes);
   state_->prefetcher.add(needed_next);
   RuleRun run(passes);
   Progress progress = Progress::kWorking;
   while (progress == Progress::kWorking) progress = run.advance(*this);
+  is_hopeless_ = nullptr;
   const size_t size = state_->positions() + 16 * state_->awake.size;
   largest_batch_ = std::max(largest_batch_, size);
   small_batches_ = size < largest_batch_ / 8 ? small_batches_ + 1 : 0;
@@ -109,7 +121,7 @@ Progress Kernel::advance() {
     kernel::start_half_pass(state, pass_);
     kernel::pair_defects(state);
     kernel::start_growth(state);
-    if (!kernel::grow_clusters(state)) return Progress::kStuck;
+    if (!kernel::grow_clusters(state, UINT32_MAX, is_hopeless_)) return Progress::kStuck;
     state.clock.turn_to(Step::kPeel);
     state.steps->peel(state);
     state.steps->trace_paths(state);

@@ -18,6 +18,8 @@ struct State;
 bool fits_kernel(const KernelModel& model, const Slab& window);
 /// Throws `Error`, naming the limit, unless it has room for every window of such a shot.
 void check_fits_kernel(const KernelModel& model, Round shot_length);
+/// The same, but it builds the tables only if the windows are large.
+void check_fits_kernel(const Model& model, Round shot_length);
 
 /// Union-find half-passes in vector instructions, with the edges of the reference (docs/internals/kernel.md).
 /// One for each thread; it keeps its scratch memory between runs, and serves any model of version 2.
@@ -40,8 +42,10 @@ class Kernel final : public HalfPassRunner {
   /// Whether this window had better wait for the next batch. Never so for a batch's first.
   bool is_full(const Slab& window) const;
   /// Returns false if a half-pass is stuck in some window. Then no window has edges.
-  /// Meanwhile it fetches `needed_next` into the cache.
-  bool run(std::span<const HalfPass> passes, ByteView needed_next = {});
+  /// Meanwhile it fetches `needed_next` into the cache. If a half-pass grows for long, it asks `is_hopeless`,
+  /// which may say that one is bound to get stuck.
+  bool run(std::span<const HalfPass> passes, ByteView needed_next = {},
+           std::function<bool()> is_hopeless = {});
   /// Appends rounds `begin` up to `end` of the shot, from the result of the batch's `window`-th window.
   void append_edges(size_t window, Round begin, Round end, RoundLists& edges);
 
@@ -59,6 +63,7 @@ class Kernel final : public HalfPassRunner {
  private:
   std::unique_ptr<kernel::State> state_;
   Observer observer_;
+  std::function<bool()> is_hopeless_;  ///< During `run`.
   HalfPass pass_{};
   size_t largest_batch_ = 0;    ///< In positions, with an awake row as sixteen.
   uint32_t small_batches_ = 0;  ///< Since the last of about that size.

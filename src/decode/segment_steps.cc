@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "decode/edge_sort.h"
 #include "decode/junction.h"
+#include "decode/parity.h"
 #include "decode/reference.h"
 #include "decode/round_bounds.h"
 #include "decode/syndrome_check.h"
@@ -165,10 +166,18 @@ struct SegmentSteps::State {
     return added;
   }
 
+  bool is_bound_to_stick(const Model& model, const SegmentInput& input) {
+    const auto& [segment, defects] = input;
+    const Slab& window = segment.window;
+    return has_odd_closed_set(model, window, assume_likely_edges(model, window, defects, assumed),
+                              UsableEdges::kPresent);
+  }
+
   /// The edges of one window in plain code: the last resort, or any rule of version 1.
   std::optional<ListedEdges> decode_slowly(const Model& model, Rule rule, const Slab& window,
                                            RoundsView defects) {
     const RoundsView left_over = assume_likely_edges(model, window, defects, assumed);
+    if (has_odd_closed_set(model, window, left_over, UsableEdges::kLastResort)) return std::nullopt;
     const auto edges = model.version() == 1 ? reference_slab(model, rule, window, left_over)
                                             : last_resort(model, window, left_over);
     if (!edges) return std::nullopt;
@@ -196,7 +205,13 @@ void SegmentSteps::decode(const KernelModel& model, Rule rule, std::span<const S
     const std::span<const SegmentInput> left =
         segments.subspan(next, next < alone_until ? 1 : std::dynamic_extent);
     const size_t added = has_kernel ? state_->add_windows(model, left) : 0;
-    if (added != 0 && kernel().run(model.half_passes(rule), usual_check_table(model))) {
+    const auto is_hopeless = [&] {
+      return std::ranges::any_of(left.first(added), [&](const SegmentInput& input) {
+        return state_->is_bound_to_stick(model.model(), input);
+      });
+    };
+    if (added != 0 &&
+        kernel().run(model.half_passes(rule), usual_check_table(model), std::ref(is_hopeless))) {
       for (size_t window = 0; window < added; window++) {
         KernelEdges edges(kernel(), window);
         take(&edges);

@@ -26,6 +26,7 @@ ShotTracker::ShotTracker(Model model, ShotTotal total) : model_(std::move(model)
 }
 
 void ShotTracker::add(const CorrectionBatch& batch, const std::function<void(const ShotPart&)>& on_part) {
+  if (batch.is_too_large) throw Error("{}", describe_too_large(batch));
   const Extent& whole = batch.extent;
   edges_.clear();
   if (batch.failed) {

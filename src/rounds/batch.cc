@@ -4,6 +4,13 @@
 
 namespace seamgrid {
 
+std::string describe_too_large(const CorrectionBatch& batch) {
+  return fmt::format(
+      "a window among the {} rounds from round {} is too large to decode at once: use shorter shots or "
+      "windows",
+      batch.extent.rounds, batch.extent.first.round);
+}
+
 void check_follows(const Model& model, const std::optional<Extent>& previous, const Extent& next) {
   const Position start = previous ? previous->end() : Position{};
   if (next.first != start) {

@@ -70,8 +70,13 @@ struct CorrectionBatch {
   Round depends_until = 0;
   uint64_t defects = 0;
   uint64_t multi_unit_defects = 0;  ///< Of `defects`, those decoded on a grid of several units.
-  SG_FIELDS(extent, failed, edges, carried_in, depends_until, defects, multi_unit_defects)
+  /// It `failed` because a window is past the decoder's limit. That is an error, and no result.
+  bool is_too_large = false;
+  SG_FIELDS(extent, failed, edges, carried_in, depends_until, defects, multi_unit_defects, is_too_large)
 };
+
+/// What to tell the user of a batch that `is_too_large`.
+std::string describe_too_large(const CorrectionBatch& batch);
 
 /// Throws `Error` unless `next` may follow `previous` in a stream of this model. Constant time.
 void check_follows(const Model& model, const std::optional<Extent>& previous, const Extent& next);

@@ -158,13 +158,16 @@ void wake_claimed(State& state) {
   state.steps->rouse_sleepers(state);
 }
 
-bool grow_clusters(State& state, uint32_t last_tick) {
+bool grow_clusters(State& state, uint32_t last_tick, const std::function<bool()>& is_hopeless) {
+  constexpr uint32_t kLongGrowth = 1024;
   const Steps& steps = *state.steps;
   const uint32_t later_stride = state.weighting->pass.strides().later;
   uint32_t last_news = kLastWaitingTick;
   for (bool waits = false; waits || state.growing.size != 0;) {
     if (state.tick >= last_tick) return false;
     start_stride(state);
+    const bool turns_long = state.tick >= kLongGrowth && state.tick - state.stride < kLongGrowth;
+    if (turns_long && is_hopeless && is_hopeless()) return false;
     const size_t rows = state.awake.size;
     const size_t fills = state.fills.size;
     if (state.growing.size != 0) {

@@ -3,6 +3,8 @@
 // The kernel's steps. `Kernel` takes them in the order of this file, and a grid's slice takes the same ones,
 // with its own work between them.
 
+#include <functional>
+
 #include "decode/kernel/state.h"
 #include "rounds/round_lists.h"
 
@@ -90,8 +92,9 @@ void wake_rows(State& state, size_t begin);
 /// `settle_claims`, `wake_rows` and `rouse_sleepers`.
 void wake_claimed(State& state);
 /// Strides until all clusters have finished, or one is stuck. Returns false for that, and for a stop at
-/// `last_tick`.
-bool grow_clusters(State& state, uint32_t last_tick = UINT32_MAX);
+/// `last_tick`. If growth lasts long, it asks `is_hopeless` once, if that is set.
+bool grow_clusters(State& state, uint32_t last_tick = UINT32_MAX,
+                   const std::function<bool()>& is_hopeless = {});
 
 /// Appends rounds `begin` up to `end` of the shot, from the parts' latest results in one window.
 void append_edges(State& state, size_t window, Round begin, Round end, RoundLists& edges);

@@ -59,6 +59,7 @@ void Corrector::add_segments(const KernelModel& model, Rule rule, const Job& job
       // The window is past the kernel's limits, and would be on every unit.
       spdlog::warn("a window fails: {}", error.what());
       done(0, false);
+      outcome.batches.back().is_too_large = true;
     }
   }
 }
