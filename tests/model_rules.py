@@ -31,6 +31,9 @@ class Graph:
     start_weights: dict[Ends, list[int]] = field(default_factory=dict)
     offers: dict[Ends, dict[Ends, int]] = field(default_factory=dict)  # By edge and backer, if they lower it.
     window: tuple[int, int] = field(default=(0, 0), compare=False)
+    rivals: list[tuple[Ends, int, frozenset[int]]] = field(
+        default_factory=list, compare=False
+    )  # With weights.
 
 
 Error = tuple[float, list[Ends]]
@@ -359,6 +362,12 @@ def compile_graph(dem: stim.DetectorErrorModel) -> Graph:
         its_weight = 0 if (chances[edge] or p) == 1 else weight(chances[edge] or p, scale)
         graph.edges[edge] = (its_weight, observables[edge], p > 0.5)
     graph.absent = {edge for edge in written if chances[edge] == 0 or graph.edges[edge][0] > 100}
+    graph.rivals = [
+        (edge, min(weight(p, scale), 100), flipped)
+        for edge in written.keys() - graph.absent
+        for flipped, p in sums[edge].items()
+        if flipped != observables[edge] and p and not is_rare(p)
+    ]
 
     errors = [(p, [edge for edge in pieces if edge not in graph.absent]) for p, pieces in errors if p]
     graph.parts = find_parts(graph, errors, counted)

@@ -17,7 +17,7 @@ from scipy.sparse.csgraph import shortest_path
 import seamgrid as sg
 from decode_rule import Decoder, Slab, decode_slab, guided_weights, toggled
 from harness import seamgrid
-from model_rules import compile_graph
+from model_rules import HERALDS, compile_graph
 from seamgrid._core import RULES
 from seamgrid.circuits import error_model, modular_memory
 from sweeping import SMALL, Sweep
@@ -26,15 +26,15 @@ from variants import memory, with_erasure, with_per_qubit_noise, with_xzzx_bias,
 TIMEOUT = 120
 
 
-def shortest_odd_cycle(edges: dict[tuple[int, int], tuple[int, bool]], vertices: int) -> float:
+def shortest_odd_cycle(edges: list[tuple[tuple[int, int], int, bool]], vertices: int) -> float:
     """By SciPy, in two copies of the graph that odd edges join: from an end of each to its twin."""
-    arcs = [
-        (u % vertices + side * vertices, v % vertices + (side ^ is_odd) * vertices, slack + 1e-6)
-        for (u, v), (slack, is_odd) in edges.items()
+    arcs = {
+        (u % vertices + side * vertices, v % vertices + (side ^ is_odd) * vertices): slack + 1e-6
+        for (u, v), slack, is_odd in sorted(edges, key=lambda edge: -edge[1])
         for side in (0, 1)
-    ]
-    starts, ends, lengths = zip(*arcs, strict=True)
-    sources = np.unique([u for (u, _), (_, is_odd) in edges.items() if is_odd]).astype(int)
+    }
+    (starts, ends), lengths = zip(*arcs, strict=True), list(arcs.values())
+    sources = np.unique([u for (u, _), _, is_odd in edges if is_odd]).astype(int)
     twofold = csr_array((lengths, (starts, ends)), (2 * vertices,) * 2)
     distances = shortest_path(twofold, "D", directed=False, indices=sources)
     return float(np.round(distances[np.arange(len(sources)), sources + vertices].min(initial=np.inf)))
@@ -54,16 +54,22 @@ def expected_gaps(decoder: Decoder, fired: set[int], rule: str, observables: int
             if guides
             else {edge: weight for edge, weight in model.weights.items() if graph.parts[edge[0]] == part}
         )
-    slacks = {
-        edge: 0 if edge in result else max(0, weight - sum(whole.reaches.get(end, 0) for end in edge))
-        for edge, weight in weights.items()
-    }
+    heralds = {edge: weight for edge, weight in model.weights.items() if graph.parts[edge[0]] == HERALDS}
+    reaches = whole.reaches | {edge[0]: weight for edge, weight in heralds.items() if edge in result}
+
+    def slack(edge: tuple[int, int], weight: int) -> int:
+        return max(0, weight - sum(reaches.get(end, 0) for end in edge))
+
+    slacks = [
+        (edge, 0 if edge in result else slack(edge, weight), graph.edges[edge][1])
+        for edge, weight in (weights | heralds).items()
+    ] + [(edge, slack(edge, weight), flipped) for edge, weight, flipped in graph.rivals]
     differing = result ^ model.likely ^ decoder.decode(fired, rule)
     return [
         0
         if sum(observable in graph.edges[edge][1] for edge in differing) % 2
         else shortest_odd_cycle(
-            {edge: (slack, observable in graph.edges[edge][1]) for edge, slack in slacks.items()},
+            [(edge, its_slack, observable in flipped) for edge, its_slack, flipped in slacks],
             len(graph.parts) + 1,
         )
         for observable in range(observables)
@@ -118,6 +124,9 @@ MODELS: dict[str, Callable[[], stim.DetectorErrorModel]] = {
     "no coordinates": lambda: error_model(without_coordinates(memory(3, 0.01, rounds=9))),
     "torus": lambda: torus(6),
     "hub": lambda: stim.DetectorErrorModel(f"{HUB}error(0.05) D0 L0\nerror(0.05) D40"),
+    "distance 2": lambda: error_model(memory(2, 0.02, rounds=9)),
+    "rival alone": lambda: stim.DetectorErrorModel("error(0.3) D0\nerror(0.1) D0 L0\nerror(0.2) D0 D1"),
+    "herald's rival": lambda: stim.DetectorErrorModel("error(0.4) D0 L0\nerror(0.1) D0"),
     "no cycle": lambda: stim.DetectorErrorModel("error(0.1) D0 L0\nerror(0.1) D0 D1\nlogical_observable L1"),
     **{f"drawn {seed}": lambda seed=seed: drawn_model(seed) for seed in range(8)},
 }
@@ -140,6 +149,12 @@ def check(dem: stim.DetectorErrorModel, shots: np.ndarray, window: tuple[int, in
 def test_gaps_are_the_shortest_odd_cycles(name: str) -> None:
     dem = MODELS[name]()
     check(dem, dem.compile_sampler(seed=1).sample(8)[0])
+
+
+def test_a_gap_past_sixteen_bits_is_finite() -> None:
+    chain = "".join(f"error(0.01) D{d} D{d + 1}\n" for d in range(2100))
+    decoder = sg.Decoder(f"error(0.01) D0 L0\n{chain}error(0.01) D2100")
+    assert decoder.decode_batch(np.zeros((1, 2101), bool), return_gaps=True)[1].tolist() == [[65534]]
 
 
 def test_a_prediction_that_the_windows_change_has_no_gap() -> None:

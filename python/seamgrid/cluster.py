@@ -77,7 +77,7 @@ class Cluster(SavedOnLeaving):
         opened = _core.Producer(
             self._handle, stream, model._compiled, rule, background, rounds_per_shot, blocks
         )
-        return Producer(opened, model, circuit)
+        return Producer(opened, Model(opened.model()), circuit)
 
     def open_consumer(self, name: str, *, user: str = "", gaps: bool = False) -> Consumer:
         """Starts to read a stream from its saved cursor. Any earlier consumer of it is fenced off.

@@ -1,10 +1,31 @@
 #include "decode/gap_decoder.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "decode/kernel/state.h"
 #include "decode/syndrome_check.h"
 
 namespace seamgrid {
+namespace {
+
+/// A herald's edge and a rival of it are a cycle. A herald that fired reaches as far as its edge weighs.
+void count_herald_rivals(const GapGraph& graph, RoundsView result, std::span<Gap> gaps) {
+  const Model& model = graph.kernel_model.model();
+  for (const auto& [round, rival] : graph.herald_rivals) {
+    const Edge& edge = model.kind(round, graph.shot_length).edges[rival.edge];
+    const uint32_t slack = std::ranges::binary_search(result[round], rival.edge)
+                               ? rival.weight - std::min<uint32_t>(rival.weight, edge.weight)
+                               : rival.weight + edge.weight;
+    const std::span<const uint64_t> own = model.observables(edge.observables);
+    const std::span<const uint64_t> other = model.observables(rival.observables);
+    for (size_t i = 0; i < gaps.size(); i++) {
+      if (((own[i / 64] ^ other[i / 64]) >> i % 64 & 1) != 0) gaps[i] = std::min<uint32_t>(gaps[i], slack);
+    }
+  }
+}
+
+}  // namespace
 
 GapDecoder::GapDecoder(std::shared_ptr<const GapGraph> graph)
     : shared_graph_(std::move(graph)),
@@ -67,6 +88,7 @@ bool GapDecoder::decode_whole(RoundsView shots, std::span<uint64_t> observables,
       continue;
     }
     find_gaps(graph_, decoded, scratch_, its);
+    count_herald_rivals(graph_, decoded.result, its);
     if (is_quiet) quiet_gaps_.assign(its.begin(), its.end());
   }
   return true;

@@ -12,6 +12,11 @@ namespace {
 
 enum class Wanted { kGraph, kGraphAndNoise };
 
+/// `Model::former` is compiled without rivals, with the largest loop as its period in any case, and with
+/// windows for the first few observables.
+enum class Edition { kCurrent, kFormer };
+constexpr uint32_t kFormerObservables = 16;
+
 /// A model with its long loop cut to the few passes that show how its rounds repeat.
 struct Sample {
   FlatDem dem;
@@ -19,6 +24,7 @@ struct Sample {
   Layers layers;
   Kinds kinds;
   NoiseKinds noise_kinds;
+  RoundContents rounds;
   Folding folding;
   Round shot_length = 0;
 };
@@ -41,7 +47,8 @@ uint64_t fold_loop(Sample& sample, const ObservableSets& observables, Wanted wan
   const std::optional<SteadyRounds> steady = find_steady_rounds(*sample.dem.loop, sample.layers);
   if (!steady) return kept_passes;
   if (omitted % steady->passes != 0) return omitted % steady->passes;
-  const std::optional<Folding> folding = fold_around(describe_rounds(sample, observables, wanted), *steady);
+  sample.rounds = describe_rounds(sample, observables, wanted);
+  const std::optional<Folding> folding = fold_around(sample.rounds, *steady);
   if (!folding) return kept_passes;
   sample.folding = *folding;
   sample.shot_length =
@@ -49,11 +56,12 @@ uint64_t fold_loop(Sample& sample, const ObservableSets& observables, Wanted wan
   return omitted % (steady->passes * std::max(folding->period / steady->count, 1U));
 }
 
-Sample take_sample(const Dem& dem, Wanted wanted) {
-  // Stim's loops need three passes. This ends at the latest when all are kept, or at the limit on unrolling.
-  for (uint64_t kept_passes = 3;;) {
+Sample take_sample(const Dem& dem, Wanted wanted, Edition edition, uint64_t kept_passes) {
+  // This ends at the latest when all passes are kept, or at the limit on unrolling.
+  while (true) {
     Sample sample{.dem = unroll(dem, kept_passes)};
     sample.graph = merge_edges(sample.dem);
+    if (edition == Edition::kFormer) sample.graph.rivals.clear();
     sample.layers = find_layers(sample.dem, sample.graph);
     if (!sample.dem.loop) {
       sample.folding = fold_anywhere(describe_rounds(sample, dem.observable_sets, wanted));
@@ -75,9 +83,7 @@ uint32_t constant_observables(const FlatDem& flat, ObservableSets& sets) {
   return constant;
 }
 
-NoisyModel compile(std::string_view text, Wanted wanted) {
-  Dem dem = parse_dem(text);
-  Sample sample = take_sample(dem, wanted);
+NoisyModel model_of(Sample sample, Dem& dem, Wanted wanted, uint32_t most_observables) {
   if (sample.shot_length > kMaxShotLength)
     throw Error("the model has more than {} rounds, the limit", kMaxShotLength);
 
@@ -102,8 +108,37 @@ NoisyModel compile(std::string_view text, Wanted wanted) {
       noise.slots.push_back(noise_kinds.distinct[noise_kinds.of_round[round]]);
   }
   const Model whole_shots = Model::trusted(store_model(parts));
-  return {whole_shots.with_windowing(default_windowing(whole_shots, sample.dem.mechanisms, sample.layers)),
+  return {whole_shots.with_windowing(
+              default_windowing(whole_shots, sample.dem.mechanisms, sample.layers, most_observables)),
           std::move(noise)};
+}
+
+/// The sample with every pass, if the rounds beside its loop give a shorter folding than the loop does.
+std::optional<Sample> unroll_if_better(const Sample& looped, const Dem& dem, Wanted wanted) {
+  if (!looped.dem.loop || !folds_better_elsewhere(looped.rounds, looped.folding, looped.shot_length))
+    return std::nullopt;
+  try {
+    return take_sample(dem, wanted, Edition::kCurrent, UINT64_MAX);
+  } catch (const Error&) {
+    return std::nullopt;  // Its unrolled text is past the limits too.
+  }
+}
+
+NoisyModel compile(std::string_view text, Wanted wanted) {
+  constexpr uint64_t kStimsPasses = 3;
+  Dem dem = parse_dem(text);
+  Sample sample = take_sample(dem, wanted, Edition::kCurrent, kStimsPasses);
+  std::optional<Sample> unrolled = unroll_if_better(sample, dem, wanted);
+  const bool may_differ =
+      unrolled || !sample.graph.rivals.empty() || dem.observable_count > kFormerObservables;
+  if (unrolled) sample = *std::move(unrolled);
+  NoisyModel compiled = model_of(std::move(sample), dem, wanted, kMaxObservables);
+  if (may_differ) {
+    sample = take_sample(dem, wanted, Edition::kFormer, kStimsPasses);
+    compiled.model =
+        compiled.model.with_former(model_of(std::move(sample), dem, wanted, kFormerObservables).model);
+  }
+  return compiled;
 }
 
 NoisyModel compile_named(std::string_view text, std::string_view source_name, Wanted wanted) {

@@ -8,6 +8,9 @@
 
 namespace seamgrid {
 
+/// Raised whenever some text compiles to other bytes than before.
+constexpr uint32_t kCompilerRevision = 2;
+
 struct NoisyModel {
   Model model;
   Noise noise;

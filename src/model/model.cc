@@ -1,5 +1,6 @@
 #include "model/model.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "base/hash.h"
@@ -14,6 +15,15 @@ double expected_defects(const RoundKind& kind) {
 Model::Model(Blob bytes) : Model(trusted(std::move(bytes))) { validate(); }
 
 std::string Model::id() const { return content_id(bytes_.view()); }
+
+std::string Model::id_without_rivals() const { return content_id(bytes_.view().first(size_without_rivals_)); }
+
+Model Model::with_former(const Model& former) const {
+  Model model = *this;
+  const bool differs = !std::ranges::equal(bytes_.view(), former.bytes_.view());
+  model.former_ = differs ? std::make_shared<const Model>(former) : nullptr;
+  return model;
+}
 
 bool Model::allows_length(Round shot_length) const {
   if (has_one_length_) return shot_length == source_length_;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -73,6 +74,14 @@ struct Backer {
   uint32_t offer : 8;         ///< At least kMinWeight. In some half-passes the edge may start lower still.
 };
 
+/// Errors with the detectors of an edge that is not absent, but other observables. No correction takes them,
+/// and only gaps count them.
+struct Rival {
+  EdgeIndex edge;
+  uint32_t observables;
+  uint32_t weight;  ///< kMinWeight to kMaxWeight.
+};
+
 /// Version 1: if an edge is in the first pass's correction, the second pass lowers this one to `weight`.
 struct Partner {
   EdgeIndex edge;
@@ -118,6 +127,7 @@ struct RoundKind {
   /// By absent edge, from `first_absent`: its weight in the last resort, or 0 if it is certain and never
   /// grows.
   std::span<const uint32_t> absent_weights;
+  std::span<const Rival> rivals;  ///< By their edges.
 
   /// What a model of version 1 has instead. Its edges are sorted by (from, far, to), and weigh 1 to 32, or 0.
   struct Version1 {
@@ -157,6 +167,7 @@ struct Folding {
   uint32_t head = 0;
   uint32_t period = 0;  ///< 0 if nothing repeats: all rounds are in the head, and there is one shot length.
   uint32_t tail = 0;
+  bool operator==(const Folding&) const = default;
 
   uint32_t slots() const { return head + period + tail; }
   /// Which of the head + period + tail stored rounds describes this one.
@@ -180,6 +191,13 @@ class Model {
   const Blob& bytes() const { return bytes_; }
   /// `content_id` of the bytes, computed on each call.
   std::string id() const;
+  /// The same without the rivals, which change no correction.
+  std::string id_without_rivals() const;
+
+  /// What revision 1 of the compiler made of the same text and options, if that differs: the model of a
+  /// stream that it stored. It is no part of the bytes, so only a model that comes from the compiler has one.
+  const Model* former() const { return former_.get(); }
+  Model with_former(const Model& former) const;
 
   /// kModelVersion, or 1 for a model that release 1 compiled. Only the reference decodes those.
   uint32_t version() const { return version_; }
@@ -227,6 +245,8 @@ class Model {
   void validate() const;
 
   Blob bytes_;
+  size_t size_without_rivals_ = 0;
+  std::shared_ptr<const Model> former_;
   uint32_t version_ = kModelVersion;
   PartTraits parts_;
   uint32_t backer_reach_ = 0;

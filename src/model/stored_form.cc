@@ -1,5 +1,6 @@
 #include "model/stored_form.h"
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 
@@ -88,6 +89,9 @@ Blob store_model(const ModelParts& parts) {
   append_array(parts.observable_sets, out);
   for (const KindArrays& kind : parts.kinds)
     for_each_array(kind, [&](const auto& items) { append_array(items, out); });
+  if (std::ranges::any_of(parts.kinds, [](const KindArrays& kind) { return !kind.rivals.empty(); })) {
+    for (const KindArrays& kind : parts.kinds) append_array(kind.rivals, out);
+  }
   return Blob(std::move(out));
 }
 
@@ -122,6 +126,15 @@ Model Model::trusted(Blob bytes) {
       for_each_array(kind, [&](auto& items) { take_array(rest, items); });
     }
     kind.detectors = kind.points.size();
+  }
+  model.size_without_rivals_ = model.bytes_.size() - rest.size();
+  if (header.version != 1 && !rest.empty()) {
+    size_t rivals = 0;
+    for (RoundKind& kind : model.kinds_) {
+      take_array(rest, kind.rivals);
+      rivals += kind.rivals.size();
+    }
+    if (rivals == 0) throw Error("the compiled model has empty arrays after its end");
   }
   if (!rest.empty()) throw Error("the compiled model has {} bytes after its end", rest.size());
   return model;

@@ -3,7 +3,7 @@
 // A model's bytes are a `ModelHeader` and then arrays. Each array is a 64-bit count and its items, padded
 // with zeros to 8 bytes. All is little-endian. The arrays are one `ModelTraits`, each slot's kind, each
 // slot's first detector and their total, the observable sets, and then the arrays of each `RoundKind` in its
-// order.
+// order. If any kind has rivals, those of each kind follow all the other arrays.
 //
 // Version 1 is still read. It has no `ModelTraits`, and a kind's arrays are `edges`, `first_edge`,
 // `likely_edges`, `first_partner`, `partners`, `points` and `defect_chances`.
@@ -52,11 +52,12 @@ struct KindArrays {
   std::vector<uint32_t> first_backer;
   std::vector<Backer> backers;
   std::vector<uint32_t> absent_weights;
+  std::vector<Rival> rivals;
 
   uint32_t detectors() const { return detector_of.size(); }
 };
 
-/// Visits the arrays of a `RoundKind` or a `KindArrays` in their stored order.
+/// Visits the arrays of a `RoundKind` or a `KindArrays` in their stored order, but for the rivals.
 template <class Kind, class Visit>
 void for_each_array(Kind& kind, const Visit& visit) {
   visit(kind.edges);

@@ -4,6 +4,8 @@
 #include <numeric>
 #include <set>
 
+#include "model/limits.h"
+
 namespace seamgrid {
 namespace {
 
@@ -33,15 +35,59 @@ std::vector<PlainEdge> plain_edges(const Model& model, const RoundKind& kind) {
   return edges;
 }
 
+bool has_same_observables(const Model& a, const Model& b) {
+  return a.observable_count() == b.observable_count() &&
+         std::ranges::equal(a.observables(a.constant_observables()), b.observables(b.constant_observables()));
+}
+
+/// A shot's edges and noise, apart from its rounds. The detectors are numbered over the shot.
+struct WholeShot {
+  explicit WholeShot(const Model& model) {
+    const Round length = model.source_length();
+    std::set<const RoundKind*> seen;
+    for (Round round = 0; round < length; round++) {
+      const RoundKind& kind = model.kind(round, length);
+      for (PlainEdge& edge : plain_edges(model, kind)) {
+        edge.low += model.first_detector(round, length);
+        if (edge.far != Far::kBoundary) {
+          edge.high += model.first_detector(round + (edge.far == Far::kNextRound ? 1 : 0), length);
+          edge.far = Far::kSameRound;
+        }
+        edges.push_back(std::move(edge));
+      }
+      // A kind has the defect chances of the first round that uses it.
+      if (seen.insert(&kind).second) std::ranges::copy(kind.defect_chances, std::back_inserter(chances));
+      chances.resize(model.first_detector(round + 1, length), kUnknown);
+    }
+    std::ranges::sort(edges);
+  }
+
+  static constexpr float kUnknown = -1;
+  std::vector<PlainEdge> edges;
+  std::vector<float> chances;
+};
+
 }  // namespace
+
+bool is_same_circuit_in_other_rounds(const Model& stored, const Model& compiled) {
+  const auto detectors = [](const Model& model) {
+    return model.first_detector(model.source_length(), model.source_length());
+  };
+  if (!has_same_observables(stored, compiled) || detectors(stored) != detectors(compiled) ||
+      std::max({detectors(stored), stored.source_length(), compiled.source_length()}) >
+          kMaxUnrolledDetectors) {
+    return false;
+  }
+  const WholeShot old(stored);
+  const WholeShot now(compiled);
+  return old.edges == now.edges && std::ranges::equal(old.chances, now.chances, [](float a, float b) {
+           return a == b || a == WholeShot::kUnknown || b == WholeShot::kUnknown;
+         });
+}
 
 bool is_same_circuit(const Model& stored, const Model& compiled) {
   const Round length = stored.source_length();
-  if (compiled.source_length() != length || compiled.observable_count() != stored.observable_count() ||
-      !std::ranges::equal(stored.observables(stored.constant_observables()),
-                          compiled.observables(compiled.constant_observables()))) {
-    return false;
-  }
+  if (compiled.source_length() != length || !has_same_observables(stored, compiled)) return false;
   // These rounds show every pair of kinds that the two bodies bring together.
   const Folding& old = stored.folding();
   const Folding& now = compiled.folding();

@@ -18,7 +18,10 @@ constexpr double kOverlapMargin = 1.2;
 constexpr double kCoreInBuffers = 10;
 /// However deep its buffers, a junction can add up to one round's errors.
 constexpr double kShortestCore = 64;
-constexpr uint32_t kMostObservablesTried = 16;
+/// Each observable takes time for each link that it sees. This many take some seconds.
+constexpr size_t kMostLinksTried = 1 << 21;
+/// A memory experiment's head is no longer, and has the period's noise.
+constexpr uint32_t kUsualHead = 3;
 constexpr double kMostWindowDetectors = 1 << 26;
 
 /// The kinds of all rounds but the first two and the last, at any length.
@@ -56,8 +59,8 @@ bool is_within_limit(const Windowing& windowing) {
   return windowing.core + 2 * uint64_t{windowing.buffer} <= kMaxWindowRounds;
 }
 
-/// The first few observables that some piece flips.
-std::vector<uint32_t> flipped_observables(const Model& model, const Mechanisms& errors) {
+/// The first `most` observables that some piece flips.
+std::vector<uint32_t> flipped_observables(const Model& model, const Mechanisms& errors, uint32_t most) {
   std::vector<bool> is_used(model.observable_set_count());
   for (const Piece& piece : errors.pieces) is_used[piece.observables] = true;
   std::vector<uint64_t> flipped(model.observables(0).size());
@@ -65,7 +68,7 @@ std::vector<uint32_t> flipped_observables(const Model& model, const Mechanisms& 
     if (is_used[set]) std::ranges::transform(flipped, model.observables(set), flipped.begin(), std::bit_or());
   }
   std::vector<uint32_t> found;
-  for (uint32_t k = 0; k < model.observable_count() && found.size() < kMostObservablesTried; k++) {
+  for (uint32_t k = 0; k < model.observable_count() && found.size() < most; k++) {
     if ((flipped[k / 64] >> k % 64 & 1) != 0) found.push_back(k);
   }
   return found;
@@ -91,12 +94,22 @@ uint32_t buffer_following(uint32_t core, const Windowing& safe) {
   return std::ceil(safe.buffer * (1 + more_fading / (kOverlapMargin * kLeastLogicalCost)));
 }
 
+/// The model's buffer suits the noise of its period. A long head is another phase, whose strings may not fade
+/// at all. So a junction in it, or just after it, has the whole head in both of its windows.
+uint32_t buffer_over_head(uint32_t core, const Model& model) {
+  const uint32_t head = model.folding().head;
+  const uint32_t buffer = model.windowing().buffer;
+  const bool is_phase = model.folding().period != 0 && buffer != 0 && head > std::max(buffer, kUsualHead);
+  return is_phase && core != 0 && core < std::min(head + buffer, model.windowing().core) ? head + buffer : 0;
+}
+
 }  // namespace
 
-Windowing default_windowing(const Model& model, const Mechanisms& errors, const Layers& layers) {
+Windowing default_windowing(const Model& model, const Mechanisms& errors, const Layers& layers,
+                            uint32_t most_observables) {
   const uint32_t depth = junction_depth(model);
   if (depth == 0 || depth == RoundGraph::kUnreached) return {};
-  const std::vector<uint32_t> observables = flipped_observables(model, errors);
+  const std::vector<uint32_t> observables = flipped_observables(model, errors, most_observables);
   if (observables.empty()) {
     // There is no logical error to keep rare, so the windows only follow the graph's width.
     const Windowing windowing{.core = 4 * (2 * depth + 1), .buffer = depth + 1};
@@ -106,9 +119,14 @@ Windowing default_windowing(const Model& model, const Mechanisms& errors, const 
   if (folding.period == 0) return {};
   const PeriodErrors period(errors, layers, folding);
   double overlap = 0;
+  size_t links_left = std::max(kMostLinksTried, 16 * period.links());
+  OverlapFinder finder;
   for (const uint32_t k : observables) {
     const auto flips = [&](uint32_t set) { return (model.observables(set)[k / 64] >> k % 64 & 1) != 0; };
-    const std::optional<double> needed = needed_overlap(period.seen_by(flips));
+    const PeriodGraph graph = period.seen_by(flips);
+    if (graph.links.size() > links_left) return {};
+    links_left -= graph.links.size();
+    const std::optional<double> needed = finder.needed_overlap(graph);
     if (!needed) return {};
     overlap = std::max(overlap, *needed);
   }
@@ -118,9 +136,24 @@ Windowing default_windowing(const Model& model, const Mechanisms& errors, const 
 }
 
 Model with_chosen_windows(const Model& model, const WindowChoice& choice) {
-  const uint32_t core = choice.core.value_or(model.windowing().core);
-  const Windowing chosen{core, choice.buffer.value_or(buffer_following(core, model.windowing()))};
-  return chosen == model.windowing() ? model : model.with_windowing(chosen);
+  const auto windows_of = [&](const Model& each) {
+    const uint32_t core = choice.core.value_or(each.windowing().core);
+    return Windowing{core, choice.buffer.value_or(buffer_following(core, each.windowing()))};
+  };
+  const auto with = [](const Model& each, const Windowing& windows) {
+    return windows == each.windowing() ? each : each.with_windowing(windows);
+  };
+  const Windowing following = windows_of(model);
+  Windowing chosen = following;
+  if (!choice.buffer) chosen.buffer = std::max(chosen.buffer, buffer_over_head(chosen.core, model));
+  const Model changed = with(model, chosen);
+  if (model.former() == nullptr && chosen == following) return changed;
+  const Model& former = model.former() != nullptr ? *model.former() : model;
+  try {
+    return changed.with_former(with(former, windows_of(former)));
+  } catch (const Error&) {
+    return changed;  // No stream was stored with windows that were refused.
+  }
 }
 
 bool can_be_windowed(const Model& model) { return junction_depth(model) != RoundGraph::kUnreached; }

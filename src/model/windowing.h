@@ -8,8 +8,9 @@
 namespace seamgrid {
 
 /// The windows that docs/models.md derives from the errors, whatever the model has now. `errors` and `layers`
-/// are those that it was compiled from.
-Windowing default_windowing(const Model& model, const Mechanisms& errors, const Layers& layers);
+/// are those that it was compiled from. Only the first `most_observables` that errors flip count.
+Windowing default_windowing(const Model& model, const Mechanisms& errors, const Layers& layers,
+                            uint32_t most_observables);
 
 /// What a user says of the windows.
 struct WindowChoice {

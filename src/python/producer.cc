@@ -28,8 +28,7 @@ class ArrayProducer {
 
   ArrayProducer(Client& client, const StreamName& name, const Model& model, const Options& options)
       : producer_(client.open_producer_handle(name, model, options.stream)),
-        cutter_(handle().model(),
-                options.rounds_per_shot.value_or(length_under_way().value_or(model.source_length()))),
+        cutter_(handle().model(), shot_length(model, options.rounds_per_shot)),
         blocks_(options.blocks) {}
   ArrayProducer(const ArrayProducer&) = delete;
   ArrayProducer& operator=(const ArrayProducer&) = delete;
@@ -82,6 +81,17 @@ class ArrayProducer {
   }
 
  private:
+  Round shot_length(const Model& given, std::optional<Round> wanted) const {
+    const Round stored = handle().model().source_length();
+    if (!wanted) return length_under_way().value_or(stored);
+    if (*wanted == given.source_length()) return stored;
+    if (stored != given.source_length()) {
+      throw Error("{} counts {} rounds where this model has {}, so its shots can have no other length",
+                  handle().title(), stored, given.source_length());
+    }
+    return *wanted;
+  }
+
   std::optional<Round> length_under_way() const {
     const std::optional<Extent> last = handle().last();
     return last && last->end().round_in_shot != 0 ? std::optional(last->shot_length) : std::nullopt;
@@ -155,7 +165,8 @@ void bind_producer(nb::module_& module) {
              std::optional<std::string_view> rule, bool background, std::optional<Round> rounds_per_shot,
              bool blocks) {
             const StreamOptions stream{.rule = rule ? std::optional(parse_rule(*rule)) : std::nullopt,
-                                       .background = background};
+                                       .background = background,
+                                       .follows_stored_rounds = true};
             new (self) ArrayProducer(client, name, model, {stream, rounds_per_shot, blocks});
           },
           nb::arg(), nb::arg(), nb::arg(), nb::arg().none(), nb::arg(), nb::arg().none(), nb::arg(),
@@ -171,6 +182,7 @@ void bind_producer(nb::module_& module) {
       .def_prop_ro("lookahead", [](const ArrayProducer& self) { return self.cutter().lookahead(); })
       .def_prop_ro("acknowledged", [](const ArrayProducer& self) { return self.handle().acknowledged(); })
       .def_prop_ro("taken", [](const ArrayProducer& self) { return self.handle().next().round; })
+      .def("model", [](const ArrayProducer& self) { return self.cutter().model(); })
       .def("append", &ArrayProducer::append)
       .def("append_shots", &ArrayProducer::append_shots)
       .def("end_shot", &ArrayProducer::end_shot)

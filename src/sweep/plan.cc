@@ -68,7 +68,7 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
     auto& [device, id] = distinct[{devices[i].get(), entry.windows}];
     if (!device) {
       device = with_windows(devices[i], entry.windows);
-      id = device->model.id();
+      id = device->model.id_without_rivals();
     }
     const Model& model = device->model;
     const Round length = shot_length_of(entry, model);
@@ -98,7 +98,7 @@ void continue_known_points(const std::set<std::string>& known, std::vector<Prepa
   for (auto& [entry, device, shot_length, point] : entries) {
     if (known.empty() || known.contains(point.strong_id) || !point.metadata.contains("noise_id")) continue;
     std::string& model_id = model_ids[device.get()];
-    if (model_id.empty()) model_id = device->model.id();
+    if (model_id.empty()) model_id = device->model.id_without_rivals();
     SweepPoint older = point_without_length(entry, *device, model_id);
     if (known.contains(older.strong_id)) point = std::move(older);
   }

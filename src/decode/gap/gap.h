@@ -8,8 +8,10 @@ namespace seamgrid {
 /// The cluster gap of docs/gap.md: the confidence in one observable's prediction, in the model's weights.
 /// Higher is surer.
 using Gap = uint16_t;
-/// No cycle flips the observable, or none with less slack than this.
+/// No cycle flips the observable.
 constexpr Gap kInfiniteGap = UINT16_MAX;
+/// It also stands for any that is higher.
+constexpr Gap kHighestGap = kInfiniteGap - 1;
 
 /// As users see it.
 constexpr double to_number(Gap gap) {

@@ -39,8 +39,12 @@ class Builder {
     for (int64_t r = 0; r < length_; r++)
       graph_.positions += tables.round(r, length_).layers * tables.layer_size();
     uint32_t vertices = 1;
+    PartSet observed = model_.parts().observed;
+    for (const RoundKind& each : model_.kinds()) {
+      for (const Rival& rival : each.rivals) observed |= bit_of(each.edges[rival.edge].part);
+    }
     for (const Part part : {Part::kFirst, Part::kSecond}) {
-      if ((model_.parts().observed & bit_of(part)) == 0) continue;
+      if ((observed & bit_of(part)) == 0) continue;
       graph_.first_vertex[index_of(part)] = vertices;
       vertices += graph_.positions;
     }
@@ -71,6 +75,7 @@ class Builder {
     EdgeIndex edge;
     uint32_t end;  ///< 0 from `Edge::from`, or 1.
     uint32_t to;
+    const Rival* rival;  ///< If set, it is this rival of the edge.
   };
 
   /// Returns the first of them.
@@ -78,10 +83,16 @@ class Builder {
     const uint32_t first = arcs.empty() ? 0 : rows_.size();
     for (uint32_t i = 0; i < arcs.size(); i++) {
       if (i % kLanes == 0) add_row(vertex);
-      const auto [round, e, end, to] = arcs[i];
+      const auto [round, e, end, to, rival] = arcs[i];
       const Edge& edge = kind(round).edges[e];
-      const uint32_t slot = slots_[round][e][end] = first * kLanes + i;
+      const uint32_t slot = first * kLanes + i;
       rows_.back().ends[i % kLanes] = to;
+      if (rival != nullptr) {
+        weights_[slot] = rival->weight;
+        sets_[slot] = rival->observables;
+        continue;
+      }
+      slots_[round][e][end] = slot;
       weights_[slot] = kind(round).start_weight(e, guides_[index_of(edge.part)]);
       sets_[slot] = edge.observables;
     }
@@ -98,14 +109,19 @@ class Builder {
       std::vector<std::vector<Arc>> of_next(r + 1 < length_ ? kind(r + 1).detectors : 0);
       std::vector<Arc> of_boundary;
       slots_[r].resize(kind(r).first_absent());
-      for (EdgeIndex e = 0; e < kind(r).first_absent(); e++) {
+      const auto add_arcs = [&](EdgeIndex e, const Rival* rival) {
         const Edge& edge = kind(r).edges[e];
-        if (!has(edge.part)) continue;
+        if (!has(edge.part)) return;
         const bool is_next = edge.far == Far::kNextRound;
         const uint32_t to = edge.far == Far::kBoundary ? 0 : vertex_of_[r + (is_next ? 1 : 0)][edge.to];
-        by_detector[edge.from].push_back({r, e, 0, to});
+        by_detector[edge.from].push_back({r, e, 0, to, rival});
         std::vector<Arc>& far = to == 0 ? of_boundary : (is_next ? of_next : by_detector)[edge.to];
-        far.push_back({r, e, 1, vertex_of_[r][edge.from]});
+        far.push_back({r, e, 1, vertex_of_[r][edge.from], rival});
+      };
+      for (EdgeIndex e = 0; e < kind(r).first_absent(); e++) add_arcs(e, nullptr);
+      for (const Rival& rival : kind(r).rivals) {
+        add_arcs(rival.edge, &rival);
+        if (kind(r).edges[rival.edge].part == Part::kHeralds) graph_.herald_rivals.push_back({r, rival});
       }
       for (const DetectorIndex detector : kind(r).detector_of) {
         const uint32_t vertex = vertex_of_[r][detector];
@@ -242,22 +258,28 @@ class Builder {
   /// component flips it only if one of its edges disagrees with those sides.
   void add_inner_starts(uint32_t root, uint32_t observable) {
     std::vector<uint32_t> tree{root};
+    std::array<bool, 2> has_boundary_on{};
+    GapGraph::Starts& starts = graph_.starts[observable];
     sides_[root] = 0;
     for (size_t next = 0; next < tree.size(); next++) {
       const uint32_t v = tree[next];
       bool disagrees = false;
       for_each_edge(v, [&](uint32_t slot, uint32_t to) {
-        if (to == 0) return;
         const uint8_t side =
             sides_[v] ^ (model_.observables(sets_[slot])[observable / 64] >> observable % 64 & 1);
+        if (to == 0) {
+          has_boundary_on[side] = true;
+          return;
+        }
         if (sides_[to] == kNoSide) {
           sides_[to] = side;
           tree.push_back(to);
         }
         disagrees |= sides_[to] != side && v < to;
       });
-      if (disagrees) graph_.starts[observable].vertices.push_back(v);
+      if (disagrees) starts.vertices.push_back(v);
     }
+    starts.has_cycle |= !starts.vertices.empty() || (has_boundary_on[0] && has_boundary_on[1]);
     for (const uint32_t v : tree) sides_[v] = kNoSide;
   }
 

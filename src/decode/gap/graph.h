@@ -15,7 +15,7 @@ constexpr uint64_t kMaxGapDetectors = 1 << 20;
 void check_has_gaps(const Model& model, Round shot_length);
 
 /// One shot's graph, unrolled for the search of docs/gap.md. Immutable, and shared by threads. It has only
-/// the parts in which an edge flips an observable.
+/// the parts in which an edge or a rival flips an observable.
 ///
 /// Vertex 0 is the boundary. Each part's vertices follow, in the kernel's positions, so that its cells give
 /// their reaches. A vertex has a *row* of sixteen edges, or several in a run. A *slot* is 16 * row + lane.
@@ -57,6 +57,7 @@ struct GapGraph {
   struct Starts {
     std::vector<uint32_t> boundary_rows;
     std::vector<uint32_t> vertices;  ///< Empty for a planar code.
+    bool has_cycle = false;
   };
 
   const KernelModel kernel_model;
@@ -71,6 +72,12 @@ struct GapGraph {
   std::vector<uint16_t> flipping_lanes;  ///< A bit for each.
   std::vector<ShotRound> rounds;
   std::vector<Starts> starts;  ///< By observable.
+  /// The rivals of heralds' edges, which have no vertices.
+  struct HeraldRival {
+    uint32_t round;
+    Rival rival;
+  };
+  std::vector<HeraldRival> herald_rivals;
   /// By the kinds of the rounds nearby, so that nearly all rounds share one.
   std::map<std::vector<uint32_t>, Offers> offers;
 };

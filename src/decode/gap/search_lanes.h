@@ -199,7 +199,8 @@ void find_gaps(const GapGraph& graph, const gap::Decoded& shot, gap::Scratch& sc
     Search search(graph, scratch, observable);
     search.run(0, graph.starts[observable].boundary_rows);
     for (const uint32_t vertex : graph.starts[observable].vertices) search.run(vertex, {});
-    gaps[observable] = search.shortest();
+    gaps[observable] = graph.starts[observable].has_cycle ? std::min<uint32_t>(search.shortest(), kHighestGap)
+                                                          : kInfiniteGap;
   }
   for (const uint32_t offer : offers) weights[offer >> GapGraph::kOfferShift] = GapGraph::kNoEdge;
 }

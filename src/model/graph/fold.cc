@@ -72,4 +72,18 @@ Folding fold_anywhere(const RoundContents& rounds) {
   return best;
 }
 
+bool folds_better_elsewhere(const RoundContents& rounds, const Folding& folding, Round shot_length) {
+  // Another run lies in the head or the tail, but for less than the two periods.
+  if (shot_length > 2 * (Round{folding.slots()} + kMaxSoughtPeriod)) return false;
+  RoundContents whole{.reach = rounds.reach};
+  for (Round round = 0; round < shot_length; round++) {
+    const uint32_t slot = folding.slot(round, shot_length);
+    const bool is_tail = slot >= folding.head + folding.period;
+    whole.contents.push_back(
+        rounds.contents[is_tail ? rounds.contents.size() - (folding.slots() - slot) : slot]);
+  }
+  const Folding best = fold_anywhere(whole);
+  return best.period != 0 && best.slots() <= folding.slots() && best != folding;
+}
+
 }  // namespace seamgrid

@@ -32,5 +32,8 @@ struct RoundContents {
 std::optional<Folding> fold_around(const RoundContents& rounds, const SteadyRounds& steady);
 /// The folding with the fewest slots, of those whose body occurs twice or more.
 Folding fold_anywhere(const RoundContents& rounds);
+/// Whether `fold_anywhere` would give a whole shot another folding that is no longer. `folding` fits the
+/// sampled `rounds`, which omit some of the shot's periods.
+bool folds_better_elsewhere(const RoundContents& rounds, const Folding& folding, Round shot_length);
 
 }  // namespace seamgrid

@@ -25,6 +25,7 @@ struct SortedPiece {
 void add_edge(Graph& graph, uint32_t low, std::span<const SortedPiece> pieces) {
   GraphEdge edge{0, low, pieces[0].rank - 1, 0};
   double likeliest = -1;
+  const size_t first_rival = graph.rivals.size();
   for (size_t at = 0; at < pieces.size();) {
     const uint32_t observables = pieces[at].observables;
     double chance = 0;
@@ -34,7 +35,14 @@ void add_edge(Graph& graph, uint32_t low, std::span<const SortedPiece> pieces) {
     if (chance > likeliest) edge.observables = observables;
     likeliest = std::max(likeliest, chance);
     edge.probability = either(edge.probability, chance);
+    if (chance > 0 && chance < 1)
+      graph.rivals.push_back({static_cast<uint32_t>(graph.edges.size()), observables, chance});
   }
+  const auto is_none = [&](const GraphRival& rival) {
+    return edge.probability == 0 || rival.observables == edge.observables;
+  };
+  graph.rivals.erase(std::remove_if(graph.rivals.begin() + first_rival, graph.rivals.end(), is_none),
+                     graph.rivals.end());
   if (edge.probability == 0) return;
   for (const SortedPiece& piece : pieces) graph.edge_of_piece[piece.piece] = graph.edges.size();
   graph.edges.push_back(edge);

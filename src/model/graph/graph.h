@@ -15,11 +15,19 @@ struct GraphEdge {
   uint32_t observables;
 };
 
+/// The pieces of an edge that have one set of observables, other than the edge's own.
+struct GraphRival {
+  uint32_t edge;
+  uint32_t observables;
+  double probability;
+};
+
 /// The decoding graph of a flat model, before it has rounds or weights.
 struct Graph {
   std::vector<GraphEdge> edges;      ///< By `low`, and then by `high`, the boundary first.
   std::vector<uint32_t> first_edge;  ///< Detector d is `low` of edges first_edge[d] up to first_edge[d + 1].
   std::vector<uint32_t> edge_of_piece;  ///< kNoEdge if the piece's edge can't happen.
+  std::vector<GraphRival> rivals;       ///< By edge.
 
   static constexpr uint32_t kNoEdge = UINT32_MAX;
 

@@ -27,7 +27,7 @@ class KindBuilder {
   /// Of the rounds built so far.
   ModelTraits traits() const { return {.parts = parts_.traits, .backer_reach = backer_reach_}; }
 
-  /// All that affects a correction.
+  /// All that affects a correction or a gap.
   KindArrays build(uint32_t round) {
     KindArrays kind{.first_backer = {0}};
     add_vertices(round, kind);
@@ -42,6 +42,7 @@ class KindBuilder {
       } else {
         kind.vertex_edges[kind.vertex_of[kind.edges.back().from] + 1]++;
         add_guidance(index, kind);
+        add_rivals(index, kind);
       }
     }
     std::partial_sum(kind.vertex_edges.begin(), kind.vertex_edges.end(), kind.vertex_edges.begin());
@@ -94,6 +95,14 @@ class KindBuilder {
     kind.first_backer.push_back(kind.backers.size());
   }
 
+  void add_rivals(uint32_t index, KindArrays& kind) const {
+    for (const GraphRival& rival : std::ranges::equal_range(graph_.rivals, index, {}, &GraphRival::edge)) {
+      if (cost_of(rival.probability) > kRareCost) continue;
+      kind.rivals.push_back({static_cast<EdgeIndex>(kind.edges.size() - 1), rival.observables,
+                             std::min<uint32_t>(weighted_.scale.weight(rival.probability), kMaxWeight)});
+    }
+  }
+
   std::vector<float> defect_chances(uint32_t round) const {
     const uint32_t start = layers_.starts[round];
     const uint32_t end = layers_.starts[round + 1];
@@ -123,10 +132,11 @@ class KindBuilder {
 
 /// The bytes of those arrays that the others, hints aside, follow from.
 auto decoding_arrays(const KindArrays& kind) {
-  return std::array{
-      raw_bytes(kind.edges),        raw_bytes(kind.likely_edges), raw_bytes(kind.detector_of),
-      raw_bytes(kind.part_starts),  raw_bytes(kind.layers),       raw_bytes(kind.guided_weights),
-      raw_bytes(kind.first_backer), raw_bytes(kind.backers),      raw_bytes(kind.absent_weights)};
+  return std::array{raw_bytes(kind.edges),          raw_bytes(kind.likely_edges),
+                    raw_bytes(kind.detector_of),    raw_bytes(kind.part_starts),
+                    raw_bytes(kind.layers),         raw_bytes(kind.guided_weights),
+                    raw_bytes(kind.first_backer),   raw_bytes(kind.backers),
+                    raw_bytes(kind.absent_weights), raw_bytes(kind.rivals)};
 }
 
 }  // namespace

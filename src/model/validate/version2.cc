@@ -124,6 +124,11 @@ void check_version_2(const Model& model) {
   for (const RoundKind& kind : model.kinds()) {
     check_vertices(kind);
     check_weights(kind);
+    for (const Rival& rival : kind.rivals) {
+      require(rival.edge < kind.first_absent() && rival.observables < model.observable_set_count() &&
+                  rival.weight >= kMinWeight && rival.weight <= kMaxWeight,
+              "a rival is out of range");
+    }
     needs.push_back(check_backers(kind, model.backer_reach()));
     for (size_t part = 0; part < kPartCount; part++)
       present |= kind.part_starts[part] < kind.part_starts[part + 1] ? 1U << part : 0;

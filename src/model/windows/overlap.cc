@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <queue>
+#include <tuple>
 
 #include "model/graph/buckets.h"
 #include "model/portable_math.h"
@@ -50,16 +51,6 @@ struct Walks {
   Buckets<Step> steps;           ///< By detector, in the links' order, which fixes each sum's rounding.
   std::vector<Term> in_space;
   std::vector<Term> in_time;
-};
-
-/// The pattern of long walks through time that fades most slowly.
-struct SlowestMode {
-  double in_space = 0;  ///< What one step within a round multiplies it by.
-  double in_time = 0;
-  double width = 1;  ///< The detectors of a round that it is spread over.
-
-  /// The hyperbolic cosine of its decay in a round.
-  double stretch() const { return in_time > 0 ? std::clamp((1 - in_space) / in_time, 1.0, 1e100) : 1; }
 };
 
 /// By power iteration.
@@ -182,10 +173,18 @@ double junction_bias(const PeriodGraph& graph) {
 
 }  // namespace
 
-std::optional<double> needed_overlap(const PeriodGraph& graph) {
+std::optional<double> OverlapFinder::needed_overlap(const PeriodGraph& graph) {
   if (graph.detectors == 0) return std::nullopt;
   const Walks walks(graph);
-  const SlowestMode mode = slowest_mode(walks);
+  const auto unflipped = [](const Link& link) {
+    return std::tuple(link.u, link.v, link.chance, link.crosses_rounds);
+  };
+  if (graph.detectors != latest_.detectors || graph.rounds != latest_.rounds ||
+      !std::ranges::equal(graph.links, latest_.links, {}, unflipped, unflipped)) {
+    latest_ = graph;
+    mode_ = slowest_mode(walks);
+  }
+  const SlowestMode& mode = mode_;
   const double stretch = mode.stretch();
   const double decay = logarithm(stretch + std::sqrt(stretch * stretch - 1));
   const double floor = least_decay(graph, mode);

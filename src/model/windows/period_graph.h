@@ -36,6 +36,7 @@ class PeriodErrors {
   /// `flips` says whether a set of observables has the one in question.
   PeriodGraph seen_by(const std::function<bool(uint32_t)>& flips) const;
   uint32_t detectors() const { return detectors_; }
+  size_t links() const { return sums_.size(); }
 
  private:
   struct Sum {

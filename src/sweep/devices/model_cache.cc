@@ -227,16 +227,16 @@ std::shared_ptr<const Device> ModelCache::share(Device device) {
 }
 
 /// Names the versions of Stim, of the Python that runs it, and of the generator. The compiler and the stored
-/// form are named by what they make of one small circuit, so no one has to remember to raise a number for
-/// them.
+/// form are named by what they make of one small circuit, and by `kCompilerRevision` for what that
+/// circuit doesn't show.
 const std::string& ModelCache::toolchain() {
   const std::lock_guard lock(toolchain_mutex_);
   if (toolchain_.empty()) {
     const std::string probe = describe_device(arguments_for({.distance = 5}, kFoldedRounds), "Stim");
     const std::string versions = probe.substr(2, probe.find('\n') - 2);
     stim_version_ = versions.substr(0, versions.find(' '));
-    toolchain_ = fmt::format("{} {} {} {}", SEAMGRID_VERSION, kGeneratorVersion, versions,
-                             content_id(compile_device(probe, "the probe circuit").stored_form()));
+    toolchain_ = fmt::format("{} {} {} {} {}", SEAMGRID_VERSION, kCompilerRevision, kGeneratorVersion,
+                             versions, content_id(compile_device(probe, "the probe circuit").stored_form()));
   }
   return toolchain_;
 }

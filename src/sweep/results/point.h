@@ -28,7 +28,7 @@ struct SweepPoint {  // NOLINT(bugprone-exception-escape): the destructor of a J
   SweepPoint without_length() const;
 };
 
-/// The point that an entry's shots belong to, with an empty tally. `model_id` is `Model::id`.
+/// The point that an entry's shots belong to, with an empty tally. `model_id` is `Model::id_without_rivals`.
 SweepPoint point_of(const StreamEntry& entry, const Device& device, const std::string& model_id);
 /// The same point as results have it whose `noise_id` doesn't end in the shot's length.
 SweepPoint point_without_length(const StreamEntry& entry, const Device& device, const std::string& model_id);

@@ -1,0 +1,17 @@
+# Two loops got other windows than their unrolled text
+
+**Found by:** a model that wrote none of the code, testing decoding.
+
+**How it showed, and why:** With loops, the period was the loop with the most targets. Without, it was the run with the most
+rounds.
+
+**Fix:** The compiler folds the sampled rounds as it would the unrolled text's. If that gives another folding that is no longer,
+it unrolls the text.
+
+**Test:** `tests/test_phases.py`: `test_two_loops_compile_as_their_unrolled_text`, which compares the bytes.
+
+**Cost:** Such a text is compiled three times, and `rounds_per_shot` now stretches its longest run. Such a model has another id,
+so a sweep's points of it start afresh. Stored streams resume with their own model.
+
+**Left open:** The tester also saw 3 of 9,000 tiny random texts get another number of rounds, probably because two coordinates can
+be time and their values are counted in the shortened sample. That wasn't changed.
