@@ -4,8 +4,7 @@ import os
 import shutil
 import subprocess
 from collections import Counter
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from pathlib import Path
 
 from harness import PROGRAM, Cluster, wait_until
@@ -15,14 +14,10 @@ from sweeping import SMALL, Sweep
 SHORT = {**SMALL, "max_shots": 100}
 
 
-@contextmanager
-def starting(cluster: Cluster, node: int) -> Iterator[None]:
-    """Leaves once the node serves."""
-    with subprocess.Popen(
-        [PROGRAM, "up", "--dir", cluster.directory, "--only", str(node), "--units", "1"]
-    ) as up:
-        yield
-    assert up.returncode == 0
+def start(cluster: Cluster, node: int) -> None:
+    """Unlike `up`, it doesn't wait for the node to serve."""
+    where = ["--cluster", cluster.file, "--id", node, "--dir", cluster.directory / f"node{node}"]
+    subprocess.run(["setsid", "--fork", PROGRAM, "node", *map(str, where), "--units", "1"], check=True)
 
 
 def pieces(cluster: Cluster, node: int) -> dict[str, bytes]:
@@ -53,11 +48,12 @@ def test_a_node_that_lacks_a_jobs_files_holds_back_the_others(cluster: Cluster, 
     (folder,) = cluster.directory.glob("node2/jobs/*/")
     shutil.rmtree(folder)
     folder.touch()  # So that it can't save them.
-    with starting(cluster, 2):
-        wait_until(lambda: "can't save jobs' files" in cluster.node(2)["problem"], 30)
-        assert cluster.node(2)["state"] == "catching_up"
-        assert not cluster.node(0)["safe_to_stop"]
-        folder.unlink()
+    start(cluster, 2)
+    wait_until(lambda: "can't save jobs' files" in cluster.node(2)["problem"], 30)
+    assert cluster.node(2)["state"] == "catching_up"
+    assert not cluster.node(0)["safe_to_stop"]
+    folder.unlink()
+    cluster.up()
     assert pieces(cluster, 2) == pieces(cluster, 0)
 
 
@@ -115,9 +111,10 @@ def test_recover_brings_back_the_job_of_a_node_that_was_away(cluster: Cluster, t
     for node in 0, 1:
         shutil.rmtree(cluster.directory / f"node{node}")
     (tmp_path / "copy").rename(cluster.directory / "node0")
-    with starting(cluster, 0), starting(cluster, 1):
-        wait_until(lambda: [node["state"] for node in cluster.status()["nodes"]].count("unreachable") == 1)
-        cluster.run("recover", "--yes")
+    for node in 0, 1:
+        start(cluster, node)
+    wait_until(lambda: all(cluster.node(node)["pid"] for node in (0, 1)))
+    cluster.run("recover", "--yes")
     cluster.up()
     assert "seamgrid recover" in cluster.node(2)["problem"]
     cluster.run("recover", "--yes")

@@ -82,7 +82,8 @@ struct AdvanceRun {
 struct CreateRunStreams {
   RunTag run = 0;
   std::vector<StreamRecord> streams;
-  SG_FIELDS(run, streams)
+  std::optional<RunRoom> room;  ///< As a generator has worked it out from the models.
+  SG_FIELDS(run, streams, room)
 };
 /// The five above are steps of this.
 struct JobChange {

@@ -5,6 +5,20 @@
 
 namespace seamgrid {
 
+uint64_t RunRoom::of_user(const std::string& user, double share) const {
+  const auto found = users.find(user);
+  if (found == users.end()) return 0;
+  constexpr double kMost = 1e15;  // So that sums don't overflow.
+  const auto [in_all, largest] = found->second;
+  return static_cast<uint64_t>(std::min(std::max<double>(share * in_all, largest), kMost));
+}
+
+uint64_t RunRoom::of_all(double share) const {
+  uint64_t bytes = 0;
+  for (const auto& [user, need] : users) bytes += of_user(user, share);
+  return bytes;
+}
+
 size_t JobRun::stream_count() const {
   size_t count = 0;
   for (const auto& [user, own] : streams) count += own;

@@ -26,6 +26,23 @@ struct JobFile {
   bool operator==(const JobFile&) const = default;
 };
 
+/// What nodes set aside for a run's streams, against the bounds on unread bytes.
+struct RunRoom {
+  struct Need {
+    uint64_t in_all = 0;
+    uint64_t largest = 0;  ///< The most that one stream must be able to hold.
+    SG_FIELDS(in_all, largest)
+    bool operator==(const Need&) const = default;
+  };
+  std::map<std::string, Need> users;
+  SG_FIELDS(users)
+  bool operator==(const RunRoom&) const = default;
+
+  /// On a node that holds that share of all streams.
+  uint64_t of_user(const std::string& user, double share) const;
+  uint64_t of_all(double share) const;
+};
+
 /// It only rises, and stays at the first of the last three that it reaches.
 enum class RunState : uint8_t { kQueued, kOpening, kRunning, kDone, kCancelled, kFailed };
 
@@ -47,8 +64,9 @@ struct JobRun {
   int64_t ended_ms = 0;
   /// Before it has ended, that of a run behind which it was queued. It then ends as failed too.
   std::string failure;
+  RunRoom room;  ///< The submitter's word, until its streams are created.
   SG_FIELDS(tag, state, cancelling, streams, cores, plan, devices, curves, result, submitted_ms, started_ms,
-            ended_ms, failure)
+            ended_ms, failure, room)
   bool operator==(const JobRun&) const = default;
 
   bool has_ended() const { return state >= RunState::kDone; }

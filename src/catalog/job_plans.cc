@@ -22,6 +22,26 @@ void check_file(const JobFile& file) {
     throw Error("a job's file is listed wrongly");
 }
 
+/// Throws `Error` unless the run's streams fit beside those of `others`.
+void check_room(const Catalog& catalog, const ClusterFile& cluster, const RunRoom& room,
+                const std::vector<const RunRoom*>& others = {}) {
+  const auto check = [](const std::string& whose, uint64_t bytes, uint64_t bound) {
+    if (bytes <= bound) return;
+    throw Error(
+        "no room for the windows of the job's streams: {} would need {} unread_bytes, and may have {}. Use "
+        "fewer streams or shorter windows, or raise the limit",
+        whose, bytes, bound);
+  };
+  const double share = share_of_streams(catalog, cluster);
+  for (const auto& [user, need] : room.users) {
+    check("a stream", need.largest, cluster.limits.stream.unread_bytes);
+    uint64_t bytes = room.of_user(user, share);
+    for (const RunRoom* other : others) bytes += other->of_user(user, share);
+    check("user " + user, bytes, catalog.limits_of(user, cluster.limits.user).bounds.unread_bytes);
+  }
+  check("a node", room.of_all(share), cluster.limits.node.unread_bytes);
+}
+
 void end_run(JobRun& run, RunState state, int64_t time_ms) {
   run.state = state;
   run.ended_ms = time_ms;
@@ -55,7 +75,7 @@ struct JobPlanner {
   }
 
   void check_limits(const std::string& owner, const JobRun& run, bool is_new_job) const {
-    check_run_limits(catalog, context.cluster.limits.user, change.caller, run);
+    check_run_limits(catalog, context.cluster, change.caller, run);
     const size_t jobs = (is_new_job ? 1 : 0) +
                         std::ranges::count(catalog.jobs | std::views::values, owner, &JobRecord::owner);
     const uint64_t bytes =
@@ -91,7 +111,8 @@ struct JobPlanner {
                         .plan = run.plan,
                         .devices = run.devices,
                         .curves = run.curves,
-                        .submitted_ms = change.time_ms});
+                        .submitted_ms = change.time_ms,
+                        .room = run.room});
     edit.put(job);
   }
 
@@ -141,6 +162,17 @@ struct JobPlanner {
     check_is_node();
     const JobRun* const run = find() != nullptr ? find()->run(creation.run) : nullptr;
     if (run == nullptr || run->state != RunState::kOpening) return;
+    if (creation.room && *creation.room != run->room) {
+      // The queue has gone by the submitter's word, which an older program doesn't give.
+      std::vector<const RunRoom*> others;
+      for (const JobRecord& other : catalog.jobs | std::views::values) {
+        if (other.id != change.id && other.current().is_active()) others.push_back(&other.current().room);
+      }
+      check_room(catalog, context.cluster, *creation.room, others);
+      JobRecord job = *find();
+      job.runs[find()->number_of(*run) - 1].room = *creation.room;
+      edit.put(job);
+    }
     for (const StreamRecord& wanted : creation.streams) {
       if (edit.full()) break;
       if (!run->streams.contains(wanted.user))
@@ -155,8 +187,15 @@ struct JobPlanner {
 
 }  // namespace
 
-void check_run_limits(const Catalog& catalog, const UserLimits& defaults, const Caller& caller,
+double share_of_streams(const Catalog& catalog, const ClusterFile& cluster) {
+  const size_t holders = std::ranges::count(catalog.members | std::views::values, false, &Member::draining);
+  return cluster.replicas == 0 || cluster.replicas >= holders ? 1
+                                                              : double(cluster.replicas) / double(holders);
+}
+
+void check_run_limits(const Catalog& catalog, const ClusterFile& cluster, const Caller& caller,
                       const JobRun& run) {
+  const UserLimits& defaults = cluster.limits.user;
   for (const auto& [user, streams] : run.streams) {
     check_name("user's name", user);
     if (!caller.may_touch(user)) {
@@ -172,6 +211,10 @@ void check_run_limits(const Catalog& catalog, const UserLimits& defaults, const 
           user, streams, catalog.limits_of(user, defaults).streams);
     }
   }
+  for (const auto& [user, need] : run.room.users) {
+    if (!run.streams.contains(user)) throw Error("a job asks for room for a user who has no streams in it");
+  }
+  check_room(catalog, cluster, run.room);
 }
 
 void check_can_delete(const JobRecord& job) {

@@ -48,6 +48,10 @@ void show(const Options& options, const Administration& cluster) {
   if (job.at("ended").is_null() && !job.at("seconds_left").is_null())
     text += fmt::format(", about {} left", short_time(job.at("seconds_left")));
   if (const std::string failure = job.at("failure"); !failure.empty()) text += ": " + failure;
+  for (const Json& run : job.at("failed_runs")) {
+    if (run.at("run") != job.at("run"))
+      text += fmt::format("\nRun {} failed: {}", run.at("run").dump(), run.at("failure").get<std::string>());
+  }
   fmt::print("{}", printable(text + "\n\n" + points_table(job.at("points"))));
 }
 

@@ -102,7 +102,11 @@ void JobFiles::tidy(const JobRun& run) const {
   }
 }
 
-uint64_t JobFiles::room() const { return beyond_reserve(fs::space(directory_.parent_path()).available); }
+uint64_t JobFiles::room() const {
+  std::error_code unknown;
+  const fs::space_info space = fs::space(directory_.parent_path(), unknown);
+  return unknown ? 0 : beyond_reserve(space.available);
+}
 
 Blob join_pieces(const JobFile& file, const std::function<Blob(const std::string& id)>& piece) {
   Bytes whole;

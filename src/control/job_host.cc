@@ -9,7 +9,9 @@
 
 #include "base/overloaded.h"
 #include "base/process.h"
+#include "catalog/job_plans.h"
 #include "catalog/record.h"
+#include "control/disk_room.h"
 
 namespace seamgrid {
 namespace {
@@ -63,6 +65,7 @@ JobHost::JobHost(const ClusterFile& cluster, NodeId self, const Path& data_dir, 
       catalog_(catalog),
       hooks_(std::move(hooks)),
       store_(cluster, self, data_dir_, catalog, peers, threads, hooks_.down, hooks_.follows_catalog),
+      no_lead_until_(Clock::now() + kLeadSilence / 2),
       supervisor_(threads.repeat([this] { return supervise(); })) {}
 
 void JobHost::stop() {
@@ -152,7 +155,9 @@ JobSurvey JobHost::survey(const SurveyJobs& wanted) const {
   if (wanted.progress) found.progress = store_.progress();
   std::erase_if(found.progress, [&](const auto& entry) { return is_unwanted(entry.first); });
   const std::lock_guard lock(mutex_);
-  if (Clock::now() < polled_at_ + kGeneratorSilence) found.generator = report_;
+  if (Clock::now() >= polled_at_ + kGeneratorSilence) return found;
+  found.generator = report_;
+  for (auto& [run, age] : found.generator->ages) age.seconds += to_seconds(Clock::now() - reported_at_);
   return found;
 }
 
@@ -168,11 +173,13 @@ GeneratorView JobHost::poll(const GeneratorPoll& poll) {
   for (const RunTag run : hopeless) {
     if (!report_.ready.contains(run)) report_.failures[run] = kFilesAreLost;
   }
+  reported_at_ = Time(Duration(poll.made_at_ns));
   polled_at_ = Clock::now();
   silent_steps_ = 0;
   post(for_lead_, poll.for_lead);
   view.from_lead = std::exchange(for_generator_, {});
-  view.has_better_lead = lead_ < self_ && polled_at_ < lead_seen_at_ + kLeadSilence;
+  view.has_other_lead = lead_ != self_ && polled_at_ < lead_seen_at_ + kLeadSilence;
+  view.has_better_lead = (view.has_other_lead && lead_ < self_) || polled_at_ < no_lead_until_;
   if (const uint64_t version = store_.progress_version(); std::exchange(polled_progress_, version) != version)
     view.progress = store_.progress();
   return view;
@@ -180,18 +187,25 @@ GeneratorView JobHost::poll(const GeneratorPoll& poll) {
 
 LeadReply JobHost::visit(const LeadVisit& visit) {
   store_.add_progress(visit.progress);
-  LeadReply reply{.accepted = true, .survey = survey(visit.survey)};
+  LeadReply reply{.survey = survey(visit.survey)};
+  if (visit.survey.streams)
+    reply.survey.unread_room =
+        std::min(cluster_.limits.node.unread_bytes, unread_share(store_.files().room()));
   const std::lock_guard lock(mutex_);
-  if (visit.from > lead_ && Clock::now() < lead_seen_at_ + kLeadSilence) return {};
+  const bool is_held = lead_ != visit.from && Clock::now() < lead_seen_at_ + kLeadSilence;
+  reply.accepted = !is_held || (visit.holds && visit.from < lead_);
+  if (!reply.accepted) return reply;
   lead_ = visit.from;
-  lead_seen_at_ = Clock::now();
+  lead_seen_at_ = visit.holds ? Clock::now() : Time::min();
   post(for_generator_, visit.for_generator);
   reply.from_generator = std::exchange(for_lead_, {});
   return reply;
 }
 
 JobCatalog JobHost::part_of(const IndexedCatalog& catalog) const {
-  JobCatalog part{.revision = catalog->revision, .members = catalog->members};
+  JobCatalog part{.revision = catalog->revision,
+                  .members = catalog->members,
+                  .share_of_streams = share_of_streams(*catalog, cluster_)};
   for (const auto& [id, job] : catalog->jobs) {
     const JobRun& run = job.current();
     if (run.has_ended()) continue;
@@ -203,7 +217,8 @@ JobCatalog JobHost::part_of(const IndexedCatalog& catalog) const {
   for (auto& [user, share] : part.users) {
     const UserLimits limits = catalog->limits_of(user, cluster_.limits.user);
     const auto held = static_cast<uint32_t>(catalog.counts().of_user(user));
-    share = {limits.weight, limits.streams - std::min(limits.streams, held)};
+    share = {limits.weight, limits.streams - std::min(limits.streams, held), limits.streams,
+             limits.bounds.unread_bytes};
   }
   for (const auto& [id, stream] : catalog->streams) {
     if (stream.job_run == 0) continue;
@@ -224,7 +239,8 @@ Duration JobHost::supervise() try {
                                     [](const auto& job) { return !job.second.current().has_ended(); }) ||
                 catalog.counts().of_jobs() != 0;
   });
-  if (const auto ended = generator_ != 0 ? reap_child(generator_, WNOHANG) : std::nullopt) {
+  const auto ended = generator_ != 0 ? reap_child(generator_, WNOHANG) : std::nullopt;
+  if (ended) {
     spdlog::warn("the generator has ended with status {}; its log is in {}", ended->status,
                  store_.files().directory().string());
     generator_ = 0;
@@ -233,6 +249,7 @@ Duration JobHost::supervise() try {
   {
     const std::lock_guard lock(mutex_);
     is_hung = generator_ != 0 && ++silent_steps_ > kHungAfterSteps;
+    if (ended || is_hung) no_lead_until_ = Clock::now() + 2 * kLeadSilence;
   }
   if (is_hung) spdlog::warn("the generator is silent, and will be started again");
   if (!has_work_ || is_hung) stop_generator();

@@ -59,11 +59,13 @@ class JobHost {
 
   mutable std::mutex mutex_;  ///< Guards all down to the next comment.
   GeneratorReport report_;
+  Time reported_at_;
   Time polled_at_;
   uint64_t polled_progress_ = 0;
   uint32_t silent_steps_ = 0;
   NodeId lead_ = 0;
   Time lead_seen_at_;
+  Time no_lead_until_;  ///< A generator that keeps dying must leave another the time to take over.
   std::vector<Blob> for_generator_;
   std::vector<Blob> for_lead_;
 

@@ -13,7 +13,7 @@ namespace seamgrid {
 
 /// The wall clock, which is all that machines share.
 int64_t unix_milliseconds();
-/// Since its clocks started, and 0 until then.
+/// Since its clocks started, and 0 until then. It goes by the wall clock, so it is only for showing.
 double seconds_run(const JobRun& run);
 
 /// The state in the cursor of a job's stream.
@@ -43,7 +43,8 @@ struct PointProgress {
   uint64_t errors = 0;
   double seconds_left = 0;  ///< Infinite while there is no telling.
   Blob unlogged;            ///< All that was counted of a point without a clock, which nothing else holds.
-  SG_FIELDS(shots, errors, seconds_left, unlogged)
+  Blob logged;              ///< The tally of a point's streams, which outlasts one that is deleted.
+  SG_FIELDS(shots, errors, seconds_left, unlogged, logged)
 };
 
 /// What an active run has counted, by the lead's last look.
@@ -73,6 +74,13 @@ struct JobCurves {
   SG_FIELDS(x_name, points)
 };
 
+/// How long ago a run's clocks started.
+struct RunAge {
+  double seconds = 0;
+  bool is_sure = false;  ///< If not, it is by the machine's wall clock.
+  SG_FIELDS(seconds, is_sure)
+};
+
 /// The one failure to load a run that no other machine can make up for.
 constexpr const char* kFilesAreLost = "no node has its files any more";
 
@@ -82,7 +90,11 @@ struct GeneratorReport {
   std::map<RunTag, uint32_t> ready;
   double cpu_seconds = 0;                  ///< Without its ranges'.
   std::map<RunTag, std::string> failures;  ///< Why it couldn't load a run, when it last tried.
-  SG_FIELDS(ready, cpu_seconds, failures)
+  std::map<RunTag, RunAge> ages;
+  std::map<RunTag, RunRoom> rooms;  ///< Of the runs that are ready, and have yet to get their streams.
+  /// The streams that it keeps letting go for trouble of its own, by run and index.
+  std::map<RunTag, std::map<uint32_t, std::string>> stream_failures;
+  SG_FIELDS(ready, cpu_seconds, failures, ages, rooms, stream_failures)
 };
 
 // A job's owner may ask these, and each names its reply.
@@ -115,7 +127,9 @@ struct JobSurvey {
   std::optional<GeneratorReport> generator;  ///< If it runs, and only for a node.
   uint32_t cores = 0;
   double cpu_seconds = 0;  ///< Of the node, its units and its etcd, if `streams` were asked for.
-  SG_FIELDS(streams, progress, generator, cores, cpu_seconds)
+  /// The unread bytes that its limit and its disk allow, if `streams` were asked for by a lead.
+  std::optional<uint64_t> unread_room;
+  SG_FIELDS(streams, progress, generator, cores, cpu_seconds, unread_room)
 };
 
 // Only nodes may ask these.
@@ -125,7 +139,8 @@ struct GeneratorPoll {
   uint64_t revision = 0;  ///< Of the last `JobCatalog` that it got.
   GeneratorReport report;
   Blob for_lead;
-  SG_FIELDS(revision, report, for_lead)
+  int64_t made_at_ns = 0;  ///< By the machine's monotonic clock.
+  SG_FIELDS(revision, report, for_lead, made_at_ns)
 };
 
 /// The part of the catalog that a generator needs.
@@ -139,20 +154,25 @@ struct JobCatalog {
   struct Share {
     uint32_t weight = 1;
     uint32_t free_streams = 0;
-    SG_FIELDS(weight, free_streams)
+    uint32_t streams = UINT32_MAX;  ///< The limit, like the next.
+    uint64_t unread_bytes = UINT64_MAX;
+    SG_FIELDS(weight, free_streams, streams, unread_bytes)
   };
   std::map<std::string, Share> users;  ///< Those whom `jobs` name.
-  SG_FIELDS(revision, members, jobs, streams, stream_counts, orphans, users)
+  double share_of_streams = 1;         ///< That each node holds.
+  SG_FIELDS(revision, members, jobs, streams, stream_counts, orphans, users, share_of_streams)
 };
 
 struct GeneratorView {
   std::optional<JobCatalog> catalog;  ///< If it has changed.
   bool following = false;             ///< The node hears etcd.
-  bool has_better_lead = false;       ///< One of a lower id has visited lately.
+  /// One of a lower id holds this node, or the generator has only just been started again.
+  bool has_better_lead = false;
+  bool has_other_lead = false;
   std::vector<StreamSighting> streams;
   JobsProgress progress;  ///< If it has changed.
   std::vector<Blob> from_lead;
-  SG_FIELDS(catalog, following, has_better_lead, streams, progress, from_lead)
+  SG_FIELDS(catalog, following, has_better_lead, has_other_lead, streams, progress, from_lead)
 };
 
 /// `LeadReply`.
@@ -161,11 +181,13 @@ struct LeadVisit {
   SurveyJobs survey;
   JobsProgress progress;
   Blob for_generator;
-  SG_FIELDS(from, survey, progress, for_generator)
+  /// It can act, and so turns other leads away.
+  bool holds = true;
+  SG_FIELDS(from, survey, progress, for_generator, holds)
 };
 
 struct LeadReply {
-  bool accepted = false;  ///< No lead of a lower id has visited lately. If one has, the rest is empty.
+  bool accepted = false;  ///< No other lead holds the node. If one does, no mail has changed hands.
   JobSurvey survey;
   std::vector<Blob> from_generator;
   SG_FIELDS(accepted, survey, from_generator)

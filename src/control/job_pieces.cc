@@ -73,6 +73,7 @@ void JobPieces::review(const Catalog& catalog, bool is_current) {
 
 bool JobPieces::fetch(const std::map<NodeId, Member>& members) {
   std::vector<std::pair<Piece, int>> wanted;
+  wanted.reserve(missing_.size());
   for (const auto& [piece, missing] : missing_) wanted.emplace_back(piece, missing.urgency);
   // Nodes that fetch in different orders soon have something for each other.
   std::ranges::shuffle(wanted, std::mt19937_64(random_id()));

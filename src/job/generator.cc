@@ -6,8 +6,10 @@
 #include "control/credentials.h"
 #include "job/lead.h"
 #include "job/range_workers.h"
+#include "job/run_clocks.h"
 #include "job/run_share.h"
 #include "job/takeover.h"
+#include "system/os_threads.h"
 
 namespace seamgrid {
 namespace {
@@ -46,16 +48,19 @@ class GeneratorProcess {
         ranges_(setup_.cores),
         takeover_(setup_.self),
         votes_(control_, /*keeps_links=*/false),
+        ages_(control_, /*keeps_links=*/false),
         lead_loop_(OsThreads().repeat([this] { return lead(); })) {}
 
   void step() {
-    GeneratorPoll poll{.revision = catalog_->revision, .report = report()};
+    const Time made_at = Clock::now();
+    GeneratorPoll poll{catalog_->revision, report(made_at), {}, made_at.time_since_epoch().count()};
     if (const std::vector<RangeResult> results = ranges_.take_results(); !results.empty())
       poll.for_lead = Blob(pack(results));
-    auto view = own_node_.ask<GeneratorView>(JobRequest(poll), JobPolicy::kRequestTimeout);
-    const Time now = Clock::now();
+    auto view = ask_own_node(poll);
+    const Time now = polled_at_ = Clock::now();
     if (view.catalog) catalog_ = std::make_shared<const JobCatalog>(std::move(*view.catalog));
     for (const auto& [tag, progress] : view.progress) progress_[tag] = progress;
+    follow_clocks(view.following, now);
     follow_runs();
     for (const Blob& mail : view.from_lead) take_leases(unpack<std::vector<RangeLease>>(mail.view()));
     takeover_.on_answer(setup_.self, view.streams, {}, now);
@@ -68,6 +73,7 @@ class GeneratorProcess {
   struct Run {
     std::shared_ptr<const PlannedRun> planned;
     std::shared_ptr<const RunDevices> devices;
+    RunRoom room;
     std::string failure;
     Time load_again_at;
     std::unique_ptr<RunShare> share;  ///< If it has streams and devices.
@@ -75,35 +81,72 @@ class GeneratorProcess {
     std::future<std::function<void(Run&)>> loading;
   };
 
-  GeneratorReport report() const {
-    GeneratorReport report{.cpu_seconds = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - ranges_.cpu_seconds()};
+  GeneratorView ask_own_node(const GeneratorPoll& poll) try {
+    return own_node_.ask<GeneratorView>(JobRequest(poll), JobPolicy::kRequestTimeout);
+  } catch (const Error&) {
+    for (const auto& [tag, run] : runs_) {
+      if (run.share && Clock::now() > polled_at_ + JobPolicy::kNodeSilence) run.share->let_go();
+    }
+    throw;
+  }
+
+  GeneratorReport report(Time now) const {
+    GeneratorReport report{.cpu_seconds = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - ranges_.cpu_seconds(),
+                           .ages = clocks_.ages(now)};
     for (const auto& [tag, run] : runs_) {
       if (run.devices) report.ready[tag] = run.share ? run.share->open_streams() : 0;
       if (!run.devices && !run.failure.empty()) report.failures[tag] = run.failure;
+      if (!run.share) continue;
+      if (!report.ages.contains(tag)) report.rooms[tag] = run.room;
+      if (auto failures = run.share->failures(); !failures.empty())
+        report.stream_failures[tag] = std::move(failures);
     }
     return report;
+  }
+
+  void follow_clocks(bool is_current, Time now) {
+    for (const auto& [node, survey] : ages_.take_replies()) {
+      if (survey && survey->generator) clocks_.on_answer(node, survey->generator->ages, now);
+    }
+    clocks_.follow(*catalog_, is_current, unix_milliseconds(), now);
+    const std::optional<Duration> every = clocks_.ask_every();
+    if (!every || now < asked_ages_at_ + *every) return;
+    asked_ages_at_ = now;
+    const std::map<NodeId, Member>& members = catalog_->members;
+    auto next = members.upper_bound(setup_.self);
+    for (size_t asked = 1; asked < std::min(members.size(), JobPolicy::kMostClocksAsked); ++asked, ++next) {
+      if (next == members.end()) next = members.begin();
+      ages_.ask(next->second, SurveyJobs{});
+    }
   }
 
   void follow_runs() {
     std::erase_if(ending_, [](const auto& ending) { return is_ready(ending); });
     std::erase_if(progress_, [&](const auto& run) { return !catalog_->stream_counts.contains(run.first); });
     for (auto at = runs_.begin(); at != runs_.end();) {
-      if (catalog_->stream_counts.contains(at->first)) {
+      if (catalog_->stream_counts.contains(at->first) || ending_.size() >= JobPolicy::kTasksAtOnce) {
         ++at;
       } else {  // Its threads may take a while to stop.
         ending_.push_back(
             std::async(std::launch::async, [run = runs_.extract(at++)]() mutable { run = {}; }));
       }
     }
+    size_t loading = std::ranges::count_if(runs_, [](const auto& run) { return run.second.loading.valid(); });
     for (const auto& [id, job] : catalog_->jobs) {
       const JobRun& record = job.current();
       if (!record.is_active()) continue;
       Run& run = runs_[record.tag];
-      if (is_ready(run.loading)) run.loading.get()(run);
-      if (!run.loading.valid() && Clock::now() >= run.load_again_at) load(job, run);
+      if (is_ready(run.loading)) {
+        --loading;
+        run.loading.get()(run);
+      }
+      if (!run.loading.valid() && Clock::now() >= run.load_again_at && loading < JobPolicy::kTasksAtOnce) {
+        load(job, run);
+        loading += run.loading.valid() ? 1 : 0;
+      }
       if (!run.share) continue;
       if (progress_.contains(record.tag)) run.share->on_progress(progress_.at(record.tag));
-      if (record.started_ms != 0) run.share->start(record.started_ms);
+      if (const std::optional<Time> start = clocks_.start_of(record.tag)) run.share->start(*start);
     }
   }
 
@@ -114,7 +157,8 @@ class GeneratorProcess {
         try {
           return work();
         } catch (const Unavailable&) {
-          return [](Run&) {};  // The node is fetching the files.
+          // The node is fetching the files. Other runs get their turn meanwhile.
+          return [](Run& waiting) { waiting.load_again_at = Clock::now() + JobPolicy::kPoll / 2; };
         } catch (const std::exception& error) {
           spdlog::error("can't load job {}: {}", id, error.what());
           return [failure = std::string(error.what())](Run& failed) {
@@ -134,10 +178,13 @@ class GeneratorProcess {
     if (!run.devices) {
       return in_background([this, record = job.current(), planned = run.planned] {
         const auto devices = std::make_shared<const RunDevices>(planned->plan, record, files_);
-        return [this, devices](Run& loaded) {
+        const RunRoom room = planned->plan.room(
+            planned->owner, [&](uint32_t device) -> const Model& { return (*devices)[device]->model; });
+        return [this, devices, room](Run& loaded) {
           loaded.devices = devices;
+          loaded.room = room;
           if (!loaded.planned->streams.empty())
-            loaded.share = std::make_unique<RunShare>(loaded.planned, devices, client_);
+            loaded.share = std::make_unique<RunShare>(loaded.planned, devices, client_, threads_);
         };
       });
     }
@@ -181,10 +228,11 @@ class GeneratorProcess {
     for (const auto& [id, job] : catalog_->jobs) {
       const JobRun& record = job.current();
       if (!record.is_active() || record.cancelling || !runs_.at(record.tag).share) continue;
+      if (record.state == RunState::kRunning && !clocks_.start_of(record.tag)) continue;
       const RunShare& share = *runs_.at(record.tag).share;
-      const std::set<uint32_t> held = share.held();
+      const std::set<uint32_t> not_wanted = share.not_wanted(now);
       for (const StreamRecord& stream : catalog_->streams) {
-        if (stream.job_run == record.tag && !held.contains(stream.job_stream))
+        if (stream.job_run == record.tag && !not_wanted.contains(stream.job_stream))
           candidates.push_back(
               {&stream, record.started_ms != 0, share.backlog(stream.job_stream, cursors[stream.id], now)});
       }
@@ -200,7 +248,9 @@ class GeneratorProcess {
 
   void publish(const GeneratorView& view, Time now) {
     if (view.following) followed_at_ = now;
-    if (view.has_better_lead || now > followed_at_ + JobPolicy::kLeadTimeout) free_since_ = now;
+    if (view.has_better_lead || (view.has_other_lead && !holds_) ||
+        now > followed_at_ + JobPolicy::kLeadTimeout)
+      free_since_ = now;
     const auto place = catalog_->members.find(setup_.self);
     GeneratorState state{catalog_};
     state.may_lead =
@@ -208,6 +258,7 @@ class GeneratorProcess {
         now > free_since_ + std::distance(catalog_->members.begin(), place) * JobPolicy::kLeadTurn;
     for (const auto& [tag, run] : runs_) {
       if (run.planned) state.runs[tag] = run.planned;
+      if (const std::optional<Time> start = clocks_.start_of(tag)) state.starts[tag] = *start;
     }
     state_.set({now, std::move(state)});
   }
@@ -217,6 +268,7 @@ class GeneratorProcess {
     const Time now = Clock::now();
     const bool leads = state.may_lead && now < published + JobPolicy::kLeadTimeout;
     if (leads != lead_.has_value()) spdlog::info(leads ? "leading" : "no longer leading");
+    holds_ = leads && (!lead_ || lead_->holds());
     if (!leads) lead_.reset();
     if (leads && !lead_) lead_.emplace(setup_.self, control_);
     if (leads) lead_->step(state, now);
@@ -232,9 +284,14 @@ class GeneratorProcess {
   const ControlClient control_;
   ControlClient::Link own_node_{control_, cluster_.node(setup_.self)};
   Client client_;
+  SharedThreads threads_;
   RangeWorkers ranges_;
   Takeover takeover_;
   NodeRequests<JobSurvey> votes_;
+  NodeRequests<JobSurvey> ages_;
+  Time asked_ages_at_;
+  RunClocks clocks_;
+  Time polled_at_;
   std::shared_ptr<const JobCatalog> catalog_ = std::make_shared<const JobCatalog>();
   JobsProgress progress_;
   std::map<RunTag, Run> runs_;
@@ -243,6 +300,7 @@ class GeneratorProcess {
   Time free_since_ = Clock::now();  ///< It has followed the catalog, with no better lead, from then on.
 
   Guarded<std::pair<Time, GeneratorState>> state_;
+  std::atomic<bool> holds_ = false;
   std::optional<Lead> lead_;  ///< The next thread's.
   const std::unique_ptr<Repeater> lead_loop_;
 };

@@ -1,6 +1,7 @@
 #include "job/job_client.h"
 
 #include <fmt/chrono.h>
+#include <spdlog/spdlog.h>
 
 #include <cmath>
 
@@ -112,6 +113,11 @@ Json JobClient::show(const std::string& id) {
   }
   Json shown = job_summary(job);
   shown["seconds_left"] = if_finite(longest);
+  shown["failed_runs"] = Json::array();
+  for (const JobRun& run : job.runs) {
+    if (run.state == RunState::kFailed)
+      shown["failed_runs"].push_back({{"run", job.number_of(run)}, {"failure", run.failure}});
+  }
   shown["points"] = std::move(points);
   return shown;
 }
@@ -119,7 +125,8 @@ Json JobClient::show(const std::string& id) {
 JobRecord JobClient::wait(const std::string& id, const std::function<void(const std::string&)>& on_progress) {
   // A cluster that is down from the start is more likely a mistake than an outage.
   JobRecord job = find(id);
-  for (size_t turn = 0; !job.current().has_ended(); ++turn) {
+  constexpr size_t kTurnsToCancel = 30;
+  for (size_t turn = 0, turns_cancelling = 0; !job.current().has_ended(); ++turn) {
     try {
       const RunTag run = job.current().tag;
       const Member node = std::next(catalog_.members.begin(), turn % catalog_.members.size())->second;
@@ -127,8 +134,14 @@ JobRecord JobClient::wait(const std::string& id, const std::function<void(const 
       on_progress(progress_line(
           job,
           cluster_.client().ask<JobSurvey>(node, JobRequest(survey), JobPolicy::kCountEvery).progress[run]));
-    } catch (const Unavailable&) {
-      // The next turn asks another node.
+    } catch (const Error&) {
+      // The next turn asks another node. This one may only have yet to hear of the user.
+    }
+    if (job.current().cancelling && ++turns_cancelling == kTurnsToCancel) {
+      spdlog::warn(
+          "job {} stops once a majority of each of its streams' replicas has given its counts. `seamgrid "
+          "status` shows which nodes are away; if they are gone for good, delete their streams",
+          id);
     }
     // Short jobs are seen to end soon, and long ones cost the nodes little.
     std::this_thread::sleep_for(JobPolicy::kVisitEvery * std::min<size_t>(1 + turn / 20, 8));

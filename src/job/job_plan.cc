@@ -1,6 +1,7 @@
 #include "job/job_plan.h"
 
 #include "catalog/record.h"
+#include "rounds/window_size.h"
 #include "sweep/unlogged.h"
 
 namespace seamgrid {
@@ -54,6 +55,21 @@ std::set<Round> JobPlan::shot_lengths(size_t device) const {
     if (entry.device == device) lengths.insert(entry.shot_length);
   }
   return lengths;
+}
+
+RunRoom JobPlan::room(const std::string& owner, const std::function<const Model&(uint32_t)>& model_of) const {
+  RunRoom room;
+  for (const Entry& stored : entries) {
+    if (stored.unlogged) continue;
+    const Model& model = model_of(stored.device);
+    const uint64_t reserve = kReservedWindows * coded_bytes(model, window_rounds(model));
+    // Shots that are decoded whole may be longer than the model's own.
+    const uint64_t shot = model.windowing().core == 0 ? coded_bytes(model, stored.shot_length) : 0;
+    auto& [in_all, largest] = room.users[stored.entry.user.empty() ? owner : stored.entry.user];
+    in_all = static_cast<uint64_t>(std::min(in_all + double(stored.entry.count) * reserve, 1e15));
+    largest = std::max({largest, reserve, shot});
+  }
+  return room;
 }
 
 JobPlan read_plan(const JobRun& run, const ReadJobFile& read) {

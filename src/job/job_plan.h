@@ -38,6 +38,7 @@ struct JobPlan {
   SG_FIELDS(program, seed, seconds, workload, record, entries, devices)
 
   std::set<Round> shot_lengths(size_t device) const;
+  RunRoom room(const std::string& owner, const std::function<const Model&(uint32_t device)>& model_of) const;
 };
 
 /// The contents of `JobRun::result`.

@@ -116,9 +116,9 @@ void RunCounts::add(const StreamSighting& stream) {
     kept->second = stream;
 }
 
-void RunCounts::gather(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
-                       StreamSighting::Detail detail) {
-  size_t answered = 0;
+std::set<NodeId> RunCounts::gather(const ControlClient& client, const std::map<NodeId, Member>& nodes,
+                                   RunTag run, StreamSighting::Detail detail) {
+  std::set<NodeId> answered;
   std::string failure;
   for (auto& [node, answer] :
        client.ask_all<JobSurvey>(nodes, JobRequest(SurveyJobs{run, detail, true}), kGatherTimeout)) {
@@ -126,12 +126,14 @@ void RunCounts::gather(const ControlClient& client, const std::map<NodeId, Membe
       failure = answer.failure;
       continue;
     }
-    ++answered;
+    answered.insert(node);
     for (const StreamSighting& stream : answer.reply->streams) add(stream);
     progress.merge(answer.reply->progress[run]);
   }
-  if (answered < majority_of(nodes.size()))
-    throw Unavailable("only {} of {} nodes gave the job's counts: {}", answered, nodes.size(), failure);
+  if (answered.size() < majority_of(nodes.size()))
+    throw Unavailable("only {} of {} nodes gave the job's counts: {}", answered.size(), nodes.size(),
+                      failure);
+  return answered;
 }
 
 std::vector<Tally> RunCounts::logged_tallies(const PlannedRun& run) const {
@@ -144,6 +146,11 @@ std::vector<Tally> RunCounts::logged_tallies(const PlannedRun& run) const {
     } catch (const Error&) {
       continue;  // The report lists it among the failures.
     }
+  }
+  for (size_t i = 0; i < std::min(tallies.size(), progress.points.size()); ++i) {
+    const PointProgress& point = progress.points[i];
+    if (point.logged.size() != 0 && point.shots > tallies[i].shots)
+      tallies[i] = unpack<Tally>(point.logged.view());
   }
   return tallies;
 }

@@ -13,10 +13,11 @@ struct RunCounts {
   JobProgress progress;
 
   void add(const StreamSighting& stream);
-  /// Asks all nodes. Throws `Unavailable` unless a majority answers.
-  void gather(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
-              StreamSighting::Detail detail);
-  /// The tallies of the run's streams, by point.
+  /// Asks all nodes, and returns those that answered. Throws `Unavailable` unless they are a majority.
+  std::set<NodeId> gather(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
+                          StreamSighting::Detail detail);
+  /// The tallies of the run's streams, by point. If `progress` has more, a stream is away or deleted, and
+  /// that is given.
   std::vector<Tally> logged_tallies(const PlannedRun& run) const;
   bool all_streams_done(const PlannedRun& run) const;
 };

@@ -31,6 +31,7 @@ void JobStream::bid(const Open& open) try {
     if (Reader* reader = to_notify_) reader->notify();
   };
   ends_ = open(on_readable, [this](Round end) {
+    on_acknowledged(end);
     acks_.on_acknowledged(end);
     if (acks_.delays().count() != 0 && acks_wanted_.exchange(false)) ack_delays_.publish(acks_.delays());
   });
@@ -51,10 +52,13 @@ bool JobStream::tick(Time now, const std::optional<RunClock>& clock) try {
     return false;
   }
   start(*clock);
-  return true;
+  return is_open();
 } catch (const Error& error) {
   spdlog::info("leaving {}: {}", name_, error.what());
   drop();
+  return false;
+} catch (const std::exception& error) {
+  give_up(error.what());
   return false;
 }
 
@@ -64,29 +68,37 @@ void JobStream::start(const RunClock& clock) {
   checker_.emplace(checked_plan_,
                    Checker::Options{.name = name_, .run_start = clock.start, .kept_rounds = kKeptRounds});
   feeder_.emplace(plan_, BatchSchedule(plan_, clock.start, clock.stop), *checker_, acks_, workers);
-  reader_.emplace(*checker_, workers, [this](const std::exception& error) {
+  reader_.emplace(*checker_, workers, [this](const std::exception&) {
     const std::lock_guard lock(mutex_);
-    read_failure_ = error.what();
+    if (!read_failure_) read_failure_ = std::current_exception();
   });
+  const Cursor saved = ends_.consumer->saved();
+  resumed_at_ = saved.position.round;
+  // As when another generator has come and gone between the two bids.
+  const Round end = ends_.last ? ends_.last->end().round : 0;
+  if (resumed_at_ > end)
+    return give_up(fmt::format("its cursor is at round {}, and its end at {}", resumed_at_, end));
+  on_acknowledged(end);
   std::string failure;
   try {
-    const Cursor saved = ends_.consumer->saved();
     if (!saved.state.empty()) figures_ = StreamFigures::in(unpack<JobCursor>(saved.state));
     if (figures_.checker.deliveries.position != saved.position)
       throw Error("someone else has moved its cursor");
     if (ends_.last) {
       checker_->resume(figures_.checker, *ends_.last);
       feeder_->resume(*ends_.last);
+      check_end(*ends_.last);
     }
   } catch (const Error& error) {
     failure = error.what();
-    figures_.checker.deliveries.position = ends_.consumer->saved().position;
+    figures_.checker.deliveries.position = saved.position;
   }
   if (figures_.done) return drop();
   is_excused_ = awaits_first_ = vacant_since_.has_value();
   figures_.moves += is_excused_ ? 1 : 0;
   producer_ = std::move(ends_.producer);
   reader_->save_cursors_from([this] { return make_cursor(); });
+  reader_->judge_only_if([this](const CorrectionBatch& batch) { return may_judge(batch); });
   reader_->set_stalled(!failure.empty());
   to_notify_ = &*reader_;
   reader_->start(std::move(ends_.consumer));
@@ -95,17 +107,52 @@ void JobStream::start(const RunClock& clock) {
   stage_ = Stage::kFeeding;
 }
 
+void JobStream::check_end(const Extent& last) const {
+  if (last.rounds == 0 && !last.sealed) throw Error("someone has closed it");
+  if (!last.sealed) return;
+  // Only the end of the run's time makes a generator seal a shot.
+  const std::optional<RoundClock> clock = plan_.clock(clock_.start);
+  if (!clock_.stop || (clock ? last.end().round + 1 < clock->due_by(*clock_.stop)
+                             : Clock::now() + 2 * JobPolicy::kClockSlack < *clock_.stop))
+    throw Error("someone has sealed its shot");
+}
+
+bool JobStream::may_judge(const CorrectionBatch& batch) const {
+  const Extent& extent = batch.extent;
+  if (extent.rounds == 0) return true;
+  return std::max(batch.depends_until, extent.first.round + extent.rounds) <= acknowledged_ &&
+         (plan_.shot_length != kEndless || extent.shot_length == kEndless ||
+          checker_->expects_shots_of(extent.shot_length));
+}
+
+void JobStream::on_acknowledged(Round end) {
+  for (Round known = acknowledged_; known < end && !acknowledged_.compare_exchange_weak(known, end);)
+    continue;
+  if (Reader* reader = to_notify_) reader->reconsider();
+}
+
 void JobStream::step(Time now) {
   if (stage_ == Stage::kSavingLast) return reader_->all_saved() ? drop() : void();
   reader_->all_saved();  // It throws if another generator has the cursor.
   const Round delivered = checker_->deliveries().position.round;
   const Offers offers = feeder_->offers(now);
   if (!offers.obstacle.empty()) throw Error("{}", offers.obstacle);
+  on_acknowledged(offers.acknowledged);
+  if (const std::optional<Time> since = reader_->waiting_since()) {
+    producer_->flush(
+        Duration::zero());  // It throws if it is known to be fenced, which an idle one may never be.
+    if (Clock::now() > *since + JobPolicy::kAwaitOwnRounds)
+      return give_up("it has corrections of rounds that this generator didn't send");
+  }
   note(now, offers);
   std::unique_lock lock(mutex_);
-  std::string failure = read_failure_;
+  const std::exception_ptr failure = read_failure_;
   lock.unlock();
-  if (!failure.empty()) return finish(std::move(failure));
+  try {
+    if (failure) std::rethrow_exception(failure);
+  } catch (const Error& error) {  // The cluster's word. Any other exception is this machine's own trouble.
+    return finish(error.what());
+  }
 
   reader_->set_stalled(now < clock_.stop.value_or(Time::max()) && !offers.finished &&
                        plan_.consumer_stalls(now - clock_.start));
@@ -121,6 +168,12 @@ void JobStream::step(Time now) {
   } else if (stage_ == Stage::kDraining && delivered >= end_ && checker_->end_comparisons()) {
     finish("");
   }
+}
+
+void JobStream::give_up(std::string trouble) {
+  drop();
+  trouble_ = std::move(trouble);
+  spdlog::warn("leaving {} to another generator: {}", name_, trouble_);
 }
 
 void JobStream::finish(std::string failure) {

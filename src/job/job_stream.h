@@ -11,6 +11,9 @@ namespace seamgrid {
 /// methods.
 ///
 /// Unlike a sweep's stream, it abandons nothing when the clock stops. So its shots depend on the plan alone.
+///
+/// The two ends are won apart, so for a moment this may read the corrections of rounds that another generator
+/// has sent. It judges none until its own producer has had those rounds acknowledged.
 class JobStream {
  public:
   /// Blocks, and throws `Error` if the bid fails.
@@ -36,13 +39,21 @@ class JobStream {
   /// If not, no task refers to it once it is over.
   bool has_started() const { return checker_.has_value(); }
   bool is_over() const { return stage_ == Stage::kOver; }
+  /// Once it is over: why it let go, if another generator might do better and none had taken the stream.
+  const std::string& trouble() const { return trouble_; }
+  bool has_delivered() const { return checker_ && checker_->deliveries().position.round > resumed_at_; }
 
  private:
   enum class Stage : uint8_t { kBidding, kOpened, kFeeding, kDraining, kSavingLast, kOver };
 
   void bid(const Open& open);
   void start(const RunClock& clock);
+  /// Throws `Error` if the plan wouldn't have left the stream so.
+  void check_end(const Extent& last) const;
+  bool may_judge(const CorrectionBatch& batch) const;
+  void on_acknowledged(Round end);
   void step(Time now);
+  void give_up(std::string trouble);
   void finish(std::string failure);
   void note(Time now, const Offers& offers);
   /// These two need `mutex_`.
@@ -60,6 +71,7 @@ class JobStream {
 
   std::atomic<Stage> stage_{Stage::kBidding};
   AckTimer acks_;  ///< It outlives the producer, which tells it.
+  std::atomic<Round> acknowledged_{0};
   std::atomic<bool> acks_wanted_{true};
   Latest<Histogram> ack_delays_;
   std::optional<Checker> checker_;
@@ -69,10 +81,12 @@ class JobStream {
   Client::Ends ends_;  ///< The bid's, until kOpened.
   std::shared_ptr<Producer> producer_;
   RunClock clock_;
+  Round resumed_at_ = 0;
+  std::string trouble_;
   Round end_ = 0;  ///< Fixed from kDraining on.
 
   SpinFirstMutex mutex_;  ///< Guards all below. The reader's lock is taken first.
-  std::string read_failure_;
+  std::exception_ptr read_failure_;
   /// As the cursor had them, plus what has been taken from the checker and sampled since.
   StreamFigures figures_;
   Offers offers_;  ///< This spell's, as of the last tick.

@@ -57,24 +57,40 @@ double seconds_left(const PlannedRun& run, const PlannedRun::Point& point, const
 
 void Lead::step(const GeneratorState& state, Time now) {
   const JobCatalog& catalog = *state.catalog;
-  follow_catalog(state);
+  follow_catalog(state, now);
   for (const auto& [id, reply] : visits_.take_replies()) {
-    if (reply && reply->accepted && nodes_.contains(id)) on_reply(id, *reply, catalog, now);
+    if (reply && nodes_.contains(id)) on_reply(id, *reply, now);
   }
   if (now >= counted_at_ + JobPolicy::kCountEvery) {
     counted_at_ = now;
     count(catalog);
   }
+  const bool has_majority = present(now).size() >= majority_of(catalog.members.size());
+  const bool has_plans =
+      std::ranges::all_of(runs_, [](const auto& run) { return run.second.planned != nullptr; });
+  if (!able_at_ || (has_majority && has_plans)) able_at_ = now;
+  holds_ = now < *able_at_ + JobPolicy::kLeadTimeout;
   for (const auto& [id, member] : catalog.members) visit(member, catalog, now);
-  if (present(now).size() < majority_of(catalog.members.size())) return;
+  if (!has_majority) return;
+  size_t busy = std::ranges::count_if(runs_, [](const auto& run) { return !is_idle(run.second.task); });
+  std::vector<std::pair<const JobRecord*, Run*>> idle;
   for (const auto& [id, job] : catalog.jobs) {
     if (const auto run = runs_.find(job.current().tag); run != runs_.end() && is_idle(run->second.task))
-      advance(job, run->second, state, now);
+      idle.emplace_back(&job, &run->second);
+  }
+  // In turn, so that runs that can't end hold up no other.
+  std::ranges::sort(idle, {}, [](const auto& each) { return each.second->busy_at; });
+  for (const auto& [job, run] : idle) {
+    if (busy >= JobPolicy::kTasksAtOnce) break;
+    advance(*job, *run, state, now);
+    if (is_idle(run->task)) continue;
+    run->busy_at = now;
+    ++busy;
   }
   tend_cluster(catalog, now);
 }
 
-void Lead::follow_catalog(const GeneratorState& state) {
+void Lead::follow_catalog(const GeneratorState& state, Time now) {
   const JobCatalog& catalog = *state.catalog;
   std::erase_if(nodes_, [&](const auto& node) { return !catalog.members.contains(node.first); });
   std::erase_if(last_tasks_, is_idle);
@@ -90,6 +106,8 @@ void Lead::follow_catalog(const GeneratorState& state) {
   }
   for (const auto& [tag, streams] : catalog.stream_counts) {
     Run& run = runs_[tag];
+    if (state.starts.contains(tag)) run.start = state.starts.at(tag);
+    if (run.start) run.seconds = std::max(0.0, to_seconds(now - *run.start));
     if (run.planned || !state.runs.contains(tag)) continue;
     run.planned = state.runs.at(tag);
     run.counts.progress.points.resize(run.planned->points.size());
@@ -108,11 +126,12 @@ std::vector<const Lead::Node*> Lead::present(Time now) const {
   return found;
 }
 
-void Lead::on_reply(NodeId id, const LeadReply& reply, const JobCatalog& catalog, Time now) {
+void Lead::on_reply(NodeId id, const LeadReply& reply, Time now) {
   const JobSurvey& survey = reply.survey;
   Node& node = nodes_.at(id);
-  node.accepted_at = now;
-  if (node.is_reading_back) node.read_back_at = now;
+  // One that is turned away still counts, since the lead that holds the others may not reach its own node.
+  if (reply.accepted) node.accepted_at = now;
+  if (node.is_reading_back && reply.accepted) node.read_back_at = now;
   node.generator = survey.generator;
   for (const auto& [tag, saved] : survey.progress) {
     if (!runs_.contains(tag) || !runs_.at(tag).planned) continue;
@@ -128,15 +147,18 @@ void Lead::on_reply(NodeId id, const LeadReply& reply, const JobCatalog& catalog
   }
   if (survey.cores == 0) return;  // It wasn't asked for its streams.
   node.cores = survey.cores;
+  node.unread_room = survey.unread_room;
+  node.streams.clear();
   for (const StreamSighting& stream : survey.streams) {
+    node.streams.insert(stream.id);
     if (const auto run = runs_.find(stream.run); run != runs_.end()) run->second.counts.add(stream);
   }
   const double servers = gain(node.cpu_seconds, survey.cpu_seconds);
   const double generators =
       survey.generator ? gain(node.generator_cpu_seconds, survey.generator->cpu_seconds) : 0;
-  for (const auto& [job_id, job] : catalog.jobs) {
-    if (seconds_run(job.current()) == 0) continue;
-    JobProgress& progress = runs_.at(job.current().tag).counts.progress;
+  for (auto& [tag, run] : runs_) {
+    if (run.seconds == 0) continue;
+    JobProgress& progress = run.counts.progress;
     progress.server_cpu_seconds += servers;
     progress.generator_cpu_seconds += generators;
   }
@@ -153,10 +175,11 @@ void Lead::count(const JobCatalog& catalog) {
       tallies[index] = point->count().tally;
       points[index].unlogged = Blob(pack(point->count()));
     }
-    const double elapsed = seconds_run(job.current());
+    const double elapsed = found->second.seconds;
     for (size_t i = 0; i < tallies.size(); ++i) {
       points[i] = {tallies[i].shots, tallies[i].errors,
-                   seconds_left(planned, planned.points[i], tallies[i], elapsed), points[i].unlogged};
+                   seconds_left(planned, planned.points[i], tallies[i], elapsed), points[i].unlogged,
+                   planned.points[i].shots ? Blob() : Blob(pack(tallies[i]))};
     }
   }
 }
@@ -172,7 +195,7 @@ void Lead::visit(const Member& member, const JobCatalog& catalog, Time now) {
     const JobRun& record = job.current();
     const auto run = runs_.find(record.tag);
     if (run == runs_.end() || !run->second.planned) continue;
-    const double elapsed = seconds_run(record);
+    const double elapsed = run->second.seconds;
     points += run->second.planned->points.size();
     is_busy |= run->second.has_ranges || record.state == RunState::kOpening;
     if (is_present && node.generator && node.generator->ready.contains(record.tag) && !record.cancelling &&
@@ -183,7 +206,7 @@ void Lead::visit(const Member& member, const JobCatalog& catalog, Time now) {
   if (!counts && !is_busy) return;
   node.visited_at = now;
 
-  LeadVisit visit{.from = self_};
+  LeadVisit visit{.from = self_, .holds = holds_};
   if (counts) {
     node.counted_at = now;
     visit.survey.streams = Detail::kTally;
@@ -216,11 +239,11 @@ void Lead::advance(const JobRecord& job, Run& run, const GeneratorState& state, 
     return;
   } else if (record.state == RunState::kOpening) {
     if (created >= run.planned->streams.size()) return start_when_open(job, run, *state.catalog, now);
-    return launch(run.task, [this, catalog = state.catalog, planned = run.planned] {
-      create_streams(*catalog, *planned);
-    });
+    return create_when_loaded(run, state, now);
   } else if (created < record.stream_count()) {
     end = {.run = record.tag, .to = RunState::kFailed, .failure = "some of its streams were deleted"};
+  } else if (const auto stuck = failure_of_stream(run, now)) {
+    end = {.run = record.tag, .to = RunState::kFailed, .failure = *stuck};
   } else if (has_finished(record, run)) {
     end = {.run = record.tag, .to = RunState::kDone};
   }
@@ -230,10 +253,26 @@ void Lead::advance(const JobRecord& job, Run& run, const GeneratorState& state, 
     return launch(run.task, [this, catalog = state.catalog, id = job.id, end] {
       change(*catalog, JobChange{id, *end});
     });
-  if (!run.planned) return;
+  if (!run.planned || !run.start) return;
+  end->ran_ms = std::llround(1e3 * run.seconds);
   count(*state.catalog);
   launch(run.task, [this, catalog = state.catalog, job, planned = run.planned, counts = run.counts, end] {
     end_run(*catalog, job, *planned, counts, *end);
+  });
+}
+
+void Lead::create_when_loaded(Run& run, const GeneratorState& state, Time now) {
+  const RunTag tag = run.planned->tag;
+  bool is_loaded = false;
+  std::optional<RunRoom> room;
+  for (const Node* node : present(now)) {
+    if (!node->generator) continue;
+    is_loaded |= node->generator->ready.contains(tag);
+    if (node->generator->rooms.contains(tag)) room = node->generator->rooms.at(tag);
+  }
+  if (!is_loaded) return;
+  launch(run.task, [this, catalog = state.catalog, planned = run.planned, room] {
+    create_streams(*catalog, *planned, room);
   });
 }
 
@@ -246,9 +285,11 @@ void Lead::start_when_open(const JobRecord& job, Run& run, const JobCatalog& cat
     ++ready;
     open += node->generator->ready.at(tag);
   }
-  if (ready == 0 || open < run.planned->streams.size()) return;
-  if (!run.opened_at) run.opened_at = now;
-  if (ready < present(now).size() && now < *run.opened_at + JobPolicy::kWaitForStandbys) return;
+  const bool are_all_open = ready != 0 && open >= run.planned->streams.size();
+  if (!are_all_open && ready < majority_of(catalog.members.size())) return;
+  if (!run.opened_at || open > run.most_open) std::tie(run.opened_at, run.most_open) = std::pair(now, open);
+  if ((!are_all_open || ready < present(now).size()) && now < *run.opened_at + JobPolicy::kWaitForStandbys)
+    return;
   const int64_t start_ms = unix_milliseconds() + JobPolicy::kHeadStart / JobPolicy::Ms(1);
   launch(run.task, [this, catalog, id = job.id, tag, start_ms] {
     change(catalog, JobChange{id, AdvanceRun{tag, RunState::kRunning, start_ms}});
@@ -256,7 +297,7 @@ void Lead::start_when_open(const JobRecord& job, Run& run, const JobCatalog& cat
 }
 
 bool Lead::has_finished(const JobRun& record, Run& run) {
-  const bool is_out_of_time = seconds_run(record) >= run.planned->plan.seconds.value_or(INFINITY);
+  const bool is_out_of_time = run.seconds >= run.planned->plan.seconds.value_or(INFINITY);
   return run.counts.all_streams_done(*run.planned) &&
          (is_out_of_time || std::ranges::all_of(dealer_.points_of(record.tag),
                                                 [](const auto& point) { return point.second->is_done(); }));
@@ -271,10 +312,44 @@ std::optional<std::string> Lead::failure_of_majority(RunTag run, size_t nodes, T
   return std::nullopt;
 }
 
+std::optional<std::string> Lead::failure_of_stream(const Run& run, Time now) const {
+  const RunTag tag = run.planned->tag;
+  const std::vector<const Node*> nodes = present(now);
+  const auto fails = [&](const Node* node, uint32_t index) {
+    if (!node->generator) return false;
+    const auto& streams = node->generator->stream_failures;
+    return node->generator->failures.contains(tag) ||
+           (streams.contains(tag) && streams.at(tag).contains(index));
+  };
+  for (const Node* node : nodes) {
+    if (!node->generator || !node->generator->stream_failures.contains(tag)) continue;
+    for (const auto& [index, reason] : node->generator->stream_failures.at(tag)) {
+      const auto stream = run.counts.streams.find(index);
+      if (stream == run.counts.streams.end() || stream->second.cursor.done) continue;
+      size_t holders = 0;
+      size_t failing = 0;
+      for (const Node* other : nodes) {
+        if (!other->streams.contains(stream->second.id)) continue;
+        ++holders;
+        failing += fails(other, index) ? 1 : 0;
+      }
+      if (failing == holders && failing >= majority_of(kLeastReplicas))
+        return fmt::format("no generator can run {}: {}", run.planned->streams.at(index).name.name, reason);
+    }
+  }
+  return std::nullopt;
+}
+
 void Lead::tend_cluster(const JobCatalog& catalog, Time now) {
   double cores = 0;
-  for (const Node* node : present(now)) cores += node->cores;
-  if (const JobRecord* const job = is_idle(starting_) ? next_to_start(catalog, cores) : nullptr) {
+  std::vector<uint64_t> rooms;
+  for (const Node* node : present(now)) {
+    cores += node->cores;
+    rooms.push_back(node->unread_room.value_or(UINT64_MAX));
+  }
+  std::ranges::sort(rooms);
+  const uint64_t room = rooms[rooms.size() / 2];
+  if (const JobRecord* const job = is_idle(starting_) ? next_to_start(catalog, cores, room) : nullptr) {
     launch(starting_, [this, catalog, id = job->id, tag = job->current().tag] {
       change(catalog, JobChange{id, AdvanceRun{tag, RunState::kOpening}});
     });
@@ -292,9 +367,10 @@ void Lead::change(const JobCatalog& catalog, const CatalogChange& change) const 
   client_.ask<Catalog>(catalog.members.at(self_), change, kChangeTimeout);
 }
 
-void Lead::create_streams(const JobCatalog& catalog, const PlannedRun& run) const try {
+void Lead::create_streams(const JobCatalog& catalog, const PlannedRun& run,
+                          const std::optional<RunRoom>& room) const try {
   for (uint32_t first = 0; first < run.streams.size(); first += kStreamsPerChange) {
-    CreateRunStreams creation{run.tag};
+    CreateRunStreams creation{.run = run.tag, .room = room};
     for (uint32_t i = first; i < std::min<size_t>(first + kStreamsPerChange, run.streams.size()); ++i)
       creation.streams.push_back(run.wanted_stream(i));
     change(catalog, JobChange{run.job_id, std::move(creation)});
@@ -306,14 +382,34 @@ void Lead::create_streams(const JobCatalog& catalog, const PlannedRun& run) cons
          JobChange{run.job_id, AdvanceRun{.run = run.tag, .to = RunState::kFailed, .failure = error.what()}});
 }
 
+void Lead::check_replicas_answered(const JobCatalog& catalog, RunTag run, const RunCounts& counts,
+                                   const std::set<NodeId>& answered) const {
+  if (answered.size() == catalog.members.size()) return;
+  const auto whole =
+      client_.ask<Catalog>(catalog.members.at(self_), CatalogChange(NoChange{}), kChangeTimeout);
+  for (const auto& [id, stream] : whole.streams) {
+    const auto seen = counts.streams.find(stream.job_stream);
+    if (stream.job_run != run || (seen != counts.streams.end() && seen->second.cursor.done)) continue;
+    const size_t heard =
+        std::ranges::count_if(stream.replicas, [&](NodeId node) { return answered.contains(node); });
+    if (heard < majority_of(stream.replicas.size())) {
+      std::this_thread::sleep_for(JobPolicy::kCountEvery);  // They may be away for hours.
+      throw Unavailable("the counts of {} wait for a majority of its replicas", stream.name);
+    }
+  }
+}
+
 void Lead::end_run(const JobCatalog& catalog, const JobRecord& job, const PlannedRun& run, RunCounts counts,
                    AdvanceRun end) const {
   // A stream that was deleted keeps the tally that was last seen. The others get their figures.
-  counts.gather(client_, catalog.members, run.tag, Detail::kAll);
+  const std::set<NodeId> answered = counts.gather(client_, catalog.members, run.tag, Detail::kAll);
+  if (end.to != RunState::kDone) check_replicas_answered(catalog, run.tag, counts, answered);
   const auto lacks_figures = [](const auto& stream) { return stream.second.cursor.rest.size() == 0; };
   if (end.to == RunState::kDone && std::ranges::any_of(counts.streams, lacks_figures))
     throw Unavailable("job {} waits for a replica that has the last cursor of one of its streams", job.id);
-  const RunResults results = results_of(run, counts, seconds_run(job.current()), end.to != RunState::kDone);
+  RunResults results =
+      results_of(run, counts, 1e-3 * static_cast<double>(*end.ran_ms), end.to != RunState::kDone);
+  if (end.to == RunState::kFailed) results.report.at("failures").push_back(end.failure);
   if (end.to != RunState::kFailed && !is_sound(results.report)) {
     const auto& failures = results.report.at("failures");
     end.to = RunState::kFailed;

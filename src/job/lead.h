@@ -10,6 +10,7 @@ namespace seamgrid {
 struct GeneratorState {
   std::shared_ptr<const JobCatalog> catalog = std::make_shared<const JobCatalog>();
   std::map<RunTag, std::shared_ptr<const PlannedRun>> runs;  ///< The active ones whose plans it has read.
+  std::map<RunTag, Time> starts;                             ///< Of the running ones' clocks, once it knows.
   bool may_lead = false;
 };
 
@@ -18,7 +19,8 @@ struct GeneratorState {
 /// and move without it.
 ///
 /// It holds nothing that the nodes don't, and each of its changes to the catalog can be made twice. So two
-/// leads at once only waste work.
+/// leads at once only waste work. One that can't act, for want of a majority or of some run's plan, no
+/// longer *holds* the nodes: it turns no other lead away.
 class Lead {
  public:
   /// `client` must outlive this, which waits for its requests when it goes.
@@ -27,6 +29,7 @@ class Lead {
 
   /// Call it every 50 ms or so. It doesn't block.
   void step(const GeneratorState& state, Time now);
+  bool holds() const { return holds_; }
 
  private:
   struct Node {
@@ -37,6 +40,8 @@ class Lead {
     Time read_back_at;  ///< When it last gave the progress that it has saved.
     bool is_reading_back = false;
     uint32_t cores = 0;
+    std::optional<uint64_t> unread_room;
+    std::set<StreamId> streams;
     std::optional<GeneratorReport> generator;
     std::optional<double> cpu_seconds;
     std::optional<double> generator_cpu_seconds;
@@ -45,31 +50,43 @@ class Lead {
     std::shared_ptr<const PlannedRun> planned;
     bool has_ranges = false;
     RunCounts counts;
-    std::optional<Time> opened_at;
+    std::optional<Time> start;
+    double seconds = 0;  ///< Since then.
+    size_t most_open = 0;
+    std::optional<Time> opened_at;  ///< When that last rose, or a majority was first ready.
     std::future<void> task;
+    Time busy_at;  ///< When that last began.
   };
 
-  void follow_catalog(const GeneratorState& state);
-  void on_reply(NodeId id, const LeadReply& reply, const JobCatalog& catalog, Time now);
+  void follow_catalog(const GeneratorState& state, Time now);
+  void on_reply(NodeId id, const LeadReply& reply, Time now);
   void count(const JobCatalog& catalog);
   void visit(const Member& member, const JobCatalog& catalog, Time now);
   void advance(const JobRecord& job, Run& run, const GeneratorState& state, Time now);
+  void create_when_loaded(Run& run, const GeneratorState& state, Time now);
   void start_when_open(const JobRecord& job, Run& run, const JobCatalog& catalog, Time now);
   bool has_finished(const JobRun& record, Run& run);
   /// One machine's trouble, such as too little memory, fails no job.
   std::optional<std::string> failure_of_majority(RunTag run, size_t nodes, Time now) const;
+  /// Nor does it fail a stream, while the generator of another of its replicas might do better.
+  std::optional<std::string> failure_of_stream(const Run& run, Time now) const;
   void tend_cluster(const JobCatalog& catalog, Time now);
   std::vector<const Node*> present(Time now) const;
 
   // These block, on threads of their own.
   void change(const JobCatalog& catalog, const CatalogChange& change) const;
-  void create_streams(const JobCatalog& catalog, const PlannedRun& run) const;
+  void create_streams(const JobCatalog& catalog, const PlannedRun& run,
+                      const std::optional<RunRoom>& room) const;
+  void check_replicas_answered(const JobCatalog& catalog, RunTag run, const RunCounts& counts,
+                               const std::set<NodeId>& answered) const;
   void end_run(const JobCatalog& catalog, const JobRecord& job, const PlannedRun& run, RunCounts counts,
                AdvanceRun end) const;
 
   const NodeId self_;
   const ControlClient& client_;
   std::map<NodeId, Node> nodes_;
+  bool holds_ = true;
+  std::optional<Time> able_at_;  ///< When it last could act, or began.
   RangeDealer dealer_;
   std::map<StreamId, uint64_t> rounds_;  ///< For the cluster's count of deleted rounds.
   Time counted_at_;

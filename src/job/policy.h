@@ -39,8 +39,27 @@ struct JobPolicy {
   /// The lag of a stream that moves is reported apart for this long, from its last generator's last word.
   static constexpr Duration kMoveExcuse = Ms(5000);
 
+  /// A correction waits this long for its rounds to be acknowledged to the generator that reads it.
+  static constexpr Duration kAwaitOwnRounds = Ms(5000);
+  /// A generator whose node is silent hears no counts, and so lets its streams go.
+  static constexpr Duration kNodeSilence = Ms(5000);
+  /// After trouble of its own with a stream, a generator leaves it to the others for this long.
+  static constexpr Backoff kLeaveAfterTrouble{Ms(3000), Ms(30'000)};
+  /// After so many such spells in a row that delivered nothing, it tells the lead.
+  static constexpr uint32_t kMostTroubles = 3;
+
+  // Clocks.
+
+  /// Times that are so near each other agree.
+  static constexpr Duration kClockSlack = Ms(5000);
+  /// After a power loss, the wall clocks get this long to be set right.
+  static constexpr Duration kClocksSettleAfter = Ms(300'000);
+  static constexpr size_t kMostClocksAsked = 9;
+
   // The lead.
 
+  /// Of the lead's changes to runs, and of a generator's loads. Each takes threads.
+  static constexpr size_t kTasksAtOnce = 8;
   /// How long a generator waits, for each node of a lower id, before it leads.
   static constexpr Duration kLeadTurn = Ms(200);
   /// A lead that hasn't heard from etcd or from a node for this long gives up on it.
@@ -54,7 +73,8 @@ struct JobPolicy {
   static constexpr Duration kReadBackEvery = Ms(10'000);
   /// Time for every generator to hear when the clocks start.
   static constexpr Duration kHeadStart = Ms(1000);
-  /// Once the streams are open, how long the start waits for the generators that would only take over.
+  /// Once the streams are open, how long the start waits for the generators that would only take over. A
+  /// stream that the lead hasn't seen open, as behind a cut link, is waited for as long.
   static constexpr Duration kWaitForStandbys = Ms(30'000);
 
   // Ranges of shots.

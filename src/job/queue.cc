@@ -1,38 +1,59 @@
 #include "job/queue.h"
 
 #include <algorithm>
+#include <set>
 
 #include "job/policy.h"
 
 namespace seamgrid {
 
-const JobRecord* next_to_start(const JobCatalog& catalog, double cores) {
+const JobRecord* next_to_start(const JobCatalog& catalog, double cores, uint64_t unread_room) {
+  const double share = catalog.share_of_streams;
   double taken = 0;
+  uint64_t reserved = 0;
   std::map<std::string, double> taken_by;
   std::map<std::string, uint64_t> being_opened;
+  std::map<std::string, uint64_t> reserved_by;
   std::vector<const JobRecord*> queued;
   for (const auto& [id, job] : catalog.jobs) {
     const JobRun& run = job.current();
     if (run.state == RunState::kQueued) queued.push_back(&job);
     if (!run.is_active()) continue;
     taken += run.cores;
+    reserved += run.room.of_all(share);
     taken_by[job.owner] += run.cores / catalog.users.at(job.owner).weight;
-    for (const auto& [user, streams] : run.streams)
+    for (const auto& [user, streams] : run.streams) {
       being_opened[user] += run.state == RunState::kOpening ? streams : 0;
+      reserved_by[user] += run.room.of_user(user, share);
+    }
   }
-  // A user's limit on streams is nobody else's business, so such a run holds up no other.
-  std::erase_if(queued, [&](const JobRecord* job) {
-    return std::ranges::any_of(job->current().streams, [&](const auto& own) {
-      return own.second != 0 &&
-             own.second + being_opened[own.first] > catalog.users.at(own.first).free_streams;
-    });
-  });
+  // A user's limits are nobody else's business.
+  std::ranges::stable_sort(queued, {}, [](const JobRecord* job) { return job->current().submitted_ms; });
+  std::set<std::string> waiting;
+  for (const JobRecord* job : std::exchange(queued, {})) {
+    const JobRun& run = job->current();
+    bool may_start = run.cores != 0 || reserved == 0 || run.room.users.empty() ||
+                     reserved + run.room.of_all(share) <= unread_room;
+    for (const auto& [user, streams] : run.streams) {
+      if (streams == 0) continue;
+      const JobCatalog::Share& limits = catalog.users.at(user);
+      const uint64_t bytes = run.room.of_user(user, share);
+      const bool fits = streams + being_opened[user] <= limits.free_streams &&
+                        bytes + reserved_by[user] <= limits.unread_bytes;
+      may_start = may_start && fits && !waiting.contains(user);
+      // Unless a limit has been lowered so far that it never will.
+      if (!fits && streams <= limits.streams && bytes <= limits.unread_bytes) waiting.insert(user);
+    }
+    if (may_start) queued.push_back(job);
+  }
   if (queued.empty()) return nullptr;
   const JobRecord* const first = std::ranges::min(queued, {}, [&](const JobRecord* job) {
     return std::tuple(job->current().cores != 0, taken_by[job->owner], job->current().submitted_ms);
   });
-  const double wanted = first->current().cores;
-  return wanted == 0 || taken == 0 || taken + wanted <= JobPolicy::kUsableShare * cores ? first : nullptr;
+  const JobRun& run = first->current();
+  const bool has_cores = taken == 0 || taken + run.cores <= JobPolicy::kUsableShare * cores;
+  const bool has_room = reserved == 0 || reserved + run.room.of_all(share) <= unread_room;
+  return run.cores == 0 || (has_cores && has_room) ? first : nullptr;
 }
 
 }  // namespace seamgrid

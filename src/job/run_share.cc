@@ -6,39 +6,48 @@ namespace seamgrid {
 namespace {
 
 constexpr Duration kTick = std::chrono::milliseconds(50);
-/// For `calls_at_once`: one machine's streams are taken over in a wave or two.
-constexpr size_t kBidsAtOnce = 64;
 
 }  // namespace
 
 RunShare::RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const RunDevices> devices,
-                   Client& client)
+                   Client& client, SharedThreads& threads)
     : run_(std::move(run)),
       devices_(std::move(devices)),
       client_(client),
-      workers_(std::min(run_->streams.size(), 16 * kBidsAtOnce)),
-      sampler_({}, [before = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID)] {
-        return cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - before;
-      }) {
+      workers_(&threads.streams),
+      sampler_(
+          {},
+          [before = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID)] {
+            return cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - before;
+          },
+          &threads.reference),
+      ticker_(&threads.ticks) {
   for (const PlannedRun::Point& point : run_->points) {
     errors_.emplace_back(std::make_shared<PointCounts>())->errors = point.earlier.errors;
     checkers_points_.push_back(std::make_shared<PointCounts>());
   }
-  ticker_ = OsThreads().repeat([this] { return tick(); });
+  ticker_.post([this] { tick(); });
 }
 
 RunShare::~RunShare() {
-  ticker_.reset();
+  ticker_.stop();
   workers_.stop();
   for (const auto& [index, stream] : streams_) stream->drop();
 }
 
-void RunShare::start(int64_t started_ms) {
-  const std::lock_guard lock(mutex_);
-  if (clock_) return;
-  const Time start = Clock::now() + std::chrono::milliseconds(started_ms - unix_milliseconds());
+void RunShare::start(Time time) {
+  std::unique_lock lock(mutex_);
   const std::optional<double>& seconds = run_->plan.seconds;
-  clock_ = {start, seconds ? std::optional(start + from_seconds(*seconds)) : std::nullopt};
+  const auto before = std::exchange(
+      clock_,
+      JobStream::RunClock{time, seconds ? std::optional(time + from_seconds(*seconds)) : std::nullopt});
+  lock.unlock();
+  if (before && before->start != time) let_go();
+}
+
+void RunShare::let_go() {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [index, stream] : streams_) leaving_.insert(index);
 }
 
 void RunShare::on_progress(const JobProgress& progress) {
@@ -76,11 +85,23 @@ Round RunShare::backlog(uint32_t stream, Round cursor, Time now) const {
   return due - std::min(due, cursor + window);
 }
 
-std::set<uint32_t> RunShare::held() const {
+std::set<uint32_t> RunShare::not_wanted(Time now) const {
   const std::lock_guard lock(mutex_);
   std::set<uint32_t> indices;
   for (const auto& [index, stream] : streams_) indices.insert(index);
+  for (const auto& [index, trouble] : troubles_) {
+    if (now < trouble.until) indices.insert(index);
+  }
   return indices;
+}
+
+std::map<uint32_t, std::string> RunShare::failures() const {
+  const std::lock_guard lock(mutex_);
+  std::map<uint32_t, std::string> reasons;
+  for (const auto& [index, trouble] : troubles_) {
+    if (trouble.in_a_row >= JobPolicy::kMostTroubles) reasons[index] = trouble.reason;
+  }
+  return reasons;
 }
 
 uint32_t RunShare::open_streams() const {
@@ -88,22 +109,37 @@ uint32_t RunShare::open_streams() const {
   return std::ranges::count_if(streams_, [](const auto& stream) { return stream.second->is_open(); });
 }
 
-Duration RunShare::tick() {
+void RunShare::tick() {
   std::unique_lock lock(mutex_);
   const auto streams = streams_;
   const auto clock = clock_;
+  const auto leaving = leaving_;
   lock.unlock();
   for (const auto& [index, stream] : streams) {
-    if (stream->tick(Clock::now(), clock)) sampler_.add(stream->checker());
-    if (!stream->is_over()) continue;
-    const std::lock_guard held(mutex_);
-    if (stream->has_started()) {
-      over_.push_back(stream);
-      bid_timeouts_.erase(index);
+    if (leaving.contains(index)) {
+      stream->drop();
+    } else if (stream->tick(Clock::now(), clock)) {
+      sampler_.add(stream->checker());
     }
-    streams_.erase(index);
+    const std::lock_guard held(mutex_);
+    if (troubles_.contains(index) && stream->has_delivered()) troubles_.at(index).in_a_row = 0;
+    if (stream->is_over()) on_over(index, stream);
   }
-  return kTick;
+  ticker_.post_at(Clock::now() + kTick, [this] { tick(); });
+}
+
+void RunShare::on_over(uint32_t index, const std::shared_ptr<JobStream>& stream) {
+  if (stream->has_started()) {
+    over_.push_back(stream);
+    bid_timeouts_.erase(index);
+  }
+  if (!stream->trouble().empty()) {
+    Trouble& trouble = troubles_[index];
+    const Duration rest = JobPolicy::kLeaveAfterTrouble.after(trouble.rest);
+    trouble = {stream->trouble(), trouble.in_a_row + 1, rest, Clock::now() + rest};
+  }
+  leaving_.erase(index);
+  streams_.erase(index);
 }
 
 }  // namespace seamgrid

@@ -2,20 +2,23 @@
 
 #include "job/job_stream.h"
 #include "job/run_devices.h"
+#include "job/shared_threads.h"
 #include "sweep/check/reference_sampler.h"
-#include "system/os_threads.h"
 
 namespace seamgrid {
 
-/// The streams of one run that one generator has, on threads of their own. For any threads.
+/// The streams of one run that one generator has. For any threads.
 class RunShare {
  public:
-  /// `client` must outlive this.
-  RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const RunDevices> devices, Client& client);
+  /// `client` and `threads` must outlive this.
+  RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const RunDevices> devices, Client& client,
+           SharedThreads& threads);
   ~RunShare();
 
-  /// Starts the clocks at that time of the wall clock. Only the first call counts.
-  void start(int64_t started_ms);
+  /// Starts the clocks at that time. If it differs from the last call's, the streams are let go.
+  void start(Time time);
+  /// Leaves its streams to other generators, those that it is bidding for too.
+  void let_go();
   /// Tells the streams how many errors their points have, for `max_errors`.
   void on_progress(const JobProgress& progress);
   /// `last_heard` is when the stream's last generator was.
@@ -23,12 +26,23 @@ class RunShare {
 
   /// The rounds that a stream with a clock, whose cursor is at that round, is short of keeping up.
   Round backlog(uint32_t stream, Round cursor, Time now) const;
-  /// The streams that it has, or is bidding for.
-  std::set<uint32_t> held() const;
+  /// The streams that it has, is bidding for, or has lately had trouble with.
+  std::set<uint32_t> not_wanted(Time now) const;
+  /// The streams that it keeps having trouble with, and why.
+  std::map<uint32_t, std::string> failures() const;
   uint32_t open_streams() const;
 
  private:
-  Duration tick();
+  struct Trouble {
+    std::string reason;
+    uint32_t in_a_row = 0;
+    Duration rest{};
+    Time until;
+  };
+
+  void tick();
+  /// Needs the lock.
+  void on_over(uint32_t index, const std::shared_ptr<JobStream>& stream);
 
   const std::shared_ptr<const PlannedRun> run_;
   const std::shared_ptr<const RunDevices> devices_;
@@ -38,15 +52,17 @@ class RunShare {
   std::vector<std::shared_ptr<PointCounts>> checkers_points_;
   RunWorkers workers_;
 
-  mutable std::mutex mutex_;  ///< Guards the four below.
+  mutable std::mutex mutex_;  ///< Guards the six below.
   std::optional<JobStream::RunClock> clock_;
   std::map<uint32_t, std::shared_ptr<JobStream>> streams_;
   std::map<uint32_t, Duration> bid_timeouts_;  ///< By stream: of its last bid, unless that won.
+  std::set<uint32_t> leaving_;
+  std::map<uint32_t, Trouble> troubles_;
   /// Tasks that were posted for them may still run, so they stay until the workers have stopped.
   std::vector<std::shared_ptr<JobStream>> over_;
 
   ReferenceSampler sampler_;
-  std::unique_ptr<Repeater> ticker_;
+  Workers ticker_;
 };
 
 }  // namespace seamgrid

@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "catalog/job_plans.h"
 #include "catalog/record.h"
+#include "control/disk_room.h"
 #include "control/job_files.h"
 #include "job/curves.h"
 #include "job/job_client.h"
@@ -26,6 +27,20 @@ Caller caller_at(const ClusterStatus& status) {
     if (node.reply) return node.reply->caller;
   }
   return {};
+}
+
+/// Throws `Error` if most nodes' disks could never hold so many unread bytes.
+void check_disks(const ClusterStatus& status, uint64_t bytes) {
+  const size_t too_full = std::ranges::count_if(status.nodes, [&](const auto& node) {
+    const std::optional<NodeStatus>& said = node.second.reply;
+    return said && bytes > unread_share(beyond_reserve(said->free_disk_bytes) + said->report.journal_bytes);
+  });
+  if (too_full >= majority_of(status.nodes.size())) {
+    throw Error(
+        "the nodes' disks are too full for the windows of the job's streams, which need {} unread_bytes. Use "
+        "fewer streams or shorter windows, or free the disks",
+        bytes);
+  }
 }
 
 double cores_for(const std::vector<PreparedEntry>& logged) {
@@ -79,9 +94,11 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   plan.record = run_record(workload, {0, plan.seed, changes.scale, file, cache.stim_version()})
                     .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   const std::vector<const Device*> devices = add_entries(paths, owner, plan, run);
+  run.room = plan.room(owner, [&](uint32_t device) -> const Model& { return devices[device]->model; });
   std::string id = extended.empty() ? random_name().substr(0, 8) : extended;
   // The cluster checks this again, but by then the models would have been sent.
-  check_run_limits(before.catalog, cluster.cluster().limits.user, caller, run);
+  check_run_limits(before.catalog, cluster.cluster(), caller, run);
+  check_disks(before, run.room.of_all(share_of_streams(before.catalog, cluster.cluster())));
   double cores = 0;
   for (const auto& [node_id, node] : before.nodes) {
     if (node.reply && node.reply->version != plan.program)

@@ -12,6 +12,9 @@ namespace {
 
 constexpr size_t kLoggedFaults = 3;
 constexpr size_t kRecentLags = 4096;
+constexpr Duration kLastComparison = std::chrono::seconds(1);
+
+struct GivenUp : std::exception {};
 
 }  // namespace
 
@@ -73,7 +76,7 @@ void Checker::sample(const Findings& findings, const RoundLists& edges) {
   sampled_ = std::move(sampled);
 }
 
-bool Checker::compare_with_reference() {
+bool Checker::compare_with_reference(const std::function<bool()>& gives_up) try {
   std::unique_lock lock(mutex_);
   const std::optional<SampledSegment> sampled = std::exchange(sampled_, std::nullopt);
   if (!sampled) return false;
@@ -88,8 +91,12 @@ bool Checker::compare_with_reference() {
                       segment.window.shot_length};
   Sample sent;
   Generator().generate(*plan_.device, plan_.key, needed, sent);
-  const std::optional<RoundLists> expected = reference_segment(
-      model, plan_.entry.rule, needed.shot_length, segment.begin, needed.first.round_in_shot, sent.defects);
+  const auto check_in = [&] {
+    if (gives_up() || Clock::now() >= compares_until_.load()) throw GivenUp();
+  };
+  const std::optional<RoundLists> expected =
+      reference_segment(model, plan_.entry.rule, needed.shot_length, segment.begin,
+                        needed.first.round_in_shot, sent.defects, check_in);
 
   lock.lock();
   deliveries_.compared_with_reference += edges.rounds();
@@ -97,11 +104,16 @@ bool Checker::compare_with_reference() {
   sample_wanted_ = true;
   comparing_ = false;
   return true;
+} catch (const GivenUp&) {
+  const std::lock_guard lock(mutex_);
+  comparing_ = false;
+  return false;
 }
 
 bool Checker::end_comparisons() {
   const std::lock_guard lock(mutex_);
   sampled_.reset();
+  compares_until_ = std::min(compares_until_.load(), Clock::now() + kLastComparison);
   return !comparing_;
 }
 

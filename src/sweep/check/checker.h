@@ -64,16 +64,20 @@ class Checker {
   void expect(SentBatch batch) { ledger_.add(std::move(batch)); }
   /// The rounds from here on were not saved, and will come again.
   void withdraw_from(Round round) { ledger_.forget_from(round); }
+  /// Whether the last batch that is expected has shots of that length.
+  bool expects_shots_of(Round length) const { return ledger_.last_shot_length() == length; }
   /// The costly part of checking, which may run for several batches at once.
   Findings examine(const CorrectionBatch& batch, Time arrived);
   /// The rest. Findings must come in the order that their batches did.
   void accept(const Findings& findings);
   /// Decodes a segment with the reference, and compares every edge. False if no segment is waiting. The one
-  /// that waits comes from the first batch to arrive after the last call.
-  bool compare_with_reference();
+  /// that waits comes from the first batch to arrive after the last call. The comparison is dropped if
+  /// `gives_up` comes to say so.
+  bool compare_with_reference(const std::function<bool()>& gives_up = [] { return false; });
   /// Lets a segment of the next batch take the place of the one that waits.
   void renew_sample() { sample_wanted_ = true; }
-  /// Drops the segment that waits. False while one is being compared, which may yet add to `wrong`.
+  /// Drops the segment that waits. False while one is being compared, which may yet add to `wrong`. That
+  /// is dropped if it takes over a second more.
   bool end_comparisons();
 
   Deliveries deliveries() const;
@@ -102,6 +106,7 @@ class Checker {
   const Options options_;
   Ledger ledger_;
   std::atomic<bool> sample_wanted_{true};
+  std::atomic<Time> compares_until_{Time::max()};
 
   mutable SpinFirstMutex mutex_;
   Deliveries deliveries_;

@@ -105,6 +105,11 @@ void Ledger::add_to_page(const SentBatch& batch, uint32_t offset, uint32_t count
   add_parts(digest, 0, digest.parts.size(), extent.first.shot, words, page);
 }
 
+std::optional<Round> Ledger::last_shot_length() const {
+  const std::lock_guard lock(mutex_);
+  return batches_.empty() ? std::nullopt : std::optional(batches_.back()->extent.shot_length);
+}
+
 void Ledger::forget_from(Round round) {
   const std::lock_guard lock(mutex_);
   while (!batches_.empty() && batches_.back()->extent.first.round >= round) batches_.pop_back();

@@ -56,6 +56,7 @@ class Ledger {
   void add(SentBatch batch);
   /// Nothing unless it has all of the `count` rounds from `first`. Due times go on for up to `beyond` more.
   std::optional<LedgerPage> page(Round first, Round count, Round beyond) const;
+  std::optional<Round> last_shot_length() const;
   void forget_before(Round round);
   /// For rounds that were offered and never saved.
   void forget_from(Round round);

@@ -20,10 +20,11 @@ double cpu_seconds_of(clockid_t clock) {
   return static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) * 1e-9;
 }
 
-ReferenceSampler::ReferenceSampler(std::vector<Checker*> checkers, std::function<double()> run_cpu_seconds)
+ReferenceSampler::ReferenceSampler(std::vector<Checker*> checkers, std::function<double()> run_cpu_seconds,
+                                   Workers* pool)
     : checkers_(std::move(checkers)),
       run_cpu_seconds_(std::move(run_cpu_seconds)),
-      workers_("reference", 1, Workers::Priority::kLow) {
+      workers_(pool != nullptr ? Workers(pool) : Workers("reference", 1, Workers::Priority::kLow)) {
   workers_.post([this] { take_turn(); });
 }
 
@@ -41,15 +42,16 @@ bool ReferenceSampler::compare_next() {
   bool found = false;
   for (size_t tried = 0; tried < checkers_.size() && !found; ++tried) {
     checkers_[(next_ + kTurnsAhead) % checkers_.size()]->renew_sample();
-    found = checkers_[next_++ % checkers_.size()]->compare_with_reference();
+    found = checkers_[next_++ % checkers_.size()]->compare_with_reference(
+        [this] { return Clock::now() >= deadline_.load(); });
   }
   cpu_seconds_ += cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID) - before;
   return found;
 }
 
 void ReferenceSampler::finish(Duration time) {
+  const Time deadline = deadline_ = Clock::now() + time;
   workers_.stop();
-  const Time deadline = Clock::now() + time;
   while (Clock::now() < deadline && has_time_left() && compare_next()) {
   }
 }

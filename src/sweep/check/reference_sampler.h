@@ -18,13 +18,16 @@ class ReferenceSampler {
       "one random segment of each stream in turn, for the whole run, in 0.5 s and 3% of the sweep's CPU time";
 
   /// The checkers must outlive this. `run_cpu_seconds` says what the run has used, this included.
-  ReferenceSampler(std::vector<Checker*> checkers, std::function<double()> run_cpu_seconds);
+  /// Given a `pool` of one thread, it runs on that.
+  ReferenceSampler(std::vector<Checker*> checkers, std::function<double()> run_cpu_seconds,
+                   Workers* pool = nullptr);
+  ~ReferenceSampler() { deadline_ = Time(); }
 
   /// For any thread.
   void add(Checker& checker) {
     workers_.post([this, &checker] { checkers_.push_back(&checker); });
   }
-  /// Stops, after a last turn through the streams, for up to about `time`.
+  /// Stops, after a last turn through the streams. A comparison that isn't over in `time` is given up.
   void finish(Duration time);
   double cpu_seconds() const { return cpu_seconds_; }
 
@@ -38,6 +41,7 @@ class ReferenceSampler {
   const std::function<double()> run_cpu_seconds_;
   size_t next_ = 0;
   std::atomic<double> cpu_seconds_{0};
+  std::atomic<Time> deadline_{Time::max()};
   Workers workers_;
 };
 

@@ -32,7 +32,9 @@ void Reader::notify() {
 }
 
 void Reader::set_stalled(bool stalled) {
-  if (stalled_.exchange(stalled) && !stalled) notify();
+  if (!stalled_.exchange(stalled) || stalled) return;
+  waiting_since_ = Time::max();
+  notify();
 }
 
 void Reader::abandon() {
@@ -45,13 +47,27 @@ double Reader::cpu_seconds() {
   return cpu_seconds_;
 }
 
+std::optional<Time> Reader::waiting_since() const {
+  const Time since = waiting_since_;
+  return since == Time::max() || stalled_ ? std::nullopt : std::optional(since);
+}
+
+std::optional<Reader::Arrival> Reader::next_arrival() {
+  if (!waiting_) {
+    std::optional<CorrectionBatch> batch = consumer_->read(Duration::zero());
+    if (!batch) return std::nullopt;
+    waiting_ = {*std::move(batch), Clock::now()};
+  }
+  if (may_judge_) {
+    if (waiting_since_.load() == Time::max())
+      waiting_since_ = Clock::now();  // First, so that no `reconsider` is missed.
+    if (!may_judge_(waiting_->batch)) return std::nullopt;
+    waiting_since_ = Time::max();
+  }
+  return std::exchange(waiting_, std::nullopt);
+}
+
 void Reader::read() try {
-  struct Arrival {
-    CorrectionBatch batch;
-    Time time;
-    uint64_t place;
-    Findings findings;
-  };
   std::vector<Arrival> arrivals;
   posted_ = false;
   std::unique_lock lock(mutex_);
@@ -60,10 +76,11 @@ void Reader::read() try {
       notify();
       break;
     }
-    std::optional<CorrectionBatch> batch = consumer_->read(Duration::zero());
-    if (!batch) break;
-    bytes += batch->edges.size();
-    arrivals.push_back({std::move(*batch), Clock::now(), findings_.reserve()});
+    std::optional<Arrival> arrival = next_arrival();
+    if (!arrival) break;
+    bytes += arrival->batch.edges.size();
+    arrival->place = findings_.reserve();
+    arrivals.push_back(*std::move(arrival));
   }
   if (arrivals.empty()) return;
   lock.unlock();
@@ -72,11 +89,14 @@ void Reader::read() try {
   const double used = cpu.seconds();
   lock.lock();
   cpu_seconds_ += used;
+  if (!consumer_ || is_torn_) return;  // The checker may have been told to forget these rounds.
+  is_torn_ = true;
   for (Arrival& arrival : arrivals) findings_.fill(arrival.place, std::move(arrival.findings));
   for (; findings_.front() != nullptr; findings_.pop()) {
     checker_.accept(*findings_.front());
     unconfirmed_defects_ += findings_.front()->defects;
   }
+  is_torn_ = false;
   confirm_locked(arrivals.back().time);
 } catch (const std::exception& error) {
   on_error_(error);
@@ -104,7 +124,8 @@ bool Reader::all_saved() {
 }
 
 void Reader::confirm_locked(Time now) {
-  if (!consumer_ || (now < confirmed_at_ + kConfirmEvery && unconfirmed_defects_ < kConfirmEveryDefects))
+  if (!consumer_ || is_torn_ ||
+      (now < confirmed_at_ + kConfirmEvery && unconfirmed_defects_ < kConfirmEveryDefects))
     return;
   const Deliveries seen = checker_.deliveries();
   if (seen.position == confirmed_) return;

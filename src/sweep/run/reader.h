@@ -22,6 +22,16 @@ class Reader {
   /// Call it before `start`, to save other cursors. `make_cursor` is called while the checker accepts
   /// nothing.
   void save_cursors_from(std::function<Cursor()> make_cursor) { make_cursor_ = std::move(make_cursor); }
+  /// Call it before `start`. A correction that `may_judge` declines waits, and so do those after it.
+  void judge_only_if(std::function<bool(const CorrectionBatch&)> may_judge) {
+    may_judge_ = std::move(may_judge);
+  }
+  /// `may_judge` may have changed its mind. Never blocks.
+  void reconsider() {
+    if (waiting_since()) notify();
+  }
+  /// Since when a correction has waited, if one does and the reader isn't stalled.
+  std::optional<Time> waiting_since() const;
   void start(std::unique_ptr<Consumer> consumer);
   /// There may be something to read. Never blocks.
   void notify();
@@ -40,18 +50,31 @@ class Reader {
   double cpu_seconds();
 
  private:
+  struct Arrival {
+    CorrectionBatch batch;
+    Time time;
+    uint64_t place = 0;
+    Findings findings;
+  };
+
   void read();
+  /// These two need the lock.
+  std::optional<Arrival> next_arrival();
   void confirm_locked(Time now);
 
   Checker& checker_;
   Workers& workers_;
   const std::function<void(const std::exception&)> on_error_;
   std::function<Cursor()> make_cursor_;
+  std::function<bool(const CorrectionBatch&)> may_judge_;
+  std::atomic<Time> waiting_since_{Time::max()};
   std::atomic<bool> posted_{false};
   std::atomic<bool> stalled_{false};
 
   SpinFirstMutex mutex_;
   std::unique_ptr<Consumer> consumer_;  ///< Null before the start and once abandoned.
+  std::optional<Arrival> waiting_;
+  bool is_torn_ = false;  ///< The checker was interrupted in `accept`, so its counts must not be saved.
   InOrder<Findings> findings_;
   Position confirmed_;
   uint64_t unconfirmed_defects_ = 0;

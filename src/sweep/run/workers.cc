@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <shared_mutex>
 #include <utility>
 
 namespace seamgrid {
@@ -26,6 +27,12 @@ constexpr auto kLater = [](const auto& a, const auto& b) {
 Time next_tick(Time time) { return time + (kTick - time.time_since_epoch() % kTick); }
 
 }  // namespace
+
+struct Workers::Lane {
+  Workers* const pool;
+  std::atomic<bool> is_open = true;
+  std::shared_mutex running;
+};
 
 void Workers::Sleeper::ring() {
   rung = 1;
@@ -54,13 +61,26 @@ Workers::Workers(const char* name, size_t threads, Priority priority) : sleepers
   }
 }
 
+Workers::Workers(Workers* pool) : lane_(new Lane{pool}) {}
+
 void Workers::post_at(Time time, Task task) {
+  if (lane_) {
+    return lane_->pool->post_at(time, [lane = lane_, task = std::move(task)] {
+      const std::shared_lock running(lane->running);
+      if (lane->is_open) task();
+    });
+  }
   time = std::max(time, Clock::now());
   posted_.push({time, 0, std::move(task)});
   if (next_look_.load() > time + kTick) ring();
 }
 
 void Workers::stop() {
+  if (lane_) {
+    lane_->is_open = false;
+    const std::lock_guard none_runs(lane_->running);
+    return;
+  }
   Lock lock(mutex_);
   stopping_ = true;
   lock.unlock();

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <memory>
 #include <thread>
 #include <vector>
 
@@ -23,6 +24,8 @@ class Workers {
 
   /// Throws `std::system_error` if the system has too few threads.
   Workers(const char* name, size_t threads, Priority priority = Priority::kNormal);
+  /// Has no threads. Its tasks run on those of `pool`, which must outlive it, and it can be stopped alone.
+  explicit Workers(Workers* pool);
   ~Workers() { stop(); }
 
   void post(Task task) { post_at(Time(), std::move(task)); }
@@ -31,6 +34,7 @@ class Workers {
   void stop();
 
  private:
+  struct Lane;
   struct Timed {
     Time due;
     uint64_t order = 0;  ///< Of posting.
@@ -56,6 +60,7 @@ class Workers {
   Time alarm_for_a_sleeper() const;
   Time first_alarm() const;
 
+  const std::shared_ptr<Lane> lane_;  ///< If it has no threads. Nothing below is used then.
   Mailbox<Timed> posted_;
   std::atomic<Time> next_look_{};
   std::atomic<Sleeper*> to_ring_{nullptr};  ///< Null if none sleeps, or one has just been rung.
