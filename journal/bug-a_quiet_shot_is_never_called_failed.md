@@ -9,6 +9,7 @@ error into a failure record.
 and the consumer gets an error.
 
 **Test:** `tests/test_python_clients.py`: `test_a_shot_that_is_too_large_to_decode_is_refused`.
+`Corrector.TellsAWindowThatIsTooLargeFromOneWithoutACorrection` has the unit's part.
 
 **Cost:** A byte in each batch of corrections, which older programs skip. A stream that declared such a length and always sealed
 early is now refused too.

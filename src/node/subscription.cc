@@ -130,6 +130,7 @@ void Subscription::feed() {
 
 void Subscription::send_committed() {
   while (std::optional<CorrectionBatch> batch = gate_.pop()) {
+    if (batch->is_too_large) return decline({.reason = describe_too_large(*batch), .everywhere = true});
     if (wire::cost_of(*batch) > wire::kMaxCorrectionBytes) {
       return decline(
           {.reason = fmt::format(
