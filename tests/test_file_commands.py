@@ -1,6 +1,7 @@
 """`predict`, `count_mistakes` and `inspect`, on files that Stim wrote."""
 
 import re
+import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -8,7 +9,7 @@ import numpy as np
 import pytest
 import stim
 
-from harness import seamgrid
+from harness import PROGRAM, seamgrid
 from seamgrid._core import RULES
 from seamgrid.circuits import error_model, modular_memory
 
@@ -171,3 +172,27 @@ def test_inspect_shows_a_billion_rounds(tmp_path: Path) -> None:
         r"grid +1x1x1",
     ):
         assert re.search(fact, shown)
+
+
+def test_a_byte_order_mark_is_no_shot(tmp_path: Path) -> None:
+    (tmp_path / "model.dem").write_text("error(0.1) D0 L0")
+    for text, predictions in (("", ""), ("\n", "0\n"), ("0", "1\n")):
+        (tmp_path / "in").write_text(text, encoding="utf-8-sig")
+        words = ["--dem", tmp_path / "model.dem", "--in", tmp_path / "in", "--in_format", "hits"]
+        assert seamgrid("predict", *words).stdout == predictions
+
+
+def test_outputs_follow_the_umask(tmp_path: Path) -> None:
+    (tmp_path / "model.dem").write_text("error(0.1) D0 L0")
+    seamgrid("predict", "--dem", tmp_path / "model.dem", "--out", tmp_path / "out", umask=0o002)
+    assert (tmp_path / "out").stat().st_mode & 0o777 == 0o664
+
+
+@pytest.mark.parametrize("words", ["--out shots < shots", "--edges_out shots < shots", "--in shots >> shots"])
+def test_an_output_overwrites_no_redirected_input(tmp_path: Path, words: str) -> None:
+    (tmp_path / "model.dem").write_text("error(0.1) D0 L0")
+    (tmp_path / "shots").write_text("1\n")
+    command = ["sh", "-c", f'"$0" predict --dem model.dem --in_format 01 {words}', PROGRAM]
+    done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False, timeout=60)
+    assert "would overwrite" in done.stderr
+    assert (tmp_path / "shots").read_text() == "1\n"

@@ -1,6 +1,8 @@
 """Python's producers, consumers and decoders on a cluster, beside threads, pauses and odd input."""
 
 import json
+import os
+import signal
 import subprocess
 import sys
 import textwrap
@@ -56,6 +58,57 @@ def test_a_worker_saves_what_its_thread_appends_after_its_run(cluster_file, open
     assert run_script(script, cluster_file, opens_in).stderr == ""
     model = sg.Model.from_detector_error_model("error(0.1) D0 L0")
     assert sg.Cluster(cluster_file).open_producer(f"thread-{opens_in}", model).position.shot == 200_000
+
+
+WORKERS = """
+import multiprocessing, os, signal
+import numpy as np, seamgrid as sg
+
+def open_stream():
+    global producer, name
+    name, model = f"worker-{os.getpid()}", sg.Model.from_detector_error_model("error(0.1) D0 L0")
+    producer = sg.Cluster(os.environ["FILE"]).open_producer(name, model)
+
+def feed():
+    os.kill(int(os.environ["NODE"]), signal.SIGSTOP)
+    producer.append_shots(np.ones((1000, 1), bool))
+    print(name, flush=True)
+
+if __name__ != "__main__" and os.environ["OPENS"] == "on import":
+    open_stream()
+if __name__ == "__main__":
+    multiprocessing.set_forkserver_preload([])
+    context = multiprocessing.get_context(os.environ["METHOD"])
+    if os.environ["ENDS"] == "pool":
+        with context.Pool(1, None if os.environ["OPENS"] == "on import" else open_stream) as pool:
+            pool.apply(feed)
+    else:
+        worker = context.Process(target=feed)
+        worker.start()
+        worker.join()
+"""
+
+
+@pytest.mark.parametrize(
+    ("method", "opens", "ends"),
+    [("forkserver", "on import", "process"), ("fork", "at start", "pool"), ("spawn", "on import", "pool")],
+)
+def test_a_worker_waits_for_a_slow_node_however_it_ends(make_cluster, tmp_path, method, opens, ends):
+    cluster = make_cluster(1, "--units", 1)
+    node = cluster.node(0)["pid"]
+    (tmp_path / "main.py").write_text(WORKERS)
+    settings = {"FILE": str(cluster.file), "NODE": str(node), "METHOD": method, "OPENS": opens, "ENDS": ends}
+    with subprocess.Popen(
+        [sys.executable, tmp_path / "main.py"], env=os.environ | settings, stdout=subprocess.PIPE, text=True
+    ) as script:
+        try:
+            name = script.stdout.readline().strip()
+            with pytest.raises(subprocess.TimeoutExpired):
+                script.wait(1)
+        finally:
+            os.kill(node, signal.SIGCONT)
+    model = sg.Model.from_detector_error_model("error(0.1) D0 L0")
+    assert sg.Cluster(cluster.file).open_producer(name, model).position.shot == 1000
 
 
 def test_the_position_is_after_a_seal_that_timed_out(cluster):

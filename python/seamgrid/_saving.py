@@ -36,13 +36,28 @@ def save_at_exit() -> None:
 
 
 @functools.cache
-def _register(_process: int) -> None:
-    if multiprocessing.parent_process() is None:
-        atexit.register(_core.save_all_streams)
-    else:  # A forked worker ends without running `atexit`.
-        multiprocessing.util.Finalize(None, _save_after_threads, exitpriority=0)
-        if multiprocessing.util.is_exiting():
-            _save_after_threads()
+def _register(process: int) -> None:
+    if multiprocessing.parent_process() is not None:
+        _register_in_worker()
+        return
+    atexit.register(_core.save_all_streams)
+    if getattr(multiprocessing.current_process(), "_inheriting", False):
+        # A worker is importing its modules. It will drop its finalizers before it runs.
+        _core.save_streams_on_sigterm()
+
+        def on_start(_: object) -> None:
+            if os.getpid() == process:
+                _register_in_worker()
+
+        multiprocessing.util.register_after_fork(_core, on_start)
+
+
+def _register_in_worker() -> None:
+    """A forked worker ends without running `atexit`, and a pool that is left ends its workers by SIGTERM."""
+    _core.save_streams_on_sigterm()
+    multiprocessing.util.Finalize(None, _save_after_threads, exitpriority=0)
+    if multiprocessing.util.is_exiting():
+        _save_after_threads()
 
 
 def _save_after_threads() -> None:

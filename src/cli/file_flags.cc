@@ -51,8 +51,11 @@ FileFlags::FileFlags(CLI::App& app, std::string default_format) : format_(std::m
 }
 
 FileOptions FileFlags::options(const Path& other_input) const {
-  for (const Path& input : {options_.dem, options_.shots, other_input, options_.engine.cluster_file}) {
-    refuse_overwrite(out_, input);
+  // The shell may have opened either of these on a file.
+  const Path shots = options_.shots.empty() ? "/dev/stdin" : options_.shots;
+  const Path out = out_.empty() ? "/dev/stdout" : out_;
+  for (const Path& input : {options_.dem, shots, other_input, options_.engine.cluster_file}) {
+    refuse_overwrite(out, input);
     refuse_overwrite(options_.edges_out, input);
     refuse_overwrite(options_.gaps_out, input);
   }

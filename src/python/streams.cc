@@ -3,6 +3,8 @@
 #include <nanobind/stl/filesystem.h>
 #include <nanobind/stl/string.h>
 
+#include "python/termination.h"
+
 namespace seamgrid {
 
 void save_streams(const std::vector<std::shared_ptr<StreamHandle>>& streams, bool already_raising) {
@@ -33,6 +35,7 @@ void bind_streams(nb::module_& module) {
           "save", [](Client& self, bool already_raising) { save_streams(self.handles(), already_raising); },
           nb::arg("already_raising"));
   module.def("save_all_streams", [] { wait_without_raising(save_all_streams); });
+  module.def("save_streams_on_sigterm", &save_streams_on_sigterm);
   bind_producer(module);
   bind_consumer(module);
 }

@@ -38,6 +38,13 @@ bool InputFile::fill(size_t size) {
   return true;
 }
 
+void InputFile::skip(std::string_view prefix) {
+  for (size_t i = 0; i < prefix.size(); i++) {
+    if ((end_ - at_ <= i && !fill(i + 1)) || buffer_[at_ + i] != static_cast<uint8_t>(prefix[i])) return;
+  }
+  at_ += prefix.size();
+}
+
 std::optional<std::string_view> InputFile::take_line(size_t longest) {
   const auto unread = [&] { return text_of({buffer_.data() + at_, end_ - at_}); };
   size_t length = unread().find('\n');
@@ -58,7 +65,7 @@ std::optional<std::string_view> InputFile::take_line(size_t longest) {
 
 OutputFile::OutputFile(const Path& path)
     : name_(path.empty() ? "standard output" : path.string()),
-      file_(path.empty() ? copy_of(STDOUT_FILENO) : open_file(path, O_WRONLY | O_CREAT | O_TRUNC)) {}
+      file_(path.empty() ? copy_of(STDOUT_FILENO) : open_file(path, O_WRONLY | O_CREAT | O_TRUNC, 0666)) {}
 
 OutputFile OutputFile::appending_to(const Path& path) {
   return {path.string(), open_file(path, O_WRONLY | O_CREAT | O_APPEND, 0666)};

@@ -22,6 +22,8 @@ class InputFile {
     at_ += taken.size();
     return taken;
   }
+  /// Skips `prefix` if it comes next. It waits for no byte after the first that differs.
+  void skip(std::string_view prefix);
   /// The next line without its ending, or nothing at the end. A line is cut off some way past `longest`.
   std::optional<std::string_view> take_line(size_t longest);
 

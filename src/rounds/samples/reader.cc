@@ -105,11 +105,10 @@ std::optional<std::string_view> SampleReader::take_line() {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   constexpr size_t kLongestTarget = 16;
   const size_t longest = (format_ == SampleFormat::k01 ? 1 : kLongestTarget) * shape_.bits() + 4096;
-  position_++;
+  if (position_++ == 0) file_.skip(kByteOrderMark);
   std::optional<std::string_view> line = file_.take_line(longest);
   if (!line) return std::nullopt;
   if (line->size() >= longest) throw_wrong_size(fmt::format("the line has {} characters or more", longest));
-  if (position_ == 1 && line->starts_with(kByteOrderMark)) line->remove_prefix(kByteOrderMark.size());
   return trimmed(*line);
 }
 

@@ -1,0 +1,45 @@
+#include "python/termination.h"
+
+#include <semaphore.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "client/client.h"
+
+namespace seamgrid {
+namespace {
+
+std::atomic<pid_t> saving_process = 0;  // A forked child has the handler, but not the thread.
+sem_t is_asked;
+
+void end_as_usual() {
+  std::signal(SIGTERM, SIG_DFL);
+  kill(getpid(), SIGTERM);
+}
+
+void on_sigterm(int /*signal*/) {
+  if (getpid() != saving_process) return end_as_usual();
+  sem_post(&is_asked);
+}
+
+}  // namespace
+
+void save_streams_on_sigterm() {
+  struct sigaction current {};
+  sigaction(SIGTERM, nullptr, &current);
+  if (saving_process == getpid() || (current.sa_handler != SIG_DFL && current.sa_handler != on_sigterm))
+    return;
+  sem_init(&is_asked, 0, 0);
+  std::thread([] {
+    while (sem_wait(&is_asked) != 0) continue;
+    save_all_streams();
+    end_as_usual();
+  }).detach();
+  saving_process = getpid();
+  std::signal(SIGTERM, on_sigterm);
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,9 @@
+#pragma once
+
+namespace seamgrid {
+
+/// From now on, SIGTERM first saves this process's streams, and then ends it as it would have. It needs no
+/// GIL, so it works whatever Python is doing. It does nothing if the program handles or ignores that signal.
+void save_streams_on_sigterm();
+
+}  // namespace seamgrid
