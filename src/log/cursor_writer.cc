@@ -1,11 +1,12 @@
 #include "log/cursor_writer.h"
 
+#include "base/backoff.h"
 #include "base/error.h"
 
 namespace seamgrid::roundlog {
 namespace {
 
-constexpr Duration kResendInterval = std::chrono::milliseconds(100);
+constexpr Backoff kResend{std::chrono::milliseconds(100), std::chrono::seconds(1)};
 constexpr Duration kIdleCheckInterval = std::chrono::seconds(1);
 
 }  // namespace
@@ -69,6 +70,7 @@ void CursorWriter::start_saving(SavedCursor cursor, Time now) {
   asked_for_ = read_;
   sequence_++;
   holders_.clear();
+  resend_interval_ = {};
   on_deadline(now);
 }
 
@@ -95,7 +97,9 @@ void CursorWriter::on_deadline(Time now) {
   for (const NodeId node : placement().members()) {
     if (!contains(holders_, node)) send(node, SaveCursor{{epoch(), sequence_}, *saving_, asked_for_});
   }
-  wake_at(now + kResendInterval);
+  // In a move, the nodes soon act for a cursor writer that they don't hear.
+  resend_interval_ = placement().moving_to.empty() ? kResend.after(resend_interval_) : kResend.first;
+  wake_at(now + resend_interval_);
 }
 
 }  // namespace seamgrid::roundlog

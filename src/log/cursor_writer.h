@@ -44,6 +44,7 @@ class CursorWriter final : public Proposer {
   std::optional<SavedCursor> waiting_;
   uint64_t sequence_ = 0;        ///< Of `saving_`.
   std::vector<NodeId> holders_;  ///< Of `saving_`.
+  Duration resend_interval_{};
   Time next_check_;
   Mark read_;
   /// `read_`, as of the last save or check. Only denials of one and the same mark prove a loss.

@@ -178,7 +178,7 @@ struct Summary {
   Mark commit;
   Mark end;
   Progress released;
-  std::optional<CursorCopy> cursor;  ///< Left out while the stream is busy.
+  std::optional<CursorCopy> cursor;  ///< Gossip has it only for a replica that may lack it.
   SG_FIELDS(placement, standing, incarnations, promised, accepted, commit, end, released, cursor)
 };
 
@@ -189,7 +189,9 @@ struct Gossip {
   uint32_t writer_silent_ms = 0;
   bool wants_reply = false;
   uint32_t cursor_writer_silent_ms = UINT32_MAX;
-  SG_FIELDS(stream, summary, writer_silent_ms, wants_reply, cursor_writer_silent_ms)
+  /// Lets the two compare cursors without sending them. Earlier releases don't say.
+  std::optional<CursorVersion> cursor_version;
+  SG_FIELDS(stream, summary, writer_silent_ms, wants_reply, cursor_writer_silent_ms, cursor_version)
 };
 
 /// From a replica that may not vote yet.
@@ -215,7 +217,8 @@ struct Fetch {
   StreamId stream = 0;
   Index from = 0;
   Token token = 0;
-  SG_FIELDS(stream, from, token)
+  uint64_t most_bytes = UINT64_MAX;  ///< Of committed entries, though it gets one at least.
+  SG_FIELDS(stream, from, token, most_bytes)
 };
 
 /// Some committed entries, or all the rest of the log.

@@ -81,8 +81,10 @@ TEST(Channel, QueuesEachTailOnceAndOnlyAFewWhileBidsAreRepeated) {
   const auto connection = std::make_shared<SlowConnection>();
   Channel channel(loop, traffic, connection, [] {});
   const roundlog::Entry entry{{.defects = Blob(Bytes(TailLimit::kMostBytes / 2))}};
+  roundlog::Epoch epoch;
   const auto promise = [&](StreamId stream, size_t entries) {
-    channel.send(roundlog::Reply{stream, {}, roundlog::Promise{.tail = std::vector(entries, entry)}});
+    channel.send(
+        roundlog::Reply{stream, {}, roundlog::Promise{.epoch = epoch, .tail = std::vector(entries, entry)}});
     loop.defer([&] { loop.stop(); });
     loop.run();
   };
@@ -96,6 +98,11 @@ TEST(Channel, QueuesEachTailOnceAndOnlyAFewWhileBidsAreRepeated) {
   for (const StreamId stream : {1, 1, 2, 3, 1}) promise(stream, 1);
   promise(4, 0);
   EXPECT_EQ(take_streams(), (std::vector<StreamId>{1, 2, 4}));
+  for (uint32_t repeat = 0; repeat < TailLimit::kRepeatsLeftOut; ++repeat) promise(2, 1);
+  EXPECT_EQ(take_streams(), std::vector<StreamId>{}) << "one that was written is still on its way";
+  promise(2, 1);
+  EXPECT_EQ(take_streams(), std::vector<StreamId>{2});
+  epoch.attempt++;
   promise(1, 1);
   promise(3, 8);
   EXPECT_EQ(take_streams(), (std::vector<StreamId>{1, 3})) << "no tail is too long for an idle link";

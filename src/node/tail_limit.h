@@ -13,6 +13,9 @@ namespace seamgrid {
 class TailLimit {
  public:
   static constexpr size_t kMostBytes = size_t{2} << 20;
+  /// A promise that was written is on its way, in the system's buffers if not further, so this many repeats
+  /// of it are left out. That is about 2 s of them.
+  static constexpr uint32_t kRepeatsLeftOut = 12;
 
   /// Keep it until the reply has been written, or its connection has closed.
   using Ticket = std::shared_ptr<const size_t>;
@@ -22,8 +25,15 @@ class TailLimit {
     return promise != nullptr && !promise->tail.empty();
   }
 
-  /// For a reply that it `applies_to`. Null if that stream's tail waits already, or `kMostBytes` of others.
+  /// For a reply that it `applies_to`. Null if that stream's tail waits already or has just gone, or if
+  /// `kMostBytes` of others wait.
   Ticket admit(const roundlog::Reply& reply) {
+    const roundlog::Epoch& epoch = std::get<roundlog::Promise>(reply.body).epoch;
+    const auto last = admitted_.find(reply.stream);
+    if (last != admitted_.end() && last->second.epoch == epoch &&
+        last->second.incarnations == reply.incarnations && last->second.repeats++ < kRepeatsLeftOut) {
+      return nullptr;
+    }
     std::erase_if(waiting_, [](const auto& entry) { return entry.second.expired(); });
     size_t waiting_bytes = 0;
     for (const auto& [stream, ticket] : waiting_) waiting_bytes += *ticket.lock();
@@ -32,10 +42,21 @@ class TailLimit {
     for (const roundlog::Entry& entry : std::get<roundlog::Promise>(reply.body).tail) bytes += entry.cost();
     Ticket ticket = std::make_shared<const size_t>(bytes);
     waiting_[reply.stream] = ticket;
+    if (admitted_.size() == kMostRemembered) admitted_.erase(admitted_.begin());
+    admitted_[reply.stream] = {epoch, reply.incarnations};
     return ticket;
   }
 
  private:
+  static constexpr size_t kMostRemembered = 4096;
+
+  struct Admitted {
+    roundlog::Epoch epoch;
+    roundlog::Incarnations incarnations;
+    uint32_t repeats = 0;
+  };
+
+  std::map<StreamId, Admitted> admitted_;
   std::map<StreamId, std::weak_ptr<const size_t>> waiting_;
 };
 

@@ -24,9 +24,14 @@ constexpr uint32_t kMostAskDoublings = 3;
 constexpr Duration kCoordinatorTimeout = 5s;
 constexpr Duration kMoveReportInterval = 2s;
 
-bool agrees(const Replica& replica, const Summary& other) {
+std::optional<CursorVersion> cursor_version_in(const Gossip& gossip) {
+  return gossip.summary.cursor ? gossip.summary.cursor->version : gossip.cursor_version;
+}
+
+bool agrees(const Replica& replica, const Gossip& gossip) {
   const Votes& votes = replica.votes;
-  return other.cursor && other.cursor->version == votes.cursor.version && other.released == votes.released &&
+  const Summary& other = gossip.summary;
+  return cursor_version_in(gossip) == votes.cursor.version && other.released == votes.released &&
          other.commit == replica.mark_at(replica.commit()) && other.incarnations == votes.incarnations &&
          other.placement.version == votes.placement.version;
 }
@@ -132,7 +137,8 @@ Gossip AntiEntropy::gossip_of(Summary summary, const Replica& replica, const Wat
   return {.stream = replica.id,
           .summary = std::move(summary),
           .writer_silent_ms = silent_ms(writer_heard_here(replica, watch)),
-          .cursor_writer_silent_ms = silent_ms(watch.cursor_writer.here)};
+          .cursor_writer_silent_ms = silent_ms(watch.cursor_writer.here),
+          .cursor_version = replica.votes.cursor.version};
 }
 
 void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip) {
@@ -143,7 +149,7 @@ void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip)
   if (gossip.summary.standing == Standing::kVoter) watch.testimonies[from] = {now, heard};
   watch.cursor_writer.anywhere =
       std::max(watch.cursor_writer.anywhere, now - 1ms * gossip.cursor_writer_silent_ms);
-  if (agrees(replica, gossip.summary) && !contains(watch.agreeing, from)) watch.agreeing.push_back(from);
+  if (agrees(replica, gossip) && !contains(watch.agreeing, from)) watch.agreeing.push_back(from);
   const auto is_agreed = [&](NodeId node) { return node == options_.self || contains(watch.agreeing, node); };
   if (replica.votes.cursor.cursor.progress < replica.votes.released &&
       replica.votes.placement.has_quorum(is_agreed))
@@ -155,7 +161,12 @@ void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip)
       replica.votes.placement.has(options_.self)) {
     repair_.request(replica, from);
   }
-  if (gossip.wants_reply) peers_.send(from, gossip_of(replica.full_summary(), replica, watch));
+  // One that has an older cursor is told, even if it was only answering.
+  const std::optional<CursorVersion> theirs = cursor_version_in(gossip);
+  if (!gossip.wants_reply && (!theirs || theirs >= replica.votes.cursor.version)) return;
+  // A cursor may have 4 KB of state, so it goes only to a replica that lacks it, or that doesn't say.
+  const bool lacks_cursor = gossip.cursor_version < replica.votes.cursor.version;
+  peers_.send(from, gossip_of(lacks_cursor ? replica.full_summary() : replica.summary(), replica, watch));
 }
 
 /// What this node didn't hear while it was paused or deaf was no silence.
@@ -224,7 +235,9 @@ void AntiEntropy::attend(Replica& replica, Watch& watch, Time now) {
   if (speaks && !hearers.empty()) {
     watch.last_gossip = now;
     watch.idle_asks += asks ? 1 : 0;
-    Gossip gossip = gossip_of(asks ? replica.full_summary() : replica.summary(), replica, watch);
+    // Whoever copies the cursor in a move needs its latest promise.
+    const bool with_cursor = asks && !placement.moving_to.empty();
+    Gossip gossip = gossip_of(with_cursor ? replica.full_summary() : replica.summary(), replica, watch);
     gossip.wants_reply = asks;
     const PeerMessage message = std::move(gossip);
     for (const NodeId node : hearers) peers_.send(node, message);

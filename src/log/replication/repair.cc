@@ -6,7 +6,6 @@ namespace seamgrid::roundlog {
 namespace {
 
 constexpr size_t kMostFetches = 12;
-constexpr Duration kFetchTimeout = std::chrono::milliseconds(700);
 /// Longer than the time between two requests for a replica that is behind.
 constexpr Duration kLackOfRoomLasts = std::chrono::seconds(3);
 
@@ -29,7 +28,9 @@ bool Repair::lacks_room() const { return host_.now() < lacks_room_until_; }
 void Repair::tick() {
   std::erase_if(fetching_, [&](const auto& entry) {
     const auto& [stream, fetch] = entry;
-    return (fetch.deadline <= host_.now() || !peers_.is_lively(fetch.source)) && wanted_.erase(stream);
+    if (host_.now() < fetch.asked + pace_.timeout() && peers_.is_lively(fetch.source)) return false;
+    pace_.on_timeout();
+    return wanted_.erase(stream) != 0;
   });
   fetch_more();
 }
@@ -55,8 +56,8 @@ void Repair::fetch_more() {
       continue;
     }
     const NodeId source = sources[turn_++ % sources.size()];
-    fetching_[stream] = {source, host_.now() + kFetchTimeout};
-    peers_.send(source, Fetch{stream, replica->commit(), replica->votes.placement.token});
+    fetching_[stream] = {source, host_.now()};
+    peers_.send(source, Fetch{stream, replica->commit(), replica->votes.placement.token, pace_.bytes()});
   }
 }
 
@@ -74,7 +75,8 @@ void Repair::on_fetch(NodeId from, const Fetch& fetch) {
   Copy copy{fetch.stream, replica->full_summary(), replica->checkpoint_at(first), first == replica->first()};
   size_t bytes = 0;
   for (Index index = first; index < replica->end() && replica->slot(index).payload; ++index) {
-    if (index < replica->commit() && bytes >= options_.copy_bytes) break;
+    if (index < replica->commit() && bytes >= std::clamp<uint64_t>(fetch.most_bytes, 1, options_.copy_bytes))
+      break;
     bytes += copy.entries.emplace_back(replica->slot(index).entry()).cost();
   }
   copy.end_hash = replica->mark_at(first + copy.entries.size()).hash;
@@ -95,7 +97,13 @@ void Repair::on_copy(NodeId from, Replica& replica, const Copy& copy) {
            {other.accepted, other.end.index, other.commit.index, copy.after.mark, copy.entries, known});
     store_.take_stranded(replica);
   }
-  if (fetching_.erase(replica.id) > 0) wanted_.erase(replica.id);
+  if (const auto fetch = fetching_.extract(replica.id)) {
+    wanted_.erase(replica.id);
+    pace_.on_answer(host_.now() - fetch.mapped().asked,
+                    copy.after.mark.index + copy.entries.size() < other.end.index);
+  } else if (copy.after.mark.index >= before.first) {  // Mending asks for earlier entries.
+    pace_.on_late_answer();
+  }
   const bool gained = before != std::pair(replica.commit(), replica.rank());
   if (gained && is_behind(replica, other)) request(replica, from);
   fetch_more();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "log/replication/fetch_pace.h"
 #include "log/replication/peers.h"
 
 namespace seamgrid::roundlog {
@@ -24,7 +25,7 @@ class Repair {
  private:
   struct Fetching {
     NodeId source = 0;
-    Time deadline;
+    Time asked;
   };
 
   void fetch_more();
@@ -38,6 +39,7 @@ class Repair {
   std::deque<StreamId> queue_;
   std::map<StreamId, Fetching> fetching_;
   std::set<std::pair<StreamId, NodeId>> loading_for_;  ///< Fetches that wait for the disk.
+  FetchPace pace_{options_.copy_bytes};
   Time lacks_room_until_;
   size_t turn_ = 0;  ///< Spreads fetches over the peers.
 };

@@ -55,8 +55,10 @@ class Node final : public Host {
   std::unique_ptr<Service> service;
   Time paused_until;
   Time refusing_until;
-  std::optional<int64_t> room;  ///< It takes batches while this many bytes are above 0.
-  uint64_t bytes_received = 0;  ///< Of batches, from clients.
+  std::optional<int64_t> room;    ///< It takes batches while this many bytes are above 0.
+  uint64_t bytes_received = 0;    ///< Of batches, from clients.
+  uint64_t link_bytes_per_s = 0;  ///< To each peer, in order. 0 for no limit.
+  uint64_t bytes_to_peers = 0;    ///< Counted only under that limit.
   bool lacks_models = false;
   bool reads = true;          ///< Now and then, every stream that it has.
   ClusterInfo saved_cluster;  ///< By the copy of the catalog that lies beside its journal.
@@ -85,6 +87,7 @@ class Node final : public Host {
   bool has_catalog_ = false;
   std::optional<uint64_t> first_revision_;  ///< That this run read.
   std::map<StreamId, Reader> readers_;
+  std::map<NodeId, Time> links_free_at_;
   std::map<std::pair<Endpoint, StreamId>, Epoch> unrecorded_prepares_;
 };
 

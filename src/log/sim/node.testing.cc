@@ -191,6 +191,7 @@ void Node::receive(Endpoint client, Request request) {
   if (const auto* append = std::get_if<Append>(&request.body)) {
     for (const Entry& entry : append->entries) bytes_received += entry.batch.defects.size();
   }
+  if (std::holds_alternative<SaveCursor>(request.body)) world_.count("cursor sent");
   // With a token, the replica would refuse the entries of an owner whose bid it never saw.
   if (cluster_.options.bug == Bug::kSkipFence) request.token = 0;
   const auto* prepare = std::get_if<Prepare>(&request.body);
@@ -243,9 +244,17 @@ void Node::send_to_peer(NodeId node, const PeerMessage& message) {
   }
   count_peer_message(world_, message);
   cluster_.peer_messages += std::holds_alternative<Hello>(message) ? 0 : 1;
-  world_.transmit(id_, node, [&peer = cluster_.nodes[node], id = id_, message = carried(world_, message)] {
-    peer.run([&peer, id, message] { peer.receive(id, message); });
-  });
+  const auto transmit = [&cluster = cluster_, id = id_, node, message = carried(world_, message)] {
+    cluster.world.transmit(id, node, [&peer = cluster.nodes[node], id, message] {
+      peer.run([&peer, id, message] { peer.receive(id, message); });
+    });
+  };
+  if (link_bytes_per_s == 0) return transmit();
+  const size_t bytes = pack(message).size();
+  bytes_to_peers += bytes;
+  Time& free_at = links_free_at_[node];
+  free_at = std::max(free_at, now()) + from_seconds(double(bytes) / double(link_bytes_per_s));
+  world_.after(free_at - now(), transmit);
 }
 
 std::optional<Refused> Node::admit(StreamId stream, const RoundBatch& batch) {

@@ -1,0 +1,68 @@
+// What is sent again on a timer mustn't fill a link that is only slow.
+
+#include "log/sim/scenario.testing.h"
+
+namespace seamgrid::roundlog::sim {
+namespace {
+
+class SlowLinks : public Scenario {
+ protected:
+  SlowLinks() : Scenario(3, {0, 1, 2}, {.segment_bytes = 4 << 20}) {}
+
+  void limit_links(uint64_t bytes_per_s) {
+    for (Node& node : nodes) node.link_bytes_per_s = bytes_per_s;
+  }
+  uint64_t bytes_sent() const {
+    return nodes[0].bytes_to_peers + nodes[1].bytes_to_peers + nodes[2].bytes_to_peers;
+  }
+};
+
+TEST_F(SlowLinks, AWipedNodeCopiesEachRoundAboutOnce) {
+  constexpr uint64_t kStreams = 16;
+  constexpr uint64_t kBatches = 200;
+  constexpr uint64_t kBatchBytes = 10'000;
+  for (uint64_t i = 0; i < kStreams; ++i) {
+    Producer filler(cluster, cluster.create_stream({0, 1, 2}));
+    ASSERT_TRUE(filler.reaches(State::kOpen));
+    for (uint64_t batch = 0; batch < kBatches; ++batch) ASSERT_FALSE(filler.offer(7, kBatchBytes));
+    ASSERT_TRUE(filler.reaches(State::kOpen));
+  }
+  limit_links(1'000'000);
+  restart_with(2, {});
+  world.run_for(1s);
+  EXPECT_TRUE(world.run_until(40s, [&] { return nodes[2].is_whole(); })) << "one link needs 32 s";
+  EXPECT_LT(bytes_sent(), 1.25 * kStreams * kBatches * kBatchBytes);
+}
+
+TEST_F(SlowLinks, ReplicasThatHaveTheCursorDoNotSendItToEachOther) {
+  Consumer consumer(cluster, stream);
+  ASSERT_TRUE(consumer.saves());
+  consumer.paused_until = Time::max();
+  const Epoch epoch = replay_copy(world, nodes[0].platter).replicas.at(stream).votes.cursor.promised;
+  const SendRequest send =
+      cluster.proposer_options(cluster.add_client([](NodeId, const Reply&) {}), stream).send;
+  for (const NodeId node : {0, 1, 2})
+    send(node, {stream, stream, SaveCursor{{epoch, 9}, {{}, Blob(Bytes(kMaxCursorBytes))}}});
+  world.run_for(1s);
+  ASSERT_EQ(nodes[0].service->cursor(stream).state.size(), kMaxCursorBytes);
+  limit_links(1'000'000);
+  for (int i = 0; i < 10; ++i) {
+    ASSERT_TRUE(append(7));
+    world.run_for(500ms);
+  }
+  EXPECT_LT(bytes_sent(), 20 * kMaxCursorBytes);
+}
+
+TEST_F(SlowLinks, ACursorThatGetsNoAnswerIsSentEverLessOften) {
+  Consumer consumer(cluster, stream);
+  ASSERT_TRUE(consumer.saves());
+  for (const NodeId node : {1, 2}) world.cuts.emplace(node, kFirstClient);
+  consumer.confirm();
+  world.run_for(5s);
+  EXPECT_LE(world.counters["cursor sent"], 3U + 1 + 2 * 10);
+  world.cuts.clear();
+  EXPECT_TRUE(consumer.saves(1100ms));
+}
+
+}  // namespace
+}  // namespace seamgrid::roundlog::sim
