@@ -6,12 +6,13 @@ import signal
 import subprocess
 import time
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 import stim
 
 import seamgrid as sg
-from harness import PROGRAM, Cluster, bring_in, kill, wait_until
+from harness import PROGRAM, Cluster, bring_in, free_address, kill, wait_until
 from test_catalog_disks import (
     CIRCUIT,
     MakeCluster,
@@ -145,8 +146,8 @@ def return_with_more(cluster: Cluster) -> None:
 
 def test_a_stream_that_awaits_recovery_keeps_its_model(cluster: Cluster) -> None:
     return_with_more(cluster)
-    unused = disk(cluster, 2) / "models" / (64 * "0")
-    unused.touch()
+    (model,) = (disk(cluster, 2) / "models").iterdir()
+    unused = shutil.copy(model, model.with_name(64 * "0"))
     wait_until(lambda: not unused.exists())
     cluster.run("recover", "--yes", "--timeout_s", 120)
     check(cluster, "stream", 1)
@@ -209,3 +210,99 @@ def test_streams_open_beside_a_removed_node_that_still_runs(make_cluster: MakeCl
     finally:
         kill(removed)
     assert len(cluster.status()["streams"]) == 25
+
+
+def test_recover_counts_the_silent_machines_that_old_disks_never_knew(cluster: Cluster) -> None:
+    write(cluster, "stream", 1)
+    copies = {node: keep_copy(cluster, node) for node in (0, 1)}
+    for node in (3, 4):
+        bring_in(cluster, node, "add")
+    cluster.down()
+    for node, copy in copies.items():
+        put_back(cluster, node, copy)
+    start(cluster, 0, 1)
+    assert (
+        "only 2 of the 5 nodes answer"
+        in cluster.run("recover", "--yes", "--timeout_s", 20, check=False).stderr
+    )
+
+
+def test_recover_works_after_the_administrators_certificate_was_renewed(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(3, "--tls")
+    cluster.run("credentials", "--renew_admin")
+    cluster.kill(1)  # So that node 0 must save the rounds.
+    write(cluster, "stream", 1)
+    wait_until(lambda: saved_catalog_names(cluster, 0, "stream"))
+    cluster.down()
+    with ExitStack() as stack:
+        for node in (1, 2):
+            put_back(cluster, node, None)
+        for node in range(3):
+            words = [
+                PROGRAM,
+                "node",
+                "--cluster",
+                cluster.file,
+                "--id",
+                str(node),
+                "--dir",
+                disk(cluster, node),
+            ]
+            stack.callback(stack.enter_context(subprocess.Popen([*words, "--units", "1"])).terminate)
+        wait_until(lambda: "is to be rebuilt" in cluster.run("recover", check=False).stdout)
+        cluster.run("recover", "--yes")
+        check(cluster, "stream", 1)
+
+
+def test_a_release_that_moves_no_mark_makes_no_etcd_old(cluster: Cluster) -> None:
+    write(cluster, "early", 1)
+    wait_until(lambda: all(saved_catalog_names(cluster, node, "early") for node in range(3)))
+    cluster.down()
+    marks = {file: file.read_bytes() for file in cluster.directory.glob("node*/control/**/seamgrid-revision")}
+    assert marks
+    cluster.up()
+    write(cluster, "late", 2)
+    wait_until(lambda: all(saved_catalog_names(cluster, node, "late") for node in range(3)))
+    cluster.down()
+    for file, content in marks.items():
+        file.write_bytes(content)
+    cluster.up()
+    check(cluster, "late", 2)
+
+
+def test_a_disk_of_a_cluster_at_other_addresses_is_set_aside(cluster: Cluster, tmp_path: Path) -> None:
+    other = Cluster(tmp_path / "other")
+    other.directory.mkdir()
+    other.file.write_text(re.sub(r"127\.[\d.]+:\d+", lambda _: free_address(), cluster.file.read_text()))
+    try:
+        other.up()
+        wait_until(lambda: (disk(other, 2) / "control/catalog").exists())
+        other.down()
+        cluster.kill(2)
+        put_back(cluster, 2, disk(other, 2))
+    finally:
+        other.destroy()
+    cluster.up()
+    assert len(list((disk(cluster, 2) / "control").glob("aside-*"))) == 1
+
+
+def test_a_machine_that_never_came_is_taken_out_again(cluster: Cluster) -> None:
+    cluster.kill(1)
+    words = ["machine", "replace", "1", "--id", "3", "--address", free_address()]
+    for undo in ([*words, "--timeout_s", 1], ["machine", "remove", 3, "--timeout_s", 60]):
+        with subprocess.Popen([PROGRAM, *words, "--cluster", cluster.file]) as interrupted:
+            wait_until(lambda: "id = 3\n" in cluster.file.read_text())
+            interrupted.kill()
+        cluster.run(*undo, check=False)
+        assert [node["id"] for node in cluster.status()["nodes"]] == [0, 1, 2]
+
+
+def test_replace_returns_with_all_voters_and_can_be_run_again(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(5, "--units", 1)
+    replaced = cluster.node(4)["pid"]
+    bring_in(cluster, 5, "replace", 4)
+    try:
+        assert voters(cluster) == [0, 1, 2, 3, 5]
+    finally:
+        kill(replaced)
+    cluster.run("machine", "replace", 4, "--id", 5, "--address", cluster.node(5)["address"])

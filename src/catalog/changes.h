@@ -13,7 +13,9 @@ namespace seamgrid {
 struct AddUser {
   std::string name;
   std::string key_id;
-  SG_FIELDS(name, key_id)
+  /// The key that the user had when this was asked. A node that wakes late then undoes no later change.
+  std::optional<std::string> replaces;
+  SG_FIELDS(name, key_id, replaces)
 };
 struct LimitUser {
   std::string name;

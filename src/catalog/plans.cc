@@ -55,6 +55,10 @@ struct ChangePlanner {
 
   void operator()(const AddUser& change) const {
     User added = user(change.name);
+    if (added.key_id == change.key_id && change.replaces) return;
+    if (change.replaces.value_or(added.key_id) != added.key_id)
+      throw Error("user {} has just been given another certificate; run this again to replace it",
+                  change.name);
     added.key_id = change.key_id;
     added.revoked = false;
     edit.put(added);

@@ -230,6 +230,18 @@ TEST_F(Plans, RefuseLimitsThatTheFirstReleaseWouldErase) {
   EXPECT_EQ(catalog_->users.at("ada").limits.cores, 1);
 }
 
+TEST_F(Plans, UndoNothingByAnAdditionThatComesAgain) {
+  found(3, 0);
+  const AddUser first{"ada", "first", ""};
+  change(first);
+  change(RevokeUser{"ada"});
+  change(first);
+  EXPECT_TRUE(catalog_->users.at("ada").revoked);
+  change(AddUser{"ada", "second", "first"});
+  EXPECT_THROW(change(first), Error);
+  EXPECT_EQ(catalog_->users.at("ada").key_id, "second");
+}
+
 TEST_F(Plans, NeverRedirectAMove) {
   found(3, 0);
   create("night");

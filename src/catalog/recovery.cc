@@ -77,9 +77,14 @@ void take_out_of_gaps(StreamId id, Lineage& lineage) {
 
 }  // namespace
 
-uint64_t recovery_base(uint64_t newest) {
+uint64_t recovery_base(uint64_t newest, int64_t unix_seconds) {
   constexpr uint64_t kLeap = uint64_t{1} << 32;  // 33 million transactions.
-  return (newest / kLeap + 2) * kLeap;
+  constexpr int64_t kStartOf2027 = 1'798'761'600;
+  constexpr uint64_t kPerSecond = 16 * kStreamsPerTransaction;
+  constexpr uint64_t kMostWithTime = uint64_t{1} << 43;  // The log shifts a revision by 20 bits.
+  const uint64_t base = (newest / kLeap + 2) * kLeap;
+  const uint64_t with_time = base + kPerSecond * std::max<int64_t>(unix_seconds - kStartOf2027, 0);
+  return with_time < kMostWithTime ? with_time : base;
 }
 
 RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t base,

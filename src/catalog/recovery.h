@@ -21,7 +21,8 @@ struct RebuiltCatalog {
 };
 
 /// A `Lineage::base` for a recovery: far past `newest`, the highest revision or base that any node has named.
-uint64_t recovery_base(uint64_t newest);
+/// It also grows with the time, so that two recoveries from the same copies give out different ids.
+uint64_t recovery_base(uint64_t newest, int64_t unix_seconds = 0);
 
 /// The copies of other clusters than most belong to are ignored. Throws `Error` if there is no copy, or no
 /// cluster has most. `unlisted` has the streams that each node's journal holds, and its copy lacks.

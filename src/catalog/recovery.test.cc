@@ -102,6 +102,13 @@ TEST(Rebuild, TakesAStreamsLatestMoveFromAJournal) {
       ElementsAre(0, 1, 3));
 }
 
+TEST(Rebuild, StartsHigherTheLaterItIsAndSurvivesAWrongClock) {
+  constexpr int64_t kIn2027 = 1'800'000'000;
+  EXPECT_GE(recovery_base(1000, kIn2027 + 1), recovery_base(1000, kIn2027) + 16 * kStreamsPerTransaction);
+  EXPECT_EQ(recovery_base(1000, kIn2027) % kStreamsPerTransaction, 0);
+  EXPECT_EQ(recovery_base(1000, 10 * kIn2027), recovery_base(1000, -1));
+}
+
 TEST(Rebuild, TakesNothingFromAnotherCluster) {
   Catalog foreign = branch(31, 1024, "foreign", 2000);
   foreign.identity = 8;

@@ -46,7 +46,7 @@ void print_catalog(const RebuiltCatalog& rebuilt) {
 }
 
 int recover(const Options& options) {
-  Administration cluster(options.cluster_file);
+  Administration cluster = Administration::for_recovery(options.cluster_file);
   cluster.timeout = std::chrono::seconds(options.timeout_s);
   const Recovery recovery(cluster);
   RecoveryReport report = recovery.examine();

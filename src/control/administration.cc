@@ -1,6 +1,7 @@
 #include "control/administration.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <ranges>
@@ -11,6 +12,15 @@
 namespace seamgrid {
 
 using namespace std::chrono_literals;
+
+namespace {
+
+bool has_never_come(const Catalog& catalog, NodeId id) {
+  const auto found = catalog.members.find(id);
+  return found != catalog.members.end() && found->second.draining && found->second.is_new;
+}
+
+}  // namespace
 
 Administration::Administration(const Path& cluster_file)
     : path_(cluster_file),
@@ -32,13 +42,31 @@ Path Administration::renew_administrator(const Path& cluster_file) {
   return file;
 }
 
+Administration Administration::for_recovery(const Path& cluster_file) {
+  Administration administrator(cluster_file);
+  const ClusterFile& cluster = administrator.cluster_;
+  const auto admitted_by = [&](const Administration& caller) {
+    const auto answers = caller.client_.ask_all<EtcdReport>(cluster.members(), EtcdReportRequest{}, 2s);
+    return std::ranges::count_if(answers, [](const auto& answer) { return answer.second.reply.has_value(); });
+  };
+  const NodeId first = cluster.nodes.front().id;
+  if (cluster.credentials.empty() ||
+      access(CredentialFiles{cluster.credentials}.node(first).c_str(), R_OK) != 0)
+    return administrator;
+  Administration node(cluster_file, first);
+  const auto as_administrator = admitted_by(administrator);
+  return admitted_by(node) > as_administrator ? std::move(node) : std::move(administrator);
+}
+
 ClusterStatus Administration::status() const {
   ClusterStatus status = gather_status(cluster_, client_, 2s, CatalogCopies::kNewest);
   status.check_any_answers();
   return status;
 }
 
-Catalog Administration::change(const CatalogChange& change) const {
+Catalog Administration::change(CatalogChange change) const {
+  if (auto* const added = std::get_if<AddUser>(&change))
+    added->replaces = client_.change(cluster_.members(), NoChange{}).users[added->name].key_id;
   Catalog catalog = client_.change(cluster_.members(), change);
   const auto behind = [&](const auto& node) {
     const std::optional<EtcdReport>& etcd_report = node.second.reply;
@@ -64,7 +92,14 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
   }
   if (replaces == member.id) throw Error("a replacement needs an id of its own");
   const Catalog before = change(NoChange{});
-  if (replaces && !before.members.contains(*replaces)) throw Error("the cluster has no node {}", *replaces);
+  if (replaces && !before.members.contains(*replaces)) {
+    const auto successor = before.members.find(member.id);
+    if (successor == before.members.end() || successor->second.draining ||
+        successor->second.address() != member.address())
+      throw Error("the cluster has no node {}", *replaces);
+    record_members(before);
+    return wait_to_leave_etcd(*replaces);
+  }
 
   const Catalog registered = change(RegisterNode{member});
   try {
@@ -75,7 +110,7 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
       return now.nodes.contains(member.id) && now.healthy(member.id);
     });
   } catch (const std::exception&) {
-    if (before.members.contains(member.id)) throw;
+    if (before.members.contains(member.id) && !has_never_come(before, member.id)) throw;
     // It would count towards every majority. It holds no streams yet.
     const Catalog restored = change(RemoveNode{member.id});
     spdlog::warn("node {} was taken out of the cluster again", member.id);
@@ -98,15 +133,33 @@ void Administration::drain_machine(NodeId id) const {
 
 void Administration::remove_machine(NodeId id) {
   const bool listed = cluster_.members().contains(id);
-  if (!listed || change(NoChange{}).members.contains(id)) drain_machine(id);
+  const Catalog before = change(NoChange{});
+  if ((!listed || before.members.contains(id)) && !has_never_come(before, id)) drain_machine(id);
   record_members(change(RemoveNode{id}));
-  // Until its member of etcd is removed, the machine may still be needed for a quorum.
+  wait_to_leave_etcd(id);
+}
+
+// Until its member of etcd is removed, and another votes in its place, the cluster survives fewer failures.
+void Administration::wait_to_leave_etcd(NodeId id) const {
   wait_for(fmt::format("node {} to leave etcd", id), [&] {
     const ClusterStatus now = status();
+    const auto could_vote = [&](NodeId node) {
+      return now.nodes.contains(node) && (now.healthy(node) || now.state(node) == NodeState::kCatchingUp);
+    };
+    const auto is_learning = [&](NodeId node) {
+      return could_vote(node) && !now.nodes.at(node).reply->etcd.serving;
+    };
+    const size_t able = std::ranges::count_if(now.nodes | std::views::keys, could_vote);
+    const auto sees_it_unfinished = [&](const Answer<NodeStatus>& node) {
+      if (!node.reply) return false;
+      if (node.reply->etcd_members > std::min(now.nodes.size(), kMaxVoters)) return true;
+      const std::vector<NodeId>& voters = node.reply->etcd.voters;  // Earlier releases name none.
+      return node.reply->etcd.serving && !voters.empty() &&
+             (std::ranges::count(voters, id) != 0 || voters.size() < std::min(able, kMaxVoters) ||
+              std::ranges::any_of(voters, is_learning));
+    };
     return !now.nodes.contains(id) &&
-           std::ranges::none_of(now.nodes | std::views::values, [&](const auto& node) {
-             return node.reply && node.reply->etcd_members > std::min(now.nodes.size(), kMaxVoters);
-           });
+           std::ranges::none_of(now.nodes | std::views::values, sees_it_unfinished);
   });
 }
 

@@ -13,13 +13,17 @@ class Administration {
   /// the old certificate isn't needed.
   static Path renew_administrator(const Path& cluster_file);
 
+  /// Old and empty disks know no certificate that `renew_administrator` has issued since. So this speaks as
+  /// the file's first node, if that certificate is at hand and more nodes admit it.
+  static Administration for_recovery(const Path& cluster_file);
+
   const ClusterFile& cluster() const { return cluster_; }
   /// Throws `Error` if no node answers.
   ClusterStatus status() const;
   /// With the catalog as it is now, and not as the nodes last saw it. It needs a quorum.
   ClusterStatus current_status() const;
   /// Returns once the nodes that answer have all heard of it.
-  Catalog change(const CatalogChange& change) const;
+  Catalog change(CatalogChange change) const;
 
   // These take several steps, which they log. Each can be interrupted and run again.
 
@@ -43,6 +47,7 @@ class Administration {
   Administration(const Path& cluster_file, NodeId as_node);
 
   void move_streams(const CatalogChange& cause) const;
+  void wait_to_leave_etcd(NodeId id) const;
   void record_members(const Catalog& catalog);
 
   Path path_;

@@ -78,13 +78,11 @@ bool is_past_doubt(const ClusterStatus& status) {
          }) == 0;
 }
 
-/// The machines that the cluster file names, that run, and that no copy of the catalog knows.
+/// The machines that the cluster file names, and that no copy of the catalog knows.
 std::map<NodeId, Answer<NodeStatus>> newcomers(const Administration& cluster, const ClusterStatus& status) {
   std::map<NodeId, Member> unknown = cluster.cluster().members();
   std::erase_if(unknown, [&](const auto& member) { return status.nodes.contains(member.first); });
-  auto answers = cluster.client().ask_all<NodeStatus>(unknown, AskStatus{}, kStatusTimeout);
-  std::erase_if(answers, [](const auto& answer) { return !answer.second.reply; });
-  return answers;
+  return cluster.client().ask_all<NodeStatus>(unknown, AskStatus{}, kStatusTimeout);
 }
 
 /// Every disk may be from before machines were changed. A newcomer then takes the place of a machine that is
@@ -125,10 +123,13 @@ void check_absent_have_no_quorum(const ClusterStatus& status) {
 
 /// Adds the newcomers to `status`, and takes out those whom they replace.
 RebuiltCatalog rebuild_from(const Administration& cluster, ClusterStatus& status, uint64_t base) {
-  const std::map<NodeId, Answer<NodeStatus>> arrived = newcomers(cluster, status);
+  std::map<NodeId, Answer<NodeStatus>> unknown = newcomers(cluster, status);
+  std::map<NodeId, Answer<NodeStatus>> arrived = unknown;
+  std::erase_if(arrived, [](const auto& answer) { return !answer.second.reply; });
   status.nodes.insert(arrived.begin(), arrived.end());
   const std::map<NodeId, NodeId> successors = replacements(cluster.cluster(), status);
   for (const auto& [gone, successor] : successors) status.nodes.erase(gone);
+  status.nodes.merge(unknown);  // A silent one may have joined since these disks were copied.
   std::map<NodeId, Catalog> copies;
   std::map<NodeId, std::vector<StreamRecord>> unlisted;
   for (const auto& [id, node] : status.nodes) {
@@ -173,7 +174,7 @@ uint64_t next_base(const ClusterStatus& status) {
   for (const auto& [id, node] : status.nodes) {
     if (node.reply) newest = std::max({newest, node.reply->catalog.revision, node.reply->etcd.newest_base});
   }
-  return recovery_base(newest);
+  return recovery_base(newest, unix_milliseconds() / 1000);
 }
 
 /// Adds the streams that nodes say are in doubt, and returns them.

@@ -205,13 +205,18 @@ bool EtcdProcess::has_data() const {
 
 void EtcdProcess::mark_data(uint64_t revision) {
   const std::lock_guard lock(data_mutex_);
-  if (has_data() && !data_is_behind_) replace_file(data_ / kMark, bytes_of(std::to_string(revision)));
+  if (!has_data() || data_is_behind_) return;
+  for (const Path& folder : {data_, data_.parent_path()})
+    replace_file(folder / kMark, bytes_of(std::to_string(revision)));
 }
 
+// Earlier releases save the catalog and move neither mark, so only the two marks can be compared.
 void EtcdProcess::check_mark(uint64_t saved_revision) {
+  const auto mark_in = [](const Path& folder) -> uint64_t {
+    return std::strtoull(std::string(text_of(read_file(folder / kMark))).c_str(), nullptr, 10);
+  };
   try {
-    const std::string mark(text_of(read_file(data_ / kMark)));
-    data_is_behind_ = std::strtoull(mark.c_str(), nullptr, 10) < saved_revision;
+    data_is_behind_ = mark_in(data_) < std::min(mark_in(data_.parent_path()), saved_revision);
   } catch (const Error&) {
     return;  // New data has no mark, and nor has that of earlier releases.
   }

@@ -144,7 +144,15 @@ void EtcdSupervisor::survey() {
         asked, [&](const auto& node) { return node.first >= first_other && !voters_.contains(node.first); });
   }
   answers_ = host_.survey(asked);
-  if (!quorum_ && is_outnumbered(*answers_)) {
+  // Another cluster's disk has other addresses for the file's ids. Those machines count only for this.
+  std::map<NodeId, Member> elsewhere = quorum_ ? std::map<NodeId, Member>() : cluster_.members();
+  std::erase_if(elsewhere, [&](const auto& node) {
+    return !asked.contains(node.first) || asked.at(node.first).address() == node.second.address();
+  });
+  std::map<NodeId, EtcdReport> of_the_file;
+  if (!elsewhere.empty()) of_the_file = host_.survey(elsewhere);
+  if (!quorum_) of_the_file.insert(answers_->begin(), answers_->end());
+  if (is_outnumbered(of_the_file)) {
     server_.stop();
     host_.on_foreign();  // On a full disk it throws, and the next step tries again.
     halted_ = true;

@@ -1,0 +1,31 @@
+"""Each script in open/ shows one of the README's known issues, and exits 0 once that is fixed."""
+
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+HERE = Path(__file__).parent
+TIME_LIMIT_S = 300
+
+
+@pytest.mark.xfail(reason="a known issue; some are races, and may pass", strict=False)
+@pytest.mark.parametrize("script", sorted(HERE.glob("open/*.py")), ids=lambda script: script.stem)
+def test_it_is_fixed(script: Path) -> None:
+    environment = {
+        **os.environ,
+        "PYTHONPATH": str(HERE / "labs"),
+        "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
+    }
+    with subprocess.Popen(
+        [sys.executable, script], env=environment, stdin=subprocess.DEVNULL, start_new_session=True
+    ) as process:
+        for limit_s, ending in ((TIME_LIMIT_S, signal.SIGINT), (30, signal.SIGKILL)):
+            try:
+                process.wait(limit_s)
+            except subprocess.TimeoutExpired:
+                os.killpg(process.pid, ending)  # An interrupted script stops its nodes.
+    assert process.returncode == 0
