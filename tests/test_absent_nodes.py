@@ -147,7 +147,8 @@ def return_with_more(cluster: Cluster) -> None:
 def test_a_stream_that_awaits_recovery_keeps_its_model(cluster: Cluster) -> None:
     return_with_more(cluster)
     (model,) = (disk(cluster, 2) / "models").iterdir()
-    unused = shutil.copy(model, model.with_name(64 * "0"))
+    unused = model.with_name(64 * "0")
+    unused.hardlink_to(model)
     wait_until(lambda: not unused.exists())
     cluster.run("recover", "--yes", "--timeout_s", 120)
     check(cluster, "stream", 1)
