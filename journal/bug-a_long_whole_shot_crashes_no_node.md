@@ -11,5 +11,7 @@ replica.
 
 **Cost:** None known.
 
-**Left open:** The shot is acknowledged before this is known, since a correction's size depends on its errors. Its stream can't be
-read past it.
+**Second step:** The producer refuses a shot whose rounds alone pass the limit, before any is acknowledged.
+
+**Left open:** A shot that passes the limit only through its errors, or that an old client sends, is acknowledged before this is
+known. Its stream can't be read past it.

@@ -12,4 +12,7 @@ node holds no stream, hangs up on clients and sends nothing to peers.
 
 **Cost:** None known.
 
-**Left open:** A node's `Hello` still names only its id. The old machine stands back by its own copy of the catalog.
+**Second step:** A node's `Hello` to a peer now carries its address, and a peer whose catalog has another treats it as no member.
+That is an appended field, and has no test of its own. A client also kept dialling the old machine after it had hung up, and so
+never reached the new one. It now goes by the latest list from a node that is still connected.
+`test_a_former_machine_is_not_taken_for_the_one_with_its_id` covers the client.

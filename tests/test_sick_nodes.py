@@ -176,10 +176,17 @@ def test_a_damaged_model_is_mended(stored: list[tuple[int, bool, bytes]], cluste
 def test_a_correction_too_long_to_send_ends_no_node(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(1)
     client = sg.Cluster(cluster.file)
-    rounds = 70_000_000  # Each takes a byte of the correction, and a frame holds 64 MiB.
+    most = (64 << 20) - (
+        64 << 10
+    )  # The bytes that can be sent. Each round takes one, and its batch some more.
+    rounds = most - 1
     circuit = stim.Circuit.generated(
         "repetition_code:memory", distance=2, rounds=20, before_measure_flip_probability=0.001
     )
+    hopeless = client.open_producer("longer", circuit, rounds_per_shot=most, core=0)
+    with pytest.raises(sg.Error, match="use shorter shots or windows"):
+        hopeless.append(np.zeros(1000, np.uint8))
+    assert hopeless.acknowledged == 0
     with client.open_producer("long", circuit, rounds_per_shot=rounds, core=0) as producer:
         quiet = np.zeros(1 << 20, np.uint8)
         for left in range(producer.model.first_detector(rounds, rounds_per_shot=rounds), 0, -len(quiet)):

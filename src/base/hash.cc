@@ -11,6 +11,8 @@
 
 #include <array>
 
+#include "base/fork_guard.h"
+
 namespace seamgrid {
 
 uint64_t checksum(ByteView bytes, uint64_t seed) {
@@ -27,6 +29,7 @@ uint64_t checksum(std::span<const ByteView> pieces) {
 
 std::string content_id(ByteView bytes) {
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  const ForkGuard guard;
   SHA256(bytes.data(), bytes.size(), digest.data());
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }

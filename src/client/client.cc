@@ -70,8 +70,8 @@ std::shared_ptr<KnownModels::Entry> model_of_stream(ClientState& state, const St
 }
 
 template <class Handle>
-void wait_until_open(ClientState& state, Handle& handle, const Timeout& timeout) {
-  if (handle.wait_until_open(timeout.deadline - Clock::now())) return;
+void wait_until_open(ClientState& state, Handle& handle, Duration timeout = Client::kCatalogTimeout) {
+  if (handle.wait_until_open(timeout)) return;
   std::string troubles;
   state.first_thread().run([&] { troubles = state.first_thread().core().links().troubles(); });
   throw Unavailable("can't open {}: no majority of its replicas answers{}", handle.title(), troubles);
@@ -88,7 +88,7 @@ std::shared_ptr<ProducerHandle> open_as(const std::shared_ptr<ClientState>& stat
       });
   const StreamRecord stream = creation.get(state->options().check_interrupt);
   auto handle = std::make_shared<ProducerHandle>(state, stream, model_of(known));
-  wait_until_open(*state, *handle, timeout);
+  wait_until_open(*state, *handle);
   return handle;
 }
 
@@ -182,7 +182,7 @@ std::shared_ptr<ConsumerHandle> Client::open_consumer_handle(const StreamName& n
   if (!stream) throw Error("there is no stream \"{}\": open its producer first", name.name);
   auto handle = std::make_shared<ConsumerHandle>(
       state, *stream, model_of(model_of_stream(*state, *stream, timeout)), std::move(on_readable), grid);
-  wait_until_open(*state, *handle, timeout);
+  wait_until_open(*state, *handle);
   return handle;
 }
 
@@ -194,8 +194,8 @@ Client::Ends Client::take_over(const StreamRecord& stream, const std::shared_ptr
   const auto consumer =
       std::make_shared<ConsumerHandle>(state(), stream, model, std::move(on_readable), std::nullopt);
   const auto producer = std::make_shared<ProducerHandle>(state(), stream, model);
-  wait_until_open(*state(), *producer, in_all);
-  wait_until_open(*state(), *consumer, in_all);
+  wait_until_open(*state(), *producer, in_all.deadline - Clock::now());
+  wait_until_open(*state(), *consumer, in_all.deadline - Clock::now());
   producer->watch(on_acknowledged);
   return {std::make_unique<ClusterConsumer>(consumer), std::make_unique<ClusterProducer>(producer),
           producer->last()};

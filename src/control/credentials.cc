@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/fork_guard.h"
 #include "base/printable.h"
 #include "control/certificate_facts.h"
 #include "net/peer_name.h"
@@ -38,7 +39,11 @@ int log_failed_verification(int accepted, X509_STORE_CTX* check) {
 
 TlsContext make_context(const TlsIdentity& identity) {
   if (!identity.enabled()) return nullptr;
-  auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls);
+  const ForkGuard guard;
+  TlsContext context(new asio::ssl::context(asio::ssl::context::tls), [](const asio::ssl::context* made) {
+    const ForkGuard freeing;
+    delete made;
+  });
   identity.configure(*context->native_handle());
   return context;
 }

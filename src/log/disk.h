@@ -29,12 +29,15 @@ class Disk {
  public:
   virtual ~Disk() = default;
 
-  // These three block, and are for starting up. What they return is durable.
+  // These four may block, and are for starting up. What they return is durable.
 
   /// In increasing order.
   virtual std::vector<uint64_t> segments() = 0;
-  /// Shorter than asked for only if the segment is. Throws `Error` if it can't be read.
+  /// Shorter than asked for only if the segment is. Throws `Error` if it can't be read, or gives zeros for a
+  /// few bad blocks.
   virtual Blob read_now(const Location& location) = 0;
+  /// Those so far. Their segments are kept, as by `keep_copy`.
+  virtual std::vector<Location> bad_blocks() const { return {}; }
   /// Moves all segments to where no run will find them, and deletes nothing. Only before the first write.
   virtual void set_aside() = 0;
 
@@ -46,6 +49,8 @@ class Disk {
                     std::function<void(std::vector<Blob>)> done) = 0;
   /// Keeps the segments as they are by then where no run will find them, however they are removed later.
   virtual void keep_copy() {}
+  /// Whether the writes to come will let segments be removed. Only then does a full disk use its reserve.
+  virtual void set_freeing(bool /*is_freeing*/) {}
   /// Unfinished reads of it may return anything.
   virtual void remove(uint64_t segment) = 0;
 };
@@ -54,6 +59,7 @@ class Disk {
 using Post = std::function<void(std::function<void()>)>;
 
 /// Segments in `directory`, which is created if need be, served by threads of their own. Throws `Error`.
-std::unique_ptr<Disk> open_file_disk(const Path& directory, Post post);
+/// `read_now` passes over bad blocks only if other nodes have copies.
+std::unique_ptr<Disk> open_file_disk(const Path& directory, Post post, bool has_copies = false);
 
 }  // namespace seamgrid::roundlog

@@ -90,6 +90,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   }
 
   size_t queued_bytes() const override { return queued_.size(); }
+  uint64_t received_bytes() const override { return received_; }
 
   void when_written(std::function<void()> action) override {
     if (closed_) return;
@@ -144,6 +145,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
     const std::span<uint8_t> space = tls_ ? std::span(encrypted_) : reader_.space();
     socket_.async_read_some(
         asio::buffer(space.data(), space.size()), then([this](size_t count) {
+          received_ += count;
           guarded([&] { tls_ ? decrypt(ByteView(encrypted_).first(count)) : deliver(count); });
           read();
         }));
@@ -244,6 +246,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   std::vector<ByteView> views_;
   std::vector<asio::const_buffer> buffers_;
   uint64_t written_ = 0;
+  uint64_t received_ = 0;
   std::deque<std::pair<uint64_t, std::function<void()>>> waiting_;  // Each for a value of `written_`.
   bool writer_busy_ = true;  // A write is under way, posted, or due once the connection is made.
   bool closed_ = false;

@@ -55,6 +55,8 @@ class Connection {
   /// Queues all the frames, and leaves `frames` empty.
   virtual void send(FrameQueue& frames) = 0;
   virtual size_t queued_bytes() const = 0;
+  /// Grows while a long frame is arriving. A connection whose frames arrive in one piece needn't count.
+  virtual uint64_t received_bytes() const { return 0; }
   /// Calls `action` once all that is queued now has been handed to the system, unless the connection closes
   /// first. Never from inside this.
   virtual void when_written(std::function<void()> action) = 0;

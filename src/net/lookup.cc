@@ -5,6 +5,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/fork_guard.h"
 #include "net/waker.h"
 
 namespace seamgrid {
@@ -21,6 +22,7 @@ struct Result {
 struct Search {
   void run(const Address& address) {
     try {
+      const ForkGuard guard(ForkGuard::Kind::kMayBlock);
       asio::io_context io;
       const std::string port = std::to_string(address.port);
       for (const auto& entry : tcp::resolver(io).resolve(address.host, port, tcp::resolver::flags())) {

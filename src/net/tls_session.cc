@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/fork_guard.h"
 
 namespace seamgrid {
 
@@ -33,7 +34,9 @@ const BIO_METHOD* TlsSession::in_memory() {
   return method;
 }
 
-TlsSession::TlsSession(SSL_CTX& context, Role role) : ssl_(SSL_new(&context), SSL_free) {
+TlsSession::TlsSession(SSL_CTX& context, Role role) {
+  const ForkGuard guard;
+  ssl_.reset(SSL_new(&context));
   BIO* const bio = BIO_new(in_memory());
   SG_CHECK(ssl_ != nullptr && bio != nullptr);
   BIO_set_data(bio, this);
@@ -42,7 +45,13 @@ TlsSession::TlsSession(SSL_CTX& context, Role role) : ssl_(SSL_new(&context), SS
   role == Role::kCaller ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
 }
 
+TlsSession::~TlsSession() {
+  const ForkGuard guard;
+  ssl_.reset();
+}
+
 size_t TlsSession::decrypt(std::span<uint8_t> plain) {
+  const ForkGuard guard;
   ERR_clear_error();
   size_t filled = 0;
   while (filled < plain.size()) {
@@ -60,6 +69,7 @@ size_t TlsSession::decrypt(std::span<uint8_t> plain) {
 void TlsSession::encrypt(std::span<const ByteView> parts) {
   joined_.clear();
   for (const ByteView part : parts) joined_.insert(joined_.end(), part.begin(), part.end());
+  const ForkGuard guard;
   ERR_clear_error();
   for (ByteView plain = joined_; !plain.empty();) {
     size_t count = 0;

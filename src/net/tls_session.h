@@ -17,6 +17,7 @@ class TlsSession {
   TlsSession(SSL_CTX& context, Role role);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
+  ~TlsSession();
 
   /// The bytes must stay until `decrypt` has left some of `plain` unfilled.
   void receive(ByteView encrypted) { input_ = encrypted; }
@@ -39,7 +40,7 @@ class TlsSession {
   Bytes joined_;  ///< Small parts would each cost a record.
   Bytes output_;
   Bytes taken_;
-  std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
+  std::unique_ptr<SSL, decltype(&SSL_free)> ssl_{nullptr, SSL_free};
 };
 
 }  // namespace seamgrid

@@ -128,7 +128,8 @@ std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes) const 
   // One batch may fill the bound, and it stays until later rounds have completed its last window.
   const uint64_t excused =
       stream.holding.within_reserve && stream.holding.holds_read_rounds ? kMaxBatchBytes : 0;
-  if (stream.holding.unread_bytes >= limits_.stream.unread_bytes + excused) {
+  if (stream.holding.unread_bytes >= limits_.stream.unread_bytes + excused &&
+      !stream.holding.needs_more_rounds) {
     return unread(fmt::format("stream ({})", limits_.stream.unread_bytes));
   }
   // Two windows may outgrow their estimate, and must still be finished. But a client can say that it has

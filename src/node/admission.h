@@ -22,6 +22,8 @@ struct Holding {
   /// Its cursor is inside its oldest batch. Part of `unread_bytes` has then been read, but can't be
   /// discarded.
   bool holds_read_rounds = false;
+  /// All that it holds is needed for a window that isn't complete, so no reading can free any of it.
+  bool needs_more_rounds = false;
 };
 
 struct BoundReached {

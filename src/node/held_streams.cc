@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "node/batch_check.h"
 #include "protocol/readiness.h"
+#include "rounds/window_size.h"
 
 namespace seamgrid {
 namespace {
@@ -14,7 +15,8 @@ constexpr Duration kIdleAfter = 10s;
 /// A consumer that hasn't reported for this long is taken to have gone.
 constexpr Duration kConsumerSilence = 2s;
 constexpr Backoff kRetry{50ms, 1s};
-constexpr uint64_t kReservedWindows = 2;
+/// Of models that nobody is using. A start finds more of them than memory may hold.
+constexpr size_t kMostLoadsInTurn = 4;
 
 Holding holding_of(const HeldStream& stream, Time now) {
   const roundlog::StreamView& view = stream.view;
@@ -23,9 +25,11 @@ Holding holding_of(const HeldStream& stream, Time now) {
   const Position& confirmed = view.released.position;
   const Windowing& windowing = stream.model->model.windowing();
   // Shots that are decoded whole may be longer than the model's own.
+  const bool has_whole_window = segment_ready(windowing, confirmed, view.end);
   holding.within_reserve =
-      view.end.round < confirmed.round + kReservedWindows * stream.model->window_rounds ||
-      !segment_ready(windowing, confirmed, view.end);
+      view.end.round < confirmed.round + kReservedWindows * stream.model->window_rounds || !has_whole_window;
+  holding.needs_more_rounds =
+      !has_whole_window && view.released.first_needed + stream.model->window_rounds >= confirmed.round;
   holding.holds_read_rounds = view.released.first_needed > view.first_round;
   const Position delivered = std::max(stream.delivered, confirmed);
   const bool decodable = segment_ready(windowing, delivered, view.committed);
@@ -53,7 +57,7 @@ void HeldStreams::place(const StreamRecord& record, const Bounds& user_bounds) {
   }
   stream = std::make_shared<HeldStream>(HeldStream{.record = record, .last_used = loop_.now()});
   if (record.temporary) group_of(record.id).insert(record.id);
-  want_model(*stream);
+  want_model(*stream, false);
 }
 
 void HeldStreams::remove(StreamId id) {
@@ -62,7 +66,10 @@ void HeldStreams::remove(StreamId id) {
   admission_.remove(id);
   group_of(id).erase(id);
   const auto wanted = wanted_.find(removed.mapped()->record.model_id);
-  if (wanted != wanted_.end()) wanted->second.streams.erase(id);
+  if (wanted != wanted_.end()) {
+    wanted->second.streams.erase(id);
+    wanted->second.users.erase(id);
+  }
   removed.mapped()->gone = true;
   for (StreamWatcher* watcher : removed.mapped()->watchers) watcher->on_stream_changed();
 }
@@ -77,7 +84,7 @@ std::shared_ptr<HeldStream> HeldStreams::use(StreamId id, Time now) {
   if (found == streams_.end()) return nullptr;
   found->second->last_used = now;
   found->second->idle_visits = 0;
-  if (!found->second->model) want_model(*found->second);
+  if (!found->second->model) want_model(*found->second, true);
   return found->second;
 }
 
@@ -86,11 +93,11 @@ bool HeldStreams::has_model(StreamId id) const {
   return found == streams_.end() || found->second->model_bytes != 0;
 }
 
-void HeldStreams::on_model_lost(const std::string& model_id) {
+void HeldStreams::on_models_lost(const std::set<std::string>& model_ids) {
   for (const auto& [id, stream] : streams_) {
-    if (stream->record.model_id != model_id || stream->model) continue;
+    if (!model_ids.contains(stream->record.model_id) || stream->model || stream->model_bytes == 0) continue;
     stream->model_bytes = 0;
-    want_model(*stream);
+    want_model(*stream, false);
   }
 }
 
@@ -174,9 +181,12 @@ void HeldStreams::tick(Time now) {
   });
   std::erase_if(wanted_,
                 [](const auto& entry) { return entry.second.streams.empty() && !entry.second.loading; });
-  for (const auto& [model_id, wanted] : wanted_) {
-    if (!wanted.loading && now >= wanted.retry_at) load(model_id);
+  for (auto& [model_id, wanted] : wanted_) {
+    if (!wanted.rests_until || now < *wanted.rests_until) continue;
+    wanted.rests_until.reset();
+    wanted.users.empty() ? turns_.push_back(model_id) : load(model_id);
   }
+  load_in_turn();
 }
 
 void HeldStreams::add_to(NodeReport& report) const {
@@ -214,17 +224,31 @@ std::set<std::string> HeldStreams::model_ids() const {
   return ids;
 }
 
-void HeldStreams::want_model(HeldStream& stream) {
+void HeldStreams::want_model(HeldStream& stream, bool uses_it) {
   const std::string& model_id = stream.record.model_id;
-  if (auto model = models_.find(model_id)) return activate(stream, std::move(model));
-  const auto [wanted, is_new] = wanted_.try_emplace(model_id);
-  wanted->second.streams.insert(stream.record.id);
-  if (is_new) load(model_id);
+  if (auto model = models_.find(model_id)) return take_model(stream, std::move(model), uses_it);
+  WantedModel& wanted = wanted_[model_id];
+  wanted.streams.insert(stream.record.id);
+  if (uses_it) wanted.users.insert(stream.record.id);
+  if (wanted.loading || wanted.rests_until) return;
+  if (uses_it) return load(model_id);
+  turns_.push_back(model_id);
+  load_in_turn();
+}
+
+void HeldStreams::load_in_turn() {
+  for (; loading_ < kMostLoadsInTurn && !turns_.empty(); turns_.pop_front()) {
+    const auto found = wanted_.find(turns_.front());
+    if (found == wanted_.end()) continue;
+    const WantedModel& wanted = found->second;
+    if (!wanted.loading && !wanted.rests_until && !wanted.streams.empty()) load(found->first);
+  }
 }
 
 void HeldStreams::load(const std::string& model_id) {
   WantedModel& wanted = wanted_.at(model_id);
   wanted.loading = true;
+  loading_++;
   // Its oldest stream is the likeliest to be in the other nodes' catalogs.
   models_.get(model_id, handlers_.source_of_model(streams_.at(*wanted.streams.begin())->record),
               [this, model_id](const ReadyModels::Result& result) { on_loaded(model_id, result.model); });
@@ -232,23 +256,27 @@ void HeldStreams::load(const std::string& model_id) {
 
 void HeldStreams::on_loaded(const std::string& model_id, const std::shared_ptr<const ReadyModel>& model) {
   WantedModel& wanted = wanted_.at(model_id);
+  loading_--;
+  load_in_turn();
   if (!model) {
     wanted.loading = false;
     wanted.retry_wait = kRetry.after(wanted.retry_wait);
-    wanted.retry_at = loop_.now() + wanted.retry_wait;
+    wanted.rests_until = loop_.now() + wanted.retry_wait;
     return;
   }
-  for (const StreamId id : wanted.streams) activate(*streams_.at(id), model);
+  for (const StreamId id : wanted.streams) take_model(*streams_.at(id), model, wanted.users.contains(id));
   wanted_.erase(model_id);
   handlers_.on_ready();
 }
 
-void HeldStreams::activate(HeldStream& stream, std::shared_ptr<const ReadyModel> model) {
-  stream.model = std::move(model);
-  stream.model_bytes = stream.model->model.bytes().size();
-  stream.window_bytes = stream.model->window_bytes;
+void HeldStreams::take_model(HeldStream& stream, std::shared_ptr<const ReadyModel> model, bool uses_it) {
+  stream.model_bytes = model->model.bytes().size();
+  stream.window_bytes = model->window_bytes;
   admission_.set_model_bytes(stream.record.id, stream.model_bytes);
-  group_of(stream.record.id).insert(stream.record.id);
+  if (uses_it) {
+    stream.model = std::move(model);
+    group_of(stream.record.id).insert(stream.record.id);
+  }
   account(stream, loop_.now());
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <set>
 #include <unordered_map>
 
@@ -27,7 +28,7 @@ class StreamWatcher {
 /// What a node keeps in memory for a stream that is placed on it.
 struct HeldStream {
   StreamRecord record;
-  /// Null until it is loaded, and again once the stream is idle.
+  /// Null until the stream is used and it is loaded, and again once the stream is idle.
   std::shared_ptr<const ReadyModel> model;
   uint64_t model_bytes = 0;   ///< 0 until the model is known to be on this node's disk.
   uint64_t window_bytes = 0;  ///< The model's, which outlasts its stay in memory.
@@ -62,7 +63,7 @@ class HeldStreams {
 
   HeldStreams(const Loop& loop, ReadyModels& models, const Limits& limits, Handlers handlers);
 
-  /// Adds the stream or updates its record. A new one's model is brought to this node's disk.
+  /// Adds the stream or updates its record. A new one's model is brought to this node's disk, in its turn.
   void place(const StreamRecord& record, const Bounds& user_bounds);
   void remove(StreamId id);
   /// Null if the stream isn't here.
@@ -71,8 +72,8 @@ class HeldStreams {
   std::shared_ptr<HeldStream> use(StreamId id, Time now);
   /// On disk. True of a stream that isn't here.
   bool has_model(StreamId id) const;
-  /// Its file has gone, so it must be fetched again.
-  void on_model_lost(const std::string& model_id);
+  /// Their files have gone, so they must be fetched again.
+  void on_models_lost(const std::set<std::string>& model_ids);
 
   void on_view(StreamId id, const roundlog::StreamView& view, Time now);
   void on_reading(HeldStream& stream, const wire::Reading::Stream& reading, Time now);
@@ -97,18 +98,21 @@ class HeldStreams {
 
   std::set<StreamId>& group_of(StreamId id) { return visited_[id % kTicksPerVisit]; }
   roundlog::Refused refuse(HeldStream& stream, BoundReached reached);
-  /// A model that some streams are waiting for.
+  /// A model that some streams are waiting for. Invariant: it is loading, or in `turns_`, or resting after a
+  /// failure.
   struct WantedModel {
     std::set<StreamId> streams;
+    std::set<StreamId> users;  ///< Those that need it in memory, and at once. The others need only its file.
     bool loading = false;
-    Time retry_at;
+    std::optional<Time> rests_until;
     Duration retry_wait{};
   };
 
-  void want_model(HeldStream& stream);
+  void want_model(HeldStream& stream, bool uses_it);
+  void load_in_turn();
   void load(const std::string& model_id);
   void on_loaded(const std::string& model_id, const std::shared_ptr<const ReadyModel>& model);
-  void activate(HeldStream& stream, std::shared_ptr<const ReadyModel> model);
+  void take_model(HeldStream& stream, std::shared_ptr<const ReadyModel> model, bool uses_it);
   void account(const HeldStream& stream, Time now);
 
   const Loop& loop_;
@@ -120,6 +124,8 @@ class HeldStreams {
   std::array<std::set<StreamId>, kTicksPerVisit> visited_;
   size_t ticks_ = 0;
   std::map<std::string, WantedModel> wanted_;
+  std::deque<std::string> turns_;  ///< Some may have been loaded out of turn since.
+  size_t loading_ = 0;
   uint64_t refusals_ = 0;
 };
 

@@ -11,6 +11,7 @@ LocalMachine::LocalMachine(AsioLoop& loop, const NodeOptions& node, LocalMachine
     : loop_(loop),
       options_(std::move(options)),
       self_(node.cluster.node(node.id)),
+      has_peers_(node.cluster.nodes.size() > 1),
       tls_(node_tls(node.cluster, node.id)),
       network_(loop.io(), tls_),
       control_(loop, node.cluster, node.id, options_.data_dir, node.access) {}
@@ -30,7 +31,8 @@ size_t LocalMachine::most_connections() const {
 }
 
 std::unique_ptr<roundlog::Disk> LocalMachine::open_journal() {
-  return roundlog::open_file_disk(options_.data_dir / "journal", std::bind_front(&Loop::post, &loop_));
+  return roundlog::open_file_disk(options_.data_dir / "journal", std::bind_front(&Loop::post, &loop_),
+                                  has_peers_);
 }
 
 std::unique_ptr<Files> LocalMachine::open_models() {

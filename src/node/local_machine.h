@@ -34,6 +34,7 @@ class LocalMachine final : public Machine {
   AsioLoop& loop_;
   const LocalMachineOptions options_;
   const Member self_;
+  const bool has_peers_;
   const TlsContext tls_;
   TcpNetwork network_;
   LocalControlMachine control_;

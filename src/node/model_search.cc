@@ -1,13 +1,28 @@
 #include "node/model_search.h"
 
 namespace seamgrid {
+namespace {
+
+/// On a slow link, many at once would all seem silent, and the first stream would wait for the last model.
+constexpr size_t kMostFetches = 4;
+
+}  // namespace
 
 void ModelSearch::fetch(StreamId stream, const std::vector<Holder>& holders, Done done) {
-  const auto fetch = fetches_.emplace(fetches_.end());
-  fetch->stream = stream;
-  fetch->done = std::move(done);
-  for (const Holder& holder : holders) fetch->attempts.push_back({holder});
-  ask_next(fetch);
+  Fetch& fetch = waiting_.emplace_back();
+  fetch.stream = stream;
+  fetch.done = std::move(done);
+  for (const Holder& holder : holders) fetch.attempts.push_back({holder});
+  start_waiting();
+}
+
+void ModelSearch::start_waiting() {
+  if (std::exchange(is_starting_, true)) return;
+  while (!waiting_.empty() && fetches_.size() < kMostFetches) {
+    fetches_.splice(fetches_.begin(), waiting_, waiting_.begin());
+    ask_next(fetches_.begin());
+  }
+  is_starting_ = false;
 }
 
 void ModelSearch::ask_next(Fetches::iterator fetch) {
@@ -33,6 +48,7 @@ void ModelSearch::finish(Fetches::iterator fetch, std::optional<Blob> model) {
   const Done done = std::move(fetch->done);
   fetches_.erase(fetch);
   done(std::move(model));
+  start_waiting();
 }
 
 }  // namespace seamgrid

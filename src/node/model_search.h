@@ -23,6 +23,7 @@ class ModelSearch {
       : loop_(loop), network_(network), timeout_(timeout), is_lively_(std::move(is_lively)) {}
 
   /// Asks each in turn, and then with a longer timeout those that it left. It may call `done` at once.
+  /// A few fetches run at a time, in order.
   void fetch(StreamId stream, const std::vector<Holder>& holders, Done done);
 
  private:
@@ -38,6 +39,7 @@ class ModelSearch {
   };
   using Fetches = std::list<Fetch>;
 
+  void start_waiting();
   void ask_next(Fetches::iterator fetch);
   void finish(Fetches::iterator fetch, std::optional<Blob> model);
 
@@ -46,6 +48,8 @@ class ModelSearch {
   const Duration timeout_;
   const std::function<bool(NodeId)> is_lively_;
   Fetches fetches_;
+  Fetches waiting_;
+  bool is_starting_ = false;  ///< A fetch that ends at once mustn't start the next from inside.
 };
 
 }  // namespace seamgrid

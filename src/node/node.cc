@@ -320,7 +320,8 @@ class Node::State final : roundlog::Host {
       knows_all &= !model_id.empty();
       if (!model_id.empty()) needed.insert(model_id);
     }
-    models_.clean(std::move(needed), knows_all, now, std::bind_front(&HeldStreams::on_model_lost, &streams_));
+    models_.clean(std::move(needed), knows_all, now,
+                  std::bind_front(&HeldStreams::on_models_lost, &streams_));
   }
 
   /// It has only its id if the first release saved it last.

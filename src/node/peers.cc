@@ -9,11 +9,18 @@ namespace seamgrid {
 using namespace std::chrono_literals;
 
 void Peers::set_members(const std::map<NodeId, Member>& members) {
+  const std::string address = own_address();
   members_ = members;
+  if (own_address() != address) links_.clear();
   std::erase_if(links_, [&](const auto& entry) {
     const auto member = members.find(entry.first);
     return member == members.end() || member->second.address() != entry.second.link.address();
   });
+}
+
+std::string Peers::own_address() const {
+  const auto own = members_.find(self_);
+  return own != members_.end() ? to_string(own->second.address()) : "";
 }
 
 template <class Message>
@@ -23,10 +30,13 @@ void Peers::send_unless_behind(NodeId node, const Message& message) {
     if (node == self_ || !members_.contains(node)) return;
     const NodeLink::Handlers handlers{.on_message = std::bind_front(&Peers::receive, this, node),
                                       .now = [this] { return loop_.now(); }};
-    found = links_
-                .try_emplace(node, network_, members_.at(node).address(),
-                             wire::Hello{cluster_name_, node, self_}, handlers)
-                .first;
+    found =
+        links_
+            .try_emplace(
+                node, network_, members_.at(node).address(),
+                wire::Hello{.cluster = cluster_name_, .to = node, .from = self_, .address = own_address()},
+                handlers)
+            .first;
   }
   auto& [link, used, tails] = found->second;
   used = true;

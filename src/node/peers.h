@@ -57,6 +57,7 @@ class Peers {
   };
 
   bool may_be_lively(NodeId node) const;
+  std::string own_address() const;
   template <class Message>
   void send_unless_behind(NodeId node, const Message& message);
   void receive(NodeId from, wire::FromNode& message);

@@ -15,6 +15,8 @@ constexpr size_t kWorkers = 4;
 constexpr size_t kMostJobs = 16;
 constexpr Duration kKeepUnused = 30s;
 constexpr size_t kMostUnusedBytes = size_t{512} << 20;
+/// Each takes memory mappings, of which a process may have only so many.
+constexpr size_t kMostUnusedModels = 256;
 
 ReadyModel with_window_size(std::shared_ptr<const PoolModel> prepared) {
   const Model& model = prepared->model();
@@ -126,14 +128,14 @@ void ReadyModels::bound_unused_memory() {
   for (auto at = entries_.begin(); at != entries_.end(); ++at) {
     if (at->second.model.use_count() == 1) newest_first.emplace(at->second.last_used, at);
   }
-  for (size_t bytes = 0; const auto& [last_used, at] : newest_first) {
+  for (size_t bytes = 0, count = 0; const auto& [last_used, at] : newest_first) {
     bytes += at->second.model->model.bytes().size();
-    if (bytes > kMostUnusedBytes) entries_.erase(at);
+    if (bytes > kMostUnusedBytes || ++count > kMostUnusedModels) entries_.erase(at);
   }
 }
 
 void ReadyModels::clean(std::set<std::string> needed_on_disk, bool removes_others, Time now,
-                        std::function<void(const std::string& id)> on_lost) {
+                        std::function<void(const std::set<std::string>& ids)> on_lost) {
   std::map<std::string, Model> in_memory;
   for (auto& [id, entry] : entries_) {
     if (entry.model.use_count() != 1) entry.last_used = now;
@@ -145,10 +147,12 @@ void ReadyModels::clean(std::set<std::string> needed_on_disk, bool removes_other
                  now, on_lost = std::move(on_lost)] {
     try {
       files_.scrub(needed);
+      std::set<std::string> lost;
       for (const std::string& id : files_.missing(needed)) {
         const auto kept = in_memory.find(id);
-        kept != in_memory.end() ? files_.restore(id, kept->second) : loop_.post(std::bind_front(on_lost, id));
+        kept != in_memory.end() ? files_.restore(id, kept->second) : void(lost.insert(id));
       }
+      if (!lost.empty()) loop_.post(std::bind_front(on_lost, std::move(lost)));
       if (removes_others) files_.remove_unused(needed, now - kKeepUnused);
     } catch (const std::exception& error) {
       spdlog::warn("can't look after the models' files: {}", error.what());

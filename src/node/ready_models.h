@@ -46,7 +46,7 @@ class ReadyModels {
   /// stream has needed for a while. A needed model whose file has gone, or is damaged, is saved again from
   /// memory, or else given to `on_lost`.
   void clean(std::set<std::string> needed_on_disk, bool removes_others, Time now,
-             std::function<void(const std::string& id)> on_lost);
+             std::function<void(const std::set<std::string>& ids)> on_lost);
 
  private:
   struct Waiter {

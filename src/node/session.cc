@@ -70,7 +70,7 @@ void Session::reject(const std::string& reason) {
 
 void Session::on_frame(ByteView frame) {
   if (loan_) return loan_->receive(frame);
-  heard_ = true;
+  heard_ = had_frame_ = true;
   if (!peer_) parts_.traffic.bytes_from_clients += frame.size() + sizeof(uint32_t);
   wire::ToNode message = wire::decode<wire::ToNode>(frame);
   if (caller_.has_value() == std::holds_alternative<wire::Hello>(message)) {
@@ -143,6 +143,12 @@ void Session::retry_parked() {
 
 void Session::tick(Time now) {
   if (!caller_ && now >= close_at_) channel_.close();
+  const uint64_t received = closed() ? received_bytes_ : channel_.connection()->received_bytes();
+  const bool had_frame = std::exchange(had_frame_, false);
+  if (std::exchange(received_bytes_, received) != received && !had_frame && caller_) {
+    heard_ = true;  // A long frame is arriving.
+    last_used_ = now;
+  }
   // A ping may be far back in the caller's queue, so show life to anyone who is sending.
   if (!peer_ || now >= next_sign_of_life_) {
     next_sign_of_life_ = now + Peers::kSignOfLifeEvery;
@@ -182,6 +188,12 @@ void Session::on_members_changed() {
   channel_.send(welcome);
 }
 
+bool Session::is_member() const {
+  const std::map<NodeId, Member>& members = parts_.control.catalog().members;
+  const auto member = members.find(*peer_);
+  return member != members.end() && (!peer_address_ || peer_address_ == member->second.address());
+}
+
 void Session::dispatch(wire::ToNode& message) {
   std::visit([this](auto& held) { handle(held); }, message);
 }
@@ -201,6 +213,7 @@ void Session::handle(const wire::Hello& hello) {
     throw Error("the certificate of \"{}\" isn't that of node {}", certified, *hello.from);
   caller_ = caller;
   peer_ = hello.from;
+  if (!hello.address.empty()) peer_address_ = parse_address(hello.address);
   if (!hello.client.empty()) check_name("client name", hello.client);
   client_name_ = hello.client;
   if (hello.borrows_units)
@@ -303,7 +316,7 @@ void Session::handle(const wire::Relay& relay) {
 void Session::handle(const roundlog::PeerMessage& message) {
   if (!peer_) throw Error("only a node may send a node's messages");
   // A node that has just joined may be unknown here for a moment, and one that was removed has no say.
-  if (parts_.control.catalog().members.contains(*peer_)) return parts_.log.receive_from_peer(*peer_, message);
+  if (is_member()) return parts_.log.receive_from_peer(*peer_, message);
   if (const auto* hello = std::get_if<roundlog::Hello>(&message))
     parts_.log.receive_from_stranger(*peer_, *hello);
 }

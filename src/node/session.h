@@ -52,6 +52,9 @@ class Session : public std::enable_shared_from_this<Session> {
   /// If it is a subscription, sends the consumer elsewhere and returns true.
   bool decline(const wire::ToNode& message);
 
+  /// Whether the calling node is the machine that the catalog knows by its id.
+  bool is_member() const;
+
   void dispatch(wire::ToNode& message);
   void handle(const wire::Hello& hello);
   void handle(const wire::Ping& ping);
@@ -70,6 +73,7 @@ class Session : public std::enable_shared_from_this<Session> {
   Channel channel_;
   std::optional<Caller> caller_;  ///< From Hello until a rejection.
   std::optional<NodeId> peer_;    ///< If the caller is a node.
+  std::optional<Address> peer_address_;
   std::string client_name_;
   /// Unless the caller is admitted by then. A rejection needs a moment to leave.
   Time close_at_;
@@ -77,7 +81,9 @@ class Session : public std::enable_shared_from_this<Session> {
   Time next_sign_of_life_;    ///< To a node.
   bool is_stranger_ = false;  ///< See `ControlPlane::is_awaited_node`. Only its heartbeats are heard.
   bool rejected_ = false;
-  bool heard_ = false;  ///< Since the last tick.
+  bool heard_ = false;           ///< Since the last sign of life was due.
+  bool had_frame_ = false;       ///< Since the last tick.
+  uint64_t received_bytes_ = 0;  ///< As of the last tick.
   size_t open_requests_ = 0;
   wire::ModelPieces upload_;
   std::map<StreamId, Parked> parked_;

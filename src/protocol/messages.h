@@ -33,7 +33,9 @@ struct Hello {
   bool borrows_units = false;
   /// Optional. A client that gives a name is known to be alive for as long as a node has its connection.
   std::string client;
-  SG_FIELDS(cluster, to, from, borrows_units, client)
+  /// A node's own, if it knows it. A machine that has left may still run, after its id has gone to another.
+  std::string address;
+  SG_FIELDS(cluster, to, from, borrows_units, client, address)
 };
 
 /// The answer to Hello. It comes again when the members change.

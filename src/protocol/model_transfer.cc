@@ -6,14 +6,17 @@ namespace seamgrid {
 namespace {
 
 constexpr Duration kPingEvery = std::chrono::milliseconds(100);
+/// Far more than the pings of a whole timeout take.
+constexpr size_t kStepBytes = size_t{64} << 10;
 
 }  // namespace
 
 ModelTransfer::ModelTransfer(Loop& loop, Network& network, const Options& options,
                              wire::Request::Body request, Done done)
     : loop_(loop),
-      deadline_(loop.now() + options.timeout),
+      timeout_(options.timeout),
       silence_(options.silence),
+      deadline_(loop.now() + timeout_),
       heard_(loop.now()),
       done_(std::move(done)),
       timer_(loop.make_timer([this] { ping(); })),
@@ -38,6 +41,9 @@ void ModelTransfer::on_frame(ByteView frame) {
   heard_ = loop_.now();
   auto message = wire::decode<wire::FromNode>(frame);
   if (const auto* rejected = std::get_if<wire::Rejected>(&message)) return fail(rejected->reason);
+  // A node pings unasked while it gets bytes that need no answer, so the upload is moving.
+  if (const auto* ping = std::get_if<wire::Ping>(&message); ping && ping->unasked)
+    deadline_ = heard_ + timeout_;
   auto* const response = std::get_if<wire::Response>(&message);
   if (response == nullptr) return;
   if (const std::optional<Blob> model = pieces_.add(response->model, response->to_come)) {
@@ -46,8 +52,16 @@ void ModelTransfer::on_frame(ByteView frame) {
   }
 }
 
+void ModelTransfer::note_progress(Time now) {
+  if (std::exchange(received_, connection_->received_bytes()) != connection_->received_bytes()) heard_ = now;
+  if (received_ < received_at_step_ + kStepBytes) return;
+  received_at_step_ = received_;
+  deadline_ = now + timeout_;
+}
+
 void ModelTransfer::ping() {
   const Time now = loop_.now();
+  note_progress(now);
   if (now >= deadline_ || now - heard_ >= silence_) return fail("no answer");
   connection_->send(wire::encode<wire::ToNode>(wire::Ping{}));
   timer_->set(std::min(now + kPingEvery, deadline_));

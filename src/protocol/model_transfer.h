@@ -7,7 +7,7 @@
 
 namespace seamgrid {
 
-/// The `timeout` for one transfer of a model.
+/// The `timeout` for a transfer of a model.
 constexpr Duration kTransferTimeout = std::chrono::seconds(15);
 /// The `silence` to start with, while another node may do instead.
 constexpr Duration kBriefTimeout = std::chrono::milliseconds(500);
@@ -19,8 +19,8 @@ class ModelTransfer {
   struct Options {
     Address address;
     wire::Hello hello;
-    Duration timeout = kTransferTimeout;
-    Duration silence = kBriefTimeout;  ///< A node that says nothing for this long is given up.
+    Duration timeout = kTransferTimeout;  ///< For each step of progress, so a slow link isn't a failure.
+    Duration silence = kBriefTimeout;     ///< A node that says nothing for this long is given up.
   };
   /// A failure or a timeout gives `kUnavailable`. It may destroy the transfer.
   using Done = std::function<void(wire::Response)>;
@@ -31,13 +31,17 @@ class ModelTransfer {
 
  private:
   void on_frame(ByteView frame);
+  void note_progress(Time now);
   void ping();
   void fail(const std::string& reason);
   void finish(wire::Response response);
 
   Loop& loop_;
-  const Time deadline_;
+  const Duration timeout_;
   const Duration silence_;
+  Time deadline_;
+  uint64_t received_at_step_ = 0;  ///< When the last step of a download was counted.
+  uint64_t received_ = 0;          ///< When `heard_` was set.
   Time heard_;
   Done done_;
   wire::ModelPieces pieces_;

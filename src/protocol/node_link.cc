@@ -32,15 +32,20 @@ void NodeLink::tick(Time now, Duration ping_after) {
   if (!connection_) {
     if (now - dialled_ >= redial_wait_) dial(now);
   } else if (pinged_ > last_heard_) {
+    // The answer may be behind a long frame.
+    if (std::exchange(received_bytes_, connection_->received_bytes()) != connection_->received_bytes())
+      pinged_ = now;
     if (now - pinged_ >= kHangUpAfter) hang_up("no answer");
   } else if (now - last_heard_ >= ping_after) {
     pinged_ = now;
+    received_bytes_ = connection_->received_bytes();
     send(wire::encode<wire::ToNode>(wire::Ping{}));
   }
 }
 
 void NodeLink::dial(Time now) {
   dialled_ = pinged_ = now;
+  received_bytes_ = 0;
   redial_wait_ = kRedial.after(redial_wait_);
   connection_ = network_.connect(address_);
   connection_->start({.on_frame = [this](ByteView frame) { on_frame(frame); },

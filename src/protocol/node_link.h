@@ -52,8 +52,9 @@ class NodeLink {
   std::shared_ptr<Connection> connection_;
   Time last_heard_;
   Time dialled_;
-  Time pinged_;
-  Duration redial_wait_{};  ///< From one dial to the next.
+  Time pinged_;                  ///< Or when bytes last came, while the answer is awaited.
+  uint64_t received_bytes_ = 0;  ///< By then.
+  Duration redial_wait_{};       ///< From one dial to the next.
   std::string trouble_;
   std::optional<Time> rejected_since_;
 };

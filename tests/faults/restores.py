@@ -150,6 +150,19 @@ class Schedule:
             if ending and client.error and not self._ledger.may_need_recovery:
                 self.violations.append(f"service: a producer didn't outlast a minority: {client.error}")
 
+    def _expect_steady_producer_to_go_on(self) -> None:
+        """Or to be told why it can't, before any reader gives the nodes its model."""
+        if self._steady:
+            client = self._steady[0]
+            self._hear_steady_producer()
+            before = self.counts["shots"]
+
+            def goes_on() -> bool:
+                self._hear_steady_producer()
+                return self.counts["shots"] > before or bool(client.error)
+
+            expect("the steady producer to go on or to fail", goes_on)
+
     def _serving(self) -> set[int]:
         return {node["id"] for node in self._machines.status()["nodes"] if node["state"] == "serving"}
 
@@ -290,6 +303,7 @@ class Schedule:
         self.counts[kind] += 1
         said = self._recover() if ledger.may_need_recovery else ""
         self._machines.expect_whole()
+        self._expect_steady_producer_to_go_on()
         self._use()
         self._hear_steady_producer(ending=True)
         self._steady, self._on_foreign_disk = None, []

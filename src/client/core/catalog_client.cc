@@ -48,13 +48,21 @@ class Retrying {
     start_after(kAfterFailedTransfer);
   }
 
+  /// The timeout is for a cluster that doesn't answer, so a transfer that succeeds takes none of it.
+  ModelTransfer::Done off_the_clock(ModelTransfer::Done done) {
+    return [this, start = loop_.now(), done = std::move(done)](const wire::Response& answer) {
+      if (answer.outcome == Outcome::kDone) timeout_.deadline += loop_.now() - start;
+      done(answer);
+    };
+  }
+
   bool finished() const { return !done_; }
   void finish(Result<Value> result) {
     if (!finished()) std::exchange(done_, nullptr)(std::move(result));
   }
 
   Loop& loop_;
-  const Timeout timeout_;
+  Timeout timeout_;
   Pending step_;
   std::exception_ptr timed_out_;  ///< If set, it says why the time runs out, although nodes answer.
 
@@ -89,10 +97,10 @@ class CatalogClient::Creation final : public Retrying<StreamRecord> {
   void on_response(const Response& response) override {
     const wire::Response& answer = response.answer;
     if (answer.outcome == Outcome::kLacksModel) {
-      step_ =
-          client_.upload(response.from, model_, timeout_, [this, node = response.from](const auto& uploaded) {
-            uploaded.outcome == Outcome::kDone ? start_at(node) : try_elsewhere(uploaded);
-          });
+      const auto on_uploaded = [this, node = response.from](const wire::Response& uploaded) {
+        uploaded.outcome == Outcome::kDone ? start_at(node) : try_elsewhere(uploaded);
+      };
+      step_ = client_.upload(response.from, model_, timeout_, off_the_clock(on_uploaded));
     } else if (answer.stream) {
       start_after(timeout_.for_attempt(loop_.now()));
       finish(*answer.stream);
@@ -165,6 +173,30 @@ class CatalogClient::Download final : public Retrying<Model> {
   const std::vector<NodeId> replicas_;
 };
 
+class CatalogClient::Supply final : public Retrying<std::monostate> {
+ public:
+  Supply(CatalogClient& client, const StreamRecord& stream, Blob model, Timeout timeout,
+         Callback<std::monostate> done)
+      : Retrying(client.loop_, client.requests_, timeout, stream.id, std::move(done)),
+        client_(client),
+        stream_(stream.id),
+        model_{stream.model_id, std::move(model)} {}
+
+ private:
+  void start() override { ask(wire::HasModel{stream_}); }
+
+  void on_response(const Response& response) override {
+    if (response.answer.outcome != Outcome::kLacksModel) return finish({});
+    step_ = client_.upload(response.from, model_, timeout_, [this](const wire::Response& uploaded) {
+      uploaded.outcome == Outcome::kDone ? finish({}) : try_elsewhere(uploaded);
+    });
+  }
+
+  CatalogClient& client_;
+  const StreamId stream_;
+  const wire::PutModel model_;
+};
+
 struct CatalogClient::Upload {
   Pending transfer;
   std::vector<std::weak_ptr<ModelTransfer::Done>> waiters;
@@ -176,6 +208,11 @@ Pending CatalogClient::create(StreamRecord wanted, Blob model, Timeout timeout, 
 
 Pending CatalogClient::download_model(const StreamRecord& stream, Timeout timeout, Callback<Model> done) {
   return std::make_shared<Download>(*this, stream, timeout, std::move(done));
+}
+
+Pending CatalogClient::supply_model(const StreamRecord& stream, Blob model, Timeout timeout,
+                                    Callback<std::monostate> done) {
+  return std::make_shared<Supply>(*this, stream, std::move(model), timeout, std::move(done));
 }
 
 Pending CatalogClient::upload(NodeId node, const wire::PutModel& model, const Timeout& timeout,

@@ -5,7 +5,7 @@
 
 namespace seamgrid {
 
-/// Creates streams and fetches their models. Both take several requests, and retry until the timeout.
+/// Creates streams and moves their models. Each takes several requests, and retries until the timeout.
 class CatalogClient {
  public:
   CatalogClient(Loop& loop, Links& links, Requests& requests)
@@ -16,10 +16,14 @@ class CatalogClient {
   /// is open.
   Pending create(StreamRecord wanted, Blob model, Timeout timeout, Callback<StreamRecord> done);
   Pending download_model(const StreamRecord& stream, Timeout timeout, Callback<Model> done);
+  /// Sees that some node has the model of a stream that exists.
+  Pending supply_model(const StreamRecord& stream, Blob model, Timeout timeout,
+                       Callback<std::monostate> done);
 
  private:
   class Creation;
   class Download;
+  class Supply;
   struct Upload;
 
   /// Streams that want the same model on the same node share one transfer.

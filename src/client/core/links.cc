@@ -68,6 +68,7 @@ Pending Links::transfer(NodeId node, wire::Request::Body request, const Timeout&
 
 void Links::tick(Time now) {
   drop_unused(now);
+  if (std::exchange(has_lost_link_, false)) follow_latest_welcome();
   review(now);
   bool any_may_answer = false;
   for (auto& [id, node] : nodes_) {
@@ -181,10 +182,20 @@ void Links::set_members(const std::vector<Member>& members) {
   }
 }
 
+void Links::follow_latest_welcome() {
+  const Node* latest = nullptr;
+  for (const auto& [id, node] : nodes_) {
+    if (node.welcome && (latest == nullptr || node.welcomed > latest->welcomed)) latest = &node;
+  }
+  if (latest != nullptr) set_members(latest->welcome->members);
+}
+
 void Links::receive(NodeId from, wire::FromNode& message) {
   const Time now = nodes_.at(from).link.last_heard();
   view_.heard(from, now);
   if (const auto* welcome = std::get_if<wire::Welcome>(&message)) {
+    nodes_.at(from).welcome = *welcome;
+    nodes_.at(from).welcomed = now;
     set_members(welcome->members);
     review(now);
   } else if (const auto* ping = std::get_if<wire::Ping>(&message)) {
@@ -197,6 +208,8 @@ void Links::receive(NodeId from, wire::FromNode& message) {
 void Links::on_lost(NodeId node) {
   const Time now = loop_.now();
   nodes_.at(node).outbox = {};
+  nodes_.at(node).welcome.reset();
+  has_lost_link_ = true;
   view_.lost(node, now);
   handlers_.on_lost(node);
   review(now);

@@ -85,6 +85,8 @@ class Links {
 
     SendQueue outbox;
     NodeLink link;
+    std::optional<wire::Welcome> welcome;  ///< The last on its present connection.
+    Time welcomed;
     bool used = false;  ///< Since the last tick.
     Time last_used;     ///< As of the last tick.
   };
@@ -94,6 +96,8 @@ class Links {
   bool is_down(NodeId id, Time now) const;
   wire::Hello hello_to(NodeId node) const;
   void set_members(const std::vector<Member>& members);
+  /// Among the nodes that are still connected. One that hangs up may have left the cluster, with an old list.
+  void follow_latest_welcome();
   /// Also brings `last_used` up to date.
   void drop_unused(Time now);
   void receive(NodeId from, wire::FromNode& message);
@@ -109,6 +113,7 @@ class Links {
   std::map<NodeId, Member> members_;
   std::set<NodeId> home_;
   std::map<NodeId, Node> nodes_;
+  bool has_lost_link_ = false;  ///< Since the last tick.
   /// Of all nodes that ever had a link, since one may leave as it answers.
   std::map<NodeId, Address> addresses_;
 };

@@ -8,6 +8,7 @@ namespace {
 /// A batch's fixed cost, over three replicas, is that of some kilobytes.
 constexpr size_t kJoinedBytes = size_t{32} << 10;
 constexpr uint32_t kJoinedRounds = 4096;
+constexpr Duration kSupplyEvery = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -67,6 +68,14 @@ bool ProducerCore::advance(Time now) {
   if (!status_.refusal && !writer_.refusal()) return summary() != before;
   status_.refusal = writer_.refusal();
   return true;
+}
+
+void ProducerCore::on_silence(Time now) {
+  // While it opens, its creation sees to the model.
+  if (model_.size() == 0 || supply_ || now < next_supply_ || writer_.state() == State::kOpening) return;
+  next_supply_ = now + kSupplyEvery;
+  supply_ = core_.catalog().supply_model(record_, model_, {now, kTransferTimeout},
+                                         [this](const Result<std::monostate>&) { supply_.reset(); });
 }
 
 void ProducerCore::join_first_batches() {

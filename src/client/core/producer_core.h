@@ -36,6 +36,9 @@ class ProducerCore final : public StreamEnd {
 
   ProducerCore(ClientCore& core, StreamRecord record, std::function<void()> on_change);
 
+  /// Replicas answer nothing while they lack the model. With this, they get it again if every disk loses it.
+  void keep_model(Blob model) { model_ = std::move(model); }
+
   const Status& status() const { return status_; }
   Position acknowledged() const override { return writer_.acknowledged(); }
 
@@ -57,6 +60,7 @@ class ProducerCore final : public StreamEnd {
 
   roundlog::Proposer& proposer() override { return writer_; }
   bool advance(Time now) override;
+  void on_silence(Time now) override;
 
   /// Small batches that came in one turn, or that wait behind a refusal, travel as one.
   void join_first_batches();
@@ -66,6 +70,9 @@ class ProducerCore final : public StreamEnd {
   std::deque<Unsettled> unsettled_;  ///< One for each batch in `queued_` or unacknowledged, before joining.
   uint64_t seals_asked_ = 0;
   Status status_;
+  Blob model_;
+  Pending supply_;
+  Time next_supply_;
 };
 
 }  // namespace seamgrid

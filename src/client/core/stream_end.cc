@@ -53,7 +53,10 @@ void StreamEnd::on_located(const std::optional<StreamRecord>& record, Time now) 
 
 void StreamEnd::tick(Time now) {
   if (!failure_.empty()) return;
-  if (now - silent_since_.value_or(now) >= kSilenceRaisesDoubt) locate(now);
+  if (now - silent_since_.value_or(now) >= kSilenceRaisesDoubt) {
+    locate(now);
+    on_silence(now);
+  }
   proposer().tick(now);
   touch();
 }

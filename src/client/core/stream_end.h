@@ -52,6 +52,8 @@ class StreamEnd {
   /// The work that is done once a turn, unless the stream has failed. Returns whether the status may have
   /// changed.
   virtual bool advance(Time now) = 0;
+  /// No replica has answered for a second.
+  virtual void on_silence(Time /*now*/) {}
 
   void send(NodeId to, const roundlog::Request& request);
   void locate(Time now);

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <cstring>
@@ -21,10 +22,13 @@ constexpr Duration kDirectoryCheckInterval = 1s;
 /// A start waits this long for a read error to pass.
 constexpr Duration kReadErrorTimeout = 5s;
 constexpr Duration kReadRetryInterval = 100ms;
+/// More are a disk that is away or dying, and that is better left as it is.
+constexpr size_t kMostBadBlocks = 64;
 
 class FileDisk final : public Disk {
  public:
-  FileDisk(Path directory, Post post) : post_(std::move(post)), files_(std::move(directory), *closing_) {}
+  FileDisk(Path directory, Post post, bool has_copies)
+      : post_(std::move(post)), has_copies_(has_copies), files_(std::move(directory), *closing_) {}
 
   ~FileDisk() override {
     *closing_ = true;
@@ -45,15 +49,13 @@ class FileDisk final : public Disk {
       int error = 0;
       Blob bytes = read_at(*file, {location.segment, location.offset, size}, error);
       if (error == 0) return bytes;
-      if (Clock::now() >= deadline) {
-        throw Error(
-            "can't read {}: {}. Nothing was changed. Start the node again when the disk can be read, or with "
-            "an empty data directory, which the other nodes will fill",
-            files_.path_of(location.segment).string(), std::strerror(error));
-      }
+      if (Clock::now() >= deadline || !bad_blocks_.empty())
+        return read_around_bad_blocks(*file, {location.segment, location.offset, size});
       std::this_thread::sleep_for(kReadRetryInterval);
     }
   }
+
+  std::vector<Location> bad_blocks() const override { return bad_blocks_; }
 
   void set_aside() override { files_.set_aside(); }
 
@@ -95,11 +97,42 @@ class FileDisk final : public Disk {
     asio::post(remover_, [this, segments = files_.numbers()] { files_.link_aside(segments); });
   }
 
+  void set_freeing(bool is_freeing) override { files_.set_freeing(is_freeing); }
+
   void remove(uint64_t segment) override {
     asio::post(remover_, [this, segment, file = files_.release(segment)] { files_.recycle(segment); });
   }
 
  private:
+  Blob read_around_bad_blocks(const Fd& file, const Location& location) {
+    Bytes bytes(location.size);
+    const size_t known = bad_blocks_.size();
+    for (uint32_t done = 0, size = 0; done < location.size; done += size) {
+      const uint32_t offset = location.offset + done;
+      const uint32_t into_block = offset % kDiskBlock;
+      size = std::min<uint32_t>(location.size - done, kDiskBlock - into_block);
+      const Location block{location.segment, offset - into_block, kDiskBlock};
+      if (std::ranges::find(bad_blocks_, block) != bad_blocks_.end()) continue;
+      int error = 0;
+      const Blob part = read_at(file, {location.segment, offset, size}, error);
+      std::ranges::copy(part.view(), &bytes[done]);
+      if (error == 0) continue;
+      if (!has_copies_ || bad_blocks_.size() == kMostBadBlocks) {
+        throw Error(
+            "can't read {}: {}. Nothing was changed. Start the node again when the disk can be read, or with "
+            "an empty data directory, which the other nodes will fill",
+            files_.path_of(location.segment).string(), std::strerror(error));
+      }
+      bad_blocks_.push_back(block);
+    }
+    if (bad_blocks_.size() != known) {
+      spdlog::warn("{} blocks of {} can't be read, and count as damaged", bad_blocks_.size() - known,
+                   files_.path_of(location.segment).string());
+      files_.link_aside({location.segment});  // That also keeps the file from being used again.
+    }
+    return Blob(std::move(bytes));
+  }
+
   /// For the whole blocks that hold the locations.
   void advise(const std::vector<Location>& locations, int advice) const {
     for (const Location& location : locations) {
@@ -119,6 +152,8 @@ class FileDisk final : public Disk {
   }
 
   const Post post_;
+  const bool has_copies_;
+  std::vector<Location> bad_blocks_;
   const std::shared_ptr<std::atomic<bool>> closing_ = std::make_shared<std::atomic<bool>>(false);
   SegmentFiles files_;
   std::atomic<int> last_read_error_ = 0;
@@ -132,8 +167,8 @@ class FileDisk final : public Disk {
 
 }  // namespace
 
-std::unique_ptr<Disk> open_file_disk(const Path& directory, Post post) {
-  return std::make_unique<FileDisk>(directory, std::move(post));
+std::unique_ptr<Disk> open_file_disk(const Path& directory, Post post, bool has_copies) {
+  return std::make_unique<FileDisk>(directory, std::move(post), has_copies);
 }
 
 }  // namespace seamgrid::roundlog

@@ -124,8 +124,8 @@ TEST_F(FileDiskTest, SetsSegmentsAsideWithoutDeletingThem) {
 TEST_F(FileDiskTest, ReportsAWriteThatFails) {
   reopen();
   std::filesystem::remove(path);
-  EXPECT_NE(write(1, 0, small).find(path.string()), std::string::npos);
   replace_file(path, {});
+  EXPECT_NE(write(1, 0, small).find(path.string()), std::string::npos);
   EXPECT_THROW(reopen(), Error);
 }
 

@@ -60,6 +60,8 @@ class Journal {
   JournalSegment* oldest_segment();
   /// Removes it once the open frame, which must have a record, is synced.
   void retire_oldest_segment();
+  /// See `Disk::set_freeing`.
+  void set_freeing(bool is_freeing) { disk_.set_freeing(is_freeing); }
 
  private:
   void start_segment();

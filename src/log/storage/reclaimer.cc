@@ -15,13 +15,16 @@ void Reclaimer::step() {
   const uint64_t allowed = 2 * store_.held_bytes() + kSpareSegments * options_.segment_bytes +
                            kBytesForEachStream * store_.replicas().size();
   const bool is_due = journal.bytes() > allowed || journal.has_condemned_segment();
-  if (loading_ || !is_due || store_.backlogged() || !store_.stranded().empty()) return;
+  const bool is_freeing = is_due && store_.stranded().empty();
+  journal.set_freeing(is_freeing || journal.synced_frame() < last_retiring_frame_);
+  if (loading_ || !is_freeing || store_.backlogged()) return;
   JournalSegment* segment = journal.oldest_segment();
   if (segment == nullptr || !move_entries(*segment)) return;
   for (auto& [id, replica] : store_.replicas()) {
     if (replica.state_segment <= segment->number || replica.state_is_stale) store_.save_state(replica);
   }
   store_.save_node();
+  last_retiring_frame_ = journal.open_frame();
   journal.retire_oldest_segment();
 }
 

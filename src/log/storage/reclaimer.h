@@ -24,6 +24,7 @@ class Reclaimer {
   const ServiceOptions& options_;
   Store& store_;
   bool loading_ = false;
+  uint64_t last_retiring_frame_ = 0;
 };
 
 }  // namespace seamgrid::roundlog

@@ -45,6 +45,7 @@ class Replayer {
     if (!numbers_.empty()) result_.extent.last_segment = numbers_.back();
     next_frame_ = first_live_frame();
     for (size_t at = 0; at < numbers_.size(); ++at) replay_segment(at);
+    allow_for_bad_blocks();
     result_.extent.last_frame = next_frame_ - 1;
     if (!damaged_.empty()) result_.extent.last_damaged_segment = *damaged_.rbegin();
     result_.lost_frames = last_gap_ > result_.node.damage_known_until;
@@ -87,6 +88,7 @@ class Replayer {
       if (frame.number > next_frame_) last_gap_ = frame.number;
       if (segment.first_frame == 0) segment.first_frame = frame.number;
       next_frame_ = frame.number + 1;
+      last_frame_at_ = {number, frame.offset};
       try {
         for_each_record(frame, [&](Record& record, size_t offset, size_t size) {
           apply(record, {number, static_cast<uint32_t>(frame.offset + offset), static_cast<uint32_t>(size)},
@@ -99,6 +101,17 @@ class Replayer {
     }
     if (segment.first_frame == 0) return unneeded_.push_back(number);
     result_.extent.segments.push_back(std::move(segment));
+  }
+
+  /// Before the last frame, their harm shows. From there on, they may hide frames that were synced.
+  void allow_for_bad_blocks() {
+    uint64_t hidden = 0;
+    for (const Location& block : disk_.bad_blocks()) {
+      damaged_.insert(block.segment);
+      hidden += std::pair<uint64_t, size_t>(block.segment, block.offset) >= last_frame_at_ ? 1 : 0;
+    }
+    // Their numbers stay unused, in case a later start can read them. One more may have been taken for torn.
+    if (hidden != 0) last_gap_ = next_frame_ += hidden + 1;
   }
 
   void apply(Record& record, const Location& location, JournalSegment& segment) {
@@ -183,7 +196,8 @@ class Replayer {
   Replayed result_;
   std::map<StreamId, Pieces> streams_;
   uint64_t next_frame_ = 1;
-  uint64_t last_gap_ = 0;  ///< The frame after the last that is missing, or 0.
+  std::pair<uint64_t, size_t> last_frame_at_;  ///< Its segment and offset.
+  uint64_t last_gap_ = 0;                      ///< The frame after the last that is missing, or 0.
 };
 
 }  // namespace

@@ -17,10 +17,17 @@ namespace seamgrid::roundlog {
 namespace {
 
 constexpr auto kShortageRetry = std::chrono::milliseconds(100);
+constexpr auto kRemovalRetry = std::chrono::milliseconds(5);
 /// Removed segments are kept for reuse: freeing a file can stall the whole disk for tens of milliseconds.
 constexpr int kSpareFiles = 2;
 /// A sync is much cheaper when the file's size doesn't change.
 constexpr size_t kReserveAhead = size_t{4} << 20;
+/// Freeing a segment takes one more write, behind all that waits for the disk. These files keep room for
+/// that.
+constexpr int kReserveFiles = 2;
+constexpr off_t kReserveFileBytes = off_t{64} << 20;
+/// A shorter journal has nothing to free.
+constexpr off_t kBytesForReserve = off_t{128} << 20;
 
 void sync_data(const Fd& file, const Path& path) {
   if (fdatasync(file.get()) != 0) throw_errno("can't sync " + path.string());
@@ -67,6 +74,7 @@ auto SegmentFiles::persist(const Path& path, Call call) const {
     const bool is_full = errno == ENOSPC || errno == EDQUOT;
     if ((!is_full && errno != EMFILE && errno != ENFILE) || closing_)
       throw_errno("can't write " + path.string());
+    if (is_full && give_up_room()) continue;
     if (!std::exchange(warned, true)) {
       is_full ? spdlog::error("the disk of {} is full; waiting for room", path.string())
               : spdlog::error("no file descriptor is left for {}; waiting for one", path.string());
@@ -80,11 +88,12 @@ template <class Step>
 void SegmentFiles::despite_removals(Step step) const {
   for (bool is_first = true;; is_first = false) {
     try {
-      if (!is_first && mkdir(directory_.c_str(), 0700) == 0) sync_names(directory_.parent_path());
+      if (!is_first) sync_names(directory_ / "..");
       return step();
     } catch (const Removed&) {
-      if (!std::filesystem::exists(directory_.parent_path())) throw;
+      std::this_thread::sleep_for(kRemovalRetry);
     }
+    persist(directory_, [&] { return mkdir(directory_.c_str(), 0700) == 0 || errno == EEXIST ? 0 : -1; });
   }
 }
 
@@ -113,6 +122,43 @@ Path SegmentFiles::path_of(uint64_t segment) const {
 }
 
 Path SegmentFiles::path_of_spare(int spare) const { return directory_ / fmt::format("{}.spare", spare); }
+
+Path SegmentFiles::path_of_reserve(int part) const { return directory_ / fmt::format("reserve-{}", part); }
+
+bool SegmentFiles::give_up_room() const {
+  bool gave = false;
+  for (int spare = 0; spare < kSpareFiles; ++spare) gave |= unlink(path_of_spare(spare).c_str()) == 0;
+  for (int part = 0; part < kReserveFiles && !gave && is_freeing_; ++part) {
+    gave = unlink(path_of_reserve(part).c_str()) == 0;
+    lacks_reserve_ |= gave;
+  }
+  return gave;
+}
+
+/// Until the reserve is whole, only a journal that is about to shrink may write.
+void SegmentFiles::fill_reserve() {
+  off_t bytes = 0;
+  for (const uint64_t segment : numbers()) {
+    if (const auto file = find(segment)) bytes += status_of(*file, path_of(segment)).st_size;
+  }
+  lacks_reserve_ = bytes >= kBytesForReserve;
+  if (!lacks_reserve_) return;
+  despite_removals([&] {
+    for (int part = 0; part < kReserveFiles; ++part) {
+      const Path path = path_of_reserve(part);
+      bool is_skipped = false;
+      const Fd file = open_or_wait(path, O_WRONLY | O_CREAT);
+      persist(path, [&] {
+        if (fallocate(file.get(), 0, 0, kReserveFileBytes) == 0 || (errno != ENOSPC && errno != EDQUOT))
+          return 0;
+        is_skipped = is_freeing_;
+        return is_skipped ? 0 : -1;
+      });
+      if (is_skipped) return;
+    }
+    lacks_reserve_ = false;
+  });
+}
 
 std::vector<uint64_t> SegmentFiles::numbers() const {
   const std::scoped_lock lock(mutex_);
@@ -210,6 +256,7 @@ void SegmentFiles::write_at(const Fd& file, const Path& path, size_t offset, Byt
 
 void SegmentFiles::write(const Location& location, ByteView bytes) {
   const Path path = path_of(location.segment);
+  if (location.offset == 0 || lacks_reserve_) fill_reserve();
   if (location.offset == 0) {
     put_back_removed();
     for (int spare = 0; spare < kSpareFiles; ++spare) {

@@ -10,7 +10,8 @@
 namespace seamgrid::roundlog {
 
 /// The journal's directory. It holds every segment open, so that reading needs no new descriptor, and a file
-/// that something else removes can be put back. All but `find` and `release` block, and throw `Error`.
+/// that something else removes can be put back. All but `find`, `release` and `set_freeing` block, and throw
+/// `Error`.
 class SegmentFiles {
  public:
   /// Creates the directory if need be. Waiting for room ends when `closing` is set.
@@ -28,6 +29,8 @@ class SegmentFiles {
   /// Forgets the segment. Hold the result until after `recycle`: closing a removed file can take long.
   std::shared_ptr<const Fd> release(uint64_t segment);
   void recycle(uint64_t segment) const;
+  /// See `Disk::set_freeing`.
+  void set_freeing(bool is_freeing) { is_freeing_ = is_freeing; }
 
   // One thread at a time.
 
@@ -45,6 +48,10 @@ class SegmentFiles {
   };
 
   Path path_of_spare(int spare) const;
+  Path path_of_reserve(int part) const;
+  /// Removes files that hold no data, and says whether there were any.
+  bool give_up_room() const;
+  void fill_reserve();
   template <class Call>
   auto persist(const Path& path, Call call) const;
   Fd open_or_wait(const Path& path, int flags) const;
@@ -64,6 +71,8 @@ class SegmentFiles {
   uint64_t current_segment_ = 0;
   Fd current_;
   size_t reserved_ = 0;
+  std::atomic<bool> is_freeing_ = false;
+  mutable bool lacks_reserve_ = false;
   std::unique_ptr<Staging> staging_ = std::make_unique<Staging>();
 };
 

@@ -1,0 +1,81 @@
+"""A client whose link is slow, but loses nothing."""
+
+import re
+import socket
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+
+import numpy as np
+import stim
+
+import seamgrid as sg
+from harness import Cluster
+from seamgrid.circuits import modular_memory
+
+TIMEOUT = 120
+
+
+def carry(source: socket.socket, sink: socket.socket, bytes_per_s: float) -> None:
+    with suppress(OSError):
+        while chunk := source.recv(4096):
+            sink.sendall(chunk)
+            time.sleep(len(chunk) / bytes_per_s)
+    for end in (source, sink):
+        with suppress(OSError):
+            end.shutdown(socket.SHUT_RDWR)
+    source.close()
+
+
+@contextmanager
+def slow_client(cluster: Cluster, bytes_per_s: float) -> Iterator[sg.Cluster]:
+    """It reaches a cluster of one node through a relay."""
+    text = cluster.file.read_text()
+    (address,) = re.findall(r'^address = "(.*)"', text, re.MULTILINE)
+    host, port = address.split(":")
+    with socket.create_server((host, 0)) as relay:
+        relay.setsockopt(
+            socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400
+        )  # So that its window opens in small steps.
+        relay.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+
+        def accept() -> None:
+            with suppress(OSError):
+                while True:
+                    ends = relay.accept()[0], socket.create_connection((host, int(port)))
+                    for way in (ends, ends[::-1]):
+                        threading.Thread(target=carry, args=(*way, bytes_per_s), daemon=True).start()
+
+        threading.Thread(target=accept, daemon=True).start()
+        file = cluster.directory / "relayed.toml"
+        file.write_text(text.replace(address, f"{host}:{relay.getsockname()[1]}"))
+        try:
+            yield sg.Cluster(file)
+        finally:
+            relay.shutdown(socket.SHUT_RDWR)
+
+
+def test_a_correction_may_take_seconds_to_arrive(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(1)
+    rounds = 500_000  # Each takes a byte.
+    circuit = stim.Circuit.generated(
+        "repetition_code:memory", distance=2, rounds=20, before_measure_flip_probability=0.001
+    )
+    with sg.Cluster(cluster.file).open_producer("long", circuit, rounds_per_shot=rounds, core=0) as producer:
+        producer.append(np.zeros(producer.model.first_detector(rounds, rounds_per_shot=rounds), np.uint8))
+    with slow_client(cluster, rounds / 5) as client:
+        assert client.open_consumer("long").read(60).rounds == rounds
+
+
+def test_a_model_may_take_long_to_upload(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(1)
+    circuit = modular_memory(distance=13, rounds=13, p_bulk=0.003, p_seam=0.03)
+    other = modular_memory(distance=13, rounds=13, p_bulk=0.002, p_seam=0.03)
+    sg.Cluster(cluster.file).open_producer("of the same size", other).close(TIMEOUT)
+    (model,) = (cluster.directory / "node0/models").iterdir()
+    with slow_client(cluster, model.stat().st_size / 17) as client:
+        producer = client.open_producer("slow", circuit)
+        producer.append_shots(circuit.compile_detector_sampler(seed=1).sample(1))
+        producer.close(TIMEOUT)
+        assert producer.acknowledged == 13
