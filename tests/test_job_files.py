@@ -7,6 +7,8 @@ from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
+
 from harness import PROGRAM, Cluster, wait_until
 from jobs import Job
 from sweeping import SMALL, Sweep
@@ -100,6 +102,23 @@ def test_a_submitted_job_is_on_a_majority_of_the_cluster(
     assert "unfinished jobs would take" in refused.stderr
     copies = Counter(name for node in range(5) for name in pieces(cluster, node))
     assert set(copies.values()) == {3}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs a mount namespace")
+def test_one_users_jobs_take_no_disks_reserve(open_path: Path) -> None:
+    """The disk has about 20 MiB beyond its reserve, and the job's models take more than a quarter of that."""
+    Sweep(open_path, {**SHORT, "distance": [35, 37]})
+    script = """
+        mkdir disk && mount -t tmpfs -o size=2g none disk || exit
+        trap '"$0" down --dir disk/cluster' EXIT
+        "$0" up --dir disk/cluster --units 1 || exit
+        mount -o remount,size=$(($(df -k --output=used disk | tail -1) / 1024 + 532))m disk
+        "$0" submit workload.toml --cluster disk/cluster/cluster.toml
+    """
+    words = ["unshare", "--mount", "bash", "-c", script, str(PROGRAM)]
+    submitted = subprocess.run(words, cwd=open_path, capture_output=True, text=True, check=False)
+    assert "disk" in submitted.stderr.splitlines()[-1], submitted.stderr
+    assert "Submitted" not in submitted.stdout
 
 
 def test_recover_brings_back_the_job_of_a_node_that_was_away(cluster: Cluster, tmp_path: Path) -> None:

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/error.h"
 #include "catalog/recovery.h"
 
 namespace seamgrid {
@@ -64,6 +65,16 @@ TEST_F(JobPlans, AFailureIsHiddenByNoRunThatWasQueuedBehindIt) {
   extend(3);
   change(AdvanceRun{3, RunState::kDone});
   EXPECT_STREQ(job().state_name(), "done");
+}
+
+TEST_F(JobPlans, ARunGetsNoStreamsWithoutRoomWhateverItsSubmitterSaid) {
+  const RunRoom too_many{{{"ada", {.in_all = cluster_.limits.user.bounds.unread_bytes + 1}}}};
+  const RunRoom too_long{{{"ada", {.largest = cluster_.limits.stream.unread_bytes + 1}}}};
+  for (const RunRoom& room : {too_many, too_long})
+    EXPECT_THROW(change(AddRun{"night", false, {.tag = 1, .streams = {{"ada", 1}}, .room = room}}), Error);
+  change(AddRun{"night", false, {.tag = 1, .streams = {{"ada", 1}}}});
+  change(AdvanceRun{1, RunState::kOpening});
+  EXPECT_THROW(change(CreateRunStreams{.run = 1, .room = too_many}), Error);
 }
 
 Catalog fork_with(uint64_t term_id, uint64_t revision, std::vector<JobRun> runs) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/pack.h"
+#include "rounds/codec.h"
 #include "sweep/run/fake_cluster.testing.h"
 
 namespace seamgrid {
@@ -93,6 +94,104 @@ TEST(JobStream, AnEndlessShotAndALastShotThatIsSealedEndWhereTheyWould) {
     EXPECT_EQ(expected.wrong, 0);
     EXPECT_EQ(counts(run_in_spells(plan, 0.531, 1).figures.checker.deliveries), counts(expected));
   }
+}
+
+/// A stream on which one generator has left rounds and their corrections.
+class NextGenerator : public testing::Test {
+ protected:
+  NextGenerator() {
+    cluster_.plant("s", plan_.device->model, {});
+    Sample sample;
+    Generator().generate(*plan_.device, plan_.key, sent_, sample);
+    Bytes code;
+    encode_rounds(sample.defects, code);
+    EXPECT_FALSE(ends().producer->offer({sent_, Blob(code)}));
+  }
+
+  Client::Ends ends(std::function<void()> on_readable = {}) {
+    return cluster_.take_over("s", std::move(on_readable), SIZE_MAX);
+  }
+  /// Until it lets go, or calls a correction wrong. Returns what the cursor has then.
+  StreamFigures run(Time start, const std::function<void(Client::Ends&)>& tamper) {
+    RunWorkers workers(1);
+    const auto open = [&](std::function<void()> on_readable, const auto&) {
+      Client::Ends opened = ends(std::move(on_readable));
+      tamper(opened);
+      return opened;
+    };
+    JobStream stream("s", plan_, std::make_shared<PointCounts>(), std::nullopt, open, workers);
+    const auto wrong = [&] { return stream.has_started() ? stream.checker().deliveries().wrong : 0; };
+    for (; !stream.is_over() && wrong() == 0; std::this_thread::sleep_for(1ms))
+      stream.tick(Clock::now(), JobStream::RunClock{start});
+    workers.stop();
+    EXPECT_EQ(wrong(), 0);
+    const Bytes state = cluster_.cursor_of("s").state;
+    return state.empty() ? StreamFigures{} : StreamFigures::in(unpack<JobCursor>(state));
+  }
+
+  FakeCluster cluster_;
+  const StreamPlan plan_ = hundred_shots();
+  const Extent sent_{{}, 100, 70};
+  const Time long_ago_ = Clock::now() - 1h;
+};
+
+/// Has been outbid on an empty stream, and doesn't know.
+struct OutbidProducer : Producer {
+  Position next() const override { return {}; }
+  std::optional<Refusal> offer(const RoundBatch&) override { return std::nullopt; }
+  Round acknowledged() const override { return 0; }
+  Round refused() const override { return 0; }
+  bool flush(Duration) override { return true; }
+  void abandon() override {}
+  std::optional<Position> seal(Duration) override { return std::nullopt; }
+  std::optional<Position> close(Duration) override { return std::nullopt; }
+};
+
+void lose_the_producer(Client::Ends& ends) {
+  ends.producer = std::make_unique<OutbidProducer>();
+  ends.last.reset();
+}
+
+TEST_F(NextGenerator, JudgesNoRoundsOfTheOneThatHasTheProducer) {
+  EXPECT_FALSE(run(Clock::now() + 1h, lose_the_producer).done);
+}
+
+TEST_F(NextGenerator, SavesNoFailureIfAnotherHasComeAndGoneBetweenItsBids) {
+  StreamFigures figures;
+  figures.checker.deliveries.position = sent_.at(70);
+  ends().consumer->confirm(figures.cursor());
+  const auto outdate = [&](Client::Ends& opened) { opened.last = Extent{{}, 20, 70}; };
+  EXPECT_FALSE(run(long_ago_, outdate).done);
+}
+
+TEST_F(NextGenerator, SavesNoFailureForWantOfMemory) {
+  struct Starved : Consumer {
+    explicit Starved(std::unique_ptr<Consumer> real) : real(std::move(real)) {}
+    const Model& model() const override { return real->model(); }
+    Cursor saved() const override { return real->saved(); }
+    std::optional<CorrectionBatch> read(Duration) override { throw std::bad_alloc(); }
+    bool finished() const override { return false; }
+    void confirm(Cursor cursor) override { real->confirm(std::move(cursor)); }
+    bool flush(Duration) override { return true; }
+    std::unique_ptr<Consumer> real;
+  };
+  const auto starve = [](Client::Ends& opened) {
+    opened.consumer = std::make_unique<Starved>(std::move(opened.consumer));
+  };
+  EXPECT_FALSE(run(long_ago_, starve).done);
+  const StreamFigures by_the_next = run(long_ago_, [](Client::Ends&) {});
+  EXPECT_EQ(counts(by_the_next.checker.deliveries), counts(undisturbed(plan_)));
+}
+
+TEST_F(NextGenerator, FailsAStreamThatSomeoneHasClosed) {
+  ends().producer->seal(1s);
+  const auto close = [](Client::Ends& opened) { opened.last = Extent{opened.last->end()}; };
+  EXPECT_EQ(run(long_ago_, close).failure, "someone has closed it");
+}
+
+TEST_F(NextGenerator, FailsAStreamWhoseShotSomeoneHasSealed) {
+  ends().producer->seal(1s);
+  EXPECT_EQ(run(long_ago_, [](Client::Ends&) {}).failure, "someone has sealed its shot");
 }
 
 TEST(StreamFigures, TheLargestFitInACursorAndKeepTheirP99) {

@@ -55,5 +55,25 @@ TEST_F(Queue, ARunOverItsUsersStreamsWaitsAndHoldsUpNoOther) {
   EXPECT_EQ(next(), "other");
 }
 
+TEST_F(Queue, ARunThatWaitsForItsUsersStreamsIsNotPassedByThatUsersLaterOnes) {
+  add("large", "ada", 1);
+  add("small", "ada", 1);
+  catalog_.jobs["small"].runs[0].streams["ada"] = 2;
+  catalog_.users["ada"].free_streams = 5;
+  EXPECT_EQ(next(), "none");
+  catalog_.users["ada"].streams = 5;
+  EXPECT_EQ(next(), "small") << "the large one can never start";
+}
+
+TEST_F(Queue, ARunWaitsForTheRoomThatOthersHold) {
+  add("running", "ada", 1, RunState::kRunning);
+  add("waiting", "ada", 1);
+  add("other", "grace", 1);
+  for (auto& [id, job] : catalog_.jobs) job.runs[0].room.users[job.owner] = {.in_all = 600};
+  catalog_.users["ada"].unread_bytes = 1000;
+  EXPECT_EQ(next(), "other");
+  EXPECT_EQ(next_to_start(catalog_, 100, /*unread_room=*/1000), nullptr);
+}
+
 }  // namespace
 }  // namespace seamgrid

@@ -43,6 +43,16 @@ TEST(Checker, CountsLagFromEachSegmentsOwnWindowAndAgeFromEachRound) {
   EXPECT_NEAR(in_ms(delays.age.quantile(0.5)), 54, 0.5);
 }
 
+TEST(Checker, GivesUpAComparisonWhenAskedAndCountsNothingOfIt) {
+  const StreamPlan plan = small_plan(100, 1000);
+  Checker checker(plan, {.run_start = kStart});
+  checker.accept(checker.examine(send_shot(plan, checker), kStart));
+  EXPECT_FALSE(checker.compare_with_reference([] { return true; }));
+  EXPECT_EQ(checker.deliveries().compared_with_reference, 0);
+  EXPECT_EQ(checker.deliveries().wrong, 0);
+  EXPECT_TRUE(checker.end_comparisons());
+}
+
 TEST(Checker, ChecksRoundsWhoseDigestsItHadNoRoomFor) {
   const StreamPlan plan = small_plan(100, 1000);
   Checker roomy(plan, {.run_start = kStart});

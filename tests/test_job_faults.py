@@ -1,0 +1,190 @@
+"""One machine's trouble neither stops a job nor changes its result."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from harness import PROGRAM, ROOT, Cluster, paused, wait_until
+from jobs import Job, generators_of
+from sweeping import SMALL, Sweep
+
+FOR_EVER = {**SMALL, "rate": 1000, "stop_s": 10**6}
+UNLOGGED = {**SMALL, "max_shots": 10**15}
+Restart = Callable[..., None]
+
+
+@pytest.fixture
+def restart(open_path: Path) -> Restart:
+    """Starts a node again, with a wrong clock or cut off from some nodes' control ports."""
+    library = open_path / "odd_machine.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, ROOT / "tests" / "odd_machine.c"], check=True)
+
+    def run(cluster: Cluster, node: int, offset_s: int = 0, cut: tuple[int, ...] = ()) -> None:
+        ports = [int(cluster.node(other)["address"].split(":")[-1]) + 1 for other in cut]
+        odd = {"CLOCK_OFFSET_S": str(offset_s), "CUT_PORTS": f",{','.join(map(str, ports))},"}
+        cluster.kill(node)
+        where = ["--cluster", cluster.file, "--id", node, "--dir", cluster.directory / f"node{node}"]
+        words = ["setsid", "--fork", PROGRAM, "node", *map(str, where), "--units", "1"]
+        subprocess.run(words, check=True, env=os.environ | odd | {"LD_PRELOAD": str(library)})
+        wait_until(lambda: cluster.node(node)["state"] == "serving")
+
+    return run
+
+
+def state(job: Job) -> str:
+    listed = json.loads(job.cluster.run("job", "list", "--json").stdout)
+    return str(next(each["state"] for each in listed if each["id"] == job.id))
+
+
+def expect_to_count_on(job: Job, times: int = 3) -> None:
+    for _ in range(times):
+        before = sum(job.wait_for_shots())
+        wait_until(lambda: sum(job.shots()) > before, 60)  # noqa: B023
+
+
+def test_a_generator_that_keeps_dying_stops_no_job(cluster: Cluster, tmp_path: Path) -> None:
+    node = cluster.node(0)["pid"]
+    log = cluster.directory / "node0/jobs/generator.log"
+    job = Job(cluster, Sweep(tmp_path, {**SMALL, "max_shots": 1000}))
+    spells = 0
+
+    def has_ended() -> bool:
+        nonlocal spells
+        if log.exists() and (seen := log.read_text().count("] leading")) > spells:
+            spells = seen
+            for pid in generators_of(node):
+                with suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+        return state(job) == "done"
+
+    wait_until(has_ended, 60)
+
+
+def test_a_node_that_lacks_the_plan_stops_no_job(cluster: Cluster, tmp_path: Path) -> None:
+    job = Job(cluster, Sweep(tmp_path, UNLOGGED))
+    job.wait_for_shots()
+    wait_until(
+        lambda: all(len(list(cluster.directory.glob(f"node{n}/jobs/*/{'?' * 64}"))) == 3 for n in (1, 2))
+    )
+    cluster.down()
+    (folder,) = cluster.directory.glob("node0/jobs/*/")
+    shutil.rmtree(folder)
+    folder.touch()  # So that it can't save the files.
+    with subprocess.Popen([PROGRAM, "up", "--dir", cluster.directory, "--units", "1"]):
+        try:
+            expect_to_count_on(job)
+        finally:
+            folder.unlink()
+
+
+def test_a_lead_without_a_majority_stops_no_job(
+    make_cluster: Callable[..., Cluster], restart: Restart, tmp_path: Path
+) -> None:
+    cluster = make_cluster(5, "--units", 1)
+    restart(cluster, 0, cut=(2, 3))
+    restart(cluster, 1, cut=(3,))
+    cluster.kill(4)
+    job = Job(cluster, Sweep(tmp_path, {**SMALL, "max_shots": 1000}))
+    wait_until(lambda: state(job) == "done", 90)
+
+
+def test_streams_that_the_lead_cannot_see_start_and_stop(
+    cluster: Cluster, restart: Restart, tmp_path: Path
+) -> None:
+    for node in 0, 1:
+        restart(cluster, node, cut=(2,))
+    restart(cluster, 2, cut=(0,))
+    job = Job(cluster, Sweep(tmp_path, {**SMALL, "count": 3, "rate": 1000, "max_errors": 20}))
+    wait_until(lambda: state(job) == "done")
+
+
+def test_a_hung_node_does_not_defeat_max_errors(cluster: Cluster, tmp_path: Path) -> None:
+    job = Job(cluster, Sweep(tmp_path, {**SMALL, "count": 3, "rate": 1000, "max_errors": 100}))
+    node = cluster.node(2)["pid"]
+    wait_until(lambda: job.show()["started"])
+    with paused(node):
+        wait_until(lambda: state(job) == "done", 90)
+
+
+def test_a_clock_that_is_ahead_ends_no_job(cluster: Cluster, restart: Restart, tmp_path: Path) -> None:
+    job = Job(cluster, Sweep(tmp_path, UNLOGGED, seconds=1800))
+    job.wait_for_shots()
+    for node in 0, 1:
+        restart(cluster, node, offset_s=3600)
+    expect_to_count_on(job, 5)
+    cluster.run("job", "cancel", job.id)
+    assert job.show()["seconds"] < 1800
+
+
+def test_a_job_keeps_the_counts_of_streams_that_go_with_its_lead(cluster: Cluster, tmp_path: Path) -> None:
+    job = Job(cluster, Sweep(tmp_path, {**FOR_EVER, "count": 3}))
+    (before,) = job.wait_for_shots()
+
+    def streams_have_gone_on() -> bool:
+        return min(stream["confirmed"] for stream in cluster.status()["streams"]) > 10 * before + 5000
+
+    wait_until(streams_have_gone_on)
+    generators = [pid for node in cluster.status()["nodes"] for pid in generators_of(node["pid"])]
+    for pid in generators:
+        os.kill(pid, signal.SIGSTOP)
+    cluster.run("stream", "delete", "--all", "--user", "default")
+    for pid in generators:
+        os.kill(pid, signal.SIGKILL)
+    assert "streams were deleted" in cluster.run("job", "wait", job.id, check=False).stderr
+    assert job.shots()[0] >= before
+
+
+def test_cancel_waits_for_the_replicas_of_every_stream(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(5, "--replicas", 3, "--units", 1)
+    job = Job(cluster, Sweep(tmp_path, FOR_EVER))
+    (before,) = job.wait_for_shots()
+    (stream,) = cluster.status()["streams"]
+    for node in stream["replicas"][:2]:
+        cluster.kill(node)
+    words = [PROGRAM, "job", "cancel", job.id, "--cluster", cluster.file]
+    with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as cancel:
+        assert cancel.stderr is not None
+        assert "a majority of each of its streams' replicas" in cancel.stderr.readline()
+        cluster.up()
+    assert cancel.returncode == 0
+    assert job.shots()[0] >= before
+
+
+def test_a_generators_threads_do_not_grow_with_its_jobs(cluster: Cluster, tmp_path: Path) -> None:
+    def threads() -> int:
+        (generator,) = generators_of(cluster.node(0)["pid"])
+        names = []
+        for file in Path(f"/proc/{generator}/task").glob("*/comm"):
+            with suppress(OSError):
+                names.append(file.read_text())
+        return names.count("clocked\n")
+
+    slow = Sweep(tmp_path, {**FOR_EVER, "rate": 100, "count": 3})
+    Job(cluster, slow).wait_for_shots()
+    with_one = threads()
+    Job(cluster, slow).wait_for_shots()
+    assert threads() == with_one > 0
+
+
+def test_a_job_keeps_within_its_users_room(cluster: Cluster, tmp_path: Path) -> None:
+    wide = {**FOR_EVER, "rate": 1, "rounds_per_shot": 0, "core": 30_000, "count": 20}
+    cluster.run("user", "limit", "default", "--unread_mib", 1)
+    refused = cluster.run("submit", Sweep(tmp_path / "refused", wide).workload, check=False)
+    needed = re.search(r"user default would need (\d+) unread_bytes", refused.stderr)
+    assert needed
+    cluster.run("user", "limit", "default", "--unread_mib", int(needed[1]) // 2**20 + 1)  # For one of them.
+    first, second = (Job(cluster, Sweep(tmp_path / name, wide)) for name in ("first", "second"))
+    Job(cluster, Sweep(tmp_path / "later", {**SMALL, "max_shots": 1})).finish()
+    assert (state(first), state(second)) == ("running", "queued")
+    cluster.run("job", "cancel", first.id)
+    wait_until(lambda: second.show()["started"])
