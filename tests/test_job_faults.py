@@ -15,6 +15,7 @@ import pytest
 from harness import PROGRAM, ROOT, Cluster, paused, wait_until
 from jobs import Job, generators_of
 from sweeping import SMALL, Sweep
+from test_users import add_user
 
 FOR_EVER = {**SMALL, "rate": 1000, "stop_s": 10**6}
 UNLOGGED = {**SMALL, "max_shots": 10**15}
@@ -188,3 +189,24 @@ def test_a_job_keeps_within_its_users_room(cluster: Cluster, tmp_path: Path) -> 
     assert (state(first), state(second)) == ("running", "queued")
     cluster.run("job", "cancel", first.id)
     wait_until(lambda: second.show()["started"])
+
+
+def test_job_wait_outlasts_a_node_that_does_not_know_its_user(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(3, "--tls")
+    ada = add_user(cluster, "ada", tmp_path)
+    job = Job(ada, Sweep(tmp_path / "job", FOR_EVER))
+    job.wait_for_shots()
+    words = [PROGRAM, "job", "wait", job.id, "--cluster", ada.file]
+    with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as waiting:
+        expect_to_count_on(job)
+        cluster.down()
+        shutil.rmtree(cluster.directory / "node2")
+        with subprocess.Popen([PROGRAM, "up", "--dir", cluster.directory, "--only", "2"]) as alone:
+            with suppress(subprocess.TimeoutExpired):
+                waiting.wait(10)  # It asks each node in turn.
+            alone.terminate()
+        cluster.up()
+        cluster.run("job", "cancel", job.id)
+        assert "was cancelled" in waiting.communicate()[1]

@@ -73,6 +73,8 @@ TEST_F(Queue, ARunWaitsForTheRoomThatOthersHold) {
   catalog_.users["ada"].unread_bytes = 1000;
   EXPECT_EQ(next(), "other");
   EXPECT_EQ(next_to_start(catalog_, 100, /*unread_room=*/1000), nullptr);
+  catalog_.jobs.erase("other");
+  EXPECT_EQ(next(), "none");
 }
 
 }  // namespace

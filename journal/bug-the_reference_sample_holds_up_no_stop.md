@@ -1,0 +1,14 @@
+# The reference's sample held a finished sweep for a minute
+
+**Found by:** a model that wrote none of the code, testing sweeps.
+
+**How it showed, and why:** The end of a run waited for the comparison under way, which grows with the segment.
+
+**Fix:** The reference checks in now and then, and a comparison is dropped half a second after a sweep's end, or a second after
+that of a job's stream.
+
+**Test:** `Checker.GivesUpAComparisonWhenAskedAndCountsNothingOfIt`.
+
+**Cost:** A short run of very long whole shots may compare nothing, which its report shows.
+
+**Left open:** Unlogged points compare within their ranges, and that isn't cut short.
