@@ -7,8 +7,13 @@ journals ignored it, nothing reported the difference, and a later replacement dr
 `recover_agrees_with_a_move_that_it_missed` shows the same.
 
 **Fix:** A node reports each stream whose journal has a placement that the catalog has passed without recording. `recover` then
-has work to do, and takes the latest placement from any copy or journal.
+has work to do, and takes the latest placement from any copy or journal. Until then the replica takes no later placement, and
+remembers that through restarts. `recover` undoes a move that has begun from the wrong replicas.
 
-**Test:** `Rebuild.TakesAStreamsLatestMoveFromAJournal`.
+**Test:** `Rebuild.TakesAStreamsLatestMoveFromAJournal`, `MissedMove.*`,
+`Recovery.TakesAMoveThatTheLastOneMissedAndUndoesOneThatBeganWithoutIt`.
 
-**Cost:** None known.
+**Cost:** A stream's state in the journal has one more field. A stream that starts to move from the wrong replicas waits for
+`recover`.
+
+**Left open:** A replica that was away from the recovery until such a move had begun can't tell it from a rightful one.

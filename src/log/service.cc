@@ -106,9 +106,7 @@ class Service::State {
     Blob label = host.label_of(replica.id);
     if (label.size() != 0 && std::exchange(replica.label, label) != label) store.save_state(replica);
     learn_placement(replica, placement);
-    if (placement.has(options.self)) return;
-    rejoin.forget(replica.id);
-    left_out.begin(replica);
+    if (!placement.has(options.self)) left_out.begin(replica);
   }
 
   bool is_missed(const Replica& replica) const {

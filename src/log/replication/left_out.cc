@@ -12,8 +12,12 @@ constexpr Backoff kAskAgain{50ms, 1s};
 }  // namespace
 
 void LeftOut::begin(Replica& replica) {
-  if (!copies_.try_emplace(replica.id, Question{replica.commit(), host_.now()}).second) return;
-  if (std::exchange(replica.standing, Standing::kLost) != Standing::kLost) store_.save_state(replica);
+  copies_.try_emplace(replica.id, Question{replica.commit(), host_.now()});
+  replica.is_left_out = true;
+}
+
+void LeftOut::forget(StreamId stream) {
+  if (copies_.erase(stream) != 0) store_.find(stream)->is_left_out = false;
 }
 
 void LeftOut::tick() {

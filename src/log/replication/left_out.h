@@ -4,14 +4,14 @@
 
 namespace seamgrid::roundlog {
 
-/// The copies that the catalog has placed elsewhere. Each may be the last, so it stays, as a lost replica,
+/// The copies that the catalog has placed elsewhere. Each may be the last, so it stays, without a say,
 /// until a quorum of the present ones vote and hold its rounds.
 class LeftOut {
  public:
   LeftOut(Store& store, Host& host, Peers& peers) : store_(store), host_(host), peers_(peers) {}
 
   void begin(Replica& replica);
-  void forget(StreamId stream) { copies_.erase(stream); }
+  void forget(StreamId stream);
   void tick();
   /// Whether the copy may now go.
   bool on_response(NodeId from, const Replica& replica, const RecoveryResponse& response);

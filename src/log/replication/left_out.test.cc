@@ -85,6 +85,17 @@ TEST_F(LeftOutCopy, IsSetAsideIfTheStreamHasGoneOnWithoutIt) {
   EXPECT_EQ(reopen(), 7U);
 }
 
+TEST_F(LeftOutCopy, VotesAtOnceIfItIsPlacedAgainBeforeItHasGone) {
+  for (const NodeId node : {1, 2}) world.cuts.emplace(node, 3);
+  Placement placement = cluster.catalog.at(stream);
+  placement = {placement.version + 1, {1, 2, 4}, {}, placement.token};
+  nodes[3].service->place(stream, placement);
+  ASSERT_EQ(status(3).left_out, std::vector{stream});
+  placement = {placement.version + 1, {1, 2, 4}, {1, 2, 3}, placement.token};
+  nodes[3].service->place(stream, placement);
+  EXPECT_FALSE(view(3).catching_up);
+}
+
 using MissedMove = LeftOutCopy;
 
 TEST_F(MissedMove, NoReplicaFollowsACatalogThatLacksItUntilTheNextRecovery) {

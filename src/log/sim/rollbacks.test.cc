@@ -25,6 +25,7 @@ class Rollbacks {
     for (int episode = 0; episode < 2; ++episode) {
       work();
       lose_majority();
+      forget_history();
       work();
       lose_minority();
     }
@@ -42,9 +43,11 @@ class Rollbacks {
     print_disks(cluster_);
   }
 
+  /// The checker knows of one history only. At all other times it holds the stream to every acknowledgement.
+  void forget_history() { cluster_.checkers[stream_] = {}; }
+
   /// Appends, and may move the cursor to the end. False if the stream doesn't serve within `limit`.
   bool use(Duration limit) {
-    cluster_.checkers[stream_] = {};  // It knows of one history only.
     Producer producer(cluster_, stream_);
     if (!producer.reaches(Writer::State::kOpen, limit)) return false;
     for (size_t left = world_.below(4); left != 0; --left) std::ignore = producer.offer(7);
@@ -100,14 +103,15 @@ class Rollbacks {
       if (trace_ && !nodes_[id].is_up()) fmt::print("node {} starts\n", id);
       nodes_[id].start();
       world_.run_for(world_.between(0s, 1500ms));
-      if (with_clients && world_.chance(0.7)) use(2s);
+      if (!with_clients || !world_.chance(0.7)) continue;
+      forget_history();
+      use(2s);
     }
     world_.run_for(2s);
     tell("all back");
   }
 
   void lose_majority() {
-    cluster_.checkers[stream_] = {};
     Producer steady(cluster_, stream_);
     require(steady.reaches(Writer::State::kOpen, 10s), "a whole cluster doesn't serve");
     const bool is_alone = world_.chance(0.3);
@@ -170,7 +174,7 @@ class Rollbacks {
 
 TEST(Simulation, AgreesAgainAfterMostDisksGoBack) {
   const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
-  const uint64_t seeds = setting("SEAMGRID_SEEDS", 60);
+  const uint64_t seeds = setting("SEAMGRID_SEEDS", 600);
   Counters counters;
   for (uint64_t seed = first; seed < first + seeds; ++seed) {
     Rollbacks story(seed, seeds == 1);

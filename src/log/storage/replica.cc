@@ -30,8 +30,10 @@ Index Replica::index_of(Round round) const {
 }
 
 Summary Replica::summary() const {
-  return {votes.placement, standing,        votes.incarnations, votes.promised,
-          votes.accepted,  committed_.mark, end_.mark,          votes.released};
+  return {votes.placement,    is_left_out ? Standing::kLost : standing,
+          votes.incarnations, votes.promised,
+          votes.accepted,     committed_.mark,
+          end_.mark,          votes.released};
 }
 
 Summary Replica::full_summary() const {

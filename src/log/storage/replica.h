@@ -59,6 +59,8 @@ class Replica {
   Votes votes;
   Blob label;  ///< See `Host::label_of`.
   Standing standing = Standing::kLost;
+  /// The catalog has placed the stream elsewhere. Its summary then says that it is lost, so it has no say.
+  bool is_left_out = false;
   uint64_t last_frame = 0;      ///< What it says must wait until this frame is synced.
   uint64_t state_segment = 0;   ///< Holds its latest `StateRecord`.
   bool state_is_stale = false;  ///< It has trimmed or committed since, which needn't be saved at once.
