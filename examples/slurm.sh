@@ -18,7 +18,6 @@ port=$((20000 + SLURM_JOB_ID % 2000 * 5)) # A node takes five.
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 {
   printf 'version = 1\nname = "slurm-%s"\ncredentials = "credentials"\n' "$SLURM_JOB_ID"
-  [ ${#hosts[@]} -le 5 ] || echo 'replicas = 3'
   for id in "${!hosts[@]}"; do printf '[[nodes]]\nid = %s\naddress = "%s:%s"\n' "$id" "${hosts[id]}" $port; done
 } >"$SEAMGRID_CLUSTER"
 seamgrid credentials --cluster "$SEAMGRID_CLUSTER"

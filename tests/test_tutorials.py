@@ -111,3 +111,22 @@ def test_a_cluster_in_a_slurm_allocation(tmp_path: Path) -> None:
         "status", "--cluster", tmp_path / f"seamgrid-{job}/cluster.toml", "--wait_s", 0.5, check=False
     )
     assert gone.returncode == 1
+
+
+def test_slurm_gives_every_machine_every_stream(tmp_path: Path) -> None:
+    for name, script in {
+        "scontrol": SLURM["scontrol"],
+        "seamgrid": "exit 1",
+    }.items():  # It ends with the file.
+        (tmp_path / name).write_text(f"#!/usr/bin/env bash\n{script}\n")
+        (tmp_path / name).chmod(0o755)
+    variables = {
+        "PATH": f"{tmp_path}:{os.environ['PATH']}",
+        "SLURM_JOB_ID": "1",
+        "SLURM_JOB_NODELIST": "a,b,c,d,e,f,g",
+    }
+    words = [ROOT / "examples/slurm.sh", "workload.toml", "results"]
+    subprocess.run(words, cwd=tmp_path, env=os.environ | variables, check=False)
+    written = tomllib.loads((tmp_path / "seamgrid-1/cluster.toml").read_text())
+    assert len(written["nodes"]) == 7
+    assert "replicas" not in written

@@ -51,7 +51,13 @@ void keep(StreamRecord stream, IndexedCatalog& merged, RebuiltCatalog& result) {
       take_placement(stream, merged);
     return;
   }
-  if (merged.stream(stream.user, stream.name)) stream.name = fmt::format("recovered-{}", stream.id);
+  if (const StreamRecord* const namesake = merged.stream(stream.user, stream.name)) {
+    // Of one history's two streams, the earlier had been deleted before the later took its name.
+    StreamRecord earlier = *namesake;
+    StreamRecord& loser = earlier.id < stream.id && !merged->deleted(stream.id) ? earlier : stream;
+    result.renamed[loser.id] = std::exchange(loser.name, fmt::format("recovered-{}", loser.id));
+    merged.apply({merged->revision, {earlier}});
+  }
   merged.apply({merged->revision, {stream}});
 }
 

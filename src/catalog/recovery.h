@@ -14,6 +14,8 @@ struct RebuiltCatalog {
   NodeId source = 0;
   /// Streams of a history that parted from the newest, whose ids the newest has given to others.
   std::vector<StreamRecord> left_out;
+  /// Streams that are now called `recovered-ID`, each with the name that another has.
+  std::map<StreamId, std::string> renamed;
   /// Jobs that two histories have extended, each with the runs of the one that isn't kept.
   std::map<std::string, std::set<RunTag>> runs_left_out;
   /// Machines that have left, each with the one that has its streams now.

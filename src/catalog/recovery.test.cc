@@ -67,7 +67,7 @@ TEST(Rebuild, KeepsBothSidesOfAForkAndEveryRevocation) {
   shorter.streams[1152] = {.id = 1152, .user = "ada", .name = "same id", .token = 9};
   shorter.users.at("ada").revoked = true;
   const Catalog longer = branch(32, 1152, "same name", 3000);
-  const auto [catalog, source, left_out, runs_left_out, replaced] =
+  const auto [catalog, source, left_out, renamed, runs_left_out, replaced] =
       rebuild_catalog({{0, shorter}, {1, longer}, {2, {}}}, recovery_base(3000));
 
   EXPECT_EQ(source, 1);
@@ -107,6 +107,16 @@ TEST(Rebuild, StartsHigherTheLaterItIsAndSurvivesAWrongClock) {
   EXPECT_GE(recovery_base(1000, kIn2027 + 1), recovery_base(1000, kIn2027) + 16 * kStreamsPerTransaction);
   EXPECT_EQ(recovery_base(1000, kIn2027) % kStreamsPerTransaction, 0);
   EXPECT_EQ(recovery_base(1000, 10 * kIn2027), recovery_base(1000, -1));
+}
+
+TEST(Rebuild, GivesANameToTheStreamThatTookItAfterTheBackup) {
+  const Catalog restored = rebuild_catalog({{0, trunk()}}, recovery_base(1000), {}).catalog;
+  const StreamRecord live{.id = 1152, .user = "ada", .name = "first", .placement = 1152, .token = 2};
+  const RebuiltCatalog rebuilt =
+      rebuild_catalog({{0, restored}}, recovery_base(restored.revision), {{0, {live}}});
+  EXPECT_EQ(rebuilt.catalog.streams.at(1152).name, "first");
+  EXPECT_EQ(rebuilt.catalog.streams.at(512).name, "recovered-512");
+  EXPECT_THAT(rebuilt.renamed, ElementsAre(testing::Pair(512, "first")));
 }
 
 TEST(Rebuild, TakesNothingFromAnotherCluster) {

@@ -39,6 +39,10 @@ void print_catalog(const RebuiltCatalog& rebuilt) {
   }
   if (!rebuilt.left_out.empty()) fmt::print("These streams can't be kept, since others have their ids:\n");
   std::ranges::for_each(rebuilt.left_out, print_stream);
+  for (const auto& [id, name] : rebuilt.renamed) {
+    fmt::print("{} has two streams called {}. One is now called recovered-{}.\n",
+               printable(catalog.stream(id)->user), printable(name), id);
+  }
   for (const auto& [id, runs] : rebuilt.runs_left_out) {
     fmt::print("Job {} was extended in two histories. One's runs can't be kept, and stay in jobs/{:016x}.\n",
                printable(id), fmt::join(runs, ", jobs/"));

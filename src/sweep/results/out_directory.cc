@@ -191,6 +191,7 @@ void OutDirectory::write_tallies(Tallies& tallies) {
     if (!fs::exists(path() / kTallies)) write_tallies_file(kTallies, tallies);
     write(kStats, text = header);
   }
+  if (fs::hard_link_count(file) > 1) write(kStats, text);  // A snapshot that shares it must stay as it is.
   add_others_shots(rows, tallies);
   tallies.stats = {inode_of(file)};
   std::string totals;
@@ -199,7 +200,10 @@ void OutDirectory::write_tallies(Tallies& tallies) {
     const Tally& listed = listed_[strong_id] = rows.ours[strong_id];
     tallies.stats.shots[strong_id] = listed.shots;
     totals += stats_row(point, point.tally);
-    gains += stats_row(point, point.tally.since(listed));
+    SweepPoint as_listed = point;  // Readers refuse rows that have one id and two decoders.
+    if (const auto name = rows.decoders.find(strong_id); name != rows.decoders.end())
+      as_listed.decoder = name->second;
+    gains += stats_row(as_listed, point.tally.since(listed));
   }
   write_tallies_file(kTallies, tallies);
   fs::remove(path() / kOpening);

@@ -55,6 +55,29 @@ TEST_F(Out, RefusesWhatItCannotExtend) {
   EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("damaged")));
 }
 
+TEST_F(Out, LeavesAHardLinkedSnapshotAsItWas) {
+  extend(10);
+  const std::string before = read("stats.csv");
+  std::filesystem::create_hard_link(path / "stats.csv", path / "snapshot.csv");
+  EXPECT_EQ(extend(10), 20);
+  EXPECT_EQ(read("snapshot.csv"), before);
+  EXPECT_EQ(stats().ours.at("a").shots, 20);
+}
+
+TEST_F(Out, AppendsToAPointUnderTheNameThatItsRowsHave) {
+  {
+    OutDirectory out(path);
+    Tallies tallies;
+    (tallies.points["a"] = point).decoder += "-superseded";
+    tallies.points["a"].tally = {.shots = 10};
+    out.write_tallies(tallies);
+  }
+  const Fd as_a_pager_does = open_file(path / "stats.csv", O_RDONLY);
+  EXPECT_EQ(extend(10), 20);
+  EXPECT_EQ(stats().running.at("a").size(), 2);
+  EXPECT_THAT(read("stats.csv"), testing::Not(HasSubstr(point.decoder + ",")));
+}
+
 TEST_F(Out, ALockOnItsFileAloneKeepsASweepOut) {
   make_directories(path);
   const Fd as_from_another_machine = open_file(path / ".sweep-lock", O_RDWR | O_CREAT);

@@ -98,6 +98,7 @@ std::optional<StatsRows> parse_stats(std::string_view text, const std::map<std::
       rows.others += line + '\n';
     } else if (const auto tally = fields.size() == kColumns ? tally_of(fields) : std::nullopt) {
       rows.running[fields[kId]].push_back(rows.ours[fields[kId]] += *tally);
+      rows.decoders[fields[kId]] = fields[kDecoder];
     } else {
       return std::nullopt;
     }

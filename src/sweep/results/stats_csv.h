@@ -18,6 +18,7 @@ struct StatsRows {
   std::map<std::string, Tally> ours;                  ///< By `strong_id`: the sum of each known point's rows.
   std::map<std::string, std::vector<Tally>> running;  ///< That sum after each row.
   std::string others;                                 ///< All other rows, as they were written.
+  std::map<std::string, std::string> decoders;        ///< By `strong_id`, as the rows of `ours` name them.
 };
 
 /// Nothing if the text isn't in sinter's format.
