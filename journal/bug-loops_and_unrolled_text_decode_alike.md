@@ -13,5 +13,6 @@ it unrolls the text.
 **Cost:** Such a text is compiled three times, and `rounds_per_shot` now stretches its longest run. Such a model has another id,
 so a sweep's points of it start afresh. Stored streams resume with their own model.
 
-**Left open:** The tester also saw 3 of 9,000 tiny random texts get another number of rounds, probably because two coordinates can
-be time and their values are counted in the shortened sample. That wasn't changed.
+**Left open:** the tester's fuzzer still finds 9 of 9,458 tiny random texts that differ from their unrolled form. Four get other
+rounds: in the two that were read, two coordinates could each be time, and their values are counted in the shortened sample. Five
+get other edges, observables or gaps, for reasons that weren't found.

@@ -73,6 +73,6 @@ std::unique_ptr<Engine> make_cluster_engine(const Model& model, const EngineOpti
 /// Why a shot has no correction, for messages.
 constexpr std::string_view kUnexplained =
     "no errors of the model explain this shot: it has an odd number of detection events in a component with "
-    "no boundary. Or it is too large for the kernel, if a unit has logged so";
+    "no boundary";
 
 }  // namespace seamgrid
