@@ -12,6 +12,9 @@ edges are capped, and only far heavier ones are absent. A graph that lost no edg
 **Test:** `tests/test_python_graphs.py`: `test_a_heavy_edge_is_taken_where_it_is_the_lightest_correction` and
 `test_forbidden_edges_flatten_no_others`.
 
+**Wrong at first:** the first fix took weights up to 21 for log-odds, and another tester showed that the unit then changed the
+errors. Now only ratios count: `test_special_edges_decode_about_as_in_pymatching_in_any_unit`.
+
 **Cost:** None known.
 
 **Left open:** The decoder's weights span 50 to 1, so a graph that needs more is approximated. Which edges are forbidden is a

@@ -50,6 +50,26 @@ def test_forbidden_edges_flatten_no_others(forbidden):
 
 
 @pytest.mark.parametrize(
+    ("share", "chance", "weight"),
+    [(0.15, 0.45, 0.2), (0.3, 0.5, 1e-9), (0.15, 0, 1e6), (0.5, 0, 1e6), (0.15, 0, 100), (0.5, 1e-6, 13.8)],
+)
+def test_special_edges_decode_about_as_in_pymatching_in_any_unit(share, chance, weight):
+    line = np.eye(8, 9) + np.eye(8, 9, 1)
+    checks = np.hstack([np.kron(line, np.eye(9)), np.kron(np.eye(8), line.T)]).astype(np.uint8)
+    faults = (np.arange(checks.shape[1]) < 9).astype(np.uint8)[None]
+    draw = np.random.default_rng(1)
+    is_special, ordinary = draw.random(faults.size) < share, 10 ** draw.uniform(-2.5, -0.5, faults.size)
+    weights = np.where(is_special, weight, np.log(1 / ordinary - 1))
+    flips = (draw.random((5000, faults.size)) < np.where(is_special, chance, ordinary)).astype(np.uint8)
+
+    def errors(module, unit):
+        decoder = module.Matching.from_check_matrix(checks, unit * weights, faults_matrix=faults)
+        return (decoder.decode_batch(flips @ checks.T % 2) != flips @ faults.T % 2).sum()
+
+    assert errors(sg, 2**-20) == errors(sg, 1) == errors(sg, 2**7) <= 1.5 * errors(pymatching, 1) + 15
+
+
+@pytest.mark.parametrize(
     "weights", [(2, 3), (-2, 3), (2000, 3000), (40, -40), (-40, -40), (0, 5), (-3, -900)]
 )
 def test_independent_edges_merge_as_in_pymatching(weights):

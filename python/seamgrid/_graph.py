@@ -1,10 +1,8 @@
 """A matching graph as PyMatching's users build one: edge by edge, or from a check matrix."""
 
-import bisect
 import functools
 import math
 import operator
-import statistics
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from typing import Any, Self
@@ -15,18 +13,15 @@ from numpy.typing import ArrayLike, NDArray
 
 from seamgrid._arrays import unpack
 from seamgrid._core import Error
+from seamgrid._weights import to_log_odds
 
 #: The second end of an edge to the boundary.
 BOUNDARY = -1
 #: A model takes no more observables. Further fault ids are found from each correction's edges.
 MAX_OBSERVABLES = 4096
 
-# Only the ratios of weights matter, but a model is compiled from probabilities. So the median becomes that of
-# a 1% error, or less, and none is so heavy that its probability would round to 0 or 1.
-_MEDIAN_WEIGHT = math.log(99)
+# A model is compiled from probabilities, and no weight is so heavy that its own would round to 0 or 1.
 _WEIGHT_RANGE = (-30, 600)
-# The compiler may leave out an edge that weighs over 21 (docs/models.md, "Weights").
-_HEAVIEST_KEPT = 20.99
 
 
 @dataclass(frozen=True)
@@ -77,24 +72,6 @@ _MERGES: dict[str, Callable[[Edge, Edge], Edge]] = {
     "keep-original": lambda old, _new: old,
     "replace": lambda _old, new: new,
 }
-
-
-def _to_log_odds(weights: Iterable[float]) -> Callable[[float], float]:
-    """Maps weights in any unit to the compiler's range (docs/python.md, "Weights of a graph")."""
-    sizes = sorted(abs(weight) for weight in weights if 0 < abs(weight) < math.inf) or [1]
-    substantial = sizes[bisect.bisect(sizes, 0.1) :] or sizes  # Erasures say nothing of the unit.
-    limit, count = max(_HEAVIEST_KEPT, substantial[len(substantial) // 10]), 0
-    while count < (count := bisect.bisect(sizes, limit)):
-        limit = max(limit, 8 * sizes[count // 2])
-    heaviest = sizes[bisect.bisect(sizes, 16 * sizes[count * 9 // 10], hi=count) - 1]
-    scale = min(_MEDIAN_WEIGHT / statistics.median(sizes[:count]), _HEAVIEST_KEPT / heaviest)
-
-    def convert(weight: float) -> float:
-        if abs(weight) > 6 * limit:
-            return math.copysign(max(scale * abs(weight), 4 * _HEAVIEST_KEPT), weight)
-        return math.copysign(min(scale * abs(weight), _HEAVIEST_KEPT), weight)
-
-    return convert
 
 
 def _pieces(error: stim.DemInstruction) -> tuple[dict[tuple[int, ...], frozenset[int]], frozenset[int]]:
@@ -304,7 +281,9 @@ class DecodableGraph:
         return (np.bincount(np.array(faults, int), minlength=self.num_fault_ids) % 2).astype(np.uint8)
 
     def _error_model_lines(self) -> Iterator[str]:
-        log_odds = float if self.origin else _to_log_odds(edge.weight for edge in self.edges.values())
+        log_odds = (
+            float if self.origin else to_log_odds({key: edge.weight for key, edge in self.edges.items()})
+        )
         for node, place in self.origin.coordinates.items() if self.origin else ():
             if place:
                 yield f"detector({', '.join(map(repr, place))}) D{node}"

@@ -146,7 +146,7 @@ Model with_chosen_windows(const Model& model, const WindowChoice& choice) {
   const Windowing following = windows_of(model);
   Windowing chosen = following;
   if (!choice.buffer) chosen.buffer = std::max(chosen.buffer, buffer_over_head(chosen.core, model));
-  const Model changed = with(model, chosen);
+  Model changed = with(model, chosen);
   if (model.former() == nullptr && chosen == following) return changed;
   const Model& former = model.former() != nullptr ? *model.former() : model;
   try {
