@@ -16,3 +16,4 @@ so a sweep's points of it start afresh. Stored streams resume with their own mod
 **Left open:** the tester's fuzzer still finds 9 of 9,458 tiny random texts that differ from their unrolled form. Four get other
 rounds: in the two that were read, two coordinates could each be time, and their values are counted in the shortened sample. Five
 get other edges, observables or gaps, for reasons that weren't found.
+`test_of_two_times_a_loop_takes_the_same_as_its_unrolled_text` shows the first kind, and is expected to fail.

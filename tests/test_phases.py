@@ -73,3 +73,13 @@ def test_a_stored_stream_resumes_with_its_own_model(cluster_file: Path, name: st
     wanted = np.concatenate([decoder.decode_to_edges_array(shot) for shot in shots])
     assert sorted(edges.tolist()) == sorted(wanted.tolist())
     client.delete_stream(stream)
+
+
+@pytest.mark.xfail(strict=True, reason="the values of each coordinate are counted with the loop cut short")
+def test_of_two_times_a_loop_takes_the_same_as_its_unrolled_text() -> None:
+    def layers(*steps: str) -> str:
+        return "".join(f"detector(0, 0) D0\nerror(0.1) D0\nshift_detectors({step}) 1\n" for step in steps)
+
+    dem = stim.DetectorErrorModel(f"repeat 30 {{\n{layers('1, 1', '1, 0')}}}\n{layers(*['0, 1'] * 10)}")
+    looped, unrolled = (sg.Model.from_detector_error_model(each) for each in (dem, dem.flattened()))
+    assert looped.rounds == unrolled.rounds
