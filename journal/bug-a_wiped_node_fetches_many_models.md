@@ -13,3 +13,6 @@ node fetches four models at a time.
 **Test:** `tests/test_slow_links.py`.
 
 **Cost:** An opening that has found its stream waits up to a fresh minute for the replicas.
+
+**Left open:** A burst of 10 MB of small shots over 2 Mbit/s is saved, but in one run its acknowledgements stood still for about a
+minute. The cause wasn't traced.
