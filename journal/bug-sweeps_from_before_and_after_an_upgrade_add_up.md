@@ -2,7 +2,7 @@
 
 **Found by:** a model that wrote none of the code, testing the fixes to sweeps' results.
 
-**How it showed, and why:** The old row's `noise_id` has no length, so unless both state their rounds nothing shows that it is the
+**How it showed, and why:** The old row's `noise_id` has no length, so nothing shows that it is the
 same circuit. `analyze` keeps them apart, and refuses the fit.
 
 **Fix:** None yet, and none was tried. Extending the old directory does add them.

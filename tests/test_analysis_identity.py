@@ -66,6 +66,12 @@ def test_a_noise_id_without_a_length_joins_users_only_by_stated_rounds(
     assert len(analyze(write(tmp_path / "a.csv", rows))["points"]) == points
 
 
+def test_users_rows_from_before_and_after_the_windows_changed_stay_apart(tmp_path: Path) -> None:
+    ids = {"ada": "0123456789ab", "bob": "0123456789ab-11"}
+    rows = [row({"file": "m.stim", "noise_id": ids[user], "rounds": 10, "user": user}, 0.01) for user in ids]
+    assert len(analyze(write(tmp_path / "a.csv", rows))["points"]) == 2
+
+
 def test_rows_that_two_files_share_are_refused(tmp_path: Path) -> None:
     first, second, third = (row({"d": 3}, 0.01, "x", shots) for shots in (20000, 1000, 3000))
     tuesday = write(tmp_path / "tuesday.csv", [first, second])

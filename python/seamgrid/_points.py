@@ -79,9 +79,10 @@ class Point:
     def circuit(self) -> str:
         """Among points of equal settings, it is equal only for those that surely ran the same noise."""
         noise, _, length = str(self.metadata.get("noise_id", "")).partition("-")
-        if noise and (length or self.rounds is not None):
+        if noise and length:
             return noise if self.rounds is not None else f"{noise}-{length}"
-        return self.strong_id
+        # An id without a length is from a release that gave some circuits other windows.
+        return f"{noise}-" if noise and self.rounds is not None else self.strong_id
 
     @property
     def origin(self) -> str:
