@@ -19,12 +19,6 @@ std::vector<PlacedFrame> frames_before_last(const Platter& platter, bool spare_l
   return frames;
 }
 
-/// A write may be torn in its trailer alone. Damage to such a frame loses it whole.
-bool has_trailer(uint64_t segment, Bytes bytes, const Frame& frame) {
-  bytes[frame.offset] = 0;
-  return std::ranges::count(find_frames(segment, Blob(std::move(bytes))), frame.offset, &Frame::offset) != 0;
-}
-
 }  // namespace
 
 void Faults::note_recoveries() {
@@ -226,7 +220,7 @@ void Faults::damage_batch(NodeId id) {
     const Location location = copy->second.slot(index).location;
     for (const auto& [segment, frame] : frames_before_last(platter, true)) {
       if (segment != location.segment || location.offset - frame.offset >= frame.bytes.size()) continue;
-      if (location.size == 0 || !has_trailer(segment, platter[segment], frame)) continue;
+      if (location.size == 0) continue;
       world_.count("batch damaged");
       platter[segment][location.offset + world_.below(location.size)] ^= 1U << world_.below(8);
       if (world_.chance(0.3)) platter[segment][frame.offset + world_.below(40)] ^= 1;

@@ -12,7 +12,8 @@ Journal::Journal(Disk& disk, JournalExtent extent, const ServiceOptions& options
       segments_(std::move(extent.segments)),
       last_segment_(extent.last_segment),
       condemned_through_(extent.last_damaged_segment),
-      synced_frame_(extent.last_frame) {
+      synced_frame_(extent.last_frame),
+      bare_frame_(std::move(extent.bare_frame)) {
   for (const JournalSegment& segment : segments_) bytes_ += segment.bytes;
 }
 
@@ -35,10 +36,31 @@ void Journal::start_segment() {
   last_segment_ +=
       1 + static_cast<uint64_t>(static_cast<uint32_t>(checksum({}, options_.run + last_segment_)));
   segments_.push_back({last_segment_, open_frame()});
+  if (bare_frame_) prepare_repeat(*std::exchange(bare_frame_, std::nullopt));
+}
+
+void Journal::prepare_repeat(const Frame& frame) {
+  for_each_record(frame, [&](const Record& record, size_t offset, size_t size) {
+    written_->add(record, frame.bytes.view().subspan(offset, size));
+  });
+  written_->finish(last_segment_, frame.number, frame.first_live);
+  bytes_ += segments_.back().bytes = written_->bytes().size();
+  repeat_ = Repeat::kReady;
+}
+
+void Journal::write_repeat() {
+  repeat_ = Repeat::kWriting;
+  const Location location{segments_.back().number, 0, static_cast<uint32_t>(written_->bytes().size())};
+  disk_.write(location, {written_, written_->bytes()}, [this](const std::string& error) {
+    if (!error.empty()) return finish_write(error);
+    repeat_ = Repeat::kNone;
+    submit();
+  });
 }
 
 void Journal::submit() {
-  if (writing_ || open_->bytes().empty()) return;
+  if (is_writing() || open_->bytes().empty()) return;
+  if (repeat_ == Repeat::kReady) return write_repeat();
   open_->finish(segments_.back().number, open_frame(), segments_.front().first_frame,
                 segments_.back().bytes != 0 ? written_.get() : nullptr);
   std::swap(open_, written_);

@@ -21,6 +21,8 @@ struct JournalExtent {
   uint64_t last_segment = 0;
   uint64_t last_frame = 0;
   uint64_t last_damaged_segment = 0;
+  /// The last frame, if its write was torn in the trailer alone. One flipped bit would then lose it whole.
+  std::optional<Frame> bare_frame;
 };
 
 /// Group commit: while one frame is being synced, the next collects all records that come.
@@ -31,7 +33,8 @@ class Journal {
     std::function<void(const std::string& reason)> on_failure;
   };
 
-  /// It goes on in a new segment, so that it never writes near a torn frame.
+  /// It goes on in a new segment, so that it never writes near a torn frame. That starts with the
+  /// `bare_frame` again, under the same number.
   Journal(Disk& disk, JournalExtent extent, const ServiceOptions& options, Handlers handlers);
 
   /// Adds to the open frame, and says where the payload will be. Records added between two calls of `submit`
@@ -47,7 +50,7 @@ class Journal {
   /// With an allowance for each waiting action.
   size_t unsynced_bytes() const;
   uint64_t bytes() const { return bytes_; }
-  bool is_writing() const { return writing_; }
+  bool is_writing() const { return writing_ || repeat_ == Repeat::kWriting; }
   bool failed() const { return failed_; }
 
   /// The segment has bad bytes, so it should go, after those before it. No further frame starts in it.
@@ -64,7 +67,11 @@ class Journal {
   void set_freeing(bool is_freeing) { disk_.set_freeing(is_freeing); }
 
  private:
+  enum class Repeat : uint8_t { kNone, kReady, kWriting };
+
   void start_segment();
+  void prepare_repeat(const Frame& frame);
+  void write_repeat();
   void finish_write(const std::string& error);
 
   Disk& disk_;
@@ -81,7 +88,9 @@ class Journal {
   std::shared_ptr<FrameBuffer> written_ = std::make_shared<FrameBuffer>();
   std::vector<std::function<void()>> after_open_;
   std::vector<std::function<void()>> after_written_;
-  bool writing_ = false;  ///< Stays true after a failure.
+  std::optional<Frame> bare_frame_;  ///< Until the first segment starts.
+  Repeat repeat_ = Repeat::kNone;    ///< Of that frame, which is in `written_`.
+  bool writing_ = false;             ///< Stays true after a failure.
   bool failed_ = false;
 };
 

@@ -110,6 +110,23 @@ TEST_F(JournalTest, ADamagedFrameAtASegmentsEndCountsIfTheJournalWentOn) {
   EXPECT_EQ(replay().replicas.at(1).commit(), 20U);
 }
 
+TEST_F(JournalTest, AFrameThatWasTornInItsTrailerAloneOutlivesAFlippedBit) {
+  for (int i = 0; i < 3; ++i) append(1);
+  const Location last = store.find(1)->slot(2).location;
+  std::fill(first_segment().end() - 512, first_segment().end(), 0);
+  sim::SimulatedDisk next_disk(world, platter, [](const auto& action) { action(); });
+  Store next_run(options, next_disk, {[] {}, [](const std::string&) {}});
+  next_run.save_node();
+  next_run.flush();
+  world.run_for(100ms);
+  EXPECT_EQ(replay().replicas.at(1).commit(), 3U);
+  platter[last.segment][last.offset] ^= 1;
+  const Replayed replayed = replay();
+  EXPECT_FALSE(replayed.lost_frames);
+  EXPECT_EQ(replayed.replicas.at(1).summary().commit, store.find(1)->mark_at(3));
+  EXPECT_EQ(replayed.replicas.at(2).standing, Standing::kRestarted);
+}
+
 /// It has one stream of 30 shots, of which 10 are confirmed. Tests run in the project's root.
 TEST_F(JournalTest, ReadsTheFirstReleasesJournal) {
   platter.clear();

@@ -94,7 +94,10 @@ size_t restore_frame(uint64_t segment, ByteView bytes, ByteView whole_trailer,
   if (trailer.frame_size > bytes.size() || header.size > trailer.frame_size || header.size < sizeof(header))
     return 0;  // The file has lost its start.
   const size_t offset = bytes.size() - trailer.frame_size;
-  if (frames.contains(offset)) return offset;
+  if (const auto sound = frames.find(offset); sound != frames.end()) {
+    sound->second.has_trailer = true;
+    return offset;
+  }
 
   const ByteView damaged = bytes.subspan(offset, header.size);
   Bytes frame(damaged.begin(), damaged.end());
@@ -108,7 +111,7 @@ size_t restore_frame(uint64_t segment, ByteView bytes, ByteView whole_trailer,
   }
   const auto condition =
       checks_out(header, segment, frame) ? Frame::Condition::kRestored : Frame::Condition::kBadPayloads;
-  frames[offset] = {header.number, header.first_live, offset, Blob(std::move(frame)), condition};
+  frames[offset] = {header.number, header.first_live, offset, Blob(std::move(frame)), condition, true};
   return offset;
 }
 

@@ -78,6 +78,7 @@ struct Frame {
   size_t offset = 0;        ///< In its segment.
   Blob bytes;               ///< The header and the records.
   Condition condition = Condition::kSound;
+  bool has_trailer = false;  ///< A sound one, of its own or in the next frame.
 };
 
 /// A frame that is being filled, or written.

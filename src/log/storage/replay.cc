@@ -89,11 +89,13 @@ class Replayer {
       if (segment.first_frame == 0) segment.first_frame = frame.number;
       next_frame_ = frame.number + 1;
       last_frame_at_ = {number, frame.offset};
+      result_.extent.bare_frame.reset();
       try {
         for_each_record(frame, [&](Record& record, size_t offset, size_t size) {
           apply(record, {number, static_cast<uint32_t>(frame.offset + offset), static_cast<uint32_t>(size)},
                 segment);
         });
+        if (!frame.has_trailer) result_.extent.bare_frame = frame;
       } catch (const Error&) {
         last_gap_ = next_frame_;
       }
