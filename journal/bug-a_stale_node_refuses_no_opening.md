@@ -6,6 +6,7 @@
 
 **Fix:** A node reads the catalog afresh before it refuses. If it can't, the client tries another.
 
-**Test:** `test_a_node_without_a_current_catalog_refuses_nothing_for_good`.
+**Test:** `test_a_node_without_a_current_catalog_refuses_nothing_for_good`. It passes without the fix too,
+probably since a client first looks the stream up, which needs a quorum. Only the script, with its cut links, fails without it.
 
 **Cost:** A refusal takes one read of etcd.

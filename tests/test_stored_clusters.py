@@ -5,6 +5,7 @@ import os
 import shutil
 import socket
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -15,7 +16,7 @@ import sinter
 import stim
 
 import seamgrid as sg
-from harness import ROOT, Cluster, seamgrid, wait_until
+from harness import PROGRAM, ROOT, Cluster, kill, wait_until
 from sweeping import Sweep
 from test_catalog_disks import start
 
@@ -138,10 +139,14 @@ def test_a_start_that_fails_in_the_upgrade_keeps_the_journal(
     data = cluster.directory / "node2"
     source = Path(__file__).with_name("unreadable_disk.c")
     subprocess.run(["cc", "-shared", "-fPIC", "-o", data / "disk.so", source], check=True)
-    (data / "unreadable").touch()
-    command = ["node", "--cluster", cluster.file, "--id", 2, "--dir", data, "--units", 1]
-    failed = seamgrid(*command, check=False, cwd=data, env={**os.environ, "LD_PRELOAD": "./disk.so"})
-    assert ".segment: Input/output error" in failed.stderr
+    (data / "stuck").touch()
+    words = [PROGRAM, "node", "--cluster", cluster.file, "--id", "2", "--dir", data, "--units", "1"]
+    with subprocess.Popen(words, cwd=data, env={**os.environ, "LD_PRELOAD": "./disk.so"}) as node:
+        try:
+            wait_until(lambda: cluster.status()["cluster_version"] == 2)
+            time.sleep(5)  # It could have saved the upgraded catalog by now.
+        finally:
+            kill(node.pid)
     cluster.up()
     assert list(cluster.directory.glob("node*/journal/aside-*")) == []
     check(sg.Cluster(cluster.file), stored, "closed")

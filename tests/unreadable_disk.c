@@ -1,5 +1,5 @@
 // Preloaded into a node, this fails each read of its journal while `unreadable` exists in the working
-// directory.
+// directory. While `stuck` exists there, such reads wait.
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -13,6 +13,8 @@ ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
   char link[32];
   char path[PATH_MAX] = {0};
   snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  while (access("stuck", F_OK) == 0 && readlink(link, path, sizeof path - 1) > 0 && strstr(path, ".segment"))
+    sleep(1);
   if (access("unreadable", F_OK) == 0 && readlink(link, path, sizeof path - 1) > 0 &&
       strstr(path, ".segment")) {
     errno = EIO;
