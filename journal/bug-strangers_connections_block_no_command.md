@@ -13,3 +13,6 @@ connections with the kernel, and while any waits, drops handshakes that are olde
 
 **Left open:** Without credentials there is no handshake, so another account on the machine can still hold the threads with
 requests that never end.
+
+**What failed:** At first a command still gave up after its one-second probe, while the node was shedding 600 slow callers. The
+test showed that on a loaded machine. A probe that times out everywhere is now made again, for ten seconds.

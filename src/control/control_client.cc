@@ -13,11 +13,12 @@ std::string ControlClient::Link::post(const ControlRequest& request, Duration ti
 Catalog ControlClient::change(const std::map<NodeId, Member>& nodes, const CatalogChange& change) const {
   using std::chrono::seconds;
   const Time deadline = Clock::now() + seconds(30);
-  while (true) {
+  for (Duration patience = seconds(1);;) {
+    const Time asked = Clock::now();
     std::string failure = "no node answers; is the cluster running?";
     bool any_answers = false;
     bool any_refuses = false;
-    for (const auto& [id, answer] : ask_all<EtcdReport>(nodes, EtcdReportRequest{}, seconds(1))) {
+    for (const auto& [id, answer] : ask_all<EtcdReport>(nodes, EtcdReportRequest{}, patience)) {
       if (!answer.reply) {
         if (!any_answers && !any_refuses) failure = answer.failure;
         any_refuses |= answer.refused;
@@ -31,6 +32,9 @@ Catalog ControlClient::change(const std::map<NodeId, Member>& nodes, const Catal
       }
       if (Clock::now() > deadline) break;
     }
+    // Nodes that are down refuse at once. Those that took all the time may only be busy with other callers.
+    const bool may_be_busy = !any_answers && !any_refuses && Clock::now() - asked >= patience;
+    if (may_be_busy && std::exchange(patience, seconds(10)) != seconds(10)) continue;
     if (!any_answers || Clock::now() > deadline) throw Unavailable("can't reach the cluster: {}", failure);
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
   }
