@@ -13,3 +13,7 @@ and the consumer gets an error.
 
 **Cost:** A byte in each batch of corrections, which older programs skip. A stream that declared such a length and always sealed
 early is now refused too.
+
+**What failed:** The producer's check first built the kernel's tables for any window of over 2 million detectors, at its first
+batch. That took the night's p99 lag from 21 ms to over 500, which only timing it showed. It now builds them from 16 million.
+Models that were loaded late on the nodes were the wrong first guess.

@@ -53,8 +53,9 @@ void check_fits_kernel(const KernelModel& model, Round shot_length) {
 }
 
 void check_fits_kernel(const Model& model, Round shot_length) {
-  // A window that padding makes larger still is refused by the unit that gets it.
-  constexpr uint64_t kPadding = 64;
+  // Building the tables holds up a producer's first batch. A window that padding makes larger still is
+  // refused by the unit that gets it.
+  constexpr uint64_t kPadding = 8;
   const Windowing& windowing = model.windowing();
   const Round rounds = windowing.core == 0 ? shot_length : windowing.core + 2 * Round{windowing.buffer};
   const uint64_t widest = std::ranges::max(model.kinds(), {}, &RoundKind::detectors).detectors;
