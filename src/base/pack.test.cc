@@ -79,6 +79,7 @@ TEST(Pack, RefusesANumberThatDoesNotFitItsField) {
   EXPECT_THROW(unpack<int8_t>(pack(-129)), Error);
   EXPECT_THROW(unpack<int64_t>(pack(UINT64_MAX)), Error);
   EXPECT_THROW(unpack<uint32_t>(pack(0.5)), Error);
+  EXPECT_THROW(unpack<double>(pack(UINT64_MAX)), Error);
 }
 
 TEST(Pack, CapsListedStructsButNotNumbers) {

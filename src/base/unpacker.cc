@@ -57,10 +57,12 @@ bool Unpacker::take_nil() {
 // The library writes a whole number as an integer.
 double Unpacker::real() {
   const auto [kind, number] = head();
-  if (kind == Kind::kNatural) return static_cast<double>(number);
   if (kind == Kind::kNegative) return static_cast<double>(static_cast<int64_t>(number));
-  if (kind != Kind::kReal) refuse("a field has the wrong type");
-  return std::bit_cast<double>(number);
+  if (kind != Kind::kNatural && kind != Kind::kReal) refuse("a field has the wrong type");
+  const double value = kind == Kind::kNatural ? static_cast<double>(number) : std::bit_cast<double>(number);
+  // The library's packer converts this one value to an integer that can't hold it.
+  if (value == 0x1p64) refuse("a number is out of its range");
+  return value;
 }
 
 void Unpacker::skip(size_t values) {
