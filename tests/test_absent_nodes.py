@@ -255,6 +255,59 @@ def test_recover_works_after_the_administrators_certificate_was_renewed(make_clu
         check(cluster, "stream", 1)
 
 
+def test_an_absent_node_keeps_its_streams_through_the_recovery_of_a_fork(cluster: Cluster) -> None:
+    cluster.down()
+    copies = [shutil.copytree(disk(cluster, node), cluster.directory / f"copy{node}") for node in (0, 1)]
+    cluster.up()
+    write(cluster, "stream", 1)
+    for node in (0, 1):  # So that node 2 must hold the rounds.
+        wait_until(lambda: all_serve(cluster) and cluster.node(2)["safe_to_stop"])
+        cluster.kill(node)
+        check(cluster, "stream", 1)
+        cluster.up()
+    cluster.down()
+    for node, copy in enumerate(copies):
+        put_back(cluster, node, copy)
+    start(cluster, 0, 1)  # Nobody knows that these are old.
+    wait_until(lambda: cluster.node(0)["state"] == cluster.node(1)["state"] == "serving")
+    for limit in range(12):  # The fork's revisions pass the stream's id.
+        cluster.run("user", "limit", "ada", "--streams", 100 + limit)
+    cluster.run("user", "limit", "last", "--streams", 1)
+    wait_until(lambda: saved_catalog_names(cluster, 0, "last"))
+    cluster.down()
+    put_back(cluster, 1, None)
+    start(cluster, 0, 1)
+    cluster.run("recover", "--yes")
+    start(cluster, 2)
+    wait_until(lambda: saved_catalog_names(cluster, 2, "last"))
+    cluster.run("recover", "--yes")
+    assert [stream["name"] for stream in cluster.status()["streams"]] == ["stream"]
+    check(cluster, "stream", 1)
+
+
+def test_an_absent_node_shuts_out_a_certificate_that_a_recovery_revived(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    def is_admitted(folder: str) -> bool:
+        return Cluster(tmp_path / folder).run("stream", "list", check=False).returncode == 0
+
+    cluster = make_cluster(3, "--tls")
+    cluster.run("user", "add", "ada", "--out", tmp_path / "leaked")
+    wait_until(lambda: saved_catalog_names(cluster, 0, "ada"))
+    copy = keep_copy(cluster, 0)
+    cluster.run("user", "add", "ada", "--renew", "--out", tmp_path / "new")
+    cluster.run("user", "limit", "last", "--new", "--streams", 1)
+    wait_until(lambda: saved_catalog_names(cluster, 2, "last"))
+    cluster.down()
+    put_back(cluster, 0, copy)
+    put_back(cluster, 1, None)
+    start(cluster, 0, 1)
+    cluster.run("recover", "--yes")
+    assert is_admitted("leaked"), "no disk that runs knows better"
+    start(cluster, 2)
+    wait_until(lambda: is_admitted("new") and not is_admitted("leaked"))
+
+
 def test_a_release_that_moves_no_mark_makes_no_etcd_old(cluster: Cluster) -> None:
     write(cluster, "early", 1)
     wait_until(lambda: all(saved_catalog_names(cluster, node, "early") for node in range(3)))

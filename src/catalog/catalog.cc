@@ -25,6 +25,19 @@ NameGroup name_group(const StreamRecord& stream) {
   return checksum(bytes_of(stream.name), checksum(bytes_of(stream.user)));
 }
 
+uint64_t Lineage::origin_of(uint64_t revision) const {
+  if (const auto found = merged.find(revision); found != merged.end()) return found->second;
+  const std::vector<Term>& list = revision >= base ? terms : earlier_terms;
+  const auto next = std::ranges::upper_bound(list, revision, {}, &Term::first_revision);
+  if (next != list.begin()) return std::prev(next)->id;
+  return revision >= base && terms.size() < kMaxTerms ? base : 0;
+}
+
+bool Lineage::has_parted(uint64_t revision, uint64_t origin) const {
+  const uint64_t own = origin_of(revision);
+  return own != 0 && origin != 0 && own != origin;
+}
+
 const StreamRecord* Catalog::stream(StreamId id) const {
   const auto found = streams.find(id);
   return found == streams.end() ? nullptr : &found->second;
@@ -33,6 +46,15 @@ const StreamRecord* Catalog::stream(StreamId id) const {
 bool Catalog::deleted(StreamId id) const {
   const auto holds_it = [&](const auto& gap) { return gap.first <= id && id <= gap.second; };
   return id <= revision && !streams.contains(id) && std::ranges::none_of(lineage.gaps, holds_it);
+}
+
+bool Catalog::deleted(const StreamRecord& stream) const {
+  return deleted(stream.id) && !lineage.has_parted(stream.id, stream.origin);
+}
+
+StreamRecord Catalog::with_origin(StreamRecord stream) const {
+  stream.origin = lineage.origin_of(stream.id);
+  return stream;
 }
 
 bool Catalog::may_have_deleted(const StreamRecord& stream, uint64_t after) const {

@@ -41,8 +41,10 @@ struct StreamRecord {
   uint32_t job_stream = 0;
   /// The node that had the model when the stream was opened. Only a hint.
   std::optional<NodeId> model_source;
+  /// The `Lineage::origin_of` its id, in the history that a journal has it from. Always 0 within a catalog.
+  uint64_t origin = 0;
   SG_FIELDS(id, user, name, model_id, rule, rule_version, background, replicas, placement, moving_to, token,
-            temporary, job_run, job_stream, model_source)
+            temporary, job_run, job_stream, model_source, origin)
   bool operator==(const StreamRecord&) const = default;
 
   /// In either list.
@@ -69,7 +71,9 @@ struct User {
   bool revoked = false;
   /// A zero stands for the cluster file's value.
   UserLimits limits{{0, 0}, 0, 0, 0, 0};
-  SG_FIELDS(name, key_id, revoked, limits)
+  /// Each earlier `key_id`, so that a disk which is older can't bring one back.
+  std::vector<std::string> replaced_keys;
+  SG_FIELDS(name, key_id, revoked, limits, replaced_keys)
   bool operator==(const User&) const = default;
 };
 
@@ -104,8 +108,17 @@ struct Lineage {
   std::vector<std::pair<uint64_t, uint64_t>> gaps;
   /// The latest terms that wrote anything, oldest first.
   std::vector<Term> terms;
-  SG_FIELDS(base, gaps, terms)
+  /// The latest terms before `base`, oldest first. Each recovery has one of its own, with its base as its id.
+  std::vector<Term> earlier_terms;
+  /// The streams that a recovery took from another history, each with its origin there.
+  std::map<StreamId, uint64_t> merged;
+  SG_FIELDS(base, gaps, terms, earlier_terms, merged)
   bool operator==(const Lineage&) const = default;
+
+  /// The id of the term that gave out this revision, or 0 if that is unknown.
+  uint64_t origin_of(uint64_t revision) const;
+  /// Whether this history is known to have the revision from another term than `origin`.
+  bool has_parted(uint64_t revision, uint64_t origin) const;
 };
 
 /// The deletions that one node has made since cluster version 2. Each node has a count of its own, so that
@@ -154,8 +167,12 @@ struct Catalog {
   uint64_t etcd_revision() const { return (revision - lineage.base) / kStreamsPerTransaction; }
   /// Null if the stream is deleted, or newer than this copy.
   const StreamRecord* stream(StreamId id) const;
-  /// Certain, however old this copy is. Nothing else justifies discarding a stream's rounds.
+  /// Of the stream that this history gave the id to. Certain, however old this copy is.
   bool deleted(StreamId id) const;
+  /// The same for a stream that may be another history's. Nothing else justifies discarding its rounds.
+  bool deleted(const StreamRecord& stream) const;
+  /// One of `streams`, for use outside this history.
+  StreamRecord with_origin(StreamRecord stream) const;
   /// False only if no stream with this one's user and name was deleted after that revision.
   bool may_have_deleted(const StreamRecord& stream, uint64_t after) const;
   UserLimits limits_of(const std::string& user, const UserLimits& defaults) const;

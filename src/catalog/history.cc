@@ -57,7 +57,8 @@ void check_records_agree(const Catalog& one, const Catalog& other) {
 bool accounts_for_streams(const Catalog& copy, const Catalog& offered) {
   return std::ranges::all_of(copy.streams, [&](const auto& known) {
     const StreamRecord* const stream = offered.stream(known.first);
-    return stream != nullptr ? stream->token == known.second.token : offered.deleted(known.first);
+    return stream != nullptr ? stream->token == known.second.token
+                             : offered.deleted(copy.with_origin(known.second));
   });
 }
 

@@ -59,7 +59,8 @@ struct ChangePlanner {
     if (change.replaces.value_or(added.key_id) != added.key_id)
       throw Error("user {} has just been given another certificate; run this again to replace it",
                   change.name);
-    added.key_id = change.key_id;
+    if (added.key_id != change.key_id)
+      added.replaced_keys.push_back(std::exchange(added.key_id, change.key_id));
     added.revoked = false;
     edit.put(added);
   }

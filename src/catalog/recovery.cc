@@ -44,6 +44,7 @@ void take_placement(const StreamRecord& stream, IndexedCatalog& merged) {
 }
 
 void keep(StreamRecord stream, IndexedCatalog& merged, RebuiltCatalog& result) {
+  const uint64_t origin = std::exchange(stream.origin, 0);
   if (const StreamRecord* const same_id = merged->stream(stream.id)) {
     if (same_id->token != stream.token && std::ranges::count(result.left_out, stream) == 0)
       result.left_out.push_back(stream);
@@ -59,17 +60,35 @@ void keep(StreamRecord stream, IndexedCatalog& merged, RebuiltCatalog& result) {
     merged.apply({merged->revision, {earlier}});
   }
   merged.apply({merged->revision, {stream}});
+  if (origin == merged->lineage.origin_of(stream.id)) return;
+  ClusterMetadata metadata = ClusterMetadata::of(*merged);
+  metadata.lineage.merged[stream.id] = origin;
+  merged.apply({merged->revision, {metadata}});
+}
+
+/// For a copy that `newest` doesn't descend from. If not, it is from before a recovery that `newest` has
+/// seen.
+bool is_of_a_fork(const Catalog& copy, const Catalog& newest) {
+  return copy.lineage.base == newest.lineage.base ||
+         newest.lineage.has_parted(copy.revision, copy.lineage.origin_of(copy.revision));
 }
 
 /// Takes in what a copy has seen that the newest never did.
 void merge(const Catalog& copy, const Catalog& newest, IndexedCatalog& merged, RebuiltCatalog& result) {
-  const auto put = [&](const CatalogWrite& write) { merged.apply({merged->revision, {write}}); };
-  for (const auto& [name, user] : copy.users) {
-    if (!merged->users.contains(name)) put(user);
-  }
   for (const auto& [id, stream] : copy.streams) {
-    if (copy.lineage.base == newest.lineage.base || !newest.deleted(id)) keep(stream, merged, result);
+    if (is_of_a_fork(copy, newest) || !newest.deleted(id)) keep(copy.with_origin(stream), merged, result);
   }
+}
+
+/// Ends the present terms.
+void leap(Lineage& lineage, uint64_t last_revision, uint64_t base) {
+  constexpr size_t kMaxEarlierTerms = 4 * Lineage::kMaxTerms;
+  std::vector<Term>& earlier = lineage.earlier_terms;
+  earlier.push_back({.id = lineage.origin_of(lineage.base), .first_revision = lineage.base});
+  std::ranges::copy(std::exchange(lineage.terms, {}), std::back_inserter(earlier));
+  earlier.erase(earlier.begin(), earlier.end() - std::min(earlier.size(), kMaxEarlierTerms));
+  lineage.gaps.emplace_back(last_revision + 1, base);
+  lineage.base = base;
 }
 
 /// Or it would never count as deleted.
@@ -122,16 +141,16 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
     if (missed_moves.erase(stream.id) != 0 && listed && !listed->moving_to.empty() &&
         listed->placement > stream.placement)
       stream.placement = base;
-    if (!stream.name.empty() && !newest.deleted(stream.id)) keep(stream, merged, result);
+    if (!stream.name.empty() && !newest.deleted(stream)) keep(stream, merged, result);
   }
 
   Catalog& catalog = result.catalog = *merged;
   for (const NodeId node : nodes) {
     const Catalog& copy = copies.at(node);
-    for (const std::string& name : revived_users(copy, catalog)) catalog.users[name].revoked = true;
+    for (const User& user : later_users(copy, catalog)) catalog.users[user.name] = user;
     if (ancestry(copy, newest) == Ancestry::kDescendant) continue;
     for (const auto& [id, job] : copy.jobs) {
-      if (copy.lineage.base == newest.lineage.base || catalog.jobs.contains(id)) keep_job(result, job);
+      if (is_of_a_fork(copy, newest) || catalog.jobs.contains(id)) keep_job(result, job);
     }
   }
   for (auto& [id, member] : catalog.members) member.is_new = false;  // It may have served since this copy.
@@ -139,10 +158,9 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
   catalog.version = kProgramVersion;
   catalog.last_deleted.clear();
   catalog.deleted_by.clear();
-  catalog.lineage.terms.clear();
-  catalog.lineage.gaps.emplace_back(newest.revision + 1, base);
+  leap(catalog.lineage, newest.revision, base);
   for (const auto& [id, stream] : catalog.streams) take_out_of_gaps(id, catalog.lineage);
-  catalog.lineage.base = catalog.revision = base;
+  catalog.revision = base;
   return result;
 }
 
@@ -165,16 +183,24 @@ void replace_machine(RebuiltCatalog& rebuilt, NodeId gone, NodeId successor) {
   }
 }
 
-std::vector<std::string> revived_users(const Catalog& copy, const Catalog& catalog) {
-  std::vector<std::string> names;
-  for (const auto& [name, user] : catalog.users) {
-    const auto known = copy.users.find(name);
-    if (!user.revoked && known != copy.users.end() && known->second.revoked &&
-        known->second.key_id == user.key_id) {
-      names.push_back(name);
+std::vector<User> later_users(const Catalog& copy, const Catalog& catalog) {
+  std::vector<User> later;
+  for (const auto& [name, known] : copy.users) {
+    const auto listed = catalog.users.find(name);
+    if (listed == catalog.users.end()) {
+      later.push_back(known);
+      continue;
     }
+    User user = listed->second;
+    if (std::ranges::count(known.replaced_keys, user.key_id) != 0 &&
+        std::ranges::count(user.replaced_keys, known.key_id) == 0) {
+      std::tie(user.key_id, user.revoked, user.replaced_keys) =
+          std::tie(known.key_id, known.revoked, known.replaced_keys);
+    }
+    user.revoked |= known.revoked && known.key_id == user.key_id;
+    if (user != listed->second) later.push_back(user);
   }
-  return names;
+  return later;
 }
 
 }  // namespace seamgrid

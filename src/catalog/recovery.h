@@ -7,7 +7,7 @@
 namespace seamgrid {
 
 /// A catalog that is rebuilt from the copies that nodes keep. It reuses no id, revives no certificate that
-/// any copy has revoked, and calls no stream deleted that was created after the copies were made.
+/// any copy has revoked or replaced, and calls no stream deleted that was created after the copies were made.
 struct RebuiltCatalog {
   Catalog catalog;
   /// The node with the newest copy.
@@ -37,7 +37,8 @@ void keep_job(RebuiltCatalog& rebuilt, const JobRecord& job);
 /// `successor` must be a member.
 void replace_machine(RebuiltCatalog& rebuilt, NodeId gone, NodeId successor);
 
-/// The users whose certificate `copy` has revoked, and `catalog` accepts.
-std::vector<std::string> revived_users(const Catalog& copy, const Catalog& catalog);
+/// What `catalog` should hold of the users that only `copy` has, or whose certificate it has revoked or
+/// replaced.
+std::vector<User> later_users(const Catalog& copy, const Catalog& catalog);
 
 }  // namespace seamgrid

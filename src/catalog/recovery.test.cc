@@ -90,6 +90,53 @@ TEST(Rebuild, KeepsStreamsThatOnlyAJournalNamesUntilTheyAreDeleted) {
   EXPECT_FALSE(catalog.deleted(1151) || catalog.deleted(1153));
 }
 
+Catalog recovered_from(const std::map<NodeId, Catalog>& copies,
+                       const std::vector<StreamRecord>& journal = {}) {
+  return rebuild_catalog(copies, recovery_base(copies.at(0).revision), {{0, journal}}).catalog;
+}
+
+TEST(Rebuild, ProvesNoDeletionOfAnIdThatAnotherHistoryGaveOut) {
+  const Catalog absent = branch(31, 1024, "ours", 2000);
+  const StreamRecord ours = absent.with_origin(absent.streams.at(1024));
+  Catalog fork = branch(32, 1152, "theirs", 9000);
+  fork.streams.erase(512);
+  for (const Catalog& catalog :
+       {fork, recovered_from({{0, fork}}), recovered_from({{0, recovered_from({{0, fork}})}})}) {
+    EXPECT_FALSE(catalog.deleted(ours));
+    EXPECT_FALSE(accounts_for_streams(absent, catalog));
+    EXPECT_TRUE(catalog.deleted(absent.with_origin(absent.streams.at(512)))) << "both histories had it";
+    for (Catalog merged :
+         {recovered_from({{0, catalog}}, {ours}), recovered_from({{0, catalog}, {1, absent}})}) {
+      EXPECT_EQ(merged.streams.at(1024), absent.streams.at(1024));
+      merged.streams.erase(1024);
+      EXPECT_TRUE(merged.deleted(ours)) << "or a third node would bring it back";
+    }
+  }
+}
+
+TEST(Rebuild, KeepsTheStreamsOfASecondRecoveryFromOneBackup) {
+  Catalog first = recovered_from({{0, trunk()}});
+  first.lineage.terms.push_back({.number = 2, .id = 41, .first_revision = first.revision + 256});
+  first.revision += 100'000;
+  Catalog second = rebuild_catalog({{0, trunk()}}, first.lineage.base + 2048).catalog;
+  const StreamId id = second.revision += 256;
+  second.lineage.terms.push_back({.number = 2, .id = 42, .first_revision = id});
+  second.streams[id] = {.id = id, .user = "ada", .name = "second", .placement = id, .token = 2};
+  EXPECT_TRUE(recovered_from({{0, recovered_from({{0, first}})}, {1, second}}).streams.contains(id));
+}
+
+TEST(Rebuild, KeepsTheLatestCertificateThatAnyCopyKnows) {
+  Catalog renewed = trunk();
+  renewed.users.at("ada") = {.name = "ada", .key_id = "second", .replaced_keys = {"key"}};
+  renewed.users["admin"] = {.name = "admin", .key_id = "new", .replaced_keys = {""}};
+  Catalog restored = recovered_from({{0, trunk()}});
+  EXPECT_EQ(recovered_from({{0, restored}, {1, renewed}}).users, renewed.users);
+  EXPECT_THAT(later_users(trunk(), renewed), ElementsAre());
+  restored.users = renewed.users;
+  restored.users.at("ada").key_id = "given after the recovery";
+  EXPECT_THAT(later_users(renewed, restored), ElementsAre());
+}
+
 TEST(Rebuild, TakesAStreamsLatestMoveFromAJournal) {
   Catalog copy = trunk();
   for (NodeId id = 0; id < 4; ++id) copy.members[id] = {id};

@@ -206,14 +206,24 @@ class ControlPlane::State {
   bool adopt(const Catalog& offered) {
     const Catalog own = copy_.read([](const IndexedCatalog& catalog) { return *catalog; });
     const bool goes_on = ancestry(own, offered) == Ancestry::kRecovered && accounts_for_streams(own, offered);
-    spdlog::warn("catalog: taking the cluster's in place of this node's, which is kept in {}",
-                 directory_.keep_aside(own).string());
+    {
+      const std::lock_guard lock(save_mutex_);
+      if (!replaced_) replaced_ = own;
+      if (!goes_on) keep_aside();  // It throws on a full disk, from which a restart would gain nothing.
+    }
     if (!goes_on) retired_ = true;
     while (!copy_.replace(copy_.revision(), offered)) {
     }
     save();
     if (!goes_on) loop_.post(handlers_.on_restart_needed);
     return goes_on;
+  }
+
+  void keep_aside() {
+    if (!replaced_) return;
+    spdlog::warn("catalog: taking the cluster's in place of this node's, which is kept in {}",
+                 directory_.keep_aside(*replaced_).string());
+    replaced_.reset();
   }
 
   Duration save() {
@@ -230,6 +240,7 @@ class ControlPlane::State {
     }
     const Duration effort = loop_.now() - start;
     try {
+      keep_aside();
       etcd_->mark_data(revision);
       directory_.save(record);
       saved_revision_ = revision;
@@ -279,6 +290,7 @@ class ControlPlane::State {
   std::atomic<uint64_t> saved_revision_ = catalog_->revision;
   std::atomic<bool> retired_ = false;  ///< `copy_` holds a catalog that this run of the node must not see.
   std::mutex save_mutex_;
+  std::optional<Catalog> replaced_;  ///< Another history's, until the disk has had room to keep it.
   const std::unique_ptr<EtcdServer> etcd_;
   const std::unique_ptr<Etcd> supervisors_gateway_;
   const std::unique_ptr<Etcd> followers_gateway_;

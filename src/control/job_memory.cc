@@ -18,8 +18,9 @@ std::vector<RunTag> JobMemory::follow(Catalog catalog) {
   std::vector<RunTag> deleted;
   for (const auto& [id, job] : seen.jobs) {
     const bool is_deleted =
-        !catalog.jobs.contains(id) && (forwards == Ancestry::kDescendant ||
-                                       (forwards == Ancestry::kRecovered && catalog.deleted(named_at[id])));
+        !catalog.jobs.contains(id) &&
+        (forwards == Ancestry::kDescendant ||
+         (forwards == Ancestry::kRecovered && catalog.deleted(seen.with_origin({named_at[id]}))));
     if (forwards != Ancestry::kDescendant || is_deleted) unlisted.push_back(job);
     if (!is_deleted) continue;
     std::erase_if(unlisted, [&, &id = id](const JobRecord& kept) {

@@ -37,6 +37,17 @@ TEST(JobMemory, ACopyThatIsBehindDeletesNothing) {
   EXPECT_EQ(memory.seen.jobs.size(), 1);
 }
 
+TEST(JobMemory, ARecoveryFromAForkDeletesNothing) {
+  Catalog own = at(2000, true);
+  own.lineage.terms = {{.number = 3, .id = 31, .first_revision = 1024}};
+  Catalog fork = at(9000, false);
+  fork.lineage.terms = {{.number = 3, .id = 32, .first_revision = 1024}};
+  JobMemory memory;
+  memory.follow(own);
+  EXPECT_THAT(memory.follow(recovered_from(fork)), IsEmpty());
+  EXPECT_TRUE(memory.is_unlisted(5));
+}
+
 TEST(JobMemory, AJobThatARecoveryMissedIsKeptUntilTheNextHasIt) {
   JobMemory memory;
   memory.follow(at(2000, true));

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "control/disk_room.h"
 #include "control/etcd/membership_rules.h"
 
 namespace seamgrid {
@@ -27,6 +28,8 @@ size_t count_nodes(const ClusterStatus& status, Predicate predicate) {
 bool has_intact_disk(const NodeStatus& node) {
   return node.catalog.revision != 0 && !node.etcd.data_unusable;
 }
+
+bool has_full_disk(const NodeStatus& node) { return beyond_reserve(node.free_disk_bytes) == 0; }
 
 bool has_forked(const ClusterStatus& status) {
   return std::ranges::any_of(status.nodes, [&](const auto& node) {
@@ -54,7 +57,7 @@ bool has_forgotten_stream(const ClusterStatus& status) {
                     const StreamRecord* const listed = status.catalog.stream(stream.id);
                     if (listed != nullptr)
                       return listed->token == stream.token && listed->placement != stream.placement;
-                    return !stream.name.empty() && !status.catalog.deleted(stream.id);
+                    return !stream.name.empty() && !status.catalog.deleted(stream);
                   });
          }) != 0;
 }
@@ -156,14 +159,17 @@ RebuiltCatalog rebuild_from(const Administration& cluster, ClusterStatus& status
   return rebuilt;
 }
 
-/// The oldest etcd founds, since it couldn't join a newer one.
+/// Of the nodes with room, the one with the oldest etcd founds, since it couldn't join a newer one.
 NodeId founder(const ClusterStatus& status, const RebuiltCatalog& rebuilt) {
   const auto version = [&](NodeId id) { return status.nodes.at(id).reply->etcd.etcd_version; };
+  const auto rank = [&](NodeId id) {
+    return std::pair(has_full_disk(*status.nodes.at(id).reply), version(id));
+  };
   NodeId chosen = rebuilt.source;
   for (const auto& [id, node] : status.nodes) {
     if (!node.reply || !rebuilt.catalog.members.contains(id) || version(id) == 0) continue;
     const Catalog& copy = node.reply->catalog;
-    if ((copy.revision == 0 || copy.identity == rebuilt.catalog.identity) && version(id) < version(chosen))
+    if ((copy.revision == 0 || copy.identity == rebuilt.catalog.identity) && rank(id) < rank(chosen))
       chosen = id;
   }
   return chosen;
@@ -280,12 +286,18 @@ void Recovery::resume_streams(RecoveryReport& report, const std::function<void()
     };
     if (!all_present([&](NodeId id) {
           const std::optional<NodeStatus>& node = now.nodes.at(id).reply;
-          return node && node->settled && node->catalog.lineage.base >= base;
+          return node && (node->settled || has_full_disk(*node)) && node->catalog.lineage.base >= base;
         })) {
       return false;
     }
     const std::set<StreamId> doubts = note_doubts(now, now.catalog, report);
-    if (doubts.empty()) return all_present([&](NodeId id) { return now.healthy(id); });
+    if (doubts.empty()) {
+      // A full disk may hold up its own node for good, but not the cluster.
+      const auto is_healthy = [&](NodeId id) { return now.healthy(id); };
+      return size_t(std::ranges::count_if(now.nodes | std::views::keys, is_healthy)) >=
+                 majority_of(now.nodes.size()) &&
+             all_present([&](NodeId id) { return is_healthy(id) || has_full_disk(*now.nodes.at(id).reply); });
+    }
     on_doubts();
     cluster_.client().ask_all<bool>(now.catalog.members, order_to_accept_losses(now), kRequestTimeout);
     const auto awaits_absent = [&](StreamId id) {

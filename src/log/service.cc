@@ -83,7 +83,10 @@ class Service::State {
     Replica* replica = find(stream);
     if (replica != nullptr && !take_token(*replica, placement.token)) replica = nullptr;
     if (replica != nullptr) return place_copy(*replica, placement);
-    if (!placement.has(options.self)) return remove(stream);
+    if (!placement.has(options.self)) {
+      if (find(stream) != nullptr) store.keep_copy();  // Another history's stream of that id.
+      return remove(stream);
+    }
     if (!current_revision) {
       unplaced[stream] = placement;
       return;

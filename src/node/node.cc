@@ -124,7 +124,7 @@ class Node::State final : roundlog::Host {
 
   Blob label_of(StreamId stream) const override {
     const StreamRecord* const record = control_.catalog().stream(stream);
-    return record != nullptr ? Blob(pack(*record)) : Blob();
+    return record != nullptr ? Blob(pack(control_.catalog().with_origin(*record))) : Blob();
   }
 
   Time last_delivery(roundlog::ClientId client) const override {
@@ -238,7 +238,7 @@ class Node::State final : roundlog::Host {
     if (catalog.deleted(id)) {
       streams_.remove(id);
       moves_.remove(id);
-      log_.remove(id);
+      if (!log_.placement_version(id) || catalog.deleted(record_in_journal(id))) log_.remove(id);
     } else if (const StreamRecord* const record = catalog.stream(id); record && !is_displaced()) {
       const roundlog::Placement placement = placement_of(*record);
       if (placement.has(options_.id)) {

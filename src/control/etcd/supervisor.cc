@@ -252,12 +252,8 @@ bool EtcdSupervisor::adopt_catalog_of(const Member& node, const std::string& fou
   if (whole->founding != founding) return false;
   // This node may have been away during the recovery, and be the only one that knows of a revocation.
   CatalogEdit revocations(keys_, whole, listing.term, self_.id);
-  for (const std::string& name :
-       copy_.read([&](const IndexedCatalog& copy) { return revived_users(*copy, *whole); })) {
-    User user = whole->users.at(name);
-    user.revoked = true;
+  for (const User& user : copy_.read([&](const IndexedCatalog& copy) { return later_users(*copy, *whole); }))
     revocations.put(user);
-  }
   if (revocations.writes_wanted() != 0) {
     etcd_.commit(node, revocations.transaction());
     return false;
