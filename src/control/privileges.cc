@@ -10,9 +10,10 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <future>
+#include <thread>
 
 #include "base/error.h"
+#include "base/memory_file.h"
 #include "control/credentials.h"
 #include "control/local_access.h"
 
@@ -20,6 +21,9 @@ namespace seamgrid {
 namespace {
 
 namespace fs = std::filesystem;
+using namespace std::string_view_literals;
+
+constexpr const char* kStayRoot = "SEAMGRID_STAY_ROOT";
 
 struct Account {
   uid_t user = kNobody;
@@ -54,20 +58,35 @@ bool hand_over(const Path& directory, const Account& account) {
   return give(directory) && std::ranges::all_of(fs::recursive_directory_iterator(directory), give);
 }
 
-/// A wheel's libraries lie beside its program, perhaps under /root, and each unit loads them again.
-bool can_load_libraries(const Account& account) {
-  const auto is_hidden = [](dl_phdr_info* library, size_t, void*) {
-    return library->dlpi_name[0] == '/' && Fd(open(library->dlpi_name, O_RDONLY | O_CLOEXEC)).get() < 0 ? 1
-                                                                                                        : 0;
+std::vector<Path> libraries_hidden_from(const Account& account) {
+  const auto add_if_hidden = [](dl_phdr_info* library, size_t, void* found) {
+    if (library->dlpi_name[0] == '/' && Fd(open(library->dlpi_name, O_RDONLY | O_CLOEXEC)).get() < 0 &&
+        errno == EACCES)
+      static_cast<std::vector<Path>*>(found)->emplace_back(library->dlpi_name);
+    return 0;
   };
+  std::vector<Path> hidden;
   // On a thread of its own, since these calls clear their caller's parent-death signal.
-  const bool can_load = std::async(std::launch::async, [&] {
-                          setfsgid(account.group);
-                          setfsuid(account.user);
-                          return dl_iterate_phdr(is_hidden, nullptr) == 0;
-                        }).get();
+  std::thread([&] {
+    setfsgid(account.group);
+    setfsuid(account.user);
+    dl_iterate_phdr(add_if_hidden, &hidden);
+  }).join();
   prctl(PR_SET_DUMPABLE, 1);
-  return can_load;
+  return hidden;
+}
+
+/// A wheel's libraries lie beside its program, perhaps under /root, and each unit loads them again. So the
+/// units get copies in memory, which last as long as this process.
+void pass_on_libraries(const Account& account) {
+  const char* const inherited = std::getenv("LD_PRELOAD");
+  std::string preloaded = inherited != nullptr ? inherited : "";
+  for (const Path& library : libraries_hidden_from(account)) {
+    static std::vector<MemoryFile> copies;
+    const MemoryFile& copy = copies.emplace_back(library.filename(), read_file(library));
+    preloaded += (preloaded.empty() ? "" : ":") + copy.path().string();
+    setenv("LD_PRELOAD", preloaded.c_str(), 1);
+  }
 }
 
 void become(const Account& account) {
@@ -93,14 +112,19 @@ void leave_root(ClusterFile& cluster, NodeId self, Path& data_dir) {
   check_is_for_a_node(data_dir);
   make_directories(data_dir / "control");
   const Account account = account_for(data_dir, cluster);
-  const bool runnable =
-      (fs::status("/proc/self/exe").permissions() & fs::perms::others_exec) != fs::perms::none &&
-      can_load_libraries(account);
-  if (!runnable || !hand_over(data_dir, account)) {
-    spdlog::warn("running as root, since user {} can't {}", account.user,
-                 runnable ? "be given the node's directory" : "run this program");
-    return;
-  }
+  const auto stay_root = [&](std::string_view what, std::string_view cure) {
+    const std::string reason = fmt::format("user {} can't {}", account.user, what);
+    if (const char* const allowed = std::getenv(kStayRoot); allowed != nullptr && allowed == "1"sv)
+      return spdlog::warn("running as root, since {}", reason);
+    throw Error("a node doesn't run as root, and {}. {}, or start it as another user. {}=1 lets it stay root",
+                reason, cure, kStayRoot);
+  };
+  if ((fs::status("/proc/self/exe").permissions() & fs::perms::others_exec) == fs::perms::none)
+    return stay_root("run this program",
+                     "Run `chmod o+rx " + fs::read_symlink("/proc/self/exe").string() + "`");
+  if (!hand_over(data_dir, account))
+    return stay_root("be given " + data_dir.string(), "Choose a directory on another file system");
+  pass_on_libraries(account);
 
   std::map<Path, Bytes> credentials;
   if (const TlsIdentity tls = node_identity(cluster, self); tls.enabled()) {
