@@ -30,9 +30,9 @@ def test_no_request_fills_the_memory(make_cluster, port: str) -> None:
     requests = [
         [b"Content-Encoding: gzip\r\nContent-Length: %d\r\n\r\n" % len(packed), packed],
         [b"Transfer-Encoding: chunked\r\n\r\n", *[b"100000\r\n" + bytes(MIB) + b"\r\n"] * 400, b"0\r\n\r\n"],
+        [*[(b"X: " + b"x" * 8000 + b"\r\n") * 131] * 400, b"\r\n"],
+        [b"X: ", *[b"x" * MIB] * 400, b"\r\n\r\n"],
     ]
-    if port == "page":
-        requests.append([*[(b"X: " + b"x" * 8000 + b"\r\n") * 131] * 400, b"\r\n"])
     before = peak_memory(node["pid"])
     for parts in requests:
         with socket.create_connection(address_of(node, port)) as caller, suppress(ConnectionError):
@@ -64,3 +64,22 @@ def test_strangers_connections_take_few_descriptors_and_stop_no_command(
         else:
             cluster.run("job", "list")
             assert len(os.listdir(f"/proc/{node['pid']}/fd")) < before + 300
+
+
+@pytest.mark.parametrize("flags", [[], ["--shared"]], ids=["private", "shared"])
+def test_no_web_page_reaches_etcd(make_cluster, flags: list[str]) -> None:
+    host, first = make_cluster(1, *flags).node(0)["address"].split(":")
+
+    def ask(port: int, *headers: str) -> bytes:
+        path = "POST /v3/maintenance/status" if port == 2 else "GET /version"
+        lines = [f"{path} HTTP/1.1", *headers, "Content-Length: 2", "Connection: close", "", "{}"]
+        with socket.create_connection((host, int(first) + port)) as caller, suppress(ConnectionError):
+            caller.sendall("\r\n".join(lines).encode())
+            return caller.recv(12)
+        return b""
+
+    for port in 2, 3:
+        assert ask(port, f"Host: {host}") == b"HTTP/1.1 200"
+        assert ask(port, f"Host: {host}", "Origin: http://example.test", "Content-Type: text/plain") == b""
+        assert ask(port, f"Host: {host}", "User-Agent: Mozilla/5.0") == b""
+        assert ask(port, "Host: example.test:7402", "User-Agent: other") == b""

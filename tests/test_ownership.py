@@ -4,7 +4,9 @@ import os
 import shutil
 import socket
 import subprocess
+import time
 from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -22,14 +24,17 @@ def as_stranger(cluster: Cluster, folder: Path, *arguments: object) -> subproces
     return subprocess.run(words, user=NOBODY, capture_output=True, text=True, timeout=120, check=False)
 
 
-def get(address: tuple[str, int], path: str, user: int) -> str:
-    """The reply to an HTTP request from a socket of that user's. Empty if the connection is closed."""
+def socket_of(user: int) -> socket.socket:
     os.seteuid(user)
     try:
-        connection = socket.socket()
+        return socket.socket()
     finally:
         os.seteuid(0)
-    with connection:
+
+
+def get(address: tuple[str, int], path: str, user: int) -> str:
+    """The reply to an HTTP request from a socket of that user's. Empty if the connection is closed."""
+    with socket_of(user) as connection:
         connection.connect(address)
         try:
             connection.sendall(
@@ -69,22 +74,63 @@ def test_another_user_gets_nothing(cluster: Cluster, tmp_path: Path, open_path: 
 
 
 @needs_root
+def test_another_users_endless_requests_stop_no_command(cluster: Cluster) -> None:
+    host, port = cluster.node(0)["address"].split(":")
+    with ExitStack() as held:
+        callers = [held.enter_context(socket_of(NOBODY)) for _ in range(300)]
+        for caller in callers:
+            caller.connect((host, int(port) + 1))
+            caller.sendall(b"POST /control/1 HTTP/1.1\r\n")
+        with subprocess.Popen([PROGRAM, "status", "--wait_s", "60", "--cluster", cluster.file]) as status:
+            while status.poll() is None:
+                for caller in callers:
+                    with suppress(ConnectionError):
+                        caller.sendall(b"X: x\r\n")
+                time.sleep(0.5)
+        assert status.returncode == 0
+
+
+@needs_root
 def test_a_shared_cluster_serves_every_user(make_cluster: Callable[..., Cluster], open_path: Path) -> None:
     assert as_stranger(make_cluster(1, "--shared"), open_path, "stream", "list").returncode == 0
 
 
 @needs_root
-def test_nodes_stay_root_if_only_root_can_read_their_libraries(
-    make_cluster: Callable[..., Cluster], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+def test_nodes_leave_root_though_only_root_can_read_their_libraries(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
     """As with a wheel that is installed under /root."""
     linked = subprocess.run(["ldd", PROGRAM], capture_output=True, text=True, check=True).stdout
+    library = next(Path(word) for word in linked.split() if "/libcpp-httplib.so" in word)
     (private := tmp_path / "libraries").mkdir(mode=0o700)
-    shutil.copy(next(word for word in linked.split() if "/libc.so" in word), private)
-    monkeypatch.setenv("LD_LIBRARY_PATH", str(private))
+    # Under a name that the system's own copy doesn't have.
+    old, new = library.name.encode() + b"\0", library.name.replace("lib", "own", 1).encode() + b"\0"
+    (private / new[:-1].decode()).write_bytes(library.read_bytes().replace(old, new))
+    (program := private / "seamgrid").write_bytes(PROGRAM.read_bytes().replace(old, new))
+    program.chmod(0o755)
     cluster = make_cluster(1)
+    cluster.down()
+    words = [program, "up", "--dir", cluster.directory, "--units", "2"]
+    subprocess.run(words, env=os.environ | {"LD_LIBRARY_PATH": str(private)}, check=True, timeout=600)
+    assert Path(f"/proc/{cluster.node(0)['pid']}").stat().st_uid != 0
+    (tmp_path / "model.dem").write_text("error(0.1) D0 L0\n")
+    words = ["predict", "--dem", tmp_path / "model.dem", "--in_format", "01", "--cluster", cluster.file]
+    assert seamgrid(*words, stdin="1\n0\n").stdout == "1\n0\n"
+
+
+@needs_root
+def test_a_node_that_cannot_leave_root_runs_only_if_told_to(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    (program := Path(shutil.copy(PROGRAM, tmp_path))).chmod(0o700)
+    cluster = make_cluster(1)
+    cluster.down()
+    words = [program, "up", "--dir", cluster.directory, "--units", "2"]
+    refused = subprocess.run(words, capture_output=True, text=True, check=False, timeout=600)
+    assert refused.returncode != 0
+    assert f"chmod o+rx {program}" in refused.stderr
+    subprocess.run(words, env=os.environ | {"SEAMGRID_STAY_ROOT": "1"}, check=True, timeout=600)
     assert Path(f"/proc/{cluster.node(0)['pid']}").stat().st_uid == 0
-    assert "can't run this program" in (cluster.directory / "node0.log").read_text()
 
 
 def test_down_finds_the_nodes_of_a_renamed_folder(

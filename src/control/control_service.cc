@@ -1,12 +1,13 @@
 #include "control/control_service.h"
 
-#include <httplib.h>
 #include <spdlog/spdlog.h>
 
 #include "base/printable.h"
 
 namespace seamgrid {
 namespace {
+
+constexpr size_t kLongestRequest = size_t{32} << 20;  // A recovered catalog.
 
 void hide_others(const Caller& caller, Catalog& catalog) {
   std::erase_if(catalog.users, [&](const auto& user) { return !caller.may_touch(user.first); });
@@ -29,29 +30,40 @@ ControlService::ControlService(const ClusterFile& cluster, NodeId self, Backend 
     : cluster_(cluster.name),
       self_(self),
       backend_(std::move(backend)),
-      server_(
-          {listen_host(cluster.node(self)), cluster.node(self).control_port}, node_identity(cluster, self),
-          [this](httplib::Server& server) {
-            server.Post("/control/([0-9]{1,9})", [this](const auto& request, httplib::Response& response) {
-              try {
-                response.set_content(std::string(text_of(answer(request))), kControlContentType);
-              } catch (const Error& error) {
-                response.status = dynamic_cast<const Unavailable*>(&error) ? kHttpUnavailable : kHttpRefused;
-                response.set_content(error.what(), "text/plain");
-              }
-            });
-          }) {}
+      server_({listen_host(cluster.node(self)), cluster.node(self).control_port},
+              {.tls = node_tls(cluster, self),
+               .knows = std::bind_front(&ControlService::knows, this),
+               .longest_body = kLongestRequest},
+              [this](const HttpRequest& request) -> HttpReply {
+                try {
+                  return {200, std::string(text_of(answer(request))), kControlContentType};
+                } catch (const Error& error) {
+                  return {dynamic_cast<const Unavailable*>(&error) ? kHttpUnavailable : kHttpRefused,
+                          error.what()};
+                }
+              }) {}
 
-Bytes ControlService::answer(const httplib::Request& http) const {
-  if (http.matches[1] != std::to_string(kControlVersion)) {
-    throw Error("the request has control version {}, but this node speaks version {}", http.matches[1].str(),
+bool ControlService::knows(const std::string& peer_name) const try {
+  if (!backend_.is_awaited_node || !backend_.is_awaited_node(peer_name)) backend_.identify(peer_name);
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
+Bytes ControlService::answer(const HttpRequest& http) const {
+  constexpr std::string_view kFolder = "/control/";
+  const std::string path = http.head.path();
+  if (http.head.method() != "POST" || !path.starts_with(kFolder))
+    throw Unavailable("this is a node's control port, and that is no request for it");
+  if (const std::string version = path.substr(kFolder.size()); version != std::to_string(kControlVersion)) {
+    throw Error("the request has control version {:.9}, but this node speaks version {}", printable(version),
                 kControlVersion);
   }
   // A web page can't send this type to another site, so a browser on the same machine can't be made to.
-  if (http.get_header_value("Content-Type") != kControlContentType) {
+  if (http.head.header("content-type") != kControlContentType) {
     throw Error("a control request must have the type {}", kControlContentType);
   }
-  const std::string name = peer_name(http);
+  const std::string& name = http.peer_name;
   if (backend_.is_awaited_node && backend_.is_awaited_node(name)) {
     const auto request = unpack<ControlRequest>(bytes_of(http.body));
     if (request.cluster == cluster_ && std::holds_alternative<EtcdReportRequest>(request.body))

@@ -3,6 +3,7 @@
 #include <semaphore>
 
 #include "control/control_client.h"
+#include "control/http_server.h"
 
 namespace seamgrid {
 
@@ -24,7 +25,8 @@ class ControlService {
   ControlService(const ClusterFile& cluster, NodeId self, Backend backend);
 
  private:
-  Bytes answer(const httplib::Request& http) const;
+  bool knows(const std::string& peer_name) const;
+  Bytes answer(const HttpRequest& http) const;
   Catalog change(const Caller& caller, CatalogChange change) const;
 
   const std::string cluster_;

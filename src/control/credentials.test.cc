@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
-#include <httplib.h>
+
+#include <asio/ssl.hpp>
 
 #include "control/certificates.h"
 #include "control/etcd/gateway.h"
+#include "control/http_server.h"
 #include "control/test_cluster.testing.h"
 
 namespace seamgrid {
@@ -67,7 +69,10 @@ TEST_F(Credentials, OnlyNodesOpenEtcd) {
 TEST_F(Credentials, AUserCannotPassAsANode) {
   TlsIdentity impostor = node_identity(cluster_.file, 0);
   impostor.certificate_and_key = client_identity(ada_).certificate_and_key;
-  const HttpServer server(ada_.node(0).address(), impostor, [](httplib::Server&) {});
+  const auto tls = std::make_shared<asio::ssl::context>(asio::ssl::context::tls);
+  impostor.configure(*tls->native_handle());
+  const HttpServer server(ada_.node(0).address(), {.tls = tls},
+                          [](const HttpRequest&) { return HttpReply{200}; });
   for (const TlsIdentity& caller : {node_identity(cluster_.file, 1), client_identity(cluster_.file)}) {
     EXPECT_THROW(HttpClient(ada_.node(0).address(), caller).post("/", "", "text/plain", 30s), Unavailable);
   }

@@ -4,9 +4,6 @@
 
 #include <csignal>
 
-#include "control/connection_pool.h"
-#include "net/peer_name.h"
-
 namespace seamgrid {
 
 HttpClient::HttpClient(const Address& server, const TlsIdentity& tls) : server_(server) {
@@ -69,61 +66,5 @@ void HttpClient::post_for_lines(const std::string& path, const std::string& body
 }
 
 void HttpClient::interrupt() { client_->stop(); }
-
-HttpServer::HttpServer(const Address& address, const TlsIdentity& tls,
-                       const std::function<void(httplib::Server&)>& add_routes) {
-  constexpr size_t kMaxRequestBytes = 32 << 20;  // A recovered catalog is the largest.
-  if (tls.enabled()) {
-    server_ = std::make_unique<httplib::SSLServer>([&](SSL_CTX& context) {
-      tls.configure(context);
-      ConnectionPool::watch_handshakes(context);
-      return true;
-    });
-  } else {
-    server_ = std::make_unique<httplib::Server>();
-  }
-  server_->new_task_queue = [] { return new ConnectionPool; };
-  // An open connection holds a thread. Only a node's generator and the jobs' lead keep theirs.
-  server_->set_keep_alive_max_count(SIZE_MAX);
-  server_->set_keep_alive_timeout(2);
-  server_->set_payload_max_length(kMaxRequestBytes);
-  // That limit is only on a body's stated length.
-  server_->set_pre_routing_handler([](const httplib::Request& request, httplib::Response& response) {
-    if (request.has_header("Content-Length") && !request.has_header("Content-Encoding") &&
-        !request.has_header("Transfer-Encoding"))
-      return httplib::Server::HandlerResponse::Unhandled;
-    response.status = 411;
-    return httplib::Server::HandlerResponse::Handled;
-  });
-  server_->set_tcp_nodelay(true);
-  // httplib's own options would let two nodes share a port, and keep only five connections waiting.
-  const auto listener = std::make_shared<int>(-1);
-  server_->set_socket_options([listener](int socket) {
-    const int on = 1;
-    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-    // A caller who sends nothing is never accepted.
-    const int silent_seconds = 3600;
-    setsockopt(socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, &silent_seconds, sizeof silent_seconds);
-    *listener = socket;
-  });
-  add_routes(*server_);
-  if (!server_->bind_to_port(address.host, address.port) || listen(*listener, SOMAXCONN) != 0) {
-    throw Error("can't listen on {}: the port is taken, or the address isn't this machine's",
-                to_string(address));
-  }
-  thread_ = std::thread([this] { server_->listen_after_bind(); });
-  while (!server_->is_running()) std::this_thread::yield();  // Until then `stop` would do nothing.
-}
-
-HttpServer::~HttpServer() {
-  server_->stop();
-  thread_.join();
-}
-
-std::string peer_name(const httplib::Request& request) {
-  return request.ssl != nullptr ? verified_peer_name(request.ssl)
-                                : local_peer_name({request.local_addr, uint16_t(request.local_port)},
-                                                  {request.remote_addr, uint16_t(request.remote_port)});
-}
 
 }  // namespace seamgrid

@@ -10,8 +10,6 @@
 
 namespace httplib {
 class ClientImpl;
-class Server;
-struct Request;
 }  // namespace httplib
 
 namespace seamgrid {
@@ -19,6 +17,7 @@ namespace seamgrid {
 struct HttpReply {
   int status = 0;
   std::string body;
+  std::string type = "text/plain";  ///< For a server to set.
 };
 
 /// One connection, kept open between requests. For one thread at a time.
@@ -40,21 +39,5 @@ class HttpClient {
   Address server_;
   std::unique_ptr<httplib::ClientImpl> client_;
 };
-
-/// Serves on threads of its own until it is destroyed.
-class HttpServer {
- public:
-  /// Throws `Error` if the address can't be had.
-  HttpServer(const Address& address, const TlsIdentity& tls,
-             const std::function<void(httplib::Server&)>& add_routes);
-  ~HttpServer();
-
- private:
-  std::unique_ptr<httplib::Server> server_;
-  std::thread thread_;
-};
-
-/// The common name in the client's verified certificate. Without TLS, its `local_peer_name`.
-std::string peer_name(const httplib::Request& request);
 
 }  // namespace seamgrid

@@ -1,7 +1,6 @@
 #include "control/etcd/gateway.h"
 
 #include <gtest/gtest.h>
-#include <httplib.h>
 
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -9,6 +8,7 @@
 #include "base/error.h"
 #include "control/etcd/process.h"
 #include "control/free_ports.h"
+#include "control/http_server.h"
 
 namespace seamgrid {
 namespace {
@@ -71,18 +71,13 @@ TEST_F(RealEtcd, AListingIsWholeThroughAGatewayThatBoundsItsReplies) {
   // As before etcd 3.4.17, but with a lower bound. It also deletes a key after each page.
   const Member front = free_local_members(1).front();
   size_t pages = 0;
-  const HttpServer bounded({front.host, front.etcd_port}, {}, [&](httplib::Server& routes) {
-    routes.Post("/v3/kv/range", [&](const httplib::Request& request, httplib::Response& response) {
-      response.body = HttpClient({node.host, node.etcd_port}, {})
-                          .post(request.path, request.body, "application/json", kPatience)
-                          .body;
-      if (response.body.size() > 20'000) {
-        response.status = 429;
-        response.body = R"({"message": "grpc: received message larger than max"})";
-      } else {
-        write({{.key = fmt::format("k/{:03}", kKeys - ++pages), .blind = true}});
-      }
-    });
+  const HttpServer bounded({front.host, front.etcd_port}, {}, [&](const HttpRequest& request) {
+    HttpReply reply = HttpClient({node.host, node.etcd_port}, {})
+                          .post(request.head.path(), request.body, "application/json", kPatience);
+    if (reply.body.size() > 20'000)
+      return HttpReply{429, R"({"message": "grpc: received message larger than max"})"};
+    write({{.key = fmt::format("k/{:03}", kKeys - ++pages), .blind = true}});
+    return reply;
   });
   const EtcdListing listing = EtcdGateway({}).list(front, {.prefix = "k/", .timeout = kPatience});
   ASSERT_EQ(listing.entries.size(), kKeys);

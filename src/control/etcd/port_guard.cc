@@ -6,11 +6,13 @@
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/local/stream_protocol.hpp>
+#include <asio/read_until.hpp>
 #include <asio/steady_timer.hpp>
 #include <asio/write.hpp>
 #include <thread>
 
 #include "base/error.h"
+#include "control/http_head.h"
 #include "net/peer_name.h"
 
 namespace seamgrid {
@@ -19,7 +21,8 @@ namespace {
 using asio::ip::tcp;
 using Unix = asio::local::stream_protocol;
 
-/// Copies bytes both ways until either side ends.
+/// Copies bytes both ways until either side ends, unless the caller is a browser. That runs as an admitted
+/// user, and any web page can have it post a request that etcd would obey.
 class Relay : public std::enable_shared_from_this<Relay> {
  public:
   explicit Relay(tcp::socket caller) : caller_(std::move(caller)), etcd_(caller_.get_executor()) {}
@@ -27,15 +30,25 @@ class Relay : public std::enable_shared_from_this<Relay> {
   void start(const Unix::endpoint& etcd) {
     std::error_code ignored;
     caller_.set_option(tcp::no_delay(true), ignored);
-    etcd_.async_connect(etcd, [this, self = shared_from_this()](std::error_code error) {
-      if (error) return;
-      copy(caller_, etcd_, inward_);
-      copy(etcd_, caller_, outward_);
-    });
+    asio::async_read_until(caller_, asio::dynamic_buffer(first_, HttpHead::kMostBytes), HttpHead::kEnd,
+                           [this, etcd, self = shared_from_this()](std::error_code error, size_t size) {
+                             if (!error && !HttpHead(first_.substr(0, size)).may_be_a_web_pages())
+                               connect(etcd);
+                           });
   }
 
  private:
   using Buffer = std::array<char, 32 << 10>;
+
+  void connect(const Unix::endpoint& etcd) {
+    etcd_.async_connect(etcd, [this, self = shared_from_this()](std::error_code error) {
+      if (error) return;
+      copy(etcd_, caller_, outward_);
+      asio::async_write(etcd_, asio::buffer(first_), [this, self](std::error_code failure, size_t) {
+        failure ? close() : copy(caller_, etcd_, inward_);
+      });
+    });
+  }
 
   template <class From, class To>
   void copy(From& from, To& to, Buffer& buffer) {
@@ -56,6 +69,7 @@ class Relay : public std::enable_shared_from_this<Relay> {
 
   tcp::socket caller_;
   Unix::socket etcd_;
+  std::string first_;  ///< The first request's head, and what came with it.
   Buffer inward_{};
   Buffer outward_{};
 };

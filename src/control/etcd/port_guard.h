@@ -9,7 +9,7 @@ namespace seamgrid {
 
 /// etcd can't tell which Unix user is at the other end of a connection. So without credentials it listens
 /// only on Unix sockets in a private directory, and this takes its two ports and passes on the connections
-/// that are admitted.
+/// that are admitted, and aren't a browser's.
 class EtcdPortGuard {
  public:
   /// The sockets' names. etcd wants them to look like a host and a port.

@@ -79,7 +79,9 @@ EtcdProcess::EtcdProcess(Member self, TlsIdentity tls, const Path& directory,
       data_(directory / "etcd"),
       log_(directory / "etcd.log"),
       version_(version_of(program_, log_)) {
-  if (admits) guard_.emplace(self_, admits);
+  if (!tls_.enabled())
+    guard_.emplace(
+        self_, admits ? admits : [](const std::string&) { return true; });
 }
 
 std::string EtcdProcess::alone() const {

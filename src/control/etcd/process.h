@@ -17,7 +17,7 @@ Path find_etcd();
 /// A node's etcd as a child process, which dies with the thread that started it.
 class EtcdProcess final : public EtcdServer {
  public:
-  /// With `admits`, only the callers that it admits reach etcd.
+  /// Without TLS no browser reaches etcd, and with `admits` only the callers that it admits do.
   EtcdProcess(Member self, TlsIdentity tls, const Path& directory, const EtcdPortGuard::Admits& admits);
   ~EtcdProcess() override { stop(); }
 

@@ -12,11 +12,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A web site can point its own name at loopback, and so have a browser read the page for it.
-bool names_loopback(const std::string& host) {
-  if (host.starts_with('[')) return is_loopback(host.substr(1, host.find(']') - 1));
-  return is_loopback(host.substr(0, host.find(':')));
-}
+constexpr const char* kReplyHeaders =
+    "Content-Security-Policy: default-src 'none'; style-src 'unsafe-inline'\r\n"
+    "X-Content-Type-Options: nosniff\r\nCache-Control: no-store\r\n";
 
 nlohmann::ordered_json without_names(nlohmann::ordered_json status) {
   for (auto& user : status["users"]) user["name"] = "(hidden)";
@@ -40,25 +38,29 @@ PageServer::PageServer(ClusterFile cluster, NodeId self, const LocalAccess& acce
       own_status_(std::move(own_status)),
       jobs_(std::move(jobs)) {
   try {
-    server_.emplace(Address{cluster_.page_host, cluster_.node(self).page_port},
-                    std::bind_front(&PageServer::answer, this));
+    server_.emplace(
+        Address{cluster_.page_host, cluster_.node(self).page_port},
+        HttpServer::Options{.most_connections = 32, .strangers_grace = {}, .reply_headers = kReplyHeaders},
+        std::bind_front(&PageServer::answer, this));
   } catch (const Error& error) {
     spdlog::error("{}; the node runs without its status page and metrics", error.what());
   }
 }
 
-PageReply PageServer::answer(const PageRequest& request) {
-  if (is_loopback(cluster_.page_host) && !names_loopback(request.host))
+HttpReply PageServer::answer(const HttpRequest& request) {
+  if (request.head.method() != "GET" && request.head.method() != "HEAD")
+    return {.status = 404, .body = "This page can only be read.\n"};
+  if (is_loopback(cluster_.page_host) && !request.head.names_loopback())
     return {.status = 403, .body = "Ask for this page as localhost, or set page_host in the cluster file.\n"};
   const bool with_names = access_.admits(request.peer_name, /*upgraded=*/true);
-  if (request.path == "/")
-    return {.type = "text/html; charset=utf-8", .body = status_page(recent_status(with_names))};
-  if (request.path == "/status.json")
-    return {.type = "application/json; charset=utf-8", .body = json_text(recent_status(with_names))};
-  if (request.path != "/metrics") return {.status = 404};
+  const std::string path = request.head.path();
+  if (path == "/") return {200, status_page(recent_status(with_names)), "text/html; charset=utf-8"};
+  if (path == "/status.json")
+    return {200, json_text(recent_status(with_names)), "application/json; charset=utf-8"};
+  if (path != "/metrics") return {.status = 404};
   NodeStatus status = own_status_();
   if (!with_names) status.report.streams.clear();
-  return {.type = "text/plain; version=0.0.4; charset=utf-8", .body = metrics_text(status)};
+  return {200, metrics_text(status), "text/plain; version=0.0.4; charset=utf-8"};
 }
 
 nlohmann::ordered_json PageServer::recent_status(bool with_names) {

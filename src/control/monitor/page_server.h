@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 
 #include "control/control_client.h"
+#include "control/http_server.h"
 #include "control/local_access.h"
-#include "control/monitor/page_port.h"
 
 namespace seamgrid {
 
@@ -18,7 +18,7 @@ class PageServer {
              std::function<NodeStatus()> own_status, std::function<nlohmann::ordered_json()> jobs);
 
  private:
-  PageReply answer(const PageRequest& request);
+  HttpReply answer(const HttpRequest& request);
   /// However many people look, the nodes are asked at most once a second.
   nlohmann::ordered_json recent_status(bool with_names);
 
@@ -30,7 +30,7 @@ class PageServer {
   std::mutex mutex_;
   nlohmann::ordered_json status_;  ///< Guarded by `mutex_`, as is the next.
   Time stale_at_;
-  std::optional<PagePort> server_;  ///< Unset if its port is taken, which is no reason to lose a replica.
+  std::optional<HttpServer> server_;  ///< Unset if its port is taken, which is no reason to lose a replica.
 };
 
 }  // namespace seamgrid
