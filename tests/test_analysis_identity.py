@@ -1,6 +1,7 @@
 """`analyze` counts each shot once, and joins only points of one experiment."""
 
 import json
+import shutil
 from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
@@ -10,7 +11,8 @@ import pytest
 import sinter
 import stim
 
-from harness import seamgrid
+from harness import ROOT, Cluster, seamgrid
+from jobs import Job
 from sweeping import SMALL, Sweep
 
 OURS = "seamgrid-correlated-2"
@@ -70,6 +72,66 @@ def test_users_rows_from_before_and_after_the_windows_changed_stay_apart(tmp_pat
     ids = {"ada": "0123456789ab", "bob": "0123456789ab-11"}
     rows = [row({"file": "m.stim", "noise_id": ids[user], "rounds": 10, "user": user}, 0.01) for user in ids]
     assert len(analyze(write(tmp_path / "a.csv", rows))["points"]) == 2
+
+
+CHANGED = ["exact_loops.stim", "loops.stim", "patches.dem", "phases.stim"]
+
+
+@pytest.fixture
+def stored(tmp_path: Path) -> Path:
+    """Results of 0.2.0, with their workload and its files."""
+    return Path(shutil.copytree(ROOT / "tests/stored/sweep-v2-files", tmp_path / "stored"))
+
+
+def test_points_whose_windows_have_changed_supersede_the_old(stored: Path) -> None:
+    def superseded() -> list[str]:
+        seamgrid("sweep", stored / "workload.toml", "--out", stored)
+        points = json.loads((stored / "report.json").read_text())["points"]
+        current = [point["file"] for point in points if not point["superseded"]]
+        assert sorted(current) == ["d=3.stim", "d=5.stim", *CHANGED]
+        return sorted(point["file"] for point in points if point["superseded"])
+
+    for _ in range(2):  # The second run's models are from the cache.
+        assert superseded() == CHANGED
+        assert [each.decoder for each in sinter.read_stats_from_csv_files(stored / "stats.csv")].count(
+            OURS
+        ) == 6
+        shutil.copytree(ROOT / "tests/stored/sweep-v2-files", stored, dirs_exist_ok=True)
+
+
+def test_another_length_of_a_circuit_supersedes_no_old_point(stored: Path) -> None:
+    for name, loop in ("d=3.stim", "REPEAT 19"), ("phases.stim", "REPEAT 100"):
+        (stored / name).write_text((stored / name).read_text().replace(loop, "REPEAT 150"))
+    seamgrid("sweep", stored / "workload.toml", "--out", stored)
+    points = json.loads((stored / "report.json").read_text())["points"]
+    assert len(points) == 11
+    assert sorted(point["file"] for point in points if point["superseded"]) == CHANGED[:3]
+
+
+@pytest.mark.parametrize("by", ["a sweep", "a job", "another user"])
+def test_old_rows_add_to_a_new_directorys_unless_their_windows_differ(
+    stored: Path, tmp_path: Path, by: str, request: pytest.FixtureRequest
+) -> None:
+    sweep = Sweep(shutil.copytree(stored, tmp_path / "new"))
+    user = 'user = "bob"\n' * (by == "another user")
+    sweep.workload.write_text((stored / "workload.toml").read_text().replace("max_shots", f"{user}max_shots"))
+    if by == "a job":
+        cluster: Cluster = request.getfixturevalue("cluster")
+        Job(cluster, sweep).finish()
+    else:
+        sweep.run(None)
+    summary = analyze(stored, sweep.out)
+    found = sorted((point["metadata"]["file"], point["shots"]) for point in summary["points"])
+    assert found == [("d=3.stim", 4000), ("d=5.stim", 4000), *((name, 100) for name in sorted(2 * CHANGED))]
+    assert len(summary["suppression"]) == 1
+
+
+def test_a_point_that_one_directory_has_superseded_is_still_added_up(stored: Path, tmp_path: Path) -> None:
+    rows = sinter.read_stats_from_csv_files(stored / "stats.csv")
+    more = write(tmp_path / "more.csv", [row.with_edits(shots=row.shots + 1) for row in rows])
+    seamgrid("sweep", stored / "workload.toml", "--out", stored)
+    points = analyze(more, stored)["points"]
+    assert [point["shots"] for point in points if point["decoder"] != OURS] == [201] * 4
 
 
 def test_rows_that_two_files_share_are_refused(tmp_path: Path) -> None:

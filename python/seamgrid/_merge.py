@@ -1,16 +1,18 @@
 """Reads several sweeps' results and files of sinter's, and adds up the points that they share."""
 
 import json
-from collections import Counter
-from collections.abc import Sequence
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from itertools import combinations
 from pathlib import Path
 
 import sinter
 
+from seamgrid import _core
 from seamgrid._points import Point, grouped
-from seamgrid._sources import check_independent, read_source
+from seamgrid._sources import Source, check_independent, read_source
 
 
 def _total(points: Sequence[Point]) -> Point:
@@ -35,14 +37,39 @@ def _experiment(point: Point) -> str:
     )
 
 
+def _with_lengths(sources: Sequence[Source]) -> Iterator[sinter.TaskStats]:
+    """All rows. One whose `noise_id` has no length gets it, if its id is that of a known experiment."""
+    by_noise = defaultdict(list)
+    for noise_id, experiment in sorted(set().union(*(source.experiments for source in sources))):
+        by_noise[noise_id.partition("-")[0]].append((noise_id, experiment))
+    for row in (row for source in sources for alike in source.rows.values() for row in alike):
+        given = row.json_metadata if isinstance(row.json_metadata, dict) else {}
+        for noise_id, experiment in by_noise[str(given.get("noise_id"))]:
+            if _core.strong_id(experiment, json.dumps(given)) == row.strong_id:
+                metadata = {**given, "noise_id": noise_id}
+                strong_id = _core.strong_id(experiment, json.dumps(metadata))
+                yield row.with_edits(strong_id=strong_id, json_metadata=metadata)
+                break
+        else:
+            yield row
+
+
+def _added(a: sinter.TaskStats, b: sinter.TaskStats) -> sinter.TaskStats:
+    """A point that one directory has superseded has a suffix on its decoder there, and keeps that."""
+    shorter, longer = sorted((a, b), key=lambda row: len(row.decoder))
+    if re.fullmatch(rf"{re.escape(shorter.decoder)}(-[0-9a-f]{{6}})+", longer.decoder):
+        shorter = shorter.with_edits(decoder=longer.decoder)
+    return shorter + longer
+
+
 def read_points(paths: Sequence[Path]) -> list[Point]:
     """Raises ValueError if two of them share noise. A path is a sweep's directory, or a CSV file."""
     sources = [read_source(path) for path in paths]
     for a, b in combinations(sources, 2):
         check_independent(a, b)
     rows: dict[str, sinter.TaskStats] = {}
-    for row in (row for source in sources for alike in source.rows.values() for row in alike):
-        rows[row.strong_id] = rows[row.strong_id] + row if row.strong_id in rows else row
+    for row in _with_lengths(sources):
+        rows[row.strong_id] = _added(rows[row.strong_id], row) if row.strong_id in rows else row
     points = []
     for alike in grouped(map(Point.from_row, rows.values()), _experiment).values():
         # One user's rows of different ids are different tasks, however alike their metadata.

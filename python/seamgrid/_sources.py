@@ -48,6 +48,8 @@ class Source:
     runs: set[tuple[int, int]]  # A run's seed and its number fix the noise of each of its points.
     tallies: dict[str, _Count]  # What a sweep's directory knows of its rows.
     added: dict[str, _Count]  # The part of that which came as others' rows.
+    # Each file's `noise_id` with its length, and all else that its `strong_id` covers but the metadata.
+    experiments: set[tuple[str, str]]
 
     def counts(self, key: str) -> list[_Count]:
         return [_Count(row.shots, row.errors, row.discards, row.seconds) for row in self.rows[key]]
@@ -98,6 +100,11 @@ def read_source(path: Path) -> Source:
             {(run["seed"], run["run"]) for run in beside("run.json").get("runs", [])},
             {key: _Count.of(point["tally"]) for key, point in tallies.get("points", {}).items()},
             {key: _Count.of(tally) for key, tally in tallies.get("added", {}).items()},
+            {
+                (point["metadata"]["noise_id"], point["experiment"])
+                for point in tallies.get("points", {}).values()
+                if point.get("experiment")
+            },
         )
     except (ValueError, KeyError, TypeError, AttributeError, AssertionError) as error:
         raise ValueError(

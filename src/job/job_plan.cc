@@ -18,7 +18,9 @@ PreparedEntry prepared(const JobPlan::Entry& stored) {
           SweepPoint{.strong_id = stored.strong_id,
                      .rule = std::string(rule_name(stored.entry.rule)),
                      .metadata = nlohmann::json::parse(stored.metadata),
-                     .decoder = stored.decoder}};
+                     .decoder = stored.decoder,
+                     .experiment = stored.experiment,
+                     .replaces = stored.replaces}};
 }
 
 /// `read_workload` is stricter. This keeps the clocks' arithmetic finite.

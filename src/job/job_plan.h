@@ -18,7 +18,10 @@ struct JobPlan {
     std::string strong_id;
     std::string metadata;
     std::string decoder;
-    SG_FIELDS(entry, device, shot_length, unlogged, shot_work, strong_id, metadata, decoder)
+    std::string experiment;
+    std::string replaces;
+    SG_FIELDS(entry, device, shot_length, unlogged, shot_work, strong_id, metadata, decoder, experiment,
+              replaces)
   };
   /// `JobRun::devices` holds each one's `stored_form`, in this order.
   struct StoredDevice {

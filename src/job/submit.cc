@@ -66,7 +66,7 @@ std::vector<const Device*> add_entries(const EntriesByPath& paths, const std::st
       if (is_new) devices.push_back(device.get());
       plan.entries.push_back({entry, index->second, shot_length, unlogged,
                               unlogged ? work_of_shot(device->model, shot_length) : 0, point.strong_id,
-                              point.metadata.dump(), point.decoder});
+                              point.metadata.dump(), point.decoder, point.experiment, point.replaces});
       run.streams[entry.user.empty() ? owner : entry.user] += unlogged ? 0 : entry.count;
     }
   }

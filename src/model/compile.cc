@@ -135,8 +135,9 @@ NoisyModel compile(std::string_view text, Wanted wanted) {
   NoisyModel compiled = model_of(std::move(sample), dem, wanted, kMaxObservables);
   if (may_differ) {
     sample = take_sample(dem, wanted, Edition::kFormer, kStimsPasses);
-    compiled.model =
-        compiled.model.with_former(model_of(std::move(sample), dem, wanted, kFormerObservables).model);
+    NoisyModel former = model_of(std::move(sample), dem, wanted, kFormerObservables);
+    compiled.model = compiled.model.with_former(former.model);
+    compiled.former_noise = std::move(former.noise);
   }
   return compiled;
 }

@@ -14,6 +14,7 @@ constexpr uint32_t kCompilerRevision = 2;
 struct NoisyModel {
   Model model;
   Noise noise;
+  Noise former_noise;  ///< That of `model.former()`, if it has one.
 };
 
 // Both compile the text of a Stim detector error model, without unrolling its loops. They throw `Error`,

@@ -81,9 +81,14 @@ struct Device::Stored {
   SG_FIELDS(model, noise_id, folding, observable_sets, noise, slot_tables)
 };
 
-Device::Device(const NoisyModel& compiled) : Device(compiled.model, independent_noise(compiled)) {}
+Device::Device(const NoisyModel& compiled) : Device(compiled.model, independent_noise(compiled)) {
+  if (const Model* const former = compiled.model.former())
+    former_noise_id = seamgrid::noise_id(independent_noise({*former, compiled.former_noise}));
+}
 
-Device::Device(const Model& model_, const CircuitNoise& noise_) : Device(build(model_, noise_)) {}
+Device::Device(const Model& model_, const CircuitNoise& noise_) : Device(build(model_, noise_)) {
+  if (model_.former() != nullptr) model = model.with_former(*model_.former());
+}
 
 Device::Stored Device::build(const Model& model, const CircuitNoise& noise) {
   const auto [head, period, tail] = noise.folding;

@@ -37,7 +37,7 @@ struct Device {
   /// drawn.
   static Device checked(ByteView stored, const std::set<Round>& shot_lengths);
 
-  /// Only this build reads it.
+  /// Only this build reads it. It has nothing of the former model.
   Bytes stored_form() const;
 
   void share_tables(SharedTables& tables);
@@ -53,7 +53,9 @@ struct Device {
 
   Model model;
   std::string noise_id;  ///< Differs for any two devices whose errors do.
-  Folding folding;       ///< Of the noise.
+  /// That of the same errors, folded as `model.former()` is. Empty if there is no such model.
+  std::string former_noise_id;
+  Folding folding;  ///< Of the noise.
   std::vector<uint64_t> observable_sets;
   std::vector<NoiseTable> noise;      ///< The distinct ones.
   std::vector<uint32_t> slot_tables;  ///< By `Folding::slot`: the index of its `noise`.

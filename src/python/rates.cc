@@ -1,9 +1,11 @@
 #include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
 #include <nanobind/stl/string_view.h>
 #include <nanobind/stl/vector.h>
 
 #include "python/bindings.h"
 #include "sweep/results/error_rate.h"
+#include "sweep/results/point.h"
 #include "sweep/results/stats_file.h"
 
 namespace seamgrid {
@@ -26,6 +28,9 @@ void bind_rates(nb::module_& module) {
             observables);
       },
       nb::arg(), nb::arg(), nb::arg(), nb::arg().none(), nb::arg());
+  module.def("strong_id", [](const std::string& experiment, const std::string& metadata) {
+    return strong_id_of(experiment, nlohmann::json::parse(metadata));
+  });
   module.def("read_stats_file", [](const nb::bytes& path) {
     const std::string text = read_stats_file(std::string(path.c_str(), path.size()));
     return nb::bytes(text.data(), text.size());

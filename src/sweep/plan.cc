@@ -94,12 +94,9 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
 }
 
 void continue_known_points(const std::set<std::string>& known, std::vector<PreparedEntry>& entries) {
-  std::map<const Device*, std::string> model_ids;
   for (auto& [entry, device, shot_length, point] : entries) {
-    if (known.empty() || known.contains(point.strong_id) || !point.metadata.contains("noise_id")) continue;
-    std::string& model_id = model_ids[device.get()];
-    if (model_id.empty()) model_id = device->model.id_without_rivals();
-    SweepPoint older = point_without_length(entry, *device, model_id);
+    if (known.contains(point.strong_id)) continue;
+    SweepPoint older = point.without_length();
     if (known.contains(older.strong_id)) point = std::move(older);
   }
 }

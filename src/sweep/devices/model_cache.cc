@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/pack.h"
 #include "base/parallel.h"
 #include "model/limits.h"
 #include "noise/compile.h"
@@ -28,9 +29,18 @@ constexpr uintmax_t kCacheBytes = uintmax_t{4} << 30;
 /// Stim and the compiler take about a third of this at distance 51.
 constexpr uint64_t kBytesPerBuild = uint64_t{3} << 29;
 
+struct CachedDevice {
+  Blob device;
+  Blob former_model;
+  std::string former_noise_id;
+  SG_FIELDS(device, former_model, former_noise_id)
+};
+
 /// A checksum, then the device. The file's name covers the format's version.
 Bytes stored_form(const Device& device) {
-  Bytes bytes = device.stored_form();
+  const Model* const former = device.model.former();
+  Bytes bytes = pack(CachedDevice{Blob(device.stored_form()), former != nullptr ? former->bytes() : Blob(),
+                                  device.former_noise_id});
   const uint64_t sum = checksum(bytes);
   bytes.insert(bytes.begin(), sizeof sum, 0);
   std::memcpy(bytes.data(), &sum, sizeof sum);
@@ -45,7 +55,11 @@ std::optional<Device> read_device(const Path& file) {
   std::memcpy(&sum, bytes.data(), sizeof sum);
   const ByteView body = ByteView(bytes).subspan(sizeof sum);
   if (checksum(body) != sum) return std::nullopt;
-  return Device(body);
+  const auto cached = unpack<CachedDevice>(body);
+  Device device(cached.device.view());
+  if (cached.former_model.size() != 0) device.model = device.model.with_former(Model(cached.former_model));
+  device.former_noise_id = cached.former_noise_id;
+  return device;
 }
 
 /// Removes the files that were used longest ago. Another process may be removing them too.
@@ -92,6 +106,12 @@ std::string describe_device(std::vector<std::string> arguments, const std::strin
   }
 }
 
+std::string former_noise_id(std::string_view exact_noise, const Model& former) try {
+  return noise_id(compile_noise(exact_noise, former));
+} catch (const Error&) {
+  return "";  // No results were counted with noise that was refused.
+}
+
 Device compile_device(std::string_view description, const std::string& name) {
   const size_t noise = description.find("\n# Exact noise\n");
   const std::string_view dem = description.substr(0, noise);
@@ -99,7 +119,10 @@ Device compile_device(std::string_view description, const std::string& name) {
   if (noise == std::string_view::npos) return Device(compile_noisy_model(dem, dem_name));
   const Model model = compile_model(dem, dem_name);
   try {
-    return {model, compile_noise(description.substr(noise), model)};
+    Device device(model, compile_noise(description.substr(noise), model));
+    if (model.former() != nullptr)
+      device.former_noise_id = former_noise_id(description.substr(noise), *model.former());
+    return device;
   } catch (const Error& error) {
     throw Error("{}: {}", name, error.what());
   }
@@ -236,7 +259,7 @@ const std::string& ModelCache::toolchain() {
     const std::string versions = probe.substr(2, probe.find('\n') - 2);
     stim_version_ = versions.substr(0, versions.find(' '));
     toolchain_ = fmt::format("{} {} {} {} {}", SEAMGRID_VERSION, kCompilerRevision, kGeneratorVersion,
-                             versions, content_id(compile_device(probe, "the probe circuit").stored_form()));
+                             versions, content_id(stored_form(compile_device(probe, "the probe circuit"))));
   }
   return toolchain_;
 }

@@ -37,16 +37,25 @@ nlohmann::json metadata_of(const StreamEntry& entry, const Device& device) {
   return metadata;
 }
 
-SweepPoint identified(SweepPoint point, const Device& device, const std::string& model_id) {
-  const nlohmann::json identity{{"noise", device.noise_id},
-                                {"model", model_id},
-                                {"rule", point.rule},
-                                {"rule_version", kRuleVersion},
-                                {"core", device.model.windowing().core},
-                                {"buffer", device.model.windowing().buffer},
-                                {"metadata", point.metadata}};
-  point.strong_id = content_id(bytes_of(identity.dump()));
-  return point;
+std::string experiment_of(const std::string& rule, const std::string& noise_id, const Model& model,
+                          const std::string& model_id) {
+  return nlohmann::json{{"noise", noise_id},
+                        {"model", model_id},
+                        {"rule", rule},
+                        {"rule_version", kRuleVersion},
+                        {"core", model.windowing().core},
+                        {"buffer", model.windowing().buffer}}
+      .dump();
+}
+
+std::string former_id_of(const SweepPoint& point, const Device& device) {
+  const Model* const former = device.model.former();
+  if (former == nullptr) return "";
+  const std::string& noise = device.former_noise_id.empty() ? device.noise_id : device.former_noise_id;
+  const std::string experiment = experiment_of(point.rule, noise, *former, former->id());
+  nlohmann::json metadata = point.metadata;
+  metadata["noise_id"] = noise.substr(0, kNoiseDigits);
+  return experiment == point.experiment ? "" : strong_id_of(experiment, metadata);
 }
 
 }  // namespace
@@ -60,19 +69,28 @@ ErrorRate SweepPoint::rate() const {
 
 SweepPoint SweepPoint::without_length() const {
   SweepPoint point = *this;
-  if (metadata.contains("noise_id"))
-    point.metadata["noise_id"] = metadata.at("noise_id").get<std::string>().substr(0, kNoiseDigits);
+  if (experiment.empty()) return point;
+  point.metadata["noise_id"] = metadata.at("noise_id").get<std::string>().substr(0, kNoiseDigits);
+  point.strong_id = strong_id_of(std::exchange(point.experiment, ""), point.metadata);
   return point;
+}
+
+std::string strong_id_of(std::string_view experiment, const nlohmann::json& metadata) {
+  nlohmann::json identity = nlohmann::json::parse(experiment);
+  identity["metadata"] = metadata;
+  return content_id(bytes_of(identity.dump()));
 }
 
 SweepPoint point_of(const StreamEntry& entry, const Device& device, const std::string& model_id) {
   SweepPoint point{.rule = std::string(rule_name(entry.rule)), .metadata = metadata_of(entry, device)};
   point.decoder = fmt::format("{}-{}", point.unversioned_decoder(), kRuleVersion);
-  return identified(std::move(point), device, model_id);
-}
-
-SweepPoint point_without_length(const StreamEntry& entry, const Device& device, const std::string& model_id) {
-  return identified(point_of(entry, device, model_id).without_length(), device, model_id);
+  const std::string experiment = experiment_of(point.rule, device.noise_id, device.model, model_id);
+  point.strong_id = strong_id_of(experiment, point.metadata);
+  if (std::holds_alternative<StimFile>(entry.source)) {
+    point.experiment = experiment;
+    point.replaces = former_id_of(point, device);
+  }
+  return point;
 }
 
 }  // namespace seamgrid

@@ -20,17 +20,22 @@ struct SweepPoint {  // NOLINT(bugprone-exception-escape): the destructor of a J
   /// Another version of the program, or of Stim, counted it. It is kept, and gets no more shots from this
   /// one.
   bool superseded = false;
+  /// All that `strong_id` covers but the metadata, as JSON, if its `noise_id` ends in a length. It tells
+  /// which rows without that length are of the same circuit and windows.
+  std::string experiment;
+  /// The `strong_id` of the same entry under `Model::former`, if that decodes otherwise. It isn't stored.
+  std::string replaces;
 
   /// The `decoder` of results in format version 1. Later ones add the rule's version.
   std::string unversioned_decoder() const { return "seamgrid-" + rule; }
   ErrorRate rate() const;
-  /// With the metadata that it has in results whose `noise_id` doesn't end in the shot's length.
+  /// The same point as results have it whose `noise_id` doesn't end in the shot's length.
   SweepPoint without_length() const;
 };
 
+std::string strong_id_of(std::string_view experiment, const nlohmann::json& metadata);
+
 /// The point that an entry's shots belong to, with an empty tally. `model_id` is `Model::id_without_rivals`.
 SweepPoint point_of(const StreamEntry& entry, const Device& device, const std::string& model_id);
-/// The same point as results have it whose `noise_id` doesn't end in the shot's length.
-SweepPoint point_without_length(const StreamEntry& entry, const Device& device, const std::string& model_id);
 
 }  // namespace seamgrid

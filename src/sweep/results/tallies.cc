@@ -6,7 +6,8 @@ namespace seamgrid {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GapCount, shots, errors)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, shots, errors, discards, seconds, observable_errors, by_gap)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SweepPoint, strong_id, rule, metadata, tally, decoder, superseded)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SweepPoint, strong_id, rule, metadata, tally, decoder, superseded,
+                                   experiment)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamName, user, name)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunIdentity, seed, number, tag, cluster, directory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureSaving, per_point, format)
@@ -50,14 +51,16 @@ NoiseKey RunIdentity::noise_key(const std::string& strong_id, uint32_t place) co
 void Tallies::add_points(const std::vector<SweepPoint>& current) {
   const auto labels = [](const SweepPoint& point) { return point.decoder + point.metadata.dump(); };
   std::set<std::string> taken;
+  std::set<std::string> replaced;
   for (const SweepPoint& point : current) {
+    replaced.insert(point.replaces);
     taken.insert(labels(point));
     // Without stated rounds, a point whose `noise_id` has no length may be of another circuit.
     if (!point.metadata.value("rounds", nlohmann::json()).is_null())
       taken.insert(labels(point.without_length()));
   }
   for (auto& [strong_id, point] : points) {
-    if (!taken.contains(labels(point))) continue;
+    if (!taken.contains(labels(point)) && (point.superseded || !replaced.contains(strong_id))) continue;
     point.decoder += fmt::format("-{:.6}", strong_id);
     point.superseded = true;
   }
@@ -97,6 +100,7 @@ nlohmann::json stored_form(const Tallies& tallies) { return tallies; }
 
 Tallies tallies_from(nlohmann::json stored) {
   if (stored.at("version") == 1) migrate_from_version_1(stored);
+  for (nlohmann::json& point : stored.at("points")) point.emplace("experiment", "");
   stored.emplace("added", nlohmann::json::object());
   stored.emplace("stats", StatsMark{});
   auto tallies = stored.get<Tallies>();

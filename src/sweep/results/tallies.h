@@ -56,7 +56,8 @@ struct Tallies {
   std::map<std::string, Tally> added;  ///< By `strong_id`: the part of a point that came as others' rows.
   StatsMark stats;
 
-  /// Adds the points that are new, and marks as superseded any other that has the labels of one of them.
+  /// Adds the points that are new, and marks as superseded any other that one of them replaces, or that has
+  /// its labels.
   void add_points(const std::vector<SweepPoint>& current);
   /// Adds the open runs of `other` that this lacks, with their streams.
   void add_open_runs(const Tallies& other);
