@@ -47,19 +47,23 @@ void Proposer::receive(NodeId from, const Reply& reply, Time now) {
     return;
   }
   if (is_opening() && epoch_of(reply).owner == options_.identity) note_predecessor(from, reply);
-  if (early_defeat_ && has_heard_quorum()) on_fenced(*std::exchange(early_defeat_, std::nullopt), now);
   if (epoch_of(reply) != epoch_) return;
+  const auto* const fenced = std::get_if<Fenced>(&reply.body);
+  if (is_opening())
+    generations_[from] = std::max(generations_[from], (fenced ? fenced->promised : epoch_).generation);
+  if (surveying_) return on_surveyed(reply, now);
   if (is_newer_owner(accepted_in(reply))) {
     superseded_ = true;
     return;
   }
-  if (const auto* fenced = std::get_if<Fenced>(&reply.body)) return on_fenced(*fenced, now);
+  if (fenced != nullptr) return on_fenced(*fenced, now);
   for (const auto& [node, count] : reply.incarnations.counts) {
     if (!incarnations_.raise(node, count)) continue;
     std::erase(voters_, node);
     if (!campaigning_) on_rejoined(node, now);
   }
   if (backing_off_) return;
+  greatest_accepted_ = std::max(greatest_accepted_, accepted_in(reply));
   std::erase(dissenters_, from);
   if (reply.incarnations.of(from) == incarnations_.of(from)) return on_reply(from, reply, now);
   count_dissent(from, now);
@@ -104,23 +108,27 @@ void Proposer::set_placement(const Placement& placement, Time now) {
 void Proposer::campaign(Time now) {
   if (superseded_) return;
   epoch_ = greatest_seen_;
+  surveying_ = false;
   if (options_.coordinates_for) {
     epoch_.attempt++;
     epoch_.proposer = static_cast<uint32_t>(options_.identity) | 1U;
   } else if (epoch_.generation > 0 && epoch_.owner == options_.identity && !generation_is_taken_) {
     epoch_.attempt++;
     epoch_.proposer = 0;
+  } else if (const std::optional<Epoch> survey = next_survey()) {
+    epoch_ = *survey;
+    surveying_ = true;
   } else {
     epoch_ = {.generation = epoch_.generation + 1, .owner = options_.identity};
+    generation_is_taken_ = false;
   }
-  greatest_seen_ = epoch_;
+  greatest_seen_ = std::max(greatest_seen_, epoch_);
   voters_.clear();
   dissenters_.clear();
   disowners_.clear();
-  early_defeat_.reset();
   incarnations_ = {};
   campaigning_ = true;
-  backing_off_ = generation_is_taken_ = false;
+  backing_off_ = false;
   bid_interval_ = kRebid.first;
   deadline_ = Time::max();
   send_bids(now);
@@ -136,8 +144,18 @@ void Proposer::send_bids(Time now) {
 
 bool Proposer::count_promise(NodeId from) {
   if (!contains(voters_, from)) voters_.push_back(from);
-  campaigning_ = !placement().has_quorum([&](NodeId node) { return contains(voters_, node); });
-  return !campaigning_;
+  if (!placement().has_quorum([&](NodeId node) { return contains(voters_, node); })) return false;
+  // A coordinator takes its name from the greatest promise. If another opened first in that generation, the
+  // promise is a failed opener's, and writing under it would end the owner. It goes on in the owner's name.
+  if (options_.coordinates_for && greatest_accepted_.generation == epoch_.generation &&
+      !greatest_accepted_.same_owner(epoch_)) {
+    greatest_seen_ = {.generation = epoch_.generation + 1, .owner = greatest_accepted_.owner};
+    backing_off_ = true;
+    deadline_ = {};
+    return false;
+  }
+  campaigning_ = false;
+  return true;
 }
 
 void Proposer::settle_ownership() {
@@ -153,11 +171,38 @@ void Proposer::note_predecessor(NodeId from, const Reply& reply) {
   if (has_heard_quorum()) return;
   if (!contains(first_answers_, from)) first_answers_.push_back(from);
   const auto* fenced = std::get_if<Fenced>(&reply.body);
-  if (fenced != nullptr) predecessor_ = std::max(predecessor_, fenced->promised);
+  if (fenced == nullptr) return;
+  predecessor_ = std::max(predecessor_, fenced->promised);
+  earlier_owners_.insert({fenced->promised.owner, fenced->accepted.owner});
+}
+
+/// An opener bids in a new generation only once a quorum has promised the one before. Every later opener then
+/// learns of that one, so it opens in no lower generation than any bid that was left on a minority.
+///
+/// It first asks with generation 0, which no replica grants. If too few have reached the greatest generation,
+/// it brings them there with that generation's least epoch, which is nobody's, and fences nobody in it.
+std::optional<Epoch> Proposer::next_survey() const {
+  if (!is_opening()) return std::nullopt;
+  if (!has_heard_quorum()) return Epoch{.owner = options_.identity};
+  const auto is_level = [&](NodeId node) {
+    const auto found = generations_.find(node);
+    return found != generations_.end() && found->second >= greatest_seen_.generation;
+  };
+  if (placement().has_quorum(is_level)) return std::nullopt;
+  return Epoch{.generation = greatest_seen_.generation};
+}
+
+void Proposer::on_surveyed(const Reply& reply, Time now) {
+  if (const auto* fenced = std::get_if<Fenced>(&reply.body)) {
+    superseded_ = is_successor(fenced->accepted);
+    greatest_seen_ = std::max(greatest_seen_, fenced->promised);
+  }
+  if (next_survey() != epoch_) campaign(now);
 }
 
 bool Proposer::is_successor(const Epoch& accepted) const {
-  return accepted > predecessor_ && !accepted.same_owner(predecessor_) && accepted.owner != options_.identity;
+  return accepted > predecessor_ && !earlier_owners_.contains(accepted.owner) &&
+         accepted.owner != options_.identity;
 }
 
 bool Proposer::is_newer_owner(const Epoch& accepted) const {
@@ -180,11 +225,6 @@ void Proposer::on_fenced(const Fenced& fenced, Time now) {
   }
   greatest_seen_ = std::max(greatest_seen_, promised);
   if (backing_off_) return;
-  // An opener that then gave up would leave a minority with a promise that ends the next real owner.
-  if (is_opening() && !has_heard_quorum()) {
-    if (!early_defeat_ || promised > early_defeat_->promised) early_defeat_ = fenced;
-    return;
-  }
   generation_is_taken_ = promised <= epoch_;
   if (defeats_++ < 2) return campaign(now);
   // Two rivals that outbid each other at once might never finish, so wait for a time of our own.

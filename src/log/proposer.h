@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <set>
 #include <utility>
 
 #include "base/clock.h"
@@ -79,6 +81,8 @@ class Proposer {
   void on_disowned(NodeId from, Time now);
   bool has_heard_quorum() const;
   void note_predecessor(NodeId from, const Reply& reply);
+  std::optional<Epoch> next_survey() const;
+  void on_surveyed(const Reply& reply, Time now);
   bool is_successor(const Epoch& accepted) const;
   bool is_newer_owner(const Epoch& accepted) const;
   void on_fenced(const Fenced& fenced, Time now);
@@ -87,11 +91,15 @@ class Proposer {
   ProposerOptions options_;
   Epoch epoch_;
   Epoch greatest_seen_;
+  Epoch greatest_accepted_;  ///< By those who have promised it something.
   /// The first replicas to answer, up to a quorum, and the greatest epoch that they had seen. Whoever had
   /// opened the stream before this proposer began is no greater.
   std::vector<NodeId> first_answers_;
   Epoch predecessor_;
-  std::optional<Fenced> early_defeat_;  ///< It came before those were a quorum.
+  std::set<uint64_t> earlier_owners_{0};  ///< Of the epochs that they had seen.
+  std::map<NodeId, uint32_t>
+      generations_;                ///< The greatest that each has promised, by its word to an opener.
+  bool surveying_ = false;         ///< `epoch_` is from `next_survey`, and isn't meant to win.
   std::vector<NodeId> disowners_;  ///< They know nothing of this owner, by their answers to its present bid.
   Incarnations incarnations_;      ///< From the replies in this epoch.
   std::vector<NodeId> voters_;

@@ -131,5 +131,75 @@ TEST_F(ProposerTest, OpenersThatGaveUpInAnOutageEndNoLaterOwner) {
   EXPECT_TRUE(consumer.saves());
 }
 
+/// The parameter is whether the stream was ever opened before them.
+struct DyingOpeners : ProposerTest, testing::WithParamInterface<bool> {
+  /// Two replicas get its first so many messages, and only node 0 gets the next, after which it dies.
+  template <class Opener>
+  void die_while_opening(int messages) {
+    std::optional<Opener> opener;
+    const Endpoint endpoint = cluster.add_client(
+        [&](NodeId from, const Reply& reply) { opener->receive(from, reply, world.now()); });
+    ProposerOptions options = cluster.proposer_options(endpoint, stream);
+    options.identity = UINT64_MAX - endpoint;  // It would win a tie with a later owner.
+    std::map<NodeId, int> left{{0, messages + 1}, {1, messages}};
+    options.send = [&, send = options.send](NodeId to, const Request& request) {
+      if (left[to]-- > 0) send(to, request);
+    };
+    opener.emplace(options, world.now());
+    world.run_for(50ms);
+    cluster.clients.erase(endpoint);
+  }
+};
+
+TEST_P(DyingOpeners, EndNoLaterOwner) {
+  for (int lives = 0; lives < 27; ++lives) {
+    SCOPED_TRACE(lives);
+    producer.reset();
+    stream = cluster.create_stream({0, 1, 2});
+    world.run_for(300ms);
+    ASSERT_TRUE(!GetParam() || (reopen() && Consumer(cluster, stream).saves()));
+    producer.reset();
+    world.cuts = {{0, 1}, {0, 2}};
+    for (const int messages : {lives % 3, lives / 3 % 3, lives / 9}) {
+      die_while_opening<Writer>(messages);
+      die_while_opening<CursorWriter>(messages);
+    }
+    cut_off_clients(0);
+    ASSERT_EQ(reopen(), 0U);
+    Consumer consumer(cluster, stream);
+    ASSERT_TRUE(consumer.saves());
+    world.cuts.clear();
+    world.run_for(3s);
+    ASSERT_EQ(producer->writer.state(), State::kOpen);
+    ASSERT_TRUE(append(1));
+    consumer.confirm();
+    ASSERT_TRUE(consumer.saves());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Streams, DyingOpeners, testing::Bool());
+
+struct FourNodes : Scenario {
+  FourNodes() : Scenario(4) {}
+};
+
+TEST_F(FourNodes, AMoveUnderADeadOpenersNameEndsNoOwner) {
+  // The opener's promise is in the owner's generation, and the owner is idle, so a node ends the move.
+  const SendRequest send =
+      cluster.proposer_options(cluster.add_client([](NodeId, const Reply&) {}), stream).send;
+  world.cuts = {{0, 1}, {0, 2}};
+  send(0, {stream, stream, Prepare{{.generation = 2, .owner = UINT64_MAX}, /*is_opening=*/true}});
+  world.run_for(50ms);
+  cut_off_clients(0);
+  ASSERT_EQ(reopen(), 0U);
+  ASSERT_TRUE(append(7));
+  world.run_for(3s);
+  world.cuts.clear();
+  world.run_for(3s);
+  cluster.move_stream(stream, {0, 1, 3});
+  ASSERT_TRUE(world.run_until(10s, [&] { return contains(cluster.catalog.at(stream).replicas, 3); }));
+  EXPECT_TRUE(append(7));
+}
+
 }  // namespace
 }  // namespace seamgrid::roundlog::sim

@@ -168,6 +168,7 @@ TEST_F(WriterTest, SendsWhatItHeldBackAsTheCommitPointMoves) {
   const auto hold = [&](NodeId node, Index held) {
     writer.receive(node, {stream, {}, Appended{epoch, 0, held, true}}, world.now());
   };
+  for (const NodeId node : {0, 1}) writer.receive(node, {stream, {}, Fenced{{0, 1}}}, world.now());
   for (const NodeId node : {0, 1}) writer.receive(node, {stream, {}, Promise{epoch}}, world.now());
   for (const NodeId node : {0, 1, 2}) hold(node, 0);
   const Blob mebibyte(Bytes(1 << 20));
