@@ -306,3 +306,27 @@ def test_up_says_why_etcd_cannot_start(tmp_path: Path, open_path: Path) -> None:
         cluster.up()
     finally:
         cluster.destroy()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs a mount namespace")
+def test_recover_works_beside_the_full_disk_that_has_the_catalog(cluster: Cluster) -> None:
+    cluster.kill(1)  # So that node 0 must save the rounds.
+    write(cluster, "stream", 1)
+    wait_until(lambda: saved_catalog_names(cluster, 0, "stream"))
+    cluster.down()
+    for node in (1, 2):
+        put_back(cluster, node, None)
+    script = """
+        mv node0 copy && mkdir node0 && mount -t tmpfs -o size=1g none node0 && cp -a copy/. node0 || exit
+        exec "$0" node --cluster cluster.toml --id 0 --dir node0 --units 1
+    """
+    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script, PROGRAM], cwd=cluster.directory) as full:
+        try:
+            start(cluster, 1, 2)
+            wait_until(lambda: "seamgrid recover" in cluster.node(0)["problem"])
+            filler = f"/proc/{full.pid}/root{disk(cluster, 0)}/filler"
+            subprocess.run(["dd", "if=/dev/zero", f"of={filler}", "bs=1M"], capture_output=True, check=False)
+            assert "The cluster serves" in cluster.run("recover", "--yes", "--timeout_s", 120).stdout
+            check(cluster, "stream", 1)
+        finally:
+            full.terminate()

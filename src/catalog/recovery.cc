@@ -118,7 +118,9 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
   RebuiltCatalog result;
   result.source = std::ranges::max(nodes, {}, [&](NodeId node) { return copies.at(node).revision; });
   const Catalog& newest = copies.at(result.source);
-  SG_CHECK(base > newest.revision);
+  if (base <= newest.revision)
+    throw Error("node {} has a later catalog than any had when this recovery began; run it again",
+                result.source);
   IndexedCatalog merged(newest);
   for (const NodeId node : nodes) {
     if (ancestry(copies.at(node), newest) != Ancestry::kDescendant)

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "node/parts.h"
+#include "node/repeat_limit.h"
 #include "node/tail_limit.h"
 #include "protocol/frames.h"
 #include "protocol/model_pieces.h"
@@ -34,13 +35,12 @@ class Channel {
     spoke_ = true;
   }
 
-  /// Drops a promise that `TailLimit` doesn't admit.
+  /// Drops what `TailLimit` or `RepeatLimit` doesn't admit.
   void send(const roundlog::Reply& reply) {
-    if (!TailLimit::applies_to(reply)) return send<>(reply);
-    if (const TailLimit::Ticket ticket = tails_.admit(reply)) {
-      send<>(reply);
-      when_written([ticket] {});
-    }
+    if (TailLimit::applies_to(reply)) return send_with(tails_.admit(reply), reply);
+    const std::optional<RepeatLimit::Key> key = RepeatLimit::key_of(reply);
+    if (!key || queued_bytes() < RepeatLimit::kBusyBytes) return send<>(reply);
+    send_with(repeats_.admit(*key), reply);
   }
 
   /// Sends the response's model a piece at a time.
@@ -80,6 +80,12 @@ class Channel {
     connection_->when_written(std::move(action));
   }
 
+  void send_with(const std::shared_ptr<const void>& ticket, const roundlog::Reply& reply) {
+    if (!ticket) return;
+    send<>(reply);
+    when_written([ticket] {});
+  }
+
   void send_next_piece() {
     wire::Response piece = models_.front();
     piece.model = wire::take_piece(models_.front().model);
@@ -100,6 +106,7 @@ class Channel {
   std::deque<wire::Response> models_;  ///< Each with what is left to send of its model.
   size_t model_bytes_ = 0;
   TailLimit tails_;
+  RepeatLimit repeats_;
   bool spoke_ = false;
   bool awaiting_room_ = false;
   const std::shared_ptr<int> alive_ = std::make_shared<int>();

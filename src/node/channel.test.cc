@@ -75,6 +75,46 @@ TEST(Channel, HoldsBackCorrectionsUntilItsBacklogIsWritten) {
   EXPECT_EQ(calls, 1);
 }
 
+TEST(Channel, QueuesEachCursorOnceOnABusyLink) {
+  AsioLoop loop;
+  Traffic traffic;
+  const auto connection = std::make_shared<SlowConnection>();
+  Channel channel(loop, traffic, connection, [] {});
+  const auto claim = [&](StreamId stream, uint64_t owner) {
+    channel.send(roundlog::Reply{stream, {}, roundlog::CursorClaimed{.epoch = {.owner = owner}}});
+  };
+  const auto send_all = [&] {
+    channel.send(wire::Response{.model = Blob(Bytes(RepeatLimit::kBusyBytes))});
+    for (int repeat = 0; repeat < 10; ++repeat) {
+      claim(1, 7);
+      claim(1, 8);
+      claim(2, 7);
+    }
+    size_t frames = 0;
+    for (; !connection->frames.empty(); connection->take_frame()) ++frames;
+    return frames;
+  };
+  EXPECT_EQ(send_all(), 4);
+  EXPECT_EQ(send_all(), 4) << "what has been written may have been lost";
+}
+
+TEST(RepeatLimit, TellsANewQuestionFromARepeat) {
+  RepeatLimit limit;
+  std::vector<RepeatLimit::Ticket> waiting;
+  const auto admits = [&](const roundlog::PeerMessage& message) {
+    return waiting.emplace_back(limit.admit(RepeatLimit::key_of(message).value())) != nullptr;
+  };
+  const std::vector<roundlog::PeerMessage> messages{
+      roundlog::RecoveryRequest{1, 5}, roundlog::RecoveryRequest{1, 6},
+      roundlog::RecoveryRequest{2, 5}, roundlog::RecoveryResponse{1, 5},
+      roundlog::Gossip{.stream = 1},   roundlog::Gossip{.stream = 1, .wants_reply = true}};
+  EXPECT_TRUE(std::ranges::all_of(messages, admits));
+  EXPECT_TRUE(std::ranges::none_of(messages, admits));
+  waiting.clear();
+  EXPECT_TRUE(std::ranges::all_of(messages, admits));
+  EXPECT_FALSE(RepeatLimit::key_of(roundlog::PeerMessage(roundlog::Hello{})));
+}
+
 TEST(Channel, QueuesEachTailOnceAndOnlyAFewWhileBidsAreRepeated) {
   AsioLoop loop;
   Traffic traffic;

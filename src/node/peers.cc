@@ -38,7 +38,7 @@ void Peers::send_unless_behind(NodeId node, const Message& message) {
                 handlers)
             .first;
   }
-  auto& [link, used, tails] = found->second;
+  auto& [link, used, tails, repeats] = found->second;
   used = true;
   if (link.queued_bytes() >= wire::kMaxQueuedLogBytes) return;
   FrameQueue frames;
@@ -49,12 +49,17 @@ void Peers::send_unless_behind(NodeId node, const Message& message) {
 void Peers::send(NodeId node, const roundlog::PeerMessage& message) {
   const auto* const reply = std::get_if<roundlog::Reply>(&message);
   const auto found = links_.find(node);
-  if (reply == nullptr || !TailLimit::applies_to(*reply) || found == links_.end())
-    return send_unless_behind(node, message);
-  if (const TailLimit::Ticket ticket = found->second.tails.admit(*reply)) {
+  if (found == links_.end()) return send_unless_behind(node, message);
+  const auto send_with = [&](const std::shared_ptr<const void>& ticket) {
+    if (!ticket) return;
     send_unless_behind(node, message);
     found->second.link.when_written([ticket] {});
-  }
+  };
+  if (reply != nullptr && TailLimit::applies_to(*reply)) return send_with(found->second.tails.admit(*reply));
+  const std::optional<RepeatLimit::Key> key = RepeatLimit::key_of(message);
+  if (!key || found->second.link.queued_bytes() < RepeatLimit::kBusyBytes)
+    return send_unless_behind(node, message);
+  send_with(found->second.repeats.admit(*key));
 }
 
 void Peers::relay(const wire::Relay& relay, std::function<void(const wire::Relayed&)> on_reply) {

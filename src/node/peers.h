@@ -2,6 +2,7 @@
 
 #include "node/model_search.h"
 #include "node/ready_models.h"
+#include "node/repeat_limit.h"
 #include "node/tail_limit.h"
 #include "protocol/node_link.h"
 #include "runtime/failure_detector.h"
@@ -50,6 +51,7 @@ class Peers {
     NodeLink link;
     bool used = true;  ///< Since unused links were last dropped.
     TailLimit tails;
+    RepeatLimit repeats;
   };
   struct Relaying {
     Time until;

@@ -14,6 +14,8 @@ constexpr Duration kBusyGossipInterval = 1s;
 /// Longer than a writer with a tail ever keeps quiet. Each replica waits an interval more than the one
 /// before.
 constexpr Duration kWriterSilentAfter = 300ms;
+/// Twice the time between an idle consumer's checks.
+constexpr Duration kCursorWriterSilentAfter = 2s;
 /// The longest that a client's other messages speak for a writer.
 constexpr Duration kLongestQueue = 10s;
 /// Twice the time between a live writer's keep-alives.
@@ -161,11 +163,12 @@ void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip)
       replica.votes.placement.has(options_.self)) {
     repair_.request(replica, from);
   }
-  // One that has an older cursor is told, even if it was only answering.
-  const std::optional<CursorVersion> theirs = cursor_version_in(gossip);
-  if (!gossip.wants_reply && (!theirs || theirs >= replica.votes.cursor.version)) return;
-  // A cursor may have 4 KB of state, so it goes only to a replica that lacks it, or that doesn't say.
-  const bool lacks_cursor = gossip.cursor_version < replica.votes.cursor.version;
+  // A cursor may have 4 KB of state, so it goes only to a replica that lacks it, or that doesn't say. Late
+  // gossip always seems to lack the cursor of a busy consumer, which will send the next itself.
+  const bool lacks_cursor = gossip.cursor_version < replica.votes.cursor.version &&
+                            1ms * gossip.cursor_writer_silent_ms >= kCursorWriterSilentAfter;
+  // It is told even if it was only answering. But two that answered cursors with cursors might never stop.
+  if (!gossip.wants_reply && (!lacks_cursor || !gossip.cursor_version || gossip.summary.cursor)) return;
   peers_.send(from, gossip_of(lacks_cursor ? replica.full_summary() : replica.summary(), replica, watch));
 }
 

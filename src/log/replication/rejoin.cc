@@ -10,6 +10,8 @@ namespace {
 constexpr int kIncarnationBits = 20;
 /// About 3 s. A node may be heard and yet never answer, as with a full disk, or without the catalog.
 constexpr uint32_t kMostUnanswered = 20;
+/// About 10 s. The source may have gone back since it answered.
+constexpr uint32_t kRetriesPerRequestWhileCopying = 64;
 
 size_t meeting_every_majority(size_t replicas) { return replicas - replicas / 2; }
 
@@ -75,11 +77,14 @@ uint64_t Rejoin::fresh_nonce() { return checksum({}, checksum({}, options_.run) 
 void Rejoin::retry(Replica& replica) {
   const auto attempt = attempts_.find(replica.id);
   if (attempt == attempts_.end()) return;
-  count_unanswered(replica, attempt->second);
+  // While it copies what voters have named, later answers would only move its goal, and crowd out the copies.
+  const bool asks = !std::exchange(attempt->second.is_copying, false) ||
+                    ++attempt->second.quiet_retries % kRetriesPerRequestWhileCopying == 0;
+  if (asks) count_unanswered(replica, attempt->second);
   std::erase_if(attempt->second.responses, [&](const auto& given) {
     return peers_.is_absent(given.first) || attempt->second.unanswered[given.first] >= kMostUnanswered;
   });
-  send_requests(replica, attempt->second);
+  if (asks) send_requests(replica, attempt->second);
   if (store_.stranded().contains(replica.id)) repair_.request(replica);
   advance(replica);
 }
@@ -372,9 +377,10 @@ void Rejoin::advance(Replica& replica) {
       source = node;
     }
   }
+  const bool by_voters = has_enough_voters(replica, attempt);
+  attempt.is_copying = best != nullptr && by_voters;
   if (best != nullptr) return repair_.request(replica, source);
 
-  const bool by_voters = has_enough_voters(replica, attempt);
   const Checkpoint end = replica.checkpoint_at(replica.end());
   const auto is_past_end = [&] {
     return !by_voters && !end.closed && votes.cursor.cursor.progress.position > end.position();

@@ -55,6 +55,9 @@ class Rejoin {
     std::vector<NodeId> lately_answered;  ///< Since the last retry.
     /// For each replica, how many requests in a row it has left unanswered while a majority answered.
     std::map<NodeId, uint32_t> unanswered;
+    bool is_copying =
+        false;  ///< Voters' answers have sufficed since the last retry, and it lacks only entries.
+    uint32_t quiet_retries = 0;
     bool accepts_losses = false;
     std::vector<NodeId> former_holders;  ///< The operator's order named them, and they are heard too.
     // The replica's, before it asked under this nonce.

@@ -53,6 +53,35 @@ TEST_F(SlowLinks, ReplicasThatHaveTheCursorDoNotSendItToEachOther) {
   EXPECT_LT(bytes_sent(), 20 * kMaxCursorBytes);
 }
 
+TEST_F(SlowLinks, ReplicasDoNotChaseABusyConsumersCursor) {
+  Consumer consumer(cluster, stream);
+  ASSERT_TRUE(consumer.saves());
+  consumer.paused_until = Time::max();
+  const Epoch epoch = replay_copy(world, nodes[0].platter).replicas.at(stream).votes.cursor.promised;
+  const SendRequest send =
+      cluster.proposer_options(cluster.add_client([](NodeId, const Reply&) {}), stream).send;
+  limit_links(10'000);
+  for (uint64_t sequence = 9; sequence < 500; ++sequence) {
+    for (const NodeId node : {0, 1, 2})
+      send(node, {stream, stream, SaveCursor{{epoch, sequence}, {{}, Blob(Bytes(kMaxCursorBytes))}}});
+    world.run_for(20ms);
+  }
+  EXPECT_LT(bytes_sent(), 20 * kMaxCursorBytes);
+}
+
+TEST_F(SlowLinks, ANodeThatCopiesAStreamSeldomAsksAboutIt) {
+  for (int batch = 0; batch < 200; ++batch) ASSERT_FALSE(producer->offer(7, 10'000));
+  ASSERT_TRUE(producer->reaches(State::kOpen));
+  limit_links(200'000);
+  restart_with(2, {});
+  world.run_for(3s);
+  const uint64_t responses = world.counters["recovery response"];
+  world.run_for(5s);
+  ASSERT_FALSE(nodes[2].is_whole());
+  EXPECT_LE(world.counters["recovery response"] - responses, 4U);
+  EXPECT_TRUE(world.run_until(20s, [&] { return nodes[2].is_whole(); }));
+}
+
 TEST_F(SlowLinks, ACursorThatGetsNoAnswerIsSentEverLessOften) {
   Consumer consumer(cluster, stream);
   ASSERT_TRUE(consumer.saves());

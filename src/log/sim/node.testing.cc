@@ -39,6 +39,7 @@ void count_peer_message(World& world, const PeerMessage& message) {
     if (copy->after.mark.index + copy->entries.size() < copy->summary.end.index)
       world.count("copy in pieces");
   } else if (const auto* response = std::get_if<RecoveryResponse>(&message)) {
+    world.count("recovery response");
     if (response->summary.standing == Standing::kLost) world.count("response of a lost replica");
     if (!response->unheard.empty()) world.count("response with a node absent");
   } else if (std::holds_alternative<Forwarded>(message)) {
