@@ -83,3 +83,17 @@ def test_no_web_page_reaches_etcd(make_cluster, flags: list[str]) -> None:
         assert ask(port, f"Host: {host}", "Origin: http://example.test", "Content-Type: text/plain") == b""
         assert ask(port, f"Host: {host}", "User-Agent: Mozilla/5.0") == b""
         assert ask(port, "Host: example.test:7402", "User-Agent: other") == b""
+
+
+def test_frames_before_hello_take_no_memory(make_cluster) -> None:
+    cluster = make_cluster(1)
+    node = cluster.node(0)
+    host, port = node["address"].split(":")
+    before = peak_memory(node["pid"])
+    with ExitStack() as held:
+        for _ in range(12):
+            caller = held.enter_context(socket.create_connection((host, int(port))))
+            with suppress(ConnectionError):
+                caller.sendall(b"SEAMGR\x01\x00" + (64 * MIB).to_bytes(4, "little") + bytes(63 * MIB))
+        assert peak_memory(node["pid"]) - before < 200 * MIB
+    assert cluster.node(0)["pid"] == node["pid"]

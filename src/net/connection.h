@@ -55,6 +55,8 @@ class Connection {
   /// Queues all the frames, and leaves `frames` empty.
   virtual void send(FrameQueue& frames) = 0;
   virtual size_t queued_bytes() const = 0;
+  /// From now on longer frames are thrown away as they arrive, and so take no memory.
+  virtual void skip_frames_over(size_t /*bytes*/) {}
   /// Grows while a long frame is arriving. A connection whose frames arrive in one piece needn't count.
   virtual uint64_t received_bytes() const { return 0; }
   /// Calls `action` once all that is queued now has been handed to the system, unless the connection closes

@@ -56,6 +56,18 @@ TEST_F(Echo, AnOversizedFrameEndsOnlyItsConnection) {
   EXPECT_THAT(server_closed, HasSubstr("over the limit"));
 }
 
+TEST_F(Echo, SkipsLongFramesIfAskedTo) {
+  std::vector<size_t> sizes;
+  for (const size_t size : {10, 5'000'000, 2000, 20}) client->send(Bytes(size));
+  client->skip_frames_over(1000);
+  client->start({.on_frame = [&](ByteView frame) { sizes.push_back(frame.size()); }});
+  run_until([&] { return sizes.size() == 2; });
+  client->skip_frames_over(kMaxFrameBytes);
+  client->send(Bytes(3'000'000));
+  run_until([&] { return sizes.size() == 3; });
+  EXPECT_THAT(sizes, testing::ElementsAre(10, 20, 3'000'000));
+}
+
 TEST_F(Echo, SaysWhenEarlierFramesAreWrittenThoughMoreFollow) {
   const std::vector<Blob> blobs(3000, Blob(Bytes(5000, 7)));
   FrameQueue frames;

@@ -79,7 +79,8 @@ std::span<uint8_t> FrameReader::space() {
     begin_ = 0;
   }
   if (end_ == 0 && buffer_.size() > kLargestIdleBuffer) buffer_ = Bytes();
-  if (buffer_.size() - end_ < kUsualBuffer / 2) buffer_.resize(std::max(2 * end_, kUsualBuffer));
+  const size_t usual = 2 * std::min(longest_, kUsualBuffer / 2);
+  if (buffer_.size() - end_ < usual / 2) buffer_.resize(std::max(2 * end_, usual));
   return std::span(buffer_).subspan(end_);
 }
 
@@ -97,9 +98,17 @@ std::optional<ByteView> FrameReader::next() {
     begin_ += kMagic.size() + sizeof kWireVersion;
     greeted_ = true;
   }
-  if (end_ - begin_ < sizeof(uint32_t)) return std::nullopt;
-  const size_t size = load<uint32_t>(buffer_.data() + begin_);
-  if (size > kMaxFrameBytes) throw Error("a frame of {} bytes is over the limit of {}", size, kMaxFrameBytes);
+  size_t size = 0;
+  do {
+    const size_t skipped = std::min(to_skip_, end_ - begin_);
+    begin_ += skipped;
+    to_skip_ -= skipped;
+    if (end_ - begin_ < sizeof(uint32_t)) return std::nullopt;
+    size = load<uint32_t>(buffer_.data() + begin_);
+    if (size > kMaxFrameBytes)
+      throw Error("a frame of {} bytes is over the limit of {}", size, kMaxFrameBytes);
+    if (size > longest_) to_skip_ = sizeof(uint32_t) + size;
+  } while (to_skip_ != 0);
   if (end_ - begin_ < sizeof(uint32_t) + size) return std::nullopt;
   begin_ += sizeof(uint32_t) + size;
   return verified({buffer_.data() + begin_ - size, size});

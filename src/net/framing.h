@@ -30,6 +30,7 @@ class FrameReader {
   /// oversized or damaged.
   std::optional<ByteView> next();
   bool greeted() const { return greeted_; }
+  void skip_frames_over(size_t bytes) { longest_ = bytes; }
 
  private:
   ByteView verified(ByteView frame);
@@ -37,6 +38,8 @@ class FrameReader {
   Bytes buffer_;
   size_t begin_ = 0;  ///< The unread bytes are begin_ up to end_.
   size_t end_ = 0;
+  size_t longest_ = SIZE_MAX;
+  size_t to_skip_ = 0;
   bool greeted_ = false;
   bool has_checksums_ = false;
 };

@@ -11,6 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kHelloTimeout = 30s;
+/// Of a frame from a caller who isn't admitted.
+constexpr size_t kLongestHello = size_t{8} << 10;
 constexpr Duration kRejectionLinger = 1s;
 constexpr Duration kParkTimeout = 10s;
 /// A node that takes longer to find a stream in the catalog may be cut off from the others.
@@ -39,6 +41,7 @@ Session::Session(const Parts& parts, roundlog::ClientId id, std::shared_ptr<Conn
                  for (auto& [stream, subscription] : subscriptions_) subscription.pump();
                }),
       close_at_(parts.loop.now() + kHelloTimeout) {
+  channel_.connection()->skip_frames_over(kLongestHello);
   channel_.connection()->start({.on_frame = [this](ByteView frame) { guarded([&] { on_frame(frame); }); },
                                 .on_closed =
                                     [this](const std::string&) {
@@ -60,6 +63,7 @@ void Session::guarded(const Step& step) {
 
 void Session::reject(const std::string& reason) {
   spdlog::debug("rejected a connection: {}", reason);
+  if (!closed()) channel_.connection()->skip_frames_over(kLongestHello);
   std::exchange(loan_, nullptr) ? channel_.close() : channel_.send(wire::Rejected{reason});
   rejected_ = true;
   caller_.reset();
@@ -212,6 +216,7 @@ void Session::handle(const wire::Hello& hello) {
   if (hello.from && !parts_.cluster.credentials.empty() && certified != node_common_name(*hello.from))
     throw Error("the certificate of \"{}\" isn't that of node {}", certified, *hello.from);
   caller_ = caller;
+  channel_.connection()->skip_frames_over(kMaxFrameBytes);
   peer_ = hello.from;
   if (!hello.address.empty()) peer_address_ = parse_address(hello.address);
   if (!hello.client.empty()) check_name("client name", hello.client);
