@@ -83,6 +83,8 @@ struct Caller {
   Role role = Role::kUser;
   /// Whose streams an empty user name means.
   std::string user;
+  /// The name in their certificate, if they have one. It isn't sent.
+  std::string certified;
   SG_FIELDS(role, user)
 
   bool may_touch(const std::string& owner) const { return role != Role::kUser || owner == user; }
@@ -158,8 +160,10 @@ struct Catalog {
   ClusterVersion version = ClusterVersion::k1;
   Lineage lineage;
   JobRecords jobs;
+  /// The serial numbers of the certificates of machines that were removed, in hex.
+  std::vector<std::string> revoked_machines;
   SG_FIELDS(revision, members, users, streams, founding, deleted_rounds, deleted_streams, last_deleted,
-            identity, version, lineage, jobs)
+            identity, version, lineage, jobs, revoked_machines)
   bool operator==(const Catalog&) const = default;
 
   /// Whether every node understands what came with version 2. Once true, it stays true.
@@ -175,6 +179,7 @@ struct Catalog {
   StreamRecord with_origin(StreamRecord stream) const;
   /// False only if no stream with this one's user and name was deleted after that revision.
   bool may_have_deleted(const StreamRecord& stream, uint64_t after) const;
+  bool is_revoked(const std::string& user) const { return users.contains(user) && users.at(user).revoked; }
   UserLimits limits_of(const std::string& user, const UserLimits& defaults) const;
 };
 

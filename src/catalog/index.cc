@@ -37,12 +37,13 @@ ClusterMetadata ClusterMetadata::of(const Catalog& catalog) {
           catalog.last_deleted,
           catalog.identity,
           catalog.version,
-          catalog.lineage};
+          catalog.lineage,
+          catalog.revoked_machines};
 }
 
 void ClusterMetadata::put_in(Catalog& catalog) const {
   std::tie(catalog.founding, catalog.deleted_rounds, catalog.deleted_streams, catalog.last_deleted,
-           catalog.identity, catalog.version, catalog.lineage) = fields();
+           catalog.identity, catalog.version, catalog.lineage, catalog.revoked_machines) = fields();
   const DeletionCount apart = counted_apart(catalog);
   catalog.deleted_rounds += apart.rounds;
   catalog.deleted_streams += apart.streams;

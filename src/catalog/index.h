@@ -15,7 +15,9 @@ struct ClusterMetadata {
   uint64_t identity = 0;
   ClusterVersion version = ClusterVersion::k1;
   Lineage lineage;
-  SG_FIELDS(founding, deleted_rounds, deleted_streams, last_deleted, identity, version, lineage)
+  std::vector<std::string> revoked_machines;
+  SG_FIELDS(founding, deleted_rounds, deleted_streams, last_deleted, identity, version, lineage,
+            revoked_machines)
   bool operator==(const ClusterMetadata&) const = default;
 
   static ClusterMetadata of(const Catalog& catalog);
