@@ -8,11 +8,21 @@ namespace {
 
 using Outcome = wire::Response::Outcome;
 
+/// A request under a move's placement would start that move, which may still wait for its model. So a client
+/// is given a version before all others, to which each replica answers with the placement that it goes by.
+std::optional<StreamRecord> for_opening(std::optional<StreamRecord> stream) {
+  if (stream && !stream->moving_to.empty()) {
+    stream->moving_to.clear();
+    stream->placement = 0;
+  }
+  return stream;
+}
+
 wire::Response answer_of(const CatalogResult& result) {
   const Outcome outcome = result.outcome == CatalogResult::Outcome::kDone      ? Outcome::kDone
                           : result.outcome == CatalogResult::Outcome::kRefused ? Outcome::kRefused
                                                                                : Outcome::kUnavailable;
-  return {.outcome = outcome, .reason = result.reason, .stream = result.stream};
+  return {.outcome = outcome, .reason = result.reason, .stream = for_opening(result.stream)};
 }
 
 /// One method for each request. An `Error` thrown by one is a refusal. It is copied into its callbacks.
