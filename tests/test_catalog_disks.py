@@ -14,7 +14,7 @@ import pytest
 import stim
 
 import seamgrid as sg
-from harness import PROGRAM, Cluster, bring_in, seamgrid, wait_until
+from harness import PROGRAM, Cluster, bring_in, paused, seamgrid, wait_until
 
 CIRCUIT = stim.Circuit.generated(
     "repetition_code:memory", distance=3, rounds=4, after_clifford_depolarization=0.05
@@ -139,6 +139,31 @@ def test_a_flipped_bit_in_one_etcd_goes_no_further(cluster: Cluster) -> None:
     assert [log.count("joined as a learner") for log in logs] == [1, 1, 1], "only node 0 joins again"
     check(cluster, "long-lived", 1)
     cluster.run("stream", "delete", "long-lived")
+
+
+def test_an_etcd_that_has_lost_a_record_newer_than_its_nodes_copy_is_replaced(cluster: Cluster) -> None:
+    marks = [disk(cluster, node) / "control/seamgrid-revision" for node in range(3)]
+    for node, mark in enumerate(marks):
+        wait_until((disk(cluster, node) / "control/catalog").exists)
+        with paused(cluster.node(node)["pid"]):
+            mark.unlink(missing_ok=True)
+            mark.mkdir()  # The catalog's copy can't be saved, as in the instant before a power loss.
+    write(cluster, "the-victim", 1)
+    write(cluster, "later", 2)
+    store = disk(cluster, 0) / "control/etcd/member/snap/db"
+    wait_until(lambda: b"\nlater" in store.read_bytes())
+    cluster.down()
+    for mark in marks:
+        mark.rmdir()
+    (key,) = set(re.findall(b"[0-9a-f]/stream/default\nthe-victim", store.read_bytes()))
+    flipped = bytes([key[0] ^ 1]) + key[1:]  # It no longer has the catalog's prefix.
+    store.write_bytes(store.read_bytes().replace(key, flipped))
+    cluster.up()
+    cluster.kill(1)
+    for _ in range(5):
+        check(cluster, "the-victim", 1)
+    assert "the-victim" in cluster.run("stream", "list").stdout
+    assert "its store is damaged" in (cluster.directory / "node0.log").read_text()
 
 
 @pytest.mark.parametrize("fault", ["old", "empty"])

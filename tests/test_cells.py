@@ -5,6 +5,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 from harness import Cluster, wait_until
+from jobs import Job
+from sweeping import SMALL, Sweep
 from test_catalog_disks import check, keep_copy, put_back, write
 from test_machines import STREAMS, load, placements
 
@@ -55,3 +57,13 @@ def test_a_client_of_any_cell_gets_a_streams_model(make_cluster: MakeCluster) ->
     write(cluster, "stream", 1)
     for _ in range(30):  # Each new client picks two of the four cells.
         check(cluster, "stream", 1)
+
+
+def test_a_job_avoids_machines_that_are_down(make_cluster: MakeCluster, tmp_path: Path) -> None:
+    cluster = make_cluster(12, "--replicas", 3, "--units", 1)
+    for node in (10, 11):  # The job's lead has no heartbeats from their cell.
+        cluster.kill(node)
+    job = Job(cluster, Sweep(tmp_path, {**SMALL, "rate": 100, "count": 12}, seconds=3600))
+    wait_until(lambda: len(placements(cluster)) == 12)
+    assert not set.union(*placements(cluster)) & {10, 11}
+    job.wait_for_shots()

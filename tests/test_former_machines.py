@@ -1,5 +1,6 @@
 """A machine that has left the cluster, but runs on."""
 
+import os
 import shutil
 import subprocess
 from pathlib import Path
@@ -44,3 +45,52 @@ def test_a_former_machine_is_not_taken_for_the_one_with_its_id(cluster: Cluster,
                 save_a_shot(producer, 3)
         finally:
             former.kill()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs network and mount namespaces")
+def test_a_machine_that_wakes_beside_its_successor_ends(open_path: Path) -> None:
+    """The old one has a network of its own, and finds itself under its name, as on Debian."""
+    nodes = ", ".join(f'{{ id = {n}, address = "m{n}:{7400 + 5 * n}" }}' for n in range(3))
+    (open_path / "cluster.toml").write_text(
+        f'version = 1\nname = "lab"\ncredentials = "c"\nnodes = [{nodes}]\n'
+    )
+    script = r"""
+        set -e
+        export SEAMGRID_CLUSTER=cluster.toml
+        node="$0 node --cluster cluster.toml --units 1"
+        name() { printf '10.99.0.1 m0 m2\n%s m1\n' $1 >$2; }
+        await() { until eval "$1"; do [ $SECONDS -lt 300 ]; sleep 0.2; done; }
+        all_serve() { [ "$("$0" status --timeout_s 3 | grep -cE ' serving .* yes +yes ')" = 3 ]; }
+        name 10.99.0.2 hosts
+        name 127.0.1.1 old-hosts
+        mount --bind hosts /etc/hosts
+        unshare --net --mount sleep 600 &
+        await "[ $(readlink /proc/$$/ns/net) != \$(readlink /proc/$!/ns/net) ] && grep -q sleep /proc/$!/comm"
+        on_old="nsenter --target $! --net --mount --wd"
+        ip link add near type veth peer far netns $!
+        printf 'address add 10.99.0.1/24 dev near\nlink set near up\nlink set lo up\n' | ip -batch -
+        printf 'address add 10.99.0.2/24 dev far\nlink set far up\nlink set lo up\n' | $on_old ip -batch -
+        $on_old mount --bind old-hosts /etc/hosts
+
+        "$0" credentials --cluster cluster.toml
+        for n in 0 2; do $node --id $n --dir node$n & done
+        $on_old setsid $node --id 1 --dir old 2>old.log &
+        old=$!
+        await all_serve
+        hung="$old $(cat /proc/$old/task/*/children)"
+        kill -STOP $hung
+        name 10.99.0.1 hosts
+        $node --id 1 --dir new 2>new.log &
+        new=$!
+        await all_serve
+        kill -CONT $hung
+        await "grep -qE 'has been replaced|removed member' old.log"
+        if grep 'removed member' old.log >&2; then exit 1; fi
+        if wait $old; then exit 1; fi
+        await all_serve
+        kill -0 $new
+    """
+    flags = ["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    words = ["unshare", *flags, "bash", "-c", script, str(PROGRAM)]
+    result = subprocess.run(words, cwd=open_path, capture_output=True, text=True, timeout=600, check=False)
+    assert result.returncode == 0, result.stderr + (open_path / "old.log").read_text()

@@ -1,6 +1,7 @@
 #include "catalog/history.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/error.h"
 
@@ -52,6 +53,17 @@ void check_records_agree(const Catalog& one, const Catalog& other) {
   }
   const auto is_kept = [&](const auto& user) { return newer.users.contains(user.first); };
   if (!std::ranges::all_of(older.users, is_kept)) throw Error("etcd lacks a user");
+  if (older.revision != newer.revision || older.revision == 0) return;
+  // A key whose latest record is lost has the one before, or none. Only fields that no release drops count.
+  const auto agree = [](const auto& these, const auto& those, const auto& essence) {
+    const auto of_entry = [&](const auto& entry) { return std::pair(entry.first, essence(entry.second)); };
+    return std::ranges::equal(these, those, {}, of_entry, of_entry);
+  };
+  const auto of_user = [](const User& user) { return std::pair(user.key_id, user.revoked); };
+  const auto of_job = [](const JobRecord& job) { return std::pair(job.runs.size(), job.current().state); };
+  if (!agree(one.members, other.members, std::mem_fn(&Member::draining)) ||
+      !agree(one.users, other.users, of_user) || !agree(one.jobs, other.jobs, of_job))
+    throw Error("etcd's machines, users or jobs aren't those that this node has seen");
 }
 
 bool accounts_for_streams(const Catalog& copy, const Catalog& offered) {

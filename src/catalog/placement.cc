@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 #include "base/hash.h"
 
@@ -133,6 +134,19 @@ class Placer {
 
 }  // namespace
 
+void require_news(const std::vector<NodeId>& chosen, const PlanContext& context) {
+  const auto is_unknown = [&](NodeId id) {
+    return context.asked && !context.asked->contains(id) && !context.silent.contains(id);
+  };
+  if (std::ranges::none_of(chosen, is_unknown)) return;
+  NoNews wanted{{chosen.begin(), chosen.end()}};
+  for (const NearNode& node : context.near) {
+    if (!node.down) wanted.nodes.insert(node.id);  // The next choice may well fall on these.
+  }
+  std::erase_if(wanted.nodes, std::not_fn(is_unknown));
+  throw std::move(wanted);
+}
+
 std::vector<NodeId> choose_replicas(const StreamRecord& stream, const PlanContext& context,
                                     const CatalogEdit& edit) {
   const Placer placer(stream, context, edit);
@@ -141,8 +155,10 @@ std::vector<NodeId> choose_replicas(const StreamRecord& stream, const PlanContex
   std::vector<NodeId> replicas = placer.holders_around(placer.cells().index_of(*decoder));
   const auto first = std::ranges::find(replicas, *decoder);
   std::rotate(replicas.begin(), first, first + 1);
-  if (const size_t copies = context.cluster.replicas; copies != 0 && replicas.size() > copies)
+  if (const size_t copies = context.cluster.replicas; copies != 0 && replicas.size() > copies) {
     replicas.resize(copies);
+    require_news(replicas, context);
+  }
   return replicas;
 }
 

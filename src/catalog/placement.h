@@ -9,13 +9,23 @@ namespace seamgrid {
 
 struct PlanContext {
   const ClusterFile& cluster;
-  /// Nodes that lately didn't answer. They are the last choice for a replica.
+  /// Nodes that lately didn't answer, or are unfit for new streams. They are the last choice for a replica.
   std::set<NodeId> silent;
   /// Those to which the client that asks has links.
   std::vector<NearNode> near;
+  /// If it is set, all that is known of any other node's health is in `silent` and `near`.
+  std::optional<std::set<NodeId>> asked;
 };
 
-/// The replicas of a new stream, its preferred decoder first.
+/// Thrown by a plan whose choice has fallen on nodes that may be down. Ask them, and plan again.
+struct NoNews {
+  std::set<NodeId> nodes;
+};
+
+/// Throws `NoNews` if some of `chosen` would be given a stream only because nothing is known of them.
+void require_news(const std::vector<NodeId>& chosen, const PlanContext& context);
+
+/// The replicas of a new stream, its preferred decoder first. It may throw `NoNews`.
 std::vector<NodeId> choose_replicas(const StreamRecord& stream, const PlanContext& context,
                                     const CatalogEdit& edit);
 /// The members that take streams and lack this one, best first: those of its cell, and then of the next.

@@ -140,6 +140,7 @@ struct ChangePlanner {
         // answer.
         const size_t answering =
             std::ranges::count_if(spares, [&](NodeId node) { return !context.silent.contains(node); });
+        if (stream.moving_to.empty()) require_news(spares, context);
         std::ranges::replace(replicas, change.id,
                              spares[edit.writes_wanted() % std::max<size_t>(answering, 1)]);
       }
@@ -221,17 +222,22 @@ void plan_first_service(NodeId id, CatalogEdit& edit) {
   edit.put(member);
 }
 
-void plan_replacement(const ReplaceReplica& wanted, CatalogEdit& edit) {
+void plan_replacement(const ReplaceReplica& wanted, const PlanContext& context, CatalogEdit& edit) {
   const Catalog& catalog = *edit.catalog();
   const StreamRecord* stream = catalog.stream(wanted.stream);
   const auto spare = catalog.members.find(wanted.spare);
   if (stream == nullptr || stream->placement != wanted.placement || !stream->moving_to.empty() ||
-      spare == catalog.members.end() || spare->second.draining) {
+      spare == catalog.members.end() || spare->second.draining || stream->is_on(wanted.spare)) {
     return;
   }
+  // Heartbeats have shown that the spare is alive, but not that it is fit.
+  const NodeId chosen =
+      context.silent.contains(wanted.spare) ? rank_spares(*stream, context, edit).at(0) : wanted.spare;
+  require_news({chosen}, context);
+  if (context.silent.contains(chosen)) return;
   StreamRecord moving = *stream;
   moving.moving_to = stream->replicas;
-  std::ranges::replace(moving.moving_to, wanted.dead, wanted.spare);
+  std::ranges::replace(moving.moving_to, wanted.dead, chosen);
   edit.put(moving);
 }
 

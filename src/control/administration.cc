@@ -141,26 +141,7 @@ void Administration::remove_machine(NodeId id) {
 
 // Until its member of etcd is removed, and another votes in its place, the cluster survives fewer failures.
 void Administration::wait_to_leave_etcd(NodeId id) const {
-  wait_for(fmt::format("node {} to leave etcd", id), [&] {
-    const ClusterStatus now = status();
-    const auto could_vote = [&](NodeId node) {
-      return now.nodes.contains(node) && (now.healthy(node) || now.state(node) == NodeState::kCatchingUp);
-    };
-    const auto is_learning = [&](NodeId node) {
-      return could_vote(node) && !now.nodes.at(node).reply->etcd.serving;
-    };
-    const size_t able = std::ranges::count_if(now.nodes | std::views::keys, could_vote);
-    const auto sees_it_unfinished = [&](const Answer<NodeStatus>& node) {
-      if (!node.reply) return false;
-      if (node.reply->etcd_members > std::min(now.nodes.size(), kMaxVoters)) return true;
-      const std::vector<NodeId>& voters = node.reply->etcd.voters;  // Earlier releases name none.
-      return node.reply->etcd.serving && !voters.empty() &&
-             (std::ranges::count(voters, id) != 0 || voters.size() < std::min(able, kMaxVoters) ||
-              std::ranges::any_of(voters, is_learning));
-    };
-    return !now.nodes.contains(id) &&
-           std::ranges::none_of(now.nodes | std::views::values, sees_it_unfinished);
-  });
+  wait_for(fmt::format("node {} to leave etcd", id), [&] { return status().has_left_etcd(id); });
 }
 
 void Administration::wait_for(std::string_view what, const std::function<bool()>& done) const {

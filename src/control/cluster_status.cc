@@ -1,5 +1,7 @@
 #include "control/cluster_status.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -30,6 +32,21 @@ std::set<NodeId> nodes_behind_on_moves(const ClusterStatus& status) {
     }
   }
   return behind;
+}
+
+/// The most of these answering nodes that are in touch with any one of them, itself included. That one can
+/// lead etcd, or pass the log's messages on.
+size_t most_in_touch(const ClusterStatus& status, const std::vector<NodeId>& nodes) {
+  const auto misses = [&](NodeId node, NodeId other) {
+    return std::ranges::count(status.nodes.at(node).reply->unreached, other) != 0;
+  };
+  size_t most = 0;
+  for (const NodeId centre : nodes) {
+    const auto is_linked = [&](NodeId node) { return !misses(centre, node) && !misses(node, centre); };
+    most = std::max<size_t>(most, std::ranges::count_if(nodes, is_linked));
+    if (most == nodes.size()) break;
+  }
+  return most;
 }
 
 /// A node that hasn't settled may have another cluster's directory.
@@ -91,15 +108,23 @@ bool ClusterStatus::healthy(NodeId id) const {
 
 std::string ClusterStatus::why_needed(NodeId id) const {
   std::set<NodeId> left;
-  size_t voters_left = 0;
+  std::vector<NodeId> voters_left;
   for (const auto& [other, answer] : nodes) {
     if (other == id || !healthy(other)) continue;
     left.insert(other);
-    voters_left += answer.reply->etcd.serving;
+    if (answer.reply->etcd.serving) voters_left.push_back(other);
   }
-  if (const size_t voters = std::min(nodes.size(), kMaxVoters); voters_left < majority_of(voters)) {
-    return fmt::format("only {} of the catalog's {} voters would be left healthy", voters_left, voters);
-  }
+  const auto shortfall = [&](const std::vector<NodeId>& healthy, size_t all, const char* whose,
+                             const char* what) {
+    if (healthy.size() < majority_of(all))
+      return fmt::format("only {} of {} {} {} would be left healthy", healthy.size(), whose, all, what);
+    if (most_in_touch(*this, healthy) >= majority_of(all)) return std::string();
+    return fmt::format("{} other {}, nodes {}, can't reach each other", whose, what,
+                       fmt::join(healthy, ", "));
+  };
+  if (std::string why = shortfall(voters_left, std::min(nodes.size(), kMaxVoters), "the catalog's", "voters");
+      !why.empty())
+    return why;
   std::set<std::vector<NodeId>> groups;
   for (const auto& [stream_id, stream] : catalog.streams) {
     if (!stream.is_on(id)) continue;
@@ -107,12 +132,34 @@ std::string ClusterStatus::why_needed(NodeId id) const {
     if (!stream.moving_to.empty()) groups.insert(stream.moving_to);
   }
   for (const std::vector<NodeId>& group : groups) {
-    const size_t copies = std::ranges::count_if(group, [&](NodeId node) { return left.contains(node); });
-    if (copies < majority_of(group.size())) {
-      return fmt::format("only {} of a stream's {} replicas would be left healthy", copies, group.size());
-    }
+    std::vector<NodeId> copies = group;
+    std::erase_if(copies, [&](NodeId node) { return !left.contains(node); });
+    if (std::string why = shortfall(copies, group.size(), "a stream's", "replicas"); !why.empty()) return why;
   }
   return {};
+}
+
+bool ClusterStatus::has_left_etcd(NodeId id) const {
+  const auto could_vote = [&](NodeId node) {
+    return nodes.contains(node) && (healthy(node) || state(node) == NodeState::kCatchingUp);
+  };
+  const auto is_learning = [&](NodeId node) {
+    return could_vote(node) && !nodes.at(node).reply->etcd.serving;
+  };
+  const size_t able = std::ranges::count_if(nodes | std::views::keys, could_vote);
+  const auto sees_it_unfinished = [&](const Answer<NodeStatus>& node) {
+    if (!node.reply) return false;
+    if (node.reply->etcd_members > std::min(nodes.size(), kMaxVoters)) return true;
+    const std::vector<NodeId>& voters = node.reply->etcd.voters;  // Earlier releases name none.
+    return node.reply->etcd.serving && !voters.empty() &&
+           (std::ranges::count(voters, id) != 0 || voters.size() != node.reply->etcd_members ||
+            voters.size() < std::min(able, kMaxVoters) || std::ranges::any_of(voters, is_learning));
+  };
+  const auto sees_etcd = [](const Answer<NodeStatus>& node) {
+    return node.reply && node.reply->etcd.serving;
+  };
+  return !nodes.contains(id) && std::ranges::any_of(nodes | std::views::values, sees_etcd) &&
+         std::ranges::none_of(nodes | std::views::values, sees_it_unfinished);
 }
 
 std::vector<StreamStatus> ClusterStatus::streams() const {

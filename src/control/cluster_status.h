@@ -42,6 +42,8 @@ struct ClusterStatus {
   bool healthy(NodeId id) const;
   /// Why the cluster or some stream would lose its majority without this node. Empty if it can safely stop.
   std::string why_needed(NodeId id) const;
+  /// A removed machine has no member of etcd any more, and another votes in its place if one can.
+  bool has_left_etcd(NodeId id) const;
   std::vector<StreamStatus> streams() const;
   /// Of all streams, the deleted included.
   uint64_t acknowledged() const;

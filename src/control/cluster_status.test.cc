@@ -30,6 +30,43 @@ TEST(ClusterStatus, SaysThatStreamsWaitForRecover) {
   EXPECT_THAT(status.problem(0), testing::HasSubstr("seamgrid recover"));
 }
 
+TEST(ClusterStatus, NeedsTheNodeThatBridgesACutLink) {
+  ClusterStatus status{.catalog = {.revision = 2000, .identity = 7}};
+  const auto add = [&](NodeId id, bool votes) {
+    status.catalog.members[id] = {id};
+    status.nodes[id].reply = NodeStatus{.etcd = {.serving = votes}, .settled = true};
+  };
+  for (NodeId id = 0; id < 3; ++id) add(id, true);
+  status.nodes[1].reply->unreached = {2};
+  EXPECT_THAT(status.why_needed(0), testing::HasSubstr("voters, nodes 1, 2, can't reach each other"));
+  EXPECT_EQ(status.why_needed(1), "");
+
+  for (NodeId id = 3; id < 8; ++id) add(id, id < 5);
+  status.catalog.streams[512] = {.id = 512, .replicas = {5, 6, 7}};
+  status.nodes[7].reply->unreached = {6};
+  for (NodeId id = 0; id < 8; ++id) EXPECT_EQ(status.why_needed(id).empty(), id != 5) << id;
+}
+
+TEST(ClusterStatus, TakesOnlyAVotersWordThatAMachineHasLeftEtcd) {
+  ClusterStatus status{.catalog = {.revision = 2000, .identity = 7}};
+  for (NodeId id = 1; id <= 5; ++id) {
+    status.catalog.members[id] = {id};
+    status.nodes[id] = {};
+    if (id != 5) status.nodes[id].reply = NodeStatus{.etcd = {.voters = {1, 2, 3, 4}}, .settled = true};
+  }
+  EXPECT_FALSE(status.has_left_etcd(0)) << "in an election";
+  const auto set_members = [&](uint32_t count) {
+    for (NodeId id = 1; id <= 4; ++id) {
+      status.nodes[id].reply->etcd.serving = true;
+      status.nodes[id].reply->etcd_members = count;
+    }
+  };
+  set_members(5);
+  EXPECT_FALSE(status.has_left_etcd(0)) << "while the spare is down";
+  set_members(4);
+  EXPECT_TRUE(status.has_left_etcd(0));
+}
+
 TEST(ClusterStatus, PromisesOnlyTheCopiesThatEveryStreamHas) {
   Catalog catalog;
   for (NodeId id = 0; id < 5; ++id) catalog.members[id] = {id};

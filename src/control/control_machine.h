@@ -49,6 +49,8 @@ class ControlMachine {
   virtual std::unique_ptr<Etcd> make_etcd_client() = 0;
   /// Asks them all at once, and leaves out those that don't answer. Blocks.
   virtual std::map<NodeId, EtcdReport> survey(const std::map<NodeId, Member>& nodes) = 0;
+  /// That node's report, with the instance that it finds at this node's address. Blocks.
+  virtual std::optional<EtcdReport> look_for_self(const Member& through) = 0;
   /// Opens the control port and the status page, until the result is dropped.
   virtual std::shared_ptr<void> serve(ControlBackend backend) = 0;
 };

@@ -15,7 +15,9 @@ namespace seamgrid {
 constexpr uint32_t kControlVersion = 1;
 
 struct EtcdReportRequest {
-  SG_FIELDS()
+  /// From a node, its own id. The other first asks who answers at that member's address.
+  std::optional<NodeId> look_for;
+  SG_FIELDS(look_for)
 };
 struct AskStatus {
   bool only_own_streams = false;  ///< The catalog may leave out the streams that aren't on the node.
@@ -57,8 +59,10 @@ struct NodeStatus {
   uint64_t free_disk_bytes = 0;
   /// In Unix seconds: of its own certificate, or an authority's if that is sooner. 0 without credentials.
   int64_t certificate_expiry = 0;
+  /// The nodes with which it should be in touch, and isn't.
+  std::vector<NodeId> unreached;
   SG_FIELDS(version, pid, data_dir, etcd, settled, report, catalog, etcd_members, caller, free_disk_bytes,
-            certificate_expiry)
+            certificate_expiry, unreached)
 };
 
 }  // namespace seamgrid

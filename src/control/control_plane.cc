@@ -9,6 +9,7 @@
 #include "control/catalog_log.h"
 #include "control/credentials.h"
 #include "control/etcd/supervisor.h"
+#include "control/member_health.h"
 #include "net/peer_name.h"
 
 namespace seamgrid {
@@ -49,6 +50,7 @@ class ControlPlane::State {
         follower_(cluster_, self, *followers_gateway_, copy_, followers_host()),
         saver_(machine.threads().repeat([this] { return save(); })),
         supervisor_loop_(machine.threads().repeat([this] { return supervisor_.step(); })),
+        health_loop_(machine.threads().repeat([this] { return health_.step(); })),
         follower_loop_(machine.threads().repeat([this] { return follower_.step(); })),
         servers_(machine.serve(backend())) {}
 
@@ -58,7 +60,10 @@ class ControlPlane::State {
   uint64_t saved_revision() const { return saved_revision_; }
   double etcd_cpu_seconds() const { return etcd_->cpu_seconds(); }
 
-  void observe(const DiskAge& disk, const std::set<NodeId>& down) {
+  bool has_lost_quorum() const { return supervisor_.has_lost_quorum(); }
+
+  void observe(const DiskAge& disk, const std::set<NodeId>& down, bool is_full) {
+    is_full_ = is_full;
     log_peers(down_.exchange(down), down);
     if (disk_.exchange(disk) != disk) supervisor_loop_->wake();
   }
@@ -85,30 +90,52 @@ class ControlPlane::State {
     }
   }
 
-  CatalogFollower::Plan plan(const CatalogChange& change) const {
-    return [this, change](CatalogEdit& edit) { plan_change(change, {cluster_, down_.get()}, edit); };
-  }
-  CatalogFollower::Plan plan(const StreamRecord& wanted, uint64_t as_of,
-                             const std::vector<NearNode>& near) const {
-    return [this, wanted, as_of, near](CatalogEdit& edit) {
-      plan_creation(wanted, as_of, {cluster_, down_.get(), near}, edit);
-    };
-  }
+  using Plan = std::function<void(PlanContext, CatalogEdit&)>;
+
+  static Plan plan(const CatalogChange& change) { return std::bind_front(plan_change, change); }
 
   /// The result holds the stream that `subject` names, if there is one afterwards.
-  void submit(CatalogFollower::Plan plan, const std::optional<StreamRecord>& subject, Done done) {
-    follower_.submit(std::move(plan), [this, subject, done = std::move(done)](CatalogResult result,
-                                                                              const IndexedCatalog* catalog) {
-      if (subject && result.outcome == Outcome::kDone) {
-        if (const StreamRecord* stream = catalog->stream(subject->user, subject->name))
-          result.stream = *stream;
-      }
-      on_loop([done, result = std::move(result)] { done(result); });
-    });
-    follower_loop_->wake();
+  void submit(Plan plan, const std::optional<StreamRecord>& subject, Done done) {
+    run(std::move(plan), health_.news(),
+        [this, subject, done = std::move(done)](CatalogResult result, const IndexedCatalog* catalog) {
+          if (subject && result.outcome == Outcome::kDone) {
+            if (const StreamRecord* stream = catalog->stream(subject->user, subject->name))
+              result.stream = *stream;
+          }
+          on_loop([done, result = std::move(result)] { done(result); });
+        });
   }
 
  private:
+  /// A plan that lacks news is run again: first with that of the nodes that it chose, and then of all.
+  void run(Plan plan, const MemberHealth::News& news, CatalogFollower::Done done, int surveys = 0) {
+    const auto unknown = std::make_shared<std::optional<std::map<NodeId, Member>>>();
+    const auto attempt = [=, this](CatalogEdit& edit) {
+      PlanContext context{.cluster = cluster_, .silent = down_.get()};
+      context.silent.insert(news.unfit.begin(), news.unfit.end());
+      if (surveys < 2 && cluster_.replicas != 0) context.asked = news.asked;
+      unknown->reset();
+      try {
+        plan(std::move(context), edit);
+      } catch (const NoNews& lack) {
+        *unknown = edit.catalog()->members;
+        const std::set<NodeId> down = down_.get();
+        std::erase_if(**unknown, [&](const auto& member) {
+          return down.contains(member.first) || (surveys == 0 && !lack.nodes.contains(member.first));
+        });
+      }
+    };
+    const auto on_end = [=, this](CatalogResult result, const IndexedCatalog* catalog) {
+      if (result.outcome != Outcome::kDone || !*unknown) return done(std::move(result), catalog);
+      health_.ask(**unknown, [=, this](const MemberHealth::News& more) {
+        on_loop([=, this] { run(plan, more, done, surveys + 1); });
+      });
+      health_loop_->wake();
+    };
+    follower_.submit(attempt, on_end);
+    follower_loop_->wake();
+  }
+
   /// Nothing if etcd needs no guard.
   ControlMachine::Admits etcds_callers() const {
     if (has_credentials_ || access_.shared) return nullptr;
@@ -119,21 +146,24 @@ class ControlPlane::State {
   }
 
   EtcdSupervisor::Host supervisors_host() {
-    return {.now = [this] { return loop_.now(); },
-            .survey = std::bind_front(&ControlMachine::survey, &machine_),
-            .disk_age = [this] { return disk_.get(); },
-            .on_disk_current = [this] { on_loop(handlers_.on_disk_current); },
-            .adopt = std::bind_front(&State::adopt, this),
-            .on_foreign =
-                [this] {
-                  directory_.mark_foreign();
-                  on_loop(handlers_.on_restart_needed);
-                },
-            .on_upgraded =
-                [this](const std::set<NodeId>& nodes) {
-                  follower_.submit([nodes](CatalogEdit& edit) { plan_upgrade(nodes, edit); },
-                                   [](auto&&...) {});
-                }};
+    return {
+        .now = [this] { return loop_.now(); },
+        .survey = std::bind_front(&ControlMachine::survey, &machine_),
+        .disk_age = [this] { return disk_.get(); },
+        .on_disk_current = [this] { on_loop(handlers_.on_disk_current); },
+        .adopt = std::bind_front(&State::adopt, this),
+        .on_foreign =
+            [this] {
+              directory_.mark_foreign();
+              on_loop(handlers_.on_restart_needed);
+            },
+        .on_upgraded =
+            [this](const std::set<NodeId>& nodes) {
+              follower_.submit([nodes](CatalogEdit& edit) { plan_upgrade(nodes, edit); }, [](auto&&...) {});
+            },
+        .misses_a_peer = [this] { return !down_.get().empty(); },
+        .look_for_self = std::bind_front(&ControlMachine::look_for_self, &machine_),
+        .on_twin = [this](const std::string& reason) { on_loop([reason] { throw Error("{}", reason); }); }};
   }
 
   CatalogFollower::Host followers_host() {
@@ -157,7 +187,12 @@ class ControlPlane::State {
                   return copy_.read(
                       [&](const IndexedCatalog& catalog) { return is_awaited_node(*catalog, name); });
                 },
-            .etcd_report = [this] { return supervisor_.view().report; },
+            .etcd_report =
+                [this] {
+                  EtcdReport report = supervisor_.view().report;
+                  report.is_full = is_full_;
+                  return report;
+                },
             .status = std::bind_front(&State::status, this),
             .change = std::bind_front(&State::change, this),
             .rebuild =
@@ -255,20 +290,23 @@ class ControlPlane::State {
   void status(std::function<void(NodeStatus)> done) {
     on_loop([this, done = std::move(done)] {
       const EtcdSupervisor::View view = supervisor_.view();
+      std::set<NodeId> unreached = down_.get();
+      unreached.insert(view.unreached_voters.begin(), view.unreached_voters.end());
       done({.version = SEAMGRID_VERSION,
             .etcd = view.report,
             .settled = view.settled && follower_.following() && catalog_->revision != 0,
             .report = handlers_.report(),
             .catalog = *catalog_,
-            .etcd_members = view.etcd_members});
+            .etcd_members = view.etcd_members,
+            .unreached = {unreached.begin(), unreached.end()}});
     });
   }
 
   void change(const CatalogChange& wanted, std::function<void(CatalogResult, Catalog)> done) {
-    follower_.submit(plan(wanted), [done = std::move(done)](CatalogResult end, const IndexedCatalog* after) {
-      done(std::move(end), after != nullptr ? **after : Catalog());
-    });
-    follower_loop_->wake();
+    run(plan(wanted), health_.news(),
+        [done = std::move(done)](CatalogResult end, const IndexedCatalog* after) {
+          done(std::move(end), after != nullptr ? **after : Catalog());
+        });
   }
 
   ControlMachine& machine_;
@@ -286,6 +324,7 @@ class ControlPlane::State {
   std::atomic<bool> holds_back_upgrade_ = has_first_release(*catalog_);
   Guarded<DiskAge> disk_;
   Guarded<std::set<NodeId>> down_;
+  std::atomic<bool> is_full_ = false;
   std::atomic<bool> unsaved_ = false;
   std::atomic<uint64_t> saved_revision_ = catalog_->revision;
   std::atomic<bool> retired_ = false;  ///< `copy_` holds a catalog that this run of the node must not see.
@@ -296,9 +335,12 @@ class ControlPlane::State {
   const std::unique_ptr<Etcd> followers_gateway_;
   EtcdSupervisor supervisor_;
   CatalogFollower follower_;
+  MemberHealth health_{
+      {.now = [this] { return loop_.now(); }, .survey = std::bind_front(&ControlMachine::survey, &machine_)}};
   // Each of these has threads, which use only what is above it.
   const std::unique_ptr<Repeater> saver_;
   const std::unique_ptr<Repeater> supervisor_loop_;
+  const std::unique_ptr<Repeater> health_loop_;
   const std::unique_ptr<Repeater> follower_loop_;
   const std::shared_ptr<void> servers_;
 };
@@ -319,37 +361,45 @@ const StreamRecord* ControlPlane::stream(const std::string& user, const std::str
 
 uint64_t ControlPlane::saved_revision() const { return state_->saved_revision(); }
 
-void ControlPlane::observe(const DiskAge& disk, const std::set<NodeId>& down) { state_->observe(disk, down); }
+void ControlPlane::observe(const DiskAge& disk, const std::set<NodeId>& down, bool is_full) {
+  state_->observe(disk, down, is_full);
+}
+
+bool ControlPlane::has_lost_quorum() const { return state_->has_lost_quorum(); }
 
 void ControlPlane::create_stream(const StreamRecord& wanted, Done done, uint64_t as_of,
                                  const std::vector<NearNode>& near) {
-  state_->submit(state_->plan(wanted, as_of, near), wanted, std::move(done));
+  const auto plan = [=](PlanContext context, CatalogEdit& edit) {
+    context.near = near;
+    plan_creation(wanted, as_of, context, edit);
+  };
+  state_->submit(plan, wanted, std::move(done));
 }
 
 void ControlPlane::find_stream(const std::string& user, const std::string& name, Done done) {
-  state_->submit(state_->plan(NoChange{}), StreamRecord{.user = user, .name = name}, std::move(done));
+  state_->submit(State::plan(NoChange{}), StreamRecord{.user = user, .name = name}, std::move(done));
 }
 
 void ControlPlane::delete_stream(StreamId id, Done done, uint64_t acknowledged) {
-  state_->submit(state_->plan(DeleteStreams{{{id, acknowledged}}}), std::nullopt, std::move(done));
+  state_->submit(State::plan(DeleteStreams{{{id, acknowledged}}}), std::nullopt, std::move(done));
 }
 
 void ControlPlane::finish_move(StreamId id, uint64_t placement) {
-  state_->submit([=](CatalogEdit& edit) { plan_end_of_move(id, placement, edit); }, std::nullopt,
-                 [](const CatalogResult&) {});
+  state_->submit([=](const PlanContext&, CatalogEdit& edit) { plan_end_of_move(id, placement, edit); },
+                 std::nullopt, [](const CatalogResult&) {});
 }
 
 void ControlPlane::replace_replica(const ReplaceReplica& wanted) {
-  state_->submit([=](CatalogEdit& edit) { plan_replacement(wanted, edit); }, std::nullopt,
-                 [](const CatalogResult&) {});
+  state_->submit(std::bind_front(plan_replacement, wanted), std::nullopt, [](const CatalogResult&) {});
 }
 
 void ControlPlane::begin_service(NodeId id, Done done) {
-  state_->submit([=](CatalogEdit& edit) { plan_first_service(id, edit); }, std::nullopt, std::move(done));
+  state_->submit([=](const PlanContext&, CatalogEdit& edit) { plan_first_service(id, edit); }, std::nullopt,
+                 std::move(done));
 }
 
 void ControlPlane::refresh(Done done) {
-  state_->submit(state_->plan(NoChange{}), std::nullopt, std::move(done));
+  state_->submit(State::plan(NoChange{}), std::nullopt, std::move(done));
 }
 
 Caller ControlPlane::identify(const std::string& peer_name) const {

@@ -52,8 +52,10 @@ class ControlPlane {
   uint64_t saved_revision() const;
 
   /// Tells it what the node has heard from its peers. Call it every 100 ms or so. Those that are `down` are
-  /// the last choice for a replica.
-  void observe(const DiskAge& disk, const std::set<NodeId>& down);
+  /// the last choice for a replica, and so is this node while its disk `is_full` or stuck.
+  void observe(const DiskAge& disk, const std::set<NodeId>& down, bool is_full = false);
+  /// As `EtcdReport::lost_quorum`.
+  bool has_lost_quorum() const;
 
   // When `done` is called with `kDone`, `catalog()` already shows the result.
 

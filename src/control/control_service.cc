@@ -73,7 +73,10 @@ Bytes ControlService::answer(const HttpRequest& http) const {
   const auto request = unpack<ControlRequest>(bytes_of(http.body));
   if (request.cluster != cluster_) throw Unavailable("it belongs to cluster \"{}\"", cluster_);
 
-  if (std::holds_alternative<EtcdReportRequest>(request.body)) return pack(backend_.etcd_report());
+  if (const auto* wanted = std::get_if<EtcdReportRequest>(&request.body)) {
+    const bool looks = wanted->look_for && caller.role == Caller::Role::kNode;
+    return pack(looks ? backend_.look_for(*wanted->look_for) : backend_.etcd_report());
+  }
   if (const auto* wanted = std::get_if<CatalogChange>(&request.body)) return pack(change(caller, *wanted));
   if (const auto* wanted = std::get_if<JobRequest>(&request.body)) return backend_.jobs(caller, *wanted);
   if (!std::holds_alternative<AskStatus>(request.body)) {

@@ -15,6 +15,8 @@ class ControlService {
     std::function<Caller(const std::string& peer_name)> identify;
     std::function<bool(const std::string& peer_name)> is_awaited_node;
     std::function<EtcdReport()> etcd_report;
+    /// See `EtcdReportRequest::look_for`.
+    std::function<EtcdReport(NodeId)> look_for;
     std::function<NodeStatus()> status;
     std::function<Catalog(const CatalogChange&)> change;
     std::function<void(const RebuildCatalog&)> rebuild;

@@ -89,6 +89,12 @@ std::map<NodeId, EtcdReport> LocalControlMachine::survey(const std::map<NodeId, 
   return reports;
 }
 
+std::optional<EtcdReport> LocalControlMachine::look_for_self(const Member& through) try {
+  return peers_.ask<EtcdReport>(through, EtcdReportRequest{self_}, 2s);
+} catch (const Error&) {
+  return std::nullopt;
+}
+
 std::shared_ptr<void> LocalControlMachine::serve(ControlBackend backend) {
   const auto survey = [backend] {
     return await<JobSurvey>(2s, "it is too busy to report", backend.survey_jobs);
@@ -103,6 +109,13 @@ std::shared_ptr<void> LocalControlMachine::serve(ControlBackend backend) {
           .identify = backend.identify,
           .is_awaited_node = backend.is_awaited_node,
           .etcd_report = backend.etcd_report,
+          .look_for =
+              [this, backend](NodeId id) {
+                EtcdReport report = backend.etcd_report();
+                if (const auto member = report.members.find(id); member != report.members.end())
+                  report.found_instance = this->survey({*member})[id].instance;
+                return report;
+              },
           .status = [this, backend, host] { return host->completed(status(backend)); },
           .change = std::bind_front(change, backend),
           .rebuild = backend.rebuild,

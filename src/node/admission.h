@@ -56,6 +56,7 @@ class Admission {
 
   /// The journal may grow to this size. The node's bound on unread bytes is lowered to fit it.
   void set_disk_room(uint64_t bytes);
+  bool is_disk_full() const { return node_held_.unread_bytes >= disk_bound_; }
 
   /// Why this new stream can't have `reserve` bytes set aside and its model kept, if it can't.
   std::optional<NoRoom> check_room(const StreamRecord& stream, const UserLimits& limits, uint64_t reserve,

@@ -85,6 +85,7 @@ class HeldStreams {
                                    const ReadyModel& model) const;
   /// See `Admission::set_disk_room`.
   void set_disk_room(uint64_t bytes) { admission_.set_disk_room(bytes); }
+  bool fill_the_disk() const { return admission_.is_disk_full(); }
 
   /// Call it every 100 ms or so.
   void tick(Time now);

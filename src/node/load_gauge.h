@@ -22,12 +22,17 @@ class LoadGauge {
     load_.queue_s += weight * (to_seconds(queue) - load_.queue_s);
     load_.work_per_s += weight * (double(std::exchange(fresh_work_, 0)) / elapsed - load_.work_per_s);
     load_.stalled = stalled;
+    if (!stalled || !stalled_since_) stalled_since_ = now;
   }
+  /// For longer than a busy disk would be.
+  bool is_disk_stuck() const { return load_.stalled && sampled_ - *stalled_since_ > std::chrono::seconds(3); }
+  void set_unfit(bool is_unfit) { load_.is_unfit = is_unfit; }
 
  private:
   wire::Load load_;
   uint64_t fresh_work_ = 0;
   Time sampled_;
+  std::optional<Time> stalled_since_;
 };
 
 }  // namespace seamgrid

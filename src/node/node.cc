@@ -91,6 +91,7 @@ class Node::State final : roundlog::Host {
   void on_free_disk(uint64_t free) {
     const uint64_t journal = log_.status().journal_bytes;
     streams_.set_disk_room(journal + beyond_reserve(free));
+    is_at_reserve_ = beyond_reserve(free) == 0;
     journal_room_ = journal + free - std::min(free, DiskGauge::kLastBytes);
   }
 
@@ -339,7 +340,9 @@ class Node::State final : roundlog::Host {
     if (log_.has_saved_identity()) control_.on_journal_named();
     log_.note_saved_catalog(control_.saved_revision());
     const roundlog::DiskAge disk = log_.disk_age();
-    control_.observe({disk.known_old, disk.compared_with}, peers_.down());
+    const bool is_full = is_at_reserve_ || streams_.fill_the_disk() || gauge_.is_disk_stuck();
+    control_.observe({disk.known_old, disk.compared_with}, peers_.down(), is_full);
+    gauge_.set_unfit(is_full || control_.has_lost_quorum());
   }
 
   double cpu_seconds() const {
@@ -422,6 +425,7 @@ class Node::State final : roundlog::Host {
   roundlog::ClientId last_session_ = 0;
   uint64_t ticks_ = 0;
   uint64_t journal_room_ = UINT64_MAX;
+  bool is_at_reserve_ = false;
   uint64_t recovery_base_ = 0;
   std::optional<uint64_t> first_revision_;  // That this run read from the cluster.
   bool saved_as_new_ = false;

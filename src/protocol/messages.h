@@ -58,7 +58,9 @@ struct Load {
   double queue_s = 0;     ///< The work that waits for each unit.
   double work_per_s = 0;  ///< The `work_of` what it delivers. With `busy`, that gives its speed.
   bool stalled = false;   ///< Its disk is stuck, so it is about to lack rounds.
-  SG_FIELDS(busy, queue_s, work_per_s, stalled)
+  /// It can't open streams, since its disk is full or stuck, or it is cut off from the catalog.
+  bool is_unfit = false;
+  SG_FIELDS(busy, queue_s, work_per_s, stalled, is_unfit)
 };
 
 /// A node answers it with another.

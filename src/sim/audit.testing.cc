@@ -85,10 +85,7 @@ bool etcd_is_whole(Cluster& cluster) {
   }
   require(newest != nullptr, "no etcd runs");
   const auto members = newest->store.members | std::views::values;
-  const size_t voters = std::ranges::count_if(members, [&](const EtcdMember& member) {
-    return !member.learner &&
-           std::ranges::count(cluster.file.nodes, member.peer_address, etcd_peer_address) != 0;
-  });
+  const size_t voters = std::ranges::count(members, false, &EtcdMember::learner);
   return voters == members.size() && voters == std::min(cluster.file.nodes.size(), kMaxVoters);
 }
 

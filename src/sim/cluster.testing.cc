@@ -110,6 +110,17 @@ std::string Cluster::problems() {
   return text;
 }
 
+ClusterStatus Cluster::status() {
+  ClusterStatus all;
+  std::map<NodeId, std::optional<NodeStatus>> replies;
+  for (Server& each : servers_) {
+    const std::optional<NodeStatus>& reply = replies[each.id()] = each.status();
+    if (reply && reply->catalog.revision > all.catalog.revision) all.catalog = reply->catalog;
+  }
+  for (const auto& [id, listed] : all.catalog.members) all.nodes[id].reply = std::move(replies[id]);
+  return all;
+}
+
 Catalog Cluster::change(const CatalogChange& change) {
   const auto changed = std::make_shared<std::optional<Catalog>>();
   const auto on_result = [changed](const CatalogResult& result, Catalog catalog) {
@@ -149,12 +160,16 @@ void Cluster::remove_machine(NodeId id) {
   change(RemoveNode{id});
   std::erase(file.nodes, member(id));
   await(kSettleLimit, "a removed node to leave etcd", [&] {
-    return std::ranges::all_of(nodes(), [&](NodeId other) {
-      const std::optional<NodeStatus> status = server(other).status();
-      return !status || (!status->catalog.members.contains(id) &&
-                         status->etcd_members <= std::min(file.nodes.size(), kMaxVoters));
-    });
+    const ClusterStatus now = status();
+    return now.catalog.revision != 0 && now.has_left_etcd(id);
   });
+  const sim::EtcdData* newest = nullptr;
+  for (const auto& [node, host] : etcd.hosts) {
+    if (host.data && (newest == nullptr || host.data->applied > newest->applied)) newest = &*host.data;
+  }
+  require(std::ranges::count(newest->store.members | std::views::values, etcd_peer_address(member(id)),
+                             &EtcdMember::peer_address) == 0,
+          "the removal of node {} has returned, and it is still in etcd", id);
   server(id).lose_power();
 }
 

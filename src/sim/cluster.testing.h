@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/random.h"
+#include "control/cluster_status.h"
 #include "sim/bugs.testing.h"
 #include "sim/machine.testing.h"
 
@@ -42,6 +43,8 @@ class Cluster {
   std::string problem_of(NodeId id);
   /// Of all nodes, as sentences.
   std::string problems();
+  /// As `seamgrid status` gathers it.
+  ClusterStatus status();
 
   /// Asks one node after another until the change is made. Returns the catalog that results.
   Catalog change(const CatalogChange& change);

@@ -135,6 +135,13 @@ class Server::Run final : public Machine, public ControlMachine {
     return reports;
   }
 
+  std::optional<EtcdReport> look_for_self(const Member& through) override {
+    std::map<NodeId, EtcdReport> reports = survey({{through.id, through}});
+    if (reports.empty()) return std::nullopt;
+    reports[through.id].found_instance = backend.etcd_report().instance;
+    return reports[through.id];
+  }
+
   std::shared_ptr<void> serve(ControlBackend given) override {
     backend = std::move(given);
     return cluster_.start_companion ? cluster_.start_companion(server_) : nullptr;

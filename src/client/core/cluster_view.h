@@ -67,6 +67,8 @@ class ClusterView {
   /// Prompt, and off probation.
   bool trusted(NodeId node, Time now) const { return prompt(node) && now >= state(node).trusted_from; }
   bool is_down(NodeId node, Time now) const { return !connected(node) || detector_.is_absent(node, now); }
+  /// By its own account.
+  bool is_unfit(NodeId node) const { return state(node).load && state(node).load->is_unfit; }
 
   /// About 1 when it is full. Nothing from a node of the first release.
   std::optional<double> load(NodeId node) const;

@@ -85,7 +85,8 @@ void Links::tick(Time now) {
 
 void Links::drop_unused(Time now) {
   // While its home cells are away, a client keeps whatever else answers.
-  const bool is_at_home = std::ranges::any_of(home_, [&](NodeId id) { return view_.prompt(id); });
+  const bool is_at_home =
+      std::ranges::any_of(home_, [&](NodeId id) { return view_.prompt(id) && !view_.is_unfit(id); });
   std::vector<NodeId> unused;
   for (auto& [id, node] : nodes_) {
     if (std::exchange(node.used, false)) node.last_used = now;
@@ -109,11 +110,22 @@ std::vector<NodeId> Links::usable() const {
   return ids;
 }
 
+std::vector<NodeId> Links::usable_for_catalog() {
+  std::vector<NodeId> ids = usable();
+  const auto is_unfit = [&](NodeId id) { return view_.is_unfit(id); };
+  if (!std::ranges::all_of(ids, is_unfit)) {
+    std::erase_if(ids, is_unfit);
+  } else if (!ids.empty()) {
+    keep_all();
+  }
+  return ids;
+}
+
 std::vector<NearNode> Links::near(Time now) const {
   std::vector<NearNode> near;
   near.reserve(nodes_.size());
   for (const auto& [id, node] : nodes_) {
-    near.push_back({id, is_down(id, now), view_.load(id).value_or(0)});
+    near.push_back({id, is_down(id, now) || view_.is_unfit(id), view_.load(id).value_or(0)});
   }
   return near;
 }

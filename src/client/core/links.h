@@ -62,6 +62,8 @@ class Links {
   ClusterView& view() { return view_; }
   /// The prompt nodes, or if there are none the connected ones, in order of id.
   std::vector<NodeId> usable() const;
+  /// Those of them that can serve the catalog. If none can, it gives all, and greets the rest of the cluster.
+  std::vector<NodeId> usable_for_catalog();
   /// Those with a link whose last connection hasn't failed.
   std::vector<NodeId> reachable() const;
   /// For the node that places a new stream.

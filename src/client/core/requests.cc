@@ -58,7 +58,7 @@ class Requests::AnyNode final : public Waiter {
 
  private:
   void advance(Time now) override {
-    const Links& links = requests_.links_;
+    Links& links = requests_.links_;
     for (Response& response : std::exchange(responses, {})) {
       if (response.answer.outcome == Outcome::kRefused) return fail(Error("{}", response.answer.reason));
       if (response.answer.outcome != Outcome::kUnavailable) return finish(done_, std::move(response));
@@ -71,7 +71,9 @@ class Requests::AnyNode final : public Waiter {
       return fail(Unavailable("the cluster doesn't answer ({}{}). Check it with `seamgrid status`",
                               last_reason_, links.troubles()));
     }
-    std::vector<NodeId> usable = links.usable();
+    // A stream's model may be on unfit nodes alone.
+    const bool is_for_model = std::holds_alternative<wire::HasModel>(request_.body);
+    std::vector<NodeId> usable = is_for_model ? links.usable() : links.usable_for_catalog();
     if (asked_ && !roundlog::contains(usable, *asked_)) {
       ask_again_ = std::min(ask_again_, asked_at_ + kAfterSuspicion);
     }

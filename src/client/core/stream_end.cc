@@ -64,7 +64,7 @@ void StreamEnd::tick(Time now) {
 void StreamEnd::locate(Time now) {
   may_locate_ = now + kLocateEvery;
   silent_since_.reset();
-  const std::vector<NodeId> nodes = core_.links().usable();
+  const std::vector<NodeId> nodes = core_.links().usable_for_catalog();
   if (!nodes.empty()) core_.links().send(nodes[locates_++ % nodes.size()], wire::Locate{record_.id});
 }
 

@@ -54,8 +54,15 @@ struct EtcdReport {
   bool diverged = false;
   /// The nodes that had members of etcd when it last reached a quorum. Empty if it hasn't since it started.
   std::vector<NodeId> voters;
+  /// Its disk is full or stuck.
+  bool is_full = false;
+  /// Random for each run of the node, and not 0. Two machines may have one id and one address.
+  uint64_t instance = 0;
+  /// The `instance` that it has just found at the address of `EtcdReportRequest::look_for`, or 0.
+  uint64_t found_instance = 0;
   SG_FIELDS(running, serving, lost_quorum, has_data, data_unusable, revision, program, identity, members,
-            newest_base, compared_with, etcd_version, failed_starts, problem, failing, diverged, voters)
+            newest_base, compared_with, etcd_version, failed_starts, problem, failing, diverged, voters,
+            is_full, instance, found_instance)
 };
 
 }  // namespace seamgrid

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/random.h"
 #include "catalog/cells.h"
 #include "catalog/edit.h"
 #include "catalog/history.h"
@@ -25,6 +26,7 @@ static_assert(kViewLifetime >= 2 * kSpareRest);
 /// Several elections' worth. A shorter gap isn't reported as a lost quorum.
 constexpr Duration kQuorumLostAfter = 3s;
 constexpr Duration kVotersCheckPeriod = 4s;
+constexpr Duration kTwinCheckPeriod = 2s;
 constexpr Duration kStoreCheckPeriod = 60s;
 /// So that an etcd that can't start, as on a full disk, doesn't flood the others with changes of membership.
 constexpr Duration kStartSpacing = 2s;
@@ -47,6 +49,7 @@ EtcdSupervisor::EtcdSupervisor(ClusterFile cluster, NodeId self, std::set<NodeId
       server_(server),
       copy_(copy),
       host_(std::move(host)),
+      instance_(random_id()),
       rules_(self),
       nodes_(copy.head().members),
       nodes_revision_(copy.revision()),
@@ -273,7 +276,11 @@ void EtcdSupervisor::check_store() {
     const Catalog whole = keys_.read(
         etcd_.list(self_, {.prefix = keys_.all(), .local = true, .timeout = kWholeCatalogTimeout}));
     if (learning_ && whole.revision < joined_at_revision_) return;
-    copy_.read([&](const IndexedCatalog& copy) { check_records_agree(*copy, whole); });
+    const uint64_t copys_revision = copy_.read([&](const IndexedCatalog& copy) {
+      check_records_agree(*copy, whole);
+      return copy->revision;
+    });
+    if (store_ == StoreCheck::kPending && !is_vouched_for(whole, copys_revision)) return;
     store_ = StoreCheck::kSound;
   } catch (const Unavailable&) {
     return;
@@ -282,6 +289,67 @@ void EtcdSupervisor::check_store() {
     damage_ = error.what();
   }
   next_store_check_ = host_.now() + kStoreCheckPeriod;
+}
+
+// Damage can make a record vanish, and a copy can't miss what it never had. So a store that is ahead of the
+// copy waits for the follower to catch up through another node, or for another voter's store to agree. A
+// learner's may have come from that very store.
+bool EtcdSupervisor::is_vouched_for(const Catalog& store, uint64_t copys_revision) {
+  if (found_revision_ == 0) found_revision_ = store.revision;
+  if (copys_revision >= found_revision_) return true;
+  if (learning_) return false;
+  bool is_alone = true;
+  std::string doubt;
+  for (const RaftMember& member : quorum_->membership) {
+    if (member.learner || !member.node || member.node == self_.id) continue;
+    is_alone = false;
+    try {
+      const Member& voter = nodes_.at(*member.node);
+      if (!etcd_.has_leader(voter)) continue;
+      const Catalog other = keys_.read(
+          etcd_.list(voter, {.prefix = keys_.all(), .local = true, .timeout = kWholeCatalogTimeout}));
+      if (other.revision < found_revision_) continue;
+      check_records_agree(other, store);
+      return true;
+    } catch (const Unavailable&) {
+      continue;
+    } catch (const Error&) {
+      doubt = fmt::format(
+          "its etcd's store differs from node {}'s; start the other nodes, or run `seamgrid recover`",
+          *member.node);
+    }
+  }
+  fault_ = doubt;
+  return is_alone;
+}
+
+// A machine that hung may wake after its name has gone to another. It may still find itself under that name,
+// so another node must look. False if that one didn't answer, or found the other machine.
+bool EtcdSupervisor::rule_out_twin() {
+  if (host_.now() < next_twin_check_) return true;
+  std::vector<Member> witnesses;
+  if (answers_) {
+    for (const NodeId id : *answers_ | std::views::keys) {
+      if (nodes_.contains(id)) witnesses.push_back(nodes_.at(id));
+    }
+  } else if (quorum_ && quorum_->endpoint.id != self_.id) {
+    witnesses.push_back(quorum_->endpoint);
+  }
+  if (witnesses.empty()) return true;
+  const Member& witness = witnesses[(self_.id + witness_turn_++) % witnesses.size()];
+  const std::optional<EtcdReport> report = host_.look_for_self(witness);
+  if (!report) return false;
+  next_twin_check_ = host_.now() + kTwinCheckPeriod;
+  const auto listed = report->members.find(self_.id);
+  if (report->found_instance == 0 || report->found_instance == instance_ || listed == report->members.end() ||
+      listed->second.address() != self_.address()) {
+    return true;
+  }
+  server_.stop();
+  halted_ = true;
+  host_.on_twin(fmt::format("node {} reaches another machine at {}, so this one has been replaced as node {}",
+                            witness.id, to_string(self_.address()), self_.id));
+  return false;
 }
 
 bool EtcdSupervisor::data_is_old() const {
@@ -355,7 +423,8 @@ EtcdReport EtcdSupervisor::own_report() {
           .compared_with = std::move(compared_with),
           .etcd_version = server_.version(),
           .failed_starts = failed_starts_,
-          .voters = {voters_.begin(), voters_.end()}};
+          .voters = {voters_.begin(), voters_.end()},
+          .instance = instance_};
 }
 
 MembershipAction EtcdSupervisor::decide() {
@@ -367,6 +436,7 @@ MembershipAction EtcdSupervisor::decide() {
   if (is_at_rest()) {
     rules_.reset();
     restless_since_.reset();
+    if (host_.misses_a_peer()) rule_out_twin();  // Heartbeats for this one would go to the other.
     return {Kind::kNone};
   }
   if (!restless_since_) restless_since_ = host_.now();
@@ -375,6 +445,7 @@ MembershipAction EtcdSupervisor::decide() {
     return {.kind = Kind::kWait, .reason = "waiting for the catalog's voters"};
   }
   if (!answers_) survey();
+  if (!rule_out_twin()) throw Unavailable("it isn't sure that this machine is node {}", self_.id);
   Observation seen{
       .nodes = strangers_, .data_is_old = data_is_old(), .store = store_, .strangers = strangers_};
   for (const auto& [id, node] : nodes_) seen.nodes.insert(id);
@@ -423,6 +494,13 @@ void EtcdSupervisor::publish(const MembershipAction& action) {
   if (std::exchange(last_problem_, report.problem) != report.problem && !report.problem.empty()) {
     spdlog::log(report.failing ? spdlog::level::err : spdlog::level::info, "catalog: {}", report.problem);
   }
+  if (answers_) {
+    const std::vector<NodeId> neighbours = neighbours_of(self_.id, nodes_, cluster_.replicas);
+    std::ranges::copy_if(voters_, std::back_inserter(view.unreached_voters), [&](NodeId id) {
+      return !answers_->contains(id) && !std::ranges::binary_search(neighbours, id);
+    });
+  }
+  has_lost_quorum_ = report.lost_quorum;
   view.seen_at = host_.now();
   unsettled_since_ = view.settled ? std::nullopt : std::optional(unsettled_since_.value_or(view.seen_at));
   view_.set(std::move(view));
@@ -444,6 +522,7 @@ void EtcdSupervisor::begin_start(bool from_data) {
   starting_ = true;
   learning_ = founding_ = false;
   store_ = StoreCheck::kPending;
+  found_revision_ = 0;
   unusable_until_ = {};
   if (from_data) return;
   data_is_new_ = true;

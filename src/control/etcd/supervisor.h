@@ -26,6 +26,14 @@ class EtcdSupervisor {
     std::function<void()> on_foreign;
     /// These nodes run this program, and the cluster's version is lower.
     std::function<void(const std::set<NodeId>&)> on_upgraded;
+    /// Some node's heartbeats don't come.
+    std::function<bool()> misses_a_peer = [] { return false; };
+    /// See `ControlMachine::look_for_self`.
+    std::function<std::optional<EtcdReport>(const Member& through)> look_for_self = [](const Member&) {
+      return EtcdReport{};
+    };
+    /// The others reach another machine at this node's address. The node must end.
+    std::function<void(const std::string& reason)> on_twin;
   };
 
   struct View {
@@ -34,6 +42,8 @@ class EtcdSupervisor {
     /// It is a voter, or rightly isn't.
     bool settled = false;
     uint32_t etcd_members = 0;
+    /// Those that didn't answer, and with which it has no heartbeats.
+    std::vector<NodeId> unreached_voters;
   };
 
   /// `strangers` are the nodes of the cluster file that the disk has never known.
@@ -46,6 +56,7 @@ class EtcdSupervisor {
   // Any thread may call these. Orders take effect at the next step.
 
   View view() const;
+  bool has_lost_quorum() const { return has_lost_quorum_; }
   /// A node whose etcd is serving: this one if it can be.
   std::optional<Member> endpoint() const { return endpoint_.get(); }
   /// That node's etcd gave a catalog that can't be right.
@@ -74,6 +85,8 @@ class EtcdSupervisor {
   bool accept(const Member& node, const Catalog& own, const Catalog& head);
   bool adopt_catalog_of(const Member& node, const std::string& founding);
   void check_store();
+  bool is_vouched_for(const Catalog& store, uint64_t copys_revision);
+  bool rule_out_twin();
   bool is_at_rest();
   bool data_is_old() const;
   std::vector<NodeId> nodes_compared_with(const Catalog& own) const;
@@ -92,7 +105,9 @@ class EtcdSupervisor {
   EtcdServer& server_;
   const CatalogCopy& copy_;
   const Host host_;
+  const uint64_t instance_;
   Guarded<View> view_;
+  std::atomic<bool> has_lost_quorum_ = true;
   Guarded<std::optional<Member>> endpoint_;
   Guarded<std::optional<NodeId>> suspect_;
   std::atomic<uint64_t> ordered_base_ = 0;
@@ -117,6 +132,8 @@ class EtcdSupervisor {
   std::set<NodeId> voters_;             ///< Of the last quorum.
   size_t endpoint_turn_ = 0;            ///< Spreads the nodes that have no etcd over those that have.
   Time next_voters_check_;
+  Time next_twin_check_;
+  size_t witness_turn_ = 0;
 
   // This node's etcd.
   uint64_t data_base_ = 0;    ///< The `Lineage::base` of the etcd cluster that the data belongs to.
@@ -130,6 +147,7 @@ class EtcdSupervisor {
   StoreCheck store_ = StoreCheck::kPending;
   std::string damage_;               ///< With `kDamaged`, what the check found.
   uint64_t joined_at_revision_ = 0;  ///< A learner has its copy once it has reached this.
+  uint64_t found_revision_ = 0;      ///< Of the store, when it was first read since etcd started.
   Time next_store_check_;
   std::vector<RaftMember> saved_membership_;  ///< What it would restart with.
   uint64_t last_learner_ = 0;

@@ -1,0 +1,48 @@
+#include "control/member_health.h"
+
+namespace seamgrid {
+
+void MemberHealth::ask(std::map<NodeId, Member> nodes, std::function<void(const News&)> then) {
+  const std::lock_guard lock(mutex_);
+  questions_.push_back({std::move(nodes), std::move(then)});
+}
+
+MemberHealth::News MemberHealth::news() const { return news_at(host_.now()); }
+
+MemberHealth::News MemberHealth::news_at(Time time) const {
+  const std::lock_guard lock(mutex_);
+  News news;
+  for (const auto& [id, verdict] : verdicts_) {
+    if (time - verdict.given > kTrustedFor) continue;
+    news.asked.insert(id);
+    if (!verdict.is_fit) news.unfit.insert(id);
+  }
+  return news;
+}
+
+Duration MemberHealth::step() {
+  std::vector<Question> questions;
+  {
+    const std::lock_guard lock(mutex_);
+    questions.swap(questions_);
+  }
+  const Time start = host_.now();
+  const News known = news_at(start);
+  std::map<NodeId, Member> nodes;
+  for (Question& question : questions) nodes.merge(question.nodes);
+  std::erase_if(nodes, [&](const auto& node) { return known.asked.contains(node.first); });
+  if (!nodes.empty()) {
+    const std::map<NodeId, EtcdReport> reports = host_.survey(nodes);
+    const std::lock_guard lock(mutex_);
+    for (const auto& [id, member] : nodes) {
+      const auto found = reports.find(id);
+      verdicts_[id] = {host_.now(),
+                       found != reports.end() && !found->second.lost_quorum && !found->second.is_full};
+    }
+  }
+  const News news = news_at(start);
+  for (const Question& question : questions) question.then(news);
+  return std::chrono::hours(1);
+}
+
+}  // namespace seamgrid
