@@ -8,6 +8,7 @@ import signal
 import subprocess
 from collections.abc import Callable
 from contextlib import suppress
+from operator import sub
 from pathlib import Path
 
 import pytest
@@ -28,14 +29,17 @@ def restart(open_path: Path) -> Restart:
     library = open_path / "odd_machine.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, ROOT / "tests" / "odd_machine.c"], check=True)
 
-    def run(cluster: Cluster, node: int, offset_s: int = 0, cut: tuple[int, ...] = ()) -> None:
+    def run(
+        cluster: Cluster, node: int, offset_s: int = 0, cut: tuple[int, ...] = (), is_down: bool = False
+    ) -> None:
         ports = [int(cluster.node(other)["address"].split(":")[-1]) + 1 for other in cut]
         odd = {"CLOCK_OFFSET_S": str(offset_s), "CUT_PORTS": f",{','.join(map(str, ports))},"}
-        cluster.kill(node)
+        if not is_down:
+            cluster.kill(node)
         where = ["--cluster", cluster.file, "--id", node, "--dir", cluster.directory / f"node{node}"]
         words = ["setsid", "--fork", PROGRAM, "node", *map(str, where), "--units", "1"]
         subprocess.run(words, check=True, env=os.environ | odd | {"LD_PRELOAD": str(library)})
-        wait_until(lambda: cluster.node(node)["state"] == "serving")
+        wait_until(lambda: is_down or cluster.node(node)["state"] == "serving")
 
     return run
 
@@ -123,6 +127,59 @@ def test_a_clock_that_is_ahead_ends_no_job(cluster: Cluster, restart: Restart, t
     expect_to_count_on(job, 5)
     cluster.run("job", "cancel", job.id)
     assert job.show()["seconds"] < 1800
+
+
+@pytest.mark.parametrize("offset_s", [86400, -86400])
+def test_a_job_goes_on_after_a_power_loss_whatever_the_wall_clocks_say(
+    cluster: Cluster, restart: Restart, tmp_path: Path, offset_s: int
+) -> None:
+    without_a_rate = {**SMALL, "basis": "X", "logged": True}
+    job = Job(cluster, Sweep(tmp_path, UNLOGGED, without_a_rate, seconds=3600))
+    job.wait_for_shots()
+    cluster.down()
+    for node in range(3):
+        restart(cluster, node, offset_s=offset_s, is_down=True)
+    for _ in range(4):
+        before = job.wait_for_shots()
+        wait_until(lambda: min(map(sub, job.shots(), before), default=0) > 0)  # noqa: B023
+    assert state(job) == "running"
+
+
+def test_shots_that_were_shown_outlast_their_stream(cluster: Cluster, tmp_path: Path) -> None:
+    job = Job(cluster, Sweep(tmp_path, {**FOR_EVER, "count": 3}))
+    job.wait_for_shots()
+    generators = [pid for node in cluster.status()["nodes"] for pid in generators_of(node["pid"])]
+    with paused(generators[0]):  # The lead's. The others take three seconds to step in.
+        (before,) = job.shots()
+        wait_until(lambda: sum(job.shots()) > before)
+        with paused(generators[1]), paused(generators[2]):
+            (shown,) = job.shots()
+            cluster.run("stream", "delete", "--all", "--user", "default")
+            wait_until(lambda: not cluster.status()["streams"])
+    assert "streams were deleted" in cluster.run("job", "wait", job.id, check=False).stderr
+    assert job.shots()[0] >= shown
+
+
+def test_job_wait_outlasts_an_outage_at_its_start(cluster: Cluster, tmp_path: Path) -> None:
+    job = Job(cluster, Sweep(tmp_path, {**SMALL, "max_shots": 1000}))
+    cluster.down()
+    words = [PROGRAM, "job", "wait", job.id, "--cluster", cluster.file]
+    with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as waiting:
+        assert waiting.stderr is not None
+        assert "Waiting for the cluster" in waiting.stderr.readline()
+        cluster.up()
+        waiting.communicate()
+    assert waiting.returncode == 0
+
+
+def test_job_wait_ends_for_a_user_who_is_revoked(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(3, "--tls")
+    ada = add_user(cluster, "ada", tmp_path)
+    job = Job(ada, Sweep(tmp_path / "job", FOR_EVER))
+    cluster.run("user", "revoke", "ada")
+    assert ada.run("job", "wait", job.id, check=False).returncode == 1
 
 
 def test_a_job_keeps_the_counts_of_streams_that_go_with_its_lead(cluster: Cluster, tmp_path: Path) -> None:

@@ -134,6 +134,13 @@ def test_a_job_whose_stream_is_deleted_fails_and_keeps_the_rest(shared: Cluster,
     assert max(job.shots()) > 0
 
 
+def test_a_jobs_spike_that_ends_after_its_stop_is_listed(shared: Cluster, tmp_path: Path) -> None:
+    stalled = {**SMALL, "rate": 1000, "consumer_stall": {"at_s": 0, "for_s": 1000}}
+    report = Job(shared, Sweep(tmp_path, stalled, seconds=1)).finish()
+    worst = max(spike["max_lag_ms"] for spike in report["lag_spikes"]["worst"])
+    assert worst == pytest.approx(report["lag_ms"]["max"], abs=0.01)
+
+
 def test_a_job_outlives_its_machines(cluster: Cluster, tmp_path: Path) -> None:
     """The endless stream keeps the job running, whatever the faults take."""
     counted: list[dict[str, object]] = [

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/error.h"
+#include "base/pack.h"
 
 namespace seamgrid {
 namespace {
@@ -12,6 +13,9 @@ namespace {
 // Every node keeps every record, and sends them with its status.
 constexpr size_t kMostJobsOfAUser = 500;
 constexpr size_t kMostRuns = 100;
+/// etcd takes 1.5 MiB. The rest is for what runs gain as they end: a result, and a failure of so many bytes.
+constexpr size_t kMostRecordBytes = size_t{1} << 20;
+constexpr size_t kLongestFailure = 2000;
 
 void check_file(const JobFile& file) {
   const auto is_content_id = [](const std::string& id) {
@@ -113,6 +117,9 @@ struct JobPlanner {
                         .curves = run.curves,
                         .submitted_ms = change.time_ms,
                         .room = run.room});
+    if (pack(job).size() > kMostRecordBytes)
+      throw Error(
+          "the job's runs would name too many users between them; split the workload, or submit another job");
     edit.put(job);
   }
 
@@ -148,7 +155,8 @@ struct JobPlanner {
       end_run(run, inherits ? RunState::kFailed : advance.to,
               advance.ran_ms ? run.started_ms + *advance.ran_ms : change.time_ms);
       run.result = advance.result;
-      if (advance.to == RunState::kFailed) run.failure = advance.failure;
+      if (advance.to == RunState::kFailed)
+        run.failure = fmt::format("{:.{}}", advance.failure, kLongestFailure);
     }
     // Whoever waits for the job sees only the end of its last run.
     for (JobRun& later : job.runs) {

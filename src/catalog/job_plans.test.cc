@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/error.h"
+#include "base/pack.h"
 #include "catalog/recovery.h"
 
 namespace seamgrid {
@@ -65,6 +66,20 @@ TEST_F(JobPlans, AFailureIsHiddenByNoRunThatWasQueuedBehindIt) {
   extend(3);
   change(AdvanceRun{3, RunState::kDone});
   EXPECT_STREQ(job().state_name(), "done");
+}
+
+TEST_F(JobPlans, NoRecordOutgrowsWhatEtcdTakes) {
+  JobRun run;
+  for (int user = 0; user < 2000; ++user) run.streams[fmt::format("a-user-with-a-long-name-{}", user)] = 0;
+  change(submission_);
+  const auto extend_to_the_limit = [&] {
+    for (run.tag = 2; run.tag <= 100; ++run.tag) change(AddRun{"night", true, run});
+  };
+  EXPECT_THAT(extend_to_the_limit, testing::ThrowsMessage<Error>(testing::HasSubstr("too many users")));
+  for (RunTag tag = 1; tag < run.tag; ++tag)
+    change(AdvanceRun{.run = tag, .to = RunState::kFailed, .failure = std::string(100'000, 'x')});
+  EXPECT_TRUE(job().runs.back().has_ended());
+  EXPECT_LT(pack(job()).size(), 1'500'000);
 }
 
 TEST_F(JobPlans, ARunGetsNoStreamsWithoutRoomWhateverItsSubmitterSaid) {

@@ -33,12 +33,13 @@ void post(std::vector<Blob>& box, const Blob& mail) {
   if (mail.size() != 0 && box.size() < kMostMail) box.push_back(mail);
 }
 
-/// Whoever owns a stream can write its cursor, so that may hold anything.
+/// Whoever owns a stream can write its cursor, so that may hold anything. If it is no job's cursor, the
+/// stream isn't done, and the generator that takes it fails it.
 JobCursor read_cursor(const Blob& state, Detail detail) try {
-  if (detail == Detail::kAll) return unpack<JobCursor>(state.view());
-  if (detail == Detail::kDone) return {std::get<0>(unpack<std::tuple<bool>>(state.view()))};
-  const auto [done, tally] = unpack<std::pair<bool, Blob>>(state.view());
-  return {done, tally};
+  auto cursor = unpack<JobCursor>(state.view());
+  if (cursor.rest.size() == 0) return {};
+  if (detail == Detail::kAll) return cursor;
+  return {cursor.done, detail == Detail::kTally ? cursor.tally : Blob()};
 } catch (const Error&) {
   return {};
 }
@@ -145,10 +146,23 @@ void JobHost::check_may_see(const Caller& caller, RunTag run) const {
   });
 }
 
-JobSurvey JobHost::survey(const SurveyJobs& wanted) const {
+void JobHost::recall(RunTag run, std::vector<StreamSighting>& streams) {
+  const std::lock_guard lock(mutex_);
+  for (const StreamSighting& stream : streams) {
+    StreamSighting& shown = shown_[{stream.run, stream.index}];
+    if (stream.round >= shown.round) shown = stream;
+  }
+  if (run == 0) return;
+  streams.clear();
+  for (auto at = shown_.lower_bound({run, 0}); at != shown_.end() && at->first.first == run; ++at)
+    streams.push_back(at->second);
+}
+
+JobSurvey JobHost::survey(const SurveyJobs& wanted) {
   JobSurvey found = wanted.streams ? hooks_.survey() : JobSurvey{};
   const auto is_unwanted = [&](RunTag run) { return wanted.run != 0 && run != wanted.run; };
   std::erase_if(found.streams, [&](const StreamSighting& stream) { return is_unwanted(stream.run); });
+  if (wanted.streams > Detail::kDone) recall(wanted.run, found.streams);
   for (StreamSighting& stream : found.streams) {
     if (stream.cursor.rest.size() != 0) stream.cursor = read_cursor(stream.cursor.rest, *wanted.streams);
   }
@@ -186,8 +200,8 @@ GeneratorView JobHost::poll(const GeneratorPoll& poll) {
 }
 
 LeadReply JobHost::visit(const LeadVisit& visit) {
-  store_.add_progress(visit.progress);
   LeadReply reply{.survey = survey(visit.survey)};
+  store_.add_progress(visit.progress);
   if (visit.survey.streams)
     reply.survey.unread_room =
         std::min(cluster_.limits.node.unread_bytes, unread_share(store_.files().room()));
@@ -233,11 +247,16 @@ JobCatalog JobHost::part_of(const IndexedCatalog& catalog) const {
 }
 
 Duration JobHost::supervise() try {
+  std::optional<std::set<RunTag>> active;
   catalog_.read([&](const IndexedCatalog& catalog) {
     if (std::exchange(revision_, catalog->revision) == catalog->revision) return;
     has_work_ = std::ranges::any_of(catalog->jobs,
                                     [](const auto& job) { return !job.second.current().has_ended(); }) ||
                 catalog.counts().of_jobs() != 0;
+    active.emplace();
+    for (const JobRecord& job : catalog->jobs | std::views::values) {
+      if (job.current().is_active()) active->insert(job.current().tag);
+    }
   });
   const auto ended = generator_ != 0 ? reap_child(generator_, WNOHANG) : std::nullopt;
   if (ended) {
@@ -248,6 +267,7 @@ Duration JobHost::supervise() try {
   bool is_hung = false;
   {
     const std::lock_guard lock(mutex_);
+    if (active) std::erase_if(shown_, [&](const auto& each) { return !active->contains(each.first.first); });
     is_hung = generator_ != 0 && ++silent_steps_ > kHungAfterSteps;
     if (ended || is_hung) no_lead_until_ = Clock::now() + 2 * kLeadSilence;
   }

@@ -40,7 +40,9 @@ class JobHost {
 
  private:
   void check_may_see(const Caller& caller, RunTag run) const;
-  JobSurvey survey(const SurveyJobs& wanted) const;
+  JobSurvey survey(const SurveyJobs& wanted);
+  /// Notes the `streams`. If one run is wanted, it adds those of it that were noted and have gone since.
+  void recall(RunTag run, std::vector<StreamSighting>& streams);
   GeneratorView poll(const GeneratorPoll& poll);
   LeadReply visit(const LeadVisit& visit);
   JobCatalog part_of(const IndexedCatalog& catalog) const;
@@ -68,6 +70,9 @@ class JobHost {
   Time no_lead_until_;  ///< A generator that keeps dying must leave another the time to take over.
   std::vector<Blob> for_generator_;
   std::vector<Blob> for_lead_;
+  /// By run and index: each stream as it was when its tally was last given out. A count that someone has seen
+  /// must reach the run's result, even if the stream is deleted before the lead's next look.
+  std::map<std::pair<RunTag, uint32_t>, StreamSighting> shown_;
 
   // The supervising thread's.
   pid_t generator_ = 0;

@@ -29,6 +29,21 @@ void JobProgress::merge(const JobProgress& other) {
   }
   server_cpu_seconds = std::max(server_cpu_seconds, other.server_cpu_seconds);
   generator_cpu_seconds = std::max(generator_cpu_seconds, other.generator_cpu_seconds);
+  led_seconds = std::max(led_seconds, other.led_seconds);
+}
+
+JobsProgress next_in_turn(const std::map<RunTag, const JobProgress*>& runs, size_t bytes, RunTag& last) {
+  constexpr size_t kPointBytes = 40;  // Without its blobs.
+  JobsProgress taken;
+  size_t size = 0;
+  for (auto run = runs.upper_bound(last); taken.size() < runs.size(); ++run) {
+    if (run == runs.end()) run = runs.begin();
+    for (const PointProgress& point : run->second->points)
+      size += kPointBytes + point.unlogged.size() + point.logged.size();
+    if (size > bytes && !taken.empty()) break;
+    taken[last = run->first] = *run->second;
+  }
+  return taken;
 }
 
 }  // namespace seamgrid

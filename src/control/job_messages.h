@@ -53,7 +53,10 @@ struct JobProgress {
   // CPU time since its clocks started, of any job.
   double server_cpu_seconds = 0;
   double generator_cpu_seconds = 0;
-  SG_FIELDS(points, server_cpu_seconds, generator_cpu_seconds)
+  /// For how long since then it has had a lead that could act. No wall clock goes into this, so it is what
+  /// work without a clock goes by, and the least that the run's age can be.
+  std::optional<double> led_seconds;
+  SG_FIELDS(points, server_cpu_seconds, generator_cpu_seconds, led_seconds)
 
   /// The sums of the counts, and the longest time left.
   PointProgress total() const;
@@ -61,6 +64,9 @@ struct JobProgress {
   void merge(const JobProgress& other);
 };
 using JobsProgress = std::map<RunTag, JobProgress>;
+
+/// As many runs as fit in about `bytes`, and at least one, from the one after `last` on. It moves `last`.
+JobsProgress next_in_turn(const std::map<RunTag, const JobProgress*>& runs, size_t bytes, RunTag& last);
 
 /// The contents of `JobRun::curves`: where the status page draws each point, in the plan's order.
 struct JobCurves {

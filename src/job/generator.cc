@@ -109,6 +109,9 @@ class GeneratorProcess {
       if (survey && survey->generator) clocks_.on_answer(node, survey->generator->ages, now);
     }
     clocks_.follow(*catalog_, is_current, unix_milliseconds(), now);
+    for (const auto& [tag, saved] : progress_) {
+      if (saved.led_seconds > 0) clocks_.on_least_age(tag, *saved.led_seconds, now);
+    }
     const std::optional<Duration> every = clocks_.ask_every();
     if (!every || now < asked_ages_at_ + *every) return;
     asked_ages_at_ = now;
@@ -121,6 +124,7 @@ class GeneratorProcess {
   }
 
   void follow_runs() {
+    ranges_.keep_only(catalog_->stream_counts);
     std::erase_if(ending_, [](const auto& ending) { return is_ready(ending); });
     std::erase_if(progress_, [&](const auto& run) { return !catalog_->stream_counts.contains(run.first); });
     for (auto at = runs_.begin(); at != runs_.end();) {

@@ -73,6 +73,23 @@ JobRecord JobClient::find(const std::string& id) {
   return catalog_.jobs.at(id);
 }
 
+JobRecord JobClient::find_after_outage(const std::string& id, const OnProgress& on_progress) {
+  while (true) {
+    try {
+      return find(id);
+    } catch (const Unavailable& outage) {
+      const std::map<NodeId, Member> nodes = cluster_.cluster().members();
+      const auto answers =
+          cluster_.client().ask_all<EtcdReport>(nodes, EtcdReportRequest{}, JobPolicy::kCountEvery);
+      const size_t refusals =
+          std::ranges::count_if(answers, [](const auto& each) { return each.second.refused; });
+      if (refusals >= majority_of(nodes.size())) throw;
+      on_progress(fmt::format("Waiting for the cluster: {}", outage.what()));
+    }
+    std::this_thread::sleep_for(JobPolicy::kCountEvery);
+  }
+}
+
 ReadJobFile JobClient::reader() const {
   return [this](RunTag run, const JobFile& file) {
     return join_pieces(file, [&](const std::string& id) {
@@ -122,9 +139,8 @@ Json JobClient::show(const std::string& id) {
   return shown;
 }
 
-JobRecord JobClient::wait(const std::string& id, const std::function<void(const std::string&)>& on_progress) {
-  // A cluster that is down from the start is more likely a mistake than an outage.
-  JobRecord job = find(id);
+JobRecord JobClient::wait(const std::string& id, const OnProgress& on_progress) {
+  JobRecord job = find_after_outage(id, on_progress);
   constexpr size_t kTurnsToCancel = 30;
   for (size_t turn = 0, turns_cancelling = 0; !job.current().has_ended(); ++turn) {
     try {
@@ -145,11 +161,7 @@ JobRecord JobClient::wait(const std::string& id, const std::function<void(const 
     }
     // Short jobs are seen to end soon, and long ones cost the nodes little.
     std::this_thread::sleep_for(JobPolicy::kVisitEvery * std::min<size_t>(1 + turn / 20, 8));
-    try {
-      job = find(id);
-    } catch (const Unavailable& outage) {
-      on_progress(fmt::format("Waiting for the cluster: {}", outage.what()));
-    }
+    job = find_after_outage(id, on_progress);
   }
   return job;
 }

@@ -9,6 +9,8 @@ namespace seamgrid {
 /// and `Unavailable` if too few nodes answer.
 class JobClient {
  public:
+  using OnProgress = std::function<void(const std::string&)>;
+
   /// `cluster` must outlive this.
   explicit JobClient(const Administration& cluster) : cluster_(cluster) {}
 
@@ -18,7 +20,7 @@ class JobClient {
   /// Its state, and each point's shots, errors and time left.
   nlohmann::ordered_json show(const std::string& id);
   /// Until its last run has ended, through any outage. `on_progress` gets a line now and then.
-  JobRecord wait(const std::string& id, const std::function<void(const std::string&)>& on_progress);
+  JobRecord wait(const std::string& id, const OnProgress& on_progress);
   /// The `strong_id` of each point that any of its runs names.
   std::set<std::string> points_of(const std::string& id);
   /// Writes what a sweep writes, as of now, and returns the last run's report. `out` must be new, or hold an
@@ -27,6 +29,8 @@ class JobClient {
 
  private:
   const Catalog& read_catalog();
+  /// It gives up only if most nodes refuse this client.
+  JobRecord find_after_outage(const std::string& id, const OnProgress& on_progress);
   ReadJobFile reader() const;
   /// What the run has counted so far. Its points' progress goes to `progress`, by `strong_id`.
   RunResults results_now(const JobRecord& job, const JobRun& run, StreamSighting::Detail detail,

@@ -57,6 +57,12 @@ void merge_timelines(const PlannedRun& run, std::vector<StreamFigures>& streams,
     }
     outcome.timeline.record(sum);
   }
+  double end_s = interval * static_cast<double>(samples);
+  for (const StreamFigures& stream : streams) end_s = std::max(end_s, stream.last_arrival_s);
+  for (size_t i = 0; i < streams.size(); ++i) {
+    if (run.streams[i].plan.entry.rate)
+      outcome.spikes.add(end_s, i, std::chrono::microseconds(streams[i].timeline.worst_lag_us_from(samples)));
+  }
 }
 
 void report_moves(const std::vector<StreamFigures>& streams, Json& report) {
@@ -175,8 +181,9 @@ RunResults results_of(const PlannedRun& run, const RunCounts& counts, double sec
   const std::vector<Tally> logged = counts.logged_tallies(run);
   for (size_t i = 0; i < logged.size(); ++i)
     results.tallies.points.at(run.points[i].strong_id).tally += logged[i];
-  const std::optional<RangeProgress> unlogged = count_unlogged(
-      run, counts.progress, std::min(seconds, run.plan.seconds.value_or(seconds)), results.tallies);
+  const double led = counts.progress.led_seconds.value_or(seconds);
+  const std::optional<RangeProgress> unlogged =
+      count_unlogged(run, counts.progress, std::min(led, run.plan.seconds.value_or(led)), results.tallies);
 
   RunOutcome outcome{.interrupted = interrupted,
                      .server_cpu_seconds = counts.progress.server_cpu_seconds,

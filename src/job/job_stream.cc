@@ -64,10 +64,14 @@ bool JobStream::tick(Time now, const std::optional<RunClock>& clock) try {
 
 void JobStream::start(const RunClock& clock) {
   clock_ = clock;
+  if (!plan_.entry.rate) {
+    clock_.start += clock.missed;
+    if (clock_.stop) *clock_.stop += clock.missed;
+  }
   Workers& workers = plan_.entry.rate ? workers_.clocked : workers_.unclocked;
   checker_.emplace(checked_plan_,
-                   Checker::Options{.name = name_, .run_start = clock.start, .kept_rounds = kKeptRounds});
-  feeder_.emplace(plan_, BatchSchedule(plan_, clock.start, clock.stop), *checker_, acks_, workers);
+                   Checker::Options{.name = name_, .run_start = clock_.start, .kept_rounds = kKeptRounds});
+  feeder_.emplace(plan_, BatchSchedule(plan_, clock_.start, clock_.stop), *checker_, acks_, workers);
   reader_.emplace(*checker_, workers, [this](const std::exception&) {
     const std::lock_guard lock(mutex_);
     if (!read_failure_) read_failure_ = std::current_exception();
@@ -82,12 +86,13 @@ void JobStream::start(const RunClock& clock) {
   std::string failure;
   try {
     if (!saved.state.empty()) figures_ = StreamFigures::in(unpack<JobCursor>(saved.state));
-    if (figures_.checker.deliveries.position != saved.position)
+    const bool is_at_end = ends_.last && saved.position == ends_.last->end();
+    if (figures_.checker.deliveries.position != saved.position || !(is_at_end || is_planned(saved.position)))
       throw Error("someone else has moved its cursor");
     if (ends_.last) {
       checker_->resume(figures_.checker, *ends_.last);
       feeder_->resume(*ends_.last);
-      check_end(*ends_.last);
+      check_end(*ends_.last, clock);
     }
   } catch (const Error& error) {
     failure = error.what();
@@ -107,14 +112,23 @@ void JobStream::start(const RunClock& clock) {
   stage_ = Stage::kFeeding;
 }
 
-void JobStream::check_end(const Extent& last) const {
+void JobStream::check_end(const Extent& last, const RunClock& run_clock) const {
   if (last.rounds == 0 && !last.sealed) throw Error("someone has closed it");
-  if (!last.sealed) return;
   // Only the end of the run's time makes a generator seal a shot.
-  const std::optional<RoundClock> clock = plan_.clock(clock_.start);
-  if (!clock_.stop || (clock ? last.end().round + 1 < clock->due_by(*clock_.stop)
-                             : Clock::now() + 2 * JobPolicy::kClockSlack < *clock_.stop))
+  const std::optional<RoundClock> clock = plan_.clock(run_clock.start);
+  const std::optional<Time>& stop = run_clock.stop;
+  if (last.sealed && (!stop || (clock ? last.end().round + 1 < clock->due_by(*stop)
+                                      : Clock::now() + 2 * JobPolicy::kClockSlack < *stop)))
     throw Error("someone has sealed its shot");
+  if (!is_planned(last.first) || (plan_.shot_length != kEndless && last.shot_length != plan_.shot_length))
+    throw Error("someone has added other shots to it");
+}
+
+bool JobStream::is_planned(const Position& position) const {
+  const Round round = position.round;
+  const Round length = plan_.shot_length;
+  return position ==
+         (length == kEndless ? Position{round, 0, round} : Position{round, round / length, round % length});
 }
 
 bool JobStream::may_judge(const CorrectionBatch& batch) const {
@@ -209,7 +223,9 @@ void JobStream::note(Time now, const Offers& offers) {
   checking_cpu_seconds_ = checking;
   if (is_excused_) figures_.refused_after_moves += offers.refused - offers_.refused;
   offers_ = offers;
-  for (const auto& [lag, rounds] : lags) worst_lag_ = std::max(worst_lag_, lag);
+  uint64_t& worst_us = figures_.timeline.later_worst_lag_us;
+  for (const auto& [lag, rounds] : lags)
+    worst_us = std::max<uint64_t>(worst_us, std::max(lag, Duration()) / std::chrono::microseconds(1));
   if (!lags.empty() && std::exchange(awaits_first_, false))
     figures_.longest_move =
         std::max(figures_.longest_move, std::min(now - *vacant_since_, lags.front().first));
@@ -231,7 +247,7 @@ void JobStream::add_samples(Time now, const Offers& offers, Round delivered) {
     const bool is_missed = clock && vacant_since_ && now - end > 2 * JobPolicy::kPoll;
     const Round due = is_missed ? std::min(clock->due_by(end), offers.due) : offers.due;
     timeline.add({due, due - std::min(due, delivered), figures_.offers.refused + offers.refused,
-                  static_cast<uint64_t>(std::exchange(worst_lag_, {}) / std::chrono::microseconds(1))});
+                  std::exchange(timeline.later_worst_lag_us, 0)});
   }
 }
 

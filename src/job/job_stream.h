@@ -22,6 +22,8 @@ class JobStream {
   struct RunClock {
     Time start;
     std::optional<Time> stop;
+    /// The part of the time since `start` in which the run wasn't led. A stream without a rate has it added.
+    Duration missed{};
   };
 
   /// `vacant_since` is when an earlier generator was last heard, if the clocks had started. `workers` must
@@ -49,7 +51,9 @@ class JobStream {
   void bid(const Open& open);
   void start(const RunClock& clock);
   /// Throws `Error` if the plan wouldn't have left the stream so.
-  void check_end(const Extent& last) const;
+  void check_end(const Extent& last, const RunClock& run_clock) const;
+  /// Whether a round is there if no shot before it was cut short.
+  bool is_planned(const Position& position) const;
   bool may_judge(const CorrectionBatch& batch) const;
   void on_acknowledged(Round end);
   void step(Time now);
@@ -91,7 +95,6 @@ class JobStream {
   StreamFigures figures_;
   Offers offers_;  ///< This spell's, as of the last tick.
   double checking_cpu_seconds_ = 0;
-  Duration worst_lag_{};       ///< Since the last sample.
   bool is_excused_ = false;    ///< The lag is that of a move.
   bool awaits_first_ = false;  ///< No correction has come since the move.
 };

@@ -194,9 +194,73 @@ TEST_F(NextGenerator, FailsAStreamWhoseShotSomeoneHasSealed) {
   EXPECT_EQ(run(long_ago_, [](Client::Ends&) {}).failure, "someone has sealed its shot");
 }
 
+TEST_F(NextGenerator, FailsAStreamWhoseCursorIsAtNoPlaceOfItsShots) {
+  StreamFigures figures;
+  figures.checker.deliveries.position = {70, 0, 1'000'000};
+  ends().consumer->confirm(figures.cursor());
+  EXPECT_EQ(run(long_ago_, [](Client::Ends&) {}).failure, "someone else has moved its cursor");
+}
+
+TEST_F(NextGenerator, FailsAStreamThatHasShotsOfAnotherLength) {
+  const auto lengthen = [](Client::Ends& opened) { opened.last = Extent{{}, 100, 700}; };
+  EXPECT_EQ(run(long_ago_, lengthen).failure, "someone has added other shots to it");
+}
+
+TEST(JobStream, WithoutARateItGetsTheTimeThatItsRunHasMissed) {
+  StreamPlan plan = small_plan(70, std::nullopt);
+  plan.entry.stop_rules.max_shots = 10;
+  for (const Duration missed : {0h, 2h}) {
+    FakeCluster cluster;
+    cluster.plant("s", plan.device->model, {});
+    RunWorkers workers(1);
+    const auto open = [&](std::function<void()> on_readable, const auto&) {
+      return cluster.take_over("s", std::move(on_readable), SIZE_MAX);
+    };
+    JobStream stream("s", plan, std::make_shared<PointCounts>(), std::nullopt, open, workers);
+    for (const Time now = Clock::now(); !stream.is_over(); std::this_thread::sleep_for(1ms))
+      stream.tick(Clock::now(), JobStream::RunClock{now - 2h, now - 1h, missed});
+    workers.stop();
+    EXPECT_EQ(stream.checker().deliveries().tally.shots, missed == 0h ? 0 : 10);
+  }
+}
+
+TEST(StreamFigures, ThoseThatNoGeneratorCouldHaveSavedAreRefused) {
+  const auto expect_refused = [](const StreamFigures& figures) {
+    EXPECT_THROW(StreamFigures::in(unpack<JobCursor>(figures.cursor().state)), Error);
+  };
+  expect_refused({.done = true, .clocked_seconds = NAN});
+  expect_refused({.last_arrival_s = INFINITY});
+  for (const Tally& tally :
+       {Tally{1, 2}, Tally{2, 1, 2}, Tally{UINT64_MAX}, Tally{2, 1, 0, NAN}, Tally{2, 1, 0, 0, {2}}})
+    expect_refused({.checker = {.deliveries = {.tally = tally}}});
+}
+
+TEST(StreamFigures, ATimelineForgetsNoLag) {
+  StreamTimeline timeline;
+  for (const uint64_t lag : {1, 2, 7}) timeline.add({.worst_lag_us = lag});
+  timeline.double_interval();
+  EXPECT_EQ(timeline.worst_lag_us_from(1), 7);
+}
+
+TEST(JobProgress, RunsThatDoNotFitInOneVisitTakeTurns) {
+  const JobProgress large{std::vector<PointProgress>(1000)};
+  const std::map<RunTag, const JobProgress*> runs{{1, &large}, {2, &large}, {3, &large}};
+  RunTag last = 0;
+  const auto next = [&](size_t bytes) {
+    std::vector<RunTag> tags;
+    for (const auto& [tag, progress] : next_in_turn(runs, bytes, last)) tags.push_back(tag);
+    return tags;
+  };
+  EXPECT_EQ(next(100'000), (std::vector<RunTag>{1, 2}));
+  EXPECT_EQ(next(100'000), (std::vector<RunTag>{1, 3}));
+  EXPECT_EQ(next(1), std::vector<RunTag>{2});
+  EXPECT_EQ(next(1'000'000).size(), 3);
+}
+
 TEST(StreamFigures, TheLargestFitInACursorAndKeepTheirP99) {
   StreamFigures figures;
   figures.checker.mistakes.assign(32, UINT64_MAX);
+  figures.checker.deliveries.tally = {.shots = 1ULL << 40, .errors = 1ULL << 27};
   figures.checker.deliveries.tally.observable_errors.assign(kMaxCountedObservables, 1'000'000);
   for (Histogram* histogram :
        {&figures.lag, &figures.lag_after_moves, &figures.age, &figures.ack, &figures.making}) {

@@ -17,6 +17,8 @@ using Detail = StreamSighting::Detail;
 /// A node gives up on a change after 8 s.
 constexpr Duration kChangeTimeout = std::chrono::seconds(10);
 constexpr uint32_t kStreamsPerChange = 1024;
+/// A node takes requests of up to 32 MiB.
+constexpr size_t kProgressBytesPerVisit = size_t{8} << 20;
 
 bool is_idle(const std::future<void>& task) {
   return !task.valid() || task.wait_for(Duration::zero()) == std::future_status::ready;
@@ -55,6 +57,14 @@ double seconds_left(const PlannedRun& run, const PlannedRun::Point& point, const
 
 }  // namespace
 
+void Lead::Run::note_time_led() {
+  const double gained = seconds - std::exchange(noted_seconds, seconds);
+  const double led = std::exchange(lacks_time_led, false)
+                         ? seconds
+                         : led_seconds() + std::min(gained, to_seconds(JobPolicy::kLeadTimeout));
+  counts.progress.led_seconds = std::max(led_seconds(), std::min(led, seconds));
+}
+
 void Lead::step(const GeneratorState& state, Time now) {
   const JobCatalog& catalog = *state.catalog;
   follow_catalog(state, now);
@@ -72,6 +82,9 @@ void Lead::step(const GeneratorState& state, Time now) {
   holds_ = now < *able_at_ + JobPolicy::kLeadTimeout;
   for (const auto& [id, member] : catalog.members) visit(member, catalog, now);
   if (!has_majority) return;
+  for (auto& [tag, run] : runs_) {
+    if (run.planned && run.start) run.note_time_led();
+  }
   size_t busy = std::ranges::count_if(runs_, [](const auto& run) { return !is_idle(run.second.task); });
   std::vector<std::pair<const JobRecord*, Run*>> idle;
   for (const auto& [id, job] : catalog.jobs) {
@@ -111,6 +124,7 @@ void Lead::follow_catalog(const GeneratorState& state, Time now) {
     if (run.planned || !state.runs.contains(tag)) continue;
     run.planned = state.runs.at(tag);
     run.counts.progress.points.resize(run.planned->points.size());
+    run.counts.progress.led_seconds = 0;
     dealer_.add_run(tag, run.planned->points);
     run.has_ranges = !dealer_.points_of(tag).empty();
     for (auto& [id, node] : nodes_)
@@ -136,6 +150,7 @@ void Lead::on_reply(NodeId id, const LeadReply& reply, Time now) {
   for (const auto& [tag, saved] : survey.progress) {
     if (!runs_.contains(tag) || !runs_.at(tag).planned) continue;
     runs_.at(tag).counts.progress.merge(saved);
+    runs_.at(tag).lacks_time_led |= !saved.led_seconds;
     for (const auto& [index, point] : dealer_.points_of(tag)) {
       if (index < saved.points.size() && saved.points[index].unlogged.size() != 0)
         point->adopt(unpack<RangeCount>(saved.points[index].unlogged.view()));
@@ -175,8 +190,8 @@ void Lead::count(const JobCatalog& catalog) {
       tallies[index] = point->count().tally;
       points[index].unlogged = Blob(pack(point->count()));
     }
-    const double elapsed = found->second.seconds;
     for (size_t i = 0; i < tallies.size(); ++i) {
+      const double elapsed = planned.points[i].shots ? found->second.led_seconds() : found->second.seconds;
       points[i] = {tallies[i].shots, tallies[i].errors,
                    seconds_left(planned, planned.points[i], tallies[i], elapsed), points[i].unlogged,
                    planned.points[i].shots ? Blob() : Blob(pack(tallies[i]))};
@@ -195,7 +210,7 @@ void Lead::visit(const Member& member, const JobCatalog& catalog, Time now) {
     const JobRun& record = job.current();
     const auto run = runs_.find(record.tag);
     if (run == runs_.end() || !run->second.planned) continue;
-    const double elapsed = run->second.seconds;
+    const double elapsed = run->second.led_seconds();
     points += run->second.planned->points.size();
     is_busy |= run->second.has_ranges || record.state == RunState::kOpening;
     if (is_present && node.generator && node.generator->ready.contains(record.tag) && !record.cancelling &&
@@ -215,9 +230,11 @@ void Lead::visit(const Member& member, const JobCatalog& catalog, Time now) {
       node.read_back_at == Time() || now >= node.read_back_at + JobPolicy::kReadBackEvery;
   if (counts && now >= node.told_at + points * catalog.members.size() * JobPolicy::kTimeToTellAPoint) {
     node.told_at = now;
+    std::map<RunTag, const JobProgress*> all;
     for (const auto& [tag, run] : runs_) {
-      if (run.planned) visit.progress[tag] = run.counts.progress;
+      if (run.planned) all[tag] = &run.counts.progress;
     }
+    visit.progress = next_in_turn(all, kProgressBytesPerVisit, node.told_last);
   }
   std::map<std::string, uint32_t> weights;
   for (const auto& [user, share] : catalog.users) weights[user] = share.weight;
@@ -297,7 +314,7 @@ void Lead::start_when_open(const JobRecord& job, Run& run, const JobCatalog& cat
 }
 
 bool Lead::has_finished(const JobRun& record, Run& run) {
-  const bool is_out_of_time = run.seconds >= run.planned->plan.seconds.value_or(INFINITY);
+  const bool is_out_of_time = run.led_seconds() >= run.planned->plan.seconds.value_or(INFINITY);
   return run.counts.all_streams_done(*run.planned) &&
          (is_out_of_time || std::ranges::all_of(dealer_.points_of(record.tag),
                                                 [](const auto& point) { return point.second->is_done(); }));

@@ -38,6 +38,7 @@ class Lead {
     Time accepted_at;   ///< When it last took this lead for its own.
     Time told_at;       ///< When it was last sent the progress.
     Time read_back_at;  ///< When it last gave the progress that it has saved.
+    RunTag told_last = 0;
     bool is_reading_back = false;
     uint32_t cores = 0;
     std::optional<uint64_t> unread_room;
@@ -51,11 +52,16 @@ class Lead {
     bool has_ranges = false;
     RunCounts counts;
     std::optional<Time> start;
-    double seconds = 0;  ///< Since then.
+    double seconds = 0;           ///< Since then.
+    double noted_seconds = 0;     ///< What that was when `JobProgress::led_seconds` last grew.
+    bool lacks_time_led = false;  ///< An older program saved its progress, so all its time is taken for led.
     size_t most_open = 0;
     std::optional<Time> opened_at;  ///< When that last rose, or a majority was first ready.
     std::future<void> task;
     Time busy_at;  ///< When that last began.
+
+    void note_time_led();
+    double led_seconds() const { return counts.progress.led_seconds.value_or(0); }
   };
 
   void follow_catalog(const GeneratorState& state, Time now);

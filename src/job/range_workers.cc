@@ -19,7 +19,8 @@ constexpr int kLowestPriority = 19;
 }  // namespace
 
 RangeCount count_lease(const RangeLease& lease, const ShotSource& source, double shot_work,
-                       RangeDecoder& decoder, const std::function<bool(const RangeEffort&)>& compares) {
+                       RangeDecoder& decoder, const std::function<bool(const RangeEffort&)>& compares,
+                       const std::function<bool()>& gives_up) {
   const auto clock = [] { return cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID); };
   const double start = clock();
   PrefixCount prefix(source, {{lease.first + lease.shots, lease.max_errors}}, {}, 0);
@@ -33,8 +34,8 @@ RangeCount count_lease(const RangeLease& lease, const ShotSource& source, double
         {part.shots * source.shot_length, outcome.defects, outcome.discarded.size() * source.shot_length};
     if (compares(effort)) {
       const double before = clock();
-      const auto [rounds, agrees] =
-          decoder.compare_with_reference(outcome, RoundRandom::mix(Clock::now().time_since_epoch().count()));
+      const auto [rounds, agrees] = decoder.compare_with_reference(
+          outcome, RoundRandom::mix(Clock::now().time_since_epoch().count()), gives_up);
       effort += {.wrong = agrees ? 0 : rounds,
                  .compared_with_reference = rounds,
                  .reference_cpu_seconds = clock() - before};
@@ -59,6 +60,11 @@ void RangeWorkers::add(Work work) {
   added_.notify_one();
 }
 
+void RangeWorkers::keep_only(const std::map<RunTag, uint32_t>& runs) {
+  const std::lock_guard lock(mutex_);
+  has_ended_ = !runs.contains(compared_run_);
+}
+
 std::vector<RangeResult> RangeWorkers::take_results() {
   const std::lock_guard lock(mutex_);
   return std::exchange(results_, {});
@@ -77,6 +83,7 @@ void RangeWorkers::work(const std::stop_token& stop) {
     if (Clock::now() > added + JobPolicy::kLeaseLifetime) continue;  // It has been dealt again.
     // One thread at a time compares, within the share of all threads' time.
     const bool may_compare = !std::exchange(is_comparing_, true);
+    if (may_compare) compared_run_ = work.lease.run, has_ended_ = false;
     const auto compares = [may_compare, all = total_](const RangeEffort& lease) {
       return may_compare && all.reference_cpu_seconds + lease.reference_cpu_seconds <=
                                 ReferenceSampler::kShareOfCpu * (all.cpu_seconds + lease.cpu_seconds);
@@ -88,7 +95,8 @@ void RangeWorkers::work(const std::stop_token& stop) {
       ShotSource source = point.shots.value();
       source.device = (*work.devices)[point.device];
       RangeDecoder decoder(source, work.devices->tables(point.device));
-      result.count = count_lease(work.lease, source, point.shot_work, decoder, compares);
+      result.count = count_lease(work.lease, source, point.shot_work, decoder, compares,
+                                 [this] { return has_ended_.load(); });
     } catch (const Error& error) {
       result.count.failure = error.what();
     } catch (const std::exception& error) {

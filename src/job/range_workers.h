@@ -9,9 +9,11 @@
 namespace seamgrid {
 
 /// Draws, decodes and checks a lease's shots on the calling thread. `compares` is asked before each part
-/// whether to compare one of its shots with the reference.
-RangeCount count_lease(const RangeLease& lease, const ShotSource& source, double shot_work,
-                       RangeDecoder& decoder, const std::function<bool(const RangeEffort& so_far)>& compares);
+/// whether to compare one of its shots with the reference, and `gives_up` during that.
+RangeCount count_lease(
+    const RangeLease& lease, const ShotSource& source, double shot_work, RangeDecoder& decoder,
+    const std::function<bool(const RangeEffort& so_far)>& compares,
+    const std::function<bool()>& gives_up = [] { return false; });
 
 /// Counts leases at the lowest priority, so on the cores that streams leave free. For any threads.
 class RangeWorkers {
@@ -25,6 +27,8 @@ class RangeWorkers {
   explicit RangeWorkers(size_t threads);
 
   void add(Work work);
+  /// A comparison for any other run is dropped.
+  void keep_only(const std::map<RunTag, uint32_t>& runs);
   std::vector<RangeResult> take_results();
   double cpu_seconds() const;
 
@@ -37,6 +41,8 @@ class RangeWorkers {
   std::vector<RangeResult> results_;
   RangeEffort total_;
   bool is_comparing_ = false;
+  RunTag compared_run_ = 0;
+  std::atomic<bool> has_ended_ = false;  ///< That run.
   std::vector<std::jthread> threads_;
 };
 

@@ -25,20 +25,29 @@ void RunClocks::follow(const JobCatalog& catalog, bool is_current, int64_t unix_
     if (record.state == RunState::kOpening && is_current) run.opening_at = now;
     if (record.state == RunState::kOpening || run.is_sure) continue;
     if (!run.guess) run.guessed_since = now;
-    run.guess = now + JobPolicy::Ms(record.started_ms - unix_ms);
-    if (run.opening_at && now < *run.opening_at + JobPolicy::kLeadTimeout) {
+    run.guess = std::min(run.latest_start, now + JobPolicy::Ms(record.started_ms - unix_ms));
+    if (!run.saw_start && run.opening_at && now < *run.opening_at + JobPolicy::kLeadTimeout) {
+      run.saw_start = true;
       run.settle_near(now);
-      run.is_sure = true;
+      run.is_sure = is_near(*run.guess, now);
+    } else if (run.saw_start) {
+      if (run.latest_start < *run.start) run.settle_near(run.latest_start);
+      run.is_sure = now >= run.guessed_since + JobPolicy::kClocksSettleAfter;
     } else if (1 + run.others_guesses.size() >= majority ||
                now >= run.guessed_since + JobPolicy::kLeadTimeout) {
       std::vector<Time> guesses{*run.guess};
       for (const auto& [node, guess] : run.others_guesses) guesses.push_back(guess);
       // Of two in the middle the later, since a run that seems too old would end too soon.
       std::ranges::sort(guesses);
-      run.settle_near(guesses[guesses.size() / 2]);
+      run.settle_near(std::min(run.latest_start, guesses[guesses.size() / 2]));
       run.is_sure = now >= run.guessed_since + JobPolicy::kClocksSettleAfter;
     }
   }
+}
+
+void RunClocks::on_least_age(RunTag run, double seconds, Time now) {
+  if (const auto found = runs_.find(run); found != runs_.end())
+    found->second.latest_start = std::min(found->second.latest_start, now - from_seconds(seconds));
 }
 
 void RunClocks::on_answer(NodeId node, const std::map<RunTag, RunAge>& ages, Time now) {
@@ -58,7 +67,8 @@ std::optional<Time> RunClocks::start_of(RunTag run) const {
 std::map<RunTag, RunAge> RunClocks::ages(Time now) const {
   std::map<RunTag, RunAge> ages;
   for (const auto& [tag, run] : runs_) {
-    if (run.guess) ages[tag] = {to_seconds(now - (run.is_sure ? *run.start : *run.guess)), run.is_sure};
+    if (run.guess)
+      ages[tag] = {to_seconds(now - (run.is_sure || run.saw_start ? *run.start : *run.guess)), run.is_sure};
   }
   return ages;
 }

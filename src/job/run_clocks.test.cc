@@ -42,6 +42,30 @@ TEST_F(RunClock, StartsWhenItIsSeenToWhateverTheWallClockSays) {
   EXPECT_EQ(clocks_.start_of(kRun), kStart);
 }
 
+TEST_F(RunClock, ThatWasSeenToStartLateIsSetByAGeneratorThatIsSure) {
+  poll(60s, 0s, RunState::kOpening);
+  poll(60100ms, 0s);
+  EXPECT_FALSE(clocks_.ages(kStart + 61s).at(kRun).is_sure);
+  hear(1, 61s, 0s, true);
+  EXPECT_EQ(clocks_.start_of(kRun), kStart);
+}
+
+TEST_F(RunClock, ThatWasSeenToStartLateIsSetByTheLeadsCount) {
+  poll(60s, 0s, RunState::kOpening);
+  poll(60100ms, 0s);
+  clocks_.on_least_age(kRun, 60, kStart + 61s);
+  poll(62s, 0s);
+  EXPECT_EQ(clocks_.start_of(kRun), kStart);
+}
+
+TEST_F(RunClock, GoesOnFromItsSavedAgeIfAllWallClocksAreBehind) {
+  poll(1h, -24h);
+  clocks_.on_least_age(kRun, 600, kStart + 1h);
+  for (const NodeId node : {1, 2}) hear(node, 1h, -24h, false);
+  poll(1h + 1s, -24h);
+  EXPECT_EQ(clocks_.start_of(kRun), kStart + 50min);
+}
+
 TEST_F(RunClock, IsTakenFromAGeneratorThatIsSure) {
   poll(10s, 1h);
   EXPECT_FALSE(clocks_.start_of(kRun));

@@ -53,6 +53,8 @@ void RunShare::let_go() {
 void RunShare::on_progress(const JobProgress& progress) {
   for (size_t i = 0; i < std::min(errors_.size(), progress.points.size()); ++i)
     errors_[i]->errors = run_->points[i].earlier.errors + progress.points[i].errors;
+  const std::lock_guard lock(mutex_);
+  led_seconds_ = progress.led_seconds;
 }
 
 void RunShare::bid(const StreamRecord& stream, Time last_heard) {
@@ -112,7 +114,12 @@ uint32_t RunShare::open_streams() const {
 void RunShare::tick() {
   std::unique_lock lock(mutex_);
   const auto streams = streams_;
-  const auto clock = clock_;
+  auto clock = clock_;
+  if (clock && led_seconds_) {
+    // Less than the slack is only the age of the lead's last word.
+    const Duration missed = Clock::now() - clock->start - from_seconds(*led_seconds_);
+    if (missed > JobPolicy::kClockSlack) clock->missed = missed;
+  }
   const auto leaving = leaving_;
   lock.unlock();
   for (const auto& [index, stream] : streams) {

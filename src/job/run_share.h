@@ -19,7 +19,7 @@ class RunShare {
   void start(Time time);
   /// Leaves its streams to other generators, those that it is bidding for too.
   void let_go();
-  /// Tells the streams how many errors their points have, for `max_errors`.
+  /// Tells the streams how many errors their points have, for `max_errors`, and how long the run was led.
   void on_progress(const JobProgress& progress);
   /// `last_heard` is when the stream's last generator was.
   void bid(const StreamRecord& stream, Time last_heard);
@@ -52,7 +52,8 @@ class RunShare {
   std::vector<std::shared_ptr<PointCounts>> checkers_points_;
   RunWorkers workers_;
 
-  mutable std::mutex mutex_;  ///< Guards the six below.
+  mutable std::mutex mutex_;  ///< Guards the seven below.
+  std::optional<double> led_seconds_;
   std::optional<JobStream::RunClock> clock_;
   std::map<uint32_t, std::shared_ptr<JobStream>> streams_;
   std::map<uint32_t, Duration> bid_timeouts_;  ///< By stream: of its last bid, unless that won.

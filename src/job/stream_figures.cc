@@ -1,5 +1,7 @@
 #include "job/stream_figures.h"
 
+#include <cmath>
+
 #include "base/pack.h"
 
 namespace seamgrid {
@@ -45,7 +47,24 @@ auto histograms_of(auto& figures) {
 constexpr double kFinestSlack = 0.04;
 constexpr size_t kLongestFailure = 300;
 
+bool is_a_time(double seconds) { return std::abs(seconds) < 1e12; }
+
+/// Sums of these over any run's streams neither overflow nor make a rate that is no number.
+void check_counts(const Tally& tally) {
+  const auto is_over = [&](uint64_t errors) { return errors > tally.errors; };
+  if (tally.shots > uint64_t{1} << 48 || tally.errors > tally.shots ||
+      tally.discards > tally.shots - tally.errors || !is_a_time(tally.seconds) ||
+      std::ranges::any_of(tally.observable_errors, is_over))
+    throw Error("a stream's tally is malformed");
+}
+
 }  // namespace
+
+uint64_t StreamTimeline::worst_lag_us_from(size_t sample) const {
+  uint64_t worst = later_worst_lag_us;
+  for (; sample < samples.size(); ++sample) worst = std::max(worst, samples[sample].worst_lag_us);
+  return worst;
+}
 
 void StreamTimeline::add(const Sample& sample) {
   samples.push_back(sample);
@@ -53,6 +72,7 @@ void StreamTimeline::add(const Sample& sample) {
 }
 
 void StreamTimeline::double_interval() {
+  later_worst_lag_us = worst_lag_us_from(samples.size() / 2 * 2);
   for (size_t i = 0; i < samples.size() / 2; ++i) {
     const uint64_t worst = std::max(samples[2 * i].worst_lag_us, samples[2 * i + 1].worst_lag_us);
     samples[i] = samples[2 * i + 1];
@@ -75,7 +95,7 @@ Cursor StreamFigures::cursor() const {
     std::ranges::transform(histograms_of(*this), stored.histograms.begin(), [&](const Histogram* histogram) {
       return histogram->summary(histogram == &lag ? slack : 3 * slack);
     });
-    if (slack > 1) stored.timeline.samples.clear();
+    if (slack > 1) stored.timeline = {timeline.interval_s, {}, timeline.worst_lag_us_from(0)};
     Bytes state = pack(JobCursor{done, tally, Blob(pack(stored))});
     if (state.size() <= kMaxCursorState) return {checker.deliveries.position, std::move(state)};
   }
@@ -84,7 +104,8 @@ Cursor StreamFigures::cursor() const {
 
 StreamFigures StreamFigures::in(const JobCursor& cursor) {
   const Stored stored = cursor.rest.size() != 0 ? unpack<Stored>(cursor.rest.view()) : Stored{};
-  if (!(stored.timeline.interval_s >= StreamTimeline().interval_s && stored.timeline.interval_s < 1e9))
+  if (!(stored.timeline.interval_s >= StreamTimeline().interval_s && stored.timeline.interval_s < 1e9) ||
+      !std::ranges::all_of(stored.seconds, is_a_time))
     throw Error("a stream's timeline is malformed");
   StreamFigures figures{.done = cursor.done,
                         .failure = stored.failure,
@@ -94,6 +115,7 @@ StreamFigures StreamFigures::in(const JobCursor& cursor) {
                         .moves = stored.moves,
                         .longest_move = Duration(stored.gaps_ns[1])};
   if (cursor.tally.size() != 0) figures.checker.deliveries.tally = unpack<Tally>(cursor.tally.view());
+  check_counts(figures.checker.deliveries.tally);
   for (size_t i = 0; auto* count : counts_of(figures)) *count = stored.counts[i++];
   for (size_t i = 0; auto* time : seconds_of(figures)) *time = stored.seconds[i++];
   for (size_t i = 0; auto* histogram : histograms_of(figures)) *histogram = Histogram(stored.histograms[i++]);

@@ -19,10 +19,12 @@ struct StreamTimeline {
 
   double interval_s = 0.25;  ///< It only doubles, so any two streams' samples can be lined up.
   std::vector<Sample> samples;
-  SG_FIELDS(interval_s, samples)
+  uint64_t later_worst_lag_us = 0;  ///< Since the last sample.
+  SG_FIELDS(interval_s, samples, later_worst_lag_us)
 
   /// When the next sample is due, from the start of the run.
   double next_s() const { return interval_s * static_cast<double>(samples.size() + 1); }
+  uint64_t worst_lag_us_from(size_t sample) const;
   void add(const Sample& sample);
   /// Joins the samples in pairs.
   void double_interval();

@@ -69,7 +69,8 @@ RangeOutcome RangeDecoder::decode(ShotRange range) {
   return outcome;
 }
 
-Comparison RangeDecoder::compare_with_reference(const RangeOutcome& outcome, uint64_t random) {
+Comparison RangeDecoder::compare_with_reference(const RangeOutcome& outcome, uint64_t random,
+                                                const std::function<bool()>& gives_up) {
   const Device& device = *source_.device;
   const Model& model = device.model;
   const Round length = source_.shot_length;
@@ -91,8 +92,17 @@ Comparison RangeDecoder::compare_with_reference(const RangeOutcome& outcome, uin
 
   RoundLists of_segment;
   of_segment.add_rounds(RoundsView(edges).slice(segment.begin, rounds));
-  const auto expected = reference_segment(model, source_.rule, length, segment.begin, 0, sample_.defects);
-  return {rounds, cancels && same_verdict && expected == of_segment};
+  if (!cancels || !same_verdict) return {rounds, false};
+  struct GivenUp {};
+  const auto check_in = [&] {
+    if (gives_up()) throw GivenUp();
+  };
+  try {
+    return {rounds, reference_segment(model, source_.rule, length, segment.begin, 0, sample_.defects,
+                                      check_in) == of_segment};
+  } catch (const GivenUp&) {
+    return {};
+  }
 }
 
 }  // namespace seamgrid

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "decode/shot_decoder.h"
 #include "noise/generator.h"
 #include "sweep/check/shot_gaps.h"
@@ -47,8 +49,11 @@ class RangeDecoder {
 
   RangeOutcome decode(ShotRange range);
   /// Decodes one of the outcome's shots again. Its edges must cancel its syndrome and give the outcome's
-  /// verdict, and one segment's must be the reference's. `random` picks both.
-  Comparison compare_with_reference(const RangeOutcome& outcome, uint64_t random);
+  /// verdict, and one segment's must be the reference's. `random` picks both. No rounds are compared if
+  /// `gives_up`, which is asked now and then.
+  Comparison compare_with_reference(
+      const RangeOutcome& outcome, uint64_t random,
+      const std::function<bool()>& gives_up = [] { return false; });
 
  private:
   void draw(ShotRange range);

@@ -23,6 +23,8 @@ constexpr double kLeastRangeWork = 20e3;
 constexpr double kLeadWork = 10e6;
 
 constexpr int kLowestPriority = 19;
+/// The CPU time that a comparison may take once nothing else is left to do.
+constexpr double kLastComparisonSeconds = 0.5;
 
 }  // namespace
 
@@ -79,11 +81,10 @@ RangeProgress RangeRun::progress() const {
 
 void RangeRun::work(const std::stop_token& stop) {
   if (options_.low_priority) setpriority(PRIO_PROCESS, gettid(), kLowestPriority);
-  const Time deadline = options_.seconds ? start_ + from_seconds(*options_.seconds) : Time::max();
   Point* point = nullptr;
   std::optional<RangeDecoder> decoder;
   double thread_seconds = 0;
-  while (!stop.stop_requested() && !options_.is_interrupted() && Clock::now() < deadline) {
+  while (!is_over(stop)) {
     const std::optional<Task> task = deal(point);
     if (!task) break;
     try {
@@ -91,7 +92,7 @@ void RangeRun::work(const std::stop_token& stop) {
         std::call_once(point->tables_built, [&] { point->tables.emplace(point->source.device->model); });
         decoder.emplace(point->source, *point->tables);
       }
-      run(*task, *decoder, thread_seconds);
+      run(*task, *decoder, thread_seconds, stop);
     } catch (const std::exception& error) {
       const std::lock_guard lock(mutex_);
       if (task->compares) is_comparing_ = false;
@@ -125,18 +126,43 @@ std::optional<RangeRun::Task> RangeRun::deal(Point* last) {
   return Task{&point, {std::exchange(point.dealt, point.dealt + shots), shots}, compares};
 }
 
-void RangeRun::run(const Task& task, RangeDecoder& decoder, double& thread_seconds) {
+bool RangeRun::is_over(const std::stop_token& stop) const {
+  return stop.stop_requested() || options_.is_interrupted() ||
+         (options_.seconds && Clock::now() >= start_ + from_seconds(*options_.seconds));
+}
+
+Comparison RangeRun::compare(RangeDecoder& decoder, const RangeOutcome& outcome,
+                             const std::stop_token& stop) const {
+  double busy_until = cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID);
+  Time looked_at = Clock::now();
+  const auto gives_up = [&] {
+    if (Clock::now() < looked_at + std::chrono::milliseconds(50)) return false;
+    looked_at = Clock::now();
+    const double now = cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID);
+    const std::lock_guard lock(mutex_);
+    if (!is_over(stop) && std::ranges::any_of(points_, &Point::wants_more)) busy_until = now;
+    return now > busy_until + kLastComparisonSeconds;
+  };
+  return decoder.compare_with_reference(outcome, RoundRandom::mix(looked_at.time_since_epoch().count()),
+                                        gives_up);
+}
+
+void RangeRun::run(const Task& task, RangeDecoder& decoder, double& thread_seconds,
+                   const std::stop_token& stop) {
   const auto lap = [&] {
     const double now = cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID);
     return now - std::exchange(thread_seconds, now);
   };
   Point& point = *task.point;
-  RangeOutcome outcome = decoder.decode(task.range);
+  const RangeOutcome outcome = decoder.decode(task.range);
   const double seconds = lap();
-  Comparison comparison;
-  if (task.compares)
-    comparison =
-        decoder.compare_with_reference(outcome, RoundRandom::mix(Clock::now().time_since_epoch().count()));
+  {
+    // Later ranges count only after this one, so they must not wait for its comparison.
+    const std::lock_guard lock(mutex_);
+    point.prefix.add_seconds(seconds);
+    point.prefix.add(outcome);
+  }
+  const Comparison comparison = task.compares ? compare(decoder, outcome, stop) : Comparison{};
   const double reference_seconds = task.compares ? lap() : 0;
   const Round wrong =
       outcome.discarded.size() * point.source.shot_length + (comparison.agrees ? 0 : comparison.rounds);
@@ -154,8 +180,6 @@ void RangeRun::run(const Task& task, RangeDecoder& decoder, double& thread_secon
   totals_.cpu_seconds += seconds + reference_seconds;
   totals_.reference_cpu_seconds += reference_seconds;
   if (task.compares) is_comparing_ = false;
-  point.prefix.add_seconds(seconds);
-  point.prefix.add(std::move(outcome));
 }
 
 }  // namespace seamgrid

@@ -88,7 +88,11 @@ class RangeRun {
   void work(const std::stop_token& stop);
   /// Nothing if the thread may end. `last` is the point whose decoder it has.
   std::optional<Task> deal(Point* last);
-  void run(const Task& task, RangeDecoder& decoder, double& thread_seconds);
+  void run(const Task& task, RangeDecoder& decoder, double& thread_seconds, const std::stop_token& stop);
+  /// Whether no more ranges are to be started.
+  bool is_over(const std::stop_token& stop) const;
+  /// Gives up a moment after the run is over, or has no more to deal.
+  Comparison compare(RangeDecoder& decoder, const RangeOutcome& outcome, const std::stop_token& stop) const;
 
   const Options options_;
   const Time start_ = Clock::now();

@@ -118,6 +118,17 @@ TEST(PrefixCount, StopsAtTheSameShotHoweverRangesAreCutAndOrdered) {
   }
 }
 
+TEST(RangeDecoder, GivesUpAComparisonWhenAskedAndCountsNothingOfIt) {
+  const ShotSource source = noisy_code(200);
+  const KernelModel tables(source.device->model);
+  RangeDecoder decoder(source, tables);
+  const RangeOutcome outcome = decoder.decode({0, 1});
+  EXPECT_GT(decoder.compare_with_reference(outcome, 1).rounds, 0);
+  const Comparison dropped = decoder.compare_with_reference(outcome, 1, [] { return true; });
+  EXPECT_EQ(dropped.rounds, 0);
+  EXPECT_TRUE(dropped.agrees);
+}
+
 TEST(RangeRun, CountsTheSameOnAnyNumberOfThreads) {
   const ShotSource source = noisy_code(9);
   const std::vector<uint64_t> failed = failed_shots(source, 3000);

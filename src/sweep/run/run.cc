@@ -66,12 +66,11 @@ class Run {
     sampler.finish(kLastComparisons);
     workers_.stop();
     const Time deadline = Clock::now() + (options_.stop_requests() < 2 ? kLastCursors : Duration());
+    record_lags_after_stop(Clock::now());
     for (StreamRun& stream : streams_) {
       stream.leave(deadline);
       outcome_.checking_cpu_seconds += stream.reader().cpu_seconds();
       outcome_.making_delays.add(stream.feeder().making_delays());
-      for (const auto& [lag, rounds] : stream.checker().take_recent_lags())
-        outcome_.lag_after_stop.add(lag, rounds);
       const Time last = outcome_.streams.emplace_back(outcome_of(stream)).delays.last_arrival;
       outcome_.drain_seconds =
           std::max(outcome_.drain_seconds, to_seconds(last - start_) - outcome_.clocked_seconds);
@@ -125,6 +124,7 @@ class Run {
       std::this_thread::sleep_for(kTick);
       const Time now = Clock::now();
       tick(now);
+      record_lags_after_stop(now);
       uint64_t mark = 0;
       for (const StreamRun& stream : streams_) mark += stream.deliveries().delivered + (stream.*done)();
       if (std::exchange(last_mark, mark) != mark) last_change = now;
@@ -189,6 +189,15 @@ class Run {
       }
     }
     outcome_.timeline.record(counts);
+  }
+
+  void record_lags_after_stop(Time now) {
+    for (size_t i = 0; i < streams_.size(); ++i) {
+      for (const auto& [lag, rounds] : streams_[i].checker().take_recent_lags()) {
+        outcome_.lag_after_stop.add(lag, rounds);
+        if (streams_[i].plan().entry.rate) outcome_.spikes.add(to_seconds(now - start_), i, lag);
+      }
+    }
   }
 
   static StreamState state_of(StreamRun& stream) {

@@ -187,6 +187,16 @@ TEST(Run, AStalledConsumerResumesAtTheEndAndRefusedRoundsAreAbandoned) {
   EXPECT_EQ(cluster.stream_count(), 0);
 }
 
+TEST(Run, ASpikeThatEndsAfterTheStopIsListed) {
+  StreamPlan plan = small_plan(kEndless, 1000);
+  plan.entry.consumer_stall = {.at_s = 0, .for_s = 1e6};
+  FakeCluster cluster;
+  const RunOutcome outcome = run_streams({{{"user", "s"}, plan}}, cluster.service(), {.seconds = 0.5});
+  ASSERT_GE(outcome.spikes.count(), 1);
+  EXPECT_EQ(std::ranges::max(outcome.spikes.kept(), {}, &LagSpikes::Spike::longest).longest,
+            outcome.streams.at(0).delays.lag.max());
+}
+
 TEST(Run, GoesOnWithANewShotAfterTheNodesSealOne) {
   for (const Round seal_at : {1, 21, 100, 139, 250}) {
     FakeCluster cluster;
