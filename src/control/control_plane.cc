@@ -95,8 +95,8 @@ class ControlPlane::State {
   static Plan plan(const CatalogChange& change) { return std::bind_front(plan_change, change); }
 
   /// The result holds the stream that `subject` names, if there is one afterwards.
-  void submit(Plan plan, const std::optional<StreamRecord>& subject, Done done) {
-    run(std::move(plan), health_.news(),
+  void submit(const Plan& plan, const std::optional<StreamRecord>& subject, Done done) {
+    run(plan, health_.news(),
         [this, subject, done = std::move(done)](CatalogResult result, const IndexedCatalog* catalog) {
           if (subject && result.outcome == Outcome::kDone) {
             if (const StreamRecord* stream = catalog->stream(subject->user, subject->name))
@@ -108,7 +108,8 @@ class ControlPlane::State {
 
  private:
   /// A plan that lacks news is run again: first with that of the nodes that it chose, and then of all.
-  void run(Plan plan, const MemberHealth::News& news, CatalogFollower::Done done, int surveys = 0) {
+  void run(const Plan& plan, const MemberHealth::News& news, const CatalogFollower::Done& done,
+           int surveys = 0) {
     const auto unknown = std::make_shared<std::optional<std::map<NodeId, Member>>>();
     const auto attempt = [=, this](CatalogEdit& edit) {
       PlanContext context{.cluster = cluster_, .silent = down_.get()};
