@@ -1,4 +1,4 @@
-"""Upgrades a cluster of release 1 to this build, node by node, under a sweep of that release."""
+"""Upgrades a cluster of a release to this build, node by node, under a sweep and a job of that release."""
 
 import argparse
 import json
@@ -9,9 +9,12 @@ import time
 from pathlib import Path
 
 from harness import PROGRAM, ROOT, Cluster, is_running, wait_until
+from jobs import counts
 from seamgrid.circuits import error_model, modular_memory
+from sweeping import SMALL, Sweep
 
 MODELS_TIMEOUT_S = 1800
+JOB_STREAMS, JOB_RATE, JOB_SHOT_LENGTH = 6, 1000, 50
 
 
 def run(*words: object, check: bool = True) -> subprocess.CompletedProcess[str]:
@@ -27,6 +30,8 @@ class Upgrade:
         self.out: Path = options.out
         self.release: Path = options.release / "build" / "seamgrid"
         self.cluster = Cluster(self.out / "cluster")
+        self.is_first_release = run(self.release, "--version").stdout.split()[-1] == "0.1.0"
+        self.job: str | None = None
         model = error_model(modular_memory(distance=5, rounds=100, p_bulk=0.005))
         model.to_file(self.out / "model.dem")
         model.compile_sampler().sample_write(
@@ -60,26 +65,52 @@ class Upgrade:
         return {stream["id"]: stream["acknowledged"] for stream in status["streams"]}
 
     def upgrade_node(self, node_id: int) -> None:
-        assert self.cluster.status()["cluster_version"] == 1
+        assert self.cluster.status()["cluster_version"] == (1 if self.is_first_release else 2)
         wait_until(lambda: self.cluster.node(node_id)["safe_to_stop"])
         pid = self.cluster.node(node_id)["pid"]
         os.kill(pid, signal.SIGTERM)
         wait_until(lambda: not is_running(pid))
         self.hold(f"node {node_id} is stopped")
-        early = self.predict(PROGRAM, "--cluster", self.cluster.file, check=False)
-        assert early.returncode == 1, "a stream of the new rules opened beside an old node"
+        if self.is_first_release:
+            early = self.predict(PROGRAM, "--cluster", self.cluster.file, check=False)
+            assert early.returncode == 1, "a stream of the new rules opened beside an old node"
+        else:
+            self.check_client(PROGRAM)
         self.cluster.up("--only", node_id, "--units", self.options.units)
         self.hold(f"node {node_id} is upgraded")
+
+    def job_sweep(self, name: str, rate: int) -> Sweep:
+        """At `JOB_RATE` it lasts `--job_s`."""
+        shots = int(self.options.job_s * JOB_STREAMS * JOB_RATE / JOB_SHOT_LENGTH)
+        entry = {**SMALL, "rounds_per_shot": JOB_SHOT_LENGTH, "count": JOB_STREAMS, "max_shots": shots}
+        return Sweep(self.out / name, {**entry, "rate": rate}, seed=1)
+
+    def check_job(self) -> None:
+        """It has run throughout, and ends with the counts of the release's own sweep."""
+        state = json.loads(self.cluster.run("job", "show", self.job, "--json").stdout)["state"]
+        assert state == "running", f"the job is {state}; if it is done, raise --job_s"
+        job, undisturbed = self.job_sweep("job", JOB_RATE), self.job_sweep("undisturbed", 20 * JOB_RATE)
+        run(self.release, "sweep", undisturbed.workload, "--out", undisturbed.out)
+        self.cluster.run("job", "wait", self.job)
+        self.cluster.run("job", "fetch", self.job, "--out", job.out)
+        print(f"the job's shots and errors: {list(counts(job.report()).values())}", flush=True)
+        assert counts(job.report()) == counts(undisturbed.report())
+        self.cluster.run("job", "delete", self.job)
 
     def upgrade_under(self, sweep: subprocess.Popen[bytes]) -> None:
         wait_until(lambda: sweep.poll() is not None or any(self.acknowledged().values()), MODELS_TIMEOUT_S)
         assert sweep.poll() is None, "the sweep ended; see sweep.log"
+        if not self.is_first_release:
+            workload = self.job_sweep("job", JOB_RATE).workload
+            self.job = run(self.release, "submit", workload, "--cluster", self.cluster.file).stdout.split()[-1]
         self.hold("before the upgrade")
         for node in self.cluster.status()["nodes"]:
             self.upgrade_node(node["id"])
         wait_until(lambda: self.cluster.status()["cluster_version"] == 2)
         self.check_client(PROGRAM)
         self.hold("a new client has used a new stream")
+        if self.job:
+            self.check_job()
         assert sweep.poll() is None, "the sweep ended; see sweep.log"
 
     def run(self) -> None:
@@ -113,6 +144,7 @@ def main() -> None:
     parser.add_argument("--scale", type=float, default=0.05, help="the old rules are decoded slowly")
     parser.add_argument("--units", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3))
     parser.add_argument("--hold_s", type=float, default=5, help="how long each stage lasts at least")
+    parser.add_argument("--job_s", type=float, default=200, help="the job must outlast the upgrade")
     parser.add_argument("--tls", action="store_true", help="give the cluster credentials")
     options = parser.parse_args()
     options.out.mkdir(parents=True)
