@@ -102,7 +102,9 @@ class Upgrade:
         assert sweep.poll() is None, "the sweep ended; see sweep.log"
         if not self.is_first_release:
             workload = self.job_sweep("job", JOB_RATE).workload
-            self.job = run(self.release, "submit", workload, "--cluster", self.cluster.file).stdout.split()[-1]
+            self.job = run(self.release, "submit", workload, "--cluster", self.cluster.file).stdout.split()[
+                -1
+            ]
         self.hold("before the upgrade")
         for node in self.cluster.status()["nodes"]:
             self.upgrade_node(node["id"])

@@ -78,7 +78,8 @@ struct AdvanceRun {
   JobFile result;
   std::string failure;
   std::optional<int64_t> ran_ms;  ///< At its end: how long ago its clocks started.
-  SG_FIELDS(run, to, start_ms, result, failure, ran_ms)
+  uint64_t shots = 0;             ///< In `result`.
+  SG_FIELDS(run, to, start_ms, result, failure, ran_ms, shots)
 };
 /// It does nothing unless the run is opening.
 struct CreateRunStreams {

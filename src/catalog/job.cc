@@ -49,12 +49,15 @@ const char* JobRecord::state_name() const {
 
 std::optional<JobRecord> merged(JobRecord job, const JobRecord& other) {
   const auto worth = [](const JobRun& run) {
-    return std::tuple(run.state == RunState::kDone, run.result.bytes != 0, run.has_ended());
+    // An end that doesn't give its shots is older than one that does, and so was the first.
+    return std::tuple(run.state == RunState::kDone, run.result.bytes != 0, run.has_ended(),
+                      run.shots != 0 ? run.shots : UINT64_MAX);
   };
   for (size_t i = 0; i < other.runs.size(); ++i) {
     if (i == job.runs.size()) job.runs.push_back(other.runs[i]);
     if (job.runs[i].tag != other.runs[i].tag) return std::nullopt;
-    if (worth(other.runs[i]) > worth(job.runs[i])) job.runs[i] = other.runs[i];
+    const bool has_same_result = job.runs[i].result.bytes != 0 && job.runs[i].result == other.runs[i].result;
+    if (!has_same_result && worth(other.runs[i]) > worth(job.runs[i])) job.runs[i] = other.runs[i];
   }
   return job;
 }
@@ -80,6 +83,18 @@ bool would_add_to(const JobRecords& jobs, const std::vector<JobRecord>& others) 
     const auto own = jobs.find(other.id);
     return own == jobs.end() || merged(own->second, other).value_or(own->second) != own->second;
   });
+}
+
+RunsByJob rival_runs(const JobRecords& jobs, const std::vector<JobRecord>& others) {
+  RunsByJob rivals;
+  for (const JobRecord& other : others) {
+    const auto own = jobs.find(other.id);
+    if (own == jobs.end() || merged(own->second, other)) continue;
+    for (const JobRun& run : other.runs) {
+      if (own->second.run(run.tag) == nullptr) rivals[other.id].insert(run.tag);
+    }
+  }
+  return rivals;
 }
 
 }  // namespace seamgrid

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -64,9 +65,10 @@ struct JobRun {
   int64_t ended_ms = 0;
   /// Before it has ended, that of a run behind which it was queued. It then ends as failed too.
   std::string failure;
-  RunRoom room;  ///< The submitter's word, until its streams are created.
+  RunRoom room;        ///< The submitter's word, until its streams are created.
+  uint64_t shots = 0;  ///< In `result`. 0 also if an earlier release wrote the record.
   SG_FIELDS(tag, state, cancelling, streams, cores, plan, devices, curves, result, submitted_ms, started_ms,
-            ended_ms, failure, room)
+            ended_ms, failure, room, shots)
   bool operator==(const JobRun&) const = default;
 
   bool has_ended() const { return state >= RunState::kDone; }
@@ -108,5 +110,9 @@ const JobRecord* job_with_run(const JobRecords& jobs, RunTag tag);
 uint64_t submitted_bytes(const JobRecords& jobs, const std::string& owner);
 /// Whether merging these records of other histories would change anything.
 bool would_add_to(const JobRecords& jobs, const std::vector<JobRecord>& others);
+
+using RunsByJob = std::map<std::string, std::set<RunTag>>;
+/// The runs of those records that no merging can keep, since both histories have extended their job.
+RunsByJob rival_runs(const JobRecords& jobs, const std::vector<JobRecord>& others);
 
 }  // namespace seamgrid

@@ -169,9 +169,7 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
 void keep_job(RebuiltCatalog& rebuilt, const JobRecord& job) {
   JobRecord& kept = rebuilt.catalog.jobs.try_emplace(job.id, job).first->second;
   kept = merged(kept, job).value_or(kept);
-  for (const JobRun& run : job.runs) {
-    if (kept.run(run.tag) == nullptr) rebuilt.runs_left_out[job.id].insert(run.tag);
-  }
+  for (auto& [id, runs] : rival_runs(rebuilt.catalog.jobs, {job})) rebuilt.runs_left_out[id].merge(runs);
 }
 
 void replace_machine(RebuiltCatalog& rebuilt, NodeId gone, NodeId successor) {

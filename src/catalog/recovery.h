@@ -16,8 +16,8 @@ struct RebuiltCatalog {
   std::vector<StreamRecord> left_out;
   /// Streams that are now called `recovered-ID`, each with the name that another has.
   std::map<StreamId, std::string> renamed;
-  /// Jobs that two histories have extended, each with the runs of the one that isn't kept.
-  std::map<std::string, std::set<RunTag>> runs_left_out;
+  /// See `rival_runs`.
+  RunsByJob runs_left_out;
   /// Machines that have left, each with the one that has its streams now.
   std::map<NodeId, NodeId> replaced;
 };

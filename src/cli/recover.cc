@@ -43,10 +43,6 @@ void print_catalog(const RebuiltCatalog& rebuilt) {
     fmt::print("{} has two streams called {}. One is now called recovered-{}.\n",
                printable(catalog.stream(id)->user), printable(name), id);
   }
-  for (const auto& [id, runs] : rebuilt.runs_left_out) {
-    fmt::print("Job {} was extended in two histories. One's runs can't be kept, and stay in jobs/{:016x}.\n",
-               printable(id), fmt::join(runs, ", jobs/"));
-  }
 }
 
 int recover(const Options& options) {
@@ -54,6 +50,10 @@ int recover(const Options& options) {
   cluster.timeout = std::chrono::seconds(options.timeout_s);
   const Recovery recovery(cluster);
   RecoveryReport report = recovery.examine();
+  for (const auto& [id, runs] : report.runs_left_out) {
+    fmt::print("Job {} was extended in two histories. One's runs can't be kept, and stay in jobs/{:016x}.\n",
+               printable(id), fmt::join(runs, ", jobs/"));
+  }
   if (!report.has_work()) {
     fmt::print("The cluster needs no recovery, and nothing was changed.\n");
     return 0;

@@ -48,6 +48,33 @@ TEST(JobMemory, ARecoveryFromAForkDeletesNothing) {
   EXPECT_TRUE(memory.is_unlisted(5));
 }
 
+TEST(JobMemory, KeepsTheFullerOfTwoEndsOfARun) {
+  const auto ended_with = [](Catalog catalog, uint64_t shots) {
+    JobRun& run = catalog.jobs.at("job").runs[0];
+    run.result = {shots, {std::to_string(shots)}};
+    run.shots = shots;
+    return catalog;
+  };
+  JobMemory memory;
+  memory.follow(ended_with(at(2000, true), 900));
+  RebuiltCatalog rebuilt{ended_with(recovered_from(at(1000, true)), 7)};
+  memory.follow(rebuilt.catalog);
+  ASSERT_TRUE(would_add_to(rebuilt.catalog.jobs, memory.unlisted));
+  keep_job(rebuilt, memory.unlisted[0]);
+  EXPECT_EQ(rebuilt.catalog.jobs.at("job").runs[0].shots, 900);
+}
+
+TEST(JobMemory, NamesARunWhosePlaceAnotherHasTaken) {
+  Catalog own = at(2000, true);
+  own.jobs.at("job").runs.push_back({.tag = 6, .state = RunState::kDone});
+  Catalog restored = recovered_from(at(1000, true));
+  restored.jobs.at("job").runs.push_back({.tag = 7});
+  JobMemory memory;
+  memory.follow(own);
+  memory.follow(restored);
+  EXPECT_EQ(rival_runs(restored.jobs, memory.unlisted), (RunsByJob{{"job", {6}}}));
+}
+
 TEST(JobMemory, AJobThatARecoveryMissedIsKeptUntilTheNextHasIt) {
   JobMemory memory;
   memory.follow(at(2000, true));

@@ -108,6 +108,12 @@ void JobStore::add_to(NodeStatus& status) {
   report.unlisted_jobs = memory_.unlisted;
   if (report.jobs_problem.empty() && would_add_to(status.catalog.jobs, report.unlisted_jobs))
     report.jobs_problem = "it has runs of jobs that the catalog lacks; `seamgrid recover` brings them back";
+  for (const auto& [id, runs] : rival_runs(status.catalog.jobs, report.unlisted_jobs)) {
+    if (!report.jobs_problem.empty()) break;
+    report.jobs_problem = fmt::format(
+        "job {} was extended in two histories, and this node keeps the other's runs until the job is deleted",
+        id);
+  }
 }
 
 void JobStore::add_progress(const JobsProgress& progress) {

@@ -237,9 +237,13 @@ RecoveryReport Recovery::examine() const {
     report.rebuilt = rebuild_from(cluster_, now, next_base(now));
   for (const auto& [id, node] : now.nodes) {
     if (!node.reply) report.absent.push_back(id);
+    if (!node.reply || report.rebuilt) continue;
+    for (auto& [job, runs] : rival_runs(now.catalog.jobs, node.reply->report.unlisted_jobs))
+      report.runs_left_out[job].merge(runs);
   }
   note_doubts(now, report.rebuilt ? report.rebuilt->catalog : now.catalog, report);
   if (!report.rebuilt) return report;
+  report.runs_left_out = report.rebuilt->runs_left_out;
   report.nameless = nameless_streams(now, report.rebuilt->catalog);
   const bool all_are_old = std::ranges::any_of(now.nodes | std::views::keys,
                                                [&](NodeId id) { return !now.catalog.members.contains(id); });

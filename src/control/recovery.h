@@ -14,6 +14,8 @@ struct RecoveryReport {
   std::map<StreamId, StreamRecord> in_doubt;
   /// Streams that a journal holds and the rebuilt catalog lacks, since the first release saved them unnamed.
   std::set<StreamId> nameless;
+  /// See `rival_runs`. No recovery can keep them.
+  RunsByJob runs_left_out;
 
   bool has_work() const { return rebuilt || !in_doubt.empty(); }
 };

@@ -73,8 +73,14 @@ void FailureDetector::answered(Node id, Time now) {
   Watched& node = nodes_.at(id);
   if (!node.probed) return;
   node.answered_probe = *std::exchange(node.probed, std::nullopt);
-  node.delay = now - node.answered_probe;
+  node.measured_delay = node.delay = now - node.answered_probe;
   if (node.delay <= Policy::kLongestHiccup) node.hiccup = std::max(node.hiccup, node.delay);
+}
+
+Duration FailureDetector::queueing(Node id) const {
+  const Watched* const node = find(id);
+  if (node == nullptr) return {};
+  return std::max(node->measured_delay, node->probed ? node->silent_since() - *node->probed : Duration());
 }
 
 bool FailureDetector::review_probes(Time now) {

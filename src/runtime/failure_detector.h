@@ -67,6 +67,8 @@ class FailureDetector {
   void answered(Node node, Time now);
   /// How long most nodes take to answer.
   Duration usual_delay() const { return usual_delay_; }
+  /// How long a probe waits behind the node's other messages. A silence adds nothing.
+  Duration queueing(Node node) const;
 
  private:
   struct Watched {
@@ -77,6 +79,7 @@ class FailureDetector {
     std::optional<Time> probed;  ///< And not yet answered.
     Time answered_probe;         ///< When the last probe that it answered was sent.
     Duration delay{};            ///< How long that took.
+    Duration measured_delay{};   ///< The same, whatever is suspected.
     Duration hiccup{};
     Time suspicions_paid;  ///< Each suspicion pushes this on.
     bool suspect = false;

@@ -90,10 +90,13 @@ bool ClusterView::should_move(double work_per_s, NodeId from, NodeId to) {
   return gap - added > kLeastGap + kLeastRelativeGap * here && chance() * here < kGain * gap;
 }
 
-bool ClusterView::take_hedge(Time now) {
+bool ClusterView::take_hedge(NodeId from, Time now) {
   constexpr size_t kLeastStreams = 8;
   if (hedges_paid_ - now >= kTimePerHedge) return false;
-  hedges_paid_ = std::max(hedges_paid_, now) + kTimePerHedge / int64_t(std::max(streams_, kLeastStreams));
+  hedges_paid_ =
+      std::max(hedges_paid_, now) +
+      std::max(kTimePerHedge / int64_t(std::max(streams_, kLeastStreams)),
+               kQueuesPerHedge * detector_.queueing(from) / int64_t(std::max<size_t>(streams_, 1)));
   return true;
 }
 

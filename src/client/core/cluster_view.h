@@ -22,11 +22,16 @@ constexpr Duration kRelayFor = milliseconds(300);
 
 /// A whole segment may stay undelivered for this long, and twice the stream's usual wait.
 constexpr Duration kLeastTimeout = milliseconds(50);
-/// A stream that gets nothing for this long is hedged, whatever the budget and the other nodes' loads.
+/// A stream that gets nothing for this long is hedged, whatever the other nodes' loads. So it is whatever the
+/// budget, unless the node's answers queue for `kLongQueue`.
 constexpr Duration kStuck = milliseconds(2000);
 /// The budget gives each stream a hedge in this time, and all can be had at once. Leaving a node that is only
 /// suspect counts too: busy nodes are suspect in turn, and each move makes them busier.
 constexpr Duration kTimePerHedge = milliseconds(5000);
+/// What a node has queued for a stream that leaves it is carried for nothing, perhaps on the client's own
+/// link. So a stream's hedge takes at least this many times the queue's length from the budget.
+constexpr int kQueuesPerHedge = 8;
+constexpr Duration kLongQueue = milliseconds(200);
 
 /// A queue this long counts as much as all units being busy. A node with half of it takes no hedges.
 constexpr Duration kFullQueue = milliseconds(20);
@@ -83,8 +88,9 @@ class ClusterView {
   bool should_move(double work_per_s, NodeId from, NodeId to);
 
   void set_streams(size_t count) { streams_ = count; }
-  /// False if the budget is spent.
-  bool take_hedge(Time now);
+  /// For a stream that would leave this node. False if the budget is spent.
+  bool take_hedge(NodeId from, Time now);
+  bool has_long_queue(NodeId node) const { return detector_.queueing(node) >= routing::kLongQueue; }
 
   /// A majority usually does without the replica behind a slow link, but not once others are down. Then its
   /// appends go through the node that this gives.

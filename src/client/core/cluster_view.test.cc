@@ -139,7 +139,7 @@ TEST_F(ClusterViewTest, AllStreamsCanHedgeAtOnceAndThenAFifthEachSecond) {
   view.set_streams(100);
   const auto take_all = [&] {
     int hedges = 0;
-    while (view.take_hedge(now)) hedges++;
+    while (view.take_hedge(0, now)) hedges++;
     return hedges;
   };
   EXPECT_NEAR(take_all(), 100, 1);

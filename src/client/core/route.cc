@@ -63,7 +63,7 @@ bool Route::on_corrections(NodeId node, uint32_t subscription, const Extent& ext
   }
   const std::optional<NodeId> wanted = std::exchange(moving_to_, std::nullopt);
   Replica* const to = wanted ? find(*wanted) : background_ || view_.prompt(node) ? nullptr : spare(now);
-  if (to != replica && is_fit(to) && (wanted || view_.take_hedge(now))) {
+  if (to != replica && is_fit(to) && (wanted || view_.take_hedge(node, now))) {
     cancel(*replica);
     subscribe(*to);
   }
@@ -113,8 +113,9 @@ void Route::review(Time now) {
   Replica* const current = serving();
   if (std::ranges::none_of(replicas_, serves_promptly)) {
     Replica* const other = spare(now);
-    if (other &&
-        (!current || (is_fit(other) && (view_.is_down(current->node, now) || view_.take_hedge(now))))) {
+    // A link that is full falls silent now and then.
+    const bool is_gone = current && view_.is_down(current->node, now) && !view_.has_long_queue(current->node);
+    if (other && (!current || (is_fit(other) && (is_gone || view_.take_hedge(current->node, now))))) {
       subscribe(*other);
       return awaited_.reset();
     }
@@ -138,7 +139,8 @@ void Route::act_on_overdue(Replica& current, Time now) {
                           (stalled && lacks_rounds(current) && !lacks_rounds(*other));
   const bool may_gain = !background_ && is_fit(other) && !view_.is_overloaded(other->node) &&
                         (stalled || current.behind || view_.is_less_loaded(other->node, current.node));
-  if (!must_leave && !(may_gain && view_.take_hedge(now))) return;
+  const bool is_free = must_leave && !view_.has_long_queue(current.node);
+  if (!is_free && !((must_leave || may_gain) && view_.take_hedge(current.node, now))) return;
   usual_wait_ = std::min(timeout(), routing::kStuck);  // The windows may just be huge.
   awaited_.reset();
   if (!stalled) moving_to_ = other->node;

@@ -203,7 +203,7 @@ TEST_F(RouteTest, AFullConsumerBlamesNobody) {
 
 TEST_F(RouteTest, LeavesASuspectNodeOnlyWithinTheBudgetAndALostOneAlways) {
   lag(1);
-  while (view.take_hedge(now)) {
+  while (view.take_hedge(1, now)) {
   }
   EXPECT_THAT(review(), IsEmpty());
   EXPECT_TRUE(deliver(first, 0));
@@ -211,6 +211,27 @@ TEST_F(RouteTest, LeavesASuspectNodeOnlyWithinTheBudgetAndALostOneAlways) {
   view.lost(1, now);
   route.on_lost(1);
   EXPECT_EQ(review().at(0).kind, Kind::kSubscribe);
+}
+
+TEST_F(RouteTest, SeldomLeavesNodesWhoseCorrectionsQueueOnTheWay) {
+  route.on_saved(0, at(1000), now);
+  size_t hedges = 0;
+  for (int step = 0; step < 600; ++step) {  // A minute, in which each ping takes 10 s.
+    now += 100ms;
+    for (const NodeId node : {0, 1, 2}) {
+      view.take_ping(node, now);
+      step % 100 == 99 ? answer(node) : view.heard(node, now);
+    }
+    view.review(now);
+    route.on_saved(0, at(1000), now);
+    for (const Route::Step& hedge : review()) {
+      if (hedge.kind != Kind::kSubscribe) continue;
+      ++hedges;
+      route.on_declined(hedge.node, hedge.subscription, now);
+    }
+  }
+  EXPECT_GE(hedges, 1) << "the queue may be that node's alone";
+  EXPECT_LE(hedges, 5);
 }
 
 TEST_F(RouteTest, StaysPutWhenEveryNodeIsOverloadedUnlessItIsStuck) {
