@@ -5,13 +5,12 @@
 **How it showed, and why:** Its correction passed the 64 MiB of a frame, which was an assertion. The consumer then tried each
 replica.
 
-**Fix:** A replica declines such a correction, and the consumer gets an error that gives the size and says to use windows.
+**Fix:** A correction's edges travel in pieces of 4 MiB, as the connection has room, and the consumer joins them.
 
-**Test:** `test_a_correction_too_long_to_send_ends_no_node`.
+**Test:** `test_a_correction_longer_than_a_frame_is_delivered`, `CoreTest.ACorrectionIsJoinedFromOneSubscriptionsPieces`.
 
-**Cost:** None known.
+**Cost:** The consumer copies a correction of over 4 MiB once more. `Subscribe` and `Corrections` have one more field each. An older
+consumer gets an error for one over 64 MiB, which says to upgrade.
 
-**Second step:** The producer refuses a shot whose rounds alone pass the limit, before any is acknowledged.
-
-**Left open:** A shot that passes the limit only through its errors, or that an old client sends, is acknowledged before this is
-known. Its stream can't be read past it.
+**What was tried first:** Declining such a correction, and having the producer refuse a shot whose rounds alone pass the limit. A shot
+that passed it only through its errors was still acknowledged, and its stream couldn't be read past it.

@@ -173,26 +173,23 @@ def test_a_damaged_model_is_mended(stored: list[tuple[int, bool, bytes]], cluste
     wait_until(lambda: file.read_bytes() == good)
 
 
-def test_a_correction_too_long_to_send_ends_no_node(make_cluster: Callable[..., Cluster]) -> None:
+def test_a_correction_longer_than_a_frame_is_delivered(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(1)
     client = sg.Cluster(cluster.file)
-    most = (64 << 20) - (
-        64 << 10
-    )  # The bytes that can be sent. Each round takes one, and its batch some more.
-    rounds = most - 1
+    rounds = (64 << 20) + 1000  # Each takes a byte of its correction.
     circuit = stim.Circuit.generated(
         "repetition_code:memory", distance=2, rounds=20, before_measure_flip_probability=0.001
     )
-    hopeless = client.open_producer("longer", circuit, rounds_per_shot=most, core=0)
-    with pytest.raises(sg.Error, match="use shorter shots or windows"):
-        hopeless.append(np.zeros(1000, np.uint8))
-    assert hopeless.acknowledged == 0
+    flips = 0
     with client.open_producer("long", circuit, rounds_per_shot=rounds, core=0) as producer:
-        quiet = np.zeros(1 << 20, np.uint8)
-        for left in range(producer.model.first_detector(rounds, rounds_per_shot=rounds), 0, -len(quiet)):
-            producer.append(quiet[:left])
-    with pytest.raises(sg.Error, match="decode such shots in windows"):
-        client.open_consumer("long").read(600)
+        events = np.zeros(1 << 20, np.uint8)
+        events[[7, 8]] = 1  # One flipped measurement explains them.
+        for left in range(producer.model.first_detector(rounds, rounds_per_shot=rounds), 0, -len(events)):
+            producer.append(events[:left])
+            flips += 1
+    correction = client.open_consumer("long").read(600)
+    assert (correction.rounds, correction.completes_shot) == (rounds, True)
+    assert correction.edges.tolist() == [[(at << 20) + 7, (at << 20) + 8] for at in range(flips)]
     assert states(cluster) == ["serving"]
 
 

@@ -128,14 +128,6 @@ void ProducerHandle::check_batch(const std::optional<Extent>& previous, const Ro
   check_follows(*model_, previous, batch.extent);
   if (batch.extent.rounds == 0 || fitting_length_ == batch.extent.shot_length) return;
   check_fits_kernel(*model_, batch.extent.shot_length);
-  const Round core = model_->windowing().core;
-  const Round at_once = core == 0 ? batch.extent.shot_length : std::min(core, batch.extent.shot_length);
-  if (at_once >= Round{wire::kMaxCorrectionBytes}) {  // A correction takes at least a byte a round.
-    throw Error(
-        "the correction of {} rounds at once can't be sent, since at most {} bytes can; use shorter shots or "
-        "windows",
-        at_once, wire::kMaxCorrectionBytes);
-  }
   fitting_length_ = batch.extent.shot_length;
 }
 

@@ -8,6 +8,7 @@ namespace seamgrid {
 namespace {
 
 constexpr int64_t kMostCredit = int64_t{1} << 40;
+constexpr size_t kPieceBytes = size_t{4} << 20;
 
 }  // namespace
 
@@ -19,6 +20,7 @@ Subscription::Subscription(const Parts& parts, Channel& channel, std::shared_ptr
       model_(stream_->model),
       number_(request.subscription),
       grid_(request.grid),
+      takes_pieces_(request.takes_pieces),
       next_(request.from),
       read_(request.read),
       credit_(std::clamp(request.credit, -kMostCredit, kMostCredit)) {
@@ -77,7 +79,12 @@ void Subscription::rewind() {
 }
 
 void Subscription::pump() {
-  if (ended_ || credit_ <= 0 || !channel_.has_room_for_corrections()) return;
+  if (ended_) return;
+  if (unsent_) {
+    send_pieces();
+    return unsent_ ? void() : send_committed();
+  }
+  if (credit_ <= 0 || !channel_.has_room_for_corrections()) return;
   if (!decoder_ && !(segment_ready(windowing(), next_, stream_->view.end) &&
                      parts_.log.reaches(stream_->record.id, read_)))
     return;
@@ -129,13 +136,13 @@ void Subscription::feed() {
 }
 
 void Subscription::send_committed() {
-  while (std::optional<CorrectionBatch> batch = gate_.pop()) {
+  for (std::optional<CorrectionBatch> batch; !unsent_ && (batch = gate_.pop());) {
     if (batch->is_too_large) return decline({.reason = describe_too_large(*batch), .everywhere = true});
-    if (wire::cost_of(*batch) > wire::kMaxCorrectionBytes) {
+    if (!takes_pieces_ && wire::cost_of(*batch) > wire::kMaxCorrectionBytes) {
       return decline(
           {.reason = fmt::format(
-               "the correction of the {} rounds from round {} takes {} bytes, and at most {} can be "
-               "sent; decode such shots in windows",
+               "the correction of the {} rounds from round {} takes {} bytes, and this client takes at "
+               "most {}; upgrade it",
                batch->extent.rounds, batch->extent.first.round, wire::cost_of(*batch),
                wire::kMaxCorrectionBytes),
            .everywhere = true});
@@ -152,11 +159,26 @@ void Subscription::send(CorrectionBatch batch) {
   parts_.traffic.defects_decoded += batch.defects;
   if (!stream_->record.background) parts_.gauge.count_work(wire::work_of(batch));
   read_ = parts_.log.committed_mark(read_point_).value_or(read_);
-  channel_.send(wire::Corrections{stream_->record.id, number_, std::move(batch), read_});
+  wire::Corrections corrections{stream_->record.id, number_, std::move(batch), read_};
+  if (takes_pieces_ && corrections.batch.edges.size() > kPieceBytes) {
+    unsent_ = std::move(corrections);
+  } else {
+    channel_.send(corrections);
+  }
   if (timed_ && !segment_ready(windowing(), next_, timed_->committed)) {
     stream_->lag = parts_.loop.now() - std::exchange(timed_, std::nullopt)->since;
     time_segment();
   }
+}
+
+void Subscription::send_pieces() {
+  for (Blob& edges = unsent_->batch.edges; edges.size() > kPieceBytes;) {
+    if (!channel_.has_room_for_corrections()) return;
+    const Blob piece = edges.slice(0, kPieceBytes);
+    edges = edges.slice(kPieceBytes, edges.size() - kPieceBytes);
+    channel_.send(wire::Corrections{unsent_->stream, number_, {.edges = piece}, {}, edges.size()});
+  }
+  channel_.send(*std::exchange(unsent_, std::nullopt));
 }
 
 void Subscription::tell_saved() {

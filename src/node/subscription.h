@@ -26,7 +26,7 @@ class Subscription final : public StreamWatcher {
   void add_credit(uint32_t more);
   void on_stream_changed() override;
   double cores() const override { return decoder_ ? decoder_->cores() : 0; }
-  /// Feeds the decoder all that there is room for.
+  /// Sends, and feeds the decoder, all that there is room for.
   void pump();
 
  private:
@@ -44,6 +44,8 @@ class Subscription final : public StreamWatcher {
   void on_fault(wire::Declined declined);
   void send_committed();
   void send(CorrectionBatch batch);
+  /// Sends as much of `unsent_` as there is room for.
+  void send_pieces();
   void tell_saved();
   void time_segment();
   void decline(wire::Declined declined);
@@ -55,12 +57,14 @@ class Subscription final : public StreamWatcher {
   const std::shared_ptr<const ReadyModel> model_;
   const uint32_t number_;
   const std::optional<GridShape> grid_;
+  const bool takes_pieces_;
   Position next_;        ///< Of the next corrections.
   roundlog::Mark read_;  ///< As the consumer has it.
   int64_t credit_;
   std::optional<ReadCheck> check_;
   roundlog::ReadPoint read_point_{.reads_ahead = true};
   CommitGate gate_;
+  std::optional<wire::Corrections> unsent_;  ///< With the edges that are left. All else waits for it.
   /// Opened only when the first segment is whole, so that a hedge that is soon cancelled costs nothing.
   std::unique_ptr<StreamDecoder> decoder_;
   std::optional<Timed> timed_;

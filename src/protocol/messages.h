@@ -179,8 +179,9 @@ struct Subscribe {
   int64_t credit = 0;  ///< The node starts no more decoding once it has sent batches of this `cost_of`.
   std::optional<GridShape> grid;  ///< Unset, the node chooses.
   uint64_t token = 0;             ///< The stream's, as the client knows it.
-  roundlog::Mark read;  ///< From the last `Corrections`. A node serves only a log that goes on from it.
-  SG_FIELDS(stream, subscription, from, credit, grid, token, read)
+  roundlog::Mark read;        ///< From the last `Corrections`. A node serves only a log that goes on from it.
+  bool takes_pieces = false;  ///< See `Corrections::to_come`.
+  SG_FIELDS(stream, subscription, from, credit, grid, token, read, takes_pieces)
 };
 
 struct Credit {
@@ -200,10 +201,13 @@ struct Corrections {
   uint32_t subscription = 0;
   CorrectionBatch batch;
   roundlog::Mark read;  ///< A committed prefix of the log, with all the rounds that the batch comes from.
-  SG_FIELDS(stream, subscription, batch, read)
+  /// If it isn't 0, `batch` has only a piece of its edges, and later messages bring this many more bytes of
+  /// them. The last has all else.
+  uint64_t to_come = 0;
+  SG_FIELDS(stream, subscription, batch, read, to_come)
 };
 
-/// Of `cost_of`. It leaves room in a frame for the rest of the message.
+/// Of `cost_of`, for a consumer that takes no pieces. It leaves room in a frame for the rest of the message.
 constexpr int64_t kMaxCorrectionBytes = kMaxFrameBytes - (size_t{64} << 10);
 
 /// About the memory that a batch takes.

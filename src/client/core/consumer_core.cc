@@ -53,12 +53,26 @@ bool ConsumerCore::advance(Time now) {
   return true;
 }
 
+bool ConsumerCore::join(NodeId from, wire::Corrections& corrections) {
+  if (corrections.to_come == 0 && pieces_.empty()) return true;
+  Blob& edges = corrections.batch.edges;
+  auto& [subscription, joined] = pieces_[from];
+  if (std::exchange(subscription, corrections.subscription) != corrections.subscription) joined.clear();
+  joined.reserve(joined.size() + edges.size() + corrections.to_come);
+  joined.insert(joined.end(), edges.view().begin(), edges.view().end());
+  if (corrections.to_come != 0) return false;
+  edges = Blob(std::move(pieces_.extract(from).mapped().second));
+  return true;
+}
+
 void ConsumerCore::on_corrections(NodeId from, wire::Corrections& corrections, Time now) {
+  if (!join(from, corrections)) return;
   CorrectionBatch& batch = corrections.batch;
   const bool wanted = route_->on_corrections(from, corrections.subscription, batch.extent, now);
   if (wanted) {
     credit_ -= wire::cost_of(batch);
     cursor_writer_.note_read(corrections.read);
+    pieces_.clear();  // The other subscriptions are cancelled.
   }
   follow_route();
   if (!wanted) return;
@@ -128,8 +142,9 @@ wire::Reading::Stream ConsumerCore::progress() {
 void ConsumerCore::follow_route() {
   for (const Route::Step& step : route_->take_steps()) {
     if (step.kind == Route::Step::Kind::kSubscribe) {
-      core_.links().send(step.node, wire::Subscribe{id(), step.subscription, route_->next(), credit_,
-                                                    options_.grid, record_.token, cursor_writer_.read()});
+      core_.links().send(step.node,
+                         wire::Subscribe{id(), step.subscription, route_->next(), credit_, options_.grid,
+                                         record_.token, cursor_writer_.read(), /*takes_pieces=*/true});
     } else {
       core_.links().send(step.node, wire::Cancel{id(), step.subscription});
     }

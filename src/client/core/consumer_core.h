@@ -56,6 +56,8 @@ class ConsumerCore final : public StreamEnd {
   roundlog::Proposer& proposer() override { return cursor_writer_; }
   bool advance(Time now) override;
 
+  /// Keeps a piece, or gives the last one all the edges. Returns whether the batch is whole.
+  bool join(NodeId from, wire::Corrections& corrections);
   void follow_route();
   bool all_received() const { return end_ && route_->next() >= *end_; }
   bool wants_more() const { return !all_received() && failure().empty() && status_.undecodable.empty(); }
@@ -63,8 +65,9 @@ class ConsumerCore final : public StreamEnd {
 
   const Options options_;
   roundlog::CursorWriter cursor_writer_;
-  std::optional<Route> route_;   ///< Made once the cursor is known. Only then is this in the `ConsumerSet`.
-  uint64_t placement_ = 0;       ///< The version that the route has.
+  std::optional<Route> route_;  ///< Made once the cursor is known. Only then is this in the `ConsumerSet`.
+  std::map<NodeId, std::pair<uint32_t, Bytes>> pieces_;  ///< Of a batch's edges, with their subscription.
+  uint64_t placement_ = 0;                               ///< The version that the route has.
   int64_t credit_ = kRoom;       ///< What the serving node has, once all in flight has arrived.
   int64_t unreported_ = 0;       ///< Received since the replicas were told of the progress.
   std::optional<Position> end_;  ///< Of a closed stream.
