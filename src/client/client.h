@@ -29,8 +29,8 @@ struct StreamOptions {
   std::optional<Rule> rule;
   /// The stream has no clock, and yields to those that have.
   bool background = false;
-  /// A new stream is deleted, unread rounds included, if any replica has neither heard from its producer or
-  /// consumer nor seen it grow for 10 s. That can happen to a live client, so it must be able to start over.
+  /// A new stream is deleted, unread rounds included, once no replica has heard from its producer or consumer
+  /// for 10 s, on the word of a majority. A client that is stopped or cut off for that long must start over.
   bool temporary = false;
   /// Optional. Called on the client's thread with `Producer::acknowledged` when that may have risen. It must
   /// not block.

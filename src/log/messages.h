@@ -210,7 +210,8 @@ struct RecoveryResponse {
   Summary summary;
   Stamp yours;
   std::vector<NodeId> unheard;  ///< The stream's replicas that have long been silent to the sender.
-  SG_FIELDS(stream, nonce, summary, yours, unheard)
+  bool is_unused = false;       ///< See `Host::is_unused`.
+  SG_FIELDS(stream, nonce, summary, yours, unheard, is_unused)
 };
 
 struct Fetch {

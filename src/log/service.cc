@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/pack.h"
 #include "log/health.h"
+#include "log/replication/abandonment.h"
 #include "log/replication/anti_entropy.h"
 #include "log/replication/left_out.h"
 #include "log/replication/voter.h"
@@ -47,6 +48,7 @@ class Service::State {
         mender(options, store, peers),
         rejoin(options, store, peers, repair),
         left_out(store, host, peers),
+        abandonment(options, host, peers),
         anti_entropy(options, store, host, peers, repair, rejoin,
                      [this](NodeId to, const Request& request) { send_to_node(to, request); }),
         health(options.self, store, host, peers, repair, mender) {
@@ -136,6 +138,7 @@ class Service::State {
     unplaced.erase(stream);
     if (!is_at_home()) return;
     left_out.forget(stream);
+    abandonment.forget(stream);
     rejoin.forget(stream);
     anti_entropy.forget(stream);
     if (Replica* replica = store.find(stream)) {
@@ -161,7 +164,8 @@ class Service::State {
       return respond(Reply{request.stream, {}, NotHere{}});
     const Placement& placement = replica->votes.placement;
     if (request.placement < placement.version) return respond(Reply{request.stream, {}, Moved{placement}});
-    if (request.placement > placement.version || !placement.has(options.self)) return;
+    if (request.placement > placement.version) return anti_entropy.ask_for_placement(*replica);
+    if (!placement.has(options.self)) return;
     anti_entropy.on_request(request, client);
     if (replica->standing != Standing::kVoter) return;
     // Or a recovery coordinator could end a move with the model on a minority. An empty stream's may exist
@@ -219,7 +223,7 @@ class Service::State {
   void on(NodeId from, const Hello& hello) { peers.on_hello(from, hello); }
   void on(NodeId from, const RecoveryRequest& request) {
     peers.check_disk(from, request.yours);
-    rejoin.on_request(from, request);
+    rejoin.on_request(from, request, host.is_unused(request.stream));
   }
   void on(NodeId from, const Fetch& fetch) { repair.on_fetch(from, fetch); }
   void on(NodeId from, const Gossip& gossip) {
@@ -230,6 +234,7 @@ class Service::State {
     peers.check_disk(from, response.yours);
     Replica* replica = absorb(response.stream, response.summary);
     if (replica == nullptr) return;
+    abandonment.on_response(from, response);
     rejoin.on_response(from, *replica, response);
     if (left_out.on_response(from, *replica, response)) remove(response.stream);
   }
@@ -296,6 +301,7 @@ class Service::State {
   Mender mender;
   Rejoin rejoin;
   LeftOut left_out;
+  Abandonment abandonment;
   AntiEntropy anti_entropy;
   Health health;
   ClusterInfo cluster;
@@ -524,6 +530,11 @@ void Service::tick() {
   if (!state_->is_at_home() || state_->store.journal().failed()) return;
   state_->tick();
   state_->end_turn();
+}
+
+bool Service::check_abandoned(StreamId stream) {
+  const Replica* replica = state_->find(stream);
+  return replica != nullptr && state_->abandonment.check(*replica);
 }
 
 std::optional<StreamView> Service::view(StreamId stream) const {

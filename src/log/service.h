@@ -45,6 +45,8 @@ class Host {
   virtual uint64_t journal_room() const { return UINT64_MAX; }
   /// When anything but a sign of life last came from that client.
   virtual Time last_delivery(ClientId /*client*/) const { return {}; }
+  /// Whether the stream is temporary, and this node has long heard nothing from its clients.
+  virtual bool is_unused(StreamId /*stream*/) const { return false; }
   /// The stream's `view` has changed, or a `read` that came back empty may now succeed.
   virtual void on_change(StreamId stream) = 0;
   /// The stream is safe on `moving_to`. If its placement still has this version, the catalog should now make
@@ -178,6 +180,10 @@ class Service {
   void receive_from_stranger(NodeId node, const Hello& hello);
   /// Call it every 10 ms or so.
   void tick();
+
+  /// For a stream that `Host::is_unused`, about once a second. True if a quorum has said the same since the
+  /// last call, and no replica otherwise.
+  bool check_abandoned(StreamId stream);
 
   std::optional<StreamView> view(StreamId stream) const;
   /// Its own copy, which a quorum may have passed, or may not hold yet. Empty if the stream isn't here.

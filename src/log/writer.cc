@@ -16,7 +16,10 @@ constexpr Duration kKeepAliveInterval = 1s;
 /// Committed entries are kept within both bounds, so that a replica repaired by its peers can get back in.
 constexpr Duration kRetainFor = 500ms;
 constexpr size_t kRetainBytes = size_t{4} << 20;
-constexpr size_t kAppendBytes = size_t{512} << 10;
+/// Nothing in an append is acknowledged before all of it has come, and nothing passes it on its way.
+constexpr size_t kAppendBytes = size_t{64} << 10;
+/// A writer that has this much more than a replica's allowance waiting is being refused.
+constexpr size_t kWaitingBytes = size_t{512} << 10;
 /// A replica is sent at most one byte that it refuses for so many that it takes.
 constexpr uint64_t kTakenPerRefused = 12;
 
@@ -195,8 +198,9 @@ void Writer::send_append(const Follower& follower, Index from, Index to) const {
 
 void Writer::send_sign_of_life(const Follower& follower, Index at) const {
   send_append(follower, at, at);
-  // A replica ends a move on a commit that it has seen in its present run, and no new one may come.
-  if (established_ && !placement().moving_to.empty()) send(follower.node, Commit{mark_at(commit_)});
+  // The append may wait long behind rounds, but a commit passes them. And a replica ends a move on a commit
+  // that it has seen in its present run, when no new one may come.
+  if (established_ || placement().moving_to.empty()) send(follower.node, Commit{mark_at(commit_)});
 }
 
 void Writer::expect_answer(Follower& follower, Time due) {
@@ -294,7 +298,7 @@ void Writer::forget_old_entries(Time now) {
 /// A refusal lasts while the replica's allowance is far below what waits, or the producer would queue more.
 bool Writer::is_refusing(const Follower& follower) const {
   return follower.is_full ||
-         (follower.refusal && total_cost_ - cost_before(commit_) > follower.allowance + kAppendBytes);
+         (follower.refusal && total_cost_ - cost_before(commit_) > follower.allowance + kWaitingBytes);
 }
 
 void Writer::check_refusals() {
@@ -338,7 +342,7 @@ void Writer::probe(Follower& follower, Time now) {
 
 /// Nodes take over from a silent writer that leaves a tail, or a shot unfinished.
 void Writer::keep_alive(Time now) {
-  if (settled() && !end_.in_mid_shot()) return;
+  if (settled() && !end_.in_mid_shot() && !stays_in_touch_) return;
   const Duration interval = settled() ? kKeepAliveInterval : kResponseTimeout;
   if (now - last_heard_by_all_ >= interval) {
     last_heard_by_all_ = now;

@@ -42,6 +42,8 @@ class Writer final : public Proposer {
   void seal(Time now);
   /// For a recovery coordinator, as soon as it is made: seals the shot only if no more has been written.
   void seal_if_ends_at(const Mark& end) { idle_end_ = end; }
+  /// Keeps in touch between shots too, for a stream that lasts only while it has a client.
+  void stay_in_touch() { stays_in_touch_ = true; }
   /// Seals, and ends the stream.
   void close(Time now);
 
@@ -115,6 +117,7 @@ class Writer final : public Proposer {
   Index base_ = 0;  ///< The length of the log that this epoch recovered.
   Index commit_ = 0;
   bool established_ = false;  ///< A quorum holds the recovered log under this epoch.
+  bool stays_in_touch_ = false;
   Position acknowledged_;
   uint64_t total_cost_ = 0;  ///< Of all entries that ever had a slot.
   Time last_heard_by_all_;   ///< When it last sent something to every replica that listens.

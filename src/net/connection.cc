@@ -26,6 +26,8 @@ constexpr int kProbeSeconds = 10;  // An idle peer that misses three probes is g
 
 /// TCP's third retry comes after 1.4 s and its fourth after 3 s. A new connection gets through sooner.
 constexpr int kUnacknowledgedMs = 1500;
+/// The system would take megabytes, which on a slow link is many seconds that nothing urgent can pass.
+constexpr int kMostUnsentBytes = 128 << 10;
 
 void keep_from_children(int socket) { fcntl(socket, F_SETFD, FD_CLOEXEC); }
 
@@ -39,6 +41,7 @@ void tune(int socket, bool is_caller) {
         {IPPROTO_TCP, TCP_KEEPIDLE, kProbeSeconds},
         {IPPROTO_TCP, TCP_KEEPINTVL, kProbeSeconds},
         {IPPROTO_TCP, TCP_KEEPCNT, 3},
+        {IPPROTO_TCP, TCP_NOTSENT_LOWAT, is_caller ? kMostUnsentBytes : 0},
         {IPPROTO_TCP, TCP_USER_TIMEOUT, is_caller ? kUnacknowledgedMs : 0}}) {
     setsockopt(socket, level, option, &value, sizeof value);
   }

@@ -40,7 +40,7 @@ Holding holding_of(const HeldStream& stream, Time now) {
   }
   return holding;
 }
-/// About 10 s. An open consumer reports to every replica ten times a second.
+/// About 10 s. An open producer or consumer speaks to every replica once a second.
 constexpr uint32_t kVisitsToExpiry = 15;
 
 }  // namespace
@@ -91,6 +91,11 @@ std::shared_ptr<HeldStream> HeldStreams::use(StreamId id, Time now) {
 bool HeldStreams::has_model(StreamId id) const {
   const auto found = streams_.find(id);
   return found == streams_.end() || found->second->model_bytes != 0;
+}
+
+bool HeldStreams::is_unused(StreamId id) const {
+  const HeldStream* const stream = find(id);
+  return stream != nullptr && stream->idle_visits >= kVisitsToExpiry;
 }
 
 void HeldStreams::on_models_lost(const std::set<std::string>& model_ids) {
@@ -176,7 +181,7 @@ void HeldStreams::tick(Time now) {
     if (stream.watchers.empty()) stream.lag = {};
     if (stream.watchers.empty() && now - stream.last_used > kIdleAfter) stream.model.reset();
     account(stream, now);
-    if (stream.record.temporary && ++stream.idle_visits % kVisitsToExpiry == 0) handlers_.on_expired(stream);
+    if (stream.record.temporary && ++stream.idle_visits >= kVisitsToExpiry) handlers_.on_unused(stream);
     return !stream.model && !stream.record.temporary;
   });
   std::erase_if(wanted_,

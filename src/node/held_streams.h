@@ -57,8 +57,8 @@ class HeldStreams {
     std::function<ReadyModels::Source(const StreamRecord&)> source_of_model;
     /// Some streams have got their models.
     std::function<void()> on_ready;
-    /// A temporary stream should be deleted. It is called again later, if the stream is still here.
-    std::function<void(const HeldStream&)> on_expired;
+    /// Called about once a second while a stream `is_unused`.
+    std::function<void(const HeldStream&)> on_unused;
   };
 
   HeldStreams(const Loop& loop, ReadyModels& models, const Limits& limits, Handlers handlers);
@@ -72,6 +72,8 @@ class HeldStreams {
   std::shared_ptr<HeldStream> use(StreamId id, Time now);
   /// On disk. True of a stream that isn't here.
   bool has_model(StreamId id) const;
+  /// Whether it is temporary, and this node has long heard nothing of its clients.
+  bool is_unused(StreamId id) const;
   /// Their files have gone, so they must be fetched again.
   void on_models_lost(const std::set<std::string>& model_ids);
 

@@ -43,11 +43,7 @@ class Node::State final : roundlog::Host {
             loop_, models_, options_.cluster.limits,
             {.source_of_model = [this](const StreamRecord& stream) { return peers_.source_of_model(stream); },
              .on_ready = [this] { on_models_ready(); },
-             .on_expired =
-                 [this](const HeldStream& stream) {
-                   control_.delete_stream(
-                       stream.record.id, [](const CatalogResult&) {}, stream.view.committed.round);
-                 }}),
+             .on_unused = std::bind_front(&State::delete_if_abandoned, this)}),
         disk_(machine.open_journal()),
         log_(log_options(), *disk_, *this),
         moves_(options_.id, {.has_model = std::bind_front(&HeldStreams::has_model, &streams_),
@@ -122,6 +118,14 @@ class Node::State final : roundlog::Host {
   }
 
   bool has_model(StreamId stream) const override { return streams_.has_model(stream); }
+
+  bool is_unused(StreamId stream) const override { return streams_.is_unused(stream); }
+
+  void delete_if_abandoned(const HeldStream& stream) {
+    if (!log_.check_abandoned(stream.record.id)) return;
+    control_.delete_stream(
+        stream.record.id, [](const CatalogResult&) {}, stream.view.committed.round);
+  }
 
   Blob label_of(StreamId stream) const override {
     const StreamRecord* const record = control_.catalog().stream(stream);

@@ -14,7 +14,9 @@ constexpr Duration kSupplyEvery = std::chrono::seconds(5);
 
 ProducerCore::ProducerCore(ClientCore& core, StreamRecord record, std::function<void()> on_change)
     : StreamEnd(core, Role::kProducer, std::move(record), std::move(on_change)),
-      writer_(proposer_options(), core.loop().now()) {}
+      writer_(proposer_options(), core.loop().now()) {
+  if (record_.temporary) writer_.stay_in_touch();
+}
 
 void ProducerCore::append(RoundBatch batch, Code code) {
   SG_CHECK(status_.seals == seals_asked_);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "protocol/frames.h"
 #include "protocol/node_link.h"
@@ -9,7 +10,7 @@ namespace seamgrid {
 
 /// What waits to be sent to one node. Rounds stay here until the connection is nearly ready for them, so that
 /// small messages can pass them. Otherwise each round would wait in a backlog twice: once to be saved, and
-/// once for its commit point.
+/// once for its commit point. And a writer that has gone back doesn't wait behind what it has given up.
 class SendQueue {
  public:
   enum class Priority : uint8_t { kUrgent, kBehindRounds };
@@ -20,24 +21,32 @@ class SendQueue {
   template <class Message>
   void push(const Message& message, Priority priority) {
     if (priority == Priority::kUrgent) return wire::encode<wire::ToNode>(message, urgent_);
-    if (rounds_.size() >= kPartBytes) {
-      older_bytes_ += rounds_.size();
-      older_.emplace_back().splice(rounds_);
+    if constexpr (std::is_constructible_v<Waiting, Message>) {
+      if (!backlog_.empty() || rounds_.size() >= 2 * kPartBytes) return hold_back(message);
     }
     wire::encode<wire::ToNode>(message, rounds_);
   }
 
-  size_t size() const { return urgent_.size() + rounds_.size() + older_bytes_; }
+  /// About the bytes that it holds.
+  size_t size() const { return urgent_.size() + rounds_.size() + backlog_bytes_; }
 
   /// Gives the link all that is urgent and some rounds now, and the rest as it makes room. If the link loses
   /// its connection, the queue must be replaced.
   void drain_to(NodeLink& link);
 
  private:
+  using Waiting = std::variant<wire::Ping, roundlog::Request, wire::Relay>;
+
+  void hold_back(Waiting message);
+  void take_part();
+
   FrameQueue urgent_;
-  FrameQueue rounds_;             ///< The latest.
-  std::deque<FrameQueue> older_;  ///< Whole parts, which go before `rounds_`.
-  size_t older_bytes_ = 0;
+  FrameQueue rounds_;
+  std::deque<Waiting> backlog_;  ///< It follows `rounds_`.
+  size_t backlog_bytes_ = 0;
+  /// The latest epoch and pass in the backlog, for each stream and the replica to which it is relayed, if
+  /// any.
+  std::map<std::pair<StreamId, std::optional<NodeId>>, std::pair<roundlog::Epoch, uint32_t>> passes_;
   bool awaits_room_ = false;
 };
 

@@ -62,8 +62,16 @@ void AntiEntropy::on_new_placement(StreamId stream) {
   on_change(stream);
 }
 
-void AntiEntropy::announce(const Replica& replica) {
-  const PeerMessage gossip = gossip_of(replica.summary(), replica, watches_.at(replica.id));
+void AntiEntropy::ask_for_placement(const Replica& replica) {
+  Time& may_ask = watches_.at(replica.id).may_ask_for_placement;
+  if (host_.now() < may_ask) return;
+  may_ask = host_.now() + kInterval;
+  announce(replica, /*wants_reply=*/true);
+}
+
+void AntiEntropy::announce(const Replica& replica, bool wants_reply) {
+  Gossip gossip = gossip_of(replica.summary(), replica, watches_.at(replica.id));
+  gossip.wants_reply = wants_reply;
   for (const NodeId node : replica.votes.placement.members()) {
     if (node != options_.self) peers_.send(node, gossip);
   }
@@ -85,7 +93,8 @@ void AntiEntropy::on_peer_return(NodeId node) {
 
 void AntiEntropy::on_request(const Request& request, std::optional<ClientId> client) {
   Watch& watch = watches_.at(request.stream);
-  if (std::holds_alternative<Append>(request.body) || std::holds_alternative<Prepare>(request.body)) {
+  if (std::holds_alternative<Append>(request.body) || std::holds_alternative<Prepare>(request.body) ||
+      std::holds_alternative<Commit>(request.body)) {
     watch.writer = {host_.now(), host_.now()};
     watch.writers_client = client;
   }

@@ -28,7 +28,10 @@ class AntiEntropy {
   /// For a new replica too.
   void on_new_placement(StreamId stream);
   /// Gossips at once, even to replicas that haven't been heard, so that they learn its placement.
-  void announce(const Replica& replica);
+  void announce(const Replica& replica, bool wants_reply = false);
+  /// A client knows a later one, and waits. Another replica may have told it, before the catalog tells this
+  /// one.
+  void ask_for_placement(const Replica& replica);
   void forget(StreamId stream);
   void on_peer_return(NodeId node);
   /// One that has the replica's own placement. `client` is unset if a peer sent it.
@@ -54,6 +57,7 @@ class AntiEntropy {
     bool changed = false;  ///< Since it was last due.
     std::vector<NodeId> agreeing;
     Time last_gossip;
+    Time may_ask_for_placement;
     Heard writer;
     Heard cursor_writer;
     std::optional<ClientId> writers_client;

@@ -106,11 +106,12 @@ void Rejoin::send_requests(const Replica& replica, const Attempt& attempt) {
   }
 }
 
-void Rejoin::on_request(NodeId from, const RecoveryRequest& request) {
+void Rejoin::on_request(NodeId from, const RecoveryRequest& request, bool is_unused) {
   Replica* replica = store_.find(request.stream);
   if (replica == nullptr) return;
   if (replica->votes.incarnations.raise(from, request.incarnation)) store_.save_state(*replica);
   RecoveryResponse response{request.stream, request.nonce, replica->full_summary(), peers_.witnessed(from)};
+  response.is_unused = is_unused;
   for (const NodeId node : replica->votes.placement.members()) {
     if (peers_.is_absent(node)) response.unheard.push_back(node);
   }

@@ -43,7 +43,7 @@ class Rejoin {
   /// Lets each replica that now waits go on from the best that any replica holds, once all have answered.
   void accept_losses(const FormerHolders& former_holders);
 
-  void on_request(NodeId from, const RecoveryRequest& request);
+  void on_request(NodeId from, const RecoveryRequest& request, bool is_unused);
   /// The replica must have absorbed the response's summary.
   void on_response(NodeId from, Replica& replica, const RecoveryResponse& response);
 

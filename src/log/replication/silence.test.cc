@@ -57,6 +57,27 @@ TEST_F(SilentWriter, OneThatWaitsBehindItsClientsOtherStreamsIsNotFencedForAWhil
   EXPECT_TRUE(world.run_until(3s, [&] { return view(0).committed.round == 2; }));
 }
 
+TEST_F(SilentWriter, OneWhoseCommitsAloneGetThroughIsNotSealed) {
+  producer.reset();
+  std::optional<Writer> writer;
+  ProposerOptions options = cluster.proposer_options(
+      cluster.add_client([&](NodeId from, const Reply& reply) { writer->receive(from, reply, world.now()); }),
+      stream);
+  bool appends_wait = false;
+  options.send = [&, send = options.send](NodeId to, const Request& request) {
+    if (!appends_wait || !std::holds_alternative<Append>(request.body)) send(to, request);
+  };
+  writer.emplace(options, world.now());
+  world.run_for(100ms);
+  ASSERT_FALSE(writer->offer(cluster.checkers.at(stream).make_batch(0, {{}, 2, 7}, 100), world.now()));
+  world.run_for(100ms);
+  appends_wait = true;
+  EXPECT_FALSE(world.run_until(20s, [&] {
+    writer->tick(world.now());
+    return view(0).committed != Position{2, 0, 2};
+  }));
+}
+
 struct HastySeals : Scenario {
   HastySeals() : Scenario(3, {0, 1, 2}, {.seal_after = 100ms}) {}
 };
