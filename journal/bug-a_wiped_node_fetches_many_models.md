@@ -14,5 +14,6 @@ node fetches four models at a time.
 
 **Cost:** An opening that has found its stream waits up to a fresh minute for the replicas.
 
-**Left open:** A burst of 10 MB of small shots over 2 Mbit/s is saved, but in one run its acknowledgements stood still for about a
-minute. The cause wasn't traced.
+**Later:** Small batches could still [stall on such a link](bug-small_batches_cross_a_slow_link.md). And a consumer that looked for its model
+kept to the replicas that the stream had when it began, so after a move to a third cell it timed out. A node that lacks the model now gives the stream's
+record with its answer (`Download.FollowsItsStreamToAnotherCell`).

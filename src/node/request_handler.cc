@@ -110,9 +110,10 @@ struct RequestHandler {
   void with_model(StreamId id, const std::function<void(const Blob&)>& use) const {
     const StreamRecord* const stream = record(id);
     if (!stream) return;
-    parts.models.read(stream->model_id, [reply = reply, use](const std::optional<Blob>& bytes) {
-      bytes ? use(*bytes) : reply({.outcome = Outcome::kLacksModel});
-    });
+    parts.models.read(stream->model_id,
+                      [reply = reply, use, stream = *stream](const std::optional<Blob>& bytes) {
+                        bytes ? use(*bytes) : reply({.outcome = Outcome::kLacksModel, .stream = stream});
+                      });
   }
 
   /// The record of a stream that the caller may touch. If it gives none, it has replied.

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "protocol/placement.h"
 
 namespace seamgrid {
 namespace {
@@ -128,7 +129,7 @@ class CatalogClient::Download final : public Retrying<Model> {
         links_(client.links_),
         stream_(stream.id),
         model_id_(stream.model_id),
-        replicas_(stream.replicas) {}
+        placement_(placement_of(stream)) {}
 
  private:
   void start() override { ask(wire::HasModel{stream_}); }
@@ -141,7 +142,9 @@ class CatalogClient::Download final : public Retrying<Model> {
                   "the nodes lack the stream's model; opening a producer of the stream gives it to them"));
     // Only the replicas keep the model, and they may be in none of the client's cells.
     if (response.answer.outcome == Outcome::kLacksModel) {
-      for (const NodeId replica : replicas_) links_.keep(replica);
+      if (const auto& record = response.answer.stream; record && record->placement > placement_.version)
+        placement_ = placement_of(*record);
+      for (const NodeId replica : placement_.members()) links_.keep(replica);
     }
     if (response.answer.outcome != Outcome::kDone) return try_elsewhere(response.answer);
     step_ = links_.transfer(response.from, wire::GetModel{stream_}, timeout_,
@@ -170,7 +173,7 @@ class CatalogClient::Download final : public Retrying<Model> {
   Links& links_;
   const StreamId stream_;
   const std::string model_id_;
-  const std::vector<NodeId> replicas_;
+  roundlog::Placement placement_;
 };
 
 class CatalogClient::Supply final : public Retrying<std::monostate> {

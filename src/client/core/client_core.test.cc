@@ -179,5 +179,85 @@ TEST_F(CoreTest, ACommitPassesQueuedRounds) {
             requests_at<roundlog::Append>(2, other.id).back().first);
 }
 
+TEST_F(CoreTest, AWriterThatGoesBackWaitsBehindNoneOfItsOwnRounds) {
+  ProducerCore producer(cluster.core, stream, [] {});
+  cluster.loop.run_for(1ms);
+  for (const NodeId node : stream.replicas) cluster.choke(node, true);
+  for (uint64_t number = 0; number < 60; number++)
+    producer.append(shot(number, 100'000), ProducerCore::Code::kUnchecked);
+  cluster.loop.run_for(1ms);
+  const roundlog::Epoch epoch = requests_at<roundlog::Append>(0, stream.id).back().second.epoch;
+  cluster.send(0, roundlog::Reply{stream.id, {}, roundlog::Appended{.epoch = epoch, .missing = true}});
+  cluster.loop.run_for(1ms);
+  cluster.choke(0, false);
+  cluster.loop.run_for(1ms);
+
+  std::map<uint32_t, size_t> entries;
+  for (const auto& [at, append] : requests_at<roundlog::Append>(0, stream.id))
+    entries[append.pass] += append.entries.size();
+  EXPECT_LT(entries[0], 10);
+  EXPECT_EQ(entries[1], 60);
+}
+
+TEST_F(CoreTest, ARestingWritersSignOfLifePassesQueuedRounds) {
+  StreamRecord other = stream;
+  other.id++;
+  ProducerCore resting(cluster.core, stream, [] {});
+  ProducerCore large(cluster.core, other, [] {});
+  cluster.loop.run_for(1ms);
+  resting.append({{{}, 1, 2}, Blob(Bytes(1))}, ProducerCore::Code::kUnchecked);
+  cluster.loop.run_for(1ms);
+  cluster.received.clear();
+  cluster.choke(2, true);
+  for (uint64_t number = 0; number < 40; number++)
+    large.append(shot(number, 100'000), ProducerCore::Code::kUnchecked);
+  cluster.loop.run_for(1500ms);
+  cluster.choke(2, false);
+  cluster.loop.run_for(1ms);
+
+  const auto signs = requests_at<roundlog::Commit>(2, stream.id);
+  ASSERT_FALSE(signs.empty());
+  EXPECT_LT(signs.front().first, requests_at<roundlog::Append>(2, other.id).at(20).first);
+}
+
+TEST_F(CoreTest, ACorrectionIsJoinedFromOneSubscriptionsPieces) {
+  std::vector<Blob> got;
+  const ConsumerCore consumer(
+      cluster.core, stream,
+      {.on_corrections = [&](const CorrectionBatch& batch) { got.push_back(batch.edges); },
+       .on_change = [] {}});
+  const auto piece = [&](uint32_t subscription, uint8_t byte, uint64_t to_come) {
+    cluster.loop.run_for(1ms);
+    const CorrectionBatch batch{.extent = {{}, 1, 1}, .edges = Blob(Bytes{byte})};
+    cluster.send(cluster.receivers_of<wire::Subscribe>().at(subscription - 1),
+                 wire::Corrections{stream.id, subscription, batch, {}, to_come});
+  };
+  piece(1, 1, 2);
+  cluster.send(cluster.receivers_of<wire::Subscribe>().at(0), wire::Declined{stream.id, 1});
+  piece(2, 4, 2);
+  piece(1, 2, 1);
+  piece(2, 5, 1);
+  piece(1, 3, 0);
+  piece(2, 6, 0);
+  cluster.loop.run_for(1ms);
+  EXPECT_THAT(got, ElementsAre(Blob(Bytes{4, 5, 6})));
+}
+
+TEST(Download, FollowsItsStreamToAnotherCell) {
+  SimulatedCluster cluster(12, {.cell_size = 3});  // The client keeps to the first two.
+  const StreamRecord before{.id = 7, .replicas = {6, 7, 8}, .placement = 7};
+  const StreamRecord after{.id = 7, .replicas = {9, 10, 11}, .placement = 9};
+  cluster.hears = [&](NodeId node, const wire::ToNode& message) {
+    const auto* const request = std::get_if<wire::Request>(&message);
+    if (request != nullptr && !after.is_on(node))
+      cluster.send(node, wire::Response{request->number, wire::Response::Outcome::kLacksModel, "", after});
+    return true;
+  };
+  const Pending download =
+      cluster.core.catalog().download_model(before, {cluster.loop.now(), 1min}, [](const Result<Model>&) {});
+  cluster.loop.run_for(5s);
+  EXPECT_THAT(cluster.receivers_of<wire::Request>(), testing::Contains(testing::Ge(9)));
+}
+
 }  // namespace
 }  // namespace seamgrid

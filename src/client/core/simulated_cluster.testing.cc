@@ -77,8 +77,8 @@ class SimulatedCluster::Wire final : public Connection, public std::enable_share
   const std::string peer_name_;
 };
 
-SimulatedCluster::SimulatedCluster(NodeId nodes)
-    : members_(members_up_to(nodes)), core(loop, *this, members_, {}) {
+SimulatedCluster::SimulatedCluster(NodeId nodes, HomeCells home)
+    : members_(members_up_to(nodes)), core(loop, *this, members_, {}, home) {
   loop.run_for(std::chrono::milliseconds(1));
 }
 

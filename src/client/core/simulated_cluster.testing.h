@@ -16,7 +16,7 @@ class SimulatedCluster final : public Network {
   };
 
   /// The nodes are numbered from 0.
-  explicit SimulatedCluster(NodeId nodes);
+  explicit SimulatedCluster(NodeId nodes, HomeCells home = {});
 
   std::shared_ptr<Connection> connect(const Address& address) override;
   /// On the node's first connection that is open.
