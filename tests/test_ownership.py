@@ -133,6 +133,20 @@ def test_a_node_that_cannot_leave_root_runs_only_if_told_to(
     assert Path(f"/proc/{cluster.node(0)['pid']}").stat().st_uid == 0
 
 
+def test_a_node_starts_in_a_linked_directory(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = make_cluster(1)
+    cluster.down()
+    shutil.rmtree(cluster.directory / "node0")
+    (tmp_path / "disk").mkdir()
+    (link := cluster.directory / "node0").symlink_to(tmp_path / "disk")
+    try:
+        cluster.up()
+        assert (tmp_path / "disk" / "journal").exists()
+    finally:
+        cluster.down()
+        link.unlink()
+
+
 def test_down_finds_the_nodes_of_a_renamed_folder(
     make_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
