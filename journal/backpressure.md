@@ -74,7 +74,7 @@ committed was never refused. Nor was one whose cursor claimed to be at the end w
 | An allowance for each stream | 4,096 streams times a recovered tail of 24 MiB bounds nothing. |
 | An allowance for each user, then copies from peers (kept) | An honest client's is restored whenever its stream would be admitted. |
 
-The allowance is 32 MiB. A replica that declines says nothing, since an answer makes the writer resend at once. The exemption for
+The allowance is 32 MiB, and [ends at the bounds on unread bytes](bug-no_claim_takes_a_user_past_its_unread_bytes.md). A replica that declines says nothing, since an answer makes the writer resend at once. The exemption for
 half-filled windows now ends at twice a shared bound, unless they fit their reserve. A consumer can still hide that it waits, which
 turns undecoded rounds into unread ones, under their bound.
 

@@ -35,10 +35,10 @@ struct SharedBound {
 }  // namespace
 
 std::optional<NoRoom> Admission::check_room(const StreamRecord& stream, const UserLimits& limits,
-                                            uint64_t reserve, uint64_t model_bytes) const {
-  uint64_t user_held = 0;
+                                            uint64_t reserve, uint64_t model_bytes, uint64_t awaited) const {
+  uint64_t user_held = awaited;
   if (const auto user = users_.find(stream.user); user != users_.end()) {
-    user_held = user->second.held.unread_bytes;
+    user_held += user->second.held.unread_bytes;
     for (const auto& [id, model] : user->second.models) model_bytes += model.bytes;
     if (user->second.models.contains(stream.model_id)) model_bytes = 0;
   }
@@ -97,8 +97,14 @@ void Admission::hold(StreamId id, const Holding& holding) {
 }
 
 bool Admission::take_on_trust(StreamId id, uint64_t bytes) {
-  if (!judge(id, bytes)) return bytes <= kTrustedBytes;
   Stream& stream = streams_.at(id);
+  const bool is_admitted = !judge(id, bytes);
+  if (is_admitted && bytes <= kMaxBatchBytes) return true;
+  const Account& user = stream.user->second;
+  if (stream.holding.unread_bytes + bytes > limits_.stream.unread_bytes ||
+      user.held.unread_bytes + bytes > user.bounds.unread_bytes)
+    return false;
+  if (is_admitted) return bytes <= kTrustedBytes;
   uint64_t& of_user = stream.user->second.trusted_bytes;
   if (of_user + bytes > kTrustedBytes) return false;
   of_user += bytes;

@@ -49,7 +49,7 @@ class Admission {
  public:
   /// A stream without a clock needs only enough backlog to keep the units busy.
   static constexpr uint64_t kBackgroundUndecodedBytes = uint64_t{2} << 20;
-  /// How far a user's word can take them past the bounds. It covers the longest tail that a writer recovers.
+  /// How far a user's word can take them past a refusal. It covers the longest tail that a writer recovers.
   static constexpr uint64_t kTrustedBytes = uint64_t{32} << 20;
 
   explicit Admission(const Limits& limits) : limits_(limits) {}
@@ -58,20 +58,24 @@ class Admission {
   void set_disk_room(uint64_t bytes);
   bool is_disk_full() const { return node_held_.unread_bytes >= disk_bound_; }
 
-  /// Why this new stream can't have `reserve` bytes set aside and its model kept, if it can't.
+  /// Why this new stream can't have `reserve` bytes set aside and its model kept, if it can't. Streams of its
+  /// user's jobs are about to take `awaited` bytes.
   std::optional<NoRoom> check_room(const StreamRecord& stream, const UserLimits& limits, uint64_t reserve,
-                                   uint64_t model_bytes) const;
+                                   uint64_t model_bytes, uint64_t awaited = 0) const;
 
   /// Adds a stream, or changes its user's bounds.
   void add(const StreamRecord& stream, const Bounds& user_bounds);
   void remove(StreamId id);
   void hold(StreamId id, const Holding& holding);
+  /// With what is reserved.
+  uint64_t unread_bytes(StreamId id) const { return streams_.at(id).held().unread_bytes; }
   void set_model_bytes(StreamId id, uint64_t bytes);
 
   /// Nothing if the stream may append a batch of that size.
   std::optional<BoundReached> judge(StreamId id, uint64_t bytes) const;
   /// Whether to take rounds which, says their sender, other replicas have admitted. What is taken while the
-  /// stream would be refused counts against its user's `kTrustedBytes`, until it would be admitted again.
+  /// stream would be refused counts against its user's `kTrustedBytes`, until it would be admitted again. No
+  /// word takes a stream or its user further past their bounds on unread bytes than admission would.
   bool take_on_trust(StreamId id, uint64_t bytes);
 
  private:

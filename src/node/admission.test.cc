@@ -99,14 +99,32 @@ TEST_F(AdmissionTest, WindowsMayOutgrowTheirEstimateOnlyToTwiceASharedBound) {
   EXPECT_EQ(bound(9), "unread_bytes of the user (4000)");
 }
 
-TEST_F(AdmissionTest, AUserWhoClaimsEverythingGetsOnlySoFar) {
+TEST_F(AdmissionTest, NoClaimTakesAUserOrAStreamPastItsUnreadBytes) {
+  std::map<StreamId, uint64_t> held;
+  uint64_t total = 0;
+  for (const StreamId streams : {1, 100}) {
+    for (int turn = 0; turn < 1000; turn++) {
+      const StreamId id = 1 + turn % streams;
+      add(id, "liar", 0, held[id]);
+      EXPECT_FALSE(admission.take_on_trust(id, Admission::kTrustedBytes));
+      if (!admission.take_on_trust(id, 50)) continue;
+      total += 50;
+      add(id, "liar", 0, held[id] += 50);
+    }
+    EXPECT_EQ(total, streams == 1 ? 1000 : kUser.unread_bytes);
+  }
+}
+
+TEST(Admission, AUserWhoClaimsEverythingGetsOnlySoFar) {
   constexpr uint64_t kBatch = 1 << 20;
+  Admission admission({});
   std::map<StreamId, uint64_t> held;
   const auto hold = [&](StreamId id) {
-    admission.hold(id, {.unread_bytes = held[id], .reserved_bytes = 10, .within_reserve = true});
+    admission.hold(id, {.undecoded_bytes = held[id], .unread_bytes = held[id], .within_reserve = false});
   };
   for (StreamId id = 1; id <= 100; id++) {
-    admission.add({.id = id, .user = "liar"}, kUser);
+    admission.add({.id = id, .user = "liar"}, {.undecoded_bytes = 400, .unread_bytes = 1 << 30});
+    held[id] = 100;
     hold(id);
   }
   uint64_t total = 0;
@@ -117,7 +135,7 @@ TEST_F(AdmissionTest, AUserWhoClaimsEverythingGetsOnlySoFar) {
     held[id] += kBatch;
     hold(id);
   }
-  EXPECT_EQ(total, kBatch + Admission::kTrustedBytes);
+  EXPECT_EQ(total, Admission::kTrustedBytes);
 
   // Trust comes back as the rounds are deleted or read.
   admission.remove(3);
@@ -127,9 +145,10 @@ TEST_F(AdmissionTest, AUserWhoClaimsEverythingGetsOnlySoFar) {
     bytes = 0;
     if (id != 3) hold(id);
   }
-  for (StreamId id = 4; id <= 100; id++) hold(id);
-  add(4, "liar", 0, 1000);
-  EXPECT_TRUE(admission.take_on_trust(4, Admission::kTrustedBytes - kBatch));
+  held[4] = 1000;
+  hold(4);
+  ASSERT_TRUE(admission.judge(4, 1));
+  EXPECT_TRUE(admission.take_on_trust(4, Admission::kTrustedBytes));
 }
 
 TEST_F(AdmissionTest, OpeningNeedsRoomBesideOthersReserves) {
