@@ -104,6 +104,7 @@ struct JobPlanner {
     check_name("job's id", change.id);
     check_name("workload's name", add.name);
     JobRecord job = add.extends ? existing() : JobRecord{change.id, change.caller.user, add.name};
+    if (catalog.is_revoked(job.owner)) throw Error("user {} has been revoked", job.owner);
     if (job.runs.size() >= kMostRuns) throw Error("a job has at most {} runs; submit another", kMostRuns);
     const JobRun& run = add.run;
     for (const JobFile* file : {&run.plan, &run.devices, &run.curves}) check_file(*file);

@@ -94,7 +94,9 @@ Bytes JobHost::answer(const Caller& caller, const JobRequest& request) {
                                [&](const SurveyJobs& wanted) {
                                  check_may_see(caller, wanted.run);
                                  JobSurvey found = survey(wanted);
-                                 if (!is_node) found.generator.reset();
+                                 if (!is_node)
+                                   std::tie(found.generator, found.users) =
+                                       std::pair(std::nullopt, UserLoads{});
                                  return pack(found);
                                },
                                [&](const GeneratorPoll& message) { return pack(poll(message)); },
@@ -171,19 +173,21 @@ JobSurvey JobHost::survey(const SurveyJobs& wanted) {
   const std::lock_guard lock(mutex_);
   if (Clock::now() >= polled_at_ + kGeneratorSilence) return found;
   found.generator = report_;
+  if (!wanted.streams) found.users = users_;
   for (auto& [run, age] : found.generator->ages) age.seconds += to_seconds(Clock::now() - reported_at_);
   return found;
 }
 
 GeneratorView JobHost::poll(const GeneratorPoll& poll) {
-  GeneratorView view{.following = hooks_.follows_catalog(),
-                     .streams = survey({.streams = Detail::kDone}).streams};
+  JobSurvey found = survey({.streams = Detail::kDone});
+  GeneratorView view{.following = hooks_.follows_catalog(), .streams = std::move(found.streams)};
   catalog_.read([&](const IndexedCatalog& catalog) {
     if (catalog->revision != poll.revision) view.catalog = part_of(catalog);
   });
   const std::set<RunTag> hopeless = store_.hopeless_runs();
   const std::lock_guard lock(mutex_);
   report_ = poll.report;
+  users_ = std::move(found.users);
   for (const RunTag run : hopeless) {
     if (!report_.ready.contains(run)) report_.failures[run] = kFilesAreLost;
   }
@@ -231,8 +235,9 @@ JobCatalog JobHost::part_of(const IndexedCatalog& catalog) const {
   for (auto& [user, share] : part.users) {
     const UserLimits limits = catalog->limits_of(user, cluster_.limits.user);
     const auto held = static_cast<uint32_t>(catalog.counts().of_user(user));
-    share = {limits.weight, limits.streams - std::min(limits.streams, held), limits.streams,
-             limits.bounds.unread_bytes};
+    share = {limits.weight,  limits.streams - std::min(limits.streams, held),
+             limits.streams, limits.bounds.unread_bytes,
+             limits.cores,   catalog->is_revoked(user)};
   }
   for (const auto& [id, stream] : catalog->streams) {
     if (stream.job_run == 0) continue;

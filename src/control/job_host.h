@@ -61,6 +61,7 @@ class JobHost {
 
   mutable std::mutex mutex_;  ///< Guards all down to the next comment.
   GeneratorReport report_;
+  UserLoads users_;  ///< As of that report.
   Time reported_at_;
   Time polled_at_;
   uint64_t polled_progress_ = 0;

@@ -127,6 +127,14 @@ struct SurveyJobs {
   SG_FIELDS(run, streams, progress)
 };
 
+/// What a user's streams take of one node.
+struct UserLoad {
+  uint64_t unread_bytes = 0;  ///< Held or set aside, by those that belong to no job.
+  double cores = 0;           ///< Of the units, by all.
+  SG_FIELDS(unread_bytes, cores)
+};
+using UserLoads = std::map<std::string, UserLoad>;
+
 struct JobSurvey {
   std::vector<StreamSighting> streams;
   JobsProgress progress;
@@ -135,7 +143,9 @@ struct JobSurvey {
   double cpu_seconds = 0;  ///< Of the node, its units and its etcd, if `streams` were asked for.
   /// The unread bytes that its limit and its disk allow, if `streams` were asked for by a lead.
   std::optional<uint64_t> unread_room;
-  SG_FIELDS(streams, progress, generator, cores, cpu_seconds, unread_room)
+  /// For a lead. It is no older than `generator`.
+  UserLoads users;
+  SG_FIELDS(streams, progress, generator, cores, cpu_seconds, unread_room, users)
 };
 
 // Only nodes may ask these.
@@ -162,7 +172,9 @@ struct JobCatalog {
     uint32_t free_streams = 0;
     uint32_t streams = UINT32_MAX;  ///< The limit, like the next.
     uint64_t unread_bytes = UINT64_MAX;
-    SG_FIELDS(weight, free_streams, streams, unread_bytes)
+    double cores = 0;
+    bool revoked = false;
+    SG_FIELDS(weight, free_streams, streams, unread_bytes, cores, revoked)
   };
   std::map<std::string, Share> users;  ///< Those whom `jobs` name.
   double share_of_streams = 1;         ///< That each node holds.

@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <cmath>
+#include <ranges>
 
 #include "catalog/record.h"
 #include "control/job_files.h"
-#include "job/queue.h"
 #include "sweep/results/report.h"
 
 namespace seamgrid {
@@ -100,6 +100,7 @@ void Lead::step(const GeneratorState& state, Time now) {
     run->busy_at = now;
     ++busy;
   }
+  cancel_for_revoked_users(catalog);
   tend_cluster(catalog, now);
 }
 
@@ -140,6 +141,21 @@ std::vector<const Lead::Node*> Lead::present(Time now) const {
   return found;
 }
 
+HeldBytes Lead::held_outside_jobs(const JobCatalog& catalog, Time now) const {
+  std::map<std::string, std::vector<uint64_t>> on_nodes;
+  for (const Node* node : present(now)) {
+    for (const auto& [user, load] : node->users) on_nodes[user].push_back(load.unread_bytes);
+  }
+  const size_t holders = std::ranges::count(catalog.members | std::views::values, false, &Member::draining);
+  const size_t majority = majority_of(std::llround(catalog.share_of_streams * static_cast<double>(holders)));
+  HeldBytes held;
+  for (auto& [user, bytes] : on_nodes) {
+    std::ranges::sort(bytes, std::greater());
+    if (bytes.size() >= majority) held[user] = bytes[majority - 1];
+  }
+  return held;
+}
+
 void Lead::on_reply(NodeId id, const LeadReply& reply, Time now) {
   const JobSurvey& survey = reply.survey;
   Node& node = nodes_.at(id);
@@ -147,6 +163,7 @@ void Lead::on_reply(NodeId id, const LeadReply& reply, Time now) {
   if (reply.accepted) node.accepted_at = now;
   if (node.is_reading_back && reply.accepted) node.read_back_at = now;
   node.generator = survey.generator;
+  if (survey.generator || survey.cores != 0) node.users = survey.users;
   for (const auto& [tag, saved] : survey.progress) {
     if (!runs_.contains(tag) || !runs_.at(tag).planned) continue;
     runs_.at(tag).counts.progress.merge(saved);
@@ -237,7 +254,11 @@ void Lead::visit(const Member& member, const JobCatalog& catalog, Time now) {
     visit.progress = next_in_turn(all, kProgressBytesPerVisit, node.told_last);
   }
   std::map<std::string, uint32_t> weights;
-  for (const auto& [user, share] : catalog.users) weights[user] = share.weight;
+  for (const auto& [user, share] : catalog.users) {
+    weights[user] = share.weight;
+    const double of_streams = node.users.contains(user) ? node.users.at(user).cores : 0;
+    if (share.cores != 0) taker.most_cores[user] = std::max(0.0, share.cores - of_streams);
+  }
   if (const std::vector<RangeLease> leases = dealer_.deal(taker, weights, now); !leases.empty())
     visit.for_generator = Blob(pack(leases));
   visits_.ask(member, std::move(visit));
@@ -256,6 +277,8 @@ void Lead::advance(const JobRecord& job, Run& run, const GeneratorState& state, 
     return;
   } else if (record.state == RunState::kOpening) {
     if (created >= run.planned->streams.size()) return start_when_open(job, run, *state.catalog, now);
+    if (created == 0 && has_lost_its_room(*state.catalog, record, held_outside_jobs(*state.catalog, now)))
+      return;
     return create_when_loaded(run, state, now);
   } else if (created < record.stream_count()) {
     end = {.run = record.tag, .to = RunState::kFailed, .failure = "some of its streams were deleted"};
@@ -357,6 +380,20 @@ std::optional<std::string> Lead::failure_of_stream(const Run& run, Time now) con
   return std::nullopt;
 }
 
+void Lead::cancel_for_revoked_users(const JobCatalog& catalog) {
+  if (!is_idle(cancelling_)) return;
+  std::vector<JobChange> changes;
+  for (const auto& [id, job] : catalog.jobs) {
+    const auto goes_on = [](const JobRun& run) { return !run.has_ended() && !run.cancelling; };
+    if (catalog.users.at(job.owner).revoked && std::ranges::any_of(job.runs, goes_on))
+      changes.push_back({id, CancelJob{static_cast<uint32_t>(job.runs.size())}});
+  }
+  if (changes.empty()) return;
+  launch(cancelling_, [this, catalog, changes] {
+    for (const JobChange& cancel : changes) change(catalog, cancel);
+  });
+}
+
 void Lead::tend_cluster(const JobCatalog& catalog, Time now) {
   double cores = 0;
   std::vector<uint64_t> rooms;
@@ -366,7 +403,9 @@ void Lead::tend_cluster(const JobCatalog& catalog, Time now) {
   }
   std::ranges::sort(rooms);
   const uint64_t room = rooms[rooms.size() / 2];
-  if (const JobRecord* const job = is_idle(starting_) ? next_to_start(catalog, cores, room) : nullptr) {
+  if (const JobRecord* const job = is_idle(starting_)
+                                       ? next_to_start(catalog, cores, room, held_outside_jobs(catalog, now))
+                                       : nullptr) {
     launch(starting_, [this, catalog, id = job->id, tag = job->current().tag] {
       change(catalog, JobChange{id, AdvanceRun{tag, RunState::kOpening}});
     });

@@ -2,6 +2,7 @@
 
 #include "job/job_report.h"
 #include "job/node_requests.h"
+#include "job/queue.h"
 #include "job/range_dealer.h"
 
 namespace seamgrid {
@@ -42,6 +43,7 @@ class Lead {
     bool is_reading_back = false;
     uint32_t cores = 0;
     std::optional<uint64_t> unread_room;
+    UserLoads users;
     std::set<StreamId> streams;
     std::optional<GeneratorReport> generator;
     std::optional<double> cpu_seconds;
@@ -77,7 +79,10 @@ class Lead {
   /// Nor does it fail a stream, while the generator of another of its replicas might do better.
   std::optional<std::string> failure_of_stream(const Run& run, Time now) const;
   void tend_cluster(const JobCatalog& catalog, Time now);
+  void cancel_for_revoked_users(const JobCatalog& catalog);
   std::vector<const Node*> present(Time now) const;
+  /// On as many nodes as make a majority of a stream's replicas, so that one that is behind holds up no run.
+  HeldBytes held_outside_jobs(const JobCatalog& catalog, Time now) const;
 
   // These block, on threads of their own.
   void change(const JobCatalog& catalog, const CatalogChange& change) const;
@@ -100,6 +105,7 @@ class Lead {
   std::vector<std::future<void>> last_tasks_;  ///< Of runs that have ended.
   std::future<void> starting_;
   std::future<void> deleting_;
+  std::future<void> cancelling_;
   NodeRequests<LeadReply> visits_;
 };
 

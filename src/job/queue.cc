@@ -7,17 +7,18 @@
 
 namespace seamgrid {
 
-const JobRecord* next_to_start(const JobCatalog& catalog, double cores, uint64_t unread_room) {
+const JobRecord* next_to_start(const JobCatalog& catalog, double cores, uint64_t unread_room,
+                               const HeldBytes& held) {
   const double share = catalog.share_of_streams;
   double taken = 0;
   uint64_t reserved = 0;
   std::map<std::string, double> taken_by;
   std::map<std::string, uint64_t> being_opened;
-  std::map<std::string, uint64_t> reserved_by;
+  std::map<std::string, uint64_t> reserved_by = held;
   std::vector<const JobRecord*> queued;
   for (const auto& [id, job] : catalog.jobs) {
     const JobRun& run = job.current();
-    if (run.state == RunState::kQueued) queued.push_back(&job);
+    if (run.state == RunState::kQueued && !catalog.users.at(job.owner).revoked) queued.push_back(&job);
     if (!run.is_active()) continue;
     taken += run.cores;
     reserved += run.room.of_all(share);
@@ -27,13 +28,20 @@ const JobRecord* next_to_start(const JobCatalog& catalog, double cores, uint64_t
       reserved_by[user] += run.room.of_user(user, share);
     }
   }
+  uint64_t held_by_all = 0;
+  for (const auto& [user, bytes] : held) held_by_all += bytes;
+  // One that is too large for a node starts when it is alone.
+  const auto has_room = [&](const JobRun& run) {
+    const uint64_t bytes = run.room.of_all(share);
+    return reserved + held_by_all + bytes <= unread_room ||
+           (reserved == 0 && (bytes == 0 || bytes > unread_room));
+  };
   // A user's limits are nobody else's business.
   std::ranges::stable_sort(queued, {}, [](const JobRecord* job) { return job->current().submitted_ms; });
   std::set<std::string> waiting;
   for (const JobRecord* job : std::exchange(queued, {})) {
     const JobRun& run = job->current();
-    bool may_start = run.cores != 0 || reserved == 0 || run.room.users.empty() ||
-                     reserved + run.room.of_all(share) <= unread_room;
+    bool may_start = run.cores != 0 || run.room.users.empty() || has_room(run);
     for (const auto& [user, streams] : run.streams) {
       if (streams == 0) continue;
       const JobCatalog::Share& limits = catalog.users.at(user);
@@ -52,8 +60,19 @@ const JobRecord* next_to_start(const JobCatalog& catalog, double cores, uint64_t
   });
   const JobRun& run = first->current();
   const bool has_cores = taken == 0 || taken + run.cores <= JobPolicy::kUsableShare * cores;
-  const bool has_room = reserved == 0 || reserved + run.room.of_all(share) <= unread_room;
-  return run.cores == 0 || (has_cores && has_room) ? first : nullptr;
+  return run.cores == 0 || (has_cores && has_room(run)) ? first : nullptr;
+}
+
+bool has_lost_its_room(const JobCatalog& catalog, const JobRun& run, const HeldBytes& held) {
+  return std::ranges::any_of(held, [&](const auto& entry) {
+    const std::string& user = entry.first;
+    if (entry.second == 0 || !run.room.users.contains(user)) return false;
+    uint64_t bytes = entry.second;
+    for (const auto& [id, job] : catalog.jobs) {
+      if (job.current().is_active()) bytes += job.current().room.of_user(user, catalog.share_of_streams);
+    }
+    return bytes > catalog.users.at(user).unread_bytes;
+  });
 }
 
 }  // namespace seamgrid

@@ -77,5 +77,25 @@ TEST_F(Queue, ARunWaitsForTheRoomThatOthersHold) {
   EXPECT_EQ(next(), "none");
 }
 
+TEST_F(Queue, ARunWaitsForTheRoomThatOtherStreamsHold) {
+  add("job", "ada", 1);
+  JobRun& run = catalog_.jobs["job"].runs[0];
+  run.room.users["ada"] = {.in_all = 600};
+  catalog_.users["ada"].unread_bytes = 1000;
+  EXPECT_NE(next_to_start(catalog_, 100, 2000, {{"ada", 400}, {"grace", 1000}}), nullptr);
+  EXPECT_EQ(next_to_start(catalog_, 100, 2000, {{"ada", 401}}), nullptr);
+  EXPECT_EQ(next_to_start(catalog_, 100, 2000, {{"grace", 1401}}), nullptr);
+  run.state = RunState::kOpening;
+  EXPECT_FALSE(has_lost_its_room(catalog_, run, {{"ada", 400}, {"grace", 1000}}));
+  EXPECT_TRUE(has_lost_its_room(catalog_, run, {{"ada", 401}}));
+}
+
+TEST_F(Queue, ARevokedUsersRunNeitherStartsNorHoldsUpAnother) {
+  add("revoked", "ada", 1);
+  add("other", "grace", 1);
+  catalog_.users["ada"].revoked = true;
+  EXPECT_EQ(next(), "other");
+}
+
 }  // namespace
 }  // namespace seamgrid

@@ -113,13 +113,26 @@ void RangeDealer::age_shares(Time now) {
   for (auto& [user, had] : had_by_user_) had *= kept;
 }
 
+void RangeDealer::give_credit(Node& node, const Taker& taker, Time now) {
+  constexpr Duration kLongestSaving = 2 * JobPolicy::kVisitEvery;
+  const double seconds = to_seconds(now - std::exchange(node.credited_at, now));
+  std::map<std::string, double> credit;
+  for (const auto& [user, cores] : taker.most_cores)
+    credit[user] = std::min(node.credit[user] + cores * seconds, cores * to_seconds(kLongestSaving));
+  node.credit = std::move(credit);
+}
+
 std::vector<RangeLease> RangeDealer::deal(const Taker& taker, const std::map<std::string, uint32_t>& weights,
                                           Time now) {
   age_shares(now);
   const uint32_t most = taker.cores * JobPolicy::kLeasesPerCore;
   Node& node = nodes_.try_emplace(taker.node, Node{2 * taker.cores}).first->second;
+  give_credit(node, taker, now);
+  const auto has_credit = [&](const std::string& user) {
+    return !node.credit.contains(user) || node.credit.at(user) > 0;
+  };
   const bool was_late = std::erase_if(node.held, [&](const auto& lease) {
-                          return lease.second + JobPolicy::kLeaseLifetime <= now;
+                          return lease.second.since + JobPolicy::kLeaseLifetime <= now;
                         }) != 0;
   node.window = std::clamp(was_late ? node.window / 2 : node.window, 1U, most);
   if (was_late)
@@ -127,7 +140,7 @@ std::vector<RangeLease> RangeDealer::deal(const Taker& taker, const std::map<std
 
   std::map<std::string, std::vector<Point*>> wanting;
   for (auto& [key, point] : points_) {
-    if (taker.runs.contains(key.first) && point.leased.wants_lease(now))
+    if (taker.runs.contains(key.first) && has_credit(point.user) && point.leased.wants_lease(now))
       wanting[point.user].push_back(&point);
   }
   std::vector<RangeLease> leases;
@@ -138,21 +151,28 @@ std::vector<RangeLease> RangeDealer::deal(const Taker& taker, const std::map<std
     });
     Point* const point = std::ranges::min(user->second, {}, &Point::had);
     const RangeLease& lease = leases.emplace_back(point->leased.deal(now));
-    node.held[{{lease.run, lease.point}, lease.first}] = now;
     const double seconds = static_cast<double>(lease.shots) * point->leased.seconds_per_shot();
+    node.held[{{lease.run, lease.point}, lease.first}] = {now, seconds};
+    if (node.credit.contains(point->user)) node.credit.at(point->user) -= seconds;
     point->had += seconds;
     had_by_user_[point->user] += seconds;
     if (!point->leased.wants_lease(now)) std::erase(user->second, point);
-    if (user->second.empty()) wanting.erase(user);
+    if (user->second.empty() || !has_credit(point->user)) wanting.erase(user);
   }
   return leases;
 }
 
 void RangeDealer::on_result(NodeId from, const RangeResult& result) {
   const PointKey key{result.lease.run, result.lease.point};
-  if (const auto node = nodes_.find(from); node != nodes_.end())
-    node->second.window += node->second.held.erase({key, result.lease.first});
-  if (const auto point = points_.find(key); point != points_.end()) point->second.leased.on_result(result);
+  const auto point = points_.find(key);
+  if (point != points_.end()) point->second.leased.on_result(result);
+  if (!nodes_.contains(from)) return;
+  Node& node = nodes_.at(from);
+  const auto held = node.held.extract({key, result.lease.first});
+  if (!held) return;
+  ++node.window;
+  if (point != points_.end() && node.credit.contains(point->second.user))
+    node.credit.at(point->second.user) += held.mapped().seconds - result.count.effort.cpu_seconds;
 }
 
 }  // namespace seamgrid

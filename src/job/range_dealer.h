@@ -61,7 +61,8 @@ class RangeDealer {
   struct Taker {
     NodeId node = 0;
     uint32_t cores = 1;
-    std::set<RunTag> runs;  ///< That it may be given.
+    std::set<RunTag> runs;                     ///< That it may be given.
+    std::map<std::string, double> most_cores;  ///< That the points of the users who have a limit may take.
   };
   /// As many as keep it busy until the next call. A user who isn't in `weights` has 1.
   std::vector<RangeLease> deal(const Taker& taker, const std::map<std::string, uint32_t>& weights, Time now);
@@ -74,14 +75,22 @@ class RangeDealer {
     std::string user;
     double had = 0;  ///< CPU seconds that it was dealt lately.
   };
+  struct Held {
+    Time since;
+    double seconds = 0;  ///< That it is expected to take.
+  };
   struct Node {
     /// How many leases it may hold. It grows with each that comes back in time, and halves with any that
     /// doesn't, so a machine whose cores are taken by clocked streams holds up few counts.
     uint32_t window = 0;
-    std::map<std::pair<PointKey, uint64_t>, Time> held;
+    std::map<std::pair<PointKey, uint64_t>, Held> held;
+    /// CPU seconds that each user with a limit may still be dealt. The last lease may overdraw it.
+    std::map<std::string, double> credit;
+    Time credited_at;
   };
 
   void age_shares(Time now);
+  static void give_credit(Node& node, const Taker& taker, Time now);
 
   std::map<PointKey, Point> points_;
   std::map<std::string, double> had_by_user_;

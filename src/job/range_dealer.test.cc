@@ -109,6 +109,23 @@ TEST(RangeDealer, SharesCoresAmongUsersByWeightAndNotByTheirPoints) {
   EXPECT_NEAR(shots(0) / shots(2), 1, 0.05);
 }
 
+TEST(RangeDealer, KeepsAUserWithinTheirCoresAndGivesTheRestToOthers) {
+  RangeDealer dealer;
+  dealer.add_run(kRun, {point_with({{}}, "ada"), point_with({{}}, "grace")});
+  std::array<double, 2> cpu_seconds{};
+  for (Time now = Time() + 1h; now < Time() + 1h + 100s; now += JobPolicy::kVisitEvery) {
+    for (const RangeLease& lease :
+         dealer.deal({.node = 1, .cores = 4, .runs = {kRun}, .most_cores = {{"ada", 0.5}}}, {}, now)) {
+      RangeResult result = decoded(lease);
+      result.count.effort.cpu_seconds = 2 * result.count.tally.seconds;  // More than was expected.
+      cpu_seconds.at(lease.point) += result.count.effort.cpu_seconds;
+      dealer.on_result(1, result);
+    }
+  }
+  EXPECT_NEAR(cpu_seconds[0], 50, 1);
+  EXPECT_GT(cpu_seconds[1], 350);
+}
+
 TEST(RangeDealer, GivesFewLeasesToAMachineThatReturnsNone) {
   RangeDealer dealer;
   dealer.add_run(kRun, {point_with({{}})});
