@@ -162,8 +162,10 @@ struct Catalog {
   JobRecords jobs;
   /// The serial numbers of the certificates of machines that were removed, in hex.
   std::vector<std::string> revoked_machines;
+  /// Above the revision at which the last command for a user or a machine was planned. See `kOvertaken`.
+  uint64_t last_command = 0;
   SG_FIELDS(revision, members, users, streams, founding, deleted_rounds, deleted_streams, last_deleted,
-            identity, version, lineage, jobs, revoked_machines)
+            identity, version, lineage, jobs, revoked_machines, last_command)
   bool operator==(const Catalog&) const = default;
 
   /// Whether every node understands what came with version 2. Once true, it stays true.

@@ -9,13 +9,19 @@
 
 namespace seamgrid {
 
+// A node that is paused may carry out a change long after another has, and after later commands. So a change
+// to a user or a machine names the revision that its sender has just read, as `as_of`. If another such change
+// has come since, it is refused with this, and a sender who still waits asks again.
+constexpr const char* kOvertaken = "another command has come meanwhile";
+
 /// Gives a user a new certificate, which ends the last one's validity.
 struct AddUser {
   std::string name;
   std::string key_id;
   /// The key that the user had when this was asked. A node that wakes late then undoes no later change.
   std::optional<std::string> replaces;
-  SG_FIELDS(name, key_id, replaces)
+  uint64_t as_of = kAnyRevision;
+  SG_FIELDS(name, key_id, replaces, as_of)
 };
 struct LimitUser {
   std::string name;
@@ -25,11 +31,13 @@ struct LimitUser {
   std::optional<uint64_t> model_bytes;
   std::optional<uint32_t> weight;
   std::optional<double> cores;
-  SG_FIELDS(name, undecoded_bytes, unread_bytes, streams, model_bytes, weight, cores)
+  uint64_t as_of = kAnyRevision;
+  SG_FIELDS(name, undecoded_bytes, unread_bytes, streams, model_bytes, weight, cores, as_of)
 };
 struct RevokeUser {
   std::string name;
-  SG_FIELDS(name)
+  uint64_t as_of = kAnyRevision;
+  SG_FIELDS(name, as_of)
 };
 struct DeleteStreams {
   std::map<StreamId, uint64_t> acknowledged;  ///< The streams, each with its count of rounds.
@@ -38,21 +46,27 @@ struct DeleteStreams {
 /// Makes a machine a member that holds no streams yet.
 struct RegisterNode {
   Member member;
-  SG_FIELDS(member)
+  uint64_t as_of = kAnyRevision;
+  SG_FIELDS(member, as_of)
 };
 /// Lets a member hold streams: those of the node that it replaces, or else all if every node holds all.
 struct AdmitNode {
   NodeId id = 0;
   std::optional<NodeId> replaces;
-  SG_FIELDS(id, replaces)
+  uint64_t as_of = kAnyRevision;
+  SG_FIELDS(id, replaces, as_of)
 };
 struct DrainNode {
   NodeId id = 0;
-  SG_FIELDS(id)
+  uint64_t as_of = kAnyRevision;
+  SG_FIELDS(id, as_of)
 };
 struct RemoveNode {
   NodeId id = 0;
-  SG_FIELDS(id)
+  /// The serial number of its certificate, which is revoked if it has left already.
+  std::string certificate;
+  uint64_t as_of = kAnyRevision;
+  SG_FIELDS(id, certificate, as_of)
 };
 /// Queues a run, in a new job or after the others of one that exists.
 struct AddRun {

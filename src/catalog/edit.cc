@@ -48,6 +48,19 @@ void CatalogEdit::create(StreamRecord stream) {
   unchanged_.insert(keys_.of(Tombstone{name_group(stream)}));
 }
 
+// Each creation rewrites its node's count of deletions, so those few keys show when the last one was. That is
+// of any user, though. Near the limit only this user's count, for which etcd must read all their streams.
+void CatalogEdit::bound_racing_streams(const std::string& user, size_t spare) {
+  constexpr uint64_t kFewRevisions = 4;
+  const uint64_t revisions = spare / kStreamsPerTransaction;
+  if (revisions < kFewRevisions || !catalog_->upgraded()) {
+    lenient_[keys_.streams_of(user)] = revisions;
+  } else {
+    uint64_t& least = lenient_.try_emplace(keys_.deletion_counts(), revisions).first->second;
+    least = std::min(least, revisions);
+  }
+}
+
 void CatalogEdit::erase(const Member& member) { add({.key = keys_.of(member), .existed = true}); }
 
 void CatalogEdit::erase(const StreamRecord& stream, uint64_t acknowledged) {
@@ -56,6 +69,17 @@ void CatalogEdit::erase(const StreamRecord& stream, uint64_t acknowledged) {
   ++deleted_.streams;
   deleted_ids_.push_back(stream.id);
   deleted_groups_.insert(name_group(stream));
+}
+
+void CatalogEdit::note_command() {
+  ++writes_wanted_;
+  has_command_ = true;
+}
+
+void CatalogEdit::revoke_machine(const std::string& serial) {
+  if (std::ranges::count(catalog_->revoked_machines, serial) != 0) return;
+  ++writes_wanted_;
+  revoked_machines_.insert(serial);
 }
 
 void CatalogEdit::raise_version(ClusterVersion version) {
@@ -67,6 +91,8 @@ void CatalogEdit::raise_version(ClusterVersion version) {
 ClusterMetadata CatalogEdit::next_metadata() const {
   ClusterMetadata next = ClusterMetadata::of(*catalog_);
   next.version = version_;
+  if (has_command_) next.last_command = catalog_->revision + 1;
+  std::ranges::copy(revoked_machines_, std::back_inserter(next.revoked_machines));
   const auto keep_last = [](auto& list, size_t count) {
     list.erase(list.begin(), list.end() - std::min(list.size(), count));
   };
@@ -86,14 +112,14 @@ ClusterMetadata CatalogEdit::next_metadata() const {
 }
 
 EtcdTransaction CatalogEdit::transaction() const {
-  EtcdTransaction result{catalog_->etcd_revision(), writes_, keys_.metadata(), unchanged_};
+  EtcdTransaction result{catalog_->etcd_revision(), writes_, keys_.metadata(), unchanged_, lenient_};
   // Every placement is made in view of the members, so none lands on a node that has begun to drain.
   result.unchanged_prefixes.insert(keys_.members());
   for (const NameGroup group : deleted_groups_) {
     const Tombstone tombstone{group};
     result.writes.push_back({.key = keys_.of(tombstone), .value = write_record(tombstone), .blind = true});
   }
-  if (version_ >= ClusterVersion::k2 && deleted_.streams != 0) {
+  if (version_ >= ClusterVersion::k2 && (deleted_.streams != 0 || created_ != 0)) {
     const auto before = catalog_->deleted_by.find(deleted_.node);
     const bool existed = before != catalog_->deleted_by.end();
     DeletionCount count = existed ? before->second : DeletionCount{deleted_.node};

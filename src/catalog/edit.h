@@ -29,16 +29,22 @@ class CatalogEdit {
   void create(StreamRecord stream);
   void erase(const Member& member);
   void erase(const StreamRecord& stream, uint64_t acknowledged);
+  /// Raises `Catalog::last_command`.
+  void note_command();
+  void revoke_machine(const std::string& serial);
   void raise_version(ClusterVersion version);
-  /// Lets the edit commit only if no other node has created a stream of this user's meanwhile. etcd reads all
-  /// the user's streams to tell.
-  void hold_streams_of(const std::string& user) { unchanged_.insert(keys_.streams_of(user)); }
+  /// Lets the edit commit only if other nodes have created at most `spare` streams of this user's meanwhile.
+  void bound_racing_streams(const std::string& user, size_t spare);
+  /// Lets the edit commit only if this user's record is as it was.
+  void hold_user(const std::string& name) { unchanged_.insert(keys_.of(User{.name = name})); }
   /// Asks to be asked again after this edit.
   void defer() { ++writes_wanted_; }
 
   bool full() const { return writes_.size() >= kStreamsPerTransaction; }
   /// Counts those left out too.
   size_t writes_wanted() const { return writes_wanted_; }
+  /// Another for the same catalog, with no writes.
+  CatalogEdit blank() const { return {keys_, catalog_, term_, deleted_.node}; }
   EtcdTransaction transaction() const;
 
  private:
@@ -53,9 +59,12 @@ class CatalogEdit {
   ClusterVersion version_;
   DeletionCount deleted_;  ///< By this edit.
   std::vector<StreamId> deleted_ids_;
+  std::set<std::string> revoked_machines_;
   std::vector<EtcdWrite> writes_;
   std::set<std::string> written_keys_;
   std::set<std::string> unchanged_;
+  std::map<std::string, uint64_t> lenient_;
+  bool has_command_ = false;
   size_t created_ = 0;
   StreamCounts created_counts_;
   std::set<NameGroup> deleted_groups_;

@@ -38,12 +38,14 @@ ClusterMetadata ClusterMetadata::of(const Catalog& catalog) {
           catalog.identity,
           catalog.version,
           catalog.lineage,
-          catalog.revoked_machines};
+          catalog.revoked_machines,
+          catalog.last_command};
 }
 
 void ClusterMetadata::put_in(Catalog& catalog) const {
   std::tie(catalog.founding, catalog.deleted_rounds, catalog.deleted_streams, catalog.last_deleted,
-           catalog.identity, catalog.version, catalog.lineage, catalog.revoked_machines) = fields();
+           catalog.identity, catalog.version, catalog.lineage, catalog.revoked_machines,
+           catalog.last_command) = fields();
   const DeletionCount apart = counted_apart(catalog);
   catalog.deleted_rounds += apart.rounds;
   catalog.deleted_streams += apart.streams;

@@ -16,8 +16,9 @@ struct ClusterMetadata {
   ClusterVersion version = ClusterVersion::k1;
   Lineage lineage;
   std::vector<std::string> revoked_machines;
+  uint64_t last_command = 0;
   SG_FIELDS(founding, deleted_rounds, deleted_streams, last_deleted, identity, version, lineage,
-            revoked_machines)
+            revoked_machines, last_command)
   bool operator==(const ClusterMetadata&) const = default;
 
   static ClusterMetadata of(const Catalog& catalog);

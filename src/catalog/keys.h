@@ -36,6 +36,8 @@ struct EtcdTransaction {
   std::string required_key;
   /// Nothing may have been written under these.
   std::set<std::string> unchanged_prefixes;
+  /// Nor under these, more than so many revisions after `revision`.
+  std::map<std::string, uint64_t> lenient_prefixes;
 };
 
 /// How a cluster's catalog lies in etcd: a key for each member, user, stream, job, tombstone and count of
@@ -52,6 +54,7 @@ class CatalogKeys {
   std::string of(const User& user) const { return prefix_ + "/user/" + user.name; }
   /// None is a prefix of another.
   std::string of(const Tombstone& tombstone) const;
+  std::string deletion_counts() const { return prefix_ + "+deleted/"; }
   std::string of(const DeletionCount& count) const { return deletion_counts() + std::to_string(count.node); }
   std::string of(const JobRecord& job) const { return jobs() + job.id; }
   std::string streams_of(const std::string& user) const { return streams() + user + "\n"; }
@@ -74,7 +77,6 @@ class CatalogKeys {
   std::string streams() const { return prefix_ + "/stream/"; }
   std::string jobs() const { return prefix_ + "+job/"; }
   std::string tombstones() const { return prefix_ + "+vacancy/"; }
-  std::string deletion_counts() const { return prefix_ + "+deleted/"; }
   CatalogWrite decode(const EtcdEntry& entry, const Catalog& origin) const;
   CatalogWrite decode_deletion(const std::string& key) const;
 

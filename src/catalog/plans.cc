@@ -149,7 +149,13 @@ struct ChangePlanner {
   }
 
   void operator()(const RemoveNode& change) const {
-    if (!catalog.members.contains(change.id)) return;
+    if (!catalog.members.contains(change.id)) {
+      if (change.certificate.size() > 40 ||
+          change.certificate.find_first_not_of("0123456789ABCDEF") != std::string::npos)
+        throw Error("a certificate's serial number is malformed");
+      if (!change.certificate.empty() && catalog.upgraded()) edit.revoke_machine(change.certificate);
+      return;
+    }
     const auto held = [&](const StreamRecord& stream) { return stream.is_on(change.id); };
     if (!member(change.id).draining || std::ranges::any_of(catalog.streams | std::views::values, held)) {
       throw Error("node {} must be drained before it is removed", change.id);
@@ -157,6 +163,21 @@ struct ChangePlanner {
     edit.erase(member(change.id));
   }
 };
+
+/// See `kOvertaken`. Once it has written, it has overtaken itself, and is refused only if more is missing.
+template <class Command>
+void plan_command(const Command& command, const PlanContext& context, CatalogEdit& edit) {
+  const Catalog& catalog = *edit.catalog();
+  if (command.as_of < std::max(catalog.last_command, catalog.lineage.base) ||
+      command.as_of > catalog.revision) {
+    CatalogEdit missing = edit.blank();
+    ChangePlanner{context, missing}(command);
+    if (missing.writes_wanted() != 0) throw Error("{}", kOvertaken);
+    return;
+  }
+  ChangePlanner{context, edit}(command);
+  edit.note_command();  // Even if it changes nothing, since an earlier one may be yet to come.
+}
 
 }  // namespace
 
@@ -196,10 +217,7 @@ void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext
     edit.defer();
     return;
   }
-  // So may the transactions of a few other nodes.
-  constexpr size_t kMostRacing = 5;
-  if (held + std::min(catalog.members.size(), kMostRacing) * kStreamsPerTransaction > allowed)
-    edit.hold_streams_of(wanted.user);
+  edit.bound_racing_streams(wanted.user, allowed - held - edit.created().of_user(wanted.user) - 1);
   StreamRecord stream = wanted;
   stream.moving_to.clear();
   stream.replicas = choose_replicas(stream, context, edit);
@@ -249,7 +267,14 @@ void plan_upgrade(const std::set<NodeId>& upgraded, CatalogEdit& edit) {
 }
 
 void plan_change(const CatalogChange& change, const PlanContext& context, CatalogEdit& edit) {
-  std::visit(ChangePlanner{context, edit}, change);
+  std::visit(
+      [&](const auto& wanted) {
+        if constexpr (requires { wanted.as_of; }) {
+          if (wanted.as_of != kAnyRevision) return plan_command(wanted, context, edit);
+        }
+        ChangePlanner{context, edit}(wanted);
+      },
+      change);
 }
 
 }  // namespace seamgrid

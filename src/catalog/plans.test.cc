@@ -242,6 +242,49 @@ TEST_F(Plans, UndoNothingByAnAdditionThatComesAgain) {
   EXPECT_EQ(catalog_->users.at("ada").key_id, "second");
 }
 
+TEST_F(Plans, UndoNoLaterCommandByOneThatComesLate) {
+  found(4, 3);
+  create_many(8);
+  const auto command = [&](auto wanted) {
+    wanted.as_of = catalog_->revision;
+    change(wanted);
+    finish_moves();
+    return wanted;
+  };
+  const auto expect_overtaken = [&](const CatalogChange& late) {
+    const Catalog before = *catalog_;
+    EXPECT_THAT([&] { change(late); }, ThrowsMessage<Error>(HasSubstr(kOvertaken)));
+    EXPECT_EQ(*catalog_, before);
+  };
+  const AddUser unheard{.name = "ada", .key_id = "lost", .replaces = "", .as_of = catalog_->revision};
+  const auto limit = command(LimitUser{.name = "ada", .streams = 5});
+  EXPECT_NO_THROW(change(limit));
+  command(LimitUser{.name = "ada", .streams = 0});
+  expect_overtaken(limit);
+  expect_overtaken(unheard);
+
+  const LimitUser given_up{.name = "ada", .streams = 7, .as_of = catalog_->revision};
+  command(LimitUser{.name = "ada", .streams = 0});  // It changes nothing.
+  expect_overtaken(given_up);
+
+  command(AddUser{"ada", "first"});
+  const auto revoke = command(RevokeUser{"ada"});
+  command(AddUser{"ada", "second"});
+  expect_overtaken(revoke);
+
+  const auto drain = command(DrainNode{.id = 3});
+  const auto admit = command(AdmitNode{.id = 3});
+  expect_overtaken(drain);
+  command(DrainNode{.id = 3});
+  expect_overtaken(admit);
+
+  const auto add = command(RegisterNode{member(4)});
+  const auto remove = command(RemoveNode{.id = 4});
+  expect_overtaken(add);
+  command(RegisterNode{member(4)});
+  expect_overtaken(remove);
+}
+
 TEST_F(Plans, NeverRedirectAMove) {
   found(3, 0);
   create("night");

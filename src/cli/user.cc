@@ -76,8 +76,14 @@ void limit(const Options& options, const Administration& cluster) {
 }
 
 void revoke(const Options& options, const Administration& cluster) {
-  cluster.change(RevokeUser{options.name});
-  fmt::print("Revoked {}. Their streams are kept.\n", options.name);
+  const Catalog catalog = cluster.change(RevokeUser{options.name});
+  fmt::print("Revoked {}. Their jobs are cancelled, and their streams and results are kept.\n", options.name);
+  for (const auto& [id, node] :
+       cluster.client().ask_all<EtcdReport>(catalog.members, EtcdReportRequest{}, std::chrono::seconds(2))) {
+    if (!node.reply || node.reply->revision < catalog.revision)
+      fmt::print("Node {} hasn't heard. If it runs, they can reach their own streams there until it has.\n",
+                 id);
+  }
 }
 
 void list(const Options& options, const Administration& cluster) {

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/random.h"
+#include "control/certificate_facts.h"
 #include "control/certificates.h"
 
 namespace seamgrid {
@@ -18,6 +19,28 @@ namespace {
 bool has_never_come(const Catalog& catalog, NodeId id) {
   const auto found = catalog.members.find(id);
   return found != catalog.members.end() && found->second.draining && found->second.is_new;
+}
+
+/// It takes effect before this returns, or else at least before any later command. See `kOvertaken`.
+Catalog change_once(const ControlClient& client, const std::map<NodeId, Member>& nodes,
+                    CatalogChange change) {
+  uint64_t* const as_of = std::visit(
+      [](auto& wanted) -> uint64_t* {
+        if constexpr (requires { wanted.as_of; }) return &wanted.as_of;
+        return nullptr;
+      },
+      change);
+  if (as_of == nullptr) return client.change(nodes, change);
+  for (auto* const added = std::get_if<AddUser>(&change);;) {
+    Catalog before = client.change(nodes, NoChange{});
+    *as_of = before.revision;
+    if (added != nullptr && !added->replaces) added->replaces = before.users[added->name].key_id;
+    try {
+      return client.change(nodes, change);
+    } catch (const Error& error) {
+      if (std::string_view(error.what()) != kOvertaken) throw;
+    }
+  }
 }
 
 }  // namespace
@@ -65,9 +88,7 @@ ClusterStatus Administration::status() const {
 }
 
 Catalog Administration::change(CatalogChange change) const {
-  if (auto* const added = std::get_if<AddUser>(&change))
-    added->replaces = client_.change(cluster_.members(), NoChange{}).users[added->name].key_id;
-  Catalog catalog = client_.change(cluster_.members(), change);
+  Catalog catalog = change_once(client_, cluster_.members(), std::move(change));
   const auto behind = [&](const auto& node) {
     const std::optional<EtcdReport>& etcd_report = node.second.reply;
     return etcd_report && !etcd_report->lost_quorum && etcd_report->revision < catalog.revision;
@@ -98,7 +119,7 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
         successor->second.address() != member.address())
       throw Error("the cluster has no node {}", *replaces);
     record_members(before);
-    return wait_to_leave_etcd(*replaces);
+    return see_off(*replaces);
   }
 
   const Catalog registered = change(RegisterNode{member});
@@ -132,11 +153,33 @@ void Administration::drain_machine(NodeId id) const {
 }
 
 void Administration::remove_machine(NodeId id) {
-  const bool listed = cluster_.members().contains(id);
+  const bool listed = cluster_.members().contains(id) || serial_of_node(id);
   const Catalog before = change(NoChange{});
   if ((!listed || before.members.contains(id)) && !has_never_come(before, id)) drain_machine(id);
   record_members(change(RemoveNode{id}));
+  see_off(id);
+}
+
+std::optional<std::string> Administration::serial_of_node(NodeId id) const {
+  const Path file = CredentialFiles{cluster_.credentials}.node(id);
+  if (cluster_.credentials.empty() || !std::filesystem::exists(file)) return std::nullopt;
+  return read_certificate(file).serial();
+}
+
+// In this order, since etcd may need its vote to remove it.
+void Administration::see_off(NodeId id) const {
   wait_to_leave_etcd(id);
+  if (cluster_.credentials.empty()) return;
+  const std::optional<std::string> serial = serial_of_node(id);
+  if (!serial) {
+    spdlog::warn("node {}'s certificate isn't revoked, since {} is missing; put it back and run this again",
+                 id, CredentialFiles{cluster_.credentials}.node(id).string());
+  } else if (std::ranges::count(change(RemoveNode{.id = id, .certificate = *serial}).revoked_machines,
+                                *serial) == 0) {
+    spdlog::warn(
+        "node {0}'s certificate isn't revoked; run `machine remove {0}` again once all nodes are upgraded",
+        id);
+  }
 }
 
 // Until its member of etcd is removed, and another votes in its place, the cluster survives fewer failures.
@@ -164,7 +207,7 @@ void Administration::move_streams(const CatalogChange& cause) const {
 void Administration::record_members(const Catalog& catalog) {
   cluster_.nodes.clear();
   for (const auto& [id, member] : catalog.members) cluster_.nodes.push_back(member);
-  if (!cluster_.credentials.empty()) make_credentials(cluster_);
+  if (!cluster_.credentials.empty()) make_credentials(cluster_, catalog.revoked_machines);
   write_cluster_file(path_, cluster_);
 }
 

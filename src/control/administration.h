@@ -48,6 +48,9 @@ class Administration {
 
   void move_streams(const CatalogChange& cause) const;
   void wait_to_leave_etcd(NodeId id) const;
+  std::optional<std::string> serial_of_node(NodeId id) const;
+  /// Of a node that the catalog no longer has: waits for etcd to drop it, and revokes its certificate.
+  void see_off(NodeId id) const;
   void record_members(const Catalog& catalog);
 
   Path path_;

@@ -1,6 +1,7 @@
 #include "control/certificate_facts.h"
 
 #include <fmt/chrono.h>
+#include <fmt/ranges.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
@@ -10,6 +11,14 @@
 namespace seamgrid {
 
 std::string CertificateFacts::common_name() const { return common_name_of(certificate_.get()); }
+
+std::string CertificateFacts::serial() const { return serial_of(certificate_.get()); }
+
+std::string serial_of(const X509* certificate) {
+  const ASN1_INTEGER* const serial = X509_get0_serialNumber(certificate);
+  return fmt::format("{:02X}",
+                     fmt::join(ByteView(ASN1_STRING_get0_data(serial), ASN1_STRING_length(serial)), ""));
+}
 
 int64_t CertificateFacts::expiry() const {
   std::tm end{};

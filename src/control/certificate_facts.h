@@ -14,6 +14,7 @@ class CertificateFacts {
   explicit CertificateFacts(std::shared_ptr<x509_st> certificate) : certificate_(std::move(certificate)) {}
 
   std::string common_name() const;
+  std::string serial() const;
   /// In Unix seconds.
   int64_t expiry() const;
   /// A host's name or numeric address.
@@ -22,6 +23,9 @@ class CertificateFacts {
  private:
   std::shared_ptr<x509_st> certificate_;
 };
+
+/// In hex.
+std::string serial_of(const x509_st* certificate);
 
 /// The first in a PEM file. Throws `Error` if there is none.
 CertificateFacts read_certificate(const Path& file);

@@ -4,6 +4,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <asio/ip/address.hpp>
 
 #include "base/error.h"
@@ -129,7 +130,7 @@ CredentialFiles files_of(const ClusterFile& cluster) {
 
 }  // namespace
 
-std::vector<Path> make_credentials(const ClusterFile& cluster) {
+std::vector<Path> make_credentials(const ClusterFile& cluster, const std::vector<std::string>& revoked) {
   namespace fs = std::filesystem;
   const CredentialFiles files = files_of(cluster);
   std::vector<Path> made;
@@ -151,12 +152,36 @@ std::vector<Path> make_credentials(const ClusterFile& cluster) {
   for (const Member& node : cluster.nodes) {
     const Path file = files.node(node.id);
     const auto contents = [&] { return node_certificate(files, node); };
-    if (fs::exists(file) && !(is_valid(file) && read_certificate(file).is_for(node.host)))
+    if (fs::exists(file) && !(is_valid(file) && read_certificate(file).is_for(node.host) &&
+                              std::ranges::count(revoked, read_certificate(file).serial()) == 0))
       write(file, kSecret, contents);
     make(file, kSecret, contents);
   }
   make(files.client(), kSecret, [&] { return client_certificate(files, std::string(kAdministratorName)); });
   return made;
+}
+
+Bytes revocation_list(const TlsIdentity& node, const std::vector<std::string>& serials) {
+  const Holder signer = read_signer(node.certificate_and_key);
+  const Owned<X509_CRL> list(checked(X509_CRL_new()), X509_CRL_free);
+  const Owned<ASN1_TIME> now(checked(X509_gmtime_adj(nullptr, 0)), ASN1_TIME_free);
+  checked(X509_CRL_set_version(list.get(), X509_CRL_VERSION_2));
+  checked(X509_CRL_set_issuer_name(list.get(), X509_get_issuer_name(signer.certificate.get())));
+  checked(X509_CRL_set1_lastUpdate(list.get(), now.get()));
+  checked(X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(signer.certificate.get())));
+  for (const std::string& serial : serials) {
+    const Owned<ASN1_INTEGER> number(checked(s2i_ASN1_INTEGER(nullptr, ("0x" + serial).c_str())),
+                                     ASN1_INTEGER_free);
+    X509_REVOKED* const entry = checked(X509_REVOKED_new());
+    checked(X509_CRL_add0_revoked(list.get(), entry));
+    checked(X509_REVOKED_set_serialNumber(entry, number.get()));
+    checked(X509_REVOKED_set_revocationDate(entry, now.get()));
+  }
+  checked(X509_CRL_sign(list.get(), signer.key.get(), EVP_sha256()));
+  Bytes encoded(checked(std::max(i2d_X509_CRL(list.get(), nullptr), 0)));
+  uint8_t* out = encoded.data();
+  i2d_X509_CRL(list.get(), &out);
+  return encoded;
 }
 
 std::string issue_user_certificate(const ClusterFile& cluster, const User& user) {

@@ -18,11 +18,14 @@ struct ControlBackend {
   std::function<Caller(const std::string& peer_name)> identify;
   /// See `ControlPlane::is_awaited_node`.
   std::function<bool(const std::string& peer_name)> is_awaited_node;
+  /// From etcd, since the node started. Until then `identify` goes by a copy that may be of any age.
+  std::function<bool()> has_read_catalog;
   std::function<EtcdReport()> etcd_report;
   /// It leaves out what only the machine knows: the process, the directory and the certificate.
   std::function<void(std::function<void(NodeStatus)>)> status;
   /// With `kDone`, the callback gets the catalog that results.
-  std::function<void(const CatalogChange&, std::function<void(CatalogResult, Catalog)>)> change;
+  std::function<void(const Caller&, const CatalogChange&, std::function<void(CatalogResult, Catalog)>)>
+      change;
   std::function<void(const RebuildCatalog&)> rebuild;
   std::function<void(const AcceptLosses&)> accept_losses;
   // For jobs. See `JobHost`.

@@ -42,7 +42,7 @@ class ControlPlane::State {
         catalog_(directory_.load_catalog()),
         copy_(*catalog_, {.on_update = std::bind_front(&State::on_update, this),
                           .on_replace = std::bind_front(&State::on_replace, this)}),
-        etcd_(machine.make_etcd_server(etcds_callers())),
+        etcd_(make_etcd_server()),
         supervisors_gateway_(machine.make_etcd_client()),
         followers_gateway_(machine.make_etcd_client()),
         supervisor_(cluster_, self, directory_.strangers(), *supervisors_gateway_, *etcd_, copy_,
@@ -94,6 +94,16 @@ class ControlPlane::State {
 
   static Plan plan(const CatalogChange& change) { return std::bind_front(plan_change, change); }
 
+  /// The copy of the catalog that admitted the caller may have been old. That of a plan never is.
+  static Plan on_behalf_of(const Caller& caller, Plan plan) {
+    if (caller.certified.empty()) return plan;
+    return [caller, plan = std::move(plan)](PlanContext context, CatalogEdit& edit) {
+      identify_caller(*edit.catalog(), caller.certified);
+      edit.hold_user(caller.user);
+      plan(std::move(context), edit);
+    };
+  }
+
   /// The result holds the stream that `subject` names, if there is one afterwards.
   void submit(const Plan& plan, const std::optional<StreamRecord>& subject, Done done) {
     run(plan, health_.news(),
@@ -135,6 +145,12 @@ class ControlPlane::State {
     };
     follower_.submit(attempt, on_end);
     follower_loop_->wake();
+  }
+
+  std::unique_ptr<EtcdServer> make_etcd_server() {
+    std::unique_ptr<EtcdServer> server = machine_.make_etcd_server(etcds_callers());
+    server->refuse(refused_);
+    return server;
   }
 
   /// Nothing if etcd needs no guard.
@@ -188,6 +204,7 @@ class ControlPlane::State {
                   return copy_.read(
                       [&](const IndexedCatalog& catalog) { return is_awaited_node(*catalog, name); });
                 },
+            .has_read_catalog = [this] { return has_read_catalog_.load(); },
             .etcd_report =
                 [this] {
                   EtcdReport report = supervisor_.view().report;
@@ -223,6 +240,7 @@ class ControlPlane::State {
 
   void announce(const std::vector<StreamId>& changed) {
     if (has_credentials_) seen_members_.set(with_members(seen_members_.get(), *catalog_));
+    if (refused_ != catalog_->revoked_machines) etcd_->refuse(refused_ = catalog_->revoked_machines);
     if (handlers_.on_change) handlers_.on_change(changed);
   }
 
@@ -234,6 +252,7 @@ class ControlPlane::State {
 
   void on_replace(const Catalog& before, const Catalog& after) {
     log_changes(before, after);
+    has_read_catalog_ = true;
     unsaved_ = true;
     saver_->wake();
     on_loop([this, copy = after]() mutable { announce(catalog_.replace(std::move(copy))); });
@@ -303,8 +322,9 @@ class ControlPlane::State {
     });
   }
 
-  void change(const CatalogChange& wanted, std::function<void(CatalogResult, Catalog)> done) {
-    run(plan(wanted), health_.news(),
+  void change(const Caller& caller, const CatalogChange& wanted,
+              std::function<void(CatalogResult, Catalog)> done) {
+    run(on_behalf_of(caller, plan(wanted)), health_.news(),
         [done = std::move(done)](CatalogResult end, const IndexedCatalog* after) {
           done(std::move(end), after != nullptr ? **after : Catalog());
         });
@@ -323,9 +343,11 @@ class ControlPlane::State {
   Guarded<std::set<NodeId>> seen_members_;  ///< In this run. One that the catalog now lacks has been removed.
   /// The first release's journal is known to be ours only by the catalog of version 1 that lies beside it.
   std::atomic<bool> holds_back_upgrade_ = has_first_release(*catalog_);
+  std::vector<std::string> refused_ = catalog_->revoked_machines;
   Guarded<DiskAge> disk_;
   Guarded<std::set<NodeId>> down_;
   std::atomic<bool> is_full_ = false;
+  std::atomic<bool> has_read_catalog_ = false;
   std::atomic<bool> unsaved_ = false;
   std::atomic<uint64_t> saved_revision_ = catalog_->revision;
   std::atomic<bool> retired_ = false;  ///< `copy_` holds a catalog that this run of the node must not see.
@@ -369,20 +391,21 @@ void ControlPlane::observe(const DiskAge& disk, const std::set<NodeId>& down, bo
 bool ControlPlane::has_lost_quorum() const { return state_->has_lost_quorum(); }
 
 void ControlPlane::create_stream(const StreamRecord& wanted, Done done, uint64_t as_of,
-                                 const std::vector<NearNode>& near) {
+                                 const std::vector<NearNode>& near, const Caller& by) {
   const auto plan = [=](PlanContext context, CatalogEdit& edit) {
     context.near = near;
     plan_creation(wanted, as_of, context, edit);
   };
-  state_->submit(plan, wanted, std::move(done));
+  state_->submit(State::on_behalf_of(by, plan), wanted, std::move(done));
 }
 
 void ControlPlane::find_stream(const std::string& user, const std::string& name, Done done) {
   state_->submit(State::plan(NoChange{}), StreamRecord{.user = user, .name = name}, std::move(done));
 }
 
-void ControlPlane::delete_stream(StreamId id, Done done, uint64_t acknowledged) {
-  state_->submit(State::plan(DeleteStreams{{{id, acknowledged}}}), std::nullopt, std::move(done));
+void ControlPlane::delete_stream(StreamId id, Done done, uint64_t acknowledged, const Caller& by) {
+  state_->submit(State::on_behalf_of(by, State::plan(DeleteStreams{{{id, acknowledged}}})), std::nullopt,
+                 std::move(done));
 }
 
 void ControlPlane::finish_move(StreamId id, uint64_t placement) {

@@ -57,17 +57,18 @@ class ControlPlane {
   /// As `EtcdReport::lost_quorum`.
   bool has_lost_quorum() const;
 
-  // When `done` is called with `kDone`, `catalog()` already shows the result.
+  // When `done` is called with `kDone`, `catalog()` already shows the result. A change is refused if the
+  // present catalog doesn't admit whom it is `by`.
 
   /// Creates the stream, choosing its id and replicas, or finds it if it exists with the same model and rule.
   /// If its name may have been deleted after the revision `as_of`, it isn't created, and the result has none.
   void create_stream(const StreamRecord& wanted, Done done, uint64_t as_of = kAnyRevision,
-                     const std::vector<NearNode>& near = {});
+                     const std::vector<NearNode>& near = {}, const Caller& by = {});
   /// Asks the cluster, not the local copy.
   void find_stream(const std::string& user, const std::string& name, Done done);
   /// By id, so that a late retry can't delete a newer stream of the same name.
   /// Its `acknowledged` rounds stay in the total that `status` gives.
-  void delete_stream(StreamId id, Done done, uint64_t acknowledged = 0);
+  void delete_stream(StreamId id, Done done, uint64_t acknowledged = 0, const Caller& by = {});
   /// Makes `moving_to` the stream's replicas, if its placement is still this one.
   void finish_move(StreamId id, uint64_t placement);
   void replace_replica(const ReplaceReplica& wanted);

@@ -69,6 +69,7 @@ Bytes ControlService::answer(const HttpRequest& http) const {
     if (request.cluster == cluster_ && std::holds_alternative<EtcdReportRequest>(request.body))
       return pack(backend_.etcd_report());
   }
+  const bool has_read_catalog = backend_.has_read_catalog();
   const Caller caller = backend_.identify(name);
   const auto request = unpack<ControlRequest>(bytes_of(http.body));
   if (request.cluster != cluster_) throw Unavailable("it belongs to cluster \"{}\"", cluster_);
@@ -78,7 +79,11 @@ Bytes ControlService::answer(const HttpRequest& http) const {
     return pack(looks ? backend_.look_for(*wanted->look_for) : backend_.etcd_report());
   }
   if (const auto* wanted = std::get_if<CatalogChange>(&request.body)) return pack(change(caller, *wanted));
-  if (const auto* wanted = std::get_if<JobRequest>(&request.body)) return backend_.jobs(caller, *wanted);
+  if (const auto* wanted = std::get_if<JobRequest>(&request.body)) {
+    if (!has_read_catalog && caller.role != Caller::Role::kNode)
+      throw Unavailable("it has yet to read the catalog");
+    return backend_.jobs(caller, *wanted);
+  }
   if (!std::holds_alternative<AskStatus>(request.body)) {
     if (caller.role == Caller::Role::kUser) throw Error("only the administrator may recover the cluster");
     const auto* const order = std::get_if<RebuildCatalog>(&request.body);
@@ -121,6 +126,7 @@ Catalog ControlService::change(const Caller& caller, CatalogChange change) const
     for (const auto& [id, rounds] : deletion->acknowledged) {
       if (caller.role == Caller::Role::kUser) break;
       const StreamRecord& stream = visible.streams.at(id);
+      if (stream.job_run != 0 && caller.role == Caller::Role::kNode) continue;  // The job has ended.
       spdlog::info("the administrator deletes stream {} of {}, with {} rounds", printable(stream.name),
                    printable(stream.user), rounds);
     }
@@ -129,7 +135,7 @@ Catalog ControlService::change(const Caller& caller, CatalogChange change) const
   const bool only_reads = std::holds_alternative<NoChange>(change);
   if (only_reads && !readers_.try_acquire()) throw Unavailable("too many callers wait for the catalog");
   const std::shared_ptr<void> turn(nullptr, [&](void*) { only_reads ? readers_.release() : void(); });
-  Catalog catalog = backend_.change(change);
+  Catalog catalog = backend_.change(caller, change);
   hide_others(caller, catalog);
   return catalog;
 }

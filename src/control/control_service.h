@@ -14,11 +14,12 @@ class ControlService {
   struct Backend {
     std::function<Caller(const std::string& peer_name)> identify;
     std::function<bool(const std::string& peer_name)> is_awaited_node;
+    std::function<bool()> has_read_catalog;
     std::function<EtcdReport()> etcd_report;
     /// See `EtcdReportRequest::look_for`.
     std::function<EtcdReport(NodeId)> look_for;
     std::function<NodeStatus()> status;
-    std::function<Catalog(const CatalogChange&)> change;
+    std::function<Catalog(const Caller&, const CatalogChange&)> change;
     std::function<void(const RebuildCatalog&)> rebuild;
     std::function<void(const AcceptLosses&)> accept_losses;
     std::function<Bytes(const Caller&, const JobRequest&)> jobs;

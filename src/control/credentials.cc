@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <asio/ssl.hpp>
 #include <mutex>
 #include <set>
 
 #include "base/error.h"
 #include "base/fork_guard.h"
+#include "base/guarded.h"
 #include "base/printable.h"
 #include "control/certificate_facts.h"
 #include "net/peer_name.h"
@@ -29,7 +31,17 @@ Path readable(Path path) {
   return path;
 }
 
-int log_failed_verification(int accepted, X509_STORE_CTX* check) {
+Guarded<std::vector<std::string>>& refused_serials() {
+  static auto& serials = *new Guarded<std::vector<std::string>>;  // Threads may use it at exit.
+  return serials;
+}
+
+int verify_for_a_node(int accepted, X509_STORE_CTX* check) {
+  if (accepted != 0 &&
+      std::ranges::count(refused_serials().get(), serial_of(X509_STORE_CTX_get0_cert(check))) != 0) {
+    X509_STORE_CTX_set_error(check, X509_V_ERR_CERT_REVOKED);
+    accepted = 0;
+  }
   if (accepted == 0) {
     log_refusal(common_name_of(X509_STORE_CTX_get0_cert(check)),
                 X509_verify_cert_error_string(X509_STORE_CTX_get_error(check)));
@@ -63,7 +75,7 @@ void TlsIdentity::configure(SSL_CTX& context) const {
   SSL_CTX_set_min_proto_version(&context, TLS1_3_VERSION);
   SSL_CTX_set_num_tickets(&context, 0);
   SSL_CTX_set_verify(&context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
-                     users_authority.empty() ? nullptr : log_failed_verification);
+                     users_authority.empty() ? nullptr : verify_for_a_node);
 }
 
 int64_t TlsIdentity::expiry() const {
@@ -91,7 +103,10 @@ TlsContext node_tls(const ClusterFile& cluster, NodeId id) {
 }
 TlsContext client_tls(const ClusterFile& cluster) { return make_context(client_identity(cluster)); }
 
+void refuse_certificates(std::vector<std::string> serials) { refused_serials().set(std::move(serials)); }
+
 std::string node_common_name(NodeId id) { return fmt::format("node:{}", id); }
+bool is_a_nodes(std::string_view common_name) { return common_name.starts_with("node:"); }
 std::string user_common_name(const User& user) { return fmt::format("user:{}:{}", user.name, user.key_id); }
 
 std::string own_user_name(const ClusterFile& cluster) {
@@ -116,14 +131,16 @@ Caller identify_caller(const Catalog& catalog, const std::string& common_name) {
   const auto renewed = catalog.users.find(std::string(kAdministratorName));
   if (common_name == kAdministratorName &&
       (renewed == catalog.users.end() || renewed->second.key_id.empty())) {
-    return {Caller::Role::kAdministrator, common_name};
+    return {Caller::Role::kAdministrator, common_name, common_name};
   }
   for (const auto& [id, member] : catalog.members) {
-    if (common_name == node_common_name(id)) return {Caller::Role::kNode, std::string(kAdministratorName)};
+    if (common_name == node_common_name(id))
+      return {Caller::Role::kNode, std::string(kAdministratorName), common_name};
   }
   for (const auto& [name, user] : catalog.users) {
     if (user.revoked || common_name != user_common_name(user)) continue;
-    return {name == kAdministratorName ? Caller::Role::kAdministrator : Caller::Role::kUser, name};
+    return {name == kAdministratorName ? Caller::Role::kAdministrator : Caller::Role::kUser, name,
+            common_name};
   }
   throw Error("the certificate of \"{}\" is unknown or revoked; ask the administrator for another",
               common_name);

@@ -46,9 +46,13 @@ TlsContext node_tls(const ClusterFile& cluster, NodeId id);
 /// For a client. It trusts only nodes. Null without credentials.
 TlsContext client_tls(const ClusterFile& cluster);
 
+/// From now on, no new connection of a node in this process accepts those with these serial numbers.
+void refuse_certificates(std::vector<std::string> serials);
+
 // The common names in certificates.
 
 std::string node_common_name(NodeId id);
+bool is_a_nodes(std::string_view common_name);
 std::string user_common_name(const User& user);
 /// The first administrator's certificate has just this name. A later one is that of the user so named.
 constexpr std::string_view kAdministratorName = "admin";

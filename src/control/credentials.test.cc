@@ -99,5 +99,25 @@ TEST_F(Credentials, AUserTouchesOnlyTheirOwnUntilRevoked) {
   }
 }
 
+TEST_F(Credentials, ACallerWhomAnOldCopyAdmittedChangesNothing) {
+  start();
+  const StreamId own = cluster_.create(0, "night", "ada").stream.value().id;
+  const Caller ada =
+      identify_caller(cluster_.catalog(0), user_common_name({.name = "ada", .key_id = "first"}));
+  cluster_.change(RevokeUser{"ada"});
+  const auto expect_refused = [&](const std::function<void(ControlPlane&, ControlPlane::Done)>& request) {
+    CatalogResult result;
+    do {
+      result = cluster_.call(0, request);
+    } while (result.outcome == CatalogResult::Outcome::kUnavailable);
+    EXPECT_THAT(result.reason, HasSubstr("unknown or revoked"));
+  };
+  expect_refused([&](ControlPlane& plane, auto done) { plane.delete_stream(own, done, 0, ada); });
+  expect_refused([&](ControlPlane& plane, auto done) {
+    plane.create_stream({.user = "ada", .name = "day", .model_id = "model"}, done, kAnyRevision, {}, ada);
+  });
+  EXPECT_THAT(cluster_.catalog(0).streams, testing::ElementsAre(testing::Key(own)));
+}
+
 }  // namespace
 }  // namespace seamgrid

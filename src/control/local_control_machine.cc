@@ -37,10 +37,10 @@ T await(Duration timeout, const char* failure, Start start) {
   return future.get();
 }
 
-Catalog change(const ControlBackend& backend, const CatalogChange& wanted) {
+Catalog change(const ControlBackend& backend, const Caller& caller, const CatalogChange& wanted) {
   using Reply = std::pair<CatalogResult, Catalog>;
   auto [result, catalog] = await<Reply>(8s, "the change is still under way", [&](const auto& deliver) {
-    backend.change(wanted, [deliver](CatalogResult end, Catalog after) {
+    backend.change(caller, wanted, [deliver](CatalogResult end, Catalog after) {
       deliver({std::move(end), std::move(after)});
     });
   });
@@ -108,6 +108,7 @@ std::shared_ptr<void> LocalControlMachine::serve(ControlBackend backend) {
       ControlService::Backend{
           .identify = backend.identify,
           .is_awaited_node = backend.is_awaited_node,
+          .has_read_catalog = backend.has_read_catalog,
           .etcd_report = backend.etcd_report,
           .look_for =
               [this, backend](NodeId id) {

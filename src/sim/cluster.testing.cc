@@ -128,7 +128,7 @@ Catalog Cluster::change(const CatalogChange& change) {
   };
   await(kSettleLimit, "a change of the catalog", [&] {
     Server& asked = server(file.nodes[world.below(file.nodes.size())].id);
-    if (!*changed && asked.is_up()) asked.control().change(change, on_result);
+    if (!*changed && asked.is_up()) asked.control().change({}, change, on_result);
     return changed->has_value();
   });
   return **changed;

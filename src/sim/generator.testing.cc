@@ -214,7 +214,7 @@ void Generator::advance(const Catalog& catalog, const JobRecord& job) {
 
 void Generator::change(const CatalogChange& change, const std::function<void()>& then) {
   lead_->is_changing = true;
-  server_.control().change(change,
+  server_.control().change({}, change,
                            [then, weak = std::weak_ptr(lead_)](const CatalogResult& result, const Catalog&) {
                              require(result.outcome != CatalogResult::Outcome::kRefused,
                                      "a step of the job was refused: {}", result.reason);

@@ -70,7 +70,7 @@ TEST(Placement, ADrainAvoidsMachinesThatAreDown) {
   const size_t before = cluster.streams_on(9);
   cluster.server(9).lose_power();
   cluster.world.run_for(3s);
-  cluster.server(0).control().change(DrainNode{6}, [](auto&&...) {});
+  cluster.server(0).control().change({}, DrainNode{6}, [](auto&&...) {});
   cluster.world.run_for(5s);
   EXPECT_EQ(cluster.streams_on(6), 0);
   EXPECT_EQ(cluster.streams_on(9), before);

@@ -82,6 +82,8 @@ class EtcdServer {
   virtual bool has_data() const = 0;
   /// Durably notes beside the data, if there is any, that the catalog's copy is about to be saved at this
   /// revision. Any thread may call it.
+  /// From now on, neither it nor its node lets in the certificates with these serial numbers.
+  virtual void refuse(const std::vector<std::string>& /*serials*/) {}
   virtual void mark_data(uint64_t /*revision*/) {}
   /// At the start. Data whose mark is behind the saved copy has gone back by itself, and is never marked
   /// again.

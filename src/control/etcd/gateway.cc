@@ -194,6 +194,8 @@ bool EtcdGateway::commit(const Member& at, const EtcdTransaction& transaction) {
   for (const std::string& prefix : transaction.unchanged_prefixes) {
     conditions.push_back(not_written_since(range_of(prefix), transaction.revision));
   }
+  for (const auto& [prefix, revisions] : transaction.lenient_prefixes)
+    conditions.push_back(not_written_since(range_of(prefix), transaction.revision + revisions));
   for (const EtcdWrite& write : transaction.writes) {
     Json key = {{"key", to_base64(write.key)}};
     if (!write.blind) conditions.push_back(version_is(write.key, write.existed ? "GREATER" : "EQUAL"));

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "catalog/plans.h"
 #include "control/etcd/process.h"
 #include "control/free_ports.h"
 #include "control/http_server.h"
@@ -46,6 +47,33 @@ class RealEtcd : public testing::Test {
   EtcdProcess server{node, {}, directory.path(), nullptr};
   EtcdGateway gateway{{}};
 };
+
+TEST_F(RealEtcd, OpeningsThatRaceOnManyNodesPassNoLimit) {
+  ClusterFile cluster{.name = "test"};
+  cluster.limits.user.streams = 1000;
+  const CatalogKeys keys(cluster);
+  write(keys.founding({{node.id, node}}, kProgramVersion).writes);
+  const auto read = [&] {
+    return keys.read(gateway.list(node, {.prefix = keys.all(), .timeout = kPatience}));
+  };
+  for (size_t held = 0, turn = 0; held < cluster.limits.user.streams; ++turn) {
+    const IndexedCatalog catalog(read());  // All have read it before any commits.
+    for (NodeId writer = 0; writer < 12; ++writer) {
+      CatalogEdit edit(keys, catalog, /*term=*/1, writer);
+      for (size_t i = 0; i < (turn == 0 ? writer == 0 : kStreamsPerTransaction); ++i) {
+        plan_creation({.user = "ada", .name = fmt::format("{} {} {}", turn, writer, i), .model_id = "model"},
+                      kAnyRevision, {cluster}, edit);
+      }
+      try {
+        gateway.commit(node, edit.transaction());
+      } catch (const Unavailable&) {
+        continue;  // The next turn sees whether it committed.
+      }
+    }
+    held = read().streams.size();
+    ASSERT_LE(held, cluster.limits.user.streams);
+  }
+}
 
 TEST_F(RealEtcd, AWatchNeverPassesOverADeletionThatWasCompacted) {
   write({{.key = "k/a", .value = "1", .blind = true}});

@@ -14,6 +14,7 @@
 #include "base/error.h"
 #include "base/process.h"
 #include "base/random.h"
+#include "control/certificates.h"
 
 namespace seamgrid {
 namespace {
@@ -82,6 +83,13 @@ EtcdProcess::EtcdProcess(Member self, TlsIdentity tls, const Path& directory,
   if (!tls_.enabled())
     guard_.emplace(
         self_, admits ? admits : [](const std::string&) { return true; });
+  refuse({});
+}
+
+void EtcdProcess::refuse(const std::vector<std::string>& serials) {
+  if (!tls_.enabled()) return;
+  refuse_certificates(serials);
+  revoked_.overwrite(revocation_list(tls_, serials));
 }
 
 std::string EtcdProcess::alone() const {
@@ -145,6 +153,8 @@ void EtcdProcess::start(const std::string& initial_cluster, const std::string& c
       arguments.push_back(side + "key-file=" + tls_.certificate_and_key.string());
       arguments.push_back(side + "trusted-ca-file=" + tls_.servers_authority.string());
     }
+    for (const std::string side : {"--client-", "--peer-"})
+      arguments.push_back(side + "crl-file=/proc/self/fd/3");
     // A machine may connect from another of its addresses than the one in its certificate.
     arguments.push_back(
         fmt::format("--{}peer-skip-client-san-verification=true", version_ < 306 ? "experimental-" : ""));
@@ -156,6 +166,7 @@ void EtcdProcess::start(const std::string& initial_cluster, const std::string& c
                 .arguments = arguments,
                 .environment = environment,
                 .log = log_,
+                .descriptors = {revoked_.descriptor()},
                 .directory = run_in});
 }
 

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/memory_file.h"
 #include "control/credentials.h"
 #include "control/etcd/etcd.h"
 #include "control/etcd/port_guard.h"
@@ -37,6 +38,7 @@ class EtcdProcess final : public EtcdServer {
   void mark_data(uint64_t revision) override;
   void check_mark(uint64_t saved_revision) override;
   bool data_is_behind() const override { return data_is_behind_; }
+  void refuse(const std::vector<std::string>& serials) override;
 
  private:
   void start(const std::string& initial_cluster, const std::string& cluster_state);
@@ -51,6 +53,7 @@ class EtcdProcess final : public EtcdServer {
   const Path log_;
   const EtcdVersion version_;
   std::optional<EtcdPortGuard> guard_;
+  MemoryFile revoked_{"revoked", {}};  ///< etcd reads it at each new connection.
   std::string failure_;
   std::mutex data_mutex_;  ///< Held while the data is marked or moved.
   std::atomic<bool> data_is_behind_ = false;

@@ -36,8 +36,12 @@ void apply_up_to(EtcdHost& host, size_t index) {
 bool holds(const Store& store, const EtcdTransaction& transaction) {
   const auto is_stale = [&](const auto& pair) {
     const auto covers = [&](const std::string& prefix) { return pair.first.starts_with(prefix); };
+    const auto is_past = [&](const auto& lenient) {
+      return covers(lenient.first) && pair.second.written > transaction.revision + lenient.second;
+    };
     return pair.second.written > transaction.revision &&
-           std::ranges::any_of(transaction.unchanged_prefixes, covers);
+           (std::ranges::any_of(transaction.unchanged_prefixes, covers) ||
+            std::ranges::any_of(transaction.lenient_prefixes, is_past));
   };
   const auto is_as_expected = [&](const EtcdWrite& write) {
     if (write.blind) return true;
