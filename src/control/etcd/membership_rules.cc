@@ -11,6 +11,8 @@ namespace {
 
 using Kind = MembershipAction::Kind;
 
+constexpr uint32_t kMostDeference = 3;
+
 size_t wanted_voters(const Observation& seen) { return std::min(seen.nodes.size(), kMaxVoters); }
 
 size_t voters(const Observation& seen) {
@@ -246,7 +248,20 @@ MembershipAction MembershipRules::as_spare(const Observation& seen) const {
     return stuck ? MembershipAction{Kind::kRemove, member.id} : MembershipAction{Kind::kWait};
   }
   if (!short_since_) return {Kind::kNone};
-  const bool own_turn = seen.now - *short_since_ >= kJoinStagger * spares_before(seen, self_);
+  // A starting etcd takes the membership from the first voter that answers, and ends if that is out of date.
+  for (const RaftMember& member : *seen.membership) {
+    // One that has yet to hear of this node refuses to report to it.
+    const bool may_run = !answers(seen, member) || seen.answers.at(*member.node).running;
+    if (own.failed_starts != 0 && may_run && idle_for(seen, member) >= kBlockedAfter &&
+        can_spare(seen, member)) {
+      return {Kind::kRemove, member.id};
+    }
+  }
+  // One that can't hear etcd's leader would otherwise take the one place for learners again and again.
+  const bool has_rivals = spares_before(seen, kMaxNodeId + 1) > (own.failing ? 0 : 1);
+  const Duration deference =
+      has_rivals ? kBlockedAfter * std::min(idle_memberships_, kMostDeference) : Duration();
+  const bool own_turn = seen.now - *short_since_ >= deference + kJoinStagger * spares_before(seen, self_);
   return refusal_of_version(seen, self_).value_or(MembershipAction{own_turn ? Kind::kJoin : Kind::kWait});
 }
 
@@ -258,6 +273,11 @@ void MembershipRules::track_members(const Observation& seen) {
     if (serves(seen, member)) continue;
     idle_since[member] = started && member.node == self_ ? seen.now : seen.now - idle_for(seen, member);
   }
+  for (const auto& [member, since] : idle_since_) {
+    if (member.node != self_ || !seen.membership || idle_for(seen, member) < kBlockedAfter) continue;
+    if (std::ranges::count(*seen.membership, member.id, &RaftMember::id) == 0) ++idle_memberships_;
+  }
+  if (seen.answers.at(self_).serving) idle_memberships_ = 0;
   idle_since_ = std::move(idle_since);
   const bool is_short =
       seen.membership && voters(seen) == seen.membership->size() && voters(seen) < wanted_voters(seen);

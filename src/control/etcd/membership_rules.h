@@ -102,6 +102,8 @@ class MembershipRules {
   /// promotion or a start of our own etcd starts the count again.
   std::map<RaftMember, Time> idle_since_;
   bool was_running_ = false;
+  /// How many members this node has lost after they had long been idle, since it last served.
+  uint32_t idle_memberships_ = 0;
   /// Since when a voter has been wanted, and no learner on the way.
   std::optional<Time> short_since_;
   /// The member that we chose to remove while our present etcd was starting.

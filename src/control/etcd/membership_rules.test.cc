@@ -188,6 +188,36 @@ TEST(MembershipRules, ALearnerThatAPausedVoterBlocksRemovesItAndStartsAgain) {
   EXPECT_EQ(rules.decide(seen).kind, Kind::kStop);
 }
 
+TEST(MembershipRules, ANodeWhoseEtcdEndsAsItJoinsRemovesAVoterThatIsOutOfTouch) {
+  Observation seen = cluster_of(4, {{0, kStranded}, {1, kServing}, {2, kServing}, {3, kBlank}},
+                                {{voter(0), voter(1), voter(2)}});
+  EXPECT_EQ(after(1h, 3, seen).kind, Kind::kJoin);
+  seen.answers[3].failed_starts = 1;
+  EXPECT_EQ(after(1s, 3, seen).kind, Kind::kJoin);
+  EXPECT_EQ(after(MembershipRules::kBlockedAfter, 3, seen), (MembershipAction{Kind::kRemove, 100}));
+  seen.answers.erase(0);
+  EXPECT_EQ(after(MembershipRules::kBlockedAfter, 3, seen), (MembershipAction{Kind::kRemove, 100}));
+  seen.answers[0] = restarted();  // It gives no membership, so it isn't the cause.
+  EXPECT_EQ(after(1h, 3, seen).kind, Kind::kJoin);
+}
+
+TEST(MembershipRules, ANodeThatHeldAPlaceInVainLetsAnotherJoinFirst) {
+  MembershipRules rules(0);
+  Observation seen = cluster_of(5, {{0, kElecting}, {1, kServing}, {2, kServing}, {3, kServing}, {4, kBlank}},
+                                {{learner(0), voter(1), voter(2), voter(3)}});
+  seen.store = StoreCheck::kPending;
+  rules.decide(seen);
+  seen.now += MembershipRules::kLearnerLimit;
+  seen.membership->erase(seen.membership->begin());
+  seen.answers[0] = kBlank;
+  rules.decide(seen);
+  seen.now += 1s;
+  EXPECT_EQ(rules.decide(seen).kind, Kind::kWait);
+  EXPECT_EQ(after(1s, 4, seen).kind, Kind::kJoin);
+  seen.now += MembershipRules::kBlockedAfter;
+  EXPECT_EQ(rules.decide(seen).kind, Kind::kJoin);
+}
+
 TEST(MembershipRules, ASlowLearnerIsNotAStuckVoter) {
   MembershipRules rules(2);
   Observation seen =
