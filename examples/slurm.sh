@@ -7,38 +7,110 @@
 #SBATCH --ntasks-per-node=1
 #SBATCH --exclusive
 #SBATCH --time=8:00:00
+#SBATCH --no-kill
+#SBATCH --requeue
+#SBATCH --open-mode=append
 set -euo pipefail
-workload=$1 out=$2
-
-# Every machine must see this folder. It holds the cluster file, the certificates and the nodes' logs.
-shared=$PWD/seamgrid-$SLURM_JOB_ID
-mkdir -m 700 "$shared"
+workload=$1
+# Every machine must see `shared`. It holds the cluster file, the certificates and the nodes' logs.
+export out=$2 shared=$PWD/seamgrid-$SLURM_JOB_ID restarts=${SLURM_RESTART_COUNT:-0}
 export SEAMGRID_CLUSTER=$shared/cluster.toml
 port=$((20000 + SLURM_JOB_ID % 2000 * 5)) # A node takes five.
 mapfile -t hosts < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
-{
-  printf 'version = 1\nname = "slurm-%s"\ncredentials = "credentials"\n' "$SLURM_JOB_ID"
-  for id in "${!hosts[@]}"; do printf '[[nodes]]\nid = %s\naddress = "%s:%s"\n' "$id" "${hosts[id]}" $port; done
-} >"$SEAMGRID_CLUSTER"
+
+# Takes the nodes' ids. Each set of them is another cluster.
+write_cluster_file() {
+  {
+    printf 'version = 1\nname = "slurm-%s-%s"\ncredentials = "credentials"\n' "$SLURM_JOB_ID" $#
+    for id; do printf '[[nodes]]\nid = %s\naddress = "%s:%s"\n' "$id" "${hosts[id]}" $port; done
+  } >"$SEAMGRID_CLUSTER.new"
+  mv "$SEAMGRID_CLUSTER.new" "$SEAMGRID_CLUSTER"
+}
+
+start_over() {
+  echo "$1, so the workload must start again" >&2
+  [ "$restarts" -ge 3 ] || scontrol requeue "$SLURM_JOB_ID"
+}
+
+show_life() {
+  while true; do
+    echo $RANDOM >"$shared/alive" || true
+    sleep 5
+  done
+}
+
+# Results are fetched every ten minutes, since the cluster ends with the allocation. Returns the job's status.
+follow_job() {
+  local job status failures=0
+  job=$(<"$shared/job")
+  while true; do
+    timeout 600 seamgrid job wait "$job" && status=0 || status=$?
+    if seamgrid job fetch "$job" --out "$out"; then
+      [ $status = 124 ] || return $status
+      failures=0
+    elif ((++failures == 3)); then
+      seamgrid job list || start_over "the cluster has lost its quorum"
+      return 1
+    fi
+  done
+}
+
+# For a machine whose turn has come to do this script's work, since the script's own machine has failed.
+take_over() {
+  show_life &
+  if [ -s "$shared/job" ]; then follow_job; else start_over "the first machine has failed"; fi
+  scancel "$SLURM_JOB_ID"
+  kill $!
+}
+
+# What each machine runs. A node's journal belongs on the machine's own disk.
+serve() {
+  local data="" node="" served="" beat="" silence=0
+  stop_node() { [ -z "$node" ] || { kill "$node" && wait "$node"; rm -rf "$data"; }; }
+  trap 'stop_node; exit' TERM
+  while true; do
+    if file=$(cat "$SEAMGRID_CLUSTER") && [ "$file" != "$served" ]; then
+      stop_node
+      served=$file data=$(mktemp -d)
+      seamgrid node --cluster "$SEAMGRID_CLUSTER" --id "$SLURM_PROCID" --dir "$data" &
+      node=$!
+    fi
+    [ "$(<"$shared/alive")" = "$beat" ] || beat=$(<"$shared/alive") silence=0
+    if ((++silence == 60 + 10 * SLURM_PROCID)); then take_over & fi
+    sleep 1
+  done
+}
+
+if [ "$restarts" != 0 ] && [ -d "$shared" ]; then
+  if [ -s "$shared/job" ] && grep -qsFf "$shared/job" "$out/run.json"; then mv "$out" "$shared/results"; fi
+  mv "$shared" "$shared.$restarts"
+fi
+mkdir -m 700 "$shared"
+ids=("${!hosts[@]}")
+write_cluster_file "${ids[@]}"
 seamgrid credentials --cluster "$SEAMGRID_CLUSTER"
 
-# A node's journal belongs on its machine's own disk. The others go on if one of them ends.
-# shellcheck disable=SC2016
+touch "$shared/alive"
+show_life &
+life=$!
 srun --ntasks=${#hosts[@]} --ntasks-per-node=1 --cpu-bind=none --kill-on-bad-exit=0 --wait=0 --no-kill \
-  --output="$shared/node%t.log" bash -c '
-  data=$(mktemp -d)
-  seamgrid node --cluster "$SEAMGRID_CLUSTER" --id "$SLURM_PROCID" --dir "$data" &
-  trap "kill $!" TERM
-  wait || wait
-  rm -rf "$data"' &
-trap 'scancel --signal=TERM "$SLURM_JOB_ID.0"; wait' EXIT
+  --output="$shared/node%t.log" bash -c "$(declare -f start_over show_life follow_job take_over serve); serve" &
+trap 'scancel --signal=TERM "$SLURM_JOB_ID.0"; kill $life; wait' EXIT
 
-seamgrid status --wait_s 300
-job=$(seamgrid submit "$workload" | awk 'END { print $NF }')
-# Results are fetched every ten minutes, since the cluster ends with the allocation.
-status=124
-while [ $status = 124 ]; do
-  timeout 600 seamgrid job wait "$job" && status=0 || status=$?
-  seamgrid job fetch "$job" --out "$out"
+# A new cluster waits for all its nodes, so the machines that have failed are left out of another.
+waits=0
+until seamgrid status --all --wait_s 120 >"$shared/status"; do
+  mapfile -t ids < <(awk '/^[0-9]/ && ($2 !~ /unreachable|stopped|failing/ || /every node of a new cluster/) { print $1 }' "$shared/status")
+  cat "$shared/status"
+  if ((++waits == 5)); then
+    start_over "the cluster doesn't start"
+    exit 1
+  elif ((2 * ${#ids[@]} > ${#hosts[@]})); then
+    echo "going on with ${#ids[@]} of the ${#hosts[@]} machines" >&2
+    write_cluster_file "${ids[@]}"
+  fi
 done
-exit $status
+cat "$shared/status"
+job=$(seamgrid submit "$workload" | awk 'END { print $NF }')
+echo "$job" >"$shared/job"
+follow_job

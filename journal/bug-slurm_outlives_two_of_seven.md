@@ -9,6 +9,3 @@
 **Test:** `test_slurm_gives_every_machine_every_stream`.
 
 **Cost:** Past five machines, each takes in the whole load.
-
-**Left open:** A machine that fails before it serves ends the run: `slurm_outlives_a_machine_that_fails_at_the_start`. Founding
-needs every machine, so the script would have to leave it out of the file.

@@ -1,0 +1,147 @@
+"""Runs the recipe for Slurm as it is written, under stand-ins whose machines are loopback addresses."""
+
+import os
+import signal
+import subprocess
+import sys
+import tomllib
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+import sinter
+
+from harness import PROGRAM, children, free_address, seamgrid, wait_until
+from sweeping import SMALL, Sweep
+
+STAND_INS = {
+    "scontrol": """if [ $1 = requeue ]; then touch requeued; else tr , "\\n" <<<"$3"; fi""",
+    "srun": """
+        log=$(printf '%s\\n' "$@" | sed -n 's/^--output=//p')
+        count=$(printf '%s\\n' "$@" | sed -n 's/^--ntasks=//p')
+        while [[ $1 = --* ]]; do shift; done
+        for ((id = 0; id < count; id++)); do
+          [ "${DEAD:-}" != $id ] || continue
+          SLURM_PROCID=$id "$@" >"${log/\\%t/$id}" 2>&1 &
+          echo $! >task$id
+        done
+        wait""",
+    "scancel": "touch cancelled; cat task? | xargs kill",
+}
+
+
+def family(pid: int) -> set[int]:
+    return {pid}.union(*map(family, children(pid)))
+
+
+def end(pids: set[int]) -> None:
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        for pid in pids:
+            with suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+
+class Allocation:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        for folder in ("bin", "scratch"):
+            (directory / folder).mkdir()
+        for name, script in STAND_INS.items():
+            self.stand_in(name, script)
+        seamgrid("examples", cwd=directory)
+        port = next(p for p in iter(lambda: int(free_address().split(":")[1]), None) if 20000 <= p < 30000)
+        self.id = (port - 20000) // 5
+        self.shared = directory / f"seamgrid-{self.id}"
+        self.groups: list[int] = []
+
+    def stand_in(self, name: str, script: str) -> None:
+        (self.directory / "bin" / name).write_text(f"#!/usr/bin/env bash\n{script}\n")
+        (self.directory / "bin" / name).chmod(0o755)
+
+    def start(self, machines: int = 3, **variables: str) -> subprocess.Popen[bytes]:
+        path = [str(self.directory / "bin"), str(Path(sys.executable).parent), os.environ["PATH"]]
+        environment = os.environ | variables
+        environment["PATH"] = os.pathsep.join(path)
+        environment["SLURM_JOB_ID"] = str(self.id)
+        environment["SLURM_JOB_NODELIST"] = ",".join(free_address().split(":")[0] for _ in range(machines))
+        environment["TMPDIR"] = str(self.directory / "scratch")
+        two_cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
+        words = ["taskset", "-c", two_cores, "examples/slurm.sh", "workload.toml", "results"]
+        script = subprocess.Popen(words, cwd=self.directory, env=environment, process_group=0)
+        self.groups.append(script.pid)
+        return script
+
+    def machine(self, number: int) -> set[int]:
+        return family(int((self.directory / f"task{number}").read_text()))
+
+    def shots(self) -> list[int]:
+        rows = sinter.read_stats_from_csv_files(self.directory / "results/stats.csv")
+        return sorted(row.shots for row in rows)
+
+    def stop(self) -> None:
+        for group in self.groups:
+            with suppress(ProcessLookupError):
+                os.killpg(group, signal.SIGKILL)
+
+
+@pytest.fixture
+def allocation(tmp_path: Path) -> Iterator[Allocation]:
+    Sweep(tmp_path, {**SMALL, "max_shots": 3000}, {**SMALL, "distance": 4, "rate": 200, "max_shots": 100})
+    made = Allocation(tmp_path)
+    yield made
+    made.stop()
+
+
+def test_a_cluster_in_a_slurm_allocation(allocation: Allocation) -> None:
+    assert allocation.start().wait(900) == 0
+    assert allocation.shots() == [100, 3000]
+    assert not os.listdir(allocation.directory / "scratch")
+    gone = seamgrid("status", "--cluster", allocation.shared / "cluster.toml", "--wait_s", 0.5, check=False)
+    assert gone.returncode == 1
+
+    # Slurm starts it again, as after a machine's failure. The earlier job's results make way.
+    assert allocation.start(SLURM_RESTART_COUNT="1").wait(900) == 0
+    assert allocation.shots() == [100, 3000]
+    assert (allocation.shared.with_suffix(".1") / "results/stats.csv").exists()
+
+
+def test_slurm_gives_every_machine_every_stream(allocation: Allocation) -> None:
+    allocation.stand_in("seamgrid", "exit 1")  # It ends with the file.
+    allocation.start(7).wait(900)
+    written = tomllib.loads((allocation.shared / "cluster.toml").read_text())
+    assert len(written["nodes"]) == 7
+    assert "replicas" not in written
+
+
+def test_slurm_outlives_a_machine_that_fails_at_the_start(allocation: Allocation) -> None:
+    # The wait that is in vain ends once the other machines answer.
+    allocation.stand_in(
+        "seamgrid",
+        f"""if [ $1 = status ] && grep -q 'id = 2' "$SEAMGRID_CLUSTER"; then
+              until [ "$({PROGRAM} status 2>&1 | grep -c 'cluster: node 2 doesn.t answer;')" = 4 ]
+              do sleep 0.2; done
+              set -- "${{@/120/0.1}}" --timeout_s 30
+            fi
+            exec {PROGRAM} "$@" """,
+    )
+    assert allocation.start(5, DEAD="2").wait(900) == 0
+    assert allocation.shots() == [100, 3000]
+
+
+@pytest.mark.parametrize("has_submitted", [True, False])
+def test_slurm_outlives_the_first_machine(allocation: Allocation, has_submitted: bool) -> None:
+    # The script gets no further than this.
+    verb = "job" if has_submitted else "submit"
+    allocation.stand_in(
+        "seamgrid",
+        f"""if [ $1 = {verb} ] && [ -z "${{SLURM_PROCID:-}}" ]; then touch reached; sleep 900; fi
+            exec {PROGRAM} "$@" """,
+    )
+    script = allocation.start()
+    wait_until((allocation.directory / "reached").exists, 600)
+    end(family(script.pid) - allocation.machine(1) - allocation.machine(2))
+    script.wait()
+    wait_until((allocation.directory / "cancelled").exists, 600)
+    assert (allocation.directory / "requeued").exists() != has_submitted
+    assert not has_submitted or allocation.shots() == [100, 3000]
