@@ -31,6 +31,25 @@ size_t voters_among(Cluster& cluster) {
   });
 }
 
+// Any change to the code draws other runs, so the bound is on the median of several.
+TEST(Cells, MachinesThatDifferTwofoldKeepWithin50MsUnderUnevenTraffic) {
+  std::vector<Duration> lags;
+  for (uint64_t seed = 0; seed < 5; seed++) {
+    Cluster cluster(seed,
+                    {.nodes = 5, .units = {.count = 2, .per_defect = 0us, .per_round = 100us}, .log = {}});
+    cluster.found();
+    for (const NodeId id : {0, 1}) cluster.server(id).slowness = 2;
+    std::deque<Client> clients;
+    for (HostId host = 0; host < 4; host++) clients.emplace_back(cluster, kFirstClient + host);
+    for (size_t i = 0; i < 44; i++)
+      clients[i % 4].open({.batch_rounds = 20, .batch_period = i % 11 == 0 ? 5ms : 40ms});
+    cluster.world.run_for(8s);
+    lags.push_back(worst_lag(cluster, clients, 3s));
+  }
+  std::ranges::sort(lags);
+  EXPECT_LT(lags[2], 50ms);
+}
+
 // Equal shares would give the two slow machines 40% of the rounds, and overload them. Their speed is 25%.
 TEST(Cells, ClientsShareMachinesThatDifferTwofoldUnderUnevenTraffic) {
   constexpr Duration kPerRound = 150us;
@@ -74,6 +93,19 @@ TEST(Cells, StreamsOutliveMostOfTheirCellIfItsMachinesDieOneAtATime) {
     cluster.server(dead).lose_power();
     EXPECT_LT(worst_lag(cluster, clients, 7s), 150ms) << dead;
     EXPECT_EQ(std::ranges::count_if(cluster.change(NoChange{}).streams, is_on_it), 0) << dead;
+  }
+}
+
+TEST(Cells, AMoveToAnotherCellHoldsNoStreamUp) {
+  for (uint64_t seed = 1; seed < 9; seed++) {
+    Cluster cluster(seed, {.nodes = 10, .replicas = 5, .limits = {.replace_after_s = 2}, .log = {}});
+    cluster.found();
+    std::deque<Client> clients;
+    clients.emplace_back(cluster, kFirstClient);
+    for (size_t i = 0; i < 20; i++) clients[0].open({.batch_rounds = 20, .batch_period = 40ms});
+    cluster.world.run_for(1s);
+    cluster.server(5).lose_power();
+    EXPECT_LT(worst_lag(cluster, clients, 4s), 150ms) << seed;
   }
 }
 

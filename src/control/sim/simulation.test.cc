@@ -37,7 +37,7 @@ TEST_F(CatalogSimulation, KeepsEveryPromise) {
 TEST_F(CatalogSimulation, FindsEachPlantedBug) {
   for (const Bug bug :
        {Bug::kResumesFromOldDisks, Bug::kIgnoresNewNodesInTheFile, Bug::kFollowsAForkThatHasCaughtUp,
-        Bug::kNeverChecksItsStore, Bug::kIgnoresEtcdVersions}) {
+        Bug::kNeverChecksItsStore, Bug::kIgnoresEtcdVersions, Bug::kCommitsWithoutConditions}) {
     uint64_t seed = 0;
     std::string violation;
     while (violation.empty() && seed < 2000) violation = simulate(seed++, bug).violation;

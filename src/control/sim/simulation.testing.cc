@@ -100,12 +100,22 @@ class Story {
       return via.submit(plan, [](auto&&...) {});
     }
     const StreamRecord wanted{.user = "ada", .name = std::to_string(names_++), .model_id = "model"};
+    open(wanted, via);
+    // A client that waits asks another node too.
+    if (dice_.percent(30))
+      open(wanted, *dice_.pick(world_.running |
+                               std::views::transform([](const auto& node) { return node.second.get(); })));
+  }
+
+  void open(const StreamRecord& wanted, Process& via) {
     via.submit(
         [this, wanted](CatalogEdit& edit) { plan_creation(wanted, kAnyRevision, {world_.file}, edit); },
         [this, wanted](const CatalogResult& result, const IndexedCatalog* catalog) {
           if (result.outcome != CatalogResult::Outcome::kDone) return;
           const StreamRecord& stream = *catalog->stream(wanted.user, wanted.name);
-          if (!ids_.insert(stream.id).second && within_promise_) reused_ = stream.id;
+          const uint64_t earlier = std::exchange(tokens_[stream.id], stream.token);
+          if (earlier == stream.token) return;
+          if (earlier != 0 && within_promise_) reused_ = stream.id;
           kept_[stream.id] = stream;
         });
   }
@@ -198,8 +208,8 @@ class Story {
         world_.crash(id);
       }
     }
-    const size_t before = ids_.size();
-    if (!wait_until(kSettleLimit, [&] { return ids_.size() > before; })) {
+    const size_t before = tokens_.size();
+    if (!wait_until(kSettleLimit, [&] { return tokens_.size() > before; })) {
       throw Violation{"a majority with intact disks opens no stream." + problems()};
     }
   }
@@ -390,7 +400,7 @@ class Story {
   size_t churn_percent_ = 50;
   std::map<StreamId, StreamRecord> kept_;  ///< Acknowledged, and nobody has asked to delete them.
   std::set<uint64_t> deleted_tokens_;
-  std::set<StreamId> ids_;
+  std::map<StreamId, uint64_t> tokens_;
   StreamId reused_ = 0;
   /// Outside it, only the one intact node must keep the streams that it has seen.
   bool within_promise_ = true;

@@ -30,6 +30,14 @@ std::set<NodeId> strangers(const World& world, const Disk& disk) {
 
 }  // namespace
 
+bool CarelessEtcd::commit(const Member& at, const EtcdTransaction& given) {
+  if (!drops_conditions) return SimulatedEtcd::commit(at, given);
+  EtcdTransaction transaction = given;
+  for (EtcdWrite& write : transaction.writes) write.blind |= write.key.find("/stream/") != std::string::npos;
+  transaction.unchanged_prefixes.clear();
+  return SimulatedEtcd::commit(at, transaction);
+}
+
 Process::Process(World& world, NodeId id)
     : world_(world),
       id_(id),
@@ -46,7 +54,9 @@ Process::Process(World& world, NodeId id)
                  .endpoint = [this] { return supervisor.endpoint(); },
                  .on_silence = [this] { next_look_ = {}; },
                  .on_damage = [this](NodeId node) { supervisor.suspect(node); }}),
-      supervisor(file_, id, strangers(world, disk_), etcd_, etcd_, copy_, supervisors_host()) {}
+      supervisor(file_, id, strangers(world, disk_), etcd_, etcd_, copy_, supervisors_host()) {
+  etcd_.drops_conditions = world.bug == Bug::kCommitsWithoutConditions;
+}
 
 EtcdSupervisor::Host Process::supervisors_host() {
   const auto survey = [this](const std::map<NodeId, Member>& nodes) {

@@ -14,6 +14,16 @@ enum class Bug : uint8_t {
   kFollowsAForkThatHasCaughtUp,
   kNeverChecksItsStore,
   kIgnoresEtcdVersions,
+  kCommitsWithoutConditions,
+};
+
+class CarelessEtcd final : public SimulatedEtcd {
+ public:
+  using SimulatedEtcd::SimulatedEtcd;
+
+  bool commit(const Member& at, const EtcdTransaction& given) override;
+
+  bool drops_conditions = false;  ///< Of writes to streams.
 };
 
 /// A node's directory, but for etcd's data. The log's stamps are modelled by what they achieve: a peer knows
@@ -50,7 +60,7 @@ class Process {
   const NodeId id_;
   const ClusterFile file_;
   Disk& disk_;
-  SimulatedEtcd etcd_;
+  CarelessEtcd etcd_;
   CatalogCopy copy_;
   CatalogFollower follower_;
   Time next_look_;
