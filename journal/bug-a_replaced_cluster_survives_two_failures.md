@@ -10,4 +10,6 @@
 
 **Cost:** The command takes some seconds longer.
 
-**Left open:** The cluster's simulator still waits by itself for a removed machine to leave etcd.
+**The first fix had two holes.** The cluster's simulator had waited by a rule of its own. It now uses the command's, and then requires that the machine has left. At its 24th seed the
+command returned while no node served, so that none objected. And a removed machine is no longer named among the voters, so only their count showed it, which a spare that was down hid.
+The command now needs a serving node's word, and a machine for each of etcd's members: `ClusterStatus.TakesOnlyAVotersWordThatAMachineHasLeftEtcd`.

@@ -150,8 +150,3 @@ the gap for damage. The marks are now left out of the saved copy, and read whole
 
 **Cost.** A new client has heard no revision, so on a cluster that has seen many deletions its first opening asks twice. With or
 without this change, churn is dear: at 50 to 60 streams opened and deleted a second, five etcds with TLS took 2.8 cores in all, on a busy host.
-
-## Known gaps
-
-- Damage to etcd's database that spares every checksum, together with a total power loss, can reach a node that has no copy of
-  the catalog to compare with.

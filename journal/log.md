@@ -177,8 +177,7 @@ the queue still takes 2.5 s. Nor was it etcd: losing its founder, and so its lea
 | The drain alone | 0.38 | 0.15, 0.13 |
 
 Nothing was wrong, missing or refused. The moves now take 2.1 to 3.0 s, as long as the models do. In the worst try, repairs waited 0.4 s
-for the dead node to stop counting as lively, which is probably what remains. A client that opens a stream during the wait reads the move
-in the catalog and so starts it, which exposes that stream as before.
+for the dead node to stop counting as lively, which is probably what remains.
 
 ## Openings that took 2 s
 
