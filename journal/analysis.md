@@ -24,7 +24,7 @@ laws with other noises and seeds. In brackets is the share marked as poor fits, 
 | A power of p, cut off at ½ | 95%, 96% | 100% (39%), 87% (49%) | 100% (100%), 100% (100%) |
 
 At 2,000 shots up to a tenth of the draws gave no fit, and said so. Where the polynomial can't follow the law, the interval is usually
-too wide, and twice it was too narrow: 87% and 90%.
+too wide, and twice it was too narrow: 87% and 90%. [A second, nearer fit](bug-the_thresholds_interval_covers_a_law_that_no_polynomial_fits.md) mended that.
 
 ## Λ
 

@@ -20,6 +20,7 @@ Both are exact, and so is any mixture at low rates.
 **A wrong guess:** that mixtures would be close enough. Two observables under depolarizing flips, with 36% of 2,000 shots failing, had
 the truth inside the interval 58 times in 100. Flips cancel only if their sets match, which is rarer there. Flips of one observable
 alone are at least 2 − ω of all, so the interval's low end now assumes that only those cancel. The test asks for 88 in 100 on four kinds.
+[A later estimate](bug-the_per_round_value_is_right_for_any_two_observables.md) replaced this one for such mixtures.
 
 ## Rounds, and names
 

@@ -11,6 +11,7 @@ import pytest
 import sinter
 
 from harness import seamgrid
+from seamgrid._fits import fit_threshold
 from seamgrid._points import Point
 from seamgrid.analysis import Analysis
 from seamgrid.circuits import modular_memory
@@ -44,6 +45,18 @@ def test_the_thresholds_interval_covers_the_truth_about_95_times_in_100(law: Law
     found = [fit for seed in range(150) for fit in Analysis(drawn(law, shots, seed)).summary()["thresholds"]]
     assert len(found) == 150
     assert 135 <= sum(fit["low"] < THRESHOLD < fit["high"] for fit in found) <= 149
+
+
+@pytest.mark.parametrize(("at_threshold", "shots"), [(0.1, 10**5), (0.05, 10**6), (0.05, 10**7)])
+def test_the_thresholds_interval_covers_a_law_that_no_polynomial_fits(
+    at_threshold: float, shots: int
+) -> None:
+    def cut_off(d: int, p: float) -> float:
+        return min(0.5, at_threshold * float((p / THRESHOLD) ** ((d + 1) / 2)))
+
+    noises = np.linspace(0.007, 0.013, 7).tolist()
+    fits = [fit_threshold(drawn(cut_off, shots, seed, noises), "p").noise for seed in range(150)]
+    assert sum(fit.low < THRESHOLD < fit.high for fit in fits) >= 140
 
 
 def test_rows_that_state_no_rounds_cost_the_others_no_fit() -> None:

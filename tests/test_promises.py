@@ -19,6 +19,7 @@ QUICK = [
     "pause:3",
     "kill-all-and-keep-away:2",
     "kill-units:2",
+    "kill-generators:5",
     "old-disk:2",
     "leave-tail:2",
     "flipped-disk:2",
@@ -33,9 +34,7 @@ def folder(tmp_path_factory: pytest.TempPathFactory) -> Path:
     directory = tmp_path_factory.mktemp("faults")
     load = Sweep(directory, {**SMALL, "count": 8, "rate": 1000}, seconds=1).workload
     faults = [FAULTS[name] for name in QUICK]
-    return run_faults(
-        Loopback(directory), faults, seed=1, hold_s=1, workload=load, scale=1, job_errors=10_000
-    )
+    return run_faults(Loopback(directory), faults, seed=1, hold_s=1, workload=load, scale=1)
 
 
 @pytest.fixture(scope="module")

@@ -8,7 +8,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-from harness import Cluster, paused, seamgrid, wait_until
+import pytest
+
+from harness import PROGRAM, Cluster, paused, seamgrid, wait_until
 from sweeping import SMALL, Sweep
 
 
@@ -36,6 +38,18 @@ def test_a_sweep_outlives_its_cache(tmp_path: Path) -> None:
     sweep = Sweep(tmp_path, {**SMALL, "max_shots": 10})
     environment = {**os.environ, "XDG_CACHE_HOME": str(cache), "SEAMGRID_PYTHON": str(python)}
     seamgrid("sweep", sweep.workload, "--out", sweep.out, env=environment)
+    assert sweep.shots() == 10
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs a mount namespace")
+@pytest.mark.parametrize("room", ["size=4k", "nr_inodes=1"])
+def test_a_sweep_runs_with_a_full_disk_under_its_cache(tmp_path: Path, room: str) -> None:
+    sweep = Sweep(tmp_path, {**SMALL, "max_shots": 10})
+    script = f"""
+        mkdir disk && mount -t tmpfs -o {room} none disk || exit
+        XDG_CACHE_HOME=$PWD/disk TMPDIR=$PWD/disk "$0" sweep workload.toml --out out
+    """
+    subprocess.run(["unshare", "--mount", "bash", "-c", script, PROGRAM], cwd=tmp_path, check=True)
     assert sweep.shots() == 10
 
 

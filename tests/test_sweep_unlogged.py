@@ -1,7 +1,11 @@
 """Points without a clock, which a sweep counts in its own process."""
 
 import os
+import re
+import shutil
 import signal
+import subprocess
+from itertools import count
 from pathlib import Path
 
 import stim
@@ -89,3 +93,39 @@ def test_clocked_and_logged_points_go_through_nodes_beside_them(tmp_path: Path) 
     assert (report["streams"], report["delivered"]) == (2, 2 * 500 * 10)
     assert (report["unlogged"]["points"], report["unlogged"]["shots"]) == (1, 500)
     assert [point.shots for point in sweep.stats()] == [500] * 3
+
+
+def test_the_next_run_removes_the_drafts_of_one_that_was_killed(tmp_path: Path) -> None:
+    library = tmp_path / "die.so"
+    source = """
+        #include <signal.h>
+        #include <stdlib.h>
+        static int calls;
+        int fsync(int file) { return ++calls == atoi(getenv("DIE_AT")) ? raise(SIGKILL) : 0; }
+    """
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-x", "c", "-o", library, "-"], input=source, text=True, check=True
+    )
+    (tmp_path / "m.dem").write_text("error(0.1) D0 L0\nerror(0.1) D0\n")
+    sweep = Sweep(tmp_path, {"dem": "m.dem", "max_shots": 1000})
+    own = {"tallies.json.270107", "report.json", "run.json", "stats.csv", "tallies.json"}
+    for call in count(1):
+        shutil.rmtree(sweep.out, ignore_errors=True)
+        sweep.out.mkdir()
+        (sweep.out / "tallies.json.270107").write_text("The user's backup.")
+        without_plots = {**os.environ, "SEAMGRID_PYTHON": "/bin/true"}
+        dying = {**without_plots, "LD_PRELOAD": str(library), "DIE_AT": str(call)}
+        ended = seamgrid("sweep", sweep.workload, "--out", sweep.out, env=dying, check=False)
+        seamgrid("sweep", sweep.workload, "--out", sweep.out, env=without_plots)
+        names = {file.name for file in sweep.out.iterdir()}
+        assert {name for name in names if not re.fullmatch(r".*toml|report-1.json", name)} == own
+        assert sweep.shots() == 1000
+        if ended.returncode == 0:
+            break
+    assert call > 10
+
+
+def test_a_long_comparison_holds_up_no_end(tmp_path: Path) -> None:
+    long_shot = {"distance": 15, "p_bulk": 0.005, "rounds_per_shot": 15_000, "core": 0, "max_shots": 1}
+    unlogged = Sweep(tmp_path, long_shot).run(None)["unlogged"]
+    assert (unlogged["shots"], unlogged["reference_rounds"]) == (1, 0)

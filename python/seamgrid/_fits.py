@@ -1,7 +1,8 @@
 """Fits a threshold, and the suppression of errors with distance. journal/analysis.md has the reasons."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 
 import numpy as np
@@ -66,9 +67,9 @@ class _Curve:
     y: Floats
     sigma: Floats
 
-    def near(self, x: float) -> "_Curve":
+    def near(self, x: float, points_a_side: int) -> "_Curve":
         middle = int(np.searchsorted(self.x, x))
-        part = slice(max(middle - _POINTS_A_SIDE, 0), middle + _POINTS_A_SIDE)
+        part = slice(max(middle - points_a_side, 0), middle + points_a_side)
         return _Curve(self.x[part], self.y[part], self.sigma[part])
 
 
@@ -115,19 +116,10 @@ def _misfit_at(curves: Sequence[_Curve], crossing: float) -> Misfit:
     return Misfit(float(residuals @ residuals), len(y) - column - 1)
 
 
-def fit_threshold(points: Sequence[Point], key: str) -> Threshold:
-    """Where the distances' rates per shot cross. The interval is that of the profile likelihood."""
-    curves = {
-        d: _curve(alike, key) for d, alike in grouped(points, lambda point: point.code_distance).items()
-    }
-    curves = {d: curve for d, curve in curves.items() if len(np.unique(curve.x)) > 1}
-    if len(curves) < 2:
-        raise Unsupported(
-            f"it takes two distances, each with {_LEAST_ERRORS} errors at two unsaturated noises"
-        )
-    rough = _rough_crossing(curves)
-    curves = {d: curve.near(rough) for d, curve in curves.items() if curve.x[0] <= rough <= curve.x[-1]}
-    near = [curve for curve in curves.values() if curve.x[0] < curve.x[-1]]
+def _fit_crossing(curves: Iterable[_Curve], rough: float, points_a_side: int) -> tuple[Interval, Misfit]:
+    """The interval is that of the profile likelihood."""
+    parts = (curve.near(rough, points_a_side) for curve in curves)
+    near = [curve for curve in parts if curve.x[0] < curve.x[-1]]
     if len(near) < 2:
         raise Unsupported("fewer than two distances have points on both sides of the crossing")
 
@@ -149,7 +141,27 @@ def fit_threshold(points: Sequence[Point], key: str) -> Threshold:
     ends = [
         np.interp(_Z, excess[[a, b]], grid[[a, b]]) for a, b in ((inside[0], before), (inside[-1], after))
     ]
-    return Threshold(Interval(math.exp(grid[best]), *map(math.exp, ends)), list(curves), misfits[best])
+    return Interval(math.exp(grid[best]), *map(math.exp, ends)), misfits[best]
+
+
+def fit_threshold(points: Sequence[Point], key: str) -> Threshold:
+    """Where the distances' rates per shot cross."""
+    curves = {
+        d: _curve(alike, key) for d, alike in grouped(points, lambda point: point.code_distance).items()
+    }
+    curves = {d: curve for d, curve in curves.items() if len(np.unique(curve.x)) > 1}
+    if len(curves) < 2:
+        raise Unsupported(
+            f"it takes two distances, each with {_LEAST_ERRORS} errors at two unsaturated noises"
+        )
+    rough = _rough_crossing(curves)
+    curves = {d: curve for d, curve in curves.items() if curve.x[0] <= rough <= curve.x[-1]}
+    noise, misfit = _fit_crossing(curves.values(), rough, _POINTS_A_SIDE)
+    # Where the law is no polynomial, the outer points pull the crossing aside by more than the misfit shows.
+    with suppress(Unsupported):
+        inner, _ = _fit_crossing(curves.values(), rough, _POINTS_A_SIDE - 1)
+        noise = Interval(noise.value, min(noise.low, inner.low), max(noise.high, inner.high))
+    return Threshold(noise, list(curves), misfit)
 
 
 @dataclass(frozen=True)

@@ -116,7 +116,7 @@ Command::Action configure(CLI::App& app) {
   add("wait", "Wait for a job's end. The exit status is 1 unless it is done", wait);
   add("cancel", "Stop a job, and keep what it has counted", cancel);
   add("fetch", "Write the files that a sweep writes, as of now", fetch)
-      ->add_option("--out", options->out, "A new directory, or one that this job was fetched to")
+      ->add_option("--out", options->out, "A directory with no results but this job's")
       ->required()
       ->type_name("DIR");
   add_workload_flags(*add("extend", "Add another run, whose shots add to the job's", extend),

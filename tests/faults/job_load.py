@@ -9,7 +9,7 @@ from harness import Cluster, seamgrid
 from jobs import Job, counts
 from sweeping import SMALL, Sweep
 
-# About 15 s. The long shots are nearly always cut by a takeover.
+# About 15 s. The long shots are nearly always cut by a takeover, and the last entry has no clock.
 _STREAMS: list[dict[str, object]] = [
     {**SMALL, "count": 5, "rate": 1000, "max_shots": 7501},
     {
@@ -21,17 +21,15 @@ _STREAMS: list[dict[str, object]] = [
         "rate": 2000,
         "max_shots": 166,
     },
+    {**SMALL, "distance": 5, "max_errors": 200_000},
 ]
-#: Where the point without a clock stops. It takes about 20 CPU seconds, so faults come while it is counted.
-JOB_ERRORS = 200_000
 
 
 class JobLoad:
-    def __init__(self, cluster_file: Path, directory: Path, seed: int, note: Recorder, errors: int) -> None:
+    def __init__(self, cluster_file: Path, directory: Path, seed: int, note: Recorder) -> None:
         self._cluster = Cluster(cluster_file.parent)
         self._cluster.file = cluster_file
         self._directory, self._seed, self._note = directory, seed, note
-        self._unlogged = {**SMALL, "distance": 5, "max_errors": errors}
         self._job: Job | None = None
         self._count = 0
         self._undisturbed = self._sweep("undisturbed")
@@ -45,8 +43,11 @@ class JobLoad:
             self._count += 1
             self._job = Job(self._cluster, self._sweep(f"job{self._count}"))
 
-    def has_shots(self) -> bool:
-        return self._job is not None and max(self._job.shots(), default=0) > 0
+    def shots(self) -> int:
+        return sum(self._job.shots()) if self._job else 0
+
+    def has_passed(self, shots: int) -> bool:
+        return self.has_ended() or self.shots() > shots
 
     def has_ended(self) -> bool:
         assert self._job
@@ -79,4 +80,4 @@ class JobLoad:
         self._reference.wait()
 
     def _sweep(self, name: str) -> Sweep:
-        return Sweep(self._directory / name, *_STREAMS, self._unlogged, seed=self._seed)
+        return Sweep(self._directory / name, *_STREAMS, seed=self._seed)

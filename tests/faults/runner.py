@@ -7,7 +7,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from faults.hosts import Loopback
-from faults.job_load import JOB_ERRORS
 from faults.machines import Machines
 from faults.scenarios import Fault, Scene, supersede
 from faults.traffic import Stuck, Traffic
@@ -58,11 +57,10 @@ def run_faults(
     workload: Path,
     scale: float,
     replicas: int | None = None,
-    job_errors: int = JOB_ERRORS,
 ) -> Path:
     """Inflicts each fault in turn on one cluster. Returns the record's folder."""
     machines = Machines(hosts.directory, hosts, replicas=replicas)
-    traffic = Traffic(machines.file, hosts.directory, seed, job_errors)
+    traffic = Traffic(machines.file, hosts.directory, seed)
     try:
         machines.start(machines.members)
         machines.expect_whole()

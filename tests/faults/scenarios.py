@@ -271,7 +271,8 @@ class Fault:
 
     @property
     def takes_majority(self) -> bool:
-        return self.victims > SIZE // 2
+        """Generators hold no votes."""
+        return self.victims > SIZE // 2 and not self.name.startswith("kill-generators")
 
     def inflict(self, scene: Scene) -> contextlib.AbstractContextManager[None]:
         return contextlib.contextmanager(self.steps)(scene)
@@ -288,7 +289,7 @@ def _all_faults() -> dict[str, Fault]:
         ("pause-etcd", partial(paused, command=etcd), minority),
         ("kill-units", partial(children_killed, command=b"unit"), minority),
         ("kill-etcd", partial(children_killed, command=etcd), minority),
-        ("kill-generators", partial(children_killed, command=b"generator"), minority),
+        ("kill-generators", partial(children_killed, command=b"generator"), (1, 2, SIZE)),
         ("cut", partial(cut, ways="both"), any_number),
         ("cut-outward", partial(cut, ways="out"), (1, 2, 3)),
         ("cut-inward", partial(cut, ways="in"), (1, 2, 3)),

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from faults.job_load import JOB_ERRORS, JobLoad
+from faults.job_load import JobLoad
 from faults.record import Event, Reader, Recorder
 from faults.streams import HOG, STREAMS, Samples, draw_samples, model_file
 from harness import PROGRAM, seamgrid
@@ -33,7 +33,7 @@ def expect(what: str, condition: Callable[[], object]) -> None:
 
 
 class Traffic:
-    def __init__(self, cluster_file: Path, directory: Path, seed: int, job_errors: int = JOB_ERRORS) -> None:
+    def __init__(self, cluster_file: Path, directory: Path, seed: int) -> None:
         self.folder = directory / "record"
         self.folder.mkdir(parents=True)
         self.note = Recorder(self.folder, "runner")
@@ -43,7 +43,7 @@ class Traffic:
         self._started: list[subprocess.Popen[bytes]] = []
         self._last: dict[tuple[str, str], Event] = {}  # By stream and kind.
         self._counts: Counter[tuple[str, str]] = Counter()  # By process and kind.
-        self._jobs = JobLoad(cluster_file, directory, seed, self.note, job_errors)
+        self._jobs = JobLoad(cluster_file, directory, seed, self.note)
         draw_samples(self.folder, seed)
 
     def begin(self, workload: Path, scale: float) -> None:
@@ -63,7 +63,7 @@ class Traffic:
     def expect_a_running_job(self) -> None:
         """Call it while the cluster is whole."""
         self._jobs.keep_one_running()
-        expect("the job to count shots", self._jobs.has_shots)
+        expect("the job to count shots", self._jobs.shots)
 
     def start(self, role: str) -> None:
         """Starts a process, and waits until it has opened every stream."""
@@ -112,7 +112,8 @@ class Traffic:
         self.start("consumer")
         (self.folder / "finish").touch()
         expect("the clients to end", lambda: all(p.poll() is not None for p in self.latest.values()))
-        expect("the job to end", self._jobs.has_ended)
+        while not self._jobs.has_ended():  # Its point without a clock gets only the cores that are free.
+            expect("the job to go on or end", partial(self._jobs.has_passed, self._jobs.shots()))
         self._jobs.judge()
         report_file = self._directory / "sweep" / "report.json"
         report = json.loads(report_file.read_text()) if report_file.exists() else {}

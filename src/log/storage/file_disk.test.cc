@@ -109,6 +109,21 @@ TEST_F(FileDiskTest, PutsBackFilesThatSomethingRemoved) {
   EXPECT_EQ(disk->read_now({2, 0, 3 * kDiskBlock}), Blob(Bytes(3 * kDiskBlock, 1)));
 }
 
+TEST_F(FileDiskTest, PutsBackAFolderThatWasRemovedBehindItsLink) {
+  const TemporaryDirectory other_disk;
+  const Path target = other_disk.path() / "journal";
+  make_directories(target);
+  path = other_disk.path() / "link";
+  std::filesystem::create_directory_symlink("journal", path);
+  reopen();
+  ASSERT_EQ(write(1, 0, small), "");
+  std::filesystem::remove_all(target);
+  ASSERT_EQ(write(1, kDiskBlock, small), "");
+  reopen();
+  EXPECT_EQ(disk->read_now({1, 0, kDiskBlock}), small);
+  disk.reset();
+}
+
 TEST_F(FileDiskTest, SetsSegmentsAsideWithoutDeletingThem) {
   reopen();
   ASSERT_EQ(write(1, 0, small), "");

@@ -39,6 +39,18 @@ struct stat status_of(const Fd& file, const Path& path) {
   return status;
 }
 
+/// Where a link leads, whether or not anything is there.
+Path behind_links(Path path) {
+  constexpr int kMostLinks = 40;
+  std::error_code is_no_link;
+  for (int link = 0; link < kMostLinks; ++link) {
+    const Path target = std::filesystem::read_symlink(path, is_no_link);
+    if (is_no_link) break;
+    path = path.parent_path() / target;
+  }
+  return path;
+}
+
 class Removed : public Error {
  public:
   using Error::Error;
@@ -93,7 +105,8 @@ void SegmentFiles::despite_removals(Step step) const {
     } catch (const Removed&) {
       std::this_thread::sleep_for(kRemovalRetry);
     }
-    persist(directory_, [&] { return mkdir(directory_.c_str(), 0700) == 0 || errno == EEXIST ? 0 : -1; });
+    const Path target = behind_links(directory_);
+    persist(target, [&] { return mkdir(target.c_str(), 0700) == 0 || errno == EEXIST ? 0 : -1; });
   }
 }
 

@@ -143,7 +143,7 @@ ModelCache::ModelCache(Path directory) : directory_(std::move(directory)) {
   if (access(directory_.c_str(), W_OK) == 0) return;
   spdlog::warn(
       "models will be built anew on every run; to keep them, set XDG_CACHE_HOME to a writable folder");
-  directory_ = scratch_.emplace().path();
+  directory_.clear();
 }
 
 std::shared_ptr<const Device> ModelCache::load(const ModelSource& source) {
@@ -207,6 +207,7 @@ std::shared_ptr<const Device> ModelCache::from_stim(const std::vector<std::strin
   const std::string key =
       content_id(bytes_of(fmt::format("{} {} {}", toolchain(), arguments, content_id(content))));
   return once(key, [&] {
+    if (directory_.empty()) return share(compile_device(describe_device(arguments, name, content), name));
     // The cache only saves time, so nothing that happens to it may end the sweep.
     const Path file = directory_ / (key + ".device");
     Fd held;

@@ -48,8 +48,7 @@ class ModelCache {
   std::shared_ptr<const Device> share(Device device);
   const std::string& toolchain();
 
-  Path directory_;
-  std::optional<TemporaryDirectory> scratch_;
+  Path directory_;  ///< Empty if it can't be written.
   std::mutex toolchain_mutex_;
   std::string toolchain_;
   std::string stim_version_;

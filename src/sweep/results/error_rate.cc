@@ -1,8 +1,10 @@
 #include "sweep/results/error_rate.h"
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 namespace seamgrid {
 namespace {
@@ -49,13 +51,70 @@ double per_round(double per_shot, const std::vector<double>& shares, Round round
   return chance_of(sum / std::reduce(shares.begin(), shares.end()));
 }
 
-/// Between those cases flips cancel less often, since the sets of observables must match. Only the flips of
-/// one observable alone are sure to cancel as above, and they are at least 2 - sum(shares) of all.
+/// Mistakes that each flip every observable by a chance of its own. That covers observables that fail
+/// independently, always together or in random sets, and any two.
+struct Mistakes {
+  std::vector<double> flips;  ///< Of each observable in a shot, those that cancel included.
+  double count = 0;           ///< In a shot. At least as many.
+
+  /// That any observable is wrong after that share of a shot.
+  double chance_in(double share) const {
+    const double mean = count * share;
+    const double reach = 8 * std::sqrt(mean) + 20;
+    const auto first = static_cast<int>(std::max(mean - reach, 1.0));
+    std::vector<double> signs;  // Each observable's mean sign after n mistakes.
+    signs.reserve(flips.size());
+    for (const double each : flips) signs.push_back(std::pow(1 - 2 * each / count, first));
+    int unused = 0;
+    double weight = std::exp(first * std::log(mean) - mean - lgamma_r(first + 1, &unused));
+    double chance = 0;
+    for (int n = first; n < mean + reach; weight *= mean / ++n) {
+      double all_right = 1;
+      for (size_t i = 0; i < flips.size(); ++i)
+        all_right *= (1 + std::exchange(signs[i], signs[i] * (1 - 2 * flips[i] / count))) / 2;
+      chance += weight * (1 - all_right);
+    }
+    return chance;
+  }
+};
+
+/// Between those cases flips cancel less often, since the sets of observables must match. So this finds the
+/// `Mistakes` that give the shot's rate and each observable's.
+double per_round_of_sets(double per_shot, const std::vector<double>& shares, Round rounds) {
+  constexpr double kIndependent = 1000;  // So many mistakes for each flip hardly ever flip two observables.
+  const double by_itself = per_round(per_shot, shares, rounds);
+  if (shares.size() == 1 || per_shot == 0) return by_itself;
+  Mistakes mistakes;
+  for (const double share : shares)
+    mistakes.flips.push_back(hazard(2 * chance_of(share * hazard(per_shot))) / 2);
+  double fewest = std::ranges::max(mistakes.flips);
+  double most = mistakes.count = kIndependent * std::reduce(mistakes.flips.begin(), mistakes.flips.end());
+  if (mistakes.chance_in(1) <= per_shot) return by_itself;
+  while (most > fewest * (1 + 1e-9)) {
+    mistakes.count = std::sqrt(fewest * most);
+    (mistakes.chance_in(1) < per_shot ? fewest : most) = mistakes.count;
+  }
+  return std::min(by_itself, mistakes.chance_in(1 / static_cast<double>(rounds)));
+}
+
+// The counts don't show in which sets three or more observables fail. These two allow for any.
+
+/// Flips cancel no more often than if all were of one set, and are no more than the observables' together.
+double most_per_round(double per_shot, const std::vector<double>& shares, Round rounds) {
+  const double likely = per_round_of_sets(per_shot, shares, rounds);
+  if (shares.size() <= 2) return likely;
+  const double overlap = std::reduce(shares.begin(), shares.end());
+  const double all = chance_of(overlap * hazard(per_round(per_shot, shares, rounds)));
+  return std::max(likely, per_shot < 0.5 ? std::min(all, flip_per_round(per_shot, rounds)) : all);
+}
+
+/// Where observables fail together, it takes away up to a third of the flips that are thought to cancel.
 double least_per_round(double per_shot, const std::vector<double>& shares, Round rounds) {
-  const double alone = std::clamp(2 - std::reduce(shares.begin(), shares.end()), 0.0, 1.0);
+  const double likely = per_round_of_sets(per_shot, shares, rounds);
+  if (shares.size() <= 2) return likely;
   const double if_none_cancel = chance_of(hazard(per_shot) / static_cast<double>(rounds));
-  const double usual = per_round(per_shot, shares, rounds);
-  return std::lerp(std::min(if_none_cancel, usual), usual, alone * alone);
+  const double doubt = std::clamp(2 * (std::reduce(shares.begin(), shares.end()) - 1), 0.0, 1.0 / 3);
+  return std::lerp(likely, std::min(likely, if_none_cancel), doubt);
 }
 
 }  // namespace
@@ -75,8 +134,8 @@ ErrorRate error_rate(const Tally& tally, std::optional<Round> rounds, uint32_t o
   if (std::max(worst_observable.high, chance_of(worst * hazard(high))) >= 0.5)
     rate.flag = worst_observable.low >= 0.25 ? Flag::kSaturated : Flag::kTooFewShots;
   if (rounds && rate.flag != Flag::kSaturated && rate.flag != Flag::kTooFewShots) {
-    rate.per_round = {per_round(value, shares, *rounds), least_per_round(low, shares, *rounds),
-                      per_round(high, shares, *rounds)};
+    rate.per_round = {per_round_of_sets(value, shares, *rounds), least_per_round(low, shares, *rounds),
+                      most_per_round(high, shares, *rounds)};
   }
   return rate;
 }

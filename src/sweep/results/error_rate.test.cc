@@ -71,5 +71,58 @@ TEST(ErrorRate, ThePerRoundIntervalCoversTheTruthForSeveralObservables) {
   EXPECT_EQ(simulate({{1, 0.2}, {2, 0.001}}, 2000, random).flag, Flag::kSaturated);
 }
 
+/// The true chance for one round, and what 10^9 shots of 20 give, by the distribution of the wrong sets.
+std::pair<double, ErrorRate> exact(const Flips& flips, uint32_t observables) {
+  constexpr double kShots = 1e9;
+  std::vector<double> wrong(size_t{1} << observables);
+  wrong[0] = 1;
+  double in_a_round = 0;
+  for (int round = 0; round < 20; ++round) {
+    for (const auto& [set, chance] : flips) {
+      const std::vector<double> before = wrong;
+      for (uint32_t i = 0; i < wrong.size(); ++i) wrong[i] = std::lerp(before[i], before[i ^ set], chance);
+    }
+    if (round == 0) in_a_round = 1 - wrong[0];
+  }
+  Tally tally{static_cast<uint64_t>(kShots), static_cast<uint64_t>(kShots * (1 - wrong[0]))};
+  for (uint32_t observable = 0; observable < observables; ++observable) {
+    double chance = 0;
+    for (uint32_t i = 0; i < wrong.size(); ++i) chance += (i >> observable & 1) * wrong[i];
+    tally.add_observable_errors(observable, static_cast<uint64_t>(kShots * chance));
+  }
+  return {in_a_round, error_rate(tally, 20, observables)};
+}
+
+TEST(ErrorRate, ThePerRoundValueIsRightForAnyTwoObservablesAndForRandomSets) {
+  Flips any_set;
+  for (uint32_t set = 1; set < 64; ++set) any_set.emplace_back(set, 0.0005);
+  for (const auto& [flips, observables] : {std::pair(Flips{{1, 0.012}, {2, 0.012}, {3, 0.012}}, 2),
+                                           {{{1, 0.01}, {3, 0.02}}, 2},
+                                           {{{1, 1e-4}, {2, 3e-4}, {3, 1e-4}}, 2},
+                                           {{{1, 0.01}, {2, 0.02}, {4, 0.01}}, 3},
+                                           {{{7, 0.03}}, 3},
+                                           {any_set, 6}}) {
+    const auto [truth, rate] = exact(flips, observables);
+    EXPECT_NEAR(rate.per_round.value().value / truth, 1, 1e-4) << flips.size();
+  }
+}
+
+TEST(ErrorRate, ThePerRoundIntervalCoversAnySetsOfObservables) {
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the test repeats.
+  for (int turn = 0; turn < 5000; ++turn) {
+    const uint32_t observables = 2 + random() % 5;
+    Flips flips(1 + random() % 20);
+    const double most =
+        std::uniform_real_distribution(0.001, 0.05)(random) / static_cast<double>(flips.size());
+    for (auto& [set, chance] : flips) {
+      set = 1 + random() % ((1 << observables) - 1);
+      chance = std::uniform_real_distribution(0.0, most)(random);
+    }
+    const auto [truth, rate] = exact(flips, observables);
+    EXPECT_LT(rate.per_round.value().low, truth) << turn;
+    EXPECT_GT(rate.per_round.value().high, truth) << turn;
+  }
+}
+
 }  // namespace
 }  // namespace seamgrid

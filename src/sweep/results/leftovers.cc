@@ -81,8 +81,13 @@ void collect_leftovers(const StreamService& service, const RunIdentity& run, Rec
   for_each_leftover(leftovers, [&](Leftover& leftover) {
     leftover.count = StreamCount::in(service.open_consumer(leftover.name, {})->saved());
   });
-  for (const Leftover& leftover : leftovers)
-    recorder.count(tallies.open_streams[leftover.index], *leftover.count);
+  for (const Leftover& leftover : leftovers) {
+    OpenStream& stream = tallies.open_streams[leftover.index];
+    // A run in between, which couldn't collect these shots, has drawn others in their place.
+    const bool was_passed = tallies.open_runs.at(stream.run).identity.number + 1 < run.number;
+    if (!was_passed || !recorder.would_overshoot(stream, *leftover.count))
+      recorder.count(stream, *leftover.count);
+  }
   recorder.save();
   for_each_leftover(leftovers, [&](const Leftover& leftover) { service.delete_stream(leftover.name); });
   for (const Leftover& leftover : leftovers) gone[leftover.index] = true;

@@ -69,6 +69,25 @@ TEST_F(KilledRun, ItsFailedShotsAreCompletedAndATornOneIsCutOff) {
   EXPECT_THAT(all, testing::Not(testing::HasSubstr("torn")));
 }
 
+TEST_F(KilledRun, ItsLastShotsGiveWayIfARunInBetweenHasMetMaxShots) {
+  entries[0].entry.stop_rules.max_shots = 1000;
+  Recorder recorder = open();
+  recorder.tallies().points.begin()->second.tally.shots = 1000;
+  recorder.start();
+  collect_leftovers(service, {.number = 3, .tag = "next", .cluster = "c", .directory = out.inode()},
+                    recorder);
+  EXPECT_EQ(stored().shots, 1000);
+  EXPECT_EQ(cluster.stream_count(), 0);
+}
+
+TEST_F(KilledRun, ItsLastShotsCountLaterIfThereIsRoomForThem) {
+  entries[0].entry.stop_rules.max_shots = whole.shots;
+  Recorder recorder = open();
+  collect_leftovers(service, {.number = 3, .tag = "next", .cluster = "c", .directory = out.inode()},
+                    recorder);
+  EXPECT_EQ(stored(), whole);
+}
+
 TEST_F(KilledRun, NothingIsTouchedWhileItIsAlive) {
   cluster.clients = {"killed"};
   EXPECT_EQ(collect(), 4);

@@ -7,8 +7,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/error.h"
+#include "sweep/results/drafts.h"
 #include "sweep/results/stats_file.h"
 
 namespace seamgrid {
@@ -22,6 +24,16 @@ constexpr const char* kRuns = "run.json";
 constexpr const char* kStats = "stats.csv";
 constexpr const char* kReport = "report.json";
 constexpr const char* kLock = ".sweep-lock";
+/// What `seamgrid.analysis` writes or removes after a run. Before the first, any such file is the user's.
+constexpr std::array kFigures{"error_rates.png",
+                              "timeline.png",
+                              "analysis/analysis.json",
+                              "analysis/against_noise.png",
+                              "analysis/against_noise.pdf",
+                              "analysis/against_distance.png",
+                              "analysis/against_distance.pdf",
+                              "analysis/against_discards.png",
+                              "analysis/against_discards.pdf"};
 
 uint64_t inode_of(const Path& path) {
   struct stat status {};
@@ -58,7 +70,10 @@ OutDirectory::OutDirectory(const Path& path) {
     throw Error("{} has lost its {}, so a new run could repeat the noise of an old one; choose another --out",
                 path.string(), kRuns);
   }
+  if (has(kRuns) && !has(kTallies) && !runs().is_array())
+    throw Error("{} has a {} of another program; choose another --out", path.string(), kRuns);
   lock();
+  remove_drafts(path);
 }
 
 OutDirectory::~OutDirectory() { unlinkat(directory_.get(), kLock, 0); }
@@ -249,6 +264,9 @@ void OutDirectory::add_run(nlohmann::ordered_json record, std::string_view workl
   record["workload"] = copy;
   json["runs"].push_back(std::move(record));
   write(copy, workload);
+  for (const Path figure : kFigures) {
+    if (number == 1 && fs::exists(path() / figure)) fs::rename(path() / figure, path() / free_name(figure));
+  }
   write(kRuns, json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + '\n');
   if (fs::exists(path() / kReport))
     fs::rename(path() / kReport, path() / free_name(fmt::format("report-{}.json", number - 1)));
@@ -259,11 +277,11 @@ void OutDirectory::write_report(const nlohmann::ordered_json& report) const {
 }
 
 void OutDirectory::write(const std::string& name, std::string_view text) const {
-  replace_file(path() / name, bytes_of(text), 0666);
+  replace_result(path() / name, text);
 }
 
 std::string OutDirectory::free_name(std::string name) const {
-  while (fs::exists(path() / name)) name.insert(0, "copy-of-");
+  while (fs::exists(path() / name)) name.insert(name.rfind('/') + 1, "copy-of-");
   return name;
 }
 

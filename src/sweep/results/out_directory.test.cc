@@ -98,6 +98,23 @@ TEST_F(Out, KeepsTheUsersOwnWorkloadAndEarlierReports) {
   EXPECT_EQ(out.next_run(), 3);
 }
 
+TEST_F(Out, KeepsTheUsersOwnFiguresAndRunJson) {
+  make_directories(path / "analysis");
+  write("run.json", R"({"version": 1})");
+  EXPECT_THAT([&] { OutDirectory{path}; }, ThrowsMessage<Error>(HasSubstr("another program")));
+  std::filesystem::remove(path / "run.json");
+  write("timeline.png", "mine");
+  write("analysis/against_noise.pdf", "mine too");
+  extend(10);
+  for (int run = 0; run < 2; ++run) {
+    OutDirectory(path).add_run({}, "");
+    write("timeline.png", "the sweep's");
+  }
+  EXPECT_EQ(read("copy-of-timeline.png"), "mine");
+  EXPECT_EQ(read("analysis/copy-of-against_noise.pdf"), "mine too");
+  EXPECT_FALSE(std::filesystem::exists(path / "copy-of-copy-of-timeline.png"));
+}
+
 TEST_F(Out, ResultsFollowARenamedDirectory) {
   OutDirectory first(path);
   Tallies tallies;

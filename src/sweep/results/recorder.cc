@@ -11,6 +11,8 @@ Recorder::Recorder(OutDirectory& out, Tallies tallies, const std::vector<Prepare
   std::vector<SweepPoint> points;
   for (const PreparedEntry& entry : entries) {
     if (entries_.emplace(entry.point.strong_id, &entry).second) points.push_back(entry.point);
+    uint64_t& most = most_shots_[entry.point.strong_id];
+    most = std::max(most, entry.entry.stop_rules.max_shots.value_or(UINT64_MAX));
   }
   tallies_.add_points(points);
   trim_failed_shots();
@@ -47,6 +49,12 @@ void Recorder::count(OpenStream& stream, const StreamCount& count) {
   }
   tallies_.count(stream, count);
   has_news_ = true;
+}
+
+bool Recorder::would_overshoot(const OpenStream& stream, const StreamCount& count) const {
+  const auto most = most_shots_.find(stream.strong_id);
+  return most != most_shots_.end() &&
+         tallies_.points.at(stream.strong_id).tally.shots + count.since(stream.counted).shots > most->second;
 }
 
 void Recorder::start() {

@@ -15,6 +15,8 @@ class Recorder {
   Tallies& tallies() { return tallies_; }
   /// `stream` is one of the tallies' open streams. Counting the same again changes nothing.
   void count(OpenStream& stream, const StreamCount& count);
+  /// Whether that would take its point past the `max_shots` of all the entries that name it.
+  bool would_overshoot(const OpenStream& stream, const StreamCount& count) const;
   /// Saves the failed shots and then the tallies, so that no saved error lacks its shot. If it throws, a
   /// later call saves what is left.
   ///
@@ -36,6 +38,7 @@ class Recorder {
   OutDirectory& out_;
   Tallies tallies_;
   std::map<std::string, const PreparedEntry*> entries_;  ///< By `strong_id`.
+  std::map<std::string, uint64_t> most_shots_;           ///< The same.
   std::map<PointOfRun, std::vector<FailedShot>> unsaved_;
   bool has_news_ = false;
 };

@@ -4,8 +4,10 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <functional>
 
 #include "base/error.h"
+#include "sweep/results/drafts.h"
 
 namespace seamgrid {
 namespace {
@@ -40,7 +42,6 @@ void write_at(const Fd& file, uint64_t offset, std::string_view text, const Path
   if (lseek(file.get(), static_cast<off_t>(offset), SEEK_SET) < 0)
     throw_errno("can't write " + path.string());
   write_all(file, bytes_of(text), path);
-  sync(file, path);
 }
 
 void cut(const Fd& file, uint64_t size, const Path& path) {
@@ -58,7 +59,17 @@ void append_through(const Fd& file, std::string_view text, const Path& path) {
     throw;
   }
   fcntl(file.get(), F_SETFL, 0);
-  sync(file, path);
+}
+
+/// Runs `step` if the file has that text and no other opener. Linux grants this lease only then, and holds up
+/// others until it ends. Those that won't wait fail, as `tar` does, so `step` must not wait for the disk.
+bool alone_with(const Fd& file, std::string_view text, const Path& path, const std::function<void()>& step) {
+  fcntl(file.get(), F_SETSIG, SIGURG);  // The default for a broken lease, SIGIO, would end this process.
+  if (fcntl(file.get(), F_SETLEASE, F_WRLCK) != 0) return false;
+  const bool is_same = text_from(file, 0, path) == text;
+  if (is_same) step();
+  fcntl(file.get(), F_SETLEASE, F_UNLCK);
+  return is_same;
 }
 
 /// What `text` should start with, if each of its bytes there is from before or after a rewrite. Otherwise
@@ -91,9 +102,11 @@ void mend_stats_file(const Path& path) {
   if (fs::exists(path) && fs::exists(intent_of(path))) {
     const std::string text = read_stats_file(path);
     if (access(path.c_str(), W_OK) == 0) {
-      write_at(open_file(path, O_WRONLY), 0, text, path);
+      const Fd file = open_file(path, O_WRONLY);
+      write_at(file, 0, text, path);
+      sync(file, path);
     } else {
-      replace_file(path, bytes_of(text), 0666);
+      replace_result(path, text);
     }
   }
   forget_intent(path);
@@ -102,27 +115,26 @@ void mend_stats_file(const Path& path) {
 bool rewrite_stats_file(const Path& path, std::string_view old_text, std::string_view text) {
   if (text == old_text) return true;
   if (access(path.c_str(), W_OK) != 0) {
-    replace_file(path, bytes_of(text), 0666);
+    replace_result(path, text);
     return true;
   }
-  // Linux grants this lease only to a file's sole opener, and holds up other openers until it is closed.
   const Fd file = open_file(path, O_RDWR);
-  fcntl(file.get(), F_SETSIG, SIGURG);  // The default for a broken lease, SIGIO, would end this process.
-  if (fcntl(file.get(), F_SETLEASE, F_WRLCK) != 0 || text_from(file, 0, path) != old_text) return false;
-
   // Empty lines mean nothing in CSV. Once they have taken the room, a full disk can't tear the rewrite.
   const size_t size = std::max(old_text.size(), text.size());
   const auto padded = [&](std::string_view start) {
     return std::string(start).append(size - start.size(), '\n');
   };
-  if (size > old_text.size()) append_through(file, std::string(size - old_text.size(), '\n'), path);
-  replace_file(intent_of(path), bytes_of(padded(old_text) + padded(text)), 0666);
-  // A lease runs out if this process is paused for long, so rows may have come after all.
-  const bool is_alone = text_from(file, 0, path) == padded(old_text);
-  if (is_alone) write_at(file, 0, padded(text), path);
+  const std::string before = padded(old_text);
+  const std::string after = padded(text);
+  if (!alone_with(file, old_text, path, [&] { append_through(file, before.substr(old_text.size()), path); }))
+    return false;
+  if (size > old_text.size()) sync(file, path);
+  replace_result(intent_of(path), before + after);
+  const bool is_written = alone_with(file, before, path, [&] { write_at(file, 0, after, path); });
+  if (is_written) sync(file, path);
   forget_intent(path);
-  if (is_alone && size_of(file, path) == size) cut(file, text.size(), path);
-  return is_alone;
+  if (is_written && size > text.size()) alone_with(file, after, path, [&] { cut(file, text.size(), path); });
+  return is_written;
 }
 
 void append_to_stats_file(const Path& path, std::string rows) {
@@ -131,6 +143,7 @@ void append_to_stats_file(const Path& path, std::string rows) {
   const uint64_t size = size_of(file, path);
   if (size > 0 && !text_from(file, size - 1, path).starts_with('\n')) rows.insert(0, 1, '\n');
   append_through(file, rows, path);
+  sync(file, path);
 }
 
 }  // namespace seamgrid
