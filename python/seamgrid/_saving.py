@@ -61,8 +61,12 @@ def _register_in_worker() -> None:
 
 
 def _save_after_threads() -> None:
-    """A worker runs its finalizers first, and then waits for its threads, which may still append."""
-    if _awaited_threads() == [threading.main_thread()] == [threading.current_thread()]:
+    """A worker may wait for its threads, which may still append, only after it has run its finalizers.
+
+    Newer Pythons wait first. Their main thread then counts as ended, and they await no further thread.
+    """
+    main = threading.main_thread()
+    if threading.current_thread() is main and (not main.is_alive() or _awaited_threads() == [main]):
         _core.save_all_streams()
     else:
         _Saver(name="seamgrid-saver", daemon=False).start()
