@@ -69,6 +69,26 @@ def test_special_edges_decode_about_as_in_pymatching_in_any_unit(share, chance, 
     assert errors(sg, 2**-20) == errors(sg, 1) == errors(sg, 2**7) <= 1.5 * errors(pymatching, 1) + 15
 
 
+@pytest.mark.parametrize("exponents", [(-4, -1.3), (-2, -2)], ids=["unequal", "equal"])
+@pytest.mark.parametrize("least", [0.45, 0.48, 0.499])
+def test_soft_erasures_forbid_no_ordinary_edge(least, exponents):
+    line = np.eye(14, 15) + np.eye(14, 15, 1)
+    checks = np.hstack([np.kron(line, np.eye(15)), np.kron(np.eye(14), line.T)]).astype(np.float32)
+    faults = (np.arange(checks.shape[1]) < 15).astype(np.uint8)[None]
+    errors = np.zeros(2, int)
+    for draw in map(np.random.default_rng, range(6)):
+        erased, ordinary = draw.uniform(least, 0.5, faults.size), 10 ** draw.uniform(*exponents, faults.size)
+        chances = np.where(draw.random(faults.size) < 0.44, erased, ordinary)
+        flips = (draw.random((1000, faults.size)) < chances).astype(np.float32)
+        events, truth = (flips @ checks.T % 2).astype(np.uint8), flips @ faults.T % 2
+        for index, module in enumerate((sg, pymatching)):
+            decoder = module.Matching.from_check_matrix(
+                checks.astype(np.uint8), np.log(1 / chances - 1), faults_matrix=faults
+            )
+            errors[index] += (decoder.decode_batch(events) != truth).sum()
+    assert errors[0] <= 1.4 * errors[1] + 20
+
+
 @pytest.mark.parametrize(
     "weights", [(2, 3), (-2, 3), (2000, 3000), (40, -40), (-40, -40), (0, 5), (-3, -900)]
 )
