@@ -58,21 +58,6 @@ def combined(chances: list[float]) -> float:
     return reduce(lambda p, q: p * (1 - q) + q * (1 - p), sorted(chances), 0)
 
 
-def merge_still_loops(dem: stim.DetectorErrorModel, passes: int = 1) -> stim.DetectorErrorModel:
-    """Loops that shift no detectors give each error once. `passes` counts those of such loops around it."""
-    result, far = stim.DetectorErrorModel(), stim.DetectorErrorModel(f"detector D{dem.num_detectors}")
-    for item in dem:
-        if isinstance(item, stim.DemRepeatBlock):
-            body, count = item.body_copy(), item.repeat_count
-            stays = count and (body + far).num_detectors == far.num_detectors
-            result += merge_still_loops(body, passes * count) if stays else merge_still_loops(body) * count
-        elif item.type == "error" and passes > 1:
-            result.append("error", combined(item.args_copy() * passes), item.targets_copy())
-        else:
-            result.append(item)
-    return result
-
-
 def pieces_of(error: stim.DemInstruction) -> dict[Ends, frozenset[int]]:
     pieces: dict[Ends, frozenset[int]] = {}
     loose: frozenset[int] = frozenset()
@@ -338,7 +323,7 @@ def add_order(dem: stim.DetectorErrorModel, graph: Graph, time: int | None) -> N
 def compile_graph(dem: stim.DetectorErrorModel) -> Graph:
     errors: list[Error] = []
     by_set: dict[Ends, dict[frozenset[int], list[float]]] = defaultdict(lambda: defaultdict(list))
-    for error in merge_still_loops(dem).flattened():
+    for error in dem.flattened():
         if error.type == "error" and (p := error.args_copy()[0]) and (pieces := pieces_of(error)):
             errors.append((p, list(pieces)))
             for ends, flipped in pieces.items():

@@ -71,3 +71,23 @@ UNCHANGED = {
     "longer first loop": (lambda: two_loops(60, 40), None),
     "phases": (labelled_phases, None),
 }
+
+
+def _layers(*steps: str) -> str:
+    return "".join(f"detector(0, 0) D0\nerror(0.1) D0\nshift_detectors({step}) 1\n" for step in steps)
+
+
+_ROW = "detector(2, 0) D0\ndetector(1, 0) D1\ndetector(0, 0) D2\nerror(0.1) D0 D1\nerror(0.1) D1 D2\n"
+_COIN = "error(0.1) L0\nerror(0.9) L0\n" + _layers("0, 1")
+#: Texts that f6cc9c6 compiled otherwise than another spelling of them.
+ODD = {
+    "two times": f"repeat 30 {{\n{_layers('1, 1', '1, 0')}}}\n{_layers(*['0, 1'] * 10)}",
+    "in place": "repeat 80 {\nerror(0.01) D0 D1 ^ D0\nerror(0.7) D1 D2 ^ D0 L0\n}\nerror(0.1) D2",
+    "drifting": f"repeat 30 {{\n{_ROW}shift_detectors(1e7, 1) 3\n}}",
+    "chained": "shift_detectors 1\nerror(0.01) D9 D0\nshift_detectors 4\n"
+    "repeat 30 {\nrepeat 2 {\nerror(0.01) D1 D4\n"
+    "shift_detectors 4\nerror(0.1) D5 ^ D8 ^ D1\nerror(0.1) D9 D0\nshift_detectors 4\n}\nerror(0.01) D4 D8\n"
+    "error(0.1) D7 D8 ^ D1 ^ D9 D2\nshift_detectors 4\n}",
+    "coin": f"repeat 123 {{\n{_COIN}}}",
+    "unrolled coin": _COIN * 123,
+}

@@ -7,7 +7,8 @@ import pytest
 import stim
 
 import seamgrid as sg
-from phased_circuits import CHANGED, UNCHANGED, noisy_start, patches, two_loops
+from phased_circuits import CHANGED, ODD, UNCHANGED, noisy_start, patches, two_loops
+from test_model_rules import unfold
 
 TIMEOUT = 120
 STORED = Path(__file__).parent / "stored"
@@ -75,11 +76,21 @@ def test_a_stored_stream_resumes_with_its_own_model(cluster_file: Path, name: st
     client.delete_stream(stream)
 
 
-@pytest.mark.xfail(strict=True, reason="the values of each coordinate are counted with the loop cut short")
-def test_of_two_times_a_loop_takes_the_same_as_its_unrolled_text() -> None:
-    def layers(*steps: str) -> str:
-        return "".join(f"detector(0, 0) D0\nerror(0.1) D0\nshift_detectors({step}) 1\n" for step in steps)
-
-    dem = stim.DetectorErrorModel(f"repeat 30 {{\n{layers('1, 1', '1, 0')}}}\n{layers(*['0, 1'] * 10)}")
+@pytest.mark.parametrize("name", ODD)
+def test_an_odd_loop_decodes_as_its_unrolled_text(name: str) -> None:
+    dem = stim.DetectorErrorModel(ODD[name])
     looped, unrolled = (sg.Model.from_detector_error_model(each) for each in (dem, dem.flattened()))
-    assert looped.rounds == unrolled.rounds
+    assert repr(looped) == repr(unrolled)
+    assert unfold(looped) == unfold(unrolled)
+    quiet = np.zeros(dem.num_detectors, np.uint8)
+    assert sg.Decoder(looped).decode(quiet).tolist() == sg.Decoder(unrolled).decode(quiet).tolist()
+
+
+@pytest.mark.parametrize("name", [name for name in ODD if name != "coin"])
+def test_a_stored_stream_of_an_odd_loop_resumes(cluster_file: Path, name: str) -> None:
+    dem, old = stored("models-v2/odd.npz", name)
+    assert sg.Model.from_detector_error_model(dem).__getstate__() != old.__getstate__()
+    client, stream = sg.Cluster(cluster_file), "odd-" + name.replace(" ", "-")
+    client.open_producer(stream, old)
+    assert client.open_producer(stream, dem).model.__getstate__() == old.__getstate__()
+    client.delete_stream(stream)

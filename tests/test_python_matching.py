@@ -117,13 +117,21 @@ def test_a_change_reaches_the_next_decode_and_bad_edges_change_nothing() -> None
             sg.Matching(matrix)
 
 
+def test_weights_are_those_that_a_file_had_when_it_was_read(tmp_path: Path) -> None:
+    (path := tmp_path / "dem").write_bytes(b"\xef\xbb\xbferror(0.1) D0 # \xe9\rerror(0.1) D1\r\n")
+    edited, deleted = (sg.Matching.from_detector_error_model_file(path) for _ in range(2))
+    path.write_text("error(0.10001) D0\nerror(0.10001) D1")  # This compiles to the same bytes.
+    assert edited.get_boundary_edge_data(1)["error_probability"] == 0.1
+    path.unlink()
+    assert deleted.edges() == edited.edges()
+
+
 def test_other_sources(tmp_path: Path) -> None:
     assert sg.__version__ == version("seamgrid")
     error_model(CIRCUIT).to_file(tmp_path / "dem")
     from_file, stale = (sg.Matching.from_detector_error_model_file(tmp_path / "dem") for _ in range(2))
     assert from_file.num_edges == sg.Matching(CIRCUIT).num_edges
     (tmp_path / "dem").write_text("error(0.1) D0")
-    with pytest.raises(sg.Error, match="has changed"):
-        stale.edges()
+    assert stale.edges() == from_file.edges()
     with pytest.raises(sg.Error, match="no weights"):
         sg.Matching(stale.model).edges()

@@ -1,7 +1,6 @@
 """PyMatching's methods for building and reading a decoder's graph."""
 
 from collections.abc import Iterable
-from pathlib import Path
 from typing import Any
 
 import stim
@@ -9,9 +8,6 @@ import stim
 from seamgrid._core import Error
 from seamgrid._graph import BOUNDARY, DecodableGraph, Edge, Graph, ends, indices
 from seamgrid.model import Model
-
-#: A model's text, or its file.
-Source = str | Path
 
 
 def _data(edge: Edge) -> dict[str, Any]:
@@ -21,9 +17,9 @@ def _data(edge: Edge) -> dict[str, Any]:
 class GraphMethods:
     """A compiled model, or a graph, and the other made from it when it is first needed."""
 
-    def __init__(self, start: Model | Graph, source: Source | None = None) -> None:
+    def __init__(self, start: Model | Graph, source: str | None = None) -> None:
         self._model = start if isinstance(start, Model) else None
-        self._source = source
+        self._source = source  # The model's text.
         self._loaded_graph = start if isinstance(start, Graph) else None
         self._is_from_graph = self._model is None  # Otherwise the graph only describes the model.
         self._decodable_graph: DecodableGraph | None = None
@@ -145,9 +141,4 @@ class GraphMethods:
             raise Error(
                 "a compiled Model keeps no weights; make the decoder from its error model or its circuit"
             )
-        if isinstance(self._source, str):
-            return self._source
-        text = self._source.read_text(encoding="utf-8-sig")
-        if Model.from_detector_error_model(text).__getstate__() != self.model.__getstate__():
-            raise Error(f"{self._source} has changed since this decoder was made from it")
-        return text
+        return self._source

@@ -90,10 +90,9 @@ class Decoder(GraphMethods):
         rule: str | None = None,
         enable_correlations: bool | None = None,
     ) -> Self:
-        decoder = cls(
-            Model.from_detector_error_model_file(dem_path), rule=rule, enable_correlations=enable_correlations
-        )
-        decoder._source = Path(dem_path).absolute()
+        compiled, text = _core.compile_file_and_keep_text(dem_path)
+        decoder = cls(Model(compiled), rule=rule, enable_correlations=enable_correlations)
+        decoder._source = text.decode("utf-8-sig", errors="replace").replace("\r", "\n")
         return decoder
 
     @classmethod

@@ -1,5 +1,7 @@
 #include "model/compile.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "model/graph/fold.h"
 #include "model/graph/kinds.h"
@@ -12,10 +14,12 @@ namespace {
 
 enum class Wanted { kGraph, kGraphAndNoise };
 
-/// `Model::former` is compiled without rivals, with the largest loop as its period in any case, and with
-/// windows for the first few observables.
-enum class Edition { kCurrent, kFormer };
+/// `Model::former` is compiled without rivals, with the largest loop as its period in any case, with loops
+/// that stay in place merged, and with windows for the first few observables.
 constexpr uint32_t kFormerObservables = 16;
+constexpr uint64_t kStimsPasses = 3;
+/// Rounding puts the chance of many tosses of a coin on either side of a half.
+constexpr double kClearlyLikely = 0.5 + 1e-9;
 
 /// A model with its long loop cut to the few passes that show how its rounds repeat.
 struct Sample {
@@ -27,6 +31,7 @@ struct Sample {
   RoundContents rounds;
   Folding folding;
   Round shot_length = 0;
+  bool differs_from_former = false;  ///< In its time, with these passes or with fewer.
 };
 
 RoundContents describe_rounds(Sample& sample, const ObservableSets& observables, Wanted wanted) {
@@ -56,13 +61,16 @@ uint64_t fold_loop(Sample& sample, const ObservableSets& observables, Wanted wan
   return omitted % (steady->passes * std::max(folding->period / steady->count, 1U));
 }
 
-Sample take_sample(const Dem& dem, Wanted wanted, Edition edition, uint64_t kept_passes) {
+Sample take_sample(const Dem& dem, Wanted wanted, Edition edition, StillLoops still_loops,
+                   uint64_t kept_passes) {
+  bool differs_from_former = false;
   // This ends at the latest when all passes are kept, or at the limit on unrolling.
   while (true) {
-    Sample sample{.dem = unroll(dem, kept_passes)};
+    Sample sample{.dem = unroll(dem, kept_passes, still_loops)};
     sample.graph = merge_edges(sample.dem);
     if (edition == Edition::kFormer) sample.graph.rivals.clear();
-    sample.layers = find_layers(sample.dem, sample.graph);
+    sample.layers = find_layers(sample.dem, sample.graph, edition);
+    sample.differs_from_former = differs_from_former |= sample.layers.differs_from_former;
     if (!sample.dem.loop) {
       sample.folding = fold_anywhere(describe_rounds(sample, dem.observable_sets, wanted));
       sample.shot_length = sample.layers.rounds();
@@ -75,15 +83,16 @@ Sample take_sample(const Dem& dem, Wanted wanted, Edition edition, uint64_t kept
 }
 
 /// The observables that errors without detectors are likelier than not to flip.
-uint32_t constant_observables(const FlatDem& flat, ObservableSets& sets) {
+uint32_t constant_observables(const FlatDem& flat, ObservableSets& sets, Edition edition) {
   uint32_t constant = 0;
   for (const auto& [observables, chance] : flat.undetectable) {
-    if (chance > 0.5) constant = sets.sum(constant, observables);
+    if (chance > (edition == Edition::kCurrent ? kClearlyLikely : 0.5))
+      constant = sets.sum(constant, observables);
   }
   return constant;
 }
 
-NoisyModel model_of(Sample sample, Dem& dem, Wanted wanted, uint32_t most_observables) {
+NoisyModel model_of(Sample sample, Dem& dem, Wanted wanted, Edition edition) {
   if (sample.shot_length > kMaxShotLength)
     throw Error("the model has more than {} rounds, the limit", kMaxShotLength);
 
@@ -91,13 +100,14 @@ NoisyModel model_of(Sample sample, Dem& dem, Wanted wanted, uint32_t most_observ
   const Folding& folding = sample.folding;
   Kinds& kinds = sample.kinds;
   const NoiseKinds& noise_kinds = sample.noise_kinds;
-  ModelParts parts{.header = {.folding = folding,
-                              .source_length = sample.shot_length,
-                              .observable_count = dem.observable_count,
-                              .constant_observables = constant_observables(sample.dem, dem.observable_sets),
-                              .has_one_length = sample.dem.undetectable_grows_with_length},
-                   .traits = kinds.traits,
-                   .kinds = std::move(kinds.distinct)};
+  ModelParts parts{
+      .header = {.folding = folding,
+                 .source_length = sample.shot_length,
+                 .observable_count = dem.observable_count,
+                 .constant_observables = constant_observables(sample.dem, dem.observable_sets, edition),
+                 .has_one_length = sample.dem.undetectable_grows_with_length},
+      .traits = kinds.traits,
+      .kinds = std::move(kinds.distinct)};
   parts.header.observable_set_count = dem.observable_sets.size();
   parts.observable_sets = dem.observable_sets.as_words(dem.observable_count);
   Noise noise;
@@ -107,37 +117,54 @@ NoisyModel model_of(Sample sample, Dem& dem, Wanted wanted, uint32_t most_observ
     if (wanted == Wanted::kGraphAndNoise)
       noise.slots.push_back(noise_kinds.distinct[noise_kinds.of_round[round]]);
   }
+  const uint32_t most_observables = edition == Edition::kCurrent ? kMaxObservables : kFormerObservables;
   const Model whole_shots = Model::trusted(store_model(parts));
   return {whole_shots.with_windowing(
               default_windowing(whole_shots, sample.dem.mechanisms, sample.layers, most_observables)),
           std::move(noise)};
 }
 
-/// The sample with every pass, if the rounds beside its loop give a shorter folding than the loop does.
-std::optional<Sample> unroll_if_better(const Sample& looped, const Dem& dem, Wanted wanted) {
-  if (!looped.dem.loop || !folds_better_elsewhere(looped.rounds, looped.folding, looped.shot_length))
-    return std::nullopt;
+/// Nothing past a limit.
+std::optional<Sample> try_sample(const Dem& dem, Wanted wanted, uint64_t kept_passes) {
   try {
-    return take_sample(dem, wanted, Edition::kCurrent, UINT64_MAX);
+    return take_sample(dem, wanted, Edition::kCurrent, StillLoops::kUnrolled, kept_passes);
   } catch (const Error&) {
-    return std::nullopt;  // Its unrolled text is past the limits too.
+    return std::nullopt;
   }
 }
 
+/// Whether the omitted passes could give another model.
+bool may_mislead(const Sample& sample) {
+  return sample.dem.loop && (folds_better_elsewhere(sample.rounds, sample.folding, sample.shot_length) ||
+                             sample.kinds.may_change_later);
+}
+
+bool has_toss_up(const FlatDem& flat) {
+  return std::ranges::any_of(flat.undetectable, [](const auto& entry) {
+    return entry.second > 0.5 && entry.second <= kClearlyLikely;
+  });
+}
+
 NoisyModel compile(std::string_view text, Wanted wanted) {
-  constexpr uint64_t kStimsPasses = 3;
   Dem dem = parse_dem(text);
-  Sample sample = take_sample(dem, wanted, Edition::kCurrent, kStimsPasses);
-  std::optional<Sample> unrolled = unroll_if_better(sample, dem, wanted);
-  const bool may_differ =
-      unrolled || !sample.graph.rivals.empty() || dem.observable_count > kFormerObservables;
-  if (unrolled) sample = *std::move(unrolled);
-  NoisyModel compiled = model_of(std::move(sample), dem, wanted, kMaxObservables);
-  if (may_differ) {
-    sample = take_sample(dem, wanted, Edition::kFormer, kStimsPasses);
-    NoisyModel former = model_of(std::move(sample), dem, wanted, kFormerObservables);
+  // A text whose unrolled form is past the limits has nothing to agree with.
+  std::optional<Sample> sample = dem.has_still_loop ? try_sample(dem, wanted, kStimsPasses) : std::nullopt;
+  if (!sample) sample = take_sample(dem, wanted, Edition::kCurrent, StillLoops::kMerged, kStimsPasses);
+  std::optional<Sample> unrolled = may_mislead(*sample) ? try_sample(dem, wanted, UINT64_MAX) : std::nullopt;
+  const bool may_differ = unrolled || dem.has_still_loop || sample->differs_from_former ||
+                          has_toss_up(sample->dem) || !sample->graph.rivals.empty() ||
+                          dem.observable_count > kFormerObservables;
+  if (unrolled) sample = std::move(unrolled);
+  NoisyModel compiled = model_of(*std::move(sample), dem, wanted, Edition::kCurrent);
+  if (!may_differ) return compiled;
+  try {
+    NoisyModel former =
+        model_of(take_sample(dem, wanted, Edition::kFormer, StillLoops::kMerged, kStimsPasses), dem, wanted,
+                 Edition::kFormer);
     compiled.model = compiled.model.with_former(former.model);
     compiled.former_noise = std::move(former.noise);
+  } catch (const Error&) {
+    return compiled;  // No stream was stored with a model that was refused.
   }
   return compiled;
 }
@@ -160,11 +187,14 @@ NoisyModel compile_noisy_model(std::string_view dem, std::string_view source_nam
   return compile_named(dem, source_name, Wanted::kGraphAndNoise);
 }
 
-Model compile_model_file(const Path& path) {
+Blob read_dem_file(const Path& path) {
   // A mapping lets a file that is past the size limit be refused unread.
   const bool is_mappable = std::filesystem::is_regular_file(path) && !std::filesystem::is_empty(path);
-  const Blob text = is_mappable ? map_file(path) : Blob(read_file(path, kMaxDemBytes));
-  return compile_model(text_of(text.view()), path.string());
+  return is_mappable ? map_file(path) : Blob(read_file(path, kMaxDemBytes));
+}
+
+Model compile_model_file(const Path& path) {
+  return compile_model(text_of(read_dem_file(path).view()), path.string());
 }
 
 }  // namespace seamgrid

@@ -9,7 +9,7 @@
 namespace seamgrid {
 
 /// Raised whenever some text compiles to other bytes than before.
-constexpr uint32_t kCompilerRevision = 2;
+constexpr uint32_t kCompilerRevision = 3;
 
 struct NoisyModel {
   Model model;
@@ -24,5 +24,7 @@ NoisyModel compile_noisy_model(std::string_view dem, std::string_view source_nam
 
 /// Reads the text from a file or a pipe.
 Model compile_model_file(const Path& path);
+/// What that compiles. It may be a mapping of the file.
+Blob read_dem_file(const Path& path);
 
 }  // namespace seamgrid

@@ -7,6 +7,7 @@
 #include "model/compile.h"
 #include "model/windowing.h"
 #include "python/bindings.h"
+#include "python/gil.h"
 #include "rounds/samples/bits.h"
 
 namespace seamgrid {
@@ -31,11 +32,20 @@ auto edge_observables(const Model& model,
   return to_array<uint8_t>(std::move(flips), {pairs.size(), model.observable_count()});
 }
 
+nb::tuple compile_file_and_keep_text(const Path& path) {
+  std::optional<GilReleased> released(std::in_place);
+  const Blob text = read_dem_file(path);
+  Model model = compile_model(text_of(text.view()), path.string());
+  released.reset();
+  return nb::make_tuple(std::move(model), to_python(text.view()));
+}
+
 }  // namespace
 
 void bind_model(nb::module_& module) {
   module.def("compile_model", &compile_model, WithoutGil());
   module.def("compile_model_file", &compile_model_file, WithoutGil());
+  module.def("compile_file_and_keep_text", &compile_file_and_keep_text);
   nb::class_<Model>(module, "Model")
       .def("__init__",
            [](Model* self, const nb::bytes& bytes) {

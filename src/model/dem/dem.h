@@ -65,8 +65,9 @@ using Instruction = std::variant<ErrorRun, Declaration, Shift, Repeat>;
 
 struct DemBlock {
   std::vector<Instruction> instructions;
-  Shift shift;        ///< Of one pass.
-  uint64_t size = 0;  ///< Pieces and instructions in one unrolled pass. Saturates.
+  Shift shift;               ///< Of one pass.
+  uint64_t size = 0;         ///< Pieces and instructions in one unrolled pass. Saturates.
+  uint64_t merged_size = 0;  ///< The same, with one pass of each loop that shifts no detectors.
   size_t line = 0;
 };
 
@@ -76,6 +77,7 @@ struct Dem {
   Mechanisms mechanisms;
   ObservableSets observable_sets;  ///< Sorted.
   uint32_t observable_count = 0;
+  bool has_still_loop = false;  ///< One that shifts no detectors.
 };
 
 /// Throws `Error`, naming the line and the cause.

@@ -59,7 +59,12 @@ class Parser {
   void add(const Instruction& instruction, uint64_t size) {
     open_.back().is_empty = false;
     block().instructions.push_back(instruction);
+    add_size(size, size);
+  }
+
+  void add_size(uint64_t size, uint64_t merged_size) {
     block().size = saturating_sum(block().size, size);
+    block().merged_size = saturating_sum(block().merged_size, merged_size);
   }
 
   void shift(const Shift& step, uint64_t times) {
@@ -139,16 +144,19 @@ class Parser {
     if (inner.count == 0) return;
     if (inner.is_empty) return shift(inner.block.shift, inner.count);
 
-    const uint64_t size = saturating_product(inner.block.size, inner.block.shift.detectors ? inner.count : 1);
+    const bool is_still = inner.block.shift.detectors == 0;
+    dem_.has_still_loop |= is_still && inner.count > 1;
+    add_size(saturating_product(inner.block.size, inner.count),
+             saturating_product(inner.block.merged_size, is_still ? 1 : inner.count));
     add_shift(block().shift, inner.block.shift, inner.count);
     std::vector<Instruction>& body = inner.block.instructions;
     if (inner.count == 1) {
-      add(body.front(), size);
+      add(body.front(), 0);
       block().instructions.insert(block().instructions.end(), body.begin() + 1, body.end());
     } else if (const auto* only = std::get_if<Repeat>(&body.front()); only != nullptr && body.size() == 1) {
-      add(Repeat{saturating_product(only->count, inner.count), only->block}, size);
+      add(Repeat{saturating_product(only->count, inner.count), only->block}, 0);
     } else {
-      add(Repeat{inner.count, static_cast<uint32_t>(dem_.blocks.size())}, size);
+      add(Repeat{inner.count, static_cast<uint32_t>(dem_.blocks.size())}, 0);
       dem_.blocks.push_back(std::move(inner.block));
     }
   }
@@ -237,7 +245,7 @@ class Parser {
     auto* run = block().instructions.empty() ? nullptr : std::get_if<ErrorRun>(&block().instructions.back());
     if (run == nullptr || run->end != index) return add(ErrorRun{index, index + 1}, size);
     run->end++;
-    block().size = saturating_sum(block().size, size);
+    add_size(size, size);
   }
 
   Scanner scanner_;

@@ -12,7 +12,8 @@ namespace {
 
 class Unroller {
  public:
-  Unroller(const Dem& dem, uint64_t kept_passes) : dem_(dem), kept_passes_(kept_passes) {}
+  Unroller(const Dem& dem, uint64_t kept_passes, StillLoops still_loops)
+      : dem_(dem), kept_passes_(kept_passes), merges_(still_loops == StillLoops::kMerged) {}
 
   FlatDem unroll() && {
     const DemBlock& whole = dem_.blocks.back();
@@ -29,10 +30,12 @@ class Unroller {
  private:
   /// How often each instruction that is unrolled once really runs.
   struct Times {
-    uint64_t in_place = 1;  ///< In loops that shift no detectors.
+    uint64_t in_place = 1;  ///< In loops that are merged.
     uint64_t in_all = 1;    ///< With omitted passes.
     bool in_moving_loop = false;
   };
+
+  uint64_t size_of(const DemBlock& body) const { return merges_ ? body.merged_size : body.size; }
 
   const Repeat* largest_outer_loop() const {
     const Repeat* largest = nullptr;
@@ -40,7 +43,7 @@ class Unroller {
     for (const Instruction& instruction : dem_.blocks.back().instructions) {
       const auto* loop = std::get_if<Repeat>(&instruction);
       if (loop == nullptr || dem_.blocks[loop->block].shift.detectors == 0) continue;
-      const uint64_t size = saturating_product(dem_.blocks[loop->block].size, loop->count);
+      const uint64_t size = saturating_product(size_of(dem_.blocks[loop->block]), loop->count);
       if (size > largest_size) largest = loop;
       largest_size = std::max(largest_size, size);
     }
@@ -48,7 +51,7 @@ class Unroller {
   }
 
   uint64_t passes(const Repeat& loop) const {
-    if (dem_.blocks[loop.block].shift.detectors == 0) return 1;
+    if (merges_ && dem_.blocks[loop.block].shift.detectors == 0) return 1;
     return &loop == shortened_ ? kept_passes_ : loop.count;
   }
 
@@ -58,7 +61,7 @@ class Unroller {
       const auto* loop = std::get_if<Repeat>(&instruction);
       if (loop == nullptr) continue;
       const DemBlock& body = dem_.blocks[loop->block];
-      size = saturating_sum(size, saturating_product(body.size, passes(*loop)));
+      size = saturating_sum(size, saturating_product(size_of(body), passes(*loop)));
       if (size > kMaxUnrolledTargets) {
         throw Error(
             "line {}: this loop can't be folded, and unrolling it passes the limit of {} targets. Only one "
@@ -113,13 +116,13 @@ class Unroller {
 
   void run(const Repeat& loop, Times times) {
     const DemBlock& body = dem_.blocks[loop.block];
-    if (body.shift.detectors == 0) {
+    if (merges_ && body.shift.detectors == 0) {
       times.in_place = saturating_product(times.in_place, loop.count);
       times.in_all = saturating_product(times.in_all, loop.count);
       run(body, times);
       return add_shift(offset_, body.shift, loop.count - 1);
     }
-    times.in_moving_loop = true;
+    times.in_moving_loop |= body.shift.detectors != 0;
     if (&loop == shortened_) return run_shortened(loop, times);
     for (uint64_t pass = 0; pass < loop.count; pass++) run(body, times);
   }
@@ -138,7 +141,7 @@ class Unroller {
       run(body, times);
     }
     lowest_named_ += shift;
-    flat_.loop = {omitted, shift, steady_begin, 0};
+    flat_.loop = {omitted, shift, steady_begin, 0, body.shift.coordinates};
   }
 
   uint32_t absolute(uint32_t detector) {
@@ -156,6 +159,7 @@ class Unroller {
 
   const Dem& dem_;
   const uint64_t kept_passes_;
+  const bool merges_;
   const Repeat* shortened_ = nullptr;
   Shift offset_;
   /// After the shortened loop: the lowest detector named since, or by the pass that would have come next.
@@ -165,6 +169,8 @@ class Unroller {
 
 }  // namespace
 
-FlatDem unroll(const Dem& dem, uint64_t kept_passes) { return Unroller(dem, kept_passes).unroll(); }
+FlatDem unroll(const Dem& dem, uint64_t kept_passes, StillLoops still_loops) {
+  return Unroller(dem, kept_passes, still_loops).unroll();
+}
 
 }  // namespace seamgrid

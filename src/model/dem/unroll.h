@@ -14,6 +14,7 @@ struct ShortenedLoop {
   /// Detectors from `steady_begin` up to `steady_end` have just the errors that an endless loop would give.
   uint32_t steady_begin;
   uint32_t steady_end;
+  Coordinates step;  ///< Of a pass.
 };
 
 /// A model without loops or shifts.
@@ -27,7 +28,13 @@ struct FlatDem {
   std::optional<ShortenedLoop> loop;
 };
 
+/// What becomes of a loop that shifts no detectors.
+enum class StillLoops {
+  kUnrolled,
+  kMerged,  ///< It gives each error once, with the chance of an odd number of its passes.
+};
+
 /// Unrolls all loops, but at most `kept_passes` of the largest outer one. Throws `Error` past a limit.
-FlatDem unroll(const Dem& dem, uint64_t kept_passes);
+FlatDem unroll(const Dem& dem, uint64_t kept_passes, StillLoops still_loops);
 
 }  // namespace seamgrid

@@ -20,12 +20,14 @@ class KindBuilder {
         layers_(layers),
         points_(dem, layers),
         weighted_(weigh_graph(dem, observables, graph, layers)),
-        parts_(find_parts(graph, weighted_)),
+        parts_(find_parts(graph, weighted_, dem.loop)),
         order_(find_rule_order(dem, graph, layers, weighted_, parts_, points_)),
         guidance_(weighted_, parts_) {}
 
   /// Of the rounds built so far.
   ModelTraits traits() const { return {.parts = parts_.traits, .backer_reach = backer_reach_}; }
+
+  bool may_change_later() const { return parts_.is_chained || points_.may_drift(); }
 
   /// All that affects a correction or a gap.
   KindArrays build(uint32_t round) {
@@ -163,6 +165,7 @@ Kinds find_kinds(const FlatDem& dem, const ObservableSets& observables, const Gr
     kinds.of_round.push_back(same->second);
   }
   kinds.traits = builder.traits();
+  kinds.may_change_later = builder.may_change_later();
   return kinds;
 }
 

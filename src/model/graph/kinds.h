@@ -11,6 +11,8 @@ struct Kinds {
   std::vector<KindArrays> distinct;  ///< In order of first use.
   std::vector<uint32_t> of_round;
   ModelTraits traits;
+  /// The omitted passes of a shortened loop may have other kinds than the sampled ones suggest.
+  bool may_change_later = false;
 };
 
 /// Gives each round its order, weights and backers. Rounds that then decode alike share a kind, which takes

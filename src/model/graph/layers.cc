@@ -58,10 +58,23 @@ std::vector<uint32_t> cuts_by_coordinate(const FlatDem& dem, size_t axis, std::s
   return cuts;
 }
 
+/// Those that each omitted pass would repeat.
+std::span<const uint32_t> cuts_of_a_pass(const FlatDem& dem, std::span<const uint32_t> cuts) {
+  if (!dem.loop) return {};
+  return {std::ranges::upper_bound(cuts, dem.loop->steady_begin),
+          std::ranges::upper_bound(cuts, dem.loop->steady_begin + dem.loop->shift)};
+}
+
+/// With those of the omitted passes.
+uint64_t count_layers(const FlatDem& dem, std::span<const uint32_t> cuts) {
+  const uint64_t omitted = dem.loop ? dem.loop->omitted_passes : 0;
+  return saturating_sum(cuts.size(), saturating_product(cuts_of_a_pass(dem, cuts).size(), omitted));
+}
+
 /// Whether these cuts leave most detectors in phases of many layers. Edges that cross from one layer of time
 /// to the next are about as long as a layer, and a phase is several times longer.
 bool are_phases(const FlatDem& dem, const Graph& graph, std::span<const uint32_t> cuts,
-                std::span<const uint32_t> reach) {
+                std::span<const uint32_t> reach, Edition edition) {
   constexpr uint64_t kEdgesAcrossALayer = 4;
   uint32_t longest_edge = 0;
   for (const GraphEdge& edge : graph.edges) {
@@ -69,14 +82,37 @@ bool are_phases(const FlatDem& dem, const Graph& graph, std::span<const uint32_t
   }
   const bool is_crossed = std::ranges::any_of(cuts, [&](uint32_t cut) { return reach[cut] > cut; });
   const double omitted = dem.loop ? static_cast<double>(dem.loop->omitted_passes) * dem.loop->shift : 0;
+  const auto repeated =
+      edition == Edition::kCurrent ? cuts_of_a_pass(dem, cuts) : std::span<const uint32_t>();
   double in_phases = 0;
   for (size_t at = 0; at + 1 < cuts.size(); at++) {
     if (cuts[at + 1] - cuts[at] <= kEdgesAcrossALayer * longest_edge) continue;
-    const bool has_loop =
-        dem.loop && cuts[at] <= dem.loop->steady_begin && dem.loop->steady_begin < cuts[at + 1];
+    const bool has_loop = dem.loop && repeated.empty() && cuts[at] <= dem.loop->steady_begin &&
+                          dem.loop->steady_begin < cuts[at + 1];
     in_phases += cuts[at + 1] - cuts[at] + (has_loop ? omitted : 0);
   }
+  for (size_t at = 0; at < repeated.size(); at++) {
+    const uint32_t end = at + 1 < repeated.size() ? repeated[at + 1] : repeated[0] + dem.loop->shift;
+    if (end - repeated[at] > kEdgesAcrossALayer * longest_edge)
+      in_phases += static_cast<double>(dem.loop->omitted_passes) * (end - repeated[at]);
+  }
   return is_crossed && in_phases > (dem.detectors + omitted) / 2;
+}
+
+/// No rounds if no coordinate can be time.
+Layers layers_by_time(const FlatDem& dem, const Graph& graph, std::span<const uint32_t> reach,
+                      Edition edition) {
+  Layers layers;
+  uint64_t most = 0;
+  for (size_t axis = kMaxAxes; axis-- > 0;) {
+    std::vector<uint32_t> cuts = cuts_by_coordinate(dem, axis, reach);
+    if (cuts.empty()) continue;
+    const uint64_t count = edition == Edition::kCurrent ? count_layers(dem, cuts) : cuts.size();
+    if (count <= most || are_phases(dem, graph, cuts, reach, edition)) continue;
+    layers = {std::move(cuts), axis};
+    most = count;
+  }
+  return layers;
 }
 
 /// Edges within a layer join nearby detectors and edges in time join distant ones, so a layer ends where only
@@ -100,14 +136,11 @@ std::vector<uint32_t> cuts_by_edges(const Graph& graph, std::span<const uint32_t
 
 }  // namespace
 
-Layers find_layers(const FlatDem& dem, const Graph& graph) {
+Layers find_layers(const FlatDem& dem, const Graph& graph, Edition edition) {
   const std::vector<uint32_t> reach = reach_of_cuts(graph);
-  Layers layers;
-  for (size_t axis = kMaxAxes; axis-- > 0;) {
-    std::vector<uint32_t> cuts = cuts_by_coordinate(dem, axis, reach);
-    if (cuts.size() > layers.starts.size() && !are_phases(dem, graph, cuts, reach))
-      layers = {std::move(cuts), axis};
-  }
+  Layers layers = layers_by_time(dem, graph, reach, edition);
+  layers.differs_from_former =
+      dem.loop && layers.time_axis != layers_by_time(dem, graph, reach, Edition::kFormer).time_axis;
   if (layers.starts.empty()) layers.starts = cuts_by_edges(graph, reach);
   // The last layer comes from the data readout, which belongs to the round before.
   if (layers.rounds() > 1) layers.starts.erase(layers.starts.end() - 2);

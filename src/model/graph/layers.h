@@ -11,12 +11,16 @@ namespace seamgrid {
 struct Layers {
   /// Round r has detectors starts[r] up to starts[r + 1]. There is at least one round.
   std::vector<uint32_t> starts;
-  std::optional<size_t> time_axis;  ///< The coordinate that gave the rounds, if one did.
+  std::optional<size_t> time_axis;   ///< The coordinate that gave the rounds, if one did.
+  bool differs_from_former = false;  ///< `Edition::kFormer` takes another coordinate for time.
 
   uint32_t rounds() const { return starts.size() - 1; }
 };
 
+/// Of the compiler. The former one gives `Model::former`.
+enum class Edition { kCurrent, kFormer };
+
 /// Throws `Error` past a limit.
-Layers find_layers(const FlatDem& dem, const Graph& graph);
+Layers find_layers(const FlatDem& dem, const Graph& graph, Edition edition);
 
 }  // namespace seamgrid

@@ -87,13 +87,25 @@ class TwoSides {
   DisjointSets sets_;
 };
 
-std::vector<Part> assign_parts(const Graph& graph, const WeightedGraph& weighted,
+bool is_chained(const ShortenedLoop& loop, uint32_t detectors,
+                std::span<const std::pair<uint32_t, uint32_t>> pairs) {
+  DisjointSets groups(detectors);
+  for (const auto& [a, b] : pairs) {
+    if (a >= loop.steady_begin) groups.join(a, b);
+  }
+  return std::ranges::any_of(pairs, [&](const auto& pair) {
+    const uint32_t first = groups.root(pair.second);
+    return first < loop.steady_end && pair.second - first >= loop.shift;
+  });
+}
+
+std::vector<Part> assign_parts(const Graph& graph, std::span<const std::pair<uint32_t, uint32_t>> pairs,
                                const Components& components) {
   const uint32_t first = graph.detectors();
   const uint32_t second = first + 1;
   TwoSides sides(second + 1);
   sides.oppose(first, second);
-  for (const auto& [a, b] : rank_pairs(graph, weighted, components)) sides.oppose(a, b);
+  for (const auto& [a, b] : pairs) sides.oppose(a, b);
   for (const bool is_observed : {true, false}) {
     for (uint32_t name = 0; name < graph.detectors(); name++) {
       if (components.of_detector[name] == name && components.is_observed[name] == is_observed)
@@ -137,9 +149,12 @@ bool is_tangled(Part part, const WeightedGraph& weighted, std::span<const Part> 
 
 }  // namespace
 
-GraphParts find_parts(const Graph& graph, const WeightedGraph& weighted) {
+GraphParts find_parts(const Graph& graph, const WeightedGraph& weighted,
+                      const std::optional<ShortenedLoop>& loop) {
   const Components components = find_components(graph, weighted);
-  GraphParts parts{.of_detector = assign_parts(graph, weighted, components)};
+  const auto pairs = rank_pairs(graph, weighted, components);
+  GraphParts parts{.of_detector = assign_parts(graph, pairs, components),
+                   .is_chained = loop && is_chained(*loop, graph.detectors(), pairs)};
   for (const GraphEdge& edge : graph.edges) parts.of_edge.push_back(parts.of_detector[edge.low]);
   for (uint32_t detector = 0; detector < graph.detectors(); detector++) {
     parts.traits.present |= bit_of(parts.of_detector[detector]);

@@ -90,6 +90,21 @@ Point PointFinder::at(uint32_t detector) const {
   return {along(0), along(1)};
 }
 
+bool PointFinder::may_drift() const {
+  if (!dem_.loop || !layers_.time_axis) return false;
+  return std::ranges::any_of(space_axes_, [&](size_t axis) {
+    const double step = dem_.loop->step[axis];
+    const double way = std::abs(step) * static_cast<double>(dem_.loop->omitted_passes);
+    // A float holds these exactly.
+    const auto is_exact = [&](double at) {
+      return std::fmod(16 * at, 1) == 0 && std::abs(at) + way < 1 << 20;
+    };
+    return step != 0 &&
+           !(is_exact(step) && std::ranges::all_of(dem_.coordinates, is_exact,
+                                                   [&](const Coordinates& at) { return at[axis]; }));
+  });
+}
+
 std::vector<Point> PointFinder::place(uint32_t round, const KindArrays& kind) const {
   if (space_axes_.empty()) return Embedding(kind).points();
   std::vector<Point> points;

@@ -15,6 +15,8 @@ class PointFinder {
 
   /// By its coordinates, or (0, 0) if detectors have none.
   Point at(uint32_t detector) const;
+  /// Whether the omitted passes move points to where rounding may change their order.
+  bool may_drift() const;
   /// `kind` has the round's edges.
   std::vector<Point> place(uint32_t round, const KindArrays& kind) const;
 

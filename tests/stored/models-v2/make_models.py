@@ -2,6 +2,7 @@
 
 python stored/models-v2/make_models.py stored/models-v2/models.npz   # f6cc9c6
 python stored/models-v2/make_models.py stored/models-v1/phases.npz phases   # e471366
+python stored/models-v2/make_models.py stored/models-v2/odd.npz NAMES   # f6cc9c6, with those of ODD
 """
 
 import sys
@@ -9,12 +10,12 @@ import sys
 import numpy as np
 
 import seamgrid as sg
-from phased_circuits import CHANGED, UNCHANGED
+from phased_circuits import CHANGED, ODD, UNCHANGED
 
 arrays = {}
 for name in sys.argv[2:] or CHANGED | UNCHANGED:
-    make, core = (CHANGED | UNCHANGED)[name]
-    text = str(make())
+    make, core = (CHANGED | UNCHANGED).get(name, (None, None))
+    text = str(make()) if make else ODD[name]
     model = sg.Model.from_detector_error_model(text)
     model = model if core is None else model.with_window(core=core)
     arrays[f"{name}.dem"] = np.frombuffer(text.encode(), np.uint8)
