@@ -1,15 +1,18 @@
-# Python took a bare cursor in mid-shot for no flips
+# Python misread a C++ consumer's cursor
 
 **Found by:** a model that wrote none of the code, testing the clients.
 
-**How it showed, and why:** After a C++ consumer had confirmed in mid-shot with no state, Python gave that shot as complete,
-without its earlier corrections' observables.
+**How it showed, and why:** After a C++ consumer had confirmed in mid-shot, Python gave that shot as complete, without its earlier corrections'
+observables. Python keeps those at the start of the cursor's state, and took any state for its own. The first fix refused an empty state and
+impossible headers, but a tally such as 65,537 still passed for a header.
 
-**Fix:** `open_consumer` refuses such a cursor, and a state whose header Python can't have written.
+**Fix:** A C++ consumer's cursor says that its state is bare, in a field beside it. Python refuses such a cursor in mid-shot, and between
+shots gives its state whole.
 
-**Test:** `tests/test_python_clients.py`: `test_a_cursor_in_mid_shot_without_its_observables_is_refused`.
+**Test:** `tests/test_python_clients.py`: `test_a_cursor_in_mid_shot_without_its_observables_is_refused` and
+`test_a_cpp_consumers_state_between_shots_is_given_whole`. `ClientTest.ANewConsumerFetchesTheModelAndResumesAtTheCursor` checks the field.
 
-**Cost:** The C++ consumer must read on to the end of a shot before Python can take over.
+**Cost:** A byte in each cursor. The C++ consumer must read on to the end of a shot before Python can take over.
 
-**Left open:** Another program's state that happens to look like Python's header is still taken for one. A longer mark would need
-a new format, and the old one would still have to be read.
+**What can't be told:** A cursor that a client or a node of 0.2.0 saved lacks the field, and its bytes may be just those that Python wrote then. Refusing
+them all would strand Python's own, so those are still judged by their header.

@@ -31,6 +31,26 @@ def run_script(script: str, *arguments: object) -> subprocess.CompletedProcess[s
     return subprocess.run(command, capture_output=True, text=True, timeout=60, check=True)
 
 
+def test_a_worker_that_awaits_its_threads_before_its_finalizers_saves_its_shots(cluster_file):
+    script = """
+        import multiprocessing, numpy as np, seamgrid as sg, sys, threading
+
+        def work():
+            global producer
+            model = sg.Model.from_detector_error_model("error(0.1) D0 L0")
+            producer = sg.Cluster(sys.argv[1]).open_producer("newer-python", model)
+            producer.append_shots(np.ones((200_000, 1), bool))
+            threading._shutdown()  # As Python 3.13 does at this point.
+
+        worker = multiprocessing.get_context("fork").Process(target=work)
+        worker.start()
+        worker.join()
+    """
+    assert run_script(script, cluster_file).stderr == ""
+    model = sg.Model.from_detector_error_model("error(0.1) D0 L0")
+    assert sg.Cluster(cluster_file).open_producer("newer-python", model).position.shot == 200_000
+
+
 @pytest.mark.parametrize("opens_in", ["run", "feed"])
 def test_a_worker_saves_what_its_thread_appends_after_its_run(cluster_file, opens_in):
     script = """
@@ -137,17 +157,33 @@ def test_a_changed_circuit_changes_no_open_producer(cluster_file):
     assert np.array_equal(producer.append_measurements(measurements), wanted)
 
 
-def test_a_cursor_in_mid_shot_without_its_observables_is_refused(cluster_file):
-    cluster, circuit = sg.Cluster(cluster_file), memory(rounds=200)
-    with cluster.open_producer("bare-cursor", circuit, core=64) as producer:
+def confirm_as_cpp_does(consumer, correction, state):
+    receipt = correction._receipt  # It ends in its header: a length, and here three bytes.
+    assert receipt[-5:-3] == b"\xc4\x03"
+    consumer._handle.confirm(receipt[:-4] + b"\0", state)
+
+
+LIKE_A_HEADER = (1 + 2**16).to_bytes(8, "little")
+
+
+@pytest.mark.parametrize("state", [b"", LIKE_A_HEADER])
+def test_a_cursor_in_mid_shot_without_its_observables_is_refused(cluster_file, state):
+    cluster, circuit, name = sg.Cluster(cluster_file), memory(rounds=200), f"bare-cursor-{len(state)}"
+    with cluster.open_producer(name, circuit, core=64) as producer:
         producer.append(np.zeros(producer.model.first_detector(100), bool))
-    with cluster.open_consumer("bare-cursor") as consumer:
-        # A C++ consumer may save no state. A receipt ends in its header: a length, and here three bytes.
-        receipt = consumer.read(60)._receipt
-        assert receipt[-5:-3] == b"\xc4\x03"
-        consumer._handle.confirm(receipt[:-4] + b"\0", b"")
+    with cluster.open_consumer(name) as consumer:
+        confirm_as_cpp_does(consumer, consumer.read(60), state)
     with pytest.raises(_core.Error, match="lacks that shot's observables"):
-        cluster.open_consumer("bare-cursor")
+        cluster.open_consumer(name)
+
+
+def test_a_cpp_consumers_state_between_shots_is_given_whole(cluster_file):
+    cluster, circuit = sg.Cluster(cluster_file), memory(rounds=10)
+    with cluster.open_producer("bare-state", circuit) as producer:
+        producer.append(np.zeros(circuit.num_detectors, bool))
+    with cluster.open_consumer("bare-state") as consumer:
+        confirm_as_cpp_does(consumer, consumer.read(60), LIKE_A_HEADER)
+    assert cluster.open_consumer("bare-state").saved.state == LIKE_A_HEADER
 
 
 def test_a_read_with_gaps_returns_though_more_has_come(cluster_file):

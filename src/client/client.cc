@@ -2,6 +2,7 @@
 
 #include "client/consumer.h"
 #include "client/producer.h"
+#include "client/recutting_producer.h"
 #include "model/upgrade.h"
 
 namespace seamgrid {
@@ -31,10 +32,14 @@ class ClusterConsumer final : public Consumer {
   explicit ClusterConsumer(const std::shared_ptr<ConsumerHandle>& handle) : handle_(handle) {}
 
   const Model& model() const override { return handle_->model(); }
-  Cursor saved() const override { return handle_->saved(); }
+  Cursor saved() const override {
+    const roundlog::SavedCursor saved = handle_->saved();
+    const ByteView state = saved.state.view();
+    return {saved.progress.position, Bytes(state.begin(), state.end())};
+  }
   std::optional<CorrectionBatch> read(Duration timeout) override { return handle_->read(timeout); }
   bool finished() const override { return handle_->finished(); }
-  void confirm(Cursor cursor) override { handle_->confirm(std::move(cursor)); }
+  void confirm(Cursor cursor) override { handle_->confirm(std::move(cursor), /*is_bare=*/true); }
   bool flush(Duration timeout) override { return handle_->flush(timeout); }
 
  private:
@@ -123,8 +128,13 @@ const std::shared_ptr<ClientState>& Client::state() {
 std::unique_ptr<Producer> Client::open_producer(const StreamName& name, const Model& model,
                                                 const StreamOptions& options) {
   const std::shared_ptr<ProducerHandle> handle = open_producer_handle(name, model, options);
+  auto producer = std::make_unique<ClusterProducer>(handle);
+  if (!has_same_rounds(handle->model(), model)) {
+    return recut_producer(std::move(producer), handle->model(), model,
+                          std::bind_front(&ProducerHandle::watch, handle), options.on_acknowledged);
+  }
   if (options.on_acknowledged) handle->watch(options.on_acknowledged);
-  return std::make_unique<ClusterProducer>(handle);
+  return producer;
 }
 
 std::shared_ptr<ProducerHandle> Client::open_producer_handle(const StreamName& name, const Model& model,
@@ -155,8 +165,7 @@ std::shared_ptr<ProducerHandle> Client::open_producer_handle(const StreamName& n
       return open_as(state(), wanted, *former, timeout);
     if (existing->rule_version < model.version()) {
       const auto stored = model_of_stream(*state(), *existing, timeout);
-      if (is_same_circuit(stored->model, model) ||
-          (options.follows_stored_rounds && is_same_circuit_in_other_rounds(stored->model, model)))
+      if (is_same_circuit(stored->model, model) || is_same_circuit_in_other_rounds(stored->model, model))
         return open_as(state(), wanted, stored->model, timeout);
     }
     if (wanted.rule == refused_rule) throw;

@@ -35,9 +35,6 @@ struct StreamOptions {
   /// Optional. Called on the client's thread with `Producer::acknowledged` when that may have risen. It must
   /// not block.
   std::function<void(Round)> on_acknowledged;
-  /// For bindings: the caller cuts its rounds by its handle's model. So it can resume a stream of an older
-  /// version that cut the same circuit into other rounds.
-  bool follows_stored_rounds = false;
 };
 
 struct ClientOptions {

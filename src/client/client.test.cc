@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "client/consumer.h"
 #include "client/live_cluster.testing.h"
 #include "model/fixtures.testing.h"
 
@@ -60,6 +61,8 @@ TEST_F(ClientTest, ANewConsumerFetchesTheModelAndResumesAtTheCursor) {
   EXPECT_EQ(second->saved().state, (Bytes{1, 2, 3}));
   EXPECT_EQ(read_and_check(*second, stream, cursor), stream.end());
   EXPECT_THAT(eventual_error([&] { first->read(0s); }), HasSubstr("a newer consumer"));
+  EXPECT_TRUE(client.open_consumer_handle(name)->saved().is_bare)
+      << "or Python may take the state for its own";
 }
 
 TEST_F(ClientTest, ANewProducerFencesTheOldAndGoesOnWhereItStopped) {

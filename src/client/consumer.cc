@@ -65,11 +65,9 @@ void ConsumerHandle::check_alive() {
   check(status_.read().failure);
 }
 
-Cursor ConsumerHandle::saved() {
+roundlog::SavedCursor ConsumerHandle::saved() {
   const Lock lock(mutex_);
-  const roundlog::SavedCursor& saved = status_.read().saved;
-  const ByteView state = saved.state.view();
-  return {saved.progress.position, Bytes(state.begin(), state.end())};
+  return status_.read().saved;
 }
 
 std::optional<CorrectionBatch> ConsumerHandle::read(Duration timeout) {
@@ -97,7 +95,7 @@ bool ConsumerHandle::finished() {
   return status_.read().ended && unread_.empty();
 }
 
-void ConsumerHandle::confirm(Cursor cursor) {
+void ConsumerHandle::confirm(Cursor cursor, bool is_bare) {
   const Lock lock(mutex_);
   check(status_.read().failure);
   const Position at = cursor.position;
@@ -120,8 +118,8 @@ void ConsumerHandle::confirm(Cursor cursor) {
   confirmed_ = at;
   confirms_++;
   last_taken_ = Clock::now();
-  roundlog::SavedCursor saved{{at, first_needed_round(model_->windowing(), at)},
-                              Blob(std::move(cursor.state))};
+  roundlog::SavedCursor saved{
+      {at, first_needed_round(model_->windowing(), at)}, Blob(std::move(cursor.state)), is_bare};
   thread_.post([this, saved = std::move(saved)]() mutable { core_->confirm(std::move(saved)); });
 }
 

@@ -23,10 +23,11 @@ class ConsumerHandle final : public StreamHandle {
 
   const Model& model() const { return *model_; }
   Rule rule() const { return rule_; }
-  Cursor saved();
+  roundlog::SavedCursor saved();
   std::optional<CorrectionBatch> read(Duration timeout);
   bool finished();
-  void confirm(Cursor cursor);
+  /// See `SavedCursor::is_bare`.
+  void confirm(Cursor cursor, bool is_bare);
   bool flush(Duration timeout);
 
   /// Differs for any two streams, of any clusters.

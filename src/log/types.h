@@ -124,7 +124,9 @@ struct Progress {
 struct SavedCursor {
   Progress progress;
   Blob state;  ///< At most kMaxCursorBytes.
-  SG_FIELDS(progress, state)
+  /// All of `state` is a C++ program's own. Python's client starts its states with a shot's observables.
+  bool is_bare = false;
+  SG_FIELDS(progress, state, is_bare)
   bool operator==(const SavedCursor&) const = default;
 };
 

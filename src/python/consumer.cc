@@ -63,7 +63,7 @@ class PartConsumer {
         model_(handle().model()),
         width_((model_.observable_count() + 7) / 8),
         tracker_(model_, total_in(handle().saved())),
-        taken_until_(handle().saved().position) {
+        taken_until_(handle().saved().progress.position) {
     if (finds_gaps) gaps_.emplace(model_, handle().rule());
   }
   PartConsumer(const PartConsumer&) = delete;
@@ -77,10 +77,10 @@ class PartConsumer {
   bool finished() const { return handle().finished() && unread_.empty(); }
 
   auto saved() const {
-    const Cursor cursor = handle().saved();
-    const ByteView state = cursor.state;
-    return std::tuple(to_tuple(cursor.position),
-                      to_python(state.subspan(std::min(header_size(), state.size()))));
+    const roundlog::SavedCursor cursor = handle().saved();
+    const ByteView state = cursor.state.view();
+    const size_t header = cursor.is_bare ? 0 : std::min(header_size(), state.size());
+    return std::tuple(to_tuple(cursor.progress.position), to_python(state.subspan(header)));
   }
 
   /// The fields of the next `Correction`. None on a timeout, or at the end.
@@ -172,20 +172,21 @@ class PartConsumer {
     for (const ByteView part : {receipt.header.view(), view_of(own_state)}) {
       state.insert(state.end(), part.begin(), part.end());
     }
-    stream.confirm({receipt.end, std::move(state)});
+    stream.confirm({receipt.end, std::move(state)}, /*is_bare=*/receipt.header.size() == 0);
   }
 
  private:
   size_t header_size() const { return 2 + width_; }
 
-  ShotTotal total_in(const Cursor& cursor) const {
-    const Bytes& state = cursor.state;
-    if (state.empty() && cursor.position.round_in_shot == 0) return {};
-    if (state.empty()) {
+  ShotTotal total_in(const roundlog::SavedCursor& cursor) const {
+    const ByteView state = cursor.state.view();
+    const Position& at = cursor.progress.position;
+    if (cursor.is_bare || state.empty()) {
+      if (at.round_in_shot == 0) return {};
       throw Error(
           "{}: its cursor is in round {} of shot {}, and lacks that shot's observables so far. Read on "
           "with the program that saved it, until it confirms the end of a shot",
-          handle().title(), cursor.position.round_in_shot, cursor.position.shot);
+          handle().title(), at.round_in_shot, at.shot);
     }
     if (state[0] != kStateVersion) {
       throw Error("the stream's cursor has format {}, but this package reads {}", state[0], kStateVersion);

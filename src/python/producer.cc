@@ -165,8 +165,7 @@ void bind_producer(nb::module_& module) {
              std::optional<std::string_view> rule, bool background, std::optional<Round> rounds_per_shot,
              bool blocks) {
             const StreamOptions stream{.rule = rule ? std::optional(parse_rule(*rule)) : std::nullopt,
-                                       .background = background,
-                                       .follows_stored_rounds = true};
+                                       .background = background};
             new (self) ArrayProducer(client, name, model, {stream, rounds_per_shot, blocks});
           },
           nb::arg(), nb::arg(), nb::arg(), nb::arg().none(), nb::arg(), nb::arg().none(), nb::arg(),

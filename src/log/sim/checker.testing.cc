@@ -52,8 +52,9 @@ void Checker::producer_opened(Endpoint producer, const Position& at, const Known
 
 SavedCursor Checker::make_cursor(const SavedCursor& parent, const Progress& progress) {
   const size_t serial = cursors_.size();
-  cursors_.push_back({{progress, numbered(serial, serial % 7 * 40)}, serial_of(parent)});
-  return cursors_.back().cursor;
+  SavedCursor cursor{progress, numbered(serial, serial % 7 * 40)};
+  cursors_.push_back({cursor, serial_of(parent)});
+  return cursor;
 }
 
 size_t Checker::serial_of(const SavedCursor& cursor) const {
