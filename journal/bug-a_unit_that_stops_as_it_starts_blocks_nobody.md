@@ -1,16 +1,17 @@
-# A unit that stops as it starts freezes its node
+# A unit that stopped as it started froze its node
 
 **Found by:** a model that wrote none of the code, testing the units.
 
-**How it showed, and why:** `spawn` uses `vfork` on the node's loop, which waits until the child runs its program. A unit that
-stopped a moment later was never replaced.
+**How it showed, and why:** `spawn` uses `vfork`, which waits until the child runs its program. A unit that was stopped before that
+held the node's loop for as long as it stayed stopped. The same held for a generator and for etcd.
 
-**Fix:** Only the second is fixed: see [stopped units](bug-a_stopped_unit_with_only_bulk_work_is_replaced.md).
+**Fix:** While `spawn` waits, a second thread continues the new child every 5 ms. A unit that stops a moment later is
+[replaced like any other](bug-a_stopped_unit_with_only_bulk_work_is_replaced.md).
 
-**Test:** Its script, which is expected to fail.
+**Test:** `Spawn.ReturnsThoughTheChildIsStoppedBeforeItRunsItsProgram`.
 
-**Cost:** None known.
+**Cost:** A thread for the length of each start. A stop in that instant is undone.
 
-**Left open:** The `vfork`. `fork` would copy a busy node's page tables at each restart of a unit, and make it fault on every
-page. Another thread would have to live as long as the unit, whose death signal is tied to it. A `clone` that shares memory
-without waiting would share `errno` too. None was tried.
+**What lost:** Starting units on another thread frees the loop, but isn't enough. Until it runs its program, the child has a copy of
+every socket and of the directory's lock, so a stopped one would still keep connections from closing and the node from restarting.
+`fork` would copy a busy node's page tables. The loop still waits for an ordinary start, and would for a child that a debugger holds.

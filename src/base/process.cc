@@ -10,6 +10,10 @@
 #include <array>
 #include <csignal>
 #include <fstream>
+#include <future>
+#include <iterator>
+#include <set>
+#include <thread>
 #include <tuple>
 
 #include "base/error.h"
@@ -45,6 +49,38 @@ void become(const SpawnOptions& options, const std::vector<Fd>& descriptors, pid
   sigprocmask(SIG_SETMASK, &none, nullptr);
   execvpe(options.program.c_str(), argv, envp);
 }
+
+std::set<pid_t> children_of(pid_t thread) {
+  std::ifstream list(fmt::format("/proc/self/task/{}/children", thread));
+  return {std::istream_iterator<pid_t>(list), {}};
+}
+
+/// While it lives, no child that its maker starts can stay stopped. Until a child runs its program it holds
+/// up that thread, and has a copy of each of the process's sockets and locks.
+class Escort {
+ public:
+  Escort()
+      : watcher_([maker = gettid(), older = children_of(gettid()), done = done_.get_future()] {
+          watch(maker, older, done);
+        }) {}
+  Escort(const Escort&) = delete;
+  ~Escort() {
+    done_.set_value();
+    watcher_.join();
+  }
+
+ private:
+  static void watch(pid_t maker, const std::set<pid_t>& older, const std::future<void>& done) {
+    while (done.wait_for(std::chrono::milliseconds(5)) == std::future_status::timeout) {
+      for (const pid_t child : children_of(maker)) {
+        if (!older.contains(child)) kill(child, SIGCONT);
+      }
+    }
+  }
+
+  std::promise<void> done_;
+  std::thread watcher_;
+};
 
 /// The last descriptor closes when the program starts, or else is sent the `errno`. `posix_spawn` would do,
 /// but for `dies_with_parent`.
@@ -92,6 +128,12 @@ pid_t spawn(const SpawnOptions& options) {
   const Fd report(ends[0]);
   pass(Fd(ends[1]).get());
 
+  std::optional<Escort> escort;
+  try {
+    escort.emplace();
+  } catch (const std::system_error& error) {
+    throw Error("{}: {}", failure, error.what());
+  }
   const pid_t child = start_child(options, descriptors, pointers_to(arguments).data(),
                                   options.environment ? pointers_to(environment).data() : environ);
   if (child < 0) throw_errno(failure);

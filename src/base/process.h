@@ -28,7 +28,7 @@ struct SpawnOptions {
 };
 
 /// Starts a program, or throws `Error` if it can't be run. It copies none of the parent's memory, so a busy
-/// node may call it.
+/// node may call it. A child that is stopped before it runs the program is continued.
 pid_t spawn(const SpawnOptions& options);
 
 struct EndedChild {

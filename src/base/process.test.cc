@@ -4,6 +4,11 @@
 #include <gmock/gmock.h>
 #include <sys/wait.h>
 
+#include <csignal>
+#include <fstream>
+#include <future>
+#include <thread>
+
 #include "base/error.h"
 
 namespace seamgrid {
@@ -42,6 +47,34 @@ TEST_F(Spawn, SetsTheNameTheEnvironmentAndTheDirectory) {
                        .environment = std::vector<std::string>{"A=1"},
                        .directory = "/"}),
             "child 1\n/\n");
+}
+
+TEST_F(Spawn, ReturnsThoughTheChildIsStoppedBeforeItRunsItsProgram) {
+  // Looking through all these keeps the child from its program for a while.
+  const std::string path = getenv("PATH");
+  std::string long_path;
+  for (int i = 0; i < 20'000; i++) long_path += "/n:";
+  setenv("PATH", (long_path + path).c_str(), 1);
+  const std::string children = fmt::format("/proc/self/task/{}/children", gettid());
+  for (bool was_in_time = false; !was_in_time && !HasFailure();) {
+    std::promise<void> returned;
+    std::thread stopper([&, end = returned.get_future()] {
+      pid_t child = 0;
+      while (!(std::ifstream(children) >> child)) std::this_thread::yield();
+      kill(child, SIGSTOP);
+      std::error_code is_changing;
+      was_in_time =
+          std::filesystem::equivalent(fmt::format("/proc/{}/exe", child), "/proc/self/exe", is_changing);
+      EXPECT_EQ(end.wait_for(std::chrono::minutes(1)), std::future_status::ready);
+      kill(child, SIGKILL);
+    });
+    const pid_t child = spawn(
+        {.program = "sleep", .arguments = {"1000"}, .environment = std::vector<std::string>(), .log = log_});
+    returned.set_value();
+    stopper.join();
+    reap_child(child, 0);
+  }
+  setenv("PATH", path.c_str(), 1);
 }
 
 TEST_F(Spawn, SaysWhyAProgramCantBeRun) {
