@@ -13,5 +13,4 @@ random windows.
 
 **Cost:** One comparison in each stride. Its speed wasn't measured.
 
-**Left open:** A shot that is explained only by a very long string, such as two wrong bits thousands of rounds apart, still takes
-quadratic time (1.5 s for 3,000 rounds at d=5, against 4 ms for one wrong bit), and a unit can't be interrupted in it.
+A shot that only a very long string explains was [a bug of its own](bug-a_long_string_stalls_no_other_stream.md).

@@ -7,6 +7,8 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "decode/interruption.h"
+#include "decode/kernel/state.h"
 #include "decode/kernel/tables.h"
 #include "decode/reference.h"
 #include "decode/slabs.testing.h"
@@ -253,6 +255,46 @@ TEST_F(KernelTest, MatchesTheReferenceWhenClustersGrowForHundredsOfTicks) {
   EXPECT_EQ(stuck, 0);
 }
 
+TEST_F(KernelTest, MatchesTheReferenceWhenClustersGrowForThousandsOfTicks) {
+  Random random(3);
+  constexpr Round kLength = 300;
+  for (const std::string& dem : {toric_code_dem(3, kLength, 0.004), toric_code_dem(4, kLength, 0.02)}) {
+    const NoisyModel noisy = compile_noisy_model(dem, "test");
+    const Models models = for_each_set(noisy.model);
+    for (int shot = 0; shot < 12; shot++) {
+      // From one to four wrong bits, far apart.
+      const RoundLists drawn = sample_shot(noisy, kLength, random).defects;
+      RoundLists defects;
+      for (Round round = 0; round < kLength; round++) {
+        std::vector<DetectorIndex> wrong;
+        if (round % 97 == 3 && round / 97 <= Round(shot % 4)) wrong.push_back(random() % 9);
+        std::ranges::set_symmetric_difference(drawn[round], wrong, std::back_inserter(defects.items));
+        defects.end_round();
+      }
+      expect_reference(models, {{{kLength, 0, kLength}, defects}});
+    }
+  }
+  EXPECT_GT(failed, 10);
+  EXPECT_GT(explained, 10);
+  const Models models = for_each_set(compile_model(repetition_code_dem(400, 8, 0.01), "test"));
+  for (int shot = 0; shot < 10; shot++) expect_reference(models, {8, 0, 8}, 0.001, random);
+}
+
+TEST_F(KernelTest, GrowsOnlyTheEndsOfALongCluster) {
+  constexpr Round kLength = 3000;
+  const KernelModel model(compile_model(toric_code_dem(5, kLength, 0.005), "toric"));
+  RoundLists defects;
+  for (Round round = 0; round < kLength; round++, defects.end_round()) {
+    if (round == 0 || round == kLength - 1) defects.items.push_back(0);
+  }
+  size_t most_growing = 0;
+  set_interrupter([&](Pause) { most_growing = std::max(most_growing, kernel.state().growing.size); });
+  EXPECT_EQ(decode_alone(model, kDefaultRule, {{kLength, 0, kLength}, defects}).value().size(), kLength - 1);
+  set_interrupter(nullptr);
+  EXPECT_GT(most_growing, 0);
+  EXPECT_LT(most_growing, 25 * kLength / 10);
+}
+
 TEST_F(KernelTest, MatchesTheReferenceWhenNoTwoDetectorsAreAlike) {
   Random random(5);
   std::string dem;
@@ -341,6 +383,21 @@ TEST_F(KernelTest, RefusesADetectorThatTheModelLacksAndKeepsTheBatch) {
   EXPECT_TRUE(kernel.add_window(slab, good));
   ASSERT_TRUE(kernel.run(model.half_passes(kDefaultRule)));
   EXPECT_TRUE(edges_of(0, slab) == reference_slab(model.model(), kDefaultRule, slab, good));
+}
+
+TEST_F(KernelTest, RefusesAWindowWithMoreGuidedWeightsThanItCanNumber) {
+  Random random(5);
+  const KernelModel model(compile_model(surface_code_dem(), "test"));
+  const Slab slab{kEndless, 3, 90};
+  const Window window{slab, random_defects(model.model(), slab, 0.1, random)};
+  size_t needed = 0;
+  kernel.observe(
+      [&](const HalfPass&, const kernel::State& state) { needed = std::max(needed, state.lowered_count); });
+  const auto edges = decode_alone(model, kDefaultRule, window);
+  kernel.state().most_lowered = needed - 1;
+  EXPECT_THROW(decode_alone(model, kDefaultRule, window), Error);
+  kernel.state().most_lowered = needed;
+  EXPECT_TRUE(decode_alone(model, kDefaultRule, window) == edges);
 }
 
 TEST_F(KernelTest, RefusesAWindowTooLargeToNumber) {

@@ -5,6 +5,7 @@
 
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
+#include <set>
 
 #include "base/pack.h"
 #include "pool/schedule/policy.h"
@@ -105,7 +106,9 @@ void LocalUnits::cancel(AttemptId attempt, Time now) {
   }
   note_takers(gang, now);
   for (const Entry& entry : gang.entries) {
-    if (entry.worker && !entry.answered) send(*entry.worker, Cancel{attempt});
+    if (!entry.worker || entry.answered) continue;
+    backplane_.signs(*entry.worker).cancelled = attempt;
+    send(*entry.worker, Cancel{attempt});
   }
 }
 
@@ -156,13 +159,13 @@ bool LocalUnits::note_takers(Gang& gang, Time now) {
 
 void LocalUnits::note_steps(Gang& gang, Time now) {
   // Past that, it is a giant that didn't look like one.
-  if (gang.entries.size() == 1 || now - *gang.started > policy::kLongTimeout) return;
+  if (gang.priority != Priority::kBulk && now - *gang.started > policy::kLongTimeout) return;
   uint32_t steps = 0;
   for (const Entry& entry : gang.entries) {
     if (entry.worker && !entry.answered)
-      steps += backplane_.box_steps(*entry.worker).load(std::memory_order_relaxed);
+      steps += backplane_.signs(*entry.worker).steps.load(std::memory_order_relaxed);
   }
-  if (std::exchange(gang.steps, steps) != steps) gang.last_step = now;
+  if (std::exchange(gang.steps, steps).value_or(steps) != steps) gang.last_step = now;
 }
 
 void LocalUnits::close(Gang& gang, Entry& entry) {
@@ -282,8 +285,10 @@ void LocalUnits::replace_still_units(Time now) {
 
 void LocalUnits::on_death(uint32_t unit, Mishap mishap) {
   const Time now = Clock::now();
+  std::set<uint32_t> at_fault;
   for (const WorkerClass worker_class : kWorkerClasses) {
     const uint32_t worker = backplane_.worker(unit, worker_class);
+    if (backplane_.signs(worker).has_crashed.exchange(false)) at_fault.insert(worker);
     serve(worker);
     links_.set_link(worker, nullptr);
     backplane_.sleepers(worker_class).remove(unit);
@@ -294,8 +299,11 @@ void LocalUnits::on_death(uint32_t unit, Mishap mishap) {
   for (const auto& [attempt, gang] : gangs_) {
     for (BoxIndex index = 0; index < gang.entries.size(); index++) {
       const Entry& entry = gang.entries[index];
-      if (entry.worker && *entry.worker % backplane_.units() == unit && !entry.answered)
-        lost.push_back({.attempt = attempt, .box = gang.first_box + index, .mishap = mishap});
+      if (!entry.worker || *entry.worker % backplane_.units() != unit || entry.answered) continue;
+      const bool is_bystander = !at_fault.empty() && !at_fault.contains(*entry.worker);
+      lost.push_back({.attempt = attempt,
+                      .box = gang.first_box + index,
+                      .mishap = is_bystander ? Mishap::kKilled : mishap});
     }
   }
   for (Answer& answer : lost) finish(std::move(answer), now);

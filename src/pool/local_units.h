@@ -50,8 +50,8 @@ class LocalUnits final : public OwnUnits {
     StoredOrders stored;
     std::optional<WorkQueue::Ticket> first_ticket;  ///< Unset while the queue is too full for it.
     std::optional<Time> started;                    ///< When a unit last took one of its orders.
-    Time last_step;                                 ///< When a box was last seen to move.
-    uint32_t steps = 0;                             ///< The sum of its units' `box_steps`, then.
+    Time last_step;                                 ///< When it was last seen to move.
+    std::optional<uint32_t> steps;                  ///< The sum of its workers' `steps`, as last seen.
     std::optional<Time> cancelled;
     bool is_queued = true;
     std::vector<Relay> unsent;  ///< Frames for boxes that no unit has taken yet.

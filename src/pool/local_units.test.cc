@@ -4,8 +4,12 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <map>
 
+#include "model/fixtures.testing.h"
+#include "pool/pool_model.h"
 #include "pool/test_stream.testing.h"
+#include "rounds/codec.h"
 
 namespace seamgrid::pool {
 namespace {
@@ -60,6 +64,91 @@ TEST(LocalUnits, ReplacesAStoppedUnitThatHasOnlyBulkWorkOrHasYetToStart) {
     for (int tries = 0; tries < 6000 && !has_ended(); tries++) usleep(10'000);
     ASSERT_TRUE(has_ended());
   }
+}
+
+/// One unit, and a toric shot that only a string through all its rounds explains.
+class LongStringTest : public testing::Test {
+ protected:
+  LongStringTest() {
+    run_until(io_, [&] { return units_.responsive() == 1; });
+  }
+
+  /// `expected` may be any guess.
+  void start(AttemptId attempt, Priority priority, Duration expected, uint32_t rounds = kMaxBatchRounds) {
+    RoundLists defects;
+    for (Round round = 0; round < rounds; round++, defects.end_round()) {
+      if (round == 0 || round == rounds - 1) defects.items.push_back(0);
+    }
+    Bytes code;
+    encode_rounds(defects, code);
+    const Job job{{.rounds = rounds, .shot_length = rounds},
+                  {{0, rounds, 0, Blob(code)}},
+                  rounds,
+                  std::vector<EdgeIndex>()};
+    units_.start({Order{attempt, model_.place(), Rule::kPlain, job, static_cast<uint64_t>(expected.count())}},
+                 priority, Clock::now());
+    units_.wake_units(Clock::now());
+  }
+
+  void wait_until_running(size_t orders) {
+    while (units_.running().size() < orders && answers_.empty()) {
+      usleep(100);
+      units_.poll(Clock::now());
+    }
+  }
+
+  const Answer& answer_to(AttemptId attempt) {
+    run_until(io_, [&] { return answers_.contains(attempt); });
+    return answers_.at(attempt);
+  }
+
+  asio::io_context io_;
+  const std::shared_ptr<ModelStore> models_ = std::make_shared<ModelStore>();
+  const PoolModel model_{models_, compile_model(toric_code_dem(15, 20, 0.005), "toric")};
+  std::map<AttemptId, Answer> answers_;
+  LocalUnits units_{
+      io_,
+      test_pool_options(1),
+      *models_,
+      {[this](const Answer& answer) { answers_[answer.attempt] = answer; }, [](const Relay&) {}, [] {}}};
+};
+
+TEST_F(LongStringTest, APromptWorkerGivesItUpAndDecodesTheNextShot) {
+  start(1, Priority::kPrompt, std::chrono::microseconds(100));
+  start(2, Priority::kPrompt, seconds(100), 20);
+  EXPECT_FALSE(answer_to(1).outcome);
+  EXPECT_EQ(answer_to(1).mishap, Mishap::kGaveUp);
+  RoundLists edges;
+  decode_rounds(answer_to(2).outcome.value().batches.at(0).edges.view(), 0, 20, edges);
+  EXPECT_EQ(edges.items.size(), 19);
+}
+
+TEST_F(LongStringTest, ABulkWorkerFinishesItHoweverLowTheGuess) {
+  start(1, Priority::kBulk, std::chrono::microseconds(1), 1000);
+  EXPECT_FALSE(answer_to(1).outcome.value().batches.at(0).failed);
+}
+
+TEST_F(LongStringTest, ABulkWorkerShowsItsProgressAndHeedsACancellation) {
+  start(1, Priority::kBulk, std::chrono::microseconds(100));
+  wait_until_running(1);
+  const Time later = Clock::now() + seconds(10);
+  while (answers_.empty() && units_.running().at(0).since != later) {
+    units_.tick(later);
+    usleep(100);
+    units_.poll(Clock::now());
+  }
+  units_.cancel(1, later);
+  EXPECT_FALSE(answer_to(1).outcome);
+}
+
+TEST_F(LongStringTest, ACrashIsChargedOnlyToTheWorkerThatHadIt) {
+  start(1, Priority::kBulk, seconds(100));
+  start(2, Priority::kPrompt, seconds(100));
+  wait_until_running(2);
+  const pid_t pid = units_.pids().front();
+  ASSERT_EQ(tgkill(pid, pid, SIGABRT), 0);  // As its prompt worker's `abort` does.
+  EXPECT_EQ(answer_to(1).mishap, Mishap::kKilled);
+  EXPECT_EQ(answer_to(2).mishap, Mishap::kCrashed);
 }
 
 }  // namespace

@@ -44,15 +44,18 @@ struct Order {
   Rule rule = Rule::kPlain;
   std::variant<Job, Junction, BoxJob> work;
   uint64_t expected_ns = 0;
-  uint64_t owner = 0;  ///< Whom a lender charges.
-  SG_FIELDS(attempt, model, rule, work, expected_ns, owner)
+  uint64_t owner = 0;          ///< Whom a lender charges.
+  bool is_background = false;  ///< A lender takes such boxes' units back for streams with a clock.
+  SG_FIELDS(attempt, model, rule, work, expected_ns, owner, is_background)
 
   BoxIndex box() const { return std::holds_alternative<BoxJob>(work) ? std::get<BoxJob>(work).box : 0; }
 };
 
 /// Why an order has no outcome.
 enum class Mishap : uint8_t {
-  kGaveUp,    ///< It was cancelled, or a box found the window malformed or without a correction.
+  /// It was cancelled, or held a prompt worker for too long, or a box found the window malformed or without a
+  /// correction.
+  kGaveUp,
   kDeclined,  ///< Another machine wouldn't or couldn't run it.
   kKilled,    ///< Its unit ended, by no fault of its own.
   kCrashed,   ///< Its unit broke an invariant or faulted.

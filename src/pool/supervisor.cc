@@ -16,8 +16,7 @@ constexpr Duration kRetryDelay = std::chrono::seconds(1);
 constexpr Duration kCrashMemory = std::chrono::minutes(1);
 
 bool is_crash(int status) {
-  constexpr std::array kFaults{SIGABRT, SIGSEGV, SIGBUS, SIGILL, SIGFPE};
-  return WIFSIGNALED(status) && std::ranges::count(kFaults, WTERMSIG(status)) != 0;
+  return WIFSIGNALED(status) && std::ranges::count(kCrashSignals, WTERMSIG(status)) != 0;
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/error.h"
+#include "decode/interruption.h"
 #include "decode/kernel/steps.h"
 
 namespace seamgrid::kernel {
@@ -12,6 +14,7 @@ void start_weights(State& state) {
   const HalfPass& pass = state.weighting->pass;
   const auto* const own = state.tables->at<Weights>(state.weighting->weights);
   state.weights = own->data();
+  state.lowered_count = 0;
   if (pass.guides == 0) return;
   for (const Part guide : {Part::kHeralds, Part::kFirst, Part::kSecond}) {
     if ((pass.guides & bit_of(guide)) != 0 && state.parts[index_of(guide)].plane == nullptr)
@@ -52,12 +55,19 @@ void set_hubs_aside(State& state) {
   state.unpaired = &state.singles;
 }
 
+/// Past that, offsets have wrapped, and rows have others' weights.
+void check_room_for_weights(const State& state) {
+  if (state.lowered_count > state.most_lowered)
+    throw Error("a window has too many defects to decode at once: use shorter shots or windows");
+}
+
 void weigh_and_enter(State& state, size_t begin) {
   const size_t size = state.growing.size - begin;
   uint32_t* const stencils = state.found_stencils.room(size);
   state.steps->find_stencils(state, *state.part, &state.growing.position[begin], size, stencils);
   if (state.weighting->pass.guides != 0) state.clock.turn_to(Step::kGuide);
   state.steps->weigh(state, state.growing, begin, stencils);
+  check_room_for_weights(state);
   if (state.weighting->pass.guides != 0) state.clock.turn_to(Step::kWake);
   state.steps->enter(state, begin);
 }
@@ -81,6 +91,45 @@ void wake_other_rows(State& state, size_t begin) {
   if (rows.size != end) weigh_and_enter(state, end);
 }
 
+/// Whether the row has its full reach, and all its edges stay in its cluster.
+bool is_inner(const State& state, size_t row) {
+  const RowList& rows = state.growing;
+  const uint32_t position = rows.position[row];
+  if (state.cells[position] != kMaxWeight) return false;
+  const uint32_t root = state.owners.root[rows.label[row] / 16];
+  const uint8_t* const weights = state.weights + rows.weights[row];
+  if (weights[kBoundaryLane] != kNoEdge) return false;
+  for (uint32_t lane = kFirstNeighbourLane; lane < 16; lane++) {
+    if (weights[lane] == kNoEdge) continue;
+    const uint32_t other = state.other_name(16 * position + lane) / 16;
+    if (state.cells[other] > kMaxWeight) return false;
+    const uint32_t label = state.has_short_labels
+                               ? reinterpret_cast<const uint16_t*>(state.labels.data())[other]
+                               : state.labels[other];
+    if (state.owners.root[label / 16] != root) return false;
+  }
+  return true;
+}
+
+/// Those change nothing any more, and would make a long cluster's time grow with the square of its length.
+/// Each root keeps its own row, so that a cluster that is stuck still shows in `growing`.
+void drop_inner_rows(State& state) {
+  RowList& rows = state.growing;
+  size_t kept = 0;
+  size_t seasoned = 0;
+  for (size_t row = 0; row < rows.size; row++) {
+    const uint32_t owner = rows.label[row] / 16;
+    const bool is_roots_own = rows.label[row] % 16 == kOwnLane && state.owners.root[owner] == owner;
+    if (!is_roots_own && is_inner(state, row)) continue;
+    for (const Column* column : {&rows.position, &rows.label, &rows.weights, &rows.shape})
+      (*column)[kept] = (*column)[row];
+    kept++;
+    seasoned += row < state.seasoned ? 1 : 0;
+  }
+  rows.size = kept;
+  state.seasoned = seasoned;
+}
+
 }  // namespace
 
 void start_half_pass(State& state, const HalfPass& pass) {
@@ -89,6 +138,7 @@ void start_half_pass(State& state, const HalfPass& pass) {
   state.part = &state.parts[index_of(pass.part)];
   start_weights(state);
   state.steps->weigh(state, state.part->defects, 0, state.part->stencils.data());
+  check_room_for_weights(state);
   state.part->toggle_count = 0;
 
   state.clock.turn_to(Step::kPair);
@@ -159,15 +209,18 @@ void wake_claimed(State& state) {
 }
 
 bool grow_clusters(State& state, uint32_t last_tick, const std::function<bool()>& is_hopeless) {
-  constexpr uint32_t kLongGrowth = 1024;
+  constexpr uint32_t kTicksBetweenPauses = 128;
   const Steps& steps = *state.steps;
   const uint32_t later_stride = state.weighting->pass.strides().later;
   uint32_t last_news = kLastWaitingTick;
   for (bool waits = false; waits || state.growing.size != 0;) {
     if (state.tick >= last_tick) return false;
     start_stride(state);
-    const bool turns_long = state.tick >= kLongGrowth && state.tick - state.stride < kLongGrowth;
-    if (turns_long && is_hopeless && is_hopeless()) return false;
+    if (state.tick >= kLongGrowth && state.tick % kTicksBetweenPauses < state.stride) [[unlikely]] {
+      allow_interruption(Pause::kInLongGrowth);
+      if (state.tick - state.stride < kLongGrowth && is_hopeless && is_hopeless()) return false;
+      drop_inner_rows(state);
+    }
     const size_t rows = state.awake.size;
     const size_t fills = state.fills.size;
     if (state.growing.size != 0) {

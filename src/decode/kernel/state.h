@@ -162,6 +162,7 @@ struct State {
   const uint8_t* weights = nullptr;  ///< The tables' or, in a guided half-pass, `lowered`.
   Buffer<Weights> lowered;
   size_t lowered_count = 0;
+  size_t most_lowered = (size_t{1} << 32) / sizeof(Weights);  ///< Rows name theirs by offsets of 32 bits.
   bool has_copied_stencils = false;  ///< Whether `lowered` starts with the stencils' own weights.
 
   RowList* unpaired = nullptr;  ///< The defects that may still pair: the part's own list, or `singles`.

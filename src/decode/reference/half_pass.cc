@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 
+#include "decode/interruption.h"
 #include "decode/reference/forest.h"
 
 namespace seamgrid::reference {
@@ -101,6 +102,7 @@ class HalfPassRun {
   /// False if no cluster is active.
   bool grow(int64_t stride) {
     if (check_in_) check_in_();
+    if (tick_ >= kLongGrowth) allow_interruption(Pause::kInLongGrowth);
     tick_ += stride;
     bool any_active = false;
     for (Met* met : awake_) {

@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <utility>
 
+#include "decode/interruption.h"
 #include "decode/reference/forest.h"
 
 namespace seamgrid::reference {
@@ -105,6 +106,7 @@ class Pass {
   std::optional<std::vector<SlabEdge>> run() && {
     for (; grow(); tick_++) {
       if (growing_.empty()) return std::nullopt;
+      if (tick_ >= kLongGrowth) allow_interruption(Pause::kInLongGrowth);
       for (const uint32_t number : growing_) {
         if (reached_[number].due <= tick_) find_filled(number);
       }

@@ -4,6 +4,8 @@
 
 #include <numeric>
 
+#include "decode/interruption.h"
+
 namespace seamgrid::chain {
 
 namespace {
@@ -138,6 +140,7 @@ uint32_t Slice::add_fill(uint32_t name, uint32_t other_name, uint32_t owner, uin
 }
 
 void Slice::grow() {
+  if (state_->tick >= kLongGrowth) allow_interruption(Pause::kInLongGrowth);
   kernel::start_stride(*state_);
   first_waking_ = state_->owners.size;
   wakings_.clear();

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "decode/interruption.h"
 #include "model/dem/observable_sets.h"
 
 namespace seamgrid {
@@ -36,6 +37,7 @@ void Region::load_guides(Part part) {
 }
 
 void Region::start_kernel(std::span<const uint32_t> defects) {
+  allow_interruption(Pause::kBetweenSteps);
   for (const Part guide : {Part::kHeralds, Part::kFirst, Part::kSecond}) {
     if ((pass_.guides & bit_of(guide)) != 0) load_guides(guide);
   }
@@ -67,6 +69,7 @@ void Region::pair_and_guess(const HalfPass& pass) {
 
 /// Beyond the halo, pairing may have lacked defects or guides.
 void Region::keep_known_facts() {
+  allow_interruption(Pause::kBetweenSteps);
   singles_.clear();
   for (const kernel::RowList* rows : {state_->unpaired, &state_->hubs}) {
     for (const uint32_t position : std::span(rows->position.data(), rows->size)) {
@@ -88,6 +91,7 @@ void Region::fence_halo() {
   uint32_t* const labels = state_->labels.fresh_room(state_->positions());
   const RoundRange rounds = box_.known_rounds().widened(1, state_->round_count);
   for (uint32_t round = rounds.begin; round < rounds.end; round++) {
+    allow_interruption(Pause::kBetweenSteps);
     if (box_.graph().kind(round).detectors == 0) continue;
     uint32_t position = rows_->first_position(pass_.part, round);
     for (const DetectorIndex detector : rows_->detectors(pass_.part, round)) {
@@ -150,12 +154,14 @@ void Region::join_around_sleepers(DisjointSets& sets) {
 }
 
 void Region::find_pieces() {
+  allow_interruption(Pause::kBetweenSteps);
   const kernel::State& state = *state_;
   DisjointSets sets(state.owners.size);
   for (size_t fill = 0; fill < state.fills.size; fill++) {
     if (state.fills.other_owner[fill] != 0) sets.join(state.fills.owner[fill], state.fills.other_owner[fill]);
   }
   join_around_sleepers(sets);
+  allow_interruption(Pause::kBetweenSteps);
   piece_of_.resize(state.owners.size);
   pieces_.assign(state.owners.size, {});
   for (uint32_t owner = 1; owner < state.owners.size; owner++) {

@@ -1,5 +1,6 @@
 // The facts that a unit tells its neighbours.
 
+#include "decode/interruption.h"
 #include "grid/settle_alone/region.h"
 
 namespace seamgrid {
@@ -10,6 +11,7 @@ void Region::tell(BoxMask boxes, BoxMask& told, const Fact& fact, Mail& mail) co
 }
 
 void Region::share_pieces(Mail& mail) {
+  allow_interruption(Pause::kBetweenSteps);
   const kernel::State& state = *state_;
   for (Piece& piece : pieces_)
     piece.shared_with = (piece.meeting & box_.self()) != 0 ? piece.meeting & ~box_.self() : 0;

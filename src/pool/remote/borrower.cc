@@ -61,7 +61,10 @@ void Borrower::on_message(const Offer& offer) {
 }
 
 void Borrower::on_message(const ModelReady& ready) {
-  if (const auto model = models_.find(ready.key); model != models_.end()) model->second.ready = true;
+  const auto model = models_.find(ready.key);
+  if (model == models_.end()) return;
+  model->second.is_answered = true;
+  if (ready.is_refused) model->second.refused = loop_.now();
 }
 
 void Borrower::on_message(Answer answer) {
@@ -80,21 +83,27 @@ void Borrower::on_message(Answer answer) {
 bool Borrower::accept(const PoolModel& model, Time now) {
   if (units_ == 0 || owes_a_word_ || now < rests_until_) return false;
   const uint64_t key = model.place().key;
-  if (const auto shared = models_.find(key); shared != models_.end()) {
-    shared->second.used = now;
-    return shared->second.ready;
+  const auto shared = models_.find(key);
+  if (shared != models_.end()) {
+    Shared& known = shared->second;
+    known.used = now;
+    if (!known.refused) return known.is_answered;
+    if (now - *known.refused < policy::kRestAfterRefusal) return false;
   }
-  const bool is_sending = std::ranges::any_of(models_, [](const auto& entry) { return !entry.second.ready; });
+  const bool is_sending =
+      std::ranges::any_of(models_, [](const auto& entry) { return !entry.second.is_answered; });
   if (is_sending || model.model().bytes().size() > kMaxSharedModelBytes) return false;
   ShareModel share{key, model.model().bytes()};
-  if (models_.size() == kMaxSharedModels) {
+  if (shared != models_.end()) {
+    share.replaces = key;
+  } else if (models_.size() == kMaxSharedModels) {
     if (now < next_replacement_) return false;
     next_replacement_ = now + kReplacementGap;
     share.replaces =
         std::ranges::min_element(models_, {}, [](const auto& entry) { return entry.second.used; })->first;
     models_.erase(*share.replaces);
   }
-  models_[key].used = now;
+  models_[key] = {.used = now};
   outgoing_.emplace_back(std::move(share));
   return false;
 }

@@ -34,7 +34,8 @@ class Borrower final : public Units, public std::enable_shared_from_this<Borrowe
 
  private:
   struct Shared {
-    bool ready = false;
+    bool is_answered = false;
+    std::optional<Time> refused;
     Time used;
   };
   struct Sent {

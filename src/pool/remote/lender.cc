@@ -57,15 +57,15 @@ void Lender::on_message(const SessionPtr& session, const ShareModel& share) {
   const auto prepare = [model, bytes = share.bytes, prepare = hooks_.prepare] {
     try {
       *model = prepare(Model(bytes));
-    } catch (const Error& error) {
+    } catch (const std::exception& error) {
       spdlog::warn("can't lend units for a model: {}", error.what());
     }
   };
   loop_.offload(prepare, [model, key = share.key, weak = std::weak_ptr(session)] {
     const SessionPtr open = weak.lock();
-    if (!*model || !open || !open->models.contains(key)) return;
+    if (!open || !open->models.contains(key)) return;
     open->models[key] = *model;
-    open->tell(ModelReady{key});
+    open->tell(ModelReady{key, *model == nullptr});
   });
 }
 
@@ -82,19 +82,29 @@ void Lender::on_message(const SessionPtr& session, Gang gang) {
   if (has_model && !std::holds_alternative<BoxJob>(orders.front().work))
     return submit(session, model->second, std::move(orders.front()));
   if (!has_model || orders.size() > units || scheduler_.load(now) > policy::kMostLoadToLend ||
-      units_.backlog(Priority::kPrompt) > 2 * policy::kBorrowedPerUnit * units) {
+      units_.backlog(Priority::kPrompt) > 2 * policy::kBorrowedPerUnit * units || has_others_grid(session)) {
     for (const Order& order : orders)
       session->tell(Answer{.attempt = theirs, .box = order.box(), .mishap = Mishap::kDeclined});
     return;
   }
   const AttemptId ours = session->attempts[theirs] = scheduler_.new_attempt_id();
-  guests_[ours] = {session, theirs, model->second, orders.size(),
-                   std::chrono::nanoseconds(orders.front().expected_ns)};
+  guests_[ours] = {session,
+                   theirs,
+                   model->second,
+                   orders.size(),
+                   std::chrono::nanoseconds(orders.front().expected_ns),
+                   orders.front().is_background};
   for (Order& order : orders) {
     order.attempt = ours;
     order.model = model->second->place();
   }
   units_.start(std::move(orders), Priority::kPrompt, now);
+}
+
+bool Lender::has_others_grid(const SessionPtr& session) const {
+  return scheduler_.has_spanning_grid() || std::ranges::any_of(sessions_, [&](const SessionPtr& other) {
+           return other != session && !other->attempts.empty();
+         });
 }
 
 void Lender::submit(const SessionPtr& session, std::shared_ptr<const PoolModel> model, Order order) {
@@ -135,10 +145,12 @@ void Lender::on_message(const SessionPtr& session, Relay relay) {
 }
 
 void Lender::tick(Time now) {
+  const auto is_background = [](const auto& entry) { return entry.second.is_background; };
+  const bool must_make_way = std::ranges::any_of(guests_, is_background) && scheduler_.has_waiting_clock(now);
   for (const auto& [ours, guest] : guests_) {
     const SessionPtr session = guest.session.lock();
-    if (session && now - session->last_heard > policy::kSilentBorrower + 2 * guest.cost)
-      units_.cancel(ours, now);
+    const bool is_silent = session && now - session->last_heard > policy::kSilentBorrower + 2 * guest.cost;
+    if (is_silent || (must_make_way && guest.is_background)) units_.cancel(ours, now);
   }
 }
 

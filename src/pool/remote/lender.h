@@ -28,7 +28,8 @@ class Lender {
   /// Each returns whether the message was for a borrower, and is dealt with.
   bool take(Answer& answer);
   bool take(Relay& relay);
-  /// Takes units back from silent borrowers. Call it every few milliseconds while the units have work.
+  /// Takes units back from silent borrowers, and from background grids that hold up a clock. Call it every
+  /// few milliseconds while the units have work.
   void tick(Time now);
 
  private:
@@ -36,7 +37,7 @@ class Lender {
 
   struct Session {
     Loan::Send send;
-    std::map<uint64_t, std::shared_ptr<const PoolModel>> models;  ///< Null while being prepared.
+    std::map<uint64_t, std::shared_ptr<const PoolModel>> models;  ///< Null until prepared.
     std::map<AttemptId, AttemptId> attempts;                      ///< Of boxes: ours, by the borrower's.
     Time last_heard;
     std::map<AttemptId, TaskPtr> tasks;  ///< By the borrower's attempt.
@@ -50,11 +51,15 @@ class Lender {
     std::shared_ptr<const PoolModel> model;
     size_t unanswered = 0;
     Duration cost{};  ///< Expected, of one box.
+    bool is_background = false;
   };
   using SessionPtr = std::shared_ptr<Session>;
 
   void on_message(const SessionPtr& session, const ShareModel& share);
   void on_message(const SessionPtr& session, Gang gang);
+  /// Whether a grid of another pool than this borrower has boxes both here and elsewhere. Boxes that waited
+  /// behind it might be waited for on another machine. As it is, any grid waits only for older ones.
+  bool has_others_grid(const SessionPtr& session) const;
   void submit(const SessionPtr& session, std::shared_ptr<const PoolModel> model, Order order);
   void on_message(const SessionPtr& session, const Cancel& cancel);
   void on_message(const SessionPtr& session, Relay relay);

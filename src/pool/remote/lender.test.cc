@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <asio/executor_work_guard.hpp>
 #include <csignal>
 #include <list>
 
@@ -135,6 +136,128 @@ TEST(Borrower, SendsMoreOrdersAtOnceThanAFrameHolds) {
   borrower->flush();
   run_until(io, [&] { return gangs == 2 || is_closed; });
   EXPECT_EQ(gangs, 2);
+}
+
+/// A lender of simulated units, and its borrowers' ends.
+class LenderTest : public testing::Test {
+ protected:
+  struct Client {
+    std::unique_ptr<Loan> loan;
+    std::vector<pool::ToBorrower> heard;
+
+    void ask(const pool::ToLender& message) const { loan->receive(pack(std::vector{message})); }
+  };
+
+  Client& connect() {
+    Client& client = clients_.emplace_back();
+    client.loan = lender_.lend([&client](ByteView frame) {
+      client.heard.push_back(unpack<std::vector<pool::ToBorrower>>(frame).at(0));
+    });
+    client.ask(pool::ShareModel{.bytes = model_->model().bytes()});
+    run_until(io_, [&] { return client.heard.size() == 2; });
+    return client;
+  }
+
+  bool is_lent(const Client& client, pool::AttemptId attempt, bool is_background = false) {
+    const size_t before = units_.orders_by_priority[pool::Priority::kPrompt];
+    client.ask(pool::Gang{
+        {{.attempt = attempt, .work = pool::BoxJob{}, .expected_ns = 1, .is_background = is_background}}});
+    return units_.orders_by_priority[pool::Priority::kPrompt] > before;
+  }
+
+  pool::TaskPtr submit(const GridShape& grid) {
+    using namespace pool;
+    const Extent extent{.rounds = 8, .shot_length = 8};
+    const Job job{extent, {{0, 8, 0, failed_batch(extent, 0).edges}}, 8};
+    auto task =
+        std::make_shared<Task>(Task{std::make_shared<TaskSource>(TaskSource{model_, {.grid = grid}, 1}), job,
+                                    std::chrono::milliseconds(1), [](const TaskResult&) {}});
+    scheduler_.submit(task, Clock::now());
+    scheduler_.dispatch(Clock::now());
+    return task;
+  }
+
+  asio::io_context io_;
+  asio::executor_work_guard<asio::io_context::executor_type> work_{io_.get_executor()};
+  IoLoop loop_{io_};
+  const std::shared_ptr<const PoolModel> model_ =
+      std::make_shared<const PoolModel>(std::make_shared<pool::ModelStore>(), windowed_surface_code().model);
+  pool::SimulatedUnits units_{4};
+  pool::SimulatedUnits elsewhere_{4};
+  pool::Scheduler scheduler_{units_, LateWindows::kWait};
+  pool::Lender lender_{loop_, scheduler_, units_, {[] {}, [model = model_](const Model&) { return model; }}};
+  std::list<Client> clients_;
+};
+
+TEST_F(LenderTest, QueuesNoBoxesBehindItsOwnGridThatSpansMachines) {
+  const Client& client = connect();
+  scheduler_.set_lenders({&elsewhere_});
+  const pool::TaskPtr spanning = submit({3, 2, 1});
+  EXPECT_FALSE(is_lent(client, 1));
+  scheduler_.cancel(*spanning, Clock::now());
+  submit({2, 2, 1});
+  EXPECT_TRUE(is_lent(client, 2));
+}
+
+TEST_F(LenderTest, QueuesNoBoxesBehindAnotherBorrowers) {
+  const Client& first = connect();
+  const Client& second = connect();
+  EXPECT_TRUE(is_lent(first, 1));
+  EXPECT_FALSE(is_lent(second, 1));
+  EXPECT_TRUE(is_lent(first, 2));
+  for (const pool::AttemptId ours : {1, 2}) {
+    pool::Answer answer{.attempt = ours};
+    EXPECT_TRUE(lender_.take(answer));
+  }
+  EXPECT_TRUE(is_lent(second, 2));
+}
+
+TEST_F(LenderTest, TakesUnitsBackFromABackgroundGridWhenAClockWaits) {
+  const Client& client = connect();
+  const Time start = Clock::now();
+  ASSERT_TRUE(is_lent(client, 1, true));
+  ASSERT_TRUE(is_lent(client, 2, false));
+  lender_.tick(start + std::chrono::milliseconds(500));
+  EXPECT_FALSE(units_.is_cancelled(1));
+  const pool::TaskPtr clocked = submit({});
+  client.ask(pool::Cancel{9});  // So that it isn't silent.
+  lender_.tick(Clock::now() + std::chrono::milliseconds(30));
+  EXPECT_TRUE(units_.is_cancelled(1));
+}
+
+TEST(Borrower, GoesOnWithOtherModelsAfterOneThatItsLenderFailsOn) {
+  using namespace pool;
+  asio::io_context io;
+  IoLoop loop(io);
+  const auto store = std::make_shared<ModelStore>();
+  const auto good = std::make_shared<const PoolModel>(store, windowed_surface_code(3).model);
+  const auto bad = std::make_shared<const PoolModel>(store, windowed_surface_code(5).model);
+  SimulatedUnits units(1);
+  Scheduler scheduler(units, LateWindows::kWait);
+  const auto failures_left = std::make_shared<std::atomic<int>>(1);
+  const auto prepare = [=](const Model&) {
+    if ((*failures_left)-- > 0) throw Error("no room");
+    return std::shared_ptr(good);
+  };
+  Lender lender(loop, scheduler, units, {[] {}, prepare});
+  std::unique_ptr<Loan> loan;
+  const Listener listener(io, {"127.0.0.1", 0}, nullptr, [&](const std::shared_ptr<Connection>& accepted) {
+    loan = lender.lend([accepted](ByteView frame) { accepted->send(frame); });
+    accepted->start({.on_frame = [&](ByteView frame) { loan->receive(frame); }, .on_closed = [](auto) {}});
+  });
+  const auto borrower = std::make_shared<Borrower>(
+      loop, [&](const LenderAddress& to) { return connect_to(io, to.address, nullptr); },
+      LenderAddress{{"127.0.0.1", listener.port()}, nullptr, pack(std::vector<ToLender>())},
+      Units::Handlers{.on_quiet = [] {}});
+  borrower->connect();
+  const auto accepts = [&](const PoolModel& model, Time now) {
+    const bool accepted = borrower->accept(model, now);
+    borrower->flush();
+    return accepted;
+  };
+  const Time start = Clock::now();
+  run_until(io, [&] { return !accepts(*bad, start) && accepts(*good, start); });
+  run_until(io, [&] { return accepts(*bad, start + std::chrono::hours(1)); });
 }
 
 /// The parameter says whether its own streams make it busy, or a queue of lent work.

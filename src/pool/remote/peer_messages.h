@@ -26,7 +26,8 @@ struct ShareModel {
 
 struct ModelReady {
   uint64_t key = 0;
-  SG_FIELDS(key)
+  bool is_refused = false;  ///< The lender couldn't prepare it, and declines its orders.
+  SG_FIELDS(key, is_refused)
 };
 
 /// A frame's messages leave room for its checksum.

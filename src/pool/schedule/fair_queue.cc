@@ -7,6 +7,7 @@ namespace {
 
 /// An owner with a limit may use at once what the limit gives it in this time.
 constexpr Duration kBurst = std::chrono::milliseconds(100);
+constexpr size_t kOwnersAlwaysKept = 64;
 
 }  // namespace
 
@@ -62,6 +63,16 @@ TaskPtr FairQueue::pop(Time now) {
 void FairQueue::update_level(Time now) {
   const Owner* const owner = least_served(now);
   level_ = owner != nullptr ? std::max(level_, owner->served) : most_served_;
+  if (owners_.size() > 2 * owners_kept_ + kOwnersAlwaysKept) forget_idle_owners();
+}
+
+void FairQueue::forget_idle_owners() {
+  std::erase_if(owners_, [&](const auto& entry) {
+    const Owner& owner = entry.second;
+    return owner.share.weight == CpuShare().weight && owner.share.cores == 0 && owner.streams.empty() &&
+           owner.unfinished == Duration() && owner.served <= level_;
+  });
+  owners_kept_ = owners_.size();
 }
 
 FairQueue::Owner* FairQueue::least_served(Time now) const {

@@ -32,6 +32,7 @@ class FairQueue {
   TaskPtr pop(Time now);
   /// Call it before judging shares.
   void update_level(Time now);
+  size_t owners() const { return owners_.size(); }
 
  private:
   struct Stream {
@@ -52,7 +53,11 @@ class FairQueue {
   /// Of those who wait and are under their limits.
   Owner* least_served(Time now) const;
 
+  /// Those that are no different from a newcomer.
+  void forget_idle_owners();
+
   std::unordered_map<uint64_t, Owner> owners_;
+  size_t owners_kept_ = 0;       ///< By the last `forget_idle_owners`.
   std::vector<Owner*> waiting_;  ///< Those with streams.
   Duration level_{};             ///< The virtual time. Invariant: it only grows, up to `most_served_`.
   Duration most_served_{};

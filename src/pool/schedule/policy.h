@@ -78,6 +78,8 @@ constexpr Duration kTimeout = milliseconds(10);
 constexpr Duration kLongTimeout = milliseconds(250);
 /// A task that was late this often is probably a giant that didn't look like one. It is then bulk.
 constexpr uint32_t kMostPromptAttempts = 3;
+/// So is one whose clusters grow for long, once it has taken twice its expected CPU time and this much.
+constexpr Duration kOverrun = milliseconds(2);
 /// When the whole machine is short of cores every unit is late, and retrying makes it worse. So retries get
 /// one part in this many of the units' time, and may run this far ahead of that.
 constexpr uint32_t kWorkPerRetry = 20;
@@ -97,6 +99,8 @@ constexpr double kLeastLoadToBorrow = 0.25;
 constexpr Duration kBorrowedPerUnit = milliseconds(5);
 /// A pool lends units to a grid only while its own streams take less than this share of its units' time.
 constexpr double kMostLoadToLend = 0.5;
+/// A model that a lender couldn't take is sent again after this long.
+constexpr Duration kRestAfterRefusal = std::chrono::minutes(1);
 /// A lender that declines is busy, and each order offered to it costs the network a window.
 constexpr Duration kRestAfterDecline = milliseconds(100);
 /// Boxes give their units back if their borrower is silent for twice their expected time and this much.

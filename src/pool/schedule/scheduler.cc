@@ -20,7 +20,7 @@ bool is_for_the_planner(const Task& task) {
 }
 
 bool may_be_prompt(const Task& task) {
-  return !task.options().background && task.attempts < kMostPromptAttempts;
+  return !task.options().background && !task.has_overrun && task.attempts < kMostPromptAttempts;
 }
 
 bool may_travel(const Task& task) {
@@ -163,11 +163,33 @@ void Scheduler::make_way(Time now) {
   }
 }
 
-void Scheduler::withdraw_queued_grids(Time now) {
-  std::set<AttemptId> queued;
-  for (const auto& [id, attempt] : attempts_) {
-    if (attempt.live && attempt.result.units > 1 && attempt.task->options().grid) queued.insert(id);
+bool Scheduler::has_waiting_clock(Time now) const {
+  const std::vector<Units::Running> running = local_.running();
+  return std::ranges::any_of(attempts_, [&](const auto& entry) {
+    const auto& [id, attempt] = entry;
+    return attempt.live && attempt.needs_prompt_workers && !attempt.task->options().background &&
+           now - attempt.queued > kLongestBox &&
+           std::ranges::count(running, id, &Units::Running::attempt) == 0;
+  });
+}
+
+bool Scheduler::has_spanning_grid() const {
+  return std::ranges::any_of(requested_, [&](AttemptId id) {
+    const Attempt& attempt = attempts_.at(id);
+    return attempt.needs_prompt_workers && attempt.parts.size() > 1;
+  });
+}
+
+void Scheduler::clear_the_way(Time now) {
+  const auto is_background = [&](AttemptId id) { return attempts_.at(id).task->options().background; };
+  if (std::ranges::none_of(requested_, is_background) || !has_waiting_clock(now)) return;
+  for (const AttemptId id : std::set(requested_)) {
+    if (is_background(id)) on_mishap(id, Mishap::kGaveUp, now);
   }
+}
+
+void Scheduler::withdraw_queued_grids(Time now) {
+  std::set<AttemptId> queued = requested_;
   for (const auto& [id, since] : local_.running()) queued.erase(id);
   for (const AttemptId id : queued) {
     const TaskPtr task = attempts_.at(id).task;
@@ -230,6 +252,8 @@ void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<P
   }
   task->waiting = false;
   task->live.push_back(id);
+  attempt.needs_prompt_workers = attempt.parts.front().units == &local_ && priority != Priority::kBulk;
+  if (boxes > 1 && task->options().grid) requested_.insert(id);
   if (would_hold_up_clocks(*task, boxes)) in_the_way_.insert(id);
   if (task->attempts++ != 0) retries_++;
   attempt.is_lent = attempt.parts.front().units != &local_ && boxes == 1;
@@ -279,6 +303,7 @@ void Scheduler::answered(Answer answer, Time now) {
   task->source->cpu.add(ended.result.cpu, now);
   if (!ended.live) return;
   std::erase(task->live, id);
+  requested_.erase(id);
   in_the_way_.erase(id);
   if (!ended.outcomes.empty()) {
     task->source->short_since.reset();
@@ -295,6 +320,7 @@ void Scheduler::on_mishap(AttemptId id, Mishap mishap, Time now) {
     task->unstarted++;
     note_shortage(*task, now);
   }
+  task->has_overrun |= mishap == Mishap::kGaveUp && attempts_.at(id).result.units == 1;
   // One unit decides what fails, so that failures don't depend on the grid.
   task->needs_one_unit |= mishap == Mishap::kGaveUp || mishap == Mishap::kCrashed;
   task->deaths += mishap == Mishap::kKilled || mishap == Mishap::kCrashed ? 1 : 0;
@@ -311,6 +337,7 @@ void Scheduler::abandon(AttemptId id, Time now) {
   Attempt& attempt = attempts_.at(id);
   SG_CHECK(attempt.live);
   attempt.live = false;
+  requested_.erase(id);
   in_the_way_.erase(id);
   std::erase(attempt.task->live, id);
   for (const Part& part : attempt.parts) part.units->cancel(id, now);
@@ -355,6 +382,7 @@ void Scheduler::tick(Time now) {
     const TaskPtr task = held_.extract(held_.begin()).mapped();
     if (task->on_result) place(task, now);
   }
+  clear_the_way(now);
   if (late_windows_ == LateWindows::kWait) return;
   retries_paid_at_ = std::max(retries_paid_at_, now);
   bool grid_has_stalled = false;

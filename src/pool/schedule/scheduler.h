@@ -40,6 +40,10 @@ class Scheduler {
   uint32_t units() const;
   /// The share of the local units' time that prompt work has lately taken.
   double load(Time now) const { return recent_work_.units(now) / local_.count(); }
+  /// Whether work with a clock has waited for a prompt worker for longer than any box should take.
+  bool has_waiting_clock(Time now) const;
+  /// Whether a grid of this pool's has boxes both here and on other machines.
+  bool has_spanning_grid() const;
   /// Attempts beyond the first of each task.
   uint64_t retries() const { return retries_; }
 
@@ -58,7 +62,8 @@ class Scheduler {
     Time queued;
     bool live = true;
     bool retried = false;
-    bool is_lent = false;  ///< Wholly, so the lender charges its owner.
+    bool is_lent = false;               ///< Wholly, so the lender charges its owner.
+    bool needs_prompt_workers = false;  ///< Of this machine.
     size_t unanswered = 0;
     std::vector<Outcome> outcomes;               ///< By box.
     std::vector<BoxSpeeds::Sample> round_times;  ///< By box.
@@ -75,6 +80,8 @@ class Scheduler {
   Units* lender_for(const Task& task, Time now) const;
   /// Background grids that would hold the prompt workers for long go on as bulk work.
   void make_way(Time now);
+  /// All background grids go on as bulk work if they do hold up a clock, whatever was expected of them.
+  void clear_the_way(Time now);
   /// Behind a grid that has stalled, each would hold the healthy units until its own timeout.
   void withdraw_queued_grids(Time now);
   /// Returns whether the task has left `forced_`.
@@ -96,7 +103,8 @@ class Scheduler {
   std::multimap<Time, TaskPtr> held_;  ///< Tasks that units keep dying on, by the time of their next attempt.
   std::unordered_map<AttemptId, Attempt> attempts_;
   AttemptId last_attempt_ = 0;
-  std::set<AttemptId> in_the_way_;  ///< For `make_way`.
+  std::set<AttemptId> requested_;   ///< The live attempts on grids that were asked for.
+  std::set<AttemptId> in_the_way_;  ///< Of those, for `make_way`.
   std::optional<Time> last_clocked_;
   RecentWork recent_work_;  ///< Of prompt tasks, and of those lent out.
   RecentWork starved_;      ///< The local units' waits for a core.

@@ -145,6 +145,22 @@ TEST_F(SchedulerTest, AGridThatWasAskedForWaitsLongerForAStoppedUnit) {
   EXPECT_EQ(window.result.value().units, 2);
 }
 
+TEST_F(SchedulerTest, CancelsAGridWhoseRetryFindsNoRoom) {
+  local_.units[0].stopped = true;
+  const Record& window = submit(milliseconds(2), {.grid = GridShape{2, 1, 2}});
+  EXPECT_TRUE(local_.orders_by_priority.empty()) << "it starts only on enough units";
+  local_.units[0].stopped = false;
+  run_for(microseconds(200));
+  local_.units[0].stopped = true;
+  run_for(milliseconds(200));
+  EXPECT_FALSE(local_.is_cancelled(1));
+  run_for(milliseconds(100));
+  EXPECT_TRUE(local_.is_cancelled(1));
+  EXPECT_EQ(std::ranges::count_if(local_.units, [](const auto& unit) { return unit.prompt.has_value(); }), 1);
+  run_for(milliseconds(11'000));
+  EXPECT_EQ(window.result.value().units, 1);
+}
+
 TEST_F(SchedulerTest, RetriesTakeAtMostATwentiethOfTheUnitsAndACredit) {
   local_.slowness = 4;
   add_load(0.4, milliseconds(8), {});  // Each is late, and there is room to retry them all.
@@ -380,6 +396,41 @@ TEST_F(SchedulerTest, ALongBackgroundGridMakesWayForAClock) {
   run_for(milliseconds(3000));
   EXPECT_LT(clocked.worst, milliseconds(20));
   EXPECT_TRUE(beside.result);
+}
+
+TEST_F(SchedulerTest, ABackgroundGridThatLookedShortMakesWayForAClockToo) {
+  local_.box_slowness = 1000;
+  for (int i = 0; i < 3; i++)
+    submit(milliseconds(4), {.background = true, .owner = 1, .grid = GridShape{2, 2, 1}});
+  run_for(milliseconds(10));
+  const Load& clocked = add_load(0.1, milliseconds(1), {.owner = 2});
+  run_for(milliseconds(3000));
+  EXPECT_LT(clocked.worst, milliseconds(35));
+  for (const Record& window : records_) EXPECT_TRUE(window.result);
+}
+
+TEST_F(SchedulerTest, AWindowThatAPromptWorkerGivesUpIsBulk) {
+  const Record& window = submit(milliseconds(1));
+  end_busy_unit(Mishap::kGaveUp);
+  run_for(milliseconds(5));
+  EXPECT_TRUE(window.result.value().outcome);
+  EXPECT_EQ(local_.orders_by_priority,
+            (std::map<Priority, size_t>{{Priority::kPrompt, 1}, {Priority::kBulk, 1}}));
+}
+
+TEST(FairQueue, ForgetsOwnersWhoHaveGoneButNoLimitOrWork) {
+  FairQueue queue;
+  const Time now;
+  queue.set_share(1, {.cores = 1});
+  queue.charge(1, std::chrono::hours(1), now);
+  queue.add_unfinished(2, milliseconds(5));
+  for (uint64_t owner = 3; owner < 10'000; owner++) {
+    queue.charge(owner, milliseconds(1), now);
+    queue.update_level(now);
+  }
+  EXPECT_LT(queue.owners(), 100);
+  EXPECT_FALSE(queue.is_under_limit(1, now));
+  EXPECT_FALSE(queue.is_within_share(2, milliseconds(5), now));
 }
 
 TEST_F(SchedulerTest, OnlyAStreamThatOutgrowsThePoolBorrows) {

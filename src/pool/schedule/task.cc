@@ -16,7 +16,8 @@ Order make_order(const Task& task, AttemptId attempt, const GridShape& shape, Bo
       .model = model.place(),
       .rule = options.rule,
       .expected_ns = static_cast<uint64_t>(std::chrono::nanoseconds(task.cost).count()) / shape.units(),
-      .owner = options.owner};
+      .owner = options.owner,
+      .is_background = options.background};
   if (shape.units() == 1) {
     std::visit([&](const auto& work) { order.work = work; }, task.work);
     return order;

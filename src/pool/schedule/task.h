@@ -49,6 +49,7 @@ struct Task {
   std::vector<AttemptId> live;  ///< The attempts that may yet give the result.
   bool waiting = false;         ///< For its next attempt.
   bool needs_one_unit = false;  ///< A grid has failed on it.
+  bool has_overrun = false;     ///< A prompt worker has given it up.
   bool is_in_share = false;     ///< It counts among its owner's unfinished work here.
   uint32_t attempts = 0;
   uint32_t unstarted = 0;  ///< Of those, the ones that were declined or withdrawn.

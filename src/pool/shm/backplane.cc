@@ -21,8 +21,8 @@ struct Label {
   uint32_t units;
 };
 
-struct alignas(64) Counter {
-  std::atomic<uint32_t> value;
+struct alignas(64) UnitSigns {
+  std::array<WorkerSigns, kWorkerClasses.size()> by_class;
 };
 
 size_t unit_rings_offset(size_t units) {
@@ -38,7 +38,7 @@ struct Backplane::Header {
   std::array<Doorbell, kMaxUnits * kWorkerClasses.size()> doorbells;
   std::array<WorkQueue, kPriorities.size()> queues;
   std::array<Sleepers, kWorkerClasses.size()> sleepers;
-  std::array<Counter, kMaxUnits> box_steps;
+  std::array<UnitSigns, kMaxUnits> signs;
   std::array<ShownCore, kMaxUnits + 1> cores;  ///< Of the prompt workers, and then of the pool.
 };
 
@@ -80,7 +80,9 @@ Sleepers& Backplane::sleepers(WorkerClass worker_class) const {
   return header().sleepers[static_cast<size_t>(worker_class)];
 }
 
-std::atomic<uint32_t>& Backplane::box_steps(uint32_t unit) const { return header().box_steps[unit].value; }
+WorkerSigns& Backplane::signs(uint32_t worker) const {
+  return header().signs[worker % units_].by_class[worker / units_];
+}
 
 std::span<ShownCore> Backplane::cores() const { return {header().cores.data(), units_ + 1}; }
 CorePlacement Backplane::pool_placement() const { return {cores(), units_}; }

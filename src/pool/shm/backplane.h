@@ -1,5 +1,6 @@
 #pragma once
 
+#include <csignal>
 #include <memory>
 #include <optional>
 
@@ -41,6 +42,17 @@ class Sleepers {
   alignas(64) std::array<std::atomic<uint64_t>, kMaxUnits / 64> words_;
 };
 
+/// A unit that one of these ends has crashed, and wasn't just killed.
+inline constexpr std::array kCrashSignals{SIGABRT, SIGSEGV, SIGBUS, SIGILL, SIGFPE};
+
+/// What a worker and its pool tell each other in the midst of an order.
+struct WorkerSigns {
+  /// Counts its boxes' steps and its pauses in long growth, so that the pool can tell slow work from stalled.
+  std::atomic<uint32_t> steps;
+  std::atomic<bool> has_crashed;     ///< The fault that ends its unit was on its thread.
+  std::atomic<AttemptId> cancelled;  ///< The last of its orders that the pool gave up.
+};
+
 /// The memory that a pool shares with its units: queues of orders, doorbells, rings between the pool and each
 /// worker, and rings between any two units. It is an anonymous sparse file, so only rings in use take memory,
 /// and nothing outlives the processes.
@@ -72,9 +84,7 @@ class Backplane {
   Doorbell& doorbell(uint32_t worker) const;
   WorkQueue& queue(Priority priority) const;
   Sleepers& sleepers(WorkerClass worker_class) const;
-  /// Counts the steps of the boxes that a unit has run, so that the pool can tell a slow grid from a stalled
-  /// one.
-  std::atomic<uint32_t>& box_steps(uint32_t unit) const;
+  WorkerSigns& signs(uint32_t worker) const;
   CorePlacement pool_placement() const;
   /// A bulk worker gives way to any other thread, so it has none.
   std::optional<CorePlacement> placement(uint32_t worker) const;

@@ -1,5 +1,6 @@
 #include "pool/unit/box_run.h"
 
+#include "base/error.h"
 #include "decode/segment_steps.h"
 
 namespace seamgrid::pool {
@@ -25,7 +26,11 @@ std::optional<Answer> BoxRun::advance(MappedModels& cache, Corrector& corrector)
   Answer answer{.attempt = order_.attempt};
   const std::optional<Time> started = part_ ? std::nullopt : std::optional(Clock::now());
   if (started && !start(cache, corrector)) return answer;
-  ready_ = !part_->finished() && part_->advance(*this);
+  try {
+    ready_ = !part_->finished() && part_->advance(*this);
+  } catch (const Error&) {
+    return answer;  // The window is past the kernel's limits, as one unit will report.
+  }
   if (started) round_time_ = (Clock::now() - *started) / std::max(input_rounds_.size(), 1U);
   if (!part_->finished()) return std::nullopt;
   ready_ = false;

@@ -7,6 +7,12 @@
 
 namespace seamgrid::pool {
 
+void Corrector::start(const Job& job) {
+  corrections_.rounds.clear();
+  corrections_.open.reset();
+  corrections_.carried = job.carried_in;
+}
+
 Outcome Corrector::run(const KernelModel& model, Rule rule, const Job& job) {
   kernel().clock().turn_to(Step::kUnpack);
   // If some of the code is malformed, each window is read apart, so that only those with the damage fail.
@@ -14,7 +20,7 @@ Outcome Corrector::run(const KernelModel& model, Rule rule, const Job& job) {
   const bool is_whole = decode_pieces(job.input, input_begin, job.input_end, input_);
   kernel().clock().turn_to(Step::kOther);
   Outcome outcome;
-  corrections_.carried = job.carried_in;
+  start(job);
   carried_in_ = job.carried_in.value_or(std::vector<EdgeIndex>());
   segments_.clear();
   for (Round offset = 0; offset < job.extent.rounds;) {
@@ -81,6 +87,7 @@ void Corrector::record(const Job& job, Round offset, const Segment& segment, std
 }
 
 Outcome Corrector::run(const KernelModel& model, const Junction& junction) {
+  corrections_.rounds.clear();
   const bool closed = steps_.close(model, junction, corrections_.rounds);
   return {.batches = {{.failed = !closed, .edges = take_code()}}};
 }
@@ -88,7 +95,7 @@ Outcome Corrector::run(const KernelModel& model, const Junction& junction) {
 std::optional<Outcome> Corrector::finish(const KernelModel& model, const Job& job, Round first,
                                          RoundsView defects, WindowEdges& edges) {
   const Segment segment = job.segment(model.model().windowing(), 0);
-  corrections_.carried = job.carried_in;
+  start(job);
   if (!steps_.finish(model, segment, first, defects, edges, corrections_)) return std::nullopt;
   Outcome outcome{.open = std::exchange(corrections_.open, std::nullopt),
                   .carried_out = std::move(*corrections_.carried)};

@@ -20,6 +20,8 @@ class Corrector {
   Kernel& kernel() { return steps_.kernel(); }
 
  private:
+  /// Drops what an interrupted job left.
+  void start(const Job& job);
   /// Decodes `segments_`, which start `offset` rounds into the job.
   void add_segments(const KernelModel& model, Rule rule, const Job& job, Round offset, Outcome& outcome);
   /// Adds the segment to the outcome's last batch, or to a new one. It has no `defects` if it failed.

@@ -27,6 +27,8 @@ void WorkMeter::start() {
   started_ = Clock::now();
 }
 
+Duration WorkMeter::cpu_so_far() const { return thread_cpu_time() - cpu_at_start_; }
+
 void WorkMeter::stop(Answer& answer) {
   const Duration held = Clock::now() - started_;
   const Duration cpu = thread_cpu_time() - cpu_at_start_;

@@ -9,6 +9,8 @@ namespace seamgrid::pool {
 class WorkMeter {
  public:
   void start();
+  /// Polling included.
+  Duration cpu_so_far() const;
   /// Waits for other units are not the order's work.
   void add_polling(Duration time) { polled_ += time; }
   /// Sets the answer's times.

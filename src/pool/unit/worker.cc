@@ -26,6 +26,14 @@ void relax([[maybe_unused]] int times) {
 #endif
 }
 
+/// On a prompt worker. A junction has nowhere else to go.
+std::optional<Duration> budget_of(const Order& order) {
+  const BoxJob* const box = std::get_if<BoxJob>(&order.work);
+  if (box != nullptr ? box->effort != Effort::kBounded : !std::holds_alternative<Job>(order.work))
+    return std::nullopt;
+  return 2 * std::chrono::nanoseconds(order.expected_ns) + policy::kOverrun;
+}
+
 }  // namespace
 
 Worker::Worker(const Backplane& backplane, const ModelStore& models, const OrderStore& orders, uint32_t id,
@@ -44,6 +52,7 @@ Worker::Worker(const Backplane& backplane, const ModelStore& models, const Order
 }
 
 void Worker::run() {
+  set_interrupter(std::bind_front(&Worker::on_pause, this));
   tell_pool(Started{});
   while (true) {
     poll_links();
@@ -62,8 +71,17 @@ bool Worker::run_next_order() {
     Order order = load_order(orders_, taken->order);
     const BoxIndex box = order.box();
     if (placement_) placement_->take();
-    Answer answer = std::holds_alternative<BoxJob>(order.work) ? run_box(std::move(order), *queue, *taken)
-                                                               : run_whole(order);
+    attempt_ = order.attempt;
+    budget_ = backplane_.class_of(id_) == WorkerClass::kPrompt ? budget_of(order) : std::nullopt;
+    Answer answer{.attempt = attempt_};
+    try {
+      answer = std::holds_alternative<BoxJob>(order.work) ? run_box(std::move(order), *queue, *taken)
+                                                          : run_whole(order);
+    } catch (const Interrupted&) {
+      answer.mishap = Mishap::kGaveUp;
+    }
+    box_.run = nullptr;
+    box_.unsent.clear();
     answer.box = box;
     answer.unit = id_;
     meter_.stop(answer);
@@ -74,6 +92,14 @@ bool Worker::run_next_order() {
   return false;
 }
 
+void Worker::on_pause(Pause pause) {
+  WorkerSigns& signs = backplane_.signs(id_);
+  if (signs.cancelled.load(std::memory_order_relaxed) == attempt_) throw Interrupted{};
+  if (pause != Pause::kInLongGrowth) return;
+  signs.steps.fetch_add(1, std::memory_order_relaxed);
+  if (budget_ && meter_.cpu_so_far() > *budget_) throw Interrupted{};
+}
+
 Answer Worker::run_whole(const Order& order) {
   const std::shared_ptr<const KernelModel> model = cache_.model(order.model);
   if (const Job* job = std::get_if<Job>(&order.work))
@@ -82,7 +108,6 @@ Answer Worker::run_whole(const Order& order) {
 }
 
 Answer Worker::run_box(Order order, const WorkQueue& queue, const WorkQueue::Taken& taken) {
-  box_.attempt = order.attempt;
   box_.queue = &queue;
   box_.first_ticket = taken.first;
   box_.first_box = order.box() - taken.index;
@@ -90,7 +115,7 @@ Answer Worker::run_box(Order order, const WorkQueue& queue, const WorkQueue::Tak
   BoxRun run(std::move(order), std::bind_front(&Worker::send_box_frame, this));
   box_.run = &run;
   placement_->avoid_others();
-  std::atomic<uint32_t>& steps = backplane_.box_steps(id_);
+  std::atomic<uint32_t>& steps = backplane_.signs(id_).steps;
   std::optional<Answer> answer;
   for (uint32_t turn = 1; box_.run && !(answer && box_.unsent.empty()); turn++) {
     if (!answer && run.is_ready()) {
@@ -106,9 +131,7 @@ Answer Worker::run_box(Order order, const WorkQueue& queue, const WorkQueue::Tak
     }
     if (turn % kTurnsBetweenConfirms == 0) links_.confirm();
   }
-  box_.run = nullptr;
-  box_.unsent.clear();
-  return answer ? std::move(*answer) : Answer{.attempt = box_.attempt};
+  return answer ? std::move(*answer) : Answer{.attempt = attempt_};
 }
 
 template <class IsDone>
@@ -175,7 +198,7 @@ bool Worker::serve(uint32_t source) {
       const auto message = unpack<ToWorker>(frame);
       if (const Relay* relay = std::get_if<Relay>(&message))
         return on_box_frame(relay->header, relay->body.view());
-      if (std::get<Cancel>(message).attempt == box_.attempt) box_.run = nullptr;
+      if (std::get<Cancel>(message).attempt == attempt_) box_.run = nullptr;
     });
   }
   return neighbour(source).serve([&](ByteView frame) {

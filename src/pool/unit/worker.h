@@ -1,5 +1,6 @@
 #pragma once
 
+#include "decode/interruption.h"
 #include "pool/shm/backplane.h"
 #include "pool/shm/switchboard.h"
 #include "pool/unit/box_run.h"
@@ -20,7 +21,6 @@ class Worker {
  private:
   /// The box under way.
   struct Box {
-    AttemptId attempt = 0;
     BoxRun* run = nullptr;  ///< Null if there is none, or it has been cancelled.
     const WorkQueue* queue = nullptr;
     WorkQueue::Ticket first_ticket = 0;
@@ -29,9 +29,13 @@ class Worker {
     std::vector<Relay> unsent;                   ///< Frames for boxes that no unit had taken yet.
   };
 
+  struct Interrupted {};
+
   /// Returns whether there was one.
   bool run_next_order();
   bool has_orders() const;
+  /// Throws `Interrupted` if the order is cancelled, or should make way.
+  void on_pause(Pause pause);
   Answer run_whole(const Order& order);
   Answer run_box(Order order, const WorkQueue& queue, const WorkQueue::Taken& taken);
 
@@ -65,6 +69,8 @@ class Worker {
   Corrector corrector_;
   WorkMeter meter_;
   Bytes frame_;
+  AttemptId attempt_ = 0;           ///< Of the order under way,
+  std::optional<Duration> budget_;  ///< and the CPU time after which it gives up in long growth.
   Box box_;
 };
 
