@@ -1,5 +1,6 @@
 """A decoder written from docs/rule.md alone, which shares nothing with the program."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import chain, pairwise, repeat
@@ -185,13 +186,14 @@ def decode_slab(model: Model, slab: Slab, rule: str, fired: set[int]) -> set[Edg
     return set().union(*results.values())
 
 
-def segments(model: Model) -> Iterator[tuple[int, range, range]]:
+def segments(model: Model, sealed_after: float = math.inf) -> Iterator[tuple[int, range, range]]:
     """Each segment's first round, core and window."""
     length, start = max(model.round_of, default=-1) + 1, 0
-    while start < length:
+    end = int(min(length, sealed_after))
+    while start < end:
         is_last = model.core == 0 or start + model.core + model.buffer >= length
-        core = range(start + 1 if start else 0, length if is_last else start + model.core)
-        yield start, core, range(max(core.start - model.buffer, 0), min(core.stop + model.buffer, length))
+        core = range(start + 1 if start else 0, end if is_last else min(start + model.core, end))
+        yield start, core, range(max(core.start - model.buffer, 0), min(core.stop + model.buffer, end))
         start = core.stop
 
 
@@ -203,10 +205,11 @@ def toggled(defects: set[int], edges: set[Edge]) -> set[int]:
 
 
 class Decoder:
-    def __init__(self, graph: Graph) -> None:
+    def __init__(self, graph: Graph, sealed_after: float = math.inf) -> None:
         self.model = model = Model(graph)
-        self.windows = [(range(s, core.stop), Slab(model, window)) for s, core, window in segments(model)]
-        self.junctions = [Junction(graph, start) for start, _, _ in segments(model) if start]
+        cut = list(segments(model, sealed_after))
+        self.windows = [(range(s, core.stop), Slab(model, window)) for s, core, window in cut]
+        self.junctions = [Junction(graph, start) for start, _, _ in cut if start]
 
     def decode(self, fired: set[int], rule: str) -> set[Edge]:
         model = self.model
@@ -215,7 +218,7 @@ class Decoder:
         for segment, window in self.windows:
             result = decode_slab(model, window, rule, fired)
             kept |= {edge for edge in result if model.round_of[edge[0]] in segment}
-        left = toggled(fired, kept)
+        self.left = toggled(fired, kept)  # For the junctions.
         for junction in self.junctions:
-            kept ^= junction.close(left)
+            kept ^= junction.close(self.left)
         return kept ^ model.likely

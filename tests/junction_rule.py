@@ -25,7 +25,8 @@ class Junction:
         found, queue = {}, [(0, source)]
         while queue:
             distance, here = heappop(queue)
-            if found.setdefault(here, distance) == distance:
+            if here not in found:
+                found[here] = distance
                 for there, weight, _ in self.steps[here]:
                     if there != BOUNDARY and there not in found:
                         heappush(queue, (distance + weight, there))

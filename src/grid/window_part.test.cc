@@ -8,11 +8,16 @@
 
 #include <cstdlib>
 #include <map>
+#include <set>
 
+#include "base/disjoint_sets.h"
 #include "decode/kernel.h"
+#include "decode/kernel/state.h"
 #include "decode/kernel/tables.h"
 #include "decode/reference.h"
 #include "grid/columns.h"
+#include "grid/settle_alone/box.h"
+#include "grid/settle_alone/window_rows.h"
 #include "grid/simulator.testing.h"
 #include "model/fixtures.testing.h"
 #include "rounds/sample.testing.h"
@@ -122,6 +127,33 @@ class GridTest : public testing::Test {
     kernel_.start_batch(*model_);
     EXPECT_TRUE(kernel_.add_window(slab, defects));
     return !kernel_.run(model_->half_passes(rule));
+  }
+
+  /// The most units that own defects of one cluster. The boundary joins none.
+  size_t most_units_of_a_cluster(const BoxLayout& layout, const Slab& slab, RoundsView defects) {
+    const GridWindow window{{.shape = layout.shape(), .slab = slab}, &*model_, &layout};
+    const Box box(window, 0);
+    size_t most = 0;
+    kernel_.observe([&](const HalfPass& pass, const kernel::State& state) {
+      const WindowRows rows(state, box.graph());
+      DisjointSets clusters(state.owners.size);
+      for (size_t fill = 0; fill < state.fills.size; fill++) {
+        if (state.fills.other_owner[fill] != 0)
+          clusters.join(state.fills.owner[fill], state.fills.other_owner[fill]);
+      }
+      const uint32_t* const positions = state.part->defects.position.data();
+      const std::span fired(positions, state.part->defects.size);
+      std::map<uint32_t, std::set<BoxIndex>> units;
+      for (size_t row = 1; row < state.awake.size; row++) {
+        if (!std::ranges::binary_search(fired, state.awake.position[row])) continue;
+        std::set<BoxIndex>& its = units[clusters.root(state.awake.label[row] / 16)];
+        its.insert(box.owner(rows.vertex_at(pass.part, state.awake.position[row])));
+        most = std::max(most, its.size());
+      }
+    });
+    EXPECT_FALSE(is_stuck(Rule::kPlain, slab, defects));
+    kernel_.observe(nullptr);
+    return most;
   }
 
   void note_geometry(const BoxLayout& layout, const Slab& slab, const std::vector<SlabEdge>& edges) {
@@ -253,11 +285,24 @@ TEST_F(GridTest, ManyDenseCutsGiveTheKernelsEdges) {
   }
 }
 
-TEST_F(GridTest, ClustersOnACutSeamSpanManyUnits) {
-  use_model(surface_code_dem({.distance = 12, .rounds = 60, .p_bulk = 0.004, .p_seam = 0.2}));
+TEST_F(GridTest, ClustersOnACutSeamSpanTwentyUnits) {
+  use_model(surface_code_dem({.distance = 12, .rounds = 24, .p_bulk = 0.008, .p_seam = 0.3}));
   const BoxLayout layout(model_->model(), {4, 4, 6}, Cuts::kEven);
-  for (int i = 0; i < 2; i++) check(layout, {60, 0, 60}, sample_shot(*noisy_, 60, random_).defects);
+  const Slab slab{24, 0, 24};
+  size_t widest = 0;
+  for (int i = 0; i < 4; i++) {
+    const RoundLists defects = sample_shot(*noisy_, slab.end, random_).defects;
+    check(layout, slab, defects);
+    widest = std::max(widest, most_units_of_a_cluster(layout, slab, defects));
+  }
+  EXPECT_GE(widest, 20);
   EXPECT_GT(seen_.regrown, 0);
+}
+
+TEST_F(GridTest, LeavesToOneUnitAWindowThatIsTooLargeForTheKernel) {
+  use_model(surface_code_dem());
+  EXPECT_TRUE(fits_grid(*model_, {kEndless, 0, 1000}));
+  EXPECT_FALSE(fits_grid(*model_, {kEndless, 0, 1 << 23}));
 }
 
 TEST_F(GridTest, ADefectThatGrowsThroughTimeCrossesTheChain) {

@@ -118,6 +118,17 @@ TEST_F(Balance, NodesThatDifferTwofoldBecomeAboutEquallyBusyWhateverTheNumberOfC
   }
 }
 
+TEST_F(Balance, LeavesALoneStreamWhereItIs) {
+  for (const double work : {0.1, 0.9, 2.0}) {
+    streams.clear();
+    views.clear();
+    loads.clear();
+    start({1, 1, 1}, 1, {work});
+    EXPECT_EQ(run_for(kStep), 1);
+    EXPECT_EQ(run_for(1min), 0) << work;
+  }
+}
+
 TEST_F(Balance, AFewGiantsEndUpApartAndStayThere) {
   std::vector<double> works = uneven(100, 1.2);
   works[0] = works[5] = works[10] = 0.4;
