@@ -12,3 +12,6 @@ until their catalogs or the next gossip told them.
 **Test:** `Cells.StreamsOutliveMostOfTheirCellIfItsMachinesDieOneAtATime`, unchanged.
 
 **Cost:** At most one more round of gossip for each replica and 150 ms of such requests.
+
+**Why the replicas hadn't heard:** A newcomer from another cell has never heard from them, so it takes those links for cut, and announces the move through a neighbour that doesn't know them.
+Sending that word directly too also ended the stall, and was dropped: with the fix above, 24 seeds had the same lags without it.

@@ -150,3 +150,12 @@ the gap for damage. The marks are now left out of the saved copy, and read whole
 
 **Cost.** A new client has heard no revision, so on a cluster that has seen many deletions its first opening asks twice. With or
 without this change, churn is dear: at 50 to 60 streams opened and deleted a second, five etcds with TLS took 2.8 cores in all, on a busy host.
+
+## Leads about machines
+
+| Lead | What we found |
+|---|---|
+| `machine replace` and `remove` may lose jobs' files, as new disks did. | No. All 100 finished jobs were still shown after every machine had been replaced or removed and wiped in turn: one run on three machines, and one on six with `replicas = 3`. |
+| A node that was away may miss a machine's removal, as it did a job's deletion. | One watch brings every kind of record, so [that fix](bug-a_returning_node_sees_a_deleted_job.md) covers it. We didn't run it. |
+| 0.1.0 on a wiped disk may join an upgraded cluster's etcd. | Not in five runs: it waits, as `failing`. But it answers clients, and in at least one run it refused an opening, naming both versions of the rules. |
+| A client with a stale host name may count a replaced machine's votes. | That machine [now ends](bug-a_replaced_machine_that_wakes_does_no_harm.md) once its successor answers. We didn't try such a client while the successor is down. |

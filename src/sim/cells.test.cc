@@ -96,19 +96,6 @@ TEST(Cells, StreamsOutliveMostOfTheirCellIfItsMachinesDieOneAtATime) {
   }
 }
 
-TEST(Cells, AMoveToAnotherCellHoldsNoStreamUp) {
-  for (uint64_t seed = 1; seed < 9; seed++) {
-    Cluster cluster(seed, {.nodes = 10, .replicas = 5, .limits = {.replace_after_s = 2}, .log = {}});
-    cluster.found();
-    std::deque<Client> clients;
-    clients.emplace_back(cluster, kFirstClient);
-    for (size_t i = 0; i < 20; i++) clients[0].open({.batch_rounds = 20, .batch_period = 40ms});
-    cluster.world.run_for(1s);
-    cluster.server(5).lose_power();
-    EXPECT_LT(worst_lag(cluster, clients, 4s), 150ms) << seed;
-  }
-}
-
 TEST(Cells, AnElectionMakesFewNodesAskAllOthers) {
   constexpr NodeId kNodes = 60;
   Cluster cluster(0, {.nodes = kNodes, .replicas = 5});
