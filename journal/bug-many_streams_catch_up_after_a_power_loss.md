@@ -29,3 +29,6 @@ The times run from the fault's end until the streams were 2 s behind on average 
 | A job of 1,000 at 60 | 10.6 | All killed for 15 s; one wiped | 27 s; 9 s |
 | A job of 50 at 300 | 1.5 | All killed for 15 s; two cut off for 20 s; one wiped; all killed for 40 s | 22 s; 4 s; 8 s; 71 s |
 | A sweep of 200 at 600 | 6.9, and 34 for the client | All killed for 15 s; the client cut off for 15 s; paused for 10 s; two nodes paused for 15 s | 52 s; 56 s; 17 s; 4 s |
+| A job of 90 at 1,500, on nine nodes with `replicas = 3`, after [the next fix](bug-cells_clear_a_burst.md) | 2.8, which is 2.5 times | All killed for 15 s | 43 s |
+
+The fix also ends `a_wiped_node_with_many_streams_becomes_whole`, in which one restarted node never voted again.

@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import time
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
@@ -139,3 +140,31 @@ def test_recover_brings_back_the_job_of_a_node_that_was_away(cluster: Cluster, t
     cluster.run("recover", "--yes")
     assert job.shots() == [100]
     assert not cluster.node(2)["problem"]
+
+
+def test_recover_keeps_the_fuller_of_a_runs_two_results(cluster: Cluster, tmp_path: Path) -> None:
+    def cancel() -> list[int]:
+        cluster.run("job", "cancel", job.id)
+        wait_until(lambda: job.show()["state"] == "cancelled")
+        return job.shots()
+
+    job = Job(cluster, Sweep(tmp_path / "job", {**SMALL, "max_shots": 10**12}))
+    job.wait_for_shots()
+    cluster.down()
+    shutil.copytree(cluster.directory / "node0", tmp_path / "copy")
+    cluster.up()
+    time.sleep(15)  # So that the first result is nearly always the fuller.
+    first = cancel()
+    wait_until(lambda: all(node["safe_to_stop"] for node in cluster.status()["nodes"]))
+    cluster.down()
+    for node in 0, 1:
+        shutil.rmtree(cluster.directory / f"node{node}")
+    (tmp_path / "copy").rename(cluster.directory / "node0")
+    for node in 0, 1:
+        start(cluster, node)
+    wait_until(lambda: all(cluster.node(node)["pid"] for node in (0, 1)))
+    cluster.run("recover", "--yes")
+    second = cancel()
+    cluster.up()
+    cluster.run("recover", "--yes")
+    assert job.shots() == max(first, second)

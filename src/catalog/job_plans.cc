@@ -156,6 +156,7 @@ struct JobPlanner {
       end_run(run, inherits ? RunState::kFailed : advance.to,
               advance.ran_ms ? run.started_ms + *advance.ran_ms : change.time_ms);
       run.result = advance.result;
+      run.shots = advance.shots;
       if (advance.to == RunState::kFailed)
         run.failure = fmt::format("{:.{}}", advance.failure, kLongestFailure);
     }

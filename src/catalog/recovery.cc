@@ -149,6 +149,10 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
   Catalog& catalog = result.catalog = *merged;
   for (const NodeId node : nodes) {
     const Catalog& copy = copies.at(node);
+    for (const std::string& serial : copy.revoked_machines) {
+      if (std::ranges::count(catalog.revoked_machines, serial) == 0)
+        catalog.revoked_machines.push_back(serial);
+    }
     for (const User& user : later_users(copy, catalog)) catalog.users[user.name] = user;
     if (ancestry(copy, newest) == Ancestry::kDescendant) continue;
     for (const auto& [id, job] : copy.jobs) {

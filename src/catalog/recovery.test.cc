@@ -129,8 +129,11 @@ TEST(Rebuild, KeepsTheLatestCertificateThatAnyCopyKnows) {
   Catalog renewed = trunk();
   renewed.users.at("ada") = {.name = "ada", .key_id = "second", .replaced_keys = {"key"}};
   renewed.users["admin"] = {.name = "admin", .key_id = "new", .replaced_keys = {""}};
+  renewed.revoked_machines = {"serial"};
   Catalog restored = recovered_from({{0, trunk()}});
-  EXPECT_EQ(recovered_from({{0, restored}, {1, renewed}}).users, renewed.users);
+  const Catalog merged = recovered_from({{0, restored}, {1, renewed}});
+  EXPECT_EQ(merged.users, renewed.users);
+  EXPECT_EQ(merged.revoked_machines, renewed.revoked_machines);
   EXPECT_THAT(later_users(trunk(), renewed), ElementsAre());
   restored.users = renewed.users;
   restored.users.at("ada").key_id = "given after the recovery";

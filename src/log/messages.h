@@ -158,7 +158,10 @@ struct Hello {
   std::vector<NodeId> unreached;
   /// The sender shares neither a cell nor a stream with the receiver, and only answers its heartbeats.
   bool only_answers = false;
-  SG_FIELDS(mine, your_run, yours, cluster, hears_you, unreached, only_answers)
+  /// Those of the receiver's `unreached` to which the sender can forward. With cells, it may not know the
+  /// others.
+  std::vector<NodeId> bridged;
+  SG_FIELDS(mine, your_run, yours, cluster, hears_you, unreached, only_answers, bridged)
 };
 
 /// How far a replica's word can be taken.

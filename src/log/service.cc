@@ -520,6 +520,10 @@ void Service::receive_from_stranger(NodeId node, const Hello& hello) {
   state_->end_turn();
 }
 
+void Service::on_peer_sending(NodeId node) {
+  if (state_->is_at_home() && state_->peers.is_known(node)) state_->peers.heard(node, true);
+}
+
 void Service::receive_from_peer(NodeId node, const PeerMessage& message) {
   if (!state_->is_at_home() || state_->store.journal().failed()) return;
   state_->receive(node, message, true);

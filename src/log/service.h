@@ -175,6 +175,8 @@ class Service {
 
   void receive_from_client(ClientId client, const Request& request);
   void receive_from_peer(NodeId node, const PeerMessage& message);
+  /// Part of a long message has come from it. Its heartbeats wait behind that.
+  void on_peer_sending(NodeId node);
   /// From a node that the catalog doesn't name. A machine that came after a copy of this disk was made may be
   /// the only one to know that it is old.
   void receive_from_stranger(NodeId node, const Hello& hello);

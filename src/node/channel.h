@@ -13,8 +13,9 @@ namespace seamgrid {
 /// The node's sending side of one accepted connection. It writes once in each turn of the loop.
 class Channel {
  public:
-  /// Nothing more is decoded for a connection that has this much waiting.
-  static constexpr size_t kMaxQueuedCorrections = size_t{8} << 20;
+  /// Nothing more is decoded for a connection that has this much waiting. What waits is sent even if its
+  /// stream has gone to another node meanwhile.
+  static constexpr size_t kMaxQueuedCorrections = size_t{1} << 20;
   /// A peer that lets this much pile up is asking without listening.
   static constexpr size_t kMaxQueued = 2 * kMaxFrameBytes;
 

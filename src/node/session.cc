@@ -152,6 +152,7 @@ void Session::tick(Time now) {
   if (std::exchange(received_bytes_, received) != received && !had_frame && caller_) {
     heard_ = true;  // A long frame is arriving.
     last_used_ = now;
+    if (peer_ && is_member()) parts_.log.on_peer_sending(*peer_);
   }
   // A ping may be far back in the caller's queue, so show life to anyone who is sending.
   if (!peer_ || now >= next_sign_of_life_) {

@@ -150,7 +150,7 @@ void Route::act_on_overdue(Replica& current, Time now) {
 
 void Route::balance(double work_per_s, Time now) {
   const Replica* const current = serving();
-  if (!current || moving_to_) return;
+  if (!current || moving_to_ || view_.has_long_queue(current->node)) return;
   // Without a load to go by, the catalog's choice spreads the streams.
   const bool goes_by_load = !background_ && view_.load(current->node);
   const Replica* const other = goes_by_load ? spare(now) : &replicas_.front();

@@ -257,6 +257,8 @@ bool EtcdSupervisor::adopt_catalog_of(const Member& node, const std::string& fou
   CatalogEdit revocations(keys_, whole, listing.term, self_.id);
   for (const User& user : copy_.read([&](const IndexedCatalog& copy) { return later_users(*copy, *whole); }))
     revocations.put(user);
+  const Catalog own = copy_.head();
+  for (const std::string& serial : own.revoked_machines) revocations.revoke_machine(serial);
   if (revocations.writes_wanted() != 0) {
     etcd_.commit(node, revocations.transaction());
     return false;

@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kBeatInterval = FailureDetector::Policy::kHeartbeat;
 constexpr Duration kLivelyWithin = FailureDetector::Policy::kLivelyWithin;
+constexpr Duration kStallOfAFullLink = 1s;
 /// A stamp is written this long before the heartbeat that should carry it.
 constexpr Duration kStampLead = 20ms;
 /// A node that writes nothing else still writes stamps, or a copy of its disk would never be seen to age.
@@ -89,7 +90,10 @@ void Peers::tick() {
 
   if (std::exchange(may_have_parted_, false)) review_wanted();
   forget_strangers();
-  for (const auto& [node, known] : peers_) greet(node, known);
+  for (auto& [node, known] : peers_) {
+    if (reaches(node)) known.last_reached = now;
+    greet(node, known);
+  }
 }
 
 /// A peer's count grows only once it has compared it with its memory. Or an old disk that ran for long enough
@@ -130,12 +134,17 @@ void Peers::greet(NodeId node, const Peer& peer) {
   for (const auto& [other, known] : peers_) {
     if (!reaches(other)) hello.unreached.push_back(other);
   }
+  std::ranges::copy_if(peer.hello.unreached, std::back_inserter(hello.bridged),
+                       [&](NodeId other) { return reaches(other); });
   const PeerMessage message = std::move(hello);
   host_.send_to_peer(node, message);
   send_round(node, message);
 }
 
 void Peers::send(NodeId node, const PeerMessage& message) {
+  // A full link stalls now and then, and going round would fill two.
+  if (is_known(node) && peers_.at(node).last_reached > host_.now() - kStallOfAFullLink)
+    return host_.send_to_peer(node, message);
   // The link to a peer that it has only just met probably works, and the third node may not know that peer.
   const bool is_untried = is_known(node) && !peers_.at(node).last_heard_directly;
   if (!send_round(node, message) || is_untried) host_.send_to_peer(node, message);
@@ -143,9 +152,14 @@ void Peers::send(NodeId node, const PeerMessage& message) {
 
 bool Peers::send_round(NodeId node, const PeerMessage& message) {
   if (reaches(node)) return false;
-  const auto via = std::ranges::find_if(peers_, [&](const auto& other) {
-    return reaches(other.first) && !contains(other.second.hello.unreached, node);
+  auto via = std::ranges::find_if(peers_, [&](const auto& other) {
+    return reaches(other.first) && contains(other.second.hello.bridged, node);
   });
+  if (via == peers_.end()) {  // None has said so yet, or they are of an earlier release.
+    via = std::ranges::find_if(peers_, [&](const auto& other) {
+      return reaches(other.first) && !contains(other.second.hello.unreached, node);
+    });
+  }
   if (via == peers_.end()) return false;
   host_.send_to_peer(via->first, Forwarded{options_.self, node, Blob(pack(message))});
   return true;
@@ -169,6 +183,7 @@ void Peers::on_hello(NodeId node, const Hello& hello) {
     stamps.emplace_back(node, hello.mine);
   }
   if (std::exchange(sender.hello, hello).mine.run != hello.mine.run) {
+    sender.last_reached.reset();
     if (sender.is_wanted || !hello.only_answers) greet(node, sender);
     handlers_.on_return(node);
   }

@@ -44,9 +44,10 @@ class Peers {
   struct Peer {
     bool is_wanted = false;  ///< By this node. If not, it is kept only for as long as it wants this one.
     std::optional<Time> last_heard_directly;
-    Hello hello;               ///< Its last.
-    bool has_checked = false;  ///< It has told this run what it remembers.
-    uint64_t stamp = 0;        ///< What it is told. The disk will show at least this at the next start.
+    std::optional<Time> last_reached;  ///< At a heartbeat, in its present run.
+    Hello hello;                       ///< Its last.
+    bool has_checked = false;          ///< It has told this run what it remembers.
+    uint64_t stamp = 0;  ///< What it is told. The disk will show at least this at the next start.
   };
 
   Peer& meet(NodeId node);

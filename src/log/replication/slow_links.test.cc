@@ -82,6 +82,45 @@ TEST_F(SlowLinks, ANodeThatCopiesAStreamSeldomAsksAboutIt) {
   EXPECT_TRUE(world.run_until(20s, [&] { return nodes[2].is_whole(); }));
 }
 
+TEST_F(SlowLinks, OnlyHeartbeatsGoRoundALinkThatStallsForASecond) {
+  for (int batch = 0; batch < 200; ++batch) ASSERT_FALSE(producer->offer(7, 10'000));
+  ASSERT_TRUE(producer->reaches(State::kOpen));
+  limit_links(200'000);
+  restart_with(2, {});
+  world.run_for(2s);
+  const uint64_t forwarded = world.counters["message forwarded"];
+  for (int stream_number = 0; stream_number < 50; ++stream_number) cluster.create_stream({0, 1, 2});
+  world.cuts = {{0, 2}, {2, 0}};
+  world.run_for(1s);
+  EXPECT_LE(world.counters["message forwarded"] - forwarded, 4U * 10);
+}
+
+TEST_F(SlowLinks, APeerWhoseLongMessageIsArrivingIsNotSilent) {
+  world.cuts = {{0, 2}, {0, 1}};
+  for (int tick = 0; tick < 30; ++tick) {
+    world.run_for(100ms);
+    nodes[2].run([&] { nodes[2].service->on_peer_sending(0); });
+  }
+  EXPECT_TRUE(nodes[1].service->detector().is_absent(0, world.now()));
+  EXPECT_TRUE(nodes[2].service->detector().is_lively(0, world.now()));
+}
+
+class CutLinks : public Scenario {
+ protected:
+  CutLinks() : Scenario(4, {1, 2, 3}) {}
+};
+
+TEST_F(CutLinks, AreBridgedByANodeThatKnowsBothEnds) {
+  world.cuts = {{1, 3}, {3, 1}, {0, 3}, {0, 1}};
+  // Node 0 speaks as one of another cell, which doesn't miss a node that it has never met.
+  const Hello hello{.cluster = cluster.info.identity, .hears_you = true};
+  for (int beat = 0; beat < 30; ++beat) {
+    nodes[1].run([&] { nodes[1].service->receive_from_peer(0, hello); });
+    world.run_for(100ms);
+  }
+  EXPECT_TRUE(nodes[3].service->detector().is_lively(1, world.now()));
+}
+
 TEST_F(SlowLinks, ACursorThatGetsNoAnswerIsSentEverLessOften) {
   Consumer consumer(cluster, stream);
   ASSERT_TRUE(consumer.saves());
