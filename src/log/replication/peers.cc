@@ -143,11 +143,9 @@ void Peers::greet(NodeId node, const Peer& peer) {
 
 void Peers::send(NodeId node, const PeerMessage& message) {
   // A full link stalls now and then, and going round would fill two.
-  if (is_known(node) && peers_.at(node).last_reached > host_.now() - kStallOfAFullLink)
-    return host_.send_to_peer(node, message);
-  // The link to a peer that it has only just met probably works, and the third node may not know that peer.
-  const bool is_untried = is_known(node) && !peers_.at(node).last_heard_directly;
-  if (!send_round(node, message) || is_untried) host_.send_to_peer(node, message);
+  const bool was_just_reached =
+      is_known(node) && peers_.at(node).last_reached > host_.now() - kStallOfAFullLink;
+  if (was_just_reached || !send_round(node, message)) host_.send_to_peer(node, message);
 }
 
 bool Peers::send_round(NodeId node, const PeerMessage& message) {
