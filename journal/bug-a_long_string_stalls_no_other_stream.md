@@ -12,6 +12,9 @@ worker. It was then late, and its retries took the other workers. None could be 
 - A prompt worker that has taken twice the expected CPU time and 2 ms gives the order up, and it goes on as bulk work.
 - A bulk worker shows that it is making progress, so no copies are started, and it ends an order that was cancelled.
 
+With two such bits 20,000 rounds apart at d=9, on four units, the shot hadn't ended after two minutes, and a background stream waited over a minute. Now it takes 0.8 s,
+and no other stream waits over 0.03 s. Beside forty of them another user's clocked stream waited 0.04 s, and the same user's, being past their share, 0.65 s. These are single runs.
+
 **Test:** `LongStringTest`, `SchedulerTest.AWindowThatAPromptWorkerGivesUpIsBulk`, `KernelTest.GrowsOnlyTheEndsOfALongCluster` and
 `MatchesTheReferenceWhenClustersGrowForThousandsOfTicks`.
 

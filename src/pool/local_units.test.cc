@@ -74,7 +74,8 @@ class LongStringTest : public testing::Test {
   }
 
   /// `expected` may be any guess.
-  void start(AttemptId attempt, Priority priority, Duration expected, uint32_t rounds = kMaxBatchRounds) {
+  void start(const PoolModel& model, AttemptId attempt, Priority priority, Duration expected,
+             uint32_t rounds = kMaxBatchRounds) {
     RoundLists defects;
     for (Round round = 0; round < rounds; round++, defects.end_round()) {
       if (round == 0 || round == rounds - 1) defects.items.push_back(0);
@@ -85,7 +86,7 @@ class LongStringTest : public testing::Test {
                   {{0, rounds, 0, Blob(code)}},
                   rounds,
                   std::vector<EdgeIndex>()};
-    units_.start({Order{attempt, model_.place(), Rule::kPlain, job, static_cast<uint64_t>(expected.count())}},
+    units_.start({Order{attempt, model.place(), Rule::kPlain, job, static_cast<uint64_t>(expected.count())}},
                  priority, Clock::now());
     units_.wake_units(Clock::now());
   }
@@ -104,7 +105,9 @@ class LongStringTest : public testing::Test {
 
   asio::io_context io_;
   const std::shared_ptr<ModelStore> models_ = std::make_shared<ModelStore>();
-  const PoolModel model_{models_, compile_model(toric_code_dem(15, 20, 0.005), "toric")};
+  const PoolModel toric_{models_, compile_model(toric_code_dem(15, 20, 0.005), "toric")};
+  /// Only the last resort takes its edges, so its longest shot takes many minutes.
+  const PoolModel rare_{models_, compile_model(toric_code_dem(3, 20, 1e-60), "rare")};
   std::map<AttemptId, Answer> answers_;
   LocalUnits units_{
       io_,
@@ -114,8 +117,8 @@ class LongStringTest : public testing::Test {
 };
 
 TEST_F(LongStringTest, APromptWorkerGivesItUpAndDecodesTheNextShot) {
-  start(1, Priority::kPrompt, std::chrono::microseconds(100));
-  start(2, Priority::kPrompt, seconds(100), 20);
+  start(toric_, 1, Priority::kPrompt, std::chrono::microseconds(100));
+  start(toric_, 2, Priority::kPrompt, seconds(100), 20);
   EXPECT_FALSE(answer_to(1).outcome);
   EXPECT_EQ(answer_to(1).mishap, Mishap::kGaveUp);
   RoundLists edges;
@@ -124,12 +127,12 @@ TEST_F(LongStringTest, APromptWorkerGivesItUpAndDecodesTheNextShot) {
 }
 
 TEST_F(LongStringTest, ABulkWorkerFinishesItHoweverLowTheGuess) {
-  start(1, Priority::kBulk, std::chrono::microseconds(1), 1000);
+  start(toric_, 1, Priority::kBulk, std::chrono::microseconds(1), 1000);
   EXPECT_FALSE(answer_to(1).outcome.value().batches.at(0).failed);
 }
 
 TEST_F(LongStringTest, ABulkWorkerShowsItsProgressAndHeedsACancellation) {
-  start(1, Priority::kBulk, std::chrono::microseconds(100));
+  start(rare_, 1, Priority::kBulk, std::chrono::microseconds(100));
   wait_until_running(1);
   const Time later = Clock::now() + seconds(10);
   while (answers_.empty() && units_.running().at(0).since != later) {
@@ -142,8 +145,8 @@ TEST_F(LongStringTest, ABulkWorkerShowsItsProgressAndHeedsACancellation) {
 }
 
 TEST_F(LongStringTest, ACrashIsChargedOnlyToTheWorkerThatHadIt) {
-  start(1, Priority::kBulk, seconds(100));
-  start(2, Priority::kPrompt, seconds(100));
+  start(rare_, 1, Priority::kBulk, seconds(100));
+  start(rare_, 2, Priority::kPrompt, seconds(100));
   wait_until_running(2);
   const pid_t pid = units_.pids().front();
   ASSERT_EQ(tgkill(pid, pid, SIGABRT), 0);  // As its prompt worker's `abort` does.

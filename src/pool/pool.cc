@@ -135,12 +135,15 @@ PoolStats Pool::stats() const {
   const State& state = *state_;
   uint32_t borrowed_units = 0;
   for (const auto& borrower : state.borrowers) borrowed_units += borrower->responsive();
+  std::string trouble = state.units->trouble();
+  if (trouble.empty() && state.scheduler.has_deadly_task())
+    trouble = "its units keep dying on one window, and may lack the memory for it";
   return {.responsive_units = state.units->responsive(),
           .borrowed_units = borrowed_units,
           .borrowed_orders = state.borrowed_orders,
           .restarts = state.units->restarts(),
           .repeated_windows = state.scheduler.retries(),
-          .trouble = state.units->trouble()};
+          .trouble = std::move(trouble)};
 }
 
 }  // namespace seamgrid

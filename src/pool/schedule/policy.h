@@ -87,6 +87,8 @@ constexpr Duration kRetryCredit = milliseconds(500);
 constexpr uint32_t kMostCrashes = 3;
 /// Being killed isn't a task's fault, unless it exhausts memory. So it is only slowed down, from this count.
 constexpr uint32_t kDeathsBeforeBackoff = 3;
+/// From this count, the pool says so.
+constexpr uint32_t kDeathsBeforeTrouble = 8;
 /// A unit that is unresponsive for this long is replaced.
 constexpr Duration kHungAfter = std::chrono::minutes(1);
 

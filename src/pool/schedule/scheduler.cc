@@ -324,6 +324,7 @@ void Scheduler::on_mishap(AttemptId id, Mishap mishap, Time now) {
   // One unit decides what fails, so that failures don't depend on the grid.
   task->needs_one_unit |= mishap == Mishap::kGaveUp || mishap == Mishap::kCrashed;
   task->deaths += mishap == Mishap::kKilled || mishap == Mishap::kCrashed ? 1 : 0;
+  if (task->deaths >= kDeathsBeforeTrouble) deadly_ = task;
   if (mishap == Mishap::kCrashed && ++task->crashes >= kMostCrashes) return finish(*task, {}, now);
   const bool is_covered =
       std::ranges::any_of(task->live, [&](AttemptId other) { return !attempts_.at(other).retried; });
@@ -331,6 +332,11 @@ void Scheduler::on_mishap(AttemptId id, Mishap mishap, Time now) {
   if (task->deaths < kDeathsBeforeBackoff) return place(task, now);
   task->waiting = true;
   held_.emplace(now + doubled(kTimeout, task->deaths - kDeathsBeforeBackoff), task);
+}
+
+bool Scheduler::has_deadly_task() const {
+  const TaskPtr task = deadly_.lock();
+  return task && task->on_result;
 }
 
 void Scheduler::abandon(AttemptId id, Time now) {

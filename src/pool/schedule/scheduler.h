@@ -44,6 +44,8 @@ class Scheduler {
   bool has_waiting_clock(Time now) const;
   /// Whether a grid of this pool's has boxes both here and on other machines.
   bool has_spanning_grid() const;
+  /// Whether units keep being killed on a task that still lacks its result.
+  bool has_deadly_task() const;
   /// Attempts beyond the first of each task.
   uint64_t retries() const { return retries_; }
 
@@ -101,6 +103,7 @@ class Scheduler {
   bool last_turn_was_a_grid_ = false;  ///< Then the prompt queue paces the fair one.
   std::deque<TaskPtr> forced_;         ///< Windows that wait for the grid that their streams asked for.
   std::multimap<Time, TaskPtr> held_;  ///< Tasks that units keep dying on, by the time of their next attempt.
+  std::weak_ptr<Task> deadly_;         ///< The last on which a unit died after many others.
   std::unordered_map<AttemptId, Attempt> attempts_;
   AttemptId last_attempt_ = 0;
   std::set<AttemptId> requested_;   ///< The live attempts on grids that were asked for.

@@ -351,9 +351,13 @@ TEST_F(SchedulerTest, GivesUpOnAWindowThatCrashesThreeUnits) {
 
 TEST_F(SchedulerTest, NeverFailsAWindowWhoseUnitsAreKilledButSlowsItsAttempts) {
   const Record& unlucky = submit(milliseconds(1));
-  for (int i = 0; i < 10; i++) end_busy_unit(Mishap::kKilled);
+  for (int i = 0; i < 10; i++) {
+    EXPECT_EQ(scheduler_.has_deadly_task(), i >= 8);
+    end_busy_unit(Mishap::kKilled);
+  }
   EXPECT_GT(now_.time_since_epoch(), milliseconds(1000));
   run_for(milliseconds(2000));
+  EXPECT_FALSE(scheduler_.has_deadly_task());
   EXPECT_TRUE(unlucky.result.value().outcome);
 }
 
