@@ -32,14 +32,45 @@ bool has_sound_clock(const StreamEntry& entry) {
          within(for_s, 0, every_s) && within(factor, 1e-6, 1e6);
 }
 
+nlohmann::json object_in(const std::string& text) {
+  // Copying and printing recurse. A workload's tables have at most 256 levels.
+  const auto check_depth = [](int depth, auto, auto&) {
+    if (depth > 300) throw Error("the job's plan is nested too deeply");
+    return true;
+  };
+  nlohmann::json parsed = nlohmann::json::parse(text, check_depth, /*allow_exceptions=*/false);
+  if (!parsed.is_object()) throw Error("the job's plan is malformed");
+  return parsed;
+}
+
+/// A run whose results can't be written could never end, even if it were cancelled.
+void check_labels(const JobPlan& plan) {
+  const nlohmann::json record = object_in(plan.record);
+  bool is_sound = record.contains("name") && record.contains("scale");
+  for (const JobPlan::Entry& stored : plan.entries) {
+    check_name("point's id", stored.strong_id);
+    check_name("point's decoder", stored.decoder);
+    if (!stored.replaces.empty()) check_name("point's former id", stored.replaces);
+    if (!stored.experiment.empty()) object_in(stored.experiment);
+    const nlohmann::json metadata = object_in(stored.metadata);
+    const nlohmann::json rounds = metadata.value("rounds", nlohmann::json(false));
+    const nlohmann::json observables = metadata.value("observables", nlohmann::json(1U));
+    is_sound &= (rounds.is_null() || rounds.is_number_unsigned()) && observables.is_number_unsigned() &&
+                observables <= kMaxObservables;
+  }
+  if (!is_sound) throw Error("the job's plan is malformed");
+}
+
 /// The record is what the catalog checked against the submitter's rights and limits.
 void check_plan(const JobPlan& plan, const JobRecord& job, const JobRun& run) {
+  if (const double seconds = plan.seconds.value_or(0); !(seconds >= 0 && seconds <= kMaxSweepSeconds))
+    throw Error("the job's plan is malformed");
   std::map<std::string, uint64_t> streams;
   for (const JobPlan::Entry& stored : plan.entries) {
     const StreamEntry& entry = stored.entry;
     streams[entry.user.empty() ? job.owner : entry.user] += stored.unlogged ? 0 : entry.count;
     if (stored.device >= plan.devices.size() || !has_rule(kRuleVersion, entry.rule) ||
-        !has_sound_clock(entry) || !(plan.seconds.value_or(0) <= kMaxSweepSeconds) ||
+        !has_sound_clock(entry) ||
         (stored.unlogged && (stored.shot_length == kEndless || !(stored.shot_work >= 1))))
       throw Error("the job's plan is malformed");
   }
@@ -75,7 +106,9 @@ RunRoom JobPlan::room(const std::string& owner, const std::function<const Model&
 }
 
 JobPlan read_plan(const JobRun& run, const ReadJobFile& read) {
-  return read_record<JobPlan>(text_of(read(run.tag, run.plan).view()));
+  auto plan = read_record<JobPlan>(text_of(read(run.tag, run.plan).view()));
+  check_labels(plan);
+  return plan;
 }
 
 JobResult read_result(const JobRun& run, const ReadJobFile& read) {

@@ -1,5 +1,7 @@
 #include "job/run_devices.h"
 
+#include <cmath>
+
 #include "base/parallel.h"
 #include "sweep/unlogged.h"
 
@@ -54,8 +56,13 @@ RunDevices::RunDevices(const JobPlan& plan, const JobRun& run, const JobFiles& f
     }
   });
   for (const JobPlan::Entry& entry : plan.entries) {
-    if (entry.unlogged && needs_log({entry.entry, slots_[entry.device].device, entry.shot_length}))
+    if (!entry.unlogged) continue;
+    const std::shared_ptr<const Device>& device = slots_[entry.device].device;
+    if (needs_log({entry.entry, device, entry.shot_length}))
       throw Error("the job's plan has an unlogged point that needs the log");
+    // Leases and their parts are sized by it, and nothing ends one early.
+    if (!(std::abs(entry.shot_work / work_of_shot(device->model, entry.shot_length) - 1) < 0.01))
+      throw Error("the job's plan misstates the work of a shot");
   }
 }
 
