@@ -1,5 +1,7 @@
 #include "sim/bugs.testing.h"
 
+#include <algorithm>
+
 #include "catalog/record.h"
 
 namespace seamgrid::simulator {
@@ -22,10 +24,10 @@ class BuggyEtcd final : public sim::SimulatedEtcd {
   std::optional<std::vector<EtcdEntry>> changes(const Member& at, const std::string& prefix, uint64_t after,
                                                 uint64_t through) override {
     auto changes = SimulatedEtcd::changes(at, prefix, after, through);
-    if (changes && bug_ == Bug::kSkipsAChange && changes->size() > 1 && is_stream(changes->back().key) &&
-        !changes->back().deleted) {
-      changes->pop_back();
-    }
+    if (!changes || bug_ != Bug::kSkipsAChange) return changes;
+    const auto writes_stream = [](const EtcdEntry& entry) { return is_stream(entry.key) && !entry.deleted; };
+    if (std::ranges::count_if(*changes, writes_stream) > 1)
+      changes->erase(std::ranges::find_if(*changes, writes_stream));
     return changes;
   }
 
