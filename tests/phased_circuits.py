@@ -82,7 +82,7 @@ _COIN = "error(0.1) L0\nerror(0.9) L0\n" + _layers("0, 1")
 #: Texts that f6cc9c6 compiled otherwise than another spelling of them.
 ODD = {
     "two times": f"repeat 30 {{\n{_layers('1, 1', '1, 0')}}}\n{_layers(*['0, 1'] * 10)}",
-    "in place": "repeat 80 {\nerror(0.01) D0 D1 ^ D0\nerror(0.7) D1 D2 ^ D0 L0\n}\nerror(0.1) D2",
+    "in place": "repeat 80 {\nerror(0.01) D0 D1 ^ D0\nerror(0.01) D1 ^ D1 D0 L1\n}",
     "drifting": f"repeat 30 {{\n{_ROW}shift_detectors(1e7, 1) 3\n}}",
     "chained": "shift_detectors 1\nerror(0.01) D9 D0\nshift_detectors 4\n"
     "repeat 30 {\nrepeat 2 {\nerror(0.01) D1 D4\n"

@@ -31,26 +31,6 @@ def run_script(script: str, *arguments: object) -> subprocess.CompletedProcess[s
     return subprocess.run(command, capture_output=True, text=True, timeout=60, check=True)
 
 
-def test_a_worker_that_awaits_its_threads_before_its_finalizers_saves_its_shots(cluster_file):
-    script = """
-        import multiprocessing, numpy as np, seamgrid as sg, sys, threading
-
-        def work():
-            global producer
-            model = sg.Model.from_detector_error_model("error(0.1) D0 L0")
-            producer = sg.Cluster(sys.argv[1]).open_producer("newer-python", model)
-            producer.append_shots(np.ones((200_000, 1), bool))
-            threading._shutdown()  # As Python 3.13 does at this point.
-
-        worker = multiprocessing.get_context("fork").Process(target=work)
-        worker.start()
-        worker.join()
-    """
-    assert run_script(script, cluster_file).stderr == ""
-    model = sg.Model.from_detector_error_model("error(0.1) D0 L0")
-    assert sg.Cluster(cluster_file).open_producer("newer-python", model).position.shot == 200_000
-
-
 @pytest.mark.parametrize("opens_in", ["run", "feed"])
 def test_a_worker_saves_what_its_thread_appends_after_its_run(cluster_file, opens_in):
     script = """
@@ -81,7 +61,7 @@ def test_a_worker_saves_what_its_thread_appends_after_its_run(cluster_file, open
 
 
 WORKERS = """
-import multiprocessing, os, signal
+import multiprocessing, os, signal, threading
 import numpy as np, seamgrid as sg
 
 def open_stream():
@@ -94,6 +74,11 @@ def feed():
     producer.append_shots(np.ones((1000, 1), bool))
     print(name, flush=True)
 
+def work_in_newer_order():
+    open_stream()
+    feed()
+    threading._shutdown()  # From 3.13 on, Python does this before the finalizers.
+
 if __name__ != "__main__" and os.environ["OPENS"] == "on import":
     open_stream()
 if __name__ == "__main__":
@@ -103,7 +88,7 @@ if __name__ == "__main__":
         with context.Pool(1, None if os.environ["OPENS"] == "on import" else open_stream) as pool:
             pool.apply(feed)
     else:
-        worker = context.Process(target=feed)
+        worker = context.Process(target=feed if os.environ["ENDS"] == "process" else work_in_newer_order)
         worker.start()
         worker.join()
 """
@@ -111,7 +96,12 @@ if __name__ == "__main__":
 
 @pytest.mark.parametrize(
     ("method", "opens", "ends"),
-    [("forkserver", "on import", "process"), ("fork", "at start", "pool"), ("spawn", "on import", "pool")],
+    [
+        ("forkserver", "on import", "process"),
+        ("fork", "at start", "pool"),
+        ("spawn", "on import", "pool"),
+        ("fork", "at start", "threads first"),
+    ],
 )
 def test_a_worker_waits_for_a_slow_node_however_it_ends(make_cluster, tmp_path, method, opens, ends):
     cluster = make_cluster(1, "--units", 1)
