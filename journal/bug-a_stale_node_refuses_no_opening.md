@@ -6,7 +6,7 @@
 
 **Fix:** A node reads the catalog afresh before it refuses. If it can't, the client tries another.
 
-**Test:** `test_a_node_without_a_current_catalog_refuses_nothing_for_good`. It passes without the fix too,
-probably since a client first looks the stream up, which needs a quorum. Only the script, with its cut links, fails without it.
+**Test:** `StaleOpening.ANodeThatMissedADeletionRefusesNothingForGood` asks the node itself. It replaces one that passed without the fix, since it
+went through a client, which looks a refused stream up, and that needs a quorum.
 
 **Cost:** A refusal takes one read of etcd.
