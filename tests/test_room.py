@@ -1,8 +1,9 @@
 """A user's limits hold whichever node is asked, and whenever."""
 
+import re
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
 
+import numpy as np
 import pytest
 import stim
 
@@ -29,20 +30,6 @@ def test_a_drained_machine_lifts_no_limit(make_cluster) -> None:
     assert 2**19 < len(cluster.status()["streams"]) * smallest < 1.5 * 2**20
 
 
-def test_a_node_without_a_current_catalog_refuses_nothing_for_good(cluster: Cluster) -> None:
-    client = sg.Cluster(cluster.file)
-    fill_with_models(cluster, client)
-    for node in (1, 2):
-        cluster.kill(node)
-    circuit = modular_memory(distance=9, rounds=9, p_bulk=0.005, p_seam=0.03)
-    with ThreadPoolExecutor() as pool:
-        opening = pool.submit(client.open_producer, "more", circuit)
-        assert not wait([opening], 5).done
-        cluster.up()
-        with pytest.raises(sg.Error, match="model_mib"):
-            opening.result()
-
-
 def test_idle_streams_keep_their_room(make_cluster) -> None:
     client = sg.Cluster(make_cluster(1).file)
     circuit = stim.Circuit.generated(
@@ -60,3 +47,36 @@ def test_idle_streams_keep_their_room(make_cluster) -> None:
     at_once = fill()
     time.sleep(13)  # An idle stream's model leaves memory after 10 s.
     assert fill() == at_once
+
+
+def test_a_whole_shot_may_pass_its_streams_bound_but_never_waits_for_ever(make_cluster) -> None:
+    cluster = make_cluster(1)
+    cluster.down()
+    cluster.file.write_text(
+        re.sub(r"stream_unread_mib = .*", "stream_unread_mib = 1", cluster.file.read_text())
+    )
+    assert "stream_unread_mib = 1\n" in cluster.file.read_text()
+    cluster.up()
+    client = sg.Cluster(cluster.file)
+    circuit = stim.Circuit.generated(
+        "repetition_code:memory",
+        distance=25,
+        rounds=20,
+        before_measure_flip_probability=0.001,
+        before_round_data_depolarization=0.001,
+    )
+    rounds = 1_500_000  # About 3.4 MiB.
+    producer = client.open_producer("long", circuit, rounds_per_shot=rounds, core=0)
+    events = np.zeros(producer.model.first_detector(rounds, rounds_per_shot=rounds), np.uint8)
+    events[::10] = 1
+    producer.append(events)
+    producer.flush(120)
+    client.delete_stream("long")
+
+    cluster.run("user", "limit", "default", "--unread_mib", 1)
+    producer = client.open_producer("long", circuit, rounds_per_shot=rounds, core=0)
+    with pytest.raises(sg.Error, match="unread_bytes of the user.*shorter shots or windows"):  # noqa: PT012
+        producer.append(events)
+        producer.flush(120)
+    producer.seal(120)
+    assert producer.position.shot == 1

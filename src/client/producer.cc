@@ -58,6 +58,14 @@ const ProducerHandle::Status& ProducerHandle::status_for_appending() {
         "from the position that gives",
         title());
   }
+  if (status.refusal && status.refusal->is_hopeless && !sealing(status)) {
+    abandoned_ = true;
+    throw Error(
+        "{}: the shot can't be finished, since it doesn't fit in twice the {}. Have that limit raised, or "
+        "seal the "
+        "shot and use shorter shots or windows",
+        title(), status.refusal->bound);
+  }
   return status;
 }
 

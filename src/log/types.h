@@ -150,7 +150,9 @@ struct Refused {
   Round first_round = 0;  ///< Filled in by the log.
   std::string bound;
   uint32_t retry_after_ms = 0;
-  SG_FIELDS(first_round, bound, retry_after_ms)
+  /// The room is taken by rounds that can't be decoded without more, so no reading will free it.
+  bool is_hopeless = false;
+  SG_FIELDS(first_round, bound, retry_after_ms, is_hopeless)
 };
 
 /// Grows each time that a replica rejoins a stream.

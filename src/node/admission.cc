@@ -121,6 +121,8 @@ void Admission::count(const Stream& stream, int64_t sign) {
     total->undecoded_bytes += sign * stream.held().undecoded_bytes;
     total->unread_bytes += sign * stream.held().unread_bytes;
   }
+  if (stream.holding.needs_more_rounds)
+    stream.user->second.unfinished_bytes += sign * stream.holding.unread_bytes;
 }
 
 std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes) const {
@@ -145,7 +147,13 @@ std::optional<BoundReached> Admission::judge(StreamId id, uint64_t bytes) const 
                           (user.held.unread_bytes / 2 < user.bounds.unread_bytes &&
                            node_held_.unread_bytes / 2 < node_bounds().unread_bytes);
   if (stream.holding.within_reserve && has_leeway) return std::nullopt;
-  if (const auto whose = shared_bound(stream, &Bounds::unread_bytes)) return unread(*whose);
+  if (const auto whose = shared_bound(stream, &Bounds::unread_bytes)) {
+    BoundReached reached = unread(*whose);
+    reached.is_hopeless =
+        stream.holding.needs_more_rounds &&
+        user.unfinished_bytes / 2 >= std::min(user.bounds.unread_bytes, limits_.node.unread_bytes);
+    return reached;
+  }
   if (stream.holding.undecoded_bytes == 0) return std::nullopt;
   const uint64_t own_bound =
       std::min(limits_.stream.undecoded_bytes, stream.background ? kBackgroundUndecodedBytes : UINT64_MAX);

@@ -29,6 +29,7 @@ struct Holding {
 struct BoundReached {
   std::string bound;  ///< Which, and its value.
   Duration retry_after{};
+  bool is_hopeless = false;  ///< As in `roundlog::Refused`.
 };
 
 struct NoRoom {
@@ -91,7 +92,8 @@ class Admission {
     size_t streams = 0;
     bool overloaded = false;
     uint64_t trusted_bytes = 0;
-    KeptModels models;  ///< By id.
+    uint64_t unfinished_bytes = 0;  ///< Of the streams that need more rounds.
+    KeptModels models;              ///< By id.
   };
   using Users = std::map<std::string, Account>;
   struct Stream {

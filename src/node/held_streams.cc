@@ -162,7 +162,8 @@ roundlog::Refused HeldStreams::refuse(HeldStream& stream, BoundReached reached) 
     refusals_++;
   }
   return {.bound = std::move(reached.bound),
-          .retry_after_ms = static_cast<uint32_t>(reached.retry_after / 1ms)};
+          .retry_after_ms = static_cast<uint32_t>(reached.retry_after / 1ms),
+          .is_hopeless = reached.is_hopeless};
 }
 
 bool HeldStreams::take_on_trust(StreamId id, uint64_t bytes) {
