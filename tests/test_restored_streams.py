@@ -24,27 +24,47 @@ def append(cluster: Cluster, name: str, shots: int, *, flipped: bool = False) ->
     return found
 
 
+@pytest.mark.parametrize("nodes", [1, 3])
 def test_a_consumer_that_read_what_a_restore_took_skips_no_new_round(
-    make_cluster: Callable[..., Cluster], tmp_path: Path
+    make_cluster: Callable[..., Cluster], tmp_path: Path, nodes: int
 ) -> None:
-    cluster = make_cluster(3, "--units", 1)
+    cluster = make_cluster(nodes, "--units", 1)
     append(cluster, "run", 10)
     with seamgrid.Cluster(cluster.file) as client, client.open_consumer("run") as consumer:
         cluster.down()
-        for node in range(3):
+        for node in range(nodes):
             shutil.copytree(cluster.directory / f"node{node}", tmp_path / f"copy{node}")
         cluster.up("--units", 1)
         append(cluster, "run", 10)
         for _ in range(20):
             consumer.read(60)  # It confirms nothing, so the copies have its cursor.
         cluster.down()
-        for node in range(3):
+        for node in range(nodes):
             shutil.rmtree(cluster.directory / f"node{node}")
             shutil.move(tmp_path / f"copy{node}", cluster.directory / f"node{node}")
         cluster.up("--units", 1)
         assert append(cluster, "run", 20, flipped=True) == 10
         with pytest.raises(seamgrid.Error, match="has lost rounds"):
             consumer.read(60)
+
+
+def test_a_producer_whose_whole_stream_a_restore_took_is_told(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(1, "--units", 1)
+    cluster.down()
+    shutil.copytree(cluster.directory / "node0", tmp_path / "copy")
+    cluster.up("--units", 1)
+    for earlier in range(20):  # So that the restored catalog stays short of its id.
+        append(cluster, f"earlier {earlier}", 1)
+    producer = seamgrid.Cluster(cluster.file).open_producer("run", MODEL)
+    cluster.down()
+    shutil.rmtree(cluster.directory / "node0")
+    shutil.move(tmp_path / "copy", cluster.directory / "node0")
+    cluster.up("--units", 1)
+    producer.append_shots(np.zeros((1, 1), bool))
+    with pytest.raises(seamgrid.Error, match="was deleted"):
+        producer.flush(60)
 
 
 def test_recover_takes_a_stream_from_a_machine_that_it_had_left(make_cluster: Callable[..., Cluster]) -> None:

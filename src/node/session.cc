@@ -264,7 +264,19 @@ void Session::handle(const wire::Locate& locate) {
   } else if (catalog.deleted(locate.stream)) {
     return channel_.send(wire::Located{locate.stream, std::nullopt});
   }
-  parts_.refresh_catalog();  // The client asks again while a replica disowns the stream.
+  if (catalog.stream(locate.stream))
+    return parts_.refresh_catalog();  // The client asks again while in doubt.
+  if (open_requests_ >= kMaxOpenRequests) return;
+  open_requests_++;
+  // The client had the stream before it asked. So if a catalog read after that lacks it, a restore has taken
+  // it.
+  parts_.control.refresh([weak = weak_from_this(), stream = locate.stream](const CatalogResult& result) {
+    const auto self = weak.lock();
+    if (!self || self->rejected_) return;
+    self->open_requests_--;
+    if (result.outcome == CatalogResult::Outcome::kDone && !self->parts_.control.catalog().stream(stream))
+      self->channel_.send(wire::Located{stream, std::nullopt});
+  });
 }
 
 void Session::handle(const roundlog::Request& request) {
