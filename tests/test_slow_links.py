@@ -1,9 +1,11 @@
 """A client whose link is slow, but loses nothing."""
 
+import json
 import re
 import socket
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
@@ -16,10 +18,13 @@ from seamgrid.circuits import modular_memory
 
 TIMEOUT = 120
 
+Watcher = Callable[[bytes], None]
 
-def carry(source: socket.socket, sink: socket.socket, bytes_per_s: float) -> None:
+
+def carry(source: socket.socket, sink: socket.socket, bytes_per_s: float, see: Watcher) -> None:
     with suppress(OSError):
         while chunk := source.recv(4096):
+            see(chunk)
             sink.sendall(chunk)
             time.sleep(len(chunk) / bytes_per_s)
     for end in (source, sink):
@@ -29,7 +34,7 @@ def carry(source: socket.socket, sink: socket.socket, bytes_per_s: float) -> Non
 
 
 @contextmanager
-def slow_client(cluster: Cluster, bytes_per_s: float) -> Iterator[sg.Cluster]:
+def slow_client(cluster: Cluster, bytes_per_s: float, see: Watcher = lambda _: None) -> Iterator[sg.Cluster]:
     """It reaches a cluster of one node through a relay."""
     text = cluster.file.read_text()
     (address,) = re.findall(r'^address = "(.*)"', text, re.MULTILINE)
@@ -45,7 +50,7 @@ def slow_client(cluster: Cluster, bytes_per_s: float) -> Iterator[sg.Cluster]:
                 while True:
                     ends = relay.accept()[0], socket.create_connection((host, int(port)))
                     for way in (ends, ends[::-1]):
-                        threading.Thread(target=carry, args=(*way, bytes_per_s), daemon=True).start()
+                        threading.Thread(target=carry, args=(*way, bytes_per_s, see), daemon=True).start()
 
         threading.Thread(target=accept, daemon=True).start()
         file = cluster.directory / "relayed.toml"
@@ -79,3 +84,27 @@ def test_a_model_may_take_long_to_upload(make_cluster: Callable[..., Cluster]) -
         producer.append_shots(circuit.compile_detector_sampler(seed=1).sample(1))
         producer.close(TIMEOUT)
         assert producer.acknowledged == 13
+
+
+def test_a_decoder_outlives_a_stream_that_expires_as_it_opens(make_cluster: Callable[..., Cluster]) -> None:
+    cluster = make_cluster(1)
+    circuit = modular_memory(distance=3, rounds=3, p_bulk=0.01, p_seam=0.03)
+    shots = circuit.compile_detector_sampler(seed=1).sample(100)
+    deleted = []
+    sightings: Counter[str] = Counter()
+
+    def delete_early(chunk: bytes) -> None:
+        """The first stream goes before its producer opens, and the second before its consumer does."""
+        for stream in (
+            json.loads(cluster.run("stream", "list", "--json").stdout) if b"predict-" in chunk else []
+        ):
+            sightings[stream["name"]] += 1
+            if len(deleted) < 2 and sightings[stream["name"]] > len(deleted):
+                cluster.run("stream", "delete", stream["name"])
+                deleted.append(stream["name"])
+
+    model = sg.Model.from_stim_circuit(circuit)
+    with slow_client(cluster, 1e8, delete_early):
+        decoder = sg.Decoder(model, cluster_file=cluster.directory / "relayed.toml")
+        assert decoder.decode_batch(shots).tolist() == sg.Decoder(model).decode_batch(shots).tolist()
+    assert len(deleted) == 2

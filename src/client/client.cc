@@ -188,7 +188,7 @@ std::shared_ptr<ConsumerHandle> Client::open_consumer_handle(const StreamName& n
   const std::shared_ptr<ClientState>& state = this->state();
   const Timeout timeout(Clock::now(), kCatalogTimeout);
   const std::optional<StreamRecord> stream = find(*state, name, timeout);
-  if (!stream) throw Error("there is no stream \"{}\": open its producer first", name.name);
+  if (!stream) throw StreamDeleted("there is no stream \"{}\": open its producer first", name.name);
   auto handle = std::make_shared<ConsumerHandle>(
       state, *stream, model_of(model_of_stream(*state, *stream, timeout)), std::move(on_readable), grid);
   wait_until_open(*state, *handle);

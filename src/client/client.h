@@ -64,6 +64,7 @@ class ShotSealed : public Error {
   using Error::Error;
 };
 
+/// Or there never was one of that name.
 class StreamDeleted : public Error {
   using Error::Error;
 };

@@ -86,7 +86,14 @@ class ClusterEngine final : public Engine {
 
  private:
   void open() {
-    const auto stream = std::make_shared<OwnStream>(model_, options_);
+    std::shared_ptr<OwnStream> stream;
+    while (!stream) {
+      try {
+        stream = std::make_shared<OwnStream>(model_, options_);
+      } catch (const StreamDeleted& error) {
+        spdlog::debug("{}, so another is opened", error.what());
+      }
+    }
     batch_size_ = stream->batch_size();
     stream_.emplace(stream);
   }
