@@ -144,6 +144,11 @@ TEST_F(Access, EachEndRefusesACertificateOfAnotherCluster) {
   std::filesystem::copy_file(CredentialFiles{bob.credentials}.nodes_authority(), foreign.nodes_authority(),
                              std::filesystem::copy_options::overwrite_existing);
   EXPECT_THAT(reason_with(), testing::ContainsRegex("alert|reset|Broken pipe"));
+  EXPECT_THAT(
+      [&] {
+        Client(other, {}).open_consumer({"", "mine"});
+      },
+      ThrowsMessage<Error>(HasSubstr("rejects this client")));
   expect_ada_unharmed();
 }
 

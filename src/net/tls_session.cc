@@ -92,7 +92,13 @@ void TlsSession::check_lacks_input(int result) const {
   const int error = SSL_get_error(ssl_.get(), result);
   if (error == SSL_ERROR_WANT_READ) return;
   if (error == SSL_ERROR_ZERO_RETURN) throw Error("closed by the peer");
-  const char* const reason = ERR_reason_error_string(ERR_get_error());
+  const unsigned long code = ERR_get_error();
+  const char* const reason = ERR_reason_error_string(code);
+  for (const int alert :
+       {SSL_AD_CERTIFICATE_EXPIRED, SSL_AD_CERTIFICATE_REVOKED, SSL_AD_BAD_CERTIFICATE, SSL_AD_UNKNOWN_CA}) {
+    if (ERR_GET_LIB(code) == ERR_LIB_SSL && ERR_GET_REASON(code) == SSL_AD_REASON_OFFSET + alert)
+      throw Error("{}: {}", kCertificateRefused, reason);
+  }
   throw Error("TLS failed: {}", reason != nullptr ? reason : "no reason was given");
 }
 

@@ -8,6 +8,9 @@
 
 namespace seamgrid {
 
+/// How the reason for a connection's end starts, if the peer says that this end's certificate won't do.
+constexpr std::string_view kCertificateRefused = "TLS failed, since the peer refuses the certificate";
+
 /// One end of TLS, in memory. Its owner moves the encrypted bytes, and so can move many records of 16 KiB in
 /// one system call, where Asio's stream makes a call and a turn of the event loop for each.
 class TlsSession {

@@ -1,6 +1,7 @@
 #include "protocol/node_link.h"
 
 #include "base/backoff.h"
+#include "net/tls_session.h"
 #include "protocol/frames.h"
 
 namespace seamgrid {
@@ -69,6 +70,7 @@ void NodeLink::on_frame(ByteView frame) {
 }
 
 void NodeLink::hang_up(const std::string& reason) {
+  if (reason.starts_with(kCertificateRefused) && !rejected_since_) rejected_since_ = handlers_.now();
   trouble_ = reason;
   connection_.reset();
   if (handlers_.on_lost) handlers_.on_lost();
