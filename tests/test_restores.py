@@ -54,6 +54,26 @@ def test_the_ledger_excuses_an_old_disk_only_if_no_running_peer_knows() -> None:
     assert verdicts(ledger_with_old_disks([0], {0, 1}), None) == ["lost"]
 
 
+def test_the_exception_excuses_nothing_that_the_old_disk_holds() -> None:
+    ledger = Ledger([0, 1, 2])
+    ledger.acknowledge(SHOTS[:2], {0, 1})
+    copy = ledger.copy(0)
+    ledger.acknowledge(SHOTS[2:], {0, 1})
+    ledger.put(0, copy)
+    ledger.note_running({0, 2})
+    assert verdicts(ledger, Contents(0, b"", 2, SHOTS[:2])) == []
+    assert verdicts(ledger, Contents(0, b"", 1, SHOTS[:1])) == ["lost"]
+
+
+@pytest.mark.parametrize(("was_announced", "expected"), [(True, []), (False, ["silent"])])
+def test_the_exception_excuses_no_silent_loss_of_later_shots(
+    was_announced: bool, expected: list[str]
+) -> None:
+    ledger = ledger_with_old_disks([0], {0, 2})
+    ledger.acknowledge([Tag(7, 2, 3)], {0, 2})
+    assert verdicts(ledger, WHOLE, was_announced=was_announced) == expected
+
+
 @pytest.mark.parametrize(
     ("emptied", "was_announced", "expected"),
     [([0, 2], True, ["lost"]), ([0, 1], True, []), ([0, 1], False, ["silent"])],

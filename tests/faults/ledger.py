@@ -39,6 +39,7 @@ class Ledger:
         self._rests = 0
         # Since the cluster was last whole:
         self.harmed: set[int] = set()
+        self._after_harm: set[Fact] = set()
         self.could_not_tell = False  #: The one exception in docs/internals/log.md has arisen.
 
     @property
@@ -52,6 +53,7 @@ class Ledger:
     def acknowledge(self, facts: Collection[Fact], running: set[int]) -> None:
         """If a bare majority ran from before they were sent, each of those nodes holds them."""
         self.facts.update(facts)
+        self._after_harm.update(facts if self.harmed else ())
         for node in running if len(running) == self.majority else ():
             self.disks[node] = replace(self.disks[node], holds=self.disks[node].holds.union(facts))
 
@@ -81,6 +83,9 @@ class Ledger:
         intact = len(running - self.harmed)
         self.could_not_tell |= intact < self.majority <= intact + sum(map(passes_for_intact, running))
 
+    def _is_on_a_majority(self, fact: Fact) -> bool:
+        return sum(fact in disk.holds for disk in self.disks.values()) >= self.majority
+
     def judge(self, stream: int, contents: Contents | None, *, was_announced: bool) -> Iterator[str]:
         """Gives the violations in a stream, which is None if it is gone, and forgets what it has lost."""
         if contents:
@@ -94,10 +99,17 @@ class Ledger:
                     break
         lost = {fact for fact in self.facts if fact.stream == stream and not _is_in(fact, contents)}
         self.facts -= lost
-        if not lost or self.could_not_tell:
+        if self.could_not_tell:  # Any majority may have resumed, so only what each one has is safe.
+            lost = {fact for fact in lost if self._is_on_a_majority(fact)}
+        if not lost:
             return
         what = f"{len(lost)} from {min(lost)} on" if contents else f"stream {stream}"
-        if len(self.harmed) < self.majority:
+        if self.could_not_tell:
+            if lost - self._after_harm:
+                yield f"lost: {what}, though a majority of the disks held some"
+            elif not was_announced:  # They were of one of two histories.
+                yield f"silent: {what}, and `recover` didn't name the stream"
+        elif len(self.harmed) < self.majority:
             yield f"lost: {what}, with a minority of disks harmed"
         elif holders := [node for node, disk in self.disks.items() if disk.holds & lost]:
             yield f"lost: {what}, though the disks of {holders} held some"
@@ -105,5 +117,5 @@ class Ledger:
             yield f"silent: {what}, and `recover` didn't name the stream"
 
     def note_whole(self) -> None:
-        self.harmed, self.could_not_tell = set(), False
+        self.harmed, self._after_harm, self.could_not_tell = set(), set(), False
         self.disks = {node: replace(disk, copied_at=None) for node, disk in self.disks.items()}
