@@ -1,6 +1,8 @@
 #include "sweep/results/leftovers.h"
 
 #include <gmock/gmock.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
 
 #include "control/http.h"
 #include "sweep/run/fake_cluster.testing.h"
@@ -67,6 +69,18 @@ TEST_F(KilledRun, ItsFailedShotsAreCompletedAndATornOneIsCutOff) {
   EXPECT_TRUE(all.starts_with(saved));
   EXPECT_EQ(std::ranges::count(all, '\n'), 42);
   EXPECT_THAT(all, testing::Not(testing::HasSubstr("torn")));
+}
+
+TEST_F(KilledRun, FailedShotsThatNoCursorCouldHoldAreReported) {
+  const auto log = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(10);
+  spdlog::default_logger()->sinks().push_back(log);
+  Recorder recorder = open();
+  StreamCount count = counted(500, 1);
+  count.first_failed = 99;
+  count.errors = 100;
+  recorder.count(recorder.tallies().open_streams.front(), count);
+  spdlog::default_logger()->sinks().pop_back();
+  EXPECT_THAT(log->last_formatted(), testing::ElementsAre(testing::HasSubstr("89 failed shots")));
 }
 
 TEST_F(KilledRun, ItsLastShotsGiveWayIfARunInBetweenHasMetMaxShots) {

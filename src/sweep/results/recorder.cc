@@ -40,12 +40,21 @@ void Recorder::trim_failed_shots() {
 void Recorder::count(OpenStream& stream, const StreamCount& count) {
   if (count.shots <= stream.counted.shots) return;
   OpenRun& run = tallies_.open_runs.at(stream.run);
+  const auto has_room = [&] {
+    return run.failed_shots[stream.strong_id].shots + unsaved_[{stream.run, stream.strong_id}].size() <
+           run.failures.per_point;
+  };
+  if (count.first_failed > stream.counted.errors && has_room()) {
+    spdlog::warn(
+        "{} failed shots of run {} for the point {:.16} are counted, but the run ended before it saved them",
+        count.first_failed - stream.counted.errors, run.identity.number, stream.strong_id);
+  }
   const uint64_t end = std::min(count.errors, count.first_failed + count.failed_shots.size());
-  for (uint64_t error = std::max(stream.counted.errors, count.first_failed); error < end; ++error) {
-    std::vector<FailedShot>& unsaved = unsaved_[{stream.run, stream.strong_id}];
-    if (run.failed_shots[stream.strong_id].shots + unsaved.size() >= run.failures.per_point) break;
-    unsaved.push_back({run.identity.noise_key(stream.strong_id, stream.place),
-                       count.failed_shots[error - count.first_failed]});
+  for (uint64_t error = std::max(stream.counted.errors, count.first_failed); error < end && has_room();
+       ++error) {
+    unsaved_[{stream.run, stream.strong_id}].push_back(
+        {run.identity.noise_key(stream.strong_id, stream.place),
+         count.failed_shots[error - count.first_failed]});
   }
   tallies_.count(stream, count);
   has_news_ = true;
