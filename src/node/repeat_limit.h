@@ -31,19 +31,19 @@ class RepeatLimit {
   }
   static std::optional<Key> key_of(const roundlog::PeerMessage& message) {
     using Found = std::optional<Key>;
-    return std::visit(
-        Overloaded{
-            [](const roundlog::Gossip& gossip) -> Found {
-              return Key{Kind::kGossip, gossip.stream, 2 * gossip.summary.cursor.has_value() + gossip.wants_reply};
-            },
-            [](const roundlog::RecoveryRequest& request) -> Found {
-              return Key{Kind::kRecoveryRequest, request.stream, request.nonce};
-            },
-            [](const roundlog::RecoveryResponse& response) -> Found {
-              return Key{Kind::kRecoveryResponse, response.stream, response.nonce};
-            },
-            [](const roundlog::Reply& reply) { return key_of(reply); }, [](const auto&) { return Found(); }},
-        message);
+    return std::visit(Overloaded{[](const roundlog::Gossip& gossip) -> Found {
+                                   return Key{Kind::kGossip, gossip.stream,
+                                              2 * gossip.summary.cursor.has_value() + gossip.wants_reply};
+                                 },
+                                 [](const roundlog::RecoveryRequest& request) -> Found {
+                                   return Key{Kind::kRecoveryRequest, request.stream, request.nonce};
+                                 },
+                                 [](const roundlog::RecoveryResponse& response) -> Found {
+                                   return Key{Kind::kRecoveryResponse, response.stream, response.nonce};
+                                 },
+                                 [](const roundlog::Reply& reply) { return key_of(reply); },
+                                 [](const auto&) { return Found(); }},
+                      message);
   }
 
   /// Null if its like waits.
