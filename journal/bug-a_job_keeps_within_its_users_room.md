@@ -15,4 +15,13 @@ before it creates any stream.
 **Cost:** Streams are created only once a generator has loaded the models. A field is appended to a run's record. A job from an
 older `submit` fails where a newer one would wait.
 
-**Left open:** What sweeps and other streams hold isn't counted, so a user who opens those first can reach twice their bound.
+## Beside a sweep
+
+That counted only other jobs, so a user who opened a sweep first could hold twice their bound.
+
+**Fix:** Nodes tell the lead what each user's other streams hold, and the queue counts that. Once a run is opening, nodes count its room against
+new streams. The lead looks once more before it creates the run's, by reports made since then, so of a sweep and a job that start together one waits or is refused.
+
+**Tests:** `test_a_job_waits_for_the_room_that_a_sweep_holds` and `Queue.ARunWaitsForTheRoomThatOtherStreamsHold`.
+
+**Cost:** A job stays queued for as long as its user's unread streams hold the room. While a generator runs, its node sums its streams ten times a second.

@@ -1,5 +1,8 @@
 """A user's limits hold for their jobs and their other streams together."""
 
+import os
+import re
+import signal
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -7,6 +10,27 @@ from pathlib import Path
 from harness import Cluster, wait_until
 from jobs import Job
 from sweeping import SMALL, Sweep
+
+
+def test_a_job_waits_for_the_room_that_a_sweep_holds(cluster: Cluster, tmp_path: Path) -> None:
+    wide = {**SMALL, "rate": 1, "rounds_per_shot": 0, "core": 30_000, "count": 20, "stop_s": 10**6}
+    cluster.run("user", "limit", "default", "--unread_mib", 1)
+    refused = cluster.run("submit", Sweep(tmp_path / "refused", wide).workload, check=False)
+    needed = re.search(r"user default would need (\d+) unread_bytes", refused.stderr)
+    assert needed
+    cluster.run("user", "limit", "default", "--unread_mib", int(needed[1]) // 2**20 + 1)  # For one of them.
+    with Sweep(tmp_path / "sweep", wide).start(cluster) as sweep:
+        try:
+            wait_until(
+                lambda: sum(stream["acknowledged"] > 0 for stream in cluster.status()["streams"]) == 20
+            )
+            job = Job(cluster, Sweep(tmp_path / "job", wide))
+            Job(cluster, Sweep(tmp_path / "later", {**SMALL, "max_shots": 1})).finish()
+            assert not job.show()["started"]
+            assert len(cluster.status()["streams"]) == 20
+        finally:
+            os.killpg(sweep.pid, signal.SIGINT)
+    wait_until(lambda: job.show()["started"])
 
 
 def test_a_limit_on_cores_holds_for_unlogged_points(

@@ -171,9 +171,19 @@ bool HeldStreams::take_on_trust(StreamId id, uint64_t bytes) {
 }
 
 std::optional<NoRoom> HeldStreams::check_room(const StreamRecord& wanted, const UserLimits& limits,
-                                              const ReadyModel& model) const {
+                                              const ReadyModel& model,
+                                              std::map<RunTag, uint64_t> promised) const {
+  uint64_t awaited = 0;
+  if (!promised.empty()) {
+    for (const auto& [id, stream] : streams_) {
+      const auto left = promised.find(stream->record.job_run);
+      if (left != promised.end() && stream->record.user == wanted.user)
+        left->second -= std::min(left->second, admission_.unread_bytes(id));
+    }
+    for (const auto& [run, left] : promised) awaited += left;
+  }
   return admission_.check_room(wanted, limits, kReservedWindows * model.window_bytes,
-                               model.model.bytes().size());
+                               model.model.bytes().size(), awaited);
 }
 
 void HeldStreams::tick(Time now) {
@@ -195,13 +205,27 @@ void HeldStreams::tick(Time now) {
   load_in_turn();
 }
 
+double HeldStreams::cores_of(const HeldStream& stream) const {
+  double cores = stream.ended_decoders.units(loop_.now());
+  for (const StreamWatcher* watcher : stream.watchers) cores += watcher->cores();
+  return cores;
+}
+
+UserLoads HeldStreams::by_user() const {
+  UserLoads loads;
+  for (const auto& [id, stream] : streams_) {
+    UserLoad& load = loads[stream->record.user];
+    if (stream->record.job_run == 0) load.unread_bytes += admission_.unread_bytes(id);
+    load.cores += cores_of(*stream);
+  }
+  return loads;
+}
+
 void HeldStreams::add_to(NodeReport& report) const {
   report.refusals = refusals_;
   for (const auto& [id, stream] : streams_) {
     const roundlog::StreamView& view = stream->view;
     const Round confirmed = view.released.position.round;
-    double cores = stream->ended_decoders.units(loop_.now());
-    for (const StreamWatcher* watcher : stream->watchers) cores += watcher->cores();
     report.streams.push_back({.id = id,
                               .acknowledged = view.committed.round,
                               .delivered = std::max(stream->delivered.round, confirmed),
@@ -210,7 +234,7 @@ void HeldStreams::add_to(NodeReport& report) const {
                               .refusals = stream->refusals,
                               .lag_ms = 1e3 * to_seconds(stream->lag),
                               .closed = view.closed,
-                              .cores = cores});
+                              .cores = cores_of(*stream)});
   }
 }
 

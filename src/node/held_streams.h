@@ -82,9 +82,10 @@ class HeldStreams {
   std::optional<roundlog::Refused> admit(StreamId id, const RoundBatch& batch);
   std::optional<roundlog::Refused> lack_of_room(StreamId id);
   bool take_on_trust(StreamId id, uint64_t bytes);
-  /// Why a new stream can't be opened here, if it can't.
+  /// Why a new stream can't be opened here, if it can't. Its user's runs that are opening were `promised` so
+  /// many bytes.
   std::optional<NoRoom> check_room(const StreamRecord& wanted, const UserLimits& limits,
-                                   const ReadyModel& model) const;
+                                   const ReadyModel& model, std::map<RunTag, uint64_t> promised = {}) const;
   /// See `Admission::set_disk_room`.
   void set_disk_room(uint64_t bytes) { admission_.set_disk_room(bytes); }
   bool fill_the_disk() const { return admission_.is_disk_full(); }
@@ -94,12 +95,14 @@ class HeldStreams {
   void add_to(NodeReport& report) const;
   /// Without their cursors.
   std::vector<StreamSighting> of_jobs(Time now) const;
+  UserLoads by_user() const;
   std::set<std::string> model_ids() const;
 
  private:
   static constexpr size_t kTicksPerVisit = 7;  ///< A prime, since most ids are multiples of a power of two.
 
   std::set<StreamId>& group_of(StreamId id) { return visited_[id % kTicksPerVisit]; }
+  double cores_of(const HeldStream& stream) const;
   roundlog::Refused refuse(HeldStream& stream, BoundReached reached);
   /// A model that some streams are waiting for. Invariant: it is loading, or in `turns_`, or resting after a
   /// failure.

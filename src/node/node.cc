@@ -357,6 +357,7 @@ class Node::State final : roundlog::Host {
     JobSurvey survey{.streams = streams_.of_jobs(now()),
                      .cores = static_cast<uint32_t>(pool_->unit_pids().size() + 1),
                      .cpu_seconds = cpu_seconds()};
+    survey.users = streams_.by_user();
     for (StreamSighting& stream : survey.streams) {
       const roundlog::SavedCursor cursor = log_.cursor(stream.id);
       stream.round = cursor.progress.position.round;

@@ -1,6 +1,7 @@
 #include "node/request_handler.h"
 
 #include "base/error.h"
+#include "catalog/job_plans.h"
 #include "decode/rule.h"
 
 namespace seamgrid {
@@ -56,7 +57,8 @@ struct RequestHandler {
                     .reason = "the model was compiled for another version of the rules"});
     const Catalog& catalog = parts.control.catalog();
     const UserLimits limits = catalog.limits_of(wanted.user, parts.cluster.limits.user);
-    const std::optional<NoRoom> no_room = parts.streams.check_room(wanted, limits, model);
+    const std::optional<NoRoom> no_room =
+        parts.streams.check_room(wanted, limits, model, room_of_opening_runs(wanted.user));
     const bool is_new = parts.control.stream(wanted.user, wanted.name) == nullptr;
     // A node judges the room by its own streams, so one that is given none can't.
     if (const auto own = catalog.members.find(parts.self);
@@ -71,7 +73,17 @@ struct RequestHandler {
                                                         : reply(answer_of(result));
       });
     }
-    parts.control.create_stream(wanted, pass_on(), open.as_of, open.near);
+    parts.control.create_stream(wanted, pass_on(), open.as_of, open.near, caller);
+  }
+
+  std::map<RunTag, uint64_t> room_of_opening_runs(const std::string& user) const {
+    const Catalog& catalog = parts.control.catalog();
+    std::map<RunTag, uint64_t> rooms;
+    for (const auto& [id, job] : catalog.jobs) {
+      if (const JobRun& run = job.current(); run.state == RunState::kOpening && run.room.users.contains(user))
+        rooms[run.tag] = run.room.of_user(user, share_of_streams(catalog, parts.cluster));
+    }
+    return rooms;
   }
 
   void operator()(const wire::Find& find) const {
@@ -83,7 +95,7 @@ struct RequestHandler {
     if (parts.is_deleted(request.stream)) return reply({});
     if (!record(request.stream)) return;
     const auto view = parts.log.view(request.stream);
-    parts.control.delete_stream(request.stream, pass_on(), view ? view->committed.round : 0);
+    parts.control.delete_stream(request.stream, pass_on(), view ? view->committed.round : 0, caller);
   }
 
   void operator()(const wire::PutModel& put) const {
