@@ -12,7 +12,7 @@ on the outage as the wall clocks tell it, which changes none of their counts.
 **Test:** `test_a_job_goes_on_after_a_power_loss_whatever_the_wall_clocks_say`, `RunClock.GoesOnFromItsSavedAgeIfAllWallClocksAreBehind` and
 `JobStream.WithoutARateItGetsTheTimeThatItsRunHasMissed`.
 
-**Cost:** Work without a `rate` ends later by the length of an outage. A node syncs a small file every 10 s for each running job. The progress and
+**Cost:** Work without a `rate` ends later by the length of an outage. The progress and
 its file have a new field, without which all of a run's time is taken for led.
 
 **What lost:** stopping all clocks in an outage. That is simpler, but the lag would no longer show the outage. Nothing can tell clocks

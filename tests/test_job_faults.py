@@ -6,14 +6,16 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from operator import sub
 from pathlib import Path
 
 import pytest
 
-from harness import PROGRAM, ROOT, Cluster, paused, wait_until
+from harness import PROGRAM, ROOT, Cluster, children, paused, wait_until
 from jobs import Job, generators_of
 from sweeping import SMALL, Sweep
 from test_users import add_user
@@ -47,6 +49,10 @@ def restart(open_path: Path) -> Restart:
 def state(job: Job) -> str:
     listed = json.loads(job.cluster.run("job", "list", "--json").stdout)
     return str(next(each["state"] for each in listed if each["id"] == job.id))
+
+
+def is_etcd(pid: int) -> bool:
+    return b"--data-dir" in Path(f"/proc/{pid}/cmdline").read_bytes()
 
 
 def expect_to_count_on(job: Job, times: int = 3) -> None:
@@ -117,6 +123,42 @@ def test_a_hung_node_does_not_defeat_max_errors(cluster: Cluster, tmp_path: Path
     wait_until(lambda: job.show()["started"])
     with paused(node):
         wait_until(lambda: state(job) == "done", 90)
+
+
+def test_a_stream_meets_max_errors_without_a_lead(cluster: Cluster, tmp_path: Path) -> None:
+    etcds = [pid for node in cluster.status()["nodes"] for pid in children(node["pid"]) if is_etcd(pid)]
+    job = Job(cluster, Sweep(tmp_path, {**SMALL, "rate": 500, "max_errors": 100}))
+    job.wait_for_shots()
+
+    def acknowledged() -> int:
+        time.sleep(2)
+        return int(cluster.status()["streams"][0]["acknowledged"])
+
+    with paused(etcds[0]), paused(etcds[1]):  # So nobody leads, and the stream's replicas all serve.
+        wait_until(lambda: not cluster.status()["streams"] or 0 < acknowledged() == acknowledged())
+    assert job.finish()["points"][0]["errors"] >= 100
+
+
+def test_a_deleted_streams_shots_outlast_a_power_loss(cluster: Cluster, tmp_path: Path) -> None:
+    job = Job(cluster, Sweep(tmp_path, FOR_EVER))
+    (before,) = job.wait_for_shots()
+    files = [cluster.directory / f"node{node}/jobs" for node in range(3)]
+
+    def saved() -> list[bytes]:
+        return [file.read_bytes() for folder in files for file in folder.glob("*/progress")]
+
+    for _ in range(3):
+        wait_until(partial(lambda old: len(set(old) & set(new := saved())) == 0 and len(new) == 3, saved()))
+    for node in cluster.status()["nodes"]:
+        for pid in generators_of(node["pid"]):
+            os.kill(pid, signal.SIGSTOP)
+    cluster.run("stream", "delete", "--all", "--user", "default")
+    wait_until(lambda: not cluster.status()["streams"])
+    for node in range(3):
+        cluster.kill(node)
+    cluster.up()
+    assert "streams were deleted" in cluster.run("job", "wait", job.id, check=False).stderr
+    assert job.shots()[0] >= before
 
 
 def test_a_clock_that_is_ahead_ends_no_job(cluster: Cluster, restart: Restart, tmp_path: Path) -> None:
@@ -215,6 +257,23 @@ def test_cancel_waits_for_the_replicas_of_every_stream(
         assert "a majority of each of its streams' replicas" in cancel.stderr.readline()
         cluster.up()
     assert cancel.returncode == 0
+    assert job.shots()[0] >= before
+
+
+def test_leads_that_cannot_reach_a_streams_replicas_give_way(
+    make_cluster: Callable[..., Cluster], restart: Restart, tmp_path: Path
+) -> None:
+    cluster = make_cluster(5, "--replicas", 3, "--units", 1)
+    job = Job(cluster, Sweep(tmp_path, {**FOR_EVER, "rate": 100, "count": 10}))
+    (before,) = job.wait_for_shots()
+    far = max((set(stream["replicas"]) - {0, 1} for stream in cluster.status()["streams"]), key=len)
+    assert len(far) >= 2
+    for node in 0, 1:
+        restart(cluster, node, cut=tuple(far)[:2])
+    for node in 2, 3, 4:  # So that the first two lead first.
+        for pid in generators_of(cluster.node(node)["pid"]):
+            os.kill(pid, signal.SIGKILL)
+    cluster.run("job", "cancel", job.id)
     assert job.shots()[0] >= before
 
 

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cmath>
 #include <ranges>
 
 #include "catalog/record.h"
@@ -20,7 +19,6 @@ constexpr Duration kCleanEvery = 10s;
 constexpr Duration kUploadLifetime = 1h;
 /// Of the room that all else leaves on a disk, one user's jobs may take this part.
 constexpr uint64_t kDiskShares = 4;
-constexpr double kSaveAgeEverySeconds = 10;
 constexpr const char* kProgress = "progress";
 constexpr const char* kMemory = "memory";
 
@@ -121,12 +119,8 @@ void JobStore::add_progress(const JobsProgress& progress) {
   const std::lock_guard lock(mutex_);
   for (const auto& [run, counted] : progress) {
     JobProgress& kept = progress_[run];
-    const auto periods = [&] { return std::floor(kept.led_seconds.value_or(-1) / kSaveAgeEverySeconds); };
-    const double before = periods();
     kept.merge(std::exchange(kept, counted));
-    // Streams' counts are in their cursors, and frequent syncs would only delay the journal's.
-    const auto is_unlogged = [](const PointProgress& point) { return point.unlogged.size() != 0; };
-    if (periods() != before || std::ranges::any_of(kept.points, is_unlogged)) unsaved_.insert(run);
+    unsaved_.insert(run);
   }
   ++progress_version_;
 }

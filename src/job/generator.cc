@@ -257,9 +257,11 @@ class GeneratorProcess {
       free_since_ = now;
     const auto place = catalog_->members.find(setup_.self);
     GeneratorState state{catalog_};
-    state.may_lead =
-        place != catalog_->members.end() &&
-        now > free_since_ + std::distance(catalog_->members.begin(), place) * JobPolicy::kLeadTurn;
+    // Having given way, it lets all others go first, for as long as it may take each to try.
+    const auto nodes = std::ssize(catalog_->members);
+    const bool goes_last = !leads_ && now < failed_at_.load() + 3 * nodes * JobPolicy::kGiveWayAfter;
+    const auto turns = std::distance(catalog_->members.begin(), place) + (goes_last ? nodes : 0);
+    state.may_lead = place != catalog_->members.end() && now > free_since_ + turns * JobPolicy::kLeadTurn;
     for (const auto& [tag, run] : runs_) {
       if (run.planned) state.runs[tag] = run.planned;
       if (const std::optional<Time> start = clocks_.start_of(tag)) state.starts[tag] = *start;
@@ -275,6 +277,8 @@ class GeneratorProcess {
     holds_ = leads && (!lead_ || lead_->holds());
     if (!leads) lead_.reset();
     if (leads && !lead_) lead_.emplace(setup_.self, control_);
+    leads_ = leads;
+    if (leads && lead_->keeps_failing(now)) failed_at_ = now;
     if (leads) lead_->step(state, now);
     return kLeadStep;
   } catch (const Error& error) {
@@ -304,8 +308,10 @@ class GeneratorProcess {
   Time free_since_ = Clock::now();  ///< It has followed the catalog, with no better lead, from then on.
 
   Guarded<std::pair<Time, GeneratorState>> state_;
+  std::atomic<bool> leads_ = false;
   std::atomic<bool> holds_ = false;
-  std::optional<Lead> lead_;  ///< The next thread's.
+  std::atomic<Time> failed_at_ = Time::min();  ///< When its lead last kept failing.
+  std::optional<Lead> lead_;                   ///< The next thread's.
   const std::unique_ptr<Repeater> lead_loop_;
 };
 

@@ -67,7 +67,7 @@ class JobStream {
 
   const std::string name_;
   const StreamPlan plan_;
-  /// The same with `checkers_point`. `max_errors` goes by what the lead has seen saved, or shots that are
+  /// The same with `checkers_point`. `max_errors` goes by the streams' whole tallies, or shots that are
   /// decoded again after a move would count twice towards it.
   StreamPlan checked_plan_;
   const std::optional<Time> vacant_since_;

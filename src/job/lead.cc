@@ -24,20 +24,6 @@ bool is_idle(const std::future<void>& task) {
   return !task.valid() || task.wait_for(Duration::zero()) == std::future_status::ready;
 }
 
-/// Runs `work` unless `task` is under way. What fails is decided afresh by a later step.
-void launch(std::future<void>& task, std::function<void()> work) {
-  if (!is_idle(task)) return;
-  task = std::async(std::launch::async, [work = std::move(work)] {
-    try {
-      work();
-    } catch (const std::exception& error) {
-      spdlog::warn("{}", error.what());
-    }
-    std::this_thread::sleep_for(2 *
-                                JobPolicy::kPoll);  // Until then the generator may not have seen its effect.
-  });
-}
-
 /// A count starts again when its process does.
 double gain(std::optional<double>& last, double now) {
   return std::max(0.0, now - std::exchange(last, now).value_or(now));
@@ -65,6 +51,21 @@ void Lead::Run::note_time_led() {
   counts.progress.led_seconds = std::max(led_seconds(), std::min(led, seconds));
 }
 
+void Lead::launch(std::future<void>& task, std::function<void()> work) {
+  if (!is_idle(task)) return;
+  task = std::async(std::launch::async, [this, work = std::move(work)] {
+    const Time began = Clock::now();
+    try {
+      work();
+    } catch (const std::exception& error) {
+      spdlog::warn("{}", error.what());
+      setbacks_.on_failure(began, Clock::now());
+    }
+    std::this_thread::sleep_for(2 *
+                                JobPolicy::kPoll);  // Until then the generator may not have seen its effect.
+  });
+}
+
 void Lead::step(const GeneratorState& state, Time now) {
   const JobCatalog& catalog = *state.catalog;
   follow_catalog(state, now);
@@ -79,7 +80,7 @@ void Lead::step(const GeneratorState& state, Time now) {
   const bool has_plans =
       std::ranges::all_of(runs_, [](const auto& run) { return run.second.planned != nullptr; });
   if (!able_at_ || (has_majority && has_plans)) able_at_ = now;
-  holds_ = now < *able_at_ + JobPolicy::kLeadTimeout;
+  holds_ = now < *able_at_ + JobPolicy::kLeadTimeout && !keeps_failing(now);
   for (const auto& [id, member] : catalog.members) visit(member, catalog, now);
   if (!has_majority) return;
   for (auto& [tag, run] : runs_) {

@@ -4,6 +4,7 @@
 #include "job/node_requests.h"
 #include "job/queue.h"
 #include "job/range_dealer.h"
+#include "job/setbacks.h"
 
 namespace seamgrid {
 
@@ -20,8 +21,8 @@ struct GeneratorState {
 /// and move without it.
 ///
 /// It holds nothing that the nodes don't, and each of its changes to the catalog can be made twice. So two
-/// leads at once only waste work. One that can't act, for want of a majority or of some run's plan, no
-/// longer *holds* the nodes: it turns no other lead away.
+/// leads at once only waste work. One that can't act, for want of a majority or of some run's plan or because
+/// its changes keep failing, no longer *holds* the nodes: it turns no other lead away.
 class Lead {
  public:
   /// `client` must outlive this, which waits for its requests when it goes.
@@ -31,6 +32,7 @@ class Lead {
   /// Call it every 50 ms or so. It doesn't block.
   void step(const GeneratorState& state, Time now);
   bool holds() const { return holds_; }
+  bool keeps_failing(Time now) const { return setbacks_.are_lasting(now); }
 
  private:
   struct Node {
@@ -66,6 +68,8 @@ class Lead {
     double led_seconds() const { return counts.progress.led_seconds.value_or(0); }
   };
 
+  /// Runs `work` unless `task` is under way. What fails is decided afresh by a later step.
+  void launch(std::future<void>& task, std::function<void()> work);
   void follow_catalog(const GeneratorState& state, Time now);
   void on_reply(NodeId id, const LeadReply& reply, Time now);
   void count(const JobCatalog& catalog);
@@ -95,6 +99,7 @@ class Lead {
 
   const NodeId self_;
   const ControlClient& client_;
+  Setbacks setbacks_;  ///< It outlives the tasks.
   std::map<NodeId, Node> nodes_;
   bool holds_ = true;
   std::optional<Time> able_at_;  ///< When it last could act, or began.

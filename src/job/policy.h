@@ -64,6 +64,8 @@ struct JobPolicy {
   static constexpr Duration kLeadTurn = Ms(200);
   /// A lead that hasn't heard from etcd or from a node for this long gives up on it.
   static constexpr Duration kLeadTimeout = Ms(3000);
+  /// One whose changes have kept failing for this long lets another try.
+  static constexpr Duration kGiveWayAfter = Ms(10'000);
   /// It gathers the counts this often, and deals ranges at each visit.
   static constexpr Duration kCountEvery = Ms(1000);
   static constexpr Duration kVisitEvery = Ms(250);

@@ -41,7 +41,7 @@ const JobRecord* next_to_start(const JobCatalog& catalog, double cores, uint64_t
   std::set<std::string> waiting;
   for (const JobRecord* job : std::exchange(queued, {})) {
     const JobRun& run = job->current();
-    bool may_start = run.cores != 0 || run.room.users.empty() || has_room(run);
+    bool may_start = true;
     for (const auto& [user, streams] : run.streams) {
       if (streams == 0) continue;
       const JobCatalog::Share& limits = catalog.users.at(user);
@@ -54,13 +54,21 @@ const JobRecord* next_to_start(const JobCatalog& catalog, double cores, uint64_t
     }
     if (may_start) queued.push_back(job);
   }
-  if (queued.empty()) return nullptr;
-  const JobRecord* const first = std::ranges::min(queued, {}, [&](const JobRecord* job) {
-    return std::tuple(job->current().cores != 0, taken_by[job->owner], job->current().submitted_ms);
-  });
-  const JobRun& run = first->current();
-  const bool has_cores = taken == 0 || taken + run.cores <= JobPolicy::kUsableShare * cores;
-  return run.cores == 0 || (has_cores && has_room(run)) ? first : nullptr;
+  std::ranges::stable_sort(queued, {}, [&](const JobRecord* job) { return taken_by[job->owner]; });
+  // Once a run waits, no later one takes what it waits for.
+  bool are_cores_awaited = false;
+  bool is_room_awaited = false;
+  for (const JobRecord* job : queued) {
+    const JobRun& run = job->current();
+    const bool has_cores =
+        run.cores == 0 ||
+        (!are_cores_awaited && (taken == 0 || taken + run.cores <= JobPolicy::kUsableShare * cores));
+    const bool lacks_room = !run.room.users.empty() && (is_room_awaited || !has_room(run));
+    if (has_cores && !lacks_room) return job;
+    are_cores_awaited |= run.cores != 0;
+    is_room_awaited |= lacks_room;
+  }
+  return nullptr;
 }
 
 bool has_lost_its_room(const JobCatalog& catalog, const JobRun& run, const HeldBytes& held) {

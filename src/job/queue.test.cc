@@ -65,6 +65,20 @@ TEST_F(Queue, ARunThatWaitsForItsUsersStreamsIsNotPassedByThatUsersLaterOnes) {
   EXPECT_EQ(next(), "small") << "the large one can never start";
 }
 
+TEST_F(Queue, ARunWithoutClocksThatWaitsForRoomIsPassedOnlyByThoseThatNeedNone) {
+  const auto add_with_room = [&](const std::string& id, double cores, uint64_t bytes, RunState state) {
+    add(id, "ada", cores, state);
+    catalog_.jobs[id].runs[0].room.users["ada"] = {.in_all = bytes};
+  };
+  add_with_room("running", 0, 500, RunState::kRunning);
+  add_with_room("large", 0, 800, RunState::kQueued);
+  add_with_room("small", 0, 100, RunState::kQueued);
+  add_with_room("small with a clock", 1, 100, RunState::kQueued);
+  EXPECT_EQ(next_to_start(catalog_, 100, /*unread_room=*/1000), nullptr);
+  add("unlogged", "ada", 0);
+  EXPECT_EQ(next_to_start(catalog_, 100, /*unread_room=*/1000), &catalog_.jobs.at("unlogged"));
+}
+
 TEST_F(Queue, ARunWaitsForTheRoomThatOthersHold) {
   add("running", "ada", 1, RunState::kRunning);
   add("waiting", "ada", 1);

@@ -51,10 +51,20 @@ void RunShare::let_go() {
 }
 
 void RunShare::on_progress(const JobProgress& progress) {
-  for (size_t i = 0; i < std::min(errors_.size(), progress.points.size()); ++i)
-    errors_[i]->errors = run_->points[i].earlier.errors + progress.points[i].errors;
   const std::lock_guard lock(mutex_);
+  for (size_t i = 0; i < std::min(errors_.size(), progress.points.size()); ++i) {
+    errors_[i]->errors =
+        std::max(errors_[i]->errors.load(), run_->points[i].earlier.errors + progress.points[i].errors);
+  }
   led_seconds_ = progress.led_seconds;
+}
+
+void RunShare::count_own_errors(uint32_t index, uint64_t errors) {
+  uint64_t& known = streams_errors_[index];
+  if (errors <= known) return;
+  const uint32_t point = run_->places[index].point;
+  const uint64_t own = points_errors_[point] += errors - std::exchange(known, errors);
+  errors_[point]->errors = std::max(errors_[point]->errors.load(), run_->points[point].earlier.errors + own);
 }
 
 void RunShare::bid(const StreamRecord& stream, Time last_heard) {
@@ -128,7 +138,10 @@ void RunShare::tick() {
     } else if (stream->tick(Clock::now(), clock)) {
       sampler_.add(stream->checker());
     }
+    const bool counts = stream->has_started() && run_->streams[index].plan.awaits_errors();
+    const uint64_t errors = counts ? stream->checker().deliveries().tally.errors : 0;
     const std::lock_guard held(mutex_);
+    if (counts) count_own_errors(index, errors);
     if (troubles_.contains(index) && stream->has_delivered()) troubles_.at(index).in_a_row = 0;
     if (stream->is_over()) on_over(index, stream);
   }

@@ -41,7 +41,8 @@ class RunShare {
   };
 
   void tick();
-  /// Needs the lock.
+  /// These two need the lock.
+  void count_own_errors(uint32_t index, uint64_t errors);
   void on_over(uint32_t index, const std::shared_ptr<JobStream>& stream);
 
   const std::shared_ptr<const PlannedRun> run_;
@@ -52,7 +53,10 @@ class RunShare {
   std::vector<std::shared_ptr<PointCounts>> checkers_points_;
   RunWorkers workers_;
 
-  mutable std::mutex mutex_;  ///< Guards the seven below.
+  mutable std::mutex mutex_;  ///< Guards the nine below.
+  /// What its own streams have counted, by stream and by point. It stops them if no lead tells of more.
+  std::map<uint32_t, uint64_t> streams_errors_;
+  std::map<uint32_t, uint64_t> points_errors_;
   std::optional<double> led_seconds_;
   std::optional<JobStream::RunClock> clock_;
   std::map<uint32_t, std::shared_ptr<JobStream>> streams_;
