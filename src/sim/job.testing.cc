@@ -19,15 +19,19 @@ Blob stored_plan(const JobOptions& options) {
                 .stop_rules = {.max_shots = options.clocked_shots}},
       .shot_length = shots.length(),
       .strong_id = "clocked",
-      .metadata = "{}"};
+      .metadata = R"({"rounds": null})",
+      .decoder = "simulated"};
   const JobPlan::Entry unlogged{.entry = {.stop_rules = options.unlogged},
                                 .shot_length = shots.length(),
                                 .unlogged = true,
                                 .shot_work = JobPolicy::kWorkPerSecond / 100,
                                 .strong_id = "unlogged",
-                                .metadata = "{}"};
-  const std::string record = write_record(
-      JobPlan{.entries = {clocked, unlogged}, .devices = {{0, shots.model_id(), shots.model().version()}}});
+                                .metadata = R"({"rounds": null})",
+                                .decoder = "simulated"};
+  const std::string record =
+      write_record(JobPlan{.record = R"({"name": "simulated", "scale": 1})",
+                           .entries = {clocked, unlogged},
+                           .devices = {{0, shots.model_id(), shots.model().version()}}});
   return Blob(Bytes(record.begin(), record.end()));
 }
 
