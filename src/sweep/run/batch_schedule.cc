@@ -149,7 +149,7 @@ void BatchSchedule::end_at(Round rounds) {
   rounds = std::max(rounds, next_);
   if (plan_.shot_length == kEndless && rounds > 0) {
     if (length_declared_) return;
-    rounds = std::max(rounds, next_ + tail_of(model_));
+    rounds = std::min(std::max(rounds, next_ + tail_of(model_)), kMaxShotLength - model_.folding().period);
     while (!model_.allows_length(rounds)) ++rounds;
   }
   end_ = std::min(end_, rounds);

@@ -153,5 +153,13 @@ TEST(BatchSchedule, ABacklogIsAbandonedButStaysDue) {
   EXPECT_EQ(schedule.due_by(at(20)), 10000);
 }
 
+TEST(BatchSchedule, AnEndlessShotStartsThoughItsClockCallsForMoreThanTheLongestShot) {
+  const StreamPlan plan = small_plan(kEndless, 1e9);
+  BatchSchedule schedule(plan, kStart, at(kMaxSweepSeconds));
+  const std::optional<Extent> extent = schedule.claim(at(1), 0);
+  ASSERT_TRUE(extent);
+  EXPECT_EQ(extent->shot_length, kEndless);
+}
+
 }  // namespace
 }  // namespace seamgrid
