@@ -16,4 +16,5 @@ remembers that through restarts. `recover` undoes a move that has begun from the
 **Cost:** A stream's state in the journal has one more field. A stream that starts to move from the wrong replicas waits for
 `recover`.
 
-**Left open:** A replica that was away from the recovery until such a move had begun can't tell it from a rightful one.
+A replica that was away until such a move had begun can't tell it from a rightful one, and
+[gives its rounds as a left-out copy](bug-a_missed_move_outlives_a_later_drain.md).

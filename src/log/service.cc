@@ -623,8 +623,10 @@ ServiceStatus Service::status(const std::set<StreamId>& nameless) const {
       state_->unplaced.size() + state_->health.streams_catching_up(state_->cluster.members, nameless);
   std::vector<StreamId> in_doubt = state_->rejoin.streams_in_doubt();
   std::ranges::copy(state_->left_out.streams_in_doubt(), std::back_inserter(in_doubt));
+  std::vector<StreamId> left_out = state_->left_out.streams();
+  std::erase_if(left_out, [&](StreamId stream) { return state_->left_out.is_given_up(stream); });
   return {catching_up,         store.journal().bytes(), store.held_bytes(),  store.rounds_saved(),
-          store.bytes_saved(), state_->trouble(),       std::move(in_doubt), state_->left_out.streams()};
+          store.bytes_saved(), state_->trouble(),       std::move(in_doubt), std::move(left_out)};
 }
 
 const FailureDetector& Service::detector() const { return state_->peers.detector(); }

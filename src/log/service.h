@@ -131,7 +131,8 @@ struct ServiceStatus {
   std::string trouble;        ///< Empty, or why the disk can't do its part.
   /// Those that wait for `accept_losses`, since too few replicas are whole. They may have lost rounds.
   std::vector<StreamId> streams_in_doubt;
-  /// Those that have moved to other nodes, which have yet to show that they hold this node's rounds.
+  /// Those that have moved to other nodes, which have yet to show that they hold this node's rounds, and
+  /// can still take them.
   std::vector<StreamId> left_out;
 };
 

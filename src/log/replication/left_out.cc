@@ -71,8 +71,9 @@ std::vector<StreamId> LeftOut::streams_in_doubt() const {
 }
 
 bool LeftOut::is_given_up(StreamId stream) const {
-  return quorum_says(*store_.find(stream), [](const Summary& voter, Index commit) {
-    return voter.end.index != 0 && voter.end.index < commit;
+  const Replica& copy = *store_.find(stream);
+  return quorum_says(copy, [&](const Summary& voter, Index commit) {
+    return voter.end.index != 0 && voter.end.index < commit && !copy.holds(voter.end);
   });
 }
 

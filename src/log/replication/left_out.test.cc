@@ -69,13 +69,35 @@ TEST_F(LeftOutCopy, FillsAStreamThatARecoveryWithoutItLeftEmpty) {
   EXPECT_TRUE(copy_goes());
 }
 
+TEST_F(LeftOutCopy, CompletesAStreamThatWentBackWithoutIt) {
+  const std::vector<Platter> copies = back_up();
+  ASSERT_EQ(reopen(), 70U);
+  ASSERT_TRUE(append(7));
+  producer.reset();
+  ASSERT_TRUE(levels());
+  nodes[3].crash();
+  const Platter fullest = nodes[3].platter;
+  restore(copies);
+  nodes[3].crash();
+  cluster.move_stream(stream, {1, 2, 4});
+  ASSERT_TRUE(world.run_until(20s, [&] { return cluster.catalog.at(stream).moving_to.empty(); }));
+  restart_with(3, fullest);
+  world.run_for(3s);
+  ASSERT_EQ(status(3).streams_in_doubt, std::vector{stream});
+  ASSERT_EQ(status(3).left_out, std::vector{stream});
+  accept_losses({{stream, {3}}});
+  world.run_for(1s);
+  EXPECT_EQ(reopen(), 77U);
+}
+
 TEST_F(LeftOutCopy, IsSetAsideIfTheStreamHasGoneOnWithoutIt) {
   wipe_replicas();
   accept_losses();
   for (Node& node : nodes) node.reads = false;
   cluster.checkers[stream] = {};
   ASSERT_EQ(reopen(), 0U);
-  ASSERT_TRUE(append(7));
+  for (int round = 0; round < 7; ++round) ASSERT_FALSE(producer->offer(1, 50));  // Not the copy's rounds.
+  ASSERT_TRUE(producer->reaches(State::kOpen));
   nodes[0].start();
   ASSERT_FALSE(copy_goes());
   EXPECT_EQ(status(0).streams_in_doubt, std::vector{stream});

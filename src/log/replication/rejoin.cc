@@ -312,10 +312,10 @@ std::vector<StreamId> Rejoin::streams_in_doubt() const {
 
 void Rejoin::accept_losses(const FormerHolders& former_holders) {
   std::vector<StreamId> streams = streams_in_doubt();
-  // An earlier order may have left a stream empty while its last copy was away.
+  // An earlier order may have left a stream short while its last copy was away.
   for (const auto& [stream, holders] : former_holders) {
     Replica* const replica = store_.find(stream);
-    if (replica == nullptr || replica->standing != Standing::kVoter || replica->end() != 0) continue;
+    if (replica == nullptr || replica->standing != Standing::kVoter) continue;
     stop_voting(*replica);
     streams.push_back(stream);
   }
