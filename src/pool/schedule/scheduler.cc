@@ -62,6 +62,7 @@ uint32_t Scheduler::units() const {
 }
 
 void Scheduler::submit(const TaskPtr& task, Time now) {
+  task->number = ++last_task_;
   if (!task->options().background) make_way(now);
   place(task, now);
   task->is_in_share =
@@ -73,7 +74,7 @@ void Scheduler::place(const TaskPtr& task, Time now) {
   const DecodeOptions& options = task->options();
   task->waiting = true;
   if (options.grid && options.grid->units() > 1 && may_use_a_grid(*task))
-    return task->attempts == 0 ? forced_.push_back(task) : forced_.push_front(task);
+    return void(forced_.emplace(task->number, task));
   if (Units* const lender = lender_for(*task, now))
     return start(task, {}, {{lender, 0, 1}}, Priority::kPrompt, now);
   if (std::holds_alternative<Junction>(task->work))
@@ -131,7 +132,7 @@ Units* Scheduler::lender_for(const Task& task, Time now) const {
 void Scheduler::dispatch(Time now) {
   const Duration ahead = kBulkAheadPerUnit * local_.count();
   for (auto next = forced_.begin(); next != forced_.end() && local_.backlog(Priority::kPrompt) < ahead;)
-    next = start_forced(*next, now) ? forced_.erase(next) : std::next(next);
+    next = start_forced(next->second, now) ? forced_.erase(next) : std::next(next);
   while (local_.backlog(Priority::kBulk) < ahead &&
          !(last_turn_was_a_grid_ && local_.backlog(Priority::kPrompt) >= ahead)) {
     const TaskPtr task = bulk_.pop(now);
@@ -196,7 +197,7 @@ void Scheduler::withdraw_queued_grids(Time now) {
     abandon(id, now);
     task->unstarted++;
     task->waiting = true;
-    forced_.push_back(task);
+    forced_.emplace(task->number, task);
   }
 }
 

@@ -101,11 +101,15 @@ class Scheduler {
   std::vector<Units*> lenders_;
   FairQueue bulk_;
   bool last_turn_was_a_grid_ = false;  ///< Then the prompt queue paces the fair one.
-  std::deque<TaskPtr> forced_;         ///< Windows that wait for the grid that their streams asked for.
+  /// By number, the windows that wait for the grid that their streams asked for. The oldest goes first, since
+  /// nothing
+  /// later can be delivered without it.
+  std::map<uint64_t, TaskPtr> forced_;
   std::multimap<Time, TaskPtr> held_;  ///< Tasks that units keep dying on, by the time of their next attempt.
   std::weak_ptr<Task> deadly_;         ///< The last on which a unit died after many others.
   std::unordered_map<AttemptId, Attempt> attempts_;
   AttemptId last_attempt_ = 0;
+  uint64_t last_task_ = 0;
   std::set<AttemptId> requested_;   ///< The live attempts on grids that were asked for.
   std::set<AttemptId> in_the_way_;  ///< Of those, for `make_way`.
   std::optional<Time> last_clocked_;

@@ -381,6 +381,17 @@ TEST_F(SchedulerTest, GridsThatAreQueuedBehindAStoppedUnitHoldUpNobody) {
   EXPECT_LT(other.worst, milliseconds(600));
 }
 
+TEST_F(SchedulerTest, DeclinedGridsAreRetriedOldestFirst) {
+  scheduler_.set_lenders({&lender_});
+  for (int i = 0; i < 3; i++) submit(milliseconds(1), {.grid = GridShape{3, 2, 1}});
+  for (const AttemptId id : {1, 2, 3})
+    scheduler_.answered({.attempt = id, .box = 5, .mishap = Mishap::kDeclined}, now_);
+  lender_ = SimulatedUnits(kUnits);
+  run_for(milliseconds(20));
+  for (const Record& window : records_) ASSERT_TRUE(window.result);
+  EXPECT_TRUE(std::ranges::is_sorted(records_, {}, &Record::took));
+}
+
 TEST_F(SchedulerTest, AGridThatAlwaysStallsOnALenderEndsOnOneUnit) {
   scheduler_.set_lenders({&lender_});
   lender_.box_slowness = 1e9;

@@ -51,6 +51,7 @@ struct Task {
   bool needs_one_unit = false;  ///< A grid has failed on it.
   bool has_overrun = false;     ///< A prompt worker has given it up.
   bool is_in_share = false;     ///< It counts among its owner's unfinished work here.
+  uint64_t number = 0;          ///< Rises in the order of submission.
   uint32_t attempts = 0;
   uint32_t unstarted = 0;  ///< Of those, the ones that were declined or withdrawn.
   uint32_t deaths = 0;     ///< Of units while they ran it.
