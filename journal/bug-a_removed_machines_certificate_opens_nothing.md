@@ -10,7 +10,7 @@ those numbers in its handshakes, and gives its etcd a list of them, which etcd r
 that list, so the node signs it itself, and the authority needs no new key usage. The list is a file in memory, so a full disk doesn't matter.
 `machine add` replaces a revoked certificate.
 
-**Test:** `test_a_removed_machines_certificate_opens_nothing`, on etcd 3.4.
+**Test:** `test_a_removed_machines_certificate_opens_nothing`, on etcd 3.4.16 and 3.4.23. Later ones weren't run. Their source wants the list in DER, as it is.
 
 **Cost:** A field is appended to the catalog's metadata, which a node of 0.2.0 may drop during an upgrade. A machine that comes back after `remove`
 needs its new certificate.
