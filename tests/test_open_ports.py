@@ -43,6 +43,15 @@ def test_no_request_fills_the_memory(make_cluster, port: str) -> None:
     assert cluster.node(0)["pid"] == node["pid"]
 
 
+def test_the_owner_may_send_as_much_as_a_large_catalog(make_cluster) -> None:
+    with socket.create_connection(address_of(make_cluster(1).node(0), "control")) as caller:
+        caller.sendall(
+            b"POST /control/1 HTTP/1.1\r\nConnection: close\r\nContent-Length: %d\r\n\r\n" % (40 * MIB)
+            + bytes(40 * MIB)
+        )
+        assert b"must have the type" in caller.makefile("rb").read()
+
+
 @pytest.mark.parametrize("sent", [b"", b"\x16"], ids=["silent", "slow"])
 @pytest.mark.parametrize("port", ["page", "control"])
 def test_strangers_connections_take_few_descriptors_and_stop_no_command(

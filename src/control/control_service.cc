@@ -7,7 +7,9 @@
 namespace seamgrid {
 namespace {
 
-constexpr size_t kLongestRequest = size_t{32} << 20;  // A recovered catalog.
+constexpr size_t kLongestRequest = size_t{32} << 20;
+/// As much as etcd holds.
+constexpr size_t kLongestCatalog = size_t{2} << 30;
 
 void hide_others(const Caller& caller, Catalog& catalog) {
   std::erase_if(catalog.users, [&](const auto& user) { return !caller.may_touch(user.first); });
@@ -33,7 +35,7 @@ ControlService::ControlService(const ClusterFile& cluster, NodeId self, Backend 
       server_({listen_host(cluster.node(self)), cluster.node(self).control_port},
               {.tls = node_tls(cluster, self),
                .knows = std::bind_front(&ControlService::knows, this),
-               .longest_body = kLongestRequest},
+               .longest_body = std::bind_front(&ControlService::longest_request, this)},
               [this](const HttpRequest& request) -> HttpReply {
                 try {
                   return {200, std::string(text_of(answer(request))), kControlContentType};
@@ -48,6 +50,13 @@ bool ControlService::knows(const std::string& peer_name) const try {
   return true;
 } catch (const Error&) {
   return false;
+}
+
+size_t ControlService::longest_request(const std::string& peer_name) const try {
+  // Those who may run a recovery send the whole catalog.
+  return backend_.identify(peer_name).role == Caller::Role::kUser ? kLongestRequest : kLongestCatalog;
+} catch (const Error&) {
+  return kLongestRequest;
 }
 
 Bytes ControlService::answer(const HttpRequest& http) const {

@@ -29,6 +29,7 @@ class ControlService {
 
  private:
   bool knows(const std::string& peer_name) const;
+  size_t longest_request(const std::string& peer_name) const;
   Bytes answer(const HttpRequest& http) const;
   Catalog change(const Caller& caller, CatalogChange change) const;
 

@@ -163,7 +163,7 @@ class HttpServer::State {
     visit->stays_open = false;
     const std::optional<size_t> length = body_length(head);
     if (!length) return reply(visit, head, {411, "a request must state its length"});
-    if (*length > (visit->is_known ? options_.longest_body : HttpHead::kMostBytes))
+    if (*length > (visit->is_known ? options_.longest_body(visit->peer_name) : HttpHead::kMostBytes))
       return reply(visit, head, {413, "the request is too long"});
     visit->stays_open =
         visit->is_known && visit->text.size() <= *length && head.header("connection") != "close";

@@ -28,8 +28,8 @@ class HttpServer {
     Duration strangers_grace = std::chrono::milliseconds(200);
     /// Only those may send a long body, take their time, and ask again on one connection.
     std::function<bool(const std::string& peer_name)> knows;
-    size_t longest_body = 0;
-    std::string reply_headers;  ///< Whole lines.
+    std::function<size_t(const std::string& peer_name)> longest_body;  ///< For a caller whom it `knows`.
+    std::string reply_headers;                                         ///< Whole lines.
   };
 
   /// Throws `Error` if the address can't be had. `answer` may block. What it throws is answered with 503.
