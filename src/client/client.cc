@@ -214,7 +214,7 @@ void Client::delete_stream(const StreamName& name, Duration in_all) {
   const Timeout timeout(Clock::now(), in_all);
   if (const auto stream = find(*state(), name, timeout)) {
     // Only a replica can add the stream's rounds to the cluster's count.
-    ask(*state(), {wire::Delete{stream->id}, timeout, stream->id, stream->replicas});
+    ask(*state(), {wire::Delete{stream->id, stream->token}, timeout, stream->id, stream->replicas});
   }
 }
 

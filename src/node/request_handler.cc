@@ -93,7 +93,9 @@ struct RequestHandler {
 
   void operator()(const wire::Delete& request) const {
     if (parts.is_deleted(request.stream)) return reply({});
-    if (!record(request.stream)) return;
+    const StreamRecord* const stream = record(request.stream);
+    if (!stream) return;
+    if (!stream->has_token(request.token)) return reply({});  // The caller's has gone.
     const auto view = parts.log.view(request.stream);
     parts.control.delete_stream(request.stream, pass_on(), view ? view->committed.round : 0, caller);
   }

@@ -91,7 +91,8 @@ struct Find {
 
 struct Delete {
   StreamId stream = 0;
-  SG_FIELDS(stream)
+  uint64_t token = 0;  ///< After a restore, another stream may have the id.
+  SG_FIELDS(stream, token)
 };
 
 /// Only the last piece of a model is answered.

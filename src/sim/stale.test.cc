@@ -64,5 +64,13 @@ TEST_F(StaleOpening, OneThatNamesNoRevisionBringsNoDeletedStreamBack) {
   EXPECT_TRUE(cluster.change(NoChange{}).streams.empty());
 }
 
+TEST_F(StaleOpening, ADeletionFromAnotherHistorySparesTheStreamThatHasItsId) {
+  const uint64_t token = cluster.change(NoChange{}).streams.at(stream).token;
+  ASSERT_EQ(ask_all(wire::Delete{stream, token + 1}).at(0).outcome, Outcome::kDone);
+  EXPECT_EQ(cluster.change(NoChange{}).streams.size(), 1);
+  ask_all(wire::Delete{stream, token});
+  EXPECT_TRUE(cluster.change(NoChange{}).streams.empty());
+}
+
 }  // namespace
 }  // namespace seamgrid::simulator
