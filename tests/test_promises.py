@@ -34,7 +34,10 @@ def folder(tmp_path_factory: pytest.TempPathFactory) -> Path:
     directory = tmp_path_factory.mktemp("faults")
     load = Sweep(directory, {**SMALL, "count": 8, "rate": 1000}, seconds=1).workload
     faults = [FAULTS[name] for name in QUICK]
-    return run_faults(Loopback(directory), faults, seed=1, hold_s=1, workload=load, scale=1)
+    # The job's point without a clock gets only the cores that the other tests leave free.
+    return run_faults(
+        Loopback(directory), faults, seed=1, hold_s=1, workload=load, scale=1, job_timeout_s=1200
+    )
 
 
 @pytest.fixture(scope="module")

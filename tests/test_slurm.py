@@ -93,7 +93,8 @@ def allocation(tmp_path: Path) -> Iterator[Allocation]:
     made.stop()
 
 
-def test_a_cluster_in_a_slurm_allocation(allocation: Allocation) -> None:
+def test_a_cluster_in_a_slurm_allocation(allocation: Allocation, tmp_path: Path) -> None:
+    Sweep(tmp_path, {**SMALL, "max_shots": 3000}, {**SMALL, "distance": 4, "rate": 2000, "max_shots": 100})
     assert allocation.start().wait(900) == 0
     assert allocation.shots() == [100, 3000]
     assert not os.listdir(allocation.directory / "scratch")

@@ -106,7 +106,7 @@ Files valid_files() {
   return files;
 }
 
-void feed_a_little(StreamPlan plan, const PlannedRun& run) {
+void feed_a_little(const StreamPlan& plan, const PlannedRun& run) {
   const Time start = Time() + 1h;
   const std::optional<double>& seconds = run.plan.seconds;
   BatchSchedule schedule(plan, start, seconds ? std::optional(start + from_seconds(*seconds)) : std::nullopt);
@@ -150,7 +150,7 @@ void carry_out(const PlannedRun& run, const JobRun& record, const JobFiles& file
       run.wanted_stream(i);
       StreamPlan plan = run.streams[i].plan;
       plan.device = devices[run.places[i].device];
-      feed_a_little(std::move(plan), run);
+      feed_a_little(plan, run);
     }
     for (const auto& [index, point] : dealer.points_of(run.tag)) count_a_little(run, devices, index, *point);
   } catch (const Error&) {
@@ -196,8 +196,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   try {
     for (const auto& [user, streams] : record.streams) check_name("user's name", user);
     const std::string stored = write_record(plan);
-    const Blob file(Bytes(stored.begin(), stored.end()));
-    run.emplace(job, job.runs[0], [&](RunTag, const JobFile&) { return file; });
+    run.emplace(job, job.runs[0],
+                [&](RunTag, const JobFile&) { return Blob(Bytes(stored.begin(), stored.end())); });
   } catch (const Error&) {
     return 0;
   }

@@ -85,7 +85,10 @@ bool etcd_is_whole(Cluster& cluster) {
   }
   require(newest != nullptr, "no etcd runs");
   const auto members = newest->store.members | std::views::values;
-  const size_t voters = std::ranges::count(members, false, &EtcdMember::learner);
+  const size_t voters = std::ranges::count_if(members, [&](const EtcdMember& member) {
+    return !member.learner &&
+           std::ranges::count(cluster.file.nodes, member.peer_address, etcd_peer_address) != 0;
+  });
   return voters == members.size() && voters == std::min(cluster.file.nodes.size(), kMaxVoters);
 }
 

@@ -46,9 +46,6 @@ class JobLoad:
     def shots(self) -> int:
         return sum(self._job.shots()) if self._job else 0
 
-    def has_passed(self, shots: int) -> bool:
-        return self.has_ended() or self.shots() > shots
-
     def has_ended(self) -> bool:
         assert self._job
         return self._job.show()["state"] not in ("queued", "running")

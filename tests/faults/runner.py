@@ -9,7 +9,7 @@ from pathlib import Path
 from faults.hosts import Loopback
 from faults.machines import Machines
 from faults.scenarios import Fault, Scene, supersede
-from faults.traffic import Stuck, Traffic
+from faults.traffic import TIMEOUT_S, Stuck, Traffic
 
 LOAD = Path(__file__).with_name("load.toml")
 
@@ -57,10 +57,11 @@ def run_faults(
     workload: Path,
     scale: float,
     replicas: int | None = None,
+    job_timeout_s: float = TIMEOUT_S,
 ) -> Path:
     """Inflicts each fault in turn on one cluster. Returns the record's folder."""
     machines = Machines(hosts.directory, hosts, replicas=replicas)
-    traffic = Traffic(machines.file, hosts.directory, seed)
+    traffic = Traffic(machines.file, hosts.directory, seed, job_timeout_s)
     try:
         machines.start(machines.members)
         machines.expect_whole()

@@ -24,16 +24,19 @@ class Stuck(Exception):
     """The cluster didn't do what it promises, and the run can't go on."""
 
 
-def expect(what: str, condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + TIMEOUT_S
+def expect(what: str, condition: Callable[[], object], timeout_s: float = TIMEOUT_S) -> None:
+    deadline = time.monotonic() + timeout_s
     while not condition():
         if time.monotonic() > deadline:
-            raise Stuck(f"waited {TIMEOUT_S} s in vain for {what}")
+            raise Stuck(f"waited {timeout_s} s in vain for {what}")
         time.sleep(0.1)
 
 
 class Traffic:
-    def __init__(self, cluster_file: Path, directory: Path, seed: int) -> None:
+    def __init__(
+        self, cluster_file: Path, directory: Path, seed: int, job_timeout_s: float = TIMEOUT_S
+    ) -> None:
+        self._job_timeout_s = job_timeout_s
         self.folder = directory / "record"
         self.folder.mkdir(parents=True)
         self.note = Recorder(self.folder, "runner")
@@ -112,8 +115,7 @@ class Traffic:
         self.start("consumer")
         (self.folder / "finish").touch()
         expect("the clients to end", lambda: all(p.poll() is not None for p in self.latest.values()))
-        while not self._jobs.has_ended():  # Its point without a clock gets only the cores that are free.
-            expect("the job to go on or end", partial(self._jobs.has_passed, self._jobs.shots()))
+        expect("the job to end", self._jobs.has_ended, self._job_timeout_s)
         self._jobs.judge()
         report_file = self._directory / "sweep" / "report.json"
         report = json.loads(report_file.read_text()) if report_file.exists() else {}
