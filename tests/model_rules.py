@@ -301,7 +301,8 @@ def add_order(dem: stim.DetectorErrorModel, graph: Graph, time: int | None) -> N
     axes = [
         axis
         for axis in range(0 if time is None else min([6, *map(len, coordinates)]))
-        if any(a[axis] != b[axis] and a[time] == b[time] for a, b in pairwise(coordinates))
+        if all(abs(at[axis]) < 1e18 for at in coordinates)
+        and any(a[axis] != b[axis] and a[time] == b[time] for a, b in pairwise(coordinates))
     ]
 
     def place(detector: int) -> tuple[object, ...]:

@@ -3,6 +3,7 @@
 import os
 import random
 from collections.abc import Callable
+from itertools import combinations
 from pathlib import Path
 
 import pytest
@@ -123,6 +124,20 @@ def irregular_model(draw: random.Random) -> stim.DetectorErrorModel:
 @pytest.mark.parametrize("seed", range(10))
 def test_irregular_models(tmp_path: Path, seed: int) -> None:
     assert compare(tmp_path, irregular_model(random.Random(seed))).junctions
+
+
+@pytest.mark.parametrize("far", [9e17, 1e18, -1e18, 1e300])
+def test_a_huge_coordinate_orders_nothing(tmp_path: Path, far: float) -> None:
+    """Each round is a ring of equal edges, so the order breaks ties. The two axes of space disagree on it."""
+    lines = []
+    for detector in range(18):
+        time, x = divmod(detector, 6)
+        lines.append(f"detector({far if detector == 0 else -x}, {x * 5 % 6 // 2}, {time}) D{detector}")
+        lines.append(f"error(0.1) D{detector} D{6 * time + (x + 1) % 6}")
+        if time < 2:
+            lines.append(f"error(0.1) D{detector} D{detector + 6}")
+    shots = ["".join("01"[d in pair] for d in range(18)) for pair in combinations(range(18), 2)]
+    compare(tmp_path, stim.DetectorErrorModel("\n".join(lines)), shots)
 
 
 def drawn_circuit(draw: random.Random) -> stim.Circuit:
