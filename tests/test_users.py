@@ -10,6 +10,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from harness import PROGRAM, Cluster, free_address, seamgrid, wait_until
 from leftovers import leave_streams
 from sweeping import SMALL, Sweep
@@ -150,6 +152,27 @@ def test_certificates_follow_addresses_and_say_when_they_expire(make_cluster: Ca
     expired = ["openssl", "x509", "-in", client, "-signkey", client, "-days", "0"]
     client.write_bytes(subprocess.run(expired, capture_output=True, check=True).stdout)
     assert "expired on" in cluster.run("status", check=False).stderr
+
+
+@pytest.mark.parametrize("authority", ["nodes", "users"])
+def test_an_expired_authority_signs_nothing(tmp_path: Path, authority: str) -> None:
+    cluster, credentials = Cluster(tmp_path), tmp_path / "credentials"
+    settings = 'version = 1\nname = "old"\ncredentials = "credentials"\n'
+    cluster.file.write_text(f'{settings}[[nodes]]\nid = 0\naddress = "{free_address()}"\n')
+    cluster.run("credentials")
+    (signer,) = (credentials / "authority").glob(f"{authority}*")
+    certificate = credentials / f"{authority}-ca.pem"
+    expired = ["openssl", "x509", "-in", certificate, "-signkey", signer, "-days", "0"]
+    certificate.write_bytes(subprocess.run(expired, capture_output=True, check=True).stdout)
+    (credentials / "node0.pem").unlink()
+
+    refused = cluster.run("credentials", check=False)
+    assert refused.returncode == 1
+    assert f"{authority}-ca.pem expired on" in refused.stderr
+    assert not (credentials / "node0.pem").exists()
+
+    credentials.rename(tmp_path / "old")
+    assert "node0.pem" in cluster.run("credentials").stdout
 
 
 def test_a_limit_on_cores_reaches_a_running_stream(

@@ -149,6 +149,13 @@ std::vector<Path> make_credentials(const ClusterFile& cluster, const std::vector
   };
   make_authority(files.nodes_authority(), files.nodes_signer(), "Seamgrid nodes");
   make_authority(files.users_authority(), files.users_signer(), "Seamgrid users");
+  for (const Path& authority : {files.nodes_authority(), files.users_authority()}) {
+    if (is_valid(authority)) continue;
+    throw Error(
+        "the authority in {} expired on {}, so nothing that it signs works; stop every node, move {} away, "
+        "and run `seamgrid credentials` to make new ones",
+        authority.string(), date_text(read_certificate(authority).expiry()), files.directory.string());
+  }
   for (const Member& node : cluster.nodes) {
     const Path file = files.node(node.id);
     const auto contents = [&] { return node_certificate(files, node); };
