@@ -13,7 +13,7 @@ import numpy as np
 import stim
 
 import seamgrid as sg
-from harness import Cluster
+from harness import Cluster, paused
 from seamgrid.circuits import modular_memory
 
 TIMEOUT = 120
@@ -108,3 +108,12 @@ def test_a_decoder_outlives_a_stream_that_expires_as_it_opens(make_cluster: Call
         decoder = sg.Decoder(model, cluster_file=cluster.directory / "relayed.toml")
         assert decoder.decode_batch(shots).tolist() == sg.Decoder(model).decode_batch(shots).tolist()
     assert len(deleted) == 2
+
+
+def test_status_waits_for_a_distant_node(make_cluster: Callable[..., Cluster]) -> None:
+    """Two round trips of 700 ms and one lost packet take 2.4 s. A slow machine only waits longer."""
+    cluster = make_cluster(1)
+    with paused(cluster.node(0)["pid"]):
+        start = time.monotonic()
+        assert "unreachable" in cluster.run("status", check=False).stdout
+        assert time.monotonic() - start > 2.4

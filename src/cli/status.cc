@@ -59,7 +59,7 @@ Command::Action configure(CLI::App& app) {
     std::string cluster_file;
     bool json = false;
     bool all = false;
-    double timeout_s = 1;
+    double timeout_s = 3;  // Connecting can take two round trips, and a second more if a packet is lost.
     double wait_s = 0;
   };
   const auto options = std::make_shared<Options>();
