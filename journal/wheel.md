@@ -8,7 +8,7 @@
 | Libraries | `auditwheel repair`, on Debian's own | Static linking, since Debian has no static cpp-httplib or spdlog. An older base would serve older glibc, but needs all the libraries from source. |
 | etcd | Debian's, last on the `PATH` | Asking users without root to find one. The wheel is 16 MB with it. |
 
-A checkout still links nanobind, so the tests don't run the split module. We checked it by hand, as a user without root in fresh Debian 12 and 13 systems, with Python 3.11 and 3.13.
+A checkout still links nanobind, but `tests/test_wheel.py` runs the split module too. We checked the whole wheel by hand, as a user without root in fresh Debian 12 and 13 systems, with Python 3.11 and 3.13.
 
 **What went wrong.** The wheel's ABI tag also applied to a checkout's editable install, which has no module, and broke `scripts/setup`. Only the run on a fresh Debian 13 showed it.
 
