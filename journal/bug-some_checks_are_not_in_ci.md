@@ -15,7 +15,7 @@
 | Bad disks | Preloaded faults, and the cluster's simulator | |
 | Separate machines | | `scripts/faults watch` |
 
-**Fix:** The tests now build the module as the wheel has it, from the checkout's libraries, and run the Python decoder's and streams' tests on it.
+**Fix:** The tests now build the module as the wheel has it, from the checkout's libraries, and run the Python decoder's and streams' tests on it. It is compiled for the stable ABI of 3.10, and the wheel's for that of 3.11.
 
 **Test:** `tests/test_wheel.py`.
 
