@@ -13,3 +13,53 @@ A model that wrote none of the code read each against the test that it replaces,
 | `test_gaps.py`, `model_rules.py` | Stricter. Their oracle changed with the product, so it checked 3,000 models' infinite gaps against Stim's search. |
 | `simulated_units.testing.cc` | Kinder to the scheduler, but as `LocalUnits::cancel` is. |
 | `test_version_1_cluster.py` | All its assertions are in `test_stored_clusters.py`. |
+
+## From 2f3d086 to 1390b56
+
+Another model that wrote none of the code gave these verdicts. They come from reading the changes, not from running them. Tests that are only added, and `tests/bugs`, are left out.
+
+### Looser or doubtful
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The fault runner's final wait (`tests/faults/traffic.py`) | The job has 120 s for each rise in its count of shots, from 120 s in all. | **Looser.** The full set has the same workload and no longer any deadline. A job that crawls passes. One that overruns its stop rule keeps counting, so the runner waits for ever and reports nothing. A failed `job show` reads as 0 shots, so the next answer passes for progress. The mend is the old 120 s in all. A replacement needs a deadline in all, a highest count that never falls, and a failure once a point is well past its stop rule. |
+| `etcd_is_whole` (`src/sim/audit.testing.cc`) | It counts every voter, not only those in the cluster file. This undoes 58f1a4e. | **Looser.** A removed machine that votes in a spare's place passes. The new removal check covers the moment at which the removal returns, but not a member that comes back later. The mend is to keep both checks. |
+| `test_a_cluster_in_a_slurm_allocation` | It moves to `tests/test_slurm.py`. Its clocked stream has rate 200, from 2000. It also runs a restart. | **Looser in load**, stricter in what it checks. It injects no fault and sets no bound on lag, and the counts are the same. The mend is rate 2000 for this test, and 200 only for new tests that need a longer job. |
+| `Admission.AUserWhoClaimsEverythingGetsOnlySoFar` | The allowance is 32 MiB, from 33. The liar meets the bound on undecoded rounds, and its streams are no longer within their reserve. | **Doubtful.** The figure is tighter, and `NoClaimTakesAUserOrAStreamPastItsUnreadBytes` forbids the old overshoot. But neither takes claims from streams within their reserve, which `judge` admits up to twice the shared bounds. The mend is to run the latter with `within_reserve` too. |
+| The simulator's wait for a removal (`Cluster::remove_machine`) | It waits on the product's `has_left_etcd`, then requires that etcd's newest store lacks the node. | Stricter on etcd: the check is independent, and an early return fails. It no longer waits for every answering node's catalog to drop the member, but it follows the real command in that. It doesn't replace the old `etcd_is_whole`. |
+
+The first four were then mended, without a second reading. The job has its deadline again, of 120 s in the full set and 20 minutes in the quick one.
+`etcd_is_whole` and the Slurm test's rate are as they were. `ClaimsWithinTheReserveStopAtTwiceTheUsersBound` takes the liar's other claim.
+
+### As strict or stricter
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `LeftOutCopy.IsSetAsideIfTheStreamHasGoneOnWithoutIt` | It appends seven rounds that differ from the copy's. | As strict. The old rounds were a prefix of the copy, so the stream hadn't diverged. Every assertion stays, and `CompletesAStreamThatWentBackWithoutIt` covers a prefix. |
+| `StreamFigures.TheLargestFitInACursorAndKeepTheirP99` | The tally has 2^40 shots and 2^27 errors, from none. | Stricter. The old tally is impossible and is now refused. The cursor is larger, and the assertions stay. |
+| `test_slurm_gives_every_machine_every_stream` | It moves, and uses the shared stand-ins. | As strict: seven machines and the same assertions. |
+| The planted bug `kSkipsAChange` | It drops the first of several writes to streams in a batch, not a last entry. | As strict. A count now follows each opening, so the old form never strikes. The symptom and the 500 seeds stay. |
+| `GridTest.ClustersOnACutSeamSpanTwentyUnits` | Four shots of 24 rounds at 0.8% and 30%, from two of 60 at 0.4% and 20%. It requires a cluster over 20 units. | Stricter. The shots are shorter but denser, each is still compared with the reference, and the width is measured. |
+| `tests/model_rules.py` | It unrolls loops that shift no detectors, and no longer merges them. | Stricter: the reference no longer shares the compiler's shortcut. `Compile.ALoopThatStaysInPlaceMergesItsPasses` covers loops past the limit. |
+| `tests/junction_rule.py` | Its search expands each vertex once. | As strict: the distances are the same. |
+| `tests/decode_rule.py` | It can decode a sealed shot, and keeps the defects left for junctions. | As strict: without a seal, the segments and results are the same. |
+| `test_other_sources` | A graph whose file has changed gives its original edges, and no longer an error. | Stricter: it requires the right answer where a refusal passed. |
+| `tests/faults/ledger.py` | Under the log's exception it excuses only what fewer than a majority of disks hold. | Stricter: it excused every loss there. The other branches stay. |
+| `tests/upgrade.py` | It also upgrades from 0.2.0, under a job whose counts must match. | Stricter. From 0.1.0 every check stays. From 0.2.0 a new client must work beside old nodes, since the rules are the same. |
+| `tests/test_promises.py`, `faults/scenarios.py`, `job_load.py`, `runner.py` | All five generators are killed, with service required throughout. The quick set counts 200,000 errors, from 10,000. | Stricter, but for the final wait above. |
+| The wait for a job's first shots | It sums the points' shots, and no longer takes the largest. | As strict: both are above 0 together. |
+| The catalog's simulation (`src/control/sim`) | 30% of openings go to two nodes. An id counts as reused only with another token. Commits without conditions are a planted bug. | Stricter. Two answers for one stream are no reuse, and different streams have different tokens. The seeds are the same, though the extra draw gives other stories. |
+| The simulated etcd | It honours lenient prefixes. | As strict: it mirrors the condition that the real gateway sends. |
+| `test_a_node_without_a_current_catalog_refuses_nothing_for_good` | `StaleOpening.ANodeThatMissedADeletionRefusesNothingForGood` replaces it. | Stricter on the bug: it asks the stale node itself, and the journal records that the old one passes without the fix. It runs in the simulator, so no real client's wait through that outage is checked here. |
+| `test_a_correction_too_long_to_send_ends_no_node` | As `test_a_correction_longer_than_a_frame_is_delivered`, it requires the exact edges of a longer shot. | Stricter. The refusals that it expected are gone with the limit, and the node must still serve. |
+| `test_nodes_stay_root_if_only_root_can_read_their_libraries` | Two tests replace it: the node leaves root and decodes, or refuses to start unless told to stay. | Stricter. |
+| `test_of_two_times_a_loop_takes_the_same_as_its_unrolled_text` | As `test_an_odd_loop_decodes_as_its_unrolled_text`, it must pass, on six models, and compares whole graphs. | Stricter: it was expected to fail. |
+| `test_no_request_fills_the_memory` | Endless headers go to both ports, and one endless header too. | Stricter, with the same bound. |
+| `test_a_worker_waits_for_a_slow_node_however_it_ends`, `test_a_cursor_in_mid_shot_without_its_observables_is_refused`, `test_a_consumer_that_read_what_a_restore_took_skips_no_new_round` | Each has one more case. | Stricter: the old cases stay. |
+| `SchedulerTest.NeverFailsAWindowWhoseUnitsAreKilledButSlowsItsAttempts`, `Access.EachEndRefusesACertificateOfAnotherCluster`, `ClientTest.ANewConsumerFetchesTheModelAndResumesAtTheCursor` | Each has more assertions. | Stricter. |
+| `WriterTest.SendsWhatItHeldBackAsTheCommitPointMoves` | Its stand-in nodes first answer the opener's survey. | As strict: it follows the protocol, and the assertions stay. |
+| `ClusterViewTest.AllStreamsCanHedgeAtOnceAndThenAFifthEachSecond`, `RouteTest.LeavesASuspectNodeOnlyWithinTheBudgetAndALostOneAlways` | A hedge names its node. | As strict: the figures stay. |
+| `Credentials.AUserCannotPassAsANode`, `RealEtcd.AListingIsWholeThroughAGatewayThatBoundsItsReplies` | Their stand-ins use the new HTTP server. | As strict: the same identity, bound and assertions. |
+| `test_rounds_are_acknowledged_only_once_synced`, the relay of `test_slow_links.py`, and shared code in `test_job_faults.py`, `test_ownership.py` and `make_models.py` | Code is shared, or takes options whose defaults act as before. | As strict. |
+| The simulators' job plan, machine, generator, client cluster, log checker and log node | They follow new interfaces, fill new fields and count one more message. | As strict: no check or limit changes. |
+| `scripts/sanitize` | It leaves out `Cells.*Within50Ms*`. | As strict: the pattern matches only a new test of lag, which the plain build runs. |

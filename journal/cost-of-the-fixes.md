@@ -14,3 +14,21 @@ million rounds, with none wrong or refused. CPU time is that of the whole run, w
 82a791c stalled at each stream's first batch: see [the shot that was too large](bug-a_quiet_shot_is_never_called_failed.md). Without
 that, the fixes cost nothing that these runs can show. In the second pair's warm-ups, the worst stream had 60 ms under f6cc9c6 and 32 under cecd3e5.
 The night wasn't timed as a job, whose generators take a shared lock and an allocation more for each task.
+
+## The later fixes
+
+The same, and then the same night as a job on the same cluster. The host was busy, so each row gives how long the machine's cores waited
+for it during the whole run. Every run delivered all 30 million rounds twice, with none wrong or refused. CPU time is the nodes' and clients' while the clocks ran.
+
+| Build, in order | Waited, s | Sweep: p99, ms | Sweep: CPU, s | Job: p99, ms | Job: CPU, s |
+|---|---|---|---|---|---|
+| f6cc9c6, warm-up | 61 | 23 | 208 | 176 | 265 |
+| d18b7e9, warm-up | 77 | 82 | 217 | 94 | 248 |
+| f6cc9c6 | 59 | 135 | 224 | 131 | 230 |
+| d18b7e9 | 26 | 127 | 227 | 33 | 220 |
+| f6cc9c6 | 2 | 20 | 178 | 16 | 197 |
+| d18b7e9 | 3 | 22 | 197 | 19 | 234 |
+| f6cc9c6 | 114 | 231 | 228 | 22 | 228 |
+| d18b7e9 | 167 | 170 | 251 | 229 | 268 |
+
+On a quiet host, three such runs of 10e0466 took 525 to 538 s of CPU in all, against 528 to 533. A mistake in the command lost their lags.
