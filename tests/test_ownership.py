@@ -133,6 +133,13 @@ def test_a_node_that_cannot_leave_root_runs_only_if_told_to(
     assert Path(f"/proc/{cluster.node(0)['pid']}").stat().st_uid == 0
 
 
+@needs_root
+def test_a_node_runs_where_root_is_the_only_user(tmp_path: Path) -> None:
+    script = """trap '"$0" down --dir cluster' EXIT; "$0" up --nodes 1 --units 1 --dir cluster"""
+    words = ["unshare", "--map-root-user", "bash", "-c", script, PROGRAM]
+    subprocess.run(words, cwd=tmp_path, check=True, timeout=600)
+
+
 def test_a_node_starts_in_a_linked_directory(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     cluster = make_cluster(1)
     cluster.down()

@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 #include <thread>
 
 #include "base/error.h"
@@ -37,6 +38,14 @@ Account account_for(const Path& directory, const ClusterFile& cluster) {
     return {kUnnamedUser, kUnnamedUser};
   if (status.st_uid == 0) return {};
   return {status.st_uid, status.st_gid != 0 ? status.st_gid : kNobody};
+}
+
+/// As in a container that an ordinary user has started, where root is only that user's name.
+bool is_the_only_user() {
+  std::ifstream map("/proc/self/uid_map");
+  uint64_t users = 0;
+  for (uint64_t inside = 0, outside = 0, count = 0; map >> inside >> outside >> count;) users += count;
+  return users == 1;
 }
 
 /// So that a mistyped `--dir` can't give away someone's files.
@@ -108,7 +117,7 @@ void become(const Account& account) {
 }  // namespace
 
 void leave_root(ClusterFile& cluster, NodeId self, Path& data_dir) {
-  if (geteuid() != 0) return;
+  if (geteuid() != 0 || is_the_only_user()) return;
   make_directories(data_dir);
   check_is_for_a_node(data_dir);
   make_directories(data_dir / "control");
