@@ -797,6 +797,23 @@ Not checked: slow or lossy links and slow disks, the soak, `replicas` on separat
 faults, and gaps. The recorded streams stop at d=15, and this check didn't see the chains' wrong edges that `bench distance` found meanwhile
 (`grid-strides.md`). These machines still can't show that the journal's `fdatasync` is there.
 
+## The thirteenth check
+
+On 2f3d086, by a model that wrote none of the code, on one machine whose load was 30 to 300 on 32 cores. So it judged no promise of latency. Nodes had
+TLS and network namespaces, and disks in memory, so no flush was tested. It used an earlier tester's recorder and checkers, and added a check that streams go on,
+open and reopen while a minority's fault is held.
+
+| Cluster | Faults | Acknowledged rounds | Rivals' shots | Violations |
+|---|---|---|---|---|
+| 5 nodes | 35 | 931,923 | 12,287 | 0 |
+| 2 nodes of f6cc9c6 and 3 new, with old and new clients | 31 | 1,839,551 | 6,087 | 0 |
+| 15 nodes, `replicas = 3`, with cells away | 44 | 930,544 | 11,436 | 0 |
+| 15 nodes, `replicas = 5`, with cells away | 50 | 798,618 | 11,034 | 0 |
+| 3 of f6cc9c6 and 2 new, upgraded in turn, with drains | 30 | 1,586,301 | 7,300 | One stall of 60 s. By the log, the harness had taken a majority away. |
+
+Beside the record, its scripts found nine bugs: two deletions of temporary streams, a seal of a live producer's shot, five ways to stay behind on full links,
+and a cut link that wasn't bridged. Each is fixed, and has a file here. The record hasn't been repeated on the fixes.
+
 ## What the first ten found
 
 | Finding | State |
