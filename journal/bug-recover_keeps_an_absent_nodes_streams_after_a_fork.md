@@ -9,7 +9,7 @@ history's revisions reach the second's.
 
 **Fix:** A catalog proves a deletion only for ids of its own history. A journal's label has the mark of the term that created the
 stream. A recovery keeps the marks that it used to clear, and those of streams that it merges in. A node's memory of jobs is
-compared in the same way, and a copy that has parted from the newest is merged as a fork, whatever its base. A journal's stream
+compared in the same way. A journal's stream
 whose id the catalog has placed elsewhere for another stream is now kept aside.
 
 **Test:** `Rebuild.ProvesNoDeletionOfAnIdThatAnotherHistoryGaveOut`, `Rebuild.KeepsTheStreamsOfASecondRecoveryFromOneBackup`,

@@ -66,17 +66,11 @@ void keep(StreamRecord stream, IndexedCatalog& merged, RebuiltCatalog& result) {
   merged.apply({merged->revision, {metadata}});
 }
 
-/// For a copy that `newest` doesn't descend from. If not, it is from before a recovery that `newest` has
-/// seen.
-bool is_of_a_fork(const Catalog& copy, const Catalog& newest) {
-  return copy.lineage.base == newest.lineage.base ||
-         newest.lineage.has_parted(copy.revision, copy.lineage.origin_of(copy.revision));
-}
-
 /// Takes in what a copy has seen that the newest never did.
 void merge(const Catalog& copy, const Catalog& newest, IndexedCatalog& merged, RebuiltCatalog& result) {
   for (const auto& [id, stream] : copy.streams) {
-    if (is_of_a_fork(copy, newest) || !newest.deleted(id)) keep(copy.with_origin(stream), merged, result);
+    const StreamRecord known = copy.with_origin(stream);
+    if (copy.lineage.base == newest.lineage.base || !newest.deleted(known)) keep(known, merged, result);
   }
 }
 
@@ -156,7 +150,7 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
     for (const User& user : later_users(copy, catalog)) catalog.users[user.name] = user;
     if (ancestry(copy, newest) == Ancestry::kDescendant) continue;
     for (const auto& [id, job] : copy.jobs) {
-      if (is_of_a_fork(copy, newest) || catalog.jobs.contains(id)) keep_job(result, job);
+      if (copy.lineage.base == newest.lineage.base || catalog.jobs.contains(id)) keep_job(result, job);
     }
   }
   for (auto& [id, member] : catalog.members) member.is_new = false;  // It may have served since this copy.
@@ -198,8 +192,8 @@ std::vector<User> later_users(const Catalog& copy, const Catalog& catalog) {
     User user = listed->second;
     if (std::ranges::count(known.replaced_keys, user.key_id) != 0 &&
         std::ranges::count(user.replaced_keys, known.key_id) == 0) {
-      std::tie(user.key_id, user.revoked, user.replaced_keys) =
-          std::tie(known.key_id, known.revoked, known.replaced_keys);
+      // The catalog's revocation may be later than the copy's renewal, so it stays.
+      std::tie(user.key_id, user.replaced_keys) = std::tie(known.key_id, known.replaced_keys);
     }
     user.revoked |= known.revoked && known.key_id == user.key_id;
     if (user != listed->second) later.push_back(user);

@@ -140,6 +140,24 @@ TEST(Rebuild, KeepsTheLatestCertificateThatAnyCopyKnows) {
   EXPECT_THAT(later_users(renewed, restored), ElementsAre());
 }
 
+TEST(Rebuild, AnEarlierRenewalUndoesNoRevocation) {
+  Catalog renewed = trunk();
+  renewed.users.at("ada") = {.name = "ada", .key_id = "second", .replaced_keys = {"key"}};
+  Catalog restored = recovered_from({{0, trunk()}});
+  restored.users.at("ada").revoked = true;
+  EXPECT_TRUE(recovered_from({{0, restored}, {1, renewed}}).users.at("ada").revoked);
+}
+
+TEST(Rebuild, ACopyThatWentFurtherThanTheBackupBringsBackNothingThatWasDeletedSince) {
+  Catalog absent = branch(31, 1024, "late", 2000);
+  absent.jobs["job"] = {"job", "ada", "night", {{.tag = 5}}};
+  Catalog restored = recovered_from({{0, trunk()}});
+  restored.streams.erase(512);
+  const Catalog merged = recovered_from({{0, restored}, {1, absent}});
+  EXPECT_THAT(merged.streams, ElementsAre(testing::Key(1024)));
+  EXPECT_TRUE(merged.jobs.empty()) << "the node's memory of jobs tells whether it was deleted";
+}
+
 TEST(Rebuild, TakesAStreamsLatestMoveFromAJournal) {
   Catalog copy = trunk();
   for (NodeId id = 0; id < 4; ++id) copy.members[id] = {id};

@@ -15,7 +15,7 @@ TIME_LIMIT_S = 300
 @pytest.mark.xfail(reason="a known issue; some are races, and may pass", strict=False)
 @pytest.mark.parametrize("script", sorted(HERE.glob("open/*.py")), ids=lambda script: script.stem)
 def test_it_is_fixed(script: Path) -> None:
-    if "old=" in script.read_text() and "SECOND_RELEASE" not in os.environ:
+    if "SECOND_RELEASE" in script.read_text() and "SECOND_RELEASE" not in os.environ:
         pytest.skip("needs $SECOND_RELEASE, a checkout of f6cc9c6 after its scripts/setup")
     environment = {
         **os.environ,
