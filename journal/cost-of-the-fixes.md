@@ -32,3 +32,13 @@ for it during the whole run. Every run delivered all 30 million rounds twice, wi
 | d18b7e9 | 167 | 170 | 251 | 229 | 268 |
 
 On a quiet host, three such runs of 10e0466 took 525 to 538 s of CPU in all, against 528 to 533. A mistake in the command lost their lags.
+
+The sweep alone was then timed on 3d9cca6, on a host that was busier still.
+
+| Build | Waited, s | p99, ms: the warm-up, and three runs | CPU, s |
+|---|---|---|---|
+| f6cc9c6 | 146 to 173 | 120; 340, 201, 237 | 220; 238, 233, 233 |
+| 3d9cca6 | 86 to 270 | 408; 176, 121, 64 | 232; 235, 229, 227 |
+
+The host's load decides these lags. Only one pair with lags was quiet, and there the fixes took 10% more CPU in the sweep and 19% more in the job. The other pairs
+range from 6% less to 18% more.

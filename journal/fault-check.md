@@ -812,7 +812,12 @@ open and reopen while a minority's fault is held.
 | 3 of f6cc9c6 and 2 new, upgraded in turn, with drains | 30 | 1,586,301 | 7,300 | One stall of 60 s. By the log, the harness had taken a majority away. |
 
 Beside the record, its scripts found nine bugs: two deletions of temporary streams, a seal of a live producer's shot, five ways to stay behind on full links,
-and a cut link that wasn't bridged. Each is fixed, and has a file here. The record hasn't been repeated on the fixes.
+and a cut link that wasn't bridged. Each is fixed, and has a file here. That record hasn't been repeated on the fixes. These were run on them, once each:
+
+| Check | Build | Result |
+|---|---|---|
+| `scripts/faults run` in full, with TLS, by an author, on a loaded machine | d18b7e9 | 90 faults, 2,090,355 rounds sent, 0 violations |
+| `scripts/faults restores`, seeds 73101 to 73124, half with `--change_machines`, by a model that wrote none of the code | d18b7e9 | 0 violations. Seed 73124 came under the log's exception. |
 
 ## What the first ten found
 
