@@ -66,7 +66,8 @@ take_over() {
 # What each machine runs. A node's journal belongs on the machine's own disk.
 serve() {
   local data="" node="" served="" beat="" silence=0
-  stop_node() { [ -z "$node" ] || { kill "$node" && wait "$node"; rm -rf "$data"; }; }
+  # By its job's name, since a node that has ended leaves its process id to others.
+  stop_node() { [ -z "$node" ] || { kill %seamgrid 2>/dev/null; wait "$node"; rm -rf "$data"; }; }
   trap 'stop_node; exit' TERM
   while true; do
     if file=$(cat "$SEAMGRID_CLUSTER") && [ "$file" != "$served" ]; then

@@ -27,7 +27,12 @@ STAND_INS = {
           echo $! >task$id
         done
         wait""",
-    "scancel": "touch cancelled; cat task? | xargs kill",
+    # A task that has ended leaves its process id to others, which aren't in the allocation's group.
+    "scancel": """
+        touch cancelled
+        for pid in $(cat task?); do
+          if [ "$(cut -d' ' -f5 /proc/$pid/stat)" = $GROUP ]; then kill $pid; fi
+        done 2>/dev/null""",
 }
 
 
@@ -53,7 +58,7 @@ class Allocation:
         port = next(p for p in iter(lambda: int(free_address().split(":")[1]), None) if 20000 <= p < 30000)
         self.id = (port - 20000) // 5
         self.shared = directory / f"seamgrid-{self.id}"
-        self.groups: list[int] = []
+        self._leader = subprocess.Popen(["sleep", "infinity"], process_group=0)  # It keeps the group's id.
 
     def stand_in(self, name: str, script: str) -> None:
         (self.directory / "bin" / name).write_text(f"#!/usr/bin/env bash\n{script}\n")
@@ -63,14 +68,13 @@ class Allocation:
         path = [str(self.directory / "bin"), str(Path(sys.executable).parent), os.environ["PATH"]]
         environment = os.environ | variables
         environment["PATH"] = os.pathsep.join(path)
+        environment["GROUP"] = str(self._leader.pid)
         environment["SLURM_JOB_ID"] = str(self.id)
         environment["SLURM_JOB_NODELIST"] = ",".join(free_address().split(":")[0] for _ in range(machines))
         environment["TMPDIR"] = str(self.directory / "scratch")
         two_cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:2]))
         words = ["taskset", "-c", two_cores, "examples/slurm.sh", "workload.toml", "results"]
-        script = subprocess.Popen(words, cwd=self.directory, env=environment, process_group=0)
-        self.groups.append(script.pid)
-        return script
+        return subprocess.Popen(words, cwd=self.directory, env=environment, process_group=self._leader.pid)
 
     def machine(self, number: int) -> set[int]:
         return family(int((self.directory / f"task{number}").read_text()))
@@ -80,9 +84,8 @@ class Allocation:
         return sorted(row.shots for row in rows)
 
     def stop(self) -> None:
-        for group in self.groups:
-            with suppress(ProcessLookupError):
-                os.killpg(group, signal.SIGKILL)
+        os.killpg(self._leader.pid, signal.SIGKILL)
+        self._leader.wait()
 
 
 @pytest.fixture
@@ -113,6 +116,20 @@ def test_slurm_gives_every_machine_every_stream(allocation: Allocation) -> None:
     written = tomllib.loads((allocation.shared / "cluster.toml").read_text())
     assert len(written["nodes"]) == 7
     assert "replicas" not in written
+
+
+def test_slurm_signals_no_node_that_has_ended(allocation: Allocation, tmp_path: Path) -> None:
+    allocation.stand_in(
+        "seamgrid",
+        """if [ $1 = node ]; then echo $$ >node$SLURM_PROCID; exit 1; fi
+           [ $1 = credentials ] || for id in 0 1 2; do
+             until [ -s task$id ] && [ -s node$id ] && [ ! -e /proc/$(<node$id) ]; do sleep 0.1; done
+           done
+           [ $1 != submit ]""",
+    )
+    assert allocation.start().wait(900) == 1
+    assert not os.listdir(tmp_path / "scratch")
+    assert [log.read_text() for log in allocation.shared.glob("node*.log")] == [""] * 3
 
 
 def test_slurm_outlives_a_machine_that_fails_at_the_start(allocation: Allocation) -> None:
