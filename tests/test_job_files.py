@@ -142,7 +142,10 @@ def test_recover_brings_back_the_job_of_a_node_that_was_away(cluster: Cluster, t
     assert not cluster.node(2)["problem"]
 
 
-def test_recover_keeps_the_fuller_of_a_runs_two_results(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_first_lost", [False, True])
+def test_recover_keeps_the_fuller_of_a_runs_two_results(
+    cluster: Cluster, tmp_path: Path, is_first_lost: bool
+) -> None:
     def cancel() -> list[int]:
         cluster.run("job", "cancel", job.id)
         wait_until(lambda: job.show()["state"] == "cancelled")
@@ -154,9 +157,14 @@ def test_recover_keeps_the_fuller_of_a_runs_two_results(cluster: Cluster, tmp_pa
     shutil.copytree(cluster.directory / "node0", tmp_path / "copy")
     cluster.up()
     time.sleep(15)  # So that the first result is nearly always the fuller.
+    submitted = pieces(cluster, 2)
     first = cancel()
-    wait_until(lambda: all(node["safe_to_stop"] for node in cluster.status()["nodes"]))
+    # Node 2 has heard of the end once the models have made way for the result.
+    wait_until(lambda: (held := pieces(cluster, 2)).keys() - submitted and submitted.keys() - held)
     cluster.down()
+    if is_first_lost:
+        for piece in pieces(cluster, 2).keys() - submitted:
+            (cluster.directory / "node2/jobs" / piece).unlink()
     for node in 0, 1:
         shutil.rmtree(cluster.directory / f"node{node}")
     (tmp_path / "copy").rename(cluster.directory / "node0")
@@ -167,4 +175,4 @@ def test_recover_keeps_the_fuller_of_a_runs_two_results(cluster: Cluster, tmp_pa
     second = cancel()
     cluster.up()
     cluster.run("recover", "--yes")
-    assert job.shots() == max(first, second)
+    assert job.shots() == (second if is_first_lost else max(first, second))

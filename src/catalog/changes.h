@@ -92,7 +92,7 @@ struct AdvanceRun {
   JobFile result;
   std::string failure;
   std::optional<int64_t> ran_ms;  ///< At its end: how long ago its clocks started.
-  uint64_t shots = 0;             ///< In `result`.
+  std::optional<uint64_t> shots;  ///< In `result`.
   SG_FIELDS(run, to, start_ms, result, failure, ran_ms, shots)
 };
 /// It does nothing unless the run is opening.

@@ -51,7 +51,7 @@ std::optional<JobRecord> merged(JobRecord job, const JobRecord& other) {
   const auto worth = [](const JobRun& run) {
     // An end that doesn't give its shots is older than one that does, and so was the first.
     return std::tuple(run.state == RunState::kDone, run.result.bytes != 0, run.has_ended(),
-                      run.shots != 0 ? run.shots : UINT64_MAX);
+                      run.shots.value_or(UINT64_MAX));
   };
   for (size_t i = 0; i < other.runs.size(); ++i) {
     if (i == job.runs.size()) job.runs.push_back(other.runs[i]);

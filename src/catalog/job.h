@@ -65,8 +65,8 @@ struct JobRun {
   int64_t ended_ms = 0;
   /// Before it has ended, that of a run behind which it was queued. It then ends as failed too.
   std::string failure;
-  RunRoom room;        ///< The submitter's word, until its streams are created.
-  uint64_t shots = 0;  ///< In `result`. 0 also if an earlier release wrote the record.
+  RunRoom room;                   ///< The submitter's word, until its streams are created.
+  std::optional<uint64_t> shots;  ///< In `result`. An earlier release doesn't say.
   SG_FIELDS(tag, state, cancelling, streams, cores, plan, devices, curves, result, submitted_ms, started_ms,
             ended_ms, failure, room, shots)
   bool operator==(const JobRun&) const = default;

@@ -51,17 +51,19 @@ TEST(JobMemory, ARecoveryFromAForkDeletesNothing) {
 TEST(JobMemory, KeepsTheFullerOfTwoEndsOfARun) {
   const auto ended_with = [](Catalog catalog, uint64_t shots) {
     JobRun& run = catalog.jobs.at("job").runs[0];
-    run.result = {shots, {std::to_string(shots)}};
+    run.result = {100, {std::to_string(shots)}};
     run.shots = shots;
     return catalog;
   };
-  JobMemory memory;
-  memory.follow(ended_with(at(2000, true), 900));
-  RebuiltCatalog rebuilt{ended_with(recovered_from(at(1000, true)), 7)};
-  memory.follow(rebuilt.catalog);
-  ASSERT_TRUE(would_add_to(rebuilt.catalog.jobs, memory.unlisted));
-  keep_job(rebuilt, memory.unlisted[0]);
-  EXPECT_EQ(rebuilt.catalog.jobs.at("job").runs[0].shots, 900);
+  for (const uint64_t fewer : {7, 0}) {
+    JobMemory memory;
+    memory.follow(ended_with(at(2000, true), 900));
+    RebuiltCatalog rebuilt{ended_with(recovered_from(at(1000, true)), fewer)};
+    memory.follow(rebuilt.catalog);
+    ASSERT_TRUE(would_add_to(rebuilt.catalog.jobs, memory.unlisted));
+    keep_job(rebuilt, memory.unlisted[0]);
+    EXPECT_EQ(rebuilt.catalog.jobs.at("job").runs[0].shots, 900);
+  }
 }
 
 TEST(JobMemory, NamesARunWhosePlaceAnotherHasTaken) {

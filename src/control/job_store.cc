@@ -104,6 +104,13 @@ void JobStore::add_to(NodeStatus& status) {
   const std::lock_guard lock(memory_mutex_);
   follow_catalog();
   report.unlisted_jobs = memory_.unlisted;
+  // An end whose result this node never got mustn't displace counts that can be read.
+  for (JobRecord& job : report.unlisted_jobs) {
+    JobRun& last = job.runs.back();
+    const JobRecord* const listed = job_with_run(status.catalog.jobs, last.tag);
+    const auto is_held = [&](const std::string& id) { return files_.has(last.tag, id); };
+    if (listed != nullptr && !std::ranges::all_of(last.result.pieces, is_held)) last = *listed->run(last.tag);
+  }
   if (report.jobs_problem.empty() && would_add_to(status.catalog.jobs, report.unlisted_jobs))
     report.jobs_problem = "it has runs of jobs that the catalog lacks; `seamgrid recover` brings them back";
   for (const auto& [id, runs] : rival_runs(status.catalog.jobs, report.unlisted_jobs)) {

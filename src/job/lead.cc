@@ -476,7 +476,8 @@ void Lead::end_run(const JobCatalog& catalog, const JobRecord& job, const Planne
   JobFileUpload upload(client_, catalog.members, run.tag);
   upload.append(bytes_of(write_record(results.stored(), ClusterVersion::k2)));
   end.result = upload.finish();
-  for (const auto& [id, point] : results.tallies.points) end.shots += point.tally.shots;
+  end.shots = 0;
+  for (const auto& [id, point] : results.tallies.points) *end.shots += point.tally.shots;
   change(catalog, JobChange{job.id, end});
   spdlog::info("run {} of job {} has ended", run.number, job.id);
 }
