@@ -11,5 +11,5 @@ as an unlogged point does.
 
 **Test:** `Plan.APointGoesOnWhileAnyOfItsEntriesWantsMore`.
 
-**Cost:** A loop over the rules for each batch, which is empty for a point with one rule. In the middle of an upgrade, old and new
-generators would deal such a point's shots differently.
+**Cost:** A loop over the rules for each batch, which is empty for a point with one rule. It broke
+[jobs that ran through the upgrade](bug-generators_of_both_releases_divide_a_points_shots_alike.md).

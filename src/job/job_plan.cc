@@ -7,6 +7,8 @@
 namespace seamgrid {
 namespace {
 
+constexpr std::string_view kJointRules = "+joint-rules";
+
 Tallies earlier_tallies(const JobRecord& job, const JobRun& run, const ReadJobFile& read) {
   const JobRun* const earlier = job.last_result_before(run);
   if (earlier == nullptr) return {};
@@ -82,6 +84,23 @@ void check_plan(const JobPlan& plan, const JobRecord& job, const JobRun& run) {
 
 }  // namespace
 
+void JobPlan::mark_joint_rules() {
+  std::map<std::string, std::set<std::pair<std::optional<uint64_t>, std::optional<uint64_t>>>> by_point;
+  for (const Entry& stored : entries) {
+    const auto& [max_shots, max_errors] = stored.entry.stop_rules;
+    if (!stored.unlogged && (max_shots || max_errors))
+      by_point[stored.strong_id].emplace(max_shots, max_errors);
+  }
+  if (std::ranges::any_of(by_point, [](const auto& point) { return point.second.size() > 1; }))
+    program = version().append(kJointRules);
+}
+
+bool JobPlan::has_joint_rules() const { return program.ends_with(kJointRules); }
+
+std::string JobPlan::version() const {
+  return program.substr(0, program.size() - (has_joint_rules() ? kJointRules.size() : 0));
+}
+
 std::set<Round> JobPlan::shot_lengths(size_t device) const {
   std::set<Round> lengths;
   for (const Entry& entry : entries) {
@@ -151,7 +170,8 @@ PlannedRun::PlannedRun(const JobRecord& job, const JobRun& run, const ReadJobFil
   earlier.add_points(new_points);
   for (Point& point : points) point.earlier = earlier.points.at(point.strong_id).tally;
   Tallies with_streams = earlier;
-  streams = plan_streams(logged, {identity}, plan.seconds, with_streams);
+  streams = plan_streams(logged, {identity}, plan.seconds, with_streams,
+                         plan.has_joint_rules() ? divide_max_shots : divide_highest_max_shots);
   for (size_t i = 0; i < streams.size(); ++i) {
     StreamName& name = streams[i].name;
     name = {name.user.empty() ? owner : name.user, fmt::format("job-{}-{}-{}", job.id, number, i)};

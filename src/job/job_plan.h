@@ -31,7 +31,7 @@ struct JobPlan {
     SG_FIELDS(bytes, model_id, model_version)
   };
 
-  std::string program = SEAMGRID_VERSION;  ///< No other version reads the devices.
+  std::string program = SEAMGRID_VERSION;  ///< No other version reads the devices. See `mark_joint_rules`.
   uint64_t seed = 0;
   std::optional<double> seconds;
   std::string workload;  ///< The file's text.
@@ -39,6 +39,14 @@ struct JobPlan {
   std::vector<Entry> entries;
   std::vector<StoredDevice> devices;
   SG_FIELDS(program, seed, seconds, workload, record, entries, devices)
+
+  /// All generators must divide a point's shots alike, and those of 0.2.0 do it otherwise if its entries have
+  /// different stop rules. This marks such a plan's `program`, so that they refuse it. One without the mark
+  /// is divided as they do.
+  void mark_joint_rules();
+  bool has_joint_rules() const;
+  /// `program`, without that mark.
+  std::string version() const;
 
   std::set<Round> shot_lengths(size_t device) const;
   RunRoom room(const std::string& owner, const std::function<const Model&(uint32_t device)>& model_of) const;

@@ -44,5 +44,44 @@ TEST(JobPlan, IsRefusedIfItWouldCrashAGeneratorOrNeverEnd) {
   for (size_t i = 0; i < spoilers.size(); ++i) EXPECT_THROW(load(spoilers[i]), Error) << i;
 }
 
+/// Of one logged point, with a stream for each rule.
+JobPlan overlapping(const std::vector<StopRules>& rules) {
+  JobPlan plan{.record = R"({"name": "test", "scale": 1})", .devices = {{}}};
+  for (const StopRules& each : rules)
+    plan.entries.push_back({{.stop_rules = each}, 0, 10, false, 0, "id", R"({"rounds": 10})", "uf"});
+  return plan;
+}
+
+/// How many shots a generator would let each stream start, once the point has so many errors.
+std::vector<uint64_t> most_shots(const JobPlan& plan, uint64_t errors) {
+  const JobRecord job{"id", "ada", "test", {{.tag = 1, .streams = {{"ada", plan.entries.size()}}}}};
+  const std::string text = write_record(plan);
+  const PlannedRun run(job, job.runs[0],
+                       [&](RunTag, const JobFile&) { return Blob(Bytes(text.begin(), text.end())); });
+  std::vector<uint64_t> shots;
+  for (const NamedPlan& stream : run.streams) {
+    stream.plan.point->errors = errors;
+    shots.push_back(stream.plan.most_shots());
+  }
+  return shots;
+}
+
+TEST(JobPlan, GeneratorsOfBothReleasesDivideAPointsShotsAlike) {
+  using testing::ElementsAre;
+  JobPlan plan = overlapping({{.max_errors = 100}, {.max_shots = 5000}});
+  EXPECT_THAT(most_shots(plan, 99), ElementsAre(UINT64_MAX, 5000));
+  EXPECT_THAT(most_shots(plan, 100), ElementsAre(0, 5000));
+  plan.mark_joint_rules();
+  EXPECT_NE(plan.program, SEAMGRID_VERSION) << "0.2.0 would run it";
+  EXPECT_THAT(most_shots(plan, 100), ElementsAre(2500, 2500));
+  EXPECT_NO_THROW(load([&](JobPlan& other, JobPlan::Entry&) { other.program = plan.program; }));
+
+  JobPlan alike = overlapping({{5000, 100}, {5000, 100}, {}});
+  alike.mark_joint_rules();
+  EXPECT_EQ(alike.program, SEAMGRID_VERSION);
+  EXPECT_THAT(most_shots(alike, 99), ElementsAre(2500, 2500, UINT64_MAX));
+  EXPECT_THAT(most_shots(alike, 100), ElementsAre(0, 0, UINT64_MAX));
+}
+
 }  // namespace
 }  // namespace seamgrid

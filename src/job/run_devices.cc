@@ -23,9 +23,9 @@ struct Group {
 
 RunDevices::RunDevices(const JobPlan& plan, const JobRun& run, const JobFiles& files)
     : slots_(plan.devices.size()) {
-  if (plan.program != SEAMGRID_VERSION) {
+  if (plan.version() != SEAMGRID_VERSION) {
     throw Error("version {} built its models, and the nodes run {}; extend it with that version",
-                plan.program, SEAMGRID_VERSION);
+                plan.version(), SEAMGRID_VERSION);
   }
   if (!std::ranges::all_of(run.devices.pieces, [&](const std::string& id) { return files.has(run.tag, id); }))
     throw Unavailable("this node is still fetching the job's models");

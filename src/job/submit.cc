@@ -94,6 +94,7 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   plan.record = run_record(workload, {0, plan.seed, changes.scale, file, cache.stim_version()})
                     .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   const std::vector<const Device*> devices = add_entries(paths, owner, plan, run);
+  plan.mark_joint_rules();
   run.room = plan.room(owner, [&](uint32_t device) -> const Model& { return devices[device]->model; });
   std::string id = extended.empty() ? random_name().substr(0, 8) : extended;
   // The cluster checks this again, but by then the models would have been sent.
@@ -101,9 +102,9 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   check_disks(before, run.room.of_all(share_of_streams(before.catalog, cluster.cluster())));
   double cores = 0;
   for (const auto& [node_id, node] : before.nodes) {
-    if (node.reply && node.reply->version != plan.program)
+    if (node.reply && node.reply->version != plan.version())
       throw Error("node {} runs version {}, and this program is {}; a job needs the same", node_id,
-                  node.reply->version, plan.program);
+                  node.reply->version, plan.version());
     if (node.reply) cores += static_cast<double>(node.reply->report.unit_pids.size() + 1);
   }
   status.say(describe(workload, paths, "on the cluster's free cores"));

@@ -5,7 +5,6 @@
 #include "decode/kernel.h"
 #include "protocol/messages.h"
 #include "sweep/results/display.h"
-#include "sweep/shot_shares.h"
 
 namespace seamgrid {
 namespace {
@@ -102,7 +101,7 @@ void continue_known_points(const std::set<std::string>& known, std::vector<Prepa
 }
 
 std::vector<NamedPlan> plan_streams(const std::vector<PreparedEntry>& entries, const OpenRun& run,
-                                    std::optional<double> seconds, Tallies& tallies) {
+                                    std::optional<double> seconds, Tallies& tallies, DivideShots divide) {
   const RunIdentity& identity = run.identity;
   tallies.open_runs.try_emplace(identity.tag, run);
   std::vector<NamedPlan> plans;
@@ -122,7 +121,7 @@ std::vector<NamedPlan> plan_streams(const std::vector<PreparedEntry>& entries, c
     const Tally& earlier = tallies.points.at(strong_id).tally;
     streams[0]->point->errors = earlier.errors;
     for (StreamPlan* plan : streams) plan->point = streams[0]->point;
-    divide_max_shots(streams, earlier.shots, seconds);
+    divide(streams, earlier.shots, seconds);
   }
   return plans;
 }

@@ -5,6 +5,7 @@
 #include "sweep/devices/model_cache.h"
 #include "sweep/results/tallies.h"
 #include "sweep/run/run.h"
+#include "sweep/shot_shares.h"
 
 namespace seamgrid {
 
@@ -27,7 +28,8 @@ void continue_known_points(const std::set<std::string>& known, std::vector<Prepa
 /// Gives each stream its name, its noise and its share of `max_shots`. `tallies` must have the entries'
 /// points. It gains the run, and the streams, in the same order, at the end of its `open_streams`.
 std::vector<NamedPlan> plan_streams(const std::vector<PreparedEntry>& entries, const OpenRun& run,
-                                    std::optional<double> seconds, Tallies& tallies);
+                                    std::optional<double> seconds, Tallies& tallies,
+                                    DivideShots divide = divide_max_shots);
 
 /// What the entries with a clock are expected to send.
 double clocked_defects_per_s(const std::vector<PreparedEntry>& entries);

@@ -76,4 +76,17 @@ void divide_max_shots(const std::vector<StreamPlan*>& streams, uint64_t earlier,
   }
 }
 
+void divide_highest_max_shots(const std::vector<StreamPlan*>& streams, uint64_t earlier,
+                              std::optional<double> seconds) {
+  std::vector<StreamPlan*> capped;
+  uint64_t goal = 0;
+  for (StreamPlan* plan : streams) {
+    if (!plan->entry.stop_rules.max_shots) continue;
+    capped.push_back(plan);
+    goal = std::max(goal, *plan->entry.stop_rules.max_shots);
+  }
+  const std::vector<uint64_t> shares = shares_of(goal - std::min(goal, earlier), capped, seconds);
+  for (size_t i = 0; i < capped.size(); ++i) capped[i]->entry.stop_rules.max_shots = shares[i];
+}
+
 }  // namespace seamgrid

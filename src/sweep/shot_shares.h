@@ -12,4 +12,11 @@ namespace seamgrid {
 void divide_max_shots(const std::vector<StreamPlan*>& streams, uint64_t earlier,
                       std::optional<double> seconds);
 
+/// As 0.2.0 does it, for the runs that it planned: the highest `max_shots` is divided among the streams that
+/// have one, and each keeps its own `max_errors`. It is the same where the rules don't differ.
+void divide_highest_max_shots(const std::vector<StreamPlan*>& streams, uint64_t earlier,
+                              std::optional<double> seconds);
+
+using DivideShots = decltype(&divide_max_shots);
+
 }  // namespace seamgrid
