@@ -8,7 +8,7 @@ import pytest
 import stim
 
 import seamgrid as sg
-from harness import Cluster
+from harness import Cluster, wait_until
 from seamgrid.circuits import modular_memory
 
 
@@ -49,6 +49,23 @@ def test_idle_streams_keep_their_room(make_cluster) -> None:
     assert fill() == at_once
 
 
+LONG_SHOT = 1_500_000  # About 3.4 MiB.
+
+
+def open_long_shot(client: sg.Cluster) -> tuple[sg.Producer, np.ndarray]:
+    circuit = stim.Circuit.generated(
+        "repetition_code:memory",
+        distance=25,
+        rounds=20,
+        before_measure_flip_probability=0.001,
+        before_round_data_depolarization=0.001,
+    )
+    producer = client.open_producer("long", circuit, rounds_per_shot=LONG_SHOT, core=0)
+    events = np.zeros(producer.model.first_detector(LONG_SHOT, rounds_per_shot=LONG_SHOT), np.uint8)
+    events[::10] = 1
+    return producer, events
+
+
 def test_a_whole_shot_may_pass_its_streams_bound_but_never_waits_for_ever(make_cluster) -> None:
     cluster = make_cluster(1)
     cluster.down()
@@ -58,25 +75,35 @@ def test_a_whole_shot_may_pass_its_streams_bound_but_never_waits_for_ever(make_c
     assert "stream_unread_mib = 1\n" in cluster.file.read_text()
     cluster.up()
     client = sg.Cluster(cluster.file)
-    circuit = stim.Circuit.generated(
-        "repetition_code:memory",
-        distance=25,
-        rounds=20,
-        before_measure_flip_probability=0.001,
-        before_round_data_depolarization=0.001,
-    )
-    rounds = 1_500_000  # About 3.4 MiB.
-    producer = client.open_producer("long", circuit, rounds_per_shot=rounds, core=0)
-    events = np.zeros(producer.model.first_detector(rounds, rounds_per_shot=rounds), np.uint8)
-    events[::10] = 1
+    producer, events = open_long_shot(client)
     producer.append(events)
     producer.flush(120)
     client.delete_stream("long")
 
     cluster.run("user", "limit", "default", "--unread_mib", 1)
-    producer = client.open_producer("long", circuit, rounds_per_shot=rounds, core=0)
+    producer, events = open_long_shot(client)
     with pytest.raises(sg.Error, match="unread_bytes of the user.*shorter shots or windows"):  # noqa: PT012
         producer.append(events)
         producer.flush(120)
     producer.seal(120)
     assert producer.position.shot == 1
+
+
+@pytest.mark.parametrize("ending", ["close", "with"])
+def test_a_raised_limit_saves_the_shot_that_did_not_fit(make_cluster, ending: str) -> None:
+    cluster = make_cluster(1)
+    cluster.run("user", "limit", "default", "--unread_mib", 1)
+    client = sg.Cluster(cluster.file)
+    producer, events = open_long_shot(client)
+    with producer:
+        with pytest.raises(sg.Error, match="Have that limit raised"):  # noqa: PT012
+            producer.append(events)
+            producer.flush(120)
+        if ending == "close":
+            with pytest.raises(sg.Error, match="Have that limit raised"):
+                producer.close(120)
+        cluster.run("user", "limit", "default", "--unread_mib", 512)
+        if ending == "close":
+            wait_until(lambda: producer.acknowledged == LONG_SHOT)
+            producer.close(120)
+    assert client.open_producer("long", producer.model).acknowledged == LONG_SHOT

@@ -58,8 +58,8 @@ const ProducerHandle::Status& ProducerHandle::status_for_appending() {
         "from the position that gives",
         title());
   }
-  if (status.refusal && status.refusal->is_hopeless && !sealing(status)) {
-    abandoned_ = true;
+  if (is_hopeless(status)) {
+    hopeless_cost_ = taken_cost_;
     throw Error(
         "{}: the shot can't be finished, since it doesn't fit in twice the {}. Have that limit raised, or "
         "seal the "
@@ -93,9 +93,14 @@ bool ProducerHandle::is_sealing() {
   return sealing(status());
 }
 
-bool ProducerHandle::abandoned() {
+bool ProducerHandle::abandoned(bool and_close) {
   const Lock lock(mutex_);
-  return abandoned_;
+  return drops_unsaved(and_close);
+}
+
+bool ProducerHandle::drops_unsaved(bool and_close) {
+  const Status& status = this->status();
+  return abandoned_ || (!and_close && status.settled_cost < hopeless_cost_ && is_hopeless(status));
 }
 
 Round ProducerHandle::acknowledged() {
@@ -188,6 +193,7 @@ std::optional<Position> ProducerHandle::seal(bool and_close, Duration timeout) {
   std::optional<Position> sealed_at;
   wait(timeout, [&] {
     if (!asked && (status().state != State::kClosed || sealing(status()))) {
+      abandoned_ = drops_unsaved(and_close);
       const Status& status = abandoned_ ? this->status() : status_for_appending();
       check(status.failure);
       if (!abandoned_ && status.settled_cost != taken_cost_) return false;

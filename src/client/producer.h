@@ -40,7 +40,7 @@ class ProducerHandle final : public StreamHandle {
   /// Whether a seal was asked for and isn't yet acknowledged, as after a timeout.
   bool is_sealing();
   /// Whether the next seal will drop what is unacknowledged.
-  bool abandoned();
+  bool abandoned(bool and_close = false);
   /// Waits until `offer` would take a batch. On a timeout, says why it wouldn't.
   std::optional<Refusal> wait_for_room(Duration timeout);
   /// Takes all the batches whatever the bounds, or throws `Error` and takes none. Each code must hold just
@@ -63,6 +63,10 @@ class ProducerHandle final : public StreamHandle {
   /// The same, but throws unless rounds can be appended, now or later.
   const Status& status_for_appending();
   bool sealing(const Status& status) const { return status.seals != seals_; }
+  bool is_hopeless(const Status& status) const {
+    return status.refusal && status.refusal->is_hopeless && !sealing(status);
+  }
+  bool drops_unsaved(bool and_close);
   Position end() const { return last_ ? last_->end() : Position{}; }
   std::optional<Refusal> refusal();
   void check_batch(const std::optional<Extent>& previous, const RoundBatch& batch);
@@ -88,6 +92,8 @@ class ProducerHandle final : public StreamHandle {
   bool closing_ = false;
   /// The user knows that what is unacknowledged now may be lost, so the next seal needn't wait for it.
   bool abandoned_ = false;
+  /// What had been taken when the user was told that it can't fit. While that holds, a mere seal drops it.
+  uint64_t hopeless_cost_ = 0;
   uint64_t held_back_ = 0;
 };
 

@@ -75,7 +75,7 @@ class ArrayProducer {
   bool seal(Seconds timeout, bool and_close) {
     ProducerHandle& stream = handle();
     const Exclusive exclusive(busy_, stream);
-    if (!held_.empty() && !stream.abandoned()) take(cutter_.cut_before_seal(stream.last(), held_));
+    if (!held_.empty() && !stream.abandoned(and_close)) take(cutter_.cut_before_seal(stream.last(), held_));
     held_.clear();
     return wait_for(timeout, [&](Duration time) { return stream.seal(and_close, time).has_value(); });
   }
