@@ -64,6 +64,15 @@ NameGroup name_group(const StreamRecord& stream);
 /// Later than any revision of the catalog.
 constexpr uint64_t kAnyRevision = UINT64_MAX;
 
+/// A recovery took this key from a copy of this revision, and so knows of no later renewal.
+struct RestoredKey {
+  std::string key_id;
+  uint64_t revision = 0;
+  uint64_t origin = 0;  ///< The copy's `Lineage::origin_of` that revision.
+  SG_FIELDS(key_id, revision, origin)
+  bool operator==(const RestoredKey&) const = default;
+};
+
 struct User {
   std::string name;
   /// Names the one certificate that is valid for this user. Empty without TLS.
@@ -73,7 +82,9 @@ struct User {
   UserLimits limits{{0, 0}, 0, 0, 0, 0};
   /// Each earlier `key_id`, so that a disk which is older can't bring one back.
   std::vector<std::string> replaced_keys;
-  SG_FIELDS(name, key_id, revoked, limits, replaced_keys)
+  /// Dates `key_id`, if it names that. Release 0.2.0 lists no replaced keys, so only this shows its renewals.
+  std::optional<RestoredKey> restored;
+  SG_FIELDS(name, key_id, revoked, limits, replaced_keys, restored)
   bool operator==(const User&) const = default;
 };
 

@@ -94,6 +94,30 @@ void take_out_of_gaps(StreamId id, Lineage& lineage) {
   std::erase_if(lineage.gaps, [](auto each) { return each.first > each.second; });
 }
 
+bool has_restored_key(const User& user) { return user.restored && user.restored->key_id == user.key_id; }
+
+User restored_from(const Catalog& copy, User user) {
+  if (!has_restored_key(user))
+    user.restored = {user.key_id, copy.revision, copy.lineage.origin_of(copy.revision)};
+  return user;
+}
+
+/// Whether the copy's own history went through the moment at which the key was current.
+bool has_seen(const Catalog& copy, const RestoredKey& key) {
+  const auto holds_it = [&](auto gap) { return gap.first <= key.revision && key.revision <= gap.second; };
+  return key.revision < copy.revision && std::ranges::none_of(copy.lineage.gaps, holds_it) &&
+         !copy.lineage.has_parted(key.revision, key.origin);
+}
+
+bool has_later_key(const Catalog& copy, const User& user) {
+  const User& known = copy.users.at(user.name);
+  if (known.key_id.empty() || known.key_id == user.key_id ||
+      std::ranges::count(user.replaced_keys, known.key_id) != 0)
+    return false;
+  return user.key_id.empty() || std::ranges::count(known.replaced_keys, user.key_id) != 0 ||
+         (has_restored_key(user) && has_seen(copy, *user.restored));
+}
+
 }  // namespace
 
 uint64_t recovery_base(uint64_t newest, int64_t unix_seconds) {
@@ -141,6 +165,7 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
   }
 
   Catalog& catalog = result.catalog = *merged;
+  for (auto& [name, user] : catalog.users) user = restored_from(newest, user);
   for (const NodeId node : nodes) {
     const Catalog& copy = copies.at(node);
     for (const std::string& serial : copy.revoked_machines) {
@@ -186,14 +211,17 @@ std::vector<User> later_users(const Catalog& copy, const Catalog& catalog) {
   for (const auto& [name, known] : copy.users) {
     const auto listed = catalog.users.find(name);
     if (listed == catalog.users.end()) {
-      later.push_back(known);
+      later.push_back(restored_from(copy, known));
       continue;
     }
     User user = listed->second;
-    if (std::ranges::count(known.replaced_keys, user.key_id) != 0 &&
-        std::ranges::count(user.replaced_keys, known.key_id) == 0) {
+    if (has_later_key(copy, user)) {
       // The catalog's revocation may be later than the copy's renewal, so it stays.
-      std::tie(user.key_id, user.replaced_keys) = std::tie(known.key_id, known.replaced_keys);
+      user.replaced_keys.push_back(std::exchange(user.key_id, known.key_id));
+      for (const std::string& key : known.replaced_keys) {
+        if (std::ranges::count(user.replaced_keys, key) == 0) user.replaced_keys.push_back(key);
+      }
+      user.restored = restored_from(copy, known).restored;
     }
     user.revoked |= known.revoked && known.key_id == user.key_id;
     if (user != listed->second) later.push_back(user);

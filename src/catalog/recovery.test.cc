@@ -131,13 +131,53 @@ TEST(Rebuild, KeepsTheLatestCertificateThatAnyCopyKnows) {
   renewed.users["admin"] = {.name = "admin", .key_id = "new", .replaced_keys = {""}};
   renewed.revoked_machines = {"serial"};
   Catalog restored = recovered_from({{0, trunk()}});
-  const Catalog merged = recovered_from({{0, restored}, {1, renewed}});
+  Catalog merged = recovered_from({{0, restored}, {1, renewed}});
+  for (auto& [name, user] : merged.users) user.restored.reset();
   EXPECT_EQ(merged.users, renewed.users);
   EXPECT_EQ(merged.revoked_machines, renewed.revoked_machines);
   EXPECT_THAT(later_users(trunk(), renewed), ElementsAre());
   restored.users = renewed.users;
   restored.users.at("ada").key_id = "given after the recovery";
   EXPECT_THAT(later_users(renewed, restored), ElementsAre());
+}
+
+/// Release 0.2.0 lists no replaced keys.
+Catalog renewed_by_the_second_release(Catalog catalog, const std::string& key_id) {
+  catalog.users["ada"] = {.name = "ada", .key_id = key_id};
+  return catalog;
+}
+
+TEST(Rebuild, KeepsTheLatestRenewalOfTheSecondReleaseInWhateverOrderNodesReturn) {
+  const Catalog second = renewed_by_the_second_release(branch(31, 1024, "late", 2000), "second");
+  const Catalog third = renewed_by_the_second_release(branch(31, 1024, "late", 3000), "third");
+  const auto key_after = [](const std::vector<Catalog>& returning) {
+    Catalog catalog = recovered_from({{0, recovered_from({{0, trunk()}})}});
+    for (const Catalog& copy : returning) {
+      for (const User& user : later_users(copy, catalog)) catalog.users[user.name] = user;
+      EXPECT_THAT(later_users(copy, catalog), ElementsAre());
+    }
+    return catalog.users.at("ada").key_id;
+  };
+  EXPECT_EQ(key_after({second}), "second");
+  EXPECT_EQ(key_after({second, third, trunk()}), "third");
+  EXPECT_EQ(key_after({third, second, trunk()}), "third");
+  EXPECT_EQ(recovered_from({{0, recovered_from({{0, trunk()}})}, {1, third}}).users.at("ada").key_id,
+            "third");
+}
+
+TEST(Rebuild, AHigherRevisionAloneBringsBackNoKey) {
+  const Catalog restored =
+      recovered_from({{0, renewed_by_the_second_release(branch(31, 1024, "ours", 2000), "second")}});
+  EXPECT_THAT(later_users(branch(32, 1024, "theirs", 9000), restored), ElementsAre()) << "a fork";
+  Catalog older = renewed_by_the_second_release(recovered_from({{0, trunk()}}), "key");
+  older.lineage.earlier_terms.clear();
+  EXPECT_THAT(later_users(older, restored), ElementsAre()) << "another recovery, from an older copy";
+
+  const Catalog absent = renewed_by_the_second_release(branch(31, 1024, "ours", 3000), "third");
+  Catalog since = restored;
+  since.users.at("ada").key_id = "given after the recovery";
+  EXPECT_THAT(later_users(absent, since), ElementsAre());
+  EXPECT_THAT(later_users(absent, recovered_from({{0, since}})), ElementsAre());
 }
 
 TEST(Rebuild, AnEarlierRenewalUndoesNoRevocation) {
