@@ -1,4 +1,4 @@
-"""`tar` gets the stats.csv of a sweep that is running."""
+"""`tar` gets the stats.csv of a sweep that is running. Each `tar` copies it many times, since few tries fail."""
 
 import signal
 import subprocess
@@ -19,13 +19,11 @@ try:
         time.sleep(0.1)
     name = "tallies.json" if CONTROL else "stats.csv"
     end, tries, failures = time.time() + 45, 0, []
-    while time.time() < end:
-        done = subprocess.run(
-            ["tar", "cf", "copy.tar", f"out/{name}"], cwd=TMP, capture_output=True, text=True
-        )
+    while time.time() < end and not failures:
+        words = ["tar", "cf", "copy.tar", "--hard-dereference", *[f"out/{name}"] * 5000]
+        done = subprocess.run(words, cwd=TMP, capture_output=True, text=True)
         tries += 1
         failures += [done.stderr] * (done.returncode == 2)
-        time.sleep(0.02)
     assert not failures, f"{len(failures)} of {tries} failed: {failures[0]}"
 finally:
     run.send_signal(signal.SIGINT)
