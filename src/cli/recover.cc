@@ -14,9 +14,7 @@ struct Options {
   uint32_t timeout_s = 240;
 };
 
-void print_stream(const StreamRecord& stream) {
-  fmt::print("  {} of {}\n", printable(stream.name), printable(stream.user));
-}
+void print_stream(const StreamRecord& stream) { fmt::print("  {}\n", describe_stream(stream)); }
 
 void print_catalog(const RebuiltCatalog& rebuilt) {
   const Catalog& catalog = rebuilt.catalog;
@@ -43,6 +41,24 @@ void print_catalog(const RebuiltCatalog& rebuilt) {
     fmt::print("{} has two streams called {}. One is now called recovered-{}.\n",
                printable(catalog.stream(id)->user), printable(name), id);
   }
+}
+
+/// Those that aren't in `said` yet.
+void print_given_up(const RecoveryReport& report, std::set<std::string>& said) {
+  std::vector<std::string> lines;
+  lines.reserve(report.given_up.size() + report.more_given_up.size());
+  for (const auto& [key, stream] : report.given_up)
+    lines.push_back(
+        fmt::format("{}, on node {}", describe_stream(stream.record), fmt::join(stream.nodes, ", ")));
+  for (const auto& [node, count] : report.more_given_up)
+    lines.push_back(fmt::format("{} more on node {}, whose log has their ids", count, node));
+  std::erase_if(lines, [&](const std::string& line) { return !said.insert(line).second; });
+  if (lines.empty()) return;
+  fmt::print(
+      "Another history has replaced these streams, or may have replaced rounds of theirs, which stay in "
+      "journal/aside-*:\n  {}\n",
+      fmt::join(lines, "\n  "));
+  std::fflush(stdout);
 }
 
 int recover(const Options& options) {
@@ -72,7 +88,9 @@ int recover(const Options& options) {
         fmt::join(report.nameless, ", "));
   }
   std::set<StreamId> named;
+  std::set<std::string> said;
   const auto name_doubts = [&] {
+    print_given_up(report, said);
     if (report.in_doubt.size() == named.size()) return;
     fmt::print(
         "These streams go on from the best copy that is left, and may have lost rounds or a cursor:\n");

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/printable.h"
 #include "catalog/history.h"
 
 namespace seamgrid {
@@ -62,6 +63,11 @@ std::string_view state_name(NodeState state) {
   return kNames.at(static_cast<size_t>(state));
 }
 
+std::string describe_stream(const StreamRecord& stream) {
+  if (stream.name.empty()) return fmt::format("stream {}", stream.id);
+  return fmt::format("{} of {}", printable(stream.name), printable(stream.user));
+}
+
 void ClusterStatus::check_any_answers() const {
   if (std::ranges::any_of(nodes, [](const auto& node) { return node.second.reply.has_value(); })) return;
   const auto telling =
@@ -92,13 +98,21 @@ std::string ClusterStatus::problem(NodeId id) const {
   if (!node) return nodes.at(id).failure;
   if (follows_a_fork(id))
     return "its catalog has another history than other nodes'; `seamgrid recover` merges them";
-  if (const size_t waiting = node->report.streams_in_doubt.size();
-      waiting != 0 && node->etcd.problem.empty() && node->report.trouble.empty())
-    return fmt::format("{} of its streams have too few whole copies, and wait for `seamgrid recover`",
-                       waiting);
-  if (node->etcd.problem.empty() && node->report.trouble.empty()) return node->report.jobs_problem;
-  const bool both = !node->etcd.problem.empty() && !node->report.trouble.empty();
-  return node->etcd.problem + (both ? "; " : "") + node->report.trouble;
+  const NodeReport& report = node->report;
+  std::vector<std::string> parts{node->etcd.problem, report.trouble};
+  std::erase(parts, "");
+  if (parts.empty() && !report.streams_in_doubt.empty()) {
+    parts.push_back(
+        fmt::format("{} of its streams have too few whole copies, and wait for `seamgrid recover`",
+                    report.streams_in_doubt.size()));
+  }
+  if (parts.empty() && !report.jobs_problem.empty()) parts.push_back(report.jobs_problem);
+  if (const auto& given_up = report.given_up_streams; !given_up.empty()) {
+    parts.push_back(fmt::format("it has set aside rounds of {}{}, which may be lost; run `seamgrid recover`",
+                                describe_stream(given_up.front()),
+                                given_up.size() > 1 ? " and of other streams" : ""));
+  }
+  return fmt::format("{}", fmt::join(parts, "; "));
 }
 
 bool ClusterStatus::healthy(NodeId id) const {

@@ -16,6 +16,8 @@ enum class NodeState : uint8_t {
 };
 
 std::string_view state_name(NodeState state);
+/// "NAME of USER", or its id if it has no name.
+std::string describe_stream(const StreamRecord& stream);
 
 /// A stream, from the reports of all its replicas.
 struct StreamStatus {

@@ -35,7 +35,9 @@ struct RebuildCatalog {
 struct AcceptLosses {
   /// The nodes that report each stream among their `left_out_streams`. Their copies count too.
   std::map<StreamId, std::vector<NodeId>> former_holders;
-  SG_FIELDS(former_holders)
+  /// The ids and tokens of the `given_up_streams` that the operator has now been told of.
+  std::vector<std::pair<StreamId, uint64_t>> named;
+  SG_FIELDS(former_holders, named)
 };
 
 struct ControlRequest {

@@ -107,6 +107,8 @@ Bytes ControlService::answer(const HttpRequest& http) const {
                 [&](const StreamReport& stream) { return !status.catalog.streams.contains(stream.id); });
   std::erase_if(status.report.unlisted_streams,
                 [&](const StreamRecord& stream) { return !caller.may_touch(stream.user); });
+  std::erase_if(status.report.given_up_streams,
+                [&](const StreamRecord& stream) { return !caller.may_touch(stream.user); });
   std::erase_if(status.report.unlisted_jobs,
                 [&](const JobRecord& job) { return !caller.may_touch(job.owner); });
   if (std::get<AskStatus>(request.body).only_own_streams)

@@ -10,6 +10,7 @@ namespace seamgrid {
 namespace {
 
 constexpr const char* kCatalogFile = "catalog";
+constexpr const char* kJournalStampFile = "journal_stamp";
 
 struct SavedCatalog {
   std::string cluster;
@@ -74,6 +75,20 @@ Path DataDirectory::keep_aside(const Catalog& catalog) const {
   const std::string name = "catalog.aside-" + random_name();
   files_->replace(name, bytes_of(record_of(catalog)));
   return files_->path() / name;
+}
+
+uint64_t DataDirectory::load_journal_stamp() const {
+  if (!files_->exists(kJournalStampFile)) return 0;
+  try {
+    return read_record<uint64_t>(text_of(files_->read(kJournalStampFile).view()));
+  } catch (const Error& error) {
+    spdlog::warn("{} is damaged ({})", (files_->path() / kJournalStampFile).string(), error.what());
+    return 0;
+  }
+}
+
+void DataDirectory::save_journal_stamp(uint64_t stamp) const {
+  files_->replace(kJournalStampFile, bytes_of(write_record(stamp)));
 }
 
 void DataDirectory::mark_foreign() const {

@@ -29,6 +29,9 @@ class DataDirectory {
   void save(const std::string& record) const;
   /// Saves a catalog where nothing reads or replaces it, and returns where.
   Path keep_aside(const Catalog& catalog) const;
+  /// How far the journal had got, as last saved here, or 0. An empty or damaged file says nothing.
+  uint64_t load_journal_stamp() const;
+  void save_journal_stamp(uint64_t stamp) const;
   /// Has the next start move the catalog, etcd's data and the journal out of the way.
   void mark_foreign() const;
 

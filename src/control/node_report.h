@@ -74,9 +74,15 @@ struct NodeReport {
   std::vector<JobRecord> unlisted_jobs;
   /// Placed on other nodes, which have yet to show that they hold the rounds that it has.
   std::vector<StreamId> left_out_streams;
+  /// Their rounds were set aside for another history's, and `recover` has yet to say so. One that the first
+  /// release saved last has only its id and token.
+  std::vector<StreamRecord> given_up_streams;
+  uint64_t more_given_up = 0;  ///< Beyond those that it lists.
+  /// The nodes whose answers it can't do without, each with one stream that waits.
+  std::map<NodeId, StreamId> awaited_nodes;
   SG_FIELDS(streams_catching_up, trouble, unit_pids, cpu_seconds, journal_bytes, rounds_saved, rounds_decoded,
             refusals, streams, counters, clients, streams_in_doubt, unlisted_streams, job_pieces_awaited,
-            jobs_problem, unlisted_jobs, left_out_streams)
+            jobs_problem, unlisted_jobs, left_out_streams, given_up_streams, more_given_up, awaited_nodes)
 };
 
 }  // namespace seamgrid

@@ -196,12 +196,50 @@ std::set<StreamId> note_doubts(const ClusterStatus& status, const Catalog& catal
   return found;
 }
 
+/// Adds the streams that nodes have given up, and returns whether there are any.
+bool note_given_up(const ClusterStatus& status, RecoveryReport& report) {
+  bool found = false;
+  for (const auto& [id, node] : status.nodes) {
+    if (!node.reply) continue;
+    const NodeReport& said = node.reply->report;
+    for (const StreamRecord& stream : said.given_up_streams)
+      report.given_up.try_emplace({stream.id, stream.token}, GivenUpStream{stream})
+          .first->second.nodes.insert(id);
+    if (said.more_given_up != 0) report.more_given_up[id] = said.more_given_up;
+    found |= !said.given_up_streams.empty();
+  }
+  return found;
+}
+
+/// A line for each node that some stream waits for, or that isn't healthy.
+std::string obstacles(const ClusterStatus& status) {
+  std::map<NodeId, StreamId> awaited;
+  for (const auto& [id, node] : status.nodes) {
+    if (node.reply)
+      awaited.insert(node.reply->report.awaited_nodes.begin(), node.reply->report.awaited_nodes.end());
+  }
+  std::string lines;
+  for (const auto& [id, node] : status.nodes) {
+    if (status.healthy(id) && !awaited.contains(id)) continue;
+    lines += fmt::format("\n  node {} is {}", id, state_name(status.state(id)));
+    if (const std::string problem = status.problem(id); !problem.empty())
+      lines += fmt::format(" ({})", problem);
+    if (!awaited.contains(id)) continue;
+    const StreamRecord* const stream = status.catalog.stream(awaited[id]);
+    lines += fmt::format(", and {} waits for its answer",
+                         describe_stream(stream ? *stream : StreamRecord{awaited[id]}));
+  }
+  return lines;
+}
+
 AcceptLosses order_to_accept_losses(const ClusterStatus& status) {
   AcceptLosses order;
   for (const auto& [id, node] : status.nodes) {
     if (!node.reply) continue;
     for (const StreamId stream : node.reply->report.left_out_streams)
       order.former_holders[stream].push_back(id);
+    for (const StreamRecord& stream : node.reply->report.given_up_streams)
+      order.named.emplace_back(stream.id, stream.token);
   }
   return order;
 }
@@ -242,6 +280,7 @@ RecoveryReport Recovery::examine() const {
       report.runs_left_out[job].merge(runs);
   }
   note_doubts(now, report.rebuilt ? report.rebuilt->catalog : now.catalog, report);
+  note_given_up(now, report);
   if (!report.rebuilt) return report;
   report.runs_left_out = report.rebuilt->runs_left_out;
   report.nameless = nameless_streams(now, report.rebuilt->catalog);
@@ -263,11 +302,20 @@ void Recovery::run(RecoveryReport& report, const std::function<void()>& on_doubt
   resume_streams(report, on_doubts);
 }
 
+void Recovery::wait_for(std::string_view what, const ClusterStatus& last,
+                        const std::function<bool()>& done) const {
+  try {
+    cluster_.wait_for(what, done);
+  } catch (const Error& error) {
+    throw Error("{}{}", error.what(), obstacles(last));
+  }
+}
+
 void Recovery::rebuild_catalog(RecoveryReport& report) const {
   const uint64_t base = report.rebuilt->catalog.lineage.base;
   // The old etcd stops first, so that no change is made after the copies are read.
   ClusterStatus now;
-  cluster_.wait_for("the nodes to stop their etcd", [&] {
+  wait_for("the nodes to stop their etcd", now, [&] {
     cluster_.client().ask_all<bool>(report.rebuilt->catalog.members, RebuildCatalog{base}, kRequestTimeout);
     now = status();
     return count_nodes(now, [&](const NodeStatus& node) {
@@ -282,8 +330,9 @@ void Recovery::rebuild_catalog(RecoveryReport& report) const {
 void Recovery::resume_streams(RecoveryReport& report, const std::function<void()>& on_doubts) const {
   const auto is_absent = [&](NodeId node) { return std::ranges::count(report.absent, node) != 0; };
   const uint64_t base = report.rebuilt ? report.rebuilt->catalog.lineage.base : 0;
-  cluster_.wait_for("the nodes to serve", [&] {
-    const ClusterStatus now = status();
+  ClusterStatus now;
+  wait_for("the nodes to serve", now, [&] {
+    now = status();
     const auto all_present = [&](const auto& predicate) {
       return std::ranges::all_of(now.nodes | std::views::keys,
                                  [&](NodeId id) { return is_absent(id) || predicate(id); });
@@ -295,7 +344,8 @@ void Recovery::resume_streams(RecoveryReport& report, const std::function<void()
       return false;
     }
     const std::set<StreamId> doubts = note_doubts(now, now.catalog, report);
-    if (doubts.empty()) {
+    const bool has_given_up = note_given_up(now, report);
+    if (doubts.empty() && !has_given_up) {
       // A full disk may hold up its own node for good, but not the cluster.
       const auto is_healthy = [&](NodeId id) { return now.healthy(id); };
       return size_t(std::ranges::count_if(now.nodes | std::views::keys, is_healthy)) >=
@@ -307,7 +357,7 @@ void Recovery::resume_streams(RecoveryReport& report, const std::function<void()
     const auto awaits_absent = [&](StreamId id) {
       return std::ranges::any_of(now.catalog.stream(id)->replicas, is_absent);
     };
-    if (std::ranges::all_of(doubts, awaits_absent)) {
+    if (!doubts.empty() && std::ranges::all_of(doubts, awaits_absent)) {
       throw Error(
           "the catalog serves, but {} streams wait for node {}; start it, with an empty directory if its "
           "disk is "

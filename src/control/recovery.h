@@ -5,6 +5,11 @@
 
 namespace seamgrid {
 
+struct GivenUpStream {
+  StreamRecord record;
+  std::set<NodeId> nodes;
+};
+
 /// What a recovery would do, or has done.
 struct RecoveryReport {
   std::vector<NodeId> absent;
@@ -14,10 +19,14 @@ struct RecoveryReport {
   std::map<StreamId, StreamRecord> in_doubt;
   /// Streams that a journal holds and the rebuilt catalog lacks, since the first release saved them unnamed.
   std::set<StreamId> nameless;
+  /// By id and token, the streams whose rounds some node has set aside for another history's.
+  std::map<std::pair<StreamId, uint64_t>, GivenUpStream> given_up;
+  /// For each node, how many more it has set aside than it lists.
+  std::map<NodeId, uint64_t> more_given_up;
   /// See `rival_runs`. No recovery can keep them.
   RunsByJob runs_left_out;
 
-  bool has_work() const { return rebuilt || !in_doubt.empty(); }
+  bool has_work() const { return rebuilt || !in_doubt.empty() || !given_up.empty(); }
 };
 
 /// `seamgrid recover`: brings a cluster back with what its disks hold, when a majority's data is old or gone.
@@ -35,6 +44,8 @@ class Recovery {
 
  private:
   ClusterStatus status() const;
+  /// Like `Administration::wait_for`, but a timeout says what `last`, as `done` left it, shows to be amiss.
+  void wait_for(std::string_view what, const ClusterStatus& last, const std::function<bool()>& done) const;
   void rebuild_catalog(RecoveryReport& report) const;
   void resume_streams(RecoveryReport& report, const std::function<void()>& on_doubts) const;
 

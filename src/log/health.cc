@@ -49,9 +49,10 @@ bool Health::is_stalled() const {
   return store_.backlogged() || (progress_seen_ && host_.now() - *progress_seen_ > kStalledAfter);
 }
 
+bool Health::is_disk_stuck() const { return progress_seen_ && host_.now() - *progress_seen_ > kLongestSync; }
+
 std::string Health::trouble() const {
-  if (store_.backlogged() || (progress_seen_ && host_.now() - *progress_seen_ > kLongestSync))
-    return "its disk is full or too slow";
+  if (store_.backlogged() || is_disk_stuck()) return "its disk is full or too slow";
   if (!store_.node().knows_all_streams)
     return "its journal is new or damaged, and it has yet to read the catalog";
   if (repair_.lacks_room()) return "its disk has no room for the rounds that it lacks";

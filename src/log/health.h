@@ -5,8 +5,7 @@
 
 namespace seamgrid::roundlog {
 
-/// Judges whether this node does its part for its streams, for `status`. Nothing in the protocol depends on
-/// it.
+/// Judges whether this node does its part for its streams, for `status`. No vote depends on it.
 class Health {
  public:
   Health(NodeId self, Store& store, const Host& host, const Peers& peers, const Repair& repair,
@@ -18,6 +17,8 @@ class Health {
   /// Empty, or why the disk can't do its part.
   std::string trouble() const;
   bool is_stalled() const;
+  /// For seconds, as a full disk is.
+  bool is_disk_stuck() const;
 
  private:
   bool is_catching_up(const Replica& replica) const;

@@ -182,7 +182,9 @@ struct Summary {
   Mark end;
   Progress released;
   std::optional<CursorCopy> cursor;  ///< Gossip has it only for a replica that may lack it.
-  SG_FIELDS(placement, standing, incarnations, promised, accepted, commit, end, released, cursor)
+  uint64_t checked_after = 0;        ///< See `Votes`.
+  SG_FIELDS(placement, standing, incarnations, promised, accepted, commit, end, released, cursor,
+            checked_after)
 };
 
 /// Sent while a stream changes, and until its replicas agree.
@@ -204,7 +206,9 @@ struct RecoveryRequest {
   Incarnation incarnation = 0;  ///< The sender's new one, or 0 while it finds out its last.
   Token token = 0;
   Stamp yours;  ///< So that an old disk answers as one.
-  SG_FIELDS(stream, nonce, incarnation, token, yours)
+  std::optional<Index> mark_wanted;
+  bool accepts_losses = false;  ///< On an operator's order, so that a lost replica's answer is of use.
+  SG_FIELDS(stream, nonce, incarnation, token, yours, mark_wanted, accepts_losses)
 };
 
 struct RecoveryResponse {
@@ -214,7 +218,9 @@ struct RecoveryResponse {
   Stamp yours;
   std::vector<NodeId> unheard;  ///< The stream's replicas that have long been silent to the sender.
   bool is_unused = false;       ///< See `Host::is_unused`.
-  SG_FIELDS(stream, nonce, summary, yours, unheard, is_unused)
+  /// At `mark_wanted`, or at the end of a log that is shorter. Nothing if that part is discarded.
+  std::optional<Mark> mark;
+  SG_FIELDS(stream, nonce, summary, yours, unheard, is_unused, mark)
 };
 
 struct Fetch {

@@ -61,6 +61,7 @@ class Service::State {
   void set_cluster(const ClusterInfo& info) {
     if (info == cluster) return;
     SG_CHECK(cluster.identity == 0 || cluster.identity == info.identity);
+    const bool is_recovered = started && info.recovered_until != cluster.recovered_until;
     cluster = info;
     peers.set_cluster(info);
     // The first release's journal has no identity. It is the cluster's whose catalog lies beside it.
@@ -69,6 +70,14 @@ class Service::State {
       store.node().cluster = info.identity;
       identity_frame = store.journal().open_frame();
       store.save_node();
+    }
+    if (is_at_home() && peers.journal_went_back() && !std::exchange(has_distrusted_journal, true)) {
+      spdlog::warn("the journal is older than the rest of this node's directory; it won't vote from it");
+      store.distrust();
+    }
+    // Their replicas will compare their logs, even if nobody writes.
+    for (auto& [id, replica] : store.replicas()) {
+      if (is_recovered && replica.is_unchecked(cluster.recovered_until)) store.note_change(replica);
     }
   }
 
@@ -86,7 +95,8 @@ class Service::State {
     if (replica != nullptr && !take_token(*replica, placement.token)) replica = nullptr;
     if (replica != nullptr) return place_copy(*replica, placement);
     if (!placement.has(options.self)) {
-      if (find(stream) != nullptr) store.keep_copy();  // Another history's stream of that id.
+      if (const Replica* displaced = find(stream))
+        store.give_up(*displaced);  // Another history's, of that id.
       return remove(stream);
     }
     if (!current_revision) {
@@ -111,7 +121,7 @@ class Service::State {
     Blob label = host.label_of(replica.id);
     if (label.size() != 0 && std::exchange(replica.label, label) != label) store.save_state(replica);
     learn_placement(replica, placement);
-    if (!placement.has(options.self)) left_out.begin(replica);
+    if (!placement.has(options.self)) left_out.begin(replica, cluster.recovered_until);
   }
 
   bool is_missed(const Replica& replica) const {
@@ -172,7 +182,9 @@ class Service::State {
     // nowhere.
     const auto* const append = std::get_if<Append>(&request.body);
     if (append && (append->base != 0 || !append->entries.empty()) && !host.has_model(request.stream)) return;
+    const Index commit = replica->commit();
     Vote cast = vote(store, host, *replica, request);
+    if (replica->commit() > commit) note_checked(*replica, cluster.recovered_until);
     if (cast.needs_repair) repair.request(*replica);
     if (!cast.reply) return;
     if (const auto* told = std::get_if<Appended>(&*cast.reply);
@@ -223,7 +235,7 @@ class Service::State {
   void on(NodeId from, const Hello& hello) { peers.on_hello(from, hello); }
   void on(NodeId from, const RecoveryRequest& request) {
     peers.check_disk(from, request.yours);
-    rejoin.on_request(from, request, host.is_unused(request.stream));
+    rejoin.on_request(from, request, host.is_unused(request.stream), health.is_disk_stuck());
   }
   void on(NodeId from, const Fetch& fetch) { repair.on_fetch(from, fetch); }
   void on(NodeId from, const Gossip& gossip) {
@@ -236,13 +248,19 @@ class Service::State {
     if (replica == nullptr) return;
     abandonment.on_response(from, response);
     rejoin.on_response(from, *replica, response);
-    if (left_out.on_response(from, *replica, response)) remove(response.stream);
+    if (!left_out.on_response(from, *replica, response)) return;
+    if (!left_out.was_taken_over(*replica)) give_up(*replica);
+    remove(response.stream);
   }
   void on(NodeId from, const Copy& copy) {
     Replica* replica = absorb(copy.stream, copy.summary);
     if (replica == nullptr) return;
     mender.on_copy(from, *replica, copy);
     if (replica->contradicts(copy.after.mark)) rejoin.on_fork(*replica, copy.summary);
+    if (would_skip_unchecked(*replica, copy)) {
+      give_up(*replica);
+      replica->votes.checked_after = last_recovery(copy.summary);
+    }
     // Between lost replicas, entries may fill holes.
     if (replica->standing == Standing::kLost || rejoin.heeds(*replica, copy.summary))
       repair.on_copy(from, *replica, copy);
@@ -318,6 +336,29 @@ class Service::State {
     end_turn();
   }
 
+  uint64_t last_recovery(const Summary& other) const {
+    return std::max(cluster.recovered_until, other.checked_after);
+  }
+
+  /// The replica's log has just been seen to be the voters'.
+  void note_checked(Replica& replica, uint64_t recovered_until) {
+    if (replica.votes.checked_after >= recovered_until || is_missed(replica)) return;
+    replica.votes.checked_after = recovered_until;
+    store.save_state(replica);
+  }
+
+  /// Whether the copy would take a whole replica past rounds that a recovery may have lost without it.
+  bool would_skip_unchecked(const Replica& replica, const Copy& copy) const {
+    return replica.is_unchecked(last_recovery(copy.summary)) && replica.standing != Standing::kLost &&
+           !rejoin.accepts_losses(replica.id) && rejoin.heeds(replica, copy.summary) && copy.trimmed &&
+           copy.after.mark.index > replica.commit() && !replica.holds(copy.after.mark);
+  }
+
+  void give_up(const Replica& replica) {
+    spdlog::warn("stream {} may have gone on without rounds that this node has", replica.id);
+    store.give_up(replica);
+  }
+
   void send_to_node(NodeId node, PeerMessage message) {
     if (node != options.self) return peers.send(node, message);
     to_self.push_back(std::move(message));
@@ -333,15 +374,16 @@ class Service::State {
   }
 
   void adopt(StreamId stream, const Placement& placement, Standing standing) {
-    if (store.find(stream) != nullptr) {
+    if (const Replica* displaced = store.find(stream)) {
       spdlog::warn("the journal's stream {} isn't the catalog's; this node will copy the catalog's", stream);
-      store.keep_copy();
+      store.give_up(*displaced);
       remove(stream);
       standing = Standing::kLost;
     }
     // A recovery may bring back a stream that this disk, or the catalog that this run first read, never had.
     if (placement.version <= cluster.recovered_until) standing = Standing::kLost;
     Replica& replica = store.create(stream, placement, standing, host.label_of(stream));
+    note_checked(replica, cluster.recovered_until);
     if (standing == Standing::kVoter && placement.version == stream) replica.opened_at = host.now();
     take_up(replica);
     if (placement.version != stream) repair.request(replica);
@@ -420,6 +462,8 @@ class Service::State {
     } else if (rejoin.heeds(*replica, other) && !rejoin.is_undecided(*replica)) {
       grew |= take_progress(*replica, other);
     }
+    if (other.standing == Standing::kVoter && other.commit == replica->mark_at(replica->end()))
+      note_checked(*replica, last_recovery(other));
     if (grew) {
       store.save_state(*replica);
       store.note_change(*replica);
@@ -436,6 +480,7 @@ class Service::State {
   std::vector<PeerMessage> to_self;
   bool started = false;  ///< The constructor sends nothing, since the host may not be ready.
   bool ending_turn = false;
+  bool has_distrusted_journal = false;
 };
 
 Service::Service(const ServiceOptions& options, Disk& disk, Host& host)
@@ -625,8 +670,9 @@ ServiceStatus Service::status(const std::set<StreamId>& nameless) const {
   std::ranges::copy(state_->left_out.streams_in_doubt(), std::back_inserter(in_doubt));
   std::vector<StreamId> left_out = state_->left_out.streams();
   std::erase_if(left_out, [&](StreamId stream) { return state_->left_out.is_given_up(stream); });
-  return {catching_up,         store.journal().bytes(), store.held_bytes(),  store.rounds_saved(),
-          store.bytes_saved(), state_->trouble(),       std::move(in_doubt), std::move(left_out)};
+  return {catching_up,           store.journal().bytes(), store.held_bytes(),  store.rounds_saved(),
+          store.bytes_saved(),   state_->trouble(),       std::move(in_doubt), std::move(left_out),
+          store.node().given_up, state_->rejoin.awaited()};
 }
 
 const FailureDetector& Service::detector() const { return state_->peers.detector(); }
@@ -646,6 +692,19 @@ void Service::note_saved_catalog(uint64_t revision) {
   NodeRecord& node = state_->store.node();  // The next stamp saves it.
   if (revision < std::exchange(node.saved_catalog, revision) && !std::exchange(node.known_old, true))
     spdlog::warn("the catalog's files are older than the journal; this node's etcd won't vote from them");
+}
+
+uint64_t Service::stamp_to_note() const { return state_->peers.stamp_to_note(); }
+
+void Service::forget_given_up(const std::set<std::pair<StreamId, Token>>& named) {
+  GivenUp& given_up = state_->store.node().given_up;
+  const auto is_named = [&](const GivenUp::Stream& stream) {
+    return named.contains({stream.id, stream.token});
+  };
+  if (!state_->is_at_home() || std::erase_if(given_up.listed, is_named) == 0) return;
+  if (given_up.listed.empty()) given_up.more = 0;
+  state_->store.save_node();
+  state_->end_turn();
 }
 
 void Service::accept_losses(const FormerHolders& former_holders) {

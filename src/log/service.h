@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "log/disk.h"
+#include "log/given_up.h"
 #include "log/messages.h"
 #include "runtime/failure_detector.h"
 
@@ -67,6 +68,8 @@ struct ServiceOptions {
   size_t copy_bytes = size_t{1} << 20;       ///< Of committed entries in one message, or one read.
   /// The calendar's time. It only helps to tell which of two runs from copies of one disk came later.
   std::chrono::system_clock::time_point started_at;
+  /// The last `Service::stamp_to_note` that an earlier run saved outside the journal, or 0.
+  uint64_t noted_stamp = 0;
   // Stored entries are read back at this rate, with this rest after each pass.
   size_t scrub_bytes_per_s = size_t{2} << 20;
   Duration scrub_rest = std::chrono::seconds(30);
@@ -134,6 +137,9 @@ struct ServiceStatus {
   /// Those that have moved to other nodes, which have yet to show that they hold this node's rounds, and
   /// can still take them.
   std::vector<StreamId> left_out;
+  GivenUp given_up;
+  /// The nodes without whose answers a replica can't win its vote, each with one such stream.
+  std::map<NodeId, StreamId> awaited;
 };
 
 /// One node's replicas of many streams, in one journal. Single-threaded; only the constructor blocks.
@@ -212,6 +218,11 @@ class Service {
   void forget_old_disk();
   /// The catalog's copy beside the journal is saved up to this revision. One that goes back is an old disk's.
   void note_saved_catalog(uint64_t revision);
+  /// Save it outside the journal whenever it changes, so that a journal that goes back alone is noticed even
+  /// without peers. 0 until this run has one.
+  uint64_t stamp_to_note() const;
+  /// An operator has been told of these among `ServiceStatus::given_up`, and of how many more there are.
+  void forget_given_up(const std::set<std::pair<StreamId, Token>>& named);
   /// An operator's order, for every node: each stream that is now in doubt goes on from the best log and
   /// cursor that any of its replicas or former holders has, as soon as all of them answer.
   void accept_losses(const FormerHolders& former_holders = {});

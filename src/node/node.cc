@@ -6,6 +6,7 @@
 #include "node/peers.h"
 #include "node/replacer.h"
 #include "node/session.h"
+#include "node/stamp_note.h"
 #include "protocol/placement.h"
 #include "runtime/turn_clock.h"
 
@@ -32,7 +33,10 @@ class Node::State final : roundlog::Host {
                   .report = [this] { return report(); },
                   .on_disk_current = [this] { log_.forget_old_disk(); },
                   .on_losses_accepted =
-                      [this](const AcceptLosses& order) { log_.accept_losses(order.former_holders); },
+                      [this](const AcceptLosses& order) {
+                        log_.forget_given_up({order.named.begin(), order.named.end()});
+                        log_.accept_losses(order.former_holders);
+                      },
                   .on_restart_needed = [] { throw RestartNeeded(); },
                   .survey_jobs = [this] { return survey_jobs(); }}),
         pool_(machine.start_pool()),
@@ -80,6 +84,7 @@ class Node::State final : roundlog::Host {
     roundlog::ServiceOptions log = options_.log;
     log.self = options_.id;
     log.run = loop_.random();
+    log.noted_stamp = machine_.control().directory().load_journal_stamp();
     log.seal_after = from_seconds(options_.cluster.limits.seal_after_s);
     return log;
   }
@@ -343,6 +348,7 @@ class Node::State final : roundlog::Host {
   void inform_control_plane() {
     if (log_.has_saved_identity()) control_.on_journal_named();
     log_.note_saved_catalog(control_.saved_revision());
+    stamp_note_.set(log_.stamp_to_note());
     const roundlog::DiskAge disk = log_.disk_age();
     const bool is_full = is_at_reserve_ || streams_.fill_the_disk() || gauge_.is_disk_stuck();
     control_.observe({disk.known_old, disk.compared_with}, peers_.down(), is_full);
@@ -385,7 +391,14 @@ class Node::State final : roundlog::Host {
                       .rounds_saved = log.rounds_saved,
                       .rounds_decoded = traffic_.rounds_decoded,
                       .streams_in_doubt = log.streams_in_doubt,
-                      .left_out_streams = log.left_out};
+                      .left_out_streams = log.left_out,
+                      .more_given_up = log.given_up.more,
+                      .awaited_nodes = log.awaited};
+    for (const auto& [id, token, label] : log.given_up.listed) {
+      StreamRecord& stream = report.given_up_streams.emplace_back();
+      if (label.size() != 0) stream = unpack<StreamRecord>(label.view());
+      std::tie(stream.id, stream.token) = std::tie(id, token);
+    }
     for (const StreamId id : log_.streams()) {
       if (nameless.contains(id) || log_.catalog_missed_move(id))
         report.unlisted_streams.push_back(record_in_journal(id));
@@ -415,6 +428,7 @@ class Node::State final : roundlog::Host {
   HeldStreams streams_;
   const std::unique_ptr<roundlog::Disk> disk_;
   roundlog::Service log_;
+  StampNote stamp_note_{machine_.control()};
   WaitingMoves moves_;
   Replacer replacer_{options_.id, options_.cluster};
   Traffic traffic_;

@@ -11,8 +11,11 @@ constexpr Backoff kAskAgain{50ms, 1s};
 
 }  // namespace
 
-void LeftOut::begin(Replica& replica) {
-  copies_.try_emplace(replica.id, Question{replica.commit(), host_.now()});
+void LeftOut::begin(Replica& replica, uint64_t recovered_until) {
+  const Mark mark = replica.mark_at(replica.is_unchecked(recovered_until) ? replica.end() : replica.commit());
+  const auto question =
+      copies_.try_emplace(replica.id, Question{replica.commit(), mark, 0, host_.now()}).first;
+  question->second.recovered_until = recovered_until;
   replica.is_left_out = true;
 }
 
@@ -29,7 +32,9 @@ void LeftOut::tick() {
     const Placement& placement = store_.find(stream)->votes.placement;
     for (const NodeId node : placement.members()) {
       if (!peers_.is_absent(node))
-        peers_.send(node, RecoveryRequest{.stream = stream, .token = placement.token});
+        peers_.send(
+            node,
+            RecoveryRequest{.stream = stream, .token = placement.token, .mark_wanted = question.mark.index});
     }
   }
 }
@@ -40,18 +45,32 @@ bool LeftOut::quorum_says(const Replica& replica, Predicate agrees) const {
   const Placement& placement = replica.votes.placement;
   return placement.has_quorum([&](NodeId node) {
     const auto found = question.voters.find(node);
-    return found != question.voters.end() && found->second.placement.version == placement.version &&
-           agrees(found->second, question.commit);
+    return found != question.voters.end() && found->second.summary.placement.version == placement.version &&
+           agrees(found->second.summary, question.commit);
   });
 }
 
 bool LeftOut::on_response(NodeId from, const Replica& replica, const RecoveryResponse& response) {
   const auto found = copies_.find(replica.id);
-  if (found == copies_.end()) return false;
+  if (found == copies_.end() || response.nonce != 0) return false;
   found->second.voters.erase(from);
-  if (response.summary.standing == Standing::kVoter) found->second.voters[from] = response.summary;
+  if (response.summary.standing == Standing::kVoter)
+    found->second.voters[from] = {response.summary, response.mark};
   return quorum_says(replica,
                      [](const Summary& voter, Index commit) { return voter.commit.index >= commit; });
+}
+
+bool LeftOut::was_taken_over(const Replica& replica) const {
+  const Question& question = copies_.at(replica.id);
+  // Voters that have discarded those rounds can't be compared. Only a recovery gives cause to doubt them.
+  bool is_held = !replica.is_unchecked(question.recovered_until);
+  for (const auto& [node, answer] : question.voters) {
+    if (answer.mark == question.mark) is_held = true;
+    const bool is_same_place = answer.mark && answer.mark->index == question.mark.index;
+    if (is_same_place && answer.mark != question.mark && answer.summary.commit.index >= question.mark.index)
+      return false;
+  }
+  return is_held;
 }
 
 std::vector<StreamId> LeftOut::streams() const {

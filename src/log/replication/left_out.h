@@ -10,11 +10,13 @@ class LeftOut {
  public:
   LeftOut(Store& store, Host& host, Peers& peers) : store_(store), host_(host), peers_(peers) {}
 
-  void begin(Replica& replica);
+  void begin(Replica& replica, uint64_t recovered_until);
   void forget(StreamId stream);
   void tick();
   /// Whether the copy may now go.
   bool on_response(NodeId from, const Replica& replica, const RecoveryResponse& response);
+  /// For a copy that may go: whether the replicas have its rounds, or had them, and not just as many others.
+  bool was_taken_over(const Replica& replica) const;
 
   std::vector<StreamId> streams() const;
   /// Those whose present replicas vote without the copy's rounds.
@@ -23,11 +25,19 @@ class LeftOut {
   bool is_given_up(StreamId stream) const;
 
  private:
+  struct Answer {
+    Summary summary;
+    std::optional<Mark> mark;
+  };
+
   struct Question {
     Index commit = 0;  ///< The copy's, when it was left out.
+    /// Its commit point then, or its end after a recovery, which may have lost an acknowledged tail.
+    Mark mark;
+    uint64_t recovered_until = 0;
     Time due;
     Duration interval{};
-    std::map<NodeId, Summary> voters;  ///< By their latest answers under the copy's placement.
+    std::map<NodeId, Answer> voters;  ///< By their latest answers under the copy's placement.
   };
 
   template <class Predicate>

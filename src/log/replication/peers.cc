@@ -27,6 +27,7 @@ Peers::Peers(const ServiceOptions& options, Store& store, Host& host, Handlers h
       last_beat_(host.now() - kBeatInterval) {
   NodeRecord& node = store.node();
   if (node.stamp == 0) node.stamp = node.told_others = node.stamp_offset + store.journal().synced_frame();
+  journal_went_back_ = store.journal().synced_frame() != 0 && node.stamp < options.noted_stamp;
   // Stamps grow more slowly than this, so a run outgrows any earlier one that went on from the same disk.
   node.stamp = std::max<uint64_t>(node.stamp + 1, options.started_at.time_since_epoch() / 1ms);
 }
@@ -117,7 +118,8 @@ void Peers::advance_stamp(Time now) {
   }
   stamp_frame_ = journal.open_frame();
   store_.save_node();
-  journal.when_synced(stamp_frame_, [this, told = std::move(told), stamp = record.stamp] {
+  journal.when_synced(stamp_frame_, [this, told = std::move(told), stamp = record.stamp, is_quiet] {
+    if (!is_quiet) stamp_to_note_ = stamp;
     for (const NodeId node : told) {
       if (is_known(node)) peers_.at(node).stamp = stamp;
     }

@@ -29,6 +29,10 @@ class Peers {
   void on_hello(NodeId node, const Hello& hello);
   /// Compares this node's disk with what a peer remembers of it.
   void check_disk(NodeId node, const Stamp& remembered);
+  /// Whether the journal, as this run found it, lacked `ServiceOptions::noted_stamp`.
+  bool journal_went_back() const { return journal_went_back_; }
+  /// The first synced stamp after this run's last record of a stream. 0 until there is one.
+  uint64_t stamp_to_note() const { return stamp_to_note_; }
   Stamp witnessed(NodeId node) const;
   DiskAge disk_age() const;
 
@@ -70,6 +74,8 @@ class Peers {
   std::map<NodeId, Peer> peers_;
   FailureDetector detector_;  ///< Invariant: it watches exactly `peers_`.
   bool disk_was_old_ = false;
+  bool journal_went_back_ = false;
+  uint64_t stamp_to_note_ = 0;
   uint64_t stamp_frame_ = 0;  ///< Holds the latest stamp.
   Time last_stamp_;
   Time last_beat_;

@@ -101,12 +101,13 @@ void Rejoin::count_unanswered(const Replica& replica, Attempt& attempt) const {
 void Rejoin::send_requests(const Replica& replica, const Attempt& attempt) {
   for (const NodeId node : witnesses(replica, attempt)) {
     if (node == options_.self || peers_.is_absent(node)) continue;
-    peers_.send(node, RecoveryRequest{replica.id, attempt.nonce, attempt.incarnation,
-                                      replica.votes.placement.token, peers_.witnessed(node)});
+    peers_.send(node,
+                RecoveryRequest{replica.id, attempt.nonce, attempt.incarnation, replica.votes.placement.token,
+                                peers_.witnessed(node), std::nullopt, attempt.accepts_losses});
   }
 }
 
-void Rejoin::on_request(NodeId from, const RecoveryRequest& request, bool is_unused) {
+void Rejoin::on_request(NodeId from, const RecoveryRequest& request, bool is_unused, bool is_disk_stuck) {
   Replica* replica = store_.find(request.stream);
   if (replica == nullptr) return;
   if (replica->votes.incarnations.raise(from, request.incarnation)) store_.save_state(*replica);
@@ -114,6 +115,13 @@ void Rejoin::on_request(NodeId from, const RecoveryRequest& request, bool is_unu
   response.is_unused = is_unused;
   for (const NodeId node : replica->votes.placement.members()) {
     if (peers_.is_absent(node)) response.unheard.push_back(node);
+  }
+  if (request.mark_wanted && *request.mark_wanted >= replica->first())
+    response.mark = replica->mark_at(std::min(*request.mark_wanted, replica->end()));
+  if (is_disk_stuck && request.accepts_losses) {
+    // It can save no promise, but its rounds may be the only ones. So it speaks as one that forgets.
+    response.summary.standing = Standing::kLost;
+    return peers_.send(from, response);
   }
   store_.when_saved(*replica, [this, from, response] { peers_.send(from, response); });
 }
@@ -308,6 +316,18 @@ std::vector<StreamId> Rejoin::streams_in_doubt() const {
     if (attempt.is_at_odds || (is_spoilt && !suffices(replica, attempt))) streams.push_back(stream);
   }
   return streams;
+}
+
+std::map<NodeId, StreamId> Rejoin::awaited() const {
+  std::map<NodeId, StreamId> nodes;
+  for (const auto& [stream, attempt] : attempts_) {
+    const Replica& replica = *store_.find(stream);
+    if (suffices(replica, attempt)) continue;
+    for (const NodeId node : witnesses(replica, attempt)) {
+      if (node != options_.self && !attempt.responses.contains(node)) nodes.try_emplace(node, stream);
+    }
+  }
+  return nodes;
 }
 
 void Rejoin::accept_losses(const FormerHolders& former_holders) {

@@ -40,10 +40,12 @@ class Rejoin {
   /// The streams that wait although their replicas answer, since too few of those are whole, or they
   /// disagree.
   std::vector<StreamId> streams_in_doubt() const;
+  /// The nodes whose answers some replica lacks and can't do without, each with one such stream.
+  std::map<NodeId, StreamId> awaited() const;
   /// Lets each replica that now waits go on from the best that any replica holds, once all have answered.
   void accept_losses(const FormerHolders& former_holders);
 
-  void on_request(NodeId from, const RecoveryRequest& request, bool is_unused);
+  void on_request(NodeId from, const RecoveryRequest& request, bool is_unused, bool is_disk_stuck);
   /// The replica must have absorbed the response's summary.
   void on_response(NodeId from, Replica& replica, const RecoveryResponse& response);
 

@@ -67,6 +67,8 @@ class Node final : public Host {
   uint64_t disk_room = UINT64_MAX;
   /// When the client was last heard on any stream, if a test says so.
   std::function<Time()> other_traffic = [] { return Time(); };
+  /// Whether it notes its stamp beside the journal, where a test that replaces `platter` leaves it be.
+  bool notes_stamp = false;
   bool disk_is_full = false;  ///< From its next start.
 
  private:
@@ -84,6 +86,7 @@ class Node final : public Host {
   World& world_;
   const NodeId id_;
   uint64_t run_ = 0;
+  uint64_t noted_stamp_ = 0;
   bool has_catalog_ = false;
   std::optional<uint64_t> first_revision_;  ///< That this run read.
   std::map<StreamId, Reader> readers_;

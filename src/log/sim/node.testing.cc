@@ -79,6 +79,7 @@ void Node::start() {
   ServiceOptions options = cluster_.options.service;
   options.self = id_;
   options.run = run_;
+  options.noted_stamp = noted_stamp_;
   options.started_at = std::chrono::system_clock::time_point(now().time_since_epoch());
   service = std::make_unique<Service>(options, *disk, *this);
   service->set_cluster(saved_cluster);
@@ -118,6 +119,7 @@ std::function<void()> Node::in_this_run(std::function<void()> action) {
 
 void Node::tick() {
   service->tick();
+  if (notes_stamp && service->stamp_to_note() != 0) noted_stamp_ = service->stamp_to_note();
   // A reader that starts late finds its rounds on the disk.
   const bool reads_now = reads && world_.chance(0.05) && saved_cluster.identity == cluster_.info.identity;
   for (const StreamId stream : reads_now ? service->streams() : std::vector<StreamId>{}) {

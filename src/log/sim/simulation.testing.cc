@@ -213,6 +213,7 @@ class Simulation {
       }
     }
     for (const Node& node : cluster_.nodes) {
+      require(node.service->status().given_up.listed.empty(), "a node reports a loss that never was");
       size_t bytes = 0;
       for (const auto& [number, segment] : node.platter) bytes += segment.size();
       require(bytes < 8 * cluster_.options.service.segment_bytes, "a journal at rest has {} bytes", bytes);
@@ -243,7 +244,8 @@ class Simulation {
 void print_disks(Cluster& cluster) {
   for (NodeId id = 0; id < cluster.nodes.size(); ++id) {
     for (const auto& [stream, replica] : replay_copy(cluster.world, cluster.nodes[id].platter).replicas) {
-      const auto& [placement, incarnations, promised, accepted, cursor, released, missed_by] = replica.votes;
+      const auto& [placement, incarnations, promised, accepted, cursor, released, missed_by, checked_after] =
+          replica.votes;
       const auto view = cluster.nodes[id].is_up() ? cluster.nodes[id].service->view(stream) : std::nullopt;
       fmt::print(
           "node {} stream {}: placement {}, incarnations {}, promised {}, accepted {}, entries "

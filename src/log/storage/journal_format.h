@@ -9,6 +9,7 @@
 #include <map>
 #include <utility>
 
+#include "log/given_up.h"
 #include "log/storage/replica.h"
 
 namespace seamgrid::roundlog {
@@ -60,8 +61,9 @@ struct NodeRecord {
   bool known_old = false;      ///< See `DiskAge`.
   bool has_lost_data = false;  ///< Perhaps, ever. So a replica that is empty may not always have been.
   uint64_t saved_catalog = 0;  ///< The revision that the catalog's copy beside the journal had reached.
+  GivenUp given_up;
   SG_FIELDS(knows_all_streams, stamp_offset, witnessed, damage_known_until, cluster, stamp, told, told_others,
-            known_old, has_lost_data, saved_catalog)
+            known_old, has_lost_data, saved_catalog, given_up)
 };
 
 using Record = std::variant<EntryRecord, StateRecord, DropRecord, NodeRecord>;

@@ -33,7 +33,8 @@ Summary Replica::summary() const {
   return {votes.placement,    is_left_out ? Standing::kLost : standing,
           votes.incarnations, votes.promised,
           votes.accepted,     committed_.mark,
-          end_.mark,          votes.released};
+          end_.mark,          votes.released,
+          std::nullopt,       votes.checked_after};
 }
 
 Summary Replica::full_summary() const {

@@ -21,10 +21,15 @@ struct Votes {
   Progress released;
   /// The `ClusterInfo::recovered_until` of a catalog that lacked this placement. Else 0.
   uint64_t missed_by = 0;
-  SG_FIELDS(placement, incarnations, promised, accepted, cursor, released, missed_by)
+  /// The `ClusterInfo::recovered_until` of the last recovery after which the log was seen to be the voters'.
+  uint64_t checked_after = 0;
+  SG_FIELDS(placement, incarnations, promised, accepted, cursor, released, missed_by, checked_after)
 
   Votes without_claims() const {
-    return {.placement = placement, .incarnations = incarnations, .missed_by = missed_by};
+    return {.placement = placement,
+            .incarnations = incarnations,
+            .missed_by = missed_by,
+            .checked_after = checked_after};
   }
 };
 
@@ -93,6 +98,10 @@ class Replica {
   /// Whether it has committed other entries than those that lead to this mark.
   bool contradicts(const Mark& mark) const {
     return mark.index >= first() && mark.index <= commit() && mark_at(mark.index) != mark;
+  }
+  /// Whether that recovery may have given the stream another history, unseen by this replica.
+  bool is_unchecked(uint64_t recovered_until) const {
+    return end() != 0 && votes.checked_after < recovered_until;
   }
   /// Whether these are the bytes of that entry, which must be here.
   bool is_payload(Index index, const Blob& bytes) const;

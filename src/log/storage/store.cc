@@ -149,17 +149,30 @@ void Store::take_stranded(Replica& replica) {
   const Index end = replica.end();
   shrink(replica, [&] {
     for (auto at = slots.find(end); at != slots.end() && at->first == replica.end(); ++at) {
-      Slot slot = at->second;
+      const Slot& slot = at->second;
       const Mark mark = replica.mark_at(replica.end());
       if (slot.payload ? mark.after(slot.entry()).hash != slot.hash : std::prev(at)->second.hash != mark.hash)
         break;
-      slot.payload.reset();
-      replica.push(std::move(slot));
+      replica.push(slot);
+      replica.find(at->first)->payload.reset();
     }
   });
   if (replica.end() == end) return;
   commit(replica, replica.end());
   save_state(replica);
+}
+
+void Store::give_up(const Replica& replica) {
+  keep_copy();
+  std::vector<GivenUp::Stream>& listed = node_.given_up.listed;
+  const Token token = replica.votes.placement.token;
+  std::erase_if(listed, [&](const auto& stream) { return stream.id == replica.id && stream.token == token; });
+  if (listed.size() < GivenUp::kMostListed) {
+    listed.push_back({replica.id, token, replica.label});
+  } else {
+    node_.given_up.more++;
+  }
+  save_node();
 }
 
 void Store::distrust() {

@@ -49,6 +49,8 @@ class Store {
   const std::map<StreamId, Stranded>& stranded() const { return stranded_; }
   /// Before committed entries are given up: the journal as it is outlives them, where no run will find it.
   void keep_copy() { disk_.keep_copy(); }
+  /// The same without an operator's order, so the stream is also noted among the node's `given_up`.
+  void give_up(const Replica& replica);
   /// For a disk that has lost something: marks lost every replica that doesn't vote yet.
   void distrust();
 
