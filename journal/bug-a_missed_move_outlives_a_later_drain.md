@@ -13,4 +13,4 @@ append the very rounds that the copy had, and now appends others.
 
 **Cost:** A stream that a left-out copy completes stops for a moment during `recover`.
 
-**Left open:** [A stream that has grown past the copy](bug-rounds_of_a_missed_move_are_kept_or_named.md).
+[A stream that has grown past the copy](bug-rounds_of_a_missed_move_are_kept_or_named.md) was another bug.
