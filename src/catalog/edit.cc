@@ -53,12 +53,11 @@ void CatalogEdit::create(StreamRecord stream) {
 void CatalogEdit::bound_racing_streams(const std::string& user, size_t spare) {
   constexpr uint64_t kFewRevisions = 4;
   const uint64_t revisions = spare / kStreamsPerTransaction;
-  if (revisions < kFewRevisions || !catalog_->upgraded()) {
-    lenient_[keys_.streams_of(user)] = revisions;
-  } else {
-    uint64_t& least = lenient_.try_emplace(keys_.deletion_counts(), revisions).first->second;
-    least = std::min(least, revisions);
-  }
+  const bool is_near = revisions < kFewRevisions || !catalog_->upgraded();
+  uint64_t& least =
+      lenient_.try_emplace(is_near ? keys_.streams_of(user) : keys_.deletion_counts(), revisions)
+          .first->second;
+  least = std::min(least, revisions);
 }
 
 void CatalogEdit::erase(const Member& member) { add({.key = keys_.of(member), .existed = true}); }

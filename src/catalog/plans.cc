@@ -181,8 +181,8 @@ void plan_command(const Command& command, const PlanContext& context, CatalogEdi
 
 }  // namespace
 
-void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext& context,
-                   CatalogEdit& edit) {
+void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext& context, CatalogEdit& edit,
+                   const OpeningRoom& room) {
   const Catalog& catalog = *edit.catalog();
   if (const StreamRecord* existing = edit.catalog().stream(wanted.user, wanted.name)) {
     const auto differs = [&](std::string_view what) {
@@ -212,12 +212,19 @@ void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext
     throw Error("user {} has reached the limit of {} streams; delete some, or have the limit raised",
                 wanted.user, allowed);
   }
+  size_t left = allowed - held;
+  if (room.streams < allowed) {
+    const size_t newer = std::count_if(catalog.streams.upper_bound(room.revision), catalog.streams.end(),
+                                       [&](const auto& other) { return other.second.user == wanted.user; });
+    if (newer >= room.streams) return;
+    left = std::min(left, room.streams - newer);
+  }
   // The streams already in this edit may use up the rest, but only if it commits.
-  if (held + edit.created().of_user(wanted.user) >= allowed) {
+  if (edit.created().of_user(wanted.user) >= left) {
     edit.defer();
     return;
   }
-  edit.bound_racing_streams(wanted.user, allowed - held - edit.created().of_user(wanted.user) - 1);
+  edit.bound_racing_streams(wanted.user, left - edit.created().of_user(wanted.user) - 1);
   StreamRecord stream = wanted;
   stream.moving_to.clear();
   stream.replicas = choose_replicas(stream, context, edit);

@@ -5,12 +5,15 @@
 // One that places streams may throw `NoNews`.
 
 #include "catalog/changes.h"
+#include "catalog/opening_room.h"
 #include "catalog/placement.h"
 
 namespace seamgrid {
 
-/// Creates nothing if the name may have been deleted after the revision `as_of`.
-void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext& context, CatalogEdit& edit);
+/// Creates nothing if the name may have been deleted after the revision `as_of`, or if other streams have
+/// taken the `room`.
+void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext& context, CatalogEdit& edit,
+                   const OpeningRoom& room = {});
 void plan_end_of_move(StreamId id, uint64_t placement, CatalogEdit& edit);
 /// The member is no longer new.
 void plan_first_service(NodeId id, CatalogEdit& edit);

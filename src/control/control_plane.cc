@@ -391,10 +391,11 @@ void ControlPlane::observe(const DiskAge& disk, const std::set<NodeId>& down, bo
 bool ControlPlane::has_lost_quorum() const { return state_->has_lost_quorum(); }
 
 void ControlPlane::create_stream(const StreamRecord& wanted, Done done, uint64_t as_of,
-                                 const std::vector<NearNode>& near, const Caller& by) {
+                                 const std::vector<NearNode>& near, const Caller& by,
+                                 const OpeningRoom& room) {
   const auto plan = [=](PlanContext context, CatalogEdit& edit) {
     context.near = near;
-    plan_creation(wanted, as_of, context, edit);
+    plan_creation(wanted, as_of, context, edit, room);
   };
   state_->submit(State::on_behalf_of(by, plan), wanted, std::move(done));
 }

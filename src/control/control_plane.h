@@ -8,6 +8,7 @@
 #include "catalog/cells.h"
 #include "catalog/changes.h"
 #include "catalog/index.h"
+#include "catalog/opening_room.h"
 #include "control/catalog_result.h"
 #include "control/control_machine.h"
 #include "control/local_access.h"
@@ -61,9 +62,11 @@ class ControlPlane {
   // present catalog doesn't admit whom it is `by`.
 
   /// Creates the stream, choosing its id and replicas, or finds it if it exists with the same model and rule.
-  /// If its name may have been deleted after the revision `as_of`, it isn't created, and the result has none.
+  /// If its name may have been deleted after the revision `as_of`, or others have taken the `room`, it isn't
+  /// created, and the result has none.
   void create_stream(const StreamRecord& wanted, Done done, uint64_t as_of = kAnyRevision,
-                     const std::vector<NearNode>& near = {}, const Caller& by = {});
+                     const std::vector<NearNode>& near = {}, const Caller& by = {},
+                     const OpeningRoom& room = {});
   /// Asks the cluster, not the local copy.
   void find_stream(const std::string& user, const std::string& name, Done done);
   /// By id, so that a late retry can't delete a newer stream of the same name.

@@ -36,12 +36,9 @@ struct SharedBound {
 
 std::optional<NoRoom> Admission::check_room(const StreamRecord& stream, const UserLimits& limits,
                                             uint64_t reserve, uint64_t model_bytes, uint64_t awaited) const {
-  uint64_t user_held = awaited;
-  if (const auto user = users_.find(stream.user); user != users_.end()) {
-    user_held += user->second.held.unread_bytes;
-    for (const auto& [id, model] : user->second.models) model_bytes += model.bytes;
-    if (user->second.models.contains(stream.model_id)) model_bytes = 0;
-  }
+  const UserHolding user = holding_of_user(stream);
+  const uint64_t user_held = user.unread_bytes + awaited;
+  model_bytes = user.has_model ? 0 : user.model_bytes + model_bytes;
   if (model_bytes > limits.model_bytes) {
     return NoRoom{
         fmt::format("the models of this user's streams would take {} bytes, over the limit of {}. "
@@ -59,6 +56,25 @@ std::optional<NoRoom> Admission::check_room(const StreamRecord& stream, const Us
   }
   if (std::max(node_held_.unread_bytes + reserve, model_bytes) <= disk_bound_) return std::nullopt;
   return NoRoom{"the node's disk is too full for another stream. Delete streams, or free some of it", true};
+}
+
+size_t Admission::count_room(const StreamRecord& stream, const UserLimits& limits, uint64_t reserve,
+                             uint64_t model_bytes, uint64_t awaited) const {
+  const auto fitting = [](uint64_t each, uint64_t held, uint64_t bound) {
+    return each == 0 ? SIZE_MAX : (bound - std::min(bound, held)) / each;
+  };
+  const UserHolding user = holding_of_user(stream);
+  return std::min({fitting(reserve, user.unread_bytes + awaited, limits.bounds.unread_bytes),
+                   fitting(reserve, node_held_.unread_bytes, node_bounds().unread_bytes),
+                   fitting(user.has_model ? 0 : model_bytes, user.model_bytes, limits.model_bytes)});
+}
+
+Admission::UserHolding Admission::holding_of_user(const StreamRecord& stream) const {
+  const auto user = users_.find(stream.user);
+  if (user == users_.end()) return {};
+  UserHolding holding{user->second.held.unread_bytes, 0, user->second.models.contains(stream.model_id)};
+  for (const auto& [id, model] : user->second.models) holding.model_bytes += model.bytes;
+  return holding;
 }
 
 void Admission::set_disk_room(uint64_t bytes) { disk_bound_ = unread_share(bytes); }

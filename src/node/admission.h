@@ -63,6 +63,9 @@ class Admission {
   /// user's jobs are about to take `awaited` bytes.
   std::optional<NoRoom> check_room(const StreamRecord& stream, const UserLimits& limits, uint64_t reserve,
                                    uint64_t model_bytes, uint64_t awaited = 0) const;
+  /// How many such streams there is room for, each with a model of that size if this one's is new.
+  size_t count_room(const StreamRecord& stream, const UserLimits& limits, uint64_t reserve,
+                    uint64_t model_bytes, uint64_t awaited = 0) const;
 
   /// Adds a stream, or changes its user's bounds.
   void add(const StreamRecord& stream, const Bounds& user_bounds);
@@ -108,7 +111,13 @@ class Admission {
     }
   };
   using Measure = uint64_t Bounds::*;
+  struct UserHolding {
+    uint64_t unread_bytes = 0;
+    uint64_t model_bytes = 0;
+    bool has_model = false;  ///< That of the stream in question.
+  };
 
+  UserHolding holding_of_user(const StreamRecord& stream) const;
   Bounds node_bounds() const {
     return {limits_.node.undecoded_bytes, std::min(limits_.node.unread_bytes, disk_bound_)};
   }

@@ -15,6 +15,8 @@ constexpr Duration kIdleAfter = 10s;
 /// A consumer that hasn't reported for this long is taken to have gone.
 constexpr Duration kConsumerSilence = 2s;
 constexpr Backoff kRetry{50ms, 1s};
+/// For so long, a new stream whose model hasn't come holds up its user's openings near their limits.
+constexpr Duration kModelIsDue = 10s;
 /// Of models that nobody is using. A start finds more of them than memory may hold.
 constexpr size_t kMostLoadsInTurn = 4;
 
@@ -173,17 +175,36 @@ bool HeldStreams::take_on_trust(StreamId id, uint64_t bytes) {
 std::optional<NoRoom> HeldStreams::check_room(const StreamRecord& wanted, const UserLimits& limits,
                                               const ReadyModel& model,
                                               std::map<RunTag, uint64_t> promised) const {
-  uint64_t awaited = 0;
-  if (!promised.empty()) {
-    for (const auto& [id, stream] : streams_) {
-      const auto left = promised.find(stream->record.job_run);
-      if (left != promised.end() && stream->record.user == wanted.user)
-        left->second -= std::min(left->second, admission_.unread_bytes(id));
-    }
-    for (const auto& [run, left] : promised) awaited += left;
-  }
   return admission_.check_room(wanted, limits, kReservedWindows * model.window_bytes,
-                               model.model.bytes().size(), awaited);
+                               model.model.bytes().size(), awaited_bytes(wanted.user, std::move(promised)));
+}
+
+size_t HeldStreams::count_room(const StreamRecord& wanted, const UserLimits& limits, const ReadyModel& model,
+                               std::map<RunTag, uint64_t> promised) const {
+  size_t room =
+      admission_.count_room(wanted, limits, kReservedWindows * model.window_bytes, model.model.bytes().size(),
+                            awaited_bytes(wanted.user, std::move(promised)));
+  for (const auto& [model_id, missing] : wanted_) {
+    if (loop_.now() - missing.since > kModelIsDue) continue;  // It may exist nowhere.
+    room -= std::min<size_t>(room, std::ranges::count_if(missing.streams, [&](StreamId id) {
+                               const HeldStream& other = *streams_.at(id);
+                               return other.record.user == wanted.user && other.record.job_run == 0 &&
+                                      other.model_bytes == 0 && other.view.end.round == 0;
+                             }));
+  }
+  return room;
+}
+
+uint64_t HeldStreams::awaited_bytes(const std::string& user, std::map<RunTag, uint64_t> promised) const {
+  if (promised.empty()) return 0;
+  for (const auto& [id, stream] : streams_) {
+    const auto left = promised.find(stream->record.job_run);
+    if (left != promised.end() && stream->record.user == user)
+      left->second -= std::min(left->second, admission_.unread_bytes(id));
+  }
+  uint64_t awaited = 0;
+  for (const auto& [run, left] : promised) awaited += left;
+  return awaited;
 }
 
 void HeldStreams::tick(Time now) {
@@ -257,7 +278,7 @@ std::set<std::string> HeldStreams::model_ids() const {
 void HeldStreams::want_model(HeldStream& stream, bool uses_it) {
   const std::string& model_id = stream.record.model_id;
   if (auto model = models_.find(model_id)) return take_model(stream, std::move(model), uses_it);
-  WantedModel& wanted = wanted_[model_id];
+  WantedModel& wanted = wanted_.try_emplace(model_id, WantedModel{loop_.now()}).first->second;
   wanted.streams.insert(stream.record.id);
   if (uses_it) wanted.users.insert(stream.record.id);
   if (wanted.loading || wanted.rests_until) return;

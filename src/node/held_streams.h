@@ -86,6 +86,10 @@ class HeldStreams {
   /// many bytes.
   std::optional<NoRoom> check_room(const StreamRecord& wanted, const UserLimits& limits,
                                    const ReadyModel& model, std::map<RunTag, uint64_t> promised = {}) const;
+  /// How many such streams can be opened here. Each new one of its user's whose model is yet to be read
+  /// counts as one of them.
+  size_t count_room(const StreamRecord& wanted, const UserLimits& limits, const ReadyModel& model,
+                    std::map<RunTag, uint64_t> promised = {}) const;
   /// See `Admission::set_disk_room`.
   void set_disk_room(uint64_t bytes) { admission_.set_disk_room(bytes); }
   bool fill_the_disk() const { return admission_.is_disk_full(); }
@@ -102,11 +106,14 @@ class HeldStreams {
   static constexpr size_t kTicksPerVisit = 7;  ///< A prime, since most ids are multiples of a power of two.
 
   std::set<StreamId>& group_of(StreamId id) { return visited_[id % kTicksPerVisit]; }
+  /// What is left of the bytes that were `promised` to this user's runs.
+  uint64_t awaited_bytes(const std::string& user, std::map<RunTag, uint64_t> promised) const;
   double cores_of(const HeldStream& stream) const;
   roundlog::Refused refuse(HeldStream& stream, BoundReached reached);
   /// A model that some streams are waiting for. Invariant: it is loading, or in `turns_`, or resting after a
   /// failure.
   struct WantedModel {
+    Time since;
     std::set<StreamId> streams;
     std::set<StreamId> users;  ///< Those that need it in memory, and at once. The others need only its file.
     bool loading = false;

@@ -90,6 +90,17 @@ TEST_F(HeldStreamsTest, OnlyAStreamThatIsUsedHoldsItsModel) {
   EXPECT_EQ(streams.find(0)->model, nullptr);
 }
 
+TEST_F(HeldStreamsTest, ANewStreamTakesRoomWhileItsModelIsStillSought) {
+  const StreamRecord record = stored(1);
+  streams.place(record, limits.user.bounds);
+  const std::shared_ptr<HeldStream> stream = streams.use(1, loop.now());
+  run_until([&] { return stream->model != nullptr; });
+  const size_t room = streams.count_room(record, limits.user, *stream->model);
+  streams.place({.id = 2, .user = "ada", .model_id = std::string(64, 'a')}, limits.user.bounds);
+  streams.place({.id = 3, .user = "bob", .model_id = std::string(64, 'a')}, limits.user.bounds);
+  EXPECT_EQ(streams.count_room(record, limits.user, *stream->model), room - 1);
+}
+
 TEST_F(HeldStreamsTest, AnIdleStreamKeepsItsRoom) {
   const StreamRecord record = stored(1);
   streams.place(record, limits.user.bounds);

@@ -57,8 +57,8 @@ struct RequestHandler {
                     .reason = "the model was compiled for another version of the rules"});
     const Catalog& catalog = parts.control.catalog();
     const UserLimits limits = catalog.limits_of(wanted.user, parts.cluster.limits.user);
-    const std::optional<NoRoom> no_room =
-        parts.streams.check_room(wanted, limits, model, room_of_opening_runs(wanted.user));
+    const std::map<RunTag, uint64_t> promised = room_of_opening_runs(wanted.user);
+    const std::optional<NoRoom> no_room = parts.streams.check_room(wanted, limits, model, promised);
     const bool is_new = parts.control.stream(wanted.user, wanted.name) == nullptr;
     // A node judges the room by its own streams, so one that is given none can't.
     if (const auto own = catalog.members.find(parts.self);
@@ -73,7 +73,16 @@ struct RequestHandler {
                                                         : reply(answer_of(result));
       });
     }
-    parts.control.create_stream(wanted, pass_on(), open.as_of, open.near, caller);
+    const OpeningRoom room{catalog.revision, parts.streams.count_room(wanted, limits, model, promised)};
+    if (room.streams == 0 && is_new)
+      return reply({.outcome = Outcome::kUnavailable,
+                    .reason = "this node is reading the models of streams that may take the user's room"});
+    const auto done = [*this, open, ready](const CatalogResult& result) {
+      const bool is_overtaken = result.outcome == CatalogResult::Outcome::kDone && !result.stream &&
+                                !parts.control.catalog().may_have_deleted(open.wanted, open.as_of);
+      is_overtaken ? create(open, ready, true) : reply(answer_of(result));
+    };
+    parts.control.create_stream(wanted, done, open.as_of, open.near, caller, room);
   }
 
   std::map<RunTag, uint64_t> room_of_opening_runs(const std::string& user) const {

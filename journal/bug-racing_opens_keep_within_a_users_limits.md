@@ -1,0 +1,18 @@
+# Streams that were opened at once passed their user's limits
+
+**Found by:** reading, and then a model that wrote none of the code, testing the clients.
+
+**How it showed:** From a pool of threads, 37 to 57 streams opened where `unread_mib` had room for 15, and 20 to 41 models where `model_mib` had room for 2.
+
+**Cause:** A node checked each opening against the streams that it held. Those on their way through etcd, from it or from other nodes, counted for nothing.
+
+**Fix:** The node works out how many such streams fit, as of its catalog's revision. The catalog's edit counts the user's streams that are newer than that, with the
+condition that already guards the limit on streams. If they have taken the room it creates nothing, and the node judges again. A new stream whose
+model the node has yet to read counts as one like the wanted one.
+
+**Test:** `UsersRoom.StreamsOpenedAtOnceGetNoMoreThanOneAfterAnother`.
+
+**Cost:** Near a limit, openings that race take further turns through etcd.
+
+**Its limit:** The catalog doesn't know sizes, so a racing stream is taken to be as large as the one being judged. Small streams that race with a much larger one
+may so pass the limit by their own reserve. Appends are judged by what is really held.
