@@ -8,6 +8,13 @@
 **Cause:** The client is the proposer, so replicas take its word for what a quorum has, and can't tell a lie from what a restore leaves.
 
 **What was tried:** Ignoring a release past the replica's own cursor. That passed the script, but a `SaveCursor` past the end did the same after a restart,
-and by reading so can a `Commit` of entries that only one replica has. It was taken out again. A real fix has replicas check each claim with their peers, which is a new protocol.
+and by reading so can a `Commit` of entries that only one replica has. It was taken out again.
+
+A second try also refused a cursor past the replica's own end. In the simulator both lies then did no harm, restarts included. But a client that sent each replica
+another first entry, and called it committed, still left all three `catching_up`. And it cost honest clients something: a replica that was behind went two seconds
+without the cursor, which failed seed 498 of `Simulation.AgreesAgainAfterMostDisksGoBack`. So that was taken out too.
+
+No check at one replica can do it, since each is told something that an honest client could have said. A real fix has replicas check each claim with their peers
+before they act on it, which is a new protocol, with more messages for every commit.
 
 **Script:** `a_false_release_makes_no_node_unhealthy`.

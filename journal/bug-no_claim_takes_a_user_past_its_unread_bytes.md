@@ -13,7 +13,6 @@ checks the same allowance against the bound on undecoded rounds.
 
 **Cost:** At the brim of those bounds, a replica that is behind gets its rounds by repair.
 
-**Left open:** The bounds on undecoded rounds count what a consumer says that it waits for, so one that hides its waiting passes them
-(`a_consumer_that_hides_its_waiting_meets_the_bound`), and a producer's word still passes them by 32 MiB. Only the replica that decodes could tell, and a refusal takes a
-majority. Taking no word at all there makes repair part of every overload, which [collapsed before](backpressure.md#a-clients-word). Such rounds stay
-within the bounds on unread bytes, and their decoding within the user's share.
+**What stays:** A producer's word still passes the bounds on undecoded rounds by 32 MiB. Taking no word at all there makes repair part of every overload, which
+[collapsed before](backpressure.md#a-clients-word). Such rounds stay within the bounds on unread bytes, and their decoding within the user's share.
+A consumer's word is [now checked](bug-a_consumer_that_hides_its_waiting_meets_the_bound.md).

@@ -14,5 +14,4 @@ shots gives its state whole.
 
 **Cost:** A byte in each cursor. The C++ consumer must read on to the end of a shot before Python can take over.
 
-**What can't be told:** A cursor that a client or a node of 0.2.0 saved lacks the field, and its bytes may be just those that Python wrote then. Refusing
-them all would strand Python's own, so those are still judged by their header.
+**Left open:** [A cursor that 0.2.0 saved](bug-a_cpp_cursor_of_the_second_release_misleads_no_python_consumer.md) lacks the field.

@@ -9,4 +9,4 @@ showed in `status`.
 
 **Test:** `SchedulerTest.NeverFailsAWindowWhoseUnitsAreKilledButSlowsItsAttempts`.
 
-**Cost:** None known. The window is still retried, since memory may come free, so its consumer's `read` only times out.
+**Cost:** None known. The window is still retried, since memory may come free, so its consumer's `read` [times out](bug-a_read_that_times_out_names_the_units_trouble.md).

@@ -125,4 +125,5 @@ class Consumer(SavedOnLeaving):
 
     def _check_finished(self, timeout: float | None) -> None:
         if not self.finished:
-            raise TimeoutError(f"no correction came in {timeout} s")
+            obstacle = self._handle.obstacle()
+            raise TimeoutError(f"no correction came in {timeout} s" + (obstacle and f": {obstacle}"))

@@ -65,6 +65,11 @@ void ConsumerHandle::check_alive() {
   check(status_.read().failure);
 }
 
+std::string ConsumerHandle::obstacle() {
+  const Lock lock(mutex_);
+  return status_.read().obstacle;
+}
+
 roundlog::SavedCursor ConsumerHandle::saved() {
   const Lock lock(mutex_);
   return status_.read().saved;

@@ -34,6 +34,8 @@ class ConsumerHandle final : public StreamHandle {
   uint64_t stream_identity() const { return stream_identity_; }
   /// Throws `Error` if the stream has failed.
   void check_alive();
+  /// See `ConsumerCore::Status::obstacle`.
+  std::string obstacle();
 
  private:
   struct Status : ConsumerCore::Status {

@@ -33,9 +33,10 @@ Holding holding_of(const HeldStream& stream, Time now) {
   holding.needs_more_rounds =
       !has_whole_window && view.released.first_needed + stream.model->window_rounds >= confirmed.round;
   holding.holds_read_rounds = view.released.first_needed > view.first_round;
-  const Position delivered = std::max(stream.delivered, confirmed);
+  const std::optional<Position> hidden = stream.hidden.from(now);
+  const Position delivered = std::max(hidden.value_or(stream.delivered), confirmed);
   const bool decodable = segment_ready(windowing, delivered, view.committed);
-  if (now < stream.awaited_until && decodable &&
+  if ((hidden || now < stream.awaited_until) && decodable &&
       view.end.round > std::max(view.first_round, delivered.round)) {
     const double share = double(view.end.round - delivered.round) / double(view.end.round - view.first_round);
     holding.undecoded_bytes = static_cast<uint64_t>(std::min(share, 1.0) * view.held_bytes);
@@ -121,6 +122,13 @@ void HeldStreams::on_view(StreamId id, const roundlog::StreamView& view, Time no
 void HeldStreams::on_reading(HeldStream& stream, const wire::Reading::Stream& reading, Time now) {
   stream.delivered = reading.next;
   stream.awaited_until = reading.waiting ? now + kConsumerSilence : now;
+  if (reading.waiting) stream.hidden.on_waiting();
+  account(stream, now);
+}
+
+void HeldStreams::on_decoding(HeldStream& stream, const Position& next, Time now) {
+  const bool waits = now < stream.awaited_until;
+  stream.hidden.on_decoding(next, waits ? stream.delivered : Position{}, waits, now);
   account(stream, now);
 }
 

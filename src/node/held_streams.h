@@ -9,6 +9,7 @@
 #include "control/node_report.h"
 #include "log/service.h"
 #include "node/admission.h"
+#include "node/hidden_waiting.h"
 #include "node/ready_models.h"
 #include "pool/schedule/recent_work.h"
 #include "protocol/messages.h"
@@ -42,6 +43,7 @@ struct HeldStream {
 
   Position delivered;  ///< The consumer's last word, whichever node serves it.
   Time awaited_until;  ///< While this is ahead, a consumer is waiting for corrections.
+  HiddenWaiting hidden;
   std::optional<Extent> last_admitted;
   bool is_refused = false;        ///< Its writer was told so, and no batch has been admitted since.
   bool room_is_promised = false;  ///< For one batch, though a shared bound may have filled since.
@@ -79,6 +81,8 @@ class HeldStreams {
 
   void on_view(StreamId id, const roundlog::StreamView& view, Time now);
   void on_reading(HeldStream& stream, const wire::Reading::Stream& reading, Time now);
+  /// This node or another has a backlog to decode from `next` on.
+  void on_decoding(HeldStream& stream, const Position& next, Time now);
   std::optional<roundlog::Refused> admit(StreamId id, const RoundBatch& batch);
   std::optional<roundlog::Refused> lack_of_room(StreamId id);
   bool take_on_trust(StreamId id, uint64_t bytes);

@@ -67,6 +67,12 @@ void Peers::relay(const wire::Relay& relay, std::function<void(const wire::Relay
   send_unless_behind(relay.to, relay.request);
 }
 
+void Peers::send_backlog(NodeId node, const wire::Reading& backlog) {
+  const auto found = links_.find(node);
+  if (found == links_.end() || found->second.link.queued_bytes() < RepeatLimit::kBusyBytes)
+    send_unless_behind(node, backlog);
+}
+
 void Peers::receive(NodeId from, wire::FromNode& message) {
   auto* const reply = std::get_if<roundlog::Reply>(&message);
   const auto found = reply ? relaying_.find(reply->stream) : relaying_.end();

@@ -33,6 +33,8 @@ class Peers {
   /// The same for a client's request, which the node takes as if this one were the client. Its replies about
   /// the stream go to the latest `on_reply`, for the next few seconds.
   void relay(const wire::Relay& relay, std::function<void(const wire::Relayed&)> on_reply);
+  /// Drops it if the link is busy, since it would come too late to be true.
+  void send_backlog(NodeId node, const wire::Reading& backlog);
   void tick(Time now);
 
   /// It is absent, its connection has failed, or it is no member. Of a node without a link nothing is known.

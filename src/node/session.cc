@@ -162,6 +162,9 @@ void Session::tick(Time now) {
       channel_.send(wire::Ping{true, parts_.gauge.load()});
   }
   std::erase_if(subscriptions_, [](const auto& entry) { return entry.second.ended(); });
+  std::map<NodeId, wire::Reading> backlogs;
+  for (auto& [stream, subscription] : subscriptions_) subscription.report_backlog(backlogs, now);
+  for (const auto& [node, backlog] : backlogs) parts_.peers.send_backlog(node, backlog);
   std::erase_if(parked_, [&](const auto& entry) {
     if (now - entry.second.since < kParkTimeout) return false;
     parked_bytes_ -= entry.second.bytes;
@@ -313,15 +316,21 @@ void Session::handle(const wire::Cancel& cancel) {
 
 void Session::handle(const wire::Reading& reading) {
   const Time now = parts_.loop.now();
+  const std::string trouble = subscriptions_.empty() ? "" : parts_.pool.stats().trouble;
   wire::Saved saved;
   for (const wire::Reading::Stream& progress : reading.streams) {
     authorise(progress.id);
     const auto stream = parts_.streams.use(progress.id, now);
     if (!stream || !stream->model || !stream->record.has_token(progress.token)) continue;
+    if (peer_) {
+      parts_.streams.on_decoding(*stream, progress.next, now);
+      continue;
+    }
     parts_.streams.on_reading(*stream, progress, now);
-    saved.streams.push_back({progress.id, stream->view.committed, stream->view.closed});
+    saved.streams.push_back({progress.id, stream->view.committed, stream->view.closed,
+                             subscriptions_.contains(progress.id) ? trouble : ""});
   }
-  channel_.send(saved);
+  if (!peer_) channel_.send(saved);
 }
 
 void Session::handle(const wire::Relay& relay) {

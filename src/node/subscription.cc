@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/placement.h"
 #include "protocol/readiness.h"
 
 namespace seamgrid {
@@ -9,6 +10,10 @@ namespace {
 
 constexpr int64_t kMostCredit = int64_t{1} << 40;
 constexpr size_t kPieceBytes = size_t{4} << 20;
+constexpr Duration kBehindAfter = std::chrono::milliseconds(50);
+/// A subscription that sends nothing for so long may have been left for another, by a consumer that is cut
+/// off.
+constexpr Duration kStuckAfter = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -23,7 +28,8 @@ Subscription::Subscription(const Parts& parts, Channel& channel, std::shared_ptr
       takes_pieces_(request.takes_pieces),
       next_(request.from),
       read_(request.read),
-      credit_(std::clamp(request.credit, -kMostCredit, kMostCredit)) {
+      credit_(std::clamp(request.credit, -kMostCredit, kMostCredit)),
+      moved_(next_, parts.loop.now()) {
   stream_->watchers.push_back(this);
   if (const uint32_t version = stream_->record.rule_version; version > kRuleVersion) {
     const std::string reason = fmt::format(
@@ -92,6 +98,17 @@ void Subscription::pump() {
     feed();
   } catch (const Error& error) {
     on_fault({.reason = error.what(), .everywhere = true});
+  }
+}
+
+void Subscription::report_backlog(std::map<NodeId, wire::Reading>& reports, Time now) {
+  if (moved_.first != next_) moved_ = {next_, now};
+  if (ended_ || credit_ <= 0 || !timed_ || now - timed_->since < kBehindAfter) return;
+  if (now - std::max(moved_.second, timed_->since) > kStuckAfter) return;
+  parts_.streams.on_decoding(*stream_, next_, now);
+  const StreamRecord& record = stream_->record;
+  for (const NodeId node : placement_of(record).members()) {
+    if (node != parts_.self) reports[node].streams.push_back({record.id, next_, true, record.token});
   }
 }
 

@@ -28,6 +28,9 @@ class Subscription final : public StreamWatcher {
   double cores() const override { return decoder_ ? decoder_->cores() : 0; }
   /// Sends, and feeds the decoder, all that there is room for.
   void pump();
+  /// Call it every 100 ms or so. If the consumer has room and the decoding is behind, it tells the stream's
+  /// bounds here, and adds to the `reports` for the other replicas.
+  void report_backlog(std::map<NodeId, wire::Reading>& reports, Time now);
 
  private:
   /// The stream was committed this far at this time, which made the next segment whole.
@@ -68,6 +71,7 @@ class Subscription final : public StreamWatcher {
   /// Opened only when the first segment is whole, so that a hedge that is soon cancelled costs nothing.
   std::unique_ptr<StreamDecoder> decoder_;
   std::optional<Timed> timed_;
+  std::pair<Position, Time> moved_;  ///< `next_` as `report_backlog` last saw it, and since when it has.
   bool told_closed_ = false;
   bool ended_ = false;
 };

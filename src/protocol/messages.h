@@ -234,6 +234,7 @@ struct Declined {
 
 /// Consumers tell every replica how far they have got. That is how a node knows a stream's undecoded work
 /// when another decodes it. The node replies with Saved.
+/// A node that is behind in decoding sends it to the other replicas too, for its own subscriptions.
 struct Reading {
   struct Stream {
     StreamId id = 0;
@@ -253,7 +254,8 @@ struct Saved {
     StreamId id = 0;
     Position until;
     bool closed = false;
-    SG_FIELDS(id, until, closed)
+    std::string trouble;  ///< Why the node's units can't do their work, if it is to decode the stream.
+    SG_FIELDS(id, until, closed, trouble)
   };
   std::vector<Stream> streams;
   SG_FIELDS(streams)

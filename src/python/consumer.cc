@@ -1,6 +1,7 @@
 #include "client/consumer.h"
 
 #include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
 #include <nanobind/stl/tuple.h>
 
 #include <cmath>
@@ -293,6 +294,7 @@ void bind_consumer(nb::module_& module) {
       .def(nb::init<Client&, const StreamName&, bool>(), WithoutGil())
       .def("model", [](const PartConsumer& self) { return self.model(); })
       .def("finished", &PartConsumer::finished)
+      .def("obstacle", [](const PartConsumer& self) { return self.handle().obstacle(); })
       .def("saved", [](const PartConsumer& self) { return self.saved(); })
       .def("peek", &PartConsumer::peek, nb::arg().none())
       .def("peek_shots", &PartConsumer::peek_shots, nb::arg().none())

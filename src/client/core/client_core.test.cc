@@ -144,6 +144,22 @@ TEST_F(CoreTest, AConsumerGivesUpOnlyWhenEveryReplicaCannotDecode) {
   EXPECT_THAT(cluster.receivers_of<wire::Subscribe>(), testing::UnorderedElementsAre(0, 1, 2));
 }
 
+TEST_F(CoreTest, AConsumerKnowsWhyAWindowIsLateUntilItComes) {
+  const ConsumerCore consumer(cluster.core, stream,
+                              {.on_corrections = [](const CorrectionBatch&) {}, .on_change = [] {}});
+  cluster.loop.run_for(1ms);
+  const NodeId node = cluster.receivers_of<wire::Subscribe>().at(0);
+  const auto obstacle_after = [&](const auto& message) {
+    cluster.send(node, message);
+    cluster.loop.run_for(1ms);
+    return consumer.status().obstacle;
+  };
+  EXPECT_EQ(obstacle_after(wire::Saved{{{stream.id, {}, false, "its units die"}}}), "") << "no window is due";
+  EXPECT_THAT(obstacle_after(wire::Saved{{{stream.id, {5, 1, 0}, false, "its units die"}}}),
+              HasSubstr("its units die"));
+  EXPECT_EQ(obstacle_after(wire::Corrections{stream.id, 1, {.extent = {{}, 5, 5}}}), "");
+}
+
 TEST_F(CoreTest, OnlyExactBatchesOfOneTurnAreJoined) {
   ProducerCore producer(cluster.core, stream, [] {});
   cluster.loop.run_for(1ms);

@@ -1,6 +1,7 @@
 #include "client/core/consumer_core.h"
 
 #include "base/error.h"
+#include "protocol/readiness.h"
 
 namespace seamgrid {
 namespace {
@@ -72,6 +73,7 @@ void ConsumerCore::on_corrections(NodeId from, wire::Corrections& corrections, T
   if (wanted) {
     credit_ -= wire::cost_of(batch);
     cursor_writer_.note_read(corrections.read);
+    if (!status_.obstacle.empty()) set_obstacle("");
     pieces_.clear();  // The other subscriptions are cancelled.
   }
   follow_route();
@@ -105,10 +107,18 @@ void ConsumerCore::on_saved(NodeId from, const wire::Saved::Stream& saved, Time 
     status_.served = true;
     touch();
   }
+  if (!saved.trouble.empty() && status_.obstacle.empty() &&
+      segment_ready(options_.windowing, route_->next(), saved.until))
+    set_obstacle(fmt::format("node {} says that {}", from, saved.trouble));
   if (saved.closed && !end_) {
     end_ = saved.until;
     touch();
   }
+}
+
+void ConsumerCore::set_obstacle(std::string obstacle) {
+  status_.obstacle = std::move(obstacle);
+  touch();
 }
 
 void ConsumerCore::on_acknowledged(const Position& saved, Time now) {

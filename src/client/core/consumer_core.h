@@ -27,6 +27,8 @@ class ConsumerCore final : public StreamEnd {
     bool served = false;      ///< A node that it subscribed at has been ready.
     bool ended = false;       ///< The stream is closed, and all its corrections have come.
     std::string undecodable;  ///< Why no more will come, if no replica can decode the next window.
+    /// Empty, or why a node that has been asked for the next window can't decode just now.
+    std::string obstacle;
     roundlog::SavedCursor saved;
     uint64_t confirmed = 0;  ///< The calls of `confirm` that `saved` covers.
   };
@@ -59,6 +61,7 @@ class ConsumerCore final : public StreamEnd {
   /// Keeps a piece, or gives the last one all the edges. Returns whether the batch is whole.
   bool join(NodeId from, wire::Corrections& corrections);
   void follow_route();
+  void set_obstacle(std::string obstacle);
   bool all_received() const { return end_ && route_->next() >= *end_; }
   bool wants_more() const { return !all_received() && failure().empty() && status_.undecodable.empty(); }
   wire::Reading::Stream progress();

@@ -1,0 +1,19 @@
+# Python misreads a cursor that a C++ consumer of 0.2.0 left in mid-shot: not fixed
+
+**Found by:** a model that wrote none of the code, reading [the fix for newer cursors](bug-python_trusts_no_cursor_without_observables.md).
+
+**How it shows:** A program built against 0.2.0 confirms in mid-shot, with a 64-bit tally of 1 as its state. Python then reads on, and gives 7 of 20 shots
+as complete with the wrong prediction. With a tally of 2 it refuses them all.
+
+**Cause:** Python keeps the shot's observables so far at the start of the state, after a version of 1 and a flag. 0.2.0 didn't record who wrote a state.
+
+**Why nothing can tell them apart:** The bytes `01 00 00 00 00 00 00 00` are also what Python of 0.2.0 saves, with no flipped observable and five zero bytes of its user's.
+The rest of the cursor is a position and a random epoch, from the same C++ code in both cases. The observables can't be worked out again, since confirming lets the nodes discard the rounds.
+So whatever reads that Python cursor rightly reads this one wrongly.
+
+**What was weighed:** Refusing every cursor of 0.2.0 in mid-shot, or failing its shot, gives no wrong answer. But it loses the shot under way of every Python consumer
+that is upgraded, and with an endless shot that is the whole stream. Stored data must open whole, and a stream that changes languages in mid-shot is far rarer.
+
+**Way round:** Let the C++ program confirm the end of a shot, or any position once it is built against this release, before Python takes over.
+
+**Script:** `a_cpp_cursor_of_the_second_release_misleads_no_python_consumer`.
