@@ -167,3 +167,17 @@ def test_down_finds_the_nodes_of_a_renamed_folder(
     assert stopped == "Nodes stopped: 1\n"
     assert not is_running(old)
     assert cluster.node(0)["state"] == "serving"
+
+
+@needs_root
+def test_a_refused_start_changes_nothing_in_a_running_nodes_directory(make_cluster) -> None:
+    running, other = make_cluster(1, "--tls"), make_cluster(1, "--tls")
+    other.down()
+    directory = running.directory / "node0"
+
+    def credentials() -> dict[str, bytes]:
+        return {file.name: file.read_bytes() for file in (directory / "control/credentials").iterdir()}
+
+    before = credentials()
+    assert "another node is using" in other.run("node", "--id", 0, "--dir", directory, check=False).stderr
+    assert credentials() == before != {}

@@ -1,7 +1,9 @@
 """What was revoked stays out, and no late command undoes a later one."""
 
 import json
+import os
 import shutil
+import signal
 import socket
 import ssl
 import subprocess
@@ -15,7 +17,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from harness import PROGRAM, Cluster, wait_until
-from jobs import Job
+from jobs import Job, generators_of
 from sweeping import SMALL, Sweep
 from test_users import add_user
 
@@ -37,6 +39,24 @@ def test_a_revoked_users_jobs_are_cancelled(make_cluster: Callable[..., Cluster]
     others.wait_for_shots()
     assert others.show()["state"] == "running"
     assert "revoked" in cluster.run("job", "extend", running.id, running.sweep.workload, check=False).stderr
+
+
+def test_a_renewal_spares_no_job_that_the_lead_has_yet_to_cancel(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(1, "--tls")
+    job = Job(
+        add_user(cluster, "ada", tmp_path), Sweep(tmp_path / "job", {**SMALL, "rate": 100}, seconds=10000)
+    )
+    job.wait_for_shots()
+    (generator,) = generators_of(cluster.node(0)["pid"])
+    os.kill(generator, signal.SIGSTOP)
+    cluster.run("user", "revoke", "ada")
+    cluster.run("user", "add", "ada", "--renew", "--out", tmp_path / "renewed")
+    cluster.kill(0)
+    cluster.up()
+    job.cluster = cluster
+    wait_until(lambda: job.show()["state"] == "cancelled")
 
 
 def connect(address: str, port: int, certificate: Path) -> ssl.SSLSocket:

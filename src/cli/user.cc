@@ -46,6 +46,11 @@ void add(const Options& options, const Administration& cluster) {
   if (!std::filesystem::is_empty(options.out))
     throw Error("{} isn't empty; choose a new directory", options.out);
   const Path file = write_user_bundle(cluster.cluster(), certificate, options.out);
+  // The lead cancels them only while the user is revoked, and it may not have got to it.
+  for (const auto& [id, job] : catalog.jobs) {
+    if (job.owner == user.name && catalog.is_revoked(user.name) && !job.current().has_ended())
+      cluster.change(JobChange{id, CancelJob{static_cast<uint32_t>(job.runs.size())}});
+  }
   cluster.change(AddUser{user.name, user.key_id});
   fmt::print("Give {} to {}, who then passes --cluster {}\n", options.out, user.name, file.string());
 }

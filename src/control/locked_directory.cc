@@ -10,7 +10,6 @@
 #include "control/free_ports.h"
 
 namespace seamgrid {
-namespace {
 
 using namespace std::chrono_literals;
 namespace fs = std::filesystem;
@@ -24,8 +23,6 @@ Fd lock_directory(const Path& directory) {
   }
   return lock;
 }
-
-}  // namespace
 
 LockedDirectory::LockedDirectory(const Path& data_dir)
     : Directory(data_dir / "control"), lock_(lock_directory(data_dir)) {

@@ -7,6 +7,9 @@ namespace seamgrid {
 /// A file in `control/` that names a folder. The next start moves the node's data into that folder.
 constexpr const char* kForeignMark = "foreign";
 
+/// Holds a node's directory against other processes. Throws `Error` if it is still in use after a wait.
+Fd lock_directory(const Path& directory);
+
 /// The `control/` folder of a node's directory. It holds the whole directory against other processes.
 class LockedDirectory final : public Directory {
  public:

@@ -17,6 +17,7 @@
 #include "base/memory_file.h"
 #include "control/credentials.h"
 #include "control/local_access.h"
+#include "control/locked_directory.h"
 
 namespace seamgrid {
 namespace {
@@ -119,6 +120,7 @@ void become(const Account& account) {
 void leave_root(ClusterFile& cluster, NodeId self, Path& data_dir) {
   if (geteuid() != 0 || is_the_only_user()) return;
   make_directories(data_dir);
+  const Fd lock = lock_directory(data_dir);
   check_is_for_a_node(data_dir);
   make_directories(data_dir / "control");
   const Account account = account_for(data_dir, cluster);
