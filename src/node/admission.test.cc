@@ -116,18 +116,21 @@ TEST_F(AdmissionTest, NoClaimTakesAUserOrAStreamPastItsUnreadBytes) {
 }
 
 TEST_F(AdmissionTest, ClaimsWithinTheReserveStopAtTwiceTheUsersBound) {
-  std::map<StreamId, uint64_t> held;
-  uint64_t total = 0;
-  for (StreamId id = 1; id <= 100; id++) admission.add({.id = id, .user = "liar"}, kUser);
-  for (int turn = 0; turn < 10'000; turn++) {
-    const StreamId id = 1 + turn % 100;
-    admission.hold(id, {.unread_bytes = held[id], .reserved_bytes = 10, .within_reserve = true});
-    if (!admission.take_on_trust(id, 50)) continue;
-    total += 50;
-    admission.hold(id, {.unread_bytes = held[id] += 50, .reserved_bytes = 10, .within_reserve = true});
+  for (const uint64_t batch : {50, 1 << 20}) {
+    std::map<StreamId, uint64_t> held;
+    uint64_t total = 0;
+    for (StreamId id = 1; id <= 100; id++) admission.add({.id = id, .user = "liar"}, kUser);
+    for (int turn = 0; turn < 10'000; turn++) {
+      const StreamId id = 1 + turn % 100;
+      admission.hold(id, {.unread_bytes = held[id], .reserved_bytes = 10, .within_reserve = true});
+      if (!admission.take_on_trust(id, batch)) continue;
+      total += batch;
+      admission.hold(id, {.unread_bytes = held[id] += batch, .reserved_bytes = 10, .within_reserve = true});
+    }
+    EXPECT_GE(total, kUser.unread_bytes);
+    EXPECT_LE(total, 2 * kUser.unread_bytes + batch);
+    for (StreamId id = 1; id <= 100; id++) admission.remove(id);
   }
-  EXPECT_GE(total, kUser.unread_bytes);
-  EXPECT_LE(total, 2 * kUser.unread_bytes + 50);
 }
 
 TEST(Admission, AUserWhoClaimsEverythingGetsOnlySoFar) {

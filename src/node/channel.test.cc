@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "net/frame_queue.testing.h"
+#include "node/peers.h"
 #include "system/asio_loop.h"
 
 namespace seamgrid {
@@ -96,6 +97,27 @@ TEST(Channel, QueuesEachCursorOnceOnABusyLink) {
   };
   EXPECT_EQ(send_all(), 4);
   EXPECT_EQ(send_all(), 4) << "what has been written may have been lost";
+}
+
+TEST(RepeatLimit, HoldsOnABusyLinkToAPeer) {
+  struct : Network {
+    std::shared_ptr<Connection> connect(const Address&) override { return connection; }
+    std::shared_ptr<SlowConnection> connection = std::make_shared<SlowConnection>();
+  } network;
+  AsioLoop loop;
+  Peers peers(loop, network, "cluster", 0, {}, {});
+  peers.set_members({{1, member_at(1, {"127.0.0.1", 7000})}});
+  const auto ask_often = [&] {
+    for (int repeat = 0; repeat < 10; ++repeat) peers.send(1, roundlog::RecoveryRequest{1, 5});
+    size_t frames = 0;
+    for (; !network.connection->frames.empty(); network.connection->take_frame()) ++frames;
+    return frames;
+  };
+  EXPECT_EQ(ask_often(), 1 + 10) << "an idle link takes its greeting and all of them";
+  for (int turn = 0; turn < 2; ++turn) {
+    network.connection->frames.emplace_back(RepeatLimit::kBusyBytes);
+    EXPECT_EQ(ask_often(), 1 + 1);
+  }
 }
 
 TEST(RepeatLimit, TellsANewQuestionFromARepeat) {

@@ -31,9 +31,11 @@ size_t voters_among(Cluster& cluster) {
   });
 }
 
-// Any change to the code draws other runs, so the bound is on the median of several.
+// Any change to the code draws other runs, so the bounds are on several together.
 TEST(Cells, MachinesThatDifferTwofoldKeepWithin50MsUnderUnevenTraffic) {
   std::vector<Duration> lags;
+  double per_slow_machine = 0;
+  double per_fast_machine = 0;
   for (uint64_t seed = 0; seed < 5; seed++) {
     Cluster cluster(seed,
                     {.nodes = 5, .units = {.count = 2, .per_defect = 0us, .per_round = 100us}, .log = {}});
@@ -44,8 +46,17 @@ TEST(Cells, MachinesThatDifferTwofoldKeepWithin50MsUnderUnevenTraffic) {
     for (size_t i = 0; i < 44; i++)
       clients[i % 4].open({.batch_rounds = 20, .batch_period = i % 11 == 0 ? 5ms : 40ms});
     cluster.world.run_for(8s);
+    const auto count_rounds = [&](double sign) {
+      for (const NodeId id : cluster.nodes()) {
+        const double rounds = sign * double(cluster.server(id).status()->report.rounds_decoded);
+        id < 2 ? per_slow_machine += rounds / 2 : per_fast_machine += rounds / 3;
+      }
+    };
+    count_rounds(-1);
     lags.push_back(worst_lag(cluster, clients, 3s));
+    count_rounds(1);
   }
+  EXPECT_LT(3 * per_slow_machine, 2 * per_fast_machine);
   std::ranges::sort(lags);
   EXPECT_LT(lags[2], 50ms);
 }
@@ -94,6 +105,19 @@ TEST(Cells, StreamsOutliveMostOfTheirCellIfItsMachinesDieOneAtATime) {
     EXPECT_LT(worst_lag(cluster, clients, 7s), 150ms) << dead;
     EXPECT_EQ(std::ranges::count_if(cluster.change(NoChange{}).streams, is_on_it), 0) << dead;
   }
+}
+
+TEST(Cells, ANodeWhoseLongFramesAreArrivingIsNotOutOfTouch) {
+  Cluster cluster(0, {});
+  cluster.found();
+  const auto stall = cluster.wires.cut([](HostId from, HostId) { return from == 0; });
+  for (int step = 0; step < 30; step++) {
+    cluster.wires.host(0).trickled++;
+    cluster.world.run_for(100ms);
+  }
+  EXPECT_EQ(cluster.server(1).status().value().unreached, std::vector<NodeId>{});
+  cluster.world.run_for(3s);
+  EXPECT_EQ(cluster.server(1).status().value().unreached, std::vector<NodeId>{0});
 }
 
 TEST(Cells, AnElectionMakesFewNodesAskAllOthers) {

@@ -83,6 +83,7 @@ class Wires::Socket final : public Connection, public std::enable_shared_from_th
     for (Bytes& frame : wires_.frames_of(frames)) queue(std::move(frame));
   }
   size_t queued_bytes() const override { return queued_ - written_; }
+  uint64_t received_bytes() const override { return wires_.host(out_->to).trickled; }
   void when_written(std::function<void()> action) override {
     waiters_.emplace_back(queued_, std::move(action));
     write_soon();

@@ -26,6 +26,7 @@ class Wires {
     Duration extra_delay{};
     uint64_t frames_sent = 0;
     uint64_t bytes_sent = 0;
+    uint64_t trickled = 0;  ///< Bytes of an unfinished frame that each of its connections has delivered.
   };
 
   Wires(World& world, const NetworkOptions& options);

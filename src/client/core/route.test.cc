@@ -234,6 +234,27 @@ TEST_F(RouteTest, SeldomLeavesNodesWhoseCorrectionsQueueOnTheWay) {
   EXPECT_LE(hedges, 5);
 }
 
+TEST_F(RouteTest, LeavesASilentNodeWhoseAnswersQueueOnlyWithinTheBudget) {
+  view.take_ping(1, now += 10ms);
+  now += 2 * routing::kLongQueue;
+  answer(1);
+  const auto leaves_within = [&](Duration span, bool has_budget) {
+    for (const Time end = now + span; now < end;) {
+      now += 100ms;
+      view.take_ping(1, now);
+      for (const NodeId node : {0, 2}) answer(node);
+      view.review(now);
+      while (!has_budget && view.take_hedge(0, now)) {
+      }
+      if (!review().empty()) return true;
+    }
+    return false;
+  };
+  EXPECT_FALSE(leaves_within(2s, false));
+  ASSERT_TRUE(view.is_down(1, now));
+  EXPECT_TRUE(leaves_within(routing::kTimePerHedge, true));
+}
+
 TEST_F(RouteTest, StaysPutWhenEveryNodeIsOverloadedUnlessItIsStuck) {
   overload_all();
   route.on_saved(0, at(1'000'000), now);
