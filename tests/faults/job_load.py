@@ -46,6 +46,13 @@ class JobLoad:
     def shots(self) -> int:
         return sum(self._job.shots()) if self._job else 0
 
+    def lacks_more_than_bulk_errors(self) -> bool:
+        """Whether a clocked point lacks shots, or the other has under a twentieth of its errors."""
+        assert self._job
+        *clocked, bulk = sorted(self._job.show()["points"], key=lambda point: point["errors"])
+        wanted = {entry["max_shots"] for entry in _STREAMS if "rate" in entry}
+        return {point["shots"] for point in clocked} != wanted or bulk["errors"] < 10_000
+
     def has_ended(self) -> bool:
         assert self._job
         return self._job.show()["state"] not in ("queued", "running")

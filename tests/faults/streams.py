@@ -23,7 +23,7 @@ class Stream:
     rate: int  #: Rounds a second.
     #: The core and the buffer. They are short, so that faults and cursors fall between a shot's windows.
     window: tuple[int, int]
-    rule: Literal["plain", "correlated"] = "plain"
+    rule: Literal["plain", "correlated", "accurate"] = "plain"
     user: str = "faults"
     #: Its cursor stays at 0 until the end, so the nodes must keep it all and each consumer reads it again.
     is_kept: bool = False
@@ -51,6 +51,9 @@ STREAMS = [
         window=(60, 8),
         user=HOG,
         is_kept=True,
+    ),
+    Stream(
+        "accurate", distance=5, p_bulk=0.003, rounds_per_shot=60, rate=300, window=(20, 3), rule="accurate"
     ),
 ]
 

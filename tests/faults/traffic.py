@@ -107,6 +107,26 @@ class Traffic:
         if result.stdout != seamgrid(*predict, "--reference", stdin=text).stdout or result.returncode != 0:
             self.note("problem", promise="service", message=f"a new stream failed: {result.stderr}")
 
+    def _expect_the_job_to_end(self) -> None:
+        """Any time past the usual limit is only for counting errors, and the count must keep rising."""
+        began = counted_at = time.monotonic()
+        most = 0
+
+        def has_ended() -> bool:
+            nonlocal counted_at, most
+            if self._jobs.has_ended():
+                return True
+            now = time.monotonic()
+            if now > began + TIMEOUT_S and self._jobs.lacks_more_than_bulk_errors():
+                raise Stuck(f"waited {TIMEOUT_S} s in vain for the job to end")
+            if (shots := self._jobs.shots()) > most:
+                most, counted_at = shots, now
+            if now > counted_at + TIMEOUT_S:
+                raise Stuck(f"the job has counted nothing for {TIMEOUT_S} s")
+            return False
+
+        expect("the job to end", has_ended, self._job_timeout_s)
+
     def finish(self) -> None:
         """Closes the streams and reads them to their ends, the kept ones from their beginnings."""
         sweep = self.latest["sweep"]
@@ -115,7 +135,7 @@ class Traffic:
         self.start("consumer")
         (self.folder / "finish").touch()
         expect("the clients to end", lambda: all(p.poll() is not None for p in self.latest.values()))
-        expect("the job to end", self._jobs.has_ended, self._job_timeout_s)
+        self._expect_the_job_to_end()
         self._jobs.judge()
         report_file = self._directory / "sweep" / "report.json"
         report = json.loads(report_file.read_text()) if report_file.exists() else {}
