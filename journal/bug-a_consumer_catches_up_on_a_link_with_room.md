@@ -11,5 +11,7 @@ no hedge is free, and no stream moves for balance. A node queues 1 MiB. The char
 still took 168 MB: their whole backlog was queued before any delay could be measured. With the shorter queue they took 47 MB.
 
 **Test:** `RouteTest.SeldomLeavesNodesWhoseCorrectionsQueueOnTheWay`.
+It fails without the hedge's higher charge, and with a stuck stream's hedge free. It passed with a silent node left for free, so
+`RouteTest.LeavesASilentNodeWhoseAnswersQueueOnlyWithinTheBudget` was added, which fails then.
 
 **Cost:** Streams leave a node whose own link has become very slow over some seconds, and not all at once.

@@ -7,6 +7,7 @@ a negative age for a run that hadn't started.
 
 **Fix:** As in `bug-a_clock_that_is_ahead_at_boot_ends_no_job.md`. A generator whose start moves lets its streams go.
 
-**Test:** `RunClock.*`, which tests the new class and so has no run without the fix.
+**Test:** `RunClock.*` and `test_a_job_goes_on_after_a_power_loss_whatever_the_wall_clocks_say`. If a generator takes the start once from its own wall clock,
+five of the seven unit tests fail, and so does the other with clocks set back. If the saved age is ignored, two of them fail, and it does too.
 
 **Cost:** As there.

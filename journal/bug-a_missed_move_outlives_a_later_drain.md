@@ -10,6 +10,7 @@ stream, and set their rounds aside, since it would fill only an empty stream.
 
 **Test:** `LeftOutCopy.CompletesAStreamThatWentBackWithoutIt`. `LeftOutCopy.IsSetAsideIfTheStreamHasGoneOnWithoutIt` used to
 append the very rounds that the copy had, and now appends others.
+`CompletesAStreamThatWentBackWithoutIt` fails with either half of the fix undone.
 
 **Cost:** A stream that a left-out copy completes stops for a moment during `recover`.
 

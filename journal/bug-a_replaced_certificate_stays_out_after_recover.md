@@ -11,5 +11,6 @@ that was made after the recovery.
 
 **Test:** `Rebuild.KeepsTheLatestCertificateThatAnyCopyKnows`,
 `test_an_absent_node_shuts_out_a_certificate_that_a_recovery_revived`.
+`Rebuild.KeepsTheLatestCertificateThatAnyCopyKnows` fails with the fix undone.
 
 **Cost:** A user's record grows by a key for each renewal. Renewals that 0.2.0 made aren't listed.

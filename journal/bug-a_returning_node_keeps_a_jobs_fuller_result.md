@@ -9,6 +9,7 @@ was away, and the run ended again at once, with 162,348. The two ends tied, so t
 taken it. An end that doesn't give its shots is of an earlier release, and so came first, and is kept.
 
 **Test:** `JobMemory.KeepsTheFullerOfTwoEndsOfARun`, `test_recover_keeps_the_fuller_of_a_runs_two_results`.
+`JobMemory.KeepsTheFullerOfTwoEndsOfARun` fails if shots aren't compared.
 
 **Cost:** A run's record has one more field.
 

@@ -8,5 +8,6 @@ whole record replaced the catalog's. This came with the fix for replaced certifi
 **Fix:** The later key is taken, and a revocation stays.
 
 **Test:** `Rebuild.AnEarlierRenewalUndoesNoRevocation`.
+It fails with the fix undone.
 
 **Cost:** A user who was revoked before the backup and renewed after it must be renewed again.

@@ -9,6 +9,7 @@ counted as nothing to add, so no command named it.
 until the job is deleted.
 
 **Test:** `JobMemory.NamesARunWhosePlaceAnotherHasTaken`.
+`JobMemory.NamesARunWhosePlaceAnotherHasTaken` fails if no rival run is found. It doesn't cover `recover`'s printing of them.
 
 **Cost:** None.
 

@@ -8,5 +8,6 @@ merged, also those deleted after the first recovery. This came with the fix for 
 **Fix:** Across a recovery, each stream is judged by its own origin, and jobs by the node's memory of them.
 
 **Test:** `Rebuild.ACopyThatWentFurtherThanTheBackupBringsBackNothingThatWasDeletedSince`.
+It fails with the fix undone, for streams or for jobs.
 
 **Cost:** None.

@@ -8,5 +8,6 @@
 
 **Test:** `StaleOpening.ANodeThatMissedADeletionRefusesNothingForGood` asks the node itself. It replaces one that passed without the fix, since it
 went through a client, which looks a refused stream up, and that needs a quorum.
+The new one fails with the fix undone.
 
 **Cost:** A refusal takes one read of etcd.

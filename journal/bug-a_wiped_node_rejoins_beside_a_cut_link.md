@@ -13,5 +13,6 @@ again and again, and never catch up. So a node that has held a place in vain tak
 **Wrong guess:** That such a voter would say that it runs. One that was cut off before the newcomer was registered refuses its requests, though its etcd doesn't.
 
 **Test:** `MembershipRules.ANodeWhoseEtcdEndsAsItJoinsRemovesAVoterThatIsOutOfTouch` and `ANodeThatHeldAPlaceInVainLetsAnotherJoinFirst`.
+Each fails with its half of the fix undone.
 
 **Cost:** The voter that was removed copies the catalog again once its link is back.

@@ -10,3 +10,4 @@ node takes a missing revision for 0, so such an opening creates nothing once a n
 **Checked:** A client of 0.1.0 opened and deleted 36 streams beside a paused node, each of three in turn. None came back.
 
 **Test:** `StaleOpening.OneThatNamesNoRevisionBringsNoDeletedStreamBack`, `Deleting.OutlastsAnOpeningThatAPausedNodeCarriesOutLate`.
+The first fails if an opening without a revision skips the check for deletions.

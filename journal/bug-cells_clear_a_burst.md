@@ -10,6 +10,8 @@ links, and were asked for again. Those took 10 of 25 MB/s.
 **Fix:** A peer is heard while part of a message arrives. Only heartbeats go round a link that worked within the last second.
 
 **Test:** `SlowLinks.OnlyHeartbeatsGoRoundALinkThatStallsForASecond`, `SlowLinks.APeerWhoseLongMessageIsArrivingIsNotSilent`.
+The second fails if the log ignores an arriving message, but passes if the node never tells it of one.
+`Cells.ANodeWhoseLongFramesAreArrivingIsNotOutOfTouch` was added, which fails then.
 
 **Cost:** Across a link that has just been cut, replicas copy from each other a second later. The first version also waited for a
 peer that had just restarted, and failed `RejoinTest.HearsAPeerAcrossACutLinkBeforeItVotes`.

@@ -14,6 +14,7 @@ that double were considered, but any cap on them fails at some number of streams
 
 **Test:** `SlowLinks.ReplicasDoNotChaseABusyConsumersCursor`, `SlowLinks.ANodeThatCopiesAStreamSeldomAsksAboutIt`,
 `Channel.QueuesEachCursorOnceOnABusyLink`, `RepeatLimit.*`.
+The last two fail with the limit undone. They passed with it undone only between nodes, so `RepeatLimit.HoldsOnABusyLinkToAPeer` was added, which fails then.
 
 **Cost:** A replica that misses a cursor gets it from its peers up to 2 s later.
 

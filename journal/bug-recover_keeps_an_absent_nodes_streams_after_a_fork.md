@@ -14,6 +14,7 @@ whose id the catalog has placed elsewhere for another stream is now kept aside.
 
 **Test:** `Rebuild.ProvesNoDeletionOfAnIdThatAnotherHistoryGaveOut`, `Rebuild.KeepsTheStreamsOfASecondRecoveryFromOneBackup`,
 `JobMemory.ARecoveryFromAForkDeletesNothing`, `test_an_absent_node_keeps_its_streams_through_the_recovery_of_a_fork`.
+The three unit tests fail if no history is taken to have parted.
 
 **Cost:** The lineage has two more fields, and a label has one. Each stream's state is saved once more after the upgrade. A node
 of 0.2.0 drops the lineage's fields when it rewrites them, and the old rule then holds. The first design had a returning node save

@@ -6,6 +6,6 @@
 
 **Fix:** It sets no `replicas`. The page says what adding it costs.
 
-**Test:** `test_slurm_gives_every_machine_every_stream`.
+**Test:** `test_slurm_gives_every_machine_every_stream`. It fails with the script of 0.2.0.
 
 **Cost:** Past five machines, each takes in the whole load.

@@ -8,4 +8,6 @@
 | Another cluster's journal, or a stream's other history, is moved to `aside-*`. | Nothing is deleted. Serving it would give one stream another's rounds. | The files stay as they were, and the node's log names the folder. | `Restore.TheHistoryThatIsGivenUpIsKeptAside` |
 | A killed sweep lacks the failed shots that came after its last save and before a stream's last 84. Their errors are counted. | Not with 4 KB in a cursor, short of holding the cursor back, which would give up counted shots for examples. | This was silent. The next run now says how many are missing. | `KilledRun.FailedShotsThatNoCursorCouldHoldAreReported` |
 
+The first test fails on 0.2.0, with one node and with three. The other two fail with the copy, or the warning, taken out.
+
 **Not detected:** One node whose `journal` alone is put back, beside a newer `control`. The catalog's folder could hold the journal's stamp. That wasn't built.

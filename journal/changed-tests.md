@@ -63,3 +63,31 @@ The first four were then mended, without a second reading. The job has its deadl
 | `test_rounds_are_acknowledged_only_once_synced`, the relay of `test_slow_links.py`, and shared code in `test_job_faults.py`, `test_ownership.py` and `make_models.py` | Code is shared, or takes options whose defaults act as before. | As strict. |
 | The simulators' job plan, machine, generator, client cluster, log checker and log node | They follow new interfaces, fill new fields and count one more message. | As strict: no check or limit changes. |
 | `scripts/sanitize` | It leaves out `Cells.*Within50Ms*`. | As strict: the pattern matches only a new test of lag, which the plain build runs. |
+
+## From 1390b56 to 560929a
+
+A third model that wrote none of the code compared these with the tests at f6cc9c6.
+
+| Test | Verdict |
+|---|---|
+| The quick fault set's job has 1,200 s | **Looser**, and mended. A job could stall for ten times as long as before. Now what the old job had to count is due in 120 s, and after that its count must rise within each 120 s. |
+| `etcd_is_whole` | As strict: the file is the same as at f6cc9c6. |
+| `test_a_cluster_in_a_slurm_allocation` | As strict: the same workload, two cores and assertions, and then a restart. |
+| `ClaimsWithinTheReserveStopAtTwiceTheUsersBound` | Stricter in its bound, but **narrower**, and mended. The old liar sent batches of 1 MiB, and this one only of 50 bytes. It now sends both. It fails if a reserve always excuses a stream. |
+| `GridTest.ClustersOnACutSeamSpanTwentyUnits` skips the thread sanitizer | **Looser**, and undone. The test that it replaced ran there. |
+| `KernelTest.MatchesTheReferenceWhenClustersGrowForThousandsOfTicks` skips it | As strict. It is new, `strace` shows that it starts no thread, and the other sanitizers run it. |
+| `tests/model_rules.py` ignores coordinates of 1e18 or more | As strict. The oracle followed the program, but edges must still be equal, and the manual states the limit. With the old oracle the new test fails at 1e18, -1e18 and 1e300, and passes at 9e17. |
+
+It also changed these, where an outcome could hang on the machine's speed. None had been seen to fail, and nobody else has checked the changes yet.
+
+| Test | What could happen | Change |
+|---|---|---|
+| `Job.wait_for_shots` | It read the shots once more, and got none if nodes were slow to answer. | It returns the reading that ended the wait. |
+| `test_a_machine_that_never_came_is_taken_out_again` | `--timeout_s 1` also bounded the changes to the catalog that undo the addition. | 15 s. |
+| `test_recover_takes_a_stream_from_a_machine_that_it_had_left` | The machine was killed before it had saved the rounds that it was to bring back. | It waits for that node's count of saved rounds. |
+| `test_a_worker_waits_for_a_slow_node_however_it_ends` | The node's threads ran on after SIGSTOP, and acknowledged the shots. | The worker waits until all have stopped. |
+| `test_a_generators_threads_do_not_grow_with_its_jobs` | The first shots were another generator's, and this one had no threads yet. | It waits for them. |
+| `test_a_job_keeps_the_counts_of_streams_that_go_with_its_lead` | A slow `status` listed no streams, and the wait raised an error. | It waits on. |
+| `test_a_node_rejoins_after_the_sockets_were_cleaned_away`, `test_clients_that_wait_for_the_catalog_keep_no_majority_from_resuming` | After `up`, one `status` had to find the nodes serving within 3 s. | They wait for that. `up` must still succeed. |
+
+`test_recover_names_a_stream_before_it_accepts_its_loss` is unchanged. It lets `recover` run in steps of 50 ms, so on a very slow machine that could time out.

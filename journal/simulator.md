@@ -69,7 +69,8 @@ We ran both on seeds 0 to 11.
 | The first | 39 to 52 ms, over 50 on one seed | The bound holds on three seeds. |
 | The second | 49 to 69 ms, and 193 on one seed | The slow machines have 24 to 35% of the rounds. |
 
-The first test's lag is back, as the median of five seeds. Its shares can't be: one busy stream is half of what a fast machine decodes, and clients move a stream only if that lowers the greater
+The first test's lag is back, as the median of five seeds. Its bound on shares is back for the means of those seeds: a slow machine decodes 0.6 of what a fast one does.
+It can't hold for each machine in each run, as a second model confirmed on the same twelve seeds: one busy stream is half of what a fast machine decodes, and clients move a stream only if that lowers the greater
 load by a margin, since a move wastes work. Closer shares would be tuning for speed, and no promise rests on them.
 
 ## Wrong guesses

@@ -26,8 +26,14 @@ class Job:
 
     def wait_for_shots(self) -> list[int]:
         """Until every point has some."""
-        wait_until(lambda: min(self.shots(), default=0) > 0)
-        return self.shots()
+        shots: list[int] = []
+
+        def all_have_some() -> bool:
+            shots[:] = self.shots()
+            return min(shots, default=0) > 0
+
+        wait_until(all_have_some)
+        return shots
 
     def fetch(self) -> Any:
         """Returns the report."""

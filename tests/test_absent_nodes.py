@@ -343,7 +343,8 @@ def test_a_disk_of_a_cluster_at_other_addresses_is_set_aside(cluster: Cluster, t
 def test_a_machine_that_never_came_is_taken_out_again(cluster: Cluster) -> None:
     cluster.kill(1)
     words = ["machine", "replace", "1", "--id", "3", "--address", free_address()]
-    for undo in ([*words, "--timeout_s", 1], ["machine", "remove", 3, "--timeout_s", 60]):
+    # The limit that ends its wait for the machine also holds for each change to the catalog.
+    for undo in ([*words, "--timeout_s", 15], ["machine", "remove", 3, "--timeout_s", 60]):
         with subprocess.Popen([PROGRAM, *words, "--cluster", cluster.file]) as interrupted:
             wait_until(lambda: "id = 3\n" in cluster.file.read_text())
             interrupted.kill()

@@ -229,7 +229,8 @@ def test_a_job_keeps_the_counts_of_streams_that_go_with_its_lead(cluster: Cluste
     (before,) = job.wait_for_shots()
 
     def streams_have_gone_on() -> bool:
-        return min(stream["confirmed"] for stream in cluster.status()["streams"]) > 10 * before + 5000
+        confirmed = [stream["confirmed"] for stream in cluster.status()["streams"]]
+        return min(confirmed, default=0) > 10 * before + 5000
 
     wait_until(streams_have_gone_on)
     generators = [pid for node in cluster.status()["nodes"] for pid in generators_of(node["pid"])]
@@ -287,7 +288,9 @@ def test_a_generators_threads_do_not_grow_with_its_jobs(cluster: Cluster, tmp_pa
         return names.count("clocked\n")
 
     slow = Sweep(tmp_path, {**FOR_EVER, "rate": 100, "count": 3})
-    Job(cluster, slow).wait_for_shots()
+    first = Job(cluster, slow)
+    wait_until(threads)  # The first shots may be another generator's.
+    expect_to_count_on(first, 1)
     with_one = threads()
     Job(cluster, slow).wait_for_shots()
     assert threads() == with_one > 0

@@ -61,7 +61,7 @@ def test_a_worker_saves_what_its_thread_appends_after_its_run(cluster_file, open
 
 
 WORKERS = """
-import multiprocessing, os, signal, threading
+import contextlib, multiprocessing, os, pathlib, signal, threading
 import numpy as np, seamgrid as sg
 
 def open_stream():
@@ -69,8 +69,15 @@ def open_stream():
     name, model = f"worker-{os.getpid()}", sg.Model.from_detector_error_model("error(0.1) D0 L0")
     producer = sg.Cluster(os.environ["FILE"]).open_producer(name, model)
 
+def has_stopped(thread):
+    with contextlib.suppress(OSError):
+        return (thread / "stat").read_text().rpartition(") ")[2][0] in "TZX"
+
 def feed():
     os.kill(int(os.environ["NODE"]), signal.SIGSTOP)
+    threads = pathlib.Path("/proc", os.environ["NODE"], "task")
+    while not all(has_stopped(thread) for thread in threads.iterdir()):
+        os.sched_yield()
     producer.append_shots(np.ones((1000, 1), bool))
     print(name, flush=True)
 

@@ -1,8 +1,10 @@
 """What an open client, or a machine that was away, has of a stream after disks are lost or put back."""
 
+import re
 import shutil
 from collections.abc import Callable
 from pathlib import Path
+from urllib.request import urlopen
 
 import numpy as np
 import pytest
@@ -67,6 +69,13 @@ def test_a_producer_whose_whole_stream_a_restore_took_is_told(
         producer.flush(60)
 
 
+def rounds_saved(cluster: Cluster, node: int) -> int:
+    with urlopen(f"http://127.0.0.1:{cluster.node(node)['page_port']}/metrics", timeout=60) as page:
+        found = re.search(r"\nseamgrid_rounds_saved_total (\d+)", page.read().decode())
+    assert found
+    return int(found[1])
+
+
 def test_recover_takes_a_stream_from_a_machine_that_it_had_left(make_cluster: Callable[..., Cluster]) -> None:
     cluster = make_cluster(5, "--replicas", 3, "--units", 1)
     cluster.down()
@@ -74,6 +83,7 @@ def test_recover_takes_a_stream_from_a_machine_that_it_had_left(make_cluster: Ca
     cluster.up("--units", 1)
     append(cluster, "run", 100)
     away = cluster.status()["streams"][0]["replicas"][0]
+    wait_until(lambda: rounds_saved(cluster, away) >= 100)  # A majority may have done without it.
     wait_until(lambda: all_serve(cluster))
     cluster.kill(away)
     wait_until(lambda: away not in cluster.status()["streams"][0]["replicas"])
