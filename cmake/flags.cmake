@@ -16,4 +16,6 @@ if(SEAMGRID_SANITIZE)
   # Asio uses fences, which ThreadSanitizer ignores and g++ warns of.
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
   add_link_options(-fsanitize=${SEAMGRID_SANITIZE})
+  # As a shared library beside libasan, g++'s libubsan ignores `log_path`.
+  add_link_options("$<$<CXX_COMPILER_ID:GNU>:-static-libasan;-static-libubsan>")
 endif()

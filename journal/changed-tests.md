@@ -86,7 +86,7 @@ It also changed these, where an outcome could hang on the machine's speed. None 
 | `test_a_machine_that_never_came_is_taken_out_again` | `--timeout_s 1` also bounded the changes to the catalog that undo the addition. | 15 s. |
 | `test_recover_takes_a_stream_from_a_machine_that_it_had_left` | The machine was killed before it had saved the rounds that it was to bring back. | It waits for that node's count of saved rounds. |
 | `test_a_worker_waits_for_a_slow_node_however_it_ends` | The node's threads ran on after SIGSTOP, and acknowledged the shots. | The worker waits until all have stopped. |
-| `test_a_generators_threads_do_not_grow_with_its_jobs` | The first shots were another generator's, and this one had no threads yet. | It waits for them. |
+| `test_a_generators_threads_do_not_grow_with_its_jobs` | The first shots were another generator's, and this one had yet to start. | It waits for its threads. |
 | `test_a_job_keeps_the_counts_of_streams_that_go_with_its_lead` | A slow `status` listed no streams, and the wait raised an error. | It waits on. |
 | `test_a_node_rejoins_after_the_sockets_were_cleaned_away`, `test_clients_that_wait_for_the_catalog_keep_no_majority_from_resuming` | After `up`, one `status` had to find the nodes serving within 3 s. | They wait for that. `up` must still succeed. |
 

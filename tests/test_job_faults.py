@@ -280,11 +280,11 @@ def test_leads_that_cannot_reach_a_streams_replicas_give_way(
 
 def test_a_generators_threads_do_not_grow_with_its_jobs(cluster: Cluster, tmp_path: Path) -> None:
     def threads() -> int:
-        (generator,) = generators_of(cluster.node(0)["pid"])
         names = []
-        for file in Path(f"/proc/{generator}/task").glob("*/comm"):
-            with suppress(OSError):
-                names.append(file.read_text())
+        for generator in generators_of(cluster.node(0)["pid"]):
+            for file in Path(f"/proc/{generator}/task").glob("*/comm"):
+                with suppress(OSError):
+                    names.append(file.read_text())
         return names.count("clocked\n")
 
     slow = Sweep(tmp_path, {**FOR_EVER, "rate": 100, "count": 3})
