@@ -9,5 +9,5 @@ among themselves, were mostly joined and lay below a leap, so they were taken fo
 
 **Test:** `tests/test_python_graphs.py`: `test_soft_erasures_forbid_no_ordinary_edge`.
 
-**Cost:** If most edges are forbidden by a weight under 10,000 times the heaviest other, and lie among them, the others are flattened as in 0.2.0.
+**Cost, [since mended](bug-forbidden_edges_beside_light_ones_spoil_no_weights.md):** If most edges are forbidden by a weight under 10,000 times the heaviest other, and lie among them, the others are flattened as in 0.2.0.
 Ratios alone can't tell that graph from one with soft erasures.

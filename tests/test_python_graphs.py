@@ -89,6 +89,35 @@ def test_soft_erasures_forbid_no_ordinary_edge(least, exponents):
     assert errors[0] <= 1.4 * errors[1] + 20
 
 
+@pytest.mark.parametrize("never", [100, 1000, 10_000])
+def test_a_majority_of_forbidden_edges_among_the_others_flattens_none(never):
+    line = np.eye(8, 9) + np.eye(8, 9, 1)
+    checks = np.hstack([np.kron(line, np.eye(9)), np.kron(np.eye(8), line.T)]).astype(np.uint8)
+    faults = (np.arange(145) < 9).astype(np.uint8)[None]
+    draw = np.random.default_rng(1)
+    chances = np.where(draw.random(81) < 0.6, 0.2, 0.003)
+    flips = (draw.random((5000, 5, 145)) < np.concatenate([chances, np.zeros(64)])).astype(np.uint8)
+    events, truth = (flips @ checks.T % 2).reshape(5000, -1), flips.sum(axis=1) @ faults.T % 2
+    weights = np.concatenate([np.log(1 / chances - 1), np.full(64, never)])
+
+    def errors(module):
+        decoder = module.Matching.from_check_matrix(
+            checks, weights, repetitions=5, timelike_weights=never, faults_matrix=faults
+        )
+        return (decoder.decode_batch(events) != truth).sum()
+
+    assert errors(sg) <= 1.5 * errors(pymatching) + 15
+
+
+@pytest.mark.parametrize("chance", [0.1, 0.2, 0.3, 0.4, 0.6, 0.7, 0.8, 0.9])
+def test_an_edit_keeps_an_observable_that_is_a_toss_up(chance):
+    for count in 200, 201:
+        decoder = sg.Decoder("error(0.1) D0 L1\n" + f"error({chance}) L0\n" * count)
+        before = decoder.decode([0]).tolist()
+        decoder.set_boundary_nodes([])
+        assert decoder.decode([0]).tolist() == before
+
+
 @pytest.mark.parametrize(
     "weights", [(2, 3), (-2, 3), (2000, 3000), (40, -40), (-40, -40), (0, 5), (-3, -900)]
 )

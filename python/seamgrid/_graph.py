@@ -22,6 +22,7 @@ MAX_OBSERVABLES = 4096
 
 # A model is compiled from probabilities, and no weight is so heavy that its own would round to 0 or 1.
 _WEIGHT_RANGE = (-30, 600)
+_CLEARLY_LIKELY = 0.5 + 1e-9  # As in the compiler.
 
 
 @dataclass(frozen=True)
@@ -154,7 +155,7 @@ class Graph:
             for nodes, faults in (pieces or {(): unseen}).items():
                 parallel = chances.setdefault(nodes, {})
                 parallel[faults] = _either(parallel.get(faults, 0), chance)
-        likely = [faults for faults, chance in chances.pop((), {}).items() if chance > 0.5]
+        likely = [faults for faults, chance in chances.pop((), {}).items() if chance > _CLEARLY_LIKELY]
         origin = Origin(functools.reduce(operator.xor, likely, frozenset()), model.get_detector_coordinates())
         graph = cls(num_nodes=model.num_detectors, num_fault_ids=model.num_observables, origin=origin)
         for nodes, parallel in chances.items():

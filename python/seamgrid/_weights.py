@@ -9,13 +9,19 @@ from collections.abc import Callable, Iterable, Mapping
 _MEDIAN_WEIGHT = math.log(99)  # That of a 1% error.
 _HEAVIEST_KEPT = 20.99  # The compiler may leave out an edge that weighs over 21.
 _RANGE = 50  # Of the compiled weights.
+_DOUBTFUL_LEAP = 6  # More would blur the lighter weights, and less would make erasures costly.
 _HUGE_LEAP = 10_000  # Erasures that differ lie closer than this to the other weights.
 
 Ends = tuple[int, int]  # The boundary is -1.
 
 
 def to_log_odds(weights: Mapping[Ends, float]) -> Callable[[float], float]:
-    sizes = _without_forbidden(weights)
+    sizes, may_be_erasures = _without_forbidden(weights)
+    if (
+        may_be_erasures
+    ):  # They keep their ratios, and stay far lighter than the rest. That suits either meaning.
+        rise = _HEAVIEST_KEPT / (_DOUBTFUL_LEAP * sizes[-1])
+        return lambda weight: math.copysign(min(rise * abs(weight), _HEAVIEST_KEPT), weight)
     heaviest = sizes[bisect.bisect(sizes, 16 * sizes[len(sizes) * 3 // 4]) - 1]
     scale = min(_MEDIAN_WEIGHT / statistics.median(sizes), _HEAVIEST_KEPT / heaviest)
 
@@ -27,24 +33,23 @@ def to_log_odds(weights: Mapping[Ends, float]) -> Callable[[float], float]:
     return convert
 
 
-def _without_forbidden(weights: Mapping[Ends, float]) -> list[float]:
+def _without_forbidden(weights: Mapping[Ends, float]) -> tuple[list[float], bool]:
     """The sorted sizes, up to the first leap whose lighter side can stand alone and has ratios to lose.
 
     Erasures lie below a leap too, and may differ. So a minority must show more: that it has no need of the
-    other edges, or that their weight is only a mark.
+    other edges, or that their weight is only a mark. Also says whether that mark is in doubt.
     """
     sizes = sorted(abs(weight) for weight in weights.values() if 0 < abs(weight) < math.inf) or [1]
     for count in range(max(len(sizes) // 4, 1), len(sizes)):
         if sizes[count] <= 12 * sizes[count - 1] or _are_alike(sizes[:count]):
             continue
         if 2 * count > len(sizes):
-            return sizes[:count]
+            return sizes[:count], False
         lighter = {ends for ends, weight in weights.items() if abs(weight) < sizes[count]}
         is_apart = _nodes(lighter).isdisjoint(_nodes(weights.keys() - lighter))
-        is_mark = sizes[count] > _HUGE_LEAP * sizes[count - 1] and _are_alike(sizes[count:])
-        if (is_apart or is_mark) and _is_mostly_joined(lighter):
-            return sizes[:count]
-    return sizes
+        if (is_apart or _are_alike(sizes[count:])) and _is_mostly_joined(lighter):
+            return sizes[:count], not is_apart and sizes[count] <= _HUGE_LEAP * sizes[count - 1]
+    return sizes, False
 
 
 def _are_alike(sizes: list[float]) -> bool:
