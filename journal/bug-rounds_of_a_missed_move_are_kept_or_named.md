@@ -9,7 +9,7 @@ discarded those rounds.
 
 **Fix:** A left-out copy asks the replicas for their mark at its own position. If they have discarded that part, no mark can be
 compared. So each replica saves the last recovery after which its log was seen to be the voters', and takes discarded rounds for
-its own only if it has missed none. Otherwise it sets its journal aside, and [reports the stream](bug-an_absent_nodes_stream_is_kept_or_named.md).
+its own only if it has missed none, and the voters' disks aren't known to have gone back. Otherwise it sets its journal aside, and [reports the stream](bug-an_absent_nodes_stream_is_kept_or_named.md).
 
 The first idea was to doubt each copy whose placement is older than the last recovery. That would raise an alarm in every later drain of
 a stream that is being read.

@@ -220,7 +220,8 @@ struct RecoveryResponse {
   bool is_unused = false;       ///< See `Host::is_unused`.
   /// At `mark_wanted`, or at the end of a log that is shorter. Nothing if that part is discarded.
   std::optional<Mark> mark;
-  SG_FIELDS(stream, nonce, summary, yours, unheard, is_unused, mark)
+  bool known_old = false;  ///< See `DiskAge`.
+  SG_FIELDS(stream, nonce, summary, yours, unheard, is_unused, mark, known_old)
 };
 
 struct Fetch {

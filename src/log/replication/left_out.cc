@@ -32,9 +32,10 @@ void LeftOut::tick() {
     const Placement& placement = store_.find(stream)->votes.placement;
     for (const NodeId node : placement.members()) {
       if (!peers_.is_absent(node))
-        peers_.send(
-            node,
-            RecoveryRequest{.stream = stream, .token = placement.token, .mark_wanted = question.mark.index});
+        peers_.send(node, RecoveryRequest{.stream = stream,
+                                          .token = placement.token,
+                                          .yours = peers_.witnessed(node),
+                                          .mark_wanted = question.mark.index});
     }
   }
 }
@@ -55,15 +56,18 @@ bool LeftOut::on_response(NodeId from, const Replica& replica, const RecoveryRes
   if (found == copies_.end() || response.nonce != 0) return false;
   found->second.voters.erase(from);
   if (response.summary.standing == Standing::kVoter)
-    found->second.voters[from] = {response.summary, response.mark};
+    found->second.voters[from] = {response.summary, response.mark, response.known_old};
   return quorum_says(replica,
                      [](const Summary& voter, Index commit) { return voter.commit.index >= commit; });
 }
 
 bool LeftOut::was_taken_over(const Replica& replica) const {
   const Question& question = copies_.at(replica.id);
-  // Voters that have discarded those rounds can't be compared. Only a recovery gives cause to doubt them.
-  bool is_held = !replica.is_unchecked(question.recovered_until);
+  // Voters that have discarded those rounds can't be compared. They are doubted after a recovery, or if
+  // their disks have gone back.
+  const bool went_back = replica.votes.placement.has_quorum(
+      [&](NodeId node) { return question.voters.contains(node) && question.voters.at(node).known_old; });
+  bool is_held = replica.end() == 0 || (!went_back && !replica.is_unchecked(question.recovered_until));
   for (const auto& [node, answer] : question.voters) {
     if (answer.mark == question.mark) is_held = true;
     const bool is_same_place = answer.mark && answer.mark->index == question.mark.index;

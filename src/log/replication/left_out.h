@@ -28,6 +28,7 @@ class LeftOut {
   struct Answer {
     Summary summary;
     std::optional<Mark> mark;
+    bool known_old = false;
   };
 
   struct Question {

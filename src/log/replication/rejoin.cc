@@ -113,6 +113,7 @@ void Rejoin::on_request(NodeId from, const RecoveryRequest& request, bool is_unu
   if (replica->votes.incarnations.raise(from, request.incarnation)) store_.save_state(*replica);
   RecoveryResponse response{request.stream, request.nonce, replica->full_summary(), peers_.witnessed(from)};
   response.is_unused = is_unused;
+  response.known_old = store_.node().known_old;
   for (const NodeId node : replica->votes.placement.members()) {
     if (peers_.is_absent(node)) response.unheard.push_back(node);
   }

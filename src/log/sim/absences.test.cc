@@ -38,8 +38,10 @@ class Absence {
       nodes_[id].platter = backup[id];
       nodes_[id].start();
     }
-    recover();
-    move(away == 0 && world_.chance(0.5) ? std::vector<NodeId>{0, 1, 2, 4} : std::vector<NodeId>{1, 2, 4});
+    const bool is_unnoticed = away == 0 && world_.chance(0.3);
+    is_unnoticed ? world_.run_for(5s) : recover();
+    move(!is_unnoticed && away == 0 && world_.chance(0.5) ? std::vector<NodeId>{0, 1, 2, 4}
+                                                          : std::vector<NodeId>{1, 2, 4});
     for (const NodeId id : {1, 2}) {  // Their votes then no longer rest on disks that will prove old.
       if (world_.chance(0.2)) continue;
       nodes_[id].crash();
@@ -216,7 +218,7 @@ TEST_F(OnlyCopy, IsRecoveredFromADiskThatWasFullAtTheStart) {
   nodes[0].start();
   EXPECT_EQ(reopen(5s), std::nullopt);
   accept_losses();
-  EXPECT_EQ(reopen(), 7U);
+  ASSERT_EQ(reopen(), 7U);
   ASSERT_TRUE(append(7));
   nodes[0].disk_is_full = false;
   restart(0);

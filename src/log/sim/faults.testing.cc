@@ -25,6 +25,7 @@ void Faults::note_recoveries() {
   std::erase_if(troubled_, [&](const auto& trouble) {
     const bool over = world_.now() > trouble.second && cluster_.nodes[trouble.first].is_whole();
     if (over) forgetful_.erase(trouble.first);
+    if (over) cluster_.nodes[trouble.first].service->forget_old_disk();  // As its control plane would.
     return over;
   });
 }
