@@ -280,6 +280,7 @@ def test_an_absent_node_keeps_its_streams_through_the_recovery_of_a_fork(cluster
     cluster.run("recover", "--yes")
     start(cluster, 2)
     wait_until(lambda: saved_catalog_names(cluster, 2, "last"))
+    wait_until(lambda: all_serve(cluster))  # It restarts to take that catalog, and is silent meanwhile.
     cluster.run("recover", "--yes")
     assert [stream["name"] for stream in cluster.status()["streams"]] == ["stream"]
     check(cluster, "stream", 1)

@@ -70,15 +70,15 @@ int recover(const Options& options) {
     fmt::print("Job {} was extended in two histories. One's runs can't be kept, and stay in jobs/{:016x}.\n",
                printable(id), fmt::join(runs, ", jobs/"));
   }
-  if (!report.has_work()) {
-    fmt::print("The cluster needs no recovery, and nothing was changed.\n");
-    return 0;
-  }
   if (!report.absent.empty()) {
     fmt::print(
         "No answer from node {}. If a disk there is intact, start its node instead: it may have the newest "
         "data.\n",
         fmt::join(report.absent, ", "));
+  }
+  if (!report.has_work()) {
+    fmt::print("The cluster needs no recovery, and nothing was changed.\n");
+    return 0;
   }
   if (report.rebuilt) print_catalog(*report.rebuilt);
   if (!report.nameless.empty()) {
