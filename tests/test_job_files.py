@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import time
 from collections import Counter
@@ -10,8 +11,9 @@ from pathlib import Path
 
 import pytest
 
+from faults.machines import send
 from harness import PROGRAM, Cluster, wait_until
-from jobs import Job
+from jobs import Job, generators_of
 from sweeping import SMALL, Sweep
 
 SHORT = {**SMALL, "max_shots": 100}
@@ -176,3 +178,24 @@ def test_recover_keeps_the_fuller_of_a_runs_two_results(
     cluster.up()
     cluster.run("recover", "--yes")
     assert job.shots() == (second if is_first_lost else max(first, second))
+
+
+def test_status_says_when_a_generator_cannot_run(
+    make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = make_cluster(1)
+    obstacle = cluster.directory / "node0/jobs/generator.setup"
+    obstacle.mkdir(parents=True)
+    shutil.chown(obstacle.parent, obstacle.parent.parent.stat().st_uid)
+    job = Job(cluster, Sweep(tmp_path, {**SMALL, "max_shots": 10**12}))
+    wait_until(lambda: "its generator can't start" in cluster.node(0)["problem"])
+    obstacle.rmdir()
+    job.wait_for_shots()
+    wait_until(lambda: not cluster.node(0)["problem"])
+
+    def kill_and_ask() -> bool:
+        node = cluster.node(0)
+        send(generators_of(node["pid"]), signal.SIGKILL)
+        return "its generator keeps ending" in node["problem"]
+
+    wait_until(kill_and_ask)

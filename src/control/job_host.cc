@@ -23,6 +23,8 @@ constexpr Duration kStep = 250ms;
 /// A generator that hasn't polled for so many steps is killed. Unlike time, they don't pass in a pause.
 constexpr uint32_t kHungAfterSteps = 120;
 constexpr Duration kRestartEvery = 1s;
+constexpr Duration kRunsWellAfter = 10s;
+constexpr uint32_t kFailedStartsToTell = 3;
 /// A generator polls ten times as often, and a lead visits three times as often.
 constexpr Duration kGeneratorSilence = 1s;
 constexpr Duration kLeadSilence = 3s;
@@ -102,6 +104,14 @@ Bytes JobHost::answer(const Caller& caller, const JobRequest& request) {
                                [&](const GeneratorPoll& message) { return pack(poll(message)); },
                                [&](const LeadVisit& message) { return pack(visit(message)); }},
                     request);
+}
+
+NodeStatus JobHost::completed(NodeStatus status) {
+  store_.add_to(status);
+  const std::lock_guard lock(mutex_);
+  if (failed_starts_ >= kFailedStartsToTell && status.report.jobs_problem.empty())
+    status.report.jobs_problem = "it runs no jobs, since its generator " + last_failure_;
+  return status;
 }
 
 nlohmann::ordered_json JobHost::jobs_json() const {
@@ -274,6 +284,11 @@ Duration JobHost::supervise() try {
     const std::lock_guard lock(mutex_);
     if (active) std::erase_if(shown_, [&](const auto& each) { return !active->contains(each.first.first); });
     is_hung = generator_ != 0 && ++silent_steps_ > kHungAfterSteps;
+    if (!has_work_ || (generator_ != 0 && Clock::now() > next_start_ + kRunsWellAfter)) failed_starts_ = 0;
+    if (ended) {
+      ++failed_starts_;
+      last_failure_ = "keeps ending; see jobs/generator.log in its directory";
+    }
     if (ended || is_hung) no_lead_until_ = Clock::now() + 2 * kLeadSilence;
   }
   if (is_hung) spdlog::warn("the generator is silent, and will be started again");
@@ -282,6 +297,9 @@ Duration JobHost::supervise() try {
   return kStep;
 } catch (const std::exception& error) {
   spdlog::warn("can't start the generator: {}", error.what());
+  const std::lock_guard lock(mutex_);
+  ++failed_starts_;
+  last_failure_ = fmt::format("can't start: {}", error.what());
   return kRestartEvery;
 }
 

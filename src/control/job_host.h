@@ -29,11 +29,8 @@ class JobHost {
 
   /// The packed reply. Throws `Error` if the caller may not ask that.
   Bytes answer(const Caller& caller, const JobRequest& request);
-  /// See `JobStore::add_to`.
-  NodeStatus completed(NodeStatus status) {
-    store_.add_to(status);
-    return status;
-  }
+  /// See `JobStore::add_to`. It also says if the generator can't run.
+  NodeStatus completed(NodeStatus status);
   /// For the status page: every unfinished job and the latest others, with what a running one's run has
   /// counted.
   nlohmann::ordered_json jobs_json() const;
@@ -68,7 +65,9 @@ class JobHost {
   uint32_t silent_steps_ = 0;
   NodeId lead_ = 0;
   Time lead_seen_at_;
-  Time no_lead_until_;  ///< A generator that keeps dying must leave another the time to take over.
+  Time no_lead_until_;          ///< A generator that keeps dying must leave another the time to take over.
+  uint32_t failed_starts_ = 0;  ///< In a row. A generator that ends soon counts too.
+  std::string last_failure_;
   std::vector<Blob> for_generator_;
   std::vector<Blob> for_lead_;
   /// By run and index: each stream as it was when its tally was last given out. A count that someone has seen
