@@ -259,6 +259,33 @@ TEST_F(CoreTest, ACorrectionIsJoinedFromOneSubscriptionsPieces) {
   EXPECT_THAT(got, ElementsAre(Blob(Bytes{4, 5, 6})));
 }
 
+TEST_F(CoreTest, AReopenedConsumerJoinsNoPieceOfItsPredecessors) {
+  std::vector<Blob> got;
+  std::optional<ConsumerCore> consumer;
+  const auto reopen = [&] {
+    consumer.emplace(cluster.core, stream,
+                     ConsumerCore::Options{
+                         .on_corrections = [&](const CorrectionBatch& batch) { got.push_back(batch.edges); },
+                         .on_change = [] {}});
+    cluster.loop.run_for(1ms);
+    const auto last = std::find_if(cluster.received.rbegin(), cluster.received.rend(), [](const auto& each) {
+      return std::holds_alternative<wire::Subscribe>(each.message);
+    });
+    return [&, node = last->node, number = std::get<wire::Subscribe>(last->message).subscription](
+               uint8_t byte, uint64_t to_come) {
+      const CorrectionBatch batch{.extent = {{}, 1, 1}, .edges = Blob(Bytes{byte})};
+      cluster.send(node, wire::Corrections{stream.id, number, batch, {}, to_come});
+      cluster.loop.run_for(1ms);
+    };
+  };
+  const auto old_piece = reopen();
+  old_piece(1, 2);
+  const auto new_piece = reopen();
+  old_piece(2, 1);
+  for (const uint8_t byte : {1, 2, 3}) new_piece(byte, 3 - byte);
+  EXPECT_THAT(got, ElementsAre(Blob(Bytes{1, 2, 3})));
+}
+
 TEST(Download, FollowsItsStreamToAnotherCell) {
   SimulatedCluster cluster(12, {.cell_size = 3});  // The client keeps to the first two.
   const StreamRecord before{.id = 7, .replicas = {6, 7, 8}, .placement = 7};

@@ -87,6 +87,9 @@ class ClusterView {
   /// that clients who can't see each other together move no more than evens the loads.
   bool should_move(double work_per_s, NodeId from, NodeId to);
 
+  /// Never 0. A node may still be answering a stream's earlier consumer, so the client uses no number again.
+  uint32_t new_subscription() { return last_subscription_ = last_subscription_ % UINT32_MAX + 1; }
+
   void set_streams(size_t count) { streams_ = count; }
   /// For a stream that would leave this node. False if the budget is spent.
   bool take_hedge(NodeId from, Time now);
@@ -114,6 +117,7 @@ class ClusterView {
   std::map<NodeId, Node> nodes_;
   std::minstd_rand random_;
   size_t streams_ = 0;
+  uint32_t last_subscription_ = 0;
   Time hedges_paid_;  ///< When the hedges so far will be within the budget.
   bool any_slow_ = false;
   bool changed_ = false;

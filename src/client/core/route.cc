@@ -194,7 +194,7 @@ Route::Replica* Route::spare(Time now) {
 }
 
 void Route::subscribe(Replica& replica) {
-  replica.subscription = ++last_subscription_;
+  replica.subscription = last_subscription_ = view_.new_subscription();
   steps_.push_back({Step::Kind::kSubscribe, replica.node, replica.subscription});
 }
 
