@@ -37,6 +37,7 @@ class ControlPlane::State {
         Handlers handlers)
       : machine_(machine),
         cluster_(std::move(cluster_file)),
+        self_(self),
         access_(access),
         handlers_(std::move(handlers)),
         catalog_(directory_.load_catalog()),
@@ -65,8 +66,12 @@ class ControlPlane::State {
   void observe(const DiskAge& disk, const std::set<NodeId>& down, bool is_full) {
     is_full_ = is_full;
     log_peers(down_.exchange(down), down);
+    const bool is_stranded = has_credentials_ && has_lost_quorum() && !can_save_without(down);
+    if (!is_stranded_.exchange(is_stranded) && is_stranded) on_loop(handlers_.on_shut_out);
     if (disk_.exchange(disk) != disk) supervisor_loop_->wake();
   }
+
+  bool is_stranded() const { return is_stranded_; }
 
   void on_journal_named() { holds_back_upgrade_ = false; }
 
@@ -79,7 +84,7 @@ class ControlPlane::State {
 
   Caller identify(const Catalog& catalog, const std::string& peer_name) const {
     try {
-      if (has_credentials_) return identify_caller(catalog, peer_name);
+      if (has_credentials_) return identify_caller(catalog, peer_name, heard_of_.get());
       if (access_.admits(peer_name, !has_first_release(catalog)))
         return {Caller::Role::kNode, std::string(kDefaultUser)};
       throw Error("this cluster belongs to {}; start your own, or have it started with --shared",
@@ -147,6 +152,39 @@ class ControlPlane::State {
     follower_loop_->wake();
   }
 
+  /// Whether the nodes that are left make a majority of its neighbours, or of one of its streams' replicas.
+  bool can_save_without(const std::set<NodeId>& down) const {
+    const auto has_majority = [&](const std::vector<NodeId>& nodes) {
+      const size_t left = std::ranges::count_if(nodes, [&](NodeId id) { return !down.contains(id); });
+      return std::ranges::count(nodes, self_) != 0 && left >= majority_of(nodes.size());
+    };
+    return has_majority(neighbours_of(self_, catalog_->members, cluster_.replicas)) ||
+           std::ranges::any_of(catalog_->streams,
+                               [&](const auto& stream) { return has_majority(stream.second.replicas); });
+  }
+
+  /// A node without a quorum keeps asking the others, and so hears of revocations without etcd.
+  std::map<NodeId, EtcdReport> survey(const std::map<NodeId, Member>& nodes) {
+    std::map<NodeId, EtcdReport> reports = machine_.survey(nodes);
+    const uint64_t identity = copy_.read([](const IndexedCatalog& catalog) { return catalog->identity; });
+    ShutOutNames names = heard_of_.get();
+    for (const auto& [id, report] : reports) {
+      if (report.identity == identity) names.insert(report.shut_out.begin(), report.shut_out.end());
+    }
+    if (heard_of_.exchange(names) != names) on_loop(handlers_.on_shut_out);
+    return reports;
+  }
+
+  EtcdReport etcd_report() const {
+    EtcdReport report = supervisor_.view().report;
+    report.is_full = is_full_;
+    report.is_stranded = is_stranded_;
+    ShutOutNames names = copy_.read([](const IndexedCatalog& catalog) { return shut_out_names(*catalog); });
+    names.merge(heard_of_.get());
+    report.shut_out.assign(names.begin(), names.end());
+    return report;
+  }
+
   std::unique_ptr<EtcdServer> make_etcd_server() {
     std::unique_ptr<EtcdServer> server = machine_.make_etcd_server(etcds_callers());
     server->refuse(refused_);
@@ -165,7 +203,7 @@ class ControlPlane::State {
   EtcdSupervisor::Host supervisors_host() {
     return {
         .now = [this] { return loop_.now(); },
-        .survey = std::bind_front(&ControlMachine::survey, &machine_),
+        .survey = std::bind_front(&State::survey, this),
         .disk_age = [this] { return disk_.get(); },
         .on_disk_current = [this] { on_loop(handlers_.on_disk_current); },
         .adopt = std::bind_front(&State::adopt, this),
@@ -205,12 +243,7 @@ class ControlPlane::State {
                       [&](const IndexedCatalog& catalog) { return is_awaited_node(*catalog, name); });
                 },
             .has_read_catalog = [this] { return has_read_catalog_.load(); },
-            .etcd_report =
-                [this] {
-                  EtcdReport report = supervisor_.view().report;
-                  report.is_full = is_full_;
-                  return report;
-                },
+            .etcd_report = std::bind_front(&State::etcd_report, this),
             .status = std::bind_front(&State::status, this),
             .change = std::bind_front(&State::change, this),
             .rebuild =
@@ -333,6 +366,7 @@ class ControlPlane::State {
   ControlMachine& machine_;
   Loop& loop_ = machine_.loop();
   const ClusterFile cluster_;
+  const NodeId self_;
   const bool has_credentials_ = !cluster_.credentials.empty();
   const LocalAccess access_;
   const Handlers handlers_;
@@ -346,6 +380,8 @@ class ControlPlane::State {
   std::vector<std::string> refused_ = catalog_->revoked_machines;
   Guarded<DiskAge> disk_;
   Guarded<std::set<NodeId>> down_;
+  Guarded<ShutOutNames> heard_of_;  ///< From other nodes. Only the supervisor's thread adds to it.
+  std::atomic<bool> is_stranded_ = false;
   std::atomic<bool> is_full_ = false;
   std::atomic<bool> has_read_catalog_ = false;
   std::atomic<bool> unsaved_ = false;
@@ -389,6 +425,8 @@ void ControlPlane::observe(const DiskAge& disk, const std::set<NodeId>& down, bo
 }
 
 bool ControlPlane::has_lost_quorum() const { return state_->has_lost_quorum(); }
+
+bool ControlPlane::is_stranded() const { return state_->is_stranded(); }
 
 void ControlPlane::create_stream(const StreamRecord& wanted, Done done, uint64_t as_of,
                                  const std::vector<NearNode>& near, const Caller& by,

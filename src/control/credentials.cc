@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/fork_guard.h"
 #include "base/guarded.h"
+#include "base/hash.h"
 #include "base/printable.h"
 #include "control/certificate_facts.h"
 #include "net/peer_name.h"
@@ -127,7 +128,27 @@ void log_refusal(const std::string& peer_name, std::string_view reason) {
   }
 }
 
-Caller identify_caller(const Catalog& catalog, const std::string& common_name) {
+ShutOutNames shut_out_names(const Catalog& catalog) {
+  ShutOutNames names;
+  for (const auto& [name, user] : catalog.users) {
+    if (user.revoked) names.insert(checksum(bytes_of(user_common_name(user))));
+    for (const std::string& key_id : user.replaced_keys) {
+      if (!key_id.empty()) {
+        names.insert(checksum(bytes_of(user_common_name({.name = name, .key_id = key_id}))));
+      } else if (name == kAdministratorName) {
+        names.insert(checksum(bytes_of(name)));
+      }
+    }
+  }
+  return names;
+}
+
+Caller identify_caller(const Catalog& catalog, const std::string& common_name, const ShutOutNames& shut_out) {
+  const auto refusal = [&] {
+    return Error("the certificate of \"{}\" is unknown or revoked; ask the administrator for another",
+                 common_name);
+  };
+  if (shut_out.contains(checksum(bytes_of(common_name)))) throw refusal();
   const auto renewed = catalog.users.find(std::string(kAdministratorName));
   if (common_name == kAdministratorName &&
       (renewed == catalog.users.end() || renewed->second.key_id.empty())) {
@@ -142,8 +163,7 @@ Caller identify_caller(const Catalog& catalog, const std::string& common_name) {
     return {name == kAdministratorName ? Caller::Role::kAdministrator : Caller::Role::kUser, name,
             common_name};
   }
-  throw Error("the certificate of \"{}\" is unknown or revoked; ask the administrator for another",
-              common_name);
+  throw refusal();
 }
 
 }  // namespace seamgrid

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "catalog/catalog.h"
 #include "control/cluster_file.h"
 
@@ -65,7 +67,14 @@ std::string own_user_name(const ClusterFile& cluster);
 /// Logs it, unless it has been logged before. Any thread may call it.
 void log_refusal(const std::string& peer_name, std::string_view reason);
 
-/// Who holds the verified certificate with this name. Throws `Error` if the catalog doesn't admit them.
-Caller identify_caller(const Catalog& catalog, const std::string& common_name);
+/// Checksums of the names in users' certificates that were revoked or replaced. None ever becomes valid
+/// again, so the sets of any two copies of the catalog can be joined.
+using ShutOutNames = std::set<uint64_t>;
+ShutOutNames shut_out_names(const Catalog& catalog);
+
+/// Who holds the verified certificate with this name. Throws `Error` if the catalog doesn't admit them, or
+/// they are `shut_out`.
+Caller identify_caller(const Catalog& catalog, const std::string& common_name,
+                       const ShutOutNames& shut_out = {});
 
 }  // namespace seamgrid

@@ -38,7 +38,8 @@ class Node::State final : roundlog::Host {
                         log_.accept_losses(order.former_holders);
                       },
                   .on_restart_needed = [] { throw RestartNeeded(); },
-                  .survey_jobs = [this] { return survey_jobs(); }}),
+                  .survey_jobs = [this] { return survey_jobs(); },
+                  .on_shut_out = [this] { for_sessions(&Session::on_users_changed); }}),
         pool_(machine.start_pool()),
         models_(loop_, machine.control().threads(), *pool_, machine.open_models()),
         peers_(loop_, machine.network(), options_.cluster.name, options_.id, machine.tls(),

@@ -60,9 +60,13 @@ struct EtcdReport {
   uint64_t instance = 0;
   /// The `instance` that it has just found at the address of `EtcdReportRequest::look_for`, or 0.
   uint64_t found_instance = 0;
+  /// The `shut_out_names` of its copy of the catalog, and those that it has heard from others.
+  std::vector<uint64_t> shut_out;
+  /// See `ControlPlane::is_stranded`.
+  bool is_stranded = false;
   SG_FIELDS(running, serving, lost_quorum, has_data, data_unusable, revision, program, identity, members,
             newest_base, compared_with, etcd_version, failed_starts, problem, failing, diverged, voters,
-            is_full, instance, found_instance)
+            is_full, instance, found_instance, shut_out, is_stranded)
 };
 
 }  // namespace seamgrid
