@@ -14,6 +14,4 @@ identifies its caller again, by the revision that it is planned on, and commits 
 **Cost:** With credentials, a node that restarts while etcd has no quorum serves no client until it has one. `status` and `recover` still work there,
 since they are needed then, and so go by the old copy.
 
-**Left open:** A running node that is cut off from etcd lets a revoked user reach her own streams until it rejoins
-(`a_cut_off_node_shuts_a_revoked_user_out`). It can't tell that from three dead voters, beside which open streams must keep running. A lease would
-end those streams, so a minority's failure would stop every user to shut out one. `user revoke` names the nodes that haven't heard.
+A node that is cut off while it runs has [its own file](bug-a_cut_off_node_shuts_a_revoked_user_out.md).
