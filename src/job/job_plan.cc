@@ -1,11 +1,16 @@
 #include "job/job_plan.h"
 
 #include "catalog/record.h"
+#include "noise/generator.h"
 #include "rounds/window_size.h"
 #include "sweep/unlogged.h"
 
 namespace seamgrid {
 namespace {
+
+static_assert(
+    kGeneratorVersion == 2 && kRuleVersion == 2,
+    "stored jobs would add shots of another experiment: keep theirs, and give new ones another kJobFormat");
 
 constexpr std::string_view kJointRules = "+joint-rules";
 
@@ -92,12 +97,12 @@ void JobPlan::mark_joint_rules() {
       by_point[stored.strong_id].emplace(max_shots, max_errors);
   }
   if (std::ranges::any_of(by_point, [](const auto& point) { return point.second.size() > 1; }))
-    program = version().append(kJointRules);
+    program = format().append(kJointRules);
 }
 
 bool JobPlan::has_joint_rules() const { return program.ends_with(kJointRules); }
 
-std::string JobPlan::version() const {
+std::string JobPlan::format() const {
   return program.substr(0, program.size() - (has_joint_rules() ? kJointRules.size() : 0));
 }
 

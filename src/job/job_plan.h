@@ -6,6 +6,10 @@
 
 namespace seamgrid {
 
+/// Names how a plan's devices are stored, how their noise is drawn and how it is decoded, after the release
+/// that fixed those. It doesn't follow the program's version, so jobs count on through an upgrade.
+constexpr std::string_view kJobFormat = "0.2.0";
+
 /// The contents of `JobRun::plan`: a workload with its models built, so that nodes need no Python.
 struct JobPlan {
   struct Entry {
@@ -31,7 +35,7 @@ struct JobPlan {
     SG_FIELDS(bytes, model_id, model_version)
   };
 
-  std::string program = SEAMGRID_VERSION;  ///< No other version reads the devices. See `mark_joint_rules`.
+  std::string program{kJobFormat};  ///< See `mark_joint_rules`.
   uint64_t seed = 0;
   std::optional<double> seconds;
   std::string workload;  ///< The file's text.
@@ -46,7 +50,7 @@ struct JobPlan {
   void mark_joint_rules();
   bool has_joint_rules() const;
   /// `program`, without that mark.
-  std::string version() const;
+  std::string format() const;
 
   std::set<Round> shot_lengths(size_t device) const;
   RunRoom room(const std::string& owner, const std::function<const Model&(uint32_t device)>& model_of) const;

@@ -44,6 +44,11 @@ TEST(JobPlan, IsRefusedIfItWouldCrashAGeneratorOrNeverEnd) {
   for (size_t i = 0; i < spoilers.size(); ++i) EXPECT_THROW(load(spoilers[i]), Error) << i;
 }
 
+TEST(JobPlan, OfTheSecondReleaseRunsWhateverThisProgramsVersion) {
+  EXPECT_NO_THROW(load([](JobPlan& plan, JobPlan::Entry&) { plan.program = "0.2.0"; }));
+  EXPECT_THROW(load([](JobPlan& plan, JobPlan::Entry&) { plan.program = "9.0.0"; }), Error);
+}
+
 /// Of one logged point, with a stream for each rule.
 JobPlan overlapping(const std::vector<StopRules>& rules) {
   JobPlan plan{.record = R"({"name": "test", "scale": 1})", .devices = {{}}};
@@ -72,13 +77,13 @@ TEST(JobPlan, GeneratorsOfBothReleasesDivideAPointsShotsAlike) {
   EXPECT_THAT(most_shots(plan, 99), ElementsAre(UINT64_MAX, 5000));
   EXPECT_THAT(most_shots(plan, 100), ElementsAre(0, 5000));
   plan.mark_joint_rules();
-  EXPECT_NE(plan.program, SEAMGRID_VERSION) << "0.2.0 would run it";
+  EXPECT_NE(plan.program, "0.2.0") << "0.2.0 would run it";
   EXPECT_THAT(most_shots(plan, 100), ElementsAre(2500, 2500));
   EXPECT_NO_THROW(load([&](JobPlan& other, JobPlan::Entry&) { other.program = plan.program; }));
 
   JobPlan alike = overlapping({{5000, 100}, {5000, 100}, {}});
   alike.mark_joint_rules();
-  EXPECT_EQ(alike.program, SEAMGRID_VERSION);
+  EXPECT_EQ(alike.program, "0.2.0");
   EXPECT_THAT(most_shots(alike, 99), ElementsAre(2500, 2500, UINT64_MAX));
   EXPECT_THAT(most_shots(alike, 100), ElementsAre(0, 0, UINT64_MAX));
 }

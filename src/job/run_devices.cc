@@ -23,10 +23,9 @@ struct Group {
 
 RunDevices::RunDevices(const JobPlan& plan, const JobRun& run, const JobFiles& files)
     : slots_(plan.devices.size()) {
-  if (plan.version() != SEAMGRID_VERSION) {
-    throw Error("version {} built its models, and the nodes run {}; extend it with that version",
-                plan.version(), SEAMGRID_VERSION);
-  }
+  if (plan.format() != kJobFormat)
+    throw Error("its models are in the format of version {}; upgrade the nodes, and extend it",
+                plan.format());
   if (!std::ranges::all_of(run.devices.pieces, [&](const std::string& id) { return files.has(run.tag, id); }))
     throw Unavailable("this node is still fetching the job's models");
   std::vector<Group> groups(1);

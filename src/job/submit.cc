@@ -102,9 +102,8 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   check_disks(before, run.room.of_all(share_of_streams(before.catalog, cluster.cluster())));
   double cores = 0;
   for (const auto& [node_id, node] : before.nodes) {
-    if (node.reply && node.reply->version != plan.version())
-      throw Error("node {} runs version {}, and this program is {}; a job needs the same", node_id,
-                  node.reply->version, plan.version());
+    if (node.reply && node.reply->version == "0.1.0")
+      throw Error("node {} runs version 0.1.0, which has no jobs; upgrade it first", node_id);
     if (node.reply) cores += static_cast<double>(node.reply->report.unit_pids.size() + 1);
   }
   status.say(describe(workload, paths, "on the cluster's free cores"));
