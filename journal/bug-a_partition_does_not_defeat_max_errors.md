@@ -8,7 +8,7 @@
 
 **Test:** `test_a_stream_meets_max_errors_without_a_lead`.
 
-**Cost:** None known. Each generator that no lead reaches may count up to the limit by itself.
+**Cost:** None known.
 
-**What lost:** stopping such streams until a lead speaks. Their clocks went on, so they sent all that they had missed at once, for 1,608 errors. For that reason
-any stream that catches up after an outage can pass `max_errors` by what fell due meanwhile. Its counts are true.
+**What lost:** stopping such streams until a lead speaks. Their clocks went on, so they sent all that they had missed at once, for 1,608 errors. [A later fix](bug-a_backlog_does_not_defeat_max_errors.md)
+paces streams that catch up, and so can hold them.

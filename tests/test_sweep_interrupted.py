@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from harness import ROOT, Cluster, is_running, seamgrid, wait_until
+from jobs import counts
 from sweeping import SMALL, Sweep
 
 
@@ -75,9 +76,8 @@ def test_a_detached_sweep_holds_its_directory_until_it_is_stopped(tmp_path: Path
     assert "0 wrong, 0 missing" in (sweep.out / "sweep.log").read_text()
 
 
-def test_a_sweep_that_slept_goes_on_after_the_nodes_seal_its_shots(tmp_path: Path, cluster: Cluster) -> None:
+def run_and_sleep(sweep: Sweep, cluster: Cluster) -> None:
     cluster.seal_after(2)
-    sweep = Sweep(tmp_path, {**SMALL, "rate": 1000, "rounds_per_shot": 5000, "count": 2, "max_shots": 2})
     with sweep.start(cluster) as process:
         try:
             wait_until(lambda: cluster.status()["acknowledged"] > 0)
@@ -86,8 +86,26 @@ def test_a_sweep_that_slept_goes_on_after_the_nodes_seal_its_shots(tmp_path: Pat
         finally:
             process.send_signal(signal.SIGCONT)
     assert process.returncode == 0
+
+
+def test_a_sweep_that_slept_goes_on_after_the_nodes_seal_its_shots(tmp_path: Path, cluster: Cluster) -> None:
+    sweep = Sweep(tmp_path, {**SMALL, "rate": 1000, "rounds_per_shot": 8000, "count": 2, "stop_s": 8})
+    run_and_sleep(sweep, cluster)
     assert sweep.shots() == 2
-    assert sweep.report()["delivered"] > 10000
+    assert sweep.report()["delivered"] > 16000
+
+
+def test_a_sweep_that_slept_repeats_the_counts_of_its_seed(tmp_path: Path, cluster: Cluster) -> None:
+    entry = {**SMALL, "rate": 1000, "rounds_per_shot": 5000, "count": 2, "max_shots": 4}
+    slept, awake = (
+        Sweep(tmp_path / "slept", entry, seed=1),
+        Sweep(tmp_path / "awake", {**entry, "rate": 10**5}, seed=1),
+    )
+    run_and_sleep(slept, cluster)
+    awake.run(cluster)
+    assert slept.report()["delivered"] == 20000
+    assert slept.report()["defects"] == awake.report()["defects"]
+    assert counts(slept.report()) == counts(awake.report())
 
 
 @pytest.mark.parametrize("threads", [4, 7, 10])

@@ -49,6 +49,7 @@ class GeneratorProcess {
         takeover_(setup_.self),
         votes_(control_, /*keeps_links=*/false),
         ages_(control_, /*keeps_links=*/false),
+        counts_(control_, /*keeps_links=*/false),
         lead_loop_(OsThreads().repeat([this] { return lead(); })) {}
 
   void step() {
@@ -62,6 +63,7 @@ class GeneratorProcess {
     for (const auto& [tag, progress] : view.progress) progress_[tag] = progress;
     follow_clocks(view.following, now);
     follow_runs();
+    follow_counts(now);
     for (const Blob& mail : view.from_lead) take_leases(unpack<std::vector<RangeLease>>(mail.view()));
     takeover_.on_answer(setup_.self, view.streams, {}, now);
     take_streams(view.streams, now);
@@ -152,6 +154,24 @@ class GeneratorProcess {
       if (progress_.contains(record.tag)) run.share->on_progress(progress_.at(record.tag));
       if (const std::optional<Time> start = clocks_.start_of(record.tag)) run.share->start(*start);
     }
+  }
+
+  /// A lead that can't reach this node may reach another, so those are asked in turn.
+  void follow_counts(Time now) {
+    bool lacks_counts = false;
+    const auto replies = counts_.take_replies();
+    for (const auto& [tag, run] : runs_) {
+      if (!run.share) continue;
+      for (const auto& [node, survey] : replies) {
+        if (survey && survey->progress.contains(tag)) run.share->on_progress(survey->progress.at(tag));
+      }
+      lacks_counts |= run.share->lacks_counts(now);
+    }
+    if (!lacks_counts) return;
+    const auto next = catalog_->members.upper_bound(asked_counts_of_);
+    const Member& member = (next != catalog_->members.end() ? next : catalog_->members.begin())->second;
+    asked_counts_of_ = member.id;
+    counts_.ask(member, SurveyJobs{.progress = true});
   }
 
   /// Starts the next step of getting ready, if there is one.
@@ -297,6 +317,8 @@ class GeneratorProcess {
   Takeover takeover_;
   NodeRequests<JobSurvey> votes_;
   NodeRequests<JobSurvey> ages_;
+  NodeRequests<JobSurvey> counts_;
+  NodeId asked_counts_of_ = 0;
   Time asked_ages_at_;
   RunClocks clocks_;
   Time polled_at_;

@@ -41,8 +41,10 @@ void JobStream::bid(const Open& open) try {
   stage_ = Stage::kOver;
 }
 
-bool JobStream::tick(Time now, const std::optional<RunClock>& clock) try {
+bool JobStream::tick(Time now, const std::optional<RunClock>& clock,
+                     const std::optional<Leeway>& leeway) try {
   if (!is_open()) return false;
+  leeway_ = leeway;
   if (stage_ != Stage::kOpened) {
     step(now);
     return false;
@@ -51,7 +53,7 @@ bool JobStream::tick(Time now, const std::optional<RunClock>& clock) try {
     ends_.consumer->flush(Duration::zero());  // Only to find out if it has been fenced.
     return false;
   }
-  start(*clock);
+  start(now, *clock);
   return is_open();
 } catch (const Error& error) {
   spdlog::info("leaving {}: {}", name_, error.what());
@@ -62,12 +64,9 @@ bool JobStream::tick(Time now, const std::optional<RunClock>& clock) try {
   return false;
 }
 
-void JobStream::start(const RunClock& clock) {
+void JobStream::start(Time now, const RunClock& clock) {
   clock_ = clock;
-  if (!plan_.entry.rate) {
-    clock_.start += clock.missed;
-    if (clock_.stop) *clock_.stop += clock.missed;
-  }
+  served_at_ = progressed_at_ = now;
   Workers& workers = plan_.entry.rate ? workers_.clocked : workers_.unclocked;
   checker_.emplace(checked_plan_,
                    Checker::Options{.name = name_, .run_start = clock_.start, .kept_rounds = kKeptRounds});
@@ -99,6 +98,10 @@ void JobStream::start(const RunClock& clock) {
     figures_.checker.deliveries.position = saved.position;
   }
   if (figures_.done) return drop();
+  if (!plan_.entry.rate) {
+    const Duration used = from_seconds(std::clamp(figures_.clocked_seconds, 0.0, kMaxSweepSeconds));
+    postpone(now - (clock_.start + used));
+  }
   is_excused_ = awaits_first_ = vacant_since_.has_value();
   figures_.moves += is_excused_ ? 1 : 0;
   producer_ = std::move(ends_.producer);
@@ -108,6 +111,7 @@ void JobStream::start(const RunClock& clock) {
   to_notify_ = &*reader_;
   reader_->start(std::move(ends_.consumer));
   if (!failure.empty()) return finish(failure);
+  set_pace(now);
   feeder_->start(producer_);
   stage_ = Stage::kFeeding;
 }
@@ -147,7 +151,7 @@ void JobStream::on_acknowledged(Round end) {
 
 void JobStream::step(Time now) {
   if (stage_ == Stage::kSavingLast) return reader_->all_saved() ? drop() : void();
-  reader_->all_saved();  // It throws if another generator has the cursor.
+  const bool is_saved = reader_->all_saved();  // It throws if another generator has the cursor.
   const Round delivered = checker_->deliveries().position.round;
   const Offers offers = feeder_->offers(now);
   if (!offers.obstacle.empty()) throw Error("{}", offers.obstacle);
@@ -158,6 +162,8 @@ void JobStream::step(Time now) {
     if (Clock::now() > *since + JobPolicy::kAwaitOwnRounds)
       return give_up("it has corrections of rounds that this generator didn't send");
   }
+  if (!plan_.entry.rate) keep_time(now, offers, delivered, is_saved);
+  set_pace(now);
   note(now, offers);
   std::unique_lock lock(mutex_);
   const std::exception_ptr failure = read_failure_;
@@ -168,8 +174,8 @@ void JobStream::step(Time now) {
     return finish(error.what());
   }
 
-  reader_->set_stalled(now < clock_.stop.value_or(Time::max()) && !offers.finished &&
-                       plan_.consumer_stalls(now - clock_.start));
+  reader_->set_stalled(own_time(now) < clock_.stop.value_or(Time::max()) && !offers.finished &&
+                       plan_.consumer_stalls(own_time(now) - clock_.start));
   reader_->confirm(now);
   if (stage_ == Stage::kFeeding && offers.finished) {
     // The time ran out between two batches of a stream without a clock.
@@ -182,6 +188,51 @@ void JobStream::step(Time now) {
   } else if (stage_ == Stage::kDraining && delivered >= end_ && checker_->end_comparisons()) {
     finish("");
   }
+}
+
+void JobStream::keep_time(Time now, const Offers& offers, Round delivered, bool is_saved) {
+  const bool has_progressed =
+      std::exchange(delivered_, delivered) != delivered || offers.acknowledged != offers_.acknowledged;
+  if (has_progressed) progressed_at_ = now;
+  if (!has_progressed && (!is_saved || is_held_)) return;
+  const Duration gap = now - std::exchange(served_at_, now);
+  postpone(gap - JobPolicy::kLongestCharge);
+  // Only a cursor tells replicas that are away from ones that refuse its rounds, or are slow to decode them.
+  if (now >= progressed_at_ + JobPolicy::kLongestCharge) {
+    progressed_at_ = now;
+    reader_->confirm_if_sound();
+  }
+}
+
+void JobStream::postpone(Duration by) {
+  // Nothing is missed before its `start_s`.
+  by = std::min(by, served_at_ - clock_.start - from_seconds(plan_.entry.start_s));
+  if (by <= Duration::zero()) return;
+  missed_ += by;
+  clock_.start += by;
+  if (clock_.stop) *clock_.stop += by;
+}
+
+Round JobStream::hold_from(Time now) const {
+  if (!leeway_ || plan_.shot_length == kEndless || plan_.entry.consumer_stall) return UINT64_MAX;
+  const auto [errors, hears_lead] = *leeway_;
+  const std::optional<RoundClock> clock = plan_.clock(clock_.start);
+  if (!clock) return errors > 0 || hears_lead ? UINT64_MAX : 0;
+  const Deliveries seen = checker_->deliveries();
+  const Round near =
+      clock->due_by(clock->due(seen.position.round + plan_.shot_length) + JobPolicy::kAheadOfCorrections);
+  // One that keeps up passes the limit only by the age of the lead's counts.
+  if (errors <= 0) return hears_lead && near >= clock->due_by(now) ? near : 0;
+  // Errors are known only as corrections come, so it sends what should make a quarter of those it may.
+  const double rounds_per_error =
+      static_cast<double>(seen.position.round) / static_cast<double>(seen.tally.errors + 1);
+  return near + static_cast<Round>(std::min(errors / 4 * rounds_per_error, 1e15));
+}
+
+void JobStream::set_pace(Time now) {
+  const Round held = hold_from(now);
+  is_held_ = held == 0;
+  feeder_->set_pace({held, served_at_ - missed_});
 }
 
 void JobStream::give_up(std::string trouble) {
@@ -234,9 +285,10 @@ void JobStream::note(Time now, const Offers& offers) {
     is_excused_ = false;
   }
   const Time stop = clock_.stop.value_or(Time::max());
-  if (stage_ == Stage::kFeeding) figures_.clocked_seconds = to_seconds(std::min(now, stop) - clock_.start);
-  if (now <= stop) figures_.delivered_by_stop = delivered;
-  add_samples(std::min(now, stop), offers, delivered);
+  const Time until = std::min(own_time(now), stop);
+  if (stage_ == Stage::kFeeding) figures_.clocked_seconds = to_seconds(until - clock_.start);
+  if (own_time(now) <= stop) figures_.delivered_by_stop = delivered;
+  add_samples(until, offers, delivered);
 }
 
 void JobStream::add_samples(Time now, const Offers& offers, Round delivered) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "job/error_share.h"
 #include "job/stream_figures.h"
 #include "runtime/latest.h"
 #include "sweep/run/stream_run.h"
@@ -12,6 +13,9 @@ namespace seamgrid {
 ///
 /// Unlike a sweep's stream, it abandons nothing when the clock stops. So its shots depend on the plan alone.
 ///
+/// One without a rate keeps its own time, in its cursor. That runs only while its replicas save what it
+/// sends.
+///
 /// The two ends are won apart, so for a moment this may read the corrections of rounds that another generator
 /// has sent. It judges none until its own producer has had those rounds acknowledged.
 class JobStream {
@@ -22,8 +26,6 @@ class JobStream {
   struct RunClock {
     Time start;
     std::optional<Time> stop;
-    /// The part of the time since `start` in which the run wasn't led. A stream without a rate has it added.
-    Duration missed{};
   };
 
   /// `vacant_since` is when an earlier generator was last heard, if the clocks had started. `workers` must
@@ -31,12 +33,15 @@ class JobStream {
   JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point,
             std::optional<Time> vacant_since, Open open, RunWorkers& workers);
 
-  /// Call it every 50 ms or so. Returns true once, when `checker` has come to exist.
-  bool tick(Time now, const std::optional<RunClock>& clock);
+  /// Call it every 50 ms or so. Returns true once, when `checker` has come to exist. There is a
+  /// `leeway` while its point has a `max_errors` to meet.
+  bool tick(Time now, const std::optional<RunClock>& clock,
+            const std::optional<Leeway>& leeway = std::nullopt);
   /// Lets go of the stream, as if this process had died.
   void drop();
 
   Checker& checker() { return *checker_; }
+  std::optional<uint64_t> errors_left() const { return plan_.errors_left(); }
   bool is_open() const { return stage_ != Stage::kBidding && stage_ != Stage::kOver; }
   /// If not, no task refers to it once it is over.
   bool has_started() const { return checker_.has_value(); }
@@ -49,7 +54,7 @@ class JobStream {
   enum class Stage : uint8_t { kBidding, kOpened, kFeeding, kDraining, kSavingLast, kOver };
 
   void bid(const Open& open);
-  void start(const RunClock& clock);
+  void start(Time now, const RunClock& clock);
   /// Throws `Error` if the plan wouldn't have left the stream so.
   void check_end(const Extent& last, const RunClock& run_clock) const;
   /// Whether a round is there if no shot before it was cut short.
@@ -57,6 +62,14 @@ class JobStream {
   bool may_judge(const CorrectionBatch& batch) const;
   void on_acknowledged(Round end);
   void step(Time now);
+  /// These two are for a stream without a rate.
+  void keep_time(Time now, const Offers& offers, Round delivered, bool is_saved);
+  void postpone(Duration by);
+  /// The first round at which no shot may start yet.
+  Round hold_from(Time now) const;
+  void set_pace(Time now);
+  /// The time that its stops and figures go by.
+  Time own_time(Time now) const { return plan_.entry.rate ? now : served_at_; }
   void give_up(std::string trouble);
   void finish(std::string failure);
   void note(Time now, const Offers& offers);
@@ -84,7 +97,13 @@ class JobStream {
   std::atomic<Reader*> to_notify_{nullptr};
   Client::Ends ends_;  ///< The bid's, until kOpened.
   std::shared_ptr<Producer> producer_;
-  RunClock clock_;
+  RunClock clock_;  ///< Without a rate, it is later than the run's by the time that the stream has missed.
+  Duration missed_{};
+  Time served_at_;      ///< When its replicas were last known to save for it.
+  Time progressed_at_;  ///< When they last had something to save.
+  Round delivered_ = 0;
+  std::optional<Leeway> leeway_;
+  bool is_held_ = false;  ///< It may start no shot.
   Round resumed_at_ = 0;
   std::string trouble_;
   Round end_ = 0;  ///< Fixed from kDraining on.

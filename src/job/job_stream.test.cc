@@ -206,22 +206,113 @@ TEST_F(NextGenerator, FailsAStreamThatHasShotsOfAnotherLength) {
   EXPECT_EQ(run(long_ago_, lengthen).failure, "someone has added other shots to it");
 }
 
+/// A stream without a rate, in a run of 10 s that is told the time. It takes no rounds, so it ends only by
+/// that.
+class OwnTime : public testing::Test {
+ protected:
+  struct Replicas : Consumer {
+    Replicas(std::unique_ptr<Consumer> real, const std::atomic<bool>& are_up)
+        : real(std::move(real)), are_up(are_up) {}
+    const Model& model() const override { return real->model(); }
+    Cursor saved() const override { return real->saved(); }
+    std::optional<CorrectionBatch> read(Duration) override { return std::nullopt; }
+    bool finished() const override { return false; }
+    void confirm(Cursor cursor) override { unsaved = std::move(cursor); }
+    bool flush(Duration) override {
+      if (unsaved && are_up) real->confirm(*std::exchange(unsaved, std::nullopt));
+      return !unsaved;
+    }
+    std::unique_ptr<Consumer> real;
+    const std::atomic<bool>& are_up;
+    std::optional<Cursor> unsaved;
+  };
+
+  OwnTime() {
+    cluster_.unread_bound = 0;
+    cluster_.plant("s", plan_.device->model, {});
+  }
+
+  /// One generator's spell. Returns the time that the cursor says is used.
+  double run(Duration from, Duration until, Duration down_from = 1h, Duration down_until = 1h) {
+    RunWorkers workers(1);
+    std::atomic<bool> are_up = true;
+    const auto open = [&](std::function<void()> on_readable, const auto&) {
+      Client::Ends ends = cluster_.take_over("s", std::move(on_readable), SIZE_MAX);
+      ends.consumer = std::make_unique<Replicas>(std::move(ends.consumer), are_up);
+      return ends;
+    };
+    JobStream stream("s", plan_, std::make_shared<PointCounts>(), std::nullopt, open, workers);
+    while (!stream.is_open()) std::this_thread::yield();
+    for (Duration time = from; time < until; time += 50ms) {
+      are_up = time < down_from || time >= down_until;
+      stream.tick(start_ + time, JobStream::RunClock{start_, start_ + 10s});
+    }
+    workers.stop();
+    stream.drop();
+    return StreamFigures::in(unpack<JobCursor>(cluster_.cursor_of("s").state)).clocked_seconds;
+  }
+
+  FakeCluster cluster_;
+  StreamPlan plan_ = small_plan(70, std::nullopt);
+  const Time start_ = Clock::now() - 2h;
+};
+
+TEST_F(OwnTime, RunsOutWhileRoundsAreRefused) { EXPECT_EQ(run(0s, 12s), 10); }
+
+TEST_F(OwnTime, StandsStillThroughAnOutageThatItsGeneratorOutlives) {
+  EXPECT_NEAR(run(0s, 35s, 2s, 32s), 5, 2);
+}
+
+TEST_F(OwnTime, GoesOnFromTheCursorAfterAMove) {
+  const double before = run(0s, 4s);
+  EXPECT_NEAR(before, 3.5, 1);
+  EXPECT_NEAR(run(1h, 1h + 3s), before + 2.5, 1);
+}
+
+TEST_F(OwnTime, IsNotPostponedByAMoveBeforeItsStart) {
+  plan_.entry.start_s = 8;
+  EXPECT_NEAR(run(6s, 9s), 8.5, 1);
+}
+
 TEST(JobStream, WithoutARateItGetsTheTimeThatItsRunHasMissed) {
   StreamPlan plan = small_plan(70, std::nullopt);
   plan.entry.stop_rules.max_shots = 10;
-  for (const Duration missed : {0h, 2h}) {
+  for (const double used : {3600, 0}) {
     FakeCluster cluster;
-    cluster.plant("s", plan.device->model, {});
+    cluster.plant("s", plan.device->model, StreamFigures{.clocked_seconds = used}.cursor());
     RunWorkers workers(1);
     const auto open = [&](std::function<void()> on_readable, const auto&) {
       return cluster.take_over("s", std::move(on_readable), SIZE_MAX);
     };
     JobStream stream("s", plan, std::make_shared<PointCounts>(), std::nullopt, open, workers);
     for (const Time now = Clock::now(); !stream.is_over(); std::this_thread::sleep_for(1ms))
-      stream.tick(Clock::now(), JobStream::RunClock{now - 2h, now - 1h, missed});
+      stream.tick(Clock::now(), JobStream::RunClock{now - 2h, now - 1h});
     workers.stop();
-    EXPECT_EQ(stream.checker().deliveries().tally.shots, missed == 0h ? 0 : 10);
+    EXPECT_EQ(stream.checker().deliveries().tally.shots, used == 0 ? 10 : 0);
   }
+}
+
+TEST(JobStream, ABacklogPassesMaxErrorsByLittle) {
+  StreamPlan plan = small_plan(70, 350);
+  plan.entry.stop_rules = {.max_shots = 2000, .max_errors = 100};
+  FakeCluster cluster;
+  cluster.plant("s", plan.device->model, {});
+  RunWorkers workers(1);
+  const auto open = [&](std::function<void()> on_readable, const auto&) {
+    return cluster.take_over("s", std::move(on_readable), SIZE_MAX);
+  };
+  JobStream stream("s", plan, std::make_shared<PointCounts>(), std::nullopt, open, workers);
+  for (const Time start = Clock::now() - 1h; !stream.is_over(); std::this_thread::sleep_for(20ms)) {
+    const Tally tally = stream.has_started() ? stream.checker().deliveries().tally : Tally{};
+    plan.point->errors = tally.errors;
+    const std::optional<uint64_t> left = stream.errors_left();
+    stream.tick(Clock::now(), JobStream::RunClock{start},
+                left ? std::optional(Leeway{static_cast<double>(*left)}) : std::nullopt);
+  }
+  workers.stop();
+  const Tally tally = stream.checker().deliveries().tally;
+  EXPECT_GE(tally.errors, 100);
+  EXPECT_LE(tally.errors, 115) << "two seconds are ten shots";
 }
 
 TEST(StreamFigures, ThoseThatNoGeneratorCouldHaveSavedAreRefused) {

@@ -43,12 +43,16 @@ double seconds_left(const PlannedRun& run, const PlannedRun::Point& point, const
 
 }  // namespace
 
-void Lead::Run::note_time_led() {
-  const double gained = seconds - std::exchange(noted_seconds, seconds);
-  const double led = std::exchange(lacks_time_led, false)
-                         ? seconds
-                         : led_seconds() + std::min(gained, to_seconds(JobPolicy::kLeadTimeout));
+void Lead::Run::note_time_led(bool can_deal) {
+  const auto before = std::exchange(noted_seconds, can_deal ? std::optional(seconds) : std::nullopt);
+  if (!can_deal || !before) return;
+  const double gained = std::min(seconds - *before, to_seconds(JobPolicy::kLongestCharge));
+  const double led = std::max(led_seconds() + gained, std::exchange(older_led_seconds, 0));
   counts.progress.led_seconds = std::max(led_seconds(), std::min(led, seconds));
+}
+
+bool Lead::Run::is_out_of_time(Duration by) const {
+  return planned->plan.seconds && led_seconds() >= *planned->plan.seconds + to_seconds(by);
 }
 
 void Lead::launch(std::future<void>& task, std::function<void()> work) {
@@ -81,11 +85,17 @@ void Lead::step(const GeneratorState& state, Time now) {
       std::ranges::all_of(runs_, [](const auto& run) { return run.second.planned != nullptr; });
   if (!able_at_ || (has_majority && has_plans)) able_at_ = now;
   holds_ = now < *able_at_ + JobPolicy::kLeadTimeout && !keeps_failing(now);
+  for (auto& [tag, run] : runs_) {
+    if (!run.planned || !run.start) continue;
+    const auto is_ready = [tag = tag](const Node* node) {
+      return node->generator && node->generator->ready.contains(tag);
+    };
+    run.note_time_led(has_majority && std::ranges::any_of(present(now), is_ready));
+    if (!run.is_out_of_time()) continue;
+    for (const auto& [index, point] : dealer_.points_of(tag)) point->close();
+  }
   for (const auto& [id, member] : catalog.members) visit(member, catalog, now);
   if (!has_majority) return;
-  for (auto& [tag, run] : runs_) {
-    if (run.planned && run.start) run.note_time_led();
-  }
   size_t busy = std::ranges::count_if(runs_, [](const auto& run) { return !is_idle(run.second.task); });
   std::vector<std::pair<const JobRecord*, Run*>> idle;
   for (const auto& [id, job] : catalog.jobs) {
@@ -167,8 +177,13 @@ void Lead::on_reply(NodeId id, const LeadReply& reply, Time now) {
   if (survey.generator || survey.cores != 0) node.users = survey.users;
   for (const auto& [tag, saved] : survey.progress) {
     if (!runs_.contains(tag) || !runs_.at(tag).planned) continue;
-    runs_.at(tag).counts.progress.merge(saved);
-    runs_.at(tag).lacks_time_led |= !saved.led_seconds;
+    Run& run = runs_.at(tag);
+    run.counts.progress.merge(saved);
+    if (const PointProgress total = saved.total(); !saved.led_seconds && total.shots != 0) {
+      const std::optional<double>& seconds = run.planned->plan.seconds;
+      run.older_led_seconds =
+          std::max(run.older_led_seconds, seconds ? *seconds - total.seconds_left : INFINITY);
+    }
     for (const auto& [index, point] : dealer_.points_of(tag)) {
       if (index < saved.points.size() && saved.points[index].unlogged.size() != 0)
         point->adopt(unpack<RangeCount>(saved.points[index].unlogged.view()));
@@ -228,11 +243,10 @@ void Lead::visit(const Member& member, const JobCatalog& catalog, Time now) {
     const JobRun& record = job.current();
     const auto run = runs_.find(record.tag);
     if (run == runs_.end() || !run->second.planned) continue;
-    const double elapsed = run->second.led_seconds();
     points += run->second.planned->points.size();
     is_busy |= run->second.has_ranges || record.state == RunState::kOpening;
     if (is_present && node.generator && node.generator->ready.contains(record.tag) && !record.cancelling &&
-        elapsed > 0 && elapsed < run->second.planned->plan.seconds.value_or(INFINITY))
+        run->second.led_seconds() > 0)
       taker.runs.insert(record.tag);
   }
   const bool counts = now >= node.counted_at + JobPolicy::kCountEvery;
@@ -338,10 +352,12 @@ void Lead::start_when_open(const JobRecord& job, Run& run, const JobCatalog& cat
 }
 
 bool Lead::has_finished(const JobRun& record, Run& run) {
-  const bool is_out_of_time = run.led_seconds() >= run.planned->plan.seconds.value_or(INFINITY);
+  const auto is_over = [&](const auto& point) {
+    return point.second->is_done() || (run.is_out_of_time() && !point.second->awaits_leases());
+  };
   return run.counts.all_streams_done(*run.planned) &&
-         (is_out_of_time || std::ranges::all_of(dealer_.points_of(record.tag),
-                                                [](const auto& point) { return point.second->is_done(); }));
+         (run.is_out_of_time(JobPolicy::kWaitForLastLeases) ||
+          std::ranges::all_of(dealer_.points_of(record.tag), is_over));
 }
 
 std::optional<std::string> Lead::failure_of_majority(RunTag run, size_t nodes, Time now) const {

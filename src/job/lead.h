@@ -56,15 +56,16 @@ class Lead {
     bool has_ranges = false;
     RunCounts counts;
     std::optional<Time> start;
-    double seconds = 0;           ///< Since then.
-    double noted_seconds = 0;     ///< What that was when `JobProgress::led_seconds` last grew.
-    bool lacks_time_led = false;  ///< An older program saved its progress, so all its time is taken for led.
+    double seconds = 0;                   ///< Since then.
+    std::optional<double> noted_seconds;  ///< What that was at the last step, if shots could be dealt then.
+    double older_led_seconds = 0;         ///< At most, by what a program saved that doesn't keep them.
     size_t most_open = 0;
     std::optional<Time> opened_at;  ///< When that last rose, or a majority was first ready.
     std::future<void> task;
     Time busy_at;  ///< When that last began.
 
-    void note_time_led();
+    void note_time_led(bool can_deal);
+    bool is_out_of_time(Duration by = {}) const;
     double led_seconds() const { return counts.progress.led_seconds.value_or(0); }
   };
 

@@ -48,8 +48,19 @@ struct JobPolicy {
   /// After so many such spells in a row that delivered nothing, it tells the lead.
   static constexpr uint32_t kMostTroubles = 3;
 
+  // `max_errors`.
+
+  /// An error reaches the cursor, the lead, its sum and then the nodes, each within `kCountEvery`.
+  static constexpr Duration kCountsAge = Ms(4000);
+  /// Time for another generator to take the lead.
+  static constexpr Duration kLongestWithoutCounts = Ms(15'000);
+  /// How much of its clock a stream that is near the limit may send ahead of its corrections.
+  static constexpr Duration kAheadOfCorrections = Ms(2000);
+
   // Clocks.
 
+  /// Work without a rate is charged this much, at most, of a time in which it couldn't go on.
+  static constexpr Duration kLongestCharge = Ms(1000);
   /// Times that are so near each other agree.
   static constexpr Duration kClockSlack = Ms(5000);
   /// After a power loss, the wall clocks get this long to be set right.
@@ -88,6 +99,8 @@ struct JobPolicy {
   static constexpr uint32_t kLeasesPerCore = 5;
   /// A lease is dealt again after this, though its first result still counts.
   static constexpr Duration kLeaseLifetime = Ms(5000);
+  /// After a run's time, for leases that other results wait for. A point whose cores are taken gets no more.
+  static constexpr Duration kWaitForLastLeases = 3 * kLeaseLifetime;
   /// What a user or a point has had counts half after this.
   static constexpr Duration kShareHalfLife = Ms(2000);
 

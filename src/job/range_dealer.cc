@@ -34,7 +34,7 @@ bool LeasedPoint::wants_lease(Time now) const {
   // Little is dealt past where the errors so far say that the count will end.
   constexpr double kMargin = 1.25;
   const auto ahead = static_cast<double>(dealt() - prefix_.count().shots);
-  return (dealt() < prefix_.end() && ahead <= kMargin * prefix_.shots_left()) ||
+  return (!is_closed_ && dealt() < prefix_.end() && ahead <= kMargin * prefix_.shots_left()) ||
          overdue(now) != ranges_.end();
 }
 
@@ -75,6 +75,12 @@ void LeasedPoint::count_prefix() {
     if (tally.shots < range.shots) ranges_[first + tally.shots] = {range.shots - tally.shots, Time::min()};
     ranges_.erase(ranges_.begin());
   }
+}
+
+void LeasedPoint::close() {
+  if (std::exchange(is_closed_, true)) return;
+  const size_t least = prefix_.count().shots == 0 ? 1 : 0;
+  while (ranges_.size() > least && !ranges_.rbegin()->second.result) ranges_.erase(std::prev(ranges_.end()));
 }
 
 void LeasedPoint::adopt(const RangeCount& saved) {

@@ -22,6 +22,10 @@ class LeasedPoint {
   /// Only if it wants one.
   RangeLease deal(Time now);
   void on_result(const RangeResult& result);
+  /// The run's time is over. Only leases that others' results wait for are still dealt and counted, so that a
+  /// machine that has died with one takes no other's work with it.
+  void close();
+  bool awaits_leases() const { return !is_done() && !ranges_.empty(); }
   /// Goes on from what another lead has counted, if that is more.
   void adopt(const RangeCount& saved);
 
@@ -44,6 +48,7 @@ class LeasedPoint {
   PrefixCount prefix_;
   RangeEffort effort_;
   std::string failure_;
+  bool is_closed_ = false;
   Ranges ranges_;  ///< By first shot. Invariant: they follow each other without a gap, from where the count
                    ///< ends.
 };

@@ -142,6 +142,24 @@ TEST(RangeDealer, GivesFewLeasesToAMachineThatReturnsNone) {
   EXPECT_EQ(last, 1);
 }
 
+TEST(LeasedPoint, AtTheEndOfItsTimeALostLeaseTakesNoOthersWithIt) {
+  LeasedPoint point(kRun, 0, point_with({{}}));
+  const Time now = Time() + 1h;
+  const RangeLease lost = point.deal(now);
+  for (int i = 0; i < 5; ++i) point.on_result(decoded(point.deal(now)));
+  const RangeLease late = point.deal(now);
+  point.close();
+  point.on_result(decoded(late));
+  EXPECT_TRUE(point.awaits_leases());
+  EXPECT_FALSE(point.wants_lease(now));
+  const Time later = now + JobPolicy::kLeaseLifetime;
+  ASSERT_TRUE(point.wants_lease(later));
+  EXPECT_EQ(point.deal(later).first, lost.first);
+  point.on_result(decoded(lost));
+  EXPECT_EQ(point.count().tally.shots, late.first);
+  EXPECT_FALSE(point.awaits_leases() || point.wants_lease(later + 1h));
+}
+
 TEST(CountLease, AddsUpToWhatOneMachineCounts) {
   const StreamPlan plan = small_plan(10, std::nullopt);
   const ShotSource source{plan.device, kDefaultRule, plan.shot_length, plan.key};

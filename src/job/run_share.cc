@@ -26,6 +26,9 @@ RunShare::RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const 
     errors_.emplace_back(std::make_shared<PointCounts>())->errors = point.earlier.errors;
     checkers_points_.push_back(std::make_shared<PointCounts>());
   }
+  stream_counts_.resize(run_->points.size());
+  for (const PlannedRun::StreamPlace& place : run_->places) ++stream_counts_[place.point];
+  error_shares_.assign(run_->points.size(), ErrorShare(Clock::now()));
   ticker_.post([this] { tick(); });
 }
 
@@ -56,7 +59,36 @@ void RunShare::on_progress(const JobProgress& progress) {
     errors_[i]->errors =
         std::max(errors_[i]->errors.load(), run_->points[i].earlier.errors + progress.points[i].errors);
   }
-  led_seconds_ = progress.led_seconds;
+  if (progress.led_seconds <= last_word_.led_seconds &&
+      progress.server_cpu_seconds <= last_word_.server_cpu_seconds)
+    return;
+  last_word_.merge({.server_cpu_seconds = progress.server_cpu_seconds, .led_seconds = progress.led_seconds});
+  heard_at_ = Clock::now();
+  for (ErrorShare& share : error_shares_) share.on_word(heard_at_);
+}
+
+bool RunShare::lacks_counts(Time now) const {
+  const std::lock_guard lock(mutex_);
+  return clock_ && now > std::max(heard_at_, clock_->start) + 2 * JobPolicy::kCountEvery &&
+         std::ranges::any_of(streams_,
+                             [](const auto& each) { return each.second->errors_left().has_value(); });
+}
+
+std::map<uint32_t, Leeway> RunShare::leeways(Time now) {
+  std::map<uint32_t, size_t> here;
+  for (const auto& [index, stream] : streams_) ++here[run_->places[index].point];
+  std::map<uint32_t, Leeway> found;
+  for (const auto& [index, stream] : streams_) {
+    const uint32_t point = run_->places[index].point;
+    const std::optional<uint64_t> left = stream->errors_left();
+    if (!left) continue;
+    ErrorShare& share = error_shares_[point];
+    // The lead has no counts to tell before the start.
+    if (!clock_ || now < clock_->start) share.on_word(now);
+    share.on_errors(checkers_points_[point]->errors, now);
+    found[index] = share.leeway(*left, here[point], stream_counts_[point], now);
+  }
+  return found;
 }
 
 void RunShare::count_own_errors(uint32_t index, uint64_t errors) {
@@ -124,18 +156,15 @@ uint32_t RunShare::open_streams() const {
 void RunShare::tick() {
   std::unique_lock lock(mutex_);
   const auto streams = streams_;
-  auto clock = clock_;
-  if (clock && led_seconds_) {
-    // Less than the slack is only the age of the lead's last word.
-    const Duration missed = Clock::now() - clock->start - from_seconds(*led_seconds_);
-    if (missed > JobPolicy::kClockSlack) clock->missed = missed;
-  }
+  const auto clock = clock_;
+  const auto allowed = leeways(Clock::now());
   const auto leaving = leaving_;
   lock.unlock();
   for (const auto& [index, stream] : streams) {
+    const auto leeway = allowed.contains(index) ? std::optional(allowed.at(index)) : std::nullopt;
     if (leaving.contains(index)) {
       stream->drop();
-    } else if (stream->tick(Clock::now(), clock)) {
+    } else if (stream->tick(Clock::now(), clock, leeway)) {
       sampler_.add(stream->checker());
     }
     const bool counts = stream->has_started() && run_->streams[index].plan.awaits_errors();

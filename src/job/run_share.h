@@ -19,8 +19,10 @@ class RunShare {
   void start(Time time);
   /// Leaves its streams to other generators, those that it is bidding for too.
   void let_go();
-  /// Tells the streams how many errors their points have, for `max_errors`, and how long the run was led.
+  /// Tells the streams how many errors their points have, for `max_errors`.
   void on_progress(const JobProgress& progress);
+  /// Whether it has streams that go by a lead's counts, and those are overdue.
+  bool lacks_counts(Time now) const;
   /// `last_heard` is when the stream's last generator was.
   void bid(const StreamRecord& stream, Time last_heard);
 
@@ -41,7 +43,9 @@ class RunShare {
   };
 
   void tick();
-  /// These two need the lock.
+  /// These three need the lock.
+  /// By stream, for those whose points have a `max_errors` to meet.
+  std::map<uint32_t, Leeway> leeways(Time now);
   void count_own_errors(uint32_t index, uint64_t errors);
   void on_over(uint32_t index, const std::shared_ptr<JobStream>& stream);
 
@@ -51,13 +55,16 @@ class RunShare {
   // By point. See `JobStream`.
   std::vector<std::shared_ptr<PointCounts>> errors_;
   std::vector<std::shared_ptr<PointCounts>> checkers_points_;
+  std::vector<size_t> stream_counts_;
   RunWorkers workers_;
 
-  mutable std::mutex mutex_;  ///< Guards the nine below.
+  mutable std::mutex mutex_;  ///< Guards the eleven below.
   /// What its own streams have counted, by stream and by point. It stops them if no lead tells of more.
   std::map<uint32_t, uint64_t> streams_errors_;
   std::map<uint32_t, uint64_t> points_errors_;
-  std::optional<double> led_seconds_;
+  std::vector<ErrorShare> error_shares_;  ///< By point.
+  JobProgress last_word_;                 ///< Only its times, which grow with each word of a lead.
+  Time heard_at_;
   std::optional<JobStream::RunClock> clock_;
   std::map<uint32_t, std::shared_ptr<JobStream>> streams_;
   std::map<uint32_t, Duration> bid_timeouts_;  ///< By stream: of its last bid, unless that won.

@@ -60,15 +60,15 @@ void BatchSchedule::plan_end() {
 }
 
 std::optional<Time> BatchSchedule::next_due(Time now, Round delivered) const {
-  if (finished()) return std::nullopt;
+  if (finished() || next_ == first_held()) return std::nullopt;
   const Round end = batch_end(now, delivered);
   if (clock_) return std::min(clock_->due(end - 1), run_stop_);
   return end > next_ ? start_ : now + kCorrectionsPoll;
 }
 
 std::optional<Extent> BatchSchedule::claim(Time now, Round delivered) {
-  if (!clock_ && now >= stream_stop_) finish_shot(next_);
-  if (!clock_ && now >= run_stop_) end_at(next_);
+  if (!clock_ && pace_.time_used.value_or(now) >= stream_stop_) finish_shot(next_);
+  if (!clock_ && pace_.time_used.value_or(now) >= run_stop_) end_at(next_);
   if (next_due(now, delivered).value_or(Time::max()) > now) return std::nullopt;
   const Round wanted = batch_end(now, delivered);
   start_shots(wanted);
@@ -83,7 +83,8 @@ std::optional<Extent> BatchSchedule::claim(Time now, Round delivered) {
     length_declared_ = true;
   }
   extent.sealed = end == end_ && extent.at(extent.rounds).round_in_shot != 0;
-  extent.resumable = plan_.resumable;
+  // Noise goes by the round, so a seal would give every later shot other noise than the seed promises.
+  extent.resumable = plan_.resumable || (plan_.entry.stop_rules.max_shots && plan_.shot_length != kEndless);
   next_ = end;
   return extent;
 }
@@ -122,9 +123,15 @@ Round BatchSchedule::window_end_after(Round round) const {
   return round - in_shot + segment_at(windowing, plan_.shot_length, begin).window.end;
 }
 
+Round BatchSchedule::first_held() const {
+  const Round length = plan_.shot_length;
+  if (length == kEndless || pace_.hold_from >= end_) return UINT64_MAX;
+  return (std::max(pace_.hold_from, next_) + length - 1) / length * length;
+}
+
 Round BatchSchedule::batch_end(Time now, Round delivered) const {
   Round end = window_end_after(next_);
-  Round most = std::min(end_, next_ + largest_batch_);
+  Round most = std::min({end_, next_ + largest_batch_, first_held()});
   Round gather_until = next_ + 4 * small_batch_;
   if (clock_) {
     const Round due = clock_->due_by(now);

@@ -19,10 +19,17 @@ class BatchSchedule {
   /// How long any round may wait for the end of its window.
   static constexpr Duration kLongestWait = std::chrono::milliseconds(250);
 
+  /// What a job's generator tells a stream as it goes.
+  struct Pace {
+    Round hold_from = UINT64_MAX;  ///< Shots that start there or later wait.
+    /// A stream without a clock stops by this, in place of the time.
+    std::optional<Time> time_used;
+  };
+
   /// `plan` must outlive this. `run_stop` is when the run's clock will stop, if that is known.
   BatchSchedule(const StreamPlan& plan, Time run_start, std::optional<Time> run_stop);
 
-  /// When to `claim` next. Nothing once the stream has no more rounds.
+  /// When to `claim` next. Nothing once the stream has no more rounds, and while its next shot is held.
   std::optional<Time> next_due(Time now, Round delivered) const;
   /// Takes the next batch, if one is due.
   std::optional<Extent> claim(Time now, Round delivered);
@@ -32,6 +39,7 @@ class BatchSchedule {
   void restart(const Position& sealed_end);
   /// Goes on after `last`, which another process sent by the same plan. Call it first, if at all.
   void resume(const Extent& last);
+  void set_pace(const Pace& pace) { pace_ = pace; }
 
   /// Rounds that the clock has called for. Without a clock, those claimed.
   Round due_by(Time now) const;
@@ -45,6 +53,8 @@ class BatchSchedule {
   /// Ends the stream where the stops that are known ahead say.
   void plan_end();
   Round window_end_after(Round round) const;
+  /// Where the first shot starts that is held.
+  Round first_held() const;
   /// Where a batch that is claimed at `now`, or as soon after as it is due, ends.
   Round batch_end(Time now, Round delivered) const;
   /// Rounds without a clock that may be ahead of their corrections.
@@ -62,6 +72,7 @@ class BatchSchedule {
   Time start_;
   Time stream_stop_ = Time::max();
   Time run_stop_ = Time::max();
+  Pace pace_;
   Round small_batch_;  ///< In rounds, like the next.
   Round largest_batch_;
   Position origin_;  ///< The start of a shot. The clock and the counts below begin there.

@@ -130,6 +130,22 @@ TEST(BatchSchedule, StartsNoShotOnceThereAreEnoughErrors) {
   EXPECT_EQ(claims.back().end(), 3000);
 }
 
+TEST(BatchSchedule, AHoldLetsTheShotUnderWayEndAndDropsNoRound) {
+  const StreamPlan plan = small_plan(100, 1000);
+  BatchSchedule schedule(plan, kStart, at(10));
+  Round end = 0;
+  const auto claim_all = [&](Round hold_from) {
+    schedule.set_pace({hold_from});
+    while (const std::optional<Extent> extent = schedule.claim(at(20), 0)) end = extent->end().round;
+    return end;
+  };
+  EXPECT_EQ(claim_all(250), 300);
+  EXPECT_EQ(claim_all(0), 300);
+  EXPECT_FALSE(schedule.finished());
+  EXPECT_EQ(schedule.due_by(at(20)), 10000);
+  EXPECT_EQ(claim_all(UINT64_MAX), 10000);
+}
+
 TEST(BatchSchedule, AnEndlessShotGetsItsTailWheneverTheClockStops) {
   const StreamPlan plan = small_plan(kEndless, 1000);
   for (int milliseconds = 1; milliseconds < 100; ++milliseconds) {

@@ -52,6 +52,12 @@ void Feeder::stop_clock(Time time) {
   plan_next();
 }
 
+void Feeder::set_pace(const BatchSchedule::Pace& pace) {
+  const std::lock_guard lock(mutex_);
+  schedule_.set_pace(pace);
+  plan_next();
+}
+
 void Feeder::restart(const Position& sealed_end) {
   const std::lock_guard lock(mutex_);
   ++restarts_;

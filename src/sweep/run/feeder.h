@@ -39,6 +39,7 @@ class Feeder {
   void start(std::shared_ptr<Producer> producer);
   /// See `BatchSchedule::stop`.
   void stop_clock(Time time);
+  void set_pace(const BatchSchedule::Pace& pace);
   /// Goes on after an obstacle, from where the stream was sealed.
   void restart(const Position& sealed_end);
   /// Offers nothing more, and lets go of the producer.

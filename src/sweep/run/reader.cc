@@ -118,6 +118,11 @@ void Reader::confirm_again() {
   if (consumer_) consumer_->confirm(make_cursor_());
 }
 
+void Reader::confirm_if_sound() {
+  const std::lock_guard lock(mutex_);
+  if (consumer_ && !is_torn_) consumer_->confirm(make_cursor_());
+}
+
 bool Reader::all_saved() {
   const std::lock_guard lock(mutex_);
   return consumer_ && consumer_->flush(Duration::zero());

@@ -42,6 +42,8 @@ class Reader {
   void flush(Time deadline);
   /// Saves it now, even if only its state has changed.
   void confirm_again();
+  /// The same, unless the checker's counts may be unsound.
+  void confirm_if_sound();
   /// Whether the cluster has the last one. Throws `Error` if the consumer has failed.
   bool all_saved();
   /// Reads nothing more, and lets go of the consumer.

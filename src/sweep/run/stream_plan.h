@@ -44,6 +44,18 @@ struct StreamPlan {
            });
   }
 
+  /// How many more errors of its point will meet the next `max_errors`, if one is unmet.
+  std::optional<uint64_t> errors_left() const {
+    const uint64_t errors = point->errors;
+    std::optional<uint64_t> left;
+    const auto lower_by = [&](const StopRules& rules) {
+      if (rules.max_errors > errors) left = std::min(left.value_or(UINT64_MAX), *rules.max_errors - errors);
+    };
+    lower_by(entry.stop_rules);
+    std::ranges::for_each(other_rules, lower_by);
+    return left;
+  }
+
   /// Whether its `consumer_stall` covers this time from the start of the run.
   bool consumer_stalls(Duration elapsed) const {
     const std::optional<ConsumerStall>& stall = entry.consumer_stall;

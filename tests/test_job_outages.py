@@ -1,0 +1,51 @@
+"""An outage neither takes a job's time nor carries it far past `max_errors`."""
+
+import os
+import subprocess
+from pathlib import Path
+
+from harness import PROGRAM, Cluster, wait_until
+from jobs import Job
+from sweeping import SMALL, Sweep
+from test_job_faults import Restart, restart, state
+
+__all__ = ["restart"]
+
+
+def test_a_backlog_does_not_defeat_max_errors(cluster: Cluster, restart: Restart, tmp_path: Path) -> None:
+    """The wall clocks make the power loss a day long. The streams reach the limit in its first hour."""
+    entry = {**SMALL, "count": 6, "rate": 10, "max_errors": 500}
+    job = Job(cluster, Sweep(tmp_path, entry, seed=1))
+    job.wait_for_shots()
+    cluster.down()
+    for node in range(3):
+        restart(cluster, node, offset_s=86400, is_down=True)
+    wait_until(lambda: cluster.run("job", "wait", job.id, check=False).returncode == 0)
+    assert 500 <= job.fetch()["points"][0]["errors"] < 550
+
+
+def test_a_generator_that_no_lead_reaches_hears_of_max_errors(
+    cluster: Cluster, restart: Restart, tmp_path: Path, open_path: Path
+) -> None:
+    """Node 2 takes its stream back after 30 s. It reaches no etcd, so it doesn't lead either."""
+    ports = [int(node["address"].split(":")[-1]) for node in cluster.status()["nodes"]]
+    job = Job(cluster, Sweep(tmp_path, {**SMALL, "count": 3, "rate": 500, "max_errors": 1000}))
+    job.wait_for_shots()
+    for node in 0, 1:
+        restart(cluster, node, cut=(2,))
+    cluster.kill(2)
+    etcds = ",".join(str(port + offset) for port in ports for offset in (2, 3))
+    odd = {"CLOCK_OFFSET_S": "0", "CUT_PORTS": f",{etcds},", "LD_PRELOAD": str(open_path / "odd_machine.so")}
+    where = ["--cluster", str(cluster.file), "--id", "2", "--dir", str(cluster.directory / "node2")]
+    subprocess.run(
+        ["setsid", "--fork", PROGRAM, "node", *where, "--units", "1"], check=True, env=os.environ | odd
+    )
+    wait_until(lambda: state(job) == "done", 300)
+    assert job.fetch()["points"][0]["errors"] >= 1000
+
+
+def test_a_leads_crash_takes_no_seconds_from_a_job(cluster: Cluster, tmp_path: Path) -> None:
+    job = Job(cluster, Sweep(tmp_path, SMALL, seconds=2))
+    wait_until(lambda: job.show()["started"])
+    cluster.kill(0)
+    assert job.finish()["points"][0]["shots"] > 0
