@@ -24,23 +24,29 @@ class ClusterVerbs {
   /// Returns the verb, for adding its other options.
   CLI::App& add(const char* name, const char* summary, Run run) {
     CLI::App* const verb = command_.add_subcommand(name, summary);
-    add_cluster_flag(*verb, *cluster_file_);
-    verbs_[verb] = std::move(run);
+    verbs_[verb].run = std::move(run);
+    add_cluster_flag(*verb, *verbs_[verb].cluster_file);
     return *verb;
   }
 
   Command::Action action() const {
     return [*this] {
-      Administration administration(*cluster_file_);
-      verbs_.at(command_.get_subcommands().front())(administration);
+      const Verb& verb = verbs_.at(command_.get_subcommands().front());
+      Administration administration(*verb.cluster_file);
+      verb.run(administration);
       return 0;
     };
   }
 
  private:
+  struct Verb {
+    Run run;
+    /// Not shared among verbs: CLI11 fills it from the environment even if another verb was named.
+    std::shared_ptr<std::string> cluster_file = std::make_shared<std::string>();
+  };
+
   CLI::App& command_;
-  std::shared_ptr<std::string> cluster_file_ = std::make_shared<std::string>();
-  std::map<const CLI::App*, Run> verbs_;
+  std::map<const CLI::App*, Verb> verbs_;
 };
 
 }  // namespace seamgrid
