@@ -54,12 +54,15 @@ struct AdmitNode {
   NodeId id = 0;
   std::optional<NodeId> replaces;
   uint64_t as_of = kAnyRevision;
-  SG_FIELDS(id, replaces, as_of)
+  bool is_repeat = false;  ///< As in `DrainNode`.
+  SG_FIELDS(id, replaces, as_of, is_repeat)
 };
 struct DrainNode {
   NodeId id = 0;
   uint64_t as_of = kAnyRevision;
-  SG_FIELDS(id, as_of)
+  /// Its command has been confirmed, and only carries on. It overtakes no other, which might never get a turn.
+  bool is_repeat = false;
+  SG_FIELDS(id, as_of, is_repeat)
 };
 struct RemoveNode {
   NodeId id = 0;

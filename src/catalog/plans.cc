@@ -176,6 +176,9 @@ void plan_command(const Command& command, const PlanContext& context, CatalogEdi
     return;
   }
   ChangePlanner{context, edit}(command);
+  if constexpr (requires { command.is_repeat; }) {
+    if (command.is_repeat) return;
+  }
   edit.note_command();  // Even if it changes nothing, since an earlier one may be yet to come.
 }
 

@@ -242,6 +242,15 @@ TEST_F(Plans, UndoNothingByAnAdditionThatComesAgain) {
   EXPECT_EQ(catalog_->users.at("ada").key_id, "second");
 }
 
+TEST_F(Plans, LetASlowCommandPassADrainThatOnlyCarriesOn) {
+  found(5, 3);
+  change(DrainNode{.id = 4, .as_of = catalog_->revision});
+  const LimitUser slow{.name = "ada", .streams = 7, .as_of = catalog_->revision};
+  change(DrainNode{.id = 4, .as_of = catalog_->revision, .is_repeat = true});
+  change(slow);
+  EXPECT_EQ(catalog_->users.at("ada").limits.streams, 7);
+}
+
 TEST_F(Plans, UndoNoLaterCommandByOneThatComesLate) {
   found(4, 3);
   create_many(8);

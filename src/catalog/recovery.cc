@@ -168,10 +168,7 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
   for (auto& [name, user] : catalog.users) user = restored_from(newest, user);
   for (const NodeId node : nodes) {
     const Catalog& copy = copies.at(node);
-    for (const std::string& serial : copy.revoked_machines) {
-      if (std::ranges::count(catalog.revoked_machines, serial) == 0)
-        catalog.revoked_machines.push_back(serial);
-    }
+    std::ranges::copy(later_revocations(copy, catalog), std::back_inserter(catalog.revoked_machines));
     for (const User& user : later_users(copy, catalog)) catalog.users[user.name] = user;
     if (ancestry(copy, newest) == Ancestry::kDescendant) continue;
     for (const auto& [id, job] : copy.jobs) {
@@ -204,6 +201,16 @@ void replace_machine(RebuiltCatalog& rebuilt, NodeId gone, NodeId successor) {
     std::ranges::replace(stream.moving_to, gone, successor);
     stream.placement = rebuilt.catalog.revision;
   }
+}
+
+std::vector<std::string> later_revocations(const Catalog& copy, const Catalog& catalog) {
+  const auto is_in_copy = [&](NodeId id) { return copy.members.contains(id); };
+  std::vector<std::string> later;
+  if (!std::ranges::all_of(catalog.members | std::views::keys, is_in_copy)) return later;
+  std::ranges::copy_if(copy.revoked_machines, std::back_inserter(later), [&](const std::string& serial) {
+    return std::ranges::count(catalog.revoked_machines, serial) == 0;
+  });
+  return later;
 }
 
 std::vector<User> later_users(const Catalog& copy, const Catalog& catalog) {

@@ -40,5 +40,8 @@ void replace_machine(RebuiltCatalog& rebuilt, NodeId gone, NodeId successor);
 /// What `catalog` should hold of the users that only `copy` has, or whose certificate it has revoked or
 /// replaced.
 std::vector<User> later_users(const Catalog& copy, const Catalog& catalog);
+/// The machines' certificates that only `copy` has revoked. None if `catalog` has a member that it lacks,
+/// since one of them may be that member's.
+std::vector<std::string> later_revocations(const Catalog& copy, const Catalog& catalog);
 
 }  // namespace seamgrid

@@ -125,6 +125,17 @@ TEST(Rebuild, KeepsTheStreamsOfASecondRecoveryFromOneBackup) {
   EXPECT_TRUE(recovered_from({{0, recovered_from({{0, first}})}, {1, second}}).streams.contains(id));
 }
 
+TEST(Rebuild, RevokesNoMachineThatItKeeps) {
+  Catalog backup = trunk();
+  backup.members = {{0, {.id = 0}}, {1, {.id = 1}}, {2, {.id = 2}}};
+  Catalog replaced = backup;
+  replaced.members = {{1, {.id = 1}}, {2, {.id = 2}}, {3, {.id = 3}}};
+  replaced.revoked_machines = {"node 0's"};
+  const Catalog merged = recovered_from({{0, recovered_from({{0, backup}})}, {1, replaced}});
+  EXPECT_TRUE(merged.members.contains(0));
+  EXPECT_THAT(merged.revoked_machines, ElementsAre());
+}
+
 TEST(Rebuild, KeepsTheLatestCertificateThatAnyCopyKnows) {
   Catalog renewed = trunk();
   renewed.users.at("ada") = {.name = "ada", .key_id = "second", .replaced_keys = {"key"}};

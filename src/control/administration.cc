@@ -196,9 +196,10 @@ void Administration::wait_for(std::string_view what, const std::function<bool()>
   }
 }
 
-void Administration::move_streams(const CatalogChange& cause) const {
+void Administration::move_streams(std::variant<AdmitNode, DrainNode> cause) const {
   wait_for("the streams to move", [&] {
-    const Catalog catalog = change(cause);
+    const Catalog catalog = std::visit([&](const auto& command) { return change(command); }, cause);
+    std::visit([](auto& command) { command.is_repeat = true; }, cause);
     return std::ranges::all_of(catalog.streams | std::views::values,
                                [](const StreamRecord& stream) { return stream.moving_to.empty(); });
   });

@@ -46,7 +46,7 @@ class Administration {
  private:
   Administration(const Path& cluster_file, NodeId as_node);
 
-  void move_streams(const CatalogChange& cause) const;
+  void move_streams(std::variant<AdmitNode, DrainNode> cause) const;
   void wait_to_leave_etcd(NodeId id) const;
   std::optional<std::string> serial_of_node(NodeId id) const;
   /// Of a node that the catalog no longer has: waits for etcd to drop it, and revokes its certificate.

@@ -84,6 +84,9 @@ std::string listen_host(const Member& member) {
   asio::io_context io;
   std::error_code unknown;
   const auto found = asio::ip::tcp::resolver(io).resolve(host, "", asio::ip::tcp::resolver::flags(), unknown);
+  std::error_code lacks_v6;
+  if (found.empty() && !asio::ip::tcp::socket(io).open(asio::ip::tcp::v6(), lacks_v6))
+    return "::";  // It serves both families, whichever the name comes to have.
   const auto is_v6 = [](const auto& entry) { return entry.endpoint().address().is_v6(); };
   return !found.empty() && std::all_of(found.begin(), found.end(), is_v6) ? "::" : "0.0.0.0";
 }

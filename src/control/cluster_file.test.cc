@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <asio/ip/tcp.hpp>
+
 #include "base/error.h"
 
 namespace seamgrid {
@@ -60,6 +62,22 @@ TEST_F(ClusterFiles, NameTheLineAndTheCause) {
 TEST_F(ClusterFiles, RefuseToLeaveLoopbackWithoutTls) {
   expect_error(head_ + "[[nodes]]\nid = 0\naddress = '192.0.2.1:7400'\n", "5: `address` is off loopback");
   expect_error(head_ + "[[nodes]]\nid = 0\naddress = '0.0.0.0:7400'\n", "5: `address` is wrong");
+}
+
+TEST(ListenHost, ServesBothFamiliesWhileTheNameIsUnknown) {
+  using asio::ip::tcp;
+  asio::io_context io;
+  std::error_code lacks_v6;
+  tcp::acceptor probe(io);
+  if (probe.open(tcp::v6(), lacks_v6) || probe.bind({asio::ip::address_v6::loopback(), 0}, lacks_v6))
+    GTEST_SKIP() << "no IPv6";
+  // No name server is asked about a name with an empty label.
+  const tcp::acceptor listener(io, {asio::ip::make_address(listen_host({.host = "not..known"})), 0});
+  for (const char* loopback : {"127.0.0.1", "::1"}) {
+    std::error_code refused;
+    EXPECT_FALSE(tcp::socket(io).connect({asio::ip::make_address(loopback), listener.local_endpoint().port()}, refused))
+        << loopback;
+  }
 }
 
 }  // namespace

@@ -42,7 +42,7 @@ class Service::State {
         scrubber(options, store, host.now()),
         peers(options, store, host,
               {.on_return = [this](NodeId node) { anti_entropy.on_peer_return(node); },
-               .on_old_disk = [this] { on_old_disk(); }}),
+               .on_old_disk = [this](bool may_have_twin) { on_old_disk(may_have_twin); }}),
         repair(options, store, host, peers),
         waiting_writers(store, host),
         mender(options, store, peers),
@@ -408,9 +408,9 @@ class Service::State {
     take_up(replica);
   }
 
-  void on_old_disk() {
+  void on_old_disk(bool may_have_twin) {
     store.distrust();
-    rejoin.distrust_votes();
+    rejoin.distrust_votes(may_have_twin);
     if (current_revision) note_all_streams_known();
   }
 

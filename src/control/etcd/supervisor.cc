@@ -258,7 +258,7 @@ bool EtcdSupervisor::adopt_catalog_of(const Member& node, const std::string& fou
   for (const User& user : copy_.read([&](const IndexedCatalog& copy) { return later_users(*copy, *whole); }))
     revocations.put(user);
   const Catalog own = copy_.head();
-  for (const std::string& serial : own.revoked_machines) revocations.revoke_machine(serial);
+  for (const std::string& serial : later_revocations(own, *whole)) revocations.revoke_machine(serial);
   if (revocations.writes_wanted() != 0) {
     etcd_.commit(node, revocations.transaction());
     return false;

@@ -195,13 +195,14 @@ void Peers::check_disk(NodeId node, const Stamp& remembered) {
   if (remembered.count <= std::max(record.told_others, told != record.told.end() ? told->second : 0)) return;
   // All that was lost is now accounted for, even if a peer that is away remembers a later stamp.
   constexpr uint64_t kPastAnyLostStamp = uint64_t{1} << 32;
-  if (remembered.count >= record.stamp)
-    record.stamp = remembered.count + kPastAnyLostStamp;  // A clock went back.
+  // A clock went back, or another machine has stood in for this one since this run began.
+  const bool may_have_twin = remembered.count >= record.stamp;
+  if (may_have_twin) record.stamp = remembered.count + kPastAnyLostStamp;
   record.told_others = record.stamp;
-  if (!std::exchange(disk_was_old_, true)) {
+  if (!std::exchange(disk_was_old_, true) || may_have_twin) {
     spdlog::warn("the journal has less than this node once wrote; it will catch up before it votes");
     record.known_old = true;
-    handlers_.on_old_disk();
+    handlers_.on_old_disk(may_have_twin);
   }
   store_.save_node();
 }

@@ -10,7 +10,8 @@ class Peers {
  public:
   struct Handlers {
     std::function<void(NodeId)> on_return;  ///< It is heard again, after a silence or a restart.
-    std::function<void()> on_old_disk;      ///< A peer saw this node write more than its disk now holds.
+    /// A peer saw this node write more than its disk now holds, perhaps on another machine during this run.
+    std::function<void(bool may_have_twin)> on_old_disk;
   };
 
   Peers(const ServiceOptions& options, Store& store, Host& host, Handlers handlers);

@@ -62,7 +62,10 @@ void Rejoin::forget(StreamId stream) {
   on_disks_word_.erase(stream);
 }
 
-void Rejoin::distrust_votes() {
+void Rejoin::distrust_votes(bool all) {
+  for (const auto& [stream, replica] : store_.replicas()) {
+    if (all && replica.standing == Standing::kVoter) on_disks_word_.insert(stream);
+  }
   for (const StreamId stream : std::exchange(on_disks_word_, {})) {
     Replica& replica = *store_.find(stream);
     replica.standing = Standing::kLost;

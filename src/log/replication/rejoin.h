@@ -24,8 +24,9 @@ class Rejoin {
   /// Goes as far as the responses so far, and the replica's log, allow.
   void advance(Replica& replica);
 
-  /// For a disk that is found to be old: each vote that was won on its word is lost with it.
-  void distrust_votes();
+  /// For a disk that is found to be old: each vote that was won on its word is lost with it. A twin may have
+  /// outdated `all` of them.
+  void distrust_votes(bool all);
   bool accepts_losses(StreamId stream) const;
   /// Whether the replica may take the other's promises, cursor and epoch.
   bool heeds(const Replica& replica, const Summary& other) const;
