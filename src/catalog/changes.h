@@ -60,7 +60,8 @@ struct AdmitNode {
 struct DrainNode {
   NodeId id = 0;
   uint64_t as_of = kAnyRevision;
-  /// Its command has been confirmed, and only carries on. It overtakes no other, which might never get a turn.
+  /// Its command has been confirmed, and only carries on. It overtakes no other, which might never get a
+  /// turn.
   bool is_repeat = false;
   SG_FIELDS(id, as_of, is_repeat)
 };

@@ -75,7 +75,8 @@ TEST(ListenHost, ServesBothFamiliesWhileTheNameIsUnknown) {
   const tcp::acceptor listener(io, {asio::ip::make_address(listen_host({.host = "not..known"})), 0});
   for (const char* loopback : {"127.0.0.1", "::1"}) {
     std::error_code refused;
-    EXPECT_FALSE(tcp::socket(io).connect({asio::ip::make_address(loopback), listener.local_endpoint().port()}, refused))
+    EXPECT_FALSE(tcp::socket(io).connect({asio::ip::make_address(loopback), listener.local_endpoint().port()},
+                                         refused))
         << loopback;
   }
 }

@@ -61,7 +61,8 @@ TEST_F(RejoinTest, AMachineThatWakesAfterItsStandInHasNoVote) {
   nodes[0].crash();
   world.run_for(1s);
   // Node 2 remembers a stamp that only a later run of node 1 can have written.
-  nodes[1].receive(2, Hello{.yours = {.run = 99, .count = uint64_t{1} << 50}, .cluster = cluster.info.identity});
+  nodes[1].receive(2,
+                   Hello{.yours = {.run = 99, .count = uint64_t{1} << 50}, .cluster = cluster.info.identity});
   EXPECT_EQ(reopen(), std::nullopt);
   nodes[0].start();
   EXPECT_EQ(reopen(), 5U);
