@@ -14,6 +14,9 @@ Duration SimulatedUnits::backlog(Priority priority) const {
   Duration total{};
   for (const Order& order : queues_[static_cast<size_t>(priority)])
     total += std::chrono::nanoseconds(order.expected_ns);
+  for (const Unit& unit : units) {
+    if (is_remote && unit.prompt) total += std::chrono::nanoseconds(unit.prompt->expected_ns);
+  }
   return total;
 }
 

@@ -40,6 +40,7 @@ class SimulatedUnits final : public Units {
 
   std::vector<Unit> units;
   std::map<Priority, size_t> orders_by_priority;
+  bool is_remote = false;   ///< Its backlog includes running orders, as a `Borrower`'s does.
   double slowness = 1;      ///< Orders take this many times as long as they expect.
   double box_slowness = 1;  ///< Boxes take this many times that.
   double starvation = 0;    ///< The waits for a core that units report, over their CPU time.

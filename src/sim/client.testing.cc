@@ -72,8 +72,9 @@ class Client::Device {
       record_ = *record;
       producer_.emplace(world_, core_, stream_, record_);
     };
-    request_ =
-        core_.catalog().create(checker_.wanted(), checker_.shots().model().bytes(), timeout(), on_result);
+    StreamRecord wanted = checker_.wanted();
+    wanted.user = stream_.options.user;
+    request_ = core_.catalog().create(wanted, checker_.shots().model().bytes(), timeout(), on_result);
   }
 
   void remove() {

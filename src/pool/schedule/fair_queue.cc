@@ -60,6 +60,28 @@ TaskPtr FairQueue::pop(Time now) {
   return task;
 }
 
+std::vector<TaskPtr> FairQueue::next_tasks(size_t most_streams) const {
+  std::vector<TaskPtr> tasks;
+  for (const Owner* const owner : waiting_) {
+    if (owner->streams.size() > most_streams) continue;
+    for (const auto& [served, stream] : owner->turns)
+      tasks.push_back(owner->streams.at(stream).tasks.front());
+  }
+  return tasks;
+}
+
+TaskPtr FairQueue::remove(const Task& task) {
+  Owner& owner = owners_.at(task.options().owner);
+  const auto stream = owner.streams.find(task.source->stream);
+  auto& [served, tasks] = stream->second;
+  tasks.pop_front();
+  if (!tasks.empty()) return tasks.front();
+  owner.turns.erase({served, stream->first});
+  owner.streams.erase(stream);
+  if (owner.streams.empty()) std::erase(waiting_, &owner);
+  return nullptr;
+}
+
 void FairQueue::update_level(Time now) {
   const Owner* const owner = least_served(now);
   level_ = owner != nullptr ? std::max(level_, owner->served) : most_served_;

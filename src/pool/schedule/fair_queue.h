@@ -25,11 +25,16 @@ class FairQueue {
   bool is_under_limit(uint64_t owner, Time now) const;
 
   bool empty() const { return waiting_.empty(); }
+  size_t waiting_owners() const { return waiting_.size(); }
   size_t waiting_streams(uint64_t owner) const;
   /// A task that has been tried goes ahead of its stream's others.
   void push(TaskPtr task);
   /// Null if all who wait are at their limits. The caller charges it.
   TaskPtr pop(Time now);
+  /// The next task of each stream whose owner has at most so many waiting.
+  std::vector<TaskPtr> next_tasks(size_t most_streams) const;
+  /// Takes out one of those, which runs elsewhere. Returns its stream's next, or null.
+  TaskPtr remove(const Task& task);
   /// Call it before judging shares.
   void update_level(Time now);
   size_t owners() const { return owners_.size(); }

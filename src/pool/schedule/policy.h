@@ -97,7 +97,7 @@ constexpr Duration kHungAfter = std::chrono::minutes(1);
 /// With this much waiting for each unit, a stream that takes this share of a pool spreads to other machines.
 constexpr Duration kOutgrownPerUnit = milliseconds(2);
 constexpr double kLeastLoadToBorrow = 0.25;
-/// Another machine is given this much for each of its units, which covers a round trip.
+/// Another machine is given this much for each of its units, which covers a round trip, or a window for each.
 constexpr Duration kBorrowedPerUnit = milliseconds(5);
 /// A pool lends units to a grid only while its own streams take less than this share of its units' time.
 constexpr double kMostLoadToLend = 0.5;

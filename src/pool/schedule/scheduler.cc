@@ -123,7 +123,8 @@ Units* Scheduler::lender_for(const Task& task, Time now) const {
   }
   if (!may_travel(task) || !bulk_.is_under_limit(task.options().owner, now)) return nullptr;
   for (Units* const lender : lenders_) {
-    const bool has_room = lender->backlog(Priority::kPrompt) < kBorrowedPerUnit * lender->responsive();
+    const Duration per_unit = std::max(kBorrowedPerUnit, task.cost);
+    const bool has_room = lender->backlog(Priority::kPrompt) < per_unit * lender->responsive();
     if (has_room && lender->accept(*task.source->model, now)) return lender;
   }
   return nullptr;
@@ -143,7 +144,19 @@ void Scheduler::dispatch(Time now) {
     start(task, shape, {{&local_, 0, shape.units()}},
           last_turn_was_a_grid_ ? Priority::kPrompt : Priority::kBulk, now);
   }
+  lend_waiting_tasks(now);
   bulk_.update_level(now);
+}
+
+void Scheduler::lend_waiting_tasks(Time now) {
+  if (bulk_.waiting_owners() < 2) return;  // Nobody competes.
+  for (TaskPtr task : bulk_.next_tasks(lenders_.size())) {
+    for (Units* lender; task && task->on_result && (lender = lender_for(*task, now));) {
+      if (std::exchange(task->is_in_share, false)) bulk_.add_unfinished(task->options().owner, -task->cost);
+      start(task, {}, {{lender, 0, 1}}, Priority::kPrompt, now);
+      task = bulk_.remove(*task);
+    }
+  }
 }
 
 // Whole, such a window would cost several times as much, so a pool that once fell behind would stay behind.

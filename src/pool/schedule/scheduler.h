@@ -80,6 +80,8 @@ class Scheduler {
   bool has_no_units(Time now) const;
   /// A machine with room for the task, if this one should spread its stream.
   Units* lender_for(const Task& task, Time now) const;
+  /// A stream that lent windows out only as they came would leave its share there to its rivals in between.
+  void lend_waiting_tasks(Time now);
   /// Background grids that would hold the prompt workers for long go on as bulk work.
   void make_way(Time now);
   /// All background grids go on as bulk work if they do hold up a clock, whatever was expected of them.

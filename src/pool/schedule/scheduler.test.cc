@@ -482,5 +482,27 @@ TEST_F(SchedulerTest, WhatAUserBorrowsDoesNotCountAgainstTheirShareAtHome) {
   EXPECT_NEAR(to_seconds(one.served) / 2, kUnits + kUnits / 2.0, 0.3);
 }
 
+TEST_F(SchedulerTest, WindowsThatWaitAtHomeGoToALenderThatHasRoomAgain) {
+  scheduler_.set_lenders({&lender_});
+  for (int i = 0; i < 10; i++) add_load(0.8, milliseconds(1), {.owner = 2});
+  run_for(milliseconds(200));
+  const auto source = stream({.grid = kOneUnit});
+  size_t done = 0;
+  for (int i = 0; i < 800; i++) submit(source, milliseconds(1), [&](const TaskResult&) { done++; });
+  run_for(milliseconds(250));
+  EXPECT_EQ(done, 800) << "half the units at home would take 400 ms";
+  submit(milliseconds(1));
+  EXPECT_EQ(local_.backlog(Priority::kPrompt), milliseconds(1))
+      << "what was lent is still in the share at home";
+}
+
+TEST_F(SchedulerTest, LongWindowsReachAllOfALendersUnits) {
+  lender_.is_remote = true;
+  scheduler_.set_lenders({&lender_});
+  const Load& load = add_load(20, milliseconds(20), {});
+  run_for(milliseconds(2000));
+  EXPECT_NEAR(share_of(load), 2 * kUnits, 0.3);
+}
+
 }  // namespace
 }  // namespace seamgrid::pool
