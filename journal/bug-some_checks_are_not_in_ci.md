@@ -21,10 +21,31 @@
 
 **Cost:** The module takes about 75 CPU seconds to compile, and two files of tests run twice.
 
+The fault runner also has a stream under `accurate` now.
+
+## The sanitizers
+
+**How it showed:** `scripts/sanitize` left out the simulators' measurements, and under the thread sanitizer their stories too. `race:memcmp` hid any race in a comparison
+of strings. A report from a node failed a test only if `LiveCluster` had started the node.
+
+**Fix:** The address and undefined-behaviour sanitizers run every test. The thread sanitizer runs the stories, and `race:memcmp` is gone. Every process writes its reports
+to one folder, and any report there fails the script. That took static runtimes, since g++'s shared libubsan ignores `log_path` beside libasan. None of this showed a bug.
+
+**Test:** An overflow planted in another user's process failed the script, though `ctest` succeeded.
+
+**Cost:** On a busy machine, the measurements took 13 minutes under the address sanitizer. Under the thread sanitizer the log's stories took 6 minutes and the catalog's 5. The three are in different test programs.
+
+**Left out:** The thread sanitizer skips the measurements, the searches for planted bugs, the rollbacks' stories and one long test of the kernel. `strace` shows that none starts a thread or a process.
+
+## The soak
+
+It ran for 40 minutes on 560929a, on a busy machine, with 145 sweeps. Ten of its twelve figures were level, and it failed on the other two.
+
+- `model_files` had medians of 9 and 13. That is a false alarm: it swings between 5 and 13 from the seventh sample on, and never passes 13.
+- `etcd_memory_mib` rose steadily from 12 to 33. etcd [keeps its last 5,000 writes](control-plane.md), and this run didn't count them, so it shows neither a plateau nor a leak.
+
 **Still open:**
 
-- The soak has no recorded run since the rewrite. Under 40 minutes it can fail on etcd's memory.
-- The fault runner has no streams under `accurate` or with gaps.
-- `scripts/sanitize` leaves out the simulators' measurements, and under the thread sanitizer their stories too. `race:memcmp` hides any race in a comparison of strings.
-  A report from a node fails a test only if `LiveCluster` started the node, since only that reads the logs. We didn't try to change these: each needs both sanitizers'
-  builds and whole runs. [`log_path`](outside-checks.md#what-the-thread-sanitizers-suppressions-hide) would collect every process's reports.
+- The soak needs a longer run, or one that first makes 5,000 writes.
+- The fault runner has no streams with gaps.
+- The upgrade and the full set of faults aren't in CI. One needs a second build, of a release, and the other namespaces, disk images and ten more minutes.

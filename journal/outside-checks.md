@@ -123,4 +123,4 @@ refused large noise tables. `base/unpacker.h` reads straight into the fields ins
 `race:memcmp` is the widest, since it matches any race that a comparison of strings takes part in. Without it, three runs of the
 control, node, client, pool, offline and sweep tests gave one report, over and over: httplib's threads reading one of its own statics.
 So it hides nothing of ours today. The reports came from the nodes that tests start. Those go to the nodes' logs and fail no test;
-`TSAN_OPTIONS=log_path=...` collects them.
+`TSAN_OPTIONS=log_path=...` collects them. Both gaps have [since been closed](bug-some_checks_are_not_in_ci.md#the-sanitizers).
