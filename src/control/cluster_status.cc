@@ -112,6 +112,10 @@ std::string ClusterStatus::problem(NodeId id) const {
                                 describe_stream(given_up.front()),
                                 given_up.size() > 1 ? " and of other streams" : ""));
   }
+  if (parts.empty() && node->etcd.lost_quorum) {
+    return "its etcd finds no quorum; if that lasts, check that the voters reach each other's etcd ports, "
+           "and that `credentials` wasn't added to the cluster file";
+  }
   return fmt::format("{}", fmt::join(parts, "; "));
 }
 

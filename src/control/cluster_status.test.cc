@@ -30,6 +30,16 @@ TEST(ClusterStatus, SaysThatStreamsWaitForRecover) {
   EXPECT_THAT(status.problem(0), testing::HasSubstr("seamgrid recover"));
 }
 
+TEST(ClusterStatus, SaysWhatToCheckIfEtcdAloneFindsNoQuorum) {
+  const Catalog catalog{.revision = 2000, .members = {{0, {0}}}, .identity = 7};
+  ClusterStatus status{.catalog = catalog};
+  status.nodes[0].reply = NodeStatus{.etcd = {.lost_quorum = true}, .catalog = catalog};
+  EXPECT_EQ(status.state(0), NodeState::kNoQuorum);
+  EXPECT_THAT(status.problem(0), testing::HasSubstr("`credentials`"));
+  status.nodes[0].reply->etcd.problem = "node 1 doesn't answer";
+  EXPECT_EQ(status.problem(0), "node 1 doesn't answer");
+}
+
 TEST(ClusterStatus, NeedsTheNodeThatBridgesACutLink) {
   ClusterStatus status{.catalog = {.revision = 2000, .identity = 7}};
   const auto add = [&](NodeId id, bool votes) {
