@@ -1,0 +1,29 @@
+# The manual, read against the program
+
+A model that wrote none of the code or the pages read the README, all 30 pages of `docs/` and the changelog at fb55090, and their changes up to b6a30bb.
+The machine's load was 30 to 110 on 32 cores, so no speed or lag was measured again.
+
+## Method
+
+| Check | Result |
+|---|---|
+| 263 links, and the names in code type against the sources | Two workloads that had figures were missing from `bench/workloads`. |
+| Both tutorials, the four example workloads, the code in the README and in the pages on files, Python, C++ and gaps, and the first release's Python and C++ examples | All ran as written. `examples/slurm.sh` was only read. |
+| The operator's steps, with TLS: several addresses in a network namespace, users, jobs, a cold backup, `add`, `drain`, `remove` and new credentials | Two bugs, below. |
+| The wheel, built and run by a user without root or etcd | It served a sweep and a job. |
+| Limits of models, batches, workloads and jobs, at or just past the limit | Each refusal named its cause. |
+| Timeouts and bounds, by reading the code's constants beside the pages | One bound was described in two ways. Not every figure of the internals was traced. |
+| `bench/accuracy.py --pairs` | The same counts. |
+| `bench/accuracy.py --fraction 0.25`, `bench/gaps.py`, and five of the twelve points across a seam | They agree within the counting error. The furthest row was 2.9 standard deviations low, and PyMatching's count fell with it. |
+| The figures of speed against the journal, and the README's against the tables | None disagreed. The cost of a grid had no method, and the page named no build. |
+
+Several tables have their only record in the manual, beside their method, such as the jobs on 100 machines, one core against PyMatching, and the lag beside a greedy user. Those couldn't be compared with anything.
+
+Of 53 promises that earlier tests had left unjudged, 38 held when tried, many of them in part. One was broken, 3 were only read in the code, and 11 stay unjudged: nine of speed, the soak, and crafted models.
+
+## What was wrong
+
+- [`$SEAMGRID_CLUSTER` overrode `--cluster`](bug-a_command_acts_on_the_cluster_that_its_flag_names.md).
+- [`no_quorum` came with no `problem`](bug-a_cluster_that_is_given_credentials_says_why_it_waits.md).
+- The pages left out that `user add` needs the authority, that `drain` keeps three machines, that `read` raises `TimeoutError`, that a model without repeating rounds needs both
+  a core and a buffer, and that nodes may refuse a new `client.pem` until it is registered. They also said of every upgrade what holds only for a new cluster version.
