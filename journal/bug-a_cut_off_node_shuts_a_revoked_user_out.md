@@ -1,22 +1,22 @@
-# A running node that was cut off from etcd served a revoked user
+# A running node that was cut off from etcd served a revoked user: fixed in part
 
 **Found by:** reading. It was a documented limit.
 
-**How it showed, and why:** A node was paused during `user revoke`, and the others died before it woke. It went on answering the user, since revocations came only through etcd.
+**How it showed, and why:** A node was paused during `user revoke`, and the others died before it woke. It went on answering the
+user, since revocations came only through etcd.
 
-**Fix:** Two parts. Neither stops a stream that could have gone on.
+**Fix:** A node without a quorum already asks the other nodes for their etcd's state. Their answers now carry checksums of the
+revoked and replaced certificates that they know or have heard of. Such a certificate never becomes valid again, so the sets are
+simply joined. Open connections are checked again.
 
-- A node without a quorum already asks the other nodes for their etcd's state. Their answers now carry checksums of the revoked and replaced certificates that they know or have heard of.
-  Such a certificate never becomes valid again, so the sets are simply joined. Open connections are checked again.
-- A node without a quorum, that reaches no majority of its neighbours nor of any of its streams' replicas, serves no user. It could save nothing anyway. Clients wait, as for a node that is down.
+**Test:** `tests/test_revocation_without_etcd.py`.
 
-A lease on the catalog lost: three dead voters would have stopped every stream to shut out one user.
+**Cost:** The report on etcd has one more field.
 
-**Tests:** `tests/test_revocation_without_etcd.py`.
-
-**Cost:** With credentials, such a node no longer delivers the corrections that it holds, and gives `status` only to the administrator. It takes some seconds to notice.
-Two fields were added to the end of the report on etcd.
-
-**Left open:** Nodes that are a majority of a stream's replicas, and reach neither etcd nor any node that has heard, still serve her (`a_cut_off_group_shuts_a_revoked_user_out`).
-No fix is possible. They see exactly what they would if the others had died with no revocation, and then their streams must go on. That takes `replicas` or over five machines.
-`user revoke` names the nodes that haven't heard. A replaced administrator can still use `status` and `recover` on a node that has heard nothing, since those are needed then.
+**Left open:** A node that reaches no node that has heard still serves her, and no fix keeps the other promises. It sees exactly
+what it would if the links between nodes were cut with no revocation. A client writes to each replica itself, so its stream must
+then go on. A second fix had such a node serve no user. A model that wrote none of the code, testing cut links, showed that this
+stopped streams whose clients reached a majority (`a_stream_goes_on_while_its_client_reaches_a_majority`), and sealed a live
+producer's shot (`a_cut_link_seals_no_live_producers_shot`). It was taken out, and
+`test_a_node_that_reaches_nobody_still_serves_its_users` has the place of the test that expected it. A lease on the catalog has
+the same fault. `user revoke` names the nodes that haven't heard.

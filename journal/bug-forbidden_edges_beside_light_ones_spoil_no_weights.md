@@ -12,5 +12,4 @@ gives 6 errors. A leap of 12 gave 26 errors, and one of 8 gave 21.
 
 **Test:** `test_a_majority_of_forbidden_edges_among_the_others_flattens_none`, against PyMatching, seen failing without the fix.
 
-**Cost:** Eight graphs with 44% soft erasures among equal edges make 2 to 14% more errors than PyMatching, where they made 0 to 6%
-more.
+**Cost:** The first version did so in any unit, which [made soft erasures costly](bug-soft_erasures_beside_uniform_noise_stay_cheap.md).

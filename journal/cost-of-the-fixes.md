@@ -42,3 +42,20 @@ The sweep alone was then timed on 3d9cca6, on a host that was busier still.
 
 The host's load decides these lags. Only one pair with lags was quiet, and there the fixes took 10% more CPU in the sweep and 19% more in the job. The other pairs
 range from 6% less to 18% more.
+
+## On a quiet host
+
+The same sweep and job. The cores waited at most 8 s for the host in any run. Every run delivered all 30 million rounds twice, with none wrong or refused.
+
+| Build, in order | Sweep: p99, ms | Worst stream | CPU, s | Job: p99, ms | Worst stream | CPU, s |
+|---|---|---|---|---|---|---|
+| f6cc9c6, warm-up | 26.1 | 65 | 209 | 17.2 | 29 | 214 |
+| b0fcc68, warm-up | 22.5 | 34 | 204 | 17.8 | 35 | 225 |
+| f6cc9c6 | 22.4 | 36 | 204 | 16.8 | 28 | 216 |
+| b0fcc68 | 22.3 | 32 | 205 | 16.8 | 27 | 210 |
+| f6cc9c6 | 21.4 | 36 | 194 | 17.2 | 28 | 216 |
+| b0fcc68 | 22.0 | 37 | 197 | 17.8 | 30 | 223 |
+| f6cc9c6 | 23.0 | 44 | 208 | 18.3 | 34 | 226 |
+| b0fcc68 | 23.6 | 31 | 210 | 20.5 | 79 | 224 |
+
+So the one quiet pair above was chance. One job of b0fcc68 had a stream over 50 ms, as did one sweep of f6cc9c6.

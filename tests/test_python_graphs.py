@@ -89,6 +89,23 @@ def test_soft_erasures_forbid_no_ordinary_edge(least, exponents):
     assert errors[0] <= 1.4 * errors[1] + 20
 
 
+def test_long_paths_of_soft_erasures_stay_cheap():
+    line = np.eye(34, 35) + np.eye(34, 35, 1)
+    checks = np.hstack([np.kron(line, np.eye(35)), np.kron(np.eye(34), line.T)]).astype(np.float32)
+    faults = (np.arange(checks.shape[1]) < 35).astype(np.uint8)[None]
+    errors = np.zeros(2, int)
+    for draw in map(np.random.default_rng, range(8)):
+        chances = np.where(draw.random(faults.size) < 0.47, draw.uniform(0.49, 0.5, faults.size), 0.001)
+        flips = (draw.random((500, faults.size)) < chances).astype(np.float32)
+        events, truth = (flips @ checks.T % 2).astype(np.uint8), flips @ faults.T % 2
+        for index, module in enumerate((sg, pymatching)):
+            decoder = module.Matching.from_check_matrix(
+                checks.astype(np.uint8), np.log(1 / chances - 1), faults_matrix=faults
+            )
+            errors[index] += (decoder.decode_batch(events) != truth).sum()
+    assert errors[0] <= 1.4 * errors[1] + 20
+
+
 @pytest.mark.parametrize("never", [100, 1000, 10_000])
 def test_a_majority_of_forbidden_edges_among_the_others_flattens_none(never):
     line = np.eye(8, 9) + np.eye(8, 9, 1)

@@ -1,6 +1,7 @@
 """A running node that missed a revocation, and then can't reach etcd."""
 
 import json
+import time
 import tomllib
 from collections.abc import Callable
 from contextlib import suppress
@@ -43,24 +44,22 @@ def wait_for_hang_up(caller: SSLSocket) -> None:
             pass
 
 
-def test_a_node_that_reaches_nobody_serves_no_user(
+def test_a_node_that_reaches_nobody_still_serves_its_users(
     make_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
+    """A client may reach the replicas that the node doesn't."""
     cluster = make_cluster(3, "--tls")
-    grace, ada = (add_user(cluster, name, tmp_path) for name in ("grace", "ada"))
+    ada = add_user(cluster, "ada", tmp_path)
     alone, *others = cluster.status()["nodes"]
     wait_until(lambda: is_welcomed(ada, alone))
-    with welcomed(ada, alone) as open_connection:
-        with paused(alone["pid"]):
-            cluster.run("user", "revoke", "ada")
-            for node in others:
-                kill(node["pid"])
-        wait_for_hang_up(open_connection)
-    assert not is_welcomed(ada, alone)
-    assert "no_quorum" not in ada.run("status", check=False).stdout
+    for node in others:
+        kill(node["pid"])
+    log = cluster.directory / "node0.log"
+    wait_until(lambda: all(f"node {node['id']} can't be reached" in log.read_text() for node in others))
     wait_until(lambda: "no_quorum" in cluster.run("status", check=False).stdout)
-    cluster.up()
-    wait_until(lambda: is_welcomed(grace, alone))
+    for _ in range(30):
+        assert is_welcomed(ada, alone)
+        time.sleep(0.1)
 
 
 def test_a_node_hears_of_a_revocation_from_a_peer_and_its_streams_go_on(

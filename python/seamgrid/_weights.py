@@ -10,6 +10,7 @@ _MEDIAN_WEIGHT = math.log(99)  # That of a 1% error.
 _HEAVIEST_KEPT = 20.99  # The compiler may leave out an edge that weighs over 21.
 _RANGE = 50  # Of the compiled weights.
 _DOUBTFUL_LEAP = 6  # More would blur the lighter weights, and less would make erasures costly.
+_HEAVIEST_LOG_ODDS = 50  # Of an error that someone expects to see. It decides only what ratios can't.
 _HUGE_LEAP = 10_000  # Erasures that differ lie closer than this to the other weights.
 
 Ends = tuple[int, int]  # The boundary is -1.
@@ -48,7 +49,10 @@ def _without_forbidden(weights: Mapping[Ends, float]) -> tuple[list[float], bool
         lighter = {ends for ends, weight in weights.items() if abs(weight) < sizes[count]}
         is_apart = _nodes(lighter).isdisjoint(_nodes(weights.keys() - lighter))
         if (is_apart or _are_alike(sizes[count:])) and _is_mostly_joined(lighter):
-            return sizes[:count], not is_apart and sizes[count] <= _HUGE_LEAP * sizes[count - 1]
+            if is_apart or sizes[count] > _HUGE_LEAP * sizes[count - 1]:
+                return sizes[:count], False
+            if sizes[count] > _HEAVIEST_LOG_ODDS:
+                return sizes[:count], True
     return sizes, False
 
 

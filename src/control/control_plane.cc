@@ -37,7 +37,6 @@ class ControlPlane::State {
         Handlers handlers)
       : machine_(machine),
         cluster_(std::move(cluster_file)),
-        self_(self),
         access_(access),
         handlers_(std::move(handlers)),
         catalog_(directory_.load_catalog()),
@@ -66,12 +65,8 @@ class ControlPlane::State {
   void observe(const DiskAge& disk, const std::set<NodeId>& down, bool is_full) {
     is_full_ = is_full;
     log_peers(down_.exchange(down), down);
-    const bool is_stranded = has_credentials_ && has_lost_quorum() && !can_save_without(down);
-    if (!is_stranded_.exchange(is_stranded) && is_stranded) on_loop(handlers_.on_shut_out);
     if (disk_.exchange(disk) != disk) supervisor_loop_->wake();
   }
-
-  bool is_stranded() const { return is_stranded_; }
 
   void on_journal_named() { holds_back_upgrade_ = false; }
 
@@ -152,17 +147,6 @@ class ControlPlane::State {
     follower_loop_->wake();
   }
 
-  /// Whether the nodes that are left make a majority of its neighbours, or of one of its streams' replicas.
-  bool can_save_without(const std::set<NodeId>& down) const {
-    const auto has_majority = [&](const std::vector<NodeId>& nodes) {
-      const size_t left = std::ranges::count_if(nodes, [&](NodeId id) { return !down.contains(id); });
-      return std::ranges::count(nodes, self_) != 0 && left >= majority_of(nodes.size());
-    };
-    return has_majority(neighbours_of(self_, catalog_->members, cluster_.replicas)) ||
-           std::ranges::any_of(catalog_->streams,
-                               [&](const auto& stream) { return has_majority(stream.second.replicas); });
-  }
-
   /// A node without a quorum keeps asking the others, and so hears of revocations without etcd.
   std::map<NodeId, EtcdReport> survey(const std::map<NodeId, Member>& nodes) {
     std::map<NodeId, EtcdReport> reports = machine_.survey(nodes);
@@ -178,7 +162,6 @@ class ControlPlane::State {
   EtcdReport etcd_report() const {
     EtcdReport report = supervisor_.view().report;
     report.is_full = is_full_;
-    report.is_stranded = is_stranded_;
     ShutOutNames names = copy_.read([](const IndexedCatalog& catalog) { return shut_out_names(*catalog); });
     names.merge(heard_of_.get());
     report.shut_out.assign(names.begin(), names.end());
@@ -366,7 +349,6 @@ class ControlPlane::State {
   ControlMachine& machine_;
   Loop& loop_ = machine_.loop();
   const ClusterFile cluster_;
-  const NodeId self_;
   const bool has_credentials_ = !cluster_.credentials.empty();
   const LocalAccess access_;
   const Handlers handlers_;
@@ -381,7 +363,6 @@ class ControlPlane::State {
   Guarded<DiskAge> disk_;
   Guarded<std::set<NodeId>> down_;
   Guarded<ShutOutNames> heard_of_;  ///< From other nodes. Only the supervisor's thread adds to it.
-  std::atomic<bool> is_stranded_ = false;
   std::atomic<bool> is_full_ = false;
   std::atomic<bool> has_read_catalog_ = false;
   std::atomic<bool> unsaved_ = false;
@@ -425,8 +406,6 @@ void ControlPlane::observe(const DiskAge& disk, const std::set<NodeId>& down, bo
 }
 
 bool ControlPlane::has_lost_quorum() const { return state_->has_lost_quorum(); }
-
-bool ControlPlane::is_stranded() const { return state_->is_stranded(); }
 
 void ControlPlane::create_stream(const StreamRecord& wanted, Done done, uint64_t as_of,
                                  const std::vector<NearNode>& near, const Caller& by,

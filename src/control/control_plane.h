@@ -34,7 +34,7 @@ class ControlPlane {
     std::function<void()> on_restart_needed;
     /// See `JobHost::Hooks::survey`.
     std::function<JobSurvey()> survey_jobs = [] { return JobSurvey{}; };
-    /// `identify` or `is_stranded` may now turn more callers away, though `catalog()` is as it was.
+    /// `identify` may now turn more callers away, though `catalog()` is as it was.
     std::function<void()> on_shut_out;
   };
   using Done = std::function<void(const CatalogResult&)>;
@@ -59,9 +59,6 @@ class ControlPlane {
   void observe(const DiskAge& disk, const std::set<NodeId>& down, bool is_full = false);
   /// As `EtcdReport::lost_quorum`.
   bool has_lost_quorum() const;
-  /// With credentials, it has lost the quorum and reaches too few nodes to save anything. It may then hear of
-  /// no revocation, so it must serve no user. As of the last `observe`.
-  bool is_stranded() const;
 
   // When `done` is called with `kDone`, `catalog()` already shows the result. A change is refused if the
   // present catalog doesn't admit whom it is `by`.

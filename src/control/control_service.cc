@@ -82,8 +82,6 @@ Bytes ControlService::answer(const HttpRequest& http) const {
   const Caller caller = backend_.identify(name);
   const auto request = unpack<ControlRequest>(bytes_of(http.body));
   if (request.cluster != cluster_) throw Unavailable("it belongs to cluster \"{}\"", cluster_);
-  if (caller.role == Caller::Role::kUser && backend_.etcd_report().is_stranded)
-    throw Unavailable("it reaches too few other nodes to serve users");
 
   if (const auto* wanted = std::get_if<EtcdReportRequest>(&request.body)) {
     const bool looks = wanted->look_for && caller.role == Caller::Role::kNode;

@@ -1,5 +1,7 @@
 #include "log/writer.h"
 
+#include <cmath>
+
 #include "base/error.h"
 
 namespace seamgrid::roundlog {
@@ -18,6 +20,9 @@ constexpr Duration kRetainFor = 500ms;
 constexpr size_t kRetainBytes = size_t{4} << 20;
 /// Nothing in an append is acknowledged before all of it has come, and nothing passes it on its way.
 constexpr size_t kAppendBytes = size_t{64} << 10;
+/// The uncommitted tail is one append, and what the links have lately carried in this time. Promises, copies
+/// and a new epoch's first append each carry all of it.
+constexpr Duration kWindowTime = 500ms;
 /// A writer that has this much more than a replica's allowance waiting is being refused.
 constexpr size_t kWaitingBytes = size_t{512} << 10;
 /// A replica is sent at most one byte that it refuses for so many that it takes.
@@ -174,7 +179,7 @@ void Writer::feed(Follower& follower, Time now) {
 Index Writer::end_of_next_append(const Follower& follower) const {
   const uint64_t answered = cost_before(std::max(follower.held.value_or(0), commit_));
   const uint64_t limit = std::min({answered + follower.allowance, cost_before(follower.sent) + kAppendBytes,
-                                   cost_before(commit_) + kWindowBytes});
+                                   cost_before(commit_) + window()});
   Index to = follower.held ? follower.sent : std::max(follower.sent, base_);
   const auto would_refuse = [&](Index index) {
     return follower.is_full && index >= std::max(commit_, base_) &&
@@ -182,6 +187,10 @@ Index Writer::end_of_next_append(const Follower& follower) const {
   };
   while (to < end_.mark.index && cost_before(to) < limit && !would_refuse(to)) ++to;
   return to;
+}
+
+uint64_t Writer::window() const {
+  return std::min<uint64_t>(kWindowBytes, kAppendBytes + static_cast<uint64_t>(lately_committed_));
 }
 
 uint64_t Writer::cost_before(Index index) const {
@@ -262,7 +271,9 @@ void Writer::advance_commit(Time now) {
   if (reached) {
     established_ = true;
     settle_ownership();
-    const bool window_was_full = total_cost_ - cost_before(commit_) > kWindowBytes;
+    const bool window_was_full = total_cost_ - cost_before(commit_) > window();
+    lately_committed_ *= std::exp(-to_seconds(now - std::exchange(last_commit_, now)) / to_seconds(kWindowTime));
+    lately_committed_ += static_cast<double>(cost_before(*reached) - cost_before(std::min(commit_, *reached)));
     commit_to(*reached, now);
     for (Follower& follower : followers_) {
       if (follower.is_full || window_was_full) feed(follower, now);  // What is committed can't be refused.

@@ -102,6 +102,8 @@ class Writer final : public Proposer {
   Mark mark_at(Index index) const;
   /// For an entry that is forgotten, that of the oldest.
   uint64_t cost_before(Index index) const;
+  /// How much may be sent and uncommitted.
+  uint64_t window() const;
   Index end_of_next_append(const Follower& follower) const;
   const Follower& follower_of(NodeId node) const {
     return *std::ranges::find(followers_, node, &Follower::node);
@@ -122,6 +124,8 @@ class Writer final : public Proposer {
   uint64_t total_cost_ = 0;  ///< Of all entries that ever had a slot.
   Time last_heard_by_all_;   ///< When it last sent something to every replica that listens.
   std::optional<Refused> refusal_;
+  double lately_committed_ = 0;  ///< Bytes, which fade with `kWindowTime`.
+  Time last_commit_;
   Round refused_rounds_ = 0;
   Round refused_until_ = 0;  ///< Rounds below this are not counted again.
 };

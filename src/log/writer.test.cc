@@ -27,6 +27,16 @@ TEST_F(WriterTest, AStuckDiskCostsOnlyItsNode) {
   EXPECT_EQ(nodes[0].service->status().trouble, "");
 }
 
+TEST_F(WriterTest, ABacklogLeavesNoLongTailWhileNothingIsCommitted) {
+  ASSERT_TRUE(append(1));
+  for (const NodeId node : {1, 2}) nodes[node].paused_until = world.now() + 1s;
+  for (int i = 0; i < 400; ++i) ASSERT_FALSE(producer->offer(1, 10'000));
+  world.run_for(900ms);
+  EXPECT_LT(view(0).end.round, 20U);
+  EXPECT_TRUE(producer->reaches(State::kOpen, 10s));
+  EXPECT_EQ(producer->writer.acknowledged().round, 401U);
+}
+
 TEST_F(WriterTest, SendsTheCommitPointAtOnce) {
   ASSERT_TRUE(append(1));
   world.run_for(3ms);
@@ -174,7 +184,7 @@ TEST_F(WriterTest, SendsWhatItHeldBackAsTheCommitPointMoves) {
   const Blob mebibyte(Bytes(1 << 20));
   for (int i = 0; i < 32; ++i)
     ASSERT_FALSE(writer.offer({{writer.end().position(), 1}, mebibyte}, world.now()));
-  for (Index held = 8; held <= 32; held += 8) {
+  for (const Index held : {1, 3, 7, 15, 23, 31, 32}) {  // The window doubles, up to 8 MiB.
     hold(0, held);
     EXPECT_EQ(sent, (std::map<NodeId, size_t>{{0, held}, {1, held}, {2, held}}));
     hold(1, held);

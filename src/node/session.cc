@@ -31,11 +31,6 @@ std::optional<StreamId> stream_of(const wire::ToNode& message) {
       message);
 }
 
-/// The node can't tell whether they have been revoked. The client tries again.
-bool must_wait(const Parts& parts, const Caller& caller) {
-  return caller.role != Caller::Role::kNode && parts.control.is_stranded();
-}
-
 }  // namespace
 
 Session::Session(const Parts& parts, roundlog::ClientId id, std::shared_ptr<Connection> connection)
@@ -191,7 +186,6 @@ std::optional<std::string> Session::user() const {
 void Session::on_users_changed() {
   if (caller_ && !is_stranger_)
     guarded([&] { caller_ = parts_.control.identify(channel_.connection()->peer_name()); });
-  if (caller_ && must_wait(parts_, *caller_)) channel_.close();
 }
 
 void Session::on_members_changed() {
@@ -220,7 +214,6 @@ void Session::handle(const wire::Hello& hello) {
   is_stranger_ = hello.from && !hello.borrows_units && parts_.control.is_awaited_node(certified);
   const Caller caller = is_stranger_ ? Caller{Caller::Role::kNode, std::string(kAdministratorName)}
                                      : parts_.control.identify(certified);
-  if (must_wait(parts_, caller)) return channel_.close();
   if (hello.cluster != parts_.cluster.name || hello.to != parts_.self) {
     throw Error("this is node {} of cluster \"{}\": the cluster file is another's, or out of date",
                 parts_.self, parts_.cluster.name);

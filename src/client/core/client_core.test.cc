@@ -198,12 +198,17 @@ TEST_F(CoreTest, ACommitPassesQueuedRounds) {
 TEST_F(CoreTest, AWriterThatGoesBackWaitsBehindNoneOfItsOwnRounds) {
   ProducerCore producer(cluster.core, stream, [] {});
   cluster.loop.run_for(1ms);
-  for (const NodeId node : stream.replicas) cluster.choke(node, true);
-  for (uint64_t number = 0; number < 60; number++)
+  for (uint64_t number = 0; number < 100; number++)  // They open the writer's window.
     producer.append(shot(number, 100'000), ProducerCore::Code::kUnchecked);
   cluster.loop.run_for(1ms);
+  ASSERT_EQ(producer.status().acknowledged, shot(99).extent.end().round);
   const roundlog::Epoch epoch = requests_at<roundlog::Append>(0, stream.id).back().second.epoch;
-  cluster.send(0, roundlog::Reply{stream.id, {}, roundlog::Appended{.epoch = epoch, .missing = true}});
+  cluster.received.clear();
+  for (const NodeId node : stream.replicas) cluster.choke(node, true);
+  for (uint64_t number = 100; number < 160; number++)
+    producer.append(shot(number, 100'000), ProducerCore::Code::kUnchecked);
+  cluster.loop.run_for(1ms);
+  cluster.send(0, roundlog::Reply{stream.id, {}, roundlog::Appended{.epoch = epoch, .held = 100, .missing = true}});
   cluster.loop.run_for(1ms);
   cluster.choke(0, false);
   cluster.loop.run_for(1ms);

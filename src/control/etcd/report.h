@@ -62,11 +62,9 @@ struct EtcdReport {
   uint64_t found_instance = 0;
   /// The `shut_out_names` of its copy of the catalog, and those that it has heard from others.
   std::vector<uint64_t> shut_out;
-  /// See `ControlPlane::is_stranded`.
-  bool is_stranded = false;
   SG_FIELDS(running, serving, lost_quorum, has_data, data_unusable, revision, program, identity, members,
             newest_base, compared_with, etcd_version, failed_starts, problem, failing, diverged, voters,
-            is_full, instance, found_instance, shut_out, is_stranded)
+            is_full, instance, found_instance, shut_out)
 };
 
 }  // namespace seamgrid
