@@ -272,8 +272,10 @@ void Writer::advance_commit(Time now) {
     established_ = true;
     settle_ownership();
     const bool window_was_full = total_cost_ - cost_before(commit_) > window();
-    lately_committed_ *= std::exp(-to_seconds(now - std::exchange(last_commit_, now)) / to_seconds(kWindowTime));
-    lately_committed_ += static_cast<double>(cost_before(*reached) - cost_before(std::min(commit_, *reached)));
+    lately_committed_ *=
+        std::exp(-to_seconds(now - std::exchange(last_commit_, now)) / to_seconds(kWindowTime));
+    lately_committed_ +=
+        static_cast<double>(cost_before(*reached) - cost_before(std::min(commit_, *reached)));
     commit_to(*reached, now);
     for (Follower& follower : followers_) {
       if (follower.is_full || window_was_full) feed(follower, now);  // What is committed can't be refused.

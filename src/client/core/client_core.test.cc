@@ -208,7 +208,8 @@ TEST_F(CoreTest, AWriterThatGoesBackWaitsBehindNoneOfItsOwnRounds) {
   for (uint64_t number = 100; number < 160; number++)
     producer.append(shot(number, 100'000), ProducerCore::Code::kUnchecked);
   cluster.loop.run_for(1ms);
-  cluster.send(0, roundlog::Reply{stream.id, {}, roundlog::Appended{.epoch = epoch, .held = 100, .missing = true}});
+  cluster.send(
+      0, roundlog::Reply{stream.id, {}, roundlog::Appended{.epoch = epoch, .held = 100, .missing = true}});
   cluster.loop.run_for(1ms);
   cluster.choke(0, false);
   cluster.loop.run_for(1ms);

@@ -8,7 +8,11 @@ from admin_lab import *
 lab = Lab(3)
 ROUNDS = 1_500_000
 circuit = stim.Circuit.generated(
-    "repetition_code:memory", distance=25, rounds=20, before_measure_flip_probability=0.001, before_round_data_depolarization=0.001
+    "repetition_code:memory",
+    distance=25,
+    rounds=20,
+    before_measure_flip_probability=0.001,
+    before_round_data_depolarization=0.001,
 )
 client, lost = seamgrid.Cluster(lab.file), []
 for n, ending in enumerate(["seal", "close"] * 3):
