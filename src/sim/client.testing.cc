@@ -74,6 +74,7 @@ class Client::Device {
     };
     StreamRecord wanted = checker_.wanted();
     wanted.user = stream_.options.user;
+    wanted.background = stream_.options.background;
     request_ = core_.catalog().create(wanted, checker_.shots().model().bytes(), timeout(), on_result);
   }
 

@@ -16,6 +16,7 @@ struct StreamOptions {
   /// Set for a job's stream, which has just so many, and whose shots nobody may seal.
   std::optional<Round> job_rounds;
   std::string user;  ///< Empty for the default one.
+  bool background = false;
 };
 
 /// A stream as its user sees it, through any number of clients. The user opens it, feeds it on a clock and

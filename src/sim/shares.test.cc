@@ -8,7 +8,8 @@
 namespace seamgrid::simulator {
 namespace {
 
-TEST(Shares, OneStreamGetsItsPartOfEveryMachineBesideForty) {
+/// The units that a user with one stream gets, and one with forty, when each asks for all six.
+std::pair<double, double> units_of_one_and_forty(bool background) {
   // Any slower, and a new decoder's first guess of its costs would be further off than on real units.
   constexpr Duration kPerRound = 10us;
   Cluster cluster{setting("SEAMGRID_FIRST_SEED", 0),
@@ -16,11 +17,19 @@ TEST(Shares, OneStreamGetsItsPartOfEveryMachineBesideForty) {
   cluster.found();
   Client one{cluster, kFirstClient};
   Client forty{cluster, kFirstClient + 1};
-  // Each asks for all six units.
-  one.open({.model = 2, .batch_rounds = 6000, .batch_period = 10ms, .confirm_period = 50ms, .user = "ada"});
+  one.open({.model = 2,
+            .batch_rounds = 6000,
+            .batch_period = 10ms,
+            .confirm_period = 50ms,
+            .user = "ada",
+            .background = background});
   for (int i = 0; i < 40; i++)
-    forty.open(
-        {.model = 2, .batch_rounds = 300, .batch_period = 20ms, .confirm_period = 50ms, .user = "bob"});
+    forty.open({.model = 2,
+                .batch_rounds = 300,
+                .batch_period = 20ms,
+                .confirm_period = 50ms,
+                .user = "bob",
+                .background = background});
   const auto seconds_of = [&](Client& client) {
     Round rounds = 0;
     for (const Stream& stream : client.streams()) rounds += stream.checker.delivered().round;
@@ -32,8 +41,19 @@ TEST(Shares, OneStreamGetsItsPartOfEveryMachineBesideForty) {
   const double hers = seconds_of(one) - before.first;
   const double his = seconds_of(forty) - before.second;
   fmt::print("One stream gets {:.2f} units, and forty get {:.2f}.\n", hers, his);
+  return {hers, his};
+}
+
+TEST(Shares, OneStreamGetsItsPartOfEveryMachineBesideForty) {
+  const auto [hers, his] = units_of_one_and_forty(/*background=*/false);
   EXPECT_GT(hers, 2) << "that is a whole machine";
   EXPECT_GT(his, 2);
+}
+
+TEST(Shares, OneUnclockedStreamGetsAsMuchAsForty) {
+  const auto [hers, his] = units_of_one_and_forty(/*background=*/true);
+  EXPECT_GT(hers, 2.5);
+  EXPECT_GT(his, 2.5);
 }
 
 }  // namespace

@@ -70,7 +70,7 @@ void Borrower::on_message(const ModelReady& ready) {
 void Borrower::on_message(Answer answer) {
   const auto sent = unanswered_.extract({answer.attempt, answer.box});
   if (!sent) throw Error("it answered attempt {}, which it never got", answer.attempt);
-  backlog_ -= sent.mapped().cost;
+  backlogs_[static_cast<size_t>(sent.mapped().priority)] -= sent.mapped().cost;
   if (answer.outcome) last_outcome_ = loop_.now();
   if (!answer.outcome && answer.mishap != Mishap::kGaveUp) {
     answer.mishap = Mishap::kDeclined;  // Its units' deaths say nothing of the task.
@@ -108,11 +108,11 @@ bool Borrower::accept(const PoolModel& model, Time now) {
   return false;
 }
 
-void Borrower::start(std::vector<Order> orders, Priority, Time now) {
+void Borrower::start(std::vector<Order> orders, Priority priority, Time now) {
   for (const Order& order : orders) {
     const Duration cost = std::chrono::nanoseconds(order.expected_ns);
-    unanswered_[{order.attempt, order.box()}] = {now, cost};
-    backlog_ += cost;
+    unanswered_[{order.attempt, order.box()}] = {now, cost, priority};
+    backlogs_[static_cast<size_t>(priority)] += cost;
   }
   outgoing_orders_ += orders.size();
   outgoing_.emplace_back(Gang{std::move(orders)});

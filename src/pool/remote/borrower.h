@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "pool/pool.h"
@@ -22,8 +23,8 @@ class Borrower final : public Units, public std::enable_shared_from_this<Borrowe
 
   uint32_t count() const override { return units_; }
   uint32_t responsive() const override { return units_; }
-  /// All that is unanswered, since the other's queue can't be seen.
-  Duration backlog(Priority) const override { return backlog_; }
+  /// All of that priority that is unanswered, since the other's queue can't be seen.
+  Duration backlog(Priority priority) const override { return backlogs_[static_cast<size_t>(priority)]; }
   bool accept(const PoolModel& model, Time now) override;
   void start(std::vector<Order> orders, Priority priority, Time now) override;
   std::vector<Running> running() const override;
@@ -41,6 +42,7 @@ class Borrower final : public Units, public std::enable_shared_from_this<Borrowe
   struct Sent {
     Time at;
     Duration cost{};
+    Priority priority{};
   };
   using Unanswered = std::map<std::pair<AttemptId, BoxIndex>, Sent>;
 
@@ -64,7 +66,7 @@ class Borrower final : public Units, public std::enable_shared_from_this<Borrowe
   Time rests_until_;
   bool owes_a_word_ = false;  ///< It has said nothing since an attempt was cancelled, and may be paused.
   Unanswered unanswered_;
-  Duration backlog_{};  ///< Of `unanswered_`.
+  std::array<Duration, kPriorities.size()> backlogs_{};  ///< Of `unanswered_`.
   std::vector<ToLender> outgoing_;
   size_t outgoing_orders_ = 0;
 };

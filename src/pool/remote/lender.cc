@@ -108,7 +108,8 @@ bool Lender::has_others_grid(const SessionPtr& session) const {
 }
 
 void Lender::submit(const SessionPtr& session, std::shared_ptr<const PoolModel> model, Order order) {
-  const DecodeOptions options{.rule = order.rule, .owner = order.owner, .grid = GridShape{}};
+  const DecodeOptions options{
+      .rule = order.rule, .background = order.is_background, .owner = order.owner, .grid = GridShape{}};
   // The loan cancels its tasks before its session goes.
   const auto on_result = [&session = *session, attempt = order.attempt](TaskResult result) {
     const auto cpu_ns = static_cast<uint64_t>(std::chrono::nanoseconds(result.cpu).count());

@@ -225,6 +225,27 @@ TEST_F(LenderTest, TakesUnitsBackFromABackgroundGridWhenAClockWaits) {
   EXPECT_TRUE(units_.is_cancelled(1));
 }
 
+TEST_F(LenderTest, RunsAWindowWithoutAClockInTheBackground) {
+  connect().ask(pool::Gang{{{.attempt = 1, .is_background = true}}});
+  scheduler_.dispatch(Clock::now());
+  EXPECT_EQ(units_.orders_by_priority[pool::Priority::kBulk], 1);
+  EXPECT_EQ(units_.orders_by_priority[pool::Priority::kPrompt], 0);
+}
+
+TEST(Borrower, KeepsRoomForClocksBesideWindowsWithoutOne) {
+  using namespace pool;
+  asio::io_context io;
+  IoLoop loop(io);
+  Borrower borrower(loop, nullptr, {}, {.on_answer = [](const Answer&) {}});
+  borrower.start({{.attempt = 1, .expected_ns = 700}}, Priority::kBulk, Clock::now());
+  borrower.start({{.attempt = 2, .expected_ns = 5}}, Priority::kPrompt, Clock::now());
+  EXPECT_EQ(borrower.backlog(Priority::kBulk), std::chrono::nanoseconds(700));
+  EXPECT_EQ(borrower.backlog(Priority::kPrompt), std::chrono::nanoseconds(5));
+  borrower.disconnect();
+  EXPECT_EQ(borrower.backlog(Priority::kBulk), Duration());
+  EXPECT_EQ(borrower.backlog(Priority::kPrompt), Duration());
+}
+
 TEST(Borrower, GoesOnWithOtherModelsAfterOneThatItsLenderFailsOn) {
   using namespace pool;
   asio::io_context io;

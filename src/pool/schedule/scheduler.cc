@@ -23,6 +23,11 @@ bool may_be_prompt(const Task& task) {
   return !task.options().background && !task.has_overrun && task.attempts < kMostPromptAttempts;
 }
 
+/// Of a window that goes to a lender whole.
+Priority priority_abroad(const Task& task) {
+  return task.options().background ? Priority::kBulk : Priority::kPrompt;
+}
+
 bool may_travel(const Task& task) {
   const Job* const job = std::get_if<Job>(&task.work);
   return job == nullptr || job->input_bytes() + job->input.size() <= kMostBorrowedBytes;
@@ -76,7 +81,7 @@ void Scheduler::place(const TaskPtr& task, Time now) {
   if (options.grid && options.grid->units() > 1 && may_use_a_grid(*task))
     return void(forced_.emplace(task->number, task));
   if (Units* const lender = lender_for(*task, now))
-    return start(task, {}, {{lender, 0, 1}}, Priority::kPrompt, now);
+    return start(task, {}, {{lender, 0, 1}}, priority_abroad(*task), now);
   if (std::holds_alternative<Junction>(task->work))
     return start(task, {}, {{&local_, 0, 1}}, Priority::kUrgent, now);
 
@@ -109,7 +114,9 @@ PoolLoad Scheduler::load_for(const Task& task, Time now) const {
 bool Scheduler::has_no_units(Time now) const { return without_units_since_ < now - kLongTimeout; }
 
 Units* Scheduler::lender_for(const Task& task, Time now) const {
-  if (lenders_.empty() || task.options().background || task.source->is_guest) return nullptr;
+  if (lenders_.empty() || task.source->is_guest) return nullptr;
+  // Work without a clock is in no hurry, so it goes only for its owner's share.
+  if (task.options().background && bulk_.waiting_owners() < 2) return nullptr;
   if (!has_no_units(now)) {
     // The model must travel first, so a burst isn't reason enough. And when many streams overload a node, the
     // others are as busy, and moving windows only adds to it. A user with more streams than there are
@@ -124,7 +131,7 @@ Units* Scheduler::lender_for(const Task& task, Time now) const {
   if (!may_travel(task) || !bulk_.is_under_limit(task.options().owner, now)) return nullptr;
   for (Units* const lender : lenders_) {
     const Duration per_unit = std::max(kBorrowedPerUnit, task.cost);
-    const bool has_room = lender->backlog(Priority::kPrompt) < per_unit * lender->responsive();
+    const bool has_room = lender->backlog(priority_abroad(task)) < per_unit * lender->responsive();
     if (has_room && lender->accept(*task.source->model, now)) return lender;
   }
   return nullptr;
@@ -153,7 +160,7 @@ void Scheduler::lend_waiting_tasks(Time now) {
   for (TaskPtr task : bulk_.next_tasks(lenders_.size())) {
     for (Units* lender; task && task->on_result && (lender = lender_for(*task, now));) {
       if (std::exchange(task->is_in_share, false)) bulk_.add_unfinished(task->options().owner, -task->cost);
-      start(task, {}, {{lender, 0, 1}}, Priority::kPrompt, now);
+      start(task, {}, {{lender, 0, 1}}, priority_abroad(*task), now);
       task = bulk_.remove(*task);
     }
   }
@@ -272,10 +279,8 @@ void Scheduler::start(const TaskPtr& task, const GridShape& shape, std::vector<P
   if (task->attempts++ != 0) retries_++;
   attempt.is_lent = attempt.parts.front().units != &local_ && boxes == 1;
   if (!attempt.is_lent) bulk_.charge(task->options().owner, task->cost, now);
-  if (!task->options().background) {
-    recent_work_.add(task->cost, now);
-    task->source->recent_work.add(task->cost, now);
-  }
+  if (!task->options().background) recent_work_.add(task->cost, now);
+  task->source->recent_work.add(task->cost, now);
   const Bytes speeds = task->source->box_speeds.of(boxes);
   for (const Part& part : attempt.parts) {
     std::vector<Order> orders;

@@ -115,7 +115,7 @@ class Scheduler {
   std::set<AttemptId> requested_;   ///< The live attempts on grids that were asked for.
   std::set<AttemptId> in_the_way_;  ///< Of those, for `make_way`.
   std::optional<Time> last_clocked_;
-  RecentWork recent_work_;  ///< Of prompt tasks, and of those lent out.
+  RecentWork recent_work_;  ///< Of tasks with a clock, lent ones included.
   RecentWork starved_;      ///< The local units' waits for a core.
   Time without_units_since_ = Time::max();
   uint64_t retries_ = 0;

@@ -504,5 +504,16 @@ TEST_F(SchedulerTest, LongWindowsReachAllOfALendersUnits) {
   EXPECT_NEAR(share_of(load), 2 * kUnits, 0.3);
 }
 
+TEST_F(SchedulerTest, WindowsWithoutAClockGoToALenderOnlyBesideARival) {
+  scheduler_.set_lenders({&lender_});
+  add_load(100, milliseconds(1), {.background = true, .owner = 1});
+  run_for(milliseconds(200));
+  EXPECT_EQ(lender_.orders_by_priority[Priority::kBulk], 0);
+  for (int i = 0; i < 10; i++) add_load(1, milliseconds(1), {.background = true, .owner = 2});
+  run_for(milliseconds(200));
+  EXPECT_GT(lender_.orders_by_priority[Priority::kBulk], 100);
+  EXPECT_EQ(lender_.orders_by_priority[Priority::kPrompt], 0);
+}
+
 }  // namespace
 }  // namespace seamgrid::pool
