@@ -5,5 +5,4 @@ From n = r + 2 on, that is at least (r + 1) / 2, so one minority holds every cop
 is none. To survive any minority, each round must be on about half of all machines, which is what `replicas` exists to avoid. So the default is every node.
 A job could draw its lost rounds again in a new stream. It waits instead, with its counts intact.
 
-The catalog's five voters are a choice, and no such bound. With seven or more machines, three of them are a minority. While all three are away, streams
-go on, but none is opened, and no job starts, ends or counts unlogged points. Making every machine a voter wasn't tried.
+The catalog's five voters are a choice, and no such bound. That is [an open bug](bug-a_stream_opens_while_three_of_seven_are_down.md).

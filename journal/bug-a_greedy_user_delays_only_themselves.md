@@ -9,8 +9,27 @@ The modest user still got all that she asked for in every simulated run.
 The units' queue keeps its part, as `SchedulerTest.AHogWithManyStreamsDelaysNobodyElse` shows. But any user may put 15 ms of work for each unit ahead of the others, since
 greed can't be told from a burst until then. And the users share a node's thread, its links, and the one journal whose syncs acknowledge everyone's rounds.
 
+**Which cause counts:** We ran six simulated seeds, with six modest streams on three nodes of one unit, and a colleague who opens forty.
+
+| The modest user's p99 | Alone | In the colleague's first second | In the next two |
+|---|---|---|---|
+| As it is | 17 to 25 ms | 60 to 66 ms | 17 to 25 ms |
+| With no allowance for the colleague | The same | 38 to 42 ms | 16 to 22 ms |
+
+So there the scheduler costs her only a spike at the start, and the allowance is about half of that. Later the colleague's waiting work alone passes the allowance.
+Denying it to a user whose work already waits changed nothing, on the one seed that we tried.
+
+On real nodes we also put the colleague on a second cluster on the same machine. These are her median and p99 in ms, in three runs each, on a machine with more work than cores:
+
+| Journals | Alone | Colleague on another cluster | On hers |
+|---|---|---|---|
+| On a disk | 7.5/10, 9.1/66, 9.3/15 | 8.0/20, 9.3/19, 9.3/20 | 10.9/28, 11.4/26, 16.1/52 |
+| In memory | 8.9/19, 8.0/13, 7.4/10 | 9.5/28, 8.2/13, 9.3/17 | 7.9/19, 8.3/18, 9.5/30 |
+
+Sharing a cluster raised her median only on a disk, which points to the shared journal. The p99 is too noisy to divide among causes.
+
 **Fix:** None. Without the allowance, the busiest honest user pays alone for each pause of the machine, which [was measured](scheduler.md#shares) at 225 ms in place of 37.
 No scheduling removes the rest: while the greedy user gets any share of a disk or a link, another's round can arrive just behind theirs.
 It could be made smaller by queueing appends by user too, which wasn't tried.
 
-**Test:** Its script, which is expected to fail, and can pass on a noisy machine.
+**Test:** Its script, which is expected to fail, and can pass on a noisy machine. It can also fail for the machine's sake alone: a colleague on another cluster took her past its limit in four of those six runs.

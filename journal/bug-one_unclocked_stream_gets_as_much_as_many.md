@@ -16,8 +16,23 @@ The first simulations misled us: their units were hundreds of times slower than 
 
 **Cost:** While two users' work waits, each turn of the scheduler looks at the next window of those who have few streams, and more windows cross the network.
 
-**Left open:** Shares are kept by each node, and a stream reaches only some nodes.
+## Without a clock
 
-- A stream without a clock never borrows: one got 0.41 cores beside twelve that got 2.01. Its script is expected to fail. Borrowing would need the lender to keep the window in the background,
-  and would make full nodes swap the windows of ordinary sweeps. That wasn't tried.
-- A stream borrows from at most four machines, and only while it takes a quarter of its own. All its rounds pass through one node, so it can't have half of a cluster of any size.
+**How it showed, and why:** Such a stream never borrowed. On three real nodes of one unit it got 0.31 cores beside twelve that got 1.32, which is about half of one node against the other two and a half.
+In the simulator it got 0.94 of six units beside forty.
+
+**Fix:** While users compete for a node, its windows go to lenders too. The lender keeps them in the background, and they are late only after bulk work's timeout. The borrower counts their room apart,
+so they take none from a clock's. The simulated stream now gets 2.83 beside 2.88, and the real one 0.98, 0.90 and 0.98 of the twelve's time. Twice the room gained nothing.
+Beside a rival, and through two pauses and a kill of nodes, a seeded sweep counted the same errors as it did alone.
+
+**Tests:** `Shares.OneUnclockedStreamGetsAsMuchAsForty`, `SchedulerTest.WindowsWithoutAClockGoToALenderOnlyBesideARival`, `LenderTest.RunsAWindowWithoutAClockInTheBackground`
+and `Borrower.KeepsRoomForClocksBesideWindowsWithoutOne`. Each fails without the fix.
+
+**Cost:** Two users with few streams each can make full nodes swap windows, and send each other models. In the simulator, which charges no CPU for that, three streams against three got as much as before.
+A window on a paused lender waits a quarter of a second or more. A lender of 0.2.0 runs such windows as if they had a clock, within their user's share.
+
+## Left open
+
+A stream borrows from at most four machines, and only while it takes a quarter of its own. On nine real nodes, one stream got 1.50 cores beside 27 that got 4.75.
+More lenders weren't tried, and would only move the bound: all its rounds pass through one node, so it can't have half of a cluster of any size.
+`one_stream_gets_as_much_as_many_on_nine_nodes` is expected to fail.

@@ -1,14 +1,14 @@
-"""Two users ask for more than three nodes have, and get about the same. One has a single stream, without a clock.
+"""Two users ask for more than nine nodes have, and get about the same. One has a single stream.
 
-CONTROL=1 gives both twelve.
+CONTROL=1 gives both 27.
 """
 
 import time
 
 from admin_lab import CONTROL, TMP, Lab, wait
 
-lab = Lab(3)
-for user, count in (("ada", 12 if CONTROL else 1), ("bob", 12)):
+lab = Lab(9)
+for user, count in (("ada", 27 if CONTROL else 1), ("bob", 27)):
     (TMP / f"{user}.toml").write_text(
         f'name = "{user}"\nseconds = 200\n[[streams]]\nuser = "{user}"\ncount = {count}\n'
         "distance = 15\np_bulk = 0.005\nrounds_per_shot = 45\n"
