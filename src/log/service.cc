@@ -59,6 +59,12 @@ class Service::State {
   bool is_at_home() { return cluster.identity != 0 && store.node().cluster == cluster.identity; }
 
   void set_cluster(const ClusterInfo& info) {
+    // A replica that an earlier release saved has seen the recoveries of the catalog that lies beside it.
+    for (auto& [id, replica] : store.replicas()) {
+      if (replica.votes.checked_after) continue;
+      replica.votes.checked_after = info.recovered_until;
+      unsaved_checks.push_back(id);
+    }
     if (info == cluster) return;
     SG_CHECK(cluster.identity == 0 || cluster.identity == info.identity);
     const bool is_recovered = started && info.recovered_until != cluster.recovered_until;
@@ -74,6 +80,9 @@ class Service::State {
     if (is_at_home() && peers.journal_went_back() && !std::exchange(has_distrusted_journal, true)) {
       spdlog::warn("the journal is older than the rest of this node's directory; it won't vote from it");
       store.distrust();
+    }
+    if (is_at_home()) {
+      for (const StreamId id : std::exchange(unsaved_checks, {})) store.save_state(*store.find(id));
     }
     // Their replicas will compare their logs, even if nobody writes.
     for (auto& [id, replica] : store.replicas()) {
@@ -481,6 +490,7 @@ class Service::State {
   bool started = false;  ///< The constructor sends nothing, since the host may not be ready.
   bool ending_turn = false;
   bool has_distrusted_journal = false;
+  std::vector<StreamId> unsaved_checks;  ///< Until the journal is known to be this cluster's.
 };
 
 Service::Service(const ServiceOptions& options, Disk& disk, Host& host)

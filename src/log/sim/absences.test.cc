@@ -4,6 +4,7 @@
 
 #include "base/setting.testing.h"
 #include "log/sim/scenario.testing.h"
+#include "log/storage/store.h"
 
 namespace seamgrid::roundlog::sim {
 namespace {
@@ -87,9 +88,35 @@ class Absence {
             "a copy stays");
   }
 
+  /// The node is upgraded, and the stream is read past its end meanwhile. Returns whether it reports that.
+  bool reports_after_upgrade(bool misses_recovery) {
+    write(1, 100);
+    if (misses_recovery) nodes_[0].crash();
+    recover();
+    nodes_[0].crash();
+    save_as_earlier_release(nodes_[0].platter);
+    write(3, 50);
+    confirm();
+    nodes_[0].start();
+    world_.run_for(5s);
+    require(nodes_[0].service->view(stream_)->committed == nodes_[1].service->view(stream_)->committed,
+            "the node doesn't catch up");
+    return !nodes_[0].service->status().given_up.listed.empty();
+  }
+
   const Counters& counters() const { return world_.counters; }
 
  private:
+  void save_as_earlier_release(Platter& platter) {
+    SimulatedDisk disk(world_, platter, [](const auto& action) { action(); });
+    Store store(cluster_.options.service, disk, {[] {}, [](const std::string& /*reason*/) {}});
+    Replica& replica = *store.find(stream_);
+    replica.votes.checked_after = {};
+    store.save_state(replica);
+    store.flush();
+    world_.run_for(1s);
+  }
+
   Mark write(size_t shots, size_t bytes) {
     Producer producer(cluster_, stream_);
     require(producer.reaches(Writer::State::kOpen, 20s), "the stream doesn't open");
@@ -149,6 +176,13 @@ TEST(Simulation, KeepsOrNamesTheRoundsOfANodeThatMissedARecovery) {
 }
 
 TEST(Simulation, NamesNoStreamThatLostNothingInARecovery) { play(&Absence::lose_nothing); }
+
+TEST(Simulation, DoubtsAnEarlierReleasesJournalOnlyIfItMissedARecovery) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    EXPECT_FALSE(Absence(seed).reports_after_upgrade(/*misses_recovery=*/false)) << seed;
+    EXPECT_TRUE(Absence(seed).reports_after_upgrade(/*misses_recovery=*/true)) << seed;
+  }
+}
 
 /// The parameter is whether the other history's stream is on the same node.
 struct SameId : Scenario, testing::WithParamInterface<bool> {

@@ -34,7 +34,7 @@ Summary Replica::summary() const {
           votes.incarnations, votes.promised,
           votes.accepted,     committed_.mark,
           end_.mark,          votes.released,
-          std::nullopt,       votes.checked_after};
+          std::nullopt,       votes.checked_after.value_or(0)};
 }
 
 Summary Replica::full_summary() const {

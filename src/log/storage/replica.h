@@ -22,7 +22,8 @@ struct Votes {
   /// The `ClusterInfo::recovered_until` of a catalog that lacked this placement. Else 0.
   uint64_t missed_by = 0;
   /// The `ClusterInfo::recovered_until` of the last recovery after which the log was seen to be the voters'.
-  uint64_t checked_after = 0;
+  /// Earlier releases saved none, and `Service::set_cluster` supplies it.
+  std::optional<uint64_t> checked_after;
   SG_FIELDS(placement, incarnations, promised, accepted, cursor, released, missed_by, checked_after)
 
   Votes without_claims() const {
@@ -101,7 +102,7 @@ class Replica {
   }
   /// Whether that recovery may have given the stream another history, unseen by this replica.
   bool is_unchecked(uint64_t recovered_until) const {
-    return end() != 0 && votes.checked_after < recovered_until;
+    return end() != 0 && votes.checked_after.value_or(0) < recovered_until;
   }
   /// Whether these are the bytes of that entry, which must be here.
   bool is_payload(Index index, const Blob& bytes) const;

@@ -48,6 +48,7 @@ Replica& Store::create(StreamId stream, const Placement& placement, Standing sta
   Replica& replica = replicas_.try_emplace(stream, stream).first->second;
   index_.emplace(place_in_index(stream), stream, &replica);
   replica.votes.placement = placement;
+  replica.votes.checked_after = 0;
   replica.standing = standing;
   replica.label = std::move(label);
   journal_.add(DropRecord{stream});  // Damage may have left entries without a state.
