@@ -13,6 +13,6 @@ nodes for the counts, and waits after 15 s without any, unless it has all of the
 `ErrorShare.*` and `JobStream.ABacklogPassesMaxErrorsByLittle`.
 
 **Cost:** A backlog that holds the limit takes some tens of seconds to reach it. Streams with `max_errors` wait while no node near them hears a lead,
-and catch up later. An entry with a `consumer_stall` isn't held.
+and catch up later.
 
 **A wrong guess:** that whole parts add up to what is missing. One generator can be counted, and get a new part, while the others use their old ones.

@@ -214,13 +214,17 @@ void JobStream::postpone(Duration by) {
 }
 
 Round JobStream::hold_from(Time now) const {
-  if (!leeway_ || plan_.shot_length == kEndless || plan_.entry.consumer_stall) return UINT64_MAX;
+  if (!leeway_ || plan_.shot_length == kEndless) return UINT64_MAX;
   const auto [errors, hears_lead] = *leeway_;
   const std::optional<RoundClock> clock = plan_.clock(clock_.start);
   if (!clock) return errors > 0 || hears_lead ? UINT64_MAX : 0;
   const Deliveries seen = checker_->deliveries();
-  const Round near =
-      clock->due_by(clock->due(seen.position.round + plan_.shot_length) + JobPolicy::kAheadOfCorrections);
+  // While its consumer stalls it goes on at its clock's pace, but sends no backlog.
+  const Duration stalled = plan_.consumer_stalls(now - clock_.start)
+                               ? now - clock_.start - from_seconds(plan_.entry.consumer_stall->at_s)
+                               : Duration::zero();
+  const Round near = clock->due_by(clock->due(seen.position.round + plan_.shot_length) +
+                                   JobPolicy::kAheadOfCorrections + std::max(stalled, Duration::zero()));
   // One that keeps up passes the limit only by the age of the lead's counts.
   if (errors <= 0) return hears_lead && near >= clock->due_by(now) ? near : 0;
   // Errors are known only as corrections come, so it sends what should make a quarter of those it may.

@@ -292,8 +292,10 @@ TEST(JobStream, WithoutARateItGetsTheTimeThatItsRunHasMissed) {
   }
 }
 
-TEST(JobStream, ABacklogPassesMaxErrorsByLittle) {
+/// The errors of a stream that is an hour behind its clock, for a limit of 100.
+uint64_t errors_of_a_backlog(const std::optional<ConsumerStall>& stall) {
   StreamPlan plan = small_plan(70, 350);
+  plan.entry.consumer_stall = stall;
   plan.entry.stop_rules = {.max_shots = 2000, .max_errors = 100};
   FakeCluster cluster;
   cluster.plant("s", plan.device->model, {});
@@ -310,9 +312,22 @@ TEST(JobStream, ABacklogPassesMaxErrorsByLittle) {
                 left ? std::optional(Leeway{static_cast<double>(*left)}) : std::nullopt);
   }
   workers.stop();
-  const Tally tally = stream.checker().deliveries().tally;
-  EXPECT_GE(tally.errors, 100);
-  EXPECT_LE(tally.errors, 115) << "two seconds are ten shots";
+  return stream.checker().deliveries().tally.errors;
+}
+
+TEST(JobStream, ABacklogPassesMaxErrorsByLittle) {
+  const uint64_t errors = errors_of_a_backlog(std::nullopt);
+  EXPECT_GE(errors, 100);
+  EXPECT_LE(errors, 115) << "two seconds are ten shots";
+}
+
+TEST(JobStream, AStallLetsNoBacklogPassMaxErrors) {
+  // Long past, under way as the backlog starts, and yet to come.
+  for (const ConsumerStall stall : {ConsumerStall{1, 100}, {3600, 1}, {1e6, 100}}) {
+    const uint64_t errors = errors_of_a_backlog(stall);
+    EXPECT_GE(errors, 100) << stall.at_s;
+    EXPECT_LE(errors, 115) << stall.at_s;
+  }
 }
 
 TEST(StreamFigures, ThoseThatNoGeneratorCouldHaveSavedAreRefused) {

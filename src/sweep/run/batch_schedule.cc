@@ -138,7 +138,9 @@ Round BatchSchedule::batch_end(Time now, Round delivered) const {
     most = std::min(most, std::max({next_ + 1, due, clock_->due_by(clock_->due(next_) + kLongestWait)}));
     gather_until =
         std::max(due, std::min(next_ + small_batch_, clock_->due_by(clock_->due(end - 1) + kLinger)));
-  } else if (plan_.awaits_errors() && !plan_.entry.consumer_stall && !length_declared_) {
+  } else if (plan_.awaits_errors() && !length_declared_ &&
+             !plan_.consumer_stalls(pace_.time_used.value_or(now) - start_ +
+                                    from_seconds(plan_.entry.start_s))) {
     most = std::clamp(delivered + allowed_ahead(delivered), origin_.round + next_, origin_.round + most) -
            origin_.round;
   }

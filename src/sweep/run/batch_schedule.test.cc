@@ -130,6 +130,23 @@ TEST(BatchSchedule, StartsNoShotOnceThereAreEnoughErrors) {
   EXPECT_EQ(claims.back().end(), 3000);
 }
 
+TEST(BatchSchedule, OnlyWhileItsConsumerStallsDoesAStreamRunAheadOfItsErrors) {
+  StreamPlan plan = small_plan(100, std::nullopt);
+  plan.entry.stop_rules = {.max_shots = 100, .max_errors = 5};
+  plan.entry.start_s = 1;
+  plan.entry.consumer_stall = {.at_s = 2, .for_s = 1};
+  const auto sent = [&](double now_s, std::optional<Time> time_used = std::nullopt) {
+    BatchSchedule schedule(plan, kStart, std::nullopt);
+    schedule.set_pace({.time_used = time_used});
+    while (schedule.claim(at(now_s), 0)) continue;
+    return schedule.due_by(at(now_s));
+  };
+  EXPECT_EQ(sent(1.5), 1024);
+  EXPECT_EQ(sent(2.5), 10'000);
+  EXPECT_EQ(sent(3.5), 1024);
+  EXPECT_EQ(sent(60, at(2.5)), 10'000);
+}
+
 TEST(BatchSchedule, AHoldLetsTheShotUnderWayEndAndDropsNoRound) {
   const StreamPlan plan = small_plan(100, 1000);
   BatchSchedule schedule(plan, kStart, at(10));
