@@ -14,5 +14,4 @@ model the node has yet to read counts as one like the wanted one.
 
 **Cost:** Near a limit, openings that race take further turns through etcd.
 
-**Its limit:** The catalog doesn't know sizes, so a racing stream is taken to be as large as the one being judged. Small streams that race with a much larger one
-may so pass the limit by their own reserve. Appends are judged by what is really held.
+**Its limit:** [Streams of two sizes](bug-tiny_streams_that_race_a_large_one_keep_within_a_users_limit.md).

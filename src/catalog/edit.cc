@@ -44,8 +44,14 @@ void CatalogEdit::create(StreamRecord stream) {
   if (!add({.key = keys_.of(stream), .value = write_record(stream)})) return;
   ++created_;
   created_counts_.add(stream);
+  created_models_[stream.user].insert(stream.model_id);
   // The name's own key would show no trace of a stream that came and went meanwhile.
   unchanged_.insert(keys_.of(Tombstone{name_group(stream)}));
+}
+
+bool CatalogEdit::creates_another_model(const StreamRecord& stream) const {
+  const auto models = created_models_.find(stream.user);
+  return models != created_models_.end() && models->second.size() > models->second.count(stream.model_id);
 }
 
 // Each creation rewrites its node's count of deletions, so those few keys show when the last one was. That is

@@ -19,6 +19,8 @@ class CatalogEdit {
   const IndexedCatalog& catalog() const { return catalog_; }
   /// The streams that this edit creates.
   const StreamCounts& created() const { return created_counts_; }
+  /// Whether one of them has this stream's user, but not its model.
+  bool creates_another_model(const StreamRecord& stream) const;
 
   // A write of what the catalog already holds does nothing.
   void put(const Member& member);
@@ -67,6 +69,7 @@ class CatalogEdit {
   bool has_command_ = false;
   size_t created_ = 0;
   StreamCounts created_counts_;
+  std::map<std::string, std::set<std::string>> created_models_;  ///< By user.
   std::set<NameGroup> deleted_groups_;
   size_t writes_wanted_ = 0;
 };

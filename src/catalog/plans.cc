@@ -216,14 +216,20 @@ void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext
                 wanted.user, allowed);
   }
   size_t left = allowed - held;
-  if (room.streams < allowed) {
-    const size_t newer = std::count_if(catalog.streams.upper_bound(room.revision), catalog.streams.end(),
-                                       [&](const auto& other) { return other.second.user == wanted.user; });
+  const bool is_scarce = OpeningRoom::is_scarce(room.streams);
+  if (room.streams < allowed || is_scarce) {
+    size_t newer = 0;
+    for (const auto& [id, other] :
+         std::ranges::subrange(catalog.streams.upper_bound(room.revision), catalog.streams.end())) {
+      if (other.user != wanted.user) continue;
+      if (is_scarce && other.model_id != wanted.model_id) return;
+      newer++;
+    }
     if (newer >= room.streams) return;
     left = std::min(left, room.streams - newer);
   }
   // The streams already in this edit may use up the rest, but only if it commits.
-  if (edit.created().of_user(wanted.user) >= left) {
+  if (edit.created().of_user(wanted.user) >= left || (is_scarce && edit.creates_another_model(wanted))) {
     edit.defer();
     return;
   }

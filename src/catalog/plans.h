@@ -10,7 +10,7 @@
 
 namespace seamgrid {
 
-/// Creates nothing if the name may have been deleted after the revision `as_of`, or if other streams have
+/// Creates nothing if the name may have been deleted after the revision `as_of`, or if other streams may have
 /// taken the `room`.
 void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext& context, CatalogEdit& edit,
                    const OpeningRoom& room = {});

@@ -80,6 +80,23 @@ TEST_F(Plans, SpreadCopiesAndEachModelsDecodingEvenly) {
   }
 }
 
+TEST_F(Plans, CreateNoStreamNearItsLimitBesideANewOneOfUnknownSize) {
+  found(3, 0);
+  const auto open = [&](const std::string& name, const OpeningRoom& room, CatalogEdit& edit) {
+    plan_creation({.user = "ada", .name = name, .model_id = "small"}, kAnyRevision, context_, edit, room);
+  };
+  const OpeningRoom stale{catalog_->revision, 20};
+  run([&](CatalogEdit& edit) {
+    plan_creation({.user = "ada", .name = "large", .model_id = "large"}, kAnyRevision, context_, edit);
+    open("in-its-transaction", stale, edit);
+  });
+  run([&](CatalogEdit& edit) { open("after-it", stale, edit); });
+  EXPECT_THAT(catalog_->streams, SizeIs(1));
+  const OpeningRoom judged_again{catalog_->revision, 2};
+  for (const char* name : {"a", "b", "c"}) run([&](CatalogEdit& edit) { open(name, judged_again, edit); });
+  EXPECT_THAT(catalog_->streams, SizeIs(3));
+}
+
 TEST_F(Plans, KeepNewRulesOffUntilEveryNodeHasThem) {
   found(3, 0);
   const auto create_under = [&](uint32_t version) {

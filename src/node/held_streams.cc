@@ -2,6 +2,7 @@
 
 #include "base/backoff.h"
 #include "base/error.h"
+#include "catalog/opening_room.h"
 #include "node/batch_check.h"
 #include "protocol/readiness.h"
 #include "rounds/window_size.h"
@@ -189,18 +190,20 @@ std::optional<NoRoom> HeldStreams::check_room(const StreamRecord& wanted, const 
 
 size_t HeldStreams::count_room(const StreamRecord& wanted, const UserLimits& limits, const ReadyModel& model,
                                std::map<RunTag, uint64_t> promised) const {
-  size_t room =
+  const size_t room =
       admission_.count_room(wanted, limits, kReservedWindows * model.window_bytes, model.model.bytes().size(),
                             awaited_bytes(wanted.user, std::move(promised)));
+  size_t unmeasured = 0;
   for (const auto& [model_id, missing] : wanted_) {
     if (loop_.now() - missing.since > kModelIsDue) continue;  // It may exist nowhere.
-    room -= std::min<size_t>(room, std::ranges::count_if(missing.streams, [&](StreamId id) {
-                               const HeldStream& other = *streams_.at(id);
-                               return other.record.user == wanted.user && other.record.job_run == 0 &&
-                                      other.model_bytes == 0 && other.view.end.round == 0;
-                             }));
+    unmeasured += std::ranges::count_if(missing.streams, [&](StreamId id) {
+      const HeldStream& other = *streams_.at(id);
+      return other.record.user == wanted.user && other.record.job_run == 0 && other.model_bytes == 0 &&
+             other.view.end.round == 0;
+    });
   }
-  return room;
+  const size_t left = room - std::min(room, unmeasured);
+  return unmeasured != 0 && OpeningRoom::is_scarce(left) ? 0 : left;
 }
 
 uint64_t HeldStreams::awaited_bytes(const std::string& user, std::map<RunTag, uint64_t> promised) const {

@@ -91,7 +91,7 @@ class HeldStreams {
   std::optional<NoRoom> check_room(const StreamRecord& wanted, const UserLimits& limits,
                                    const ReadyModel& model, std::map<RunTag, uint64_t> promised = {}) const;
   /// How many such streams can be opened here. Each new one of its user's whose model is yet to be read
-  /// counts as one of them.
+  /// counts as one of them, or as all if they are scarce.
   size_t count_room(const StreamRecord& wanted, const UserLimits& limits, const ReadyModel& model,
                     std::map<RunTag, uint64_t> promised = {}) const;
   /// See `Admission::set_disk_room`.

@@ -99,6 +99,9 @@ TEST_F(HeldStreamsTest, ANewStreamTakesRoomWhileItsModelIsStillSought) {
   streams.place({.id = 2, .user = "ada", .model_id = std::string(64, 'a')}, limits.user.bounds);
   streams.place({.id = 3, .user = "bob", .model_id = std::string(64, 'a')}, limits.user.bounds);
   EXPECT_EQ(streams.count_room(record, limits.user, *stream->model), room - 1);
+  UserLimits tight = limits.user;
+  tight.bounds.unread_bytes = 100 * stream->model->window_bytes;
+  EXPECT_EQ(streams.count_room(record, tight, *stream->model), 0) << "it may be far larger";
 }
 
 TEST_F(HeldStreamsTest, AnIdleStreamKeepsItsRoom) {
