@@ -78,7 +78,7 @@ A third model that wrote none of the code compared these with the tests at f6cc9
 | `KernelTest.MatchesTheReferenceWhenClustersGrowForThousandsOfTicks` skips it | As strict. It is new, `strace` shows that it starts no thread, and the other sanitizers run it. |
 | `tests/model_rules.py` ignores coordinates of 1e18 or more | As strict. The oracle followed the program, but edges must still be equal, and the manual states the limit. With the old oracle the new test fails at 1e18, -1e18 and 1e300, and passes at 9e17. |
 
-It also changed these, where an outcome could hang on the machine's speed. None had been seen to fail, and nobody else has checked the changes yet.
+It also changed these, where an outcome could hang on the machine's speed. None had been seen to fail.
 
 | Test | What could happen | Change |
 |---|---|---|
@@ -91,3 +91,21 @@ It also changed these, where an outcome could hang on the machine's speed. None 
 | `test_a_node_rejoins_after_the_sockets_were_cleaned_away`, `test_clients_that_wait_for_the_catalog_keep_no_majority_from_resuming` | After `up`, one `status` had to find the nodes serving within 3 s. | They wait for that. `up` must still succeed. |
 
 `test_recover_names_a_stream_before_it_accepts_its_loss` is unchanged. It lets `recover` run in steps of 50 ms, so on a very slow machine that could time out.
+
+## From 560929a to b0fcc68
+
+A fourth model that wrote none of the code read these changes, those of the table above included. It ran none of the tests.
+
+| Test | Verdict |
+|---|---|
+| `faults/streams.py` has an `accurate` stream | **Another workload**, and mended. The seeds went by the number of streams, so the old five drew other shots. They have their old seeds again. |
+| `test_a_node_rejoins_after_the_sockets_were_cleaned_away`, `test_clients_that_wait_for_the_catalog_keep_no_majority_from_resuming` | **Looser**, and undone. `up` promises that the nodes serve when it returns. As they were, both passed 8 of 8 runs on a busy machine. |
+| `test_an_absent_node_keeps_its_streams_through_the_recovery_of_a_fork` | The same assertions, but **narrower**: `recover` no longer meets the node while it restarts. |
+| `test_recover_keeps_the_fuller_of_a_runs_two_results` | As strict, with a new case. It waits for a node's files, so it no longer shows that `safe_to_stop` covers a job's result. |
+| `test_a_sweep_that_slept_goes_on_after_the_nodes_seal_its_shots` | As strict. `stop_s` replaces `max_shots`, whose shots are no longer sealed. A new test has the old entry. |
+| The scripts `a_logged_point_gets_its_seconds_through_an_outage`, `a_consumer_that_hides_its_waiting_meets_the_bound` and `a_renewal_of_the_second_release_holds_after_recover` are gone | **Narrower**: unit and simulator tests replace them, and none on real nodes. |
+| The script `rounds_of_a_missed_move_are_kept_or_named` is gone | **Narrower**: `test_lost_rounds_are_named.py` has no missed move. It didn't check the simulator for one. |
+| Three other scripts that are gone | As strict: each has a successor on real nodes. |
+| `scripts/sanitize` | Stricter on the whole, but the thread sanitizer leaves out `*PlantedBug*`. |
+| The fault runner's wait for its job, `tar_copies_a_running_sweep`, `ClaimsWithinTheReserveStopAtTwiceTheUsersBound`, and tests of `JobMemory` and `Cells` | Stricter. |
+| The rest of the table above, `test_slurm.py`, `test_a_whole_shot_may_pass_its_streams_bound_but_never_waits_for_ever`, `JobStream.WithoutARateItGetsTheTimeThatItsRunHasMissed`, `Rebuild.KeepsTheLatestCertificateThatAnyCopyKnows` | As strict. |

@@ -32,7 +32,7 @@ def test_a_node_rejoins_after_the_sockets_were_cleaned_away(cluster: Cluster) ->
                 shutil.rmtree(held.resolve())
     cluster.kill(2)
     cluster.up()
-    wait_until(lambda: [node["state"] for node in cluster.status()["nodes"]] == 3 * ["serving"])
+    assert [node["state"] for node in cluster.status()["nodes"]] == 3 * ["serving"]
 
 
 @needs_root
@@ -82,4 +82,4 @@ def test_clients_that_wait_for_the_catalog_keep_no_majority_from_resuming(
             waiter = stack.enter_context(subprocess.Popen(["sh", "-c", ask, PROGRAM, cluster.file], **quiet))
             stack.callback(os.killpg, waiter.pid, 9)
         cluster.up("--only", 1)
-        wait_until(lambda: cluster.node(1)["state"] == "serving")
+        assert cluster.node(1)["state"] == "serving"

@@ -65,7 +65,10 @@ def draw_samples(folder: Path, seed: int) -> None:
             distance=stream.distance, rounds=stream.rounds_per_shot, p_bulk=stream.p_bulk
         )
         error_model(circuit).to_file(model_file(folder, stream))
-        shots = circuit.compile_detector_sampler(seed=seed * len(STREAMS) + index).sample(_SAMPLES)
+        # A stream that is added changes no other's shots.
+        shots = circuit.compile_detector_sampler(seed=(index // 5 << 32) + seed * 5 + index % 5).sample(
+            _SAMPLES
+        )
         np.savez_compressed(folder / f"{stream.name}.npz", shots=shots, starts=_round_starts(circuit, stream))
 
 
