@@ -9,7 +9,9 @@ from admin_lab import *
 
 lab = Lab(3)
 cluster = seamgrid.Cluster(lab.file)
-circuit = stim.Circuit.generated("surface_code:rotated_memory_z", distance=15, rounds=20000, after_clifford_depolarization=0.005)
+circuit = stim.Circuit.generated(
+    "surface_code:rotated_memory_z", distance=15, rounds=20000, after_clifford_depolarization=0.005
+)
 model = seamgrid.Model.from_stim_circuit(circuit)
 big, small = model.with_window(core=15500, buffer=20), model.with_window(core=30, buffer=20)
 for each in big, small:  # The nodes get to know both models.
