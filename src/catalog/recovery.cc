@@ -34,13 +34,15 @@ std::vector<NodeId> own_clusters_nodes(const std::map<NodeId, Catalog>& copies) 
 }
 
 /// Gives the listed stream this placement, unless it names a machine that the catalog lacks.
-void take_placement(const StreamRecord& stream, IndexedCatalog& merged) {
+void take_placement(const StreamRecord& stream, IndexedCatalog& merged, RebuiltCatalog& result) {
   StreamRecord moved = *merged->stream(stream.id);
   std::tie(moved.placement, moved.replicas, moved.moving_to) =
       std::tie(stream.placement, stream.replicas, stream.moving_to);
   const auto is_member = [&](NodeId node) { return merged->members.contains(node); };
   if (std::ranges::all_of(moved.replicas, is_member) && std::ranges::all_of(moved.moving_to, is_member))
     merged.apply({merged->revision, {moved}});
+  else if (StreamRecord& latest = result.on_strangers[moved.id]; latest.placement < moved.placement)
+    latest = moved;
 }
 
 void keep(StreamRecord stream, IndexedCatalog& merged, RebuiltCatalog& result) {
@@ -49,7 +51,7 @@ void keep(StreamRecord stream, IndexedCatalog& merged, RebuiltCatalog& result) {
     if (same_id->token != stream.token && std::ranges::count(result.left_out, stream) == 0)
       result.left_out.push_back(stream);
     if (same_id->token == stream.token && same_id->placement < stream.placement)
-      take_placement(stream, merged);
+      take_placement(stream, merged, result);
     return;
   }
   if (const StreamRecord* const namesake = merged.stream(stream.user, stream.name)) {
@@ -200,6 +202,33 @@ void replace_machine(RebuiltCatalog& rebuilt, NodeId gone, NodeId successor) {
     std::ranges::replace(stream.replicas, gone, successor);
     std::ranges::replace(stream.moving_to, gone, successor);
     stream.placement = rebuilt.catalog.revision;
+  }
+}
+
+void replace_strangers(RebuiltCatalog& rebuilt, const std::set<NodeId>& expected) {
+  Catalog& catalog = rebuilt.catalog;
+  const auto is_stranger = [&](NodeId node) { return !catalog.members.contains(node); };
+  std::erase_if(rebuilt.on_strangers, [&](const auto& entry) {
+    const StreamRecord& later = entry.second;
+    const auto is_awaited = [&](NodeId node) { return is_stranger(node) && later.is_on(node); };
+    return catalog.streams.at(later.id).placement >= later.placement ||
+           std::ranges::any_of(expected, is_awaited) ||
+           (std::ranges::none_of(later.replicas, is_stranger) &&
+            std::ranges::none_of(later.moving_to, is_stranger));
+  });
+  for (const auto& [id, later] : rebuilt.on_strangers) {
+    StreamRecord& stream = catalog.streams.at(id);
+    std::vector<NodeId> replicas;
+    for (const auto& nodes : {later.replicas, later.moving_to, stream.replicas}) {
+      for (const NodeId node : nodes) {
+        if (replicas.size() < later.replicas.size() && !is_stranger(node) &&
+            std::ranges::count(replicas, node) == 0)
+          replicas.push_back(node);
+      }
+    }
+    stream.replicas = std::move(replicas);
+    stream.moving_to.clear();
+    stream.placement = catalog.revision;
   }
 }
 

@@ -20,6 +20,8 @@ struct RebuiltCatalog {
   RunsByJob runs_left_out;
   /// Machines that have left, each with the one that has its streams now.
   std::map<NodeId, NodeId> replaced;
+  /// Each stream's latest placement that the catalog couldn't take, since it lacks one of those machines.
+  std::map<StreamId, StreamRecord> on_strangers;
 };
 
 /// A `Lineage::base` for a recovery: far past `newest`, the highest revision or base that any node has named.
@@ -36,6 +38,11 @@ void keep_job(RebuiltCatalog& rebuilt, const JobRecord& job);
 
 /// `successor` must be a member.
 void replace_machine(RebuiltCatalog& rebuilt, NodeId gone, NodeId successor);
+
+/// Replicas never go back to an earlier placement. So each stream of `on_strangers` gets a new one, with
+/// listed replicas in the strangers' places, and only those streams stay there. One that names an `expected`
+/// machine waits for it.
+void replace_strangers(RebuiltCatalog& rebuilt, const std::set<NodeId>& expected);
 
 /// What `catalog` should hold of the users that only `copy` has, or whose certificate it has revoked or
 /// replaced.

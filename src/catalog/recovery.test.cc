@@ -67,7 +67,7 @@ TEST(Rebuild, KeepsBothSidesOfAForkAndEveryRevocation) {
   shorter.streams[1152] = {.id = 1152, .user = "ada", .name = "same id", .token = 9};
   shorter.users.at("ada").revoked = true;
   const Catalog longer = branch(32, 1152, "same name", 3000);
-  const auto [catalog, source, left_out, renamed, runs_left_out, replaced] =
+  const auto [catalog, source, left_out, renamed, runs_left_out, replaced, on_strangers] =
       rebuild_catalog({{0, shorter}, {1, longer}, {2, {}}}, recovery_base(3000));
 
   EXPECT_EQ(source, 1);
@@ -123,6 +123,25 @@ TEST(Rebuild, KeepsTheStreamsOfASecondRecoveryFromOneBackup) {
   second.lineage.terms.push_back({.number = 2, .id = 42, .first_revision = id});
   second.streams[id] = {.id = id, .user = "ada", .name = "second", .placement = id, .token = 2};
   EXPECT_TRUE(recovered_from({{0, recovered_from({{0, first}})}, {1, second}}).streams.contains(id));
+}
+
+TEST(Rebuild, OutdatesAPlacementOnAMachineThatIsGone) {
+  Catalog restored = branch(31, 1024, "ours", 9000);
+  restored.members = {{0, {.id = 0}}, {1, {.id = 1}}, {2, {.id = 2}}};
+  restored.streams.at(512).replicas = {1, 0, 2};
+  Catalog late = branch(32, 1025, "theirs", 2000);
+  late.members = {{1, {.id = 1}}, {2, {.id = 2}}, {3, {.id = 3}}};
+  late.streams.at(512).replicas = {1, 3, 2};
+  late.streams.at(512).placement = 1500;
+  const auto stream_after = [&](const std::set<NodeId>& expected) {
+    RebuiltCatalog rebuilt = rebuild_catalog({{0, restored}, {2, late}}, 10'000);
+    replace_strangers(rebuilt, expected);
+    EXPECT_EQ(rebuilt.on_strangers.contains(512), !expected.contains(3));
+    return rebuilt.catalog.streams.at(512);
+  };
+  EXPECT_THAT(stream_after({0, 1, 2}).replicas, ElementsAre(1, 2, 0));
+  EXPECT_EQ(stream_after({0, 1, 2}).placement, 10'000U);
+  EXPECT_EQ(stream_after({0, 1, 2, 3}), restored.streams.at(512));
 }
 
 TEST(Rebuild, RevokesNoMachineThatItKeeps) {

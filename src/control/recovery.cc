@@ -156,6 +156,8 @@ RebuiltCatalog rebuild_from(const Administration& cluster, ClusterStatus& status
   }
   for (const auto& [id, answer] : arrived) rebuilt.catalog.members.emplace(id, cluster.cluster().node(id));
   for (const auto& [gone, successor] : successors) replace_machine(rebuilt, gone, successor);
+  const auto expected = status.nodes | std::views::keys;
+  replace_strangers(rebuilt, {expected.begin(), expected.end()});
   return rebuilt;
 }
 
@@ -292,7 +294,9 @@ RecoveryReport Recovery::examine() const {
       return !now.nodes.contains(node) || !now.nodes.at(node).reply ||
              !has_intact_disk(*now.nodes.at(node).reply);
     });
-    if (all_are_old || others >= majority_of(stream.replicas.size())) report.in_doubt[id] = stream;
+    if (all_are_old || others >= majority_of(stream.replicas.size()) ||
+        report.rebuilt->on_strangers.contains(id))
+      report.in_doubt[id] = stream;
   }
   return report;
 }
