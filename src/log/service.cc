@@ -266,10 +266,7 @@ class Service::State {
     if (replica == nullptr) return;
     mender.on_copy(from, *replica, copy);
     if (replica->contradicts(copy.after.mark)) rejoin.on_fork(*replica, copy.summary);
-    if (would_skip_unchecked(*replica, copy)) {
-      give_up(*replica);
-      replica->votes.checked_after = last_recovery(copy.summary);
-    }
+    if (would_skip(*replica, copy)) before_skip(*replica, copy.summary);
     // Between lost replicas, entries may fill holes.
     if (replica->standing == Standing::kLost || rejoin.heeds(*replica, copy.summary))
       repair.on_copy(from, *replica, copy);
@@ -356,11 +353,18 @@ class Service::State {
     store.save_state(replica);
   }
 
-  /// Whether the copy would take a whole replica past rounds that a recovery may have lost without it.
-  bool would_skip_unchecked(const Replica& replica, const Copy& copy) const {
-    return replica.is_unchecked(last_recovery(copy.summary)) && replica.standing != Standing::kLost &&
-           !rejoin.accepts_losses(replica.id) && rejoin.heeds(replica, copy.summary) && copy.trimmed &&
-           copy.after.mark.index > replica.commit() && !replica.holds(copy.after.mark);
+  /// Whether the copy would take a whole replica past its rounds, with no mark to compare them by.
+  bool would_skip(const Replica& replica, const Copy& copy) const {
+    return replica.end() != 0 && replica.standing != Standing::kLost && rejoin.heeds(replica, copy.summary) &&
+           copy.trimmed && copy.after.mark.index > replica.commit() && !replica.holds(copy.after.mark);
+  }
+
+  /// Sets its rounds aside if the source may never have had them.
+  void before_skip(Replica& replica, const Summary& source) {
+    if (rejoin.accepts_losses(replica.id)) return store.keep_copy();  // The operator has been told.
+    if (!rejoin.take_news_of_old_disks(replica) && !replica.is_unchecked(last_recovery(source))) return;
+    give_up(replica);
+    replica.votes.checked_after = last_recovery(source);
   }
 
   void give_up(const Replica& replica) {

@@ -168,8 +168,12 @@ void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip)
   // A writer that reaches this replica will send what it lacks, or else tell it to fetch.
   const bool is_fed =
       replica.standing == Standing::kVoter && now - writer_heard_here(replica, watch) < kWriterSilentAfter;
-  if (!is_fed && rejoin_.heeds(replica, gossip.summary) && is_behind(replica, gossip.summary) &&
-      replica.votes.placement.has(options_.self)) {
+  // A copy could take it past its own rounds, before it knows whether the others ever had them.
+  const bool is_too_soon =
+      rejoin_.awaits_first_answers(replica) &&
+      gossip.summary.released.position > replica.checkpoint_at(replica.commit()).position();
+  if (!is_fed && !is_too_soon && rejoin_.heeds(replica, gossip.summary) &&
+      is_behind(replica, gossip.summary) && replica.votes.placement.has(options_.self)) {
     repair_.request(replica, from);
   }
   // A cursor may have 4 KB of state, so it goes only to a replica that lacks it, or that doesn't say. Late

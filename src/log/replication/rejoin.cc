@@ -138,6 +138,7 @@ void Rejoin::on_response(NodeId from, Replica& replica, const RecoveryResponse& 
   if (response.summary.incarnations.of(from) < replica.votes.incarnations.of(from))
     peers_.send(from, Gossip{replica.id, replica.summary(), UINT32_MAX});
   attempt->second.responses[from] = response;
+  if (response.known_old && attempt->second.incarnation == 0) attempt->second.old_disks.insert(from);
   attempt->second.lately_answered.push_back(from);
   attempt->second.unanswered[from] = 0;
   advance(replica);
@@ -221,6 +222,19 @@ bool Rejoin::is_undecided(const Replica& replica) const {
   if (replica.standing != Standing::kLost) return false;
   const auto attempt = attempts_.find(replica.id);
   return attempt != attempts_.end() && attempt->second.incarnation == 0;
+}
+
+bool Rejoin::awaits_first_answers(const Replica& replica) const {
+  if (replica.standing != Standing::kRestarted) return false;
+  const auto attempt = attempts_.find(replica.id);
+  return attempt != attempts_.end() && attempt->second.incarnation == 0;
+}
+
+bool Rejoin::take_news_of_old_disks(const Replica& replica) {
+  const auto attempt = attempts_.find(replica.id);
+  if (attempt == attempts_.end()) return false;
+  const std::set<NodeId> old_disks = std::exchange(attempt->second.old_disks, {});
+  return replica.votes.placement.has_quorum([&](NodeId node) { return old_disks.contains(node); });
 }
 
 void Rejoin::on_fork(Replica& replica, const Summary& other) {

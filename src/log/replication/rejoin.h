@@ -32,6 +32,10 @@ class Rejoin {
   bool heeds(const Replica& replica, const Summary& other) const;
   /// It is lost, and keeps its cursor and rounds as they are until voters or an operator decide.
   bool is_undecided(const Replica& replica) const;
+  /// It has restarted, and too few have answered to tell whether their history is its own.
+  bool awaits_first_answers(const Replica& replica) const;
+  /// Whether a quorum said in those answers that its disks have gone back. True only once.
+  bool take_news_of_old_disks(const Replica& replica);
   /// The other has committed entries that contradict the replica's.
   void on_fork(Replica& replica, const Summary& other);
 
@@ -61,6 +65,7 @@ class Rejoin {
     bool is_copying =
         false;  ///< Voters' answers have sufficed since the last retry, and it lacks only entries.
     uint32_t quiet_retries = 0;
+    std::set<NodeId> old_disks;  ///< Those that said so before it took an incarnation.
     bool accepts_losses = false;
     std::vector<NodeId> former_holders;  ///< The operator's order named them, and they are heard too.
     // The replica's, before it asked under this nonce.

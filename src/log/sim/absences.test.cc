@@ -88,6 +88,44 @@ class Absence {
             "a copy stays");
   }
 
+  /// The others go back with no recovery, and the stream is read past the node's end before it returns.
+  void lose_rounds_unnoticed() {
+    if (world_.chance(0.5)) move({0, 1, 2, 3, 4});
+    write(1, 100);
+    std::vector<Platter> backup;
+    for (Node& node : nodes_) node.crash();
+    for (Node& node : nodes_) {
+      backup.push_back(node.platter);
+      node.start();
+    }
+    write(1 + world_.below(3), 100);
+    for (Node& node : nodes_) node.crash();
+    world_.run_for(100ms);
+    cluster_.checkers[stream_] = {};
+    for (NodeId id = 1; id < nodes_.size(); ++id) {
+      nodes_[id].platter = backup[id];
+      nodes_[id].start();
+    }
+    write(8, 50);
+    confirm();
+    for (const NodeId id : {1, 2, 3, 4}) {
+      nodes_[id].crash();
+      nodes_[id].start();
+      world_.run_for(5s);
+    }
+    nodes_[0].start();
+    world_.run_for(5s);
+    if (!nodes_[0].service->status().streams_in_doubt.empty()) {
+      for (Node& node : nodes_) node.run([&] { node.service->accept_losses({}); });
+      world_.count("in doubt");
+      world_.run_for(5s);
+    } else {
+      require(!nodes_[0].service->status().given_up.listed.empty(), "nothing names the stream");
+      world_.count("given up");
+    }
+    require(world_.counters["journal copied aside"] != 0, "the rounds weren't set aside");
+  }
+
   /// The node is upgraded, and the stream is read past its end meanwhile. Returns whether it reports that.
   bool reports_after_upgrade(bool misses_recovery) {
     write(1, 100);
@@ -176,6 +214,11 @@ TEST(Simulation, KeepsOrNamesTheRoundsOfANodeThatMissedARecovery) {
 }
 
 TEST(Simulation, NamesNoStreamThatLostNothingInARecovery) { play(&Absence::lose_nothing); }
+
+TEST(Simulation, NamesTheRoundsOfAReplicaWhosePeersWentBackUnnoticed) {
+  Counters counters = play(&Absence::lose_rounds_unnoticed);
+  for (const char* way : {"in doubt", "given up"}) EXPECT_GT(counters[way], 0U) << way;
+}
 
 TEST(Simulation, DoubtsAnEarlierReleasesJournalOnlyIfItMissedARecovery) {
   for (uint64_t seed = 0; seed < 10; ++seed) {
