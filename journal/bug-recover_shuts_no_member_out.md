@@ -10,5 +10,4 @@ stayed without a quorum.
 
 **Test:** `Rebuild.RevokesNoMachineThatItKeeps`, seen failing without the fix.
 
-**Cost:** A revocation names no node, so that copy's other revocations are left out too. Those machines are no members, and
-`machine remove N` revokes them again.
+**Cost:** A revocation names no node, so that copy's other revocations were left out too, until [a later fix](bug-a_late_disks_revocation_of_a_machine_holds.md).

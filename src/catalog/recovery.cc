@@ -188,6 +188,28 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
   return result;
 }
 
+void prefer_held_results(std::map<NodeId, Catalog>& copies,
+                         const std::map<NodeId, std::vector<RunTag>>& lacked) {
+  std::map<RunTag, std::vector<JobRun>> held;
+  for (const auto& [node, copy] : copies) {
+    for (const auto& [id, job] : copy.jobs) {
+      for (const JobRun& run : job.runs) {
+        if (run.result.bytes != 0 && std::ranges::count(lacked.at(node), run.tag) == 0)
+          held[run.tag].push_back(run);
+      }
+    }
+  }
+  for (auto& [node, copy] : copies) {
+    for (auto& [id, job] : copy.jobs) {
+      JobRun& last = job.runs.back();
+      const std::vector<JobRun>& ends = held[last.tag];
+      if (last.result.bytes != 0 && !ends.empty() &&
+          std::ranges::count(ends, last.result, &JobRun::result) == 0)
+        last = ends.front();
+    }
+  }
+}
+
 void keep_job(RebuiltCatalog& rebuilt, const JobRecord& job) {
   JobRecord& kept = rebuilt.catalog.jobs.try_emplace(job.id, job).first->second;
   kept = merged(kept, job).value_or(kept);
@@ -232,12 +254,14 @@ void replace_strangers(RebuiltCatalog& rebuilt, const std::set<NodeId>& expected
   }
 }
 
-std::vector<std::string> later_revocations(const Catalog& copy, const Catalog& catalog) {
-  const auto is_in_copy = [&](NodeId id) { return copy.members.contains(id); };
+std::vector<std::string> later_revocations(const Catalog& copy, const Catalog& catalog,
+                                           const std::map<NodeId, std::string>& certificates) {
+  const auto is_known = [&](NodeId id) { return copy.members.contains(id) || certificates.contains(id); };
   std::vector<std::string> later;
-  if (!std::ranges::all_of(catalog.members | std::views::keys, is_in_copy)) return later;
+  if (!std::ranges::all_of(catalog.members | std::views::keys, is_known)) return later;
   std::ranges::copy_if(copy.revoked_machines, std::back_inserter(later), [&](const std::string& serial) {
-    return std::ranges::count(catalog.revoked_machines, serial) == 0;
+    return std::ranges::count(catalog.revoked_machines, serial) == 0 &&
+           std::ranges::count(certificates | std::views::values, serial) == 0;
   });
   return later;
 }

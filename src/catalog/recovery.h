@@ -33,6 +33,11 @@ uint64_t recovery_base(uint64_t newest, int64_t unix_seconds = 0);
 RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t base,
                                const std::map<NodeId, std::vector<StreamRecord>>& unlisted = {});
 
+/// Where no node holds the result that a copy gives a job's last run, gives it an end whose result one holds.
+/// `lacked` has, for each node, the runs whose results in its own copy it lacks.
+void prefer_held_results(std::map<NodeId, Catalog>& copies,
+                         const std::map<NodeId, std::vector<RunTag>>& lacked);
+
 /// Takes in what another history has done with the job.
 void keep_job(RebuiltCatalog& rebuilt, const JobRecord& job);
 
@@ -47,8 +52,9 @@ void replace_strangers(RebuiltCatalog& rebuilt, const std::set<NodeId>& expected
 /// What `catalog` should hold of the users that only `copy` has, or whose certificate it has revoked or
 /// replaced.
 std::vector<User> later_users(const Catalog& copy, const Catalog& catalog);
-/// The machines' certificates that only `copy` has revoked. None if `catalog` has a member that it lacks,
-/// since one of them may be that member's.
-std::vector<std::string> later_revocations(const Catalog& copy, const Catalog& catalog);
+/// The machines' certificates that only `copy` has revoked, but for the members' `certificates`. None if
+/// `catalog` has a member that both of those lack, since one of them may be that member's.
+std::vector<std::string> later_revocations(const Catalog& copy, const Catalog& catalog,
+                                           const std::map<NodeId, std::string>& certificates = {});
 
 }  // namespace seamgrid

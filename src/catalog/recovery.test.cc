@@ -155,6 +155,35 @@ TEST(Rebuild, RevokesNoMachineThatItKeeps) {
   EXPECT_THAT(merged.revoked_machines, ElementsAre());
 }
 
+TEST(Rebuild, KeepsARevocationThatIsKnownToBeNoMembers) {
+  Catalog late = trunk();
+  late.members = {{1, {.id = 1}}};
+  late.revoked_machines = {"node 0's", "node 3's"};
+  Catalog recovered = trunk();
+  recovered.members = {{0, {.id = 0}}, {1, {.id = 1}}, {4, {.id = 4}}};
+  EXPECT_THAT(later_revocations(late, recovered, {{0, "node 0's"}, {4, "node 4's"}}),
+              ElementsAre("node 3's"));
+  EXPECT_THAT(later_revocations(late, recovered, {{4, "node 4's"}}), ElementsAre());
+}
+
+TEST(Rebuild, KeepsTheFullestResultThatSomeNodeHolds) {
+  const auto ended = [](uint64_t term_id, uint64_t shots) {
+    Catalog catalog = branch(term_id, 1024, "stream", 2000);
+    JobRun run{.tag = 5, .state = RunState::kCancelled, .shots = shots};
+    run.result.bytes = shots;
+    catalog.jobs["job"] = {.id = "job", .owner = "ada", .runs = {run}};
+    return catalog;
+  };
+  const auto shots_kept = [&](const std::map<NodeId, std::vector<RunTag>>& lacked) {
+    std::map<NodeId, Catalog> copies{{0, ended(31, 10)}, {1, ended(32, 90)}, {2, ended(32, 90)}};
+    prefer_held_results(copies, lacked);
+    return rebuild_catalog(copies, 10'000).catalog.jobs.at("job").runs.back().shots;
+  };
+  EXPECT_EQ(shots_kept({{0, {}}, {1, {5}}, {2, {}}}), 90U);
+  EXPECT_EQ(shots_kept({{0, {}}, {1, {5}}, {2, {5}}}), 10U);
+  EXPECT_EQ(shots_kept({{0, {5}}, {1, {5}}, {2, {5}}}), 90U);
+}
+
 TEST(Rebuild, KeepsTheLatestCertificateThatAnyCopyKnows) {
   Catalog renewed = trunk();
   renewed.users.at("ada") = {.name = "ada", .key_id = "second", .replaced_keys = {"key"}};

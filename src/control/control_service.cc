@@ -111,6 +111,8 @@ Bytes ControlService::answer(const HttpRequest& http) const {
                 [&](const StreamRecord& stream) { return !caller.may_touch(stream.user); });
   std::erase_if(status.report.unlisted_jobs,
                 [&](const JobRecord& job) { return !caller.may_touch(job.owner); });
+  std::erase_if(status.report.lacked_results,
+                [&](RunTag tag) { return job_with_run(status.catalog.jobs, tag) == nullptr; });
   if (std::get<AskStatus>(request.body).only_own_streams)
     std::erase_if(status.catalog.streams, [&](const auto& stream) { return !stream.second.is_on(self_); });
   return pack(status);

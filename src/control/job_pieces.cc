@@ -133,9 +133,10 @@ JobPieces::Lack JobPieces::lack(const Catalog& catalog) const {
   Lack lack;
   std::set<std::string> incomplete;
   const std::lock_guard lock(mutex_);
-  const auto note = [&](const JobRecord& job, const JobRun& run, const JobFile&, const std::string& id) {
+  const auto note = [&](const JobRecord& job, const JobRun& run, const JobFile& file, const std::string& id) {
     const Piece piece{run.tag, id};
     if (held_.contains(piece)) return;
+    if (&file == &run.result && !files_.has(run.tag, id)) lack.results.insert(run.tag);
     const auto found = missing_.find(piece);
     if (found == missing_.end()) return void(lack.awaited += was_whole_ ? 0 : 1);
     // If it waited for a piece that only a dead machine has, that machine could never be replaced.

@@ -19,6 +19,7 @@ class JobPieces {
   struct Lack {
     uint32_t awaited = 0;  ///< Pieces that it has yet to fetch, or to look for.
     std::string problem;
+    std::set<RunTag> results;  ///< The runs whose results it doesn't hold.
   };
   Lack lack(const Catalog& catalog) const;
   /// The unfinished runs that need a piece which every member has said that it lacks.

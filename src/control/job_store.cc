@@ -101,6 +101,7 @@ void JobStore::add_to(NodeStatus& status) {
   JobPieces::Lack lack = pieces_.lack(status.catalog);
   report.job_pieces_awaited = lack.awaited;
   report.jobs_problem = std::move(lack.problem);
+  report.lacked_results.assign(lack.results.begin(), lack.results.end());
   const std::lock_guard lock(memory_mutex_);
   follow_catalog();
   report.unlisted_jobs = memory_.unlisted;

@@ -109,7 +109,12 @@ std::shared_ptr<void> LocalControlMachine::serve(ControlBackend backend) {
           .identify = backend.identify,
           .is_awaited_node = backend.is_awaited_node,
           .has_read_catalog = backend.has_read_catalog,
-          .etcd_report = backend.etcd_report,
+          .etcd_report =
+              [backend, serial = tls_.enabled() ? read_certificate(tls_.certificate_and_key).serial() : ""] {
+                EtcdReport report = backend.etcd_report();
+                report.certificate = serial;
+                return report;
+              },
           .look_for =
               [this, backend](NodeId id) {
                 EtcdReport report = backend.etcd_report();

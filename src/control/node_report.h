@@ -80,9 +80,12 @@ struct NodeReport {
   uint64_t more_given_up = 0;  ///< Beyond those that it lists.
   /// The nodes whose answers it can't do without, each with one stream that waits.
   std::map<NodeId, StreamId> awaited_nodes;
+  /// The runs whose results, as its copy of the catalog gives them, it doesn't hold.
+  std::vector<RunTag> lacked_results;
   SG_FIELDS(streams_catching_up, trouble, unit_pids, cpu_seconds, journal_bytes, rounds_saved, rounds_decoded,
             refusals, streams, counters, clients, streams_in_doubt, unlisted_streams, job_pieces_awaited,
-            jobs_problem, unlisted_jobs, left_out_streams, given_up_streams, more_given_up, awaited_nodes)
+            jobs_problem, unlisted_jobs, left_out_streams, given_up_streams, more_given_up, awaited_nodes,
+            lacked_results)
 };
 
 }  // namespace seamgrid

@@ -135,12 +135,14 @@ RebuiltCatalog rebuild_from(const Administration& cluster, ClusterStatus& status
   status.nodes.merge(unknown);  // A silent one may have joined since these disks were copied.
   std::map<NodeId, Catalog> copies;
   std::map<NodeId, std::vector<StreamRecord>> unlisted;
+  std::map<NodeId, std::vector<RunTag>> lacked_results;
   for (const auto& [id, node] : status.nodes) {
     if (!node.reply) continue;
     if (node.reply->etcd.program < kProgramVersion)
       throw Error("node {} runs an older program; upgrade it first", id);
     copies[id] = node.reply->catalog;
     unlisted[id] = node.reply->report.unlisted_streams;
+    lacked_results[id] = node.reply->report.lacked_results;
   }
   // Or the rest might go on as a second cluster.
   if (copies.size() < majority_of(status.nodes.size())) {
@@ -149,6 +151,7 @@ RebuiltCatalog rebuild_from(const Administration& cluster, ClusterStatus& status
         copies.size(), status.nodes.size());
   }
   check_absent_have_no_quorum(status);
+  prefer_held_results(copies, lacked_results);
   RebuiltCatalog rebuilt = rebuild_catalog(copies, base, unlisted);
   for (const auto& [id, copy] : copies) {
     if (copy.identity != rebuilt.catalog.identity) continue;

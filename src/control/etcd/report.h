@@ -62,9 +62,11 @@ struct EtcdReport {
   uint64_t found_instance = 0;
   /// The `shut_out_names` of its copy of the catalog, and those that it has heard from others.
   std::vector<uint64_t> shut_out;
+  /// The serial number of its certificate, if it has one.
+  std::string certificate;
   SG_FIELDS(running, serving, lost_quorum, has_data, data_unusable, revision, program, identity, members,
             newest_base, compared_with, etcd_version, failed_starts, problem, failing, diverged, voters,
-            is_full, instance, found_instance, shut_out)
+            is_full, instance, found_instance, shut_out, certificate)
 };
 
 }  // namespace seamgrid

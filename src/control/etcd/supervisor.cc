@@ -258,7 +258,14 @@ bool EtcdSupervisor::adopt_catalog_of(const Member& node, const std::string& fou
   for (const User& user : copy_.read([&](const IndexedCatalog& copy) { return later_users(*copy, *whole); }))
     revocations.put(user);
   const Catalog own = copy_.head();
-  for (const std::string& serial : later_revocations(own, *whole)) revocations.revoke_machine(serial);
+  std::map<NodeId, std::string> certificates;
+  if (!own.revoked_machines.empty()) {
+    for (const auto& [id, report] : host_.survey(whole->members)) {
+      if (!report.certificate.empty()) certificates[id] = report.certificate;
+    }
+  }
+  for (const std::string& serial : later_revocations(own, *whole, certificates))
+    revocations.revoke_machine(serial);
   if (revocations.writes_wanted() != 0) {
     etcd_.commit(node, revocations.transaction());
     return false;
