@@ -109,3 +109,13 @@ A fourth model that wrote none of the code read these changes, those of the tabl
 | `scripts/sanitize` | Stricter on the whole, but the thread sanitizer leaves out `*PlantedBug*`. |
 | The fault runner's wait for its job, `tar_copies_a_running_sweep`, `ClaimsWithinTheReserveStopAtTwiceTheUsersBound`, and tests of `JobMemory` and `Cells` | Stricter. |
 | The rest of the table above, `test_slurm.py`, `test_a_whole_shot_may_pass_its_streams_bound_but_never_waits_for_ever`, `JobStream.WithoutARateItGetsTheTimeThatItsRunHasMissed`, `Rebuild.KeepsTheLatestCertificateThatAnyCopyKnows` | As strict. |
+
+## From b0fcc68 on
+
+Two more models that wrote none of the code read these.
+
+| Test | Verdict |
+|---|---|
+| `SendsWhatItHeldBackAsTheCommitPointMoves`, `AWriterThatGoesBackWaitsBehindNoneOfItsOwnRounds` | As strict. |
+| `test_a_node_that_reaches_nobody_serves_no_user` | **Reversed**, since [its fix was undone](bug-a_cut_off_node_shuts_a_revoked_user_out.md). Its successor checks only the greeting, not that a stream goes on. |
+| The log simulator's `Faults::note_recoveries` | The same faults and checks. It clears `known_old` sooner than a real node, so it can't show a false alarm from that flag. |

@@ -59,3 +59,16 @@ The same sweep and job. The cores waited at most 8 s for the host in any run. Ev
 | b0fcc68 | 23.6 | 31 | 210 | 20.5 | 79 | 224 |
 
 So the one quiet pair above was chance. One job of b0fcc68 had a stream over 50 ms, as did one sweep of f6cc9c6.
+
+With the writer's shorter window and the lending of unclocked windows, and no warm-up:
+
+| Build, in order | Waited, s | Sweep: p99, ms | Worst stream | CPU, s | Job: p99, ms | Worst stream | CPU, s |
+|---|---|---|---|---|---|---|---|
+| f6cc9c6 | 1 | 22.1 | 65 | 196 | 16.9 | 27 | 208 |
+| 30c2c81 | 1 | 22.0 | 30 | 200 | 17.4 | 30 | 218 |
+| f6cc9c6 | 4 | 22.0 | 32 | 200 | 18.4 | 32 | 224 |
+| 30c2c81 | 13 | 26.9 | 33 | 216 | 17.7 | 31 | 220 |
+| f6cc9c6 | 0 | 21.4 | 32 | 194 | 17.0 | 42 | 206 |
+| 30c2c81 | 1 | 22.0 | 37 | 201 | 23.7 | 79 | 212 |
+
+That is about 3% more CPU. Over both tables, two of the fixed builds' seven jobs had a stream at 79 ms, and none of f6cc9c6's passed 42. The cause wasn't traced.

@@ -819,6 +819,17 @@ and a cut link that wasn't bridged. Each is fixed, and has a file here. That rec
 | `scripts/faults run` in full, with TLS, by an author, on a loaded machine | d18b7e9 | 90 faults, 2,090,355 rounds sent, 0 violations |
 | `scripts/faults restores`, seeds 73101 to 73124, half with `--change_machines`, by a model that wrote none of the code | d18b7e9 | 0 violations. Seed 73124 came under the log's exception. |
 
+A later record on 560929a, by another model that wrote none of the code, had seven runs with 96 faults, 3.15 million acknowledged rounds, 76 jobs and 68 sweeps, and no violation.
+They covered `replicas = 3` with drains, both releases together, and old journals under sweeps, on disks in memory. Of 280 promises, it found 74 held, 150 covered by tests
+that it read, and 3 broken, and left 53 to [the manual's reader](manual-check.md). Its two finds are fixed. It hasn't been repeated on the fixes since. An author ran these on them, once each:
+
+| Check | Build | Result |
+|---|---|---|
+| `scripts/faults run` in full, with TLS | b9e7b43 | 90 faults, 2,317,255 rounds sent, 0 violations |
+| `scripts/faults restores`, seeds 91001 to 91030 | b9e7b43 | 0 violations |
+| The same with `--change_machines`, seeds 91101 to 91130 | b9e7b43 | [One `recover` timed out](bug-recover_ends_after_two_histories_and_a_replacement.md). |
+| `scripts/upgrade-test --scale 0.02`, from f6cc9c6 with a job, and from e471366 | 5aadf4f | Nothing was lost. On a loaded machine, the second's p99 lag was 41 s. |
+
 ## What the first ten found
 
 | Finding | State |
