@@ -1,19 +1,13 @@
-# After a power loss, a job depended on most wall clocks
+# A job that lost power in its first second waited for wall clocks that were behind
 
-**Found by:** a model that wrote none of the code, testing jobs.
+**Found by:** the test of that name, which failed once in CI.
 
-**How it showed, and why:** No monotonic clock outlasts a power loss, so the generators took the run's age from the median wall clock.
-Clocks that were ahead ended the run as `done`, with few shots. Clocks that were behind stalled it for as long.
+**How it showed, and why:** After a power loss, a run's start goes by the wall clocks, but is no later than its saved progress
+allows. With no progress saved yet, clocks that had gone back a day put the start a day ahead. The cause is from reading the code.
 
-**Fix:** The lead adds up, by its monotonic clock, the time for which the run has been led, and every node saves that. Work without a
-`rate` goes by it alone. It is also the least that the run's age can be, whatever a wall clock says. Streams with a `rate` still catch up
-on the outage as the wall clocks tell it, which changes none of their counts.
+**Fix:** A run that is running starts at most the lead's head start after a generator first hears of it.
 
-**Test:** `test_a_job_goes_on_after_a_power_loss_whatever_the_wall_clocks_say`, `RunClock.GoesOnFromItsSavedAgeIfAllWallClocksAreBehind` and
-`JobStream.WithoutARateItGetsTheTimeThatItsRunHasMissed`.
+**Test:** `RunClock.ThatNobodySawStartIsNotPutOffByWallClocksThatAreBehind`, seen failing without the fix.
 
-**Cost:** Work without a `rate` ends later by the length of an outage. The progress and
-its file have a new field, without which all of a run's time is taken for led.
-
-**What lost:** stopping all clocks in an outage. That is simpler, but the lag would no longer show the outage. Nothing can tell clocks
-that are all an hour ahead from an outage of an hour.
+**Cost:** None. `RunClock.GoesByMostWallClocksAfterAPowerLoss` expected a start an hour ahead, which was this bug. It now expects the latest
+possible one. Nobody else has checked that change.

@@ -35,6 +35,8 @@ void RunClocks::follow(const JobCatalog& catalog, bool is_current, int64_t unix_
       run.is_sure = now >= run.guessed_since + JobPolicy::kClocksSettleAfter;
     } else if (1 + run.others_guesses.size() >= majority ||
                now >= run.guessed_since + JobPolicy::kLeadTimeout) {
+      // The lead had named the start by the time that this node heard of it.
+      run.latest_start = std::min(run.latest_start, run.guessed_since + JobPolicy::kHeadStart);
       std::vector<Time> guesses{*run.guess};
       for (const auto& [node, guess] : run.others_guesses) guesses.push_back(guess);
       // Of two in the middle the later, since a run that seems too old would end too soon.

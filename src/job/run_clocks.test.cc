@@ -36,6 +36,15 @@ TEST_F(RunClock, IsNotMovedByTheWallClockOnceItsStartWasSeen) {
   EXPECT_FALSE(clocks_.ask_every());
 }
 
+TEST_F(RunClock, ThatNobodySawStartIsNotPutOffByWallClocksThatAreBehind) {
+  poll(10s, -24h);
+  hear(1, 10s, -24h, false);
+  poll(10100ms, -24h);
+  EXPECT_EQ(clocks_.start_of(kRun), kStart + 11s);
+  poll(100s, -24h);
+  EXPECT_EQ(clocks_.start_of(kRun), kStart + 11s);
+}
+
 TEST_F(RunClock, StartsWhenItIsSeenToWhateverTheWallClockSays) {
   poll(-100ms, -1h, RunState::kOpening);
   poll(0s, -1h);
@@ -78,7 +87,7 @@ TEST_F(RunClock, GoesByMostWallClocksAfterAPowerLoss) {
   poll(10s, -1h);
   hear(1, 10s, 0s, false);
   poll(11s, -1h);
-  EXPECT_EQ(clocks_.start_of(kRun), kStart + 1h) << "of two, the one that ends no run";
+  EXPECT_EQ(clocks_.start_of(kRun), kStart + 11s) << "of two, the one that ends no run";
   hear(2, 11s, 0s, false);
   poll(12s, -1h);
   EXPECT_EQ(clocks_.start_of(kRun), kStart);
