@@ -94,7 +94,8 @@ struct Appended {
   std::optional<Refused> full;     ///< It refused nothing, but would refuse the entry at `held`.
   /// Unasked, after `refused` or `full`: the writer may go on. Only `epoch` is set beside this.
   bool has_room = false;
-  SG_FIELDS(epoch, pass, held, counts, missing, refused, full, has_room)
+  uint32_t disk_ms = 0;  ///< How long this answer waited for the disk.
+  SG_FIELDS(epoch, pass, held, counts, missing, refused, full, has_room, disk_ms)
 };
 
 /// A writer and a cursor writer never share an epoch, since their identities differ.

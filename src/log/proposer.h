@@ -20,6 +20,8 @@ struct ProposerOptions {
   SendRequest send;
   /// Set by a node that acts in the owner's place: the greatest epoch that it has seen.
   std::optional<Epoch> coordinates_for;
+  /// To a node and back, while nothing is queued.
+  std::function<Duration(NodeId)> round_trip = [](NodeId) { return Duration(); };
 };
 
 /// Paxos's proposer, which a writer and a cursor writer both are: winning an epoch from a quorum, and winning
@@ -64,6 +66,7 @@ class Proposer {
 
   void send(NodeId to, decltype(Request::body) body) const;
   void broadcast(decltype(Request::body) body) const;
+  Duration round_trip(NodeId to) const { return options_.round_trip(to); }
   void wake_at(Time time) { deadline_ = std::min(deadline_, time); }
   bool campaigning() const { return campaigning_; }
   const Epoch& epoch() const { return epoch_; }

@@ -200,7 +200,11 @@ class Service::State {
         told != nullptr && (told->refused || told->full))
       waiting_writers.add(request.stream, *told, respond);
     Reply reply{request.stream, replica->votes.incarnations, std::move(*cast.reply)};
-    store.when_saved(*replica, [respond, reply = std::move(reply)] { respond(reply); });
+    store.when_saved(*replica, [this, respond, reply = std::move(reply), asked = host.now()]() mutable {
+      if (auto* appended = std::get_if<Appended>(&reply.body))
+        appended->disk_ms = (host.now() - asked) / std::chrono::milliseconds(1);
+      respond(reply);
+    });
   }
 
   /// Whether a peer's message is about this cluster, and the stream that this node has under that id.

@@ -23,6 +23,9 @@ constexpr size_t kAppendBytes = size_t{64} << 10;
 /// The uncommitted tail is one append, and what the links have lately carried in this time. Promises, copies
 /// and a new epoch's first append each carry all of it.
 constexpr Duration kWindowTime = 500ms;
+/// It is stretched to cover what a commit takes on empty links, too. A longer wait was a stall, and says
+/// nothing of the next commit.
+constexpr Duration kLongestStretch = 2s;
 /// A writer that has this much more than a replica's allowance waiting is being refused.
 constexpr size_t kWaitingBytes = size_t{512} << 10;
 /// A replica is sent at most one byte that it refuses for so many that it takes.
@@ -190,7 +193,9 @@ Index Writer::end_of_next_append(const Follower& follower) const {
 }
 
 uint64_t Writer::window() const {
-  return std::min<uint64_t>(kWindowBytes, kAppendBytes + static_cast<uint64_t>(lately_committed_));
+  const double stretched =
+      (kAppendBytes + lately_committed_) * (1 + to_seconds(stretch_) / to_seconds(kWindowTime));
+  return std::min<uint64_t>(kWindowBytes, static_cast<uint64_t>(stretched));
 }
 
 uint64_t Writer::cost_before(Index index) const {
@@ -249,7 +254,7 @@ void Writer::on_appended(Follower& follower, const Appended& appended, Time now)
       feed(follower, now);
     }
   }
-  advance_commit(now);
+  advance_commit(round_trip(follower.node) + std::chrono::milliseconds(appended.disk_ms), now);
   if (follower.refusal) check_refusals();
 }
 
@@ -261,7 +266,7 @@ void Writer::on_rejoined(NodeId node, Time now) {
   expect_answer(*follower, now);
 }
 
-void Writer::advance_commit(Time now) {
+void Writer::advance_commit(Duration unqueued, Time now) {
   std::optional<Index> reached;
   for (const Follower& candidate : followers_) {
     if (candidate.held <= reached || (established_ && candidate.held <= commit_)) continue;
@@ -274,6 +279,7 @@ void Writer::advance_commit(Time now) {
     const bool window_was_full = total_cost_ - cost_before(commit_) > window();
     lately_committed_ *=
         std::exp(-to_seconds(now - std::exchange(last_commit_, now)) / to_seconds(kWindowTime));
+    stretch_ = std::min(unqueued, kLongestStretch);
     lately_committed_ +=
         static_cast<double>(cost_before(*reached) - cost_before(std::min(commit_, *reached)));
     commit_to(*reached, now);

@@ -88,7 +88,8 @@ class Writer final : public Proposer {
   void feed(Follower& follower, Time now);
   void send_append(const Follower& follower, Index from, Index to) const;
   void send_sign_of_life(const Follower& follower, Index at) const;
-  void advance_commit(Time now);
+  /// `unqueued` is how long the last answer would have taken on empty links.
+  void advance_commit(Duration unqueued, Time now);
   void forget_old_entries(Time now);
   void commit_to(Index index, Time now);
   bool is_refusing(const Follower& follower) const;
@@ -125,6 +126,7 @@ class Writer final : public Proposer {
   Time last_heard_by_all_;   ///< When it last sent something to every replica that listens.
   std::optional<Refused> refusal_;
   double lately_committed_ = 0;  ///< Bytes, which fade with `kWindowTime`.
+  Duration stretch_{};           ///< What the last commit would have taken on empty links.
   Time last_commit_;
   Round refused_rounds_ = 0;
   Round refused_until_ = 0;  ///< Rounds below this are not counted again.

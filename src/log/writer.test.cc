@@ -37,6 +37,55 @@ TEST_F(WriterTest, ABacklogLeavesNoLongTailWhileNothingIsCommitted) {
   EXPECT_EQ(producer->writer.acknowledged().round, 401U);
 }
 
+struct SlowDisks : Scenario {
+  SlowDisks() : Scenario(3, {0, 1, 2}, {}) {}
+};
+
+TEST_F(SlowDisks, HoldBackNoClockedProducer) {
+  for (Node& node : nodes) node.disk->slowness = 600ms;
+  for (int tick = 0; tick < 1600; ++tick) {
+    ASSERT_FALSE(producer->offer(1, 15'000));
+    world.run_for(10ms);
+  }
+  EXPECT_GE(producer->writer.acknowledged().round, 1600U - 200);
+}
+
+TEST_F(WriterTest, ADistantClientFillsItsWindowButAQueuedOneDoesNot) {
+  // Entries of 64 KiB go out for a minute, and each answer takes 1.2 s. Gives the last window's entries.
+  const auto window_with = [&](Duration round_trip) {
+    Index sent = 0;
+    ProposerOptions options{stream, {stream, {0}}, 1, [&](NodeId, const Request& request) {
+                              if (const auto* append = std::get_if<Append>(&request.body))
+                                sent += append->entries.size();
+                            }};
+    options.round_trip = [&](NodeId) { return round_trip; };
+    Time now = world.now();
+    Writer writer(options, now);
+    const Epoch epoch{1, 1};
+    writer.receive(0, {stream, {}, Fenced{{0, 1}}}, now);
+    writer.receive(0, {stream, {}, Promise{epoch}}, now);
+    writer.receive(0, {stream, {}, Appended{epoch, 0, 0, true}}, now);
+    const Blob entry(Bytes(64 << 10));
+    std::deque<Index> in_flight(12);
+    for (int tenth = 0; tenth < 600; ++tenth) {
+      while (!writer.offer({{writer.end().position(), 1}, entry}, now)) continue;
+      in_flight.push_back(sent);
+      now += 100ms;
+      in_flight.pop_front();
+      // The link carries 16 entries in a tenth of a second.
+      writer.receive(
+          0,
+          {stream,
+           {},
+           Appended{epoch, 0, std::min(in_flight.front(), writer.acknowledged().round + 16), true}},
+          now);
+    }
+    return sent - writer.acknowledged().round;
+  };
+  EXPECT_GE(window_with(1200ms), 120U);
+  EXPECT_LE(window_with(1ms), 32U);
+}
+
 TEST_F(WriterTest, SendsTheCommitPointAtOnce) {
   ASSERT_TRUE(append(1));
   world.run_for(3ms);
