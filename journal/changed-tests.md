@@ -119,3 +119,25 @@ Two more models that wrote none of the code read these.
 | `SendsWhatItHeldBackAsTheCommitPointMoves`, `AWriterThatGoesBackWaitsBehindNoneOfItsOwnRounds` | As strict. |
 | `test_a_node_that_reaches_nobody_serves_no_user` | **Reversed**, since [its fix was undone](bug-a_cut_off_node_shuts_a_revoked_user_out.md). Its successor checks only the greeting, not that a stream goes on. |
 | The log simulator's `Faults::note_recoveries` | The same faults and checks. It clears `known_old` sooner than a real node, so it can't show a false alarm from that flag. |
+
+A further model that wrote none of them read the last changes, up to 0c6c235.
+
+| Test | Verdict |
+|---|---|
+| `RunClock.GoesByMostWallClocksAfterAPowerLoss` | **Reversed** on purpose, and still exact: a start an hour ahead was the bug. The earlier of two clocks would still fail it. But the value is now the cap on any start, not a clock's, so `GoesByTheLaterOfTwoWallClocksThatBothPutItsStartInThePast` is added. |
+| `JobStream.ABacklogPassesMaxErrorsByLittle` | As strict. The helper has the same plan and loop, an empty stall is the default, and both bounds stay. |
+| `Shares.OneStreamGetsItsPartOfEveryMachineBesideForty` | As strict: the same seed, load and bounds. It passes `background = false`, which is the default. |
+| The binding in `Rebuild.KeepsBothSidesOfAForkAndEveryRevocation` | As strict. It names the result's new field, and the others keep their order and assertions. |
+| `Rebuild.KeepsTheLatestCertificateThatAnyCopyKnows` clears `restored` | As strict for the fields that it compared before. Two other tests cover the new one. |
+| The fault streams' seeds | As strict. The first five have `5 * seed + index`, as before the sixth came, and that one's seeds are above 2³². Nothing else in the runner draws by the number of streams. |
+
+It also gave the six narrower tests their cases back, on real nodes. The first five of these fail on the program from before their fixes.
+
+| What was missing | Its test |
+|---|---|
+| A logged point's seconds through an outage | `test_a_logged_point_gets_its_seconds_through_an_outage`. It bounds each point's end from below, where the script compared counts after 6 s. |
+| A consumer that hides its waiting | `test_a_consumer_that_hides_its_waiting_meets_the_bound`. It writes until it is refused, which must be within an eighth of the bound on unread bytes. |
+| A missed move | `test_the_rounds_of_a_missed_move_are_named`. The simulator has one too, in `KeepsOrNamesTheRoundsOfANodeThatMissedARecovery`. |
+| A renewal under 0.2.0 | `test_a_renewal_of_the_second_release_holds_after_recover`. Like its script, it is skipped without `$SECOND_RELEASE`. |
+| `recover` meets a node that restarts | A second case of `test_an_absent_node_keeps_its_streams_through_the_recovery_of_a_fork` kills the node once it has taken the catalog. No test can time `recover` to the restart itself. |
+| `safe_to_stop` covers a job's result | `test_no_node_is_safe_to_stop_until_one_that_missed_a_jobs_end_has_its_result`. |

@@ -255,7 +255,10 @@ def test_recover_works_after_the_administrators_certificate_was_renewed(make_clu
         check(cluster, "stream", 1)
 
 
-def test_an_absent_node_keeps_its_streams_through_the_recovery_of_a_fork(cluster: Cluster) -> None:
+@pytest.mark.parametrize("is_restarting", [False, True])
+def test_an_absent_node_keeps_its_streams_through_the_recovery_of_a_fork(
+    cluster: Cluster, is_restarting: bool
+) -> None:
     cluster.down()
     copies = [shutil.copytree(disk(cluster, node), cluster.directory / f"copy{node}") for node in (0, 1)]
     cluster.up()
@@ -280,7 +283,11 @@ def test_an_absent_node_keeps_its_streams_through_the_recovery_of_a_fork(cluster
     cluster.run("recover", "--yes")
     start(cluster, 2)
     wait_until(lambda: saved_catalog_names(cluster, 2, "last"))
-    wait_until(lambda: all_serve(cluster))  # It restarts to take that catalog, and is silent meanwhile.
+    if is_restarting:  # It restarts to take that catalog, and is silent meanwhile.
+        cluster.kill(2)
+        assert "No answer from node 2" in cluster.run("recover", "--yes").stdout
+        start(cluster, 2)
+    wait_until(lambda: all_serve(cluster))
     cluster.run("recover", "--yes")
     assert [stream["name"] for stream in cluster.status()["streams"]] == ["stream"]
     check(cluster, "stream", 1)

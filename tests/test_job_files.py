@@ -62,6 +62,23 @@ def test_a_node_that_lacks_a_jobs_files_holds_back_the_others(cluster: Cluster, 
     assert pieces(cluster, 2) == pieces(cluster, 0)
 
 
+def test_no_node_is_safe_to_stop_until_one_that_missed_a_jobs_end_has_its_result(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    job = Job(cluster, Sweep(tmp_path, {**SMALL, "max_shots": 10**12}))
+    job.wait_for_shots()
+    wait_until(lambda: len(pieces(cluster, 2)) == 3)
+    submitted = pieces(cluster, 2)
+    cluster.kill(2)
+    cluster.run("job", "cancel", job.id)
+    wait_until(lambda: job.show()["state"] == "cancelled")
+    wait_until(lambda: pieces(cluster, 0).keys() - submitted)
+    start(cluster, 2)
+    wait_until(lambda: cluster.node(0)["safe_to_stop"])
+    cluster.down()
+    assert pieces(cluster, 0).keys() - submitted <= pieces(cluster, 2).keys()
+
+
 def test_a_damaged_piece_is_mended_unasked(cluster: Cluster, tmp_path: Path) -> None:
     finished_job(cluster, tmp_path / "job")
     good = pieces(cluster, 0)

@@ -2,11 +2,13 @@
 
 import os
 import subprocess
+import time
 from pathlib import Path
 
 from harness import PROGRAM, Cluster, wait_until
 from jobs import Job
 from sweeping import SMALL, Sweep
+from test_catalog_disks import start
 from test_job_faults import Restart, restart, state
 
 __all__ = ["restart"]
@@ -49,3 +51,28 @@ def test_a_leads_crash_takes_no_seconds_from_a_job(cluster: Cluster, tmp_path: P
     wait_until(lambda: job.show()["started"])
     cluster.kill(0)
     assert job.finish()["points"][0]["shots"] > 0
+
+
+def test_a_logged_point_gets_its_seconds_through_an_outage(cluster: Cluster, tmp_path: Path) -> None:
+    """Node 0's generator outlives the outage. A slow machine only makes each point's end be seen later."""
+    seconds, slack = 25, 8
+    entry = {**SMALL, "p_bulk": [0.001, 0.002, 0.003], "logged": True}
+    submitted = time.time()
+    job = Job(cluster, Sweep(tmp_path, entry, seconds=seconds))
+    job.wait_for_shots()
+    for node in 1, 2:
+        cluster.kill(node)
+    left = seconds - (time.time() - submitted)
+    time.sleep(seconds)
+    back = time.time()
+    start(cluster, 1, 2)
+    first_seen: dict[tuple[int, int], float] = {}
+
+    def is_done() -> bool:
+        for count in enumerate(job.shots()):
+            first_seen.setdefault(count, time.time())
+        return '"done"' in cluster.run("job", "list", "--json", check=False).stdout
+
+    wait_until(is_done)
+    for count in enumerate(job.wait_for_shots()):
+        assert first_seen.get(count, time.time()) - back > left - slack, count

@@ -17,6 +17,7 @@ from test_catalog_disks import (
     start,
     write,
 )
+from test_restored_streams import append, rounds_saved
 
 
 def test_a_lone_node_notices_that_its_journal_went_back(make_cluster: MakeCluster) -> None:
@@ -70,6 +71,42 @@ def test_a_stream_whose_id_another_history_gave_out_is_kept_or_named(cluster: Cl
     wait_until(lambda: list(disk(cluster, 2).glob("journal/aside-*/*.segment")))
     assert "precious" not in cluster.node(2)["problem"]
     check(cluster, "other", 2)
+
+
+def test_the_rounds_of_a_missed_move_are_named(make_cluster: MakeCluster) -> None:
+    """The stream moves to a node after the backup. After `recover` it moves again, and outgrows that copy."""
+    cluster = make_cluster(5, "--replicas", 3, "--units", 1)
+
+    def replicas() -> list[int]:
+        return cluster.status()["streams"][0]["replicas"]
+
+    append(cluster, "precious", 10)
+    first = replicas()
+    wait_until(
+        lambda: all(
+            rounds_saved(cluster, n) >= 10 and saved_catalog_names(cluster, n, "precious") for n in first
+        )
+    )
+    cluster.down()
+    copies = {n: shutil.copytree(disk(cluster, n), cluster.directory / f"copy{n}") for n in first[:2]}
+    cluster.up("--units", 1)
+    cluster.run("machine", "drain", first[0])
+    (away,) = set(replicas()) - set(first)
+    cluster.kill(first[1])  # So that the newcomer must save the rounds.
+    append(cluster, "precious", 10, flipped=True)
+    cluster.down()
+    present = [node for node in range(5) if node != away]
+    for node in present:
+        put_back(cluster, node, copies.get(node))
+    start(cluster, *present)
+    cluster.run("recover", "--yes")
+    cluster.run("machine", "drain", first[1])
+    assert away not in replicas()
+    assert append(cluster, "precious", 30) == 10
+    start(cluster, away)
+    wait_until(lambda: "set aside rounds of precious of " in cluster.node(away)["problem"])
+    assert "  precious of " in cluster.run("recover", "--yes").stdout
+    wait_until(lambda: list(disk(cluster, away).glob("journal/aside-*/*.segment")))
 
 
 def test_recover_names_the_node_that_a_stream_waits_for(cluster: Cluster) -> None:

@@ -1,7 +1,10 @@
 """A user's limits hold whichever node is asked, and whenever."""
 
 import re
+import socket
 import time
+import tomllib
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -107,3 +110,41 @@ def test_a_raised_limit_saves_the_shot_that_did_not_fit(make_cluster, ending: st
             wait_until(lambda: producer.acknowledged == LONG_SHOT)
             producer.close(120)
     assert client.open_producer("long", producer.model).acknowledged == LONG_SHOT
+
+
+def test_a_consumer_that_hides_its_waiting_meets_the_bound(cluster: Cluster) -> None:
+    """It subscribes and says nothing more, while its user's share of the units is too small to keep up."""
+    cluster.down()
+    cluster.file.write_text(
+        re.sub(r"stream_undecoded_mib = .*", "stream_undecoded_mib = 1", cluster.file.read_text())
+    )
+    cluster.up()
+    cluster.run("user", "limit", "default", "--cores", 0.01)
+    model = stim.DetectorErrorModel("".join(f"error(0.1) D{bit} L0\n" for bit in range(48)))
+    producer = sg.Cluster(cluster.file).open_producer("stream", model)
+    name = tomllib.loads(cluster.file.read_text())["name"].encode()
+    hello = b"\x92\x00\x92\xd9" + bytes([len(name)]) + name + b"\x00"  # [0, [name, 0]]
+    # [5, [stream, 1, [0, 0, 0], 2**40]]
+    subscribe = b"\x92\x05\x94\xcf%b\x01\x93\x00\x00\x00\xcf%b" % (
+        int(cluster.status()["streams"][0]["id"]).to_bytes(8, "big"),
+        (1 << 40).to_bytes(8, "big"),
+    )
+    host, port = cluster.node(0)["address"].split(":")
+    with socket.create_connection((host, int(port))) as node:
+        node.sendall(
+            b"SEAMGR\x01\x00" + b"".join(len(m).to_bytes(4, "little") + m for m in (hello, subscribe))
+        )
+        node.setblocking(False)
+
+        def is_refused() -> bool:
+            with suppress(BlockingIOError):
+                while node.recv(1 << 16):
+                    pass
+            with suppress(TimeoutError):
+                producer.flush(1)
+                producer.append_shots(np.ones((10_000, 48), bool))
+            (stream,) = cluster.status()["streams"]
+            assert stream["unread_bytes"] < 64 * 2**20
+            return bool(stream["refusals"])
+
+        wait_until(is_refused)

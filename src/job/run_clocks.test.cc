@@ -93,5 +93,12 @@ TEST_F(RunClock, GoesByMostWallClocksAfterAPowerLoss) {
   EXPECT_EQ(clocks_.start_of(kRun), kStart);
 }
 
+TEST_F(RunClock, GoesByTheLaterOfTwoWallClocksThatBothPutItsStartInThePast) {
+  poll(1h, -10min);
+  hear(1, 1h, 0s, false);
+  poll(1h + 1s, -10min);
+  EXPECT_EQ(clocks_.start_of(kRun), kStart + 10min);
+}
+
 }  // namespace
 }  // namespace seamgrid
