@@ -215,8 +215,8 @@ void Session::handle(const wire::Hello& hello) {
   const Caller caller = is_stranger_ ? Caller{Caller::Role::kNode, std::string(kAdministratorName)}
                                      : parts_.control.identify(certified);
   if (hello.cluster != parts_.cluster.name || hello.to != parts_.self) {
-    throw Error("this is node {} of cluster \"{}\": the cluster file is another's, or out of date",
-                parts_.self, parts_.cluster.name);
+    throw Error("{}{} of cluster \"{}\": the cluster file is another's, or out of date",
+                wire::Rejected::kMisdirected, parts_.self, parts_.cluster.name);
   }
   if ((hello.from || hello.borrows_units) && caller.role != Caller::Role::kNode)
     throw Error("only a node may speak as one");

@@ -46,6 +46,9 @@ struct Welcome {
 
 /// The node will hear no more on this connection.
 struct Rejected {
+  /// How every release starts the reason, if the caller has reached another node than it meant to.
+  static constexpr std::string_view kMisdirected = "this is node ";
+
   std::string reason;
   SG_FIELDS(reason)
 };

@@ -58,19 +58,26 @@ void NodeLink::on_frame(ByteView frame) {
   auto message = wire::decode<wire::FromNode>(frame);
   last_heard_ = handlers_.now();
   if (const auto* rejected = std::get_if<wire::Rejected>(&message)) {
-    rejected_since_ = rejected_since_.value_or(last_heard_);
+    note_rejection(rejected->reason);
     return hang_up(rejected->reason);
   }
   if (std::holds_alternative<wire::Welcome>(message)) {
     redial_wait_ = {};
     trouble_.clear();
-    rejected_since_.reset();
+    rejections_.reset();
   }
   if (handlers_.on_message) handlers_.on_message(message);
 }
 
+void NodeLink::note_rejection(const std::string& reason) {
+  const Time now = handlers_.now();
+  const bool is_misdirected = reason.starts_with(wire::Rejected::kMisdirected);
+  const bool goes_on = rejections_ && rejections_->is_misdirected == is_misdirected;
+  rejections_ = Rejections{goes_on ? rejections_->first : now, now, reason, is_misdirected};
+}
+
 void NodeLink::hang_up(const std::string& reason) {
-  if (reason.starts_with(kCertificateRefused) && !rejected_since_) rejected_since_ = handlers_.now();
+  if (reason.starts_with(kCertificateRefused)) note_rejection(reason);
   trouble_ = reason;
   connection_.reset();
   if (handlers_.on_lost) handlers_.on_lost();

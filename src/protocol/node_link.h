@@ -21,6 +21,14 @@ class NodeLink {
     std::function<Time()> now;
   };
 
+  /// The node has rejected every connection that reached it from `first` on, the latest at `last`.
+  struct Rejections {
+    Time first;
+    Time last;
+    std::string reason;
+    bool is_misdirected = false;  ///< They have reached some other node.
+  };
+
   NodeLink(Network& network, Address address, wire::Hello hello, Handlers handlers);
   NodeLink(const NodeLink&) = delete;
   NodeLink& operator=(const NodeLink&) = delete;
@@ -37,12 +45,12 @@ class NodeLink {
   Time last_heard() const { return last_heard_; }
   /// Why the last connection failed. Empty once another is welcomed.
   const std::string& trouble() const { return trouble_; }
-  /// Since when the node has rejected every connection that reached it.
-  std::optional<Time> rejected_since() const { return rejected_since_; }
+  const std::optional<Rejections>& rejections() const { return rejections_; }
 
  private:
   void dial(Time now);
   void on_frame(ByteView frame);
+  void note_rejection(const std::string& reason);
   void hang_up(const std::string& reason);
 
   Network& network_;
@@ -56,7 +64,7 @@ class NodeLink {
   uint64_t received_bytes_ = 0;  ///< By then.
   Duration redial_wait_{};       ///< From one dial to the next.
   std::string trouble_;
-  std::optional<Time> rejected_since_;
+  std::optional<Rejections> rejections_;
 };
 
 }  // namespace seamgrid

@@ -112,9 +112,9 @@ void ClientCore::tick() {
   links_.tick(now);
   if (now >= next_slow_tick_) {
     next_slow_tick_ = now + kSlowTick;
-    const std::optional<Links::Rejection> rejection = links_.rejection(now);
+    const std::optional<std::string> rejection = links_.rejection();
     for (const auto& [due, stream] : alarms_) {
-      if (rejection && rejection->by_majority) stream->fail(rejection->reason);
+      if (rejection) stream->fail(*rejection);
       if (due <= now) stream->tick(now);
     }
     consumers_.tick(now);

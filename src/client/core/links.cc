@@ -155,17 +155,20 @@ std::string Links::troubles() const {
   return text;
 }
 
-std::optional<Links::Rejection> Links::rejection(Time now) const {
-  size_t rejections = 0;
+std::optional<std::string> Links::rejection() const {
+  size_t rejecting = 0;
   const std::string* reason = nullptr;
   for (const auto& [id, node] : nodes_) {
     if (view_.connected(id)) return std::nullopt;
-    if (now - node.link.rejected_since().value_or(now) < kRejectionIsFinal) continue;
-    rejections++;
-    reason = &node.link.trouble();
+    const std::optional<NodeLink::Rejections>& rejections = node.link.rejections();
+    if (!rejections || rejections->last - rejections->first < kRejectionIsFinal) continue;
+    // Addresses that have worked may lead astray for a while, which is an outage like any other.
+    if ((rejections->is_misdirected && was_welcomed_) || !members_.contains(id)) continue;
+    rejecting++;
+    reason = &rejections->reason;
   }
-  if (reason == nullptr) return std::nullopt;
-  return Rejection{"the cluster rejects this client: " + *reason, 2 * rejections > nodes_.size()};
+  if (reason == nullptr || 2 * rejecting <= members_.size()) return std::nullopt;
+  return "the cluster rejects this client: " + *reason;
 }
 
 wire::Hello Links::hello_to(NodeId node) const {
@@ -208,6 +211,7 @@ void Links::receive(NodeId from, wire::FromNode& message) {
   if (const auto* welcome = std::get_if<wire::Welcome>(&message)) {
     nodes_.at(from).welcome = *welcome;
     nodes_.at(from).welcomed = now;
+    was_welcomed_ = true;
     set_members(welcome->members);
     review(now);
   } else if (const auto* ping = std::get_if<wire::Ping>(&message)) {

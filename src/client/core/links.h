@@ -71,12 +71,9 @@ class Links {
   /// What is wrong with each node that isn't prompt, for a message.
   std::string troubles() const;
 
-  struct Rejection {
-    std::string reason;
-    bool by_majority = false;
-  };
-  /// Why the cluster won't serve this client, if no node does and some have long refused to.
-  std::optional<Rejection> rejection(Time now) const;
+  /// Why the cluster won't serve this client, if no node does and most have long refused to. Fewer may be
+  /// cut off, with an old catalog.
+  std::optional<std::string> rejection() const;
 
  private:
   struct Node {
@@ -115,6 +112,7 @@ class Links {
   std::map<NodeId, Member> members_;
   std::set<NodeId> home_;
   std::map<NodeId, Node> nodes_;
+  bool was_welcomed_ = false;
   bool has_lost_link_ = false;  ///< Since the last tick.
   /// Of all nodes that ever had a link, since one may leave as it answers.
   std::map<NodeId, Address> addresses_;

@@ -66,7 +66,7 @@ class Requests::AnyNode final : public Waiter {
       owing_.erase(response.from);
       if (response.from == asked_) ask_again_ = now + kAfterUnavailable;
     }
-    if (const auto rejection = links.rejection(now)) return fail(Error("{}", rejection->reason));
+    if (const auto rejection = links.rejection()) return fail(Error("{}", *rejection));
     if (now >= request_.timeout.deadline) {
       return fail(Unavailable("the cluster doesn't answer ({}{}). Check it with `seamgrid status`",
                               last_reason_, links.troubles()));

@@ -36,6 +36,8 @@ class SimulatedCluster final : public Network {
 
   SimulatedLoop loop;
   std::function<bool(NodeId, const wire::ToNode&)> hears = [](NodeId, const wire::ToNode&) { return true; };
+  std::map<NodeId, std::string>
+      rejects;                     ///< These answer whatever they hear with `Rejected`, for this reason.
   std::vector<Received> received;  ///< Heard or not.
   size_t dials = 0;
 

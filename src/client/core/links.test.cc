@@ -1,0 +1,100 @@
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+#include "client/core/producer_core.h"
+#include "client/core/simulated_cluster.testing.h"
+
+namespace seamgrid {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr const char* kRevoked = "the certificate is unknown or revoked";
+/// As release 0.2.0 words it.
+constexpr const char* kMisdirected = "this is node 9 of cluster \"lab\": the cluster file is another's";
+
+struct Rejections : testing::Test {
+  explicit Rejections(NodeId nodes = 3, HomeCells home = {}) : cluster(nodes, home) {
+    cluster.hears = [this](NodeId node, const wire::ToNode&) { return !silent.contains(node); };
+  }
+
+  void ask() {
+    pending = cluster.core.requests().ask_any({wire::Find{}, {cluster.loop.now(), 60s}},
+                                              [this](auto given) { result = std::move(given); });
+  }
+  void expect_rejected() {
+    ASSERT_TRUE(result);
+    EXPECT_THAT([&] { std::rethrow_exception(std::get<1>(*result)); },
+                ThrowsMessage<Error>(HasSubstr("rejects this client: the certificate")));
+  }
+
+  SimulatedCluster cluster;
+  std::set<NodeId> silent;
+  Pending pending;
+  std::optional<Result<Requests::Response>> result;
+};
+
+TEST_F(Rejections, OfAMinorityFailNoRequest) {
+  cluster.rejects[2] = kRevoked;
+  silent = {0, 1};
+  ask();
+  cluster.loop.run_for(20s);
+  ASSERT_FALSE(result);
+  silent.clear();
+  cluster.loop.run_for(5s);
+  cluster.send(0, wire::Response{.number = 1});
+  cluster.loop.run_for(1ms);
+  EXPECT_EQ(std::get<0>(result.value()).from, 0);
+}
+
+TEST_F(Rejections, OfAMajorityAreSoonFinal) {
+  silent = {0};
+  ask();
+  cluster.loop.run_for(5s);
+  cluster.rejects = {{1, kRevoked}, {2, kRevoked}};
+  cluster.loop.run_for(2s);
+  expect_rejected();
+}
+
+TEST_F(Rejections, OfAMomentDontGrowOldWhileTheirNodesAreDown) {
+  ask();
+  for (const NodeId node : {0, 1, 2}) cluster.send(node, wire::Rejected{kRevoked});
+  silent = {0, 1, 2};
+  cluster.loop.run_for(20s);
+  EXPECT_FALSE(result);
+}
+
+TEST_F(Rejections, ByOtherNodesThanWereMeantAreAnOutage) {
+  ProducerCore producer(cluster.core, {.id = 7, .replicas = {0, 1, 2}, .placement = 7}, [] {});
+  cluster.loop.run_for(1s);
+  cluster.rejects = {{0, kMisdirected}, {1, kMisdirected}, {2, kMisdirected}};
+  producer.append({{{}, 1, 1}, Blob(Bytes(10))}, ProducerCore::Code::kExact);
+  ask();
+  cluster.loop.run_for(25s);
+  EXPECT_FALSE(result);
+  cluster.rejects.clear();
+  cluster.loop.run_for(5s);
+  EXPECT_EQ(producer.failure(), "");
+  EXPECT_EQ(producer.status().acknowledged, 1);
+}
+
+struct RejectionsInCells : Rejections {
+  RejectionsInCells() : Rejections(15, {.cell_size = 3}) {}
+};
+
+TEST_F(RejectionsInCells, CountAmongAllMembers) {
+  for (NodeId node = 0; node < 15; node++) {
+    node < 6 ? void(cluster.rejects[node] = kRevoked) : void(silent.insert(node));
+  }
+  ask();
+  cluster.loop.run_for(20s);
+  ASSERT_FALSE(result);
+  for (const NodeId node : std::exchange(silent, {})) cluster.rejects[node] = kRevoked;
+  cluster.loop.run_for(5s);
+  expect_rejected();
+}
+
+}  // namespace
+}  // namespace seamgrid
