@@ -37,33 +37,34 @@ void CatalogEdit::erase(const JobRecord& job) {
 }
 
 void CatalogEdit::create(StreamRecord stream) {
-  stream.id = created_;  // Readers add the revision.
+  stream.id = created_.size();  // Readers add the revision.
   stream.token = catalog_->upgraded() ? random_id() : 0;
   stream.temporary &= catalog_->upgraded();
   if (!catalog_->upgraded()) stream.model_source.reset();
   if (!add({.key = keys_.of(stream), .value = write_record(stream)})) return;
-  ++created_;
   created_counts_.add(stream);
-  created_models_[stream.user].insert(stream.model_id);
   // The name's own key would show no trace of a stream that came and went meanwhile.
   unchanged_.insert(keys_.of(Tombstone{name_group(stream)}));
+  created_.push_back(std::move(stream));
 }
 
-bool CatalogEdit::creates_another_model(const StreamRecord& stream) const {
-  const auto models = created_models_.find(stream.user);
-  return models != created_models_.end() && models->second.size() > models->second.count(stream.model_id);
+// The key that they meet at is a tombstone, since release 0.2.0 takes a new kind of key for damage. A name of
+// its group then seems to have been deleted, which only makes that name's opening ask again.
+void CatalogEdit::share_room(const std::string& user, bool takes_much) {
+  const NameGroup group = name_group({.user = user});
+  unchanged_.insert(keys_.of(Tombstone{group}));
+  if (takes_much) deleted_groups_.insert(group);
 }
 
 // Each creation rewrites its node's count of deletions, so those few keys show when the last one was. That is
 // of any user, though. Near the limit only this user's count, for which etcd must read all their streams.
-void CatalogEdit::bound_racing_streams(const std::string& user, size_t spare) {
+void CatalogEdit::bound_racing_creations(const std::string& user, uint64_t transactions) {
   constexpr uint64_t kFewRevisions = 4;
-  const uint64_t revisions = spare / kStreamsPerTransaction;
-  const bool is_near = revisions < kFewRevisions || !catalog_->upgraded();
+  const bool is_near = transactions < kFewRevisions || !catalog_->upgraded();
   uint64_t& least =
-      lenient_.try_emplace(is_near ? keys_.streams_of(user) : keys_.deletion_counts(), revisions)
+      lenient_.try_emplace(is_near ? keys_.streams_of(user) : keys_.deletion_counts(), transactions)
           .first->second;
-  least = std::min(least, revisions);
+  least = std::min(least, transactions);
 }
 
 void CatalogEdit::erase(const Member& member) { add({.key = keys_.of(member), .existed = true}); }
@@ -124,7 +125,7 @@ EtcdTransaction CatalogEdit::transaction() const {
     const Tombstone tombstone{group};
     result.writes.push_back({.key = keys_.of(tombstone), .value = write_record(tombstone), .blind = true});
   }
-  if (version_ >= ClusterVersion::k2 && (deleted_.streams != 0 || created_ != 0)) {
+  if (version_ >= ClusterVersion::k2 && (deleted_.streams != 0 || !created_.empty())) {
     const auto before = catalog_->deleted_by.find(deleted_.node);
     const bool existed = before != catalog_->deleted_by.end();
     DeletionCount count = existed ? before->second : DeletionCount{deleted_.node};

@@ -19,8 +19,7 @@ class CatalogEdit {
   const IndexedCatalog& catalog() const { return catalog_; }
   /// The streams that this edit creates.
   const StreamCounts& created() const { return created_counts_; }
-  /// Whether one of them has this stream's user, but not its model.
-  bool creates_another_model(const StreamRecord& stream) const;
+  const std::vector<StreamRecord>& created_records() const { return created_; }
 
   // A write of what the catalog already holds does nothing.
   void put(const Member& member);
@@ -35,8 +34,12 @@ class CatalogEdit {
   void note_command();
   void revoke_machine(const std::string& serial);
   void raise_version(ClusterVersion version);
-  /// Lets the edit commit only if other nodes have created at most `spare` streams of this user's meanwhile.
-  void bound_racing_streams(const std::string& user, size_t spare);
+  /// Lets the edit commit only if at most so many other transactions have created streams of this user's
+  /// meanwhile.
+  void bound_racing_creations(const std::string& user, uint64_t transactions);
+  /// Lets the edit commit only if no other has meanwhile taken much of this user's room. If this one
+  /// `takes_much`, it stops the others.
+  void share_room(const std::string& user, bool takes_much);
   /// Lets the edit commit only if this user's record is as it was.
   void hold_user(const std::string& name) { unchanged_.insert(keys_.of(User{.name = name})); }
   /// Asks to be asked again after this edit.
@@ -67,9 +70,8 @@ class CatalogEdit {
   std::set<std::string> unchanged_;
   std::map<std::string, uint64_t> lenient_;
   bool has_command_ = false;
-  size_t created_ = 0;
+  std::vector<StreamRecord> created_;
   StreamCounts created_counts_;
-  std::map<std::string, std::set<std::string>> created_models_;  ///< By user.
   std::set<NameGroup> deleted_groups_;
   size_t writes_wanted_ = 0;
 };

@@ -23,6 +23,12 @@ bool has_copys_last_term(const Catalog& copy, const std::vector<Term>& terms) {
   return next == terms.end() || next->first_revision > copy.revision;
 }
 
+/// A copy that release 0.2.0 saved has none.
+StreamRecord without_sizes(StreamRecord stream) {
+  stream.reserved_bytes = stream.model_bytes = 0;
+  return stream;
+}
+
 }  // namespace
 
 Ancestry ancestry(const Catalog& copy, const Catalog& offered) {
@@ -43,7 +49,8 @@ void check_records_agree(const Catalog& one, const Catalog& other) {
     if (id > older.revision) continue;
     const StreamRecord* const known = older.stream(id);
     if (known == nullptr || known->token != stream.token ||
-        (stream.placement <= older.revision && *known != stream)) {
+        (stream.placement <= older.revision && *known != stream &&
+         without_sizes(*known) != without_sizes(stream))) {
       throw Error("etcd's record of stream {} isn't the one that this node has seen", id);
     }
     ++kept;

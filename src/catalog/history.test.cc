@@ -24,5 +24,14 @@ TEST(History, SeesAJobOrARevocationThatAStoreHasLost) {
   }
 }
 
+TEST(History, ACopyThatTheSecondReleaseSavedAgreesWithoutTheStreamsSizes) {
+  const Catalog copy{.revision = 2000, .streams = {{128, {.id = 128, .name = "a", .placement = 128}}}};
+  Catalog store = copy;
+  store.streams.at(128).reserved_bytes = store.streams.at(128).model_bytes = 500;
+  check_records_agree(copy, store);
+  store.streams.at(128).name = "b";
+  EXPECT_THROW(check_records_agree(copy, store), Error);
+}
+
 }  // namespace
 }  // namespace seamgrid

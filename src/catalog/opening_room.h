@@ -4,14 +4,12 @@
 
 namespace seamgrid {
 
-/// A node has found room for so many new streams of a user, beside those in its catalog of this revision.
+/// The room that a node has found for a user's new stream, beside those in its catalog of this revision.
 struct OpeningRoom {
-  uint64_t revision = kAnyRevision;
-  size_t streams = SIZE_MAX;
-
-  /// The catalog knows no sizes. With more room than this, a racing stream is taken to be of the same size.
-  /// With less, one of another model must be measured first.
-  static bool is_scarce(size_t streams) { return streams <= kStreamsPerTransaction; }
+  uint64_t revision = kAnyRevision;  ///< If so, the room is of no concern.
+  uint64_t unread_bytes = 0;
+  uint64_t model_bytes = 0;
+  bool has_model = false;  ///< Another of the user's streams has this one's model, which so needs no room.
 };
 
 }  // namespace seamgrid

@@ -182,6 +182,60 @@ void plan_command(const Command& command, const PlanContext& context, CatalogEdi
   edit.note_command();  // Even if it changes nothing, since an earlier one may be yet to come.
 }
 
+/// What a wanted stream takes of its user's room, together with some others.
+struct RoomTaken {
+  explicit RoomTaken(const StreamRecord& wanted) : wanted(wanted) {}
+
+  /// One without sizes counts as the wanted one does.
+  void add(const StreamRecord& other) {
+    if (other.user != wanted.user) return;
+    const StreamRecord& sized = other.model_bytes != 0 ? other : wanted;
+    unread_bytes += sized.reserved_bytes;
+    if (models.insert(other.model_id).second && other.model_id != wanted.model_id)
+      model_bytes += sized.model_bytes;
+  }
+  bool needs_model(const OpeningRoom& room) const {
+    return !room.has_model && !models.contains(wanted.model_id);
+  }
+  bool fits(const OpeningRoom& room) const {
+    return unread_bytes <= room.unread_bytes && (!needs_model(room) || model_bytes <= room.model_bytes);
+  }
+
+  const StreamRecord& wanted;
+  uint64_t unread_bytes = wanted.reserved_bytes;
+  uint64_t model_bytes = wanted.model_bytes;
+  std::set<std::string_view> models;  ///< The others'.
+};
+
+/// False if other streams may have taken the room. A transaction that this one can't yet see either takes at
+/// most a share of each limit, or stops this one. So what is left says how many may come first.
+bool take_room(const StreamRecord& wanted, const OpeningRoom& room, const Limits& limits, CatalogEdit& edit) {
+  const Catalog& catalog = *edit.catalog();
+  RoomTaken all(wanted);
+  for (auto newer = catalog.streams.upper_bound(room.revision); newer != catalog.streams.end(); ++newer)
+    all.add(newer->second);
+  if (!all.fits(room)) return false;
+  RoomTaken by_edit(wanted);
+  for (const StreamRecord& other : edit.created_records()) {
+    all.add(other);
+    by_edit.add(other);
+  }
+  if (!all.fits(room)) {
+    edit.defer();
+    return false;
+  }
+  constexpr uint64_t kShares = 128;
+  const UserLimits own = catalog.limits_of(wanted.user, limits.user);
+  const uint64_t unread_share = std::min(own.bounds.unread_bytes, limits.node.unread_bytes) / kShares + 1;
+  const uint64_t model_share = own.model_bytes / kShares + 1;
+  edit.share_room(wanted.user, by_edit.unread_bytes > unread_share || by_edit.model_bytes > model_share);
+  uint64_t transactions = (room.unread_bytes - all.unread_bytes) / unread_share;
+  if (all.needs_model(room))
+    transactions = std::min(transactions, (room.model_bytes - all.model_bytes) / model_share);
+  edit.bound_racing_creations(wanted.user, transactions);
+  return true;
+}
+
 }  // namespace
 
 void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext& context, CatalogEdit& edit,
@@ -215,25 +269,11 @@ void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext
     throw Error("user {} has reached the limit of {} streams; delete some, or have the limit raised",
                 wanted.user, allowed);
   }
-  size_t left = allowed - held;
-  const bool is_scarce = OpeningRoom::is_scarce(room.streams);
-  if (room.streams < allowed || is_scarce) {
-    size_t newer = 0;
-    for (const auto& [id, other] :
-         std::ranges::subrange(catalog.streams.upper_bound(room.revision), catalog.streams.end())) {
-      if (other.user != wanted.user) continue;
-      if (is_scarce && other.model_id != wanted.model_id) return;
-      newer++;
-    }
-    if (newer >= room.streams) return;
-    left = std::min(left, room.streams - newer);
-  }
   // The streams already in this edit may use up the rest, but only if it commits.
-  if (edit.created().of_user(wanted.user) >= left || (is_scarce && edit.creates_another_model(wanted))) {
-    edit.defer();
-    return;
-  }
-  edit.bound_racing_streams(wanted.user, left - edit.created().of_user(wanted.user) - 1);
+  const size_t with_edit = held + edit.created().of_user(wanted.user);
+  if (with_edit >= allowed) return edit.defer();
+  if (room.revision != kAnyRevision && !take_room(wanted, room, context.cluster.limits, edit)) return;
+  edit.bound_racing_creations(wanted.user, (allowed - with_edit - 1) / kStreamsPerTransaction);
   StreamRecord stream = wanted;
   stream.moving_to.clear();
   stream.replicas = choose_replicas(stream, context, edit);

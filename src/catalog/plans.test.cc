@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "catalog/record.h"
 
 namespace seamgrid {
@@ -28,15 +30,18 @@ class Plans : public testing::Test {
       CatalogEdit edit(keys_, catalog_, /*term=*/1, /*writer=*/0);
       plan(edit);
       if (edit.writes_wanted() == 0) return;
-      ++revision_;
-      std::vector<EtcdEntry> changes;
-      for (const EtcdWrite& write : edit.transaction().writes) {
-        const uint64_t created = write.existed ? stored_[write.key] : revision_;
-        stored_[write.key] = created;
-        changes.push_back({write.key, write.value.value_or(""), created, revision_, !write.value});
-      }
-      catalog_.apply(keys_.update(*catalog_, changes, revision_));
+      apply(edit.transaction());
     }
+  }
+  void apply(const EtcdTransaction& transaction) {
+    ++revision_;
+    std::vector<EtcdEntry> changes;
+    for (const EtcdWrite& write : transaction.writes) {
+      const uint64_t created = write.existed ? stored_[write.key] : revision_;
+      stored_[write.key] = created;
+      changes.push_back({write.key, write.value.value_or(""), created, revision_, !write.value});
+    }
+    catalog_.apply(keys_.update(*catalog_, changes, revision_));
   }
   void create(const std::string& name, const std::string& model = "model") {
     run([&](CatalogEdit& edit) {
@@ -80,22 +85,99 @@ TEST_F(Plans, SpreadCopiesAndEachModelsDecodingEvenly) {
   }
 }
 
-TEST_F(Plans, CreateNoStreamNearItsLimitBesideANewOneOfUnknownSize) {
-  found(3, 0);
-  const auto open = [&](const std::string& name, const OpeningRoom& room, CatalogEdit& edit) {
-    plan_creation({.user = "ada", .name = name, .model_id = "small"}, kAnyRevision, context_, edit, room);
-  };
-  const OpeningRoom stale{catalog_->revision, 20};
+/// The parameter says whether the streams contend for room for their models, or for their windows.
+class RacingPlans : public Plans, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr uint64_t kLimit = 1 << 20;
+
+  RacingPlans() {
+    found(3, 0);
+    Catalog upgraded = *catalog_;
+    upgraded.version = kProgramVersion;
+    catalog_.replace(std::move(upgraded));
+    (GetParam() ? cluster_.limits.user.model_bytes : cluster_.limits.user.bounds.unread_bytes) = kLimit;
+  }
+
+  uint64_t taken() const {
+    uint64_t bytes = 0;
+    for (const auto& [id, stream] : catalog_->streams)
+      bytes += GetParam() ? stream.model_bytes : stream.reserved_bytes;
+    return bytes;
+  }
+  OpeningRoom judge() const {
+    const UserLimits& limits = cluster_.limits.user;
+    OpeningRoom room{catalog_->revision, limits.bounds.unread_bytes, limits.model_bytes};
+    (GetParam() ? room.model_bytes : room.unread_bytes) -= std::min(taken(), kLimit);
+    return room;
+  }
+  void open(const std::string& name, uint64_t bytes, const OpeningRoom& room, CatalogEdit& edit) const {
+    StreamRecord wanted{.user = "ada", .name = name, .model_id = name, .reserved_bytes = 1, .model_bytes = 1};
+    (GetParam() ? wanted.model_bytes : wanted.reserved_bytes) = bytes;
+    plan_creation(wanted, kAnyRevision, context_, edit, room);
+  }
+  /// As etcd does, but blind to the writes' own keys.
+  bool commit(const EtcdTransaction& transaction) {
+    for (const auto& [key, revision] : written_) {
+      for (const std::string& prefix : transaction.unchanged_prefixes) {
+        if (key.starts_with(prefix) && revision > transaction.revision) return false;
+      }
+      for (const auto& [prefix, revisions] : transaction.lenient_prefixes) {
+        if (key.starts_with(prefix) && revision > transaction.revision + revisions) return false;
+      }
+    }
+    apply(transaction);
+    for (const EtcdWrite& write : transaction.writes) written_[write.key] = revision_;
+    return true;
+  }
+  /// Each is planned by a node of its own before any commits. Returns how many do.
+  size_t race(const std::vector<uint64_t>& sizes) {
+    std::vector<EtcdTransaction> transactions;
+    for (const uint64_t bytes : sizes) {
+      CatalogEdit edit(keys_, catalog_, /*term=*/1, /*writer=*/transactions.size());
+      open(std::to_string(names_++), bytes, judge(), edit);
+      if (edit.writes_wanted() != 0) transactions.push_back(edit.transaction());
+    }
+    return std::ranges::count_if(transactions, [&](const auto& each) { return commit(each); });
+  }
+
+  std::map<std::string, uint64_t> written_;
+  size_t names_ = 0;
+};
+
+TEST_P(RacingPlans, CountNewerStreamsByTheirOwnSizes) {
+  const OpeningRoom stale = judge();
   run([&](CatalogEdit& edit) {
-    plan_creation({.user = "ada", .name = "large", .model_id = "large"}, kAnyRevision, context_, edit);
-    open("in-its-transaction", stale, edit);
+    open("large", kLimit - 350, stale, edit);
+    for (const char* name : {"a", "b"}) open(name, 100, stale, edit);
   });
-  run([&](CatalogEdit& edit) { open("after-it", stale, edit); });
-  EXPECT_THAT(catalog_->streams, SizeIs(1));
-  const OpeningRoom judged_again{catalog_->revision, 2};
-  for (const char* name : {"a", "b", "c"}) run([&](CatalogEdit& edit) { open(name, judged_again, edit); });
-  EXPECT_THAT(catalog_->streams, SizeIs(3));
+  run([&](CatalogEdit& edit) {
+    for (const char* name : {"c", "d", "e"}) open(name, 100, stale, edit);
+  });
+  EXPECT_THAT(catalog_->streams, SizeIs(4));
 }
+
+TEST_P(RacingPlans, OfSmallStreamsAllCommit) {
+  race({1});
+  EXPECT_EQ(race(std::vector<uint64_t>(25, 100)), 25);
+}
+
+TEST_P(RacingPlans, OfAnySizesKeepWithinTheLimit) {
+  std::mt19937_64 random(1);
+  race({1});
+  for (int attempt = 0; attempt < 60; attempt++) {
+    std::vector<uint64_t> sizes(30);
+    for (uint64_t& bytes : sizes) bytes = kLimit / 130 >> random() % 3;
+    sizes[random() % sizes.size()] = kLimit - taken() - random() % (kLimit >> random() % 8);
+    ASSERT_GE(race(sizes), 1);
+    race(std::vector<uint64_t>(30, kLimit / 130));
+    ASSERT_LE(taken(), kLimit) << attempt;
+    DeleteStreams all;
+    for (const auto& [id, stream] : catalog_->streams) all.acknowledged[id] = 0;
+    change(all);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Rooms, RacingPlans, testing::Bool());
 
 TEST_F(Plans, KeepNewRulesOffUntilEveryNodeHasThem) {
   found(3, 0);

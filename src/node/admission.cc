@@ -58,15 +58,14 @@ std::optional<NoRoom> Admission::check_room(const StreamRecord& stream, const Us
   return NoRoom{"the node's disk is too full for another stream. Delete streams, or free some of it", true};
 }
 
-size_t Admission::count_room(const StreamRecord& stream, const UserLimits& limits, uint64_t reserve,
-                             uint64_t model_bytes, uint64_t awaited) const {
-  const auto fitting = [](uint64_t each, uint64_t held, uint64_t bound) {
-    return each == 0 ? SIZE_MAX : (bound - std::min(bound, held)) / each;
-  };
+OpeningRoom Admission::room_for(const StreamRecord& stream, const UserLimits& limits,
+                                uint64_t awaited) const {
+  const auto left = [](uint64_t held, uint64_t bound) { return bound - std::min(bound, held); };
   const UserHolding user = holding_of_user(stream);
-  return std::min({fitting(reserve, user.unread_bytes + awaited, limits.bounds.unread_bytes),
-                   fitting(reserve, node_held_.unread_bytes, node_bounds().unread_bytes),
-                   fitting(user.has_model ? 0 : model_bytes, user.model_bytes, limits.model_bytes)});
+  return {.unread_bytes = std::min(left(user.unread_bytes + awaited, limits.bounds.unread_bytes),
+                                   left(node_held_.unread_bytes, node_bounds().unread_bytes)),
+          .model_bytes = left(user.model_bytes, limits.model_bytes),
+          .has_model = user.has_model};
 }
 
 Admission::UserHolding Admission::holding_of_user(const StreamRecord& stream) const {

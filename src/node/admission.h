@@ -6,7 +6,7 @@
 #include <unordered_map>
 
 #include "base/clock.h"
-#include "catalog/catalog.h"
+#include "catalog/opening_room.h"
 
 namespace seamgrid {
 
@@ -63,9 +63,8 @@ class Admission {
   /// user's jobs are about to take `awaited` bytes.
   std::optional<NoRoom> check_room(const StreamRecord& stream, const UserLimits& limits, uint64_t reserve,
                                    uint64_t model_bytes, uint64_t awaited = 0) const;
-  /// How many such streams there is room for, each with a model of that size if this one's is new.
-  size_t count_room(const StreamRecord& stream, const UserLimits& limits, uint64_t reserve,
-                    uint64_t model_bytes, uint64_t awaited = 0) const;
+  /// What is left for this new stream and those that race it. It sets no revision.
+  OpeningRoom room_for(const StreamRecord& stream, const UserLimits& limits, uint64_t awaited = 0) const;
 
   /// Adds a stream, or changes its user's bounds.
   void add(const StreamRecord& stream, const Bounds& user_bounds);

@@ -2,7 +2,6 @@
 
 #include "base/backoff.h"
 #include "base/error.h"
-#include "catalog/opening_room.h"
 #include "node/batch_check.h"
 #include "protocol/readiness.h"
 #include "rounds/window_size.h"
@@ -16,8 +15,6 @@ constexpr Duration kIdleAfter = 10s;
 /// A consumer that hasn't reported for this long is taken to have gone.
 constexpr Duration kConsumerSilence = 2s;
 constexpr Backoff kRetry{50ms, 1s};
-/// For so long, a new stream whose model hasn't come holds up its user's openings near their limits.
-constexpr Duration kModelIsDue = 10s;
 /// Of models that nobody is using. A start finds more of them than memory may hold.
 constexpr size_t kMostLoadsInTurn = 4;
 
@@ -59,7 +56,10 @@ void HeldStreams::place(const StreamRecord& record, const Bounds& user_bounds) {
     stream->record = record;
     return;
   }
-  stream = std::make_shared<HeldStream>(HeldStream{.record = record, .last_used = loop_.now()});
+  stream = std::make_shared<HeldStream>(
+      HeldStream{.record = record, .reserved_bytes = record.reserved_bytes, .last_used = loop_.now()});
+  if (record.model_bytes != 0) admission_.set_model_bytes(record.id, record.model_bytes);
+  account(*stream, loop_.now());
   if (record.temporary) group_of(record.id).insert(record.id);
   want_model(*stream, false);
 }
@@ -188,22 +188,9 @@ std::optional<NoRoom> HeldStreams::check_room(const StreamRecord& wanted, const 
                                model.model.bytes().size(), awaited_bytes(wanted.user, std::move(promised)));
 }
 
-size_t HeldStreams::count_room(const StreamRecord& wanted, const UserLimits& limits, const ReadyModel& model,
-                               std::map<RunTag, uint64_t> promised) const {
-  const size_t room =
-      admission_.count_room(wanted, limits, kReservedWindows * model.window_bytes, model.model.bytes().size(),
-                            awaited_bytes(wanted.user, std::move(promised)));
-  size_t unmeasured = 0;
-  for (const auto& [model_id, missing] : wanted_) {
-    if (loop_.now() - missing.since > kModelIsDue) continue;  // It may exist nowhere.
-    unmeasured += std::ranges::count_if(missing.streams, [&](StreamId id) {
-      const HeldStream& other = *streams_.at(id);
-      return other.record.user == wanted.user && other.record.job_run == 0 && other.model_bytes == 0 &&
-             other.view.end.round == 0;
-    });
-  }
-  const size_t left = room - std::min(room, unmeasured);
-  return unmeasured != 0 && OpeningRoom::is_scarce(left) ? 0 : left;
+OpeningRoom HeldStreams::room_for(const StreamRecord& wanted, const UserLimits& limits,
+                                  std::map<RunTag, uint64_t> promised) const {
+  return admission_.room_for(wanted, limits, awaited_bytes(wanted.user, std::move(promised)));
 }
 
 uint64_t HeldStreams::awaited_bytes(const std::string& user, std::map<RunTag, uint64_t> promised) const {
@@ -289,7 +276,7 @@ std::set<std::string> HeldStreams::model_ids() const {
 void HeldStreams::want_model(HeldStream& stream, bool uses_it) {
   const std::string& model_id = stream.record.model_id;
   if (auto model = models_.find(model_id)) return take_model(stream, std::move(model), uses_it);
-  WantedModel& wanted = wanted_.try_emplace(model_id, WantedModel{loop_.now()}).first->second;
+  WantedModel& wanted = wanted_[model_id];
   wanted.streams.insert(stream.record.id);
   if (uses_it) wanted.users.insert(stream.record.id);
   if (wanted.loading || wanted.rests_until) return;
@@ -333,7 +320,7 @@ void HeldStreams::on_loaded(const std::string& model_id, const std::shared_ptr<c
 
 void HeldStreams::take_model(HeldStream& stream, std::shared_ptr<const ReadyModel> model, bool uses_it) {
   stream.model_bytes = model->model.bytes().size();
-  stream.window_bytes = model->window_bytes;
+  stream.reserved_bytes = kReservedWindows * model->window_bytes;
   admission_.set_model_bytes(stream.record.id, stream.model_bytes);
   if (uses_it) {
     stream.model = std::move(model);
@@ -344,7 +331,7 @@ void HeldStreams::take_model(HeldStream& stream, std::shared_ptr<const ReadyMode
 
 void HeldStreams::account(const HeldStream& stream, Time now) {
   Holding holding = holding_of(stream, now);
-  if (!stream.view.closed) holding.reserved_bytes = kReservedWindows * stream.window_bytes;
+  if (!stream.view.closed) holding.reserved_bytes = stream.reserved_bytes;
   admission_.hold(stream.record.id, holding);
 }
 

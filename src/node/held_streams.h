@@ -31,8 +31,8 @@ struct HeldStream {
   StreamRecord record;
   /// Null until the stream is used and it is loaded, and again once the stream is idle.
   std::shared_ptr<const ReadyModel> model;
-  uint64_t model_bytes = 0;   ///< 0 until the model is known to be on this node's disk.
-  uint64_t window_bytes = 0;  ///< The model's, which outlasts its stay in memory.
+  uint64_t model_bytes = 0;     ///< 0 until the model is known to be on this node's disk.
+  uint64_t reserved_bytes = 0;  ///< For its windows: by its record, and then by its model.
   roundlog::StreamView view;
   bool gone = false;  ///< Deleted, or moved to other nodes.
   Time last_used;
@@ -90,10 +90,9 @@ class HeldStreams {
   /// many bytes.
   std::optional<NoRoom> check_room(const StreamRecord& wanted, const UserLimits& limits,
                                    const ReadyModel& model, std::map<RunTag, uint64_t> promised = {}) const;
-  /// How many such streams can be opened here. Each new one of its user's whose model is yet to be read
-  /// counts as one of them, or as all if they are scarce.
-  size_t count_room(const StreamRecord& wanted, const UserLimits& limits, const ReadyModel& model,
-                    std::map<RunTag, uint64_t> promised = {}) const;
+  /// See `Admission::room_for`.
+  OpeningRoom room_for(const StreamRecord& wanted, const UserLimits& limits,
+                       std::map<RunTag, uint64_t> promised = {}) const;
   /// See `Admission::set_disk_room`.
   void set_disk_room(uint64_t bytes) { admission_.set_disk_room(bytes); }
   bool fill_the_disk() const { return admission_.is_disk_full(); }
@@ -117,7 +116,6 @@ class HeldStreams {
   /// A model that some streams are waiting for. Invariant: it is loading, or in `turns_`, or resting after a
   /// failure.
   struct WantedModel {
-    Time since;
     std::set<StreamId> streams;
     std::set<StreamId> users;  ///< Those that need it in memory, and at once. The others need only its file.
     bool loading = false;

@@ -91,17 +91,18 @@ TEST_F(HeldStreamsTest, OnlyAStreamThatIsUsedHoldsItsModel) {
 }
 
 TEST_F(HeldStreamsTest, ANewStreamTakesRoomWhileItsModelIsStillSought) {
-  const StreamRecord record = stored(1);
-  streams.place(record, limits.user.bounds);
-  const std::shared_ptr<HeldStream> stream = streams.use(1, loop.now());
-  run_until([&] { return stream->model != nullptr; });
-  const size_t room = streams.count_room(record, limits.user, *stream->model);
-  streams.place({.id = 2, .user = "ada", .model_id = std::string(64, 'a')}, limits.user.bounds);
-  streams.place({.id = 3, .user = "bob", .model_id = std::string(64, 'a')}, limits.user.bounds);
-  EXPECT_EQ(streams.count_room(record, limits.user, *stream->model), room - 1);
-  UserLimits tight = limits.user;
-  tight.bounds.unread_bytes = 100 * stream->model->window_bytes;
-  EXPECT_EQ(streams.count_room(record, tight, *stream->model), 0) << "it may be far larger";
+  const StreamRecord wanted = stored(1);
+  const OpeningRoom before = streams.room_for(wanted, limits.user);
+  StreamRecord other{.model_id = std::string(64, 'a'), .reserved_bytes = 5000, .model_bytes = 700};
+  for (const char* user : {"ada", "bob"}) {
+    other.id++;
+    other.user = user;
+    streams.place(other, limits.user.bounds);
+  }
+  const OpeningRoom after = streams.room_for(wanted, limits.user);
+  EXPECT_EQ(before.unread_bytes - after.unread_bytes, 5000);
+  EXPECT_EQ(before.model_bytes - after.model_bytes, 700);
+  EXPECT_FALSE(streams.has_model(1));
 }
 
 TEST_F(HeldStreamsTest, AnIdleStreamKeepsItsRoom) {

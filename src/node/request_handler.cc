@@ -3,6 +3,7 @@
 #include "base/error.h"
 #include "catalog/job_plans.h"
 #include "decode/rule.h"
+#include "rounds/window_size.h"
 
 namespace seamgrid {
 namespace {
@@ -51,7 +52,9 @@ struct RequestHandler {
   void create(const wire::Open& open, const std::shared_ptr<const ReadyModel>& ready,
               bool is_current = false) const {
     const ReadyModel& model = *ready;
-    const StreamRecord& wanted = open.wanted;
+    StreamRecord wanted = open.wanted;
+    wanted.reserved_bytes = kReservedWindows * model.window_bytes;
+    wanted.model_bytes = model.model.bytes().size();
     if (model.model.version() != wanted.rule_version)
       return reply({.outcome = Outcome::kRefused,
                     .reason = "the model was compiled for another version of the rules"});
@@ -73,10 +76,8 @@ struct RequestHandler {
                                                         : reply(answer_of(result));
       });
     }
-    const OpeningRoom room{catalog.revision, parts.streams.count_room(wanted, limits, model, promised)};
-    if (room.streams == 0 && is_new)
-      return reply({.outcome = Outcome::kUnavailable,
-                    .reason = "this node is reading the models of streams that may take the user's room"});
+    OpeningRoom room = parts.streams.room_for(wanted, limits, promised);
+    room.revision = catalog.revision;
     const auto done = [*this, open, ready](const CatalogResult& result) {
       const bool is_overtaken = result.outcome == CatalogResult::Outcome::kDone && !result.stream &&
                                 !parts.control.catalog().may_have_deleted(open.wanted, open.as_of);
