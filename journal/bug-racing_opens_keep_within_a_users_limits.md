@@ -14,4 +14,4 @@ model the node has yet to read counts as one like the wanted one.
 
 **Cost:** Near a limit, openings that race take further turns through etcd.
 
-**Its limit:** [Streams of two sizes](bug-tiny_streams_that_race_a_large_one_keep_within_a_users_limit.md).
+**Later:** Counting streams failed for those of different sizes, so [their bytes are counted now](bug-tiny_streams_that_race_a_large_one_keep_within_a_users_limit.md).
