@@ -38,8 +38,7 @@ void take_placement(const StreamRecord& stream, IndexedCatalog& merged, RebuiltC
   StreamRecord moved = *merged->stream(stream.id);
   std::tie(moved.placement, moved.replicas, moved.moving_to) =
       std::tie(stream.placement, stream.replicas, stream.moving_to);
-  const auto is_member = [&](NodeId node) { return merged->members.contains(node); };
-  if (std::ranges::all_of(moved.replicas, is_member) && std::ranges::all_of(moved.moving_to, is_member))
+  if (!is_on_stranger(moved, *merged))
     merged.apply({merged->revision, {moved}});
   else if (StreamRecord& latest = result.on_strangers[moved.id]; latest.placement < moved.placement)
     latest = moved;
@@ -227,23 +226,38 @@ void replace_machine(RebuiltCatalog& rebuilt, NodeId gone, NodeId successor) {
   }
 }
 
-void replace_strangers(RebuiltCatalog& rebuilt, const std::set<NodeId>& expected) {
-  Catalog& catalog = rebuilt.catalog;
+bool is_on_stranger(const StreamRecord& stream, const Catalog& catalog) {
   const auto is_stranger = [&](NodeId node) { return !catalog.members.contains(node); };
-  std::erase_if(rebuilt.on_strangers, [&](const auto& entry) {
-    const StreamRecord& later = entry.second;
-    const auto is_awaited = [&](NodeId node) { return is_stranger(node) && later.is_on(node); };
-    return catalog.streams.at(later.id).placement >= later.placement ||
-           std::ranges::any_of(expected, is_awaited) ||
-           (std::ranges::none_of(later.replicas, is_stranger) &&
-            std::ranges::none_of(later.moving_to, is_stranger));
+  return std::ranges::any_of(stream.replicas, is_stranger) ||
+         std::ranges::any_of(stream.moving_to, is_stranger);
+}
+
+void replace_strangers(RebuiltCatalog& rebuilt, const std::set<NodeId>& expected,
+                       const std::set<NodeId>& silent) {
+  Catalog& catalog = rebuilt.catalog;
+  std::vector<NodeId> members;
+  std::ranges::copy(catalog.members | std::views::keys, std::back_inserter(members));
+  std::ranges::stable_sort(members, {}, [&](NodeId node) {
+    return std::pair(silent.contains(node), catalog.members.at(node).draining);
   });
-  for (const auto& [id, later] : rebuilt.on_strangers) {
-    StreamRecord& stream = catalog.streams.at(id);
+  const std::map<StreamId, StreamRecord> not_taken = std::exchange(rebuilt.on_strangers, {});
+  for (auto& [id, stream] : catalog.streams) {
+    const auto later = not_taken.find(id);
+    const StreamRecord latest =
+        later != not_taken.end() && later->second.placement > stream.placement ? later->second : stream;
+    if (!is_on_stranger(latest, catalog)) {  // Its machines may have become members since.
+      std::tie(stream.placement, stream.replicas, stream.moving_to) =
+          std::tie(latest.placement, latest.replicas, latest.moving_to);
+      continue;
+    }
+    const auto is_awaited = [&](NodeId node) {
+      return !catalog.members.contains(node) && latest.is_on(node);
+    };
+    if (std::ranges::any_of(expected, is_awaited)) continue;
     std::vector<NodeId> replicas;
-    for (const auto& nodes : {later.replicas, later.moving_to, stream.replicas}) {
+    for (const auto& nodes : {latest.replicas, latest.moving_to, stream.replicas, members}) {
       for (const NodeId node : nodes) {
-        if (replicas.size() < later.replicas.size() && !is_stranger(node) &&
+        if (replicas.size() < latest.replicas.size() && catalog.members.contains(node) &&
             std::ranges::count(replicas, node) == 0)
           replicas.push_back(node);
       }
@@ -251,6 +265,7 @@ void replace_strangers(RebuiltCatalog& rebuilt, const std::set<NodeId>& expected
     stream.replicas = std::move(replicas);
     stream.moving_to.clear();
     stream.placement = catalog.revision;
+    rebuilt.on_strangers[id] = latest;
   }
 }
 

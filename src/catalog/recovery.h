@@ -44,10 +44,15 @@ void keep_job(RebuiltCatalog& rebuilt, const JobRecord& job);
 /// `successor` must be a member.
 void replace_machine(RebuiltCatalog& rebuilt, NodeId gone, NodeId successor);
 
-/// Replicas never go back to an earlier placement. So each stream of `on_strangers` gets a new one, with
-/// listed replicas in the strangers' places, and only those streams stay there. One that names an `expected`
-/// machine waits for it.
-void replace_strangers(RebuiltCatalog& rebuilt, const std::set<NodeId>& expected);
+/// Whether its placement names a machine that is no member, as another history's may.
+bool is_on_stranger(const StreamRecord& stream, const Catalog& catalog);
+
+/// Replicas never go back to an earlier placement, and a stranger never answers. So each stream whose latest
+/// placement names strangers gets a new one, and `on_strangers` then has just those streams. The places go to
+/// listed replicas, and then to other members, the `silent` ones last. A stream on an `expected` machine
+/// waits for it.
+void replace_strangers(RebuiltCatalog& rebuilt, const std::set<NodeId>& expected,
+                       const std::set<NodeId>& silent = {});
 
 /// What `catalog` should hold of the users that only `copy` has, or whose certificate it has revoked or
 /// replaced.

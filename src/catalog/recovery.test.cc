@@ -144,6 +144,47 @@ TEST(Rebuild, OutdatesAPlacementOnAMachineThatIsGone) {
   EXPECT_EQ(stream_after({0, 1, 2, 3}), restored.streams.at(512));
 }
 
+TEST(Rebuild, TakesAPlacementOnAMachineThatHasArrived) {
+  Catalog restored = branch(31, 1024, "ours", 9000);
+  restored.members = {{0, {.id = 0}}, {1, {.id = 1}}, {2, {.id = 2}}};
+  restored.streams.at(512).replicas = {1, 0, 2};
+  Catalog late = branch(32, 1025, "theirs", 2000);
+  late.streams.at(512).replicas = {1, 3, 2};
+  late.streams.at(512).placement = 1500;
+  RebuiltCatalog rebuilt = rebuild_catalog({{0, restored}, {2, late}}, 10'000);
+  rebuilt.catalog.members[3] = {.id = 3};
+  replace_strangers(rebuilt, {0, 1, 2, 3});
+  EXPECT_EQ(rebuilt.catalog.streams.at(512), late.streams.at(512));
+  EXPECT_THAT(rebuilt.on_strangers, ElementsAre());
+}
+
+TEST(Rebuild, GivesMembersTheStreamsThatAnotherHistoryHadOnAMachineThatIsGone) {
+  Catalog newest = branch(31, 1024, "ours", 9000);
+  newest.members = {{1, {.id = 1}}, {2, {.id = 2}}, {3, {.id = 3}}, {4, {.id = 4}}, {5, {.id = 5}}};
+  newest.members.at(3).draining = true;
+  newest.streams.at(1024).replicas = {1, 2, 3};
+  Catalog old = branch(32, 1152, "theirs", 2000);
+  old.streams.at(1152).replicas = {1, 0, 2};
+  const StreamRecord in_journal{
+      .id = 9088, .user = "ada", .name = "late", .replicas = {0, 2, 1}, .placement = 9088, .token = 2};
+  const RebuiltCatalog merged = rebuild_catalog({{1, newest}, {2, old}}, 10'000, {{2, {in_journal}}});
+
+  RebuiltCatalog rebuilt = merged;
+  replace_strangers(rebuilt, {1, 2, 3, 4, 5}, {4});
+  EXPECT_THAT(rebuilt.catalog.streams.at(1152).replicas, ElementsAre(1, 2, 5));
+  EXPECT_EQ(rebuilt.catalog.streams.at(1152).placement, 10'000U);
+  EXPECT_THAT(rebuilt.catalog.streams.at(9088).replicas, ElementsAre(2, 1, 5));
+  EXPECT_EQ(rebuilt.catalog.streams.at(1024), newest.streams.at(1024));
+  EXPECT_THAT(rebuilt.on_strangers, ElementsAre(testing::Key(1152), testing::Key(9088)));
+
+  rebuilt = merged;
+  replace_strangers(rebuilt, {0, 1, 2, 3, 4, 5}, {0});
+  EXPECT_EQ(rebuilt.catalog.streams, merged.catalog.streams) << "the cluster file still names node 0";
+  rebuilt = rebuild_catalog({{1, rebuilt.catalog}}, 20'000);
+  replace_strangers(rebuilt, {1, 2, 3, 4, 5});
+  EXPECT_THAT(rebuilt.catalog.streams.at(1152).replicas, ElementsAre(1, 2, 4));
+}
+
 TEST(Rebuild, RevokesNoMachineThatItKeeps) {
   Catalog backup = trunk();
   backup.members = {{0, {.id = 0}}, {1, {.id = 1}}, {2, {.id = 2}}};

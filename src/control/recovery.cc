@@ -25,6 +25,14 @@ size_t count_nodes(const ClusterStatus& status, Predicate predicate) {
   });
 }
 
+std::set<NodeId> silent_nodes(const ClusterStatus& status) {
+  std::set<NodeId> silent;
+  for (const auto& [id, node] : status.nodes) {
+    if (!node.reply) silent.insert(id);
+  }
+  return silent;
+}
+
 bool has_intact_disk(const NodeStatus& node) {
   return node.catalog.revision != 0 && !node.etcd.data_unusable;
 }
@@ -60,6 +68,12 @@ bool has_forgotten_stream(const ClusterStatus& status) {
                     return !stream.name.empty() && !status.catalog.deleted(stream);
                   });
          }) != 0;
+}
+
+/// An earlier recovery left it waiting for that machine.
+bool has_stream_on_stranger(const Catalog& catalog) {
+  return std::ranges::any_of(catalog.streams | std::views::values,
+                             [&](const StreamRecord& stream) { return is_on_stranger(stream, catalog); });
 }
 
 bool has_forgotten_job(const ClusterStatus& status) {
@@ -160,7 +174,7 @@ RebuiltCatalog rebuild_from(const Administration& cluster, ClusterStatus& status
   for (const auto& [id, answer] : arrived) rebuilt.catalog.members.emplace(id, cluster.cluster().node(id));
   for (const auto& [gone, successor] : successors) replace_machine(rebuilt, gone, successor);
   const auto expected = status.nodes | std::views::keys;
-  replace_strangers(rebuilt, {expected.begin(), expected.end()});
+  replace_strangers(rebuilt, {expected.begin(), expected.end()}, silent_nodes(status));
   return rebuilt;
 }
 
@@ -276,7 +290,8 @@ RecoveryReport Recovery::examine() const {
   }
 
   RecoveryReport report;
-  if (!catalog_is_sound(now) || has_forgotten_stream(now) || has_forgotten_job(now))
+  if (!catalog_is_sound(now) || has_forgotten_stream(now) || has_forgotten_job(now) ||
+      has_stream_on_stranger(now.catalog))
     report.rebuilt = rebuild_from(cluster_, now, next_base(now));
   for (const auto& [id, node] : now.nodes) {
     if (!node.reply) report.absent.push_back(id);
