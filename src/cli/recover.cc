@@ -77,7 +77,14 @@ int recover(const Options& options) {
         fmt::join(report.absent, ", "));
   }
   if (!report.has_work()) {
-    fmt::print("The cluster needs no recovery, and nothing was changed.\n");
+    if (report.unsettled.empty()) {
+      fmt::print("The cluster needs no recovery, and nothing was changed.\n");
+    } else {
+      fmt::print(
+          "The cluster needs no recovery as far as the other nodes know, and nothing was changed. Run this "
+          "again once node {} serves.\n",
+          fmt::join(report.unsettled, ", "));
+    }
     return 0;
   }
   if (report.rebuilt) print_catalog(*report.rebuilt);

@@ -276,6 +276,21 @@ std::set<StreamId> nameless_streams(const ClusterStatus& status, const Catalog& 
 
 }  // namespace
 
+ClusterStatus status_to_judge(const std::function<ClusterStatus()>& status) {
+  std::set<NodeId> heard;
+  ClusterStatus now = status();
+  for (const Time deadline = Clock::now() + 2 * MembershipRules::kResumeAllAfter; Clock::now() < deadline;
+       now = status()) {
+    for (const auto& [id, node] : now.nodes) {
+      if (node.reply) heard.insert(id);
+    }
+    const auto was_heard = [&](NodeId id) { return heard.contains(id); };
+    if (is_past_doubt(now) && std::ranges::none_of(silent_nodes(now), was_heard)) break;
+    std::this_thread::sleep_for(kPollPeriod);
+  }
+  return now;
+}
+
 ClusterStatus Recovery::status() const {
   ClusterStatus status = gather_status(cluster_.cluster(), cluster_.client(), kStatusTimeout);
   status.check_any_answers();
@@ -283,18 +298,14 @@ ClusterStatus Recovery::status() const {
 }
 
 RecoveryReport Recovery::examine() const {
-  ClusterStatus now = status();
-  for (const Time deadline = Clock::now() + 2 * MembershipRules::kResumeAllAfter;
-       !is_past_doubt(now) && Clock::now() < deadline; now = status()) {
-    std::this_thread::sleep_for(kPollPeriod);
-  }
-
+  ClusterStatus now = status_to_judge([this] { return status(); });
   RecoveryReport report;
   if (!catalog_is_sound(now) || has_forgotten_stream(now) || has_forgotten_job(now) ||
       has_stream_on_stranger(now.catalog))
     report.rebuilt = rebuild_from(cluster_, now, next_base(now));
   for (const auto& [id, node] : now.nodes) {
     if (!node.reply) report.absent.push_back(id);
+    if (!node.reply || !node.reply->settled) report.unsettled.push_back(id);
     if (!node.reply || report.rebuilt) continue;
     for (auto& [job, runs] : rival_runs(now.catalog.jobs, node.reply->report.unlisted_jobs))
       report.runs_left_out[job].merge(runs);

@@ -13,6 +13,8 @@ struct GivenUpStream {
 /// What a recovery would do, or has done.
 struct RecoveryReport {
   std::vector<NodeId> absent;
+  /// Those, and the nodes that don't follow the catalog. None of them can say what the catalog lacks.
+  std::vector<NodeId> unsettled;
   /// Nothing if the catalog is sound.
   std::optional<RebuiltCatalog> rebuilt;
   /// The streams that may have lost rounds or cursors.
@@ -28,6 +30,10 @@ struct RecoveryReport {
 
   bool has_work() const { return rebuilt || !in_doubt.empty() || !given_up.empty(); }
 };
+
+/// Asks, for a limited time, until the nodes know whether they are stuck. A node restarts to take another
+/// history's catalog, so it also waits for one that has answered and then falls silent.
+ClusterStatus status_to_judge(const std::function<ClusterStatus()>& status);
 
 /// `seamgrid recover`: brings a cluster back with what its disks hold, when a majority's data is old or gone.
 /// It can be interrupted and run again.
