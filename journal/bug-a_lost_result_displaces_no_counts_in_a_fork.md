@@ -8,6 +8,6 @@ offers, but in a fork they come from its copy of the catalog.
 
 **Fix:** Each node reports the results that it lacks. `recover` passes over a last run's end whose result no node holds, if some node holds another.
 
-**Test:** `Rebuild.KeepsTheFullestResultThatSomeNodeHolds`.
+**Test:** `Rebuild.KeepsTheFullestResultThatSomeNodeHolds`, seen failing without the fix, and `Recovery.PassesOverAResultThatTheNodesSayTheyLack`.
 
 **Cost:** A field is appended to `NodeReport`.

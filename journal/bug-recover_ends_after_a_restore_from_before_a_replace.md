@@ -9,6 +9,6 @@ and kept the older one. Replicas never go back to an older placement, so they wa
 **Fix:** If a later placement names a machine that neither the catalog nor the cluster file has, `recover` gives the stream a new one:
 the machines of that placement that are left, and then the listed ones. It names the stream among those that may have lost rounds.
 
-**Test:** `Rebuild.OutdatesAPlacementOnAMachineThatIsGone`.
+**Test:** `Rebuild.OutdatesAPlacementOnAMachineThatIsGone`, seen failing without the fix, and `Recovery.OutdatesAMoveToAMachineThatNeitherTheCatalogNorTheFileHas`.
 
 **Cost:** None on a round's path.

@@ -138,46 +138,6 @@ void check_absent_have_no_quorum(const ClusterStatus& status) {
   }
 }
 
-/// Adds the newcomers to `status`, and takes out those whom they replace.
-RebuiltCatalog rebuild_from(const Administration& cluster, ClusterStatus& status, uint64_t base) {
-  std::map<NodeId, Answer<NodeStatus>> unknown = newcomers(cluster, status);
-  std::map<NodeId, Answer<NodeStatus>> arrived = unknown;
-  std::erase_if(arrived, [](const auto& answer) { return !answer.second.reply; });
-  status.nodes.insert(arrived.begin(), arrived.end());
-  const std::map<NodeId, NodeId> successors = replacements(cluster.cluster(), status);
-  for (const auto& [gone, successor] : successors) status.nodes.erase(gone);
-  status.nodes.merge(unknown);  // A silent one may have joined since these disks were copied.
-  std::map<NodeId, Catalog> copies;
-  std::map<NodeId, std::vector<StreamRecord>> unlisted;
-  std::map<NodeId, std::vector<RunTag>> lacked_results;
-  for (const auto& [id, node] : status.nodes) {
-    if (!node.reply) continue;
-    if (node.reply->etcd.program < kProgramVersion)
-      throw Error("node {} runs an older program; upgrade it first", id);
-    copies[id] = node.reply->catalog;
-    unlisted[id] = node.reply->report.unlisted_streams;
-    lacked_results[id] = node.reply->report.lacked_results;
-  }
-  // Or the rest might go on as a second cluster.
-  if (copies.size() < majority_of(status.nodes.size())) {
-    throw Error(
-        "only {} of the {} nodes answer; start a majority, with empty directories where a disk is gone",
-        copies.size(), status.nodes.size());
-  }
-  check_absent_have_no_quorum(status);
-  prefer_held_results(copies, lacked_results);
-  RebuiltCatalog rebuilt = rebuild_catalog(copies, base, unlisted);
-  for (const auto& [id, copy] : copies) {
-    if (copy.identity != rebuilt.catalog.identity) continue;
-    for (const JobRecord& job : status.nodes.at(id).reply->report.unlisted_jobs) keep_job(rebuilt, job);
-  }
-  for (const auto& [id, answer] : arrived) rebuilt.catalog.members.emplace(id, cluster.cluster().node(id));
-  for (const auto& [gone, successor] : successors) replace_machine(rebuilt, gone, successor);
-  const auto expected = status.nodes | std::views::keys;
-  replace_strangers(rebuilt, {expected.begin(), expected.end()}, silent_nodes(status));
-  return rebuilt;
-}
-
 /// Of the nodes with room, the one with the oldest etcd founds, since it couldn't join a newer one.
 NodeId founder(const ClusterStatus& status, const RebuiltCatalog& rebuilt) {
   const auto version = [&](NodeId id) { return status.nodes.at(id).reply->etcd.etcd_version; };
@@ -276,6 +236,45 @@ std::set<StreamId> nameless_streams(const ClusterStatus& status, const Catalog& 
 
 }  // namespace
 
+RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
+                            std::map<NodeId, Answer<NodeStatus>> unknown, uint64_t base) {
+  std::map<NodeId, Answer<NodeStatus>> arrived = unknown;
+  std::erase_if(arrived, [](const auto& answer) { return !answer.second.reply; });
+  status.nodes.insert(arrived.begin(), arrived.end());
+  const std::map<NodeId, NodeId> successors = replacements(file, status);
+  for (const auto& [gone, successor] : successors) status.nodes.erase(gone);
+  status.nodes.merge(unknown);  // A silent one may have joined since these disks were copied.
+  std::map<NodeId, Catalog> copies;
+  std::map<NodeId, std::vector<StreamRecord>> unlisted;
+  std::map<NodeId, std::vector<RunTag>> lacked_results;
+  for (const auto& [id, node] : status.nodes) {
+    if (!node.reply) continue;
+    if (node.reply->etcd.program < kProgramVersion)
+      throw Error("node {} runs an older program; upgrade it first", id);
+    copies[id] = node.reply->catalog;
+    unlisted[id] = node.reply->report.unlisted_streams;
+    lacked_results[id] = node.reply->report.lacked_results;
+  }
+  // Or the rest might go on as a second cluster.
+  if (copies.size() < majority_of(status.nodes.size())) {
+    throw Error(
+        "only {} of the {} nodes answer; start a majority, with empty directories where a disk is gone",
+        copies.size(), status.nodes.size());
+  }
+  check_absent_have_no_quorum(status);
+  prefer_held_results(copies, lacked_results);
+  RebuiltCatalog rebuilt = rebuild_catalog(copies, base, unlisted);
+  for (const auto& [id, copy] : copies) {
+    if (copy.identity != rebuilt.catalog.identity) continue;
+    for (const JobRecord& job : status.nodes.at(id).reply->report.unlisted_jobs) keep_job(rebuilt, job);
+  }
+  for (const auto& [id, answer] : arrived) rebuilt.catalog.members.emplace(id, file.node(id));
+  for (const auto& [gone, successor] : successors) replace_machine(rebuilt, gone, successor);
+  const auto expected = status.nodes | std::views::keys;
+  replace_strangers(rebuilt, {expected.begin(), expected.end()}, silent_nodes(status));
+  return rebuilt;
+}
+
 ClusterStatus status_to_judge(const std::function<ClusterStatus()>& status) {
   std::set<NodeId> heard;
   ClusterStatus now = status();
@@ -302,7 +301,7 @@ RecoveryReport Recovery::examine() const {
   RecoveryReport report;
   if (!catalog_is_sound(now) || has_forgotten_stream(now) || has_forgotten_job(now) ||
       has_stream_on_stranger(now.catalog))
-    report.rebuilt = rebuild_from(cluster_, now, next_base(now));
+    report.rebuilt = rebuild_from(cluster_.cluster(), now, newcomers(cluster_, now), next_base(now));
   for (const auto& [id, node] : now.nodes) {
     if (!node.reply) report.absent.push_back(id);
     if (!node.reply || !node.reply->settled) report.unsettled.push_back(id);
@@ -355,7 +354,8 @@ void Recovery::rebuild_catalog(RecoveryReport& report) const {
              return node.etcd.running || node.etcd.newest_base < base;
            }) == 0;
   });
-  const RebuiltCatalog& rebuilt = report.rebuilt.emplace(rebuild_from(cluster_, now, base));
+  const RebuiltCatalog& rebuilt =
+      report.rebuilt.emplace(rebuild_from(cluster_.cluster(), now, newcomers(cluster_, now), base));
   cluster_.client().ask<bool>(rebuilt.catalog.members.at(founder(now, rebuilt)),
                               RebuildCatalog{base, rebuilt.catalog}, kRequestTimeout);
 }

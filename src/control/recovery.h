@@ -31,6 +31,11 @@ struct RecoveryReport {
   bool has_work() const { return rebuilt || !in_doubt.empty() || !given_up.empty(); }
 };
 
+/// `unknown` has the answers of the machines that only the cluster file names. Adds them to `status`, and
+/// takes out those whom they replace.
+RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
+                            std::map<NodeId, Answer<NodeStatus>> unknown, uint64_t base);
+
 /// Asks, for a limited time, until the nodes know whether they are stuck. A node restarts to take another
 /// history's catalog, so it also waits for one that has answered and then falls silent.
 ClusterStatus status_to_judge(const std::function<ClusterStatus()>& status);

@@ -33,5 +33,47 @@ TEST(Recovery, WaitsForNoNodeThatWasSilentAllAlong) {
   EXPECT_EQ(asked, 1U);
 }
 
+/// Node 0 has the longer of two histories, and nodes 1 and 2 have the other.
+ClusterStatus forked() {
+  ClusterStatus status;
+  for (const NodeId id : {2, 1, 0}) {
+    status.catalog = {
+        .revision = id == 0 ? 9000U : 2000U,
+        .members = {{0, {0}}, {1, {1}}, {2, {2}}},
+        .identity = 7,
+        .lineage = {.terms = {{.number = 3, .id = id == 0 ? 31U : 32U, .first_revision = 1024}}}};
+    status.nodes[id].reply = NodeStatus{.etcd = {.program = kProgramVersion}, .catalog = status.catalog};
+  }
+  return status;
+}
+
+TEST(Recovery, PassesOverAResultThatTheNodesSayTheyLack) {
+  ClusterStatus status = forked();
+  for (auto& [id, node] : status.nodes) {
+    JobRun run{.tag = 5, .state = RunState::kCancelled, .shots = id == 0 ? 10U : 90U};
+    run.result.bytes = *run.shots;
+    node.reply->catalog.jobs["job"] = {.id = "job", .owner = "ada", .runs = {run}};
+  }
+  const auto shots_kept = [&] {
+    return rebuild_from({}, status, {}, 10'000).catalog.jobs.at("job").runs.back().shots;
+  };
+  status.nodes[1].reply->report.lacked_results = {5};
+  EXPECT_EQ(shots_kept(), 90U);
+  status.nodes[2].reply->report.lacked_results = {5};
+  EXPECT_EQ(shots_kept(), 10U);
+}
+
+TEST(Recovery, OutdatesAMoveToAMachineThatNeitherTheCatalogNorTheFileHas) {
+  ClusterStatus status = forked();
+  for (auto& [id, node] : status.nodes) {
+    StreamRecord& stream = node.reply->catalog.streams[512];
+    stream = {.id = 512, .user = "ada", .name = "first", .replicas = {0, 1, 2}, .placement = 512};
+    if (id != 0) std::tie(stream.replicas.front(), stream.placement) = std::pair(3, 1500);
+  }
+  const StreamRecord stream = rebuild_from({}, status, {}, 10'000).catalog.streams.at(512);
+  EXPECT_THAT(stream.replicas, testing::ElementsAre(1, 2, 0));
+  EXPECT_EQ(stream.placement, 10'000U);
+}
+
 }  // namespace
 }  // namespace seamgrid
