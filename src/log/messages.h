@@ -162,7 +162,9 @@ struct Hello {
   /// Those of the receiver's `unreached` to which the sender can forward. With cells, it may not know the
   /// others.
   std::vector<NodeId> bridged;
-  SG_FIELDS(mine, your_run, yours, cluster, hears_you, unreached, only_answers, bridged)
+  /// The sender's stamp when its disk was last found old, or 0. Any count up to this may be a lost one.
+  uint64_t found_old_at = 0;
+  SG_FIELDS(mine, your_run, yours, cluster, hears_you, unreached, only_answers, bridged, found_old_at)
 };
 
 /// How far a replica's word can be taken.
@@ -182,10 +184,11 @@ struct Summary {
   Mark commit;
   Mark end;
   Progress released;
-  std::optional<CursorCopy> cursor;  ///< Gossip has it only for a replica that may lack it.
-  uint64_t checked_after = 0;        ///< See `Votes`.
+  std::optional<CursorCopy> cursor;    ///< Gossip has it only for a replica that may lack it.
+  uint64_t checked_after = 0;          ///< See `Votes`.
+  std::optional<uint64_t> resumption;  ///< See `Votes`.
   SG_FIELDS(placement, standing, incarnations, promised, accepted, commit, end, released, cursor,
-            checked_after)
+            checked_after, resumption)
 };
 
 /// Sent while a stream changes, and until its replicas agree.
@@ -221,8 +224,9 @@ struct RecoveryResponse {
   bool is_unused = false;       ///< See `Host::is_unused`.
   /// At `mark_wanted`, or at the end of a log that is shorter. Nothing if that part is discarded.
   std::optional<Mark> mark;
-  bool known_old = false;  ///< See `DiskAge`.
-  SG_FIELDS(stream, nonce, summary, yours, unheard, is_unused, mark, known_old)
+  bool known_old = false;     ///< See `DiskAge`.
+  uint64_t found_old_at = 0;  ///< See `Hello`.
+  SG_FIELDS(stream, nonce, summary, yours, unheard, is_unused, mark, known_old, found_old_at)
 };
 
 struct Fetch {

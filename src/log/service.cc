@@ -257,6 +257,7 @@ class Service::State {
   }
   void on(NodeId from, const RecoveryResponse& response) {
     peers.check_disk(from, response.yours);
+    peers.check_peers_disk(from, response.found_old_at);
     Replica* replica = absorb(response.stream, response.summary);
     if (replica == nullptr) return;
     abandonment.on_response(from, response);
@@ -270,7 +271,14 @@ class Service::State {
     if (replica == nullptr) return;
     mender.on_copy(from, *replica, copy);
     if (replica->contradicts(copy.after.mark)) rejoin.on_fork(*replica, copy.summary);
-    if (would_skip(*replica, copy)) before_skip(*replica, copy.summary);
+    if (would_skip(*replica, copy)) {
+      // Only its peers' answers can tell whether they went on from old disks while it didn't hear them.
+      if (has_missed_resumption(*replica, copy.summary)) {
+        rejoin.stop_voting(*replica);
+        if (rejoin.awaits_first_answers(*replica)) return;
+      }
+      before_skip(*replica, copy.summary);
+    }
     // Between lost replicas, entries may fill holes.
     if (replica->standing == Standing::kLost || rejoin.heeds(*replica, copy.summary))
       repair.on_copy(from, *replica, copy);
@@ -352,8 +360,24 @@ class Service::State {
 
   /// The replica's log has just been seen to be the voters'.
   void note_checked(Replica& replica, uint64_t recovered_until) {
-    if (replica.votes.checked_after >= recovered_until || is_missed(replica)) return;
-    replica.votes.checked_after = recovered_until;
+    Votes& votes = replica.votes;
+    if ((votes.checked_after >= recovered_until && votes.gone_back.empty()) || is_missed(replica)) return;
+    votes.checked_after = std::max(votes.checked_after.value_or(0), recovered_until);
+    votes.gone_back.clear();
+    store.save_state(replica);
+  }
+
+  static bool has_missed_resumption(const Replica& replica, const Summary& other) {
+    return replica.votes.resumption && other.resumption && replica.votes.resumption != other.resumption;
+  }
+
+  /// Only between voters, and if the other has committed nothing that the replica lacks.
+  void learn_resumption(Replica& replica, const Summary& other) {
+    if (other.resumption <= replica.votes.resumption || other.standing != Standing::kVoter ||
+        replica.standing != Standing::kVoter || replica.is_left_out || !replica.holds(other.commit)) {
+      return;
+    }
+    replica.votes.resumption = other.resumption;
     store.save_state(replica);
   }
 
@@ -366,9 +390,11 @@ class Service::State {
   /// Sets its rounds aside if the source may never have had them.
   void before_skip(Replica& replica, const Summary& source) {
     if (rejoin.accepts_losses(replica.id)) return store.keep_copy();  // The operator has been told.
-    if (!rejoin.take_news_of_old_disks(replica) && !replica.is_unchecked(last_recovery(source))) return;
+    const bool went_back = rejoin.take_news_of_old_disks(replica) || replica.may_be_forsaken_by(source);
+    if (!went_back && !replica.is_unchecked(last_recovery(source))) return;
     give_up(replica);
     replica.votes.checked_after = last_recovery(source);
+    replica.votes.gone_back.clear();
   }
 
   void give_up(const Replica& replica) {
@@ -481,6 +507,7 @@ class Service::State {
     }
     if (other.standing == Standing::kVoter && other.commit == replica->mark_at(replica->end()))
       note_checked(*replica, last_recovery(other));
+    learn_resumption(*replica, other);
     if (grew) {
       store.save_state(*replica);
       store.note_change(*replica);

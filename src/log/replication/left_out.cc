@@ -65,8 +65,14 @@ bool LeftOut::was_taken_over(const Replica& replica) const {
   const Question& question = copies_.at(replica.id);
   // Voters that have discarded those rounds can't be compared. They are doubted after a recovery, or if
   // their disks have gone back.
-  const bool went_back = replica.votes.placement.has_quorum(
-      [&](NodeId node) { return question.voters.contains(node) && question.voters.at(node).known_old; });
+  const auto is_old = [&](NodeId node) {
+    return question.voters.contains(node) && question.voters.at(node).known_old;
+  };
+  const auto may_have_forsaken = [&](const auto& voter) {
+    return replica.may_be_forsaken_by(voter.second.summary);
+  };
+  const bool went_back =
+      replica.votes.placement.has_quorum(is_old) || std::ranges::any_of(question.voters, may_have_forsaken);
   bool is_held = replica.end() == 0 || (!went_back && !replica.is_unchecked(question.recovered_until));
   for (const auto& [node, answer] : question.voters) {
     if (answer.mark == question.mark) is_held = true;

@@ -132,7 +132,8 @@ void Peers::greet(NodeId node, const Peer& peer) {
               .yours = witnessed(node),
               .cluster = store_.node().cluster,
               .hears_you = is_recent(peer.last_heard_directly),
-              .only_answers = !peer.is_wanted};
+              .only_answers = !peer.is_wanted,
+              .found_old_at = store_.node().found_old_at};
   for (const auto& [other, known] : peers_) {
     if (!reaches(other)) hello.unreached.push_back(other);
   }
@@ -176,6 +177,7 @@ void Peers::heard(NodeId node, bool directly) {
 void Peers::on_hello(NodeId node, const Hello& hello) {
   Peer& sender = peers_.at(node);
   check_disk(node, hello.yours);
+  check_peers_disk(node, hello.found_old_at);
   sender.has_checked |= hello.your_run == options_.run;
   if (hello.mine.count > witnessed(node).count) {
     auto& stamps = store_.node().witnessed;
@@ -198,13 +200,21 @@ void Peers::check_disk(NodeId node, const Stamp& remembered) {
   // A clock went back, or another machine has stood in for this one since this run began.
   const bool may_have_twin = remembered.count >= record.stamp;
   if (may_have_twin) record.stamp = remembered.count + kPastAnyLostStamp;
-  record.told_others = record.stamp;
+  record.found_old_at = record.told_others = record.stamp;
   if (!std::exchange(disk_was_old_, true) || may_have_twin) {
     spdlog::warn("the journal has less than this node once wrote; it will catch up before it votes");
     record.known_old = true;
     handlers_.on_old_disk(may_have_twin);
   }
   store_.save_node();
+}
+
+void Peers::check_peers_disk(NodeId node, uint64_t found_old_at) {
+  uint64_t& known = peers_.at(node).found_old_at;
+  if (found_old_at <= known) return;
+  known = found_old_at;
+  const uint64_t seen = witnessed(node).count;
+  if (seen != 0 && seen <= found_old_at) store_.note_gone_back(node);
 }
 
 Stamp Peers::witnessed(NodeId node) const {

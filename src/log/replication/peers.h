@@ -30,6 +30,8 @@ class Peers {
   void on_hello(NodeId node, const Hello& hello);
   /// Compares this node's disk with what a peer remembers of it.
   void check_disk(NodeId node, const Stamp& remembered);
+  /// Takes note if that peer's disk was found old after this node last saw it.
+  void check_peers_disk(NodeId node, uint64_t found_old_at);
   /// Whether the journal, as this run found it, lacked `ServiceOptions::noted_stamp`.
   bool journal_went_back() const { return journal_went_back_; }
   /// The first synced stamp after this run's last record of a stream. 0 until there is one.
@@ -52,6 +54,7 @@ class Peers {
     std::optional<Time> last_reached;  ///< At a heartbeat, in its present run.
     Hello hello;                       ///< Its last.
     bool has_checked = false;          ///< It has told this run what it remembers.
+    uint64_t found_old_at = 0;         ///< The latest that this run has looked into.
     uint64_t stamp = 0;  ///< What it is told. The disk will show at least this at the next start.
   };
 

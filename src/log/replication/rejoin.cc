@@ -117,6 +117,7 @@ void Rejoin::on_request(NodeId from, const RecoveryRequest& request, bool is_unu
   RecoveryResponse response{request.stream, request.nonce, replica->full_summary(), peers_.witnessed(from)};
   response.is_unused = is_unused;
   response.known_old = store_.node().known_old;
+  response.found_old_at = store_.node().found_old_at;
   for (const NodeId node : replica->votes.placement.members()) {
     if (peers_.is_absent(node)) response.unheard.push_back(node);
   }
@@ -323,6 +324,19 @@ void Rejoin::skip_to_cursor(Replica& replica) {
   store_.release(replica, copy.cursor.progress);
 }
 
+std::optional<uint64_t> Rejoin::resumption_after(const Replica& replica, const Attempt& attempt) const {
+  const bool by_voters = has_enough_voters(replica, attempt);
+  // Its own may be of a history that the voters never had.
+  std::optional<uint64_t> last = by_voters ? std::nullopt : replica.votes.resumption;
+  for (const auto& [node, response] : attempt.responses) {
+    if (!by_voters || response.summary.standing == Standing::kVoter)
+      last = std::max(last, response.summary.resumption);
+  }
+  if (by_voters) return last;
+  // A count, and then random bits, since two histories may count alike.
+  return (last.value_or(0) | UINT32_MAX) + 1 + (attempt.nonce & UINT32_MAX);
+}
+
 std::vector<StreamId> Rejoin::streams_in_doubt() const {
   std::vector<StreamId> streams;
   for (const auto& [stream, attempt] : attempts_) {
@@ -435,6 +449,7 @@ void Rejoin::advance(Replica& replica) {
   if (is_past_end()) skip_to_cursor(replica);
   if (!by_voters && !attempt.accepts_losses && replica.standing == Standing::kRestarted)
     on_disks_word_.insert(replica.id);
+  votes.resumption = resumption_after(replica, attempt);
   store_.drop_stranded(replica.id);
   attempts_.erase(found);
   replica.standing = Standing::kVoter;

@@ -39,6 +39,8 @@ class Rejoin {
   /// The other has committed entries that contradict the replica's.
   void on_fork(Replica& replica, const Summary& other);
 
+  /// Makes a voter ask its peers, as after a restart.
+  void stop_voting(Replica& replica);
   /// A quorum has said that it has no cursor as far as the one that was released.
   void on_cursor_lost(Replica& replica);
 
@@ -89,7 +91,6 @@ class Rejoin {
   void ask_afresh(const Replica& replica, Attempt& attempt);
   /// The replicas, and the former holders.
   static std::vector<NodeId> witnesses(const Replica& replica, const Attempt& attempt);
-  void stop_voting(Replica& replica);
   void count_unanswered(const Replica& replica, Attempt& attempt) const;
   Tally tally(const Replica& replica, const Attempt& attempt) const;
   void send_requests(const Replica& replica, const Attempt& attempt);
@@ -106,6 +107,8 @@ class Rejoin {
   /// has that, and no mark can show that there are two.
   bool voters_went_on(const Replica& replica, const Attempt& attempt) const;
   void skip_to_cursor(Replica& replica);
+  /// The replica's `Votes::resumption` once it votes on these answers.
+  std::optional<uint64_t> resumption_after(const Replica& replica, const Attempt& attempt) const;
 
   const ServiceOptions& options_;
   Store& store_;

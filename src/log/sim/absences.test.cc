@@ -126,6 +126,68 @@ class Absence {
     require(world_.counters["journal copied aside"] != 0, "the rounds weren't set aside");
   }
 
+  /// The same, but some or all of the others are found old, and catch up, before it returns. It may only
+  /// have been cut off, the stream may move away from it, and it may restart on its way back.
+  void lose_rounds_and_come_late() {
+    move({0, 1, 2, 3, 4});
+    write(1, 100);
+    const std::vector<Platter> backup = back_up_all();
+    write(1 + world_.below(3), 100);
+    const bool is_cut_off = world_.chance(0.3);
+    go_away(is_cut_off);
+    for (const NodeId id : kOthers) nodes_[id].crash();
+    world_.run_for(100ms);
+    cluster_.checkers[stream_] = {};
+    for (const NodeId id : kOthers) put_back(id, backup[id]);
+    write(8, 50);
+    confirm();
+    const bool is_left_out = !is_cut_off && world_.chance(0.3);
+    if (is_left_out) move({1, 2, 3});
+    const size_t found_old = 2 + world_.below(3);
+    for (const bool exposes : {false, true}) {
+      for (const NodeId id : kOthers) {
+        nodes_[id].crash();
+        if (exposes && id > found_old)
+          nodes_[id].start();
+        else
+          put_back(id, exposes ? backup[id] : nodes_[id].platter);
+        catch_up(id);
+      }
+    }
+    require(world_.counters["journal copied aside"] == 0, "an old disk reports a loss");
+
+    if (!is_cut_off && world_.chance(0.5)) {
+      nodes_[0].start();
+      world_.run_for(world_.between(0s, 500ms));
+      nodes_[0].crash();
+    }
+    come_back();
+    require(!nodes_[0].service->status().given_up.listed.empty(), "nothing names the stream");
+    require(world_.counters["journal copied aside"] != 0, "the rounds weren't set aside");
+    world_.count(is_cut_off ? "cut off" : is_left_out ? "left out" : "restarted");
+  }
+
+  /// All the others lose their disks, but one at a time.
+  void lose_only_disks() {
+    move({0, 1, 2, 3, 4});
+    write(1, 100);
+    const std::vector<Platter> backup = back_up_all();
+    write(1 + world_.below(3), 100);
+    const bool is_cut_off = world_.chance(0.3);
+    go_away(is_cut_off);
+    write(8, 50);
+    confirm();
+    for (const NodeId id : kOthers) {
+      nodes_[id].crash();
+      put_back(id, world_.chance(0.5) ? backup[id] : Platter());
+      catch_up(id);
+    }
+    if (!is_cut_off && world_.chance(0.3)) move({1, 2, 3});
+    come_back();
+    require(world_.counters["journal copied aside"] == 0, "a loss is reported that never was");
+    require(world_.run_until(1s, [&] { return nodes_[0].is_whole(); }), "the node doesn't catch up");
+  }
+
   /// The node is upgraded, and the stream is read past its end meanwhile. Returns whether it reports that.
   bool reports_after_upgrade(bool misses_recovery) {
     write(1, 100);
@@ -145,6 +207,46 @@ class Absence {
   const Counters& counters() const { return world_.counters; }
 
  private:
+  static constexpr std::array<NodeId, 4> kOthers{1, 2, 3, 4};
+
+  std::vector<Platter> back_up_all() {
+    std::vector<Platter> backup;
+    for (Node& node : nodes_) node.crash();
+    for (Node& node : nodes_) {
+      backup.push_back(node.platter);
+      node.start();
+    }
+    world_.run_for(1s);
+    return backup;
+  }
+
+  void put_back(NodeId id, Platter platter) {
+    nodes_[id].platter = std::move(platter);
+    nodes_[id].start();
+  }
+
+  void catch_up(NodeId id) {
+    world_.run_for(2s);
+    require(world_.run_until(10s, [&] { return nodes_[id].is_whole(); }), "node {} doesn't catch up", id);
+    nodes_[id].service->forget_old_disk();
+    world_.run_for(1s);
+  }
+
+  void go_away(bool is_cut_off) {
+    if (!is_cut_off) return nodes_[0].crash();
+    for (const NodeId id : kOthers) world_.cuts.insert({{0, id}, {id, 0}});
+    write(world_.below(2), 100);
+    world_.cuts.emplace(kFirstClient, 0);
+  }
+
+  void come_back() {
+    // It may hear of one peer's log before it hears of the others' disks.
+    for (const NodeId id : {3, 4}) nodes_[id].paused_until = world_.now() + world_.between(0s, 600ms);
+    world_.cuts.clear();
+    nodes_[0].start();
+    world_.run_for(10s);
+  }
+
   void save_as_earlier_release(Platter& platter) {
     SimulatedDisk disk(world_, platter, [](const auto& action) { action(); });
     Store store(cluster_.options.service, disk, {[] {}, [](const std::string& /*reason*/) {}});
@@ -219,6 +321,13 @@ TEST(Simulation, NamesTheRoundsOfAReplicaWhosePeersWentBackUnnoticed) {
   Counters counters = play(&Absence::lose_rounds_unnoticed);
   for (const char* way : {"in doubt", "given up"}) EXPECT_GT(counters[way], 0U) << way;
 }
+
+TEST(Simulation, NamesTheRoundsOfAReplicaThatReturnsAfterItsPeersCaughtUp) {
+  Counters counters = play(&Absence::lose_rounds_and_come_late);
+  for (const char* way : {"cut off", "left out", "restarted"}) EXPECT_GT(counters[way], 0U) << way;
+}
+
+TEST(Simulation, NamesNoStreamWhoseReplicasLostTheirDisksOneAtATime) { play(&Absence::lose_only_disks); }
 
 TEST(Simulation, DoubtsAnEarlierReleasesJournalOnlyIfItMissedARecovery) {
   for (uint64_t seed = 0; seed < 10; ++seed) {

@@ -16,6 +16,12 @@ bool Replica::holds(const Mark& mark) const {
   return mark.index >= first() && mark.index <= end() && mark_at(mark.index) == mark;
 }
 
+bool Replica::may_be_forsaken_by(const Summary& other) const {
+  if (standing == Standing::kLost) return false;  // What an old disk last saw of its peers proves nothing.
+  if (votes.resumption && votes.resumption == other.resumption) return false;
+  return votes.placement.has_quorum([&](NodeId node) { return contains(votes.gone_back, node); });
+}
+
 bool Replica::is_payload(Index index, const Blob& bytes) const {
   const Slot& held = slot(index);
   return mark_at(index).after({{held.extent, bytes}, held.closes}).hash == held.hash;
@@ -34,7 +40,8 @@ Summary Replica::summary() const {
           votes.incarnations, votes.promised,
           votes.accepted,     committed_.mark,
           end_.mark,          votes.released,
-          std::nullopt,       votes.checked_after.value_or(0)};
+          std::nullopt,       votes.checked_after.value_or(0),
+          votes.resumption};
 }
 
 Summary Replica::full_summary() const {

@@ -24,7 +24,13 @@ struct Votes {
   /// The `ClusterInfo::recovered_until` of the last recovery after which the log was seen to be the voters'.
   /// Earlier releases saved none, and `Service::set_cluster` supplies it.
   std::optional<uint64_t> checked_after;
-  SG_FIELDS(placement, incarnations, promised, accepted, cursor, released, missed_by, checked_after)
+  /// Names the last time that the stream went on without enough voters, which is the only way to a second
+  /// history. Later ones are greater. Nothing if it isn't known, as from an earlier release.
+  std::optional<uint64_t> resumption;
+  /// The nodes whose disks were found old since the log was last seen to be the voters'.
+  std::vector<NodeId> gone_back;
+  SG_FIELDS(placement, incarnations, promised, accepted, cursor, released, missed_by, checked_after,
+            resumption, gone_back)
 
   Votes without_claims() const {
     return {.placement = placement,
@@ -104,6 +110,8 @@ class Replica {
   bool is_unchecked(uint64_t recovered_until) const {
     return end() != 0 && votes.checked_after.value_or(0) < recovered_until;
   }
+  /// Whether old disks may have given the other another history, unseen by this replica.
+  bool may_be_forsaken_by(const Summary& other) const;
   /// Whether these are the bytes of that entry, which must be here.
   bool is_payload(Index index, const Blob& bytes) const;
   /// The first committed entry that ends after `round`, or else `commit`.

@@ -49,6 +49,7 @@ Replica& Store::create(StreamId stream, const Placement& placement, Standing sta
   index_.emplace(place_in_index(stream), stream, &replica);
   replica.votes.placement = placement;
   replica.votes.checked_after = 0;
+  if (placement.version == stream) replica.votes.resumption = 0;
   replica.standing = standing;
   replica.label = std::move(label);
   journal_.add(DropRecord{stream});  // Damage may have left entries without a state.
@@ -174,6 +175,14 @@ void Store::give_up(const Replica& replica) {
     node_.given_up.more++;
   }
   save_node();
+}
+
+void Store::note_gone_back(NodeId node) {
+  for (auto& [id, replica] : replicas_) {
+    if (replica.end() == 0 || contains(replica.votes.gone_back, node)) continue;
+    replica.votes.gone_back.push_back(node);
+    save_state(replica);
+  }
 }
 
 void Store::distrust() {

@@ -51,6 +51,8 @@ class Store {
   void keep_copy() { disk_.keep_copy(); }
   /// The same without an operator's order, so the stream is also noted among the node's `given_up`.
   void give_up(const Replica& replica);
+  /// For a peer whose disk was found old. A stream may have moved there unseen, so all take note.
+  void note_gone_back(NodeId node);
   /// For a disk that has lost something: marks lost every replica that doesn't vote yet.
   void distrust();
 
