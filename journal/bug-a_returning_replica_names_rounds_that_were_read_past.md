@@ -14,4 +14,4 @@ The first version covered only the second case. With three replicas the peers us
 **Test:** `Simulation.NamesTheRoundsOfAReplicaWhosePeersWentBackUnnoticed`.
 
 **Cost:** A restarted replica that is far behind begins to copy a round trip later. `recover` may set aside a journal that only lagged.
-A peer says that its disk went back only until its etcd is current, so a replica that returns after another has exposed it isn't told.
+A peer says that its disk went back only until its etcd is current, which left [another bug](bug-a_second_returning_node_names_rounds_that_were_read_past.md).
