@@ -172,7 +172,8 @@ void RangeDealer::on_result(NodeId from, const RangeResult& result) {
   const PointKey key{result.lease.run, result.lease.point};
   const auto point = points_.find(key);
   if (point != points_.end()) point->second.leased.on_result(result);
-  if (!nodes_.contains(from)) return;
+  // A lease that a machine couldn't decode stays with it until it is late, as if it had never answered.
+  if (!nodes_.contains(from) || (result.count.tally.shots == 0 && result.count.failure.empty())) return;
   Node& node = nodes_.at(from);
   const auto held = node.held.extract({key, result.lease.first});
   if (!held) return;

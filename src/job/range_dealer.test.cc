@@ -142,6 +142,21 @@ TEST(RangeDealer, GivesFewLeasesToAMachineThatReturnsNone) {
   EXPECT_EQ(last, 1);
 }
 
+TEST(RangeDealer, AMachineThatReturnsLeasesUndecodedHoldsUpNoCount) {
+  const std::vector<StopRules> rules{{.max_shots = 20'000}};
+  RangeDealer dealer;
+  dealer.add_run(kRun, {point_with(rules)});
+  const LeasedPoint& point = *dealer.points_of(kRun).at(0);
+  for (Time now = Time() + 1h; now < Time() + 1h + 1min; now += JobPolicy::kVisitEvery) {
+    for (const NodeId node : {0, 1, 2}) {
+      for (const RangeLease& lease : dealer.deal({node, 2, {kRun}}, {}, now))
+        dealer.on_result(node, node == 0 ? RangeResult{lease} : decoded(lease));
+    }
+  }
+  EXPECT_TRUE(point.is_done());
+  EXPECT_EQ(point.count().tally.errors, expected(rules).errors);
+}
+
 TEST(LeasedPoint, AtTheEndOfItsTimeALostLeaseTakesNoOthersWithIt) {
   LeasedPoint point(kRun, 0, point_with({{}}));
   const Time now = Time() + 1h;
