@@ -3,13 +3,14 @@
 import os
 import shutil
 import subprocess
+import tomllib
 from pathlib import Path
 
 import pytest
 import stim
 
 import seamgrid as sg
-from harness import PROGRAM, Cluster, bring_in, wait_until
+from harness import PROGRAM, Cluster, bring_in, free_address, seamgrid, wait_until
 
 TIMEOUT = 120
 
@@ -45,6 +46,44 @@ def test_a_former_machine_is_not_taken_for_the_one_with_its_id(cluster: Cluster,
                 save_a_shot(producer, 3)
         finally:
             former.kill()
+
+
+def test_a_backup_at_another_address_reaches_no_live_cluster(cluster: Cluster, tmp_path: Path) -> None:
+    save_a_shot(sg.Cluster(cluster.file).open_producer("kept", model(0)))
+    cluster.down()
+    backup = shutil.copytree(cluster.directory / "node0", cluster.directory / "node-backup")
+    cluster.up()
+    drill = tmp_path / "drill.toml"
+    name = tomllib.loads(cluster.file.read_text())["name"]
+    drill.write_text(f'version = 1\nname = "{name}"\nnodes = [{{ id = 0, address = "{free_address()}" }}]\n')
+
+    words = [PROGRAM, "node", "--cluster", drill, "--id", 0, "--dir", backup, "--units", 1]
+    log = tmp_path / "drill.log"
+    with log.open("wb") as out, subprocess.Popen([str(word) for word in words], stderr=out) as copy:
+        try:
+            wait_until(lambda: "`seamgrid machine replace`" in log.read_text())
+            assert seamgrid("stream", "delete", "kept", "--cluster", drill, check=False).returncode != 0
+        finally:
+            copy.kill()
+    assert "kept" in cluster.run("stream", "list").stdout
+    assert "A backup needs its old addresses" in log.read_text()
+
+
+def test_a_former_machines_disk_serves_the_one_with_its_id(cluster: Cluster) -> None:
+    save_a_shot(sg.Cluster(cluster.file).open_producer("earlier", model(0)))
+    cluster.down()
+    old = (cluster.directory / "node1").rename(cluster.directory / "node-former")
+    cluster.up()
+    cluster.kill(1)
+    shutil.rmtree(cluster.directory / "node1")
+    bring_in(cluster, 3, "replace", 1)
+    bring_in(cluster, 1, "replace", 3)
+    cluster.kill(1)
+    shutil.rmtree(cluster.directory / "node1")
+    old.rename(cluster.directory / "node1")
+    cluster.up()
+    cluster.kill(0)
+    save_a_shot(sg.Cluster(cluster.file).open_producer("earlier", model(0)))
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs network and mount namespaces")

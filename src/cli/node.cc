@@ -9,6 +9,7 @@
 #include "base/parallel.h"
 #include "cli/allocator.h"
 #include "cli/command.h"
+#include "control/own_place.h"
 #include "control/privileges.h"
 #include "node/local_machine.h"
 
@@ -54,6 +55,7 @@ int serve(Arguments& arguments) {
   leave_root(options.cluster, options.id, arguments.machine.data_dir);
   allow_all_descriptors();
   std::signal(SIGPIPE, SIG_IGN);
+  wait_for_own_place(arguments.machine.data_dir, options.cluster, options.id);
   keep_heap_warm();
   while (!run_node(options, arguments.machine)) spdlog::info("node {} starts again", options.id);
   spdlog::info("node {} stops", options.id);

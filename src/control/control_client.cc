@@ -10,6 +10,14 @@ std::string ControlClient::Link::post(const ControlRequest& request, Duration ti
   return std::move(reply.body);
 }
 
+std::map<NodeId, EtcdReport> ControlClient::survey(const std::map<NodeId, Member>& nodes) const {
+  std::map<NodeId, EtcdReport> reports;
+  for (auto& [id, answer] : ask_all<EtcdReport>(nodes, EtcdReportRequest{}, std::chrono::seconds(1))) {
+    if (answer.reply) reports[id] = std::move(*answer.reply);
+  }
+  return reports;
+}
+
 Catalog ControlClient::change(const std::map<NodeId, Member>& nodes, const CatalogChange& change) const {
   using std::chrono::seconds;
   const Time deadline = Clock::now() + seconds(30);

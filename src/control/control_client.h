@@ -74,6 +74,9 @@ class ControlClient {
     return answers;
   }
 
+  /// The reports of those that answer within a second.
+  std::map<NodeId, EtcdReport> survey(const std::map<NodeId, Member>& nodes) const;
+
   /// Tries the nodes in turn until one has made the change. Returns the catalog that results.
   Catalog change(const std::map<NodeId, Member>& nodes, const CatalogChange& change) const;
 

@@ -82,11 +82,7 @@ std::unique_ptr<EtcdServer> LocalControlMachine::make_etcd_server(const Admits& 
 std::unique_ptr<Etcd> LocalControlMachine::make_etcd_client() { return std::make_unique<EtcdGateway>(tls_); }
 
 std::map<NodeId, EtcdReport> LocalControlMachine::survey(const std::map<NodeId, Member>& nodes) {
-  std::map<NodeId, EtcdReport> reports;
-  for (auto& [id, answer] : peers_.ask_all<EtcdReport>(nodes, EtcdReportRequest{}, 1s)) {
-    if (answer.reply) reports[id] = std::move(*answer.reply);
-  }
-  return reports;
+  return peers_.survey(nodes);
 }
 
 std::optional<EtcdReport> LocalControlMachine::look_for_self(const Member& through) try {

@@ -11,6 +11,7 @@
 #include "catalog/history.h"
 #include "catalog/record.h"
 #include "catalog/recovery.h"
+#include "control/own_place.h"
 
 namespace seamgrid {
 namespace {
@@ -155,7 +156,7 @@ void EtcdSupervisor::survey() {
   std::map<NodeId, EtcdReport> of_the_file;
   if (!elsewhere.empty()) of_the_file = host_.survey(elsewhere);
   if (!quorum_) of_the_file.insert(answers_->begin(), answers_->end());
-  if (is_outnumbered(of_the_file)) {
+  if (is_outnumbered(copy_.head().identity, cluster_, of_the_file)) {
     server_.stop();
     host_.on_foreign();  // On a full disk it throws, and the next step tries again.
     halted_ = true;
@@ -175,18 +176,6 @@ void EtcdSupervisor::survey() {
   std::erase_if(*answers_, [&](const auto& answer) {
     return !nodes_.contains(answer.first) && !cluster_.members().contains(answer.first);
   });
-}
-
-/// Whether most of the cluster file's nodes are a working cluster of another identity.
-bool EtcdSupervisor::is_outnumbered(const std::map<NodeId, EtcdReport>& answers) const {
-  const uint64_t own = copy_.head().identity;
-  return own != 0 && std::ranges::any_of(answers | std::views::values, [&](const EtcdReport& other) {
-           const auto agrees = [&](const Member& node) {
-             return answers.contains(node.id) && answers.at(node.id).identity == other.identity;
-           };
-           return other.serving && other.identity != 0 && other.identity != own &&
-                  size_t(std::ranges::count_if(cluster_.nodes, agrees)) >= majority_of(cluster_.nodes.size());
-         });
 }
 
 bool EtcdSupervisor::read_quorum(const Member& node, const Catalog* last_head) {
@@ -437,10 +426,9 @@ EtcdReport EtcdSupervisor::own_report() {
 }
 
 MembershipAction EtcdSupervisor::decide() {
-  if (const auto own = nodes_.find(self_.id);
-      own != nodes_.end() && etcd_peer_address(own->second) != etcd_peer_address(self_)) {
+  if (is_listed_elsewhere(self_, nodes_)) {
     throw Error("the cluster knows node {} at {}; to move it, use `seamgrid machine replace`", self_.id,
-                to_string(own->second.address()));
+                to_string(nodes_.at(self_.id).address()));
   }
   if (is_at_rest()) {
     rules_.reset();

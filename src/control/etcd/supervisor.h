@@ -79,7 +79,6 @@ class EtcdSupervisor {
   bool may_stand_by() const;
   void look();
   void survey();
-  bool is_outnumbered(const std::map<NodeId, EtcdReport>& answers) const;
   /// `last_head` is what that node said before. If nothing was written since, its members are reused.
   bool read_quorum(const Member& node, const Catalog* last_head = nullptr);
   bool accept(const Member& node, const Catalog& own, const Catalog& head);

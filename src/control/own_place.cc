@@ -1,0 +1,57 @@
+#include "control/own_place.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+#include <thread>
+
+#include "control/control_client.h"
+#include "control/credentials.h"
+#include "control/data_directory.h"
+#include "control/etcd/etcd.h"
+
+namespace seamgrid {
+
+using namespace std::chrono_literals;
+
+bool is_outnumbered(uint64_t own, const ClusterFile& cluster, const std::map<NodeId, EtcdReport>& answers) {
+  return own != 0 && std::ranges::any_of(answers | std::views::values, [&](const EtcdReport& other) {
+           const auto agrees = [&](const Member& node) {
+             return answers.contains(node.id) && answers.at(node.id).identity == other.identity;
+           };
+           return other.serving && other.identity != 0 && other.identity != own &&
+                  size_t(std::ranges::count_if(cluster.nodes, agrees)) >= majority_of(cluster.nodes.size());
+         });
+}
+
+bool is_listed_elsewhere(const Member& node, const std::map<NodeId, Member>& members) {
+  const auto listed = members.find(node.id);
+  return listed != members.end() && etcd_peer_address(listed->second) != etcd_peer_address(node);
+}
+
+void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId self) {
+  const Member node = cluster.node(self);
+  DataDirectory directory(data_dir, cluster, self);
+  const Catalog own = directory.load_catalog();
+  if (!is_listed_elsewhere(node, own.members)) return;
+  spdlog::error(
+      "this directory is that of node {} at {}, not at {}, so the node serves nothing unless the cluster "
+      "file's other nodes know better. A backup needs its old addresses. To move one node, use `seamgrid "
+      "machine replace`",
+      self, to_string(own.members.at(self).address()), to_string(node.address()));
+
+  const ControlClient peers(cluster, node_identity(cluster, self));
+  std::map<NodeId, Member> others = cluster.members();
+  others.erase(self);
+  const auto has_moved_it = [&](const EtcdReport& other) {
+    return other.identity == own.identity && other.revision > own.revision && other.members.contains(self) &&
+           !is_listed_elsewhere(node, other.members);
+  };
+  for (;; std::this_thread::sleep_for(500ms)) {
+    const std::map<NodeId, EtcdReport> answers = peers.survey(others);
+    if (is_outnumbered(own.identity, cluster, answers)) return directory.mark_foreign();
+    if (std::ranges::any_of(answers | std::views::values, has_moved_it)) return;
+  }
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,20 @@
+#pragma once
+
+// Whether a node's directory belongs where its cluster file puts it.
+
+#include "control/etcd/report.h"
+
+namespace seamgrid {
+
+/// Whether most of the cluster file's nodes are a working cluster of another identity than `own`.
+bool is_outnumbered(uint64_t own, const ClusterFile& cluster, const std::map<NodeId, EtcdReport>& answers);
+
+bool is_listed_elsewhere(const Member& node, const std::map<NodeId, Member>& members);
+
+/// A directory whose catalog has this node at another address may be a copy of one that runs there, and all
+/// the addresses in it those of a live cluster. So no node may start on it, until the cluster file's nodes
+/// show that it is only old, or is another cluster's and can be set aside. Returns at once for any other
+/// directory.
+void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId self);
+
+}  // namespace seamgrid
