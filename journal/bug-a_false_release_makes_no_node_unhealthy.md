@@ -14,6 +14,12 @@ A second try also refused a cursor past the replica's own end. In the simulator 
 another first entry, and called it committed, still left all three `catching_up`. And it cost honest clients something: a replica that was behind went two seconds
 without the cursor, which failed seed 498 of `Simulation.AgreesAgainAfterMostDisksGoBack`. So that was taken out too.
 
+A third try took every claim as before, and only laid the blame afterwards. Disks give a stream a second history only through a
+[resumption](bug-a_second_returning_node_names_rounds_that_were_read_past.md), so voters that disagreed under the same one marked the stream as spoilt by its client,
+and left it out of their nodes' health. In the simulator all three lies then left the nodes healthy, restarts included. But a false cursor on one replica just before
+all restarted still made all three `catching_up`. Worse, with honest clients, 3,000 seeds of `Simulation.AgreesAgainAfterMostDisksGoBack` laid the blame 9 times, and in 3 seeds
+a cluster that called itself whole didn't serve the stream. An operator would be told that nodes are safe to stop while they hold the only copy of a history. It was taken out.
+
 No check at one replica can do it, since each is told something that an honest client could have said. A real fix has replicas check each claim with their peers
 before they act on it, which is a new protocol, with more messages for every commit.
 
