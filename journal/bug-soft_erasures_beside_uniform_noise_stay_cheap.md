@@ -11,5 +11,5 @@ and the lighter ones are erasures.
 
 **Test:** `test_long_paths_of_soft_erasures_stay_cheap`, against PyMatching, seen failing without the fix.
 
-**Cost:** In this one kind of graph the unit matters. Soft erasures in weights that were scaled past 50 get the compromise, and
+**Cost, [since mended](bug-long_paths_of_soft_erasures_stay_cheap.md):** In this one kind of graph the unit matters. Soft erasures in weights that were scaled past 50 get the compromise, and
 marks that were scaled below it flatten the others.

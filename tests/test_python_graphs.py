@@ -89,7 +89,8 @@ def test_soft_erasures_forbid_no_ordinary_edge(least, exponents):
     assert errors[0] <= 1.4 * errors[1] + 20
 
 
-def test_long_paths_of_soft_erasures_stay_cheap():
+@pytest.mark.parametrize("unit", [1, 2**7])
+def test_long_paths_of_soft_erasures_stay_cheap(unit):
     line = np.eye(34, 35) + np.eye(34, 35, 1)
     checks = np.hstack([np.kron(line, np.eye(35)), np.kron(np.eye(34), line.T)]).astype(np.float32)
     faults = (np.arange(checks.shape[1]) < 35).astype(np.uint8)[None]
@@ -100,10 +101,41 @@ def test_long_paths_of_soft_erasures_stay_cheap():
         events, truth = (flips @ checks.T % 2).astype(np.uint8), flips @ faults.T % 2
         for index, module in enumerate((sg, pymatching)):
             decoder = module.Matching.from_check_matrix(
-                checks.astype(np.uint8), np.log(1 / chances - 1), faults_matrix=faults
+                checks.astype(np.uint8), unit * np.log(1 / chances - 1), faults_matrix=faults
             )
             errors[index] += (decoder.decode_batch(events) != truth).sum()
     assert errors[0] <= 1.4 * errors[1] + 20
+
+
+@pytest.mark.parametrize(("erased", "marked"), [(0, 1), (1e-3, 1), (0, 20)])
+def test_pure_erasure_that_holds_no_logical_path_is_always_corrected(erased, marked):
+    line = np.eye(34, 35) + np.eye(34, 35, 1)
+    checks = np.hstack([np.kron(line, np.eye(35)), np.kron(np.eye(34), line.T)]).astype(np.float32)
+    faults = (np.arange(checks.shape[1]) < 35).astype(np.uint8)[None]
+    for draw in map(np.random.default_rng, (1, 3, 5, 7)):
+        is_erased = draw.random(faults.size) < 0.47
+        weights = np.where(is_erased, erased, np.where(draw.random(faults.size) < 0.1, marked, 1))
+        flips = (is_erased & (draw.random((200, faults.size)) < 0.5)).astype(np.float32)
+        events, truth = (flips @ checks.T % 2).astype(np.uint8), flips @ faults.T % 2
+        for module in pymatching, sg:
+            decoder = module.Matching.from_check_matrix(
+                checks.astype(np.uint8), weights, faults_matrix=faults
+            )
+            assert (decoder.decode_batch(events) != truth).sum() == 0, module.__name__
+
+
+def test_a_doubtful_leap_keeps_signs_and_far_heavier_marks():
+    graph = sg.Decoder()
+    for node in range(40):
+        graph.add_edge(node, node + 1, None, 1 + node % 2 * 4)
+    for node in range(41, 100):
+        graph.add_boundary_edge(node, None, 100)
+    graph.add_edge(41, 42, None, 1e6)
+    graph.add_boundary_edge(0, None, -0.1)
+    graph.add_edge(0, 100, None, -0.1)
+    graph.add_boundary_edge(100, None, 0.1)
+    negative_loop = [[0, -1], [0, 100], [100, -1]]
+    assert sorted(corrected(graph, 41, 42)) == sorted([*negative_loop, [41, -1], [42, -1]])
 
 
 @pytest.mark.parametrize("never", [100, 1000, 10_000])
@@ -117,13 +149,13 @@ def test_a_majority_of_forbidden_edges_among_the_others_flattens_none(never):
     events, truth = (flips @ checks.T % 2).reshape(5000, -1), flips.sum(axis=1) @ faults.T % 2
     weights = np.concatenate([np.log(1 / chances - 1), np.full(64, never)])
 
-    def errors(module):
+    def errors(module, unit=1):
         decoder = module.Matching.from_check_matrix(
-            checks, weights, repetitions=5, timelike_weights=never, faults_matrix=faults
+            checks, unit * weights, repetitions=5, timelike_weights=unit * never, faults_matrix=faults
         )
         return (decoder.decode_batch(events) != truth).sum()
 
-    assert errors(sg) <= 1.5 * errors(pymatching) + 15
+    assert errors(sg, 2**-10) == errors(sg) <= 1.5 * errors(pymatching) + 15
 
 
 @pytest.mark.parametrize("chance", [0.1, 0.2, 0.3, 0.4, 0.6, 0.7, 0.8, 0.9])
