@@ -17,5 +17,7 @@ errors. Now only ratios count: `test_special_edges_decode_about_as_in_pymatching
 
 **Cost:** None known.
 
+**Replaced** by [the joining weight](bug-a_tail_of_heavy_weights_flattens_no_light_ones.md).
+
 **Left open:** The decoder's weights span 50 to 1, so a graph that needs more is approximated. Which edges are forbidden is a
 guess from the weights, given in `docs/python.md`.

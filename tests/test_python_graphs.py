@@ -124,6 +124,22 @@ def test_pure_erasure_that_holds_no_logical_path_is_always_corrected(erased, mar
             assert (decoder.decode_batch(events) != truth).sum() == 0, module.__name__
 
 
+@pytest.mark.parametrize("erased", [0, 0.3])
+@pytest.mark.parametrize("heaviest", [100, 1000])
+def test_a_tail_of_heavy_weights_flattens_no_light_ones(heaviest, erased):
+    line = np.eye(6, 7) + np.eye(6, 7, 1)
+    checks = np.hstack([np.kron(line, np.eye(7)), np.kron(np.eye(6), line.T)]).astype(np.uint8)
+    faults = (np.arange(85) < 7).astype(np.uint8)[None]
+    errors = np.zeros(2, int)
+    for draw in map(np.random.default_rng, range(30)):
+        weights = np.exp(draw.uniform(math.log(0.3), math.log(heaviest), 85)) * (draw.random(85) >= erased)
+        flips = (draw.random((2000, 85)) < 1 / (1 + np.exp(np.minimum(weights, 600)))).astype(np.uint8)
+        for index, module in enumerate((sg, pymatching)):
+            decoder = module.Matching.from_check_matrix(checks, weights, faults_matrix=faults)
+            errors[index] += (decoder.decode_batch(flips @ checks.T % 2) != flips @ faults.T % 2).sum()
+    assert errors[0] <= 1.4 * errors[1] + 20
+
+
 def test_a_doubtful_leap_keeps_signs_and_far_heavier_marks():
     graph = sg.Decoder()
     for node in range(40):
