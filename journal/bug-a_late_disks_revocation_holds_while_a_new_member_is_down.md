@@ -1,16 +1,14 @@
-# A late disk's revocation is dropped while a newer member is down: not fixed
+# A late disk's revocation was dropped while a newer member was down
 
-**Found by:** the fix's author by reading, and then a model that wrote none of the code, testing restores.
+**Found by:** the earlier fix's author by reading, and then a model that wrote none of the code, testing restores. No release had it.
 
-**How it showed, and why:** A revocation names only a serial number. So that [it shuts no member
-out](bug-recover_shuts_no_member_out.md), a returning node first asks the members that it never knew for their certificates. If
-one is down, it takes the cluster's catalog and forgets its revocations.
+**How it showed, and why:** A revocation named only a serial number. So that [it shut no member
+out](bug-recover_shuts_no_member_out.md), a returning node [first asked](bug-a_late_disks_revocation_of_a_machine_holds.md) the members that it never knew for their certificates. If
+one was down, it took the cluster's catalog and forgot its revocations. `recover` asked nobody, and dropped them likewise.
 
-**Fix:** None yet. [The first fix](bug-a_late_disks_revocation_of_a_machine_holds.md) added the asking.
+**Fix:** A revocation names its node, and holds whenever that node is no member. If it is one, the recovered history never removed it, or added
+it again, and it may be using that very certificate. The revocation then holds only if the node shows another, or the late copy saw it come back.
 
-**Test:** `tests/bugs/open/a_late_disks_revocation_holds_while_a_new_member_is_down.py`.
+**Test:** `Rebuild.KeepsARevocationThatIsKnownToBeNoMembers`, and `test_a_late_disks_revocation_holds_while_a_new_member_is_down`, which fails without the fix.
 
-**Cost:** None.
-
-**Left open:** A revocation could name its node. Then only those of the catalog's own members need be left out, and nobody need be
-asked.
+**Cost:** `Catalog::revoked_machines`, which no release has, holds a node's id beside each serial number.

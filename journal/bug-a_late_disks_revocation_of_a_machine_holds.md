@@ -9,7 +9,7 @@ revocations if the catalog has a member that the copy lacks, since one of them m
 **Fix:** Each node reports the serial number of its certificate. Before a node takes a rebuilt catalog, it asks the members for theirs, and
 passes on every revocation that is no member's.
 
-**Test:** `Rebuild.KeepsARevocationThatIsKnownToBeNoMembers`.
+**Test:** `Rebuild.KeepsARevocationThatIsKnownToBeNoMembers`, seen failing without the fix.
 
-**Cost:** A field is appended to `EtcdReport`. If a member that the copy lacks doesn't answer just then, the revocations are still left out, and
-`machine remove N` makes them again.
+**Cost:** A field is appended to `EtcdReport`. If a member that the copy lacked was silent just then, the revocations were still left out, until
+[a later fix](bug-a_late_disks_revocation_holds_while_a_new_member_is_down.md).

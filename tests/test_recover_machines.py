@@ -1,11 +1,22 @@
 """`recover` merges histories that had different machines."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 
 from harness import Cluster, bring_in, free_address, kill, wait_until
-from test_catalog_disks import all_serve, check, disk, put_back, saved_catalog_names, start, write
+from test_catalog_disks import (
+    MakeCluster,
+    all_serve,
+    check,
+    disk,
+    put_back,
+    saved_catalog_names,
+    start,
+    write,
+)
+from test_shutting_out import answers
 
 
 @pytest.mark.parametrize("is_awaited", [False, True])
@@ -42,3 +53,48 @@ def test_recover_keeps_another_historys_stream_of_a_replaced_machine(
     (stream,) = cluster.status()["streams"]
     assert sorted(stream["replicas"]) == [1, 2, 3]
     check(cluster, "stream", 1)
+
+
+def test_a_late_disks_revocation_holds_while_a_new_member_is_down(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(3, "--tls")
+    cluster.down()
+    backup = shutil.copytree(disk(cluster, 0), cluster.directory / "backup")
+    cluster.up()
+    bring_in(cluster, 3, "add")
+    removed = Path(shutil.copy(cluster.directory / "credentials/node3.pem", tmp_path))
+    cluster.kill(3)
+    cluster.run("machine", "remove", 3)
+    cluster.run("user", "limit", "last", "--new", "--streams", 1)
+    wait_until(lambda: saved_catalog_names(cluster, 2, "last"))
+    cluster.down()
+    put_back(cluster, 0, backup)
+    put_back(cluster, 1, None)
+    start(cluster, 0, 1)
+    cluster.run("recover", "--yes")
+    for node in (4, 5):
+        bring_in(cluster, node, "add")
+    wait_until(lambda: all(cluster.node(node)["etcd_voter"] for node in (0, 1, 4, 5)))
+    cluster.kill(4)
+    address = cluster.node(0)["address"]
+    assert answers(address, 1, removed), "no disk that runs knows better"
+    start(cluster, 2)
+    wait_until(lambda: not answers(address, 1, removed))
+    cluster.up()
+    wait_until(lambda: all_serve(cluster))
+
+
+def test_recover_admits_no_removed_machine_that_an_old_cluster_file_names(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(4, "--tls")
+    old_file = cluster.file.read_text()
+    cluster.kill(3)
+    cluster.run("machine", "remove", 3)
+    cluster.run("user", "limit", "last", "--new", "--streams", 1)
+    wait_until(lambda: saved_catalog_names(cluster, 0, "last"))
+    cluster.down()
+    cluster.file.write_text(old_file)
+    for node in (1, 2, 3):
+        put_back(cluster, node, None)
+    start(cluster, 3, 0, 1, 2)
+    assert "node 3 was removed" in cluster.run("recover", "--yes", check=False).stderr

@@ -62,6 +62,16 @@ bool Catalog::may_have_deleted(const StreamRecord& stream, uint64_t after) const
   return found != last_deletion.end() && found->second > after;
 }
 
+std::vector<std::string> Catalog::revoked_serials() const {
+  std::vector<std::string> serials;
+  std::ranges::transform(revoked_machines, std::back_inserter(serials), &RevokedMachine::serial);
+  return serials;
+}
+
+bool Catalog::revokes(const std::string& serial) const {
+  return std::ranges::count(revoked_machines, serial, &RevokedMachine::serial) != 0;
+}
+
 UserLimits Catalog::limits_of(const std::string& user, const UserLimits& defaults) const {
   const auto found = users.find(user);
   if (found == users.end()) return defaults;

@@ -148,6 +148,14 @@ struct DeletionCount {
   bool operator==(const DeletionCount&) const = default;
 };
 
+/// The certificate of a machine that was removed.
+struct RevokedMachine {
+  NodeId node = 0;
+  std::string serial;  ///< In hex.
+  SG_FIELDS(node, serial)
+  bool operator==(const RevokedMachine&) const = default;
+};
+
 /// What the cluster has agreed on, as of one moment.
 struct Catalog {
   /// 0 until the node has first heard from etcd.
@@ -175,8 +183,7 @@ struct Catalog {
   ClusterVersion version = ClusterVersion::k1;
   Lineage lineage;
   JobRecords jobs;
-  /// The serial numbers of the certificates of machines that were removed, in hex.
-  std::vector<std::string> revoked_machines;
+  std::vector<RevokedMachine> revoked_machines;
   /// Above the revision at which the last command for a user or a machine was planned. See `kOvertaken`.
   uint64_t last_command = 0;
   SG_FIELDS(revision, members, users, streams, founding, deleted_rounds, deleted_streams, last_deleted,
@@ -197,6 +204,8 @@ struct Catalog {
   /// False only if no stream with this one's user and name was deleted after that revision.
   bool may_have_deleted(const StreamRecord& stream, uint64_t after) const;
   bool is_revoked(const std::string& user) const { return users.contains(user) && users.at(user).revoked; }
+  std::vector<std::string> revoked_serials() const;
+  bool revokes(const std::string& serial) const;
   UserLimits limits_of(const std::string& user, const UserLimits& defaults) const;
 };
 

@@ -82,10 +82,10 @@ void CatalogEdit::note_command() {
   has_command_ = true;
 }
 
-void CatalogEdit::revoke_machine(const std::string& serial) {
-  if (std::ranges::count(catalog_->revoked_machines, serial) != 0) return;
+void CatalogEdit::revoke_machine(const RevokedMachine& machine) {
+  if (catalog_->revokes(machine.serial) || std::ranges::count(revoked_machines_, machine) != 0) return;
   ++writes_wanted_;
-  revoked_machines_.insert(serial);
+  revoked_machines_.push_back(machine);
 }
 
 void CatalogEdit::raise_version(ClusterVersion version) {

@@ -32,7 +32,7 @@ class CatalogEdit {
   void erase(const StreamRecord& stream, uint64_t acknowledged);
   /// Raises `Catalog::last_command`.
   void note_command();
-  void revoke_machine(const std::string& serial);
+  void revoke_machine(const RevokedMachine& machine);
   void raise_version(ClusterVersion version);
   /// Lets the edit commit only if at most so many other transactions have created streams of this user's
   /// meanwhile.
@@ -64,7 +64,7 @@ class CatalogEdit {
   ClusterVersion version_;
   DeletionCount deleted_;  ///< By this edit.
   std::vector<StreamId> deleted_ids_;
-  std::set<std::string> revoked_machines_;
+  std::vector<RevokedMachine> revoked_machines_;
   std::vector<EtcdWrite> writes_;
   std::set<std::string> written_keys_;
   std::set<std::string> unchanged_;

@@ -15,7 +15,7 @@ struct ClusterMetadata {
   uint64_t identity = 0;
   ClusterVersion version = ClusterVersion::k1;
   Lineage lineage;
-  std::vector<std::string> revoked_machines;
+  std::vector<RevokedMachine> revoked_machines;
   uint64_t last_command = 0;
   SG_FIELDS(founding, deleted_rounds, deleted_streams, last_deleted, identity, version, lineage,
             revoked_machines, last_command)

@@ -153,7 +153,8 @@ struct ChangePlanner {
       if (change.certificate.size() > 40 ||
           change.certificate.find_first_not_of("0123456789ABCDEF") != std::string::npos)
         throw Error("a certificate's serial number is malformed");
-      if (!change.certificate.empty() && catalog.upgraded()) edit.revoke_machine(change.certificate);
+      if (!change.certificate.empty() && catalog.upgraded())
+        edit.revoke_machine({change.id, change.certificate});
       return;
     }
     const auto held = [&](const StreamRecord& stream) { return stream.is_on(change.id); };

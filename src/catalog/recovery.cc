@@ -269,14 +269,18 @@ void replace_strangers(RebuiltCatalog& rebuilt, const std::set<NodeId>& expected
   }
 }
 
-std::vector<std::string> later_revocations(const Catalog& copy, const Catalog& catalog,
-                                           const std::map<NodeId, std::string>& certificates) {
-  const auto is_known = [&](NodeId id) { return copy.members.contains(id) || certificates.contains(id); };
-  std::vector<std::string> later;
-  if (!std::ranges::all_of(catalog.members | std::views::keys, is_known)) return later;
-  std::ranges::copy_if(copy.revoked_machines, std::back_inserter(later), [&](const std::string& serial) {
-    return std::ranges::count(catalog.revoked_machines, serial) == 0 &&
-           std::ranges::count(certificates | std::views::values, serial) == 0;
+std::vector<RevokedMachine> later_revocations(const Catalog& copy, const Catalog& catalog,
+                                              const std::map<NodeId, std::string>& certificates) {
+  const auto may_be_in_use = [&](const RevokedMachine& machine) {
+    if (!catalog.members.contains(machine.node)) return false;
+    const auto shown = certificates.find(machine.node);
+    // A copy that still has the member has seen it come back with a new certificate.
+    return shown != certificates.end() ? shown->second == machine.serial
+                                       : !copy.members.contains(machine.node);
+  };
+  std::vector<RevokedMachine> later;
+  std::ranges::copy_if(copy.revoked_machines, std::back_inserter(later), [&](const RevokedMachine& machine) {
+    return !catalog.revokes(machine.serial) && !may_be_in_use(machine);
   });
   return later;
 }

@@ -57,9 +57,9 @@ void replace_strangers(RebuiltCatalog& rebuilt, const std::set<NodeId>& expected
 /// What `catalog` should hold of the users that only `copy` has, or whose certificate it has revoked or
 /// replaced.
 std::vector<User> later_users(const Catalog& copy, const Catalog& catalog);
-/// The machines' certificates that only `copy` has revoked, but for the members' `certificates`. None if
-/// `catalog` has a member that both of those lack, since one of them may be that member's.
-std::vector<std::string> later_revocations(const Catalog& copy, const Catalog& catalog,
-                                           const std::map<NodeId, std::string>& certificates = {});
+/// The machines' certificates that only `copy` has revoked, but for any that a member may be using.
+/// `certificates` has those that members are known to use.
+std::vector<RevokedMachine> later_revocations(const Catalog& copy, const Catalog& catalog,
+                                              const std::map<NodeId, std::string>& certificates = {});
 
 }  // namespace seamgrid

@@ -190,21 +190,30 @@ TEST(Rebuild, RevokesNoMachineThatItKeeps) {
   backup.members = {{0, {.id = 0}}, {1, {.id = 1}}, {2, {.id = 2}}};
   Catalog replaced = backup;
   replaced.members = {{1, {.id = 1}}, {2, {.id = 2}}, {3, {.id = 3}}};
-  replaced.revoked_machines = {"node 0's"};
+  replaced.revoked_machines = {{0, "node 0's"}};
   const Catalog merged = recovered_from({{0, recovered_from({{0, backup}})}, {1, replaced}});
   EXPECT_TRUE(merged.members.contains(0));
   EXPECT_THAT(merged.revoked_machines, ElementsAre());
 }
 
 TEST(Rebuild, KeepsARevocationThatIsKnownToBeNoMembers) {
+  const RevokedMachine members{0, "node 0's"};
+  const RevokedMachine removed{3, "node 3's"};
   Catalog late = trunk();
   late.members = {{1, {.id = 1}}};
-  late.revoked_machines = {"node 0's", "node 3's"};
+  late.revoked_machines = {members, removed};
   Catalog recovered = trunk();
   recovered.members = {{0, {.id = 0}}, {1, {.id = 1}}, {4, {.id = 4}}};
-  EXPECT_THAT(later_revocations(late, recovered, {{0, "node 0's"}, {4, "node 4's"}}),
-              ElementsAre("node 3's"));
-  EXPECT_THAT(later_revocations(late, recovered, {{4, "node 4's"}}), ElementsAre());
+  EXPECT_THAT(later_revocations(late, recovered), ElementsAre(removed)) << "though nobody has answered";
+  EXPECT_THAT(recovered_from({{0, recovered_from({{0, recovered}})}, {1, late}}).revoked_machines,
+              ElementsAre(removed));
+  EXPECT_THAT(later_revocations(late, recovered, {{0, "node 0's"}}), ElementsAre(removed));
+  EXPECT_THAT(later_revocations(late, recovered, {{0, "a new one"}}), ElementsAre(members, removed));
+
+  late.members[0] = {.id = 0};  // It was added again.
+  recovered.revoked_machines = {removed};
+  EXPECT_THAT(later_revocations(late, recovered), ElementsAre(members));
+  EXPECT_THAT(later_revocations(late, recovered, {{0, "node 0's"}}), ElementsAre());
 }
 
 TEST(Rebuild, KeepsTheFullestResultThatSomeNodeHolds) {
@@ -229,7 +238,7 @@ TEST(Rebuild, KeepsTheLatestCertificateThatAnyCopyKnows) {
   Catalog renewed = trunk();
   renewed.users.at("ada") = {.name = "ada", .key_id = "second", .replaced_keys = {"key"}};
   renewed.users["admin"] = {.name = "admin", .key_id = "new", .replaced_keys = {""}};
-  renewed.revoked_machines = {"serial"};
+  renewed.revoked_machines = {{3, "serial"}};
   Catalog restored = recovered_from({{0, trunk()}});
   Catalog merged = recovered_from({{0, restored}, {1, renewed}});
   for (auto& [name, user] : merged.users) user.restored.reset();

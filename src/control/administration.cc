@@ -174,8 +174,7 @@ void Administration::see_off(NodeId id) const {
   if (!serial) {
     spdlog::warn("node {}'s certificate isn't revoked, since {} is missing; put it back and run this again",
                  id, CredentialFiles{cluster_.credentials}.node(id).string());
-  } else if (std::ranges::count(change(RemoveNode{.id = id, .certificate = *serial}).revoked_machines,
-                                *serial) == 0) {
+  } else if (!change(RemoveNode{.id = id, .certificate = *serial}).revokes(*serial)) {
     spdlog::warn(
         "node {0}'s certificate isn't revoked; run `machine remove {0}` again once all nodes are upgraded",
         id);
@@ -208,7 +207,7 @@ void Administration::move_streams(std::variant<AdmitNode, DrainNode> cause) cons
 void Administration::record_members(const Catalog& catalog) {
   cluster_.nodes.clear();
   for (const auto& [id, member] : catalog.members) cluster_.nodes.push_back(member);
-  if (!cluster_.credentials.empty()) make_credentials(cluster_, catalog.revoked_machines);
+  if (!cluster_.credentials.empty()) make_credentials(cluster_, catalog.revoked_serials());
   write_cluster_file(path_, cluster_);
 }
 

@@ -256,7 +256,8 @@ class ControlPlane::State {
 
   void announce(const std::vector<StreamId>& changed) {
     if (has_credentials_) seen_members_.set(with_members(seen_members_.get(), *catalog_));
-    if (refused_ != catalog_->revoked_machines) etcd_->refuse(refused_ = catalog_->revoked_machines);
+    if (const auto serials = catalog_->revoked_serials(); refused_ != serials)
+      etcd_->refuse(refused_ = serials);
     if (handlers_.on_change) handlers_.on_change(changed);
   }
 
@@ -359,7 +360,7 @@ class ControlPlane::State {
   Guarded<std::set<NodeId>> seen_members_;  ///< In this run. One that the catalog now lacks has been removed.
   /// The first release's journal is known to be ours only by the catalog of version 1 that lies beside it.
   std::atomic<bool> holds_back_upgrade_ = has_first_release(*catalog_);
-  std::vector<std::string> refused_ = catalog_->revoked_machines;
+  std::vector<std::string> refused_ = catalog_->revoked_serials();
   Guarded<DiskAge> disk_;
   Guarded<std::set<NodeId>> down_;
   Guarded<ShutOutNames> heard_of_;  ///< From other nodes. Only the supervisor's thread adds to it.

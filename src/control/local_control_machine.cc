@@ -99,31 +99,37 @@ std::shared_ptr<void> LocalControlMachine::serve(ControlBackend backend) {
       std::make_unique<JobHost>(cluster_, self_, control_dir_.parent_path(), *backend.catalog, peers_,
                                 threads_, JobHost::Hooks{survey, backend.follows_catalog, backend.down});
   JobHost* const host = jobs.get();
-  return std::make_shared<Servers>(
-      cluster_, self_, access_, std::move(jobs),
-      ControlService::Backend{
-          .identify = backend.identify,
-          .is_awaited_node = backend.is_awaited_node,
-          .has_read_catalog = backend.has_read_catalog,
-          .etcd_report =
-              [backend, serial = tls_.enabled() ? read_certificate(tls_.certificate_and_key).serial() : ""] {
-                EtcdReport report = backend.etcd_report();
-                report.certificate = serial;
-                return report;
-              },
-          .look_for =
-              [this, backend](NodeId id) {
-                EtcdReport report = backend.etcd_report();
-                if (const auto member = report.members.find(id); member != report.members.end())
-                  report.found_instance = this->survey({*member})[id].instance;
-                return report;
-              },
-          .status = [this, backend, host] { return host->completed(status(backend)); },
-          .change = std::bind_front(change, backend),
-          .rebuild = backend.rebuild,
-          .accept_losses = backend.accept_losses,
-          .jobs = std::bind_front(&JobHost::answer, host),
-      });
+  const std::string serial = tls_.enabled() ? read_certificate(tls_.certificate_and_key).serial() : "";
+  return std::make_shared<Servers>(cluster_, self_, access_, std::move(jobs),
+                                   ControlService::Backend{
+                                       .identify = backend.identify,
+                                       .is_awaited_node = backend.is_awaited_node,
+                                       .has_read_catalog = backend.has_read_catalog,
+                                       .etcd_report =
+                                           [backend, serial] {
+                                             EtcdReport report = backend.etcd_report();
+                                             report.certificate = serial;
+                                             return report;
+                                           },
+                                       .look_for =
+                                           [this, backend](NodeId id) {
+                                             EtcdReport report = backend.etcd_report();
+                                             if (const auto member = report.members.find(id);
+                                                 member != report.members.end())
+                                               report.found_instance = this->survey({*member})[id].instance;
+                                             return report;
+                                           },
+                                       .status =
+                                           [this, backend, host, serial] {
+                                             NodeStatus found = host->completed(status(backend));
+                                             found.etcd.certificate = serial;
+                                             return found;
+                                           },
+                                       .change = std::bind_front(change, backend),
+                                       .rebuild = backend.rebuild,
+                                       .accept_losses = backend.accept_losses,
+                                       .jobs = std::bind_front(&JobHost::answer, host),
+                                   });
 }
 
 NodeStatus LocalControlMachine::status(const ControlBackend& backend) const {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "control/credentials.h"
 #include "control/disk_room.h"
 #include "control/etcd/membership_rules.h"
 
@@ -135,6 +136,19 @@ void check_absent_have_no_quorum(const ClusterStatus& status) {
         "{} of "
         "them, with empty directories where a disk is gone",
         fmt::join(voters, ", "), quorum - 1);
+  }
+}
+
+/// An old cluster file or an old copy may bring back a machine that was removed.
+void check_none_is_shut_out(const ClusterFile& file, const ClusterStatus& status, const Catalog& rebuilt) {
+  for (const auto& [id, node] : status.nodes) {
+    if (!node.reply || !rebuilt.members.contains(id) || !rebuilt.revokes(node.reply->etcd.certificate))
+      continue;
+    throw Error(
+        "node {} was removed, and its certificate revoked; stop it and take it out of the cluster file, or "
+        "delete "
+        "{}, run `seamgrid credentials`, and restart it with the new one",
+        id, CredentialFiles{file.credentials}.node(id).string());
   }
 }
 
@@ -269,6 +283,7 @@ RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
     for (const JobRecord& job : status.nodes.at(id).reply->report.unlisted_jobs) keep_job(rebuilt, job);
   }
   for (const auto& [id, answer] : arrived) rebuilt.catalog.members.emplace(id, file.node(id));
+  check_none_is_shut_out(file, status, rebuilt.catalog);
   for (const auto& [gone, successor] : successors) replace_machine(rebuilt, gone, successor);
   const auto expected = status.nodes | std::views::keys;
   replace_strangers(rebuilt, {expected.begin(), expected.end()}, silent_nodes(status));

@@ -75,5 +75,18 @@ TEST(Recovery, OutdatesAMoveToAMachineThatNeitherTheCatalogNorTheFileHas) {
   EXPECT_EQ(stream.placement, 10'000U);
 }
 
+TEST(Recovery, AdmitsNoMachineWhoseCertificateIsRevoked) {
+  const auto members_with = [](const std::string& serial) {
+    ClusterStatus status = forked();
+    status.nodes[1].reply->catalog.revoked_machines = {{3, "A1"}};
+    std::map<NodeId, Answer<NodeStatus>> unknown;
+    unknown[3].reply = NodeStatus{.etcd = {.program = kProgramVersion, .certificate = serial}};
+    return rebuild_from({.nodes = {{0}, {1}, {2}, {3}}}, status, unknown, 10'000).catalog.members.size();
+  };
+  EXPECT_EQ(members_with("B2"), 4U);
+  EXPECT_THAT([&] { members_with("A1"); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("node 3 was removed")));
+}
+
 }  // namespace
 }  // namespace seamgrid

@@ -253,8 +253,8 @@ bool EtcdSupervisor::adopt_catalog_of(const Member& node, const std::string& fou
       if (!report.certificate.empty()) certificates[id] = report.certificate;
     }
   }
-  for (const std::string& serial : later_revocations(own, *whole, certificates))
-    revocations.revoke_machine(serial);
+  for (const RevokedMachine& machine : later_revocations(own, *whole, certificates))
+    revocations.revoke_machine(machine);
   if (revocations.writes_wanted() != 0) {
     etcd_.commit(node, revocations.transaction());
     return false;
