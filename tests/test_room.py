@@ -92,7 +92,7 @@ def test_a_whole_shot_may_pass_its_streams_bound_but_never_waits_for_ever(make_c
     assert producer.position.shot == 1
 
 
-@pytest.mark.parametrize("ending", ["close", "with"])
+@pytest.mark.parametrize("ending", ["close", "seal", "flush", "with"])
 def test_a_raised_limit_saves_the_shot_that_did_not_fit(make_cluster, ending: str) -> None:
     cluster = make_cluster(1)
     cluster.run("user", "limit", "default", "--unread_mib", 1)
@@ -106,9 +106,9 @@ def test_a_raised_limit_saves_the_shot_that_did_not_fit(make_cluster, ending: st
             with pytest.raises(sg.Error, match="Have that limit raised"):
                 producer.close(120)
         cluster.run("user", "limit", "default", "--unread_mib", 512)
-        if ending == "close":
-            wait_until(lambda: producer.acknowledged == LONG_SHOT)
-            producer.close(120)
+        if ending != "with":
+            getattr(producer, ending)(120)
+            assert producer.acknowledged == LONG_SHOT
     assert client.open_producer("long", producer.model).acknowledged == LONG_SHOT
 
 

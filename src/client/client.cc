@@ -18,12 +18,25 @@ class ClusterProducer final : public Producer {
   std::optional<Refusal> offer(const RoundBatch& batch) override { return handle_->offer(batch); }
   Round acknowledged() const override { return handle_->acknowledged(); }
   Round refused() const override { return handle_->refused(); }
-  bool flush(Duration timeout) override { return handle_->flush(timeout); }
+  bool flush(Duration timeout) override { return recheck(timeout) && handle_->flush(timeout); }
   void abandon() override { handle_->abandon(); }
-  std::optional<Position> seal(Duration timeout) override { return handle_->seal(false, timeout); }
-  std::optional<Position> close(Duration timeout) override { return handle_->seal(true, timeout); }
+  std::optional<Position> seal(Duration timeout) override {
+    return recheck(timeout) ? handle_->seal(false, timeout) : std::nullopt;
+  }
+  std::optional<Position> close(Duration timeout) override {
+    return recheck(timeout) ? handle_->seal(true, timeout) : std::nullopt;
+  }
 
  private:
+  /// Leaves in `timeout` what remains of it.
+  bool recheck(Duration& timeout) const {
+    if (handle_->recheck_room(Duration::zero())) return true;
+    const Time start = Clock::now();
+    const bool is_known = handle_->recheck_room(timeout);
+    timeout -= std::min(timeout, Clock::now() - start);
+    return is_known;
+  }
+
   OwnedHandle<ProducerHandle> handle_;
 };
 

@@ -176,6 +176,20 @@ void ProducerHandle::send(const RoundBatch& batch, ProducerCore::Code code) {
   });
 }
 
+bool ProducerHandle::recheck_room(Duration timeout) {
+  return wait(timeout, [&] {
+    const Status& status = this->status();
+    const bool matters =
+        status.settled_cost < hopeless_cost_ && !abandoned_ && !sealing(status) && status.failure.empty();
+    if (matters && !is_rechecking_) {
+      rechecks_++;
+      thread_.post([this] { core_->recheck(); });
+    }
+    is_rechecking_ = matters && status.rechecks != rechecks_;
+    return !is_rechecking_;
+  });
+}
+
 bool ProducerHandle::flush(Duration timeout) {
   return wait(timeout, [&] {
     const Status& status = status_for_appending();

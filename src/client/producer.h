@@ -33,6 +33,11 @@ class ProducerHandle final : public StreamHandle {
   void abandon();
   std::optional<Position> seal(bool and_close, Duration timeout);
 
+  /// A user who was told that the shot can't fit may have had the limit raised since. So call this before
+  /// `flush` or `seal`: it asks the nodes again, and waits for their word. False on a timeout, after which
+  /// the next call goes on waiting.
+  bool recheck_room(Duration timeout);
+
   // For a caller that encodes the rounds itself, and must hand over several batches at once.
 
   /// The last batch that the stream has or that was taken. It is unchanged until a seal is acknowledged.
@@ -94,6 +99,8 @@ class ProducerHandle final : public StreamHandle {
   bool abandoned_ = false;
   /// What had been taken when the user was told that it can't fit. While that holds, a mere seal drops it.
   uint64_t hopeless_cost_ = 0;
+  uint64_t rechecks_ = 0;
+  bool is_rechecking_ = false;
   uint64_t held_back_ = 0;
 };
 

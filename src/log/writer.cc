@@ -325,8 +325,14 @@ void Writer::check_refusals() {
     return !is_refusing(follower_of(node)) && !follower_of(node).paused;
   };
   if (goal_ != Goal::kAppend || campaigning() || placement().has_quorum(may_take)) return;
+  // A few replicas may go by an old limit, and one that has taken rounds since has taken its word back.
+  const auto may_fit = [&](NodeId node) {
+    return !follower_of(node).is_full || !follower_of(node).refusal->is_hopeless;
+  };
+  const bool is_hopeless = !placement().has_quorum(may_fit);
   const Refused* latest = nullptr;
   for (const Follower& follower : followers_) {
+    if (is_hopeless && may_fit(follower.node)) continue;
     if (is_refusing(follower) && (latest == nullptr || follower.refusal->first_round > latest->first_round)) {
       latest = &*follower.refusal;
     }
@@ -334,9 +340,20 @@ void Writer::check_refusals() {
   const Round end = end_.position().round;
   if (latest == nullptr || std::max(latest->first_round, acknowledged_.round) >= end) return;
   refusal_ = *latest;
+  refusal_->is_hopeless = is_hopeless;
   refusal_->first_round = std::max(latest->first_round, acknowledged_.round);
   refused_rounds_ += end - std::max(refused_until_, refusal_->first_round);
   refused_until_ = end;
+}
+
+void Writer::forget_refusals(Time now) {
+  refusal_.reset();
+  for (Follower& follower : followers_) {
+    follower.is_full = false;
+    follower.refusal.reset();
+    follower.pass++;
+    expect_answer(follower, now);
+  }
 }
 
 void Writer::on_deadline(Time now) {

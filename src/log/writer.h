@@ -38,6 +38,8 @@ class Writer final : public Proposer {
 
   /// Only when `kOpen`. Takes the batch, or says why not. Throws `Error` if it doesn't start at `end`.
   [[nodiscard]] std::optional<Refused> offer(RoundBatch batch, Time now);
+  /// Asks the replicas again. From now on, only their answers to that make a refusal.
+  void forget_refusals(Time now);
   /// Abandons what is unacknowledged, of which a prefix may yet be saved, and seals an unfinished shot.
   void seal(Time now);
   /// For a recovery coordinator, as soon as it is made: seals the shot only if no more has been written.

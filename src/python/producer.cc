@@ -72,15 +72,28 @@ class ArrayProducer {
     return add(shots.size(), [&](const auto& last) { return cutter_.cut_shots(last, rows.size(), row); });
   }
 
+  bool flush(Seconds timeout) const {
+    return recheck(timeout) && wait_for(timeout, [&](Duration time) { return handle().flush(time); });
+  }
+
   bool seal(Seconds timeout, bool and_close) {
     ProducerHandle& stream = handle();
     const Exclusive exclusive(busy_, stream);
+    if (!recheck(timeout)) return false;
     if (!held_.empty() && !stream.abandoned(and_close)) take(cutter_.cut_before_seal(stream.last(), held_));
     held_.clear();
     return wait_for(timeout, [&](Duration time) { return stream.seal(and_close, time).has_value(); });
   }
 
  private:
+  /// Leaves in `timeout` what remains of it.
+  bool recheck(Seconds& timeout) const {
+    const Time start = Clock::now();
+    const bool is_known = wait_for(timeout, [&](Duration time) { return handle().recheck_room(time); });
+    if (timeout) *timeout -= to_seconds(Clock::now() - start);
+    return is_known;
+  }
+
   Round shot_length(const Model& given, std::optional<Round> wanted) const {
     const Round stored = handle().model().source_length();
     if (!wanted) return length_under_way().value_or(stored);
@@ -185,12 +198,7 @@ void bind_producer(nb::module_& module) {
       .def("append", &ArrayProducer::append)
       .def("append_shots", &ArrayProducer::append_shots)
       .def("end_shot", &ArrayProducer::end_shot)
-      .def(
-          "flush",
-          [](const ArrayProducer& self, Seconds timeout) {
-            return wait_for(timeout, [&](Duration time) { return self.handle().flush(time); });
-          },
-          nb::arg().none())
+      .def("flush", &ArrayProducer::flush, nb::arg().none())
       .def("seal", &ArrayProducer::seal, nb::arg().none(), nb::arg("and_close"))
       .def(
           "save",

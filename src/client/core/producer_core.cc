@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kJoinedBytes = size_t{32} << 10;
 constexpr uint32_t kJoinedRounds = 4096;
 constexpr Duration kSupplyEvery = std::chrono::seconds(5);
+/// A node that can't read the catalog has said so by then.
+constexpr Duration kRefreshTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -38,6 +40,18 @@ void ProducerCore::seal(bool and_close) {
   touch();
 }
 
+void ProducerCore::recheck() {
+  rechecks_asked_++;
+  // A node brings its catalog, and so its limits, up to date before it answers this.
+  refresh_ = core_.requests().ask_each(writer_.placement().members(), wire::Find{record_.user, record_.name},
+                                       core_.loop().now() + kRefreshTimeout, [this](const auto&) {
+                                         refresh_.reset();
+                                         rechecked_at_ = writer_.acknowledged();
+                                         writer_.forget_refusals(core_.loop().now());
+                                         touch();
+                                       });
+}
+
 bool ProducerCore::advance(Time now) {
   try {
     for (; !queued_.empty() && writer_.state() == State::kOpen && !writer_.refusal(); queued_.pop_front()) {
@@ -50,7 +64,7 @@ bool ProducerCore::advance(Time now) {
   const State state = writer_.state();
   const auto summary = [&] {
     return std::tuple(status_.state, status_.seals, status_.settled_cost, status_.acknowledged,
-                      status_.refused);
+                      status_.refused, status_.rechecks);
   };
   const auto before = summary();
   const bool at_rest = state == State::kOpen || state == State::kClosed;
@@ -63,6 +77,11 @@ bool ProducerCore::advance(Time now) {
   };
   for (; !unsettled_.empty() && (sealed || is_saved(unsettled_.front().end)); unsettled_.pop_front()) {
     status_.settled_cost += unsettled_.front().cost;
+  }
+  if (status_.rechecks != rechecks_asked_ && !refresh_ &&
+      (state != State::kOpen || unsettled_.empty() || rechecked_at_ < writer_.acknowledged() ||
+       (writer_.refusal() && writer_.refusal()->is_hopeless))) {
+    status_.rechecks = rechecks_asked_;
   }
   status_.state = state;
   status_.acknowledged = writer_.acknowledged().round;

@@ -23,7 +23,8 @@ class ProducerCore final : public StreamEnd {
     State state = State::kOpening;
     /// The end of the stream when it was opened or last sealed. The caller knows what it has appended since.
     std::optional<Extent> last;
-    uint64_t seals = 0;  ///< The calls of `seal` that are acknowledged.
+    uint64_t seals = 0;     ///< The calls of `seal` that are acknowledged.
+    uint64_t rechecks = 0;  ///< The calls of `recheck` that have their answer.
     Round acknowledged = 0;
     Round refused = 0;
     /// The `cost_of` all batches that were saved, or dropped by a seal.
@@ -47,6 +48,9 @@ class ProducerCore final : public StreamEnd {
   /// Drops what is unacknowledged, of which a prefix may yet turn out to be saved, and seals an unfinished
   /// shot. Append nothing until `seals` counts it.
   void seal(bool and_close);
+  /// Finds out whether the nodes refuse under the limits that hold now. It has its answer once they say that
+  /// the shot can't fit, or save more of it.
+  void recheck();
 
  private:
   struct Queued {
@@ -69,6 +73,9 @@ class ProducerCore final : public StreamEnd {
   std::deque<Queued> queued_;
   std::deque<Unsettled> unsettled_;  ///< One for each batch in `queued_` or unacknowledged, before joining.
   uint64_t seals_asked_ = 0;
+  uint64_t rechecks_asked_ = 0;
+  Pending refresh_;        ///< The first step of a recheck.
+  Position rechecked_at_;  ///< What was acknowledged when that ended.
   Status status_;
   Blob model_;
   Pending supply_;

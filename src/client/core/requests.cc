@@ -110,13 +110,10 @@ class Requests::AnyNode final : public Waiter {
 
 class Requests::AllNodes final : public Waiter {
  public:
-  AllNodes(Requests& requests, const wire::Request::Body& body, Time deadline,
+  AllNodes(Requests& requests, std::vector<NodeId> nodes, const wire::Request::Body& body, Time deadline,
            Callback<std::vector<Response>> done)
-      : Waiter(requests), deadline_(deadline), done_(std::move(done)) {
-    Links& links = requests.links_;
-    links.keep_all();
-    asked_ = links.reachable();
-    for (const NodeId node : asked_) links.send(node, wire::Request{number_, body});
+      : Waiter(requests), deadline_(deadline), asked_(std::move(nodes)), done_(std::move(done)) {
+    for (const NodeId node : asked_) requests.links_.send(node, wire::Request{number_, body});
   }
 
  private:
@@ -141,7 +138,13 @@ Pending Requests::ask_any(Request request, Callback<Response> done) {
 
 Pending Requests::ask_all(const wire::Request::Body& body, Time deadline,
                           Callback<std::vector<Response>> done) {
-  return std::make_shared<AllNodes>(*this, body, deadline, std::move(done));
+  links_.keep_all();
+  return ask_each(links_.reachable(), body, deadline, std::move(done));
+}
+
+Pending Requests::ask_each(std::vector<NodeId> nodes, const wire::Request::Body& body, Time deadline,
+                           Callback<std::vector<Response>> done) {
+  return std::make_shared<AllNodes>(*this, std::move(nodes), body, deadline, std::move(done));
 }
 
 void Requests::on_answer(NodeId from, wire::Response answer) {
