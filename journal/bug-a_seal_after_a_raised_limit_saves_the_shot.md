@@ -1,16 +1,19 @@
-# `seal` just after a limit is raised still drops the shot: not fixed
+# `seal` just after a limit was raised still dropped the shot
 
 **Found by:** a model that wrote none of the code, testing the fixes to the clients.
 
-**How it showed, and why:** A producer that was told that its shot can't fit goes by the nodes' last refusal, which stays until
-they next answer. So a `seal` in that moment drops the unacknowledged rounds, as the error said it would, and `close` raises the
-old error.
+**How it showed:** A producer was told that its shot can't fit, and the limit was raised. A `seal` in the next moment dropped the unacknowledged rounds,
+and `close` and `flush` raised the old error.
 
-**Fix:** None yet, for lack of time.
+**Cause:** The producer went by the nodes' last refusal, which stays until they next answer. One replica's word was enough, too.
 
-**Test:** `tests/bugs/open/a_seal_after_a_raised_limit_saves_the_shot.py`.
+**Fix:** Once the user has been told, those calls first have each replica read the catalog. Then the writer forgets its refusals, and believes only answers to a new pass.
+A shot is hopeless only while the replicas that say so leave no majority without them.
 
-**Cost:** None.
+**Wrong guess:** That a fresh probe would do. Nodes follow the catalog up to 0.2 s behind `user limit`, so a fresh answer may still go by the old limit.
 
-**Left open:** The writer could count refusals, and `seal` and `close` believe only one that answers a probe sent after they were
-called.
+**Test:** `HopelessShot.*`, and `test_a_raised_limit_saves_the_shot_that_did_not_fit`, which no longer waits before it closes.
+
+**Cost:** Such a call took 0.01 s, and 3.2 s beside a paused replica. Other calls make one more check in the client.
+
+**Its limit:** An `append` or `offer` in that moment may still raise the old error. It then takes nothing, and can be repeated.

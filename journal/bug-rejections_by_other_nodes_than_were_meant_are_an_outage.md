@@ -1,6 +1,6 @@
 # Host names that pointed at the wrong nodes ended open streams
 
-**Found by:** a model that wrote none of the code, testing the operator's tools.
+**Found by:** a model that wrote none of the code, testing the operator's tools, and then another, testing the clients.
 
 **How it showed:** Three machines swapped addresses, and their names followed 25 s later. An open producer and consumer failed for good, with "this is node 1 of
 cluster ...". The manual says that they carry on after an outage.
