@@ -30,7 +30,7 @@ bool is_listed_elsewhere(const Member& node, const std::map<NodeId, Member>& mem
 }
 
 void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId self) {
-  const Member node = cluster.node(self);
+  const Member& node = cluster.node(self);
   DataDirectory directory(data_dir, cluster, self);
   const Catalog own = directory.load_catalog();
   if (!is_listed_elsewhere(node, own.members)) return;

@@ -40,6 +40,7 @@ void NodeLink::tick(Time now, Duration ping_after) {
   } else if (now - last_heard_ >= ping_after) {
     pinged_ = now;
     received_bytes_ = connection_->received_bytes();
+    note_ping(now);
     send(wire::encode<wire::ToNode>(wire::Ping{}));
   }
 }
@@ -47,6 +48,7 @@ void NodeLink::tick(Time now, Duration ping_after) {
 void NodeLink::dial(Time now) {
   dialled_ = pinged_ = now;
   received_bytes_ = 0;
+  pings_.clear();
   redial_wait_ = kRedial.after(redial_wait_);
   connection_ = network_.connect(address_);
   connection_->start({.on_frame = [this](ByteView frame) { on_frame(frame); },
@@ -65,6 +67,10 @@ void NodeLink::on_frame(ByteView frame) {
     redial_wait_ = {};
     trouble_.clear();
     rejections_.reset();
+  }
+  if (const auto* ping = std::get_if<wire::Ping>(&message); ping && !ping->unasked && !pings_.empty()) {
+    round_trip_ = std::min(round_trip_.value_or(Duration::max()), last_heard_ - pings_.front());
+    pings_.pop_front();
   }
   if (handlers_.on_message) handlers_.on_message(message);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "base/clock.h"
 #include "net/frame_queue.h"
 #include "protocol/model_transfer.h"
@@ -41,6 +43,11 @@ class NodeLink {
   /// Call it every 100 ms or more often. It pings a node that has been quiet for `ping_after`.
   void tick(Time now, Duration ping_after = std::chrono::milliseconds(200));
 
+  /// For a ping that the caller sends, so that each answer can be matched with its ping.
+  void note_ping(Time now) { pings_.push_back(now); }
+  /// The shortest on any connection so far, which no later queue lengthens. 0 until a ping is answered.
+  Duration round_trip() const { return round_trip_.value_or(Duration()); }
+
   const Address& address() const { return address_; }
   Time last_heard() const { return last_heard_; }
   /// Why the last connection failed. Empty once another is welcomed.
@@ -63,6 +70,8 @@ class NodeLink {
   Time pinged_;                  ///< Or when bytes last came, while the answer is awaited.
   uint64_t received_bytes_ = 0;  ///< By then.
   Duration redial_wait_{};       ///< From one dial to the next.
+  std::deque<Time> pings_;       ///< When the unanswered ones were sent.
+  std::optional<Duration> round_trip_;
   std::string trouble_;
   std::optional<Rejections> rejections_;
 };

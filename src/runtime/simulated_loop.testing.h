@@ -19,6 +19,7 @@ class SimulatedLoop final : public Loop {
   void offload(Task work, Task then) override;
   uint64_t random() override { return random_() | 1; }
 
+  void post_after(Duration delay, Task task) { tasks_.emplace(now_ + delay, std::move(task)); }
   void run_for(Duration duration);
 
  private:

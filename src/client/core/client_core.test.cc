@@ -58,6 +58,15 @@ TEST_F(CoreTest, EvenAShortRequestGoesToASecondNodeAndTheWaitsGrow) {
   EXPECT_EQ(cluster.receivers_of<wire::Request>().size(), 5);  // After 0, 0.2, 0.4, 0.8 and 1.6 s.
 }
 
+TEST_F(CoreTest, ALinksRoundTripIsItsShortestThoughPingsOverlap) {
+  SimulatedCluster far(1, {}, 700ms);
+  far.loop.run_for(10s);
+  EXPECT_EQ(far.core.links().round_trip(0), 700ms);
+  far.delay = 2s;
+  far.loop.run_for(10s);
+  EXPECT_EQ(far.core.links().round_trip(0), 700ms);
+}
+
 TEST_F(CoreTest, ADroppedRequestIsNotRepeatedOrAnswered) {
   Pending pending = ask(1min);
   cluster.loop.run_for(1ms);

@@ -75,6 +75,7 @@ void Links::tick(Time now) {
     if (view_.take_ping(id, now, now - node.last_used < kInUseFor)) {
       // It measures the delay of the rounds.
       node.outbox.push(wire::Ping{}, SendQueue::Priority::kBehindRounds);
+      node.link.note_ping(now);
       handlers_.on_queued();
     }
     node.link.tick(now);
@@ -97,6 +98,11 @@ void Links::drop_unused(Time now) {
     view_.lost(id, now - routing::kProbation.first);
     handlers_.on_lost(id);
   }
+}
+
+Duration Links::round_trip(NodeId node) const {
+  const auto found = nodes_.find(node);
+  return found == nodes_.end() ? Duration() : found->second.link.round_trip();
 }
 
 std::vector<NodeId> Links::usable() const {

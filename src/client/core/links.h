@@ -60,6 +60,8 @@ class Links {
   void tick(Time now);
 
   ClusterView& view() { return view_; }
+  /// As `NodeLink::round_trip`.
+  Duration round_trip(NodeId node) const;
   /// The prompt nodes, or if there are none the connected ones, in order of id.
   std::vector<NodeId> usable() const;
   /// Those of them that can serve the catalog. If none can, it gives all, and greets the rest of the cluster.

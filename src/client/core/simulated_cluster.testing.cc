@@ -57,15 +57,15 @@ class SimulatedCluster::Wire final : public Connection, public std::enable_share
     });
   }
   void deliver(const wire::FromNode& message) {
-    soon([this, frame = pack(message)] { handlers_.on_frame(frame); });
+    soon([this, frame = pack(message)] { handlers_.on_frame(frame); }, cluster_.delay);
   }
 
   const NodeId node;
   bool choked = false;
 
  private:
-  void soon(const Loop::Task& task) {
-    cluster_.loop.post([weak = weak_from_this(), task] {
+  void soon(const Loop::Task& task, Duration delay = {}) {
+    cluster_.loop.post_after(delay, [weak = weak_from_this(), task] {
       if (const auto alive = weak.lock()) task();
     });
   }
@@ -77,8 +77,8 @@ class SimulatedCluster::Wire final : public Connection, public std::enable_share
   const std::string peer_name_;
 };
 
-SimulatedCluster::SimulatedCluster(NodeId nodes, HomeCells home)
-    : members_(members_up_to(nodes)), core(loop, *this, members_, {}, home) {
+SimulatedCluster::SimulatedCluster(NodeId nodes, HomeCells home, Duration delay)
+    : delay(delay), members_(members_up_to(nodes)), core(loop, *this, members_, {}, home) {
   loop.run_for(std::chrono::milliseconds(1));
 }
 

@@ -16,7 +16,7 @@ class SimulatedCluster final : public Network {
   };
 
   /// The nodes are numbered from 0.
-  explicit SimulatedCluster(NodeId nodes, HomeCells home = {});
+  explicit SimulatedCluster(NodeId nodes, HomeCells home = {}, Duration delay = {});
 
   std::shared_ptr<Connection> connect(const Address& address) override;
   /// On the node's first connection that is open.
@@ -40,6 +40,7 @@ class SimulatedCluster final : public Network {
       rejects;                     ///< These answer whatever they hear with `Rejected`, for this reason.
   std::vector<Received> received;  ///< Heard or not.
   size_t dials = 0;
+  Duration delay;  ///< Of all that the nodes send.
 
  private:
   class Wire;

@@ -23,7 +23,8 @@ roundlog::ProposerOptions StreamEnd::proposer_options() {
   return {.stream = record_.id,
           .placement = placement_of(record_),
           .identity = core_.loop().random(),
-          .send = std::bind_front(&StreamEnd::send, this)};
+          .send = std::bind_front(&StreamEnd::send, this),
+          .round_trip = std::bind_front(&Links::round_trip, &core_.links())};
 }
 
 void StreamEnd::send(NodeId to, const roundlog::Request& request) {
