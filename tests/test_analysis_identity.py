@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import subprocess
 from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
@@ -11,7 +12,7 @@ import pytest
 import sinter
 import stim
 
-from harness import ROOT, Cluster, seamgrid
+from harness import PROGRAM, ROOT, Cluster, seamgrid
 from jobs import Job
 from sweeping import SMALL, Sweep
 
@@ -159,6 +160,28 @@ def test_a_row_that_was_added_to_a_colleagues_results_is_refused(tmp_path: Path,
     assert_refused(ada.out, bob.out)
     ada.run(None)
     assert_refused(ada.out, bob.out)
+
+
+@pytest.mark.parametrize("is_taken_in", [False, True])
+def test_an_added_row_is_refused_after_its_sweep_went_on(tmp_path: Path, is_taken_in: bool) -> None:
+    ada, bob = (Sweep(tmp_path / name, {**SMALL, "max_shots": 2000}) for name in ("ada", "bob"))
+    for sweep in (ada, bob):
+        sweep.run(None)
+    with (ada.out / "stats.csv").open("a") as stats:
+        stats.write((bob.out / "stats.csv").read_text().split("\n", 1)[1])
+    if is_taken_in:
+        ada.run(None)
+    Sweep(tmp_path / "bob", {**SMALL, "max_shots": 3000}).run(None)
+    assert sum(point["shots"] for point in analyze(bob.out)["points"]) == 3000
+    assert_refused(ada.out, bob.out)
+
+
+def test_an_analysis_that_cant_be_printed_fails(tmp_path: Path) -> None:
+    stats = write(tmp_path / "a.csv", [row({"d": 3, "p": 0.001}, 0.01)])
+    with Path("/dev/full").open("w") as full:
+        words = [PROGRAM, "analyze", stats, "--out", tmp_path / "plots"]
+        done = subprocess.run(words, stdout=full, stderr=subprocess.PIPE, text=True, check=False)
+    assert (done.returncode, "No space left" in done.stderr) == (1, True)
 
 
 def file_rows(name: str, factor: float, noise: str) -> list[sinter.TaskStats]:

@@ -71,6 +71,17 @@ class Source:
         known = sum(1 for total in accumulate(counts) if total.shots <= self.tallies[key].shots)
         return [self.added[key], *counts[known:]] if key in self.added else counts[known:]
 
+    def may_hide_copy_from(self, other: "Source", key: str) -> bool:
+        """Whether it has others' shots that no comparison can tell from those of `other`.
+
+        A sweep sums the rows that it takes in, and rewrites its own as it goes on.
+        """
+        if key in self.added:
+            return True
+        brought = self.brought(key)
+        is_all_its_own = key in self.tallies and len(brought) in (0, len(self.rows[key]))
+        return bool(self.tallies) and not is_all_its_own and key in other.tallies
+
 
 def read_rows(stats: Path) -> list[sinter.TaskStats]:
     """Each line's, without adding any up."""
@@ -148,3 +159,9 @@ def check_independent(a: Source, b: Source) -> None:
             raise ValueError(
                 f"{a.path} and {b.path} have the same row {key:.16}, so one is a copy; leave it out"
             )
+        for taker, other in ((a, b), (b, a)):
+            if taker.may_hide_copy_from(other, key):
+                raise ValueError(
+                    f"{taker.path} has others' shots in its row {key:.16}, so perhaps it is a copy of "
+                    f"{other.path} in part; leave one out. If it isn't, add the rows of {other.path} to its stats.csv too"
+                )

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/error.h"
 #include "base/printable.h"
 #include "cli/command.h"
 
@@ -31,7 +32,9 @@ int run(int argc, char** argv) {
     }
     return app.exit(error) == 0 ? 0 : 2;
   }
-  return actions.at(app.get_subcommands().front())();
+  const int status = actions.at(app.get_subcommands().front())();
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) throw_errno("can't write to standard output");
+  return status;
 }
 
 }  // namespace

@@ -240,6 +240,7 @@ void OutDirectory::replace_tallies(Tallies counted) {
     if (!is_new) point->second.tally += theirs;
   }
   write_tallies(counted);
+  write_tallies(counted);  // Only the next save records that one wasn't cut short.
 }
 
 void OutDirectory::note_open_runs(Tallies tallies) const {

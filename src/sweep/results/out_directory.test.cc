@@ -211,6 +211,11 @@ TEST_F(Out, AFetchKeepsOthersRowsOfItsPoints) {
   write("stats.csv", read("stats.csv") + stats_row(point, {.shots = 50}));
   EXPECT_EQ(fetch(1000), 1050);
   EXPECT_EQ(fetch(2000), 2050);
+  const std::string text = read("stats.csv");
+  const size_t rows = text.find('\n') + 1;
+  const std::string sorted = text.substr(0, rows) + stats_row(point, {.shots = 1050}) + text.substr(rows);
+  write_all(open_file(path / "stats.csv", O_WRONLY | O_TRUNC), bytes_of(sorted), path);
+  EXPECT_EQ(fetch(2000), 3100) << "a row above ours is as long as ours was a save ago";
 }
 
 TEST_F(Out, SetsAsideAFileInAnotherFormat) {
