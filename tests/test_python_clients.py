@@ -86,14 +86,26 @@ def work_in_newer_order():
     feed()
     threading._shutdown()  # From 3.13 on, Python does this before the finalizers.
 
+def feed_after_another_handler():
+    signal.signal(signal.SIGTERM, signal.signal(signal.SIGTERM, print))
+    feed()
+
+def feed_in_a_finalizer():
+    multiprocessing.util.Finalize(None, feed, exitpriority=-1)
+
 if __name__ != "__main__" and os.environ["OPENS"] == "on import":
     open_stream()
 if __name__ == "__main__":
     multiprocessing.set_forkserver_preload([])
     context = multiprocessing.get_context(os.environ["METHOD"])
-    if os.environ["ENDS"] == "pool":
+    if os.environ["ENDS"].startswith("pool"):
         with context.Pool(1, None if os.environ["OPENS"] == "on import" else open_stream) as pool:
-            pool.apply(feed)
+            if os.environ["ENDS"] == "pool, with a finalizer":
+                pool.apply(feed_in_a_finalizer)
+                pool.close()
+                pool.join()
+            else:
+                pool.apply(feed if os.environ["ENDS"] == "pool" else feed_after_another_handler)
     else:
         worker = context.Process(target=feed if os.environ["ENDS"] == "process" else work_in_newer_order)
         worker.start()
@@ -107,6 +119,8 @@ if __name__ == "__main__":
         ("forkserver", "on import", "process"),
         ("fork", "at start", "pool"),
         ("spawn", "on import", "pool"),
+        ("fork", "at start", "pool, with a finalizer"),
+        ("fork", "at start", "pool, after another handler"),
         ("fork", "at start", "threads first"),
     ],
 )

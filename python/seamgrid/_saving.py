@@ -4,6 +4,7 @@ import atexit
 import functools
 import multiprocessing.util
 import os
+import sys
 import threading
 from typing import Protocol, Self
 
@@ -55,7 +56,7 @@ def _register(process: int) -> None:
 def _register_in_worker() -> None:
     """A forked worker ends without running `atexit`, and a pool that is left ends its workers by SIGTERM."""
     _core.save_streams_on_sigterm()
-    multiprocessing.util.Finalize(None, _save_after_threads, exitpriority=0)
+    multiprocessing.util.Finalize(None, _save_after_threads, exitpriority=-sys.maxsize)  # After all others.
     if multiprocessing.util.is_exiting():
         _save_after_threads()
 

@@ -116,6 +116,7 @@ class Consumer(SavedOnLeaving):
         After a crash, the next consumer gets the last pair that was saved, so nothing is counted twice. The
         cluster discards what lies before the cursor: a consumer that never confirms will stop its producer.
         """
+        _core.keep_saving_on_sigterm()
         self._handle.confirm(correction._receipt, b"" + state)  # Any bytes-like state will do.
 
     def flush(self, timeout: float | None = None) -> None:

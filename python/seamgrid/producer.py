@@ -78,6 +78,7 @@ class Producer(SavedOnLeaving):
         as a shot with its observables are refused. Append an endless shot's data readout with `end_shot`
         instead.
         """
+        _core.keep_saving_on_sigterm()
         if refusal := self._handle.append(as_bytes(detection_events)):
             raise _backlog_full(refusal)
 
@@ -87,6 +88,7 @@ class Producer(SavedOnLeaving):
         If that shot is under way, the rounds that the stream has are skipped. The nodes never seal these
         shots. So a restarted producer can always resume with `append_shots(shots[producer.position.shot :])`.
         """
+        _core.keep_saving_on_sigterm()
         if refusal := self._handle.append_shots(
             as_bytes(shots, dimensions=2), packing(bit_packed=bit_packed)
         ):
@@ -111,6 +113,7 @@ class Producer(SavedOnLeaving):
 
     def end_shot(self, detection_events: ArrayLike = ()) -> None:
         """Appends the rest of the shot, its data readout included. That fixes an endless shot's length."""
+        _core.keep_saving_on_sigterm()
         if refusal := self._handle.end_shot(as_bytes(detection_events)):
             raise _backlog_full(refusal)
 

@@ -28,18 +28,24 @@ void on_sigterm(int /*signal*/) {
 }  // namespace
 
 void save_streams_on_sigterm() {
+  if (saving_process != getpid()) {
+    sem_init(&is_asked, 0, 0);
+    std::thread([] {
+      while (sem_wait(&is_asked) != 0) continue;
+      save_all_streams();
+      saving_process = 0;  // Another thread may yet put the handler back.
+      end_as_usual();
+    }).detach();
+    saving_process = getpid();
+  }
+  keep_saving_on_sigterm();
+}
+
+void keep_saving_on_sigterm() {
+  if (saving_process == 0) return;
   struct sigaction current {};
   sigaction(SIGTERM, nullptr, &current);
-  if (saving_process == getpid() || (current.sa_handler != SIG_DFL && current.sa_handler != on_sigterm))
-    return;
-  sem_init(&is_asked, 0, 0);
-  std::thread([] {
-    while (sem_wait(&is_asked) != 0) continue;
-    save_all_streams();
-    end_as_usual();
-  }).detach();
-  saving_process = getpid();
-  std::signal(SIGTERM, on_sigterm);
+  if (current.sa_handler == SIG_DFL) std::signal(SIGTERM, on_sigterm);
 }
 
 }  // namespace seamgrid
