@@ -15,5 +15,5 @@ streams in 68 s after 45 s.
 writer's full window. `SendsWhatItHeldBackAsTheCommitPointMoves` now expects the exact doubling, and
 `AWriterThatGoesBackWaitsBehindNoneOfItsOwnRounds` opens the window first.
 
-**Cost:** [Slow commits throttle a stream](bug-slow_disks_hold_back_no_clocked_producer.md).
+**Cost:** It [throttled slow commits](bug-slow_disks_hold_back_no_clocked_producer.md), which is fixed.
 One `exp` for each commit. A burst from rest takes up to seven more round trips to reach the full window.
