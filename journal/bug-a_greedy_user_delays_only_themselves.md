@@ -26,10 +26,17 @@ On real nodes we also put the colleague on a second cluster on the same machine.
 | On a disk | 7.5/10, 9.1/66, 9.3/15 | 8.0/20, 9.3/19, 9.3/20 | 10.9/28, 11.4/26, 16.1/52 |
 | In memory | 8.9/19, 8.0/13, 7.4/10 | 9.5/28, 8.2/13, 9.3/17 | 7.9/19, 8.3/18, 9.5/30 |
 
-Sharing a cluster raised her median only on a disk, which points to the shared journal. The p99 is too noisy to divide among causes.
+Sharing a cluster raised her median only on a disk, which pointed to the shared journal. A quiet machine didn't bear that out. There her p99 was 8.4 to 9.7 ms alone, and beside the colleague:
+
+| Allowance for each unit | Journals on a disk | In memory |
+|---|---|---|
+| 15 ms, as it is | 12.5, 11.8, 12.4 | 13.4, 12.2, 13.4 |
+| 3 ms | 14.3, 13.0, 12.7 | 13.4, 12.9, 13.2 |
+
+So the colleague costs her 2 to 5 ms, and neither a smaller allowance nor doing without the disk takes that away.
 
 **Fix:** None. Without the allowance, the busiest honest user pays alone for each pause of the machine, which [was measured](scheduler.md#shares) at 225 ms in place of 37.
 No scheduling removes the rest: while the greedy user gets any share of a disk or a link, another's round can arrive just behind theirs.
-It could be made smaller by queueing appends by user too, which wasn't tried.
+Queueing appends by user too wasn't tried: it would change the path that saves every round.
 
 **Test:** Its script, which is expected to fail, and can pass on a noisy machine. It can also fail for the machine's sake alone: a colleague on another cluster took her past its limit in four of those six runs.

@@ -33,6 +33,4 @@ A window on a paused lender waits a quarter of a second or more. A lender of 0.2
 
 ## Left open
 
-A stream borrows from at most four machines, and only while it takes a quarter of its own. On nine real nodes, one stream got 1.50 cores beside 27 that got 4.75.
-More lenders weren't tried, and would only move the bound: all its rounds pass through one node, so it can't have half of a cluster of any size.
-`one_stream_gets_as_much_as_many_on_nine_nodes` is expected to fail.
+Past five nodes, [one stream still gets less](bug-one_stream_gets_as_much_as_many_on_nine_nodes.md).
