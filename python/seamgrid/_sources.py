@@ -163,5 +163,5 @@ def check_independent(a: Source, b: Source) -> None:
             if taker.may_hide_copy_from(other, key):
                 raise ValueError(
                     f"{taker.path} has others' shots in its row {key:.16}, so perhaps it is a copy of "
-                    f"{other.path} in part; leave one out. If it isn't, add the rows of {other.path} to its stats.csv too"
+                    f"{other.path} in part; leave one out. If it isn't, add the other's rows to its stats.csv"
                 )
