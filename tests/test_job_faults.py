@@ -187,6 +187,24 @@ def test_a_job_goes_on_after_a_power_loss_whatever_the_wall_clocks_say(
     assert state(job) == "running"
 
 
+def test_clocks_that_go_back_stall_no_stream_for_an_earlier_outage(
+    cluster: Cluster, restart: Restart, tmp_path: Path
+) -> None:
+    job = Job(cluster, Sweep(tmp_path, {**SMALL, "rate": 100}, seconds=3600))
+    job.wait_for_shots()
+
+    def restart_all(offset_s: int) -> None:
+        for node in range(3):
+            cluster.kill(node)
+        for node in range(3):
+            restart(cluster, node, offset_s=offset_s, is_down=True)
+
+    restart_all(1000)
+    wait_until(lambda: sum(job.shots()) > 10_000)
+    restart_all(-86400)
+    expect_to_count_on(job, 4)
+
+
 def test_shots_that_were_shown_outlast_their_stream(cluster: Cluster, tmp_path: Path) -> None:
     job = Job(cluster, Sweep(tmp_path, {**FOR_EVER, "count": 3}))
     job.wait_for_shots()

@@ -61,7 +61,7 @@ class GeneratorProcess {
     const Time now = polled_at_ = Clock::now();
     if (view.catalog) catalog_ = std::make_shared<const JobCatalog>(std::move(*view.catalog));
     for (const auto& [tag, progress] : view.progress) progress_[tag] = progress;
-    follow_clocks(view.following, now);
+    follow_clocks(view, now);
     follow_runs();
     follow_counts(now);
     for (const Blob& mail : view.from_lead) take_leases(unpack<std::vector<RangeLease>>(mail.view()));
@@ -106,13 +106,19 @@ class GeneratorProcess {
     return report;
   }
 
-  void follow_clocks(bool is_current, Time now) {
+  void follow_clocks(const GeneratorView& view, Time now) {
     for (const auto& [node, survey] : ages_.take_replies()) {
       if (survey && survey->generator) clocks_.on_answer(node, survey->generator->ages, now);
     }
-    clocks_.follow(*catalog_, is_current, unix_milliseconds(), now);
+    clocks_.follow(*catalog_, view.following, unix_milliseconds(), now);
     for (const auto& [tag, saved] : progress_) {
       if (saved.led_seconds > 0) clocks_.on_least_age(tag, *saved.led_seconds, now);
+    }
+    for (const StreamSighting& stream : view.streams) {
+      const auto run = runs_.find(stream.run);
+      if (run == runs_.end() || !run->second.share) continue;
+      if (const double age = run->second.share->least_age(stream.index, stream.round); age > 0)
+        clocks_.on_least_age(stream.run, age, now);
     }
     const std::optional<Duration> every = clocks_.ask_every();
     if (!every || now < asked_ages_at_ + *every) return;

@@ -129,6 +129,15 @@ Round RunShare::backlog(uint32_t stream, Round cursor, Time now) const {
   return due - std::min(due, cursor + window);
 }
 
+double RunShare::least_age(uint32_t stream, Round cursor) const {
+  const StreamPlan& plan = run_->streams.at(stream).plan;
+  const std::optional<RoundClock> clock = plan.clock(Time());
+  // A stream that stops may finish its shot ahead of its clock.
+  const Round margin = plan.shot_length == kEndless ? 2 : plan.shot_length + 1;
+  if (!clock || cursor < margin) return 0;
+  return to_seconds(clock->due(cursor - margin) - Time());
+}
+
 std::set<uint32_t> RunShare::not_wanted(Time now) const {
   const std::lock_guard lock(mutex_);
   std::set<uint32_t> indices;

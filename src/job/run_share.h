@@ -28,6 +28,8 @@ class RunShare {
 
   /// The rounds that a stream with a clock, whose cursor is at that round, is short of keeping up.
   Round backlog(uint32_t stream, Round cursor, Time now) const;
+  /// The run is at least so many seconds old, if that stream's cursor is at that round.
+  double least_age(uint32_t stream, Round cursor) const;
   /// The streams that it has, is bidding for, or has lately had trouble with.
   std::set<uint32_t> not_wanted(Time now) const;
   /// The streams that it keeps having trouble with, and why.
