@@ -208,7 +208,18 @@ def scale_of(chances: list[float]) -> int:
     chances = sorted(chances, key=cost)
     enough = 0.99 * sum(chances)
     least = next((cost(p) for p, held in zip(chances, accumulate(chances), strict=True) if held >= enough), 1)
-    return max([least, 1, *(-(-30 * cost(p) // 98) for p in chances if cost(p) <= RARE)])
+    return max(least, least_scale(chances))
+
+
+def least_scale(chances: list[float]) -> int:
+    return max([1, *(-(-30 * cost(p) // 98) for p in chances if cost(p) <= RARE)])
+
+
+def lie_among_erasures(chances: dict[Ends, float], counted: set[Ends], scale: int) -> bool:
+    erasures = {edge for edge, p in chances.items() if p and 12 * cost(p) < scale}
+    touched = {end for edge in erasures for end in edge}
+    ordinary = [edge for edge in counted - erasures if not is_rare(chances[edge])]
+    return 3 * sum(map(touched.issuperset, ordinary)) > len(ordinary)
 
 
 def weight(p: float, scale: int) -> int:
@@ -344,6 +355,8 @@ def compile_graph(dem: stim.DetectorErrorModel) -> Graph:
     chances = {edge: combined(on_edge[edge]) for edge in written}
     counted = counted_edges(chances, graph.starts)
     scale = scale_of([chances[edge] for edge in counted])
+    if lie_among_erasures(chances, counted, scale):
+        scale = least_scale([chances[edge] for edge in counted])
     for edge, p in written.items():
         its_weight = 0 if (chances[edge] or p) == 1 else weight(chances[edge] or p, scale)
         graph.edges[edge] = (its_weight, observables[edge], p > 0.5)

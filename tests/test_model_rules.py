@@ -113,3 +113,14 @@ def test_random_models_with_loops() -> None:
         text = random_block(random.Random(seed), 0)
         expected = compile_graph(stim.DetectorErrorModel(text))
         assert unfold(Model.from_detector_error_model(text)) == expected, text
+
+
+def test_random_models_with_erasures() -> None:
+    for seed in range(400):
+        draw = random.Random(seed)
+        first, *pieces = re.split(r"error\(0\.0\d*\)", random_block(draw, 0))
+        text = first + "".join(f"error({draw.choice([0.5, 0.49, 0.02, 0.03])}){rest}" for rest in pieces)
+        if "repeat" in text:
+            text = text.replace("error(0.5)", "error(0.48)")  # Sums of halves round to either side of one.
+        expected = compile_graph(stim.DetectorErrorModel(text))
+        assert unfold(Model.from_detector_error_model(text)) == expected, text

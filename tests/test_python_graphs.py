@@ -124,6 +124,22 @@ def test_pure_erasure_that_holds_no_logical_path_is_always_corrected(erased, mar
             assert (decoder.decode_batch(events) != truth).sum() == 0, module.__name__
 
 
+def test_an_error_model_with_equal_erasures_decodes_about_as_in_pymatching():
+    line = np.eye(24, 25) + np.eye(24, 25, 1)
+    checks = np.hstack([np.kron(line, np.eye(25)), np.kron(np.eye(24), line.T)])
+    targets = [" ".join(f"D{node}" for node in np.flatnonzero(column)) for column in checks.T]
+    errors = np.zeros(2, int)
+    for draw in map(np.random.default_rng, range(10)):
+        chances = np.where(draw.random(len(targets)) < 0.42, 0.5, 0.005)
+        text = "\n".join(f"error({chances[i]}) {each}" + " L0" * (i < 25) for i, each in enumerate(targets))
+        flips = (draw.random((500, len(targets))) < chances).astype(float)
+        events, truth = (flips @ checks.T % 2).astype(np.uint8), flips[:, :25].sum(axis=1, keepdims=True) % 2
+        for index, module in enumerate((sg, pymatching)):
+            decoder = module.Matching.from_detector_error_model(stim.DetectorErrorModel(text))
+            errors[index] += (decoder.decode_batch(events) != truth).sum()
+    assert errors[0] <= 1.4 * errors[1] + 20
+
+
 @pytest.mark.parametrize("erased", [0, 0.3])
 @pytest.mark.parametrize("heaviest", [100, 1000])
 def test_a_tail_of_heavy_weights_flattens_no_light_ones(heaviest, erased):

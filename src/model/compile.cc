@@ -15,7 +15,7 @@ namespace {
 enum class Wanted { kGraph, kGraphAndNoise };
 
 /// `Model::former` is compiled without rivals, with the largest loop as its period in any case, with loops
-/// that stay in place merged, and with windows for the first few observables.
+/// that stay in place merged, with no regard to erasures, and with windows for the first few observables.
 constexpr uint32_t kFormerObservables = 16;
 constexpr uint64_t kStimsPasses = 3;
 /// Rounding puts the chance of many tosses of a coin on either side of a half.
@@ -23,6 +23,7 @@ constexpr double kClearlyLikely = 0.5 + 1e-9;
 
 /// A model with its long loop cut to the few passes that show how its rounds repeat.
 struct Sample {
+  Edition edition;
   FlatDem dem;
   Graph graph;
   Layers layers;
@@ -35,7 +36,7 @@ struct Sample {
 };
 
 RoundContents describe_rounds(Sample& sample, const ObservableSets& observables, Wanted wanted) {
-  sample.kinds = find_kinds(sample.dem, observables, sample.graph, sample.layers);
+  sample.kinds = find_kinds(sample.dem, observables, sample.graph, sample.layers, sample.edition);
   RoundContents rounds{{sample.kinds.of_round.begin(), sample.kinds.of_round.end()},
                        std::max(sample.kinds.traits.backer_reach, 1U)};
   if (wanted == Wanted::kGraphAndNoise) {
@@ -66,7 +67,7 @@ Sample take_sample(const Dem& dem, Wanted wanted, Edition edition, StillLoops st
   bool differs_from_former = false;
   // This ends at the latest when all passes are kept, or at the limit on unrolling.
   while (true) {
-    Sample sample{.dem = unroll(dem, kept_passes, still_loops)};
+    Sample sample{.edition = edition, .dem = unroll(dem, kept_passes, still_loops)};
     sample.graph = merge_edges(sample.dem);
     if (edition == Edition::kFormer) sample.graph.rivals.clear();
     sample.layers = find_layers(sample.dem, sample.graph, edition);
@@ -152,8 +153,8 @@ NoisyModel compile(std::string_view text, Wanted wanted) {
   if (!sample) sample = take_sample(dem, wanted, Edition::kCurrent, StillLoops::kMerged, kStimsPasses);
   std::optional<Sample> unrolled = may_mislead(*sample) ? try_sample(dem, wanted, UINT64_MAX) : std::nullopt;
   const bool may_differ = unrolled || dem.has_still_loop || sample->differs_from_former ||
-                          has_toss_up(sample->dem) || !sample->graph.rivals.empty() ||
-                          dem.observable_count > kFormerObservables;
+                          sample->kinds.differs_from_former || has_toss_up(sample->dem) ||
+                          !sample->graph.rivals.empty() || dem.observable_count > kFormerObservables;
   if (unrolled) sample = std::move(unrolled);
   NoisyModel compiled = model_of(*std::move(sample), dem, wanted, Edition::kCurrent);
   if (!may_differ) return compiled;

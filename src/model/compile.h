@@ -9,7 +9,7 @@
 namespace seamgrid {
 
 /// Raised whenever some text compiles to other bytes than before.
-constexpr uint32_t kCompilerRevision = 3;
+constexpr uint32_t kCompilerRevision = 4;
 
 struct NoisyModel {
   Model model;

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <set>
 
 #include "base/error.h"
 #include "model/fixtures.testing.h"
@@ -17,6 +18,22 @@ using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 Model compile(std::string_view text) { return compile_model(text, "test.dem"); }
+
+TEST(Compile, EdgesAmongErasuresGetTheWholeRangeButStoredStreamsKeepTheirs) {
+  const auto weights = [](const Model& model) {
+    std::multiset<int> found;
+    for (const auto& edge : model.kind(0, 1).edges) found.insert(edge.weight);
+    return found;
+  };
+  const Model among = compile("error(0.5) D0 L0\nerror(0.02) D0 D1\nerror(0.5) D1");
+  EXPECT_THAT(weights(among), ElementsAre(2, 2, 100));
+  ASSERT_NE(among.former(), nullptr);
+  EXPECT_THAT(weights(*among.former()), ElementsAre(2, 2, 32));
+
+  const Model beside = compile("error(0.5) D0 L0\nerror(0.02) D0 D1\nerror(0.02) D1");
+  EXPECT_THAT(weights(beside), ElementsAre(2, 32, 32));
+  EXPECT_EQ(beside.former(), nullptr);
+}
 
 template <class T>
 std::string_view raw(std::span<const T> items) {

@@ -15,11 +15,12 @@ namespace {
 
 class KindBuilder {
  public:
-  KindBuilder(const FlatDem& dem, const ObservableSets& observables, const Graph& graph, const Layers& layers)
+  KindBuilder(const FlatDem& dem, const ObservableSets& observables, const Graph& graph, const Layers& layers,
+              Edition edition)
       : graph_(graph),
         layers_(layers),
         points_(dem, layers),
-        weighted_(weigh_graph(dem, observables, graph, layers)),
+        weighted_(weigh_graph(dem, observables, graph, layers, edition)),
         parts_(find_parts(graph, weighted_, dem.loop)),
         order_(find_rule_order(dem, graph, layers, weighted_, parts_, points_)),
         guidance_(weighted_, parts_) {}
@@ -28,6 +29,7 @@ class KindBuilder {
   ModelTraits traits() const { return {.parts = parts_.traits, .backer_reach = backer_reach_}; }
 
   bool may_change_later() const { return parts_.is_chained || points_.may_drift(); }
+  bool differs_from_former() const { return weighted_.differs_from_former; }
 
   /// All that affects a correction or a gap.
   KindArrays build(uint32_t round) {
@@ -144,8 +146,8 @@ auto decoding_arrays(const KindArrays& kind) {
 }  // namespace
 
 Kinds find_kinds(const FlatDem& dem, const ObservableSets& observables, const Graph& graph,
-                 const Layers& layers) {
-  KindBuilder builder(dem, observables, graph, layers);
+                 const Layers& layers, Edition edition) {
+  KindBuilder builder(dem, observables, graph, layers, edition);
   Kinds kinds;
   std::multimap<uint64_t, uint32_t> by_checksum;
   for (uint32_t round = 0; round < layers.rounds(); round++) {
@@ -166,6 +168,7 @@ Kinds find_kinds(const FlatDem& dem, const ObservableSets& observables, const Gr
   }
   kinds.traits = builder.traits();
   kinds.may_change_later = builder.may_change_later();
+  kinds.differs_from_former = builder.differs_from_former();
   return kinds;
 }
 

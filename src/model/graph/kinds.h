@@ -13,11 +13,12 @@ struct Kinds {
   ModelTraits traits;
   /// The omitted passes of a shortened loop may have other kinds than the sampled ones suggest.
   bool may_change_later = false;
+  bool differs_from_former = false;  ///< In their weights.
 };
 
 /// Gives each round its order, weights and backers. Rounds that then decode alike share a kind, which takes
 /// its points and defect chances from the first of them.
 Kinds find_kinds(const FlatDem& dem, const ObservableSets& observables, const Graph& graph,
-                 const Layers& layers);
+                 const Layers& layers, Edition edition);
 
 }  // namespace seamgrid

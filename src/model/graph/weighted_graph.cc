@@ -99,7 +99,7 @@ void drop_absent_pieces(WeightedGraph& weighted) {
 }  // namespace
 
 WeightedGraph weigh_graph(const FlatDem& dem, const ObservableSets& observables, const Graph& graph,
-                          const Layers& layers) {
+                          const Layers& layers, Edition edition) {
   check_pairs_of_pieces(dem.mechanisms);
   const size_t edges = graph.edges.size();
   WeightedGraph weighted{.chances = std::vector<double>(edges), .lone_chances = std::vector<double>(edges)};
@@ -110,7 +110,11 @@ WeightedGraph weigh_graph(const FlatDem& dem, const ObservableSets& observables,
     add_error(weighted, std::min(error.probability, 1 - error.probability), finder.edges_of(error));
 
   weighted.is_counted = find_counted_edges(graph, layers, weighted.chances);
-  weighted.scale = WeightScale(weighted.chances, weighted.is_counted);
+  const WeightScale former(weighted.chances, weighted.is_counted);
+  weighted.scale = edition == Edition::kFormer
+                       ? former
+                       : former.among_erasures(graph, weighted.chances, weighted.is_counted);
+  weighted.differs_from_former = weighted.scale != former;
   weighted.weights.reserve(edges);
   for (size_t edge = 0; edge < edges; edge++) {
     // An edge whose errors all went to other edges keeps its weight, for the last resort.

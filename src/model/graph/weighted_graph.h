@@ -26,6 +26,7 @@ struct WeightedGraph {
   std::vector<JointError> joint_errors;
   std::vector<uint32_t> pieces;  ///< Edges. The ranges of `joint_errors` hold no absent ones.
   WeightScale scale;
+  bool differs_from_former = false;  ///< `Edition::kFormer` has another scale.
 
   bool is_absent(uint32_t edge) const { return chances[edge] == 0 || weights[edge] > kMaxWeight; }
   std::span<const uint32_t> pieces_of(const JointError& error) const {
@@ -35,6 +36,6 @@ struct WeightedGraph {
 
 /// Throws `Error` past a limit.
 WeightedGraph weigh_graph(const FlatDem& dem, const ObservableSets& observables, const Graph& graph,
-                          const Layers& layers);
+                          const Layers& layers, Edition edition);
 
 }  // namespace seamgrid

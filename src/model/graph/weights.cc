@@ -14,6 +14,8 @@ namespace {
 constexpr uint64_t kScaleWeight = 30;
 /// The share of all probability that the edges up to the scale hold.
 constexpr double kWithinScale = 0.99;
+/// An erasure costs over this many times less than the scale.
+constexpr uint64_t kErasureLeap = 12;
 
 /// ln(a / b) in `kCostUnit`s, for a >= b. A large model has millions of edges and backers, but few different
 /// probabilities, so recent answers are kept.
@@ -85,10 +87,33 @@ WeightScale::WeightScale(std::span<const double> chances, const std::vector<bool
   for (const auto& [cost, chance] : by_cost) {
     constexpr uint64_t kRange = kMaxWeight - kMinWeight;
     if (cheaper < kWithinScale * all) scale_ = std::max<uint64_t>(scale_, cost);
-    // Only rare edges may weigh more than kMaxWeight.
-    if (cost <= kRareCost) scale_ = std::max(scale_, (kScaleWeight * cost + kRange - 1) / kRange);
+    if (cost <= kRareCost) least_ = std::max(least_, (kScaleWeight * cost + kRange - 1) / kRange);
     cheaper += chance;
   }
+  scale_ = std::max(scale_, least_);
+}
+
+// A cluster takes a stride for each edge, however light. Its other edges must not fill before it has crossed
+// its erasure.
+WeightScale WeightScale::among_erasures(const Graph& graph, std::span<const double> chances,
+                                        const std::vector<bool>& is_counted) const {
+  const auto is_erased = [&](size_t edge) { return kErasureLeap * cost_of(chances[edge]) < scale_; };
+  std::vector<bool> is_touched(graph.first_edge.size());
+  const auto place = [&](uint32_t end) { return end == kNoDetector ? is_touched.size() - 1 : end; };
+  for (size_t edge = 0; edge < chances.size(); edge++) {
+    if (chances[edge] > 0 && is_erased(edge))
+      is_touched[graph.edges[edge].low] = is_touched[place(graph.edges[edge].high)] = true;
+  }
+  size_t ordinary = 0;
+  size_t among = 0;
+  for (size_t edge = 0; edge < chances.size(); edge++) {
+    if (!is_counted[edge] || is_erased(edge) || cost_of(chances[edge]) > kRareCost) continue;
+    ordinary++;
+    if (is_touched[graph.edges[edge].low] && is_touched[place(graph.edges[edge].high)]) among++;
+  }
+  WeightScale scale = *this;
+  if (3 * among > ordinary) scale.scale_ = least_;
+  return scale;
 }
 
 uint32_t WeightScale::weight(double probability) const {

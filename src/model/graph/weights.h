@@ -28,6 +28,12 @@ class WeightScale {
   /// Both are by edge.
   WeightScale(std::span<const double> chances, const std::vector<bool>& is_counted);
 
+  /// The finest scale that keeps the same edges, if over a third of the ordinary counted edges touch an
+  /// erasure at both ends. Otherwise this one.
+  WeightScale among_erasures(const Graph& graph, std::span<const double> chances,
+                             const std::vector<bool>& is_counted) const;
+  bool operator==(const WeightScale&) const = default;
+
   /// For 0 < p < 1. It may be far above kMaxWeight.
   uint32_t weight(double probability) const;
   /// What a backer of this chance offers to an edge with which it shares errors of chance `shared`.
@@ -35,6 +41,7 @@ class WeightScale {
 
  private:
   uint64_t scale_ = 1;  ///< The cost that weighs 32. At least 1.
+  uint64_t least_ = 1;  ///< The least scale at which only rare edges weigh more than kMaxWeight.
 };
 
 }  // namespace seamgrid
