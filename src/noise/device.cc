@@ -31,9 +31,22 @@ Round reach_of(const Device& device) {
   return std::max(reach_in_shot(long_enough), reach_in_shot(std::min(long_enough, model.source_length())));
 }
 
+/// Work is dealt by its expected defects, and nothing ends it early.
+void check_draws(const NoiseTable& table, const RoundKind& kind) {
+  constexpr double kMostPerDefect = 1024;
+  const uint64_t draws = most_draws(table);
+  if (const double limit = kMostPerDefect * (1 + expected_defects(kind));
+      !(static_cast<double>(draws) <= limit)) {
+    throw Error(
+        "a round may draw {} errors, and a job's limit for its few defects is {:.0f}; use `seamgrid sweep`",
+        draws, limit);
+  }
+}
+
 /// Each round's noise must be for as many detectors as the model's round has.
 void check_shots(const Device& device, Round length) {
   constexpr Round kMostRounds = Round{1} << 26;
+  std::set<std::pair<const NoiseTable*, const RoundKind*>> seen;
   const Folding& own = device.folding;
   const Folding& graph = device.model.folding();
   // Past so many rounds from either end, the two foldings only repeat.
@@ -42,8 +55,10 @@ void check_shots(const Device& device, Round length) {
     throw Error("a device has no shots of {} rounds", length);
   for (Round i = 0; i < (length == kEndless ? ends : std::min(ends, length)); ++i) {
     for (const Round round : {i, length == kEndless ? i : length - 1 - i}) {
-      if (device.noise_of(round, length).detectors != device.model.kind(round, length).detectors)
-        throw Error("a device's noise doesn't fit its model");
+      const NoiseTable& table = device.noise_of(round, length);
+      const RoundKind& kind = device.model.kind(round, length);
+      if (table.detectors != kind.detectors) throw Error("a device's noise doesn't fit its model");
+      if (seen.emplace(&table, &kind).second) check_draws(table, kind);
     }
   }
 }

@@ -10,6 +10,8 @@ namespace {
 
 /// So that the scratch of rounds with few detectors stays in the first-level cache.
 constexpr size_t kMostPlannedRounds = 256;
+/// Bounds the scratch, which holds every event of the planned rounds.
+constexpr size_t kMostPlannedEvents = 1 << 20;
 /// Frequent errors take the random words from here on, which no count of events reaches.
 constexpr uint64_t kFirstFrequentWord = uint64_t{1} << 32;
 
@@ -58,12 +60,13 @@ void Generator::plan_rounds(const Device& device, const NoiseKey& key, const Ext
   Round in_shot = extent.at(offset).round_in_shot;
   uint32_t bit = next_bit_;
   uint16_t count = 0;
-  for (; count < most && bit < kPlaceTopBit; ++count) {
+  for (size_t events = 0; count < most && bit < kPlaceTopBit && events < kMostPlannedEvents; ++count) {
     const NoiseTable& table = device.noise_of(in_shot, extent.shot_length);
     const RoundRandom random(key, extent.first.round + offset + count);
     rounds[count] = {&table, random, table.event_count.draw(random.word(0)), static_cast<uint16_t>(bit),
                      count};
     bit += table.detectors;
+    events += rounds[count].events;
     if (++in_shot == extent.shot_length) in_shot = 0;
   }
   next_bit_ = bit;

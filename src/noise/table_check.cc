@@ -82,14 +82,26 @@ void check_classes(const NoiseTable& table, size_t observable_sets) {
   require(table.lane_tables() == std::pair(table.lane_classes, table.lane_aliases), "lanes");
 }
 
+uint64_t most_events_of(const NoiseTable& table) {
+  const auto& [least_events, more_events] = table.event_count.fields();
+  return least_events + largest_outcome(more_events);
+}
+
 }  // namespace
 
 void check_table(const NoiseTable& table, size_t observable_sets) {
-  const auto& [least_events, more_events] = table.event_count.fields();
-  const uint64_t most_events = least_events + largest_outcome(more_events);
+  const uint64_t most_events = most_events_of(table);
   require(std::max<uint64_t>({most_events, table.groups, table.target_span}) <= kMostInARound, "sizes");
   check_listed(table, observable_sets);
   if (most_events != 0) check_classes(table, observable_sets);
+}
+
+uint64_t most_draws(const NoiseTable& table) {
+  constexpr size_t kTargetsPerDraw = 16;
+  size_t most_targets = 0;
+  for (uint32_t error = 0; error < table.listed.observables.size(); ++error)
+    most_targets = std::max(most_targets, targets_of(table.listed, error).size());
+  return (most_events_of(table) + table.frequent_ends.size()) * (1 + most_targets / kTargetsPerDraw);
 }
 
 }  // namespace seamgrid

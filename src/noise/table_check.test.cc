@@ -49,6 +49,22 @@ TEST(CheckedDevice, RefusesChangedTablesOrDrawsOnlyDetectorsThatExist) {
   EXPECT_LT(refused, kTrials);
 }
 
+TEST(CheckedDevice, RefusesFarMoreErrorsThanItsDefectsSuggest) {
+  const auto check = [](const std::function<void(NoiseTable&)>& spoil) {
+    Device device(compile_noisy_model("error(0.1) D0 L0\nerror(0.4) D0 D1", "test"));
+    spoil(device.noise.at(0));
+    Device::checked(device.stored_form(), {1});
+  };
+  EXPECT_NO_THROW(check([](NoiseTable& table) { table.event_count = PoissonTable(500); }));
+  EXPECT_THROW(check([](NoiseTable& table) { table.event_count = PoissonTable(16e6); }), Error);
+  EXPECT_THROW(check([](NoiseTable& table) { table.frequent_ends.resize(1 << 20, 1); }), Error);
+  const auto lengthen = [](NoiseTable& table) {
+    table.listed.targets.resize(1 << 20);
+    table.listed.first_target.back() = 1 << 20;
+  };
+  EXPECT_THROW(check(lengthen), Error);
+}
+
 TEST(CheckedDevice, RefusesShotsThatItsModelLacks) {
   const Device device(compile_noisy_model("error(0.1) D0 L0", "test"));
   EXPECT_NO_THROW(Device::checked(device.stored_form(), {1}));
