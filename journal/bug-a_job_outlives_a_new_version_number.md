@@ -8,6 +8,6 @@
 doesn't compile until jobs are seen to. New defaults can't mix experiments: a plan holds its models, and a point's id covers the model and the windows. 0.2.0 refuses the
 plans that it would run otherwise, which are those with rivals or joint stop rules.
 
-**Test:** `JobPlan.OfTheSecondReleaseRunsWhateverThisProgramsVersion` and `test_its_jobs_end_with_their_exact_counts`. Without the fix, they fail only in a build with another number.
+**Test:** `JobPlan.OfTheSecondReleaseRunsWhateverThisProgramsVersion` and `test_its_jobs_end_with_their_exact_counts`. Without the fix, they fail only in a build with another number, so `src/job` is compiled without the version: undoing the fix no longer builds.
 
 **Cost:** None.

@@ -13,3 +13,5 @@ At the end, leases that other results wait for are still dealt and counted, for 
 None covers the progress of 0.2.0.
 
 **Cost:** A job with `seconds` ends about a second later.
+
+**Checked later:** that loading takes no time from a job. With 36 models of distance 51 and 2 s, a job counted 2,055 shots both with and without a power loss, after which its first shots took 4 s.

@@ -14,3 +14,5 @@ are made up too. The script then gave 5.7 to 6.9 million shots for the three.
 **Cost:** Such a stream saves a cursor each second while it is idle. An outage still takes up to 2 s of its time.
 
 **What lost:** going by the time led throughout. A stream that no lead reaches would never stop, and one whose own replicas are away would still lose.
+
+**Checked later:** `OwnTime.*` against six changes to `JobStream` that each undo a part of the fix. Each change fails a test, and each test fails for some change.
