@@ -205,6 +205,20 @@ def test_clocks_that_go_back_stall_no_stream_for_an_earlier_outage(
     expect_to_count_on(job, 4)
 
 
+def test_a_generator_that_ends_again_waits_for_the_others_turn(cluster: Cluster, tmp_path: Path) -> None:
+    job = Job(cluster, Sweep(tmp_path, {**FOR_EVER, "count": 3}))
+    job.wait_for_shots()
+    node = cluster.node(0)["pid"]
+    wait_until(lambda: generators_of(node))
+    for _ in range(2):
+        (generator,) = generators_of(node)
+        killed_at = time.monotonic()
+        os.kill(generator, signal.SIGKILL)
+        wait_until(lambda: generators_of(node) not in ([], [generator]))  # noqa: B023
+    assert time.monotonic() - killed_at >= 2
+    expect_to_count_on(job)
+
+
 def test_shots_that_were_shown_outlast_their_stream(cluster: Cluster, tmp_path: Path) -> None:
     job = Job(cluster, Sweep(tmp_path, {**FOR_EVER, "count": 3}))
     job.wait_for_shots()

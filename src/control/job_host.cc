@@ -7,6 +7,7 @@
 #include <csignal>
 #include <ranges>
 
+#include "base/backoff.h"
 #include "base/overloaded.h"
 #include "base/process.h"
 #include "catalog/job_plans.h"
@@ -23,6 +24,10 @@ constexpr Duration kStep = 250ms;
 /// A generator that hasn't polled for so many steps is killed. Unlike time, they don't pass in a pause.
 constexpr uint32_t kHungAfterSteps = 120;
 constexpr Duration kRestartEvery = 1s;
+/// One that ends again so soon rests first. Otherwise it would win its streams back before the other
+/// machines' turn, and they may be what ends it.
+constexpr Duration kEndsAgainWithin = 10min;
+constexpr Backoff kRestAfterEnding{2s, 8s};
 constexpr Duration kRunsWellAfter = 10s;
 constexpr uint32_t kFailedStartsToTell = 3;
 /// A generator polls ten times as often, and a lead visits three times as often.
@@ -278,6 +283,10 @@ Duration JobHost::supervise() try {
     spdlog::warn("the generator has ended with status {}; its log is in {}", ended->status,
                  store_.files().directory().string());
     generator_ = 0;
+    const Time now = Clock::now();
+    rest_ = now < std::exchange(ends_again_until_, now + kEndsAgainWithin) ? kRestAfterEnding.after(rest_)
+                                                                           : Duration();
+    next_start_ = std::max(next_start_, now + rest_);
   }
   bool is_hung = false;
   {

@@ -79,6 +79,8 @@ class JobHost {
   uint64_t revision_ = 0;
   bool has_work_ = false;
   Time next_start_;
+  Time ends_again_until_;
+  Duration rest_{};  ///< After the generator last ended.
   std::unique_ptr<Repeater> supervisor_;
 };
 
