@@ -28,12 +28,16 @@ On real nodes we also put the colleague on a second cluster on the same machine.
 
 Sharing a cluster raised her median only on a disk, which pointed to the shared journal. A quiet machine didn't bear that out. There her p99 was 8.4 to 9.7 ms alone, and beside the colleague:
 
-| Allowance for each unit | Journals on a disk | In memory |
+| Case | Journals on a disk | In memory |
 |---|---|---|
-| 15 ms, as it is | 12.5, 11.8, 12.4 | 13.4, 12.2, 13.4 |
-| 3 ms | 14.3, 13.0, 12.7 | 13.4, 12.9, 13.2 |
+| An allowance of 15 ms for each unit, as it is | 12.5, 11.8, 12.4 | 13.4, 12.2, 13.4 |
+| Of 3 ms | 14.3, 13.0, 12.7 | 13.4, 12.9, 13.2 |
+| None for a user whose work waits | 13.4, 12.9, 12.4 | Not run |
+| The colleague has no clock, so none of his windows goes ahead of hers | 14.8, 13.5, 13.4 | Not run |
+| The colleague is on another cluster on the same machine | 12.3, 12.1, 12.4 | Not run |
 
-So the colleague costs her 2 to 5 ms, and neither a smaller allowance nor doing without the disk takes that away.
+So the colleague costs her 2 to 5 ms, and neither change to the allowance takes that away, nor does doing without the disk. He costs her nearly as much from a cluster that shares
+only the machine. That is already over a quarter of her usual 9.5 ms, so no rule within a cluster can be expected to pass the script.
 
 **Fix:** None. Without the allowance, the busiest honest user pays alone for each pause of the machine, which [was measured](scheduler.md#shares) at 225 ms in place of 37.
 No scheduling removes the rest: while the greedy user gets any share of a disk or a link, another's round can arrive just behind theirs.

@@ -16,7 +16,7 @@ Until one returns, no stream opens, and no job starts, ends or counts unlogged p
 | Seven nodes of 0.2.0, upgraded one by one, and then three killed | The voters grew from five to seven, with the same result. |
 | Nine nodes of 0.2.0 | The new `status` found no voter safe to stop, since it wanted five of nine to be left. The upgrade can't go on as the manual says. |
 | Seven nodes in mid-upgrade, with three of their five voters paused | `recover` offered to rebuild the catalog. It took four for a quorum, so its guard let the three pass. Had they only been cut off, the catalog would have forked. |
-| `control_test` and `sim_test` | Four and two tests failed. Three of the six are about the bound or spare voters by name. We didn't look into the others. |
+| `control_test` and `sim_test` | Four and two tests failed. Four of the six are about the bound or spare voters by name. We didn't look into the others. |
 
 The cause of both faults is that a quorum is worked out from the number of machines, which holds only while all agree on the number of voters. `safe_to_stop` could use etcd's own list, and we didn't build that.
 But `recover`, and the rule that exactly a quorum resumes after a power loss, act when etcd doesn't answer, and a node that has restarted has no list. It would have to be saved, and an old disk would bring an old one.

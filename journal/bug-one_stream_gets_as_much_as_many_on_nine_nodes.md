@@ -1,6 +1,6 @@
 # Past five nodes, one stream gets less than a colleague's many
 
-**Found by:** the developer who fixed [the same fault on three nodes](bug-one_unclocked_stream_gets_as_much_as_many.md). The manual of 0.2.0 promised shares by weight across nodes, whatever the number of streams.
+**Found by:** measuring, after the fix of [the same fault on three nodes](bug-one_unclocked_stream_gets_as_much_as_many.md). The manual of 0.2.0 promised shares by weight across nodes, whatever the number of streams.
 
 **How it showed, and why:** A stream borrows from at most four machines (`Peers::lenders`), and only while it takes a quarter of its own. So it gets half of five nodes, however many there are.
 
