@@ -21,6 +21,11 @@ void CatalogEdit::put_in(const Map& existing, const typename Map::key_type& id, 
   add({.key = keys_.of(record), .value = write_record(record), .existed = found != existing.end()});
 }
 
+bool CatalogEdit::writes_a_member() const {
+  const auto first = written_keys_.lower_bound(keys_.members());
+  return first != written_keys_.end() && first->starts_with(keys_.members());
+}
+
 void CatalogEdit::put(const Member& member) { put_in(catalog_->members, member.id, member); }
 void CatalogEdit::put(const User& user) { put_in(catalog_->users, user.name, user); }
 void CatalogEdit::put(const StreamRecord& stream) { put_in(catalog_->streams, stream.id, stream); }
@@ -29,7 +34,9 @@ void CatalogEdit::put(const StreamRecord& stream) { put_in(catalog_->streams, st
 
 void CatalogEdit::put(const JobRecord& job) {
   if (!catalog_->jobs.contains(job.id)) unchanged_.insert(keys_.of(Tombstone{name_group({.name = job.id})}));
+  const size_t writes_before = writes_.size();
   put_in(catalog_->jobs, job.id, job);
+  if (writes_.size() != writes_before) written_jobs_[job.id] = job;
 }
 
 void CatalogEdit::erase(const JobRecord& job) {

@@ -20,6 +20,9 @@ class CatalogEdit {
   /// The streams that this edit creates.
   const StreamCounts& created() const { return created_counts_; }
   const std::vector<StreamRecord>& created_records() const { return created_; }
+  /// The jobs that this edit writes.
+  const JobRecords& written_jobs() const { return written_jobs_; }
+  bool writes_a_member() const;
 
   // A write of what the catalog already holds does nothing.
   void put(const Member& member);
@@ -72,6 +75,7 @@ class CatalogEdit {
   bool has_command_ = false;
   std::vector<StreamRecord> created_;
   StreamCounts created_counts_;
+  JobRecords written_jobs_;
   std::set<NameGroup> deleted_groups_;
   size_t writes_wanted_ = 0;
 };

@@ -78,7 +78,8 @@ struct JobPlanner {
     if (change.caller.role != Caller::Role::kNode) throw Error("only a node may advance a job");
   }
 
-  void check_limits(const std::string& owner, const JobRun& run, bool is_new_job) const {
+  /// False if the jobs that this edit writes may take the room, which they do only if it commits.
+  bool check_limits(const std::string& owner, const JobRun& run, bool is_new_job) const {
     check_run_limits(catalog, context.cluster, change.caller, run);
     const size_t jobs = (is_new_job ? 1 : 0) +
                         std::ranges::count(catalog.jobs | std::views::values, owner, &JobRecord::owner);
@@ -92,6 +93,10 @@ struct JobPlanner {
           "some, or raise the limit with `seamgrid user limit --model_mib`",
           owner, bytes >> 20, limits_of(owner).model_bytes >> 20);
     }
+    const JobRecords& written = edit.written_jobs();
+    return jobs + std::ranges::count(written | std::views::values, owner, &JobRecord::owner) <=
+               kMostJobsOfAUser &&
+           bytes + submitted_bytes(written, owner) <= limits_of(owner).model_bytes;
   }
 
   void operator()(const AddRun& add) const {
@@ -109,7 +114,7 @@ struct JobPlanner {
     const JobRun& run = add.run;
     for (const JobFile* file : {&run.plan, &run.devices, &run.curves}) check_file(*file);
     if (!(run.cores >= 0 && run.cores < 1e12)) throw Error("a job can't take {} cores", run.cores);
-    check_limits(job.owner, run, !add.extends);
+    if (!check_limits(job.owner, run, !add.extends)) return edit.defer();
     job.runs.push_back({.tag = run.tag,
                         .streams = run.streams,
                         .cores = run.cores,

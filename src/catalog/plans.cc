@@ -1,6 +1,7 @@
 #include "catalog/plans.h"
 
 #include <algorithm>
+#include <array>
 #include <ranges>
 
 #include "base/error.h"
@@ -8,6 +9,15 @@
 
 namespace seamgrid {
 namespace {
+
+/// These are judged by all the members, and no plan sees the writes of the others in its edit.
+template <class Change>
+constexpr bool kIsOfMachines = std::is_same_v<Change, RegisterNode> || std::is_same_v<Change, AdmitNode> ||
+                               std::is_same_v<Change, DrainNode> || std::is_same_v<Change, RemoveNode>;
+
+std::array<uint16_t, 5> ports_of(const Member& member) {
+  return {member.port, member.control_port, member.etcd_port, member.etcd_peer_port, member.page_port};
+}
 
 struct ChangePlanner {
   const PlanContext& context;
@@ -27,8 +37,15 @@ struct ChangePlanner {
 
   size_t least_nodes() const { return std::max<size_t>(kLeastReplicas, context.cluster.replicas); }
 
+  /// A repeat only moves streams, so that a command which waits undoes no later one.
+  void check_still(NodeId id, bool draining) const {
+    if (member(id).draining == draining) return;
+    throw Error("node {} has been {} by a later command, so this one stops", id,
+                draining ? "put back to work" : "drained");
+  }
+
   /// The same edit may admit a `successor`.
-  void set_draining(NodeId id, std::optional<NodeId> successor = {}) const {
+  Member drained(NodeId id, std::optional<NodeId> successor = {}) const {
     Member leaving = member(id);
     const size_t staying = std::ranges::count_if(
         catalog.members | std::views::values,
@@ -40,7 +57,7 @@ struct ChangePlanner {
                   id, staying, least_nodes());
     }
     leaving.draining = true;
-    edit.put(leaving);
+    return leaving;
   }
 
   /// Leaves alone a stream that is already moving. The operator's command repeats its change until none is.
@@ -104,16 +121,29 @@ struct ChangePlanner {
                     to_string(other.address()));
       }
     }
+    for (const auto& [id, other] : catalog.members) {
+      for (const uint16_t port : ports_of(change.member)) {
+        if (other.host != change.member.host || std::ranges::count(ports_of(other), port) == 0) continue;
+        throw Error("node {} uses port {} of {}; a node takes its address's port and the next four", id, port,
+                    other.host);
+      }
+    }
     Member registered = change.member;
     registered.draining = registered.is_new = true;
     edit.put(registered);
   }
 
   void operator()(const AdmitNode& change) const {
+    if (change.is_repeat) {
+      check_still(change.id, /*draining=*/false);
+      if (change.replaces) check_still(*change.replaces, /*draining=*/true);
+    }
     Member admitted = member(change.id);
+    // Before any write, which a refusal would not take back.
+    const auto leaving = change.replaces ? std::optional(drained(*change.replaces, change.id)) : std::nullopt;
     admitted.draining = false;
     edit.put(admitted);
-    if (change.replaces) set_draining(*change.replaces, change.id);
+    if (leaving) edit.put(*leaving);
     for (const auto& [id, stream] : catalog.streams) {
       if (stream.is_on(change.id)) continue;
       std::vector<NodeId> replicas = stream.replicas;
@@ -127,7 +157,8 @@ struct ChangePlanner {
   }
 
   void operator()(const DrainNode& change) const {
-    set_draining(change.id);
+    if (change.is_repeat) check_still(change.id, /*draining=*/true);
+    edit.put(drained(change.id));
     for (const auto& [id, stream] : catalog.streams) {
       if (!stream.is_on(change.id) || edit.full()) continue;
       std::vector<NodeId> spares = rank_spares(stream, context, edit);
@@ -325,7 +356,8 @@ void plan_upgrade(const std::set<NodeId>& upgraded, CatalogEdit& edit) {
 
 void plan_change(const CatalogChange& change, const PlanContext& context, CatalogEdit& edit) {
   std::visit(
-      [&](const auto& wanted) {
+      [&]<class Change>(const Change& wanted) {
+        if (kIsOfMachines<Change> && edit.writes_a_member()) return edit.defer();
         if constexpr (requires { wanted.as_of; }) {
           if (wanted.as_of != kAnyRevision) return plan_command(wanted, context, edit);
         }

@@ -393,6 +393,106 @@ TEST_F(Plans, UndoNoLaterCommandByOneThatComesLate) {
   expect_overtaken(remove);
 }
 
+class GatheredPlans : public Plans {
+ protected:
+  /// In the same edits, as a node runs those that come at once. Returns how many are refused.
+  size_t change_together(std::vector<CatalogChange> changes) {
+    size_t refused = 0;
+    run([&](CatalogEdit& edit) {
+      refused += std::erase_if(changes, [&](const CatalogChange& wanted) {
+        try {
+          plan_change(wanted, context_, edit);
+          return false;
+        } catch (const Error&) {
+          return true;
+        }
+      });
+    });
+    return refused;
+  }
+  size_t at_work() const {
+    return std::ranges::count_if(catalog_->members, [](const auto& each) { return !each.second.draining; });
+  }
+};
+
+TEST_F(GatheredPlans, LeaveThreeMachinesAtWork) {
+  found(4, 0);
+  const uint64_t now = catalog_->revision;
+  EXPECT_EQ(change_together({DrainNode{1, now}, DrainNode{2, now}, DrainNode{3, now}}), 2);
+  EXPECT_EQ(at_work(), 3);
+}
+
+TEST_F(GatheredPlans, GiveAnAddressToOneMachine) {
+  found(3, 0);
+  EXPECT_EQ(change_together({RegisterNode{member(3)}, RegisterNode{member_at(4, member(3).address())}}), 1);
+  EXPECT_THAT(catalog_->members, SizeIs(4));
+}
+
+TEST_F(GatheredPlans, SwapASuccessorForOneMachine) {
+  found(3, 0);
+  change(RegisterNode{member(3)});
+  EXPECT_EQ(change_together({AdmitNode{3, 0}, AdmitNode{3, 1}}), 1);
+  EXPECT_EQ(at_work(), 3);
+}
+
+TEST_F(GatheredPlans, MoveNoStreamToAMachineThatIsRemoved) {
+  found(3, 0);
+  create("night");
+  change(RegisterNode{member(3)});
+  EXPECT_EQ(change_together({RemoveNode{3}, AdmitNode{3}}), 1);
+  EXPECT_FALSE(catalog_.stream("ada", "night")->is_on(3));
+}
+
+TEST_F(GatheredPlans, AdmitNoMachineByARefusedReplacement) {
+  found(3, 0);
+  change(RegisterNode{member(3)});
+  EXPECT_EQ(change_together({AdmitNode{3, 7}}), 1);
+  EXPECT_EQ(at_work(), 3);
+}
+
+TEST_F(GatheredPlans, KeepAUsersJobsWithinTheLimitOnModels) {
+  found(3, 0);
+  run([](CatalogEdit& edit) { plan_upgrade({0, 1, 2}, edit); });
+  cluster_.limits.user.model_bytes = 250;
+  const auto job = [](RunTag tag) {
+    JobRun run{.tag = tag};
+    run.plan.bytes = 100;
+    run.plan.pieces = {std::string(64, 'a')};
+    return JobChange{std::to_string(tag), AddRun{.name = "night", .run = run}, {.user = "ada"}};
+  };
+  EXPECT_EQ(change_together({job(1), job(2), job(3), job(4)}), 2);
+  EXPECT_THAT(catalog_->jobs, SizeIs(2));
+}
+
+TEST_F(Plans, UndoNoLaterCommandByOneThatCarriesOn) {
+  found(5, 0);
+  const auto expect_stopped = [&](auto repeat) {
+    repeat.as_of = catalog_->revision;
+    repeat.is_repeat = true;
+    const Catalog before = *catalog_;
+    EXPECT_THAT([&] { change(repeat); }, ThrowsMessage<Error>(HasSubstr("a later command")));
+    EXPECT_EQ(*catalog_, before);
+  };
+  change(DrainNode{4});
+  expect_stopped(AdmitNode{4});
+  change(AdmitNode{4, 3});
+  expect_stopped(DrainNode{4});
+  EXPECT_NO_THROW(change(AdmitNode{.id = 4, .replaces = 3, .is_repeat = true}));
+  change(AdmitNode{3});
+  expect_stopped(AdmitNode{4, 3});
+}
+
+TEST_F(Plans, RegisterNoMachineOnAnothersPorts) {
+  found(3, 0);
+  for (const uint16_t port : {6996, 7001, 7014}) {
+    const RegisterNode wanted{member_at(3, {"127.0.0.1", port})};
+    EXPECT_THAT([&] { change(wanted); }, ThrowsMessage<Error>(HasSubstr("the next four")));
+  }
+  change(RegisterNode{member_at(4, {"127.0.0.1", 6995})});
+  change(RegisterNode{member_at(5, {"127.0.0.2", 7001})});
+  EXPECT_THAT(catalog_->members, SizeIs(5));
+}
+
 TEST_F(Plans, NeverRedirectAMove) {
   found(3, 0);
   create("night");
