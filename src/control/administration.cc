@@ -1,6 +1,8 @@
 #include "control/administration.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -40,6 +42,20 @@ Catalog change_once(const ControlClient& client, const std::map<NodeId, Member>&
     } catch (const Error& error) {
       if (std::string_view(error.what()) != kOvertaken) throw;
     }
+  }
+}
+
+/// Holds the file until it is replaced, if its file system can lock what is only read.
+Fd lock_file(const Path& path, Duration timeout) {
+  for (const Time deadline = Clock::now() + timeout;; std::this_thread::sleep_for(20ms)) {
+    Fd file = open_file(path, O_RDONLY);
+    if (flock(file.get(), LOCK_EX | LOCK_NB) == 0) {
+      if (std::filesystem::equivalent(path, fmt::format("/proc/self/fd/{}", file.get()))) return file;
+    } else if (errno != EWOULDBLOCK) {
+      return file;
+    }
+    if (Clock::now() > deadline)
+      throw Error("another command holds {}; run this one again to carry on", path.string());
   }
 }
 
@@ -107,6 +123,7 @@ ClusterStatus Administration::current_status() const {
 
 void Administration::add_machine(const Member& member, std::optional<NodeId> replaces) {
   check_host(member.host);
+  if (member.port == 0) throw Error("a node can't have port 0");
   if (member.page_port < member.port) throw Error("a node needs its port and the next four, all below 65536");
   if (cluster_.credentials.empty() && !is_loopback(member.host)) {
     throw Error("{} is off loopback, which needs TLS, and this cluster has no credentials", member.host);
@@ -139,23 +156,34 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
     throw;
   }
   move_streams(AdmitNode{member.id, replaces});
-  if (replaces) remove_machine(*replaces);
+  if (!replaces) return;
+  const Catalog moved = change(NoChange{});
+  if (moved.members.contains(*replaces) && !has_never_come(moved, *replaces))
+    drain({.id = *replaces, .is_repeat = true});
+  take_out(*replaces);
 }
 
-void Administration::drain_machine(NodeId id) const {
+void Administration::drain_machine(NodeId id) const { drain({.id = id}); }
+
+void Administration::drain(const DrainNode& command) const {
+  const NodeId id = command.id;
   // A stream that moved to a set without a live majority would stand still.
   wait_for(fmt::format("the others to be healthy enough to spare node {}", id), [&] {
     const ClusterStatus now = status();
     const bool will_be_refused = !now.nodes.contains(id) || now.nodes.size() <= kLeastReplicas;
     return will_be_refused || now.why_needed(id).empty();
   });
-  move_streams(DrainNode{id});
+  move_streams(command);
 }
 
 void Administration::remove_machine(NodeId id) {
   const bool listed = cluster_.members().contains(id) || serial_of_node(id);
   const Catalog before = change(NoChange{});
   if ((!listed || before.members.contains(id)) && !has_never_come(before, id)) drain_machine(id);
+  take_out(id);
+}
+
+void Administration::take_out(NodeId id) {
   record_members(change(RemoveNode{id}));
   see_off(id);
 }
@@ -204,11 +232,14 @@ void Administration::move_streams(std::variant<AdmitNode, DrainNode> cause) cons
   });
 }
 
-void Administration::record_members(const Catalog& catalog) {
+void Administration::record_members(const Catalog& known) {
+  // Other commands may have come since, and written the file.
+  const Fd lock = lock_file(path_, std::max<Duration>(timeout, 1min));
+  const Catalog catalog = client_.change(known.members, NoChange{});
   cluster_.nodes.clear();
   for (const auto& [id, member] : catalog.members) cluster_.nodes.push_back(member);
   if (!cluster_.credentials.empty()) make_credentials(cluster_, catalog.revoked_serials());
-  write_cluster_file(path_, cluster_);
+  replace_nodes_in_cluster_file(path_, cluster_.nodes);
 }
 
 }  // namespace seamgrid

@@ -46,12 +46,16 @@ class Administration {
  private:
   Administration(const Path& cluster_file, NodeId as_node);
 
+  void drain(const DrainNode& command) const;
+  /// Of a node that holds no streams.
+  void take_out(NodeId id);
   void move_streams(std::variant<AdmitNode, DrainNode> cause) const;
   void wait_to_leave_etcd(NodeId id) const;
   std::optional<std::string> serial_of_node(NodeId id) const;
   /// Of a node that the catalog no longer has: waits for etcd to drop it, and revokes its certificate.
   void see_off(NodeId id) const;
-  void record_members(const Catalog& catalog);
+  /// Writes the present members into the cluster file. It asks those of `known` who they are.
+  void record_members(const Catalog& known);
 
   Path path_;
   ClusterFile cluster_;

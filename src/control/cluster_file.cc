@@ -73,6 +73,34 @@ Member read_member(const TomlValue& value, const ClusterFile& cluster) {
   return member;
 }
 
+TomlTable read_table(const Path& path) {
+  return TomlTable::read(path, kClusterFileVersion,
+                         {"version", "name", "replicas", "credentials", "page_host", "limits", "nodes"});
+}
+
+void write_with_credentials(const Path& path, const ClusterFile& cluster, const std::string& credentials) {
+  std::string text = fmt::format("version = {}\nname = {}\n", kClusterFileVersion, toml_quoted(cluster.name));
+  if (cluster.replicas != 0) text += fmt::format("replicas = {}\n", cluster.replicas);
+  if (!cluster.credentials.empty()) text += fmt::format("credentials = {}\n", toml_quoted(credentials));
+  text += fmt::format("page_host = {}\n\n[limits]\n", toml_quoted(cluster.page_host));
+  for (const auto& [key, bytes] : byte_limits(cluster.limits)) {
+    text += fmt::format("{} = {}\n", key, *bytes >> kMebibyteShift);
+  }
+  text += fmt::format("user_streams = {}\nseal_after_s = {}\n", cluster.limits.user.streams,
+                      cluster.limits.seal_after_s);
+  if (cluster.limits.replace_after_s != Limits().replace_after_s)  // The first release doesn't know the key.
+    text += fmt::format("replace_after_s = {}\n", cluster.limits.replace_after_s);
+  for (const Member& member : cluster.nodes) {
+    text += fmt::format("\n[[nodes]]\nid = {}\naddress = {}\n", member.id,
+                        toml_quoted(to_string(member.address())));
+    const Member usual = member_at(member.id, member.address());
+    for (const auto& [key, port] : kOtherPorts) {
+      if (member.*port != usual.*port) text += fmt::format("{} = {}\n", key, member.*port);
+    }
+  }
+  replace_file(path, bytes_of(text));
+}
+
 }  // namespace
 
 std::string listen_host(const Member& member) {
@@ -92,9 +120,7 @@ std::string listen_host(const Member& member) {
 }
 
 ClusterFile read_cluster_file(const Path& path) {
-  const TomlTable table =
-      TomlTable::read(path, kClusterFileVersion,
-                      {"version", "name", "replicas", "credentials", "page_host", "limits", "nodes"});
+  const TomlTable table = read_table(path);
   ClusterFile cluster;
   cluster.name = table.at("name").text();
   if (const auto given = table.find("credentials")) {
@@ -130,30 +156,17 @@ ClusterFile read_cluster_file(const Path& path) {
 }
 
 void write_cluster_file(const Path& path, const ClusterFile& cluster) {
-  std::string text = fmt::format("version = {}\nname = {}\n", kClusterFileVersion, toml_quoted(cluster.name));
-  if (cluster.replicas != 0) text += fmt::format("replicas = {}\n", cluster.replicas);
-  if (!cluster.credentials.empty()) {
-    const Path relative =
-        cluster.credentials.lexically_proximate(std::filesystem::absolute(path).parent_path());
-    text += fmt::format("credentials = {}\n", toml_quoted(relative.string()));
-  }
-  text += fmt::format("page_host = {}\n\n[limits]\n", toml_quoted(cluster.page_host));
-  for (const auto& [key, bytes] : byte_limits(cluster.limits)) {
-    text += fmt::format("{} = {}\n", key, *bytes >> kMebibyteShift);
-  }
-  text += fmt::format("user_streams = {}\nseal_after_s = {}\n", cluster.limits.user.streams,
-                      cluster.limits.seal_after_s);
-  if (cluster.limits.replace_after_s != Limits().replace_after_s)  // The first release doesn't know the key.
-    text += fmt::format("replace_after_s = {}\n", cluster.limits.replace_after_s);
-  for (const Member& member : cluster.nodes) {
-    text += fmt::format("\n[[nodes]]\nid = {}\naddress = {}\n", member.id,
-                        toml_quoted(to_string(member.address())));
-    const Member usual = member_at(member.id, member.address());
-    for (const auto& [key, port] : kOtherPorts) {
-      if (member.*port != usual.*port) text += fmt::format("{} = {}\n", key, member.*port);
-    }
-  }
-  replace_file(path, bytes_of(text));
+  const Path relative =
+      cluster.credentials.lexically_proximate(std::filesystem::absolute(path).parent_path());
+  write_with_credentials(path, cluster, relative.string());
+}
+
+void replace_nodes_in_cluster_file(const Path& path, const std::vector<Member>& nodes) {
+  ClusterFile cluster = read_cluster_file(path);
+  cluster.nodes = nodes;
+  const TomlTable table = read_table(path);
+  const auto credentials = table.find("credentials");
+  write_with_credentials(path, cluster, credentials ? credentials->text() : "");
 }
 
 void check_host(const std::string& host) {

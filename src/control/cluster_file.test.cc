@@ -38,6 +38,16 @@ TEST_F(ClusterFiles, ReadWhatWasWritten) {
   EXPECT_EQ(read_cluster_file(path_), cluster);
 }
 
+TEST_F(ClusterFiles, KeepTheWayToTheCredentialsWhenTheNodesChange) {
+  for (const std::string& way : {(directory_.path() / "keys").string(), std::string("../keys")}) {
+    ClusterFile cluster = read(head_ + "credentials = '" + way + "'\n" + node_);
+    cluster.nodes.push_back(member_at(1, {"b.example", 7400}));
+    replace_nodes_in_cluster_file(path_, cluster.nodes);
+    EXPECT_EQ(read_cluster_file(path_), cluster);
+    EXPECT_THAT(std::string(text_of(read_file(path_))), testing::HasSubstr('"' + way + '"'));
+  }
+}
+
 TEST_F(ClusterFiles, TakeAByteOrderMarkCrlfAndAnyCase) {
   EXPECT_EQ(
       read(

@@ -225,6 +225,11 @@ ClusterStatus gather_status(const ClusterFile& cluster, const ControlClient& cli
     }
   }
   std::erase_if(status.nodes, [&](const auto& node) { return !status.catalog.members.contains(node.first); });
+  for (auto& [id, answer] : status.nodes) {
+    if (const NodeId found = answer.reply ? answer.reply->node.value_or(id) : id; found != id)
+      answer = {.failure = fmt::format("node {} answers at the address of node {}", found, id),
+                .refused = true};
+  }
   status.behind = nodes_behind_on_moves(status);
   return status;
 }

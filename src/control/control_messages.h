@@ -63,8 +63,10 @@ struct NodeStatus {
   int64_t certificate_expiry = 0;
   /// The nodes with which it should be in touch, and isn't.
   std::vector<NodeId> unreached;
+  /// Which node this is. Release 0.2.0 doesn't say.
+  std::optional<NodeId> node;
   SG_FIELDS(version, pid, data_dir, etcd, settled, report, catalog, etcd_members, caller, free_disk_bytes,
-            certificate_expiry, unreached)
+            certificate_expiry, unreached, node)
 };
 
 }  // namespace seamgrid

@@ -102,6 +102,7 @@ Bytes ControlService::answer(const HttpRequest& http) const {
   }
   NodeStatus status = backend_.status();
   status.caller = caller;
+  status.node = self_;
   hide_others(caller, status.catalog);
   std::erase_if(status.report.streams,
                 [&](const StreamReport& stream) { return !status.catalog.streams.contains(stream.id); });
