@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import tomllib
 from pathlib import Path
@@ -10,7 +11,7 @@ import pytest
 import stim
 
 import seamgrid as sg
-from harness import PROGRAM, Cluster, bring_in, free_address, seamgrid, wait_until
+from harness import PROGRAM, Cluster, bring_in, free_address, is_running, seamgrid, wait_until
 
 TIMEOUT = 120
 
@@ -48,8 +49,16 @@ def test_a_former_machine_is_not_taken_for_the_one_with_its_id(cluster: Cluster,
             former.kill()
 
 
-def test_a_backup_at_another_address_reaches_no_live_cluster(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("has_left", [False, True])
+def test_a_backup_at_another_address_reaches_no_live_cluster(
+    cluster: Cluster, tmp_path: Path, has_left: bool
+) -> None:
     save_a_shot(sg.Cluster(cluster.file).open_producer("kept", model(0)))
+    if has_left:
+        former = cluster.node(0)["pid"]
+        bring_in(cluster, 3, "replace", 0)
+        os.kill(former, signal.SIGTERM)  # It saves its catalog as it stops.
+        wait_until(lambda: not is_running(former))
     cluster.down()
     backup = shutil.copytree(cluster.directory / "node0", cluster.directory / "node-backup")
     cluster.up()

@@ -33,19 +33,25 @@ void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId
   const Member& node = cluster.node(self);
   DataDirectory directory(data_dir, cluster, self);
   const Catalog own = directory.load_catalog();
-  if (!is_listed_elsewhere(node, own.members)) return;
+  const bool is_member = own.members.contains(self);
+  const auto is_in_place = [&](const Member& each) {
+    return own.members.contains(each.id) && !is_listed_elsewhere(each, own.members);
+  };
+  // A catalog has no address for a machine that has left, or has yet to come.
+  if (is_member ? is_in_place(node) : std::ranges::any_of(cluster.nodes, is_in_place)) return;
   spdlog::error(
-      "this directory is that of node {} at {}, not at {}, so the node serves nothing unless the cluster "
+      "this directory is that of node {} {}, not at {}, so the node serves nothing unless the cluster "
       "file's other nodes know better. A backup needs its old addresses. To move one node, use `seamgrid "
       "machine replace`",
-      self, to_string(own.members.at(self).address()), to_string(node.address()));
+      self, is_member ? "at " + to_string(own.members.at(self).address()) : "of a cluster elsewhere",
+      to_string(node.address()));
 
   const ControlClient peers(cluster, node_identity(cluster, self));
   std::map<NodeId, Member> others = cluster.members();
   others.erase(self);
   const auto has_moved_it = [&](const EtcdReport& other) {
-    return other.identity == own.identity && other.revision > own.revision && other.members.contains(self) &&
-           !is_listed_elsewhere(node, other.members);
+    return other.identity == own.identity && other.revision > own.revision &&
+           (other.members.contains(self) ? !is_listed_elsewhere(node, other.members) : !is_member);
   };
   for (;; std::this_thread::sleep_for(500ms)) {
     const std::map<NodeId, EtcdReport> answers = peers.survey(others);
