@@ -25,7 +25,7 @@ constexpr size_t kAppendBytes = size_t{64} << 10;
 constexpr Duration kWindowTime = 500ms;
 /// It is stretched to cover what a commit takes on empty links, too. A longer wait was a stall, and says
 /// nothing of the next commit.
-constexpr Duration kLongestStretch = 2s;
+constexpr Duration kLongestStretch = 1s;
 /// A writer that has this much more than a replica's allowance waiting is being refused.
 constexpr size_t kWaitingBytes = size_t{512} << 10;
 /// A replica is sent at most one byte that it refuses for so many that it takes.
