@@ -176,6 +176,19 @@ def test_an_added_row_is_refused_after_its_sweep_went_on(tmp_path: Path, is_take
     assert_refused(ada.out, bob.out)
 
 
+def test_a_row_above_a_sweeps_own_is_refused_after_its_sweep_went_on(tmp_path: Path) -> None:
+    ada, bob = (
+        Sweep(tmp_path / "ada", {**SMALL, "max_shots": 1000}),
+        Sweep(tmp_path / "bob", {**SMALL, "max_shots": 2000}),
+    )
+    for sweep in (ada, bob):
+        sweep.run(None)
+    own = (ada.out / "stats.csv").read_text().split("\n", 1)[1]
+    (ada.out / "stats.csv").write_text((bob.out / "stats.csv").read_text() + own)
+    Sweep(tmp_path / "bob", {**SMALL, "max_shots": 3000}).run(None)
+    assert_refused(ada.out, bob.out)
+
+
 def test_an_analysis_that_cant_be_printed_fails(tmp_path: Path) -> None:
     stats = write(tmp_path / "a.csv", [row({"d": 3, "p": 0.001}, 0.01)])
     with Path("/dev/full").open("w") as full:

@@ -93,6 +93,10 @@ def feed_after_another_handler():
 def feed_in_a_finalizer():
     multiprocessing.util.Finalize(None, feed, exitpriority=-1)
 
+def feed_before_a_finalizer_exits():
+    multiprocessing.util.Finalize(None, os._exit, [0], exitpriority=-1)
+    feed()
+
 if __name__ != "__main__" and os.environ["OPENS"] == "on import":
     open_stream()
 if __name__ == "__main__":
@@ -100,8 +104,8 @@ if __name__ == "__main__":
     context = multiprocessing.get_context(os.environ["METHOD"])
     if os.environ["ENDS"].startswith("pool"):
         with context.Pool(1, None if os.environ["OPENS"] == "on import" else open_stream) as pool:
-            if os.environ["ENDS"] == "pool, with a finalizer":
-                pool.apply(feed_in_a_finalizer)
+            if "finalizer" in os.environ["ENDS"]:
+                pool.apply(feed_before_a_finalizer_exits if "exits" in os.environ["ENDS"] else feed_in_a_finalizer)
                 pool.close()
                 pool.join()
             else:
@@ -120,6 +124,7 @@ if __name__ == "__main__":
         ("fork", "at start", "pool"),
         ("spawn", "on import", "pool"),
         ("fork", "at start", "pool, with a finalizer"),
+        ("fork", "at start", "pool, with a finalizer that exits"),
         ("fork", "at start", "pool, after another handler"),
         ("fork", "at start", "threads first"),
     ],

@@ -56,7 +56,9 @@ def _register(process: int) -> None:
 def _register_in_worker() -> None:
     """A forked worker ends without running `atexit`, and a pool that is left ends its workers by SIGTERM."""
     _core.save_streams_on_sigterm()
-    multiprocessing.util.Finalize(None, _save_after_threads, exitpriority=-sys.maxsize)  # After all others.
+    # Its own finalizers may append, or end the run of finalizers by exiting.
+    for priority in (0, -sys.maxsize):
+        multiprocessing.util.Finalize(None, _save_after_threads, exitpriority=priority)
     if multiprocessing.util.is_exiting():
         _save_after_threads()
 

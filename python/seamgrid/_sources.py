@@ -78,8 +78,8 @@ class Source:
         """
         if key in self.added:
             return True
-        brought = self.brought(key)
-        is_all_its_own = key in self.tallies and len(brought) in (0, len(self.rows[key]))
+        # A lone row may be newer than its tally, in a copy of a running sweep.
+        is_all_its_own = key in self.tallies and (len(self.rows[key]) == 1 or not self.brought(key))
         return bool(self.tallies) and not is_all_its_own and key in other.tallies
 
 

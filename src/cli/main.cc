@@ -33,7 +33,9 @@ int run(int argc, char** argv) {
     return app.exit(error) == 0 ? 0 : 2;
   }
   const int status = actions.at(app.get_subcommands().front())();
-  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) throw_errno("can't write to standard output");
+  // A reader or a terminal that has gone wants nothing more.
+  if (std::fflush(stdout) != 0 && errno != EPIPE && errno != EIO)
+    throw_errno("can't write to standard output");
   return status;
 }
 
