@@ -141,3 +141,16 @@ It also gave the six narrower tests their cases back, on real nodes. The first f
 | A renewal under 0.2.0 | `test_a_renewal_of_the_second_release_holds_after_recover`. Like its script, it is skipped without `$SECOND_RELEASE`. |
 | `recover` meets a node that restarts | A second case of `test_an_absent_node_keeps_its_streams_through_the_recovery_of_a_fork` kills the node once it has taken the catalog. No test can time `recover` to the restart itself. |
 | `safe_to_stop` covers a job's result | `test_no_node_is_safe_to_stop_until_one_that_missed_a_jobs_end_has_its_result`. |
+
+## From 0c6c235 on
+
+Models that wrote none of the code gave these verdicts.
+
+| Test | Verdict |
+|---|---|
+| `test_a_raised_limit_saves_the_shot_that_did_not_fit` | Stricter. It no longer waits before `close`, and tries `seal` and `flush` too. |
+| The tests of fda825b | They only add cases. |
+| `test_python_graphs.py`, `model_rules.py` | As strict. |
+| `RacingPlans.*` replaces `Plans.CreateNoStreamNearItsLimitBesideANewOneOfUnknownSize` | **Narrower**: every record had sizes. `PlansBesideAStreamWithoutSizes.*` has the old cases again. The program [fails one](bug-a_stream_without_sizes_takes_room.md), which is marked as expected to. |
+| `HeldStreamsTest.ANewStreamTakesRoomWhileItsModelIsStillSought` | **Narrower** in the same way. `ANewStreamWithoutSizesTakesRoomWhileItsModelIsStillSought` has the old checks again. The program fails two, which are marked too. |
+| The script `tiny_streams_that_race_a_large_one_keep_within_a_users_limit` is gone | **Narrower**: unit tests replace it, and none on real nodes. |

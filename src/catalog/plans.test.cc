@@ -1,6 +1,7 @@
 #include "catalog/plans.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -83,6 +84,50 @@ TEST_F(Plans, SpreadCopiesAndEachModelsDecodingEvenly) {
     EXPECT_NEAR(held[node], 60, 2);
     EXPECT_EQ(large_decoded[node], 4);
   }
+}
+
+/// A job's streams have no sizes in their records, and nor have those that release 0.2.0 opens.
+class PlansBesideAStreamWithoutSizes : public Plans {
+ protected:
+  PlansBesideAStreamWithoutSizes() { found(3, 0); }
+
+  OpeningRoom room_for(uint64_t streams) const { return {catalog_->revision, streams * 100, streams * 100}; }
+  void open_without_sizes(const std::string& name, const std::string& model, CatalogEdit& edit) const {
+    plan_creation({.user = "ada", .name = name, .model_id = model}, kAnyRevision, context_, edit);
+  }
+  void open(const std::string& name, const OpeningRoom& room, CatalogEdit& edit) const {
+    plan_creation(
+        {.user = "ada", .name = name, .model_id = "small", .reserved_bytes = 100, .model_bytes = 100},
+        kAnyRevision, context_, edit, room);
+  }
+};
+
+TEST_F(PlansBesideAStreamWithoutSizes, CountOneOfTheSameModelAsTheirOwn) {
+  const OpeningRoom stale = room_for(3);
+  run([&](CatalogEdit& edit) {
+    open_without_sizes("first", "small", edit);
+    for (const char* name : {"a", "b", "c"}) open(name, stale, edit);
+  });
+  run([&](CatalogEdit& edit) { open("after-it", stale, edit); });
+  EXPECT_THAT(catalog_->streams, SizeIs(3));
+}
+
+TEST_F(PlansBesideAStreamWithoutSizes, FillTheRoomThatWasJudgedAfterIt) {
+  run([&](CatalogEdit& edit) { open_without_sizes("large", "large", edit); });
+  const OpeningRoom judged_again = room_for(2);
+  for (const char* name : {"a", "b", "c"}) run([&](CatalogEdit& edit) { open(name, judged_again, edit); });
+  EXPECT_THAT(catalog_->streams, SizeIs(3));
+}
+
+// Expected to fail: see journal/bug-a_stream_without_sizes_takes_room.md.
+TEST_F(PlansBesideAStreamWithoutSizes, CreateNoStreamNearItsLimitBesideANewOneOfAnotherModel) {
+  const OpeningRoom stale = room_for(20);
+  run([&](CatalogEdit& edit) {
+    open_without_sizes("large", "large", edit);
+    open("in-its-transaction", stale, edit);
+  });
+  run([&](CatalogEdit& edit) { open("after-it", stale, edit); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(catalog_->streams, SizeIs(1)), "whose size 3");
 }
 
 /// The parameter says whether the streams contend for room for their models, or for their windows.

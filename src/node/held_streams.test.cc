@@ -1,5 +1,6 @@
 #include "node/held_streams.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ranges>
@@ -103,6 +104,26 @@ TEST_F(HeldStreamsTest, ANewStreamTakesRoomWhileItsModelIsStillSought) {
   EXPECT_EQ(before.unread_bytes - after.unread_bytes, 5000);
   EXPECT_EQ(before.model_bytes - after.model_bytes, 700);
   EXPECT_FALSE(streams.has_model(1));
+}
+
+// Its last two checks are expected to fail: see journal/bug-a_stream_without_sizes_takes_room.md.
+TEST_F(HeldStreamsTest, ANewStreamWithoutSizesTakesRoomWhileItsModelIsStillSought) {
+  const StreamRecord record = stored(1);
+  streams.place(record, limits.user.bounds);
+  const std::shared_ptr<HeldStream> stream = streams.use(1, loop.now());
+  run_until([&] { return stream->model != nullptr; });
+  const auto count_room = [&](const UserLimits& own) {
+    return streams.room_for(record, own).unread_bytes / stream->reserved_bytes;
+  };
+  const uint64_t room = count_room(limits.user);
+  ASSERT_LT(room, limits.user.bounds.unread_bytes / stream->reserved_bytes) << "its model gives its size";
+  streams.place({.id = 3, .user = "bob", .model_id = std::string(64, 'a')}, limits.user.bounds);
+  EXPECT_EQ(count_room(limits.user), room);
+  streams.place({.id = 2, .user = "ada", .model_id = std::string(64, 'a')}, limits.user.bounds);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_room(limits.user), room - 1), "room - 1");
+  UserLimits tight = limits.user;
+  tight.bounds.unread_bytes = 100 * stream->model->window_bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_room(tight), 0) << "it may be far larger", "far larger");
 }
 
 TEST_F(HeldStreamsTest, AnIdleStreamKeepsItsRoom) {
