@@ -12,3 +12,5 @@ it again, and it may be using that very certificate. The revocation then holds o
 **Test:** `Rebuild.KeepsARevocationThatIsKnownToBeNoMembers`, and `test_a_late_disks_revocation_holds_while_a_new_member_is_down`, which fails without the fix.
 
 **Cost:** `Catalog::revoked_machines`, which no release has, holds a node's id beside each serial number.
+
+**Unreleased builds:** A tester confirmed that a catalog in which a build from d8422ae to 0c6c235 stored a machine's revocation no longer opens. Neither release has that field.

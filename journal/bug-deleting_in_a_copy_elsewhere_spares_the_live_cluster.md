@@ -14,3 +14,6 @@ operator.
 `test_a_former_machines_disk_serves_the_one_with_its_id` guards the other side.
 
 **Cost:** A node reads its saved catalog twice as it starts. One that waits shows as `unreachable`, and only its log says why.
+
+**What failed:** A tester showed that a removed machine's directory still started anywhere, since its catalog has no address for it. It now waits too, unless its catalog
+and the cluster file agree on some node's address. The same test has that case; its first form was still waiting for the refusal after 100 s without the fix.

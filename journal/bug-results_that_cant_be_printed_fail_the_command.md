@@ -10,3 +10,6 @@ Nothing checked the last flush.
 **Test:** `test_an_analysis_that_cant_be_printed_fails`, seen failing without the fix.
 
 **Cost:** None.
+
+**What failed:** The first fix also failed a good sweep whose terminal had closed, as a tester and `test_a_terminal_that_stalls_or_closes_stops_nothing` showed.
+A reader that has gone is now no error.

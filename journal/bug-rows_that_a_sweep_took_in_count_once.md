@@ -10,3 +10,6 @@ rewrites its row as it goes on, so nothing equal was left.
 **Test:** `test_an_added_row_is_refused_after_its_sweep_went_on`, seen failing without the fix.
 
 **Cost:** It also refuses some that are independent, and says how to add those up.
+
+**What failed:** A tester still got a row counted twice by sorting it above the sweep's own. Only a lone row now passes for the sweep's
+(`test_a_row_above_a_sweeps_own_is_refused_after_its_sweep_went_on`, seen failing without that).

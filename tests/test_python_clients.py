@@ -105,7 +105,8 @@ if __name__ == "__main__":
     if os.environ["ENDS"].startswith("pool"):
         with context.Pool(1, None if os.environ["OPENS"] == "on import" else open_stream) as pool:
             if "finalizer" in os.environ["ENDS"]:
-                pool.apply(feed_before_a_finalizer_exits if "exits" in os.environ["ENDS"] else feed_in_a_finalizer)
+                exits = "exits" in os.environ["ENDS"]
+                pool.apply(feed_before_a_finalizer_exits if exits else feed_in_a_finalizer)
                 pool.close()
                 pool.join()
             else:
