@@ -3,6 +3,7 @@
 **Found by:** a model that compared the manual with that of 0.2.0. The manual had come to allow it, and now has its promise again.
 
 **How it showed:** With a stall of 20 s, a stream made 1,056 errors for a limit of 100, and 0.2.0 made 1,096. The counts are true, but too many.
+A sweep does the same: it made 456 with a stall of 8 s, and 100 without, in one run each.
 
 **Cause:** Errors are known only from corrections, and `consumer_stall` says that nobody reads those while the producer goes on.
 

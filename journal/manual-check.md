@@ -27,3 +27,19 @@ Of 53 promises that earlier tests had left unjudged, 38 held when tried, many of
 - [`no_quorum` came with no `problem`](bug-a_cluster_that_is_given_credentials_says_why_it_waits.md).
 - The pages left out that `user add` needs the authority, that `drain` keeps three machines, that `read` raises `TimeoutError`, that a model without repeating rounds needs both
   a core and a buffer, and that nodes may refuse a new `client.pem` until it is registered. They also said of every upgrade what holds only for a new cluster version.
+
+## The changes since b6a30bb
+
+Another model that wrote none of the code or the pages read every change to the README, the changelog and `docs/`, up to 92d3139.
+
+| Check | Result |
+|---|---|
+| Each changed sentence beside the code, for weights, erasures, jobs' limits, the writer's window, borrowing, rejections, openings, `analyze` and the machine commands | The constants and conditions agree. What was untrue is below. |
+| The sentences on `recover` and returning replicas | Read beside the changes to recovery and rejoining. Not every case was traced, and none was run. |
+| Over 400 links and anchors, the journal's too | None is broken. |
+| The changelog's figure for erasures | The journal has its run. |
+| "Results of 0.2.0 to check", against the titles of over 300 new bug files. About 40 that touch results were read, most in part. | Eight rows were missing. The merged weight and the byte-order mark were seen again on 0.2.0; the others come from reading. |
+
+- The README said that only a job's stream passes `max_errors` in a stall. A sweep's does too.
+- The catalog's page bounded every racing transaction, but [streams without sizes](bug-a_stream_without_sizes_takes_room.md) aren't bounded.
+- The changelog said that a worker saves its shots however it ends, beside two known issues. Its step for resuming a stream named changed windows, and left out changed weights.
