@@ -38,7 +38,7 @@ Another model that wrote none of the code or the pages read every change to the 
 | The sentences on `recover` and returning replicas | Read beside the changes to recovery and rejoining. Not every case was traced, and none was run. |
 | Over 400 links and anchors, the journal's too | None is broken. |
 | The changelog's figure for erasures | The journal has its run. |
-| "Results of 0.2.0 to check", against the titles of over 300 new bug files. About 40 that touch results were read, most in part. | Eight rows were missing. The merged weight and the byte-order mark were seen again on 0.2.0; the others come from reading. |
+| "Results of 0.2.0 to check", against the titles of over 300 new bug files. About 40 that touch results were read, most in part. | Nine rows were missing. The merged weight and the byte-order mark were seen again on 0.2.0; the others come from reading. |
 
 - The README said that only a job's stream passes `max_errors` in a stall. A sweep's does too.
 - The catalog's page bounded every racing transaction, but [streams without sizes](bug-a_stream_without_sizes_takes_room.md) aren't bounded.
