@@ -156,6 +156,40 @@ def test_a_tail_of_heavy_weights_flattens_no_light_ones(heaviest, erased):
     assert errors[0] <= 1.4 * errors[1] + 20
 
 
+def errors_of_both(checks, faults, weights):
+    """Seamgrid's and PyMatching's, in the same 3,000 shots. The weights are log-odds."""
+    flips = (np.random.default_rng(1).random((3000, len(weights))) < 1 / (1 + np.exp(weights))).astype(float)
+    events, truth = (flips @ checks.T % 2).astype(np.uint8), flips @ faults.T % 2
+    decoders = (
+        each.Matching.from_check_matrix(checks, weights, faults_matrix=faults) for each in (sg, pymatching)
+    )
+    return [(decoder.decode_batch(events) != truth).any(axis=1).sum() for decoder in decoders]
+
+
+@pytest.mark.parametrize("spread", [0, 0.2])
+@pytest.mark.parametrize(("chance", "bias"), [(0.3, 1000), (0.2, 10_000), (0.35, 10_000)])
+def test_a_biased_code_keeps_the_ratio_of_its_two_weights(chance, bias, spread):
+    """The XZZX code on a torus of 11 by 12, whose likely errors join the checks in one ring."""
+    same, qubits = np.eye(132, dtype=np.uint8), np.arange(132)
+    checks = np.hstack([same + np.roll(same, step, axis=0) for step in (1, 11)])
+    faults = np.array([np.r_[qubits >= 131, qubits >= 121], np.repeat([0, 1], 132)], np.uint8)
+    weights = np.log(1 / np.repeat([chance, chance / bias], 132) - 1)
+    weights *= np.exp(np.random.default_rng(2).uniform(-spread, spread, 264))
+    ours, theirs = errors_of_both(checks, faults, weights)
+    assert ours <= 1.5 * theirs + 20
+
+
+@pytest.mark.parametrize("marked", [0.02, 0.2])
+def test_heavy_marks_make_no_erasure_costly(marked):
+    line, between = np.eye(6, 7) + np.eye(6, 7, 1), np.eye(5, 4) + np.eye(5, 4, -1)
+    plane = np.hstack([np.kron(line, np.eye(7)), np.kron(np.eye(6), line.T)])
+    checks = np.hstack([np.kron(np.eye(5), plane), np.kron(between, np.eye(42))]).astype(np.uint8)
+    faults = np.r_[np.tile(np.arange(85) < 7, 5), np.zeros(168)].astype(np.uint8)[None]
+    weights = np.random.default_rng(2).choice([0, 3.8, 85], 593, p=[0.08, 0.92 - marked, marked])
+    ours, theirs = errors_of_both(checks, faults, weights)
+    assert ours <= 1.4 * theirs + 20
+
+
 def test_a_doubtful_leap_keeps_signs_and_far_heavier_marks():
     graph = sg.Decoder()
     for node in range(40):

@@ -14,6 +14,7 @@ _HEAVIEST_KEPT = 20.99  # The compiler may leave out an edge that weighs over 21
 _LEAST_COMPILED, _MOST_COMPILED = 2, 100  # The compiler adds the first to every weight.
 _COMPILED_STEP = _HEAVIEST_KEPT / (_MOST_COMPILED - _LEAST_COMPILED)  # In log-odds, when the range is full.
 _LEAP = 12  # Weights that lie further apart are of different kinds.
+_RANGE = _MOST_COMPILED / _LEAST_COMPILED
 _HUGE_LEAP = 10_000  # Erasures that differ lie closer than this to the other weights.
 # The heaviest compiled weight below a doubtful leap. Less blurs the ratios, and more makes erasures costly.
 _TOP_OF_JOINED, _TOP_OF_SCATTERED = 15, 10
@@ -54,6 +55,8 @@ def _fit(sizes: Sizes) -> Fit:
 
 def _in_proportion(sizes: Sizes, joining: float) -> Fit:
     scale, limit = _JOINING_LOG_ODDS / joining, _LEAP * joining
+    if heavy := _heavy_class(list(sizes.values()), joining):
+        scale, limit = _HEAVIEST_KEPT / statistics.median_high(heavy), max(limit, heavy[-1])
     erased = {node for ends, size in sizes.items() if _LEAP * size < joining for node in ends}
     ordinary = {ends: size for ends, size in sizes.items() if joining <= _LEAP * size and size <= limit}
     if 3 * sum(map(erased.issuperset, ordinary)) > len(ordinary):
@@ -62,6 +65,18 @@ def _in_proportion(sizes: Sizes, joining: float) -> Fit:
     return lambda size: (
         min(scale * size, _HEAVIEST_KEPT) if size <= limit else max(scale * size, 4 * _HEAVIEST_KEPT)
     )
+
+
+def _heavy_class(sizes: list[float], joining: float) -> list[float]:
+    """Weights past the cap that are worth a smaller scale, as under biased noise.
+
+    They are a tenth of all, and few lie far below the joining weight, where that scale blurs the ratios.
+    """
+    if not sizes or 2 * sizes[len(sizes) // 10] < joining:
+        return []
+    reach = _LEAP if _LEAP * sizes[0] < joining else _RANGE  # Erasures must stay cheap.
+    heavy = [size for size in sizes if _HEAVIEST_KEPT / _JOINING_LOG_ODDS < size / joining <= reach]
+    return heavy if 10 * len(heavy) >= len(sizes) else []
 
 
 def _across_doubtful_leap(below: float, top: int, above: float) -> Fit:
