@@ -193,9 +193,8 @@ Index Writer::end_of_next_append(const Follower& follower) const {
 }
 
 uint64_t Writer::window() const {
-  const double stretched =
-      (kAppendBytes + lately_committed_) * (1 + to_seconds(stretch_) / to_seconds(kWindowTime));
-  return std::min<uint64_t>(kWindowBytes, static_cast<uint64_t>(stretched));
+  const double stretched = lately_committed_ * (1 + to_seconds(stretch_) / to_seconds(kWindowTime));
+  return std::min<uint64_t>(kWindowBytes, kAppendBytes + static_cast<uint64_t>(stretched));
 }
 
 uint64_t Writer::cost_before(Index index) const {
