@@ -188,13 +188,37 @@ class Absence {
     require(world_.run_until(1s, [&] { return nodes_[0].is_whole(); }), "the node doesn't catch up");
   }
 
+  /// The same for a stream that an earlier release opened, so that no replica knows a resumption.
+  void lose_only_disks_after_upgrade() {
+    move({0, 1, 2, 3, 4});
+    write(1, 100);
+    for (Node& node : nodes_) {
+      node.crash();
+      node.hears_resumptions = false;
+      save_without(&Votes::resumption, node.platter);
+      node.start();
+      world_.run_for(5s);
+    }
+    for (Node& node : nodes_) node.hears_resumptions = true;
+    nodes_[0].crash();
+    write(8, 50);
+    confirm();
+    for (const NodeId id : kOthers) {
+      nodes_[id].crash();
+      put_back(id, Platter());
+      catch_up(id);
+    }
+    come_back();
+    require(world_.counters["journal copied aside"] == 0, "a loss is reported that never was");
+  }
+
   /// The node is upgraded, and the stream is read past its end meanwhile. Returns whether it reports that.
   bool reports_after_upgrade(bool misses_recovery) {
     write(1, 100);
     if (misses_recovery) nodes_[0].crash();
     recover();
     nodes_[0].crash();
-    save_as_earlier_release(nodes_[0].platter);
+    save_without(&Votes::checked_after, nodes_[0].platter);
     write(3, 50);
     confirm();
     nodes_[0].start();
@@ -247,11 +271,12 @@ class Absence {
     world_.run_for(10s);
   }
 
-  void save_as_earlier_release(Platter& platter) {
+  /// As an earlier release would.
+  void save_without(std::optional<uint64_t> Votes::*field, Platter& platter) {
     SimulatedDisk disk(world_, platter, [](const auto& action) { action(); });
     Store store(cluster_.options.service, disk, {[] {}, [](const std::string& /*reason*/) {}});
     Replica& replica = *store.find(stream_);
-    replica.votes.checked_after = {};
+    replica.votes.*field = {};
     store.save_state(replica);
     store.flush();
     world_.run_for(1s);
@@ -328,6 +353,10 @@ TEST(Simulation, NamesTheRoundsOfAReplicaThatReturnsAfterItsPeersCaughtUp) {
 }
 
 TEST(Simulation, NamesNoStreamWhoseReplicasLostTheirDisksOneAtATime) { play(&Absence::lose_only_disks); }
+
+TEST(Simulation, NamesNoEarlierReleasesStreamWhoseReplicasLostTheirDisksOneAtATime) {
+  play(&Absence::lose_only_disks_after_upgrade);
+}
 
 TEST(Simulation, DoubtsAnEarlierReleasesJournalOnlyIfItMissedARecovery) {
   for (uint64_t seed = 0; seed < 10; ++seed) {

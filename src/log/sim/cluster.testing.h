@@ -69,7 +69,8 @@ class Node final : public Host {
   std::function<Time()> other_traffic = [] { return Time(); };
   /// Whether it notes its stamp beside the journal, where a test that replaces `platter` leaves it be.
   bool notes_stamp = false;
-  bool disk_is_full = false;  ///< From its next start.
+  bool hears_resumptions = true;  ///< False as in an earlier release.
+  bool disk_is_full = false;      ///< From its next start.
 
  private:
   struct Reader {

@@ -62,6 +62,15 @@ void count_reply(World& world, const Reply& reply) {
   }
 }
 
+PeerMessage without_resumption(PeerMessage message) {
+  std::visit(
+      [](auto& body) {
+        if constexpr (requires { body.summary; }) body.summary.resumption.reset();
+      },
+      message);
+  return message;
+}
+
 }  // namespace
 
 Node::Node(Cluster& cluster, NodeId id) : cluster_(cluster), world_(cluster.world), id_(id) {}
@@ -249,7 +258,9 @@ void Node::send_to_peer(NodeId node, const PeerMessage& message) {
   cluster_.peer_messages += std::holds_alternative<Hello>(message) ? 0 : 1;
   const auto transmit = [&cluster = cluster_, id = id_, node, message = carried(world_, message)] {
     cluster.world.transmit(id, node, [&peer = cluster.nodes[node], id, message] {
-      peer.run([&peer, id, message] { peer.receive(id, message); });
+      peer.run([&peer, id, message] {
+        peer.receive(id, peer.hears_resumptions ? message : without_resumption(message));
+      });
     });
   };
   if (link_bytes_per_s == 0) return transmit();

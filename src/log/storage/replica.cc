@@ -18,7 +18,7 @@ bool Replica::holds(const Mark& mark) const {
 
 bool Replica::may_be_forsaken_by(const Summary& other) const {
   if (standing == Standing::kLost) return false;  // What an old disk last saw of its peers proves nothing.
-  if (votes.resumption && votes.resumption == other.resumption) return false;
+  if (votes.resumption == other.resumption) return false;
   return votes.placement.has_quorum([&](NodeId node) { return contains(votes.gone_back, node); });
 }
 
