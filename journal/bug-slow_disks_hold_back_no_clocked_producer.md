@@ -19,3 +19,6 @@ failing without the stretch, and `CoreTest.ALinksRoundTripIsItsShortestThoughPin
 s a case, at 300 shots/s, a stream was at most 2.3 s behind at a round trip of 0.7 s and 5.0 s at 1.2 s, and then level with
 0.2.0's client. At 1,500 shots/s, which is near the bound of 8 MiB, it stayed 2.2 to 3.4 s behind on slow disks, against 1.2 to
 1.9 s. It caught up in 10 s at a round trip of 0.7 s, and neither client did at 1.2 s.
+
+**Later:** Those figures are from before the stretch was [cut back](bug-a_job_catches_up_on_slow_disks_and_links.md). The script's producer was then 3.6 s behind, where it
+allows 4. Long round trips weren't measured again.

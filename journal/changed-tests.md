@@ -154,3 +154,7 @@ Models that wrote none of the code gave these verdicts.
 | `RacingPlans.*` replaces `Plans.CreateNoStreamNearItsLimitBesideANewOneOfUnknownSize` | **Narrower**: every record had sizes. `PlansBesideAStreamWithoutSizes.*` has the old cases again. The program [fails one](bug-a_stream_without_sizes_takes_room.md), which is marked as expected to. |
 | `HeldStreamsTest.ANewStreamTakesRoomWhileItsModelIsStillSought` | **Narrower** in the same way. `ANewStreamWithoutSizesTakesRoomWhileItsModelIsStillSought` has the old checks again. The program fails two, which are marked too. |
 | The script `tiny_streams_that_race_a_large_one_keep_within_a_users_limit` is gone | **Narrower**: unit tests replace it, and none on real nodes. |
+
+A model that wrote none of them found the rewritten `Rebuild.KeepsARevocationThatIsKnownToBeNoMembers` as strict as before. It found the successor of
+`a_late_disks_revocation_holds_while_a_new_member_is_down.py` **weaker**: it probes one node's control port, where the script probed three ports on three nodes. No test pins
+restore seed 91113. That script and that seed each passed once on a13bfb5.

@@ -72,3 +72,16 @@ With the writer's shorter window and the lending of unclocked windows, and no wa
 | 30c2c81 | 1 | 22.0 | 37 | 201 | 23.7 | 79 | 212 |
 
 That is about 3% more CPU. Over both tables, two of the fixed builds' seven jobs had a stream at 79 ms, and none of f6cc9c6's passed 42. The cause wasn't traced.
+
+With the stretched window, resumption numbers and the cap on draws, and no warm-up:
+
+| Build, in order | Waited, s | Sweep: p99, ms | Worst stream | CPU, s | Job: p99, ms | Worst stream | CPU, s |
+|---|---|---|---|---|---|---|---|
+| f6cc9c6 | 8 | 23.7 | 51 | 205 | 16.8 | 28 | 207 |
+| bc79c93 | 12 | 21.8 | 37 | 200 | 19.8 | 35 | 227 |
+| f6cc9c6 | 19 | 25.7 | 40 | 210 | 17.3 | 27 | 216 |
+| bc79c93 | 1 | 21.8 | 32 | 198 | 17.4 | 28 | 215 |
+| f6cc9c6 | 21 | 22.4 | 41 | 201 | 25.0 | 37 | 230 |
+| bc79c93 | 1 | 22.5 | 33 | 203 | 17.3 | 28 | 216 |
+
+The two are level within these runs' spread, though f6cc9c6 met the busier host. The window was made smaller afterwards, and that wasn't timed.
