@@ -158,3 +158,6 @@ Models that wrote none of the code gave these verdicts.
 A model that wrote none of them found the rewritten `Rebuild.KeepsARevocationThatIsKnownToBeNoMembers` as strict as before. It found the successor of
 `a_late_disks_revocation_holds_while_a_new_member_is_down.py` **weaker**: it probes one node's control port, where the script probed three ports on three nodes. No test pins
 restore seed 91113. That script and that seed each passed once on a13bfb5.
+
+`test_recover_works_after_the_administrators_certificate_was_renewed` failed once under load. It ran `recover --yes` before its third node listened, and `recover` rightly said
+that a stream waits for that node. It now waits until all three answer, and asserts the same.

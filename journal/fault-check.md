@@ -830,6 +830,38 @@ that it read, and 3 broken, and left 53 to [the manual's reader](manual-check.md
 | The same with `--change_machines`, seeds 91101 to 91130 | b9e7b43 | [One `recover` timed out](bug-recover_ends_after_two_histories_and_a_replacement.md). |
 | `scripts/upgrade-test --scale 0.02`, from f6cc9c6 with a job, and from e471366 | 5aadf4f | Nothing was lost. On a loaded machine, the second's p99 lag was 41 s. |
 
+## The last check
+
+The last product code is dde84f5. It differs from 6c3d018 by one condition, for streams of 0.2.0. All ran on one machine, at a load of 100 to 490 on 32 cores, so no latency was judged.
+
+A model that wrote none of the code repeated the record on 6c3d018, with seeds 57392366 and 28091064, and disks in memory. Its checker caught all 15 planted errors.
+
+| Run | Nodes | Faults | Acknowledged rounds | Jobs | Violations |
+|---|---|---|---|---|---|
+| Plain | 5 | 29 | 664,594 | 22 | 0 |
+| Old and cut journals | 3 | 16 | 660,167 | 19 | 0 |
+| Moves | 8 and 6 | 19 | 659,364 | 14 | 0 |
+| Cells | 9 | 18 | 659,331 | 14 | 0 |
+| Faults in mid-move | 9 | 20 | 661,205 | 20 | 0 |
+| Upgrades from 0.2.0 | 5 | 29 | 1,322,621 | 22 | 0 |
+| Both releases together, the first seed only | 5 | 10 | 658,117 | 6 | 0 |
+
+The second seed's mixed run was stopped for time, unchecked. Three more runs caught up after each of three faults on capped links, in 4 to 46 s, but once in 113 s, which had taken 13 s before.
+Of 280 promises, this record found 34 held and 46 held in part, and didn't judge 200.
+
+| Check | Build | Result |
+|---|---|---|
+| `scripts/faults restores`, seeds 94101 to 94150, and K8's eight | dde84f5 | 0 violations |
+| The same with `--change_machines`, seeds 95101 to 95150 | dde84f5 | 0 violations |
+| `scripts/upgrade-test --scale 0.02`, from f6cc9c6 with a job, and from e471366 | dde84f5 | Nothing was lost. The p99 lags were 0.2 s and 48 s. |
+| The scripts of the known lost data and wrong answers | dde84f5 | All pass. |
+| The random operator, restores, jobs and rival clients, with one or two fresh seeds each | 6c3d018 | All passed. No rival replaced a shot. |
+| `night.toml` as a job at a small scale, with 13 faults, beside an undisturbed one | 6c3d018 | **Unfinished:** both were stopped at 765 of 1,200 s, for lack of disk. 15 million rounds each, with none wrong, missing or refused. The slowest streams' saved counts trailed by 117 s and 14 s. |
+| The same for 90 s, with 3 faults | a13bfb5 | The counts agreed exactly. |
+
+A first start of the fault runner, the restores and the known bugs' scripts on 6c3d018 was stopped after four minutes, since it overloaded the machine. No failure had been printed.
+Not repeated: 100 more restore seeds, and the dense windows on chains. `scripts/faults run`, in full and with `replicas = 3`, hadn't ended when this was written.
+
 ## What the first ten found
 
 | Finding | State |

@@ -250,7 +250,12 @@ def test_recover_works_after_the_administrators_certificate_was_renewed(make_clu
                 disk(cluster, node),
             ]
             stack.callback(stack.enter_context(subprocess.Popen([*words, "--units", "1"])).terminate)
-        wait_until(lambda: "is to be rebuilt" in cluster.run("recover", check=False).stdout)
+
+        def would_rebuild_from_all() -> bool:
+            plan = cluster.run("recover", check=False).stdout
+            return "is to be rebuilt" in plan and "No answer from" not in plan
+
+        wait_until(would_rebuild_from_all)
         cluster.run("recover", "--yes")
         check(cluster, "stream", 1)
 
