@@ -842,7 +842,7 @@ A model that wrote none of the code repeated the record on 6c3d018, with seeds 5
 | Old and cut journals | 3 | 16 | 660,167 | 19 | 0 |
 | Moves | 8 and 6 | 19 | 659,364 | 14 | 0 |
 | Cells | 9 | 18 | 659,331 | 14 | 0 |
-| Faults in mid-move | 9 | 20 | 661,205 | 20 | 0 |
+| Power losses with an old disk | 9 | 20 | 661,205 | 20 | 0 |
 | Upgrades from 0.2.0 | 5 | 29 | 1,322,621 | 22 | 0 |
 | Both releases together, the first seed only | 5 | 10 | 658,117 | 6 | 0 |
 
