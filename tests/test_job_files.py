@@ -25,6 +25,10 @@ def start(cluster: Cluster, node: int) -> None:
     subprocess.run(["setsid", "--fork", PROGRAM, "node", *map(str, where), "--units", "1"], check=True)
 
 
+def answers(cluster: Cluster, node: int) -> bool:
+    return cluster.node(node)["state"] not in ("stopped", "unreachable")
+
+
 def pieces(cluster: Cluster, node: int) -> dict[str, bytes]:
     """Nothing for one that goes meanwhile."""
     try:
@@ -152,7 +156,7 @@ def test_recover_brings_back_the_job_of_a_node_that_was_away(cluster: Cluster, t
     (tmp_path / "copy").rename(cluster.directory / "node0")
     for node in 0, 1:
         start(cluster, node)
-    wait_until(lambda: all(cluster.node(node)["pid"] for node in (0, 1)))
+    wait_until(lambda: all(answers(cluster, node) for node in (0, 1)))
     cluster.run("recover", "--yes")
     cluster.up()
     assert "seamgrid recover" in cluster.node(2)["problem"]
@@ -189,7 +193,7 @@ def test_recover_keeps_the_fuller_of_a_runs_two_results(
     (tmp_path / "copy").rename(cluster.directory / "node0")
     for node in 0, 1:
         start(cluster, node)
-    wait_until(lambda: all(cluster.node(node)["pid"] for node in (0, 1)))
+    wait_until(lambda: all(answers(cluster, node) for node in (0, 1)))
     cluster.run("recover", "--yes")
     second = cancel()
     cluster.up()

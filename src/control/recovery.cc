@@ -298,8 +298,8 @@ ClusterStatus status_to_judge(const std::function<ClusterStatus()>& status) {
     for (const auto& [id, node] : now.nodes) {
       if (node.reply) heard.insert(id);
     }
-    const auto was_heard = [&](NodeId id) { return heard.contains(id); };
-    if (is_past_doubt(now) && std::ranges::none_of(silent_nodes(now), was_heard)) break;
+    const auto is_awaited = [&](NodeId id) { return heard.contains(id) || !catalog_is_sound(now); };
+    if (is_past_doubt(now) && std::ranges::none_of(silent_nodes(now), is_awaited)) break;
     std::this_thread::sleep_for(kPollPeriod);
   }
   return now;

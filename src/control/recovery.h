@@ -37,7 +37,8 @@ RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
                             std::map<NodeId, Answer<NodeStatus>> unknown, uint64_t base);
 
 /// Asks, for a limited time, until the nodes know whether they are stuck. A node restarts to take another
-/// history's catalog, so it also waits for one that has answered and then falls silent.
+/// history's catalog, so it also waits for one that has answered and then falls silent. Unless the catalog is
+/// sound it waits for every node, since one that is only starting may have the newest data.
 ClusterStatus status_to_judge(const std::function<ClusterStatus()>& status);
 
 /// `seamgrid recover`: brings a cluster back with what its disks hold, when a majority's data is old or gone.

@@ -24,6 +24,19 @@ TEST(Recovery, WaitsForANodeThatRestartsWhileItLooks) {
   EXPECT_TRUE(judged.nodes.at(2).reply->settled);
 }
 
+TEST(Recovery, WaitsForStartingNodesBeforeItRebuildsWithoutThem) {
+  NodeId asked = 0;
+  const ClusterStatus judged = status_to_judge([&] {
+    ClusterStatus status;
+    for (const NodeId id : {0, 1, 2}) status.nodes[id].reply = std::nullopt;
+    for (NodeId id = 0; id <= asked; ++id) status.nodes.at(id).reply = NodeStatus{};
+    ++asked;
+    return status;
+  });
+  for (const auto& [id, node] : judged.nodes) EXPECT_TRUE(node.reply) << id;
+  EXPECT_EQ(asked, 3U);
+}
+
 TEST(Recovery, WaitsForNoNodeThatWasSilentAllAlong) {
   size_t asked = 0;
   status_to_judge([&] {
