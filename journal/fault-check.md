@@ -860,7 +860,7 @@ Of 280 promises, this record found 34 held and 46 held in part, and didn't judge
 | The same for 90 s, with 3 faults | a13bfb5 | The counts agreed exactly. |
 
 A first start of the fault runner, the restores and the known bugs' scripts on 6c3d018 was stopped after four minutes, since it overloaded the machine. No failure had been printed.
-Not repeated: 100 more restore seeds, and the dense windows on chains. `scripts/faults run`, in full and with `replicas = 3`, hadn't ended when this was written.
+Not repeated: 100 more restore seeds, and the dense windows on chains. On dde84f5, `scripts/faults run` had no violation in its 90 faults with TLS, or in 36 with `replicas = 3`. Nor had K8's four seeds with `--change_machines`.
 
 ## What the first ten found
 
