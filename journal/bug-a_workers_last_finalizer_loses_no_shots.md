@@ -11,6 +11,6 @@ task that put back "the old" SIGTERM handler removed ours, of which Python knows
 
 **Cost:** One system call for each append, in workers only.
 
-**Left open:** [A handler that is put back after the last append](bug-a_worker_saves_though_it_puts_back_a_handler.md).
+**Later:** [A handler that is put back after the last append](bug-a_worker_saves_though_it_puts_back_a_handler.md) got a fix of its own.
 
 **What failed:** Saving only last lost the shots when an earlier finalizer exited, as a tester showed. It now saves at priority 0 too. The same test has that case, seen failing.

@@ -61,7 +61,8 @@ def test_a_worker_saves_what_its_thread_appends_after_its_run(cluster_file, open
 
 
 WORKERS = """
-import contextlib, multiprocessing, os, pathlib, signal, threading
+import contextlib, ctypes, multiprocessing.util, os, pathlib, signal, sys, threading
+from signal import signal as set_handler
 import numpy as np, seamgrid as sg
 
 def open_stream():
@@ -90,51 +91,91 @@ def feed_after_another_handler():
     signal.signal(signal.SIGTERM, signal.signal(signal.SIGTERM, print))
     feed()
 
+def feed_under_another_handler():
+    old = set_handler(signal.SIGTERM, print)
+    open_stream()
+    feed()
+    set_handler(signal.SIGTERM, old)
+    assert signal.getsignal(signal.SIGTERM) is signal.SIG_DFL
+
+def feed_after_native_code_resets_sigterm():
+    ctypes.CDLL(None).signal(signal.SIGTERM, None)
+    feed()
+
+def get_sigterm_while_resetting_it():
+    def after_each_call(frame, event, function):
+        if event == "c_return" and function.__name__ == "signal":
+            os.kill(os.getpid(), signal.SIGTERM)
+
+    open_stream()
+    feed()
+    sys.setprofile(after_each_call)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    threading.Event().wait()
+
 def feed_in_a_finalizer():
     multiprocessing.util.Finalize(None, feed, exitpriority=-1)
 
 def feed_before_a_finalizer_exits():
-    multiprocessing.util.Finalize(None, os._exit, [0], exitpriority=-1)
+    multiprocessing.util.Finalize(None, END_AT_ONCE, [0], exitpriority=-1)
     feed()
 
+def feed_in_a_finalizer_that_exits():
+    multiprocessing.util.Finalize(None, lambda: sys.exit(feed()), exitpriority=1)
+
+def open_in_a_finalizer():
+    multiprocessing.util.Finalize(None, lambda: (open_stream(), feed()), exitpriority=-1)
+
+def open_in_a_finalizer_in_newer_order():
+    open_in_a_finalizer()
+    threading._shutdown()
+
+END_AT_ONCE = os._exit
 if __name__ != "__main__" and os.environ["OPENS"] == "on import":
     open_stream()
 if __name__ == "__main__":
     multiprocessing.set_forkserver_preload([])
     context = multiprocessing.get_context(os.environ["METHOD"])
+    task = globals()[os.environ["TASK"]]
     if os.environ["ENDS"].startswith("pool"):
-        with context.Pool(1, None if os.environ["OPENS"] == "on import" else open_stream) as pool:
-            if "finalizer" in os.environ["ENDS"]:
-                exits = "exits" in os.environ["ENDS"]
-                pool.apply(feed_before_a_finalizer_exits if exits else feed_in_a_finalizer)
+        with context.Pool(1, open_stream if os.environ["OPENS"] == "at start" else None) as pool:
+            pool.apply(task)
+            if os.environ["ENDS"] == "pool is joined":
                 pool.close()
                 pool.join()
-            else:
-                pool.apply(feed if os.environ["ENDS"] == "pool" else feed_after_another_handler)
     else:
-        worker = context.Process(target=feed if os.environ["ENDS"] == "process" else work_in_newer_order)
+        worker = context.Process(target=task)
         worker.start()
         worker.join()
 """
 
 
 @pytest.mark.parametrize(
-    ("method", "opens", "ends"),
+    ("method", "opens", "task", "ends"),
     [
-        ("forkserver", "on import", "process"),
-        ("fork", "at start", "pool"),
-        ("spawn", "on import", "pool"),
-        ("fork", "at start", "pool, with a finalizer"),
-        ("fork", "at start", "pool, with a finalizer that exits"),
-        ("fork", "at start", "pool, after another handler"),
-        ("fork", "at start", "threads first"),
+        ("forkserver", "on import", "feed", "process"),
+        ("fork", "at start", "feed", "pool is left"),
+        ("spawn", "on import", "feed", "pool is left"),
+        ("fork", "at start", "feed_in_a_finalizer", "pool is joined"),
+        ("fork", "at start", "feed_before_a_finalizer_exits", "pool is joined"),
+        ("fork", "at start", "feed_in_a_finalizer_that_exits", "pool is joined"),
+        ("fork", "at start", "feed_after_another_handler", "pool is left"),
+        ("fork", "at start", "feed_after_native_code_resets_sigterm", "pool is left"),
+        ("fork", "in the task", "get_sigterm_while_resetting_it", "process"),
+        ("fork", "in the task", "feed_under_another_handler", "pool is left"),
+        ("spawn", "in the task", "feed_under_another_handler", "pool is left"),
+        ("fork", "in the task", "work_in_newer_order", "process"),
+        ("fork", "in the task", "open_in_a_finalizer", "process"),
+        ("spawn", "in the task", "open_in_a_finalizer", "process"),
+        ("forkserver", "in the task", "open_in_a_finalizer_in_newer_order", "process"),
     ],
 )
-def test_a_worker_waits_for_a_slow_node_however_it_ends(make_cluster, tmp_path, method, opens, ends):
+def test_a_worker_waits_for_a_slow_node_however_it_ends(make_cluster, tmp_path, method, opens, task, ends):
     cluster = make_cluster(1, "--units", 1)
     node = cluster.node(0)["pid"]
     (tmp_path / "main.py").write_text(WORKERS)
-    settings = {"FILE": str(cluster.file), "NODE": str(node), "METHOD": method, "OPENS": opens, "ENDS": ends}
+    settings = {"FILE": str(cluster.file), "NODE": str(node), "METHOD": method}
+    settings |= {"OPENS": opens, "TASK": task, "ENDS": ends}
     with subprocess.Popen(
         [sys.executable, tmp_path / "main.py"], env=os.environ | settings, stdout=subprocess.PIPE, text=True
     ) as script:

@@ -4,9 +4,10 @@ import atexit
 import functools
 import multiprocessing.util
 import os
+import signal
 import sys
 import threading
-from typing import Protocol, Self
+from typing import Any, NoReturn, Protocol, Self
 
 from seamgrid import _core
 
@@ -54,34 +55,60 @@ def _register(process: int) -> None:
 
 
 def _register_in_worker() -> None:
-    """A forked worker ends without running `atexit`, and a pool that is left ends its workers by SIGTERM."""
+    """A forked worker ends by `os._exit`, and a pool that is left ends its workers by SIGTERM."""
     _core.save_streams_on_sigterm()
+    _save_before_os_exit()
+    _keep_saving_at_default_action()
     # Its own finalizers may append, or end the run of finalizers by exiting.
     for priority in (0, -sys.maxsize):
         multiprocessing.util.Finalize(None, _save_after_threads, exitpriority=priority)
     if multiprocessing.util.is_exiting():
-        _save_after_threads()
+        atexit.register(_core.save_all_streams)
 
 
 def _save_after_threads() -> None:
-    """A worker may wait for its threads, which may still append, only after it has run its finalizers.
-
-    Newer Pythons wait first. Their main thread then counts as ended, and they await no further thread.
-    """
-    main = threading.main_thread()
-    if threading.current_thread() is main and (not main.is_alive() or _awaited_threads() == [main]):
-        _core.save_all_streams()
+    """Older Pythons wait for a worker's threads, which may still append, only after its finalizers."""
+    others = set(threading.enumerate()) - {threading.current_thread()}
+    if any(each.is_alive() and not each.daemon for each in others):
+        atexit.register(_core.save_all_streams)  # A spawned worker ends by that, and not by `os._exit`.
     else:
-        _Saver(name="seamgrid-saver", daemon=False).start()
-
-
-class _Saver(threading.Thread):
-    def run(self) -> None:
-        while threads := _awaited_threads():
-            threads[0].join()
         _core.save_all_streams()
 
 
-def _awaited_threads() -> list[threading.Thread]:
-    threads = threading.enumerate()
-    return [each for each in threads if each.is_alive() and not each.daemon and not isinstance(each, _Saver)]
+@functools.cache  # A forked child inherits the wrapper.
+def _save_before_os_exit() -> None:
+    """That call is the only step that follows all of a worker's finalizers and threads, in every Python."""
+    os_exit = os._exit
+
+    def save_and_exit(status: int) -> NoReturn:
+        try:
+            if multiprocessing.util.is_exiting():
+                _core.save_all_streams()
+        finally:
+            os_exit(status)
+
+    os._exit = save_and_exit
+
+
+class _DefaultAction(int):
+    """It reads as `SIG_DFL`, but Python sets it as a handler. So SIGTERM is never left without one."""
+
+    def __call__(self, *_: object) -> None:
+        _core.take_over_sigterm()
+        signal.raise_signal(signal.SIGTERM)
+
+
+@functools.cache
+def _keep_saving_at_default_action() -> None:
+    """Python takes our handler of SIGTERM for the default action, so setting that must bring it back."""
+    builtin: Any = sys.modules["_signal"]  # `signal.signal` looks here on each call, however it was imported.
+    set_handler = builtin.signal
+
+    def set_handler_or_ours(number: int, handler: object, /) -> object:
+        if number != signal.SIGTERM or handler != signal.SIG_DFL:
+            return set_handler(number, handler)
+        old = set_handler(number, _DefaultAction(signal.SIG_DFL))
+        _core.take_over_sigterm()
+        return old
+
+    builtin.signal = set_handler_or_ours

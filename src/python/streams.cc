@@ -36,6 +36,7 @@ void bind_streams(nb::module_& module) {
           nb::arg("already_raising"));
   module.def("save_all_streams", [] { wait_without_raising(save_all_streams); });
   module.def("save_streams_on_sigterm", &save_streams_on_sigterm);
+  module.def("take_over_sigterm", &take_over_sigterm);
   module.def("keep_saving_on_sigterm", &keep_saving_on_sigterm);
   bind_producer(module);
   bind_consumer(module);

@@ -41,11 +41,13 @@ void save_streams_on_sigterm() {
   keep_saving_on_sigterm();
 }
 
+void take_over_sigterm() { std::signal(SIGTERM, on_sigterm); }
+
 void keep_saving_on_sigterm() {
   if (saving_process == 0) return;
   struct sigaction current {};
   sigaction(SIGTERM, nullptr, &current);
-  if (current.sa_handler == SIG_DFL) std::signal(SIGTERM, on_sigterm);
+  if (current.sa_handler == SIG_DFL) take_over_sigterm();
 }
 
 }  // namespace seamgrid

@@ -5,8 +5,10 @@ namespace seamgrid {
 /// From now on, SIGTERM first saves this process's streams, and then ends it as it would have. It needs no
 /// GIL, so it works whatever Python is doing. It does nothing if the program handles or ignores that signal.
 void save_streams_on_sigterm();
-/// Python knows nothing of that handler, so a program that puts back "the old one" removes it. Call this
-/// before taking anything that must be saved.
+/// Sets that handler in place of any other.
+void take_over_sigterm();
+/// Native code that puts back the default action removes that handler. Call this before taking anything that
+/// must be saved.
 void keep_saving_on_sigterm();
 
 }  // namespace seamgrid
