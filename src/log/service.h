@@ -46,6 +46,8 @@ class Host {
   virtual uint64_t journal_room() const { return UINT64_MAX; }
   /// When anything but a sign of life last came from that client.
   virtual Time last_delivery(ClientId /*client*/) const { return {}; }
+  /// While it does, it can't tell whether a writer has gone.
+  virtual bool turns_clients_away() const { return false; }
   /// Whether the stream is temporary, and this node has long heard nothing from its clients.
   virtual bool is_unused(StreamId /*stream*/) const { return false; }
   /// The stream's `view` has changed, or a `read` that came back empty may now succeed.

@@ -125,6 +125,15 @@ class Node::State final : roundlog::Host {
 
   bool has_model(StreamId stream) const override { return streams_.has_model(stream); }
 
+  bool turns_clients_away() const override { return parts_.turns_clients_away(); }
+
+  /// Those who were turned away may have come for any of them.
+  void keep_temporary_streams(Time now) {
+    for (const auto& [id, record] : control_.catalog().streams) {
+      if (record.temporary) streams_.use(id, now);
+    }
+  }
+
   bool is_unused(StreamId stream) const override { return streams_.is_unused(stream); }
 
   void delete_if_abandoned(const HeldStream& stream) {
@@ -310,6 +319,7 @@ class Node::State final : roundlog::Host {
     if (ticks_ % kTicksPerSlowTick == 0) {
       for (const auto& [id, session] : sessions_) session->tick(now);
       std::erase_if(sessions_, [](const auto& entry) { return entry.second->closed(); });
+      if (turns_clients_away()) keep_temporary_streams(now);
       streams_.tick(now);
       machine_.set_least_period(turn_clock_.period(now));
       moves_.review(now);

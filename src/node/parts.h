@@ -39,6 +39,8 @@ struct Parts {
   /// node's word that a stream has gone, so the node doesn't give it before then.
   const bool& catalog_was_current;
 
+  /// The saved catalog may be from before a certificate was revoked, or issued. Clients try again.
+  bool turns_clients_away() const { return !cluster.credentials.empty() && !catalog_was_current; }
   bool is_deleted(StreamId stream) const { return catalog_was_current && control.catalog().deleted(stream); }
 };
 

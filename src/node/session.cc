@@ -208,9 +208,7 @@ void Session::dispatch(wire::ToNode& message) {
 
 void Session::handle(const wire::Hello& hello) {
   const std::string& certified = channel_.connection()->peer_name();
-  // The saved catalog may be from before this certificate was revoked, or issued. The client tries again.
-  if (!parts_.cluster.credentials.empty() && !parts_.catalog_was_current && !is_a_nodes(certified))
-    return channel_.close();
+  if (parts_.turns_clients_away() && !is_a_nodes(certified)) return channel_.close();
   is_stranger_ = hello.from && !hello.borrows_units && parts_.control.is_awaited_node(certified);
   const Caller caller = is_stranger_ ? Caller{Caller::Role::kNode, std::string(kAdministratorName)}
                                      : parts_.control.identify(certified);

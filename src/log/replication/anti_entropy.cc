@@ -20,6 +20,8 @@ constexpr Duration kCursorWriterSilentAfter = 2s;
 constexpr Duration kLongestQueue = 10s;
 /// Twice the time between a live writer's keep-alives.
 constexpr Duration kSoonestSeal = 2s;
+/// The most that a node vouches for while it turns clients away: enough to recover a tail, but not to seal.
+constexpr Duration kLongestSilenceWhileShut = kSoonestSeal - 500ms;
 constexpr Duration kTestimonyLifetime = 1s;
 /// Replicas that go on disagreeing about a stream that doesn't change ask ever less often.
 constexpr uint32_t kMostAskDoublings = 3;
@@ -113,7 +115,8 @@ void AntiEntropy::on_reply(NodeId from, const Reply& reply) {
 }
 
 Time AntiEntropy::writer_heard_here(const Replica& replica, const Watch& watch) const {
-  const Time heard = watch.writer.here;
+  const Time heard = std::max(
+      watch.writer.here, host_.turns_clients_away() ? host_.now() - kLongestSilenceWhileShut : last_shut_);
   if (!watch.writers_client || replica.commit() == replica.end()) return heard;
   return std::clamp(host_.last_delivery(*watch.writers_client), heard, heard + kLongestQueue);
 }
@@ -200,6 +203,7 @@ void AntiEntropy::tick() {
   const Time now = host_.now();
   if (const Duration gap = now - std::exchange(last_tick_, now); gap > kWriterSilentAfter)
     discount_pause(gap);
+  if (host_.turns_clients_away()) last_shut_ = now;
   while (!timers_.empty() && timers_.begin()->first <= now) {
     const StreamId stream = timers_.extract(timers_.begin()).value().second;
     Watch& watch = watches_.at(stream);

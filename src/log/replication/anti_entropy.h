@@ -106,6 +106,7 @@ class AntiEntropy {
   std::map<StreamId, Coordinator> coordinators_;
   uint64_t coordinator_count_ = 0;
   Time last_tick_ = host_.now();
+  Time last_shut_;  ///< When the node last turned clients away.
 };
 
 }  // namespace seamgrid::roundlog

@@ -48,6 +48,27 @@ TEST_F(SilentWriter, ANodeThatKeepsRestartingDelaysNoSeal) {
   EXPECT_EQ(view(0).committed, (Position{2, 1, 0}));
 }
 
+TEST_F(SilentWriter, ANodeThatTurnsClientsAwayIsNoWitnessForASeal) {
+  ASSERT_TRUE(append(2));
+  producer.reset();
+  nodes[2].crash();
+  nodes[1].is_shut = true;
+  world.run_for(20s);
+  nodes[1].is_shut = false;
+  world.run_for(1900ms);
+  ASSERT_EQ(view(0).end, (Position{2, 0, 2}));
+  EXPECT_TRUE(world.run_until(10s, [&] { return view(0).committed == Position{2, 1, 0}; }));
+}
+
+TEST_F(SilentWriter, ANodeThatTurnsClientsAwayDelaysNoTailAndNoQuorumsSeal) {
+  nodes[2].is_shut = true;
+  world.cuts = {{kFirstClient, 2}};
+  ASSERT_FALSE(producer->offer(2));
+  producer->paused_until = Time::max();
+  EXPECT_TRUE(world.run_until(1500ms, [&] { return view(0).committed.round == 2; }));
+  EXPECT_TRUE(world.run_until(10s, [&] { return view(0).committed == Position{2, 1, 0}; }));
+}
+
 TEST_F(SilentWriter, OneThatWaitsBehindItsClientsOtherStreamsIsNotFencedForAWhile) {
   for (Node& node : nodes) node.other_traffic = [this] { return world.now(); };
   ASSERT_FALSE(producer->offer(2));

@@ -46,6 +46,7 @@ class Node final : public Host {
   bool has_model(StreamId /*stream*/) const override { return !lacks_models; }
   uint64_t journal_room() const override { return disk_room; }
   Time last_delivery(ClientId /*client*/) const override { return other_traffic(); }
+  bool turns_clients_away() const override { return is_shut; }
   void on_change(StreamId stream) override;
   void on_moved(StreamId stream, const Placement& placement) override;
   void on_disk_failure(const std::string& reason) override;
@@ -60,6 +61,7 @@ class Node final : public Host {
   uint64_t link_bytes_per_s = 0;  ///< To each peer, in order. 0 for no limit.
   uint64_t bytes_to_peers = 0;    ///< Counted only under that limit.
   bool lacks_models = false;
+  bool is_shut = false;       ///< To clients, whom the test must cut off too.
   bool reads = true;          ///< Now and then, every stream that it has.
   ClusterInfo saved_cluster;  ///< By the copy of the catalog that lies beside its journal.
   bool reaches_catalog = true;
