@@ -50,8 +50,8 @@ const char* JobRecord::state_name() const {
 std::optional<JobRecord> merged(JobRecord job, const JobRecord& other) {
   const auto worth = [](const JobRun& run) {
     // An end that doesn't give its shots is older than one that does, and so was the first.
-    return std::tuple(run.state == RunState::kDone, run.result.bytes != 0, run.has_ended(),
-                      run.shots.value_or(UINT64_MAX));
+    return std::tuple(run.result.bytes != 0, run.has_ended(), run.shots.value_or(UINT64_MAX),
+                      run.state == RunState::kDone);
   };
   for (size_t i = 0; i < other.runs.size(); ++i) {
     if (i == job.runs.size()) job.runs.push_back(other.runs[i]);

@@ -200,11 +200,12 @@ void prefer_held_results(std::map<NodeId, Catalog>& copies,
   }
   for (auto& [node, copy] : copies) {
     for (auto& [id, job] : copy.jobs) {
-      JobRun& last = job.runs.back();
-      const std::vector<JobRun>& ends = held[last.tag];
-      if (last.result.bytes != 0 && !ends.empty() &&
-          std::ranges::count(ends, last.result, &JobRun::result) == 0)
-        last = ends.front();
+      for (JobRun& run : job.runs) {
+        const std::vector<JobRun>& ends = held[run.tag];
+        if (run.result.bytes != 0 && !ends.empty() &&
+            std::ranges::count(ends, run.result, &JobRun::result) == 0)
+          run = ends.front();
+      }
     }
   }
 }

@@ -39,6 +39,18 @@ std::vector<RunTag> JobMemory::follow(Catalog catalog) {
   return deleted;
 }
 
+std::vector<JobRecord> JobMemory::offer(const JobRecords& jobs, const HoldsPiece& holds) const {
+  std::vector<JobRecord> offered = unlisted;
+  for (JobRecord& job : offered) {
+    for (JobRun& run : job.runs) {
+      const JobRecord* const listed = job_with_run(jobs, run.tag);
+      if (listed != nullptr && !std::ranges::all_of(run.result.pieces, std::bind_front(holds, run.tag)))
+        run = *listed->run(run.tag);
+    }
+  }
+  return offered;
+}
+
 bool JobMemory::is_unlisted(RunTag run) const {
   return std::ranges::any_of(unlisted, [&](const JobRecord& job) { return job.run(run) != nullptr; });
 }

@@ -15,6 +15,9 @@ struct JobMemory {
   /// Takes in a catalog, of which it needs what `seen` has. Returns the runs that have been deleted.
   std::vector<RunTag> follow(Catalog catalog);
   bool is_unlisted(RunTag run) const;
+  using HoldsPiece = std::function<bool(RunTag, const std::string& id)>;
+  /// `unlisted`, for `recover`. An end whose result this node never got mustn't displace the one in `jobs`.
+  std::vector<JobRecord> offer(const JobRecords& jobs, const HoldsPiece& holds) const;
 };
 
 }  // namespace seamgrid

@@ -66,6 +66,29 @@ TEST(JobMemory, KeepsTheFullerOfTwoEndsOfARun) {
   }
 }
 
+/// Its first run has ended so, and a second was cancelled before it began.
+Catalog extended(Catalog catalog, RunState state, uint64_t shots) {
+  std::vector<JobRun>& runs = catalog.jobs.at("job").runs;
+  runs[0].state = state;
+  runs[0].result = {100, {std::to_string(shots)}};
+  runs[0].shots = shots;
+  runs.push_back({.tag = 6, .state = RunState::kCancelled});
+  return catalog;
+}
+
+TEST(JobMemory, OffersTheFullerEndOfAnyRunHoweverItEndedIfItHoldsItsResult) {
+  for (const RunState state : {RunState::kCancelled, RunState::kDone}) {
+    JobMemory memory;
+    memory.follow(extended(at(2000, true), RunState::kCancelled, 900));
+    const Catalog rebuilt = extended(recovered_from(at(1000, true)), state, 7);
+    memory.follow(rebuilt);
+    for (const bool holds : {false, true}) {
+      const auto offered = memory.offer(rebuilt.jobs, [&](RunTag, const std::string&) { return holds; });
+      EXPECT_EQ(would_add_to(rebuilt.jobs, offered), holds);
+    }
+  }
+}
+
 TEST(JobMemory, NamesARunWhosePlaceAnotherHasTaken) {
   Catalog own = at(2000, true);
   own.jobs.at("job").runs.push_back({.tag = 6, .state = RunState::kDone});

@@ -104,14 +104,8 @@ void JobStore::add_to(NodeStatus& status) {
   report.lacked_results.assign(lack.results.begin(), lack.results.end());
   const std::lock_guard lock(memory_mutex_);
   follow_catalog();
-  report.unlisted_jobs = memory_.unlisted;
-  // An end whose result this node never got mustn't displace counts that can be read.
-  for (JobRecord& job : report.unlisted_jobs) {
-    JobRun& last = job.runs.back();
-    const JobRecord* const listed = job_with_run(status.catalog.jobs, last.tag);
-    const auto is_held = [&](const std::string& id) { return files_.has(last.tag, id); };
-    if (listed != nullptr && !std::ranges::all_of(last.result.pieces, is_held)) last = *listed->run(last.tag);
-  }
+  report.unlisted_jobs =
+      memory_.offer(status.catalog.jobs, [&](RunTag run, const std::string& id) { return files_.has(run, id); });
   if (report.jobs_problem.empty() && would_add_to(status.catalog.jobs, report.unlisted_jobs))
     report.jobs_problem = "it has runs of jobs that the catalog lacks; `seamgrid recover` brings them back";
   for (const auto& [id, runs] : rival_runs(status.catalog.jobs, report.unlisted_jobs)) {

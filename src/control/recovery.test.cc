@@ -76,6 +76,17 @@ TEST(Recovery, PassesOverAResultThatTheNodesSayTheyLack) {
   EXPECT_EQ(shots_kept(), 10U);
 }
 
+TEST(Recovery, PassesOverAnEarlierRunsResultThatTheNodesSayTheyLack) {
+  ClusterStatus status = forked();
+  for (auto& [id, node] : status.nodes) {
+    JobRun run{.tag = 5, .state = RunState::kCancelled, .shots = id == 0 ? 10U : 90U};
+    run.result.bytes = *run.shots;
+    node.reply->catalog.jobs["job"] = {.id = "job", .owner = "ada", .runs = {run, {.tag = 6}}};
+    if (id != 0) node.reply->report.lacked_results = {5};
+  }
+  EXPECT_EQ(rebuild_from({}, status, {}, 10'000).catalog.jobs.at("job").runs.front().shots, 10U);
+}
+
 TEST(Recovery, OutdatesAMoveToAMachineThatNeitherTheCatalogNorTheFileHas) {
   ClusterStatus status = forked();
   for (auto& [id, node] : status.nodes) {

@@ -100,7 +100,7 @@ ReadJobFile JobClient::reader() const {
 
 RunResults JobClient::results_now(const JobRecord& job, const JobRun& run, Detail detail,
                                   std::map<std::string, PointProgress>* progress) {
-  if (run.result.bytes != 0) return RunResults::from(read_result(run, reader()));
+  if (run.result.bytes != 0) return RunResults::from(read_result(job, run, reader()));
   const PlannedRun planned(job, run, reader());
   RunCounts counts;
   if (run.state == RunState::kRunning) {
@@ -183,6 +183,7 @@ Json JobClient::fetch(const std::string& id, const Path& path) {
       !std::ranges::all_of(known, [&](const Json& run) { return run.value("job", "") == id; }))
     throw Error("{} holds other results than job {}'s; choose another --out", path.string(), id);
   Json report;
+  bool had_more = false;
   for (auto number = static_cast<uint32_t>(std::max<size_t>(known.size(), 1)); number <= last; ++number) {
     const JobRun& run = job.runs[number - 1];
     RunResults results = results_now(job, run, Detail::kAll);
@@ -194,8 +195,14 @@ Json JobClient::fetch(const std::string& id, const Path& path) {
       if (number == 1) out.replace_tallies(results.tallies);  // It creates run.json.
       out.add_run(record, plan.workload);
     }
-    out.replace_tallies(results.tallies);
+    had_more = out.replace_tallies(results.tallies);
     out.write_report(report = std::move(results.report));
+  }
+  if (had_more) {
+    spdlog::warn(
+        "an earlier fetch had more shots of some points than job {} has now, and {} keeps them. Fetch into "
+        "another directory for the job's own counts",
+        id, (path / "stats.csv").string());
   }
   return report;
 }

@@ -3,6 +3,7 @@
 #include "catalog/record.h"
 #include "noise/generator.h"
 #include "rounds/window_size.h"
+#include "sweep/results/report.h"
 #include "sweep/unlogged.h"
 
 namespace seamgrid {
@@ -17,7 +18,13 @@ constexpr std::string_view kJointRules = "+joint-rules";
 Tallies earlier_tallies(const JobRecord& job, const JobRun& run, const ReadJobFile& read) {
   const JobRun* const earlier = job.last_result_before(run);
   if (earlier == nullptr) return {};
-  return tallies_from(nlohmann::json::parse(read_result(*earlier, read).tallies));
+  return tallies_from(nlohmann::json::parse(read_result(job, *earlier, read).tallies));
+}
+
+std::string basis_of(const JobRecord& job, const JobRun& run) {
+  std::vector<JobFile> results;
+  for (uint32_t i = 0; i + 1 < job.number_of(run); ++i) results.push_back(job.runs[i].result);
+  return content_id(pack(results));
 }
 
 PreparedEntry prepared(const JobPlan::Entry& stored) {
@@ -135,8 +142,24 @@ JobPlan read_plan(const JobRun& run, const ReadJobFile& read) {
   return plan;
 }
 
-JobResult read_result(const JobRun& run, const ReadJobFile& read) {
-  return read_record<JobResult>(text_of(read(run.tag, run.result).view()));
+JobResult read_result(const JobRecord& job, const JobRun& run, const ReadJobFile& read) {
+  auto result = read_record<JobResult>(text_of(read(run.tag, run.result).view()));
+  if (result.basis.empty() || result.basis == basis_of(job, run)) return result;
+  Tallies tallies = earlier_tallies(job, run, read);
+  std::vector<SweepPoint> points;
+  for (const JobPlan::Entry& stored : read_plan(run, read).entries) points.push_back(prepared(stored).point);
+  tallies.add_points(points);
+  for (auto& [strong_id, point] : tallies.points) point.tally += result.own[strong_id];
+  tallies.keep_further(tallies_from(nlohmann::json::parse(result.tallies)));
+  auto report = nlohmann::ordered_json::parse(result.report);
+  report["points"] = points_json(tallies);
+  return {stored_tallies(tallies), report.dump(), basis_of(job, run), std::move(result.own)};
+}
+
+std::string stored_tallies(const Tallies& tallies) {
+  nlohmann::json json = stored_form(tallies);
+  json["version"] = kResultsVersion;
+  return json.dump();
 }
 
 PlannedRun::PlannedRun(const JobRecord& job, const JobRun& run, const ReadJobFile& read) try
@@ -145,6 +168,7 @@ PlannedRun::PlannedRun(const JobRecord& job, const JobRun& run, const ReadJobFil
       tag(run.tag),
       number(job.number_of(run)),
       plan(read_plan(run, read)),
+      basis(basis_of(job, run)),
       earlier(earlier_tallies(job, run, read)) {
   check_plan(plan, job, run);
   const RunIdentity identity{plan.seed, number, job.id};

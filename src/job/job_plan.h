@@ -60,8 +60,14 @@ struct JobPlan {
 struct JobResult {
   std::string tallies;  ///< tallies.json, of all runs so far.
   std::string report;   ///< report.json, of this one.
-  SG_FIELDS(tallies, report)
+  // `recover` may give an earlier run a fuller result, and these let this run be added to that instead.
+  std::string basis;  ///< Names the earlier results that `tallies` has. "" in a result of 0.2.0.
+  std::map<std::string, Tally> own;  ///< By `strong_id`: what this run has added.
+  SG_FIELDS(tallies, report, basis, own)
 };
+
+/// For `JobResult::tallies`.
+std::string stored_tallies(const Tallies& tallies);
 
 /// Gives the whole of a file of a run. It may throw `Unavailable`.
 using ReadJobFile = std::function<Blob(RunTag, const JobFile&)>;
@@ -96,6 +102,7 @@ struct PlannedRun {
   RunTag tag;
   uint32_t number;
   JobPlan plan;
+  std::string basis;          ///< See `JobResult`.
   Tallies earlier;            ///< With this run's points too.
   std::vector<Point> points;  ///< In the order in which the plan's entries first name them.
   std::vector<NamedPlan> streams;
@@ -104,6 +111,7 @@ struct PlannedRun {
 
 /// Both are stored with a format version and a checksum.
 JobPlan read_plan(const JobRun& run, const ReadJobFile& read);
-JobResult read_result(const JobRun& run, const ReadJobFile& read);
+/// Its tallies are brought up to date with the results that the job's earlier runs have now.
+JobResult read_result(const JobRecord& job, const JobRun& run, const ReadJobFile& read);
 
 }  // namespace seamgrid

@@ -167,23 +167,23 @@ bool RunCounts::all_streams_done(const PlannedRun& run) const {
 }
 
 JobResult RunResults::stored() const {
-  nlohmann::json json = stored_form(tallies);
-  json["version"] = kResultsVersion;
-  return {json.dump(), report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
+  return {stored_tallies(tallies), report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace), basis, own};
 }
 
 RunResults RunResults::from(const JobResult& stored) {
-  return {tallies_from(nlohmann::json::parse(stored.tallies)), Json::parse(stored.report)};
+  return {tallies_from(nlohmann::json::parse(stored.tallies)), Json::parse(stored.report), stored.basis, stored.own};
 }
 
 RunResults results_of(const PlannedRun& run, const RunCounts& counts, double seconds, bool interrupted) {
-  RunResults results{run.earlier};
+  RunResults results{.tallies = run.earlier, .basis = run.basis};
   const std::vector<Tally> logged = counts.logged_tallies(run);
   for (size_t i = 0; i < logged.size(); ++i)
     results.tallies.points.at(run.points[i].strong_id).tally += logged[i];
   const double led = counts.progress.led_seconds.value_or(seconds);
   const std::optional<RangeProgress> unlogged =
       count_unlogged(run, counts.progress, std::min(led, run.plan.seconds.value_or(led)), results.tallies);
+  for (const PlannedRun::Point& point : run.points)
+    results.own[point.strong_id] = results.tallies.points.at(point.strong_id).tally.since(point.earlier);
 
   RunOutcome outcome{.interrupted = interrupted,
                      .server_cpu_seconds = counts.progress.server_cpu_seconds,

@@ -25,6 +25,9 @@ struct RunCounts {
 struct RunResults {
   Tallies tallies;  ///< Of all runs so far.
   nlohmann::ordered_json report;
+  // See `JobResult`.
+  std::string basis;
+  std::map<std::string, Tally> own;
 
   JobResult stored() const;
   static RunResults from(const JobResult& stored);

@@ -233,14 +233,16 @@ void OutDirectory::write_tallies(Tallies& tallies) {
   listed_ = std::exchange(unsure_, {});
 }
 
-void OutDirectory::replace_tallies(Tallies counted) {
+bool OutDirectory::replace_tallies(Tallies counted) {
   const Tallies stored = read_tallies();
   for (const auto& [strong_id, theirs] : counted.added = stored.added) {
     const auto [point, is_new] = counted.points.try_emplace(strong_id, stored.points.at(strong_id));
     if (!is_new) point->second.tally += theirs;
   }
+  const bool had_more = counted.keep_further(stored);
   write_tallies(counted);
   write_tallies(counted);  // Only the next save records that one wasn't cut short.
+  return had_more;
 }
 
 void OutDirectory::note_open_runs(Tallies tallies) const {

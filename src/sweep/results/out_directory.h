@@ -24,8 +24,9 @@ class OutDirectory {
   /// Writes tallies.json, and then stats.csv. That keeps the rows that others have put there, and those of
   /// our own points are added to `tallies`, as sinter would add them.
   void write_tallies(Tallies& tallies);
-  /// Writes what was counted elsewhere in place of the last such count. Others' rows stay.
-  void replace_tallies(Tallies counted);
+  /// Writes what was counted elsewhere in place of the last such count. Others' rows stay. So do the points
+  /// of which the last count had more, and it says if there were any.
+  bool replace_tallies(Tallies counted);
   /// Notes the open runs that tallies.json lacks for `read_tallies`, and leaves the results as they are.
   void note_open_runs(Tallies tallies) const;
 

@@ -218,6 +218,18 @@ TEST_F(Out, AFetchKeepsOthersRowsOfItsPoints) {
   EXPECT_EQ(fetch(2000), 3100) << "a row above ours is as long as ours was a save ago";
 }
 
+TEST_F(Out, AFetchKeepsWhatAnEarlierOneHadMoreOf) {
+  Tallies counted;
+  counted.add_points({point});
+  for (const uint64_t shots : {1000, 10, 0, 2000}) {
+    counted.points.at("a").tally.shots = shots;
+    EXPECT_EQ(OutDirectory(path).replace_tallies(counted), shots < 1000);
+    EXPECT_EQ(stats().ours.at("a").shots, std::max<uint64_t>(shots, 1000));
+  }
+  EXPECT_TRUE(OutDirectory(path).replace_tallies({}));
+  EXPECT_EQ(stats().ours.at("a").shots, 2000);
+}
+
 TEST_F(Out, SetsAsideAFileInAnotherFormat) {
   extend(100);
   write("stats.csv", "shots;errors\n100;10\n");

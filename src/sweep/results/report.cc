@@ -101,6 +101,8 @@ void add_estimate(Json& row, const std::string& key, const std::optional<Estimat
   row[key + "_high"] = estimate ? Json(estimate->high) : Json();
 }
 
+}  // namespace
+
 Json points_json(const Tallies& tallies) {
   std::vector<const SweepPoint*> points;
   points.reserve(tallies.points.size());
@@ -131,8 +133,6 @@ Json points_json(const Tallies& tallies) {
   }
   return json;
 }
-
-}  // namespace
 
 Json quantiles(const Histogram& delays) {
   return {{"p50", milliseconds(delays.quantile(0.5))},

@@ -9,6 +9,9 @@ namespace seamgrid {
 nlohmann::ordered_json make_report(const std::vector<NamedPlan>& plans, const RunOutcome& outcome,
                                    const Tallies& tallies);
 
+/// A report's `points`.
+nlohmann::ordered_json points_json(const Tallies& tallies);
+
 /// As a report gives delays: `p50`, `p99`, `p999` and `max`, in milliseconds.
 nlohmann::ordered_json quantiles(const Histogram& delays);
 

@@ -70,6 +70,17 @@ void Tallies::add_points(const std::vector<SweepPoint>& current) {
   }
 }
 
+bool Tallies::keep_further(const Tallies& other) {
+  bool had_more = false;
+  for (const auto& [strong_id, theirs] : other.points) {
+    const auto [point, is_new] = points.try_emplace(strong_id, theirs);
+    if (!is_new && point->second.tally.shots >= theirs.tally.shots) continue;
+    point->second.tally = theirs.tally;
+    had_more = true;
+  }
+  return had_more;
+}
+
 void Tallies::add_open_runs(const Tallies& other) {
   for (const OpenStream& stream : other.open_streams) {
     if (open_runs.contains(stream.run)) continue;

@@ -59,6 +59,8 @@ struct Tallies {
   /// Adds the points that are new, and marks as superseded any other that one of them replaces, or that has
   /// its labels.
   void add_points(const std::vector<SweepPoint>& current);
+  /// For another count of the same runs. Takes the points of which it has more shots, and says if it had any.
+  bool keep_further(const Tallies& other);
   /// Adds the open runs of `other` that this lacks, with their streams.
   void add_open_runs(const Tallies& other);
   /// Brings a stream's part of its point up to `tally`. An older tally changes nothing.
