@@ -12,5 +12,3 @@ taken it. An end that doesn't give its shots is of an earlier release, and so ca
 `JobMemory.KeepsTheFullerOfTwoEndsOfARun` fails if shots aren't compared.
 
 **Cost:** A run's record has one more field.
-
-**Left open:** If the job is extended before the node returns, the extension adds to the smaller result. Its counts are true.

@@ -161,3 +161,8 @@ restore seed 91113. That script and that seed each passed once on a13bfb5.
 
 `test_recover_works_after_the_administrators_certificate_was_renewed` failed once under load. It ran `recover --yes` before its third node listened, and `recover` rightly said
 that a stream waits for that node. It now waits until all three answer, and asserts the same.
+
+A model that wrote none of them found the changes of 89d7bc2 and dde84f5 as strict as before.
+
+`test_cancel_waits_for_the_replicas_of_every_stream` wanted a warning as the command's first line. That comes after 9.5 s and some requests, and a line of progress after 10 s,
+so it failed under load, and then hung. It now passes over lines of progress, and asserts the same of the next.

@@ -287,8 +287,10 @@ def test_cancel_waits_for_the_replicas_of_every_stream(
     words = [PROGRAM, "job", "cancel", job.id, "--cluster", cluster.file]
     with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as cancel:
         assert cancel.stderr is not None
-        assert "a majority of each of its streams' replicas" in cancel.stderr.readline()
+        # It also shows its progress every 10 s.
+        said = next((line for line in cancel.stderr if "shots" not in line and "Starting" not in line), "")
         cluster.up()
+    assert "a majority of each of its streams' replicas" in said
     assert cancel.returncode == 0
     assert job.shots()[0] >= before
 
