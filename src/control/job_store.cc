@@ -104,8 +104,8 @@ void JobStore::add_to(NodeStatus& status) {
   report.lacked_results.assign(lack.results.begin(), lack.results.end());
   const std::lock_guard lock(memory_mutex_);
   follow_catalog();
-  report.unlisted_jobs =
-      memory_.offer(status.catalog.jobs, [&](RunTag run, const std::string& id) { return files_.has(run, id); });
+  report.unlisted_jobs = memory_.offer(
+      status.catalog.jobs, [&](RunTag run, const std::string& id) { return files_.has(run, id); });
   if (report.jobs_problem.empty() && would_add_to(status.catalog.jobs, report.unlisted_jobs))
     report.jobs_problem = "it has runs of jobs that the catalog lacks; `seamgrid recover` brings them back";
   for (const auto& [id, runs] : rival_runs(status.catalog.jobs, report.unlisted_jobs)) {

@@ -167,11 +167,13 @@ bool RunCounts::all_streams_done(const PlannedRun& run) const {
 }
 
 JobResult RunResults::stored() const {
-  return {stored_tallies(tallies), report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace), basis, own};
+  return {stored_tallies(tallies), report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
+          basis, own};
 }
 
 RunResults RunResults::from(const JobResult& stored) {
-  return {tallies_from(nlohmann::json::parse(stored.tallies)), Json::parse(stored.report), stored.basis, stored.own};
+  return {tallies_from(nlohmann::json::parse(stored.tallies)), Json::parse(stored.report), stored.basis,
+          stored.own};
 }
 
 RunResults results_of(const PlannedRun& run, const RunCounts& counts, double seconds, bool interrupted) {
