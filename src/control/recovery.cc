@@ -305,6 +305,14 @@ ClusterStatus status_to_judge(const std::function<ClusterStatus()>& status) {
   return now;
 }
 
+bool has_stopped_for(const ClusterStatus& status, const std::vector<NodeId>& present, uint64_t base) {
+  const std::set<NodeId> silent = silent_nodes(status);
+  return std::ranges::none_of(present, [&](NodeId id) { return silent.contains(id); }) &&
+         count_nodes(status, [&](const NodeStatus& node) {
+           return node.etcd.running || node.etcd.newest_base < base;
+         }) == 0;
+}
+
 ClusterStatus Recovery::status() const {
   ClusterStatus status = gather_status(cluster_.cluster(), cluster_.client(), kStatusTimeout);
   status.check_any_answers();
@@ -318,7 +326,7 @@ RecoveryReport Recovery::examine() const {
       has_stream_on_stranger(now.catalog))
     report.rebuilt = rebuild_from(cluster_.cluster(), now, newcomers(cluster_, now), next_base(now));
   for (const auto& [id, node] : now.nodes) {
-    if (!node.reply) report.absent.push_back(id);
+    (node.reply ? report.present : report.absent).push_back(id);
     if (!node.reply || !node.reply->settled) report.unsettled.push_back(id);
     if (!node.reply || report.rebuilt) continue;
     for (auto& [job, runs] : rival_runs(now.catalog.jobs, node.reply->report.unlisted_jobs))
@@ -365,9 +373,7 @@ void Recovery::rebuild_catalog(RecoveryReport& report) const {
   wait_for("the nodes to stop their etcd", now, [&] {
     cluster_.client().ask_all<bool>(report.rebuilt->catalog.members, RebuildCatalog{base}, kRequestTimeout);
     now = status();
-    return count_nodes(now, [&](const NodeStatus& node) {
-             return node.etcd.running || node.etcd.newest_base < base;
-           }) == 0;
+    return has_stopped_for(now, report.present, base);
   });
   const RebuiltCatalog& rebuilt =
       report.rebuilt.emplace(rebuild_from(cluster_.cluster(), now, newcomers(cluster_, now), base));

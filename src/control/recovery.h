@@ -12,6 +12,7 @@ struct GivenUpStream {
 
 /// What a recovery would do, or has done.
 struct RecoveryReport {
+  std::vector<NodeId> present;
   std::vector<NodeId> absent;
   /// Those, and the nodes that don't follow the catalog. None of them can say what the catalog lacks.
   std::vector<NodeId> unsettled;
@@ -40,6 +41,10 @@ RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
 /// history's catalog, so it also waits for one that has answered and then falls silent. Unless the catalog is
 /// sound it waits for every node, since one that is only starting may have the newest data.
 ClusterStatus status_to_judge(const std::function<ClusterStatus()>& status);
+
+/// Whether the nodes have stopped their etcd for the recovery at `base`. The silence of one that was
+/// `present` is no answer, since the operator was told that its copy would be kept.
+bool has_stopped_for(const ClusterStatus& status, const std::vector<NodeId>& present, uint64_t base);
 
 /// `seamgrid recover`: brings a cluster back with what its disks hold, when a majority's data is old or gone.
 /// It can be interrupted and run again.

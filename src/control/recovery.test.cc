@@ -46,6 +46,18 @@ TEST(Recovery, WaitsForNoNodeThatWasSilentAllAlong) {
   EXPECT_EQ(asked, 1U);
 }
 
+TEST(Recovery, RebuildsOnlyOnceEveryNodeThatItCountedOnHasStopped) {
+  ClusterStatus status;
+  for (const NodeId id : {0, 1}) status.nodes[id].reply = NodeStatus{.etcd = {.newest_base = 5000}};
+  status.nodes[2].reply = std::nullopt;
+  EXPECT_TRUE(has_stopped_for(status, {0, 1}, 5000));
+  EXPECT_FALSE(has_stopped_for(status, {0, 1, 2}, 5000));
+  status.nodes[2].reply = NodeStatus{};
+  EXPECT_FALSE(has_stopped_for(status, {0, 1, 2}, 5000));
+  status.nodes[2] = status.nodes[0];
+  EXPECT_TRUE(has_stopped_for(status, {0, 1, 2}, 5000));
+}
+
 /// Node 0 has the longer of two histories, and nodes 1 and 2 have the other.
 ClusterStatus forked() {
   ClusterStatus status;
