@@ -7,6 +7,6 @@ defects, and nothing ends one early. A crafted device could also make the genera
 
 **Fix:** `submit` and the generators refuse a round that may draw over 1,024 errors for each expected defect, plus one. The generator plans no further round once it holds 2²⁰ events, which changes no noise.
 
-**Test:** `CheckedDevice.RefusesFarMoreErrorsThanItsDefectsSuggest`, seen failing without the fix. The model above is now refused in under 2 s. No test covers the bound on memory.
+**Test:** `CheckedDevice.RefusesFarMoreErrorsThanItsDefectsSuggest`, seen failing without the fix. The model above is now refused in under 2 s. `Generator.HoldsFewRoundsOfVeryManyEventsAtOnceAndDrawsThemAlike` covers the bound on memory: without it, 64 rounds took over 1 GB.
 
 **Cost:** Such a model runs only as a sweep. Drawing takes one more sum and comparison for each round.

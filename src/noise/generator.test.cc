@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <cmath>
 #include <map>
@@ -46,6 +47,33 @@ std::map<uint64_t, double> count_outcomes(const std::string& dem, uint32_t shots
     ++counts[outcome];
   }
   return counts;
+}
+
+TEST(Generator, HoldsFewRoundsOfVeryManyEventsAtOnceAndDrawsThemAlike) {
+  constexpr uint32_t kRounds = 64;
+  constexpr size_t kEventsInARound = 300'000;
+  Device device(
+      compile_noisy_model("error(0.1) D0 L0\nerror(0.1) D0 D1\nerror(0.1) D1 D2\nerror(0.1) D2", "test"));
+  for (NoiseTable& table : device.noise) {
+    ASSERT_NE(table.members.size(), 0);
+    table.event_count = PoissonTable(kEventsInARound);
+  }
+  const Extent extent{{}, kRounds, device.model.source_length()};
+  const auto allocated = [] {
+    const struct mallinfo2 heap = mallinfo2();
+    return heap.uordblks + heap.hblkhd;
+  };
+  Generator generator;
+  Sample all;
+  const size_t before = allocated();
+  generator.generate(device, NoiseKey("key"), extent, all);
+  EXPECT_LT(allocated(), before + kRounds * kEventsInARound * sizeof(uint64_t) / 2);
+  for (Round round = 0; round < kRounds; ++round) {
+    Sample one;
+    generator.generate(device, NoiseKey("key"), {extent.at(round), 1, extent.shot_length}, one);
+    EXPECT_EQ(one.defects.items, std::vector(all.defects[round].begin(), all.defects[round].end())) << round;
+    EXPECT_EQ(one.observables.at(0), all.observables.at(round)) << round;
+  }
 }
 
 TEST(Generator, DrawsWholeMechanismsWithTheirExactJointDistribution) {
