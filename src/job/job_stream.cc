@@ -154,6 +154,7 @@ void JobStream::step(Time now) {
   const bool is_saved = reader_->all_saved();  // It throws if another generator has the cursor.
   const Round delivered = checker_->deliveries().position.round;
   const Offers offers = feeder_->offers(now);
+  if (offers.is_own_trouble) return give_up(offers.obstacle);
   if (!offers.obstacle.empty()) throw Error("{}", offers.obstacle);
   on_acknowledged(offers.acknowledged);
   if (const std::optional<Time> since = reader_->waiting_since()) {

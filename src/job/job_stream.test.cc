@@ -125,6 +125,7 @@ class NextGenerator : public testing::Test {
       stream.tick(Clock::now(), JobStream::RunClock{start});
     workers.stop();
     EXPECT_EQ(wrong(), 0);
+    trouble_ = stream.trouble();
     const Bytes state = cluster_.cursor_of("s").state;
     return state.empty() ? StreamFigures{} : StreamFigures::in(unpack<JobCursor>(state));
   }
@@ -133,6 +134,7 @@ class NextGenerator : public testing::Test {
   const StreamPlan plan_ = hundred_shots();
   const Extent sent_{{}, 100, 70};
   const Time long_ago_ = Clock::now() - 1h;
+  std::string trouble_;  ///< Of the last `run`.
 };
 
 /// Has been outbid on an empty stream, and doesn't know.
@@ -181,6 +183,24 @@ TEST_F(NextGenerator, SavesNoFailureForWantOfMemory) {
   EXPECT_FALSE(run(long_ago_, starve).done);
   const StreamFigures by_the_next = run(long_ago_, [](Client::Ends&) {});
   EXPECT_EQ(counts(by_the_next.checker.deliveries), counts(undisturbed(plan_)));
+}
+
+TEST_F(NextGenerator, RestsAfterAnOfferLacksMemoryButNotAfterOneIsFenced) {
+  struct Failing : OutbidProducer {
+    std::optional<Refusal> offer(const RoundBatch&) override { std::rethrow_exception(failure); }
+    std::exception_ptr failure;
+  };
+  const auto trouble_after = [&](const auto& failure) {
+    const auto fail = [&](Client::Ends& opened) {
+      auto producer = std::make_unique<Failing>();
+      producer->failure = std::make_exception_ptr(failure);
+      opened.producer = std::move(producer);
+    };
+    EXPECT_FALSE(run(long_ago_, fail).done);
+    return trouble_;
+  };
+  EXPECT_EQ(trouble_after(std::bad_alloc()), std::bad_alloc().what());
+  EXPECT_EQ(trouble_after(Error("another producer has the stream")), "");
 }
 
 TEST_F(NextGenerator, FailsAStreamThatSomeoneHasClosed) {

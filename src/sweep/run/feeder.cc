@@ -68,6 +68,7 @@ void Feeder::restart(const Position& sealed_end) {
   offers_.complete = true;
   offers_.finished = false;
   offers_.obstacle.clear();
+  offers_.is_own_trouble = false;
   planned_ = false;
   plan_next();
 }
@@ -167,8 +168,11 @@ void Feeder::offer_made() try {
     made_.pop();
   }
   plan_next();
+} catch (const Error& error) {
+  offers_.obstacle = error.what();
 } catch (const std::exception& error) {
   offers_.obstacle = error.what();
+  offers_.is_own_trouble = true;
 }
 
 void Feeder::read_producer() {

@@ -22,6 +22,7 @@ struct Offers {
   double making_cpu_seconds = 0;  ///< Drawing and coding them. See `CpuSample`.
   bool complete = true;           ///< What was taken leaves no shot unfinished and unsealed.
   std::string obstacle;           ///< Why the producer takes nothing until the stream is sealed, or "".
+  bool is_own_trouble = false;    ///< The obstacle is this machine's, such as a lack of memory.
   bool finished = false;          ///< Nothing more will be offered.
 
   /// Adds the counts, and leaves the rest.
