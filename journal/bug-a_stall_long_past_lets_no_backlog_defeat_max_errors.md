@@ -12,4 +12,4 @@ The same run then gave 428.
 
 **Test:** `JobStream.AStallLetsNoBacklogPassMaxErrors`, which had 888 to 950 errors for 100, and `BatchSchedule.OnlyWhileItsConsumerStallsDoesAStreamRunAheadOfItsErrors`.
 
-**Cost:** After a long stall, a stream with `max_errors` may wait for its consumer to catch up. Nobody knows the errors of shots that are sent during a stall, so those can pass the limit.
+**Cost:** After a long stall, a stream with `max_errors` may wait for its consumer to catch up. Shots that are sent during a stall got [a fix of their own](bug-a_stalled_consumer_does_not_defeat_max_errors.md), which replaced these bounds.

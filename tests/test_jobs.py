@@ -141,6 +141,14 @@ def test_a_jobs_spike_that_ends_after_its_stop_is_listed(shared: Cluster, tmp_pa
     assert worst == pytest.approx(report["lag_ms"]["max"], abs=0.01)
 
 
+def test_a_stalled_consumer_does_not_defeat_max_errors(shared: Cluster, tmp_path: Path) -> None:
+    shots_per_s, limit = 100, 100
+    entry = {**SMALL, "p_bulk": 0.02, "rate": 10 * shots_per_s, "max_errors": limit}
+    stalled = {**entry, "consumer_stall": {"at_s": 1, "for_s": 20}}
+    (point,) = Job(shared, Sweep(tmp_path, stalled)).finish()["points"]
+    assert 0 <= point["shots"] * (1 - limit / point["errors"]) / shots_per_s < 6
+
+
 def test_a_job_outlives_its_machines(cluster: Cluster, tmp_path: Path) -> None:
     """The endless stream keeps the job running, whatever the faults take."""
     counted: list[dict[str, object]] = [

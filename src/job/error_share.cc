@@ -24,8 +24,9 @@ Leeway ErrorShare::leeway(uint64_t errors_left, size_t here, size_t streams, Tim
   if (here == streams) return {each, hears_lead};  // Its own count is the point's.
   // The others may have met the limit by now.
   if (now >= heard_at_ + JobPolicy::kLongestWithoutCounts) return {};
+  const double uncounted_each = static_cast<double>(made_ - counted_) / static_cast<double>(here);
   // Half, since the others may still be using parts of an earlier, larger rest.
-  return {each / 2 - static_cast<double>(made_ - counted_) / static_cast<double>(here), hears_lead};
+  return {each / 2 - uncounted_each, hears_lead, uncounted_each * static_cast<double>(streams)};
 }
 
 }  // namespace seamgrid

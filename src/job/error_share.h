@@ -10,6 +10,7 @@ namespace seamgrid {
 struct Leeway {
   double errors = 0;  ///< That it may still make before the lead has counted them. None, if not positive.
   bool hears_lead = false;
+  double uncounted = 0;  ///< About how many errors of the whole point the counts still lack.
 };
 
 /// One generator's part of the errors that a point lacks for `max_errors`. The lead's counts are seconds old,

@@ -34,6 +34,15 @@ uint64_t errors_in_all(Duration late) {
   return totals.back();
 }
 
+TEST(ErrorShare, OthersAreTakenToHaveAsManyUncountedErrors) {
+  ErrorShare share(kStart);
+  share.on_errors(10, kStart);
+  EXPECT_EQ(share.leeway(kLimit, 2, 6, kStart).uncounted, 30);
+  EXPECT_EQ(share.leeway(kLimit, 6, 6, kStart).uncounted, 0);
+  share.on_word(kStart + JobPolicy::kCountsAge);
+  EXPECT_EQ(share.leeway(kLimit, 2, 6, kStart + JobPolicy::kCountsAge).uncounted, 0);
+}
+
 TEST(ErrorShare, GeneratorsThatCatchUpMeetTheLimitAndPassItByOneTick) {
   for (Duration late = 0s; late < 10s; late += 250ms) {
     EXPECT_GE(errors_in_all(late), kLimit);

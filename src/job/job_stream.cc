@@ -175,8 +175,13 @@ void JobStream::step(Time now) {
     return finish(error.what());
   }
 
+  // A producer that is held waits for the errors of all that it has sent.
+  const Round to_read = offers.taken >= held_from_
+                            ? offers.taken
+                            : plan_.read_in_a_stall(offers.taken, leeway_.value_or(Leeway{}).uncounted);
   reader_->set_stalled(own_time(now) < clock_.stop.value_or(Time::max()) && !offers.finished &&
-                       plan_.consumer_stalls(own_time(now) - clock_.start));
+                           plan_.consumer_stalls(own_time(now) - clock_.start),
+                       to_read);
   reader_->confirm(now);
   if (stage_ == Stage::kFeeding && offers.finished) {
     // The time ran out between two batches of a stream without a clock.
@@ -195,7 +200,7 @@ void JobStream::keep_time(Time now, const Offers& offers, Round delivered, bool 
   const bool has_progressed =
       std::exchange(delivered_, delivered) != delivered || offers.acknowledged != offers_.acknowledged;
   if (has_progressed) progressed_at_ = now;
-  if (!has_progressed && (!is_saved || is_held_)) return;
+  if (!has_progressed && (!is_saved || held_from_ == 0)) return;
   const Duration gap = now - std::exchange(served_at_, now);
   postpone(gap - JobPolicy::kLongestCharge);
   // Only a cursor tells replicas that are away from ones that refuse its rounds, or are slow to decode them.
@@ -216,28 +221,28 @@ void JobStream::postpone(Duration by) {
 
 Round JobStream::hold_from(Time now) const {
   if (!leeway_ || plan_.shot_length == kEndless) return UINT64_MAX;
-  const auto [errors, hears_lead] = *leeway_;
+  const double errors = leeway_->errors;
+  const bool hears_lead = leeway_->hears_lead;
   const std::optional<RoundClock> clock = plan_.clock(clock_.start);
   if (!clock) return errors > 0 || hears_lead ? UINT64_MAX : 0;
   const Deliveries seen = checker_->deliveries();
-  // While its consumer stalls it goes on at its clock's pace, but sends no backlog.
-  const Duration stalled = plan_.consumer_stalls(now - clock_.start)
-                               ? now - clock_.start - from_seconds(plan_.entry.consumer_stall->at_s)
-                               : Duration::zero();
-  const Round near = clock->due_by(clock->due(seen.position.round + plan_.shot_length) +
-                                   JobPolicy::kAheadOfCorrections + std::max(stalled, Duration::zero()));
+  const Round unstalled =
+      clock->due_by(clock->due(seen.position.round + plan_.shot_length) + JobPolicy::kAheadOfCorrections);
+  // While its consumer stalls it goes on at its clock's pace, but sends a backlog no faster.
+  const bool runs_ahead = plan_.consumer_stalls(now - clock_.start) &&
+                          now < clock->due(offers_.taken) + JobPolicy::kAheadOfCorrections;
+  const Round near = unstalled + (runs_ahead ? plan_.unread_in_a_stall(seen.position.round) : 0);
   // One that keeps up passes the limit only by the age of the lead's counts.
   if (errors <= 0) return hears_lead && near >= clock->due_by(now) ? near : 0;
   // Errors are known only as corrections come, so it sends what should make a quarter of those it may.
   const double rounds_per_error =
       static_cast<double>(seen.position.round) / static_cast<double>(seen.tally.errors + 1);
-  return near + static_cast<Round>(std::min(errors / 4 * rounds_per_error, 1e15));
+  return std::max(near, unstalled + static_cast<Round>(std::min(errors / 4 * rounds_per_error, 1e15)));
 }
 
 void JobStream::set_pace(Time now) {
-  const Round held = hold_from(now);
-  is_held_ = held == 0;
-  feeder_->set_pace({held, served_at_ - missed_});
+  held_from_ = hold_from(now);
+  feeder_->set_pace({held_from_, served_at_ - missed_});
 }
 
 void JobStream::give_up(std::string trouble) {

@@ -103,7 +103,7 @@ class JobStream {
   Time progressed_at_;  ///< When they last had something to save.
   Round delivered_ = 0;
   std::optional<Leeway> leeway_;
-  bool is_held_ = false;  ///< It may start no shot.
+  Round held_from_ = UINT64_MAX;  ///< The last `hold_from`.
   Round resumed_at_ = 0;
   std::string trouble_;
   Round end_ = 0;  ///< Fixed from kDraining on.

@@ -350,6 +350,12 @@ TEST(JobStream, AStallLetsNoBacklogPassMaxErrors) {
   }
 }
 
+TEST(JobStream, AStallThatOutlastsTheStreamDoesNotDefeatMaxErrors) {
+  const uint64_t errors = errors_of_a_backlog(ConsumerStall{0, 1e6});
+  EXPECT_GE(errors, 100);
+  EXPECT_LE(errors, 115);
+}
+
 TEST(StreamFigures, ThoseThatNoGeneratorCouldHaveSavedAreRefused) {
   const auto expect_refused = [](const StreamFigures& figures) {
     EXPECT_THROW(StreamFigures::in(unpack<JobCursor>(figures.cursor().state)), Error);

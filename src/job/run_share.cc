@@ -23,7 +23,8 @@ RunShare::RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const 
           &threads.reference),
       ticker_(&threads.ticks) {
   for (const PlannedRun::Point& point : run_->points) {
-    errors_.emplace_back(std::make_shared<PointCounts>())->errors = point.earlier.errors;
+    PointCounts& counts = *errors_.emplace_back(std::make_shared<PointCounts>());
+    counts.errors = counts.earlier_errors = point.earlier.errors;
     checkers_points_.push_back(std::make_shared<PointCounts>());
   }
   stream_counts_.resize(run_->points.size());

@@ -119,7 +119,7 @@ std::vector<NamedPlan> plan_streams(const std::vector<PreparedEntry>& entries, c
   for (NamedPlan& named : plans) by_point[named.strong_id].push_back(&named.plan);
   for (const auto& [strong_id, streams] : by_point) {
     const Tally& earlier = tallies.points.at(strong_id).tally;
-    streams[0]->point->errors = earlier.errors;
+    streams[0]->point->errors = streams[0]->point->earlier_errors = earlier.errors;
     for (StreamPlan* plan : streams) plan->point = streams[0]->point;
     divide(streams, earlier.shots, seconds);
   }

@@ -138,11 +138,11 @@ Round BatchSchedule::batch_end(Time now, Round delivered) const {
     most = std::min(most, std::max({next_ + 1, due, clock_->due_by(clock_->due(next_) + kLongestWait)}));
     gather_until =
         std::max(due, std::min(next_ + small_batch_, clock_->due_by(clock_->due(end - 1) + kLinger)));
-  } else if (plan_.awaits_errors() && !length_declared_ &&
-             !plan_.consumer_stalls(pace_.time_used.value_or(now) - start_ +
-                                    from_seconds(plan_.entry.start_s))) {
-    most = std::clamp(delivered + allowed_ahead(delivered), origin_.round + next_, origin_.round + most) -
-           origin_.round;
+  } else if (plan_.awaits_errors() && !length_declared_) {
+    const bool stalls =
+        plan_.consumer_stalls(pace_.time_used.value_or(now) - start_ + from_seconds(plan_.entry.start_s));
+    const Round ahead = allowed_ahead(delivered) + (stalls ? plan_.unread_in_a_stall(delivered) : 0);
+    most = std::clamp(delivered + ahead, origin_.round + next_, origin_.round + most) - origin_.round;
   }
   while (window_end_after(end) <= std::min(gather_until, most)) end = window_end_after(end);
   return std::min(end, most);

@@ -132,19 +132,37 @@ TEST(BatchSchedule, StartsNoShotOnceThereAreEnoughErrors) {
 
 TEST(BatchSchedule, OnlyWhileItsConsumerStallsDoesAStreamRunAheadOfItsErrors) {
   StreamPlan plan = small_plan(100, std::nullopt);
-  plan.entry.stop_rules = {.max_shots = 100, .max_errors = 5};
+  plan.entry.stop_rules = {.max_shots = 100, .max_errors = 1000};
   plan.entry.start_s = 1;
   plan.entry.consumer_stall = {.at_s = 2, .for_s = 1};
   const auto sent = [&](double now_s, std::optional<Time> time_used = std::nullopt) {
     BatchSchedule schedule(plan, kStart, std::nullopt);
     schedule.set_pace({.time_used = time_used});
-    while (schedule.claim(at(now_s), 0)) continue;
+    while (schedule.claim(at(now_s), 100)) continue;
     return schedule.due_by(at(now_s));
   };
-  EXPECT_EQ(sent(1.5), 1024);
+  EXPECT_EQ(sent(1.5), 1124);
   EXPECT_EQ(sent(2.5), 10'000);
-  EXPECT_EQ(sent(3.5), 1024);
+  EXPECT_EQ(sent(3.5), 1124);
   EXPECT_EQ(sent(60, at(2.5)), 10'000);
+  plan.point->errors = 999;
+  EXPECT_EQ(sent(2.5), 1124) << "any unread shot may meet the limit";
+}
+
+TEST(StreamPlan, AStalledConsumerReadsOnlyWhatMaxErrorsNeeds) {
+  StreamPlan plan = small_plan(10, 1000);
+  EXPECT_EQ(plan.read_in_a_stall(100'000), 0);
+  plan.entry.stop_rules.max_errors = 2000;
+  plan.point->errors = plan.point->earlier_errors = 1000;
+  EXPECT_EQ(plan.read_in_a_stall(1), 10);
+  EXPECT_LT(plan.read_in_a_stall(100'000), 500);
+  EXPECT_GT(plan.read_in_a_stall(100'000, /*uncounted=*/500), 50'000);
+  plan.point->errors = 1500;
+  EXPECT_GT(plan.read_in_a_stall(100'000), 50'000);
+  plan.point->errors = 1999;
+  EXPECT_EQ(plan.read_in_a_stall(100'000), 100'000);
+  plan.point->errors = 2000;
+  EXPECT_EQ(plan.read_in_a_stall(100'000), 0);
 }
 
 TEST(BatchSchedule, AHoldLetsTheShotUnderWayEndAndDropsNoRound) {

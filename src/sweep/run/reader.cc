@@ -28,11 +28,12 @@ void Reader::start(std::unique_ptr<Consumer> consumer) {
 }
 
 void Reader::notify() {
-  if (!stalled_ && !posted_.exchange(true)) workers_.post([this] { read(); });
+  if (!is_stalled() && !posted_.exchange(true)) workers_.post([this] { read(); });
 }
 
-void Reader::set_stalled(bool stalled) {
-  if (!stalled_.exchange(stalled) || stalled) return;
+void Reader::set_stalled(bool stalled, Round but_until) {
+  const Round before = stalled_from_.exchange(stalled ? but_until : UINT64_MAX);
+  if (read_until_ < before || is_stalled()) return;
   waiting_since_ = Time::max();
   notify();
 }
@@ -49,7 +50,7 @@ double Reader::cpu_seconds() {
 
 std::optional<Time> Reader::waiting_since() const {
   const Time since = waiting_since_;
-  return since == Time::max() || stalled_ ? std::nullopt : std::optional(since);
+  return since == Time::max() || is_stalled() ? std::nullopt : std::optional(since);
 }
 
 std::optional<Reader::Arrival> Reader::next_arrival() {
@@ -71,13 +72,14 @@ void Reader::read() try {
   std::vector<Arrival> arrivals;
   posted_ = false;
   std::unique_lock lock(mutex_);
-  for (size_t bytes = 0; consumer_ && !stalled_;) {
+  for (size_t bytes = 0; consumer_ && !is_stalled();) {
     if (bytes >= kBytesPerTask || arrivals.size() == kBatchesPerTask) {
       notify();
       break;
     }
     std::optional<Arrival> arrival = next_arrival();
     if (!arrival) break;
+    read_until_ = arrival->batch.extent.first.round + arrival->batch.extent.rounds;
     bytes += arrival->batch.edges.size();
     arrival->place = findings_.reserve();
     arrivals.push_back(*std::move(arrival));

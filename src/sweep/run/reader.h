@@ -35,7 +35,8 @@ class Reader {
   void start(std::unique_ptr<Consumer> consumer);
   /// There may be something to read. Never blocks.
   void notify();
-  void set_stalled(bool stalled);
+  /// While it is stalled, it reads only the corrections that start before round `but_until`.
+  void set_stalled(bool stalled, Round but_until = 0);
   /// Saves the cursor, if it has moved and wasn't saved a moment ago.
   void confirm(Time now);
   /// Saves it now, and waits until the cluster has it or the deadline passes.
@@ -59,6 +60,7 @@ class Reader {
     Findings findings;
   };
 
+  bool is_stalled() const { return read_until_ >= stalled_from_; }
   void read();
   /// These two need the lock.
   std::optional<Arrival> next_arrival();
@@ -71,7 +73,8 @@ class Reader {
   std::function<bool(const CorrectionBatch&)> may_judge_;
   std::atomic<Time> waiting_since_{Time::max()};
   std::atomic<bool> posted_{false};
-  std::atomic<bool> stalled_{false};
+  std::atomic<Round> read_until_{0};
+  std::atomic<Round> stalled_from_{UINT64_MAX};
 
   SpinFirstMutex mutex_;
   std::unique_ptr<Consumer> consumer_;  ///< Null before the start and once abandoned.

@@ -187,6 +187,30 @@ TEST(Run, AStalledConsumerResumesAtTheEndAndRefusedRoundsAreAbandoned) {
   EXPECT_EQ(cluster.stream_count(), 0);
 }
 
+TEST(Run, AStalledConsumerDoesNotDefeatMaxErrors) {
+  StreamPlan plan = plan_of_shots(70, 3000);
+  plan.entry.stop_rules.max_errors = 100;
+  plan.entry.consumer_stall = {.at_s = 0, .for_s = 1e6};
+  FakeCluster cluster;
+  const Tally tally = run_one(cluster, plan).deliveries.tally;
+  ASSERT_GE(tally.errors, 100);
+  const uint64_t needed = failed_shots(plan).at(99) + 1;
+  EXPECT_LE(tally.shots, needed + needed / 4 + 1) << "as far ahead of its corrections as without a stall";
+}
+
+TEST(Run, AConsumerStallsThoughMaxErrorsIsSet) {
+  StreamPlan plan = small_plan(20, 400);
+  plan.entry.stop_rules = {.max_shots = 40, .max_errors = 1'000'000};
+  plan.entry.consumer_stall = {.at_s = 0, .for_s = 1e6};
+  FakeCluster cluster;
+  Round read = 0;
+  const auto on_progress = [&](const RunProgress& progress) {
+    if (!progress.draining) read = std::max(read, progress.streams.at(0).deliveries.delivered);
+  };
+  EXPECT_EQ(run_one(cluster, plan, {.on_progress = on_progress}).deliveries.tally.shots, 40);
+  EXPECT_LE(read, 20) << "one shot shows that the limit is far";
+}
+
 TEST(Run, ASpikeThatEndsAfterTheStopIsListed) {
   StreamPlan plan = small_plan(kEndless, 1000);
   plan.entry.consumer_stall = {.at_s = 0, .for_s = 1e6};

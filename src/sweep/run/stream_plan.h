@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <memory>
 
 #include "noise/device.h"
@@ -13,6 +14,7 @@ namespace seamgrid {
 /// What a point's streams share.
 struct PointCounts {
   std::atomic<uint64_t> errors{0};  ///< For its `max_errors`.
+  uint64_t earlier_errors = 0;      ///< Those of them that earlier runs made.
   SharedGapGraph gap_graph;
 };
 
@@ -61,6 +63,33 @@ struct StreamPlan {
     const std::optional<ConsumerStall>& stall = entry.consumer_stall;
     const double seconds = std::max(0.0, to_seconds(elapsed));
     return stall && seconds >= stall->at_s && seconds < stall->at_s + stall->for_s;
+  }
+
+  /// Errors are known only from corrections. So while its consumer stalls, this is how many shots may be
+  /// unread for each that was read. If all of a point's streams keep to it, their unread shots are unlikely
+  /// to meet `max_errors`. Nothing if there is none to meet. `uncounted` are errors that `point` may yet
+  /// lack.
+  std::optional<double> unread_per_read(double uncounted = 0) const {
+    const std::optional<uint64_t> left = errors_left();
+    if (!left || shot_length == kEndless) return std::nullopt;
+    // The root of a count of errors has a standard deviation of about 1/2.
+    const double made = std::sqrt(static_cast<double>(point->errors - point->earlier_errors) + uncounted) + 2;
+    const double to_make = std::sqrt(std::max(static_cast<double>(*left) - uncounted, 1.0)) - 1;
+    return to_make * to_make / (made * made);
+  }
+  /// The rounds, of those `sent`, that a stalled consumer reads nevertheless.
+  Round read_in_a_stall(Round sent, double uncounted = 0) const {
+    const std::optional<double> ratio = unread_per_read(uncounted);
+    if (!ratio) return 0;
+    const double shots = static_cast<double>(sent) / static_cast<double>(shot_length);
+    return static_cast<Round>(std::ceil(shots / (1 + *ratio))) * shot_length;
+  }
+  /// The rounds that it may leave unread after those.
+  Round unread_in_a_stall(Round read) const {
+    constexpr double kNoBound = 1e15;
+    const std::optional<double> ratio = unread_per_read();
+    return static_cast<Round>(
+        ratio ? std::min(*ratio * static_cast<double>(read - read % shot_length), kNoBound) : kNoBound);
   }
 
   /// Nothing for a stream without a rate.

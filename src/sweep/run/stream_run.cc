@@ -88,7 +88,8 @@ void StreamRun::tick(Time now) {
   look(now);
   if (failed_) return feeder_->abandon();
   if (busy) return;
-  reader_->set_stalled(now < run_stop_ && plan_.consumer_stalls(now - run_start_));
+  reader_->set_stalled(now < run_stop_ && plan_.consumer_stalls(now - run_start_),
+                       plan_.read_in_a_stall(offers_.taken));
   try {
     reader_->confirm(now);
   } catch (const Error& error) {
