@@ -201,6 +201,14 @@ uint64_t ClusterStatus::acknowledged() const {
   return total;
 }
 
+void refuse_other_nodes_answers(std::map<NodeId, Answer<NodeStatus>>& answers) {
+  for (auto& [id, answer] : answers) {
+    if (const NodeId found = answer.reply ? answer.reply->node.value_or(id) : id; found != id)
+      answer = {.failure = fmt::format("node {} answers at the address of node {}", found, id),
+                .refused = true};
+  }
+}
+
 ClusterStatus gather_status(const ClusterFile& cluster, const ControlClient& client, Duration timeout,
                             CatalogCopies copies) {
   const AskStatus request{copies == CatalogCopies::kNewest && cluster.replicas != 0};
@@ -225,11 +233,7 @@ ClusterStatus gather_status(const ClusterFile& cluster, const ControlClient& cli
     }
   }
   std::erase_if(status.nodes, [&](const auto& node) { return !status.catalog.members.contains(node.first); });
-  for (auto& [id, answer] : status.nodes) {
-    if (const NodeId found = answer.reply ? answer.reply->node.value_or(id) : id; found != id)
-      answer = {.failure = fmt::format("node {} answers at the address of node {}", found, id),
-                .refused = true};
-  }
+  refuse_other_nodes_answers(status.nodes);
   status.behind = nodes_behind_on_moves(status);
   return status;
 }

@@ -56,6 +56,9 @@ enum class CatalogCopies : uint8_t {
   kNewest,  ///< Each node's own may have only its own streams, so that a large cluster sends little.
 };
 
+/// An answer from another node than the one that was asked becomes a failure.
+void refuse_other_nodes_answers(std::map<NodeId, Answer<NodeStatus>>& answers);
+
 /// Asks every member at once, those that the cluster file doesn't know of included.
 ClusterStatus gather_status(const ClusterFile& cluster, const ControlClient& client, Duration timeout,
                             CatalogCopies copies = CatalogCopies::kAll);

@@ -118,6 +118,19 @@ std::map<NodeId, NodeId> replacements(const ClusterFile& file, const ClusterStat
   return successors;
 }
 
+/// The same for an id that was given to another machine. Nodes are asked at the cluster file's address. One that
+/// answers there with a catalog may be the former machine, named by an old file.
+void take_new_addresses(const ClusterFile& file, const ClusterStatus& status, Catalog& rebuilt) {
+  for (Member listed : file.nodes) {
+    const auto member = rebuilt.members.find(listed.id);
+    const auto node = status.nodes.find(listed.id);
+    if (member == rebuilt.members.end() || node == status.nodes.end() || !node->second.reply ||
+        node->second.reply->catalog.revision != 0 || member->second.address() == listed.address())
+      continue;
+    member->second = std::move(listed);
+  }
+}
+
 /// Silent is not gone: nodes that are only cut off would go on with a catalog of their own.
 void check_absent_have_no_quorum(const ClusterStatus& status) {
   std::vector<NodeId> absent;
@@ -252,6 +265,7 @@ std::set<StreamId> nameless_streams(const ClusterStatus& status, const Catalog& 
 
 RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
                             std::map<NodeId, Answer<NodeStatus>> unknown, uint64_t base) {
+  refuse_other_nodes_answers(unknown);
   std::map<NodeId, Answer<NodeStatus>> arrived = unknown;
   std::erase_if(arrived, [](const auto& answer) { return !answer.second.reply; });
   status.nodes.insert(arrived.begin(), arrived.end());
@@ -283,11 +297,26 @@ RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
     for (const JobRecord& job : status.nodes.at(id).reply->report.unlisted_jobs) keep_job(rebuilt, job);
   }
   for (const auto& [id, answer] : arrived) rebuilt.catalog.members.emplace(id, file.node(id));
+  take_new_addresses(file, status, rebuilt.catalog);
   check_none_is_shut_out(file, status, rebuilt.catalog);
   for (const auto& [gone, successor] : successors) replace_machine(rebuilt, gone, successor);
   const auto expected = status.nodes | std::views::keys;
   replace_strangers(rebuilt, {expected.begin(), expected.end()}, silent_nodes(status));
   return rebuilt;
+}
+
+bool awaits_replaced_machine(const ClusterFile& file, const ClusterStatus& status,
+                             std::map<NodeId, Answer<NodeStatus>> unknown) {
+  refuse_other_nodes_answers(unknown);
+  const std::set<NodeId> silent = silent_nodes(status);
+  const auto is_gone = [&](NodeId id) { return silent.contains(id) && !file.members().contains(id); };
+  const auto waits = [&](const StreamRecord& stream) {
+    const auto is_healthy = [&](NodeId id) { return status.nodes.contains(id) && status.healthy(id); };
+    return std::ranges::any_of(stream.replicas, is_gone) &&
+           size_t(std::ranges::count_if(stream.replicas, is_healthy)) < majority_of(stream.replicas.size());
+  };
+  return std::ranges::any_of(unknown, [](const auto& node) { return node.second.reply.has_value(); }) &&
+         std::ranges::any_of(status.catalog.streams | std::views::values, waits);
 }
 
 ClusterStatus status_to_judge(const std::function<ClusterStatus()>& status) {
@@ -322,9 +351,10 @@ ClusterStatus Recovery::status() const {
 RecoveryReport Recovery::examine() const {
   ClusterStatus now = status_to_judge([this] { return status(); });
   RecoveryReport report;
+  const std::map<NodeId, Answer<NodeStatus>> unknown = newcomers(cluster_, now);
   if (!catalog_is_sound(now) || has_forgotten_stream(now) || has_forgotten_job(now) ||
-      has_stream_on_stranger(now.catalog))
-    report.rebuilt = rebuild_from(cluster_.cluster(), now, newcomers(cluster_, now), next_base(now));
+      has_stream_on_stranger(now.catalog) || awaits_replaced_machine(cluster_.cluster(), now, unknown))
+    report.rebuilt = rebuild_from(cluster_.cluster(), now, unknown, next_base(now));
   for (const auto& [id, node] : now.nodes) {
     (node.reply ? report.present : report.absent).push_back(id);
     if (!node.reply || !node.reply->settled) report.unsettled.push_back(id);

@@ -37,6 +37,11 @@ struct RecoveryReport {
 RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
                             std::map<NodeId, Answer<NodeStatus>> unknown, uint64_t base);
 
+/// Whether old disks have resumed by themselves, and a stream waits for a machine in whose place the cluster file
+/// has another.
+bool awaits_replaced_machine(const ClusterFile& file, const ClusterStatus& status,
+                             std::map<NodeId, Answer<NodeStatus>> unknown);
+
 /// Asks, for a limited time, until the nodes know whether they are stuck. A node restarts to take another
 /// history's catalog, so it also waits for one that has answered and then falls silent. Unless the catalog is
 /// sound it waits for every node, since one that is only starting may have the newest data.

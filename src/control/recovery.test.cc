@@ -111,6 +111,40 @@ TEST(Recovery, OutdatesAMoveToAMachineThatNeitherTheCatalogNorTheFileHas) {
   EXPECT_EQ(stream.placement, 10'000U);
 }
 
+TEST(Recovery, TakesNoMemberForTheNewcomerAtItsAddress) {
+  ClusterStatus status = forked();
+  std::map<NodeId, Answer<NodeStatus>> unknown;
+  unknown[3].reply = status.nodes[2].reply;
+  unknown[3].reply->node = 2;
+  EXPECT_FALSE(
+      rebuild_from({.nodes = {{0}, {1}, {3}}}, status, unknown, 10'000).catalog.members.contains(3));
+}
+
+TEST(Recovery, TakesTheFilesAddressOnlyForAnEmptyMachineThatAnswersThere) {
+  const auto host_of_third = [](std::optional<NodeStatus> answer) {
+    ClusterStatus status = forked();
+    status.nodes[2].reply = std::move(answer);
+    return rebuild_from({.nodes = {{0}, {1}, {2, "new"}}}, status, {}, 10'000).catalog.members.at(2).host;
+  };
+  EXPECT_EQ(host_of_third(NodeStatus{.etcd = {.program = kProgramVersion}}), "new");
+  EXPECT_EQ(host_of_third(forked().nodes[2].reply), "");
+  EXPECT_EQ(host_of_third(std::nullopt), "");
+}
+
+TEST(Recovery, RebuildsASoundCatalogOnlyIfAStreamWaitsForAMachineThatWasReplaced) {
+  ClusterStatus status = with_third_node(std::nullopt);
+  status.catalog.streams[512] = {.id = 512, .replicas = {0, 1, 2}};
+  const ClusterFile file{.nodes = {{0}, {1}, {3}}};
+  std::map<NodeId, Answer<NodeStatus>> unknown;
+  unknown[3].reply = NodeStatus{};
+  EXPECT_FALSE(awaits_replaced_machine(file, status, unknown));
+  status.nodes[1].reply->report.streams_catching_up = 1;
+  EXPECT_TRUE(awaits_replaced_machine(file, status, unknown));
+  EXPECT_FALSE(awaits_replaced_machine({.nodes = {{0}, {1}, {2}, {3}}}, status, unknown));
+  unknown[3].reply.reset();
+  EXPECT_FALSE(awaits_replaced_machine(file, status, unknown));
+}
+
 TEST(Recovery, AdmitsNoMachineWhoseCertificateIsRevoked) {
   const auto members_with = [](const std::string& serial) {
     ClusterStatus status = forked();
