@@ -118,8 +118,8 @@ std::map<NodeId, NodeId> replacements(const ClusterFile& file, const ClusterStat
   return successors;
 }
 
-/// The same for an id that was given to another machine. Nodes are asked at the cluster file's address. One that
-/// answers there with a catalog may be the former machine, named by an old file.
+/// The same for an id that was given to another machine. Nodes are asked at the cluster file's address. One
+/// that answers there with a catalog may be the former machine, named by an old file.
 void take_new_addresses(const ClusterFile& file, const ClusterStatus& status, Catalog& rebuilt) {
   for (Member listed : file.nodes) {
     const auto member = rebuilt.members.find(listed.id);

@@ -37,8 +37,8 @@ struct RecoveryReport {
 RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
                             std::map<NodeId, Answer<NodeStatus>> unknown, uint64_t base);
 
-/// Whether old disks have resumed by themselves, and a stream waits for a machine in whose place the cluster file
-/// has another.
+/// Whether old disks have resumed by themselves, and a stream waits for a machine in whose place the cluster
+/// file has another.
 bool awaits_replaced_machine(const ClusterFile& file, const ClusterStatus& status,
                              std::map<NodeId, Answer<NodeStatus>> unknown);
 

@@ -116,8 +116,7 @@ TEST(Recovery, TakesNoMemberForTheNewcomerAtItsAddress) {
   std::map<NodeId, Answer<NodeStatus>> unknown;
   unknown[3].reply = status.nodes[2].reply;
   unknown[3].reply->node = 2;
-  EXPECT_FALSE(
-      rebuild_from({.nodes = {{0}, {1}, {3}}}, status, unknown, 10'000).catalog.members.contains(3));
+  EXPECT_FALSE(rebuild_from({.nodes = {{0}, {1}, {3}}}, status, unknown, 10'000).catalog.members.contains(3));
 }
 
 TEST(Recovery, TakesTheFilesAddressOnlyForAnEmptyMachineThatAnswersThere) {
