@@ -5,11 +5,14 @@ import re
 import signal
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 
-from harness import Cluster, wait_until
-from jobs import Job
+import seamgrid as sg
+from harness import Cluster, paused, wait_until
+from jobs import Job, generators_of
 from sweeping import SMALL, Sweep
+from test_room import noisy_model
 
 
 def test_a_job_waits_for_the_room_that_a_sweep_holds(cluster: Cluster, tmp_path: Path) -> None:
@@ -30,6 +33,27 @@ def test_a_job_waits_for_the_room_that_a_sweep_holds(cluster: Cluster, tmp_path:
             assert len(cluster.status()["streams"]) == 20
         finally:
             os.killpg(sweep.pid, signal.SIGINT)
+    wait_until(lambda: job.show()["started"])
+
+
+def test_a_job_leaves_the_room_to_a_stream_that_was_opened_just_before(cluster: Cluster, tmp_path: Path) -> None:
+    wide = {**SMALL, "rate": 1, "rounds_per_shot": 0, "core": 30_000, "count": 20, "stop_s": 10**6}
+    cluster.run("user", "limit", "default", "--unread_mib", 6, "--streams", 20)  # The job takes 5.9 MiB.
+    client = sg.Cluster(cluster.file)
+    client.open_producer("in the job's way", noisy_model(core=10)).close()
+    job = Job(cluster, Sweep(tmp_path / "job", wide))
+    nodes = [cluster.node(node)["pid"] for node in (1, 2)]
+    wait_until(lambda: all(map(generators_of, nodes)))
+    time.sleep(3)  # Node 0 takes the lead.
+    with ExitStack() as stack:
+        for node in nodes:  # What they tell the lead of their streams grows stale.
+            stack.enter_context(paused(generators_of(node)[0]))
+        producer = client.open_producer("large", noisy_model(core=18_000))
+        cluster.run("user", "limit", "default", "--streams", 100)
+        time.sleep(1.5)
+    Job(cluster, Sweep(tmp_path / "later", {**SMALL, "max_shots": 1})).finish()
+    assert len(cluster.status()["streams"]) == 2
+    producer.close()
     wait_until(lambda: job.show()["started"])
 
 

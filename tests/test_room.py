@@ -4,15 +4,41 @@ import re
 import socket
 import time
 import tomllib
-from contextlib import suppress
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
 
 import numpy as np
 import pytest
 import stim
 
 import seamgrid as sg
-from harness import Cluster, wait_until
+from harness import Cluster, children, paused, wait_until
 from seamgrid.circuits import modular_memory
+from test_job_faults import is_etcd
+
+
+@contextmanager
+def catalog_paused(cluster: Cluster) -> Iterator[None]:
+    """Requests that are made meanwhile are all judged before any takes effect, and then race."""
+    etcds = [pid for node in cluster.status()["nodes"] for pid in children(node["pid"]) if is_etcd(pid)]
+    with ExitStack() as stack:
+        for pid in etcds:
+            stack.enter_context(paused(pid))
+        yield
+        time.sleep(1)
+
+
+def noisy_model(core: int) -> sg.Model:
+    """A stream of it reserves about 52 bytes for each round of the core."""
+    circuit = stim.Circuit.generated(
+        "repetition_code:memory",
+        distance=25,
+        rounds=100,
+        before_measure_flip_probability=0.1,
+        before_round_data_depolarization=0.1,
+    )
+    return sg.Model.from_stim_circuit(circuit).with_window(core=core, buffer=10)
 
 
 def fill_with_models(cluster: Cluster, client: sg.Cluster) -> None:
@@ -50,6 +76,40 @@ def test_idle_streams_keep_their_room(make_cluster) -> None:
     at_once = fill()
     time.sleep(13)  # An idle stream's model leaves memory after 10 s.
     assert fill() == at_once
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_tiny_streams_that_race_a_large_one_get_no_more_than_in_turn(make_cluster, nodes: int) -> None:
+    cluster = make_cluster(nodes)
+    cluster.run("user", "limit", "default", "--unread_mib", 1)
+    client = sg.Cluster(cluster.file)
+    large = noisy_model(core=18_000)
+    tiny = [noisy_model(core=70 + number) for number in range(60)]
+
+    def opens(name: str, wanted: sg.Model) -> bool:
+        try:
+            producers.append(client.open_producer(name, wanted))
+        except sg.Error as error:
+            if "no room for the stream's two windows" not in str(error):
+                raise
+            return False
+        return True
+
+    producers: list[sg.Producer] = []
+    assert all(opens(f"alone {number}", each) for number, each in enumerate(tiny))
+    for number in range(len(tiny)):
+        client.delete_stream(f"alone {number}")
+    assert opens("first", large)
+    in_turn = sum(opens(f"in turn {number}", each) for number, each in enumerate(tiny))
+    assert 0 < in_turn < len(tiny) / 2
+    for stream in cluster.status()["streams"]:
+        client.delete_stream(stream["name"])
+    with ThreadPoolExecutor(1 + len(tiny)) as pool, catalog_paused(cluster):
+        first = pool.submit(opens, "large", large)
+        time.sleep(0.3)  # Any order is right, but this one tells most.
+        others = [pool.submit(opens, f"tiny {number}", each) for number, each in enumerate(tiny)]
+    at_once = sum(other.result() for other in others)
+    assert at_once <= in_turn if first.result() else at_once == len(tiny)
 
 
 LONG_SHOT = 1_500_000  # About 3.4 MiB.

@@ -43,8 +43,8 @@ struct StreamRecord {
   std::optional<NodeId> model_source;
   /// The `Lineage::origin_of` its id, in the history that a journal has it from. Always 0 within a catalog.
   uint64_t origin = 0;
-  /// The room that its opening took: for its windows, and for its model. Both are 0 in a job's stream, and
-  /// once a node of release 0.2.0 has written or copied the record.
+  /// The room that its opening took: for its windows, and for its model. Both are 0 if release 0.2.0 has
+  /// made, written or copied the record.
   uint64_t reserved_bytes = 0;
   uint64_t model_bytes = 0;
   SG_FIELDS(id, user, name, model_id, rule, rule_version, background, replicas, placement, moving_to, token,

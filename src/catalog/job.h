@@ -73,6 +73,10 @@ struct JobRun {
 
   bool has_ended() const { return state >= RunState::kDone; }
   bool is_active() const { return state == RunState::kOpening || state == RunState::kRunning; }
+  /// Its room is then promised, though its streams may not exist yet.
+  bool awaits_room_of(const std::string& user) const {
+    return state == RunState::kOpening && room.users.contains(user);
+  }
   size_t stream_count() const;
   std::array<const JobFile*, 4> files() const { return {&plan, &curves, &result, &devices}; }
 };

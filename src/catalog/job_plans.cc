@@ -154,6 +154,9 @@ struct JobPlanner {
     if (run.tag != advance.run || run.has_ended() || advance.to <= run.state) return;
     if (advance.to > RunState::kFailed) throw Error("a job has no such state");
     run.state = advance.to;
+    if (advance.to == RunState::kOpening) {
+      for (const auto& [user, need] : run.room.users) edit.share_room(user, /*takes_much=*/true);
+    }
     if (advance.to == RunState::kRunning) run.started_ms = advance.start_ms;
     if (run.has_ended()) {
       check_file(advance.result);

@@ -10,6 +10,7 @@ struct OpeningRoom {
   uint64_t unread_bytes = 0;
   uint64_t model_bytes = 0;
   bool has_model = false;  ///< Another of the user's streams has this one's model, which so needs no room.
+  std::set<RunTag> opening_runs;  ///< Those whose room the node has already subtracted.
 };
 
 }  // namespace seamgrid

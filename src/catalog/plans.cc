@@ -218,10 +218,10 @@ void plan_command(const Command& command, const PlanContext& context, CatalogEdi
 struct RoomTaken {
   explicit RoomTaken(const StreamRecord& wanted) : wanted(wanted) {}
 
-  /// One without sizes counts as the wanted one does.
   void add(const StreamRecord& other) {
     if (other.user != wanted.user) return;
-    const StreamRecord& sized = other.model_bytes != 0 ? other : wanted;
+    const StreamRecord& sized = other.model_id == wanted.model_id ? wanted : other;
+    is_known &= sized.model_bytes != 0;
     unread_bytes += sized.reserved_bytes;
     if (models.insert(other.model_id).second && other.model_id != wanted.model_id)
       model_bytes += sized.model_bytes;
@@ -230,19 +230,24 @@ struct RoomTaken {
     return !room.has_model && !models.contains(wanted.model_id);
   }
   bool fits(const OpeningRoom& room) const {
-    return unread_bytes <= room.unread_bytes && (!needs_model(room) || model_bytes <= room.model_bytes);
+    return is_known && unread_bytes <= room.unread_bytes && (!needs_model(room) || model_bytes <= room.model_bytes);
   }
 
   const StreamRecord& wanted;
   uint64_t unread_bytes = wanted.reserved_bytes;
   uint64_t model_bytes = wanted.model_bytes;
   std::set<std::string_view> models;  ///< The others'.
+  bool is_known = true;  ///< Only a node can measure a stream whose record has no sizes.
 };
 
-/// False if other streams may have taken the room. A transaction that this one can't yet see either takes at
+/// False if other streams or runs may have taken the room. A transaction that this one can't yet see either takes at
 /// most a share of each limit, or stops this one. So what is left says how many may come first.
 bool take_room(const StreamRecord& wanted, const OpeningRoom& room, const Limits& limits, CatalogEdit& edit) {
   const Catalog& catalog = *edit.catalog();
+  for (const JobRecord& job : catalog.jobs | std::views::values) {
+    const JobRun& run = job.current();
+    if (run.awaits_room_of(wanted.user) && !room.opening_runs.contains(run.tag)) return false;
+  }
   RoomTaken all(wanted);
   for (auto newer = catalog.streams.upper_bound(room.revision); newer != catalog.streams.end(); ++newer)
     all.add(newer->second);

@@ -1,7 +1,6 @@
 #include "catalog/plans.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -86,7 +85,7 @@ TEST_F(Plans, SpreadCopiesAndEachModelsDecodingEvenly) {
   }
 }
 
-/// A job's streams have no sizes in their records, and nor have those that release 0.2.0 opens.
+/// The streams that release 0.2.0 opens have no sizes in their records.
 class PlansBesideAStreamWithoutSizes : public Plans {
  protected:
   PlansBesideAStreamWithoutSizes() { found(3, 0); }
@@ -119,7 +118,6 @@ TEST_F(PlansBesideAStreamWithoutSizes, FillTheRoomThatWasJudgedAfterIt) {
   EXPECT_THAT(catalog_->streams, SizeIs(3));
 }
 
-// Expected to fail: see journal/bug-a_stream_without_sizes_takes_room.md.
 TEST_F(PlansBesideAStreamWithoutSizes, CreateNoStreamNearItsLimitBesideANewOneOfAnotherModel) {
   const OpeningRoom stale = room_for(20);
   run([&](CatalogEdit& edit) {
@@ -127,7 +125,7 @@ TEST_F(PlansBesideAStreamWithoutSizes, CreateNoStreamNearItsLimitBesideANewOneOf
     open("in-its-transaction", stale, edit);
   });
   run([&](CatalogEdit& edit) { open("after-it", stale, edit); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(catalog_->streams, SizeIs(1)), "whose size 3");
+  EXPECT_THAT(catalog_->streams, SizeIs(1));
 }
 
 /// The parameter says whether the streams contend for room for their models, or for their windows.
@@ -185,6 +183,13 @@ class RacingPlans : public Plans, public testing::WithParamInterface<bool> {
     return std::ranges::count_if(transactions, [&](const auto& each) { return commit(each); });
   }
 
+  template <class Step>
+  EtcdTransaction planned(const std::string& job, const Step& step, const std::string& user = "ada") const {
+    CatalogEdit edit(keys_, catalog_, /*term=*/1, /*writer=*/0);
+    plan_change(JobChange{job, step, {Caller::Role::kNode, user}}, context_, edit);
+    return edit.transaction();
+  }
+
   std::map<std::string, uint64_t> written_;
   size_t names_ = 0;
 };
@@ -220,6 +225,22 @@ TEST_P(RacingPlans, OfAnySizesKeepWithinTheLimit) {
     for (const auto& [id, stream] : catalog_->streams) all.acknowledged[id] = 0;
     change(all);
   }
+}
+
+TEST_P(RacingPlans, TakeNoRoomThatARunWasPromisedMeanwhile) {
+  const JobRun queued{.tag = 1, .streams = {{"ada", 1}}, .room = {{{"ada", {.in_all = kLimit - 100}}}}};
+  ASSERT_TRUE(commit(planned("job", AddRun{"night", false, queued})));
+  OpeningRoom room = judge();
+  CatalogEdit before(keys_, catalog_, /*term=*/1, /*writer=*/1);
+  open("planned-before", 200, room, before);
+  const EtcdTransaction overtaken = before.transaction();
+  ASSERT_TRUE(commit(planned("job", AdvanceRun{1, RunState::kOpening})));
+  EXPECT_FALSE(commit(overtaken));
+  run([&](CatalogEdit& edit) { open("judged-before", 200, room, edit); });
+  EXPECT_EQ(taken(), 0);
+  room.opening_runs = {1};
+  run([&](CatalogEdit& edit) { open("judged-after", 50, room, edit); });
+  EXPECT_EQ(taken(), 50);
 }
 
 INSTANTIATE_TEST_SUITE_P(Rooms, RacingPlans, testing::Bool());

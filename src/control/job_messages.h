@@ -90,6 +90,13 @@ struct RunAge {
 /// The one failure to load a run that no other machine can make up for.
 constexpr const char* kFilesAreLost = "no node has its files any more";
 
+/// What a stream of one of a run's devices takes. See `StreamRecord`.
+struct StreamSizes {
+  uint64_t reserved_bytes = 0;
+  uint64_t model_bytes = 0;
+  SG_FIELDS(reserved_bytes, model_bytes)
+};
+
 /// What a generator says of itself.
 struct GeneratorReport {
   /// The runs whose devices it has loaded, each with the number of streams that it has open.
@@ -100,7 +107,9 @@ struct GeneratorReport {
   std::map<RunTag, RunRoom> rooms;  ///< Of the runs that are ready, and have yet to get their streams.
   /// The streams that it keeps letting go for trouble of its own, by run and index.
   std::map<RunTag, std::map<uint32_t, std::string>> stream_failures;
-  SG_FIELDS(ready, cpu_seconds, failures, ages, rooms, stream_failures)
+  /// For the runs in `rooms`, by device. Release 0.2.0 doesn't say.
+  std::map<RunTag, std::vector<StreamSizes>> sizes;
+  SG_FIELDS(ready, cpu_seconds, failures, ages, rooms, stream_failures, sizes)
 };
 
 // A job's owner may ask these, and each names its reply.

@@ -9,6 +9,7 @@
 #include "job/run_clocks.h"
 #include "job/run_share.h"
 #include "job/takeover.h"
+#include "rounds/window_size.h"
 #include "system/os_threads.h"
 
 namespace seamgrid {
@@ -76,6 +77,7 @@ class GeneratorProcess {
     std::shared_ptr<const PlannedRun> planned;
     std::shared_ptr<const RunDevices> devices;
     RunRoom room;
+    std::vector<StreamSizes> sizes;
     std::string failure;
     Time load_again_at;
     std::unique_ptr<RunShare> share;  ///< If it has streams and devices.
@@ -99,7 +101,10 @@ class GeneratorProcess {
       if (run.devices) report.ready[tag] = run.share ? run.share->open_streams() : 0;
       if (!run.devices && !run.failure.empty()) report.failures[tag] = run.failure;
       if (!run.share) continue;
-      if (!report.ages.contains(tag)) report.rooms[tag] = run.room;
+      if (!report.ages.contains(tag)) {
+        report.rooms[tag] = run.room;
+        report.sizes[tag] = run.sizes;
+      }
       if (auto failures = run.share->failures(); !failures.empty())
         report.stream_failures[tag] = std::move(failures);
     }
@@ -210,9 +215,15 @@ class GeneratorProcess {
         const auto devices = std::make_shared<const RunDevices>(planned->plan, record, files_);
         const RunRoom room = planned->plan.room(
             planned->owner, [&](uint32_t device) -> const Model& { return (*devices)[device]->model; });
-        return [this, devices, room](Run& loaded) {
+        std::vector<StreamSizes> sizes;
+        for (uint32_t device = 0; device < planned->plan.devices.size(); ++device) {
+          const Model& model = (*devices)[device]->model;
+          sizes.push_back({kReservedWindows * coded_bytes(model, window_rounds(model)), model.bytes().size()});
+        }
+        return [this, devices, room, sizes](Run& loaded) {
           loaded.devices = devices;
           loaded.room = room;
+          loaded.sizes = sizes;
           if (!loaded.planned->streams.empty())
             loaded.share = std::make_unique<RunShare>(loaded.planned, devices, client_, threads_);
         };

@@ -152,19 +152,28 @@ std::vector<const Lead::Node*> Lead::present(Time now) const {
   return found;
 }
 
-HeldBytes Lead::held_outside_jobs(const JobCatalog& catalog, Time now) const {
+HeldBytes Lead::held_outside_jobs(const JobCatalog& catalog, const std::vector<const Node*>& nodes) {
   std::map<std::string, std::vector<uint64_t>> on_nodes;
-  for (const Node* node : present(now)) {
+  for (const Node* node : nodes) {
     for (const auto& [user, load] : node->users) on_nodes[user].push_back(load.unread_bytes);
   }
   const size_t holders = std::ranges::count(catalog.members | std::views::values, false, &Member::draining);
-  const size_t majority = majority_of(std::llround(catalog.share_of_streams * static_cast<double>(holders)));
+  const size_t replicas = std::llround(catalog.share_of_streams * static_cast<double>(holders));
+  const size_t majority = std::min<size_t>(majority_of(replicas), nodes.size());
   HeldBytes held;
   for (auto& [user, bytes] : on_nodes) {
     std::ranges::sort(bytes, std::greater());
     if (bytes.size() >= majority) held[user] = bytes[majority - 1];
   }
   return held;
+}
+
+bool Lead::lacks_room(const JobCatalog& catalog, const JobRun& run, Time now) const {
+  std::vector<const Node*> nodes = present(now);
+  if (has_lost_its_room(catalog, run, held_outside_jobs(catalog, nodes))) return true;
+  // Only a node that has loaded the run is sure to count the streams that were opened just before it.
+  std::erase_if(nodes, [&](const Node* node) { return !node->generator || !node->generator->ready.contains(run.tag); });
+  return has_lost_its_room(catalog, run, held_outside_jobs(catalog, nodes));
 }
 
 void Lead::on_reply(NodeId id, const LeadReply& reply, Time now) {
@@ -292,7 +301,7 @@ void Lead::advance(const JobRecord& job, Run& run, const GeneratorState& state, 
     return;
   } else if (record.state == RunState::kOpening) {
     if (created >= run.planned->streams.size()) return start_when_open(job, run, *state.catalog, now);
-    if (created == 0 && has_lost_its_room(*state.catalog, record, held_outside_jobs(*state.catalog, now)))
+    if (created == 0 && lacks_room(*state.catalog, record, now))
       return;
     return create_when_loaded(run, state, now);
   } else if (created < record.stream_count()) {
@@ -320,14 +329,16 @@ void Lead::create_when_loaded(Run& run, const GeneratorState& state, Time now) {
   const RunTag tag = run.planned->tag;
   bool is_loaded = false;
   std::optional<RunRoom> room;
+  std::vector<StreamSizes> sizes;
   for (const Node* node : present(now)) {
     if (!node->generator) continue;
     is_loaded |= node->generator->ready.contains(tag);
     if (node->generator->rooms.contains(tag)) room = node->generator->rooms.at(tag);
+    if (node->generator->sizes.contains(tag)) sizes = node->generator->sizes.at(tag);
   }
   if (!is_loaded) return;
-  launch(run.task, [this, catalog = state.catalog, planned = run.planned, room] {
-    create_streams(*catalog, *planned, room);
+  launch(run.task, [this, catalog = state.catalog, planned = run.planned, room, sizes] {
+    create_streams(*catalog, *planned, room, sizes);
   });
 }
 
@@ -421,7 +432,7 @@ void Lead::tend_cluster(const JobCatalog& catalog, Time now) {
   std::ranges::sort(rooms);
   const uint64_t room = rooms[rooms.size() / 2];
   if (const JobRecord* const job = is_idle(starting_)
-                                       ? next_to_start(catalog, cores, room, held_outside_jobs(catalog, now))
+                                       ? next_to_start(catalog, cores, room, held_outside_jobs(catalog, present(now)))
                                        : nullptr) {
     launch(starting_, [this, catalog, id = job->id, tag = job->current().tag] {
       change(catalog, JobChange{id, AdvanceRun{tag, RunState::kOpening}});
@@ -441,11 +452,14 @@ void Lead::change(const JobCatalog& catalog, const CatalogChange& change) const 
 }
 
 void Lead::create_streams(const JobCatalog& catalog, const PlannedRun& run,
-                          const std::optional<RunRoom>& room) const try {
+                          const std::optional<RunRoom>& room, const std::vector<StreamSizes>& sizes) const try {
   for (uint32_t first = 0; first < run.streams.size(); first += kStreamsPerChange) {
     CreateRunStreams creation{.run = run.tag, .room = room};
-    for (uint32_t i = first; i < std::min<size_t>(first + kStreamsPerChange, run.streams.size()); ++i)
-      creation.streams.push_back(run.wanted_stream(i));
+    for (uint32_t i = first; i < std::min<size_t>(first + kStreamsPerChange, run.streams.size()); ++i) {
+      StreamRecord& wanted = creation.streams.emplace_back(run.wanted_stream(i));
+      if (const uint32_t device = run.places.at(i).device; device < sizes.size())
+        std::tie(wanted.reserved_bytes, wanted.model_bytes) = sizes[device].fields();
+    }
     change(catalog, JobChange{run.job_id, std::move(creation)});
   }
 } catch (const Unavailable&) {

@@ -87,12 +87,15 @@ class Lead {
   void cancel_for_revoked_users(const JobCatalog& catalog);
   std::vector<const Node*> present(Time now) const;
   /// On as many nodes as make a majority of a stream's replicas, so that one that is behind holds up no run.
-  HeldBytes held_outside_jobs(const JobCatalog& catalog, Time now) const;
+  /// If there are fewer, on all.
+  static HeldBytes held_outside_jobs(const JobCatalog& catalog, const std::vector<const Node*>& nodes);
+  /// For a run that is opening.
+  bool lacks_room(const JobCatalog& catalog, const JobRun& run, Time now) const;
 
   // These block, on threads of their own.
   void change(const JobCatalog& catalog, const CatalogChange& change) const;
   void create_streams(const JobCatalog& catalog, const PlannedRun& run,
-                      const std::optional<RunRoom>& room) const;
+                      const std::optional<RunRoom>& room, const std::vector<StreamSizes>& sizes) const;
   void check_replicas_answered(const JobCatalog& catalog, RunTag run, const RunCounts& counts,
                                const std::set<NodeId>& answered) const;
   void end_run(const JobCatalog& catalog, const JobRecord& job, const PlannedRun& run, RunCounts counts,

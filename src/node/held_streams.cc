@@ -193,6 +193,17 @@ OpeningRoom HeldStreams::room_for(const StreamRecord& wanted, const UserLimits& 
   return admission_.room_for(wanted, limits, awaited_bytes(wanted.user, std::move(promised)));
 }
 
+bool HeldStreams::is_measuring(const std::string& user) const {
+  const auto lacks_sizes = [&](StreamId id) {
+    const HeldStream& stream = *streams_.at(id);
+    return stream.reserved_bytes == 0 && stream.record.user == user;
+  };
+  return std::ranges::any_of(wanted_, [&](const auto& entry) {
+    const WantedModel& model = entry.second;
+    return model.retry_wait < kRetry.longest && std::ranges::any_of(model.streams, lacks_sizes);
+  });
+}
+
 uint64_t HeldStreams::awaited_bytes(const std::string& user, std::map<RunTag, uint64_t> promised) const {
   if (promised.empty()) return 0;
   for (const auto& [id, stream] : streams_) {

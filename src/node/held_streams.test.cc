@@ -1,6 +1,5 @@
 #include "node/held_streams.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ranges>
@@ -8,6 +7,7 @@
 #include "model/compile.h"
 #include "model/fixtures.testing.h"
 #include "pool/pool_model.h"
+#include "rounds/window_size.h"
 #include "system/asio_loop.h"
 #include "system/directory.h"
 #include "system/os_threads.h"
@@ -104,26 +104,36 @@ TEST_F(HeldStreamsTest, ANewStreamTakesRoomWhileItsModelIsStillSought) {
   EXPECT_EQ(before.unread_bytes - after.unread_bytes, 5000);
   EXPECT_EQ(before.model_bytes - after.model_bytes, 700);
   EXPECT_FALSE(streams.has_model(1));
+  EXPECT_FALSE(streams.is_measuring("ada"));
 }
 
-// Its last two checks are expected to fail: see journal/bug-a_stream_without_sizes_takes_room.md.
-TEST_F(HeldStreamsTest, ANewStreamWithoutSizesTakesRoomWhileItsModelIsStillSought) {
+TEST_F(HeldStreamsTest, AStreamWithoutSizesLeavesItsUsersRoomUnknownUntilItsModelIsRead) {
   const StreamRecord record = stored(1);
+  const OpeningRoom before = streams.room_for(stored(2), limits.user);
   streams.place(record, limits.user.bounds);
-  const std::shared_ptr<HeldStream> stream = streams.use(1, loop.now());
-  run_until([&] { return stream->model != nullptr; });
-  const auto count_room = [&](const UserLimits& own) {
-    return streams.room_for(record, own).unread_bytes / stream->reserved_bytes;
-  };
-  const uint64_t room = count_room(limits.user);
-  ASSERT_LT(room, limits.user.bounds.unread_bytes / stream->reserved_bytes) << "its model gives its size";
-  streams.place({.id = 3, .user = "bob", .model_id = std::string(64, 'a')}, limits.user.bounds);
-  EXPECT_EQ(count_room(limits.user), room);
-  streams.place({.id = 2, .user = "ada", .model_id = std::string(64, 'a')}, limits.user.bounds);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_room(limits.user), room - 1), "room - 1");
-  UserLimits tight = limits.user;
-  tight.bounds.unread_bytes = 100 * stream->model->window_bytes;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_room(tight), 0) << "it may be far larger", "far larger");
+  EXPECT_TRUE(streams.is_measuring("ada")) << "it may be far larger";
+  EXPECT_FALSE(streams.is_measuring("bob"));
+  run_until([&] { return streams.has_model(1); });
+  EXPECT_FALSE(streams.is_measuring("ada"));
+  const OpeningRoom after = streams.room_for(stored(2), limits.user);
+  EXPECT_EQ(before.unread_bytes - after.unread_bytes, kReservedWindows * models.find(record.model_id)->window_bytes);
+  EXPECT_EQ(before.model_bytes - after.model_bytes, models.find(record.model_id)->model.bytes().size());
+}
+
+TEST_F(HeldStreamsTest, AModelThatIsNowhereIsWaitedForOnlyThroughSomeSearches) {
+  int searches = 0;
+  HeldStreams seeking(loop, models, limits, {.source_of_model = [&](const StreamRecord&) {
+    searches++;
+    return nullptr;
+  }});
+  seeking.place({.id = 1, .user = "ada", .model_id = std::string(64, 'a')}, limits.user.bounds);
+  while (seeking.is_measuring("ada")) {
+    ASSERT_LT(searches, 20);
+    seeking.tick(loop.now() + 1h);
+    loop.post([this] { loop.stop(); });
+    loop.run();
+  }
+  EXPECT_GT(searches, 3) << "its node may only be slow to answer";
 }
 
 TEST_F(HeldStreamsTest, AnIdleStreamKeepsItsRoom) {

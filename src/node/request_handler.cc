@@ -76,8 +76,12 @@ struct RequestHandler {
                                                         : reply(answer_of(result));
       });
     }
+    if (is_new && parts.streams.is_measuring(wanted.user))
+      return reply({.outcome = Outcome::kUnavailable,
+                    .reason = "this node is reading the models of streams that may take the user's room"});
     OpeningRoom room = parts.streams.room_for(wanted, limits, promised);
     room.revision = catalog.revision;
+    for (const auto& [run, bytes] : promised) room.opening_runs.insert(run);
     const auto done = [*this, open, ready](const CatalogResult& result) {
       const bool is_overtaken = result.outcome == CatalogResult::Outcome::kDone && !result.stream &&
                                 !parts.control.catalog().may_have_deleted(open.wanted, open.as_of);
@@ -90,7 +94,7 @@ struct RequestHandler {
     const Catalog& catalog = parts.control.catalog();
     std::map<RunTag, uint64_t> rooms;
     for (const auto& [id, job] : catalog.jobs) {
-      if (const JobRun& run = job.current(); run.state == RunState::kOpening && run.room.users.contains(user))
+      if (const JobRun& run = job.current(); run.awaits_room_of(user))
         rooms[run.tag] = run.room.of_user(user, share_of_streams(catalog, parts.cluster));
     }
     return rooms;
