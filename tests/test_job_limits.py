@@ -4,15 +4,17 @@ import os
 import re
 import signal
 import time
+import tomllib
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
 import seamgrid as sg
-from harness import Cluster, paused, wait_until
+from harness import Cluster, paused, seamgrid, wait_until
 from jobs import Job, generators_of
 from sweeping import SMALL, Sweep
-from test_room import noisy_model
+from test_room import catalog_paused, noisy_model
 
 
 def test_a_job_waits_for_the_room_that_a_sweep_holds(cluster: Cluster, tmp_path: Path) -> None:
@@ -55,6 +57,27 @@ def test_a_job_leaves_the_room_to_a_stream_that_was_opened_just_before(cluster: 
     assert len(cluster.status()["streams"]) == 2
     producer.close()
     wait_until(lambda: job.show()["started"])
+
+
+def test_jobs_submitted_through_several_nodes_at_once_keep_to_the_limit(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.run("user", "limit", "default", "--model_mib", 1)
+    sweep = Sweep(tmp_path / "job", {**SMALL, "distance": 11, "rate": 1, "stop_s": 10**6})  # Over half of that.
+    settings = tomllib.loads(cluster.file.read_text())
+
+    def submit_through(node: int) -> str:
+        file = tmp_path / f"{node}.toml"
+        address = settings["nodes"][node]["address"]
+        file.write_text(
+            f'version = 1\nname = "{settings["name"]}"\nnodes = [{{ id = {node}, address = "{address}" }}]\n'
+        )
+        done = seamgrid("submit", sweep.workload, "--cluster", file, check=False)
+        return done.stderr if done.returncode else "accepted"
+
+    with ThreadPoolExecutor(3) as pool, catalog_paused(cluster):
+        submissions = pool.map(submit_through, range(3))
+    answers = list(submissions)
+    assert answers.count("accepted") == 1, answers
+    assert sum("unfinished jobs would take" in answer for answer in answers) == 2, answers
 
 
 def test_a_limit_on_cores_holds_for_unlogged_points(

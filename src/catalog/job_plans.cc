@@ -126,6 +126,7 @@ struct JobPlanner {
     if (pack(job).size() > kMostRecordBytes)
       throw Error(
           "the job's runs would name too many users between them; split the workload, or submit another job");
+    edit.share_room(job.owner, /*takes_much=*/true);  // Another node may be judging one by the same limits.
     edit.put(job);
   }
 

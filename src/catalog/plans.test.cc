@@ -243,6 +243,20 @@ TEST_P(RacingPlans, TakeNoRoomThatARunWasPromisedMeanwhile) {
   EXPECT_EQ(taken(), 50);
 }
 
+TEST_P(RacingPlans, OfJobsKeepWithinTheirOwnersLimit) {
+  cluster_.limits.user.model_bytes = kLimit;
+  const auto submission = [&](RunTag tag, const std::string& user) {
+    const JobFile devices{kLimit / 2 + 1, {std::string(64, 'a')}};
+    return planned(std::to_string(tag), AddRun{"night", false, {.tag = tag, .devices = devices}}, user);
+  };
+  const EtcdTransaction second = submission(2, "ada");
+  const EtcdTransaction colleagues = submission(3, "bob");
+  ASSERT_TRUE(commit(submission(1, "ada")));
+  EXPECT_FALSE(commit(second));
+  EXPECT_TRUE(commit(colleagues));
+  EXPECT_THAT([&] { submission(2, "ada"); }, ThrowsMessage<Error>(HasSubstr("unfinished jobs would take")));
+}
+
 INSTANTIATE_TEST_SUITE_P(Rooms, RacingPlans, testing::Bool());
 
 TEST_F(Plans, KeepNewRulesOffUntilEveryNodeHasThem) {
