@@ -62,6 +62,12 @@ bool Catalog::may_have_deleted(const StreamRecord& stream, uint64_t after) const
   return found != last_deletion.end() && found->second > after;
 }
 
+bool Catalog::has_never_come(NodeId id) const {
+  const auto found = members.find(id);
+  return found != members.end() && found->second.draining && found->second.is_new &&
+         std::ranges::none_of(streams, [&](const auto& entry) { return entry.second.is_on(id); });
+}
+
 std::vector<std::string> Catalog::revoked_serials() const {
   std::vector<std::string> serials;
   std::ranges::transform(revoked_machines, std::back_inserter(serials), &RevokedMachine::serial);

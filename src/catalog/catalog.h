@@ -203,6 +203,8 @@ struct Catalog {
   StreamRecord with_origin(StreamRecord stream) const;
   /// False only if no stream with this one's user and name was deleted after that revision.
   bool may_have_deleted(const StreamRecord& stream, uint64_t after) const;
+  /// Whether it is a member that was registered, and has neither served nor been given a stream.
+  bool has_never_come(NodeId id) const;
   bool is_revoked(const std::string& user) const { return users.contains(user) && users.at(user).revoked; }
   std::vector<std::string> revoked_serials() const;
   bool revokes(const std::string& serial) const;

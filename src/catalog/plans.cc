@@ -142,6 +142,7 @@ struct ChangePlanner {
     // Before any write, which a refusal would not take back.
     const auto leaving = change.replaces ? std::optional(drained(*change.replaces, change.id)) : std::nullopt;
     admitted.draining = false;
+    admitted.is_new = false;  // It has caught up, and a node of release 0.2.0 doesn't drop the mark itself.
     edit.put(admitted);
     if (leaving) edit.put(*leaving);
     for (const auto& [id, stream] : catalog.streams) {

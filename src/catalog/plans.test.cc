@@ -395,6 +395,27 @@ TEST_F(Plans, GiveADrainedMachinesSuccessorEveryStream) {
   EXPECT_THAT(catalog_.stream("ada", "night")->replicas, testing::UnorderedElementsAre(0, 1, 2, 3, 5));
 }
 
+// A node of release 0.2.0 never says that it has begun to serve.
+TEST_F(Plans, TakeNoAdmittedMachineForANewOne) {
+  found(3, 0);
+  change(RegisterNode{member(3)});
+  EXPECT_TRUE(catalog_->has_never_come(3));
+  change(AdmitNode{3});
+  EXPECT_FALSE(catalog_->members.at(3).is_new) << "an empty disk would be taken to have lost nothing";
+  change(DrainNode{3});
+  EXPECT_FALSE(catalog_->has_never_come(3));
+}
+
+TEST_F(Plans, TakeNoFounderWithStreamsForOneThatNeverCame) {
+  found(3, 0);
+  Member founder = member(3);
+  founder.is_new = true;
+  catalog_.apply({.writes = {founder}});
+  create("night");
+  change(DrainNode{3});
+  EXPECT_FALSE(catalog_->has_never_come(3));
+}
+
 TEST_F(Plans, ReplaceNoMachineByAMemberIfTooFewWouldStay) {
   found(3, 0);
   EXPECT_THAT([&] { change(AdmitNode{1, 2}); }, ThrowsMessage<Error>(HasSubstr("streams need 3")));

@@ -18,11 +18,6 @@ using namespace std::chrono_literals;
 
 namespace {
 
-bool has_never_come(const Catalog& catalog, NodeId id) {
-  const auto found = catalog.members.find(id);
-  return found != catalog.members.end() && found->second.draining && found->second.is_new;
-}
-
 /// It takes effect before this returns, or else at least before any later command. See `kOvertaken`.
 Catalog change_once(const ControlClient& client, const std::map<NodeId, Member>& nodes,
                     CatalogChange change) {
@@ -148,7 +143,7 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
       return now.nodes.contains(member.id) && now.healthy(member.id);
     });
   } catch (const std::exception&) {
-    if (before.members.contains(member.id) && !has_never_come(before, member.id)) throw;
+    if (before.members.contains(member.id) && !before.has_never_come(member.id)) throw;
     // It would count towards every majority. It holds no streams yet.
     const Catalog restored = change(RemoveNode{member.id});
     spdlog::warn("node {} was taken out of the cluster again", member.id);
@@ -158,7 +153,7 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
   move_streams(AdmitNode{member.id, replaces});
   if (!replaces) return;
   const Catalog moved = change(NoChange{});
-  if (moved.members.contains(*replaces) && !has_never_come(moved, *replaces))
+  if (moved.members.contains(*replaces) && !moved.has_never_come(*replaces))
     drain({.id = *replaces, .is_repeat = true});
   take_out(*replaces);
 }
@@ -179,7 +174,7 @@ void Administration::drain(const DrainNode& command) const {
 void Administration::remove_machine(NodeId id) {
   const bool listed = cluster_.members().contains(id) || serial_of_node(id);
   const Catalog before = change(NoChange{});
-  if ((!listed || before.members.contains(id)) && !has_never_come(before, id)) drain_machine(id);
+  if ((!listed || before.members.contains(id)) && !before.has_never_come(id)) drain_machine(id);
   take_out(id);
 }
 
