@@ -15,6 +15,7 @@ smaller ones, a plan lets as many go first as there are such shares left.
 
 **Test:** `RacingPlans.*`, of which `OfAnySizesKeepWithinTheLimit` fails without that key. `HeldStreamsTest.ANewStreamTakesRoomWhileItsModelIsStillSought`.
 On real nodes, 6 tiny streams opened beside the large one in each of 16 races.
+`test_tiny_streams_that_race_a_large_one_get_no_more_than_in_turn` pauses etcd to make the race, and holds in any order.
 
 **Cost:** Two more numbers in each record. Release 0.2.0 drops them, so `check_records_agree` ignores them, and the limit holds once all nodes are upgraded.
 The key is one of the 256 tombstones, since that release takes any new kind of key for damage. An opening of a name in its group may so be asked for twice.

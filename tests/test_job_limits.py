@@ -38,7 +38,9 @@ def test_a_job_waits_for_the_room_that_a_sweep_holds(cluster: Cluster, tmp_path:
     wait_until(lambda: job.show()["started"])
 
 
-def test_a_job_leaves_the_room_to_a_stream_that_was_opened_just_before(cluster: Cluster, tmp_path: Path) -> None:
+def test_a_job_leaves_the_room_to_a_stream_that_was_opened_just_before(
+    cluster: Cluster, tmp_path: Path
+) -> None:
     wide = {**SMALL, "rate": 1, "rounds_per_shot": 0, "core": 30_000, "count": 20, "stop_s": 10**6}
     cluster.run("user", "limit", "default", "--unread_mib", 6, "--streams", 20)  # The job takes 5.9 MiB.
     client = sg.Cluster(cluster.file)
@@ -59,9 +61,11 @@ def test_a_job_leaves_the_room_to_a_stream_that_was_opened_just_before(cluster: 
     wait_until(lambda: job.show()["started"])
 
 
-def test_jobs_submitted_through_several_nodes_at_once_keep_to_the_limit(cluster: Cluster, tmp_path: Path) -> None:
-    cluster.run("user", "limit", "default", "--model_mib", 1)
-    sweep = Sweep(tmp_path / "job", {**SMALL, "distance": 11, "rate": 1, "stop_s": 10**6})  # Over half of that.
+def test_jobs_submitted_through_several_nodes_at_once_keep_to_the_limit(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    cluster.run("user", "limit", "default", "--model_mib", 1)  # The job takes over half.
+    sweep = Sweep(tmp_path / "job", {**SMALL, "distance": 11, "rate": 1, "stop_s": 10**6})
     settings = tomllib.loads(cluster.file.read_text())
 
     def submit_through(node: int) -> str:

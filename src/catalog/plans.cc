@@ -231,18 +231,19 @@ struct RoomTaken {
     return !room.has_model && !models.contains(wanted.model_id);
   }
   bool fits(const OpeningRoom& room) const {
-    return is_known && unread_bytes <= room.unread_bytes && (!needs_model(room) || model_bytes <= room.model_bytes);
+    return is_known && unread_bytes <= room.unread_bytes &&
+           (!needs_model(room) || model_bytes <= room.model_bytes);
   }
 
   const StreamRecord& wanted;
   uint64_t unread_bytes = wanted.reserved_bytes;
   uint64_t model_bytes = wanted.model_bytes;
   std::set<std::string_view> models;  ///< The others'.
-  bool is_known = true;  ///< Only a node can measure a stream whose record has no sizes.
+  bool is_known = true;               ///< Only a node can measure a stream whose record has no sizes.
 };
 
-/// False if other streams or runs may have taken the room. A transaction that this one can't yet see either takes at
-/// most a share of each limit, or stops this one. So what is left says how many may come first.
+/// False if other streams or runs may have taken the room. A transaction that this one can't yet see either
+/// takes at most a share of each limit, or stops this one. So what is left says how many may come first.
 bool take_room(const StreamRecord& wanted, const OpeningRoom& room, const Limits& limits, CatalogEdit& edit) {
   const Catalog& catalog = *edit.catalog();
   for (const JobRecord& job : catalog.jobs | std::views::values) {

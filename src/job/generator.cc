@@ -218,7 +218,8 @@ class GeneratorProcess {
         std::vector<StreamSizes> sizes;
         for (uint32_t device = 0; device < planned->plan.devices.size(); ++device) {
           const Model& model = (*devices)[device]->model;
-          sizes.push_back({kReservedWindows * coded_bytes(model, window_rounds(model)), model.bytes().size()});
+          sizes.push_back(
+              {kReservedWindows * coded_bytes(model, window_rounds(model)), model.bytes().size()});
         }
         return [this, devices, room, sizes](Run& loaded) {
           loaded.devices = devices;

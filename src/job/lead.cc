@@ -172,7 +172,8 @@ bool Lead::lacks_room(const JobCatalog& catalog, const JobRun& run, Time now) co
   std::vector<const Node*> nodes = present(now);
   if (has_lost_its_room(catalog, run, held_outside_jobs(catalog, nodes))) return true;
   // Only a node that has loaded the run is sure to count the streams that were opened just before it.
-  std::erase_if(nodes, [&](const Node* node) { return !node->generator || !node->generator->ready.contains(run.tag); });
+  std::erase_if(
+      nodes, [&](const Node* node) { return !node->generator || !node->generator->ready.contains(run.tag); });
   return has_lost_its_room(catalog, run, held_outside_jobs(catalog, nodes));
 }
 
@@ -301,8 +302,7 @@ void Lead::advance(const JobRecord& job, Run& run, const GeneratorState& state, 
     return;
   } else if (record.state == RunState::kOpening) {
     if (created >= run.planned->streams.size()) return start_when_open(job, run, *state.catalog, now);
-    if (created == 0 && lacks_room(*state.catalog, record, now))
-      return;
+    if (created == 0 && lacks_room(*state.catalog, record, now)) return;
     return create_when_loaded(run, state, now);
   } else if (created < record.stream_count()) {
     end = {.run = record.tag, .to = RunState::kFailed, .failure = "some of its streams were deleted"};
@@ -431,9 +431,9 @@ void Lead::tend_cluster(const JobCatalog& catalog, Time now) {
   }
   std::ranges::sort(rooms);
   const uint64_t room = rooms[rooms.size() / 2];
-  if (const JobRecord* const job = is_idle(starting_)
-                                       ? next_to_start(catalog, cores, room, held_outside_jobs(catalog, present(now)))
-                                       : nullptr) {
+  if (const JobRecord* const job =
+          is_idle(starting_) ? next_to_start(catalog, cores, room, held_outside_jobs(catalog, present(now)))
+                             : nullptr) {
     launch(starting_, [this, catalog, id = job->id, tag = job->current().tag] {
       change(catalog, JobChange{id, AdvanceRun{tag, RunState::kOpening}});
     });
@@ -452,7 +452,8 @@ void Lead::change(const JobCatalog& catalog, const CatalogChange& change) const 
 }
 
 void Lead::create_streams(const JobCatalog& catalog, const PlannedRun& run,
-                          const std::optional<RunRoom>& room, const std::vector<StreamSizes>& sizes) const try {
+                          const std::optional<RunRoom>& room, const std::vector<StreamSizes>& sizes) const
+    try {
   for (uint32_t first = 0; first < run.streams.size(); first += kStreamsPerChange) {
     CreateRunStreams creation{.run = run.tag, .room = room};
     for (uint32_t i = first; i < std::min<size_t>(first + kStreamsPerChange, run.streams.size()); ++i) {

@@ -94,8 +94,8 @@ class Lead {
 
   // These block, on threads of their own.
   void change(const JobCatalog& catalog, const CatalogChange& change) const;
-  void create_streams(const JobCatalog& catalog, const PlannedRun& run,
-                      const std::optional<RunRoom>& room, const std::vector<StreamSizes>& sizes) const;
+  void create_streams(const JobCatalog& catalog, const PlannedRun& run, const std::optional<RunRoom>& room,
+                      const std::vector<StreamSizes>& sizes) const;
   void check_replicas_answered(const JobCatalog& catalog, RunTag run, const RunCounts& counts,
                                const std::set<NodeId>& answered) const;
   void end_run(const JobCatalog& catalog, const JobRecord& job, const PlannedRun& run, RunCounts counts,

@@ -93,8 +93,8 @@ class HeldStreams {
   /// See `Admission::room_for`.
   OpeningRoom room_for(const StreamRecord& wanted, const UserLimits& limits,
                        std::map<RunTag, uint64_t> promised = {}) const;
-  /// Whether the user's room is unknown, since a stream's record has no sizes and its model has yet to be read.
-  /// A model that search after search has missed may exist nowhere, so that one isn't waited for.
+  /// Whether the user's room is unknown, since a stream's record has no sizes and its model has yet to be
+  /// read. A model that search after search has missed may exist nowhere, so that one isn't waited for.
   bool is_measuring(const std::string& user) const;
   /// See `Admission::set_disk_room`.
   void set_disk_room(uint64_t bytes) { admission_.set_disk_room(bytes); }

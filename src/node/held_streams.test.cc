@@ -116,16 +116,17 @@ TEST_F(HeldStreamsTest, AStreamWithoutSizesLeavesItsUsersRoomUnknownUntilItsMode
   run_until([&] { return streams.has_model(1); });
   EXPECT_FALSE(streams.is_measuring("ada"));
   const OpeningRoom after = streams.room_for(stored(2), limits.user);
-  EXPECT_EQ(before.unread_bytes - after.unread_bytes, kReservedWindows * models.find(record.model_id)->window_bytes);
+  EXPECT_EQ(before.unread_bytes - after.unread_bytes,
+            kReservedWindows * models.find(record.model_id)->window_bytes);
   EXPECT_EQ(before.model_bytes - after.model_bytes, models.find(record.model_id)->model.bytes().size());
 }
 
 TEST_F(HeldStreamsTest, AModelThatIsNowhereIsWaitedForOnlyThroughSomeSearches) {
   int searches = 0;
   HeldStreams seeking(loop, models, limits, {.source_of_model = [&](const StreamRecord&) {
-    searches++;
-    return nullptr;
-  }});
+                        searches++;
+                        return nullptr;
+                      }});
   seeking.place({.id = 1, .user = "ada", .model_id = std::string(64, 'a')}, limits.user.bounds);
   while (seeking.is_measuring("ada")) {
     ASSERT_LT(searches, 20);

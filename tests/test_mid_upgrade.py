@@ -1,0 +1,54 @@
+"""Clusters in which release 0.2.0 runs, or has just run."""
+
+import os
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+import seamgrid as sg
+from harness import PROGRAM, Cluster, free_address, wait_until
+from test_renewal_before_an_upgrade import release
+from test_room import noisy_model
+
+pytestmark = pytest.mark.skipif(
+    "SECOND_RELEASE" not in os.environ,
+    reason="needs $SECOND_RELEASE, a checkout of f6cc9c6 after its scripts/setup",
+)
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    cluster = Cluster(tmp_path / "cluster")
+    try:
+        release("up", "--dir", cluster.directory, "--units", 1)
+        yield cluster
+    finally:
+        cluster.destroy()
+
+
+def test_an_interrupted_remove_of_an_older_node_carries_on(cluster: Cluster) -> None:
+    def start(*words: object) -> subprocess.Popen[bytes]:
+        return subprocess.Popen(
+            [str(word) for word in (PROGRAM, "machine", *words, "--cluster", cluster.file)]
+        )
+
+    cluster.kill(0)
+    cluster.up("--only", 0)
+    with sg.Cluster(cluster.file) as client:
+        model = noisy_model(core=10)
+        for number in range(300):
+            client.open_producer(str(number), model).close()
+    with start("add", "--id", 3, "--address", free_address()) as adding:
+        wait_until(lambda: "id = 3\n" in cluster.file.read_text())
+        release("up", "--dir", cluster.directory, "--units", 1, "--only", 3)
+        assert adding.wait(300) == 0
+    log = cluster.directory / "node0.log"
+    seen = len(log.read_text())
+    with start("remove", 3) as removing:
+        while "node 3 is draining" not in log.read_text()[seen:]:
+            assert removing.poll() is None
+        removing.kill()
+    cluster.run("machine", "remove", 3)
+    assert [node["id"] for node in cluster.status()["nodes"]] == [0, 1, 2]
