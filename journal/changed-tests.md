@@ -151,9 +151,9 @@ Models that wrote none of the code gave these verdicts.
 | `test_a_raised_limit_saves_the_shot_that_did_not_fit` | Stricter. It no longer waits before `close`, and tries `seal` and `flush` too. |
 | The tests of fda825b | They only add cases. |
 | `test_python_graphs.py`, `model_rules.py` | As strict. |
-| `RacingPlans.*` replaces `Plans.CreateNoStreamNearItsLimitBesideANewOneOfUnknownSize` | **Narrower**: every record had sizes. `PlansBesideAStreamWithoutSizes.*` has the old cases again. The program [fails one](bug-a_stream_without_sizes_takes_room.md), which is marked as expected to. |
-| `HeldStreamsTest.ANewStreamTakesRoomWhileItsModelIsStillSought` | **Narrower** in the same way. `ANewStreamWithoutSizesTakesRoomWhileItsModelIsStillSought` has the old checks again. The program fails two, which are marked too. |
-| The script `tiny_streams_that_race_a_large_one_keep_within_a_users_limit` is gone | **Narrower**: unit tests replace it, and none on real nodes. |
+| `RacingPlans.*` replaces `Plans.CreateNoStreamNearItsLimitBesideANewOneOfUnknownSize` | **Narrower**: every record had sizes. `PlansBesideAStreamWithoutSizes.*` has the old cases again. One showed [a regression](bug-a_stream_without_sizes_takes_room.md), and passes since its fix. |
+| `HeldStreamsTest.ANewStreamTakesRoomWhileItsModelIsStillSought` | **Narrower** in the same way. `AStreamWithoutSizesLeavesItsUsersRoomUnknownUntilItsModelIsRead` is stricter than the old checks: such a stream holds up its user's openings at any distance from the limit. |
+| The script `tiny_streams_that_race_a_large_one_keep_within_a_users_limit` is gone | Unit tests replace it, and on real nodes `test_tiny_streams_that_race_a_large_one_get_no_more_than_in_turn`. |
 
 A model that wrote none of them found the rewritten `Rebuild.KeepsARevocationThatIsKnownToBeNoMembers` as strict as before. It found the successor of
 `a_late_disks_revocation_holds_while_a_new_member_is_down.py` **weaker**: it probes one node's control port, where the script probed three ports on three nodes. No test pins
