@@ -22,4 +22,16 @@ struct GivenUp {
   SG_FIELDS(listed, more)
 };
 
+/// A stream whose rounds a node has set aside, before it can tell whether they were lost. See `Doubts`.
+struct Doubt {
+  GivenUp::Stream stream;
+  std::vector<NodeId> awaited;  ///< They had the rounds too, and have yet to say whether their disks are old.
+  uint64_t lacking = 0;         ///< It is given up once so many more of them are old or removed.
+  uint64_t since = 0;           ///< The node's stamp.
+  uint64_t more = 0;            ///< Streams that aren't listed, and share its fate.
+  SG_FIELDS(stream, awaited, lacking, since, more)
+
+  void blame(uint64_t nodes) { lacking -= std::min(lacking, nodes); }
+};
+
 }  // namespace seamgrid::roundlog

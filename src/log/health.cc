@@ -38,7 +38,8 @@ uint32_t Health::streams_catching_up(const std::vector<NodeId>& members,
 
 bool Health::is_catching_up(const Replica& replica) const {
   const Time now = host_.now();
-  if (replica.standing != Standing::kVoter || !replica.unreadable.empty()) return true;
+  if (replica.standing != Standing::kVoter || !replica.unreadable.empty() || replica.awaits_outcome)
+    return true;
   if (replica.opened_at > now - kOpeningGrace) return false;
   const auto& [commit, since] = replica.peers_commit;
   return repair_.is_repairing(replica.id) || (replica.end() != 0 && !host_.has_model(replica.id)) ||

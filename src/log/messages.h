@@ -2,6 +2,7 @@
 
 // Any of these may be lost, repeated or late. Each variant's order is part of the wire format: only append.
 
+#include <map>
 #include <variant>
 
 #include "log/types.h"
@@ -184,11 +185,12 @@ struct Summary {
   Mark commit;
   Mark end;
   Progress released;
-  std::optional<CursorCopy> cursor;    ///< Gossip has it only for a replica that may lack it.
-  uint64_t checked_after = 0;          ///< See `Votes`.
-  std::optional<uint64_t> resumption;  ///< See `Votes`.
+  std::optional<CursorCopy> cursor;           ///< Gossip has it only for a replica that may lack it.
+  uint64_t checked_after = 0;                 ///< See `Votes`.
+  std::optional<uint64_t> resumption;         ///< See `Votes`.
+  std::map<uint64_t, Index> committed_under;  ///< See `Votes`. It travels with the cursor.
   SG_FIELDS(placement, standing, incarnations, promised, accepted, commit, end, released, cursor,
-            checked_after, resumption)
+            checked_after, resumption, committed_under)
 };
 
 /// Sent while a stream changes, and until its replicas agree.

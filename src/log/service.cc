@@ -7,6 +7,7 @@
 #include "log/health.h"
 #include "log/replication/abandonment.h"
 #include "log/replication/anti_entropy.h"
+#include "log/replication/doubts.h"
 #include "log/replication/left_out.h"
 #include "log/replication/voter.h"
 #include "log/replication/waiting_writers.h"
@@ -47,7 +48,8 @@ class Service::State {
         waiting_writers(store, host),
         mender(options, store, peers),
         rejoin(options, store, peers, repair),
-        left_out(store, host, peers),
+        doubts(store, peers, cluster),
+        left_out(store, host, peers, doubts),
         abandonment(options, host, peers),
         anti_entropy(options, store, host, peers, repair, rejoin,
                      [this](NodeId to, const Request& request) { send_to_node(to, request); }),
@@ -150,7 +152,13 @@ class Service::State {
     }
     rejoin.accept_losses(former_holders);
     // What a peer once said was committed may be among the losses. If it isn't, the peer will say so again.
-    for (auto& [id, replica] : store.replicas()) replica.peers_commit = {};
+    for (auto& [id, replica] : store.replicas()) {
+      replica.peers_commit = {};
+      if (replica.standing != Standing::kVoter || !replica.has_quorum_gone_back() || is_missed(replica))
+        continue;
+      replica.awaits_outcome = true;
+      store.note_change(replica);
+    }
   }
 
   void remove(StreamId stream) {
@@ -262,26 +270,35 @@ class Service::State {
     if (replica == nullptr) return;
     abandonment.on_response(from, response);
     rejoin.on_response(from, *replica, response);
-    if (!left_out.on_response(from, *replica, response)) return;
-    if (!left_out.was_taken_over(*replica)) give_up(*replica);
-    remove(response.stream);
+    if (left_out.on_response(from, *replica, response)) remove(response.stream);
   }
   void on(NodeId from, const Copy& copy) {
     Replica* replica = absorb(copy.stream, copy.summary);
     if (replica == nullptr) return;
     mender.on_copy(from, *replica, copy);
     if (replica->contradicts(copy.after.mark)) rejoin.on_fork(*replica, copy.summary);
+    // Only its peers' answers can tell whether they went on from old disks while it didn't hear them.
+    const auto must_ask = [&] {
+      return replica->has_missed_resumption(copy.summary) &&
+             (replica->standing == Standing::kVoter || rejoin.awaits_first_answers(*replica));
+    };
     if (would_skip(*replica, copy)) {
-      // Only its peers' answers can tell whether they went on from old disks while it didn't hear them.
-      if (has_missed_resumption(*replica, copy.summary)) {
-        rejoin.stop_voting(*replica);
-        if (rejoin.awaits_first_answers(*replica)) return;
-      }
+      if (must_ask()) return rejoin.stop_voting(*replica);
       before_skip(*replica, copy.summary);
     }
+    bool keeps_tail = false;
+    const auto may_truncate = [&] {
+      keeps_tail = must_ask();
+      if (!keeps_tail) before_drop(*replica, copy.summary);
+      return !keeps_tail;
+    };
+    const Mark end = replica->mark_at(replica->end());
+    const bool skips = is_past_log(*replica, copy);
     // Between lost replicas, entries may fill holes.
     if (replica->standing == Standing::kLost || rejoin.heeds(*replica, copy.summary))
-      repair.on_copy(from, *replica, copy);
+      repair.on_copy(from, *replica, copy, {.may_truncate = may_truncate});
+    if (replica->mark_at(replica->end()) != end) take_resumption(*replica, copy.summary, skips);
+    if (keeps_tail) rejoin.stop_voting(*replica);
     rejoin.advance(*replica);
   }
   void dispatch(NodeId from, const PeerMessage& message) {
@@ -298,6 +315,7 @@ class Service::State {
     repair.tick();
     anti_entropy.tick();
     left_out.tick();
+    doubts.tick();
     waiting_writers.tick();
     mender.tick(host.now());
     scrubber.tick(host.now());
@@ -336,11 +354,12 @@ class Service::State {
   WaitingWriters waiting_writers;
   Mender mender;
   Rejoin rejoin;
+  ClusterInfo cluster;
+  Doubts doubts;
   LeftOut left_out;
   Abandonment abandonment;
   AntiEntropy anti_entropy;
   Health health;
-  ClusterInfo cluster;
   /// The catalog's, at some moment of this run. No earlier run can have voted on anything placed after it.
   std::optional<uint64_t> current_revision;
   std::map<StreamId, Placement> unplaced;  ///< Waiting for `current_revision`.
@@ -361,45 +380,79 @@ class Service::State {
   /// The replica's log has just been seen to be the voters'.
   void note_checked(Replica& replica, uint64_t recovered_until) {
     Votes& votes = replica.votes;
-    if ((votes.checked_after >= recovered_until && votes.gone_back.empty()) || is_missed(replica)) return;
+    const bool is_noted =
+        votes.checked_after >= recovered_until && votes.gone_back.empty() && votes.earlier_replicas.empty();
+    if (is_noted || is_missed(replica)) return;
     votes.checked_after = std::max(votes.checked_after.value_or(0), recovered_until);
     votes.gone_back.clear();
+    votes.earlier_replicas.clear();
+    replica.awaits_outcome = false;
     store.save_state(replica);
   }
 
-  static bool has_missed_resumption(const Replica& replica, const Summary& other) {
-    return replica.votes.resumption && other.resumption && replica.votes.resumption != other.resumption;
-  }
-
-  /// Only between voters, and if the other has committed nothing that the replica lacks.
+  /// Two replicas with one number drop their entries for each other's. So it passes only between voters, once
+  /// each has the other's log.
   void learn_resumption(Replica& replica, const Summary& other) {
     if (other.resumption <= replica.votes.resumption || other.standing != Standing::kVoter ||
-        replica.standing != Standing::kVoter || replica.is_left_out || !replica.holds(other.commit)) {
+        replica.standing != Standing::kVoter || replica.is_left_out) {
       return;
     }
+    // While the stream is written, gossip is always behind.
+    auto& [heard, end] = replica.heard_resumption;
+    if (other.resumption > heard) replica.heard_resumption = {other.resumption, replica.end()};
+    if (!replica.holds(other.end) || other.end.index < std::min(end, replica.end())) return;
     replica.votes.resumption = other.resumption;
     store.save_state(replica);
+  }
+
+  /// The number goes with the entries: the replica's log has just become a part of the source's.
+  void take_resumption(Replica& replica, const Summary& source, bool has_skipped) {
+    Votes& votes = replica.votes;
+    if (has_skipped) votes.committed_under.clear();
+    replica.learn_past_of(source);
+    const bool is_other = source.resumption && source.resumption != votes.resumption;
+    if (is_other) votes.resumption = source.resumption;
+    if (is_other || has_skipped) store.save_state(replica);
+  }
+
+  static bool is_past_log(const Replica& replica, const Copy& copy) {
+    return copy.trimmed && copy.after.mark.index > replica.commit() && !replica.holds(copy.after.mark);
   }
 
   /// Whether the copy would take a whole replica past its rounds, with no mark to compare them by.
   bool would_skip(const Replica& replica, const Copy& copy) const {
     return replica.end() != 0 && replica.standing != Standing::kLost && rejoin.heeds(replica, copy.summary) &&
-           copy.trimmed && copy.after.mark.index > replica.commit() && !replica.holds(copy.after.mark);
+           is_past_log(replica, copy);
   }
 
   /// Sets its rounds aside if the source may never have had them.
   void before_skip(Replica& replica, const Summary& source) {
     if (rejoin.accepts_losses(replica.id)) return store.keep_copy();  // The operator has been told.
-    const bool went_back = rejoin.take_news_of_old_disks(replica) || replica.may_be_forsaken_by(source);
-    if (!went_back && !replica.is_unchecked(last_recovery(source))) return;
-    give_up(replica);
+    const bool went_back = (rejoin.take_news_of_old_disks(replica) || replica.may_be_forsaken_by(source)) &&
+                           !rejoin.is_continued(replica, source);
+    if (!went_back && !replica.is_unchecked(last_recovery(source))) return before_drop(replica, source);
+    store.give_up(replica);
     replica.votes.checked_after = last_recovery(source);
-    replica.votes.gone_back.clear();
+    join_history(replica, source);
   }
 
-  void give_up(const Replica& replica) {
-    spdlog::warn("stream {} may have gone on without rounds that this node has", replica.id);
-    store.give_up(replica);
+  /// For entries that the source's log isn't known to have. They may have been acknowledged, even if the
+  /// replica never heard so.
+  void before_drop(Replica& replica, const Summary& source) {
+    if (replica.standing == Standing::kLost || !replica.has_missed_resumption(source)) return;
+    if (rejoin.accepts_losses(replica.id)) return store.keep_copy();
+    if (!rejoin.is_continued(replica, source))
+      doubts.weigh(replica, [&](NodeId node) { return rejoin.has_answered(replica, node); });
+    join_history(replica, source);
+  }
+
+  /// The replica's entries are accounted for. The change to its log saves this.
+  static void join_history(Replica& replica, const Summary& source) {
+    if (source.resumption) replica.votes.resumption = source.resumption;
+    replica.votes.gone_back.clear();
+    replica.votes.earlier_replicas.clear();
+    replica.votes.kept_from.reset();
+    replica.awaits_outcome = false;
   }
 
   void send_to_node(NodeId node, PeerMessage message) {
@@ -443,6 +496,8 @@ class Service::State {
   void learn_placement(Replica& replica, const Placement& placement) {
     if (placement.version <= replica.votes.placement.version || disputes(replica, placement)) return;
     if (placement.has(options.self)) left_out.forget(replica.id);
+    if (replica.end() != 0 && placement.replicas != replica.holders())
+      replica.votes.earlier_replicas = replica.holders();
     const Token token = replica.votes.placement.token;  // A node of the first release sends none.
     replica.votes.placement = placement;
     replica.votes.placement.token = token;
@@ -489,8 +544,21 @@ class Service::State {
     if (replica.holds(other.commit)) store.commit(replica, other.commit.index);
     if (replica.commit() >= replica.peers_commit.first)
       replica.peers_commit = {other.commit.index, host.now()};
+    if (has_read_same_rounds(replica, other) || store.journal().bytes() >= host.journal_room()) {
+      store.trust_releases(replica, other.released);
+    } else if (std::max(other.released, other.cursor ? other.cursor->cursor.progress : Progress{}) >
+               votes.released) {
+      store.doubt_releases(replica);
+    }
     store.release(replica, other.released);
     return grew;
+  }
+
+  /// Whether what the other has released is known to be this replica's rounds.
+  bool has_read_same_rounds(const Replica& replica, const Summary& other) const {
+    if (!replica.has_missed_resumption(other) && !replica.is_unchecked(last_recovery(other))) return true;
+    return replica.holds(other.commit) &&
+           other.released.position <= replica.checkpoint_at(other.commit.index).position();
   }
 
   /// Takes from another replica all that only ever grows. Returns this node's replica, if it has one.
@@ -563,7 +631,8 @@ void Service::begin_as_new(std::function<void()> on_saved) {
   Store& store = state_->store;
   NodeRecord& node = store.node();
   node.has_lost_data = false;
-  node.told_others = node.stamp;  // What peers remember under its id is of another machine.
+  // What peers remember under its id is of another machine, for whose disk this one can't vouch.
+  node.found_old_at = node.told_others = node.stamp;
   store.journal().when_synced(store.journal().open_frame(), std::move(on_saved));
   store.save_node();
   state_->end_turn();

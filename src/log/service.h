@@ -86,6 +86,7 @@ struct ClusterInfo {
   std::vector<NodeId> members;
   /// Placements up to this version come from before a recovery, and may be unknown to any journal.
   uint64_t recovered_until = 0;
+  std::vector<NodeId> machines;  ///< All of the cluster's, in order. Empty if they aren't known.
   bool operator==(const ClusterInfo&) const = default;
 };
 

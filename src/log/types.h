@@ -39,6 +39,8 @@ bool is_majority(const std::vector<NodeId>& nodes, Predicate agrees) {
   return 2 * static_cast<size_t>(std::ranges::count_if(nodes, agrees)) > nodes.size();
 }
 
+inline size_t meeting_every_majority(size_t replicas) { return replicas - replicas / 2; }
+
 /// Whether two streams with one id may be the same.
 inline bool may_be_same(Token one, Token other) { return one == other || one == 0 || other == 0; }
 

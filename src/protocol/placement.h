@@ -12,8 +12,10 @@ inline roundlog::Placement placement_of(const StreamRecord& stream) {
 
 /// Nodes of the first release know no cells, so until all are upgraded there is one.
 inline roundlog::ClusterInfo cluster_info_of(const Catalog& catalog, NodeId self, size_t replicas) {
-  return {catalog.identity, catalog.upgraded(),
-          neighbours_of(self, catalog.members, catalog.upgraded() ? replicas : 0)};
+  roundlog::ClusterInfo info{catalog.identity, catalog.upgraded(),
+                             neighbours_of(self, catalog.members, catalog.upgraded() ? replicas : 0)};
+  for (const auto& [id, member] : catalog.members) info.machines.push_back(id);
+  return info;
 }
 
 }  // namespace seamgrid

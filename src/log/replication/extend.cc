@@ -61,6 +61,7 @@ Extended extend(Store& store, Replica& replica, const Excerpt& excerpt, const Ga
   if (vouched_bytes != 0 && !gate.trust(vouched_bytes)) return Extended::kDoubted;
 
   const bool truncates = shared.index < replica.end() && (adopts || shared.index < limit);
+  if (truncates && !gate.may_truncate()) return Extended::kDoubted;
   if (truncates) store.truncate(replica, shared.index);
   store.commit(replica, std::min(commit, shared.index));
   for (Index index = shared.index; index < limit; ++index) {

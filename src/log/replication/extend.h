@@ -20,7 +20,7 @@ enum class Extended : uint8_t {
   kGap,      ///< The replica lacks the mark where it starts.
   kInvalid,  ///< Damaged, malformed or too long. Nothing changed.
   kForked,   ///< At odds with what is committed. Nothing changed.
-  kDoubted,  ///< `Gate::trust` said no. Nothing changed.
+  kDoubted,  ///< `Gate::trust` or `Gate::may_truncate` said no. Nothing changed.
 };
 
 /// What stands between an excerpt and the log. By default nothing does, as suits another replica's.
@@ -29,6 +29,8 @@ struct Gate {
   std::function<bool(uint64_t)> trust = [](uint64_t) { return true; };
   /// Asked about each entry past those. Its first false ends the excerpt.
   std::function<bool(const Entry&)> admit = [](const Entry&) { return true; };
+  /// Asked before uncommitted entries are dropped.
+  std::function<bool()> may_truncate = [] { return true; };
 };
 
 /// The one way in which a replica's log grows. Entries are taken if they are committed, continue the

@@ -1,5 +1,7 @@
 #include "log/replication/left_out.h"
 
+#include <ranges>
+
 #include "base/backoff.h"
 
 namespace seamgrid::roundlog {
@@ -8,6 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Backoff kAskAgain{50ms, 1s};
+/// A node that is heard may never get this one's heartbeats.
+constexpr Duration kLongestInquiry = 3s;
 
 }  // namespace
 
@@ -29,13 +33,15 @@ void LeftOut::tick() {
     if (now < question.due) continue;
     question.interval = kAskAgain.after(question.interval);
     question.due = now + question.interval;
-    const Placement& placement = store_.find(stream)->votes.placement;
+    const Replica& copy = *store_.find(stream);
+    const Placement& placement = copy.votes.placement;
     for (const NodeId node : placement.members()) {
       if (!peers_.is_absent(node))
-        peers_.send(node, RecoveryRequest{.stream = stream,
-                                          .token = placement.token,
-                                          .yours = peers_.witnessed(node),
-                                          .mark_wanted = question.mark.index});
+        peers_.send(node,
+                    RecoveryRequest{.stream = stream,
+                                    .token = placement.token,
+                                    .yours = peers_.witnessed(node),
+                                    .mark_wanted = question.inquiry ? copy.end() : question.mark.index});
     }
   }
 }
@@ -51,14 +57,63 @@ bool LeftOut::quorum_says(const Replica& replica, Predicate agrees) const {
   });
 }
 
-bool LeftOut::on_response(NodeId from, const Replica& replica, const RecoveryResponse& response) {
+bool LeftOut::on_response(NodeId from, Replica& replica, const RecoveryResponse& response) {
   const auto found = copies_.find(replica.id);
   if (found == copies_.end() || response.nonce != 0) return false;
-  found->second.voters.erase(from);
+  Question& question = found->second;
+  question.voters.erase(from);
   if (response.summary.standing == Standing::kVoter)
-    found->second.voters[from] = {response.summary, response.mark, response.known_old};
-  return quorum_says(replica,
-                     [](const Summary& voter, Index commit) { return voter.commit.index >= commit; });
+    question.voters[from] = {response.summary, response.mark, response.known_old};
+  if (!quorum_says(replica, [](const Summary& voter, Index commit) { return voter.commit.index >= commit; }))
+    return false;
+  if (!question.inquiry && !was_taken_over(replica)) return give_up(replica);
+  const auto answers = question.voters | std::views::values;
+  const auto has_resumed = [&](const Answer& answer) {
+    return replica.has_missed_resumption(answer.summary);
+  };
+  if (replica.end() == 0 || replica.standing == Standing::kLost ||
+      std::ranges::none_of(answers, has_resumed) ||
+      std::ranges::any_of(answers, [&](const Answer& answer) { return has_all(replica, answer); })) {
+    return true;
+  }
+  if (!question.inquiry) {
+    question.inquiry = {store_.node().stamp, host_.now() + kLongestInquiry};
+    question.interval = {};
+    question.due = host_.now();
+    return false;
+  }
+  if (!is_over(replica, *question.inquiry)) return false;
+  if (doubts_.seems_lost(replica)) return give_up(replica);
+  doubts_.weigh(replica, [&](NodeId node) { return peers_.has_compared(node, question.inquiry->since); });
+  return true;
+}
+
+bool LeftOut::give_up(Replica& replica) {
+  Question& question = copies_.at(replica.id);
+  const auto lacks_only_tail = [&](const Answer& answer) {
+    return answer.summary.end.index < replica.end() && replica.holds(answer.summary.end);
+  };
+  // If their disks are whole, a writer may have abandoned that tail for good.
+  if (!doubts_.seems_lost(replica) ||
+      !std::ranges::all_of(question.voters | std::views::values, lacks_only_tail)) {
+    store_.give_up(replica);
+    return true;
+  }
+  store_.commit(replica, replica.end());
+  store_.save_state(replica);
+  question = {replica.end(), replica.mark_at(replica.end()), question.recovered_until, host_.now()};
+  return false;
+}
+
+bool LeftOut::has_all(const Replica& replica, const Answer& answer) {
+  return replica.is_continued_by(answer.summary) ||
+         (answer.mark == replica.mark_at(replica.end()) && answer.summary.commit.index >= replica.end());
+}
+
+bool LeftOut::is_over(const Replica& replica, const Inquiry& inquiry) const {
+  return host_.now() >= inquiry.until || std::ranges::all_of(replica.holders(), [&](NodeId node) {
+           return node == peers_.self() || peers_.has_compared(node, inquiry.since);
+         });
 }
 
 bool LeftOut::was_taken_over(const Replica& replica) const {
@@ -71,8 +126,10 @@ bool LeftOut::was_taken_over(const Replica& replica) const {
   const auto may_have_forsaken = [&](const auto& voter) {
     return replica.may_be_forsaken_by(voter.second.summary);
   };
+  const auto continues = [&](const auto& voter) { return replica.is_continued_by(voter.second.summary); };
   const bool went_back =
-      replica.votes.placement.has_quorum(is_old) || std::ranges::any_of(question.voters, may_have_forsaken);
+      std::ranges::none_of(question.voters, continues) &&
+      (replica.votes.placement.has_quorum(is_old) || std::ranges::any_of(question.voters, may_have_forsaken));
   bool is_held = replica.end() == 0 || (!went_back && !replica.is_unchecked(question.recovered_until));
   for (const auto& [node, answer] : question.voters) {
     if (answer.mark == question.mark) is_held = true;

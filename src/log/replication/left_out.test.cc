@@ -90,6 +90,32 @@ TEST_F(LeftOutCopy, CompletesAStreamThatWentBackWithoutIt) {
   EXPECT_EQ(reopen(), 77U);
 }
 
+TEST_F(LeftOutCopy, CompletesAStreamFromATailThatItNeverKnewToBeCommitted) {
+  stream = cluster.create_stream({1, 2, 3});
+  ASSERT_EQ(reopen(), 0U);
+  world.run_for(1s);
+  ASSERT_FALSE(producer->offer(7));
+  ASSERT_TRUE(producer->reaches(State::kOpen));
+  world.run_for(20ms);
+  nodes[3].crash();
+  const Replica saved = replay_copy(world, nodes[3].platter).replicas.at(stream);
+  ASSERT_LT(saved.commit(), saved.end());
+  producer.reset();
+  cluster.move_stream(stream, {1, 2, 4});
+  ASSERT_TRUE(world.run_until(20s, [&] { return cluster.catalog.at(stream).moving_to.empty(); }));
+  for (const NodeId node : {1, 2, 4}) restart_with(node, {});
+  world.run_for(2s);
+  accept_losses();
+  world.run_for(1s);
+  nodes[3].start();
+  world.run_for(5s);
+  ASSERT_EQ(std::ranges::count(status(3).streams_in_doubt, stream), 1);
+  accept_losses({{stream, {3}}});
+  world.run_for(1s);
+  EXPECT_EQ(reopen(), 7U);
+  EXPECT_TRUE(world.run_until(3s, [&] { return !nodes[3].service->view(stream); }));
+}
+
 TEST_F(LeftOutCopy, IsSetAsideIfTheStreamHasGoneOnWithoutIt) {
   wipe_replicas();
   accept_losses();

@@ -38,7 +38,12 @@ class Peers {
   uint64_t stamp_to_note() const { return stamp_to_note_; }
   Stamp witnessed(NodeId node) const;
   DiskAge disk_age() const;
+  /// Whether that peer has checked its disk against a heartbeat that this node sent after it had this stamp.
+  bool has_compared(NodeId node, uint64_t stamp) const {
+    return is_known(node) && peers_.at(node).hello.yours.count > stamp;
+  }
 
+  NodeId self() const { return options_.self; }
   bool is_known(NodeId node) const { return peers_.contains(node); }
   const FailureDetector& detector() const { return detector_; }
   bool is_lively(NodeId node) const {

@@ -13,8 +13,6 @@ constexpr uint32_t kMostUnanswered = 20;
 /// About 10 s. The source may have gone back since it answered.
 constexpr uint32_t kRetriesPerRequestWhileCopying = 64;
 
-size_t meeting_every_majority(size_t replicas) { return replicas - replicas / 2; }
-
 bool is_blank(const Summary& summary) {
   return summary.accepted == Epoch{} && summary.end.index == 0 &&
          summary.cursor.value_or(CursorCopy{}).version == CursorVersion{};
@@ -38,6 +36,7 @@ void Rejoin::ask_afresh(const Replica& replica, Attempt& attempt) {
   attempt.nonce = fresh_nonce();
   attempt.released = replica.votes.released;
   attempt.first = replica.first();
+  attempt.end = replica.end();
   attempt.responses.clear();
   send_requests(replica, attempt);
 }
@@ -140,6 +139,7 @@ void Rejoin::on_response(NodeId from, Replica& replica, const RecoveryResponse& 
     peers_.send(from, Gossip{replica.id, replica.summary(), UINT32_MAX});
   attempt->second.responses[from] = response;
   if (response.known_old && attempt->second.incarnation == 0) attempt->second.old_disks.insert(from);
+  attempt->second.answered.insert(from);
   attempt->second.lately_answered.push_back(from);
   attempt->second.unanswered[from] = 0;
   advance(replica);
@@ -231,6 +231,21 @@ bool Rejoin::awaits_first_answers(const Replica& replica) const {
   return attempt != attempts_.end() && attempt->second.incarnation == 0;
 }
 
+bool Rejoin::has_answered(const Replica& replica, NodeId node) const {
+  const auto attempt = attempts_.find(replica.id);
+  return attempt != attempts_.end() && attempt->second.answered.contains(node);
+}
+
+bool Rejoin::is_continued(const Replica& replica, const Summary& source) const {
+  if (replica.is_continued_by(source)) return true;
+  const auto attempt = attempts_.find(replica.id);
+  return attempt != attempts_.end() && std::ranges::any_of(attempt->second.responses, [&](const auto& given) {
+           const Summary& other = given.second.summary;
+           return other.standing != Standing::kLost && other.resumption == source.resumption &&
+                  replica.is_continued_by(other);
+         });
+}
+
 bool Rejoin::take_news_of_old_disks(const Replica& replica) {
   const auto attempt = attempts_.find(replica.id);
   if (attempt == attempts_.end()) return false;
@@ -312,6 +327,14 @@ bool Rejoin::voters_went_on(const Replica& replica, const Attempt& attempt) cons
   return end < attempt.first && accepted > replica.votes.accepted && has_enough_voters(replica, attempt);
 }
 
+void Rejoin::note_past(Replica& replica, const Attempt& attempt) {
+  if (replica.standing == Standing::kLost) replica.votes.committed_under.clear();
+  replica.learn_past_of(replica.summary());
+  for (const auto& [node, response] : attempt.responses) {
+    if (replica.holds(response.summary.commit)) replica.learn_past_of(response.summary);
+  }
+}
+
 /// The rounds before the cursor were delivered, so losing them must not make it hide their successors. Each
 /// replica that has the same log and cursor skips to the same mark.
 void Rejoin::skip_to_cursor(Replica& replica) {
@@ -325,16 +348,25 @@ void Rejoin::skip_to_cursor(Replica& replica) {
 }
 
 std::optional<uint64_t> Rejoin::resumption_after(const Replica& replica, const Attempt& attempt) const {
-  const bool by_voters = has_enough_voters(replica, attempt);
-  // Its own may be of a history that the voters never had.
-  std::optional<uint64_t> last = by_voters ? std::nullopt : replica.votes.resumption;
-  for (const auto& [node, response] : attempt.responses) {
-    if (!by_voters || response.summary.standing == Standing::kVoter)
-      last = std::max(last, response.summary.resumption);
+  std::optional<uint64_t> last = replica.votes.resumption;
+  if (has_enough_voters(replica, attempt)) {
+    // A voter that was away may be of another history. The number must come from one whose log it has.
+    std::pair<bool, std::optional<uint64_t>> best;
+    Index end = 0;
+    for (const auto& [node, response] : attempt.responses) {
+      const Summary& other = response.summary;
+      if (other.standing != Standing::kVoter) continue;
+      best = std::max(best, std::pair(replica.holds(other.commit), other.resumption));
+      end = std::max(end, other.end.index);
+    }
+    // Nor may theirs vouch for entries that they lack.
+    return last && std::min(attempt.end, replica.end()) > end ? last : best.second;
   }
-  if (by_voters) return last;
-  // A count, and then random bits, since two histories may count alike.
-  return (last.value_or(0) | UINT32_MAX) + 1 + (attempt.nonce & UINT32_MAX);
+  for (const auto& [node, response] : attempt.responses) last = std::max(last, response.summary.resumption);
+  // A count, and then random bits, since two histories may count alike. It keeps pace with the calendar, so
+  // that the number of a history which was left behind doesn't spread to the one that goes on.
+  const uint64_t seconds = options_.started_at.time_since_epoch() / std::chrono::seconds(1);
+  return std::max((last.value_or(0) | UINT32_MAX) + 1, seconds << 32) + (attempt.nonce & UINT32_MAX);
 }
 
 std::vector<StreamId> Rejoin::streams_in_doubt() const {
@@ -446,6 +478,7 @@ void Rejoin::advance(Replica& replica) {
     votes.cursor.cursor = {votes.released};
     votes.cursor.version.sequence++;
   }
+  note_past(replica, attempt);
   if (is_past_end()) skip_to_cursor(replica);
   if (!by_voters && !attempt.accepts_losses && replica.standing == Standing::kRestarted)
     on_disks_word_.insert(replica.id);
@@ -453,6 +486,7 @@ void Rejoin::advance(Replica& replica) {
   store_.drop_stranded(replica.id);
   attempts_.erase(found);
   replica.standing = Standing::kVoter;
+  replica.awaits_outcome = false;
   store_.save_state(replica);
   store_.note_change(replica);
 }

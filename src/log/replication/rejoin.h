@@ -34,6 +34,10 @@ class Rejoin {
   bool is_undecided(const Replica& replica) const;
   /// It has restarted, and too few have answered to tell whether their history is its own.
   bool awaits_first_answers(const Replica& replica) const;
+  /// Whether that node has answered since the replica stopped voting.
+  bool has_answered(const Replica& replica, NodeId node) const;
+  /// Whether the source, or one of its history that has answered, shows that it has all of the replica's log.
+  bool is_continued(const Replica& replica, const Summary& source) const;
   /// Whether a quorum said in those answers that its disks have gone back. True only once.
   bool take_news_of_old_disks(const Replica& replica);
   /// The other has committed entries that contradict the replica's.
@@ -61,6 +65,7 @@ class Rejoin {
     uint64_t nonce = 0;
     Incarnation incarnation = 0;  ///< 0 while it finds out the last.
     std::map<NodeId, RecoveryResponse> responses;
+    std::set<NodeId> answered;            ///< Under any nonce.
     std::vector<NodeId> lately_answered;  ///< Since the last retry.
     /// For each replica, how many requests in a row it has left unanswered while a majority answered.
     std::map<NodeId, uint32_t> unanswered;
@@ -73,6 +78,7 @@ class Rejoin {
     // The replica's, before it asked under this nonce.
     Progress released;
     Index first = 0;
+    Index end = 0;
     bool is_at_odds =
         false;            ///< The answers suffice, but the log and the cursor don't fit them or each other.
     bool forked = false;  ///< The replica is whole, and so is another that contradicts it.
@@ -106,6 +112,8 @@ class Rejoin {
   /// Whether a later writer has gone on from a log that ends before the replica's starts. One history never
   /// has that, and no mark can show that there are two.
   bool voters_went_on(const Replica& replica, const Attempt& attempt) const;
+  /// Before it takes another resumption's number.
+  static void note_past(Replica& replica, const Attempt& attempt);
   void skip_to_cursor(Replica& replica);
   /// The replica's `Votes::resumption` once it votes on these answers.
   std::optional<uint64_t> resumption_after(const Replica& replica, const Attempt& attempt) const;

@@ -1,7 +1,5 @@
 #include "log/replication/repair.h"
 
-#include "log/replication/extend.h"
-
 namespace seamgrid::roundlog {
 namespace {
 
@@ -83,7 +81,7 @@ void Repair::on_fetch(NodeId from, const Fetch& fetch) {
   peers_.send(from, std::move(copy));
 }
 
-void Repair::on_copy(NodeId from, Replica& replica, const Copy& copy) {
+void Repair::on_copy(NodeId from, Replica& replica, const Copy& copy, const Gate& gate) {
   const Summary& other = copy.summary;
   const auto before = std::pair(replica.commit(), replica.rank());
   if (!store_.backlogged()) {
@@ -94,7 +92,7 @@ void Repair::on_copy(NodeId from, Replica& replica, const Copy& copy) {
     std::vector known{other.commit, other.end};
     if (copy.end_hash) known.push_back({copy.after.mark.index + copy.entries.size(), *copy.end_hash});
     extend(store_, replica,
-           {other.accepted, other.end.index, other.commit.index, copy.after.mark, copy.entries, known});
+           {other.accepted, other.end.index, other.commit.index, copy.after.mark, copy.entries, known}, gate);
     store_.take_stranded(replica);
   }
   if (const auto fetch = fetching_.extract(replica.id)) {

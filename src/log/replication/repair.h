@@ -1,5 +1,6 @@
 #pragma once
 
+#include "log/replication/extend.h"
 #include "log/replication/fetch_pace.h"
 #include "log/replication/peers.h"
 
@@ -20,7 +21,7 @@ class Repair {
 
   void on_fetch(NodeId from, const Fetch& fetch);
   /// The replica must have absorbed the copy's summary.
-  void on_copy(NodeId from, Replica& replica, const Copy& copy);
+  void on_copy(NodeId from, Replica& replica, const Copy& copy, const Gate& gate);
 
  private:
   struct Fetching {

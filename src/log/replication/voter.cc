@@ -113,10 +113,16 @@ struct Voter {
       store.save_state(replica);
       store.note_change(replica);
     }
+    if (save.read.index != 0 && replica.holds(save.read)) store.trust_releases(replica, save.cursor.progress);
     return {CursorSaved{save.version}};
   }
 
   Vote operator()(const Release& release) const {
+    // Unlike the cursor that it follows, it has no mark to show whose rounds were read.
+    const Votes& votes = replica.votes;
+    if (release.progress > std::max(votes.released, votes.cursor.cursor.progress) &&
+        votes.placement.replicas.size() > 1)
+      store.doubt_releases(replica);
     store.release(replica, release.progress);
     return {};
   }

@@ -167,6 +167,183 @@ class Absence {
     world_.count(is_cut_off ? "cut off" : is_left_out ? "left out" : "restarted");
   }
 
+  /// The others go back unnoticed, and are read past the node's end. Some of them are down when it returns,
+  /// or have been replaced. It may have been paused or cut off, and the stream may have left it.
+  void lose_rounds_and_witnesses() {
+    const bool is_replaced = world_.chance(0.5);
+    const ClusterInfo of_five = cluster_.info;
+    if (!is_replaced) move({0, 1, 2, 3, 4});
+    for (NodeId id = 3; is_replaced && id < 5; ++id) remove_machine(id);  // So that they are strangers to it.
+    write(1, 100);
+    const std::vector<Platter> backup = back_up_all();
+    write(1 + world_.below(3), 100);
+    const bool is_cut_off = world_.chance(0.4);
+    go_away(is_cut_off);
+    put_back_others(backup);
+    write(8, 50);
+    confirm();
+    restart_others();
+    if (is_replaced) {
+      cluster_.info = of_five;
+      for (Node& node : nodes_) node.run([&] { node.read_catalog(); });
+      const bool both = world_.chance(0.5);
+      const bool is_left_out = world_.chance(0.3);
+      std::vector<NodeId> to = both ? std::vector<NodeId>{0, 3, 4} : std::vector<NodeId>{0, 2, 3};
+      if (is_left_out) to.erase(to.begin());
+      move(to);
+      remove_machine(1);
+      if (both) remove_machine(2);
+      world_.cuts.clear();
+      nodes_[0].start();
+      world_.count(is_left_out ? "left out" : both ? "both replaced" : "one replaced");
+    } else {
+      for (const NodeId id : {1, 2}) nodes_[id].crash();
+      world_.cuts.clear();
+      nodes_[0].start();
+      world_.run_for(10s);
+      require(world_.run_until(1s, [&] { return nodes_[0].is_whole(); }), "a majority doesn't serve");
+      require(world_.counters["journal copied aside"] != 0, "the rounds weren't set aside at once");
+      if (world_.chance(0.5)) nodes_[0].crash();
+      for (const NodeId id : {0, 1}) nodes_[id].start();
+      world_.count("two down");
+    }
+    world_.run_for(10s);
+    require(world_.counters["journal copied aside"] != 0, "the rounds weren't set aside");
+    require(!nodes_[0].service->status().given_up.listed.empty(), "nothing names the stream");
+  }
+
+  /// The same with whole disks.
+  void lose_only_witnesses() {
+    const bool is_replaced = world_.chance(0.5);
+    if (!is_replaced) move({0, 1, 2, 3, 4});
+    write(1 + world_.below(3), 100);
+    go_away(world_.chance(0.4));
+    for (const NodeId id : kOthers) nodes_[id].crash();
+    for (const NodeId id : kOthers) nodes_[id].start();
+    write(8, 50);
+    confirm();
+    const size_t missing = world_.below(is_replaced ? 2 : 3);
+    if (is_replaced && world_.chance(0.5))
+      move(missing == 0 ? std::vector<NodeId>{1, 2, 3} : std::vector<NodeId>{2, 3});
+    if (is_replaced && missing != 0) {
+      if (cluster_.catalog.at(stream_).has(1)) move({0, 2, 3});
+      remove_machine(1);
+    }
+    for (NodeId id = 1; id <= missing; ++id) nodes_[id].crash();
+    world_.cuts.clear();
+    nodes_[0].start();
+    world_.run_for(10s);
+    require(world_.run_until(1s, [&] { return nodes_[0].is_whole(); }), "the node doesn't catch up");
+    if (missing <= (is_replaced ? 0 : 1))
+      require(world_.counters["journal copied aside"] == 0,
+              "rounds are set aside that whole disks vouch for");
+    for (const NodeId id : cluster_.info.members) nodes_[id].start();
+    world_.run_for(5s);
+    require(nodes_[0].service->status().given_up.listed.empty(), "a loss is reported that never was");
+    require(replay_copy(world_, nodes_[0].platter).node.doubts.empty(), "a doubt stays");
+  }
+
+  /// The node keeps its vote while the others go back, so they catch up through it once it exposes them.
+  void lose_rounds_while_paused() {
+    write(1, 100);
+    const std::vector<Platter> backup = back_up_all();
+    for (size_t left = world_.below(3); left != 0; --left) back_up_all();  // Its count is then ahead.
+    write(1 + world_.below(3), 100);
+    go_away(/*is_cut_off=*/true);
+    put_back_others(backup);
+    write(8, 50);
+    confirm();
+    if (world_.chance(0.7)) restart_others({1});
+    world_.cuts.clear();
+    world_.run_for(10s);
+    const bool is_in_doubt = std::ranges::any_of(
+        nodes_, [](const Node& node) { return !node.service->status().streams_in_doubt.empty(); });
+    if (is_in_doubt) {
+      for (Node& node : nodes_) node.run([&] { node.service->accept_losses({}); });
+      // An operator is told that all is well from then on.
+      const auto serves = [](const Node& node) { return node.service->status().streams_catching_up == 0; };
+      require(world_.run_until(10s, [&] { return std::ranges::all_of(nodes_, serves); }), "no recovery");
+      world_.count("in doubt");
+    } else {
+      require(!nodes_[0].service->status().given_up.listed.empty(), "nothing names the stream");
+      world_.count("given up");
+    }
+    require(world_.counters["journal copied aside"] != 0, "the rounds weren't set aside");
+  }
+
+  /// The node crashes before it has saved that its last rounds were acknowledged, and the others go back to
+  /// just before them. Nothing is read.
+  void lose_tail() {
+    move({0, 1, 2, 3, 4});
+    write(1, 100);
+    const std::vector<Platter> backup = back_up_all();
+    {
+      Producer producer(cluster_, stream_);
+      require(producer.reaches(Writer::State::kOpen, 20s), "the stream doesn't open");
+      world_.run_for(1s);
+      require(!producer.offer(7, 100) && producer.reaches(Writer::State::kOpen), "no acknowledgement");
+      world_.run_for(20ms);
+      nodes_[0].crash();
+    }
+    const Replica saved = replay_copy(world_, nodes_[0].platter).replicas.at(stream_);
+    if (saved.commit() == saved.end()) return;
+    const bool is_lost = world_.chance(0.7);
+    if (!is_lost) {
+      for (const NodeId id : kOthers) nodes_[id].crash();
+      for (const NodeId id : kOthers) nodes_[id].start();
+    } else {
+      put_back_others(backup);
+    }
+    for (int writers = 0; writers < 2; ++writers) write(world_.below(2), 50);
+    restart_others();
+    const bool is_left_out = world_.chance(0.5);
+    if (is_left_out) move({1, 2, 3, 4});
+    nodes_[0].start();
+    world_.run_for(10s);
+    if (!nodes_[0].service->status().streams_in_doubt.empty()) {
+      require(is_lost && is_left_out, "the stream is in doubt");
+      for (Node& node : nodes_) node.run([&] { node.service->accept_losses({{stream_, {0}}}); });
+      world_.run_for(5s);
+      require(replay_copy(world_, nodes_[1].platter).replicas.at(stream_).holds(saved.mark_at(saved.end())),
+              "the stream isn't completed");
+      return world_.count("completed");
+    }
+    require(nodes_[0].service->status().given_up.listed.empty() != is_lost, "the report is wrong");
+    require((world_.counters["journal copied aside"] != 0) == is_lost, "the wrong rounds are set aside");
+    world_.count(!is_lost ? "kept" : is_left_out ? "left out" : "still a replica");
+  }
+
+  /// The node hears that rounds are released before it can tell that they aren't its own. If it discarded
+  /// those, their segments could be freed before it set them aside.
+  void lose_rounds_and_hear_of_a_cursor() {
+    move({0, 1, 2, 3, 4});
+    write(1, 100);
+    const std::vector<Platter> backup = back_up_all();
+    write(1 + world_.below(3), 100);
+    go_away(world_.chance(0.6));
+    put_back_others(backup);
+    const Mark read = write(8, 50);
+    restart_others();
+    const bool hears_consumer = nodes_[0].is_up() && world_.chance(0.7);
+    if (hears_consumer) world_.cuts.erase({kFirstClient, 0});
+    confirm(read);
+    if (world_.chance(0.3)) move({1, 2, 3});
+    const Replica kept = replay_copy(world_, nodes_[0].platter).replicas.at(stream_);
+    require(kept.first() == 0, "the node has discarded rounds that nobody read");
+    // It hears one peer long before it can tell what happened.
+    for (const NodeId id : {2, 3, 4}) nodes_[id].paused_until = world_.now() + 3s;
+    world_.cuts.clear();
+    nodes_[0].start();
+    const auto is_set_aside = [&] {
+      if (world_.counters["journal copied aside"] != 0) return true;
+      const Replica now = replay_copy(world_, nodes_[0].platter).replicas.at(stream_);
+      require(now.first() == 0, "the node discards its rounds before it sets them aside");
+      return false;
+    };
+    require(world_.run_until(10s, is_set_aside), "the rounds weren't set aside");
+    world_.count(hears_consumer ? "heard the consumer" : "heard a peer");
+  }
+
   /// All the others lose their disks, but one at a time.
   void lose_only_disks() {
     move({0, 1, 2, 3, 4});
@@ -186,6 +363,27 @@ class Absence {
     come_back();
     require(world_.counters["journal copied aside"] == 0, "a loss is reported that never was");
     require(world_.run_until(1s, [&] { return nodes_[0].is_whole(); }), "the node doesn't catch up");
+  }
+
+  /// The same after a power loss, so that only what they committed before it shows that nothing is lost.
+  void lose_only_disks_and_power() {
+    move({0, 1, 2, 3, 4});
+    write(1 + world_.below(3), 100);
+    const bool is_cut_off = world_.chance(0.3);
+    go_away(is_cut_off);
+    write(1, 100);
+    for (const NodeId id : kOthers) nodes_[id].crash();
+    for (const NodeId id : kOthers) nodes_[id].start();
+    write(8, 50);
+    confirm();
+    for (const NodeId id : kOthers) {
+      nodes_[id].crash();
+      put_back(id, Platter());
+      catch_up(id);
+    }
+    if (!is_cut_off && world_.chance(0.3)) move({1, 2, 3});
+    come_back();
+    require(world_.counters["journal copied aside"] == 0, "a loss is reported that never was");
   }
 
   /// The same for a stream that an earlier release opened, so that no replica knows a resumption.
@@ -249,6 +447,29 @@ class Absence {
     nodes_[id].start();
   }
 
+  void put_back_others(const std::vector<Platter>& backup) {
+    for (const NodeId id : kOthers) nodes_[id].crash();
+    world_.run_for(100ms);
+    cluster_.checkers[stream_] = {};
+    for (const NodeId id : kOthers) put_back(id, backup[id]);
+  }
+
+  /// In turn. With five replicas, their votes then no longer rest on disks that will prove old.
+  void restart_others(const std::vector<NodeId>& ids = {1, 2, 3, 4}) {
+    for (const NodeId id : ids) {
+      nodes_[id].crash();
+      nodes_[id].start();
+      world_.run_for(5s);
+    }
+  }
+
+  void remove_machine(NodeId id) {
+    nodes_[id].crash();
+    std::erase(cluster_.info.members, id);
+    std::erase(cluster_.info.machines, id);
+    for (Node& node : nodes_) node.run([&] { node.read_catalog(); });
+  }
+
   void catch_up(NodeId id) {
     world_.run_for(2s);
     require(world_.run_until(10s, [&] { return nodes_[id].is_whole(); }), "node {} doesn't catch up", id);
@@ -291,9 +512,10 @@ class Absence {
     return producer.writer.end().mark;
   }
 
-  void confirm() {
+  void confirm(const Mark& read = {}) {
     Consumer consumer(cluster_, stream_);
     require(consumer.saves(10s), "the cursor doesn't open");
+    consumer.cursor_writer.note_read(read);
     const Position end = nodes_[1].service->view(stream_)->committed;
     const SavedCursor& saved = consumer.cursor_writer.saved();
     consumer.cursor_writer.save(cluster_.checkers.at(stream_).make_cursor(saved, {end, end.round}),
@@ -352,7 +574,35 @@ TEST(Simulation, NamesTheRoundsOfAReplicaThatReturnsAfterItsPeersCaughtUp) {
   for (const char* way : {"cut off", "left out", "restarted"}) EXPECT_GT(counters[way], 0U) << way;
 }
 
+TEST(Simulation, NamesTheRoundsOfAReplicaWhosePeersWentBackAndAreDownOrGone) {
+  Counters counters = play(&Absence::lose_rounds_and_witnesses);
+  for (const char* way : {"two down", "one replaced", "both replaced", "left out"})
+    EXPECT_GT(counters[way], 0U) << way;
+}
+
+TEST(Simulation, NamesNoStreamWhoseReplicasAreOnlyDownOrGone) { play(&Absence::lose_only_witnesses); }
+
+TEST(Simulation, NamesTheRoundsOfAReplicaThroughWhichItsPeersCaughtUp) {
+  Counters counters = play(&Absence::lose_rounds_while_paused);
+  for (const char* way : {"in doubt", "given up"}) EXPECT_GT(counters[way], 0U) << way;
+}
+
+TEST(Simulation, NamesAnAcknowledgedTailOnlyIfItsPeersWentBack) {
+  Counters counters = play(&Absence::lose_tail);
+  for (const char* way : {"kept", "completed", "left out", "still a replica"})
+    EXPECT_GT(counters[way], 0U) << way;
+}
+
+TEST(Simulation, DiscardsNoRoundsForAnotherHistorysCursor) {
+  Counters counters = play(&Absence::lose_rounds_and_hear_of_a_cursor);
+  for (const char* way : {"heard the consumer", "heard a peer"}) EXPECT_GT(counters[way], 0U) << way;
+}
+
 TEST(Simulation, NamesNoStreamWhoseReplicasLostTheirDisksOneAtATime) { play(&Absence::lose_only_disks); }
+
+TEST(Simulation, NamesNoStreamWhoseReplicasLostPowerAndThenTheirDisksOneAtATime) {
+  play(&Absence::lose_only_disks_and_power);
+}
 
 TEST(Simulation, NamesNoEarlierReleasesStreamWhoseReplicasLostTheirDisksOneAtATime) {
   play(&Absence::lose_only_disks_after_upgrade);

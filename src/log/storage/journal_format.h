@@ -63,8 +63,9 @@ struct NodeRecord {
   uint64_t saved_catalog = 0;  ///< The revision that the catalog's copy beside the journal had reached.
   GivenUp given_up;
   uint64_t found_old_at = 0;  ///< See `Hello`.
+  std::vector<Doubt> doubts;  ///< No more than `GivenUp::kMostListed`.
   SG_FIELDS(knows_all_streams, stamp_offset, witnessed, damage_known_until, cluster, stamp, told, told_others,
-            known_old, has_lost_data, saved_catalog, given_up, found_old_at)
+            known_old, has_lost_data, saved_catalog, given_up, found_old_at, doubts)
 };
 
 using Record = std::variant<EntryRecord, StateRecord, DropRecord, NodeRecord>;

@@ -19,7 +19,24 @@ bool Replica::holds(const Mark& mark) const {
 bool Replica::may_be_forsaken_by(const Summary& other) const {
   if (standing == Standing::kLost) return false;  // What an old disk last saw of its peers proves nothing.
   if (votes.resumption == other.resumption) return false;
-  return votes.placement.has_quorum([&](NodeId node) { return contains(votes.gone_back, node); });
+  return has_quorum_gone_back();
+}
+
+bool Replica::is_continued_by(const Summary& other) const {
+  const auto found = other.committed_under.find(votes.resumption.value_or(0));
+  return found != other.committed_under.end() && found->second >= end();
+}
+
+void Replica::learn_past_of(const Summary& other) {
+  constexpr size_t kMostRemembered = 8;
+  if (other.standing == Standing::kLost) return;
+  std::map<uint64_t, Index>& known = votes.committed_under;
+  const auto note = [&](uint64_t resumption, Index count) {
+    known[resumption] = std::max(known[resumption], std::min(count, commit()));
+  };
+  for (const auto& [resumption, count] : other.committed_under) note(resumption, count);
+  note(other.resumption.value_or(0), other.commit.index);
+  while (known.size() > kMostRemembered) known.erase(known.begin());
 }
 
 bool Replica::is_payload(Index index, const Blob& bytes) const {
@@ -47,6 +64,7 @@ Summary Replica::summary() const {
 Summary Replica::full_summary() const {
   Summary full = summary();
   full.cursor = votes.cursor;
+  full.committed_under = votes.committed_under;
   return full;
 }
 
@@ -70,7 +88,7 @@ void Replica::truncate(Index new_end) {
 }
 
 void Replica::trim() {
-  const Round needed = votes.released.first_needed;
+  const Round needed = votes.kept_from.value_or(votes.released.first_needed);
   while (first() < commit() && start_.position().round < needed) {
     const Extent& extent = slots_.front().extent;
     if (extent.first.round + extent.rounds > needed) break;

@@ -29,8 +29,14 @@ struct Votes {
   std::optional<uint64_t> resumption;
   /// The nodes whose disks were found old since the log was last seen to be the voters'.
   std::vector<NodeId> gone_back;
+  /// The replicas as they were then. Empty if they still are.
+  std::vector<NodeId> earlier_replicas;
+  /// For the last few resumptions: so many of the log's entries are those that were committed under each.
+  std::map<uint64_t, Index> committed_under;
+  /// Set while `released` may be another history's. Only the rounds before this are discarded meanwhile.
+  std::optional<Round> kept_from;
   SG_FIELDS(placement, incarnations, promised, accepted, cursor, released, missed_by, checked_after,
-            resumption, gone_back)
+            resumption, gone_back, earlier_replicas, committed_under, kept_from)
 
   Votes without_claims() const {
     return {.placement = placement,
@@ -77,6 +83,10 @@ class Replica {
   uint64_t state_segment = 0;   ///< Holds its latest `StateRecord`.
   bool state_is_stale = false;  ///< It has trimmed or committed since, which needn't be saved at once.
   bool change_noted = false;
+  /// An operator has let its peers go on from old disks, and its log hasn't been seen to be theirs since.
+  bool awaits_outcome = false;
+  /// The latest resumption of which a peer has told, and the log's end when it first did.
+  std::pair<std::optional<uint64_t>, Index> heard_resumption;
   Mark early_commit;              ///< Committed, by a message that overtook its entries.
   std::optional<Time> opened_at;  ///< Only if this run saw the stream open.
   /// A commit point that a peer had before this replica, and when it said so. It may have been reached since.
@@ -109,6 +119,21 @@ class Replica {
   /// Whether that recovery may have given the stream another history, unseen by this replica.
   bool is_unchecked(uint64_t recovered_until) const {
     return end() != 0 && votes.checked_after.value_or(0) < recovered_until;
+  }
+  /// Whether the other's log has resumed, and this one hasn't been seen to be part of it since.
+  bool has_missed_resumption(const Summary& other) const {
+    return other.resumption && *other.resumption != votes.resumption.value_or(0);
+  }
+  /// Whether the other's log is known to have reached this one's end before it resumed.
+  bool is_continued_by(const Summary& other) const;
+  /// For a log that agrees with this one as far as both have committed.
+  void learn_past_of(const Summary& other);
+  /// A majority of these had each of its entries that was acknowledged.
+  const std::vector<NodeId>& holders() const {
+    return votes.earlier_replicas.empty() ? votes.placement.replicas : votes.earlier_replicas;
+  }
+  bool has_quorum_gone_back() const {
+    return votes.placement.has_quorum([&](NodeId node) { return contains(votes.gone_back, node); });
   }
   /// Whether old disks may have given the other another history, unseen by this replica.
   bool may_be_forsaken_by(const Summary& other) const;

@@ -144,6 +144,21 @@ void Store::release(Replica& replica, const Progress& progress) {
   note_change(replica);
 }
 
+void Store::doubt_releases(Replica& replica) {
+  Votes& votes = replica.votes;
+  if (!votes.kept_from && replica.end() != 0 && replica.standing != Standing::kLost)
+    votes.kept_from = votes.released.first_needed;
+}
+
+void Store::trust_releases(Replica& replica, const Progress& progress) {
+  if (!replica.votes.kept_from || progress < replica.votes.released) return;
+  replica.votes.kept_from.reset();
+  replica.state_is_stale = true;
+  const Index first = replica.first();
+  shrink(replica, [&] { replica.trim(); });
+  if (replica.first() != first) note_change(replica);
+}
+
 void Store::take_stranded(Replica& replica) {
   const auto found = stranded_.find(replica.id);
   if (found == stranded_.end()) return;
@@ -166,11 +181,16 @@ void Store::take_stranded(Replica& replica) {
 
 void Store::give_up(const Replica& replica) {
   keep_copy();
+  note_given_up({replica.id, replica.votes.placement.token, replica.label});
+}
+
+void Store::note_given_up(GivenUp::Stream stream) {
+  spdlog::warn("stream {} may have gone on without rounds that this node has", stream.id);
   std::vector<GivenUp::Stream>& listed = node_.given_up.listed;
-  const Token token = replica.votes.placement.token;
-  std::erase_if(listed, [&](const auto& stream) { return stream.id == replica.id && stream.token == token; });
+  std::erase_if(listed,
+                [&](const auto& other) { return other.id == stream.id && other.token == stream.token; });
   if (listed.size() < GivenUp::kMostListed) {
-    listed.push_back({replica.id, token, replica.label});
+    listed.push_back(std::move(stream));
   } else {
     node_.given_up.more++;
   }
@@ -178,6 +198,7 @@ void Store::give_up(const Replica& replica) {
 }
 
 void Store::note_gone_back(NodeId node) {
+  for (Doubt& doubt : node_.doubts) doubt.blame(std::erase(doubt.awaited, node));  // The next stamp saves it.
   for (auto& [id, replica] : replicas_) {
     if (replica.end() == 0 || contains(replica.votes.gone_back, node)) continue;
     replica.votes.gone_back.push_back(node);

@@ -42,6 +42,10 @@ class Store {
   void restart_at(Replica& replica, const Checkpoint& start);
   void commit(Replica& replica, Index index);
   void release(Replica& replica, const Progress& progress);
+  /// The releases from now on may be of a consumer that read other rounds, so they discard nothing.
+  void doubt_releases(Replica& replica);
+  /// A consumer of this log has got so far. That ends the doubt, unless more has been released.
+  void trust_releases(Replica& replica, const Progress& progress);
   /// Extends the log with its stranded entries, if it has reached them.
   void take_stranded(Replica& replica);
   void drop_stranded(StreamId stream) { stranded_.erase(stream); }
@@ -51,6 +55,8 @@ class Store {
   void keep_copy() { disk_.keep_copy(); }
   /// The same without an operator's order, so the stream is also noted among the node's `given_up`.
   void give_up(const Replica& replica);
+  /// For rounds that were set aside before.
+  void note_given_up(GivenUp::Stream stream);
   /// For a peer whose disk was found old. A stream may have moved there unseen, so all take note.
   void note_gone_back(NodeId node);
   /// For a disk that has lost something: marks lost every replica that doesn't vote yet.
