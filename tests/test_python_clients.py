@@ -60,6 +60,32 @@ def test_a_worker_saves_what_its_thread_appends_after_its_run(cluster_file, open
     assert sg.Cluster(cluster_file).open_producer(f"thread-{opens_in}", model).position.shot == 200_000
 
 
+def test_a_worker_ends_though_a_finalizer_joins_its_threads(cluster_file):
+    script = """
+        import multiprocessing.util, seamgrid as sg, sys, threading
+
+        def join_threads(may_end):
+            may_end.set()
+            for thread in threading.enumerate():
+                if thread is not threading.current_thread() and not thread.daemon:
+                    thread.join()
+
+        def work():
+            model = sg.Model.from_detector_error_model("error(0.1) D0 L0")
+            sg.Cluster(sys.argv[1]).open_producer("joining-worker", model).close()
+            may_end = threading.Event()
+            threading.Thread(target=may_end.wait, args=[5]).start()  # Newer Pythons await it first.
+            multiprocessing.util.Finalize(None, join_threads, [may_end], exitpriority=-1)
+
+        worker = multiprocessing.get_context("fork").Process(target=work)
+        worker.start()
+        worker.join(45)
+        print(worker.exitcode)
+        worker.kill()
+    """
+    assert run_script(script, cluster_file).stdout == "0\n"
+
+
 WORKERS = """
 import contextlib, ctypes, multiprocessing.util, os, pathlib, signal, sys, threading
 from signal import signal as set_handler
