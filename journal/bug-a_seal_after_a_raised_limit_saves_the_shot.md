@@ -13,6 +13,7 @@ A shot is hopeless only while the replicas that say so leave no majority without
 **Wrong guess:** That a fresh probe would do. Nodes follow the catalog up to 0.2 s behind `user limit`, so a fresh answer may still go by the old limit.
 
 **Test:** `HopelessShot.*`, and `test_a_raised_limit_saves_the_shot_that_did_not_fit`, which no longer waits before it closes.
+Each of six parts of the fix was taken out in turn. Only the new pass went unnoticed, so `IsNotSoByRefusalsThatWereUnderWay` was added. Each test now fails for at least one.
 
 **Cost:** Such a call took 0.01 s, and 3.2 s beside a paused replica. Other calls make one more check in the client.
 

@@ -32,7 +32,11 @@ struct HopelessShot : testing::Test {
                                      .pass = append->pass,
                                      .counts = true,
                                      .refused = roundlog::Refused{.is_hopeless = true}};
-    cluster.send(node, roundlog::Reply{.stream = 7, .body = refused});
+    if (is_slow) {
+      under_way.emplace(node, refused);
+    } else {
+      cluster.send(node, roundlog::Reply{.stream = 7, .body = refused});
+    }
     return false;
   }
   bool is_hopeless() const { return producer.status().refusal && producer.status().refusal->is_hopeless; }
@@ -49,6 +53,8 @@ struct HopelessShot : testing::Test {
   std::set<NodeId> cut_off;  ///< From the catalog.
   std::set<NodeId> silent;
   bool is_raised = false;
+  bool is_slow = false;                            ///< To refuse.
+  std::map<NodeId, roundlog::Appended> under_way;  ///< Each node's first refusal since.
 };
 
 TEST_F(HopelessShot, StaysSoWhileTheLimitDoesThoughANodeIsDown) {
@@ -82,6 +88,19 @@ TEST_F(HopelessShot, IsNotSoOnTheWordOfOneNodeWithAnOldLimit) {
   cluster.loop.run_for(5s);
   EXPECT_EQ(producer.status().rechecks, 1);
   EXPECT_EQ(producer.status().acknowledged, 1);
+}
+
+TEST_F(HopelessShot, IsNotSoByRefusalsThatWereUnderWay) {
+  is_slow = true;
+  cluster.loop.run_for(5s);
+  ASSERT_EQ(under_way.size(), 3);
+  producer.recheck();
+  cluster.loop.run_for(10ms);
+  for (const auto& [node, refused] : under_way)
+    cluster.send(node, roundlog::Reply{.stream = 7, .body = refused});
+  cluster.loop.run_for(10ms);
+  EXPECT_EQ(producer.status().rechecks, 0);
+  EXPECT_FALSE(is_hopeless());
 }
 
 }  // namespace
