@@ -166,7 +166,8 @@ void replace_nodes_in_cluster_file(const Path& path, const std::vector<Member>& 
   cluster.nodes = nodes;
   const TomlTable table = read_table(path);
   const auto credentials = table.find("credentials");
-  write_with_credentials(path, cluster, credentials ? credentials->text() : "");
+  // A link to the file must stay one.
+  write_with_credentials(std::filesystem::canonical(path), cluster, credentials ? credentials->text() : "");
 }
 
 void check_host(const std::string& host) {

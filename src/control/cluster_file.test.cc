@@ -48,6 +48,16 @@ TEST_F(ClusterFiles, KeepTheWayToTheCredentialsWhenTheNodesChange) {
   }
 }
 
+TEST_F(ClusterFiles, AreChangedThroughALink) {
+  ClusterFile cluster = read(head_ + node_);
+  const Path link = directory_.path() / "link.toml";
+  std::filesystem::create_symlink(path_.filename(), link);
+  cluster.nodes.push_back(member_at(1, {"127.0.0.1", 7410}));
+  replace_nodes_in_cluster_file(link, cluster.nodes);
+  EXPECT_TRUE(std::filesystem::is_symlink(link));
+  EXPECT_EQ(read_cluster_file(path_), cluster);
+}
+
 TEST_F(ClusterFiles, TakeAByteOrderMarkCrlfAndAnyCase) {
   EXPECT_EQ(
       read(
