@@ -1,6 +1,9 @@
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <map>
 
@@ -11,7 +14,23 @@
 namespace seamgrid {
 namespace {
 
+/// Else a file of ours would get a closed one's number. Using them still fails, as if they were closed.
+void hold_standard_descriptors() {
+  for (const int number : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(number, F_GETFD) < 0) open("/dev/null", number == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
+void flush_output() {
+  struct stat output {};
+  const bool is_device = fstat(STDOUT_FILENO, &output) == 0 && S_ISCHR(output.st_mode);
+  // A reader or a terminal that has gone wants nothing more.
+  if (std::fflush(stdout) != 0 && errno != EPIPE && (errno != EIO || !is_device))
+    throw_errno("can't write to standard output");
+}
+
 int run(int argc, char** argv) {
+  hold_standard_descriptors();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("seamgrid"));
   CLI::App app("Seamgrid: a distributed union-find decoder for modular surface codes.", "seamgrid");
   app.set_version_flag("--version", SEAMGRID_VERSION);
@@ -33,9 +52,7 @@ int run(int argc, char** argv) {
     return app.exit(error) == 0 ? 0 : 2;
   }
   const int status = actions.at(app.get_subcommands().front())();
-  // A reader or a terminal that has gone wants nothing more.
-  if (std::fflush(stdout) != 0 && errno != EPIPE && errno != EIO)
-    throw_errno("can't write to standard output");
+  flush_output();
   return status;
 }
 
