@@ -92,16 +92,18 @@ def test_a_decoder_outlives_a_stream_that_expires_as_it_opens(make_cluster: Call
     shots = circuit.compile_detector_sampler(seed=1).sample(100)
     deleted = []
     sightings: Counter[str] = Counter()
+    one_at_a_time = threading.Lock()  # Each direction of each connection has a thread.
 
     def delete_early(chunk: bytes) -> None:
         """The first stream goes before its producer opens, and the second before its consumer does."""
-        for stream in (
-            json.loads(cluster.run("stream", "list", "--json").stdout) if b"predict-" in chunk else []
-        ):
-            sightings[stream["name"]] += 1
-            if len(deleted) < 2 and sightings[stream["name"]] > len(deleted):
-                cluster.run("stream", "delete", stream["name"])
-                deleted.append(stream["name"])
+        with one_at_a_time:
+            if b"predict-" not in chunk or len(deleted) == 2:
+                return
+            for stream in json.loads(cluster.run("stream", "list", "--json").stdout):
+                sightings[stream["name"]] += 1
+                if len(deleted) < 2 and sightings[stream["name"]] > len(deleted):
+                    cluster.run("stream", "delete", stream["name"])
+                    deleted.append(stream["name"])
 
     model = sg.Model.from_stim_circuit(circuit)
     with slow_client(cluster, 1e8, delete_early):
