@@ -6,6 +6,7 @@ import resource
 import signal
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -80,3 +81,84 @@ def test_check_compares_the_models_with_the_users_limit(tmp_path: Path, cluster:
     cluster.run("sweep", sweep.workload, "--check")
     cluster.run("user", "limit", "ada", "--model_mib", 1)
     assert "--model_mib" in cluster.run("sweep", sweep.workload, "--check", check=False).stderr
+
+
+def test_check_compares_the_windows_with_the_users_room(tmp_path: Path, cluster: Cluster) -> None:
+    stream = {"user": "ada", "distance": 15, "p_bulk": 0.003, "rounds_per_shot": 45, "rate": 100}
+    one, many = (Sweep(tmp_path / str(n), {**stream, "count": n}, seconds=2) for n in (1, 100))
+    cluster.run("sweep", many.workload, "--check")
+    cluster.run("user", "limit", "ada", "--unread_mib", 1)
+    cluster.run("sweep", one.workload, "--check")
+    assert "--unread_mib" in cluster.run("sweep", many.workload, "--check", check=False).stderr
+
+
+@pytest.mark.parametrize(
+    ("rules", "fits"),
+    [
+        ({"max_shots": 2700}, False),
+        ({"max_shots": 900}, True),
+        ({"max_shots": 2700, "stop_s": 10}, True),
+        ({"max_shots": 2700, "max_errors": 1}, True),
+    ],
+)
+def test_check_counts_streams_that_their_clock_keeps_open(
+    tmp_path: Path, rules: dict[str, int], fits: bool
+) -> None:
+    """The first 3,000 streams make 30 shots a second, and 4,096 may be open."""
+    first = {**SMALL, "count": 3000, "rate": 0.1, **rules}
+    later = {**SMALL, "basis": "X", "count": 3000, "rate": 1, "start_s": 60, "stop_s": 61}
+    result = seamgrid("sweep", Sweep(tmp_path, first, later).workload, "--check", check=False)
+    assert (result.returncode == 0, "6000 streams at once" in result.stderr) == (fits, not fits)
+
+
+def test_check_refuses_a_revoked_user_and_not_a_cluster_that_is_down(
+    tmp_path: Path, make_cluster: Callable[..., Cluster]
+) -> None:
+    cluster = make_cluster(1, "--tls", "--units", 1)
+    cluster.run("user", "add", "ada", "--out", tmp_path / "ada")
+    workload = Sweep(tmp_path, {**SMALL, "max_shots": 10}).workload
+    words = ("sweep", workload, "--check", "--cluster", tmp_path / "ada/cluster.toml")
+    seamgrid(*words)
+    cluster.run("user", "revoke", "ada")
+    refused = seamgrid(*words, check=False)
+    assert (refused.returncode, "revoked" in refused.stderr) == (1, True)
+    cluster.down()
+    assert "unreachable" in seamgrid(*words).stderr
+
+
+def test_a_detached_sweep_runs_without_standard_input(tmp_path: Path) -> None:
+    sweep = Sweep(tmp_path, {**SMALL, "max_shots": 1000})
+    words = [PROGRAM, "sweep", sweep.workload, "--out", sweep.out, "--detach"]
+    subprocess.run(["sh", "-c", 'exec "$@" <&-', "sh", *words], check=True)
+    log = sweep.out / "sweep.log"
+    wait_until(lambda: "The results are in" in log.read_text() or "seamgrid: " in log.read_text())
+    assert sweep.report()["points"][0]["shots"] == 1000
+
+
+FAILING_OUTPUT = """
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdio.h>
+#include <string.h>
+
+int fflush(FILE* file) {
+  if (file != stdout || strcmp(program_invocation_short_name, "seamgrid") != 0) return fflush_unlocked(file);
+  errno = EIO;
+  return EOF;
+}
+"""
+
+
+def test_output_that_a_failing_disk_refuses_fails_the_command(tmp_path: Path) -> None:
+    library = tmp_path / "disk.so"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-o", library, "-"], input=FAILING_OUTPUT, text=True, check=True
+    )
+    sweep = Sweep(tmp_path, {**SMALL, "max_shots": 10})
+    words = [PROGRAM, "sweep", sweep.workload, "--out", sweep.out]
+    environment = os.environ | {"LD_PRELOAD": str(library)}
+    with (tmp_path / "output").open("w") as output:
+        done = subprocess.run(
+            words, stdout=output, stderr=subprocess.PIPE, text=True, env=environment, check=False
+        )
+    assert (done.returncode, "can't write to standard output" in done.stderr) == (1, True)

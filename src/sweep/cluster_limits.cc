@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "control/administration.h"
+#include "rounds/window_size.h"
 
 namespace seamgrid {
 namespace {
@@ -13,20 +15,58 @@ namespace {
 struct Peak {
   size_t streams = 0;
   uint64_t model_bytes = 0;
+  uint64_t reserved_bytes = 0;  ///< What nodes set aside for their windows.
 };
 
-Peak peak_of(const std::vector<const PreparedEntry*>& entries) {
-  // A stream is opened a little before its start, and deleted once its last tally is saved.
-  constexpr double kOverlapSeconds = 15;
+/// A stream is opened a little before its start, and deleted once its last tally is saved.
+constexpr double kOverlapSeconds = 15;
+/// It gives up its room as soon as it is closed.
+constexpr double kRoomOverlapSeconds = 4;
+
+uint64_t reserve_of(const PreparedEntry& prepared) {
+  const Model& model = prepared.device->model;
+  return kReservedWindows * coded_bytes(model, window_rounds(model));
+}
+
+/// The most that a point's streams can do together.
+struct Pace {
+  double start_s = INFINITY;
+  double shots_per_s = 0;
+};
+
+std::map<std::string, Pace> paces_of(const std::vector<const PreparedEntry*>& entries) {
+  std::map<std::string, Pace> paces;
+  for (const PreparedEntry* prepared : entries) {
+    const StreamEntry& entry = prepared->entry;
+    Pace& pace = paces[prepared->point.strong_id];
+    pace.start_s = std::min(pace.start_s, entry.start_s);
+    pace.shots_per_s += entry.count * entry.rate.value_or(INFINITY) * std::max(entry.burst.factor, 1.0) /
+                        static_cast<double>(std::max<Round>(prepared->shot_length, 1));
+  }
+  return paces;
+}
+
+/// In a directory that has none of its shots. Infinite if only the run's end stops it.
+double earliest_end_s(const PreparedEntry& prepared, const Pace& pace) {
+  const StreamEntry& entry = prepared.entry;
+  const auto [max_shots, max_errors] = entry.stop_rules;
+  // A shot has at most one error.
+  const uint64_t shots = std::min(max_shots.value_or(UINT64_MAX), max_errors.value_or(UINT64_MAX));
+  const double stop_s = entry.stop_s.value_or(INFINITY);
+  if (shots == UINT64_MAX) return stop_s;
+  return std::min(stop_s,
+                  std::max(entry.start_s, pace.start_s + static_cast<double>(shots) / pace.shots_per_s));
+}
+
+Peak peak_of(const std::vector<const PreparedEntry*>& entries, double overlap_s) {
   std::multimap<double, std::pair<const PreparedEntry*, int64_t>> changes;
   std::map<const Device*, std::string> model_ids;
+  const std::map<std::string, Pace> paces = paces_of(entries);
   for (const PreparedEntry* prepared : entries) {
     const StreamEntry& entry = prepared->entry;
     changes.emplace(entry.start_s, std::pair(prepared, entry.count));
-    // Stop rules may be met at once.
-    const bool has_rules = entry.stop_rules.max_shots || entry.stop_rules.max_errors;
-    if (const std::optional<double> end = has_rules ? entry.start_s : entry.stop_s)
-      changes.emplace(*end + kOverlapSeconds, std::pair(prepared, -int64_t{entry.count}));
+    changes.emplace(earliest_end_s(*prepared, paces.at(prepared->point.strong_id)) + overlap_s,
+                    std::pair(prepared, -int64_t{entry.count}));
     if (std::string& id = model_ids[prepared->device.get()]; id.empty()) id = prepared->device->model.id();
   }
   std::map<std::string, int64_t> streams_of_model;
@@ -40,9 +80,25 @@ Peak peak_of(const std::vector<const PreparedEntry*>& entries) {
     sharing += streams;
     if (sharing == 0) open.model_bytes -= bytes;
     open.streams += streams;
-    peak = {std::max(peak.streams, open.streams), std::max(peak.model_bytes, open.model_bytes)};
+    open.reserved_bytes += streams * reserve_of(*prepared);
+    peak = {std::max(peak.streams, open.streams), std::max(peak.model_bytes, open.model_bytes),
+            std::max(peak.reserved_bytes, open.reserved_bytes)};
   }
   return peak;
+}
+
+/// Throws `Error` if the windows that some node must hold at once pass the bound.
+void check_room(const std::vector<const PreparedEntry*>& entries, double share_of_a_node, uint64_t bound,
+                const std::string& whose, std::string_view limit) {
+  auto bytes = static_cast<uint64_t>(
+      share_of_a_node * static_cast<double>(peak_of(entries, kRoomOverlapSeconds).reserved_bytes));
+  for (const PreparedEntry* prepared : entries) bytes = std::max(bytes, reserve_of(*prepared));
+  if (bytes <= bound) return;
+  throw Error(
+      "no room for the streams' windows: {} would need {} unread_bytes, and may have {}. Use fewer streams "
+      "or "
+      "shorter windows, or raise {}",
+      whose, bytes, bound, limit);
 }
 
 }  // namespace
@@ -57,13 +113,16 @@ void check_cluster_limits(const std::vector<PreparedEntry>& entries, const Path&
     limits = cluster.cluster().limits;
     if (const double replicas = cluster.cluster().replicas; replicas != 0)
       share_of_a_node = std::min(1.0, replicas / static_cast<double>(cluster.cluster().nodes.size()));
+    ClusterStatus status =
+        gather_status(cluster.cluster(), cluster.client(), std::chrono::seconds(2), CatalogCopies::kNewest);
     try {
-      ClusterStatus status = cluster.status();
+      status.check_any_answers();
       catalog = std::move(status.catalog);
       for (const auto& [id, node] : status.nodes) {
         if (node.reply && !node.reply->caller.user.empty()) caller = node.reply->caller;
       }
     } catch (const Error& error) {
+      if (std::ranges::any_of(status.nodes, [](const auto& node) { return node.second.refused; })) throw;
       spdlog::warn("the cluster is unreachable, so only its file's limits are checked: {}", error.what());
     }
   }
@@ -77,7 +136,7 @@ void check_cluster_limits(const std::vector<PreparedEntry>& entries, const Path&
           user, caller.user);
     const UserLimits own_limits = catalog.limits_of(user, limits.user);
     const size_t allowed = own_limits.streams;
-    const auto [wanted, model_bytes] = peak_of(own);
+    const auto [wanted, model_bytes, reserved_bytes] = peak_of(own, kOverlapSeconds);
     if (share_of_a_node * static_cast<double>(model_bytes) > static_cast<double>(own_limits.model_bytes)) {
       throw Error(
           "user {}'s models take {} bytes, and a node keeps {} for them; split the workload, or raise the "
@@ -90,6 +149,8 @@ void check_cluster_limits(const std::vector<PreparedEntry>& entries, const Path&
           "the limit of a cluster of your own with `seamgrid user limit`",
           user, wanted, allowed);
     }
+    check_room(own, share_of_a_node, own_limits.bounds.unread_bytes, "user " + user,
+               "the limit with `seamgrid user limit --unread_mib`");
     const size_t held = std::ranges::count_if(
         catalog.streams, [&user = user](const auto& stream) { return stream.second.user == user; });
     if (held + wanted > allowed)
@@ -97,6 +158,11 @@ void check_cluster_limits(const std::vector<PreparedEntry>& entries, const Path&
           "user {} may have {} streams and has {} now, so the workload's {} won't fit until some have gone",
           user, allowed, held, wanted);
   }
+  std::vector<const PreparedEntry*> all;
+  all.reserve(entries.size());
+  for (const PreparedEntry& prepared : entries) all.push_back(&prepared);
+  check_room(all, /*share_of_a_node=*/0, limits.stream.unread_bytes, "a stream", "`stream_unread_mib`");
+  check_room(all, share_of_a_node, limits.node.unread_bytes, "a node", "`node_unread_mib`");
 }
 
 }  // namespace seamgrid
