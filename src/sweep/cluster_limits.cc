@@ -96,8 +96,7 @@ void check_room(const std::vector<const PreparedEntry*>& entries, double share_o
   if (bytes <= bound) return;
   throw Error(
       "no room for the streams' windows: {} would need {} unread_bytes, and may have {}. Use fewer streams "
-      "or "
-      "shorter windows, or raise {}",
+      "or shorter windows, or raise {}",
       whose, bytes, bound, limit);
 }
 
