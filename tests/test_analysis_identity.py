@@ -1,6 +1,7 @@
 """`analyze` counts each shot once, and joins only points of one experiment."""
 
 import json
+import os
 import shutil
 import subprocess
 from collections import Counter
@@ -127,6 +128,30 @@ def test_old_rows_add_to_a_new_directorys_unless_their_windows_differ(
     assert len(summary["suppression"]) == 1
 
 
+@pytest.mark.parametrize("logged", [False, True])
+@pytest.mark.parametrize("goal", [1000, 7000])
+def test_a_point_that_both_releases_extended_is_one_point(
+    stored: Path, tmp_path: Path, logged: bool, goal: int
+) -> None:
+    workload = (stored / "workload.toml").read_text()
+    sweep = Sweep(shutil.copytree(stored, tmp_path / "new"))
+    sweep.workload.write_text(workload)
+    sweep.run(None)
+    # As 0.2.0 leaves it, which counts under the ids that it knows.
+    tallies, old = (json.loads((each / "tallies.json").read_text()) for each in (sweep.out, stored))
+    tallies["points"] |= old["points"]
+    (sweep.out / "tallies.json").write_text(json.dumps(tallies))
+    write(sweep.out / "stats.csv", [*sweep.stats(), *sinter.read_stats_from_csv_files(stored / "stats.csv")])
+    rules = f"max_shots = {goal}\nlogged = {json.dumps(logged)}"
+    sweep.workload.write_text(workload.replace("max_shots = 2000", rules))
+    points = sweep.run(None)["points"]
+    assert sorted(point["file"] for point in points if point["superseded"]) == CHANGED
+    summary = analyze(sweep.out)
+    found = [(each["decoder"], each["shots"]) for each in summary["points"] if "d" in each["metadata"]]
+    assert found == [(OURS, max(goal, 4000))] * 2
+    assert [fit["code_distances"] for fit in summary["suppression"]] == [[3, 5]]
+
+
 def test_a_point_that_one_directory_has_superseded_is_still_added_up(stored: Path, tmp_path: Path) -> None:
     rows = sinter.read_stats_from_csv_files(stored / "stats.csv")
     more = write(tmp_path / "more.csv", [row.with_edits(shots=row.shots + 1) for row in rows])
@@ -187,6 +212,22 @@ def test_a_row_above_a_sweeps_own_is_refused_after_its_sweep_went_on(tmp_path: P
     (ada.out / "stats.csv").write_text((bob.out / "stats.csv").read_text() + own)
     Sweep(tmp_path / "bob", {**SMALL, "max_shots": 3000}).run(None)
     assert_refused(ada.out, bob.out)
+
+
+def test_extending_a_sweep_changes_no_file_of_a_hard_linked_snapshot(tmp_path: Path) -> None:
+    def run(shots: int) -> Path:
+        sweep = Sweep(
+            tmp_path, {"distance": [3, 5], "p_bulk": 0.002, "rounds_per_shot": 3, "max_shots": shots}, seed=1
+        )
+        sweep.run(None)
+        return sweep.out
+
+    snapshot = shutil.copytree(run(20_000), tmp_path / "snapshot", copy_function=os.link)
+    before = {path: path.read_bytes() for path in snapshot.rglob("*.*")}
+    assert {".json", ".png", ".pdf"} <= {path.suffix for path in before if path.parent.name == "analysis"}
+    out = run(40_000)
+    assert [path for path in before if path.read_bytes() != before[path]] == []
+    assert (out / "analysis/analysis.json").read_bytes() != before[snapshot / "analysis/analysis.json"]
 
 
 def test_an_analysis_that_cant_be_printed_fails(tmp_path: Path) -> None:

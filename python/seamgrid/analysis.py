@@ -127,7 +127,7 @@ class Analysis:
 
     def save(self, out: Path, *, only_fits: bool = False) -> None:
         out.mkdir(parents=True, exist_ok=True)
-        (out / "analysis.json").write_text(json.dumps(self.summary(), indent=1) + "\n")
+        plots.unshared(out / "analysis.json").write_text(json.dumps(self.summary(), indent=1) + "\n")
         crossings = [fitted for fitted in self.against_noise if fitted.fits or not only_fits]
         slopes = [fitted for fitted in self.against_distance if fitted.fits or not only_fits]
         _save_figures(out / "against_noise", _drawable(crossings), _draw_crossings)
@@ -221,7 +221,7 @@ def _save_figures(stem: Path, group: Sequence[Drawn], draw: Callable[[Axes, Draw
     overview, all_axes = plots.make_axes(len(shown))
     with (
         rc_context({"pdf.fonttype": 42}),
-        PdfPages(stem.with_suffix(".pdf")) as pages,
+        PdfPages(plots.unshared(stem.with_suffix(".pdf"))) as pages,
     ):  # Journals refuse Type 3.
         for fitted, place in zip(shown, all_axes, strict=True):
             draw(place, fitted)
@@ -229,7 +229,7 @@ def _save_figures(stem: Path, group: Sequence[Drawn], draw: Callable[[Axes, Draw
             page.set_size_inches(5, 3.8)
             draw(axes, fitted)
             pages.savefig(page)
-    overview.savefig(stem.with_suffix(".png"), dpi=130)
+    overview.savefig(plots.unshared(stem.with_suffix(".png")), dpi=130)
 
 
 def _with_interval(figure: dict[str, float] | None, form: str) -> str:

@@ -207,13 +207,21 @@ def timeline_figure(report: dict[str, Any]) -> Figure:
     return figure
 
 
+def unshared(path: Path) -> Path:
+    """`path`, to be written anew. A hard-linked snapshot keeps the file that was there."""
+    if path.is_file() and path.stat().st_nlink > 1:
+        path.unlink(missing_ok=True)
+    return path
+
+
 def draw_sweep(out: Path) -> None:
     """Writes both plots into a sweep's directory. One that is running or was killed has no timeline yet."""
     points = [Point.from_row(reduce(add, rows)) for rows in read_source(out).rows.values()]
     runs = json.loads((out / "run.json").read_bytes())["runs"]
-    error_rate_figure(runs[-1]["name"] if runs else "", points).savefig(out / "error_rates.png", dpi=130)
+    rates = error_rate_figure(runs[-1]["name"] if runs else "", points)
+    rates.savefig(unshared(out / "error_rates.png"), dpi=130)
     if (report := out / "report.json").exists():
-        timeline_figure(json.loads(report.read_bytes())).savefig(out / "timeline.png", dpi=130)
+        timeline_figure(json.loads(report.read_bytes())).savefig(unshared(out / "timeline.png"), dpi=130)
 
 
 def main() -> None:

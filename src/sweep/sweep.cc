@@ -32,6 +32,17 @@ std::vector<PreparedEntry> prepare(const Workload& workload, ModelCache& cache, 
   return entries;
 }
 
+/// 0.2.0 extends a file's point under another id, and those shots count towards its stop rules too.
+void allow_for_twins(const Tallies& earlier, std::vector<PreparedEntry>& entries) {
+  for (PreparedEntry& each : entries) {
+    const SweepPoint* const twin = earlier.twin_of(each.point);
+    if (twin == nullptr) continue;
+    auto& [max_shots, max_errors] = each.entry.stop_rules;
+    if (max_shots) *max_shots -= std::min(*max_shots, twin->tally.shots);
+    if (max_errors) *max_errors -= std::min(*max_errors, twin->tally.errors);
+  }
+}
+
 /// This run's streams are the last of the open ones.
 template <class State>
 void count_shots(const std::vector<State>& streams, Recorder& recorder) {
@@ -139,6 +150,7 @@ bool run_sweep(const SweepOptions& options) {
   std::set<std::string> known;
   for (const auto& [strong_id, point] : earlier.points) known.insert(strong_id);
   continue_known_points(known, entries);
+  allow_for_twins(earlier, entries);
   const EntriesByPath paths = choose_paths(entries, has_cluster);
   if (!has_cluster) check_cluster_limits(paths.logged, {});
   options.on_ready();

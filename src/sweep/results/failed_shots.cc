@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "rounds/samples/writer.h"
+#include "sweep/results/drafts.h"
 
 namespace seamgrid {
 namespace {
@@ -48,8 +49,11 @@ SampleFormat FailureSaving::sample_format() const {
 }
 
 void FailedShotsFile::trim(const Path& path) const {
-  if (std::filesystem::exists(path) && std::filesystem::file_size(path) > bytes)
-    std::filesystem::resize_file(path, bytes);
+  namespace fs = std::filesystem;
+  if (!fs::exists(path)) return;
+  // A hard-linked snapshot and its original each keep their own count of this file.
+  if (fs::hard_link_count(path) > 1) replace_result(path, text_of(read_file(path)));
+  if (fs::file_size(path) > bytes) fs::resize_file(path, bytes);
 }
 
 void FailedShotsFile::append(const Path& path, SampleFormat format, const Device& device, Round shot_length,

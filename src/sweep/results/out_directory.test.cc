@@ -64,6 +64,15 @@ TEST_F(Out, LeavesAHardLinkedSnapshotAsItWas) {
   EXPECT_EQ(stats().ours.at("a").shots, 20);
 }
 
+TEST_F(Out, TrimsNoFailedShotsOfAHardLinkedDirectory) {
+  make_directories(path);
+  write("original.b8", "saved, and later");
+  std::filesystem::create_hard_link(path / "original.b8", path / "snapshot.b8");
+  FailedShotsFile{.shots = 1, .bytes = 5}.trim(path / "snapshot.b8");
+  EXPECT_EQ(read("snapshot.b8"), "saved");
+  EXPECT_EQ(read("original.b8"), "saved, and later");
+}
+
 TEST_F(Out, AppendsToAPointUnderTheNameThatItsRowsHave) {
   {
     OutDirectory out(path);
@@ -236,6 +245,25 @@ TEST_F(Out, SetsAsideAFileInAnotherFormat) {
   EXPECT_EQ(extend(100), 200);
   EXPECT_EQ(read("unread-stats.csv"), "shots;errors\n100;10\n");
   EXPECT_EQ(stats().ours.at("a").shots, 200);
+}
+
+TEST_F(Out, APointSupersedesOnlyOtherExperimentsWithoutALength) {
+  SweepPoint current = point;
+  current.metadata["noise_id"] = "0123456789ab-7";
+  current.experiment = R"({"core": 5})";
+  const SweepPoint twin = current.without_length();
+  SweepPoint other = twin;
+  other.strong_id = "b";
+  for (const bool is_other_later : {false, true}) {
+    Tallies tallies;
+    tallies.add_points({current});
+    tallies.add_points({is_other_later ? twin : other});
+    tallies.add_points({is_other_later ? other : twin});
+    tallies.add_points({current});
+    EXPECT_FALSE(tallies.points.at(twin.strong_id).superseded);
+    EXPECT_EQ(tallies.points.at(twin.strong_id).decoder, point.decoder);
+    EXPECT_TRUE(tallies.points.at("b").superseded);
+  }
 }
 
 TEST_F(Out, APointOfOtherIdButTheSameLabelsIsSetApart) {

@@ -48,7 +48,16 @@ NoiseKey RunIdentity::noise_key(const std::string& strong_id, uint32_t place) co
   return NoiseKey(fmt::format("{} {} {} {}", seed, number, strong_id, place));
 }
 
-void Tallies::add_points(const std::vector<SweepPoint>& current) {
+const SweepPoint* Tallies::twin_of(const SweepPoint& point) const {
+  const auto known = points.find(point.without_length().strong_id);
+  return known == points.end() || known->first == point.strong_id ? nullptr : &known->second;
+}
+
+void Tallies::add_points(const std::vector<SweepPoint>& added_points) {
+  std::vector<SweepPoint> current = added_points;
+  for (const SweepPoint& point : added_points) {
+    if (twin_of(point) != nullptr) current.push_back(point.without_length());
+  }
   const auto labels = [](const SweepPoint& point) { return point.decoder + point.metadata.dump(); };
   std::set<std::string> taken;
   std::set<std::string> replaced;

@@ -56,9 +56,11 @@ struct Tallies {
   std::map<std::string, Tally> added;  ///< By `strong_id`: the part of a point that came as others' rows.
   StatsMark stats;
 
+  /// The same experiment under its id without a length, if that is another one and is here, or null.
+  const SweepPoint* twin_of(const SweepPoint& point) const;
   /// Adds the points that are new, and marks as superseded any other that one of them replaces, or that has
-  /// its labels.
-  void add_points(const std::vector<SweepPoint>& current);
+  /// its labels. Their twins are as current as they are.
+  void add_points(const std::vector<SweepPoint>& added_points);
   /// For another count of the same runs. Takes the points of which it has more shots, and says if it had any.
   bool keep_further(const Tallies& other);
   /// Adds the open runs of `other` that this lacks, with their streams.
