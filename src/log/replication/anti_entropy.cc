@@ -1,5 +1,6 @@
 #include "log/replication/anti_entropy.h"
 
+#include "base/backoff.h"
 #include "base/hash.h"
 
 namespace seamgrid::roundlog {
@@ -25,7 +26,8 @@ constexpr Duration kLongestSilenceWhileShut = kSoonestSeal - 500ms;
 constexpr Duration kTestimonyLifetime = 1s;
 /// Replicas that go on disagreeing about a stream that doesn't change ask ever less often.
 constexpr uint32_t kMostAskDoublings = 3;
-constexpr Duration kCoordinatorTimeout = 5s;
+/// A coordinator waits for up to four syncs, so one that follows a failed one gets longer.
+constexpr Backoff kCoordinatorTimeout{5s, 80s};
 constexpr Duration kMoveReportInterval = 2s;
 
 std::optional<CursorVersion> cursor_version_in(const Gossip& gossip) {
@@ -216,6 +218,7 @@ void AntiEntropy::tick() {
     if (cursor_writer) cursor_writer->tick(now);
     if (writer && (writer->superseded() || writer->all_acknowledged())) writer.reset();
     if (cursor_writer && (cursor_writer->superseded() || cursor_writer->open())) cursor_writer.reset();
+    if (!writer && !cursor_writer) watches_.at(at->first).coordinator_timeout = {};
     at = now < until && (writer || cursor_writer) ? std::next(at) : coordinators_.erase(at);
   }
 }
@@ -302,7 +305,9 @@ void AntiEntropy::coordinate(const Replica& replica, const Duties& duties, Time 
     return ProposerOptions{replica.id, replica.votes.placement, identity, send_, promised};
   };
   Coordinator& coordinator = coordinators_[replica.id];
-  coordinator.until = now + kCoordinatorTimeout;
+  Duration& timeout = watches_.at(replica.id).coordinator_timeout;
+  timeout = kCoordinatorTimeout.after(timeout);
+  coordinator.until = now + timeout;
   if (duties.recover) coordinator.writer.emplace(proposer(replica.votes.promised), now);
   if (duties.seal) coordinator.writer->seal_if_ends_at(replica.mark_at(replica.end()));
   if (duties.copy_cursor) coordinator.cursor_writer.emplace(proposer(replica.votes.cursor.promised), now);

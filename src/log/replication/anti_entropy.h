@@ -68,6 +68,7 @@ class AntiEntropy {
     bool log_settled = false;
     bool cursor_settled = false;
     std::optional<Time> move_reported;
+    Duration coordinator_timeout{};  ///< Of this node's last, unless that finished.
   };
   struct Coordinator {
     Time until;

@@ -99,6 +99,13 @@ TEST_F(SilentWriter, OneWhoseCommitsAloneGetThroughIsNotSealed) {
   }));
 }
 
+TEST_F(SilentWriter, ItsShotIsSealedOnDisksThatTakeSecondsToSync) {
+  ASSERT_TRUE(append(2));
+  for (Node& node : nodes) node.disk->slowness = 2600ms;
+  producer.reset();
+  EXPECT_TRUE(world.run_until(60s, [&] { return view(0).committed == Position{2, 1, 0}; }));
+}
+
 struct HastySeals : Scenario {
   HastySeals() : Scenario(3, {0, 1, 2}, {.seal_after = 100ms}) {}
 };
