@@ -215,6 +215,40 @@ def test_a_worker_waits_for_a_slow_node_however_it_ends(make_cluster, tmp_path, 
     assert sg.Cluster(cluster.file).open_producer(name, model).position.shot == 1000
 
 
+def test_a_terminated_worker_saves_every_append_that_returned(make_cluster):
+    script = """
+        import multiprocessing, numpy as np, os, seamgrid as sg, signal, sys, time
+
+        context = multiprocessing.get_context("fork")
+        taken, is_open, is_paused = context.RawValue("q"), context.Event(), context.Event()
+        model = sg.Model.from_detector_error_model("error(0.1) D0 L0")
+
+        def work():
+            producer = sg.Cluster(sys.argv[1]).open_producer("busy", model)
+            is_open.set()
+            is_paused.wait()
+            while True:
+                producer.append_shots(np.ones((10, 1), bool))
+                taken.value += 10
+                if taken.value == 100:
+                    os.kill(os.getpid(), signal.SIGTERM)
+                time.sleep(0.001)
+
+        worker = context.Process(target=work)
+        worker.start()
+        is_open.wait()
+        os.kill(int(sys.argv[2]), signal.SIGSTOP)
+        is_paused.set()
+        worker.join(1)
+        os.kill(int(sys.argv[2]), signal.SIGCONT)
+        worker.join()
+        saved = sg.Cluster(sys.argv[1]).open_producer("busy", model).position.shot
+        print(worker.exitcode, max(0, taken.value - saved))
+    """
+    cluster = make_cluster(1, "--units", 1)
+    assert run_script(script, cluster.file, str(cluster.node(0)["pid"])).stdout == f"{-signal.SIGTERM} 0\n"
+
+
 def test_the_position_is_after_a_seal_that_timed_out(cluster):
     circuit = memory()
     events = circuit.compile_detector_sampler(seed=1).sample(10)

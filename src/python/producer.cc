@@ -7,6 +7,7 @@
 
 #include "offline/event_cutter.h"
 #include "python/streams.h"
+#include "python/termination.h"
 
 namespace seamgrid {
 namespace {
@@ -154,6 +155,7 @@ class ArrayProducer {
   void take(EventCutter::Cut cut) {
     handle().take(cut.batches, cut.held.size());
     held_ = std::move(cut.held);
+    halt_if_terminated();
   }
 
   std::optional<OwnedHandle<ProducerHandle>> producer_;

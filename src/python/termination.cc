@@ -13,6 +13,7 @@ namespace seamgrid {
 namespace {
 
 std::atomic<pid_t> saving_process = 0;  // A forked child has the handler, but not the thread.
+std::atomic<pid_t> ending_process = 0;
 sem_t is_asked;
 
 void end_as_usual() {
@@ -32,13 +33,20 @@ void save_streams_on_sigterm() {
     sem_init(&is_asked, 0, 0);
     std::thread([] {
       while (sem_wait(&is_asked) != 0) continue;
+      ending_process = getpid();
       save_all_streams();
       saving_process = 0;  // Another thread may yet put the handler back.
       end_as_usual();
+      ending_process = 0;  // Or have set one of its own, which lets the process live.
+      ending_process.notify_all();
     }).detach();
     saving_process = getpid();
   }
   keep_saving_on_sigterm();
+}
+
+void halt_if_terminated() {
+  if (const pid_t ending = ending_process; ending != 0 && ending == getpid()) ending_process.wait(ending);
 }
 
 void take_over_sigterm() { std::signal(SIGTERM, on_sigterm); }
