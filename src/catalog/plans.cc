@@ -275,6 +275,20 @@ bool take_room(const StreamRecord& wanted, const OpeningRoom& room, const Limits
   return true;
 }
 
+/// The user's streams that opening runs have yet to create.
+size_t promised_streams(const Catalog& catalog, const std::string& user) {
+  size_t promised = 0;
+  for (const JobRecord& job : catalog.jobs | std::views::values) {
+    const JobRun& run = job.current();
+    if (run.state != RunState::kOpening || !run.streams.contains(user)) continue;
+    const size_t created = std::ranges::count_if(
+        catalog.streams | std::views::values,
+        [&](const StreamRecord& stream) { return stream.job_run == run.tag && stream.user == user; });
+    promised += run.streams.at(user) - std::min<size_t>(created, run.streams.at(user));
+  }
+  return promised;
+}
+
 }  // namespace
 
 void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext& context, CatalogEdit& edit,
@@ -303,10 +317,11 @@ void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext
   }
   if (catalog.may_have_deleted(wanted, as_of)) return;
   const size_t allowed = catalog.limits_of(wanted.user, context.cluster.limits.user).streams;
-  const size_t held = edit.catalog().counts().of_user(wanted.user);
+  const size_t promised = wanted.job_run == 0 ? promised_streams(catalog, wanted.user) : 0;
+  const size_t held = edit.catalog().counts().of_user(wanted.user) + promised;
   if (held >= allowed) {
-    throw Error("user {} has reached the limit of {} streams; delete some, or have the limit raised",
-                wanted.user, allowed);
+    throw Error("user {} has reached the limit of {} streams{}; delete some, or have the limit raised",
+                wanted.user, allowed, promised != 0 ? ", with those of a job that is starting" : "");
   }
   // The streams already in this edit may use up the rest, but only if it commits.
   const size_t with_edit = held + edit.created().of_user(wanted.user);

@@ -257,6 +257,22 @@ TEST_P(RacingPlans, OfJobsKeepWithinTheirOwnersLimit) {
   EXPECT_THAT([&] { submission(2, "ada"); }, ThrowsMessage<Error>(HasSubstr("unfinished jobs would take")));
 }
 
+TEST_P(RacingPlans, TakeNoStreamThatAnOpeningRunWasPromised) {
+  cluster_.limits.user.streams = 4;
+  const auto create_for_run = [&](const std::string& name) {
+    const StreamRecord wanted{.user = "ada", .name = name, .model_id = "model", .job_run = 1};
+    return commit(planned("job", CreateRunStreams{.run = 1, .streams = {wanted}}));
+  };
+  ASSERT_TRUE(commit(planned("job", AddRun{"night", false, {.tag = 1, .streams = {{"ada", 2}}}})));
+  ASSERT_TRUE(commit(planned("job", AdvanceRun{1, RunState::kOpening})));
+  create("first");
+  ASSERT_TRUE(create_for_run("a"));
+  create("second");
+  EXPECT_THAT([&] { create("third"); }, ThrowsMessage<Error>(HasSubstr("limit of 4 streams")));
+  EXPECT_TRUE(create_for_run("b"));
+  EXPECT_THAT(catalog_->streams, SizeIs(4));
+}
+
 INSTANTIATE_TEST_SUITE_P(Rooms, RacingPlans, testing::Bool());
 
 TEST_F(Plans, KeepNewRulesOffUntilEveryNodeHasThem) {

@@ -169,6 +169,7 @@ HeldBytes Lead::held_outside_jobs(const JobCatalog& catalog, const std::vector<c
 }
 
 bool Lead::lacks_room(const JobCatalog& catalog, const JobRun& run, Time now) const {
+  if (has_lost_its_streams(catalog, run)) return true;
   std::vector<const Node*> nodes = present(now);
   if (has_lost_its_room(catalog, run, held_outside_jobs(catalog, nodes))) return true;
   // Only a node that has loaded the run is sure to count the streams that were opened just before it.

@@ -104,6 +104,21 @@ TEST_F(Queue, ARunWaitsForTheRoomThatOtherStreamsHold) {
   EXPECT_TRUE(has_lost_its_room(catalog_, run, {{"ada", 401}}));
 }
 
+TEST_F(Queue, AnOpeningRunWaitsForStreamsThatWereTakenJustBeforeIt) {
+  add("first", "ada", 1, RunState::kOpening);
+  add("second", "ada", 1, RunState::kOpening);
+  catalog_.jobs["first"].runs[0].tag = 1;
+  catalog_.stream_counts = {{0, 0}, {1, 4}};
+  const JobRun& second = catalog_.jobs["second"].current();
+  JobCatalog::Share& ada = catalog_.users["ada"];
+  ada.free_streams = 16;
+  EXPECT_FALSE(has_lost_its_streams(catalog_, second));
+  ada.free_streams = 15;
+  EXPECT_TRUE(has_lost_its_streams(catalog_, second));
+  ada.streams = 19;
+  EXPECT_FALSE(has_lost_its_streams(catalog_, second)) << "waiting would never end";
+}
+
 TEST_F(Queue, ARevokedUsersRunNeitherStartsNorHoldsUpAnother) {
   add("revoked", "ada", 1);
   add("other", "grace", 1);
