@@ -78,6 +78,38 @@ def test_a_backup_at_another_address_reaches_no_live_cluster(
     assert "A backup needs its old addresses" in log.read_text()
 
 
+@pytest.mark.parametrize(("is_removed", "moved"), [(False, (1, 2)), (True, (2,))])
+def test_a_backup_at_its_own_address_reaches_no_cluster_that_its_file_has_elsewhere(
+    cluster: Cluster, tmp_path: Path, is_removed: bool, moved: tuple[int, ...]
+) -> None:
+    save_a_shot(sg.Cluster(cluster.file).open_producer("kept", model(0)))
+    cluster.down()
+    backup = shutil.copytree(cluster.directory / "node0", cluster.directory / "node-backup")
+    settings = tomllib.loads(cluster.file.read_text())
+    cluster.up()
+    cluster.kill(0)
+    if is_removed:  # Then the drill has two machines that have left, at their old addresses.
+        bring_in(cluster, 3, "replace", 0)
+        cluster.kill(1)
+        bring_in(cluster, 4, "replace", 1)
+    nodes = ", ".join(
+        f'{{ id = {node["id"]}, address = "{free_address() if node["id"] in moved else node["address"]}" }}'
+        for node in settings["nodes"]
+    )
+    drill = tmp_path / "drill.toml"
+    drill.write_text(f'version = 1\nname = "{settings["name"]}"\nnodes = [{nodes}]\n')
+
+    words = [PROGRAM, "node", "--cluster", drill, "--id", 0, "--dir", backup, "--units", 1]
+    log = tmp_path / "drill.log"
+    with log.open("wb") as out, subprocess.Popen([str(word) for word in words], stderr=out) as copy:
+        try:
+            wait_until(lambda: "at other addresses than the cluster file" in log.read_text())
+            assert seamgrid("stream", "delete", "kept", "--cluster", drill, check=False).returncode != 0
+        finally:
+            copy.kill()
+    assert "kept" in cluster.run("stream", "list").stdout
+
+
 def test_a_former_machines_disk_serves_the_one_with_its_id(cluster: Cluster) -> None:
     save_a_shot(sg.Cluster(cluster.file).open_producer("earlier", model(0)))
     cluster.down()
