@@ -85,6 +85,33 @@ def test_a_late_disks_revocation_holds_while_a_new_member_is_down(
     wait_until(lambda: all_serve(cluster))
 
 
+def test_a_returning_node_with_the_only_copy_of_a_stream_is_not_removed(cluster: Cluster) -> None:
+    cluster.down()
+    backup = shutil.copytree(disk(cluster, 0), cluster.directory / "backup")
+    start(cluster, 0, 2)  # So that node 2 must save the rounds.
+    write(cluster, "stream", 1)
+    cluster.down()
+    put_back(cluster, 0, backup)
+    put_back(cluster, 1, None)
+    start(cluster, 0, 1)
+    cluster.run("recover", "--yes")
+    start(cluster, 2)
+    wait_until(lambda: all_serve(cluster))
+    bring_in(cluster, 3, "add")
+    wait_until(lambda: all_serve(cluster))
+    address = cluster.node(3)["address"]
+    for words in (("remove", 2), ("replace", 2, "--id", 3, "--address", address)):
+        refused = cluster.run("machine", *words, check=False)
+        assert refused.returncode != 0
+        assert "node 2 stays" in refused.stderr
+    wait_until(lambda: "that the catalog lacks" in cluster.node(2)["problem"])
+    cluster.run("recover", "--yes")
+    former = cluster.node(2)["pid"]
+    cluster.run("machine", "remove", 2)
+    kill(former)
+    check(cluster, "stream", 1)
+
+
 def test_recover_admits_no_removed_machine_that_an_old_cluster_file_names(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(4, "--tls")
     old_file = cluster.file.read_text()

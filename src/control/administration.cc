@@ -174,11 +174,24 @@ void Administration::drain(const DrainNode& command) const {
 void Administration::remove_machine(NodeId id) {
   const bool listed = cluster_.members().contains(id) || serial_of_node(id);
   const Catalog before = change(NoChange{});
-  if ((!listed || before.members.contains(id)) && !before.has_never_come(id)) drain_machine(id);
+  if ((!listed || before.members.contains(id)) && !before.has_never_come(id)) {
+    check_recovery_can_spare(id);
+    drain_machine(id);
+  }
   take_out(id);
 }
 
+void Administration::check_recovery_can_spare(NodeId id) const {
+  const ClusterStatus now = status();
+  if (!now.nodes.contains(id) || !now.is_needed_for_recovery(id)) return;
+  throw Error(
+      "node {} stays, since it has streams or jobs that the catalog lacks; run `seamgrid recover` to keep "
+      "them, or stop the node to give them up, and then run this again",
+      id);
+}
+
 void Administration::take_out(NodeId id) {
+  check_recovery_can_spare(id);  // It may have returned while its streams moved.
   record_members(change(RemoveNode{id}));
   see_off(id);
 }

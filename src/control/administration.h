@@ -47,6 +47,7 @@ class Administration {
   Administration(const Path& cluster_file, NodeId as_node);
 
   void drain(const DrainNode& command) const;
+  void check_recovery_can_spare(NodeId id) const;
   /// Of a node that holds no streams.
   void take_out(NodeId id);
   void move_streams(std::variant<AdmitNode, DrainNode> cause) const;

@@ -50,6 +50,10 @@ size_t most_in_touch(const ClusterStatus& status, const std::vector<NodeId>& nod
   return most;
 }
 
+bool has_never_listed(const Catalog& catalog, const StreamRecord& stream) {
+  return !stream.name.empty() && catalog.stream(stream.id) == nullptr && !catalog.deleted(stream);
+}
+
 /// A node that hasn't settled may have another cluster's directory.
 std::pair<bool, uint64_t> freshness(const Answer<NodeStatus>& node) {
   return node.reply ? std::pair(node.reply->settled, node.reply->catalog.revision)
@@ -93,6 +97,34 @@ bool ClusterStatus::follows_a_fork(NodeId id) const {
          ancestry(node->catalog, catalog) == Ancestry::kDiverged;
 }
 
+bool ClusterStatus::has_forgotten_stream_of(NodeId id) const {
+  const std::optional<NodeStatus>& node = nodes.at(id).reply;
+  return node && node->settled &&
+         std::ranges::any_of(node->report.unlisted_streams, [&](const StreamRecord& stream) {
+           const StreamRecord* const listed = catalog.stream(stream.id);
+           if (listed != nullptr)
+             return listed->token == stream.token && listed->placement != stream.placement;
+           return has_never_listed(catalog, stream);
+         });
+}
+
+bool ClusterStatus::has_forgotten_job_of(NodeId id) const {
+  const std::optional<NodeStatus>& node = nodes.at(id).reply;
+  return node && node->settled && would_add_to(catalog.jobs, node->report.unlisted_jobs);
+}
+
+bool ClusterStatus::is_needed_for_recovery(NodeId id) const {
+  if (has_forgotten_stream_of(id) || has_forgotten_job_of(id)) return true;
+  const std::optional<NodeStatus>& node = nodes.at(id).reply;
+  if (!node || node->catalog.identity != catalog.identity) return false;
+  if (node->catalog.revision > catalog.revision && !node->etcd.diverged) return false;  // It answered later.
+  const auto is_lacked = [&](const StreamRecord& stream) { return has_never_listed(catalog, stream); };
+  return std::ranges::any_of(node->report.unlisted_streams, is_lacked) ||
+         std::ranges::any_of(node->catalog.streams | std::views::values, [&](const StreamRecord& stream) {
+           return stream.is_on(id) && is_lacked(node->catalog.with_origin(stream));
+         });
+}
+
 std::string ClusterStatus::problem(NodeId id) const {
   const std::optional<NodeStatus>& node = nodes.at(id).reply;
   if (!node) return nodes.at(id).failure;
@@ -107,6 +139,8 @@ std::string ClusterStatus::problem(NodeId id) const {
                     report.streams_in_doubt.size()));
   }
   if (parts.empty() && !report.jobs_problem.empty()) parts.push_back(report.jobs_problem);
+  if (has_forgotten_stream_of(id))
+    parts.emplace_back("it has streams or moves that the catalog lacks; `seamgrid recover` brings them back");
   if (const auto& given_up = report.given_up_streams; !given_up.empty()) {
     parts.push_back(fmt::format("it has set aside rounds of {}{}, which may be lost; run `seamgrid recover`",
                                 describe_stream(given_up.front()),

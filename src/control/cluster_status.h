@@ -38,6 +38,13 @@ struct ClusterStatus {
   /// Both sides of a fork may have used one term's number. Raft then takes their logs for the same, and each
   /// node is content with its own etcd.
   bool follows_a_fork(NodeId id) const;
+  /// The node holds a stream, or a move of one, that the catalog lacks, as when it was away during a
+  /// recovery.
+  bool has_forgotten_stream_of(NodeId id) const;
+  /// The same, for a run of a job.
+  bool has_forgotten_job_of(NodeId id) const;
+  /// Either of those, or it has yet to take the catalog, and its own copy or its journal shows such a stream.
+  bool is_needed_for_recovery(NodeId id) const;
   /// What is wrong with it, or what it waits for. It may be empty.
   std::string problem(NodeId id) const;
   /// It answers, and is a full replica of every stream that it should hold.

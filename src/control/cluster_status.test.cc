@@ -30,6 +30,46 @@ TEST(ClusterStatus, SaysThatStreamsWaitForRecover) {
   EXPECT_THAT(status.problem(0), testing::HasSubstr("seamgrid recover"));
 }
 
+TEST(ClusterStatus, SaysThatANodeHasAStreamThatTheCatalogLacks) {
+  const Catalog catalog{.revision = 9000,
+                        .members = {{0, {0}}},
+                        .identity = 7,
+                        .lineage = {.base = 8000, .gaps = {{2001, 8000}}}};
+  ClusterStatus status{.catalog = catalog};
+  status.nodes[0].reply = NodeStatus{.settled = true, .catalog = catalog};
+  status.nodes[0].reply->report.unlisted_streams = {{.id = 512, .name = "deleted"}};
+  EXPECT_EQ(status.problem(0), "");
+  status.nodes[0].reply->report.unlisted_streams = {{.id = 2048, .name = "opened after the backup"}};
+  EXPECT_THAT(status.problem(0), testing::HasSubstr("`seamgrid recover` brings them back"));
+}
+
+TEST(ClusterStatus, NeedsAReturningNodeForRecoveryBeforeItHasSettled) {
+  const Catalog catalog{.revision = 9000,
+                        .members = {{0, {0}}},
+                        .identity = 7,
+                        .lineage = {.base = 8000, .gaps = {{2001, 8000}}}};
+  ClusterStatus status{.catalog = catalog};
+  status.nodes[0].reply = NodeStatus{.catalog = {.revision = 3000, .identity = 7}};
+  NodeStatus& node = *status.nodes[0].reply;
+  node.catalog.streams[512] = {.id = 512, .name = "deleted", .replicas = {0}};
+  EXPECT_FALSE(status.is_needed_for_recovery(0));
+  const StreamRecord lacked{.id = 2048, .name = "opened after the backup", .replicas = {0}};
+  node.catalog.streams[lacked.id] = lacked;
+  EXPECT_TRUE(status.is_needed_for_recovery(0));
+  node.catalog.identity = 8;
+  EXPECT_FALSE(status.is_needed_for_recovery(0)) << "another cluster's";
+
+  node.catalog = catalog;
+  node.catalog.revision = 9500;
+  node.catalog.streams[9216] = {.id = 9216, .name = "opened just now", .replicas = {0}};
+  EXPECT_FALSE(status.is_needed_for_recovery(0));
+  node.etcd.diverged = true;
+  EXPECT_TRUE(status.is_needed_for_recovery(0));
+
+  node = {.report = {.unlisted_streams = {lacked}}, .catalog = catalog};
+  EXPECT_TRUE(status.is_needed_for_recovery(0));
+}
+
 TEST(ClusterStatus, SaysWhatToCheckIfEtcdAloneFindsNoQuorum) {
   const Catalog catalog{.revision = 2000, .members = {{0, {0}}}, .identity = 7};
   ClusterStatus status{.catalog = catalog};

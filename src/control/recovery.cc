@@ -58,29 +58,16 @@ bool may_resume_by_itself(const ClusterStatus& status) {
   return count_nodes(status, can_vote) >= majority_of(std::min(status.nodes.size(), kMaxVoters));
 }
 
-/// As when a node that was away during a recovery has returned.
-bool has_forgotten_stream(const ClusterStatus& status) {
-  return count_nodes(status, [&](const NodeStatus& node) {
-           return node.settled &&
-                  std::ranges::any_of(node.report.unlisted_streams, [&](const StreamRecord& stream) {
-                    const StreamRecord* const listed = status.catalog.stream(stream.id);
-                    if (listed != nullptr)
-                      return listed->token == stream.token && listed->placement != stream.placement;
-                    return !stream.name.empty() && !status.catalog.deleted(stream);
-                  });
-         }) != 0;
-}
-
 /// An earlier recovery left it waiting for that machine.
 bool has_stream_on_stranger(const Catalog& catalog) {
   return std::ranges::any_of(catalog.streams | std::views::values,
                              [&](const StreamRecord& stream) { return is_on_stranger(stream, catalog); });
 }
 
-bool has_forgotten_job(const ClusterStatus& status) {
-  return count_nodes(status, [&](const NodeStatus& node) {
-           return node.settled && would_add_to(status.catalog.jobs, node.report.unlisted_jobs);
-         }) != 0;
+bool has_forgotten_something(const ClusterStatus& status) {
+  return std::ranges::any_of(status.nodes | std::views::keys, [&](NodeId id) {
+    return status.has_forgotten_stream_of(id) || status.has_forgotten_job_of(id);
+  });
 }
 
 /// A cluster that has only just started mustn't be taken for one that is stuck. Nor must it be taken for
@@ -352,8 +339,8 @@ RecoveryReport Recovery::examine() const {
   ClusterStatus now = status_to_judge([this] { return status(); });
   RecoveryReport report;
   const std::map<NodeId, Answer<NodeStatus>> unknown = newcomers(cluster_, now);
-  if (!catalog_is_sound(now) || has_forgotten_stream(now) || has_forgotten_job(now) ||
-      has_stream_on_stranger(now.catalog) || awaits_replaced_machine(cluster_.cluster(), now, unknown))
+  if (!catalog_is_sound(now) || has_forgotten_something(now) || has_stream_on_stranger(now.catalog) ||
+      awaits_replaced_machine(cluster_.cluster(), now, unknown))
     report.rebuilt = rebuild_from(cluster_.cluster(), now, unknown, next_base(now));
   for (const auto& [id, node] : now.nodes) {
     (node.reply ? report.present : report.absent).push_back(id);
