@@ -85,6 +85,40 @@ def test_a_late_disks_revocation_holds_while_a_new_member_is_down(
     wait_until(lambda: all_serve(cluster))
 
 
+def test_a_late_disks_revocation_holds_though_its_id_is_used_again(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(3, "--tls")
+    cluster.down()
+    backup = shutil.copytree(disk(cluster, 0), cluster.directory / "backup")
+    cluster.up()
+    bring_in(cluster, 3, "add")
+    certificate = cluster.directory / "credentials/node3.pem"
+    removed = Path(shutil.copy(certificate, tmp_path))
+    cluster.kill(3)
+    cluster.run("machine", "remove", 3)
+    certificate.unlink()
+    cluster.run("user", "limit", "last", "--new", "--streams", 1)
+    wait_until(lambda: saved_catalog_names(cluster, 2, "last"))
+    cluster.down()
+    put_back(cluster, 0, backup)
+    for node in (1, 3):
+        put_back(cluster, node, None)
+    start(cluster, 0, 1)
+    cluster.run("recover", "--yes")
+    for node in (3, 4):
+        bring_in(cluster, node, "add")
+    wait_until(lambda: all(cluster.node(node)["etcd_voter"] for node in (0, 1, 3, 4)))
+    cluster.kill(3)
+    start(cluster, 2)
+    wait_until(lambda: cluster.node(2)["state"] == "serving")
+    address = cluster.node(0)["address"]
+    assert answers(address, 1, removed), "node 3 may be using it"
+    cluster.up()
+    wait_until(lambda: not answers(address, 1, removed))
+    wait_until(lambda: all_serve(cluster))
+
+
 def test_a_returning_node_with_the_only_copy_of_a_stream_is_not_removed(cluster: Cluster) -> None:
     cluster.down()
     backup = shutil.copytree(disk(cluster, 0), cluster.directory / "backup")

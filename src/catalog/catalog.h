@@ -186,8 +186,10 @@ struct Catalog {
   std::vector<RevokedMachine> revoked_machines;
   /// Above the revision at which the last command for a user or a machine was planned. See `kOvertaken`.
   uint64_t last_command = 0;
+  /// Revoked in another history, while a member may be using them in this one. See `due_revocations`.
+  std::vector<RevokedMachine> deferred_revocations;
   SG_FIELDS(revision, members, users, streams, founding, deleted_rounds, deleted_streams, last_deleted,
-            identity, version, lineage, jobs, revoked_machines, last_command)
+            identity, version, lineage, jobs, revoked_machines, last_command, deferred_revocations)
   bool operator==(const Catalog&) const = default;
 
   /// Whether every node understands what came with version 2. Once true, it stays true.

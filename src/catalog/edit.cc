@@ -95,6 +95,12 @@ void CatalogEdit::revoke_machine(const RevokedMachine& machine) {
   revoked_machines_.push_back(machine);
 }
 
+void CatalogEdit::defer_revocation(const RevokedMachine& machine) {
+  if (std::ranges::count(catalog_->deferred_revocations, machine) != 0) return;
+  ++writes_wanted_;
+  deferred_revocations_.push_back(machine);
+}
+
 void CatalogEdit::raise_version(ClusterVersion version) {
   if (version <= catalog_->version) return;
   ++writes_wanted_;
@@ -106,6 +112,8 @@ ClusterMetadata CatalogEdit::next_metadata() const {
   next.version = version_;
   if (has_command_) next.last_command = catalog_->revision + 1;
   std::ranges::copy(revoked_machines_, std::back_inserter(next.revoked_machines));
+  std::ranges::copy(deferred_revocations_, std::back_inserter(next.deferred_revocations));
+  for (const RevokedMachine& machine : next.revoked_machines) std::erase(next.deferred_revocations, machine);
   const auto keep_last = [](auto& list, size_t count) {
     list.erase(list.begin(), list.end() - std::min(list.size(), count));
   };

@@ -36,6 +36,7 @@ class CatalogEdit {
   /// Raises `Catalog::last_command`.
   void note_command();
   void revoke_machine(const RevokedMachine& machine);
+  void defer_revocation(const RevokedMachine& machine);
   void raise_version(ClusterVersion version);
   /// Lets the edit commit only if at most so many other transactions have created streams of this user's
   /// meanwhile.
@@ -68,6 +69,7 @@ class CatalogEdit {
   DeletionCount deleted_;  ///< By this edit.
   std::vector<StreamId> deleted_ids_;
   std::vector<RevokedMachine> revoked_machines_;
+  std::vector<RevokedMachine> deferred_revocations_;
   std::vector<EtcdWrite> writes_;
   std::set<std::string> written_keys_;
   std::set<std::string> unchanged_;

@@ -39,13 +39,14 @@ ClusterMetadata ClusterMetadata::of(const Catalog& catalog) {
           catalog.version,
           catalog.lineage,
           catalog.revoked_machines,
-          catalog.last_command};
+          catalog.last_command,
+          catalog.deferred_revocations};
 }
 
 void ClusterMetadata::put_in(Catalog& catalog) const {
   std::tie(catalog.founding, catalog.deleted_rounds, catalog.deleted_streams, catalog.last_deleted,
-           catalog.identity, catalog.version, catalog.lineage, catalog.revoked_machines,
-           catalog.last_command) = fields();
+           catalog.identity, catalog.version, catalog.lineage, catalog.revoked_machines, catalog.last_command,
+           catalog.deferred_revocations) = fields();
   const DeletionCount apart = counted_apart(catalog);
   catalog.deleted_rounds += apart.rounds;
   catalog.deleted_streams += apart.streams;

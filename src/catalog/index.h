@@ -17,8 +17,9 @@ struct ClusterMetadata {
   Lineage lineage;
   std::vector<RevokedMachine> revoked_machines;
   uint64_t last_command = 0;
+  std::vector<RevokedMachine> deferred_revocations;
   SG_FIELDS(founding, deleted_rounds, deleted_streams, last_deleted, identity, version, lineage,
-            revoked_machines, last_command)
+            revoked_machines, last_command, deferred_revocations)
   bool operator==(const ClusterMetadata&) const = default;
 
   static ClusterMetadata of(const Catalog& catalog);

@@ -170,6 +170,7 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
   for (const NodeId node : nodes) {
     const Catalog& copy = copies.at(node);
     std::ranges::copy(later_revocations(copy, catalog), std::back_inserter(catalog.revoked_machines));
+    std::ranges::copy(unknown_revocations(copy, catalog), std::back_inserter(catalog.deferred_revocations));
     for (const User& user : later_users(copy, catalog)) catalog.users[user.name] = user;
     if (ancestry(copy, newest) == Ancestry::kDescendant) continue;
     for (const auto& [id, job] : copy.jobs) {
@@ -284,6 +285,28 @@ std::vector<RevokedMachine> later_revocations(const Catalog& copy, const Catalog
     return !catalog.revokes(machine.serial) && !may_be_in_use(machine);
   });
   return later;
+}
+
+std::vector<RevokedMachine> unknown_revocations(const Catalog& copy, const Catalog& catalog) {
+  std::vector<RevokedMachine> unknown;
+  for (const auto* known : {&copy.revoked_machines, &copy.deferred_revocations}) {
+    for (const RevokedMachine& machine : *known) {
+      if (!catalog.revokes(machine.serial) && std::ranges::count(catalog.deferred_revocations, machine) == 0)
+        unknown.push_back(machine);
+    }
+  }
+  return unknown;
+}
+
+std::vector<RevokedMachine> due_revocations(const Catalog& catalog, NodeId self,
+                                            const std::string& certificate) {
+  std::vector<RevokedMachine> due = catalog.deferred_revocations;
+  std::erase_if(due, [&](const RevokedMachine& machine) {
+    const bool is_unused = !catalog.members.contains(machine.node) ||
+                           (machine.node == self && !certificate.empty() && certificate != machine.serial);
+    return !is_unused || catalog.revokes(machine.serial);
+  });
+  return due;
 }
 
 std::vector<User> later_users(const Catalog& copy, const Catalog& catalog) {

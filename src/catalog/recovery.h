@@ -61,5 +61,12 @@ std::vector<User> later_users(const Catalog& copy, const Catalog& catalog);
 /// `certificates` has those that members are known to use.
 std::vector<RevokedMachine> later_revocations(const Catalog& copy, const Catalog& catalog,
                                               const std::map<NodeId, std::string>& certificates = {});
+/// Those that `copy` has revoked or deferred, and `catalog` neither. What `later_revocations` leaves of them
+/// must be deferred, or it would be forgotten with the copy.
+std::vector<RevokedMachine> unknown_revocations(const Catalog& copy, const Catalog& catalog);
+/// The deferred revocations that can shut no member out, for all that this node, with its own `certificate`,
+/// knows: those of former members, and its own of another certificate.
+std::vector<RevokedMachine> due_revocations(const Catalog& catalog, NodeId self,
+                                            const std::string& certificate);
 
 }  // namespace seamgrid

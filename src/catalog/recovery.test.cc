@@ -216,6 +216,24 @@ TEST(Rebuild, KeepsARevocationThatIsKnownToBeNoMembers) {
   EXPECT_THAT(later_revocations(late, recovered, {{0, "node 0's"}}), ElementsAre());
 }
 
+TEST(Rebuild, DefersARevocationUntilItCanShutNoMemberOut) {
+  const RevokedMachine removed{0, "the first node 0's"};
+  Catalog late = trunk();
+  late.members = {{1, {.id = 1}}};
+  late.revoked_machines = {removed};
+  Catalog older = trunk();
+  older.members = {{0, {.id = 0}}, {1, {.id = 1}}};
+  const Catalog unaware = recovered_from({{0, older}});
+  Catalog merged = recovered_from({{0, unaware}, {1, late}});
+  EXPECT_THAT(merged.revoked_machines, ElementsAre());
+  EXPECT_THAT(unknown_revocations(merged, unaware), ElementsAre(removed)) << "a further recovery keeps it";
+  EXPECT_THAT(due_revocations(merged, 0, removed.serial), ElementsAre());
+  EXPECT_THAT(due_revocations(merged, 1, "node 1's"), ElementsAre());
+  EXPECT_THAT(due_revocations(merged, 0, "a new one"), ElementsAre(removed));
+  merged.members.erase(0);
+  EXPECT_THAT(due_revocations(merged, 1, "node 1's"), ElementsAre(removed));
+}
+
 TEST(Rebuild, KeepsTheFullestResultThatSomeNodeHolds) {
   const auto ended = [](uint64_t term_id, uint64_t shots) {
     Catalog catalog = branch(term_id, 1024, "stream", 2000);

@@ -54,6 +54,8 @@ class ControlMachine {
   virtual std::map<NodeId, EtcdReport> survey(const std::map<NodeId, Member>& nodes) = 0;
   /// That node's report, with the instance that it finds at this node's address. Blocks.
   virtual std::optional<EtcdReport> look_for_self(const Member& through) = 0;
+  /// The serial number of the node's certificate, if it has one.
+  virtual std::string certificate() const { return {}; }
   /// Opens the control port and the status page, until the result is dropped.
   virtual std::shared_ptr<void> serve(ControlBackend backend) = 0;
 };

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "catalog/history.h"
 #include "catalog/plans.h"
+#include "catalog/recovery.h"
 #include "control/catalog_follower.h"
 #include "control/catalog_log.h"
 #include "control/credentials.h"
@@ -46,7 +47,7 @@ class ControlPlane::State {
         supervisors_gateway_(machine.make_etcd_client()),
         followers_gateway_(machine.make_etcd_client()),
         supervisor_(cluster_, self, directory_.strangers(), *supervisors_gateway_, *etcd_, copy_,
-                    supervisors_host()),
+                    supervisors_host(self)),
         follower_(cluster_, self, *followers_gateway_, copy_, followers_host()),
         saver_(machine.threads().repeat([this] { return save(); })),
         supervisor_loop_(machine.threads().repeat([this] { return supervisor_.step(); })),
@@ -183,7 +184,7 @@ class ControlPlane::State {
     };
   }
 
-  EtcdSupervisor::Host supervisors_host() {
+  EtcdSupervisor::Host supervisors_host(NodeId self) {
     return {
         .now = [this] { return loop_.now(); },
         .survey = std::bind_front(&State::survey, this),
@@ -199,9 +200,19 @@ class ControlPlane::State {
             [this](const std::set<NodeId>& nodes) {
               follower_.submit([nodes](CatalogEdit& edit) { plan_upgrade(nodes, edit); }, [](auto&&...) {});
             },
+        .on_only_members = std::bind_front(&State::revoke_what_is_due, this, self, machine_.certificate()),
         .misses_a_peer = [this] { return !down_.get().empty(); },
         .look_for_self = std::bind_front(&ControlMachine::look_for_self, &machine_),
         .on_twin = [this](const std::string& reason) { on_loop([reason] { throw Error("{}", reason); }); }};
+  }
+
+  void revoke_what_is_due(NodeId self, const std::string& certificate, const Catalog& head) {
+    if (due_revocations(head, self, certificate).empty()) return;
+    const auto plan = [self, certificate](CatalogEdit& edit) {
+      for (const RevokedMachine& machine : due_revocations(*edit.catalog(), self, certificate))
+        edit.revoke_machine(machine);
+    };
+    follower_.submit(plan, [](auto&&...) {});
   }
 
   CatalogFollower::Host followers_host() {

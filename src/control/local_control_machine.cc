@@ -85,6 +85,10 @@ std::map<NodeId, EtcdReport> LocalControlMachine::survey(const std::map<NodeId, 
   return peers_.survey(nodes);
 }
 
+std::string LocalControlMachine::certificate() const {
+  return tls_.enabled() ? read_certificate(tls_.certificate_and_key).serial() : "";
+}
+
 std::optional<EtcdReport> LocalControlMachine::look_for_self(const Member& through) try {
   return peers_.ask<EtcdReport>(through, EtcdReportRequest{self_}, 2s);
 } catch (const Error&) {
@@ -99,7 +103,7 @@ std::shared_ptr<void> LocalControlMachine::serve(ControlBackend backend) {
       std::make_unique<JobHost>(cluster_, self_, control_dir_.parent_path(), *backend.catalog, peers_,
                                 threads_, JobHost::Hooks{survey, backend.follows_catalog, backend.down});
   JobHost* const host = jobs.get();
-  const std::string serial = tls_.enabled() ? read_certificate(tls_.certificate_and_key).serial() : "";
+  const std::string serial = certificate();
   return std::make_shared<Servers>(cluster_, self_, access_, std::move(jobs),
                                    ControlService::Backend{
                                        .identify = backend.identify,

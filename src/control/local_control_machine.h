@@ -23,6 +23,7 @@ class LocalControlMachine final : public ControlMachine {
   std::unique_ptr<Etcd> make_etcd_client() override;
   std::map<NodeId, EtcdReport> survey(const std::map<NodeId, Member>& nodes) override;
   std::optional<EtcdReport> look_for_self(const Member& through) override;
+  std::string certificate() const override;
   std::shared_ptr<void> serve(ControlBackend backend) override;
 
  private:

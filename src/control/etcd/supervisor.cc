@@ -82,6 +82,9 @@ Duration EtcdSupervisor::step() {
     if (quorum_) endpoint_.set(quorum_->endpoint);  // Deciding may wait for a node that is away.
     action = decide();
     publish(action);
+    const auto is_a_nodes = [](const RaftMember& member) { return member.node.has_value(); };
+    if (quorum_ && !halted_ && std::ranges::all_of(quorum_->membership, is_a_nodes))
+      host_.on_only_members(quorum_->head);
     act(action);
   } catch (const Unavailable& error) {
     spdlog::debug("{}", error.what());  // Such as a learner that hasn't caught up. The next step looks again.
@@ -255,6 +258,8 @@ bool EtcdSupervisor::adopt_catalog_of(const Member& node, const std::string& fou
   }
   for (const RevokedMachine& machine : later_revocations(own, *whole, certificates))
     revocations.revoke_machine(machine);
+  for (const RevokedMachine& machine : unknown_revocations(own, *whole))
+    revocations.defer_revocation(machine);
   if (revocations.writes_wanted() != 0) {
     etcd_.commit(node, revocations.transaction());
     return false;

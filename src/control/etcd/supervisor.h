@@ -26,6 +26,9 @@ class EtcdSupervisor {
     std::function<void()> on_foreign;
     /// These nodes run this program, and the cluster's version is lower.
     std::function<void(const std::set<NodeId>&)> on_upgraded;
+    /// At each step that finds this node in its place, and no former machine in etcd, whose vote may be
+    /// needed.
+    std::function<void(const Catalog& head)> on_only_members = [](const Catalog&) {};
     /// Some node's heartbeats don't come.
     std::function<bool()> misses_a_peer = [] { return false; };
     /// See `ControlMachine::look_for_self`.
