@@ -184,18 +184,19 @@ Json JobClient::fetch(const std::string& id, const Path& path) {
     throw Error("{} holds other results than job {}'s; choose another --out", path.string(), id);
   Json report;
   bool had_more = false;
+  const RunResults latest = results_now(job, job.runs[last - 1], Detail::kAll);
   for (auto number = static_cast<uint32_t>(std::max<size_t>(known.size(), 1)); number <= last; ++number) {
     const JobRun& run = job.runs[number - 1];
-    RunResults results = results_now(job, run, Detail::kAll);
+    RunResults results = number == last ? latest : results_now(job, run, Detail::kAll);
     if (number > known.size()) {
       const JobPlan plan = read_plan(run, reader());
       Json record = Json::parse(plan.record);
       record.update(
           {{"job", id}, {"started", time_json(run.started_ms != 0 ? run.started_ms : run.submitted_ms)}});
-      if (number == 1) out.replace_tallies(results.tallies);  // It creates run.json.
+      if (number == 1) out.replace_tallies(results.tallies, latest.tallies);  // It creates run.json.
       out.add_run(record, plan.workload);
     }
-    had_more = out.replace_tallies(results.tallies);
+    had_more = out.replace_tallies(results.tallies, latest.tallies);
     out.write_report(report = std::move(results.report));
   }
   if (had_more) {

@@ -10,6 +10,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "sweep/results/display.h"
 #include "sweep/results/drafts.h"
 #include "sweep/results/stats_file.h"
 
@@ -22,6 +23,7 @@ constexpr const char* kTallies = "tallies.json";
 constexpr const char* kOpening = ".opening.json";
 constexpr const char* kRuns = "run.json";
 constexpr const char* kStats = "stats.csv";
+constexpr const char* kUnread = "unread-stats.csv";
 constexpr const char* kReport = "report.json";
 constexpr const char* kLock = ".sweep-lock";
 /// What `seamgrid.analysis` writes or removes after a run. Before the first, any such file is the user's.
@@ -38,12 +40,6 @@ constexpr std::array kFigures{"error_rates.png",
 uint64_t inode_of(const Path& path) {
   struct stat status {};
   return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
-}
-
-/// Whether the point's first few rows have just so many shots.
-bool has_sum(const StatsRows& rows, const std::string& strong_id, uint64_t shots) {
-  const auto sums = rows.running.find(strong_id);
-  return sums != rows.running.end() && std::ranges::count(sums->second, shots, &Tally::shots) > 0;
 }
 
 bool is_at(const Fd& file, const Path& path) {
@@ -132,41 +128,61 @@ void OutDirectory::write_tallies_file(const std::string& name, const Tallies& ta
   write(name, json.dump() + '\n');
 }
 
-Tallies OutDirectory::read_tallies() {
+Tallies OutDirectory::read_tallies(const Tallies& job) {
   Tallies tallies = read_tallies_file(kTallies);
   tallies.add_open_runs(read_tallies_file(kOpening));
+  tallies.make_room_for(job);
   std::string text;
   StatsRows rows = read_stats(tallies, text);
-  const bool is_same_file = tallies.stats.inode == inode_of(path() / kStats);
+  std::set<std::string> unclear;
   for (auto& [strong_id, point] : tallies.points) {
-    // The rows have the tally, or only what they had before if that save was cut short, and then others'.
     const std::vector<Tally>& sums = rows.running[strong_id];
-    const Tally& all = rows.ours[strong_id];
-    const uint64_t before = tallies.stats.shots[strong_id];
-    const auto earlier = std::ranges::find(sums, before, &Tally::shots);
-    Tally& ours = listed_[strong_id] = point.tally;
-    const auto is_our_gain = [&](const Tally& from, const Tally& to) {
-      return to.shots - from.shots == ours.shots - before;
-    };
-    if (has_sum(rows, strong_id, ours.shots) ||
-        std::adjacent_find(earlier, sums.end(), is_our_gain) != sums.end())
-      continue;
-    if (is_same_file && earlier != sums.end()) {
-      ours = *earlier;
-    } else if (is_same_file && before == 0 && all.shots < ours.shots) {
-      ours = {};
-    } else if (!is_same_file && all.shots > ours.shots) {
-      // In a copy of a running sweep, stats.csv may be the newer file. Its extra shots are then those that
-      // the streams' cursors hold too, so nothing more is taken from those.
-      for (OpenStream& stream : tallies.open_streams) {
-        if (stream.strong_id != strong_id) continue;
-        stream.counted.shots = UINT64_MAX;
-        point.tally += all.since(std::exchange(ours, all));
-      }
+    Tally fetched = job.points.contains(strong_id) ? job.points.at(strong_id).tally : Tally();
+    if (tallies.added.contains(strong_id)) fetched += tallies.added.at(strong_id);
+    Tally& ours = listed_[strong_id] = listed_part(sums, point, tallies);
+    if (fetched.shots <= point.tally.shots || rows.ours[strong_id].shots <= ours.shots) continue;
+    // The job has gone on, and the file may be from a later fetch than the tallies.
+    if (const std::optional<Tally> written = start_written_of(sums, fetched)) {
+      ours = *written;
+    } else if (ours.shots == 0 || !has_rows_of(sums, ours, tallies.stats.shots[strong_id]) ||
+               rows.fetched[strong_id] > ours.shots || has_rows_of(sums, fetched, 0)) {
+      unclear.insert(strong_id);
     }
   }
-  add_others_shots(rows, tallies);
+  add_others_shots(rows, text, tallies, std::move(unclear));
   return tallies;
+}
+
+Tally OutDirectory::listed_part(const std::vector<Tally>& sums, SweepPoint& point, Tallies& tallies) const {
+  if (sums.empty()) return {};
+  const Tally& all = sums.back();
+  const uint64_t before = tallies.stats.shots[point.strong_id];
+  if (has_rows_of(sums, point.tally, before)) return point.tally;
+  // If the last save was cut short, the rows have what they had before, and then others'.
+  const bool is_same_file = tallies.stats.inode == inode_of(path() / kStats);
+  const auto earlier = std::ranges::find(sums, before, &Tally::shots);
+  if (earlier != sums.end() && before != point.tally.shots && (is_same_file || all.shots == before))
+    return *earlier;
+  if (is_same_file) return before == 0 && all.shots < point.tally.shots ? Tally() : point.tally;
+  // In a copy of a running sweep, either file may be the newer. Extra shots in stats.csv are those that the
+  // streams' cursors hold too, so nothing more is taken from those.
+  const bool is_newer = may_be_sum_with(sums, point.tally);
+  const bool is_older = sums.size() == 1 && all.shots < point.tally.shots;
+  Tally listed = point.tally;
+  for (OpenStream& stream : tallies.open_streams) {
+    if (stream.strong_id != point.strong_id) continue;
+    if (is_newer || is_older) listed = all;
+    if (!is_newer) continue;
+    stream.counted.shots = UINT64_MAX;
+    point.tally += all.since(point.tally);
+  }
+  return listed;
+}
+
+void OutDirectory::set_stats_aside(std::string_view why) const {
+  const std::string aside = free_name(kUnread);
+  fs::rename(path() / kStats, path() / aside);
+  spdlog::warn("{} {}; it is kept as {}, and written anew", (path() / kStats).string(), why, aside);
 }
 
 StatsRows OutDirectory::read_stats(const Tallies& tallies, std::string& text) const {
@@ -175,19 +191,33 @@ StatsRows OutDirectory::read_stats(const Tallies& tallies, std::string& text) co
   if (!fs::exists(file)) return {};
   text = read_stats_file(file);
   if (std::optional<StatsRows> rows = parse_stats(text, tallies.points)) return std::move(*rows);
-  const std::string aside = free_name(fmt::format("unread-{}", kStats));
-  fs::rename(file, path() / aside);
-  spdlog::warn("{} is no longer in sinter's format; it is kept as {}, and written anew", file.string(),
-               aside);
-  return {};
+  set_stats_aside("has other columns than sinter's, or a row that can't be read");
+  write(kStats, text = readable_stats(text, tallies.points));
+  return parse_stats(text, tallies.points).value_or(StatsRows());
 }
 
-void OutDirectory::add_others_shots(const StatsRows& rows, Tallies& tallies) {
+void OutDirectory::add_others_shots(const StatsRows& rows, std::string_view text, Tallies& tallies,
+                                    std::set<std::string> unclear) {
+  for (const auto& [strong_id, sums] : rows.running) {
+    if (sums.empty()) continue;
+    Tally& listed = listed_[strong_id];
+    const uint64_t before = tallies.stats.shots[strong_id];
+    if (const auto tried = unsure_.extract(strong_id); tried && has_rows_of(sums, tried.mapped(), before))
+      listed = tried.mapped();
+    if (!has_rows_of(sums, listed, before) && !may_be_sum_with(sums, listed)) unclear.insert(strong_id);
+  }
+  if (!unclear.empty()) {
+    const std::string aside = free_name(kUnread);
+    write(aside, text);
+    has_unclear_rows_ = true;
+    spdlog::warn(
+        "{} has been replaced or edited, so that for {}, such as {:.16}, others' shots can't be told from "
+        "this directory's. Those rows are left out, and the file is kept as {}. Append any that are new",
+        (path() / kStats).string(), counted(unclear.size(), "point"), *unclear.begin(), aside);
+  }
   for (const auto& [strong_id, sum] : rows.ours) {
     Tally& listed = listed_[strong_id];
-    if (const auto tried = unsure_.extract(strong_id);
-        tried && has_sum(rows, strong_id, tried.mapped().shots))
-      listed = tried.mapped();
+    if (unclear.contains(strong_id)) listed = sum;
     if (sum.shots <= listed.shots) continue;
     const Tally theirs = sum.since(std::exchange(listed, sum));
     tallies.points.at(strong_id).tally += theirs;
@@ -195,7 +225,7 @@ void OutDirectory::add_others_shots(const StatsRows& rows, Tallies& tallies) {
   }
 }
 
-void OutDirectory::write_tallies(Tallies& tallies) {
+void OutDirectory::write_tallies(Tallies& tallies, bool is_fetch) {
   if (!fs::exists(path() / kRuns))
     write(kRuns, fmt::format(R"({{"version": {}, "runs": []}})", kResultsVersion));
   const Path file = path() / kStats;
@@ -207,7 +237,7 @@ void OutDirectory::write_tallies(Tallies& tallies) {
     write(kStats, text = header);
   }
   if (fs::hard_link_count(file) > 1) write(kStats, text);  // A snapshot that shares it must stay as it is.
-  add_others_shots(rows, tallies);
+  add_others_shots(rows, text, tallies);
   tallies.stats = {inode_of(file)};
   std::string totals;
   std::string gains = text.empty() ? header : "";
@@ -218,7 +248,7 @@ void OutDirectory::write_tallies(Tallies& tallies) {
     SweepPoint as_listed = point;  // Readers refuse rows that have one id and two decoders.
     if (const auto name = rows.decoders.find(strong_id); name != rows.decoders.end())
       as_listed.decoder = name->second;
-    gains += stats_row(as_listed, point.tally.since(listed));
+    gains += stats_row(as_listed, point.tally.since(listed), is_fetch);
   }
   write_tallies_file(kTallies, tallies);
   fs::remove(path() / kOpening);
@@ -226,22 +256,39 @@ void OutDirectory::write_tallies(Tallies& tallies) {
   // From here the file has either sum, until the write is known to be done.
   unsure_.clear();
   for (const auto& [strong_id, point] : tallies.points) unsure_[strong_id] = point.tally;
-  if (!rewrite_stats_file(file, text, header + totals + rows.others)) {
-    for (auto& [strong_id, sum] : unsure_) sum = Tally(listed_[strong_id]) += sum.since(listed_[strong_id]);
+  const std::string whole = header + totals + rows.others;
+  const bool is_rewritten = rewrite_stats_file(file, text, whole);
+  if (!is_rewritten && has_unclear_rows_) {
+    set_stats_aside("may be open in another program");
+    write(kStats, whole);
+  } else if (!is_rewritten) {
+    for (auto& [strong_id, sum] : unsure_) {
+      const Tally gain = sum.since(listed_[strong_id]);
+      sum = listed_[strong_id];
+      if (gain.shots > 0) sum += gain;
+    }
     append_to_stats_file(file, gains);
   }
+  has_unclear_rows_ = false;
   listed_ = std::exchange(unsure_, {});
 }
 
-bool OutDirectory::replace_tallies(Tallies counted) {
-  const Tallies stored = read_tallies();
+bool OutDirectory::replace_tallies(Tallies counted, const Tallies& job) {
+  const Tallies stored = read_tallies(job);
+  counted.make_room_for(job);
   for (const auto& [strong_id, theirs] : counted.added = stored.added) {
     const auto [point, is_new] = counted.points.try_emplace(strong_id, stored.points.at(strong_id));
     if (!is_new) point->second.tally += theirs;
   }
+  for (auto& [strong_id, point] : counted.points) {
+    // No row can be appended for seconds alone, and the rows are known by their seconds.
+    const auto was = stored.points.find(strong_id);
+    if (was != stored.points.end() && was->second.tally.shots == point.tally.shots)
+      point.tally.seconds = was->second.tally.seconds;
+  }
   const bool had_more = counted.keep_further(stored);
-  write_tallies(counted);
-  write_tallies(counted);  // Only the next save records that one wasn't cut short.
+  write_tallies(counted, /*is_fetch=*/true);
+  write_tallies(counted, /*is_fetch=*/true);  // Only the next save records that one wasn't cut short.
   return had_more;
 }
 

@@ -29,6 +29,20 @@ class Out : public testing::Test {
     out.write_tallies(tallies);
     return tallies.points.at("a").tally.shots;
   }
+  Tallies job_with(uint64_t shots) const {
+    Tallies job;
+    if (shots > 0) (job.points["a"] = point).tally = {.shots = shots, .seconds = shots / 7.0};
+    return job;
+  }
+  std::string file_of(const std::vector<Tally>& rows) const {
+    std::string text = fmt::format("{}\n", kStatsHeader);
+    for (const Tally& row : rows) text += stats_row(point, row);
+    return text;
+  }
+  void overwrite(const std::string& text) const {
+    write_all(open_file(path / "stats.csv", O_WRONLY | O_TRUNC), bytes_of(text), path);
+  }
+  bool has_file_aside() const { return std::filesystem::exists(path / "unread-stats.csv"); }
   StatsRows stats() const { return parse_stats(read("stats.csv"), {{"a", point}}).value(); }
 
   const TemporaryDirectory top;
@@ -213,7 +227,7 @@ TEST_F(Out, AFetchKeepsOthersRowsOfItsPoints) {
     Tallies counted;
     counted.add_points({point});
     counted.points.at("a").tally.shots = shots;
-    OutDirectory(path).replace_tallies(counted);
+    OutDirectory(path).replace_tallies(counted, counted);
     return stats().ours.at("a").shots;
   };
   fetch(1000);
@@ -232,11 +246,167 @@ TEST_F(Out, AFetchKeepsWhatAnEarlierOneHadMoreOf) {
   counted.add_points({point});
   for (const uint64_t shots : {1000, 10, 0, 2000}) {
     counted.points.at("a").tally.shots = shots;
-    EXPECT_EQ(OutDirectory(path).replace_tallies(counted), shots < 1000);
+    EXPECT_EQ(OutDirectory(path).replace_tallies(counted, counted), shots < 1000);
     EXPECT_EQ(stats().ours.at("a").shots, std::max<uint64_t>(shots, 1000));
   }
-  EXPECT_TRUE(OutDirectory(path).replace_tallies({}));
+  EXPECT_TRUE(OutDirectory(path).replace_tallies({}, {}));
   EXPECT_EQ(stats().ours.at("a").shots, 2000);
+}
+
+TEST_F(Out, AFetchCountsTheRowsOfALaterFetchOnce) {
+  const Tallies job = job_with(2000);
+  for (const uint64_t first : {0, 1000}) {
+    const Tally start = first == 0 ? Tally() : job_with(first).points.at("a").tally;
+    const Tally whole = job.points.at("a").tally;
+    for (const std::string& later : {file_of({whole}), file_of({start, whole.since(start)}),
+                                     file_of({job_with(1500).points.at("a").tally})}) {
+      for (const bool is_held_open : {false, true}) {
+        std::filesystem::remove_all(path);
+        OutDirectory(path).replace_tallies(job_with(first), job_with(first));
+        overwrite(later);
+        const Fd pager = is_held_open ? open_file(path / "stats.csv", O_RDONLY) : Fd();
+        OutDirectory out(path);
+        out.replace_tallies(job_with(first), job);  // Its first run, and then its second.
+        EXPECT_FALSE(out.replace_tallies(job, job));
+        EXPECT_EQ(stats().ours.at("a").shots, 2000) << first << later;
+        EXPECT_EQ(out.read_tallies().points.at("a").tally.shots, 2000) << first << later;
+        EXPECT_EQ(has_file_aside(), later.find("\n1500,") != std::string::npos) << first << later;
+      }
+    }
+  }
+}
+
+TEST_F(Out, AFetchKnowsTheRowsThatAnotherAppended) {
+  const Path other = top.path() / "other";
+  for (const Path& each : {path, other}) OutDirectory(each).replace_tallies(job_with(1000), job_with(1000));
+  const Fd pager = open_file(other / "stats.csv", O_RDONLY);
+  OutDirectory(other).replace_tallies(job_with(1500), job_with(1500));
+  overwrite(std::string(text_of(read_file(other / "stats.csv"))));
+  ASSERT_EQ(stats().running.at("a").size(), 2);
+  OutDirectory(path).replace_tallies(job_with(2000), job_with(2000));
+  EXPECT_EQ(stats().ours.at("a").shots, 2000);
+
+  overwrite(read("stats.csv") + stats_row(point, job_with(3000).points.at("a").tally));
+  OutDirectory(path).replace_tallies(job_with(3000), job_with(3000));
+  EXPECT_EQ(stats().ours.at("a").shots, 3000);
+}
+
+TEST_F(Out, AFetchTakesInOthersRowsBetweenThoseThatItAppends) {
+  OutDirectory(path).replace_tallies(job_with(1000), job_with(1000));
+  const Fd sinter = open_file(path / "stats.csv", O_WRONLY | O_APPEND);
+  for (uint64_t turn = 1; turn <= 5; ++turn) {
+    write_all(sinter, bytes_of(stats_row(point, {.shots = 10, .seconds = 0.25})), path);
+    Tallies job = job_with(1000 + 500 * turn);
+    OutDirectory(path).replace_tallies(job, job);
+    job.points.at("a").tally.seconds += 1;
+    OutDirectory(path).replace_tallies(job, job);
+    EXPECT_EQ(stats().ours.at("a").shots, 1000 + 510 * turn);
+  }
+  EXPECT_FALSE(has_file_aside());
+}
+
+TEST_F(Out, AFetchKeepsARowThatOnlyHasTheCountsOfTheJobsGain) {
+  OutDirectory(path).replace_tallies(job_with(1000), job_with(1000));
+  overwrite(read("stats.csv") + stats_row(point, {.shots = 1000, .seconds = 3}));
+  OutDirectory(path).replace_tallies(job_with(2000), job_with(2000));
+  EXPECT_EQ(stats().ours.at("a").shots, 3000);
+  EXPECT_FALSE(has_file_aside());
+}
+
+TEST_F(Out, KeepsAsideRowsThatWereAddedToAnOlderView) {
+  for (const uint64_t theirs : {150, 300, 500}) {
+    for (const bool is_running : {false, true}) {
+      for (const bool is_held_open : {false, true}) {
+        std::filesystem::remove_all(path);
+        extend(100);
+        const std::string edited = read("stats.csv") + stats_row(point, {.shots = theirs}) + foreign;
+        extend(300);
+        OutDirectory out(path);
+        Tallies tallies = out.read_tallies();
+        extend(out, tallies, 0);
+        overwrite(edited);
+        const Fd pager = is_held_open ? open_file(path / "stats.csv", O_RDONLY) : Fd();
+        if (!is_running) tallies = out.read_tallies();
+        EXPECT_EQ(extend(out, tallies, 0), 400);
+        ASSERT_TRUE(has_file_aside());
+        EXPECT_EQ(read("unread-stats.csv"), edited);
+        EXPECT_EQ(read("stats.csv"), file_of({{.shots = 400, .errors = 40}}) + foreign);
+      }
+    }
+  }
+}
+
+TEST_F(Out, KeepsAsideRowsThatOnlyHaveOurCounts) {
+  for (const uint64_t theirs : {1000, 2000}) {
+    std::filesystem::remove_all(path);
+    OutDirectory(path).replace_tallies(job_with(1000), job_with(1000));
+    const std::string edited = read("stats.csv") + stats_row(point, {.shots = theirs, .seconds = 3});
+    OutDirectory(path).replace_tallies(job_with(2000), job_with(2000));
+    overwrite(edited);
+    EXPECT_EQ(extend(0), 2000);
+    ASSERT_TRUE(has_file_aside());
+    EXPECT_EQ(read("unread-stats.csv"), edited);
+  }
+}
+
+TEST_F(Out, TakesInRowsThatAreSortedCombinedOrAppendedAmidASave) {
+  const Tally first{.shots = 100, .errors = 10};
+  const Tally gain{.shots = 300, .errors = 30};
+  const Tally ours = Tally(first) += gain;
+  const Tally theirs{.shots = 50, .errors = 1};
+  for (const std::string& text : {file_of({theirs, ours}), file_of({Tally(ours) += theirs}),
+                                  file_of({first, theirs, gain}), file_of({first, gain, theirs})}) {
+    for (const bool is_running : {false, true}) {
+      std::filesystem::remove_all(path);
+      extend(100);
+      OutDirectory out(path);
+      Tallies tallies = out.read_tallies();
+      extend(out, tallies, 300);
+      overwrite(text);
+      if (!is_running) tallies = out.read_tallies();
+      EXPECT_EQ(extend(out, tallies, 0), 450) << text;
+      EXPECT_FALSE(has_file_aside()) << text;
+    }
+  }
+}
+
+TEST_F(Out, KeepsOthersRowsWhateverTheColumns) {
+  extend(100);
+  const std::string saved =
+      "note,errors,shots,discards,seconds,decoder,strong_id,json_metadata\n"
+      "mine,10,100,0,0,seamgrid-plain-9,a,{}\n"
+      "\"Bob's, from May\",1,50,0,0,seamgrid-plain-9,a,{}\n"
+      ",,,,,,,\n"
+      "a row that was cut,7\n"
+      ",7,500,0,1.50,pymatching,abc,\"{\"\"d\"\": 3}\"\n";
+  write("stats.csv", saved);
+  EXPECT_EQ(extend(100), 250);
+  EXPECT_EQ(stats().others, "500,7,0,1.50,pymatching,abc,\"{\"\"d\"\": 3}\",\n");
+  EXPECT_EQ(read("unread-stats.csv"), saved);
+}
+
+TEST_F(Out, ReadsAppendedRowsByTheirOwnHeader) {
+  extend(100);
+  overwrite(read("stats.csv") +
+            fmt::format("note,{}\nBob's,{}", kStatsHeader, stats_row(point, {.shots = 50})));
+  EXPECT_EQ(extend(0), 150);
+  EXPECT_EQ(read("stats.csv"), file_of({{.shots = 150, .errors = 10}}));
+}
+
+TEST_F(Out, TakesNoOthersRowForOursThatCannotBeRead) {
+  extend(100);
+  const std::string saved =
+      file_of({{.shots = 500, .errors = 50}}) + "1.00E+02,10,0,0,seamgrid-plain-9,a,{},\n";
+  overwrite(saved);
+  EXPECT_EQ(extend(0), 100);
+  EXPECT_EQ(read("unread-stats.csv"), saved);
+}
+
+TEST_F(Out, DropsASpreadsheetsEmptyRows) {
+  extend(100);
+  write("stats.csv", read("stats.csv") + ",,,,,,,\r\n");
+  extend(100);
+  EXPECT_EQ(read("stats.csv"), file_of({{.shots = 200, .errors = 20}}));
 }
 
 TEST_F(Out, SetsAsideAFileInAnotherFormat) {

@@ -90,6 +90,12 @@ bool Tallies::keep_further(const Tallies& other) {
   return had_more;
 }
 
+void Tallies::make_room_for(const Tallies& other) {
+  for (const auto& [strong_id, theirs] : other.points) {
+    if (const auto [point, is_new] = points.try_emplace(strong_id, theirs); is_new) point->second.tally = {};
+  }
+}
+
 void Tallies::add_open_runs(const Tallies& other) {
   for (const OpenStream& stream : other.open_streams) {
     if (open_runs.contains(stream.run)) continue;

@@ -63,6 +63,8 @@ struct Tallies {
   void add_points(const std::vector<SweepPoint>& added_points);
   /// For another count of the same runs. Takes the points of which it has more shots, and says if it had any.
   bool keep_further(const Tallies& other);
+  /// Adds the points of `other` that this lacks, with no shots.
+  void make_room_for(const Tallies& other);
   /// Adds the open runs of `other` that this lacks, with their streams.
   void add_open_runs(const Tallies& other);
   /// Brings a stream's part of its point up to `tally`. An older tally changes nothing.
