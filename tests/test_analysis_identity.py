@@ -214,6 +214,28 @@ def test_a_row_above_a_sweeps_own_is_refused_after_its_sweep_went_on(tmp_path: P
     assert_refused(ada.out, bob.out)
 
 
+def test_a_bare_older_copy_of_a_sweeps_rows_is_refused(tmp_path: Path) -> None:
+    def run(shots: int) -> Sweep:
+        sweep = Sweep(tmp_path, {**SMALL, "distance": [3, 5], "max_shots": shots})
+        sweep.run(None)
+        return sweep
+
+    first, second = run(1000).stats()
+    out = run(3000).out
+    (out / "my-report-draft.json").write_text("[]")
+    monday = write(tmp_path / "monday.csv", [first, second])
+    assert_refused(out, monday)
+    assert_refused(monday, out / "stats.csv")
+    other = write(tmp_path / "other.csv", [first, second.with_edits(errors=second.errors + 1)])
+    assert [point["shots"] for point in analyze(out, other)["points"]] == [4000, 4000]
+
+
+def test_a_spreadsheets_empty_rows_are_skipped(tmp_path: Path) -> None:
+    stats = write(tmp_path / "a.csv", [row({"d": 3}, 0.01)])
+    stats.write_text(stats.read_text() + ",,,,,,,\r\n")
+    assert [point["shots"] for point in analyze(stats)["points"]] == [10**6]
+
+
 def test_extending_a_sweep_changes_no_file_of_a_hard_linked_snapshot(tmp_path: Path) -> None:
     def run(shots: int) -> Path:
         sweep = Sweep(

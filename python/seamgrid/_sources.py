@@ -4,8 +4,9 @@ import io
 import json
 import os
 from collections import defaultdict
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, replace
 from itertools import accumulate, takewhile
 from pathlib import Path
 from typing import Any
@@ -71,6 +72,14 @@ class Source:
         known = sum(1 for total in accumulate(counts) if total.shots <= self.tallies[key].shots)
         return [self.added[key], *counts[known:]] if key in self.added else counts[known:]
 
+    def reported(self) -> Iterator[dict[str, _Count]]:
+        """Its points as each run left them. A report has no seconds."""
+        directory = self.path if self.path.is_dir() else self.path.parent
+        for file in directory.glob("*report-*.json") if self.tallies else ():
+            with suppress(OSError, ValueError, KeyError, TypeError):  # It may be a file of the user's own.
+                points = json.loads(file.read_bytes())["points"]
+                yield {point["strong_id"]: _Count.of({**point, "seconds": 0}) for point in points}
+
     def may_hide_copy_from(self, other: "Source", key: str) -> bool:
         """Whether it has others' shots that no comparison can tell from those of `other`.
 
@@ -89,6 +98,7 @@ def read_rows(stats: Path) -> list[sinter.TaskStats]:
     content = _core.read_stats_file(os.fsencode(stats)) if is_sweeps else stats.read_bytes()
     header, *lines = io.StringIO(content.decode("utf-8-sig"), newline=None)
     sinter.read_stats_from_csv_files(io.StringIO(header))  # It refuses any other format.
+    lines = [line for line in lines if line.strip(", \n")]  # A spreadsheet saves an empty row as commas.
     return [row for line in lines for row in sinter.read_stats_from_csv_files(io.StringIO(header + line))]
 
 
@@ -145,6 +155,25 @@ def _copies_from(a: Source, b: Source, key: str) -> bool:
     return any(_has_copy_of(a.brought(key), original) for original in originals)
 
 
+def _is_older_copy(bare: Source, other: Source) -> bool:
+    """Whether a file without seeds has the counts that `other` once had, in all their shared points."""
+    if bare.runs:
+        return False
+
+    def has(key: str, count: _Count) -> bool:
+        rows = bare.counts(key)
+        return count in (replace(each, seconds=0) for each in (*rows, *accumulate(rows)))
+
+    for report in other.reported():
+        # A point that has gained nothing since still has its row, whose seconds tell more.
+        shared = report.keys() & bare.rows.keys() & other.tallies.keys()
+        if shared and all(
+            report[key].shots < other.tallies[key].shots and has(key, report[key]) for key in shared
+        ):
+            return True
+    return False
+
+
 def check_independent(a: Source, b: Source) -> None:
     """Raises ValueError if they have the same shots, or shots with the same noise."""
     shared = sorted(a.rows.keys() & b.rows.keys())
@@ -154,6 +183,12 @@ def check_independent(a: Source, b: Source) -> None:
             f"{a.path} and {b.path} both have run {number} with the seed {seed}, so their shots share noise "
             "and can't be added up. Leave one out, or run it again with another seed"
         )
+    for bare, other in ((a, b), (b, a)) if shared else ():
+        if _is_older_copy(bare, other):
+            raise ValueError(
+                f"{bare.path} has the counts that {other.path} had after an earlier run, so perhaps "
+                "it is a copy; leave it out. If it isn't, add its rows to that stats.csv"
+            )
     for key in shared:
         if _copies_from(a, b, key) or _copies_from(b, a, key):
             raise ValueError(
