@@ -162,7 +162,8 @@ void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip)
   const Time now = host_.now();
   const Time heard = now - 1ms * gossip.writer_silent_ms;
   watch.writer.anywhere = std::max(watch.writer.anywhere, heard);
-  if (gossip.summary.standing == Standing::kVoter) watch.testimonies[from] = {now, heard};
+  if (gossip.summary.standing == Standing::kVoter)
+    watch.testimonies[from] = {now, heard, gossip.summary.commit.index};
   watch.cursor_writer.anywhere =
       std::max(watch.cursor_writer.anywhere, now - 1ms * gossip.cursor_writer_silent_ms);
   if (agrees(replica, gossip) && !contains(watch.agreeing, from)) watch.agreeing.push_back(from);
@@ -273,6 +274,12 @@ void AntiEntropy::attend(Replica& replica, Watch& watch, Time now) {
   }
 }
 
+bool AntiEntropy::lacks_commits(const Replica& replica, const Watch& watch) const {
+  return std::ranges::any_of(watch.testimonies, [&](const auto& entry) {
+    return entry.second.commit > replica.commit() && host_.now() - entry.second.given <= kTestimonyLifetime;
+  });
+}
+
 AntiEntropy::Duties AntiEntropy::duties(const Replica& replica, const Watch& watch, Time now,
                                         std::optional<Time> given_since) const {
   const Placement& placement = replica.votes.placement;
@@ -293,8 +300,12 @@ AntiEntropy::Duties AntiEntropy::duties(const Replica& replica, const Watch& wat
                     replica.checkpoint_at(replica.end()).may_be_sealed();
   const bool has_tail = replica.commit() < replica.end();
   // Nobody who still speaks is fenced. On slow disks, rivals would each do that before the last had finished.
-  return {.recover = seal || ((has_tail || (moving && !watch.log_settled)) && silence > kWriterSilentAfter),
-          .seal = seal,
+  const bool settle = (has_tail || (moving && !watch.log_settled)) && silence > kWriterSilentAfter;
+  // One that is behind, as on a full disk, can't see what the log needs. Its bids would only break the
+  // silence for which the others wait.
+  const bool recover = (seal || settle) && !lacks_commits(replica, watch);
+  return {.recover = recover,
+          .seal = seal && recover,
           .copy_cursor =
               moving && !watch.cursor_settled && cutoff - watch.cursor_writer.anywhere > kWriterSilentAfter};
 }

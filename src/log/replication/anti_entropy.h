@@ -47,10 +47,11 @@ class AntiEntropy {
     Time here;
     Time anywhere;
   };
-  /// A voting peer's latest word on the writer.
+  /// A voting peer's latest word on the writer, and on its own log.
   struct Testimony {
     Time given;
     Time heard;
+    Index commit = 0;
   };
   struct Watch {
     Time due = Time::max();
@@ -88,6 +89,8 @@ class AntiEntropy {
   /// Since when this node and a quorum haven't heard the writer. With `given_since`, only what peers have
   /// said since then counts. Without it, this is a guess at what they would say.
   Time silent_since(const Replica& replica, const Watch& watch, std::optional<Time> given_since = {}) const;
+  /// Whether a peer has just shown committed entries that this replica lacks.
+  bool lacks_commits(const Replica& replica, const Watch& watch) const;
   Duties duties(const Replica& replica, const Watch& watch, Time now,
                 std::optional<Time> given_since = {}) const;
   void discount_pause(Duration pause);

@@ -106,6 +106,39 @@ TEST_F(SilentWriter, ItsShotIsSealedOnDisksThatTakeSecondsToSync) {
   EXPECT_TRUE(world.run_until(60s, [&] { return view(0).committed == Position{2, 1, 0}; }));
 }
 
+/// The first replica, whose turn comes first, can neither take rounds nor copy them.
+struct FullReplica : Scenario {
+  void fall_behind_and_expect_seal() {
+    nodes[0].refusing_until = Time::max();
+    nodes[0].disk_room = 0;
+    ASSERT_TRUE(append(2));
+    producer.reset();
+    EXPECT_TRUE(world.run_until(4500ms, [&] { return view(1).committed == Position{4, 1, 0}; }));
+    ASSERT_EQ(view(0).end, (Position{2, 0, 2}));
+
+    const uint64_t coordinators = world.counters["coordinator for a writer"];
+    world.run_for(20s);
+    EXPECT_EQ(world.counters["coordinator for a writer"], coordinators);
+    nodes[0].refusing_until = {};
+    nodes[0].disk_room = UINT64_MAX;
+    EXPECT_TRUE(levels(5s));
+  }
+};
+
+TEST_F(FullReplica, DelaysNoSeal) {
+  ASSERT_TRUE(append(2));
+  world.run_for(100ms);
+  fall_behind_and_expect_seal();
+}
+
+TEST_F(FullReplica, DelaysNoSealWithATailThatItCannotCommit) {
+  world.cuts = {{kFirstClient, 1}, {kFirstClient, 2}};
+  ASSERT_FALSE(producer->offer(2));
+  world.run_for(50ms);
+  world.cuts = {{kFirstClient, 0}};
+  fall_behind_and_expect_seal();
+}
+
 struct HastySeals : Scenario {
   HastySeals() : Scenario(3, {0, 1, 2}, {.seal_after = 100ms}) {}
 };
