@@ -30,4 +30,6 @@ A replica that misses a cursor discards its rounds up to a second later. A journ
 restart, and a peer that is silent or has lost its disk. It happened 228 times in 6,000 seeds of the simulator, against 4 before.
 If most holders were removed while a replica was away, and the stream resumed at its very end or over eight times, it reports a loss that it can't rule out.
 
-**Limit:** By reading: a running replica that is cut off between an append and its commit, and then hears the other history's producer before any peer, lets it replace that one tail.
+**A further cause,** found by reading and shown only in the simulator: a running replica that was cut off between an append and its commit, and then heard the other history's producer before
+any peer, let it replace that tail. Promises now name their resumption, and a writer passes the latest on until a replica counts. A replica that has missed it rejoins before it drops a tail.
+It does so once for each number, or one that no peer has any more could stop it for ever. `TwoHistories.ARunningReplicaLetsNoProducerReplaceItsAcknowledgedTail` fails without that.

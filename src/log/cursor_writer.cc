@@ -27,6 +27,7 @@ void CursorWriter::save(SavedCursor cursor, Time now) {
                 cursor.progress.position.round, last.position.round);
   }
   if (superseded()) return;
+  if (cursor.progress.position > last.position) opening_read_ = {};
   if (saving_ || campaigning()) {
     waiting_ = std::move(cursor);
   } else {
@@ -35,7 +36,7 @@ void CursorWriter::save(SavedCursor cursor, Time now) {
 }
 
 void CursorWriter::note_read(const Mark& mark) {
-  if (mark.index > read_.index) read_ = mark;
+  if (mark.index > read_.index || mark.index == 0) read_ = mark;
 }
 
 void CursorWriter::on_reply(NodeId from, const Reply& reply, Time now) {
@@ -60,6 +61,7 @@ void CursorWriter::recover(Time now) {
     if (claims_.at(node).version > latest->version) latest = &claims_.at(node);
   }
   if (open_ && latest->cursor.progress < saved_.progress) return stop_for_loss();
+  if (!open_) opening_read_ = latest->read;
   // Once it is open, nobody has saved a cursor later than its own: a recovery coordinator only copies.
   start_saving(open_ ? saving_.value_or(saved_) : latest->cursor, now);
   claims_.clear();
@@ -67,7 +69,7 @@ void CursorWriter::recover(Time now) {
 
 void CursorWriter::start_saving(SavedCursor cursor, Time now) {
   saving_ = std::move(cursor);
-  asked_for_ = read_;
+  asked_for_ = read();
   sequence_++;
   holders_.clear();
   resend_interval_ = {};
@@ -88,7 +90,7 @@ void CursorWriter::on_rejoined(NodeId node, Time /*now*/) { std::erase(holders_,
 void CursorWriter::on_deadline(Time now) {
   if (!saving_) {
     if (now >= next_check_) {
-      asked_for_ = read_;
+      asked_for_ = read();
       broadcast(bid());  // Only to be told if it has been fenced, or its rounds are lost.
       next_check_ = now + kIdleCheckInterval;
     }

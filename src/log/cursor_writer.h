@@ -23,9 +23,11 @@ class CursorWriter final : public Proposer {
   void save(SavedCursor cursor, Time now);
 
   /// The consumer has been given what follows from this committed prefix. If the replicas lose that, it
-  /// stops, as its cursors would hide the rounds that take the place of the lost ones.
+  /// stops, as its cursors would hide the rounds that take the place of the lost ones. An earlier
+  /// release's node names none, and no mark then covers all that was read.
   void note_read(const Mark& mark);
-  const Mark& read() const { return read_; }
+  /// Until it has read anything, its state follows from the rounds before the cursor that it found.
+  const Mark& read() const { return open_ && read_.index == 0 ? opening_read_ : read_; }
 
  private:
   decltype(Request::body) bid() const override { return ClaimCursor{epoch(), is_opening(), asked_for_}; }
@@ -47,7 +49,8 @@ class CursorWriter final : public Proposer {
   Duration resend_interval_{};
   Time next_check_;
   Mark read_;
-  /// `read_`, as of the last save or check. Only denials of one and the same mark prove a loss.
+  Mark opening_read_;  ///< Covers the cursor that it found. Cleared once that has moved.
+  /// `read`, as of the last save or check. Only denials of one and the same mark prove a loss.
   Mark asked_for_;
 };
 

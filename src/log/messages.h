@@ -34,7 +34,9 @@ struct Append {
   Index commit = 0;  ///< So many entries are on a quorum.
   Index oldest = 0;  ///< The first entry that the writer can still send.
   EndHash end_hash;
-  SG_FIELDS(epoch, pass, after, entries, base, commit, oldest, end_hash)
+  uint64_t resumption =
+      0;  ///< The latest in the promises that won this epoch. Only until the replica counts.
+  SG_FIELDS(epoch, pass, after, entries, base, commit, oldest, end_hash, resumption)
 };
 
 /// A quorum of the request's placement has saved this prefix. There is no reply.
@@ -82,7 +84,8 @@ struct Promise {
   Checkpoint committed;
   std::vector<Entry> tail;
   EndHash end_hash;
-  SG_FIELDS(epoch, accepted, committed, tail, end_hash)
+  uint64_t resumption = 0;  ///< See `Votes`.
+  SG_FIELDS(epoch, accepted, committed, tail, end_hash, resumption)
 };
 
 struct Appended {
@@ -96,7 +99,10 @@ struct Appended {
   /// Unasked, after `refused` or `full`: the writer may go on. Only `epoch` is set beside this.
   bool has_room = false;
   uint32_t disk_ms = 0;  ///< How long this answer waited for the disk.
-  SG_FIELDS(epoch, pass, held, counts, missing, refused, full, has_room, disk_ms)
+  /// Of the mark at `held`. After a restore, an epoch no longer tells whose entries a replica has. Earlier
+  /// releases send none.
+  std::optional<uint64_t> held_hash;
+  SG_FIELDS(epoch, pass, held, counts, missing, refused, full, has_room, disk_ms, held_hash)
 };
 
 /// A writer and a cursor writer never share an epoch, since their identities differ.
@@ -111,7 +117,8 @@ struct CursorClaimed {
   Epoch epoch;
   CursorVersion version;
   SavedCursor cursor;
-  SG_FIELDS(epoch, version, cursor)
+  Mark read;  ///< A committed prefix that covers the cursor's rounds, if the replica has them.
+  SG_FIELDS(epoch, version, cursor, read)
 };
 
 struct CursorSaved {
@@ -189,8 +196,12 @@ struct Summary {
   uint64_t checked_after = 0;                 ///< See `Votes`.
   std::optional<uint64_t> resumption;         ///< See `Votes`.
   std::map<uint64_t, Index> committed_under;  ///< See `Votes`. It travels with the cursor.
+  // With these, logs that have no mark in common may yet be told apart. Earlier releases send 0.
+  Index first = 0;
+  Round first_round = 0;   ///< The rounds before `first`.
+  Round commit_round = 0;  ///< The rounds before `commit`.
   SG_FIELDS(placement, standing, incarnations, promised, accepted, commit, end, released, cursor,
-            checked_after, resumption, committed_under)
+            checked_after, resumption, committed_under, first, first_round, commit_round)
 };
 
 /// Sent while a stream changes, and until its replicas agree.

@@ -70,6 +70,7 @@ class Proposer {
   void wake_at(Time time) { deadline_ = std::min(deadline_, time); }
   bool campaigning() const { return campaigning_; }
   const Epoch& epoch() const { return epoch_; }
+  bool is_owner() const { return owned_ && !options_.coordinates_for; }
   bool is_opening() const { return !owned_ && !options_.coordinates_for; }
 
  private:

@@ -202,6 +202,7 @@ class Service::State {
     const Index commit = replica->commit();
     Vote cast = vote(store, host, *replica, request);
     if (replica->commit() > commit) note_checked(*replica, cluster.recovered_until);
+    if (cast.must_rejoin) return rejoin.stop_voting(*replica);
     if (cast.needs_repair) repair.request(*replica);
     if (!cast.reply) return;
     if (const auto* told = std::get_if<Appended>(&*cast.reply);
@@ -299,6 +300,7 @@ class Service::State {
       repair.on_copy(from, *replica, copy, {.may_truncate = may_truncate});
     if (replica->mark_at(replica->end()) != end) take_resumption(*replica, copy.summary, skips);
     if (keeps_tail) rejoin.stop_voting(*replica);
+    if (rejoin.accepts_losses(replica->id)) take_cursors(*replica, copy.summary);
     rejoin.advance(*replica);
   }
   void dispatch(NodeId from, const PeerMessage& message) {
@@ -415,10 +417,6 @@ class Service::State {
     if (is_other || has_skipped) store.save_state(replica);
   }
 
-  static bool is_past_log(const Replica& replica, const Copy& copy) {
-    return copy.trimmed && copy.after.mark.index > replica.commit() && !replica.holds(copy.after.mark);
-  }
-
   /// Whether the copy would take a whole replica past its rounds, with no mark to compare them by.
   bool would_skip(const Replica& replica, const Copy& copy) const {
     return replica.end() != 0 && replica.standing != Standing::kLost && rejoin.heeds(replica, copy.summary) &&
@@ -526,11 +524,16 @@ class Service::State {
       return grew = true;
     };
     raise(votes.promised, other.promised);
+    if (other.cursor) raise(votes.cursor.promised, other.cursor->promised);
+    if (replica.holds(other.commit)) store.commit(replica, other.commit.index);
+    if (replica.commit() >= replica.peers_commit.first)
+      replica.peers_commit = {other.commit.index, host.now()};
+    // It may yet copy another history's log, whose rounds this cursor would hide.
+    const bool accepts_losses = rejoin.accepts_losses(replica.id);
+    if (accepts_losses && other.commit.index > replica.commit()) return grew;
     if (other.cursor) {
-      raise(votes.cursor.promised, other.cursor->promised);
       SavedCursor lesser = other.cursor->cursor;
       // One that is behind a release is out of date, or from another history: no match for one that isn't.
-      const bool accepts_losses = rejoin.accepts_losses(replica.id);
       const bool goes_back =
           lesser.progress < votes.released && votes.released <= votes.cursor.cursor.progress;
       if ((!goes_back || accepts_losses) && raise(votes.cursor.version, other.cursor->version))
@@ -541,9 +544,6 @@ class Service::State {
         raise(votes.cursor.version.sequence, votes.cursor.version.sequence + 1);
       }
     }
-    if (replica.holds(other.commit)) store.commit(replica, other.commit.index);
-    if (replica.commit() >= replica.peers_commit.first)
-      replica.peers_commit = {other.commit.index, host.now()};
     if (has_read_same_rounds(replica, other) || store.journal().bytes() >= host.journal_room()) {
       store.trust_releases(replica, other.released);
     } else if (std::max(other.released, other.cursor ? other.cursor->cursor.progress : Progress{}) >
@@ -552,6 +552,16 @@ class Service::State {
     }
     store.release(replica, other.released);
     return grew;
+  }
+
+  /// Those that `take_progress` passed over, while the replica lacked the log that it has just copied.
+  void take_cursors(Replica& replica, const Summary& source) {
+    if (rejoin.is_undecided(replica)) return;
+    std::vector<Summary> others = rejoin.answers(replica);
+    others.push_back(source);
+    for (const Summary& other : others) {
+      if (!replica.contradicts(other) && take_progress(replica, other)) store.save_state(replica);
+    }
   }
 
   /// Whether what the other has released is known to be this replica's rounds.
@@ -568,7 +578,7 @@ class Service::State {
     Votes& votes = replica->votes;
     const Incarnation incarnation = votes.incarnations.of(options.self);
     bool grew = votes.incarnations.merge(other.incarnations);
-    if (replica->contradicts(other.commit)) {
+    if (replica->contradicts(other)) {
       rejoin.on_fork(*replica, other);
     } else if (rejoin.heeds(*replica, other) && !rejoin.is_undecided(*replica)) {
       grew |= take_progress(*replica, other);

@@ -129,12 +129,17 @@ void Writer::recover(Time now) {
   const Promise* best = &promises_.at(voters().front());
   for (const NodeId node : voters()) {
     if (rank(promises_.at(node)) > rank(*best)) best = &promises_.at(node);
+    resumption_ = std::max(resumption_, promises_.at(node).resumption);
   }
   const Checkpoint found = end_of(*best);
   const Mark& recovered = found.mark;
   base_ = recovered.index;
   // The nodes' seal may have taken the place of a lost batch.
   if (base_ < commit_ || found.position().round < acknowledged_.round) return stop_for_loss();
+  if (is_owner()) {
+    note_own_marks();
+    if (!is_own(found)) return stop_for_loss();
+  }
 
   if (goal_ == Goal::kAppend && (base_ > end_.mark.index || mark_at(base_) != recovered)) {
     goal_ = Goal::kInterrupted;
@@ -157,6 +162,28 @@ void Writer::recover(Time now) {
   for (const NodeId node : placement().members()) followers_.push_back({.node = node, .sent = commit_});
   pursue_goal();
   feed_all(now);
+}
+
+void Writer::note_own_marks() {
+  for (Index index = commit_; index < end_.mark.index; ++index) {
+    const Slot& slot = slots_[index - oldest()];
+    own_marks_[{index, slot.before.hash}] = slot.entry.batch.extent.first;
+  }
+  own_marks_[{end_.mark.index, end_.mark.hash}] = end_.position();
+}
+
+bool Writer::is_own(const Checkpoint& end) const {
+  if (own_marks_.contains({end.mark.index, end.mark.hash})) return true;
+  return end.last && end.last->rounds == 0 && std::ranges::any_of(own_marks_, [&](const auto& own) {
+           const auto& [mark, position] = own;
+           return position == end.last->first &&
+                  Mark{mark.first, mark.second}.after({{*end.last}}) == end.mark;
+         });
+}
+
+bool Writer::is_foreign(const Appended& appended) const {
+  if (!appended.counts || !appended.held_hash || appended.held < oldest()) return false;
+  return appended.held > end_.mark.index || mark_at(appended.held).hash != appended.held_hash;
 }
 
 void Writer::feed_all(Time now) {
@@ -204,6 +231,7 @@ uint64_t Writer::cost_before(Index index) const {
 
 void Writer::send_append(const Follower& follower, Index from, Index to) const {
   Append append{epoch(), follower.pass, mark_at(from), {}, base_, commit_, oldest(), mark_at(to).hash};
+  if (!follower.held) append.resumption = resumption_;
   append.entries.reserve(to - from);
   for (Index index = from; index < to; ++index) append.entries.push_back(slots_[index - oldest()].entry);
   send(follower.node, std::move(append));
@@ -225,6 +253,10 @@ void Writer::on_appended(Follower& follower, const Appended& appended, Time now)
   if (appended.has_room) {
     follower.is_full = false;
     return feed(follower, now);
+  }
+  if (is_foreign(appended)) {
+    count_dissent(follower.node, now);
+    return;
   }
   const Index held = std::min(appended.held, end_.mark.index);
   if (appended.counts && follower.held < held) {
@@ -273,7 +305,7 @@ void Writer::advance_commit(Duration unqueued, Time now) {
     if (placement().has_quorum(holds)) reached = candidate.held;
   }
   if (reached) {
-    established_ = true;
+    if (!std::exchange(established_, true)) own_marks_.clear();
     settle_ownership();
     const bool window_was_full = total_cost_ - cost_before(commit_) > window();
     lately_committed_ *=

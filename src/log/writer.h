@@ -82,6 +82,11 @@ class Writer final : public Proposer {
   void on_deadline(Time now) override;
 
   void recover(Time now);
+  void note_own_marks();
+  /// Whether a log that ends there is one that this writer wrote, or that with the nodes' seal.
+  bool is_own(const Checkpoint& end) const;
+  /// Whether the replica has other entries than this writer's under its epoch.
+  bool is_foreign(const Appended& appended) const;
   void on_appended(Follower& follower, const Appended& appended, Time now);
   void finish(Goal goal, Time now);
   void pursue_goal();
@@ -119,7 +124,11 @@ class Writer final : public Proposer {
   std::deque<Slot> slots_;
   Checkpoint end_;
   std::optional<Mark> idle_end_;
-  Index base_ = 0;  ///< The length of the log that this epoch recovered.
+  /// Where its log may end, by index and hash, while no quorum holds what it has recovered. Until then a tail
+  /// that it has abandoned may come back.
+  std::map<std::pair<Index, uint64_t>, Position> own_marks_;
+  uint64_t resumption_ = 0;  ///< See `Append`.
+  Index base_ = 0;           ///< The length of the log that this epoch recovered.
   Index commit_ = 0;
   bool established_ = false;  ///< A quorum holds the recovered log under this epoch.
   bool stays_in_touch_ = false;

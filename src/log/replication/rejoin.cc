@@ -236,6 +236,14 @@ bool Rejoin::has_answered(const Replica& replica, NodeId node) const {
   return attempt != attempts_.end() && attempt->second.answered.contains(node);
 }
 
+std::vector<Summary> Rejoin::answers(const Replica& replica) const {
+  std::vector<Summary> summaries;
+  if (const auto attempt = attempts_.find(replica.id); attempt != attempts_.end()) {
+    for (const auto& [node, response] : attempt->second.responses) summaries.push_back(response.summary);
+  }
+  return summaries;
+}
+
 bool Rejoin::is_continued(const Replica& replica, const Summary& source) const {
   if (replica.is_continued_by(source)) return true;
   const auto attempt = attempts_.find(replica.id);
@@ -259,11 +267,14 @@ void Rejoin::on_fork(Replica& replica, const Summary& other) {
   const auto found = attempts_.find(replica.id);
   if (found == attempts_.end()) return;
   Attempt& attempt = found->second;
-  // A voter doesn't hear a lost replica out, so its history goes on.
+  // A voter hears out neither a lost replica, nor one that has released more than it has. So its history goes
+  // on.
+  const bool is_unheard = other.standing == Standing::kVoter && other.commit_round != 0 &&
+                          replica.votes.released.position.round > other.commit_round;
   const bool yields = replica.standing == Standing::kLost && tally(replica, attempt).voters != 0
                           ? other.standing == Standing::kVoter &&
                                 (attempt.accepts_losses || defers_to_voters(replica, attempt))
-                          : attempt.accepts_losses && outlasts(other, replica.summary());
+                          : attempt.accepts_losses && (is_unheard || outlasts(other, replica.summary()));
   if (yields) {
     discard(replica, attempt);
   } else if (replica.standing != Standing::kLost && !std::exchange(attempt.forked, true)) {
@@ -454,7 +465,7 @@ void Rejoin::advance(Replica& replica) {
       return std::tuple(leads, history.index, history.hash, summary.accepted, summary.end.index);
     };
     if (!heeds(replica, other)) continue;
-    if (replica.contradicts(other.commit)) {
+    if (replica.contradicts(other)) {
       if (other.standing != Standing::kLost || outlasts(other, replica.summary())) return;  // One must yield.
     } else if (other.end.index >= replica.commit() && is_behind(replica, other) &&
                (best == nullptr || key(other) > key(*best))) {

@@ -36,6 +36,8 @@ class Rejoin {
   bool awaits_first_answers(const Replica& replica) const;
   /// Whether that node has answered since the replica stopped voting.
   bool has_answered(const Replica& replica, NodeId node) const;
+  /// Those on which it would vote.
+  std::vector<Summary> answers(const Replica& replica) const;
   /// Whether the source, or one of its history that has answered, shows that it has all of the replica's log.
   bool is_continued(const Replica& replica, const Summary& source) const;
   /// Whether a quorum said in those answers that its disks have gone back. True only once.

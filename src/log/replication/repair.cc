@@ -13,6 +13,11 @@ bool is_behind(const Replica& replica, const Summary& other) {
   return replica.commit() < other.commit.index || replica.rank() < std::pair(other.accepted, other.end.index);
 }
 
+bool is_past_log(const Replica& replica, const Copy& copy) {
+  return copy.trimmed && copy.after.mark.index > replica.commit() && !replica.holds(copy.after.mark) &&
+         !replica.contradicts(copy.summary);
+}
+
 void Repair::request(const Replica& replica, std::optional<NodeId> source) {
   const auto [wanted, is_new] = wanted_.try_emplace(replica.id);
   if (source) wanted->second = source;
@@ -85,7 +90,7 @@ void Repair::on_copy(NodeId from, Replica& replica, const Copy& copy, const Gate
   const Summary& other = copy.summary;
   const auto before = std::pair(replica.commit(), replica.rank());
   if (!store_.backlogged()) {
-    if (copy.trimmed && copy.after.mark.index > replica.commit() && !replica.holds(copy.after.mark)) {
+    if (is_past_log(replica, copy)) {
       store_.restart_at(replica, copy.after);
       store_.save_state(replica);
     }

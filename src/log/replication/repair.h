@@ -47,5 +47,7 @@ class Repair {
 
 /// Whether the other replica has entries that this one should copy.
 bool is_behind(const Replica& replica, const Summary& other);
+/// Whether the replica would drop all its entries, and go on from where the copy starts.
+bool is_past_log(const Replica& replica, const Copy& copy);
 
 }  // namespace seamgrid::roundlog

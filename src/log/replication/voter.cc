@@ -52,6 +52,7 @@ struct Voter {
       reply.tail.push_back(replica.slot(index).entry());
     }
     reply.end_hash = replica.mark_at(replica.end()).hash;
+    reply.resumption = votes.resumption.value_or(0);
     return {std::move(reply)};
   }
 
@@ -69,11 +70,19 @@ struct Voter {
       return !reply.refused;
     };
     const auto trust = [&](uint64_t bytes) { return host.take_on_trust(replica.id, bytes); };
+    // The tail may have been acknowledged, and then lost by the disks that the stream resumed from.
+    bool must_rejoin = false;
+    const auto may_truncate = [&] {
+      must_rejoin = append.resumption > std::max(votes.resumption.value_or(0), replica.resumption_asked_for);
+      if (must_rejoin) replica.resumption_asked_for = append.resumption;
+      return !must_rejoin;
+    };
     const Mark end{append.after.index + append.entries.size(), append.end_hash.value_or(0)};
     const std::span known(&end, append.end_hash ? 1 : 0);
     const Extended extended = extend(
         store, replica, {append.epoch, append.base, append.commit, append.after, append.entries, known},
-        {trust, admit});
+        {trust, admit, may_truncate});
+    if (must_rejoin) return {.must_rejoin = true};
     if (extended == Extended::kInvalid) return {};
     if (extended == Extended::kForked)
       return {Appended{.epoch = append.epoch, .pass = append.pass, .missing = true}};
@@ -81,6 +90,7 @@ struct Voter {
     if (extended == Extended::kDoubted) return {.needs_repair = true};
     reply.counts = votes.accepted == append.epoch;
     reply.held = reply.counts ? replica.end() : replica.commit();
+    reply.held_hash = replica.mark_at(reply.held).hash;
     reply.missing = extended == Extended::kGap || !reply.counts;
     if (replica.holds(replica.early_commit)) store.commit(replica, replica.early_commit.index);
     if (!reply.missing && !reply.refused) reply.full = lack_of_room(store, host, replica.id);
@@ -100,7 +110,8 @@ struct Voter {
     if (auto denial = promise(copy.promised, copy.version.epoch, claim.epoch, claim.is_opening))
       return *denial;
     if (!replica.reaches(claim.read)) return {NotHere{claim.epoch}, true};
-    return {CursorClaimed{claim.epoch, copy.version, copy.cursor}};
+    const Mark read = replica.mark_covering(copy.cursor.progress.position.round);
+    return {CursorClaimed{claim.epoch, copy.version, copy.cursor, read}};
   }
 
   Vote operator()(const SaveCursor& save) const {
@@ -113,7 +124,7 @@ struct Voter {
       store.save_state(replica);
       store.note_change(replica);
     }
-    if (save.read.index != 0 && replica.holds(save.read)) store.trust_releases(replica, save.cursor.progress);
+    if (save.read.index != 0) store.trust_releases(replica, save.cursor.progress);
     return {CursorSaved{save.version}};
   }
 

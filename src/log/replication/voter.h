@@ -9,6 +9,7 @@ struct Vote {
   /// Not to be sent before the replica's changes are on the disk.
   std::optional<decltype(Reply::body)> reply;
   bool needs_repair = false;  ///< It lacks entries that it can't get from the writer.
+  bool must_rejoin = false;   ///< Only its peers can tell whether its tail may be dropped.
 };
 
 /// Why a replica would refuse any new batch just now.

@@ -232,5 +232,182 @@ TEST_F(Restore, BlankReplicasThatARecoveryListsDoNotOutvoteTheIntactOne) {
   EXPECT_EQ(reopen(), 7U);
 }
 
+/// Nodes 0 and 1 go back to round 7 while node 2 is away, and the stream goes on with other rounds.
+class TwoHistories : public Restore {
+ protected:
+  void SetUp() override {
+    for (Node& node : nodes) node.reads = false;
+    producer.reset();
+    write(1, 7);
+    backup = back_up();
+    backup.pop_back();
+  }
+
+  /// No two batches are alike.
+  void write(int batches, uint32_t rounds) {
+    ASSERT_TRUE(reopen());
+    for (int i = 0; i < batches; ++i) ASSERT_FALSE(producer->offer(rounds, ++bytes));
+    ASSERT_TRUE(producer->reaches(State::kOpen));
+    producer.reset();
+    world.run_for(1s);
+  }
+  void node_2_returns() {
+    nodes[2].start();
+    world.run_for(3s);
+    for (int orders = 0; orders < 3; ++orders) {
+      accept_losses();
+      world.run_for(1s);
+    }
+    ASSERT_TRUE(all_become_whole());
+  }
+  /// One that outranks the other history's producers.
+  Survivor<Writer> late_producer() {
+    for (int openings = 0; openings < 3; ++openings) write(0, 7);
+    return {cluster, stream};
+  }
+
+  std::vector<Platter> backup;
+  size_t bytes = 0;
+};
+
+TEST_F(TwoHistories, AProducerGetsNoAcknowledgementForTheOthersDiscardedRounds) {
+  Survivor<Writer> old = late_producer();
+  ASSERT_FALSE(old.proposer.offer(next_rounds(old.proposer, 7), world.now()));
+  old.run_for(3s);
+  restore(backup);
+  write(9, 7);
+  ASSERT_TRUE(confirm(70));
+  node_2_returns();
+  ASSERT_FALSE(old.proposer.offer(next_rounds(old.proposer, 7), world.now()));
+  old.run_for(3s);
+  EXPECT_EQ(old.proposer.acknowledged().round, 14U);
+  EXPECT_TRUE(old.proposer.found_loss());
+}
+
+/// The parameter is whether it seals at once.
+struct OutlivingProducer : TwoHistories, testing::WithParamInterface<bool> {};
+
+TEST_P(OutlivingProducer, DoesNotGoOnFromTheOtherHistory) {
+  Survivor<Writer> old = late_producer();
+  ASSERT_FALSE(old.proposer.offer(next_rounds(old.proposer, 7), world.now()));
+  old.run_for(3s);
+  restore(backup);
+  write(9, 7);
+  node_2_returns();
+  ASSERT_FALSE(old.proposer.offer(next_rounds(old.proposer, 7), world.now()));
+  if (GetParam()) old.proposer.seal(world.now());
+  old.run_for(3s);
+  EXPECT_EQ(old.proposer.acknowledged().round, 14U);
+  EXPECT_TRUE(old.proposer.found_loss());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seals, OutlivingProducer, testing::Bool());
+
+TEST_F(TwoHistories, AProducerOnTheOldDisksTakesNoReturningRoundsForItsOwn) {
+  write(3, 7);
+  restore(backup);
+  Survivor<Writer> fresh = late_producer();
+  ASSERT_EQ(fresh.proposer.state(), State::kOpen);
+  node_2_returns();
+  ASSERT_EQ(view(0).committed.round, 28U);
+  ASSERT_FALSE(fresh.proposer.offer(next_rounds(fresh.proposer, 7), world.now()));
+  fresh.run_for(3s);
+  EXPECT_EQ(fresh.proposer.acknowledged().round, 7U);
+  EXPECT_TRUE(fresh.proposer.found_loss());
+}
+
+TEST_F(TwoHistories, TheCursorOfFewLargeBatchesHidesNoRoundsOfManySmallOnes) {
+  write(1, 56);
+  for (const Round round : {14, 28, 42, 56}) ASSERT_TRUE(confirm(round));
+  world.run_for(1s);
+  restore(backup);
+  write(9, 7);
+  ASSERT_TRUE(confirm(28));
+  node_2_returns();
+  world.run_for(3s);
+  for (const NodeId node : {0, 1, 2}) {
+    EXPECT_EQ(view(node).committed.round, 70U);
+    EXPECT_EQ(view(node).first_round, 28U);
+    EXPECT_EQ(nodes[node].service->cursor(stream).progress.position.round, 28U);
+  }
+  EXPECT_EQ(world.counters["journal copied aside"], 1U);
+}
+
+TEST_F(TwoHistories, AReplicaThatHasYieldedTakesNoCursorFromOneThatHasYetTo) {
+  write(9, 7);
+  restore(backup);
+  write(3, 7);
+  ASSERT_TRUE(confirm(21));
+  nodes[2].start();
+  world.run_for(3s);
+  for (const NodeId node : {0, 2}) nodes[node].run([&] { nodes[node].service->accept_losses(); });
+  world.run_for(1s);
+  node_2_returns();
+  world.run_for(3s);
+  for (const NodeId node : {0, 1, 2}) {
+    EXPECT_EQ(view(node).committed.round, 70U);
+    EXPECT_EQ(view(node).first_round, 0U);
+    EXPECT_EQ(nodes[node].service->cursor(stream).progress, Progress{});
+  }
+}
+
+TEST_F(TwoHistories, AReplicaThatHasYieldedVotesOnlyWithTheKeptCursor) {
+  write(200, 7);
+  ASSERT_TRUE(confirm(14));
+  restore(backup);
+  write(3, 7);
+  nodes[2].start();
+  world.run_for(3s);
+  accept_losses();
+  ASSERT_TRUE(world.run_until(5s, [&] { return !view(0).catching_up; }));
+  EXPECT_EQ(nodes[0].service->cursor(stream).progress.position.round, 14U);
+}
+
+TEST_F(TwoHistories, NoReplicaServesAConsumerOfTheOtherHistory) {
+  write(1, 56);
+  ASSERT_TRUE(confirm(56));
+  const Mark read = Survivor<CursorWriter>(cluster, stream).proposer.read();
+  EXPECT_TRUE(nodes[0].service->reaches(stream, read));
+  restore(backup);
+  write(9, 7);
+  EXPECT_FALSE(nodes[0].service->reaches(stream, read));
+  ASSERT_TRUE(confirm(28));
+  EXPECT_FALSE(nodes[0].service->reaches(stream, read));
+}
+
+TEST_F(Restore, AConsumerThatHasReadOnFromAnEarlierReleaseIsToldOfNoLoss) {
+  Survivor<CursorWriter> consumer(cluster, stream);
+  ASSERT_TRUE(append(7, 3s));
+  consumer.proposer.note_read(producer->writer.end().mark);
+  ASSERT_TRUE(append(7));
+  consumer.proposer.note_read({});
+  consumer.proposer.save({{{14, 2}, 14}}, world.now());
+  consumer.run_for(5s);
+  EXPECT_EQ(view(0).first_round, 14U);
+  EXPECT_FALSE(consumer.proposer.superseded());
+}
+
+TEST_F(TwoHistories, ARunningReplicaLetsNoProducerReplaceItsAcknowledgedTail) {
+  Survivor<Writer> old(cluster, stream);
+  old.run_for(3s);
+  ASSERT_FALSE(old.proposer.offer(next_rounds(old.proposer, 7), world.now()));
+  world.cuts = {{kFirstClient, 2}, {0, 2}, {1, 2}, {2, 0}, {2, 1}};
+  old.run_for(1s);
+  ASSERT_EQ(old.proposer.acknowledged().round, 14U);
+  ASSERT_EQ(view(2).end.round, 14U);
+  ASSERT_EQ(view(2).committed.round, 7U);
+
+  for (const NodeId node : {0, 1}) nodes[node].crash();
+  world.run_for(100ms);
+  for (const NodeId node : {0, 1}) restart_with(node, backup[node]);
+  world.run_for(10s);
+  world.cuts = {{2, kFirstClient}, {0, 2}, {1, 2}, {2, 0}, {2, 1}};  // Its promise comes too late.
+  for (const int batches : {0, 2}) write(batches, 7);
+  world.cuts.clear();
+  node_2_returns();
+  EXPECT_EQ(view(2).committed.round, 21U);
+  EXPECT_EQ(world.counters["journal copied aside"], 1U);
+}
+
 }  // namespace
 }  // namespace seamgrid::roundlog::sim

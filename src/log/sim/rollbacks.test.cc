@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "base/pack.h"
 #include "base/setting.testing.h"
 #include "log/sim/clients.testing.h"
 #include "log/sim/simulation.testing.h"
@@ -13,8 +14,12 @@ namespace {
 
 class Rollbacks {
  public:
-  Rollbacks(uint64_t seed, bool trace)
-      : cluster_(seed, {.nodes = seed % 3 == 0 ? 5U : 3U}), copies_(nodes_.size()), trace_(trace) {
+  /// If it is `uneven`, batches differ in length, and cursors lie anywhere and say whose rounds they follow.
+  Rollbacks(uint64_t seed, bool trace, bool uneven)
+      : cluster_(seed, {.nodes = seed % 3 == 0 ? 5U : 3U}),
+        copies_(nodes_.size()),
+        trace_(trace),
+        uneven_(uneven) {
     if (trace) spdlog::set_level(spdlog::level::info);
     for (Node& node : nodes_) node.reads = false;
     world_.run_for(300ms);
@@ -46,11 +51,29 @@ class Rollbacks {
   /// The checker knows of one history only. At all other times it holds the stream to every acknowledgement.
   void forget_history() { cluster_.checkers[stream_] = {}; }
 
+  std::optional<Refused> offer(Producer& producer, uint32_t rounds) {
+    const Mark before = producer.writer.end().mark;
+    std::optional<Refused> refused = producer.offer(rounds, uneven_ ? 1 + world_.below(200) : 100);
+    if (!refused) parents_[producer.writer.end().mark.hash] = before.hash;
+    return refused;
+  }
+
+  /// A log that has skipped to its cursor may follow anything.
+  bool may_follow(uint64_t end, uint64_t read) const {
+    while (end != read && parents_.contains(end)) end = parents_.at(end);
+    return end == read || end != 0;
+  }
+
   /// Appends, and may move the cursor to the end. False if the stream doesn't serve within `limit`.
   bool use(Duration limit) {
     Producer producer(cluster_, stream_);
     if (!producer.reaches(Writer::State::kOpen, limit)) return false;
-    for (size_t left = world_.below(4); left != 0; --left) std::ignore = producer.offer(7);
+    const uint32_t rounds = uneven_ && world_.chance(0.3) ? 70 : 7;
+    std::vector<Checkpoint> ends{producer.writer.end()};
+    for (size_t left = world_.below(uneven_ && rounds == 7 ? 8 : 4); left != 0; --left) {
+      std::ignore = offer(producer, rounds);
+      ends.push_back(producer.writer.end());
+    }
     if (!producer.reaches(Writer::State::kOpen, limit)) return false;
     if (world_.chance(0.5)) return true;
     std::optional<CursorWriter> consumer;
@@ -60,9 +83,12 @@ class Rollbacks {
     const auto saves = [&] {
       return world_.run_until(limit, [&] { return consumer->tick(world_.now()), consumer->all_saved(); });
     };
-    const Position end = producer.writer.acknowledged();
-    if (saves() && consumer->saved().progress.position < end)
-      consumer->save({{end, end.round}}, world_.now());
+    const Checkpoint read = uneven_ ? ends[world_.below(ends.size())] : Checkpoint{};
+    const Position end = uneven_ ? read.position() : producer.writer.acknowledged();
+    if (saves() && consumer->saved().progress.position < end) {
+      consumer->note_read(read.mark);
+      consumer->save({{end, end.round}, uneven_ ? Blob(pack(read.mark.hash)) : Blob()}, world_.now());
+    }
     const bool saved = saves();
     cluster_.clients.erase(client);
     return saved;
@@ -117,7 +143,7 @@ class Rollbacks {
     const bool is_alone = world_.chance(0.3);
     steady.paused_until = is_alone ? Time() : Time::max();
     for (int i = 0; is_alone && i < 3; ++i)
-      require(!steady.offer(7) && steady.reaches(Writer::State::kOpen), "no ack");
+      require(!offer(steady, 7) && steady.reaches(Writer::State::kOpen), "no ack");
     harm(nodes_.size() - world_.below((nodes_.size() + 1) / 2));
     come_back(!is_alone);
     for (int orders = 0; !is_whole(); ++orders) {
@@ -128,7 +154,7 @@ class Rollbacks {
     }
     if (!is_alone) return;
     tell("whole again");
-    if (steady.writer.state() == Writer::State::kOpen) std::ignore = steady.offer(7);
+    if (steady.writer.state() == Writer::State::kOpen) std::ignore = offer(steady, 7);
     require(
         world_.run_until(10s, [&] { return steady.writer.all_acknowledged() || steady.writer.superseded(); }),
         "a producer waits for ever");
@@ -146,7 +172,7 @@ class Rollbacks {
   bool is_whole() const { return std::ranges::all_of(nodes_, &Node::is_whole); }
 
   Contents agreed() {
-    world_.run_for(2s);
+    world_.run_for(uneven_ ? 4s : 2s);  // A cursor is passed on once its consumer has been silent for 2 s.
     tell("at rest");
     std::set<std::tuple<uint64_t, Position, Progress>> found;
     Contents contents;
@@ -157,6 +183,9 @@ class Rollbacks {
       const Progress& cursor = replica.votes.cursor.cursor.progress;
       require(cursor.position <= end.position(), "the cursor is past the end");
       require(cursor.first_needed >= replica.start().position().round, "the cursor's rounds are discarded");
+      const Blob& state = replica.votes.cursor.cursor.state;
+      require(state.size() == 0 || may_follow(end.mark.hash, unpack<uint64_t>(state.view())),
+              "the cursor is another history's");
       found.emplace(end.mark.hash, end.position(), cursor);
       contents = {end.mark, end.position(), cursor};
     }
@@ -169,15 +198,17 @@ class Rollbacks {
   std::deque<Node>& nodes_ = cluster_.nodes;
   std::vector<std::vector<Platter>> copies_;
   const bool trace_;
+  const bool uneven_;
+  std::map<uint64_t, uint64_t> parents_;  ///< Of each mark's hash.
   StreamId stream_ = 0;
 };
 
-TEST(Simulation, AgreesAgainAfterMostDisksGoBack) {
+void play_seeds(bool uneven) {
   const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
   const uint64_t seeds = setting("SEAMGRID_SEEDS", 600);
   Counters counters;
   for (uint64_t seed = first; seed < first + seeds; ++seed) {
-    Rollbacks story(seed, seeds == 1);
+    Rollbacks story(seed, seeds == 1, uneven);
     try {
       story.play();
     } catch (const Violation& violation) {
@@ -189,6 +220,9 @@ TEST(Simulation, AgreesAgainAfterMostDisksGoBack) {
   for (const char* rare : {"losses accepted", "producer told of a loss"})
     EXPECT_GT(counters[rare], 0U) << rare;
 }
+
+TEST(Simulation, AgreesAgainAfterMostDisksGoBack) { play_seeds(/*uneven=*/false); }
+TEST(Simulation, AgreesAgainAfterMostDisksGoBackWithUnevenBatches) { play_seeds(/*uneven=*/true); }
 
 }  // namespace
 }  // namespace seamgrid::roundlog::sim

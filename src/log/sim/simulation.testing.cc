@@ -115,6 +115,7 @@ class Simulation {
     churn(stream, load.producers, load.restart_chance);
     churn(stream, load.consumers, load.restart_chance);
     for (Producer& producer : load.producers) {
+      require(!producer.writer.found_loss(), "a producer is told of a loss that never was");
       if (producer.paused_until > world_.now()) continue;
       producer.shot_length = load.shot_length;
       const bool interrupted = producer.writer.state() == Writer::State::kInterrupted;
@@ -127,6 +128,7 @@ class Simulation {
         world_.count("offer refused");
     }
     for (Consumer& consumer : load.consumers) {
+      require(!consumer.cursor_writer.found_loss(), "a consumer is told of a loss that never was");
       if (consumer.paused_until > world_.now() || !consumer.cursor_writer.open()) continue;
       if (world_.chance(load.confirm_chance)) consumer.confirm();
     }

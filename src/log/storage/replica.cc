@@ -16,6 +16,12 @@ bool Replica::holds(const Mark& mark) const {
   return mark.index >= first() && mark.index <= end() && mark_at(mark.index) == mark;
 }
 
+bool Replica::contradicts(const Summary& other) const {
+  return contradicts(other.commit) ||
+         (other.commit.index < first() && other.commit_round > start_.position().round) ||
+         (commit() < other.first && committed_.position().round > other.first_round);
+}
+
 bool Replica::may_be_forsaken_by(const Summary& other) const {
   if (standing == Standing::kLost) return false;  // What an old disk last saw of its peers proves nothing.
   if (votes.resumption == other.resumption) return false;
@@ -52,13 +58,25 @@ Index Replica::index_of(Round round) const {
   return first() + (std::partition_point(begin, begin + (commit() - first()), is_before) - begin);
 }
 
+Mark Replica::mark_covering(Round rounds) const {
+  if (rounds < start_.position().round || rounds > committed_.position().round) return {};
+  return mark_at(rounds == start_.position().round ? first() : index_of(rounds - 1) + 1);
+}
+
 Summary Replica::summary() const {
-  return {votes.placement,    is_left_out ? Standing::kLost : standing,
-          votes.incarnations, votes.promised,
-          votes.accepted,     committed_.mark,
-          end_.mark,          votes.released,
-          std::nullopt,       votes.checked_after.value_or(0),
-          votes.resumption};
+  return {.placement = votes.placement,
+          .standing = is_left_out ? Standing::kLost : standing,
+          .incarnations = votes.incarnations,
+          .promised = votes.promised,
+          .accepted = votes.accepted,
+          .commit = committed_.mark,
+          .end = end_.mark,
+          .released = votes.released,
+          .checked_after = votes.checked_after.value_or(0),
+          .resumption = votes.resumption,
+          .first = first(),
+          .first_round = start_.position().round,
+          .commit_round = committed_.position().round};
 }
 
 Summary Replica::full_summary() const {

@@ -87,6 +87,8 @@ class Replica {
   bool awaits_outcome = false;
   /// The latest resumption of which a peer has told, and the log's end when it first did.
   std::pair<std::optional<uint64_t>, Index> heard_resumption;
+  /// The latest resumption of which a writer has told, and for which it has asked its peers.
+  uint64_t resumption_asked_for = 0;
   Mark early_commit;              ///< Committed, by a message that overtook its entries.
   std::optional<Time> opened_at;  ///< Only if this run saw the stream open.
   /// A commit point that a peer had before this replica, and when it said so. It may have been reached since.
@@ -110,12 +112,16 @@ class Replica {
   uint64_t cost_from(Index index) const { return cost_before(end()) - cost_before(index); }
 
   bool holds(const Mark& mark) const;
-  /// Whether its log may have this prefix: it holds the mark, or has discarded all before it.
-  bool reaches(const Mark& mark) const { return mark.index < first() || holds(mark); }
+  /// Whether its log goes on from what a consumer has read, if that says. No consumer releases more than it
+  /// has read, so a mark that is discarded isn't its present consumer's.
+  bool reaches(const Mark& read) const { return read.index == 0 || holds(read); }
   /// Whether it has committed other entries than those that lead to this mark.
   bool contradicts(const Mark& mark) const {
     return mark.index >= first() && mark.index <= commit() && mark_at(mark.index) != mark;
   }
+  /// The same for another replica's log. Where one has discarded the other's last committed entry, they
+  /// differ if fewer entries have more rounds.
+  bool contradicts(const Summary& other) const;
   /// Whether that recovery may have given the stream another history, unseen by this replica.
   bool is_unchecked(uint64_t recovered_until) const {
     return end() != 0 && votes.checked_after.value_or(0) < recovered_until;
@@ -141,6 +147,8 @@ class Replica {
   bool is_payload(Index index, const Blob& bytes) const;
   /// The first committed entry that ends after `round`, or else `commit`.
   Index index_of(Round round) const;
+  /// The first committed mark with so many rounds before it, or else the empty log's.
+  Mark mark_covering(Round rounds) const;
   /// Without the cursor.
   Summary summary() const;
   Summary full_summary() const;

@@ -200,6 +200,7 @@ void Store::note_given_up(GivenUp::Stream stream) {
 void Store::note_gone_back(NodeId node) {
   for (Doubt& doubt : node_.doubts) doubt.blame(std::erase(doubt.awaited, node));  // The next stamp saves it.
   for (auto& [id, replica] : replicas_) {
+    replica.peers_commit = {};  // It may have been that disk's, of a history that was given up.
     if (replica.end() == 0 || contains(replica.votes.gone_back, node)) continue;
     replica.votes.gone_back.push_back(node);
     save_state(replica);
