@@ -179,9 +179,16 @@ Json JobClient::fetch(const std::string& id, const Path& path) {
   OutDirectory out(path);
   const Json known = out.runs();
   const uint32_t last = job.number_of(job.current());
-  if (known.size() > last ||
-      !std::ranges::all_of(known, [&](const Json& run) { return run.value("job", "") == id; }))
+  if (!std::ranges::all_of(known, [&](const Json& run) { return run.value("job", "") == id; }))
     throw Error("{} holds other results than job {}'s; choose another --out", path.string(), id);
+  for (size_t i = 0; i < known.size(); ++i) {
+    // A run's number comes again after a restore, and only with the same seed has it the same shots.
+    if (i < last && known[i].at("seed") == Json::parse(read_plan(job.runs[i], reader()).record).at("seed"))
+      continue;
+    throw Error(
+        "{} holds a run {} that job {} no longer has, as after a restore; keep it, and choose another --out",
+        path.string(), i + 1, id);
+  }
   Json report;
   bool had_more = false;
   const RunResults latest = results_now(job, job.runs[last - 1], Detail::kAll);
