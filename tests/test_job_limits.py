@@ -57,6 +57,7 @@ def test_a_job_leaves_the_room_to_a_stream_that_was_opened_just_before(
         time.sleep(1.5)
     Job(cluster, Sweep(tmp_path / "later", {**SMALL, "max_shots": 1})).finish()
     assert len(cluster.status()["streams"]) == 2
+    wait_until(lambda: job.show()["state"] == "queued")  # So that it holds no cores.
     producer.close()
     wait_until(lambda: job.show()["started"])
 

@@ -89,6 +89,7 @@ struct DeleteJob {
   SG_FIELDS()
 };
 /// For nodes, like the next. It does nothing unless the run is the job's current one, and is short of `to`.
+/// But an opening run that has no stream yet can go back to `kQueued`.
 struct AdvanceRun {
   RunTag run = 0;
   RunState to = RunState::kOpening;

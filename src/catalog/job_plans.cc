@@ -26,9 +26,8 @@ void check_file(const JobFile& file) {
     throw Error("a job's file is listed wrongly");
 }
 
-/// Throws `Error` unless the run's streams fit beside those of `others`.
-void check_room(const Catalog& catalog, const ClusterFile& cluster, const RunRoom& room,
-                const std::vector<const RunRoom*>& others = {}) {
+/// Throws `Error` unless the run's streams fit when they are alone.
+void check_room(const Catalog& catalog, const ClusterFile& cluster, const RunRoom& room) {
   const auto check = [](const std::string& whose, uint64_t bytes, uint64_t bound) {
     if (bytes <= bound) return;
     throw Error(
@@ -39,9 +38,8 @@ void check_room(const Catalog& catalog, const ClusterFile& cluster, const RunRoo
   const double share = share_of_streams(catalog, cluster);
   for (const auto& [user, need] : room.users) {
     check("a stream", need.largest, cluster.limits.stream.unread_bytes);
-    uint64_t bytes = room.of_user(user, share);
-    for (const RunRoom* other : others) bytes += other->of_user(user, share);
-    check("user " + user, bytes, catalog.limits_of(user, cluster.limits.user).bounds.unread_bytes);
+    check("user " + user, room.of_user(user, share),
+          catalog.limits_of(user, cluster.limits.user).bounds.unread_bytes);
   }
   check("a node", room.of_all(share), cluster.limits.node.unread_bytes);
 }
@@ -147,12 +145,43 @@ struct JobPlanner {
     edit.erase(*job);
   }
 
+  /// Whether the active runs together keep within the bounds of this one's users.
+  bool fits_beside_others(const JobRun& run) const {
+    const double share = share_of_streams(catalog, context.cluster);
+    return std::ranges::all_of(run.room.users | std::views::keys, [&](const std::string& user) {
+      uint64_t bytes = run.room.of_user(user, share);
+      for (const JobRecord& other : catalog.jobs | std::views::values) {
+        if (other.id != change.id && other.current().is_active())
+          bytes += other.current().room.of_user(user, share);
+      }
+      return bytes <= limits_of(user).bounds.unread_bytes;
+    });
+  }
+
+  /// Only an opening run that has no stream goes back. No creation of one can pass this edit, or be passed by
+  /// it.
+  bool return_to_queue(JobRun& run) const {
+    const auto is_its_own = [&](const StreamRecord& stream) { return stream.job_run == run.tag; };
+    if (run.state != RunState::kOpening || run.cancelling ||
+        std::ranges::any_of(catalog.streams | std::views::values, is_its_own) ||
+        std::ranges::any_of(edit.created_records(), is_its_own))
+      return false;
+    run.state = RunState::kQueued;
+    for (const std::string& user : run.streams | std::views::keys) {
+      edit.share_room(user, /*takes_much=*/true);
+      edit.bound_racing_creations(user, 0);
+    }
+    return true;
+  }
+
   void operator()(const AdvanceRun& advance) const {
     check_is_node();
     if (find() == nullptr) return;
     JobRecord job = *find();
     JobRun& run = job.runs[job.number_of(job.current()) - 1];
-    if (run.tag != advance.run || run.has_ended() || advance.to <= run.state) return;
+    if (run.tag != advance.run || run.has_ended()) return;
+    if (advance.to == RunState::kQueued && return_to_queue(run)) return edit.put(job);
+    if (advance.to <= run.state) return;
     if (advance.to > RunState::kFailed) throw Error("a job has no such state");
     run.state = advance.to;
     if (advance.to == RunState::kOpening) {
@@ -183,14 +212,13 @@ struct JobPlanner {
     if (run == nullptr || run->state != RunState::kOpening) return;
     if (creation.room && *creation.room != run->room) {
       // The queue has gone by the submitter's word, which an older program doesn't give.
-      std::vector<const RunRoom*> others;
-      for (const JobRecord& other : catalog.jobs | std::views::values) {
-        if (other.id != change.id && other.current().is_active()) others.push_back(&other.current().room);
-      }
-      check_room(catalog, context.cluster, *creation.room, others);
+      check_room(catalog, context.cluster, *creation.room);
       JobRecord job = *find();
-      job.runs[find()->number_of(*run) - 1].room = *creation.room;
+      JobRun& measured = job.runs[find()->number_of(*run) - 1];
+      measured.room = *creation.room;
+      const bool waits = !fits_beside_others(measured) && return_to_queue(measured);
       edit.put(job);
+      if (waits) return;
     }
     for (const StreamRecord& wanted : creation.streams) {
       if (edit.full()) break;
@@ -199,6 +227,7 @@ struct JobPlanner {
       const StreamRecord* const there = edit.catalog().stream(wanted.user, wanted.name);
       if (there != nullptr && there->job_run != creation.run)
         throw Error("user {} has a stream named {} already", wanted.user, wanted.name);
+      edit.share_room(wanted.user, /*takes_much=*/false);
       plan_creation(wanted, kAnyRevision, context, edit);
     }
   }

@@ -273,6 +273,45 @@ TEST_P(RacingPlans, TakeNoStreamThatAnOpeningRunWasPromised) {
   EXPECT_THAT(catalog_->streams, SizeIs(4));
 }
 
+TEST_P(RacingPlans, ReturnNoRunWithAStreamToTheQueue) {
+  const CreateRunStreams creation{
+      .run = 1, .streams = {{.user = "ada", .name = "a", .model_id = "model", .job_run = 1}}};
+  const auto state = [&] { return catalog_->jobs.at("job").current().state; };
+  ASSERT_TRUE(commit(planned("job", AddRun{"night", false, {.tag = 1, .streams = {{"ada", 1}}}})));
+  ASSERT_TRUE(commit(planned("job", AdvanceRun{1, RunState::kOpening})));
+  const EtcdTransaction late_creation = planned("job", creation);
+  ASSERT_TRUE(commit(planned("job", AdvanceRun{1, RunState::kQueued})));
+  EXPECT_EQ(state(), RunState::kQueued);
+  EXPECT_FALSE(commit(late_creation));
+
+  ASSERT_TRUE(commit(planned("job", AdvanceRun{1, RunState::kOpening})));
+  const EtcdTransaction late_return = planned("job", AdvanceRun{1, RunState::kQueued});
+  ASSERT_TRUE(commit(planned("job", creation)));
+  EXPECT_FALSE(commit(late_return));
+  commit(planned("job", AdvanceRun{1, RunState::kQueued}));
+  EXPECT_EQ(state(), RunState::kOpening);
+}
+
+TEST_P(RacingPlans, QueueARunAgainWhoseRoomProvesToBeTaken) {
+  cluster_.limits.user.bounds.unread_bytes = kLimit;
+  const auto open_with = [&](RunTag tag, uint64_t bytes) {
+    const std::string id = "job" + std::to_string(tag);
+    commit(planned(id,
+                   AddRun{"night", false, {.tag = tag, .streams = {{"ada", 1}}}}));  // As release 0.2.0 does.
+    commit(planned(id, AdvanceRun{tag, RunState::kOpening}));
+    const RunRoom room{{{"ada", {.in_all = bytes}}}};
+    commit(planned(
+        id, CreateRunStreams{tag, {{.user = "ada", .name = id, .model_id = "model", .job_run = tag}}, room}));
+    EXPECT_EQ(catalog_->jobs.at(id).current().room, room);
+    return catalog_->jobs.at(id).current().state;
+  };
+  EXPECT_EQ(open_with(1, kLimit - 100), RunState::kOpening);
+  EXPECT_EQ(open_with(2, 101), RunState::kQueued);
+  EXPECT_EQ(open_with(3, 100), RunState::kOpening);
+  EXPECT_THAT(catalog_->streams, SizeIs(2));
+  EXPECT_THAT([&] { open_with(4, kLimit + 1); }, ThrowsMessage<Error>(HasSubstr("no room")));
+}
+
 INSTANTIATE_TEST_SUITE_P(Rooms, RacingPlans, testing::Bool());
 
 TEST_F(Plans, KeepNewRulesOffUntilEveryNodeHasThem) {

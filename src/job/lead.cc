@@ -169,9 +169,12 @@ HeldBytes Lead::held_outside_jobs(const JobCatalog& catalog, const std::vector<c
 }
 
 bool Lead::lacks_room(const JobCatalog& catalog, const JobRun& run, Time now) const {
-  if (has_lost_its_streams(catalog, run)) return true;
+  return has_lost_its_streams(catalog, run) ||
+         has_lost_its_room(catalog, run, held_outside_jobs(catalog, present(now)));
+}
+
+bool Lead::may_lack_room(const JobCatalog& catalog, const JobRun& run, Time now) const {
   std::vector<const Node*> nodes = present(now);
-  if (has_lost_its_room(catalog, run, held_outside_jobs(catalog, nodes))) return true;
   // Only a node that has loaded the run is sure to count the streams that were opened just before it.
   std::erase_if(
       nodes, [&](const Node* node) { return !node->generator || !node->generator->ready.contains(run.tag); });
@@ -303,8 +306,11 @@ void Lead::advance(const JobRecord& job, Run& run, const GeneratorState& state, 
     return;
   } else if (record.state == RunState::kOpening) {
     if (created >= run.planned->streams.size()) return start_when_open(job, run, *state.catalog, now);
-    if (created == 0 && lacks_room(*state.catalog, record, now)) return;
-    return create_when_loaded(run, state, now);
+    if (created == 0 && lacks_room(*state.catalog, record, now)) {
+      end = {.run = record.tag, .to = RunState::kQueued};  // There it holds no cores.
+    } else if (created != 0 || !may_lack_room(*state.catalog, record, now)) {
+      return create_when_loaded(run, state, now);
+    }
   } else if (created < record.stream_count()) {
     end = {.run = record.tag, .to = RunState::kFailed, .failure = "some of its streams were deleted"};
   } else if (const auto stuck = failure_of_stream(run, now)) {

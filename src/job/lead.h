@@ -89,8 +89,10 @@ class Lead {
   /// On as many nodes as make a majority of a stream's replicas, so that one that is behind holds up no run.
   /// If there are fewer, on all.
   static HeldBytes held_outside_jobs(const JobCatalog& catalog, const std::vector<const Node*>& nodes);
-  /// For a run that is opening.
+  /// For a run that is opening, by the figures that the queue goes by.
   bool lacks_room(const JobCatalog& catalog, const JobRun& run, Time now) const;
+  /// The same by the newest figures, which may be those of a minority.
+  bool may_lack_room(const JobCatalog& catalog, const JobRun& run, Time now) const;
 
   // These block, on threads of their own.
   void change(const JobCatalog& catalog, const CatalogChange& change) const;

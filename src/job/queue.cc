@@ -86,17 +86,14 @@ bool has_lost_its_room(const JobCatalog& catalog, const JobRun& run, const HeldB
 bool has_lost_its_streams(const JobCatalog& catalog, const JobRun& run) {
   return std::ranges::any_of(run.streams, [&](const auto& entry) {
     const std::string& user = entry.first;
-    uint64_t promised = 0;
     uint64_t missing = 0;
     for (const auto& [id, job] : catalog.jobs) {
       const JobRun& each = job.current();
       if (each.state != RunState::kOpening || !each.streams.contains(user)) continue;
-      promised += each.streams.at(user);
       missing +=
           std::min<uint64_t>(each.streams.at(user), each.stream_count() - catalog.stream_counts.at(each.tag));
     }
-    const JobCatalog::Share& limits = catalog.users.at(user);
-    return entry.second != 0 && missing > limits.free_streams && promised <= limits.streams;
+    return entry.second != 0 && missing > catalog.users.at(user).free_streams;
   });
 }
 

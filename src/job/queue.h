@@ -19,8 +19,7 @@ const JobRecord* next_to_start(const JobCatalog& catalog, double cores, uint64_t
 
 /// Whether streams of no job have taken room that this run, which is opening, needs.
 bool has_lost_its_room(const JobCatalog& catalog, const JobRun& run, const HeldBytes& held);
-/// The same for its users' numbers of streams. False if a limit has been lowered so far that no wait would
-/// help.
+/// The same for its users' numbers of streams.
 bool has_lost_its_streams(const JobCatalog& catalog, const JobRun& run);
 
 }  // namespace seamgrid

@@ -115,8 +115,6 @@ TEST_F(Queue, AnOpeningRunWaitsForStreamsThatWereTakenJustBeforeIt) {
   EXPECT_FALSE(has_lost_its_streams(catalog_, second));
   ada.free_streams = 15;
   EXPECT_TRUE(has_lost_its_streams(catalog_, second));
-  ada.streams = 19;
-  EXPECT_FALSE(has_lost_its_streams(catalog_, second)) << "waiting would never end";
 }
 
 TEST_F(Queue, ARevokedUsersRunNeitherStartsNorHoldsUpAnother) {
