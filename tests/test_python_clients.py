@@ -249,6 +249,42 @@ def test_a_terminated_worker_saves_every_append_that_returned(make_cluster):
     assert run_script(script, cluster.file, str(cluster.node(0)["pid"])).stdout == f"{-signal.SIGTERM} 0\n"
 
 
+def test_a_workers_own_handler_of_sigterm_ends_no_saving(make_cluster):
+    script = """
+        import multiprocessing, numpy as np, os, seamgrid as sg, signal, sys
+
+        context = multiprocessing.get_context("fork")
+        is_open, is_paused, has_appended = context.Event(), context.Event(), context.RawValue("b")
+        model = sg.Model.from_detector_error_model("error(0.1) D0 L0")
+
+        def work():
+            global producer
+            signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+            producer = sg.Cluster(sys.argv[1]).open_producer("handled", model)
+            is_open.set()
+            is_paused.wait()
+            producer.append_shots(np.ones((1000, 1), bool))
+            has_appended.value = True
+
+        worker = context.Process(target=work)
+        worker.start()
+        is_open.wait()
+        os.kill(int(sys.argv[2]), signal.SIGSTOP)
+        is_paused.set()
+        while not has_appended.value:
+            worker.join(0.1)
+        worker.join(0.3)
+        worker.terminate()
+        worker.join(1)
+        os.kill(int(sys.argv[2]), signal.SIGCONT)
+        worker.join()
+        print(sg.Cluster(sys.argv[1]).open_producer("handled", model).position.shot)
+    """
+    cluster = make_cluster(1, "--units", 1)
+    done = run_script(script, cluster.file, cluster.node(0)["pid"])
+    assert (done.stdout, "aren't saved" in done.stderr) == ("1000\n", False)
+
+
 def test_the_position_is_after_a_seal_that_timed_out(cluster):
     circuit = memory()
     events = circuit.compile_detector_sampler(seed=1).sample(10)

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/clock.h"
+#include "python/termination.h"
 
 namespace seamgrid {
 namespace {
@@ -15,6 +16,7 @@ constexpr Duration kCheckEvery = std::chrono::milliseconds(50);
 
 thread_local PyThreadState* released = nullptr;  // While this thread is within a `GilReleased`.
 thread_local Time next_check;
+thread_local bool heeds_only_ctrl_c = false;
 
 void take_gil(PyThreadState* state) {
   released = nullptr;
@@ -40,16 +42,21 @@ void check_interrupt() {
   if (gettid() != getpid()) return;
   take_gil(released);
   const bool raised = PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0;
+  const bool is_heeded =
+      raised && (!heeds_only_ctrl_c || PyErr_ExceptionMatches(PyExc_KeyboardInterrupt) != 0);
   released = PyEval_SaveThread();
-  if (raised) throw Interrupted();
+  if (is_heeded) throw Interrupted();
 }
 
 void wait_without_raising(const std::function<void()>& wait) noexcept {
   const nanobind::error_scope exception_under_way;
+  // A worker saves when it is terminated, even if the program's own handler raises.
+  const bool before = std::exchange(heeds_only_ctrl_c, saves_streams_on_sigterm());
   {
     const GilReleased released;
     wait();
   }
+  heeds_only_ctrl_c = before;
   if (PyErr_Occurred() == nullptr) return;
   if (PyErr_ExceptionMatches(PyExc_KeyboardInterrupt) == 0) return PyErr_WriteUnraisable(nullptr);
   PyErr_Clear();

@@ -45,6 +45,8 @@ void save_streams_on_sigterm() {
   keep_saving_on_sigterm();
 }
 
+bool saves_streams_on_sigterm() { return saving_process == getpid(); }
+
 void halt_if_terminated() {
   if (const pid_t ending = ending_process; ending != 0 && ending == getpid()) ending_process.wait(ending);
 }
