@@ -9,6 +9,6 @@ lived. Its cores counted as taken, so others' jobs stayed queued.
 goes by send it back, so that it doesn't go to and fro on one node's word.
 
 **Tests:** `test_a_job_leaves_the_room_to_a_stream_that_was_opened_just_before`, whose added line failed without the fix, and `RacingPlans.ReturnNoRunWithAStreamToTheQueue`.
-The finder's script passed three times of three, and so did its control.
+The finder's script passed five times of five, and its control once.
 
 **Cost:** Such a run loads its models again.

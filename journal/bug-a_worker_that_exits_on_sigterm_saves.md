@@ -7,6 +7,6 @@ With a node paused for a second, 30 of 37 pools lost unacknowledged shots, and s
 
 **Fix:** In a worker, only Ctrl-C ends the saving of a stream that is dropped or left at exit.
 
-**Test:** `test_a_workers_own_handler_of_sigterm_ends_no_saving`, seen failing without the fix. The finder's script passed three times of three, and so did its control, once.
+**Test:** `test_a_workers_own_handler_of_sigterm_ends_no_saving`, seen failing without the fix. The finder's script passed five times of five, and its control once.
 
 **Cost:** Such a worker ends once it has saved, or after 10 s without progress. A Ctrl-C after its handler has raised doesn't shorten that.

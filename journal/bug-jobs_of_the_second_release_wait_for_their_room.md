@@ -7,6 +7,6 @@ and the run failed with no shots.
 
 **Fix:** The catalog records the room, and sends the run [back to the queue](bug-a_job_that_lost_its_room_holds_up_no_other_user.md). Only a run that can't fit alone fails.
 
-**Test:** `RacingPlans.QueueARunAgainWhoseRoomProvesToBeTaken`, seen failing without the fix. The finder's script passed three times after an upgrade, and once with an old `submit`. So did its controls.
+**Test:** `RacingPlans.QueueARunAgainWhoseRoomProvesToBeTaken`, seen failing without the fix. The finder's script passed five times after an upgrade, and once with an old `submit`. So did its controls.
 
 **Cost:** Such a run loads its models again.
