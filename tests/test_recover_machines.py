@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Cluster, bring_in, free_address, kill, wait_until
+from harness import Cluster, bring_in, free_address, kill, seamgrid, wait_until
 from test_catalog_disks import (
     MakeCluster,
     all_serve,
@@ -159,3 +159,20 @@ def test_recover_admits_no_removed_machine_that_an_old_cluster_file_names(make_c
         put_back(cluster, node, None)
     start(cluster, 3, 0, 1, 2)
     assert "node 3 was removed" in cluster.run("recover", "--yes", check=False).stderr
+
+
+def test_an_old_cluster_file_puts_no_removed_machine_in_a_members_place(cluster: Cluster) -> None:
+    old_file = shutil.copy(cluster.file, cluster.directory / "old.toml")
+    removed = cluster.node(2)["pid"]
+    try:
+        bring_in(cluster, 3, "replace", 2)
+        wait_until(lambda: all_serve(cluster))
+        for node in (0, 3):
+            cluster.kill(node)
+        put_back(cluster, 0, None)
+        start(cluster, 0)
+        said = seamgrid("recover", "--cluster", old_file).stdout
+    finally:
+        kill(removed)
+    assert "takes the place" not in said
+    assert "No answer from node 3" in said

@@ -68,6 +68,8 @@ bool Catalog::has_never_come(NodeId id) const {
          std::ranges::none_of(streams, [&](const auto& entry) { return entry.second.is_on(id); });
 }
 
+bool Catalog::has_removed(NodeId id) const { return std::ranges::count(former_members, id) != 0; }
+
 std::vector<std::string> Catalog::revoked_serials() const {
   std::vector<std::string> serials;
   std::ranges::transform(revoked_machines, std::back_inserter(serials), &RevokedMachine::serial);

@@ -188,8 +188,11 @@ struct Catalog {
   uint64_t last_command = 0;
   /// Revoked in another history, while a member may be using them in this one. See `due_revocations`.
   std::vector<RevokedMachine> deferred_revocations;
+  /// The ids of the machines that have been removed, which an old cluster file may still name.
+  std::vector<NodeId> former_members;
   SG_FIELDS(revision, members, users, streams, founding, deleted_rounds, deleted_streams, last_deleted,
-            identity, version, lineage, jobs, revoked_machines, last_command, deferred_revocations)
+            identity, version, lineage, jobs, revoked_machines, last_command, deferred_revocations,
+            former_members)
   bool operator==(const Catalog&) const = default;
 
   /// Whether every node understands what came with version 2. Once true, it stays true.
@@ -208,6 +211,8 @@ struct Catalog {
   /// Whether it is a member that was registered, and has neither served nor been given a stream.
   bool has_never_come(NodeId id) const;
   bool is_revoked(const std::string& user) const { return users.contains(user) && users.at(user).revoked; }
+  /// Whether a machine with this id has left. Another may have it now.
+  bool has_removed(NodeId id) const;
   std::vector<std::string> revoked_serials() const;
   bool revokes(const std::string& serial) const;
   UserLimits limits_of(const std::string& user, const UserLimits& defaults) const;

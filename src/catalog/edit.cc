@@ -74,7 +74,11 @@ void CatalogEdit::bound_racing_creations(const std::string& user, uint64_t trans
   least = std::min(least, transactions);
 }
 
-void CatalogEdit::erase(const Member& member) { add({.key = keys_.of(member), .existed = true}); }
+void CatalogEdit::erase(const Member& member) {
+  if (add({.key = keys_.of(member), .existed = true}) && !catalog_->has_never_come(member.id) &&
+      !catalog_->has_removed(member.id))
+    former_members_.push_back(member.id);
+}
 
 void CatalogEdit::erase(const StreamRecord& stream, uint64_t acknowledged) {
   if (!add({.key = keys_.of(stream), .existed = true})) return;
@@ -114,6 +118,7 @@ ClusterMetadata CatalogEdit::next_metadata() const {
   std::ranges::copy(revoked_machines_, std::back_inserter(next.revoked_machines));
   std::ranges::copy(deferred_revocations_, std::back_inserter(next.deferred_revocations));
   for (const RevokedMachine& machine : next.revoked_machines) std::erase(next.deferred_revocations, machine);
+  std::ranges::copy(former_members_, std::back_inserter(next.former_members));
   const auto keep_last = [](auto& list, size_t count) {
     list.erase(list.begin(), list.end() - std::min(list.size(), count));
   };

@@ -70,6 +70,7 @@ class CatalogEdit {
   std::vector<StreamId> deleted_ids_;
   std::vector<RevokedMachine> revoked_machines_;
   std::vector<RevokedMachine> deferred_revocations_;
+  std::vector<NodeId> former_members_;
   std::vector<EtcdWrite> writes_;
   std::set<std::string> written_keys_;
   std::set<std::string> unchanged_;

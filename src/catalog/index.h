@@ -18,8 +18,9 @@ struct ClusterMetadata {
   std::vector<RevokedMachine> revoked_machines;
   uint64_t last_command = 0;
   std::vector<RevokedMachine> deferred_revocations;
+  std::vector<NodeId> former_members;
   SG_FIELDS(founding, deleted_rounds, deleted_streams, last_deleted, identity, version, lineage,
-            revoked_machines, last_command, deferred_revocations)
+            revoked_machines, last_command, deferred_revocations, former_members)
   bool operator==(const ClusterMetadata&) const = default;
 
   static ClusterMetadata of(const Catalog& catalog);

@@ -220,6 +220,7 @@ void keep_job(RebuiltCatalog& rebuilt, const JobRecord& job) {
 void replace_machine(RebuiltCatalog& rebuilt, NodeId gone, NodeId successor) {
   rebuilt.replaced[gone] = successor;
   rebuilt.catalog.members.erase(gone);
+  if (!rebuilt.catalog.has_removed(gone)) rebuilt.catalog.former_members.push_back(gone);
   for (auto& [id, stream] : rebuilt.catalog.streams) {
     if (!stream.is_on(gone) || stream.is_on(successor)) continue;
     std::ranges::replace(stream.replicas, gone, successor);

@@ -90,6 +90,11 @@ std::map<NodeId, Answer<NodeStatus>> newcomers(const Administration& cluster, co
   return cluster.client().ask_all<NodeStatus>(unknown, AskStatus{}, kStatusTimeout);
 }
 
+/// If the catalog has seen it go, it is the cluster file that is old.
+bool may_be_later_than(const Catalog& catalog, NodeId id) {
+  return !catalog.members.contains(id) && !catalog.has_removed(id);
+}
+
 /// Every disk may be from before machines were changed. A newcomer then takes the place of a machine that is
 /// silent and not in the cluster file, as if it were that machine with an empty disk.
 std::map<NodeId, NodeId> replacements(const ClusterFile& file, const ClusterStatus& status) {
@@ -99,7 +104,7 @@ std::map<NodeId, NodeId> replacements(const ClusterFile& file, const ClusterStat
   }
   std::map<NodeId, NodeId> successors;
   for (const auto& [id, node] : status.nodes) {
-    if (!status.catalog.members.contains(id) && successors.size() < gone.size())
+    if (may_be_later_than(status.catalog, id) && successors.size() < gone.size())
       successors.emplace(gone[successors.size()], id);
   }
   return successors;
@@ -302,7 +307,11 @@ bool awaits_replaced_machine(const ClusterFile& file, const ClusterStatus& statu
     return std::ranges::any_of(stream.replicas, is_gone) &&
            size_t(std::ranges::count_if(stream.replicas, is_healthy)) < majority_of(stream.replicas.size());
   };
-  return std::ranges::any_of(unknown, [](const auto& node) { return node.second.reply.has_value(); }) &&
+  // Release 0.2.0, which doesn't give its id, recorded no removals, and nobody upgrades a removed machine.
+  const auto is_successor = [&](const auto& node) {
+    return node.second.reply && node.second.reply->node && may_be_later_than(status.catalog, node.first);
+  };
+  return std::ranges::any_of(unknown, is_successor) &&
          std::ranges::any_of(status.catalog.streams | std::views::values, waits);
 }
 

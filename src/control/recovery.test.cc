@@ -135,13 +135,32 @@ TEST(Recovery, RebuildsASoundCatalogOnlyIfAStreamWaitsForAMachineThatWasReplaced
   status.catalog.streams[512] = {.id = 512, .replicas = {0, 1, 2}};
   const ClusterFile file{.nodes = {{0}, {1}, {3}}};
   std::map<NodeId, Answer<NodeStatus>> unknown;
-  unknown[3].reply = NodeStatus{};
+  unknown[3].reply = NodeStatus{.node = 3};
   EXPECT_FALSE(awaits_replaced_machine(file, status, unknown));
   status.nodes[1].reply->report.streams_catching_up = 1;
   EXPECT_TRUE(awaits_replaced_machine(file, status, unknown));
   EXPECT_FALSE(awaits_replaced_machine({.nodes = {{0}, {1}, {2}, {3}}}, status, unknown));
   unknown[3].reply.reset();
   EXPECT_FALSE(awaits_replaced_machine(file, status, unknown));
+}
+
+TEST(Recovery, PutsNoRemovedMachineInAMembersPlace) {
+  ClusterStatus status = forked();
+  status.nodes[2].reply.reset();
+  status.catalog.streams[512] = {.id = 512, .replicas = {0, 1, 2}};
+  const ClusterFile file{.nodes = {{0}, {1}, {3}}};
+  std::map<NodeId, Answer<NodeStatus>> unknown;
+  unknown[3].reply = NodeStatus{.etcd = {.program = kProgramVersion}};
+  EXPECT_FALSE(awaits_replaced_machine(file, status, unknown)) << "it runs release 0.2.0";
+  unknown[3].reply->node = 3;
+  const auto keeps_the_member = [&](ClusterStatus copy) {
+    return rebuild_from(file, copy, unknown, 10'000).catalog.members.contains(2);
+  };
+  EXPECT_TRUE(awaits_replaced_machine(file, status, unknown));
+  EXPECT_FALSE(keeps_the_member(status));
+  status.catalog.former_members = {3};
+  EXPECT_FALSE(awaits_replaced_machine(file, status, unknown));
+  EXPECT_TRUE(keeps_the_member(status));
 }
 
 TEST(Recovery, AdmitsNoMachineWhoseCertificateIsRevoked) {
