@@ -176,3 +176,24 @@ def test_an_old_cluster_file_puts_no_removed_machine_in_a_members_place(cluster:
         kill(removed)
     assert "takes the place" not in said
     assert "No answer from node 3" in said
+
+
+def test_recover_follows_a_reused_id_that_has_the_newest_disk(cluster: Cluster) -> None:
+    cluster.down()
+    backups = [shutil.copytree(disk(cluster, node), cluster.directory / f"copy{node}") for node in (0, 1)]
+    cluster.up()
+    for old, new in ((2, 3), (3, 2)):
+        replaced = cluster.node(old)["pid"]
+        bring_in(cluster, new, "replace", old)
+        kill(replaced)
+        put_back(cluster, old, None)
+    wait_until(lambda: all_serve(cluster))
+    cluster.kill(1)  # So that node 2 must save the rounds.
+    write(cluster, "stream", 1)
+    wait_until(lambda: saved_catalog_names(cluster, 2, "stream"))
+    cluster.down()
+    for node, backup in enumerate(backups):
+        put_back(cluster, node, backup)
+    start(cluster, 2, 0, 1)
+    cluster.run("recover", "--yes", "--timeout_s", 120)
+    check(cluster, "stream", 1)

@@ -151,14 +151,20 @@ void EtcdSupervisor::survey() {
         asked, [&](const auto& node) { return node.first >= first_other && !voters_.contains(node.first); });
   }
   answers_ = host_.survey(asked);
-  // Another cluster's disk has other addresses for the file's ids. Those machines count only for this.
+  // Another cluster's disk has other addresses for the file's ids, and so may an old one. Those machines
+  // count only for telling which it is.
   std::map<NodeId, Member> elsewhere = quorum_ ? std::map<NodeId, Member>() : cluster_.members();
   std::erase_if(elsewhere, [&](const auto& node) {
     return !asked.contains(node.first) || asked.at(node.first).address() == node.second.address();
   });
   std::map<NodeId, EtcdReport> of_the_file;
   if (!elsewhere.empty()) of_the_file = host_.survey(elsewhere);
-  if (!quorum_) of_the_file.insert(answers_->begin(), answers_->end());
+  std::vector<EtcdReport> heard;
+  if (!quorum_) {
+    std::ranges::copy(*answers_ | std::views::values, std::back_inserter(heard));
+    std::ranges::copy(of_the_file | std::views::values, std::back_inserter(heard));
+    of_the_file.insert(answers_->begin(), answers_->end());
+  }
   if (is_outnumbered(copy_.head().identity, cluster_, of_the_file)) {
     server_.stop();
     host_.on_foreign();  // On a full disk it throws, and the next step tries again.
@@ -170,9 +176,10 @@ void EtcdSupervisor::survey() {
     return identity != 0 && answer.second.identity != 0 && answer.second.identity != identity;
   });
   for (const auto& [id, report] : *answers_) {
-    if (identity == 0 || report.identity == 0) continue;
-    newest_base_ = std::max(newest_base_, report.newest_base);
-    if (quorum_ || report.revision <= nodes_revision_) continue;
+    if (identity != 0 && report.identity != 0) newest_base_ = std::max(newest_base_, report.newest_base);
+  }
+  for (const EtcdReport& report : heard) {
+    if (identity == 0 || report.identity != identity || report.revision <= nodes_revision_) continue;
     nodes_ = report.members;
     nodes_revision_ = report.revision;
   }
