@@ -1,6 +1,7 @@
 """`recover` merges histories that had different machines."""
 
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -197,3 +198,10 @@ def test_recover_follows_a_reused_id_that_has_the_newest_disk(cluster: Cluster) 
     start(cluster, 2, 0, 1)
     cluster.run("recover", "--yes", "--timeout_s", 120)
     check(cluster, "stream", 1)
+
+
+def test_recover_waits_though_no_node_answers_yet(cluster: Cluster) -> None:
+    cluster.down()
+    began = time.monotonic()
+    assert "no node gave its status" in cluster.run("recover", check=False).stderr
+    assert time.monotonic() - began >= 20

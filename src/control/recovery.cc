@@ -345,7 +345,14 @@ ClusterStatus Recovery::status() const {
 }
 
 RecoveryReport Recovery::examine() const {
-  ClusterStatus now = status_to_judge([this] { return status(); });
+  ClusterStatus now = status_to_judge([this] {
+    ClusterStatus found = gather_status(cluster_.cluster(), cluster_.client(), kStatusTimeout);
+    // All may be starting, unless one turns the caller away.
+    if (std::ranges::any_of(found.nodes | std::views::values, &Answer<NodeStatus>::refused))
+      found.check_any_answers();
+    return found;
+  });
+  now.check_any_answers();
   RecoveryReport report;
   const std::map<NodeId, Answer<NodeStatus>> unknown = newcomers(cluster_, now);
   if (!catalog_is_sound(now) || has_forgotten_something(now) || has_stream_on_stranger(now.catalog) ||
