@@ -1,12 +1,13 @@
 """`recover` merges histories that had different machines."""
 
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
-from harness import Cluster, bring_in, free_address, kill, seamgrid, wait_until
+from harness import PROGRAM, Cluster, bring_in, free_address, kill, seamgrid, wait_until
 from test_catalog_disks import (
     MakeCluster,
     all_serve,
@@ -205,3 +206,36 @@ def test_recover_waits_though_no_node_answers_yet(cluster: Cluster) -> None:
     began = time.monotonic()
     assert "no node gave its status" in cluster.run("recover", check=False).stderr
     assert time.monotonic() - began >= 20
+
+
+def test_recover_says_how_to_do_without_a_machine_that_was_removed_since(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(4)
+    write(cluster, "stream", 1)
+    cluster.down()
+    backup = shutil.copytree(disk(cluster, 0), cluster.directory / "backup")
+    cluster.up()
+    cluster.kill(3)
+    cluster.run("machine", "remove", 3)
+    cluster.down()
+    put_back(cluster, 0, backup)
+    for node in (1, 2):
+        put_back(cluster, node, None)
+    start(cluster, 0, 1, 2)
+    with subprocess.Popen([PROGRAM, "recover", "--yes", "--cluster", cluster.file]) as waiting:
+        try:
+            wait_until(lambda: all(cluster.node(node)["etcd_voter"] for node in (0, 1, 2)))
+        finally:
+            waiting.kill()
+    again = cluster.run("recover", "--yes", check=False)
+    assert "streams wait for node 3" in again.stderr
+    assert "put a node with an unused id in the file" in again.stdout
+
+    cluster.file.write_text(f'{cluster.file.read_text()}\n[[nodes]]\nid = 4\naddress = "{free_address()}"\n')
+    words = [PROGRAM, "up", "--dir", cluster.directory, "--units", "1", "--only", "4"]
+    with subprocess.Popen(words, stdout=subprocess.DEVNULL) as up:
+        try:
+            wait_until(lambda: "Node 4 takes the place" in cluster.run("recover", check=False).stdout)
+        finally:
+            up.kill()
+    cluster.run("recover", "--yes")
+    check(cluster, "stream", 1)

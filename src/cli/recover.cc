@@ -76,7 +76,16 @@ int recover(const Options& options) {
         "data.\n",
         fmt::join(report.absent, ", "));
   }
+  if (!report.unnamed.empty()) {
+    fmt::print(
+        "The cluster file doesn't name node {}. Either the file is old, or that node was removed after these "
+        "disks were copied. If it was, and streams wait for it, put a node with an unused id in the file, "
+        "start it empty, and run this again.\n",
+        fmt::join(report.unnamed, ", "));
+  }
+  std::fflush(stdout);
   if (!report.has_work()) {
+    if (report.awaits_unnamed) throw Error("streams wait for node {}", fmt::join(report.unnamed, " or "));
     if (report.unsettled.empty()) {
       fmt::print("The cluster needs no recovery, and nothing was changed.\n");
     } else {

@@ -34,6 +34,14 @@ std::set<NodeId> silent_nodes(const ClusterStatus& status) {
   return silent;
 }
 
+std::vector<NodeId> silent_and_unnamed(const ClusterFile& file, const ClusterStatus& status) {
+  std::vector<NodeId> found;
+  for (const auto& [id, node] : status.nodes) {
+    if (!node.reply && !file.members().contains(id)) found.push_back(id);
+  }
+  return found;
+}
+
 bool has_intact_disk(const NodeStatus& node) {
   return node.catalog.revision != 0 && !node.etcd.data_unusable;
 }
@@ -98,10 +106,7 @@ bool may_be_later_than(const Catalog& catalog, NodeId id) {
 /// Every disk may be from before machines were changed. A newcomer then takes the place of a machine that is
 /// silent and not in the cluster file, as if it were that machine with an empty disk.
 std::map<NodeId, NodeId> replacements(const ClusterFile& file, const ClusterStatus& status) {
-  std::vector<NodeId> gone;
-  for (const auto& [id, node] : status.nodes) {
-    if (!node.reply && !file.members().contains(id)) gone.push_back(id);
-  }
+  const std::vector<NodeId> gone = silent_and_unnamed(file, status);
   std::map<NodeId, NodeId> successors;
   for (const auto& [id, node] : status.nodes) {
     if (may_be_later_than(status.catalog, id) && successors.size() < gone.size())
@@ -297,22 +302,23 @@ RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
   return rebuilt;
 }
 
+bool awaits_unnamed_machine(const ClusterFile& file, const ClusterStatus& status) {
+  const std::vector<NodeId> unnamed = silent_and_unnamed(file, status);
+  const auto is_healthy = [&](NodeId id) { return status.nodes.contains(id) && status.healthy(id); };
+  return std::ranges::any_of(status.catalog.streams | std::views::values, [&](const StreamRecord& stream) {
+    return std::ranges::find_first_of(stream.replicas, unnamed) != stream.replicas.end() &&
+           size_t(std::ranges::count_if(stream.replicas, is_healthy)) < majority_of(stream.replicas.size());
+  });
+}
+
 bool awaits_replaced_machine(const ClusterFile& file, const ClusterStatus& status,
                              std::map<NodeId, Answer<NodeStatus>> unknown) {
   refuse_other_nodes_answers(unknown);
-  const std::set<NodeId> silent = silent_nodes(status);
-  const auto is_gone = [&](NodeId id) { return silent.contains(id) && !file.members().contains(id); };
-  const auto waits = [&](const StreamRecord& stream) {
-    const auto is_healthy = [&](NodeId id) { return status.nodes.contains(id) && status.healthy(id); };
-    return std::ranges::any_of(stream.replicas, is_gone) &&
-           size_t(std::ranges::count_if(stream.replicas, is_healthy)) < majority_of(stream.replicas.size());
-  };
   // Release 0.2.0, which doesn't give its id, recorded no removals, and nobody upgrades a removed machine.
   const auto is_successor = [&](const auto& node) {
     return node.second.reply && node.second.reply->node && may_be_later_than(status.catalog, node.first);
   };
-  return std::ranges::any_of(unknown, is_successor) &&
-         std::ranges::any_of(status.catalog.streams | std::views::values, waits);
+  return std::ranges::any_of(unknown, is_successor) && awaits_unnamed_machine(file, status);
 }
 
 ClusterStatus status_to_judge(const std::function<ClusterStatus()>& status) {
@@ -367,6 +373,8 @@ RecoveryReport Recovery::examine() const {
   }
   note_doubts(now, report.rebuilt ? report.rebuilt->catalog : now.catalog, report);
   note_given_up(now, report);
+  report.unnamed = silent_and_unnamed(cluster_.cluster(), now);
+  report.awaits_unnamed = awaits_unnamed_machine(cluster_.cluster(), now);
   if (!report.rebuilt) return report;
   report.runs_left_out = report.rebuilt->runs_left_out;
   report.nameless = nameless_streams(now, report.rebuilt->catalog);

@@ -16,6 +16,9 @@ struct RecoveryReport {
   std::vector<NodeId> absent;
   /// Those, and the nodes that don't follow the catalog. None of them can say what the catalog lacks.
   std::vector<NodeId> unsettled;
+  /// The absent that the cluster file doesn't name. Nothing tells whether the file is old, or the disks are.
+  std::vector<NodeId> unnamed;
+  bool awaits_unnamed = false;  ///< See `awaits_unnamed_machine`.
   /// Nothing if the catalog is sound.
   std::optional<RebuiltCatalog> rebuilt;
   /// The streams that may have lost rounds or cursors.
@@ -36,6 +39,9 @@ struct RecoveryReport {
 /// takes out those whom they replace.
 RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
                             std::map<NodeId, Answer<NodeStatus>> unknown, uint64_t base);
+
+/// Whether a stream lacks a healthy majority, and has a silent replica that the cluster file doesn't name.
+bool awaits_unnamed_machine(const ClusterFile& file, const ClusterStatus& status);
 
 /// Whether old disks have resumed by themselves, and a stream waits for a machine in whose place the cluster
 /// file has another.
