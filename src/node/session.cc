@@ -17,6 +17,10 @@ constexpr Duration kRejectionLinger = 1s;
 constexpr Duration kParkTimeout = 10s;
 /// A node that takes longer to find a stream in the catalog may be cut off from the others.
 constexpr Duration kDeclineUnknownAfter = 200ms;
+/// Twice the time between a client's reports on its consumers.
+constexpr Duration kReportIsOverdueAfter = 200ms;
+/// The longest that a client's other messages speak for a job's stream.
+constexpr Duration kLongestQueue = 10s;
 constexpr size_t kMaxParkedBytes = size_t{32} << 20;
 constexpr size_t kParkedOverhead = 512;
 constexpr size_t kMaxOpenRequests = 4096;
@@ -86,6 +90,7 @@ void Session::on_frame(ByteView frame) {
   if (caller_ && !std::holds_alternative<wire::Ping>(message)) last_used_ = parts_.loop.now();
   if (const std::optional<StreamId> stream = stream_of(message)) {
     authorise(*stream);
+    note_mention(*stream);
     if (parked_.contains(*stream) || !prepare(*stream))
       return park(*stream, std::move(message), frame.size());
   }
@@ -145,6 +150,20 @@ void Session::retry_parked() {
   });
 }
 
+void Session::note_mention(StreamId stream) {
+  const HeldStream* const held = parts_.streams.find(stream);
+  if (!peer_ && held && held->record.job_run != 0) mentions_[stream] = parts_.loop.now();
+}
+
+void Session::vouch_for_streams(Time now) {
+  std::erase_if(mentions_, [&](const auto& mention) { return now - mention.second > kLongestQueue; });
+  if (last_used_ < last_report_ + kReportIsOverdueAfter) return;
+  for (const auto& [stream, time] : mentions_) {
+    const HeldStream* const held = parts_.streams.find(stream);
+    if (held && held->last_used < last_used_) parts_.streams.use(stream, last_used_);
+  }
+}
+
 void Session::tick(Time now) {
   if (!caller_ && now >= close_at_) channel_.close();
   const uint64_t received = closed() ? received_bytes_ : channel_.connection()->received_bytes();
@@ -154,6 +173,7 @@ void Session::tick(Time now) {
     last_used_ = now;
     if (peer_ && is_member()) parts_.log.on_peer_sending(*peer_);
   }
+  vouch_for_streams(now);
   // A ping may be far back in the caller's queue, so show life to anyone who is sending.
   if (!peer_ || now >= next_sign_of_life_) {
     next_sign_of_life_ = now + Peers::kSignOfLifeEvery;
@@ -315,6 +335,7 @@ void Session::handle(const wire::Cancel& cancel) {
 void Session::handle(const wire::Reading& reading) {
   const Time now = parts_.loop.now();
   const std::string trouble = subscriptions_.empty() ? "" : parts_.pool.stats().trouble;
+  last_report_ = now;
   wire::Saved saved;
   for (const wire::Reading::Stream& progress : reading.streams) {
     authorise(progress.id);
@@ -324,6 +345,7 @@ void Session::handle(const wire::Reading& reading) {
       parts_.streams.on_decoding(*stream, progress.next, now);
       continue;
     }
+    note_mention(progress.id);
     parts_.streams.on_reading(*stream, progress, now);
     saved.streams.push_back({progress.id, stream->view.committed, stream->view.closed,
                              subscriptions_.contains(progress.id) ? trouble : ""});

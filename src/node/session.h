@@ -52,6 +52,12 @@ class Session : public std::enable_shared_from_this<Session> {
   /// If it is a subscription, sends the consumer elsewhere and returns true.
   bool decline(const wire::ToNode& message);
 
+  void note_mention(StreamId stream);
+  /// A job's stream that nobody speaks of is taken from its generator. But on a full link the generator's
+  /// word waits behind its rounds, and a takeover would send those again. So while its next report is
+  /// overdue, whatever the connection delivers counts as use of its streams.
+  void vouch_for_streams(Time now);
+
   /// Whether the calling node is the machine that the catalog knows by its id.
   bool is_member() const;
 
@@ -78,7 +84,9 @@ class Session : public std::enable_shared_from_this<Session> {
   /// Unless the caller is admitted by then. A rejection needs a moment to leave.
   Time close_at_;
   Time last_used_;
-  Time next_sign_of_life_;    ///< To a node.
+  Time last_report_;
+  std::unordered_map<StreamId, Time> mentions_;  ///< When a client last spoke of each stream of a job.
+  Time next_sign_of_life_;                       ///< To a node.
   bool is_stranger_ = false;  ///< See `ControlPlane::is_awaited_node`. Only its heartbeats are heard.
   bool rejected_ = false;
   bool heard_ = false;           ///< Since the last sign of life was due.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/setting.testing.h"
 #include "sim/job.testing.h"
 
 namespace seamgrid::simulator {
@@ -39,6 +40,49 @@ TEST(SimulatedJob, DeliversAgainWithinTwoSecondsAsEachMachineIsLostInTurn) {
   cluster.await(120s, "the job's end", [&] { return job.is_over(); });
   EXPECT_GT(cluster.world.counters["job counted"], 0);
   EXPECT_GE(cluster.world.counters["job's stream taken over"], 10);
+}
+
+/// After an outage, its backlog takes seconds to cross each link, and all else waits behind it.
+struct JobOnSlowLinks : testing::Test {
+  static constexpr uint32_t kStreams = 6;
+
+  JobOnSlowLinks() {
+    cluster.found();
+    job.submit();
+    cluster.world.run_for(4s);
+    for (const NodeId node : cluster.nodes()) cluster.server(node).lose_power();
+    cluster.world.run_for(40s);
+    moves = 0;
+    for (const NodeId node : cluster.nodes()) cluster.server(node).start();
+    cluster.await(10s, "the bids", [&] { return moves >= kStreams; });
+    for (const NodeId node : cluster.nodes()) cluster.wires.host(node).bytes_per_s = 20'000;
+    moves = 0;
+  }
+
+  Duration worst_lag() {
+    Duration worst{};
+    for (const Stream& stream : job.streams())
+      worst = std::max(worst, cluster.world.now() - stream.due(stream.checker.delivered().round));
+    return worst;
+  }
+
+  Cluster cluster{setting("SEAMGRID_FIRST_SEED", 0), {.log = {}}};
+  Job job{cluster,
+          {.streams = kStreams,
+           .clocked_shots = 1'000'000,
+           .stream = {.batch_rounds = 100, .batch_period = 100ms}}};
+  uint64_t& moves = cluster.world.counters["job's stream taken over"];
+};
+
+TEST_F(JobOnSlowLinks, CatchesUpWithNoStreamTakenFromALiveGenerator) {
+  cluster.await(120s, "catching up", [&] { return worst_lag() < 2s; });
+  EXPECT_EQ(moves, 0);
+}
+
+TEST_F(JobOnSlowLinks, StillMovesTheStreamsOfAMachineThatIsCutOff) {
+  cluster.world.run_for(3s);
+  const std::shared_ptr<void> cut = cluster.server(0).cut_off();
+  cluster.await(3s, "its streams' takeover", [&] { return moves >= kStreams / 3; });
 }
 
 }  // namespace

@@ -11,6 +11,7 @@ namespace {
 // Linux's.
 constexpr Duration kFirstRetransmission = 200ms;
 constexpr Duration kFirstSynRetransmission = 1s;
+constexpr size_t kPacketBytes = 1400;
 
 }  // namespace
 
@@ -34,10 +35,24 @@ struct Wires::Pipe : std::enable_shared_from_this<Pipe> {
 
   void push(Kind kind, std::vector<Bytes> frames = {}, size_t bytes = 0) {
     unacknowledged += bytes;
-    const Duration delay = wires.delay(from, to) * (kind == Kind::kSyn ? 3 : 1);
+    Duration delay = wires.delay(from, to) * (kind == Kind::kSyn ? 3 : 1);
+    if (const uint64_t rate = bytes_per_s()) {
+      free_at = std::max(free_at, wires.world_.now()) + from_seconds(double(bytes) / double(rate));
+      delay += free_at - wires.world_.now();
+    }
     packets.push_back({kind, wires.world_.now() + delay, std::move(frames), bytes});
     if (packets.size() == 1) deliver_after(delay);
   }
+  /// On a slow link, each frame comes by itself, and a long one bit by bit.
+  void push_data(std::vector<Bytes> frames, size_t bytes) {
+    if (bytes_per_s() == 0) return push(Kind::kData, std::move(frames), bytes);
+    for (Bytes& frame : frames) {
+      size_t left = frame.size();
+      for (; left > kPacketBytes; left -= kPacketBytes) push(Kind::kData, {}, kPacketBytes);
+      push(Kind::kData, {std::move(frame)}, left);
+    }
+  }
+  uint64_t bytes_per_s() const { return from == to ? 0 : wires.host(from).bytes_per_s; }
   void deliver_after(Duration delay) {
     wires.world_.after(delay, [self = shared_from_this()] { self->deliver(); });
   }
@@ -53,6 +68,7 @@ struct Wires::Pipe : std::enable_shared_from_this<Pipe> {
   std::deque<Packet> packets;  ///< Invariant: a delivery is scheduled if, and only if, there are any.
   size_t unacknowledged = 0;
   Duration timeout{};
+  Time free_at;
 };
 
 class Wires::Socket final : public Connection, public std::enable_shared_from_this<Socket> {
@@ -83,7 +99,7 @@ class Wires::Socket final : public Connection, public std::enable_shared_from_th
     for (Bytes& frame : wires_.frames_of(frames)) queue(std::move(frame));
   }
   size_t queued_bytes() const override { return queued_ - written_; }
-  uint64_t received_bytes() const override { return wires_.host(out_->to).trickled; }
+  uint64_t received_bytes() const override { return wires_.host(out_->to).trickled + trickled_; }
   void when_written(std::function<void()> action) override {
     waiters_.emplace_back(queued_, std::move(action));
     write_soon();
@@ -99,6 +115,7 @@ class Wires::Socket final : public Connection, public std::enable_shared_from_th
   }
 
   void receive(const std::shared_ptr<Pipe>& from, Pipe::Packet packet) {
+    if (packet.frames.empty()) trickled_ += packet.bytes;
     process_->run_input([weak = weak_from_this(), from, packet = std::move(packet)] {
       from->acknowledge(packet.bytes, kFirstRetransmission);
       // A handler may drop the last reference, and then hears no more.
@@ -144,7 +161,7 @@ class Wires::Socket final : public Connection, public std::enable_shared_from_th
     Host& host = wires_.host(out_->from);
     host.frames_sent += frames.size();
     host.bytes_sent += bytes;
-    if (!frames.empty()) out_->push(Pipe::Kind::kData, std::move(frames), bytes);
+    if (!frames.empty()) out_->push_data(std::move(frames), bytes);
     for (; !waiters_.empty() && waiters_.front().first <= written_; waiters_.pop_front()) {
       process_->post([weak = weak_from_this(), action = std::move(waiters_.front().second)] {
         if (!weak.expired() && !weak.lock()->closed_) action();
@@ -171,6 +188,7 @@ class Wires::Socket final : public Connection, public std::enable_shared_from_th
   std::deque<std::pair<uint64_t, std::function<void()>>> waiters_;  ///< Each until so much is written.
   uint64_t queued_ = 0;  ///< Bytes since the start, as is the next.
   uint64_t written_ = 0;
+  uint64_t trickled_ = 0;  ///< Received, of frames that were unfinished then.
   bool is_writing_ = false;
   bool closed_ = false;
 };
