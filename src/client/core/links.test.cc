@@ -16,7 +16,8 @@ constexpr const char* kRevoked = "the certificate is unknown or revoked";
 constexpr const char* kMisdirected = "this is node 9 of cluster \"lab\": the cluster file is another's";
 
 struct Rejections : testing::Test {
-  explicit Rejections(NodeId nodes = 3, HomeCells home = {}) : cluster(nodes, home) {
+  explicit Rejections(NodeId nodes = 3, HomeCells home = {}, Duration delay = {})
+      : cluster(nodes, home, delay) {
     cluster.hears = [this](NodeId node, const wire::ToNode&) { return !silent.contains(node); };
   }
 
@@ -78,6 +79,33 @@ TEST_F(Rejections, ByOtherNodesThanWereMeantAreAnOutage) {
   cluster.loop.run_for(5s);
   EXPECT_EQ(producer.failure(), "");
   EXPECT_EQ(producer.status().acknowledged, 1);
+}
+
+TEST_F(Rejections, OfTwoMomentsWithAWelcomeBetweenDontAddUp) {
+  ask();
+  for (int moment = 0; moment < 2; moment++) {
+    silent.clear();
+    cluster.loop.run_for(5s);
+    for (const NodeId node : {0, 1, 2}) cluster.send(node, wire::Rejected{kRevoked});
+    silent = {0, 1, 2};
+    cluster.loop.run_for(5s);
+  }
+  EXPECT_FALSE(result);
+}
+
+struct RejectionsBeforeAnyWelcome : Rejections {
+  RejectionsBeforeAnyWelcome() : Rejections(3, {}, 1h) {}
+};
+
+TEST_F(RejectionsBeforeAnyWelcome, ByOtherNodesThanWereMeantAreFinal) {
+  cluster.delay = {};
+  cluster.rejects = {{0, kMisdirected}, {1, kMisdirected}, {2, kMisdirected}};
+  for (const NodeId node : {0, 1, 2}) cluster.send(node, wire::Rejected{kMisdirected});
+  ask();
+  cluster.loop.run_for(3s);
+  ASSERT_TRUE(result);
+  EXPECT_THAT([&] { std::rethrow_exception(std::get<1>(*result)); },
+              ThrowsMessage<Error>(HasSubstr("rejects this client: this is node 9")));
 }
 
 struct RejectionsInCells : Rejections {
