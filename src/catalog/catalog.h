@@ -88,7 +88,9 @@ struct User {
   std::vector<std::string> replaced_keys;
   /// Dates `key_id`, if it names that. Release 0.2.0 lists no replaced keys, so only this shows its renewals.
   std::optional<RestoredKey> restored;
-  SG_FIELDS(name, key_id, revoked, limits, replaced_keys, restored)
+  /// How often `limits` has changed, which shows the side of a fork that changed it.
+  uint64_t limit_changes = 0;
+  SG_FIELDS(name, key_id, revoked, limits, replaced_keys, restored, limit_changes)
   bool operator==(const User&) const = default;
 };
 

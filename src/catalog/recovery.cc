@@ -75,6 +75,17 @@ void merge(const Catalog& copy, const Catalog& newest, IndexedCatalog& merged, R
   }
 }
 
+/// If only one side of a fork has changed a user's limits, it has changed them more often.
+void merge_limits(const Catalog& fork, RebuiltCatalog& result) {
+  for (const auto& [name, known] : fork.users) {
+    User& user = result.catalog.users.at(name);
+    if (known.limits == user.limits) continue;
+    result.disputed_limits.insert(name);
+    if (known.limit_changes > user.limit_changes)
+      std::tie(user.limits, user.limit_changes) = std::tie(known.limits, known.limit_changes);
+  }
+}
+
 /// Ends the present terms.
 void leap(Lineage& lineage, uint64_t last_revision, uint64_t base) {
   constexpr size_t kMaxEarlierTerms = 4 * Lineage::kMaxTerms;
@@ -173,6 +184,7 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
     std::ranges::copy(unknown_revocations(copy, catalog), std::back_inserter(catalog.deferred_revocations));
     for (const User& user : later_users(copy, catalog)) catalog.users[user.name] = user;
     if (ancestry(copy, newest) == Ancestry::kDescendant) continue;
+    if (copy.lineage.base == newest.lineage.base) merge_limits(copy, result);
     for (const auto& [id, job] : copy.jobs) {
       if (copy.lineage.base == newest.lineage.base || catalog.jobs.contains(id)) keep_job(result, job);
     }

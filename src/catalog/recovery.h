@@ -22,6 +22,8 @@ struct RebuiltCatalog {
   std::map<NodeId, NodeId> replaced;
   /// Each stream's latest placement that the catalog couldn't take, since it lacks one of those machines.
   std::map<StreamId, StreamRecord> on_strangers;
+  /// The users who had other limits on each side of a fork.
+  std::set<std::string> disputed_limits;
 };
 
 /// A `Lineage::base` for a recovery: far past `newest`, the highest revision or base that any node has named.

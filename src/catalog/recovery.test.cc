@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "base/error.h"
+#include "catalog/edit.h"
 #include "catalog/history.h"
+#include "catalog/record.h"
 
 namespace seamgrid {
 namespace {
@@ -67,7 +69,7 @@ TEST(Rebuild, KeepsBothSidesOfAForkAndEveryRevocation) {
   shorter.streams[1152] = {.id = 1152, .user = "ada", .name = "same id", .token = 9};
   shorter.users.at("ada").revoked = true;
   const Catalog longer = branch(32, 1152, "same name", 3000);
-  const auto [catalog, source, left_out, renamed, runs_left_out, replaced, on_strangers] =
+  const auto [catalog, source, left_out, renamed, runs_left_out, replaced, on_strangers, limits] =
       rebuild_catalog({{0, shorter}, {1, longer}, {2, {}}}, recovery_base(3000));
 
   EXPECT_EQ(source, 1);
@@ -232,6 +234,29 @@ TEST(Rebuild, DefersARevocationUntilItCanShutNoMemberOut) {
   EXPECT_THAT(due_revocations(merged, 0, "a new one"), ElementsAre(removed));
   merged.members.erase(0);
   EXPECT_THAT(due_revocations(merged, 1, "node 1's"), ElementsAre(removed));
+}
+
+TEST(Rebuild, KeepsTheLimitsOfTheSideOfAForkThatChangedThem) {
+  const CatalogKeys keys(ClusterFile{.name = "lab"});
+  const auto limited = [&](Catalog catalog, uint32_t streams) {
+    const IndexedCatalog indexed(catalog);
+    CatalogEdit edit(keys, indexed, 3, 0);
+    User& user = catalog.users.at("ada");
+    user.limits.streams = streams;
+    edit.put(user);
+    user = read_record<User>(edit.transaction().writes.at(0).value.value());
+    return catalog;
+  };
+  const Catalog shorter = limited(branch(31, 1024, "ours", 2000), 100);
+  const Catalog longer = limited(branch(32, 1536, "theirs", 9000), 100);
+  const auto streams_after = [](const Catalog& one, const Catalog& other) {
+    const RebuiltCatalog rebuilt = rebuild_catalog({{0, one}, {1, other}}, 10'000);
+    EXPECT_THAT(rebuilt.disputed_limits, ElementsAre("ada"));
+    return rebuilt.catalog.users.at("ada").limits.streams;
+  };
+  EXPECT_EQ(streams_after(limited(shorter, 7), longer), 7U);
+  EXPECT_EQ(streams_after(shorter, limited(longer, 8)), 8U);
+  EXPECT_EQ(streams_after(limited(shorter, 7), limited(longer, 8)), 8U);
 }
 
 TEST(Rebuild, KeepsTheFullestResultThatSomeNodeHolds) {
