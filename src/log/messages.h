@@ -136,7 +136,8 @@ struct Moved {
 struct NotHere {
   /// It does keep it, but never saw this epoch's owner open it, or lacks what that has read.
   std::optional<Epoch> stranger;
-  SG_FIELDS(stranger)
+  bool lacks_read = false;  ///< It is the latter.
+  SG_FIELDS(stranger, lacks_read)
 };
 
 struct Reply {

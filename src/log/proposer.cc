@@ -43,7 +43,7 @@ void Proposer::receive(NodeId from, const Reply& reply, Time now) {
   if (const auto* moved = std::get_if<Moved>(&reply.body)) return set_placement(moved->placement, now);
   if (const auto* not_here = std::get_if<NotHere>(&reply.body)) {
     doubt_ |= !not_here->stranger;
-    if (not_here->stranger == epoch_) on_disowned(from, now);
+    if (not_here->stranger == epoch_) on_disowned(from, not_here->lacks_read, now);
     return;
   }
   if (is_opening() && epoch_of(reply).owner == options_.identity) note_predecessor(from, reply);
@@ -71,12 +71,14 @@ void Proposer::receive(NodeId from, const Reply& reply, Time now) {
 
 /// A replica may have missed the opening, and its answer may be late. But once a quorum has saved something
 /// of this owner's, every quorum that answers a later bid has one that knows it, unless disks have gone back.
-void Proposer::on_disowned(NodeId from, Time now) {
+/// It also has one with what the owner has read, which may be another. So the two denials don't add up.
+void Proposer::on_disowned(NodeId from, bool lacks_read, Time now) {
   if (!campaigning_) {
     count_dissent(from, now);
   } else if (owned_) {
-    if (!contains(disowners_, from)) disowners_.push_back(from);
-    if (placement().has_quorum([&](NodeId node) { return contains(disowners_, node); })) stop_for_loss();
+    std::vector<NodeId>& deniers = lacks_read ? lackers_ : disowners_;
+    if (!contains(deniers, from)) deniers.push_back(from);
+    if (placement().has_quorum([&](NodeId node) { return contains(deniers, node); })) stop_for_loss();
   }
 }
 
@@ -126,6 +128,7 @@ void Proposer::campaign(Time now) {
   voters_.clear();
   dissenters_.clear();
   disowners_.clear();
+  lackers_.clear();
   incarnations_ = {};
   campaigning_ = true;
   backing_off_ = false;

@@ -82,7 +82,7 @@ class Proposer {
   /// Only while it holds an epoch. It must call `wake_at` for whatever is still due.
   virtual void on_deadline(Time now) = 0;
 
-  void on_disowned(NodeId from, Time now);
+  void on_disowned(NodeId from, bool lacks_read, Time now);
   bool has_heard_quorum() const;
   void note_predecessor(NodeId from, const Reply& reply);
   std::optional<Epoch> next_survey() const;
@@ -105,6 +105,7 @@ class Proposer {
       generations_;                ///< The greatest that each has promised, by its word to an opener.
   bool surveying_ = false;         ///< `epoch_` is from `next_survey`, and isn't meant to win.
   std::vector<NodeId> disowners_;  ///< They know nothing of this owner, by their answers to its present bid.
+  std::vector<NodeId> lackers_;    ///< They know it, but lack what it has read.
   Incarnations incarnations_;      ///< From the replies in this epoch.
   std::vector<NodeId> voters_;
   std::vector<NodeId> dissenters_;  ///< By their last answer in this epoch.

@@ -300,7 +300,7 @@ class Service::State {
       repair.on_copy(from, *replica, copy, {.may_truncate = may_truncate});
     if (replica->mark_at(replica->end()) != end) take_resumption(*replica, copy.summary, skips);
     if (keeps_tail) rejoin.stop_voting(*replica);
-    if (rejoin.accepts_losses(replica->id)) take_cursors(*replica, copy.summary);
+    take_cursors(*replica, copy.summary);
     rejoin.advance(*replica);
   }
   void dispatch(NodeId from, const PeerMessage& message) {
@@ -514,6 +514,21 @@ class Service::State {
     if (!std::exchange(store.node().knows_all_streams, true)) store.save_node();
   }
 
+  bool is_full() { return store.journal().bytes() >= host.journal_room(); }
+
+  static Progress furthest_read(const Summary& other) {
+    return std::max(other.released, other.cursor ? other.cursor->cursor.progress : Progress{});
+  }
+
+  /// A cursor passes only with its rounds. Or the replica might yet copy another history's, which it would
+  /// hide. A full disk must hear of releases to make room.
+  bool must_copy_first(const Replica& replica, const Summary& other) {
+    if (other.commit.index <= replica.commit()) return false;
+    const Round committed = replica.checkpoint_at(replica.commit()).position().round;
+    return rejoin.accepts_losses(replica.id) ||
+           (furthest_read(other).position.round > committed && !is_full());
+  }
+
   /// Returns whether a promise or the cursor has grown.
   bool take_progress(Replica& replica, const Summary& other) {
     Votes& votes = replica.votes;
@@ -528,12 +543,11 @@ class Service::State {
     if (replica.holds(other.commit)) store.commit(replica, other.commit.index);
     if (replica.commit() >= replica.peers_commit.first)
       replica.peers_commit = {other.commit.index, host.now()};
-    // It may yet copy another history's log, whose rounds this cursor would hide.
-    const bool accepts_losses = rejoin.accepts_losses(replica.id);
-    if (accepts_losses && other.commit.index > replica.commit()) return grew;
+    if (must_copy_first(replica, other)) return grew;
     if (other.cursor) {
       SavedCursor lesser = other.cursor->cursor;
       // One that is behind a release is out of date, or from another history: no match for one that isn't.
+      const bool accepts_losses = rejoin.accepts_losses(replica.id);
       const bool goes_back =
           lesser.progress < votes.released && votes.released <= votes.cursor.cursor.progress;
       if ((!goes_back || accepts_losses) && raise(votes.cursor.version, other.cursor->version))
@@ -544,10 +558,9 @@ class Service::State {
         raise(votes.cursor.version.sequence, votes.cursor.version.sequence + 1);
       }
     }
-    if (has_read_same_rounds(replica, other) || store.journal().bytes() >= host.journal_room()) {
+    if (has_read_same_rounds(replica, other) || is_full()) {
       store.trust_releases(replica, other.released);
-    } else if (std::max(other.released, other.cursor ? other.cursor->cursor.progress : Progress{}) >
-               votes.released) {
+    } else if (furthest_read(other) > votes.released) {
       store.doubt_releases(replica);
     }
     store.release(replica, other.released);
@@ -560,7 +573,10 @@ class Service::State {
     std::vector<Summary> others = rejoin.answers(replica);
     others.push_back(source);
     for (const Summary& other : others) {
-      if (!replica.contradicts(other) && take_progress(replica, other)) store.save_state(replica);
+      if (replica.contradicts(other) || !rejoin.heeds(replica, other) || !take_progress(replica, other))
+        continue;
+      store.save_state(replica);
+      store.note_change(replica);
     }
   }
 

@@ -476,6 +476,11 @@ void Rejoin::advance(Replica& replica) {
   const bool by_voters = has_enough_voters(replica, attempt);
   attempt.is_copying = best != nullptr && by_voters;
   if (best != nullptr) return repair_.request(replica, source);
+  // Only answers from after a release can show that its cursor is lost, and it may have come with the copy.
+  if (std::max(votes.cursor.cursor.progress, attempt.released) < votes.released) {
+    ask_afresh(replica, attempt);
+    return advance(replica);
+  }
 
   const Checkpoint end = replica.checkpoint_at(replica.end());
   const auto is_past_end = [&] {

@@ -109,7 +109,7 @@ struct Voter {
     CursorCopy& copy = replica.votes.cursor;
     if (auto denial = promise(copy.promised, copy.version.epoch, claim.epoch, claim.is_opening))
       return *denial;
-    if (!replica.reaches(claim.read)) return {NotHere{claim.epoch}, true};
+    if (!replica.reaches(claim.read)) return {NotHere{claim.epoch, /*lacks_read=*/true}, true};
     const Mark read = replica.mark_covering(copy.cursor.progress.position.round);
     return {CursorClaimed{claim.epoch, copy.version, copy.cursor, read}};
   }
@@ -118,7 +118,7 @@ struct Voter {
     CursorCopy& copy = replica.votes.cursor;
     if (save.cursor.state.size() > kMaxCursorBytes) return {};
     if (auto denial = promise(copy.promised, copy.version.epoch, save.version.epoch)) return *denial;
-    if (!replica.reaches(save.read)) return {NotHere{save.version.epoch}, true};
+    if (!replica.reaches(save.read)) return {NotHere{save.version.epoch, /*lacks_read=*/true}, true};
     if (save.version > copy.version) {
       copy = {save.version.epoch, save.version, save.cursor};
       store.save_state(replica);

@@ -121,6 +121,25 @@ TEST_F(Restore, AConsumerThatReadFromTheFastestReplicaIsToldOfNoLoss) {
   EXPECT_TRUE(consumer.proposer.all_saved());
 }
 
+TEST_F(Restore, OneReplicaThatMissedItsOpeningAndOneThatLagsTellAConsumerOfNoLoss) {
+  world.cuts = {{0, 1}, {1, 0}, {0, 2}, {2, 0}, {1, 2}, {2, 1}};
+  cut_off_clients(1);
+  Survivor<CursorWriter> consumer(cluster, stream);
+  world.cuts.erase({kFirstClient, 1});
+  cut_off_clients(2);
+  ASSERT_TRUE(append(7));
+  consumer.proposer.note_read(producer->writer.end().mark);
+  producer.reset();
+  world.cuts.erase({kFirstClient, 2});
+  cut_off_clients(0);
+  consumer.proposer.save({{{7, 1}, 7}}, world.now());
+  consumer.run_for(3s);
+  world.cuts.clear();
+  consumer.run_for(3s);
+  EXPECT_FALSE(consumer.proposer.superseded());
+  EXPECT_TRUE(consumer.proposer.all_saved());
+}
+
 /// Nodes 0 and 1 go back unnoticed and resume, while node 2 is away with a log that is trimmed past their
 /// end.
 class BriefRollback : public Restore {
@@ -361,6 +380,26 @@ TEST_F(TwoHistories, AReplicaThatHasYieldedVotesOnlyWithTheKeptCursor) {
   accept_losses();
   ASSERT_TRUE(world.run_until(5s, [&] { return !view(0).catching_up; }));
   EXPECT_EQ(nodes[0].service->cursor(stream).progress.position.round, 14U);
+}
+
+TEST_F(TwoHistories, AReplicaThatStoppedBeforeItCaughtUpBringsNoCursorOfRoundsThatItLacks) {
+  nodes[2].crash();
+  write(8, 7);
+  ASSERT_TRUE(confirm(56));
+  world.run_for(1s);
+  nodes[1].crash();
+  nodes[2].start();
+  world.run_for(300ms);
+  ASSERT_EQ(view(2).end.round, 7U);
+  restore(backup);
+  write(9, 7);
+  node_2_returns();
+  world.run_for(3s);
+  for (const NodeId node : {0, 1, 2}) {
+    EXPECT_EQ(view(node).committed.round, 70U);
+    EXPECT_EQ(view(node).first_round, 0U);
+    EXPECT_EQ(nodes[node].service->cursor(stream).progress, Progress{});
+  }
 }
 
 TEST_F(TwoHistories, NoReplicaServesAConsumerOfTheOtherHistory) {
