@@ -1,12 +1,13 @@
-# Weights that decide, far from a graph's joining weight, are flattened
+# A thin seam of heavy edges was flattened
 
-**Found by:** the model that made [the joining weight](bug-a_tail_of_heavy_weights_flattens_no_light_ones.md), in its random graphs.
+**Found by:** the model that made [an earlier fit](bug-a_tail_of_heavy_weights_flattens_no_light_ones.md), in its random graphs.
 
-**How it showed:** Two of about 480 graphs had about 17 times PyMatching's errors, as in 0.2.0. In one, a seam of weights 2 to 15 crossed a bulk of chances near ½. In the other, scattered light
-edges lay beside two kinds of forbidden ones.
+**How it showed:** A seam of weights 2 to 15 crossed a bulk of chances near ½. It made 5,589 errors, as in 0.2.0, where PyMatching makes 2,100.
 
-**Cause:** The decoder's weights span 50 to 1, and a graph in any unit doesn't say which part of a wider range decides.
+**Cause:** The bulk set the scale, though it decides nothing. So the seam's edges all lay past the range.
 
-**Not fixed.** Other shares and limits only move the loss to other graphs. The cheapest logical path would tell, but a check matrix needn't name its logical operators.
+**Fix:** [The scale comes from the code's threshold](bug-a_good_code_beside_a_noisy_one_keeps_its_ratios.md), which the seam sets. That gives 2,175 errors.
 
-**Script:** `tests/bugs/open/a_heavy_seam_keeps_its_ratios.py`.
+**Test:** `tests/test_python_graphs.py`: the test of this name, and that on a torus, seen failing without the fix.
+
+**Wrong at first:** Logical paths seemed of no use, since a check matrix needn't name its logical operators. But the sides of its boundary show them.

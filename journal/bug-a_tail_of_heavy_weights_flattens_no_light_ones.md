@@ -18,6 +18,8 @@ to 150 times, around a random middle. The unit is set so that PyMatching fails a
 
 **Test:** `tests/test_python_graphs.py`: the test of this name, seen failing without the fix.
 
-**Cost:** Those five graphs, by up to twice the errors. A graph's edges are sorted once before it is compiled. [Some graphs are still fitted badly](bug-a_heavy_seam_keeps_its_ratios.md).
+**Cost:** Those five graphs, by up to twice the errors. A graph's edges are sorted once before it is compiled. [Some graphs were still fitted badly](bug-a_heavy_seam_keeps_its_ratios.md).
 
 **What lost,** on the first 478, where the fix has 1.11: the median with a cap (1.17), shares of 75% and 85% (1.12 to 1.14), and a smooth squeeze in place of the cap (1.13).
+
+**Replaced** by [the threshold weight](bug-a_good_code_beside_a_noisy_one_keeps_its_ratios.md).

@@ -20,3 +20,5 @@ the light edges need only weights up to 10, against 100. If 95% of their nodes a
 
 **What lost:** Taking all scattered light edges for erasures made up to 24 times the errors where edges are forbidden at random. Forbidding the heavy edges
 served both kinds, but sent most shots with soft erasures to the last resort: about 50 times slower, with gaps of 0.
+
+**Replaced** by [the threshold weight](bug-a_good_code_beside_a_noisy_one_keeps_its_ratios.md).

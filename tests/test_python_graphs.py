@@ -1,6 +1,7 @@
 """Graphs that are built or edited in Python keep their weights and their observables."""
 
 import math
+import pickle
 import random
 
 import numpy as np
@@ -188,6 +189,101 @@ def test_heavy_marks_make_no_erasure_costly(marked):
     weights = np.random.default_rng(2).choice([0, 3.8, 85], 593, p=[0.08, 0.92 - marked, marked])
     ours, theirs = errors_of_both(checks, faults, weights)
     assert ours <= 1.4 * theirs + 20
+
+
+def planar_code(d):
+    """Its checks, and how far each edge lies from the side that the first d reach."""
+    line = np.eye(d - 1, d) + np.eye(d - 1, d, 1)
+    checks = np.hstack([np.kron(line, np.eye(d)), np.kron(np.eye(d - 1), line.T)]).astype(np.uint8)
+    return checks, np.r_[np.arange(d * d) // d, np.arange((d - 1) ** 2) // (d - 1) + 0.5]
+
+
+def errors_in_draws(checks, faults, draw_weights, *, names_faults=True):
+    """Seamgrid's and PyMatching's, for ten draws of log-odds."""
+    errors, options = np.zeros(2, int), {"faults_matrix": faults} if names_faults else {}
+    for draw in map(np.random.default_rng, range(10)):
+        weights = draw_weights(draw)
+        flips = (draw.random((3000, len(weights))) < 1 / (1 + np.exp(weights))).astype(np.float32)
+        events, truth = (flips @ checks.T % 2).astype(np.uint8), flips @ faults.T % 2
+        for index, module in enumerate((sg, pymatching)):
+            found = module.Matching.from_check_matrix(checks, weights, **options).decode_batch(events)
+            errors[index] += ((found if names_faults else found @ faults.T % 2) != truth).sum()
+    return errors
+
+
+@pytest.mark.parametrize("names_faults", [True, False])
+def test_a_good_code_beside_a_noisy_one_keeps_its_ratios(names_faults):
+    checks = np.zeros((170, 192), np.uint8)
+    checks[:20, :41], checks[20:, 41:] = planar_code(5)[0], np.eye(150, 151) + np.eye(150, 151, 1)
+
+    def draw_weights(draw):
+        chances = np.r_[10 ** draw.uniform(-3, -0.7, 41), np.full(151, 0.4)]
+        return np.log(1 / np.where(draw.random(192) < 0.05, 0.5, chances) - 1)
+
+    faults = (np.arange(192) < 5).astype(np.uint8)[None]
+    ours, theirs = errors_in_draws(checks, faults, draw_weights, names_faults=names_faults)
+    assert ours <= 1.5 * theirs + 20
+
+
+@pytest.mark.parametrize("names_faults", [True, False])
+@pytest.mark.parametrize("bulk", [0.007, 0.4])
+def test_a_heavy_seam_keeps_its_ratios(bulk, names_faults):
+    checks, row = planar_code(11)
+
+    def draw_weights(draw):
+        return np.where(abs(row - 5.5) < 1, 2 * 7.5 ** draw.random(row.size), bulk)
+
+    faults = (row == 0).astype(np.uint8)[None]
+    ours, theirs = errors_in_draws(checks, faults, draw_weights, names_faults=names_faults)
+    assert ours <= 1.4 * theirs + 20
+
+
+def test_a_heavy_seam_on_a_torus_keeps_its_ratios_for_the_observable_that_crosses_it():
+    ring = np.eye(9) + np.roll(np.eye(9), 1, axis=0)
+    checks = np.hstack([np.kron(ring, np.eye(9)), np.kron(np.eye(9), ring)]).astype(np.uint8)
+    row = np.r_[np.arange(81) // 9, np.arange(81) // 9 - 0.5]
+
+    def draw_weights(draw):
+        return np.where(abs(row - 4.5) < 1, 2 * 7.5 ** draw.random(row.size), 0.007)
+
+    ours, theirs = errors_in_draws(checks, (row == 0).astype(np.uint8)[None], draw_weights)
+    assert ours <= 1.4 * theirs + 20
+
+
+def test_edges_that_happen_beside_a_noisy_seam_need_no_last_resort():
+    """Its gaps would be 0."""
+    checks, row = planar_code(9)
+    weights = np.where((row % 1 == 0) & (np.arange(row.size) % 9 == 4), 1.5, 6)
+    weights[-1] = 1e6
+    decoder = sg.Decoder(checks, weights, faults_matrix=(row == 0)[None])
+    assert (decoder.decode_batch(checks.T[:-1], return_gaps=True)[1] > 0).all()
+
+
+@pytest.mark.parametrize("weights", [[1], [7.3], [1, 2], [0.3, 3, 3, 13], [0, 2, 3, -5]])
+def test_close_weights_give_the_model_that_the_second_release_stored(weights):
+    weights = np.resize(np.array(weights, float), 120).tolist()
+    scale = math.log(99) / float(np.median(np.abs([weight for weight in weights if weight])))
+    graph, lines = sg.Decoder(), []
+    for node, weight in enumerate(weights):
+        graph.add_edge(node, node + 1, 0, weight)
+        lines.append(f"error({1 / (1 + math.exp(scale * weight))!r}) D{node} D{node + 1} L0")
+    assert pickle.dumps(graph.model) == pickle.dumps(sg.Model.from_detector_error_model("\n".join(lines)))
+
+
+def test_the_largest_float_is_a_heavy_weight():
+    decoder = sg.Decoder(np.eye(4, 5) + np.eye(4, 5, 1), [1.79e308, 1.79e308, 1, 0, 5])
+    assert decoder.decode([0, 1, 0, 0]).tolist() == [0, 0, 1, 1, 1]
+
+
+def test_the_order_of_its_edges_changes_no_graphs_model():
+    checks, row = planar_code(7)
+    draw = np.random.default_rng(1)
+    weights, faults = 1000 ** draw.random(row.size), (row == 0)[None]
+    models = {
+        pickle.dumps(sg.Decoder(checks[:, order], weights[order], faults_matrix=faults[:, order]).model)
+        for order in (draw.permutation(row.size) for _ in range(5))
+    }
+    assert len(models) == 1
 
 
 def test_a_doubtful_leap_keeps_signs_and_far_heavier_marks():

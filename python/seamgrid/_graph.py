@@ -282,16 +282,16 @@ class DecodableGraph:
         return (np.bincount(np.array(faults, int), minlength=self.num_fault_ids) % 2).astype(np.uint8)
 
     def _error_model_lines(self) -> Iterator[str]:
-        log_odds = (
-            float if self.origin else to_log_odds({key: edge.weight for key, edge in self.edges.items()})
-        )
+        log_odds = {key: edge.weight for key, edge in self.edges.items()}
+        if not self.origin:
+            log_odds = to_log_odds(log_odds, {key: edge.fault_ids for key, edge in self.edges.items()})
         for node, place in self.origin.coordinates.items() if self.origin else ():
             if place:
                 yield f"detector({', '.join(map(repr, place))}) D{node}"
         if self.origin and self.origin.constant_faults and self.has_observables:
             yield "error(1) " + " ".join(f"L{fault}" for fault in self.origin.constant_faults)
         for key, edge in self.edges.items():
-            chance = _probability(min(max(log_odds(edge.weight), _WEIGHT_RANGE[0]), _WEIGHT_RANGE[1]))
+            chance = _probability(min(max(log_odds[key], _WEIGHT_RANGE[0]), _WEIGHT_RANGE[1]))
             chance = 1 if edge.error_probability == 1 and edge.weight == -math.inf else chance
             targets = [f"D{node}" for node in key if node != BOUNDARY]
             targets += [f"L{fault}" for fault in edge.fault_ids if self.has_observables]
