@@ -7,8 +7,10 @@ the job was extended again, it replaced the lost run's counts without a word, an
 
 **Cause:** Runs were matched by their number alone.
 
-**Fix:** Their seeds must agree too. Otherwise the fetch is refused, and names the run that only the directory has.
+**Fix:** `run.json` keeps each run's tag, which must agree. Where 0.2.0 fetched it, the seed must. Otherwise the fetch is refused, and names the run that only the directory has.
 
 **Test:** `test_a_fetch_replaces_no_run_that_a_restore_took_back`.
 
-**Cost:** A fetch reads the plan of each run that it has fetched before.
+**What failed:** Comparing seeds alone. A model that wrote none of the code, testing the fix, gave both runs one seed.
+
+**Cost:** A fetch reads the plan of each run that 0.2.0 fetched.

@@ -4,13 +4,16 @@ import shutil
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
+
 from harness import Cluster
 from jobs import Job
 from sweeping import SMALL, Sweep
 
 
+@pytest.mark.parametrize("seed", [111, 222])
 def test_a_fetch_replaces_no_run_that_a_restore_took_back(
-    make_cluster: Callable[..., Cluster], tmp_path: Path
+    make_cluster: Callable[..., Cluster], tmp_path: Path, seed: int
 ) -> None:
     def sweep(shots: int, seed: int) -> Sweep:
         return Sweep(tmp_path / "sweep", {**SMALL, "max_shots": shots}, seed=seed)
@@ -39,5 +42,5 @@ def test_a_fetch_replaces_no_run_that_a_restore_took_back(
     backup.rename(node)
     cluster.up()
     assert_kept()
-    extend(3000, 222)
+    extend(3000, seed)
     assert_kept()

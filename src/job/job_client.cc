@@ -181,10 +181,14 @@ Json JobClient::fetch(const std::string& id, const Path& path) {
   const uint32_t last = job.number_of(job.current());
   if (!std::ranges::all_of(known, [&](const Json& run) { return run.value("job", "") == id; }))
     throw Error("{} holds other results than job {}'s; choose another --out", path.string(), id);
+  // A run's number comes again after a restore, and so may its seed. Release 0.2.0 saved no tag.
+  const auto is_same_run = [&](const Json& fetched, const JobRun& run) {
+    return fetched.contains("tag")
+               ? fetched.at("tag") == std::to_string(run.tag)
+               : fetched.at("seed") == Json::parse(read_plan(run, reader()).record).at("seed");
+  };
   for (size_t i = 0; i < known.size(); ++i) {
-    // A run's number comes again after a restore, and only with the same seed has it the same shots.
-    if (i < last && known[i].at("seed") == Json::parse(read_plan(job.runs[i], reader()).record).at("seed"))
-      continue;
+    if (i < last && is_same_run(known[i], job.runs[i])) continue;
     throw Error(
         "{} holds a run {} that job {} no longer has, as after a restore; keep it, and choose another --out",
         path.string(), i + 1, id);
@@ -198,8 +202,9 @@ Json JobClient::fetch(const std::string& id, const Path& path) {
     if (number > known.size()) {
       const JobPlan plan = read_plan(run, reader());
       Json record = Json::parse(plan.record);
-      record.update(
-          {{"job", id}, {"started", time_json(run.started_ms != 0 ? run.started_ms : run.submitted_ms)}});
+      record.update({{"job", id},
+                     {"tag", std::to_string(run.tag)},
+                     {"started", time_json(run.started_ms != 0 ? run.started_ms : run.submitted_ms)}});
       if (number == 1) out.replace_tallies(results.tallies, latest.tallies);  // It creates run.json.
       out.add_run(record, plan.workload);
     }
