@@ -249,7 +249,8 @@ def test_a_terminated_worker_saves_every_append_that_returned(make_cluster):
     assert run_script(script, cluster.file, str(cluster.node(0)["pid"])).stdout == f"{-signal.SIGTERM} 0\n"
 
 
-def test_a_workers_own_handler_of_sigterm_ends_no_saving(make_cluster):
+@pytest.mark.parametrize("saves_in", ["exit", "with"])
+def test_a_workers_own_handler_of_sigterm_ends_no_saving(make_cluster, saves_in):
     script = """
         import multiprocessing, numpy as np, os, seamgrid as sg, signal, sys
 
@@ -265,6 +266,9 @@ def test_a_workers_own_handler_of_sigterm_ends_no_saving(make_cluster):
             is_paused.wait()
             producer.append_shots(np.ones((1000, 1), bool))
             has_appended.value = True
+            if sys.argv[3] == "with":
+                with producer:
+                    pass
 
         worker = context.Process(target=work)
         worker.start()
@@ -281,8 +285,34 @@ def test_a_workers_own_handler_of_sigterm_ends_no_saving(make_cluster):
         print(sg.Cluster(sys.argv[1]).open_producer("handled", model).position.shot)
     """
     cluster = make_cluster(1, "--units", 1)
-    done = run_script(script, cluster.file, cluster.node(0)["pid"])
+    done = run_script(script, cluster.file, cluster.node(0)["pid"], saves_in)
     assert (done.stdout, "aren't saved" in done.stderr) == ("1000\n", False)
+
+
+def test_a_terminated_worker_still_makes_room_by_reading(make_cluster):
+    script = """
+        import multiprocessing, numpy as np, os, seamgrid as sg, signal, sys
+
+        model = sg.Model.from_detector_error_model("\\n".join(f"error(0.1) D{i}" for i in range(48)))
+        shots = np.random.default_rng(1).random((150_000, 48)) < 0.3
+
+        def work():
+            cluster = sg.Cluster(sys.argv[1])
+            producer = cluster.open_producer("own", model, when_full="raise")
+            consumer = cluster.open_consumer("own")
+            producer.append_shots(shots)
+            os.kill(os.getpid(), signal.SIGTERM)
+            while True:
+                consumer.confirm(consumer.read_shots())
+
+        worker = multiprocessing.get_context("fork").Process(target=work)
+        worker.start()
+        worker.join()
+        print(sg.Cluster(sys.argv[1]).open_producer("own", model).position.shot)
+    """
+    cluster = make_cluster(1, "--units", 1)
+    cluster.run("user", "limit", "default", "--unread_mib", 2)
+    assert run_script(script, cluster.file).stdout == "150000\n"
 
 
 def test_the_position_is_after_a_seal_that_timed_out(cluster):

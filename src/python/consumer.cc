@@ -10,7 +10,6 @@
 #include "offline/shot_tracker.h"
 #include "offline/stream_gaps.h"
 #include "python/streams.h"
-#include "python/termination.h"
 #include "rounds/samples/bits.h"
 
 namespace seamgrid {
@@ -175,7 +174,6 @@ class PartConsumer {
       state.insert(state.end(), part.begin(), part.end());
     }
     stream.confirm({receipt.end, std::move(state)}, /*is_bare=*/receipt.header.size() == 0);
-    halt_if_terminated();
   }
 
  private:

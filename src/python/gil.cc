@@ -35,6 +35,10 @@ GilReleased::GilReleased() : state_(PyEval_SaveThread()) { released = state_; }
 
 GilReleased::~GilReleased() { take_gil(state_); }
 
+Saving::Saving() : heeded_only_ctrl_c_(std::exchange(heeds_only_ctrl_c, saves_streams_on_sigterm())) {}
+
+Saving::~Saving() { heeds_only_ctrl_c = heeded_only_ctrl_c_; }
+
 void check_interrupt() {
   const Time now = Clock::now();
   if (released == nullptr || now < next_check) return;
@@ -50,13 +54,10 @@ void check_interrupt() {
 
 void wait_without_raising(const std::function<void()>& wait) noexcept {
   const nanobind::error_scope exception_under_way;
-  // A worker saves when it is terminated, even if the program's own handler raises.
-  const bool before = std::exchange(heeds_only_ctrl_c, saves_streams_on_sigterm());
   {
-    const GilReleased released;
+    const Saving saving;
     wait();
   }
-  heeds_only_ctrl_c = before;
   if (PyErr_Occurred() == nullptr) return;
   if (PyErr_ExceptionMatches(PyExc_KeyboardInterrupt) == 0) return PyErr_WriteUnraisable(nullptr);
   PyErr_Clear();

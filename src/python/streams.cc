@@ -12,13 +12,16 @@ void save_streams(const std::vector<std::shared_ptr<StreamHandle>>& streams, boo
     for (const auto& stream : streams) stream->save_or_report();
   };
   if (already_raising) return wait_without_raising(report_all);
-  const GilReleased released;
-  try {
-    for (const auto& stream : streams) stream->save();
-  } catch (...) {
-    report_all();  // The exception names one stream at most.
-    throw;
+  {
+    const Saving saving;
+    try {
+      for (const auto& stream : streams) stream->save();
+    } catch (...) {
+      report_all();  // The exception names one stream at most.
+      throw;
+    }
   }
+  if (PyErr_Occurred() != nullptr) throw Interrupted();
 }
 
 void bind_streams(nb::module_& module) {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "client/client.h"
+#include "python/gil.h"
 
 namespace seamgrid {
 namespace {
@@ -48,7 +49,10 @@ void save_streams_on_sigterm() {
 bool saves_streams_on_sigterm() { return saving_process == getpid(); }
 
 void halt_if_terminated() {
-  if (const pid_t ending = ending_process; ending != 0 && ending == getpid()) ending_process.wait(ending);
+  const pid_t ending = ending_process;
+  if (ending == 0 || ending != getpid()) return;
+  const GilReleased released;  // Another thread's reading may make room for what is being saved.
+  ending_process.wait(ending);
 }
 
 void take_over_sigterm() { std::signal(SIGTERM, on_sigterm); }

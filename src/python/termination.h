@@ -12,8 +12,8 @@ void take_over_sigterm();
 /// Native code that puts back the default action removes that handler. Call this before taking anything that
 /// must be saved.
 void keep_saving_on_sigterm();
-/// Call this after taking it. If the saving has begun, it may be left out, so this waits for the process to
-/// end.
+/// Call this with the GIL, after taking rounds. If the saving has begun, they may be left out, so this waits
+/// for the process to end.
 void halt_if_terminated();
 
 }  // namespace seamgrid
