@@ -6,7 +6,7 @@
 other nodes elsewhere. [An earlier fix](bug-deleting_in_a_copy_elsewhere_spares_the_live_cluster.md) compared only the node's own address. So it
 started, and went by the addresses in its catalog: `stream delete` on the drill deleted the live stream.
 
-**Fix:** A node also waits if its directory has half or more of the ids that it shares with the file at other addresses. Fewer may be ids that were used
+**Fix:** A node also waits if its directory has half or more of the file's nodes at other addresses. Fewer may be ids that were used
 again, so it asks those nodes, at the directory's addresses, and waits if they have removed it. As before, it goes on once the file's nodes show that the
 directory is merely old, or another cluster's.
 

@@ -11,6 +11,6 @@ the catalog without being members, so their answers are alike.
 **Test:** `test_an_old_cluster_file_puts_no_removed_machine_in_a_members_place`, which fails without the fix, and `Recovery.PutsNoRemovedMachineInAMembersPlace`. The newcomer in
 `Recovery.RebuildsASoundCatalogOnlyIfAStreamWaitsForAMachineThatWasReplaced` now gives its id, as this release's nodes do.
 
-**Cost:** A field is appended to the catalog and its metadata. A machine whose id had also been removed before a backup no longer stands in for another after the restore; that takes an unused id.
+**What failed:** Going by the id alone. A model that wrote none of the code, testing the fix, showed [two bugs](bug-a_machine_removed_before_the_upgrade_swaps_no_member.md) of that.
 
-**What is left:** A removal is unknown if a node of 0.2.0 made it, or rewrote the metadata later. It can still happen if that machine was then upgraded, and runs.
+**Cost:** A field is appended to the catalog and its metadata.

@@ -110,6 +110,33 @@ def test_a_backup_at_its_own_address_reaches_no_cluster_that_its_file_has_elsewh
     assert "kept" in cluster.run("stream", "list").stdout
 
 
+def test_a_node_starts_with_an_old_file_that_has_one_of_three_ids_elsewhere(cluster: Cluster) -> None:
+    old_file = shutil.copy(cluster.file, cluster.directory / "old.toml")
+    cluster.kill(1)
+    bring_in(cluster, 3, "replace", 1)
+    cluster.kill(2)
+    shutil.rmtree(cluster.directory / "node1")
+    bring_in(cluster, 1, "replace", 2)
+    cluster.kill(0)
+    words = [
+        PROGRAM,
+        "node",
+        "--cluster",
+        old_file,
+        "--id",
+        0,
+        "--dir",
+        cluster.directory / "node0",
+        "--units",
+        1,
+    ]
+    with subprocess.Popen([str(word) for word in words]) as node:
+        try:
+            wait_until(lambda: cluster.node(0)["state"] == "serving")
+        finally:
+            node.kill()
+
+
 def test_a_former_machines_disk_serves_the_one_with_its_id(cluster: Cluster) -> None:
     save_a_shot(sg.Cluster(cluster.file).open_producer("earlier", model(0)))
     cluster.down()

@@ -56,14 +56,13 @@ void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId
   const auto is_in_place = [&](const Member& each) {
     return own.members.contains(each.id) && !is_listed_elsewhere(each, own.members);
   };
-  const size_t in_place = std::ranges::count_if(cluster.nodes, is_in_place);
   if (is_member && is_in_place(node)) {
     // An id may have been used again elsewhere, since the directory or the file was made. Most ids haven't.
     std::map<NodeId, Member> moved;
     for (const Member& each : cluster.nodes) {
       if (is_listed_elsewhere(each, own.members)) moved.emplace(each.id, own.members.at(each.id));
     }
-    if (in_place > moved.size() && !has_been_removed(own, moved, cluster, self)) return;
+    if (2 * moved.size() < cluster.nodes.size() && !has_been_removed(own, moved, cluster, self)) return;
     spdlog::error(
         "this directory has nodes {} at other addresses than the cluster file, so the node serves nothing "
         "unless the file's other nodes know better. A backup needs its old addresses. If the file is old, "
@@ -71,7 +70,7 @@ void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId
         fmt::join(moved | std::views::keys, ", "));
   } else {
     // A catalog has no address for a machine that has left, or has yet to come.
-    if (!is_member && in_place != 0) return;
+    if (!is_member && std::ranges::any_of(cluster.nodes, is_in_place)) return;
     spdlog::error(
         "this directory is that of node {} {}, not at {}, so the node serves nothing unless the cluster "
         "file's other nodes know better. A backup needs its old addresses. To move one node, use `seamgrid "

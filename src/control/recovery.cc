@@ -98,9 +98,13 @@ std::map<NodeId, Answer<NodeStatus>> newcomers(const Administration& cluster, co
   return cluster.client().ask_all<NodeStatus>(unknown, AskStatus{}, kStatusTimeout);
 }
 
-/// If the catalog has seen it go, it is the cluster file that is old.
-bool may_be_later_than(const Catalog& catalog, NodeId id) {
-  return !catalog.members.contains(id) && !catalog.has_removed(id);
+/// If the machine has left, it is the cluster file that is old. Release 0.2.0 recorded no removals, but a
+/// former voter keeps etcd's data. One that has no catalog at all shows no past, and its id may have been
+/// used again.
+bool may_be_later_than(const Catalog& catalog, NodeId id, const NodeStatus& node) {
+  if (catalog.members.contains(id)) return false;
+  if (node.catalog.revision == 0) return true;
+  return !catalog.has_removed(id) && (!node.etcd.has_data || node.catalog.members.contains(id));
 }
 
 /// Every disk may be from before machines were changed. A newcomer then takes the place of a machine that is
@@ -109,7 +113,7 @@ std::map<NodeId, NodeId> replacements(const ClusterFile& file, const ClusterStat
   const std::vector<NodeId> gone = silent_and_unnamed(file, status);
   std::map<NodeId, NodeId> successors;
   for (const auto& [id, node] : status.nodes) {
-    if (may_be_later_than(status.catalog, id) && successors.size() < gone.size())
+    if (node.reply && may_be_later_than(status.catalog, id, *node.reply) && successors.size() < gone.size())
       successors.emplace(gone[successors.size()], id);
   }
   return successors;
@@ -314,9 +318,10 @@ bool awaits_unnamed_machine(const ClusterFile& file, const ClusterStatus& status
 bool awaits_replaced_machine(const ClusterFile& file, const ClusterStatus& status,
                              std::map<NodeId, Answer<NodeStatus>> unknown) {
   refuse_other_nodes_answers(unknown);
-  // Release 0.2.0, which doesn't give its id, recorded no removals, and nobody upgrades a removed machine.
+  // One that still runs release 0.2.0, which doesn't give its id, was left out of the upgrade.
   const auto is_successor = [&](const auto& node) {
-    return node.second.reply && node.second.reply->node && may_be_later_than(status.catalog, node.first);
+    return node.second.reply && node.second.reply->node &&
+           may_be_later_than(status.catalog, node.first, *node.second.reply);
   };
   return std::ranges::any_of(unknown, is_successor) && awaits_unnamed_machine(file, status);
 }

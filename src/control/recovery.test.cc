@@ -159,6 +159,14 @@ TEST(Recovery, PutsNoRemovedMachineInAMembersPlace) {
   EXPECT_TRUE(awaits_replaced_machine(file, status, unknown));
   EXPECT_FALSE(keeps_the_member(status));
   status.catalog.former_members = {3};
+  EXPECT_FALSE(keeps_the_member(status)) << "with an empty disk it may be a later machine with that id";
+  unknown[3].reply->catalog = status.nodes[0].reply->catalog;
+  EXPECT_FALSE(awaits_replaced_machine(file, status, unknown));
+  EXPECT_TRUE(keeps_the_member(status));
+
+  status.catalog.former_members.clear();  // As if release 0.2.0 had removed it.
+  EXPECT_TRUE(awaits_replaced_machine(file, status, unknown));
+  unknown[3].reply->etcd.has_data = true;
   EXPECT_FALSE(awaits_replaced_machine(file, status, unknown));
   EXPECT_TRUE(keeps_the_member(status));
 }
