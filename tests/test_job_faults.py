@@ -290,6 +290,7 @@ def test_cancel_waits_for_the_replicas_of_every_stream(
         # It also shows its progress every 10 s.
         said = next((line for line in cancel.stderr if "shots" not in line and "Starting" not in line), "")
         cluster.up()
+        cancel.stderr.read()  # A closed pipe could kill it at its next line.
     assert "a majority of each of its streams' replicas" in said
     assert cancel.returncode == 0
     assert job.shots()[0] >= before

@@ -55,8 +55,10 @@ def test_a_job_leaves_the_room_to_a_stream_that_was_opened_just_before(
         producer = client.open_producer("large", noisy_model(core=18_000))
         cluster.run("user", "limit", "default", "--streams", 100)
         time.sleep(1.5)
-    Job(cluster, Sweep(tmp_path / "later", {**SMALL, "max_shots": 1})).finish()
-    assert len(cluster.status()["streams"]) == 2
+    later = Job(cluster, Sweep(tmp_path / "later", {**SMALL, "max_shots": 1}))
+    later.finish()  # Its stream may outlast it by a moment.
+    others = [stream["name"] for stream in cluster.status()["streams"] if later.id not in stream["name"]]
+    assert sorted(others) == ["in the job's way", "large"]
     wait_until(lambda: job.show()["state"] == "queued")  # So that it holds no cores.
     producer.close()
     wait_until(lambda: job.show()["started"])

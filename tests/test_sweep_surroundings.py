@@ -75,21 +75,33 @@ def test_signals_that_come_together_are_one_request(tmp_path: Path, cluster_file
     assert json.loads((sweep.out / "tallies.json").read_text())["open_streams"] == []
 
 
+def checked(sweep: Sweep, cluster_file: Path) -> subprocess.CompletedProcess[str]:
+    """The first `--check` that reaches the cluster, which has only 2 s to answer each."""
+    tries = []
+
+    def reaches_it() -> bool:
+        tries.append(seamgrid("sweep", sweep.workload, "--check", "--cluster", cluster_file, check=False))
+        return "the cluster is unreachable" not in tries[-1].stderr
+
+    wait_until(reaches_it)
+    return tries[-1]
+
+
 def test_check_compares_the_models_with_the_users_limit(tmp_path: Path, cluster: Cluster) -> None:
     stream = {"user": "ada", "distance": 21, "p_bulk": [0.001, 0.002, 0.003, 0.004], "rounds_per_shot": 10}
     sweep = Sweep(tmp_path, {**stream, "max_shots": 5})
-    cluster.run("sweep", sweep.workload, "--check")
+    assert checked(sweep, cluster.file).returncode == 0
     cluster.run("user", "limit", "ada", "--model_mib", 1)
-    assert "--model_mib" in cluster.run("sweep", sweep.workload, "--check", check=False).stderr
+    assert "--model_mib" in checked(sweep, cluster.file).stderr
 
 
 def test_check_compares_the_windows_with_the_users_room(tmp_path: Path, cluster: Cluster) -> None:
     stream = {"user": "ada", "distance": 15, "p_bulk": 0.003, "rounds_per_shot": 45, "rate": 100}
     one, many = (Sweep(tmp_path / str(n), {**stream, "count": n}, seconds=2) for n in (1, 100))
-    cluster.run("sweep", many.workload, "--check")
+    assert checked(many, cluster.file).returncode == 0
     cluster.run("user", "limit", "ada", "--unread_mib", 1)
-    cluster.run("sweep", one.workload, "--check")
-    assert "--unread_mib" in cluster.run("sweep", many.workload, "--check", check=False).stderr
+    assert checked(one, cluster.file).returncode == 0
+    assert "--unread_mib" in checked(many, cluster.file).stderr
 
 
 @pytest.mark.parametrize(
@@ -116,14 +128,13 @@ def test_check_refuses_a_revoked_user_and_not_a_cluster_that_is_down(
 ) -> None:
     cluster = make_cluster(1, "--tls", "--units", 1)
     cluster.run("user", "add", "ada", "--out", tmp_path / "ada")
-    workload = Sweep(tmp_path, {**SMALL, "max_shots": 10}).workload
-    words = ("sweep", workload, "--check", "--cluster", tmp_path / "ada/cluster.toml")
-    seamgrid(*words)
+    sweep, file = Sweep(tmp_path, {**SMALL, "max_shots": 10}), tmp_path / "ada/cluster.toml"
+    assert checked(sweep, file).returncode == 0
     cluster.run("user", "revoke", "ada")
-    refused = seamgrid(*words, check=False)
+    refused = checked(sweep, file)
     assert (refused.returncode, "revoked" in refused.stderr) == (1, True)
     cluster.down()
-    assert "unreachable" in seamgrid(*words).stderr
+    assert "unreachable" in seamgrid("sweep", sweep.workload, "--check", "--cluster", file).stderr
 
 
 def test_a_detached_sweep_runs_without_standard_input(tmp_path: Path) -> None:

@@ -119,6 +119,10 @@ TEST_F(HeldStreamsTest, AStreamWithoutSizesLeavesItsUsersRoomUnknownUntilItsMode
   EXPECT_EQ(before.unread_bytes - after.unread_bytes,
             kReservedWindows * models.find(record.model_id)->window_bytes);
   EXPECT_EQ(before.model_bytes - after.model_bytes, models.find(record.model_id)->model.bytes().size());
+
+  streams.place({.id = 3, .user = "bob", .model_id = std::string(64, 'a')}, limits.user.bounds);
+  EXPECT_FALSE(streams.is_measuring("ada"));
+  EXPECT_EQ(streams.room_for(stored(2), limits.user).unread_bytes, after.unread_bytes);
 }
 
 TEST_F(HeldStreamsTest, AModelThatIsNowhereIsWaitedForOnlyThroughSomeSearches) {

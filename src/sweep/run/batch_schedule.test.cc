@@ -147,6 +147,14 @@ TEST(BatchSchedule, OnlyWhileItsConsumerStallsDoesAStreamRunAheadOfItsErrors) {
   EXPECT_EQ(sent(60, at(2.5)), 10'000);
   plan.point->errors = 999;
   EXPECT_EQ(sent(2.5), 1124) << "any unread shot may meet the limit";
+
+  plan.entry.stop_rules.max_errors = 5;
+  plan.point->errors = 0;
+  for (const double now_s : {1.5, 2.5, 3.5}) {
+    BatchSchedule unread(plan, kStart, std::nullopt);
+    while (unread.claim(at(now_s), 0)) continue;
+    EXPECT_EQ(unread.due_by(at(now_s)), 1024) << now_s;
+  }
 }
 
 TEST(StreamPlan, AStalledConsumerReadsOnlyWhatMaxErrorsNeeds) {
