@@ -210,7 +210,9 @@ def test_recover_waits_though_no_node_answers_yet(cluster: Cluster) -> None:
 
 def test_recover_says_how_to_do_without_a_machine_that_was_removed_since(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(4)
+    cluster.kill(1)  # So that node 0 must save the rounds.
     write(cluster, "stream", 1)
+    wait_until(lambda: saved_catalog_names(cluster, 0, "stream"))
     cluster.down()
     backup = shutil.copytree(disk(cluster, 0), cluster.directory / "backup")
     cluster.up()
