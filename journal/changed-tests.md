@@ -166,3 +166,45 @@ A model that wrote none of them found the changes of 89d7bc2 and dde84f5 as stri
 
 `test_cancel_waits_for_the_replicas_of_every_stream` wanted a warning as the command's first line. That comes after 9.5 s and some requests, and a line of progress after 10 s,
 so it failed under load, and then hung. It now passes over lines of progress, and asserts the same of the next.
+
+## From 8ae2d7d on
+
+A model that wrote none of the code gave these verdicts.
+
+| Test | Verdict |
+|---|---|
+| `BatchSchedule.OnlyWhileItsConsumerStallsDoesAStreamRunAheadOfItsErrors` | **Narrower.** It had asserted the bug, and rightly got a far limit, but lost the case in which nothing has been read. That is back, and now holds in the stall too. |
+| `HeldStreamsTest.AStreamWithoutSizesLeavesItsUsersRoomUnknownUntilItsModelIsRead` | Stricter for the two checks that were expected to fail. It had **lost** the one that another user's stream changes nothing, which is back. |
+| `PlansBesideAStreamWithoutSizes.CreateNoStreamNearItsLimitBesideANewOneOfAnotherModel` | Stricter. It is no longer expected to fail. |
+| `test_cancel_waits_for_the_replicas_of_every_stream` | As strict. Only lines of progress may come before the warning. |
+| `test_a_decoder_outlives_a_stream_that_expires_as_it_opens` | As strict. It makes the same two deletions, under a lock. |
+| The two tests of `recover` in `test_job_files.py` | As strict. Only their wait for the nodes changed. |
+| `test_a_worker_waits_for_a_slow_node_however_it_ends` | Stricter. Its seven cases are among the fifteen. |
+| `Simulation.AgreesAgainAfterMostDisksGoBack` | As strict: the same seeds, draws and waits. The longer wait is only in the new test with uneven batches. |
+| `simulation.testing.cc`, `network.testing.cc` | Stricter, by two checks for false losses. Links are slow only where a test says so. |
+| `scripts/sanitize` | As strict. ThreadSanitizer leaves out the new test with uneven batches, which starts no thread, and no other. |
+| `Recovery.RebuildsASoundCatalogOnlyIfAStreamWaitsForAMachineThatWasReplaced` | As strict. Its newcomer now gives its id. `PutsNoRemovedMachineInAMembersPlace` has one that doesn't. |
+| `Recovery.PutsNoRemovedMachineInAMembersPlace` | **One case was reversed** by 37bb8ec: a machine with a removed id and an empty disk now takes a member's place. The README lists what that can lose. |
+| `Out.AFetchKeepsOthersRowsOfItsPoints`, `Rebuild.KeepsBothSidesOfAForkAndEveryRevocation`, the fixtures in `links.test.cc`, `producer_core.test.cc` and `absences.test.cc` | As strict. They gain an argument, a field or an option, and keep their assertions. |
+
+Ten scripts left `tests/bugs/open`.
+
+| Script | Its successor |
+|---|---|
+| `a_good_code_beside_a_noisy_one_keeps_its_ratios`, `a_stalled_consumer_does_not_defeat_max_errors` | As strict, with the same load and bound. |
+| `a_heavy_seam_keeps_its_ratios` | Stricter: 1.4 times PyMatching's errors, not twice. |
+| The two of workers | As strict. They append fewer shots, but to a paused node, and the worker must wait for it. |
+| `an_interrupted_remove_of_an_older_node_carries_on` | As strict, and like its script skipped without `$SECOND_RELEASE`. Two tests of `Plans` always run. |
+| The three of returning and paused replicas | **Narrower**: only the simulator has them. |
+| `a_job_catches_up_on_slow_disks_and_links` | **Narrower**: only the simulator has it. On real nodes it is a race. |
+
+The six scripts of workers, the removal and replicas each passed once, unchanged, on 038ff0a.
+
+The same model took luck out of these, and loosened no assertion.
+
+| Test | What it depended on |
+|---|---|
+| `test_recover_says_how_to_do_without_a_machine_that_was_removed_since` | That node 0, whose disk alone is kept, was among the three of four that saved the rounds. On two loaded cores it once wasn't, and the test hung. Another node is now down meanwhile. |
+| `test_a_job_leaves_the_room_to_a_stream_that_was_opened_just_before` | That a job's stream is gone as soon as the job has ended. It now names the other streams. |
+| `test_cancel_waits_for_the_replicas_of_every_stream` | That the command printed nothing once its pipe was closed. |
+| The three tests of `sweep --check` on a cluster | That a node answers within 2 s. They now judge the first check that doesn't say that the cluster is unreachable. |
