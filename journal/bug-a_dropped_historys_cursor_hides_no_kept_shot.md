@@ -27,5 +27,4 @@ The simulator's batches had all been of one length. With uneven ones it also fou
 
 **Cost:** A replica's summary grows by three integers, and a claim's answer by a mark, in fields that earlier releases ignore. Histories that only their counts tell apart now wait for `recover`.
 
-**Limit:** By reading, and not reproduced: a saved cursor still has no mark. A replica that lags can get a release straight from its consumer, a cursor from a consumer of 0.2.0, or either from a peer
-while its disk is full. If it then stops before it has copied any of the rounds that tell the histories apart, and the other disks go back, it can bring that position to the other history.
+**Limit:** A saved cursor still has no mark, so a replica that lags had [other ways to bring a position](bug-a_lagging_replica_brings_no_position_to_another_history.md) to the other history.

@@ -23,4 +23,7 @@ a cluster that called itself whole didn't serve the stream. An operator would be
 No check at one replica can do it, since each is told something that an honest client could have said. A real fix has replicas check each claim with their peers
 before they act on it, which is a new protocol, with more messages for every commit.
 
+Replicas [now ignore a position past their committed rounds](bug-a_lagging_replica_brings_no_position_to_another_history.md), which ends the first lie. A release within the stream, with no cursor saved,
+still does the same harm, so the script now sends that.
+
 **Script:** `a_false_release_makes_no_node_unhealthy`.

@@ -105,6 +105,14 @@ struct Voter {
     return {};
   }
 
+  /// A position is taken only with its rounds. Or the replica might yet copy another history's, which it
+  /// would hide. Its peers pass on what it leaves.
+  bool must_copy_first(const Progress& progress) const {
+    const Votes& votes = replica.votes;
+    return votes.placement.replicas.size() > 1 && progress > votes.cursor.cursor.progress &&
+           progress.position.round > replica.checkpoint_at(replica.commit()).position().round;
+  }
+
   Vote operator()(const ClaimCursor& claim) const {
     CursorCopy& copy = replica.votes.cursor;
     if (auto denial = promise(copy.promised, copy.version.epoch, claim.epoch, claim.is_opening))
@@ -120,6 +128,7 @@ struct Voter {
     if (auto denial = promise(copy.promised, copy.version.epoch, save.version.epoch)) return *denial;
     if (!replica.reaches(save.read)) return {NotHere{save.version.epoch, /*lacks_read=*/true}, true};
     if (save.version > copy.version) {
+      if (must_copy_first(save.cursor.progress)) return {.needs_repair = true};
       copy = {save.version.epoch, save.version, save.cursor};
       store.save_state(replica);
       store.note_change(replica);
@@ -129,13 +138,14 @@ struct Voter {
   }
 
   Vote operator()(const Release& release) const {
+    if (must_copy_first(release.progress)) return {.needs_repair = true};
     // Unlike the cursor that it follows, it has no mark to show whose rounds were read.
     const Votes& votes = replica.votes;
     if (release.progress > std::max(votes.released, votes.cursor.cursor.progress) &&
         votes.placement.replicas.size() > 1)
       store.doubt_releases(replica);
     store.release(replica, release.progress);
-    return {};
+    return {.needs_repair = release.progress > votes.cursor.cursor.progress};  // A copy brings the cursor.
   }
 };
 

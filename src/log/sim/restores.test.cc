@@ -200,6 +200,7 @@ TEST_F(BriefRollback, LeavesNoCursorBeforeTheStreamsStart) {
 
 TEST_F(Restore, AReleaseWhoseCursorIsLostEverywhereIsReportedAndBecomesTheCursor) {
   ASSERT_TRUE(append(14));
+  ASSERT_TRUE(levels());
   const SendRequest send =
       cluster.proposer_options(cluster.add_client([](NodeId, const Reply&) {}), stream).send;
   for (Node& node : nodes) node.reads = false;
@@ -402,6 +403,83 @@ TEST_F(TwoHistories, AReplicaThatStoppedBeforeItCaughtUpBringsNoCursorOfRoundsTh
   }
 }
 
+/// Node 2 keeps its vote, but misses rounds 7 to 63, which the others then lose.
+class LaggingReplica : public TwoHistories {
+ protected:
+  /// Returns the mark of those rounds. Afterwards it hears clients again, but no peer.
+  Mark miss_rounds() {
+    world.run_for(3s);
+    EXPECT_FALSE(view(2).catching_up);
+    world.cuts = {{kFirstClient, 2}, {0, 2}, {1, 2}, {2, 0}, {2, 1}};
+    write(7, 7);
+    Survivor<Writer> last(cluster, stream);
+    EXPECT_FALSE(last.proposer.offer(next_rounds(last.proposer, 7), world.now()));
+    last.run_for(1s);
+    world.cuts.erase({kFirstClient, 2});
+    EXPECT_EQ(view(2).end.round, 7U);
+    return last.proposer.end().mark;
+  }
+  void confirm_all(const Mark& read, Round round = 63) {
+    Survivor<CursorWriter> consumer(cluster, stream);
+    consumer.proposer.note_read(read);
+    consumer.proposer.save({{{round, round / 7}, round}}, world.now());
+    consumer.run_for(3s);
+    ASSERT_TRUE(consumer.proposer.all_saved());
+  }
+  void expect_other_history_stays_unread() {
+    restore(backup);
+    world.cuts.clear();
+    write(9, 7);
+    node_2_returns();
+    world.run_for(3s);
+    for (const NodeId node : {0, 1, 2}) {
+      EXPECT_EQ(view(node).committed.round, 70U);
+      EXPECT_LE(view(node).first_round, 7U);
+      EXPECT_LE(nodes[node].service->cursor(stream).progress.position.round, 7U);
+    }
+  }
+};
+
+TEST_F(LaggingReplica, BringsNoConsumersReleaseToAnotherHistory) {
+  confirm_all(miss_rounds());
+  expect_other_history_stays_unread();
+}
+
+TEST_F(LaggingReplica, BringsNoCursorOfAnEarlierReleasesConsumerToAnotherHistory) {
+  miss_rounds();
+  confirm_all({});
+  expect_other_history_stays_unread();
+}
+
+TEST_F(LaggingReplica, BringsNoCursorOfItsUncommittedTailToAnotherHistory) {
+  Mark read;
+  {
+    Survivor<Writer> last(cluster, stream);
+    last.run_for(3s);
+    ASSERT_FALSE(last.proposer.offer(next_rounds(last.proposer, 7), world.now()));
+    world.cuts = {{kFirstClient, 2}, {0, 2}, {1, 2}, {2, 0}, {2, 1}};
+    last.run_for(1s);
+    read = last.proposer.end().mark;
+  }
+  world.cuts.erase({kFirstClient, 2});
+  ASSERT_EQ(view(2).end.round, 14U);
+  ASSERT_EQ(view(2).committed.round, 7U);
+  confirm_all(read, 14);
+  expect_other_history_stays_unread();
+}
+
+/// A known issue, which tests/bugs/open runs.
+TEST_F(LaggingReplica, DISABLED_BringsNoPositionToAnotherHistoryThoughItsDiskWasFull) {
+  const Mark read = miss_rounds();
+  nodes[2].disk_room = 0;
+  world.cuts.clear();
+  confirm_all(read);
+  ASSERT_EQ(view(2).end.round, 7U);
+  nodes[2].crash();
+  nodes[2].disk_room = UINT64_MAX;
+  expect_other_history_stays_unread();
+}
+
 TEST_F(TwoHistories, NoReplicaServesAConsumerOfTheOtherHistory) {
   write(1, 56);
   ASSERT_TRUE(confirm(56));
@@ -446,6 +524,39 @@ TEST_F(TwoHistories, ARunningReplicaLetsNoProducerReplaceItsAcknowledgedTail) {
   node_2_returns();
   EXPECT_EQ(view(2).committed.round, 21U);
   EXPECT_EQ(world.counters["journal copied aside"], 1U);
+}
+
+struct LongAbsence : Scenario {
+  LongAbsence() : Scenario(5, {0, 1, 2, 3, 4}) {}
+};
+
+/// A known issue, which tests/bugs/open runs.
+TEST_F(LongAbsence, DISABLED_EndsInNoReportIfDisksWereLostOneAtATime) {
+  for (Node& node : nodes) node.reads = false;
+  ASSERT_TRUE(append(7));
+  world.run_for(1s);
+  nodes[0].crash();
+  for (int power_losses = 0; power_losses < 10; ++power_losses) {
+    for (const NodeId node : {1, 2, 3, 4}) restart(node);
+    ASSERT_TRUE(reopen());
+    ASSERT_TRUE(append(7));
+    world.run_for(3s);
+  }
+  Survivor<CursorWriter> consumer(cluster, stream);
+  consumer.proposer.save({{{70, 10}, 70}}, world.now());
+  consumer.run_for(3s);
+  for (const NodeId node : {1, 2, 3}) {
+    restart_with(node, {});
+    world.run_for(5s);
+    ASSERT_FALSE(view(node).catching_up);
+  }
+  nodes[0].start();
+  world.run_for(10s);
+  for (const NodeId node : {0, 1, 2, 3, 4}) {
+    ASSERT_FALSE(view(node).catching_up);
+    ASSERT_EQ(view(node).committed.round, 77U);
+  }
+  EXPECT_TRUE(nodes[0].service->status().given_up.listed.empty());
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-"""A client that releases rounds past the end of its own stream makes no node `catching_up`."""
+"""A client that releases rounds of its own stream without saving a cursor makes no node `catching_up`."""
 
 import os
 import socket
@@ -39,7 +39,7 @@ answer = send(0, [2, [1, [1, ["", "mine"]]]])
 before_name = answer[: answer.index(packed("mine"))]
 at = before_name.rindex(b"\xcd")
 stream = int.from_bytes(before_name[at + 1 : at + 3], "big")
-rounds = 0 if CONTROL else 1000
+rounds = 0 if CONTROL else 10
 for n in range(3):
     send(n, [4, [stream, stream, [5, [[[rounds, rounds // 5, 0], rounds]]]]])
 time.sleep(8)

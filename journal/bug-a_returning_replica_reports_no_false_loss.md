@@ -1,0 +1,15 @@
+# A returning replica reports a loss that never was: not fixed
+
+**Found by:** a model that wrote none of the code, running `Simulation.KeepsEveryPromise` beyond its default seeds. It wasn't shown on real nodes.
+
+**How it shows:** A replica sets its rounds aside and reports their stream as given up, though the others never lost them. Nothing is lost, and the stream goes on. Seed 212 showed it at 1ee244a.
+Any change to the messages moves the seeds: after 1575eb1, 212 passed, and only 5268 of seeds 100 to 6099 failed.
+
+**Cause:** Traced in seed 5268, not in 212. One replica of five fell behind, and the others discarded the rounds at its end, so no mark could be compared. A majority said that their disks had been found old.
+That had happened at different times, but their answers don't say so. The only thing that then clears the stream is the source's memory of how much was committed under the replica's resumption,
+and after eight power losses the source had none for that number (`before_skip`, `is_continued_by`). A source also remembers only eight resumptions, which is how the test gets there.
+
+**Why it is left:** With what it is told, the replica can't tell this from a majority that went back together. Going by an earlier resumption that both remember would help only
+if the replica had committed all its entries under that one, and does nothing for one that has been forgotten. It wasn't built: a mistake there hides a real loss.
+
+**Script:** `a_returning_replica_reports_no_false_loss`.
