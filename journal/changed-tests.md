@@ -186,6 +186,8 @@ A model that wrote none of the code gave these verdicts.
 | `Recovery.RebuildsASoundCatalogOnlyIfAStreamWaitsForAMachineThatWasReplaced` | As strict. Its newcomer now gives its id. `PutsNoRemovedMachineInAMembersPlace` has one that doesn't. |
 | `Recovery.PutsNoRemovedMachineInAMembersPlace` | **One case was reversed** by 37bb8ec: a machine with a removed id and an empty disk now takes a member's place. The README lists what that can lose. |
 | `Out.AFetchKeepsOthersRowsOfItsPoints`, `Rebuild.KeepsBothSidesOfAForkAndEveryRevocation`, the fixtures in `links.test.cc`, `producer_core.test.cc` and `absences.test.cc` | As strict. They gain an argument, a field or an option, and keep their assertions. |
+| `Restore.AReleaseWhoseCursorIsLostEverywhereIsReportedAndBecomesTheCursor` | As strict. It first lets every replica commit, since one that hasn't now takes no release. |
+| The open script `a_false_release_makes_no_node_unhealthy` | Another input: it releases 10 rounds, and no longer 1,000, which are past the end and now not taken. Its assertion is the same. |
 
 Ten scripts left `tests/bugs/open`.
 
