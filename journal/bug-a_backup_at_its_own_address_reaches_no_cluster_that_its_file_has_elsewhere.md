@@ -17,3 +17,4 @@ A directory from before then waits for a node with the later catalog. If fewer h
 
 **What is left:** A file that omits the other nodes, or moves under half of them, looks like one from before a change of machines. A member's copy at its own
 address then joins the live cluster as that member with an old disk. So does a removed one's reach it, if the moved nodes are silent as it starts.
+`tests/bugs/open/a_drill_that_omits_nodes_spares_the_live_cluster.py` shows the first.
