@@ -289,6 +289,45 @@ def test_a_workers_own_handler_of_sigterm_ends_no_saving(make_cluster, saves_in)
     assert (done.stdout, "aren't saved" in done.stderr) == ("1000\n", False)
 
 
+def test_a_worker_exits_by_its_handler_though_it_cant_save(make_cluster):
+    script = """
+        import multiprocessing, numpy as np, os, seamgrid as sg, signal, sys
+
+        context = multiprocessing.get_context("fork")
+        is_open, is_gone, has_appended = context.Event(), context.Event(), context.RawValue("b")
+
+        def work():
+            signal.signal(signal.SIGTERM, lambda *_: sys.exit(7))
+            model = sg.Model.from_detector_error_model("error(0.1) D0 L0")
+            try:
+                with sg.Cluster(sys.argv[1]).open_producer("doomed", model) as producer:
+                    is_open.set()
+                    is_gone.wait()
+                    producer.append_shots(np.ones((10, 1), bool))
+                    has_appended.value = True
+            except sg.Error:
+                if not has_appended.value or is_terminated.value:
+                    raise
+                signal.pause()  # It gave up before the signal came.
+
+        is_terminated = context.RawValue("b")
+        worker = context.Process(target=work)
+        worker.start()
+        is_open.wait()
+        os.kill(int(sys.argv[2]), signal.SIGKILL)
+        is_gone.set()
+        while not has_appended.value:
+            worker.join(0.1)
+        worker.join(0.5)
+        worker.terminate()
+        is_terminated.value = True
+        worker.join()
+        print(worker.exitcode)
+    """
+    cluster = make_cluster(1, "--units", 1)
+    assert run_script(script, cluster.file, cluster.node(0)["pid"]).stdout == "7\n"
+
+
 def test_a_terminated_worker_still_makes_room_by_reading(make_cluster):
     script = """
         import multiprocessing, numpy as np, os, seamgrid as sg, signal, sys

@@ -3,6 +3,8 @@
 #include <nanobind/stl/filesystem.h>
 #include <nanobind/stl/string.h>
 
+#include <cstdio>
+
 #include "python/termination.h"
 
 namespace seamgrid {
@@ -12,7 +14,7 @@ void save_streams(const std::vector<std::shared_ptr<StreamHandle>>& streams, boo
     for (const auto& stream : streams) stream->save_or_report();
   };
   if (already_raising) return wait_without_raising(report_all);
-  {
+  try {
     const Saving saving;
     try {
       for (const auto& stream : streams) stream->save();
@@ -20,6 +22,9 @@ void save_streams(const std::vector<std::shared_ptr<StreamHandle>>& streams, boo
       report_all();  // The exception names one stream at most.
       throw;
     }
+  } catch (const Error& error) {
+    if (PyErr_Occurred() == nullptr) throw;
+    std::fprintf(stderr, "seamgrid: %s\n", error.what());  // A handler's exit must still end the worker.
   }
   if (PyErr_Occurred() != nullptr) throw Interrupted();
 }
