@@ -123,6 +123,13 @@ def test_check_counts_streams_that_their_clock_keeps_open(
     assert (result.returncode == 0, "6000 streams at once" in result.stderr) == (fits, not fits)
 
 
+def test_check_counts_no_streams_that_start_after_the_end(tmp_path: Path) -> None:
+    first = {**SMALL, "count": 200, "rate": 1, "max_shots": 10**6}
+    workload = Sweep(tmp_path, first, {**first, "basis": "X", "count": 4000, "start_s": 3600}).workload
+    seamgrid("sweep", workload, "--check", "--seconds", 3)
+    assert "4200 streams" in seamgrid("sweep", workload, "--check", "--seconds", 4000, check=False).stderr
+
+
 def test_check_refuses_a_revoked_user_and_not_a_cluster_that_is_down(
     tmp_path: Path, make_cluster: Callable[..., Cluster]
 ) -> None:

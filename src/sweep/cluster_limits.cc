@@ -102,7 +102,9 @@ void check_room(const std::vector<const PreparedEntry*>& entries, double share_o
 
 }  // namespace
 
-void check_cluster_limits(const std::vector<PreparedEntry>& entries, const Path& cluster_file) {
+void check_cluster_limits(std::vector<PreparedEntry> entries, std::optional<double> seconds,
+                          const Path& cluster_file) {
+  std::erase_if(entries, [&](const PreparedEntry& each) { return seconds && each.entry.start_s > *seconds; });
   Limits limits;
   Catalog catalog;
   Caller caller{Caller::Role::kAdministrator, "default"};

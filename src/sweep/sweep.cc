@@ -133,7 +133,7 @@ void check_sweep(const SweepOptions& options) {
   ModelCache cache;
   const bool has_cluster = !options.cluster_file.empty();
   check_cluster_limits(choose_paths(prepare(workload, cache, has_cluster), has_cluster).logged,
-                       options.cluster_file);
+                       workload.seconds, options.cluster_file);
   StatusLine().say("The workload can run, and its models are ready.");
 }
 
@@ -152,7 +152,7 @@ bool run_sweep(const SweepOptions& options) {
   continue_known_points(known, entries);
   allow_for_twins(earlier, entries);
   const EntriesByPath paths = choose_paths(entries, has_cluster);
-  if (!has_cluster) check_cluster_limits(paths.logged, {});
+  if (!has_cluster) check_cluster_limits(paths.logged, workload.seconds, {});
   options.on_ready();
 
   status.emplace().show("Opening the streams");
