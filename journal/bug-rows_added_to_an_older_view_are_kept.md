@@ -14,6 +14,6 @@ the file as `unread-stats.csv`, says so, and writes its own counts.
 `Out.TakesInRowsThatAreSortedCombinedOrAppendedAmidASave` guards what must still count.
 
 **Cost:** The user appends those rows again. If another program has the file open just then, it goes on writing to the one set aside.
-A point's only row, if it has more than the tally, is still taken to include it, as after `sinter combine`: nothing can tell.
+A point's first row, if it has more than the tally, is still taken to include it, as after `sinter combine`: nothing can tell.
 
 **What failed:** Counts alone don't identify rows. Round numbers of shots with no errors agree by chance.

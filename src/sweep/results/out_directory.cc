@@ -166,7 +166,7 @@ Tally OutDirectory::listed_part(const std::vector<Tally>& sums, SweepPoint& poin
   if (is_same_file) return before == 0 && all.shots < point.tally.shots ? Tally() : point.tally;
   // In a copy of a running sweep, either file may be the newer. Extra shots in stats.csv are those that the
   // streams' cursors hold too, so nothing more is taken from those.
-  const bool is_newer = may_be_sum_with(sums, point.tally);
+  const bool is_newer = sums.size() == 1 && may_be_sum_with(sums, point.tally);
   const bool is_older = sums.size() == 1 && all.shots < point.tally.shots;
   Tally listed = point.tally;
   for (OpenStream& stream : tallies.open_streams) {

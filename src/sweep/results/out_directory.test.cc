@@ -355,7 +355,8 @@ TEST_F(Out, TakesInRowsThatAreSortedCombinedOrAppendedAmidASave) {
   const Tally ours = Tally(first) += gain;
   const Tally theirs{.shots = 50, .errors = 1};
   for (const std::string& text : {file_of({theirs, ours}), file_of({Tally(ours) += theirs}),
-                                  file_of({first, theirs, gain}), file_of({first, gain, theirs})}) {
+                                  file_of({first, theirs, gain}), file_of({first, gain, theirs}),
+                                  file_of({Tally(ours) += {.shots = 20}, theirs.since({.shots = 20})})}) {
     for (const bool is_running : {false, true}) {
       std::filesystem::remove_all(path);
       extend(100);

@@ -191,7 +191,7 @@ bool has_rows_of(const std::vector<Tally>& sums, const Tally& ours, uint64_t bef
 }
 
 bool may_be_sum_with(const std::vector<Tally>& sums, const Tally& ours) {
-  if (sums.size() != 1) return false;
+  if (sums.empty()) return false;
   const Tally rest = sums[0].since(ours);
   return rest.shots > 0 && rest.errors + rest.discards <= rest.shots &&
          has_same_counts(Tally(ours) += rest, sums[0]);

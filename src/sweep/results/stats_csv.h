@@ -34,7 +34,7 @@ std::string readable_stats(std::string_view text, const std::map<std::string, Sw
 
 /// Whether some of the rows are `ours`. That came as rows of `before` shots, and perhaps one more.
 bool has_rows_of(const std::vector<Tally>& sums, const Tally& ours, uint64_t before);
-/// Whether it is one row that may have `ours` and more, as from `sinter combine`.
+/// Whether the first row may have `ours` and more, as from `sinter combine`.
 bool may_be_sum_with(const std::vector<Tally>& sums, const Tally& ours);
 /// The sum of the first few rows, if that is `tally`.
 std::optional<Tally> start_written_of(const std::vector<Tally>& sums, const Tally& tally);
