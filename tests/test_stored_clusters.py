@@ -37,7 +37,7 @@ class Stored:
         subprocess.run(["tar", "-xf", self.folder / "cluster.tar.xz", "-C", directory, *members], check=True)
 
 
-FIRST, SECOND = Stored(1, 60), Stored(2, 200)
+FIRST, SECOND, THIRD = Stored(1, 60), Stored(2, 200), Stored(3, 200)
 
 
 @pytest.fixture
@@ -88,7 +88,7 @@ def check(client: sg.Cluster, stored: Stored, name: str) -> None:
     assert np.array_equal(predictions, stored.arrays[f"{name}.predictions"][cursor // stored.length :])
 
 
-@pytest.mark.parametrize("stored", [FIRST, SECOND], ids=["version 1", "version 2"])
+@pytest.mark.parametrize("stored", [FIRST, SECOND, THIRD], ids=["e471366", "f6cc9c6", "843e18f"])
 def test_it_opens_whole(stored_cluster: Cluster, stored: Stored) -> None:
     cluster = stored_cluster
 
@@ -107,7 +107,7 @@ def test_it_opens_whole(stored_cluster: Cluster, stored: Stored) -> None:
             finish(client, stored, name)
         check(client, stored, name)
 
-    wait_until(lambda: cluster.status()["cluster_version"] == 2)
+    wait_until(lambda: cluster.status()["cluster_version"] >= 2)
     producer = client.open_producer("new", stored.circuit)
     producer.append_shots(stored.arrays["shots"])
     producer.close(TIMEOUT)
@@ -116,7 +116,7 @@ def test_it_opens_whole(stored_cluster: Cluster, stored: Stored) -> None:
         predictions, sg.Decoder.from_stim_circuit(stored.circuit).decode_batch(stored.arrays["shots"])
     )
 
-    if stored is SECOND:
+    if stored is not FIRST:
         return
     # The journals have gained the cluster's identity, so only one that lacks it is set aside.
     cluster.down()
@@ -130,7 +130,7 @@ def test_it_opens_whole(stored_cluster: Cluster, stored: Stored) -> None:
         check(client, stored, name)
 
 
-@pytest.mark.parametrize("stored", [FIRST], ids=["version 1"])
+@pytest.mark.parametrize("stored", [FIRST], ids=["e471366"])
 def test_a_start_that_fails_in_the_upgrade_keeps_the_journal(
     stopped_cluster: Cluster, stored: Stored
 ) -> None:
@@ -143,7 +143,7 @@ def test_a_start_that_fails_in_the_upgrade_keeps_the_journal(
     words = [PROGRAM, "node", "--cluster", cluster.file, "--id", "2", "--dir", data, "--units", "1"]
     with subprocess.Popen(words, cwd=data, env={**os.environ, "LD_PRELOAD": "./disk.so"}) as node:
         try:
-            wait_until(lambda: cluster.status()["cluster_version"] == 2)
+            wait_until(lambda: cluster.status()["cluster_version"] >= 2)
             time.sleep(5)  # It could have saved the upgraded catalog by now.
         finally:
             kill(node.pid)
@@ -152,12 +152,16 @@ def test_a_start_that_fails_in_the_upgrade_keeps_the_journal(
     check(sg.Cluster(cluster.file), stored, "closed")
 
 
-@pytest.mark.parametrize("stored", [SECOND], ids=["version 2"])
+@pytest.mark.parametrize("stored", [SECOND, THIRD], ids=["f6cc9c6", "843e18f"])
 def test_its_jobs_end_with_their_exact_counts(
     stored_cluster: Cluster, stored: Stored, tmp_path: Path
 ) -> None:
     cluster = stored_cluster
     jobs = json.loads((stored.folder / "jobs.json").read_text())
+
+    if stored is THIRD:  # These fetches go on top of the release's own.
+        for name in "finished", "running":
+            shutil.copytree(stored.folder.with_name("sweep-v3-fetched") / name, tmp_path / jobs[name])
 
     def fetch(job: str) -> dict[str, list[int]]:
         cluster.run("job", "wait", job)

@@ -1,11 +1,13 @@
-"""Writes cluster.tar.xz, a stopped three-node cluster of f6cc9c6, and what its streams and jobs mean.
+"""Writes cluster-vN, a release's stopped cluster with what its streams and jobs mean, and sweep-vN.
 
-It also writes ../sweep-v2. Run it with that commit's Python and `seamgrid` program.
+Run it with that release's Python and `seamgrid` program, and give it N: 2 for f6cc9c6, or 3 for 843e18f.
+Only the latter's fetches, in sweep-v3-fetched, were kept.
 """
 
 import json
 import os
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -16,7 +18,8 @@ import stim
 import seamgrid
 from seamgrid.circuits import modular_memory
 
-HERE = Path(__file__).resolve().parent
+HERE = Path(__file__).resolve().parents[1] / f"cluster-v{sys.argv[1]}"
+SWEEP = HERE.with_name(f"sweep-v{sys.argv[1]}")
 CIRCUIT = modular_memory(distance=3, rounds=200, p_bulk=0.003)
 SHOTS = CIRCUIT.compile_detector_sampler(seed=1).sample(6)
 MODEL = seamgrid.Model.from_stim_circuit(CIRCUIT)
@@ -95,6 +98,8 @@ def submit_jobs(*where: object) -> None:
     while min(shots for shots, _ in points(running).values()) == 0:
         time.sleep(0.1)
     assert points(running) != points(finished)
+    for name, job in ("finished", finished), ("running", running):
+        run("job", "fetch", job, "--out", f"{SWEEP}-fetched/{name}", *where)
     jobs = {"finished": finished, "running": running, "points": points(finished)}
     (HERE / "jobs.json").write_text(json.dumps(jobs, indent=1) + "\n")
 
@@ -108,13 +113,12 @@ with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryDirectory() as 
         after_reset_flip_probability=0.1,
         before_round_data_depolarization=0.1,
     )
-    sweep = HERE.parent / "sweep-v2"
-    for folder in (Path(), sweep):
+    HERE.mkdir(exist_ok=True)
+    SWEEP.mkdir()
+    for folder in (Path(), SWEEP):
         memory.to_file(folder / "memory.stim")
     Path("sweep.toml").write_text(WORKLOAD.format(shots=500, clock="gaps = true"))
-    run("sweep", "sweep.toml", "--out", sweep, "--save_failures", 3)
-    for plot in sweep.glob("**/*.p[nd][gf]"):
-        plot.unlink()
+    run("sweep", "sweep.toml", "--out", SWEEP, "--save_failures", 3)
 
     file = Path(directory, "cluster.toml")
     run("up", "--dir", directory, "--units", 1)
@@ -129,3 +133,5 @@ with tempfile.TemporaryDirectory() as scratch, tempfile.TemporaryDirectory() as 
     packing = ("--xz", "--sparse", "--hole-detection=raw", "--exclude=node*.log")
     tar = ["tar", "--create", *packing, "--file", HERE / "cluster.tar.xz", "--directory", directory, "."]
     subprocess.run(tar, check=True)
+    for plot in HERE.parent.glob("sweep-*/**/*.p[nd][gf]"):
+        plot.unlink()
