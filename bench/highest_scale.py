@@ -16,10 +16,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from holds import is_flat
 from stopped_units import PROGRAM
 
-#: The backlog is flat if it grows by less than this share of the rounds that fall due.
-FLAT = 0.005
 MOST_TRIALS = 12
 HEADING = " scale  Mrounds/s  Mdefects/s  lag p50  lag p99  worst p99  server ns  client ns  verdict"
 
@@ -40,7 +39,7 @@ def sweep(arguments: argparse.Namespace, scale: float) -> Any:
 def shortfalls(report: Any, lag_limit_ms: float) -> list[str]:
     checks = {
         "refusals": report["refused"] > 0,
-        "growing backlog": report["backlog_slope"] > FLAT * report["due"] / report["seconds"],
+        "growing backlog": not is_flat(report),
         "lag": report["worst_stream_lag_p99_ms"] > lag_limit_ms,
     }
     return [name for name, failed in checks.items() if failed]

@@ -100,7 +100,11 @@ ReadJobFile JobClient::reader() const {
 
 RunResults JobClient::results_now(const JobRecord& job, const JobRun& run, Detail detail,
                                   std::map<std::string, PointProgress>* progress) {
-  if (run.result.bytes != 0) return RunResults::from(read_result(job, run, reader()));
+  const auto dated = [&](RunResults results) {
+    results.report["started_unix_s"] = static_cast<double>(run.started_ms) / 1000;
+    return results;
+  };
+  if (run.result.bytes != 0) return dated(RunResults::from(read_result(job, run, reader())));
   const PlannedRun planned(job, run, reader());
   RunCounts counts;
   if (run.state == RunState::kRunning) {
@@ -115,7 +119,7 @@ RunResults JobClient::results_now(const JobRecord& job, const JobRun& run, Detai
     (*progress)[planned.points[i].strong_id] =
         i < points.size() ? points[i] : PointProgress{.seconds_left = INFINITY};
   }
-  return results_of(planned, counts, seconds_run(run), run.has_ended());
+  return dated(results_of(planned, counts, seconds_run(run), run.has_ended()));
 }
 
 Json JobClient::show(const std::string& id) {

@@ -20,10 +20,11 @@ StreamFigures figures_of(const RunCounts& counts, uint32_t index) try {
 }
 
 StreamOutcome outcome_of(const StreamFigures& figures) {
-  StreamOutcome outcome{{figures.offers, figures.checker.deliveries, false},
-                        {figures.lag, figures.age, figures.longest_gap},
-                        figures.ack,
-                        figures.failure};
+  StreamOutcome outcome{
+      {figures.offers, figures.checker.deliveries, false},
+      {.lag = figures.lag, .age = figures.age, .longest_gap = figures.longest_gap, .late = figures.late},
+      figures.ack,
+      figures.failure};
   outcome.delays.lag.add(figures.lag_after_moves);
   // What was saved after the cursor is still to come, and isn't missing.
   if (!figures.done) outcome.offers.acknowledged = outcome.deliveries.delivered;

@@ -317,6 +317,7 @@ void JobStream::take_delays() {
   const Delays delays = checker_->take_delays();
   (is_excused_ ? figures_.lag_after_moves : figures_.lag).add(delays.lag);
   figures_.age.add(delays.age);
+  figures_.late.add(delays.late);
   figures_.longest_gap = std::max(figures_.longest_gap, delays.longest_gap);
   figures_.last_arrival_s = std::max(figures_.last_arrival_s, to_seconds(delays.last_arrival - clock_.start));
 }

@@ -400,9 +400,13 @@ TEST(StreamFigures, TheLargestFitInACursorAndKeepTheirP99) {
   }
   for (size_t i = 1; i < StreamTimeline::kMostSamples; ++i)
     figures.timeline.add({1ULL << 40, 1 << 20, 1 << 20, 1 << 20});
+  for (int i = 0; i < 1000; ++i) figures.late.add(i * 1min, 1s, 1'000'000);
   const StreamFigures read = StreamFigures::in(unpack<JobCursor>(figures.cursor().state));
   EXPECT_EQ(read.checker.deliveries.tally, figures.checker.deliveries.tally);
   EXPECT_EQ(read.lag.count(), figures.lag.count());
+  LateRounds late = read.late;
+  late.coarsen(1);
+  EXPECT_EQ(late.spells().at(0).rounds, 1'000'000'000U);
   EXPECT_EQ(read.lag.max(), figures.lag.max());
   EXPECT_GE(read.lag.quantile(0.99), figures.lag.quantile(0.99));
   EXPECT_LE(read.lag.quantile(0.99), figures.lag.quantile(0.997));

@@ -17,7 +17,9 @@ struct Stored {
   uint32_t moves = 0;
   std::array<Histogram::Summary, 5> histograms;
   StreamTimeline timeline;
-  SG_FIELDS(failure, checker, counts, seconds, gaps_ns, moves, histograms, timeline)
+  std::vector<LateRounds::Spell> late;
+  std::vector<NodeId> generators;
+  SG_FIELDS(failure, checker, counts, seconds, gaps_ns, moves, histograms, timeline, late, generators)
 };
 
 // Where `Stored`'s arrays come from and go to.
@@ -83,11 +85,14 @@ void StreamTimeline::double_interval() {
 }
 
 Cursor StreamFigures::cursor() const {
-  Stored stored{.failure = failure.substr(0, kLongestFailure),
-                .checker = checker,
-                .gaps_ns = {longest_gap.count(), longest_move.count()},
-                .moves = moves,
-                .timeline = timeline};
+  Stored stored{
+      .failure = failure.substr(0, kLongestFailure),
+      .checker = checker,
+      .gaps_ns = {longest_gap.count(), longest_move.count()},
+      .moves = moves,
+      .timeline = timeline,
+      .generators = {generators.end() - std::min<ptrdiff_t>(std::ssize(generators), kMostGenerators),
+                     generators.end()}};
   const Blob tally(pack(std::exchange(stored.checker.deliveries.tally, {})));
   std::ranges::transform(counts_of(*this), stored.counts.begin(), [](const auto* count) { return *count; });
   std::ranges::transform(seconds_of(*this), stored.seconds.begin(), [](const auto* time) { return *time; });
@@ -96,8 +101,13 @@ Cursor StreamFigures::cursor() const {
       return histogram->summary(histogram == &lag ? slack : 3 * slack);
     });
     if (slack > 1) stored.timeline = {timeline.interval_s, {}, timeline.worst_lag_us_from(0)};
-    Bytes state = pack(JobCursor{done, tally, Blob(pack(stored))});
-    if (state.size() <= kMaxCursorState) return {checker.deliveries.position, std::move(state)};
+    LateRounds kept = late;
+    for (const size_t spells : {LateRounds::kMostSpells, size_t{32}, slack > 1 ? size_t{1} : size_t{8}}) {
+      kept.coarsen(spells);
+      stored.late = kept.spells();
+      Bytes state = pack(JobCursor{done, tally, Blob(pack(stored))});
+      if (state.size() <= kMaxCursorState) return {checker.deliveries.position, std::move(state)};
+    }
   }
   throw Error("its tally doesn't fit in a cursor");
 }
@@ -112,6 +122,8 @@ StreamFigures StreamFigures::in(const JobCursor& cursor) {
                         .checker = stored.checker,
                         .longest_gap = Duration(stored.gaps_ns[0]),
                         .timeline = stored.timeline,
+                        .late = LateRounds(stored.late),
+                        .generators = stored.generators,
                         .moves = stored.moves,
                         .longest_move = Duration(stored.gaps_ns[1])};
   if (cursor.tally.size() != 0) figures.checker.deliveries.tally = unpack<Tally>(cursor.tally.view());

@@ -47,7 +47,11 @@ struct StreamFigures {
   Histogram ack;
   Histogram making;
   StreamTimeline timeline;
+  LateRounds late;
 
+  static constexpr size_t kMostGenerators = 64;
+  /// The nodes that made its rounds, in order. A cursor keeps the last `kMostGenerators`.
+  std::vector<NodeId> generators;
   uint32_t moves = 0;
   /// From a generator's last word to its successor's first correction, less any time with none awaited.
   Duration longest_move{};
@@ -55,7 +59,7 @@ struct StreamFigures {
   Histogram lag_after_moves;
   Round refused_after_moves = 0;
 
-  /// The histograms are as fine as fits. Throws `Error` if the rest doesn't.
+  /// The histograms and late rounds are as fine as fits. Throws `Error` if the rest doesn't.
   Cursor cursor() const;
   /// An empty one gives the start of a stream, and one with only a tally gives just that. Throws `Error` if
   /// it is malformed.

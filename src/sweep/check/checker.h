@@ -5,6 +5,7 @@
 #include "base/spin_first_mutex.h"
 #include "sweep/check/examine.h"
 #include "sweep/check/histogram.h"
+#include "sweep/check/late_rounds.h"
 #include "sweep/check/tally.h"
 
 namespace seamgrid {
@@ -31,6 +32,7 @@ struct Delays {
   /// The longest that a correction was awaited with nothing arriving.
   Duration longest_gap{};
   Time last_arrival;  ///< The start of the run, at first.
+  LateRounds late;
 };
 
 /// Judges all corrections of one stream, and tallies its shots. Safe for any threads.
@@ -82,7 +84,7 @@ class Checker {
 
   Deliveries deliveries() const;
   Delays delays() const;
-  /// The same, and the histograms start again.
+  /// The same, and the histograms and late rounds start again.
   Delays take_delays();
   /// The lags since the last call, with the rounds of each.
   std::vector<std::pair<Duration, Round>> take_recent_lags();

@@ -56,6 +56,13 @@ struct Totals {
   Duration worst_lag_p99{};
 };
 
+Json late_json(const LateRounds& late) {
+  Json json = Json::array();
+  for (const auto& [first, end, rounds] : late.spells())
+    json.push_back({to_seconds(first * LateRounds::kTick), to_seconds(end * LateRounds::kTick), rounds});
+  return json;
+}
+
 Json stream_json(const NamedPlan& named, const StreamOutcome& stream) {
   const auto* circuit = std::get_if<ModularCircuit>(&named.plan.entry.source);
   return {{"user", named.name.user},
@@ -67,7 +74,8 @@ Json stream_json(const NamedPlan& named, const StreamOutcome& stream) {
           {"delivered", stream.deliveries.delivered},
           {"refused", stream.offers.refused},
           {"defects", stream.deliveries.defects},
-          {"lag_ms", quantiles(stream.delays.lag)}};
+          {"lag_ms", quantiles(stream.delays.lag)},
+          {"late", late_json(stream.delays.late)}};
 }
 
 Json timeline_json(const Timeline& timeline) {
@@ -155,6 +163,7 @@ Json make_report(const std::vector<NamedPlan>& plans, const RunOutcome& outcome,
   }
   const auto defects = static_cast<double>(all.deliveries.defects);
   Json report{{"version", 2}, {"seconds", outcome.clocked_seconds}, {"interrupted", outcome.interrupted}};
+  report["started_unix_s"] = outcome.started_unix_s;
   report.update(all.json(outcome.clocked_seconds));
   report["delivered_by_stop"] = outcome.delivered_by_stop;
   report["drain_seconds"] = outcome.drain_seconds;

@@ -3,7 +3,7 @@
 #include <set>
 #include <vector>
 
-#include "base/clock.h"
+#include "sweep/check/late_rounds.h"
 
 namespace seamgrid {
 
@@ -17,8 +17,7 @@ class LagSpikes {
     Duration longest{};
     size_t streams = 0;
   };
-  /// A lag above this is late.
-  static constexpr Duration kLate = std::chrono::milliseconds(50);
+  static constexpr Duration kLate = LateRounds::kLate;
   static constexpr size_t kMostKept = 1000;
 
   /// `seconds` never falls.

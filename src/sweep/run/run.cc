@@ -81,6 +81,7 @@ class Run {
  private:
   std::vector<Checker*> start_clock() {
     start_ = Clock::now() + kHeadStart;
+    outcome_.started_unix_s = to_seconds(std::chrono::system_clock::now().time_since_epoch() + kHeadStart);
     if (options_.seconds) planned_stop_ = start_ + from_seconds(*options_.seconds);
     std::vector<Checker*> checkers;
     for (StreamRun& stream : streams_) {

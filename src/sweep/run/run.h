@@ -34,9 +34,10 @@ struct StreamOutcome : StreamState {
 struct RunOutcome {
   std::vector<StreamOutcome> streams;  ///< As in the plans.
   Timeline timeline;
-  LagSpikes spikes;          ///< Of the streams with a clock, while it ran.
-  Histogram lag_after_stop;  ///< Of the corrections that the timeline ends before.
-  Histogram making_delays;   ///< See `Feeder`.
+  LagSpikes spikes;           ///< Of the streams with a clock, while it ran.
+  Histogram lag_after_stop;   ///< Of the corrections that the timeline ends before.
+  Histogram making_delays;    ///< See `Feeder`.
+  double started_unix_s = 0;  ///< When the clocks did, by the wall clock.
   double clocked_seconds = 0;
   double drain_seconds = 0;  ///< From the stop of the clock to the last correction.
   Round delivered_by_stop = 0;
