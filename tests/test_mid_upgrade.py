@@ -52,3 +52,11 @@ def test_an_interrupted_remove_of_an_older_node_carries_on(cluster: Cluster) -> 
         removing.kill()
     cluster.run("machine", "remove", 3)
     assert [node["id"] for node in cluster.status()["nodes"]] == [0, 1, 2]
+
+
+def test_the_version_rises_once_every_member_is_upgraded(cluster: Cluster) -> None:
+    for node in (0, 1, 2):
+        assert cluster.status()["cluster_version"] == 2
+        cluster.kill(node)
+        cluster.up("--only", node)
+    wait_until(lambda: cluster.status()["cluster_version"] == 3)

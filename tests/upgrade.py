@@ -108,7 +108,7 @@ class Upgrade:
         self.hold("before the upgrade")
         for node in self.cluster.status()["nodes"]:
             self.upgrade_node(node["id"])
-        wait_until(lambda: self.cluster.status()["cluster_version"] == 2)
+        wait_until(lambda: self.cluster.status()["cluster_version"] == 3)
         self.check_client(PROGRAM)
         self.hold("a new client has used a new stream")
         if self.job:

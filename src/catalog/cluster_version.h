@@ -10,9 +10,10 @@ namespace seamgrid {
 enum class ClusterVersion : uint32_t {
   k1 = 1,  ///< The first release.
   k2 = 2,  ///< Random identities, version 2 of the rules, and the formats and messages that came with them.
+  k3 = 3,  ///< Racks, and the messages that came with them.
 };
 
 /// The newest that this program understands.
-constexpr ClusterVersion kProgramVersion = ClusterVersion::k2;
+constexpr ClusterVersion kProgramVersion = ClusterVersion::k3;
 
 }  // namespace seamgrid

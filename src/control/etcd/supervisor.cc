@@ -527,6 +527,17 @@ bool EtcdSupervisor::save_membership() {
   return true;
 }
 
+// Once every member runs this program, so do the voters. So only they ask, and the others stay at rest.
+void EtcdSupervisor::raise_version() {
+  if (quorum_->head.version >= kProgramVersion || !server_.running()) return;
+  if (!answers_) survey();
+  std::set<NodeId> upgraded{self_.id};
+  for (const auto& [id, report] : *answers_) {
+    if (report.program >= kProgramVersion) upgraded.insert(id);
+  }
+  if (upgraded.size() >= nodes_.size()) host_.on_upgraded(upgraded);
+}
+
 void EtcdSupervisor::begin_start(bool from_data) {
   starting_ = true;
   learning_ = founding_ = false;
@@ -542,12 +553,8 @@ void EtcdSupervisor::begin_start(bool from_data) {
 void EtcdSupervisor::act(const MembershipAction& action) {
   switch (action.kind) {
     case Kind::kNone:
-      if (quorum_->head.upgraded()) break;
-      if (std::set<NodeId> upgraded{self_.id}; quorum_->head.revision != 0) {
-        for (const auto& [id, report] : *answers_) {
-          if (report.program >= kProgramVersion) upgraded.insert(id);
-        }
-        if (upgraded.size() >= nodes_.size()) host_.on_upgraded(upgraded);
+      if (quorum_->head.revision != 0) {
+        raise_version();
       } else if (size_t(std::ranges::count(quorum_->membership, false, &RaftMember::learner)) >=
                  majority_of(std::min(nodes_.size(), kMaxVoters))) {
         ClusterVersion version = kProgramVersion;

@@ -97,6 +97,7 @@ class EtcdSupervisor {
   void publish(const MembershipAction& action);
   bool save_membership();
   void act(const MembershipAction& action);
+  void raise_version();
   void begin_start(bool from_data);
   void continue_restoring(const Catalog& catalog);
 
