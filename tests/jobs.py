@@ -1,6 +1,7 @@
 """Submits jobs, and follows them."""
 
 import json
+import re
 from pathlib import Path
 from typing import Any
 
@@ -57,3 +58,8 @@ def generators_of(node_pid: int) -> list[int]:
             return False
 
     return [pid for pid in children(node_pid) if is_generator(pid)]
+
+
+def leads(cluster: Cluster, node: int) -> bool:
+    log = cluster.directory / f"node{node}" / "jobs" / "generator.log"
+    return log.exists() and re.findall(r"\] (no longer )?leading", log.read_text())[-1:] == [""]

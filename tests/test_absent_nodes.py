@@ -182,8 +182,14 @@ def test_a_removed_machine_acknowledges_nothing_once_its_id_is_used_again(cluste
     kill(stand_in)
     with ExitStack() as stack:
         words = [PROGRAM, "node", "--cluster", old_file, "--id", "1", "--dir", former, "--units", "1"]
-        stack.callback(stack.enter_context(subprocess.Popen(words)).kill)
-        time.sleep(5)  # For it to hear the catalog. Until then it knows no stream that it could acknowledge.
+        log = cluster.directory / "former.log"
+        stack.callback(
+            stack.enter_context(subprocess.Popen(words, stderr=stack.enter_context(log.open("w")))).kill
+        )
+        # Until it has heard the catalog, it knows no stream that it could acknowledge.
+        wait_until(
+            lambda: all(said in log.read_text() for said in ("cluster knows node 1 at", "node 1 serves"))
+        )
         producer = sg.Cluster(old_file).open_producer("run", CIRCUIT)
         shots = CIRCUIT.compile_detector_sampler(seed=2).sample(30)
         producer.append_shots(shots[:10])

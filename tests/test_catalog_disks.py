@@ -82,7 +82,7 @@ def test_an_old_disk_waits_for_the_intact_one_and_says_so(cluster: Cluster) -> N
 def test_another_clusters_directory_is_set_aside(cluster: Cluster) -> None:
     write(cluster, "stream", 1)
     wait_until(lambda: all(any((disk(cluster, 2) / part).iterdir()) for part in ("journal", "models")))
-    time.sleep(1)  # For it to save its copy of the catalog.
+    wait_until(lambda: saved_catalog_names(cluster, 2, "stream"))
     foreign = keep_copy(cluster, 2)
     cluster.destroy()
     cluster.up()
@@ -100,7 +100,9 @@ def test_another_clusters_directory_ends_no_running_producer(cluster: Cluster) -
     for name in ("first", "second", "third"):
         write(cluster, name, 1)
     cluster.run("stream", "delete", "first")
-    time.sleep(1)  # For it to save its copy of the catalog.
+    wait_until(
+        lambda: saved_catalog_names(cluster, 2, "third") and not saved_catalog_names(cluster, 2, "first")
+    )
     foreign = keep_copy(cluster, 2)
     cluster.destroy()
     cluster.up()

@@ -4,7 +4,6 @@ import os
 import shutil
 import signal
 import subprocess
-import time
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
@@ -174,12 +173,15 @@ def test_recover_keeps_the_fuller_of_a_runs_two_results(
         wait_until(lambda: job.show()["state"] == "cancelled")
         return job.shots()
 
+    # Only the first history is freed of this limit. The second would need 10 minutes to count as much.
+    cluster.run("user", "limit", "default", "--cores", 0.01)
     job = Job(cluster, Sweep(tmp_path / "job", {**SMALL, "max_shots": 10**12}))
     job.wait_for_shots()
     cluster.down()
     shutil.copytree(cluster.directory / "node0", tmp_path / "copy")
     cluster.up()
-    time.sleep(15)  # So that the first result is nearly always the fuller.
+    cluster.run("user", "limit", "default", "--cores", 3)
+    wait_until(lambda: job.shots() and job.fetch()["unlogged"]["cpu_seconds"] > 10)
     submitted = pieces(cluster, 2)
     first = cancel()
     # Node 2 has heard of the end once the models have made way for the result.
@@ -198,7 +200,8 @@ def test_recover_keeps_the_fuller_of_a_runs_two_results(
     second = cancel()
     cluster.up()
     cluster.run("recover", "--yes")
-    assert job.shots() == (second if is_first_lost else max(first, second))
+    assert first > second
+    assert job.shots() == (second if is_first_lost else first)
 
 
 def test_status_says_when_a_generator_cannot_run(

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import seamgrid as sg
 from harness import Cluster, paused, seamgrid, wait_until
-from jobs import Job, generators_of
+from jobs import Job, generators_of, leads
 from sweeping import SMALL, Sweep
 from test_room import catalog_paused, noisy_model
 
@@ -48,7 +48,7 @@ def test_a_job_leaves_the_room_to_a_stream_that_was_opened_just_before(
     job = Job(cluster, Sweep(tmp_path / "job", wide))
     nodes = [cluster.node(node)["pid"] for node in (1, 2)]
     wait_until(lambda: all(map(generators_of, nodes)))
-    time.sleep(3)  # Node 0 takes the lead.
+    wait_until(lambda: [leads(cluster, node) for node in range(3)] == [True, False, False])
     with ExitStack() as stack:
         for node in nodes:  # What they tell the lead of their streams grows stale.
             stack.enter_context(paused(generators_of(node)[0]))

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import seamgrid as sg
 from harness import PROGRAM, Cluster, kill, wait_until
-from test_catalog_disks import CIRCUIT, MakeCluster, start
+from test_catalog_disks import CIRCUIT, MakeCluster, saved_catalog_names, start
 
 ALLOWED_SILENCE_S = 10  # A temporary stream's, and here a shot's.
 
@@ -60,5 +60,8 @@ def test_a_temporary_stream_is_deleted_no_sooner_for_it(make_cluster: MakeCluste
 
     with subprocess.Popen(words, stdin=subprocess.PIPE) as predict:
         wait_until(lambda: cluster.status()["streams"])
-        time.sleep(2)  # For its replicas to save it. If they haven't, this test only shows less.
+        (stream,) = cluster.status()["streams"]
+        wait_until(
+            lambda: all(saved_catalog_names(cluster, node, stream["name"]) for node in stream["replicas"])
+        )
         outlasts_an_outage(cluster, predict, lambda: wait_until(is_deleted))
