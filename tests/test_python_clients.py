@@ -87,7 +87,7 @@ def test_a_worker_ends_though_a_finalizer_joins_its_threads(cluster_file):
 
 
 WORKERS = """
-import contextlib, ctypes, multiprocessing.util, os, pathlib, signal, sys, threading
+import contextlib, ctypes, faulthandler, multiprocessing.util, os, pathlib, signal, sys, threading
 from signal import signal as set_handler
 import numpy as np, seamgrid as sg
 
@@ -105,8 +105,18 @@ def feed():
     threads = pathlib.Path("/proc", os.environ["NODE"], "task")
     while not all(has_stopped(thread) for thread in threads.iterdir()):
         os.sched_yield()
-    producer.append_shots(np.ones((1000, 1), bool))
     print(name, flush=True)
+    producer.append_shots(np.ones((1000, 1), bool))
+
+def feed_under_faulthandler():
+    faulthandler.register(signal.SIGTERM, chain=True)
+    open_stream()
+    feed()
+
+def feed_and_be_killed_inside_with():
+    with producer:
+        feed()
+        os.kill(os.getpid(), signal.SIGKILL)
 
 def work_in_newer_order():
     open_stream()
@@ -187,6 +197,8 @@ if __name__ == "__main__":
         ("fork", "at start", "feed_in_a_finalizer_that_exits", "pool is joined"),
         ("fork", "at start", "feed_after_another_handler", "pool is left"),
         ("fork", "at start", "feed_after_native_code_resets_sigterm", "pool is left"),
+        ("fork", "in the task", "feed_under_faulthandler", "pool is left"),
+        ("spawn", "on import", "feed_and_be_killed_inside_with", "process"),
         ("fork", "in the task", "get_sigterm_while_resetting_it", "process"),
         ("fork", "in the task", "feed_under_another_handler", "pool is left"),
         ("spawn", "in the task", "feed_under_another_handler", "pool is left"),
@@ -215,78 +227,42 @@ def test_a_worker_waits_for_a_slow_node_however_it_ends(make_cluster, tmp_path, 
     assert sg.Cluster(cluster.file).open_producer(name, model).position.shot == 1000
 
 
-def test_a_terminated_worker_saves_every_append_that_returned(make_cluster):
-    script = """
+@pytest.mark.parametrize("handler", ["signal.SIG_DFL", "lambda *_: sys.exit(-signal.SIGTERM)"])
+def test_a_terminated_worker_has_saved_every_append_that_returned(make_cluster, handler):
+    script = f"""
         import multiprocessing, numpy as np, os, seamgrid as sg, signal, sys, time
 
         context = multiprocessing.get_context("fork")
-        taken, is_open, is_paused = context.RawValue("q"), context.Event(), context.Event()
+        taken, is_busy = context.RawValue("q"), context.Event()
         model = sg.Model.from_detector_error_model("error(0.1) D0 L0")
 
         def work():
-            producer = sg.Cluster(sys.argv[1]).open_producer("busy", model)
-            is_open.set()
-            is_paused.wait()
-            while True:
-                producer.append_shots(np.ones((10, 1), bool))
-                taken.value += 10
-                if taken.value == 100:
-                    os.kill(os.getpid(), signal.SIGTERM)
-                time.sleep(0.001)
+            signal.signal(signal.SIGTERM, {handler})
+            with sg.Cluster(sys.argv[1]).open_producer("busy", model) as producer:
+                while True:
+                    producer.append_shots(np.ones((10, 1), bool))
+                    taken.value += 10
+                    if taken.value == 100:
+                        os.kill(int(sys.argv[2]), signal.SIGSTOP)
+                        is_busy.set()
 
         worker = context.Process(target=work)
         worker.start()
-        is_open.wait()
-        os.kill(int(sys.argv[2]), signal.SIGSTOP)
-        is_paused.set()
-        worker.join(1)
-        os.kill(int(sys.argv[2]), signal.SIGCONT)
-        worker.join()
-        saved = sg.Cluster(sys.argv[1]).open_producer("busy", model).position.shot
-        print(worker.exitcode, max(0, taken.value - saved))
-    """
-    cluster = make_cluster(1, "--units", 1)
-    assert run_script(script, cluster.file, str(cluster.node(0)["pid"])).stdout == f"{-signal.SIGTERM} 0\n"
-
-
-@pytest.mark.parametrize("saves_in", ["exit", "with"])
-def test_a_workers_own_handler_of_sigterm_ends_no_saving(make_cluster, saves_in):
-    script = """
-        import multiprocessing, numpy as np, os, seamgrid as sg, signal, sys
-
-        context = multiprocessing.get_context("fork")
-        is_open, is_paused, has_appended = context.Event(), context.Event(), context.RawValue("b")
-        model = sg.Model.from_detector_error_model("error(0.1) D0 L0")
-
-        def work():
-            global producer
-            signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-            producer = sg.Cluster(sys.argv[1]).open_producer("handled", model)
-            is_open.set()
-            is_paused.wait()
-            producer.append_shots(np.ones((1000, 1), bool))
-            has_appended.value = True
-            if sys.argv[3] == "with":
-                with producer:
-                    pass
-
-        worker = context.Process(target=work)
-        worker.start()
-        is_open.wait()
-        os.kill(int(sys.argv[2]), signal.SIGSTOP)
-        is_paused.set()
-        while not has_appended.value:
-            worker.join(0.1)
+        is_busy.wait()
         worker.join(0.3)
         worker.terminate()
         worker.join(1)
-        os.kill(int(sys.argv[2]), signal.SIGCONT)
+        worker.kill()
         worker.join()
-        print(sg.Cluster(sys.argv[1]).open_producer("handled", model).position.shot)
+        os.kill(int(sys.argv[2]), signal.SIGKILL)  # What waits in its socket goes with it.
+        print(taken.value)
     """
     cluster = make_cluster(1, "--units", 1)
-    done = run_script(script, cluster.file, cluster.node(0)["pid"], saves_in)
-    assert (done.stdout, "aren't saved" in done.stderr) == ("1000\n", False)
+    taken = int(run_script(script, cluster.file, cluster.node(0)["pid"]).stdout)
+    cluster.down()
+    cluster.up()
+    model = sg.Model.from_detector_error_model("error(0.1) D0 L0")
+    assert sg.Cluster(cluster.file).open_producer("busy", model).position.shot >= taken >= 100
 
 
 def test_a_worker_exits_by_its_handler_though_it_cant_save(make_cluster):
@@ -294,33 +270,24 @@ def test_a_worker_exits_by_its_handler_though_it_cant_save(make_cluster):
         import multiprocessing, numpy as np, os, seamgrid as sg, signal, sys
 
         context = multiprocessing.get_context("fork")
-        is_open, is_gone, has_appended = context.Event(), context.Event(), context.RawValue("b")
+        is_open, is_gone = context.Event(), context.Event()
 
         def work():
             signal.signal(signal.SIGTERM, lambda *_: sys.exit(7))
             model = sg.Model.from_detector_error_model("error(0.1) D0 L0")
-            try:
-                with sg.Cluster(sys.argv[1]).open_producer("doomed", model) as producer:
-                    is_open.set()
-                    is_gone.wait()
-                    producer.append_shots(np.ones((10, 1), bool))
-                    has_appended.value = True
-            except sg.Error:
-                if not has_appended.value or is_terminated.value:
-                    raise
-                signal.pause()  # It gave up before the signal came.
+            with sg.Cluster(sys.argv[1]).open_producer("doomed", model) as producer:
+                is_open.set()
+                is_gone.wait()
+                producer.append_shots(np.ones((10, 1), bool))
 
-        is_terminated = context.RawValue("b")
         worker = context.Process(target=work)
         worker.start()
         is_open.wait()
+        os.kill(int(sys.argv[2]), signal.SIGSTOP)
         os.kill(int(sys.argv[2]), signal.SIGKILL)
         is_gone.set()
-        while not has_appended.value:
-            worker.join(0.1)
         worker.join(0.5)
         worker.terminate()
-        is_terminated.value = True
         worker.join()
         print(worker.exitcode)
     """
@@ -328,9 +295,9 @@ def test_a_worker_exits_by_its_handler_though_it_cant_save(make_cluster):
     assert run_script(script, cluster.file, cluster.node(0)["pid"]).stdout == "7\n"
 
 
-def test_a_terminated_worker_still_makes_room_by_reading(make_cluster):
+def test_a_worker_that_is_refused_makes_room_by_reading_and_repeats_its_call(make_cluster):
     script = """
-        import multiprocessing, numpy as np, os, seamgrid as sg, signal, sys
+        import multiprocessing, numpy as np, os, pytest, seamgrid as sg, signal, sys
 
         model = sg.Model.from_detector_error_model("\\n".join(f"error(0.1) D{i}" for i in range(48)))
         shots = np.random.default_rng(1).random((150_000, 48)) < 0.3
@@ -339,19 +306,78 @@ def test_a_terminated_worker_still_makes_room_by_reading(make_cluster):
             cluster = sg.Cluster(sys.argv[1])
             producer = cluster.open_producer("own", model, when_full="raise")
             consumer = cluster.open_consumer("own")
-            producer.append_shots(shots)
+            pytest.raises(sg.BacklogFull, producer.append_shots, shots)
+            assert producer.position.shot == 0
+            pytest.raises(sg.Error, producer.append_shots, shots[1:]).match("Repeat that call")
+            while producer.position.shot == 0:
+                try:
+                    consumer.confirm(consumer.read_shots(0.1))
+                except TimeoutError:
+                    pass
+                try:
+                    producer.append_shots(shots)
+                except sg.BacklogFull:
+                    pass
             os.kill(os.getpid(), signal.SIGTERM)
-            while True:
-                consumer.confirm(consumer.read_shots())
 
         worker = multiprocessing.get_context("fork").Process(target=work)
         worker.start()
         worker.join()
-        print(sg.Cluster(sys.argv[1]).open_producer("own", model).position.shot)
+        print(worker.exitcode, sg.Cluster(sys.argv[1]).open_producer("own", model).position.shot)
     """
     cluster = make_cluster(1, "--units", 1)
     cluster.run("user", "limit", "default", "--unread_mib", 2)
-    assert run_script(script, cluster.file).stdout == "150000\n"
+    assert run_script(script, cluster.file).stdout == f"{-signal.SIGTERM} 150000\n"
+
+
+@pytest.mark.parametrize("ending", ["confirm(); die()", "with consumer: confirm()\n            die()"])
+def test_a_killed_worker_has_saved_its_cursor(cluster_file, ending):
+    script = f"""
+        import multiprocessing, os, seamgrid as sg, signal, sys
+
+        def work():
+            consumer = sg.Cluster(sys.argv[1]).open_consumer(sys.argv[2])
+            confirm = lambda: consumer.confirm(consumer.read(), b"tally")
+            die = lambda: os.kill(os.getpid(), signal.SIGKILL)
+            {ending}
+
+        multiprocessing.get_context("fork").Process(target=work).start()
+    """
+    client, name = sg.Cluster(cluster_file), f"cursor-{len(ending)}"
+    client.open_producer(name, sg.Model.from_detector_error_model("error(0.1) D0 L0")).append([1])
+    run_script(script, cluster_file, name)
+    assert client.open_consumer(name).saved.state == b"tally"
+
+
+def test_a_worker_says_what_it_held_back(cluster_file):
+    script = """
+        import multiprocessing, seamgrid as sg, sys
+
+        def work():
+            global producer
+            model = sg.Model.from_detector_error_model("error(0.1) D0 D1")
+            producer = sg.Cluster(sys.argv[1]).open_producer("held-in-a-worker", model)
+            producer.append([1, 1, 1])
+
+        multiprocessing.get_context("fork").Process(target=work).start()
+    """
+    assert "the last 1 detection events aren't saved" in run_script(script, cluster_file).stderr
+
+
+@pytest.mark.parametrize("source", ["circuit", "error model"])
+def test_append_refuses_rows_of_measurements(cluster_file, source):
+    circuit = memory()
+    given = circuit if source == "circuit" else circuit.detector_error_model(decompose_errors=True)
+    producer = sg.Cluster(cluster_file).open_producer(f"measurements of a {source}", given)
+    rows = circuit.compile_sampler(seed=1).sample(100)
+    for array in [rows, rows[0]] if source == "circuit" else [rows]:
+        with pytest.raises(sg.Error, match="append_measurements"):
+            producer.append(array)
+    assert (producer.position.round, producer.next_detector) == (0, 0)
+    events = circuit.compile_detector_sampler(seed=1).sample(4)
+    for shape in [(4, -1), (2, -1), (8, -1), (-1,)]:
+        producer.append(events.reshape(shape))
+    assert producer.position.shot == 16
 
 
 def test_the_position_is_after_a_seal_that_timed_out(cluster):

@@ -7,7 +7,7 @@ import stim
 
 from seamgrid import _core
 from seamgrid._core import Error
-from seamgrid._saving import SavedOnLeaving, save_at_exit
+from seamgrid._saving import SavedOnLeaving, is_worker, save_at_exit
 from seamgrid.consumer import Consumer
 from seamgrid.model import ENDLESS, Model
 from seamgrid.producer import Producer, WhenFull
@@ -73,9 +73,16 @@ class Cluster(SavedOnLeaving):
                 f"a model made for {model.rounds} rounds doesn't allow {shots}; see `seamgrid inspect`"
             )
         save_at_exit()
-        stream, blocks = _core.StreamName(user, name), when_full == "block"
         opened = _core.Producer(
-            self._handle, stream, model._compiled, rule, background, rounds_per_shot, blocks
+            self._handle,
+            _core.StreamName(user, name),
+            model._compiled,
+            rule,
+            background,
+            rounds_per_shot,
+            blocks=when_full == "block",
+            saves_each_call=is_worker(),
+            measurements=circuit.num_measurements if circuit is not None and length == model.rounds else 0,
         )
         return Producer(opened, Model(opened.model()), circuit)
 

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from seamgrid import _core
-from seamgrid._saving import SavedOnLeaving
+from seamgrid._saving import SavedOnLeaving, is_worker
 from seamgrid.model import Model, Position
 
 
@@ -74,6 +74,7 @@ class Consumer(SavedOnLeaving):
     def __init__(self, core: _core.Consumer) -> None:
         self.model = Model(core.model())
         self._handle = core
+        self._is_in_worker = is_worker()
 
     @property
     def saved(self) -> Cursor:
@@ -111,13 +112,16 @@ class Consumer(SavedOnLeaving):
         return iter(self.read, None)
 
     def confirm(self, correction: Correction | Predictions, state: bytes = b"") -> None:
-        """Starts to save a cursor after `correction`, together with `state`, such as a tally. Never blocks.
+        """Starts to save a cursor after `correction`, together with `state`, such as a tally.
 
         After a crash, the next consumer gets the last pair that was saved, so nothing is counted twice. The
         cluster discards what lies before the cursor: a consumer that never confirms will stop its producer.
+
+        It doesn't wait, except in a `multiprocessing` worker that is outside this consumer's `with` block.
         """
-        _core.keep_saving_on_sigterm()
         self._handle.confirm(correction._receipt, b"" + state)  # Any bytes-like state will do.
+        if self._is_in_worker and not self._open_blocks:
+            self.flush()
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits until the last cursor is saved, or raises `TimeoutError`."""

@@ -38,6 +38,9 @@ class Producer(SavedOnLeaving):
 
     Each call that appends takes all of its array or nothing, even if Ctrl-C ends it: `position` says which.
     What was taken is saved before the producer goes away, or you are told how many rounds weren't.
+
+    In a `multiprocessing` worker, each such call returns only once its rounds are saved. The nodes may then
+    have some rounds of a call that raised `BacklogFull`, so the next call that appends must repeat it.
     """
 
     _handle: _core.Producer
@@ -74,11 +77,11 @@ class Producer(SavedOnLeaving):
     def append(self, detection_events: ArrayLike) -> None:
         """Appends the next detection events: a bit for each detector, in Stim's order.
 
-        The array may have any shape, and may end in mid-round or run on into later shots. Only rows as wide
-        as a shot with its observables are refused. Append an endless shot's data readout with `end_shot`
-        instead.
+        The array may have any shape, and may end in mid-round or run on into later shots. Rows that can only
+        be something else are refused: those as wide as a shot with its observables, or as the circuit's
+        measurements, or wider than a shot without being whole shots. Append an endless shot's data readout
+        with `end_shot` instead.
         """
-        _core.keep_saving_on_sigterm()
         if refusal := self._handle.append(as_bytes(detection_events)):
             raise _backlog_full(refusal)
 
@@ -88,7 +91,6 @@ class Producer(SavedOnLeaving):
         If that shot is under way, the rounds that the stream has are skipped. The nodes never seal these
         shots. So a restarted producer can always resume with `append_shots(shots[producer.position.shot :])`.
         """
-        _core.keep_saving_on_sigterm()
         if refusal := self._handle.append_shots(
             as_bytes(shots, dimensions=2), packing(bit_packed=bit_packed)
         ):
@@ -113,7 +115,6 @@ class Producer(SavedOnLeaving):
 
     def end_shot(self, detection_events: ArrayLike = ()) -> None:
         """Appends the rest of the shot, its data readout included. That fixes an endless shot's length."""
-        _core.keep_saving_on_sigterm()
         if refusal := self._handle.end_shot(as_bytes(detection_events)):
             raise _backlog_full(refusal)
 

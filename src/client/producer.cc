@@ -197,6 +197,15 @@ bool ProducerHandle::flush(Duration timeout) {
   });
 }
 
+bool ProducerHandle::flush_unless_refused(Duration timeout, std::optional<Refusal>& refused) {
+  return wait(timeout, [&] {
+    const Status& status = status_for_appending();
+    if (status.settled_cost == taken_cost_) return true;
+    if (status.refusal) refused = refusal();
+    return refused.has_value();
+  });
+}
+
 void ProducerHandle::abandon() {
   const Lock lock(mutex_);
   abandoned_ = true;

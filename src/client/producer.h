@@ -48,6 +48,8 @@ class ProducerHandle final : public StreamHandle {
   bool abandoned(bool and_close = false);
   /// Waits until `offer` would take a batch. On a timeout, says why it wouldn't.
   std::optional<Refusal> wait_for_room(Duration timeout);
+  /// Like `flush`, but it also ends if the nodes refuse rounds, and then sets `refused`.
+  bool flush_unless_refused(Duration timeout, std::optional<Refusal>& refused);
   /// Takes all the batches whatever the bounds, or throws `Error` and takes none. Each code must hold just
   /// its batch's rounds. The caller still has `held_back` detection events that it can't send yet.
   void take(const std::deque<RoundBatch>& batches, uint64_t held_back);

@@ -3,10 +3,7 @@
 #include <nanobind/nanobind.h>
 #include <unistd.h>
 
-#include <utility>
-
 #include "base/clock.h"
-#include "python/termination.h"
 
 namespace seamgrid {
 namespace {
@@ -16,7 +13,6 @@ constexpr Duration kCheckEvery = std::chrono::milliseconds(50);
 
 thread_local PyThreadState* released = nullptr;  // While this thread is within a `GilReleased`.
 thread_local Time next_check;
-thread_local bool heeds_only_ctrl_c = false;
 
 void take_gil(PyThreadState* state) {
   released = nullptr;
@@ -35,10 +31,6 @@ GilReleased::GilReleased() : state_(PyEval_SaveThread()) { released = state_; }
 
 GilReleased::~GilReleased() { take_gil(state_); }
 
-Saving::Saving() : heeded_only_ctrl_c_(std::exchange(heeds_only_ctrl_c, saves_streams_on_sigterm())) {}
-
-Saving::~Saving() { heeds_only_ctrl_c = heeded_only_ctrl_c_; }
-
 void check_interrupt() {
   const Time now = Clock::now();
   if (released == nullptr || now < next_check) return;
@@ -46,16 +38,14 @@ void check_interrupt() {
   if (gettid() != getpid()) return;
   take_gil(released);
   const bool raised = PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0;
-  const bool is_heeded =
-      raised && (!heeds_only_ctrl_c || PyErr_ExceptionMatches(PyExc_KeyboardInterrupt) != 0);
   released = PyEval_SaveThread();
-  if (is_heeded) throw Interrupted();
+  if (raised) throw Interrupted();
 }
 
 void wait_without_raising(const std::function<void()>& wait) noexcept {
   const nanobind::error_scope exception_under_way;
   {
-    const Saving saving;
+    const GilReleased without_gil;
     wait();
   }
   if (PyErr_Occurred() == nullptr) return;

@@ -26,20 +26,6 @@ class GilReleased {
   PyThreadState* const state_;
 };
 
-/// A `GilReleased` for saving streams. A worker saves when it is terminated, even if its own handler raises.
-/// So there only Ctrl-C interrupts, and any other exception is left as the thread's Python error.
-class Saving {
- public:
-  Saving();
-  Saving(const Saving&) = delete;
-  Saving& operator=(const Saving&) = delete;
-  ~Saving();
-
- private:
-  const bool heeded_only_ctrl_c_;
-  const GilReleased released_;
-};
-
 /// Runs Python's signal handlers, and throws `Interrupted` if one raises. It does nothing unless the main
 /// thread calls it within a `GilReleased`, and it is cheap to call often. Hold no lock.
 void check_interrupt();

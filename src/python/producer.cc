@@ -5,9 +5,9 @@
 #include <nanobind/stl/string_view.h>
 #include <nanobind/stl/tuple.h>
 
+#include "base/hash.h"
 #include "offline/event_cutter.h"
 #include "python/streams.h"
-#include "python/termination.h"
 
 namespace seamgrid {
 namespace {
@@ -24,13 +24,17 @@ class ArrayProducer {
   struct Options {
     StreamOptions stream;
     std::optional<Round> rounds_per_shot;
-    bool blocks;  ///< While there is no room. Otherwise the call gives a refusal.
+    bool blocks;            ///< While there is no room. Otherwise the call gives a refusal.
+    bool saves_each_call;   ///< No call that appends returns before its rounds are acknowledged.
+    uint64_t measurements;  ///< In a shot, or 0 if that isn't known.
   };
 
   ArrayProducer(Client& client, const StreamName& name, const Model& model, const Options& options)
       : producer_(client.open_producer_handle(name, model, options.stream)),
         cutter_(handle().model(), shot_length(model, options.rounds_per_shot)),
-        blocks_(options.blocks) {}
+        blocks_(options.blocks),
+        saves_each_call_(options.saves_each_call),
+        measurements_(options.measurements) {}
   ArrayProducer(const ArrayProducer&) = delete;
   ArrayProducer& operator=(const ArrayProducer&) = delete;
   ~ArrayProducer() {
@@ -41,6 +45,7 @@ class ArrayProducer {
   const EventCutter& cutter() const { return cutter_; }
   /// A seal that timed out is still under way, and the next event goes after it.
   std::pair<Position, uint64_t> next() const {
+    if (refused_call_) return refused_call_->next;
     const bool is_sealing = handle().is_sealing();
     if (is_sealing && handle().abandoned()) {
       throw Error("{}: the position isn't known until the seal is acknowledged; call seal again",
@@ -52,12 +57,13 @@ class ArrayProducer {
   }
 
   std::optional<Refusal> append(const Events& events) {
-    check_no_observables(events);
-    return add(events.size(), [&](const auto& last) { return cutter_.cut_events(last, after_held(events)); });
+    check_width(events);
+    return add(bytes_in(events),
+               [&](const auto& last) { return cutter_.cut_events(last, after_held(events)); });
   }
 
   std::optional<Refusal> end_shot(const Events& events) {
-    return add(events.size(),
+    return add(bytes_in(events),
                [&](const auto& last) { return cutter_.cut_end_of_shot(last, after_held(events)); });
   }
 
@@ -70,7 +76,7 @@ class ArrayProducer {
       if (index % 1024 == 0) check_interrupt();
       return rows.row(index, scratch_);
     };
-    return add(shots.size(), [&](const auto& last) { return cutter_.cut_shots(last, rows.size(), row); });
+    return add(bytes_in(shots), [&](const auto& last) { return cutter_.cut_shots(last, rows.size(), row); });
   }
 
   bool flush(Seconds timeout) const {
@@ -83,10 +89,20 @@ class ArrayProducer {
     if (!recheck(timeout)) return false;
     if (!held_.empty() && !stream.abandoned(and_close)) take(cutter_.cut_before_seal(stream.last(), held_));
     held_.clear();
+    refused_call_.reset();
     return wait_for(timeout, [&](Duration time) { return stream.seal(and_close, time).has_value(); });
   }
 
  private:
+  /// The nodes refused its rounds while it waited for them to be saved. A minority may hold them, so they
+  /// can't be taken back. To the user the call took nothing, and repeating it only goes on waiting.
+  struct RefusedCall {
+    uint64_t hash;                       ///< Of its array.
+    std::pair<Position, uint64_t> next;  ///< Before it.
+  };
+
+  static ByteView bytes_in(const auto& array) { return {array.data(), array.size()}; }
+
   /// Leaves in `timeout` what remains of it.
   bool recheck(Seconds& timeout) const {
     const Time start = Clock::now();
@@ -111,23 +127,38 @@ class ArrayProducer {
     return last && last->end().round_in_shot != 0 ? std::optional(last->shot_length) : std::nullopt;
   }
 
-  /// Stim can append the observables to each shot. Taken as events, they would shift all later shots.
-  void check_no_observables(const Events& events) const {
+  /// Stim also gives rows with the observables appended, and rows of measurements. Taken as events, they
+  /// would shift all later shots.
+  void check_width(const Events& events) const {
     const Model& model = cutter_.model();
     const Round length = cutter_.shot_length();
-    if (length == kEndless || model.observable_count() == 0 || events.ndim() == 0) return;
+    if (length == kEndless || events.ndim() == 0) return;
     const uint64_t detectors = model.first_detector(length, length);
-    if (events.shape(events.ndim() - 1) != detectors + model.observable_count()) return;
+    const uint64_t width = events.shape(events.ndim() - 1);
+    if (width == detectors || events.size() == 0) return;
     if (events.ndim() == 1 && next().second != 0) return;  // A piece that only happens to be as long.
-    throw Error(
-        "a row has {} bits, as many as a shot's {} detectors and {} observables together. Leave the "
-        "observables "
-        "out, as `separate_observables=True` does",
-        detectors + model.observable_count(), detectors, model.observable_count());
+    if (width == detectors + model.observable_count()) {
+      throw Error(
+          "a row has {} bits, as many as a shot's {} detectors and {} observables together. Leave the "
+          "observables out, as `separate_observables=True` does",
+          width, detectors, model.observable_count());
+    }
+    if (width == measurements_) {
+      throw Error(
+          "a row has {} bits, as many as the circuit's measurements, but a shot has {} detectors. Give "
+          "measurements to `append_measurements`",
+          width, detectors);
+    }
+    if (events.ndim() > 1 && detectors != 0 && width > detectors && width % detectors != 0) {
+      throw Error(
+          "a row has {} bits, but a shot has {} detectors. Give measurements to `append_measurements`, and "
+          "flatten detection events whose rows aren't shots",
+          width, detectors);
+    }
   }
 
   ByteView after_held(const Events& events) {
-    const ByteView given(events.data(), events.size());
+    const ByteView given = bytes_in(events);
     if (held_.empty()) return given;
     scratch_ = held_;
     scratch_.insert(scratch_.end(), given.begin(), given.end());
@@ -136,32 +167,51 @@ class ArrayProducer {
 
   /// Waiting for room before taking keeps what waits in memory to one call's rounds.
   template <class MakeCut>
-  std::optional<Refusal> add(size_t bytes, const MakeCut& make_cut) {
+  std::optional<Refusal> add(ByteView array, const MakeCut& make_cut) {
     ProducerHandle& stream = handle();
     const Exclusive exclusive(busy_, stream);
+    if (refused_call_) {
+      if (refused_call_->hash == checksum(array)) return save_call(array, refused_call_->next);
+      throw Error("{}: the nodes may have some rounds of the call that was refused. Repeat that call first",
+                  stream.title());
+    }
     std::optional<Refusal> refusal;
     const auto has_room = [&](Duration time) { return !(refusal = stream.wait_for_room(time)); };
     if (!wait_for(blocks_ ? Seconds() : 0.0, has_room)) return refusal;
+    const auto before = saves_each_call_ ? next() : std::pair<Position, uint64_t>();
     std::optional<GilReleased> released;
-    if (bytes >= kLargeArray) released.emplace();
+    if (array.size() >= kLargeArray) released.emplace();
     EventCutter::Cut cut = make_cut(stream.last());
     released.reset();
     take(std::move(cut));
     if (scratch_.capacity() > kLargeArray) scratch_ = Bytes();
+    if (saves_each_call_) return save_call(array, before);
     if (blocks_) wait_for(Seconds(), has_room);
     return std::nullopt;
+  }
+
+  std::optional<Refusal> save_call(ByteView array, std::pair<Position, uint64_t> before) {
+    refused_call_.reset();
+    std::optional<Refusal> refusal;
+    wait_for(Seconds(), [&](Duration time) {
+      return blocks_ ? handle().flush(time) : handle().flush_unless_refused(time, refusal);
+    });
+    if (refusal) refused_call_ = {checksum(array), before};
+    return refusal;
   }
 
   void take(EventCutter::Cut cut) {
     handle().take(cut.batches, cut.held.size());
     held_ = std::move(cut.held);
-    halt_if_terminated();
   }
 
   std::optional<OwnedHandle<ProducerHandle>> producer_;
   EventCutter cutter_;
   const bool blocks_;
-  Bytes held_;  ///< Invariant: these events follow the handle's last batch.
+  const bool saves_each_call_;
+  const uint64_t measurements_;
+  std::optional<RefusedCall> refused_call_;  ///< Only if it saves each call, and doesn't block.
+  Bytes held_;                               ///< Invariant: these events follow the handle's last batch.
   Bytes scratch_;
   bool busy_ = false;
 };
@@ -178,13 +228,14 @@ void bind_producer(nb::module_& module) {
           "__init__",
           [](ArrayProducer* self, Client& client, const StreamName& name, const Model& model,
              std::optional<std::string_view> rule, bool background, std::optional<Round> rounds_per_shot,
-             bool blocks) {
+             bool blocks, bool saves_each_call, uint64_t measurements) {
             const StreamOptions stream{.rule = rule ? std::optional(parse_rule(*rule)) : std::nullopt,
                                        .background = background};
-            new (self) ArrayProducer(client, name, model, {stream, rounds_per_shot, blocks});
+            new (self) ArrayProducer(client, name, model,
+                                     {stream, rounds_per_shot, blocks, saves_each_call, measurements});
           },
-          nb::arg(), nb::arg(), nb::arg(), nb::arg().none(), nb::arg(), nb::arg().none(), nb::arg(),
-          WithoutGil())
+          nb::arg(), nb::arg(), nb::arg(), nb::arg().none(), nb::arg(), nb::arg().none(), nb::arg("blocks"),
+          nb::arg("saves_each_call"), nb::arg("measurements"), WithoutGil())
       .def_prop_ro("position",
                    [](const ArrayProducer& self) {
                      self.handle().next();  // It throws if the stream has failed.

@@ -3,10 +3,6 @@
 #include <nanobind/stl/filesystem.h>
 #include <nanobind/stl/string.h>
 
-#include <cstdio>
-
-#include "python/termination.h"
-
 namespace seamgrid {
 
 void save_streams(const std::vector<std::shared_ptr<StreamHandle>>& streams, bool already_raising) {
@@ -14,19 +10,13 @@ void save_streams(const std::vector<std::shared_ptr<StreamHandle>>& streams, boo
     for (const auto& stream : streams) stream->save_or_report();
   };
   if (already_raising) return wait_without_raising(report_all);
+  const GilReleased released;
   try {
-    const Saving saving;
-    try {
-      for (const auto& stream : streams) stream->save();
-    } catch (...) {
-      report_all();  // The exception names one stream at most.
-      throw;
-    }
-  } catch (const Error& error) {
-    if (PyErr_Occurred() == nullptr) throw;
-    std::fprintf(stderr, "seamgrid: %s\n", error.what());  // A handler's exit must still end the worker.
+    for (const auto& stream : streams) stream->save();
+  } catch (...) {
+    report_all();  // The exception names one stream at most.
+    throw;
   }
-  if (PyErr_Occurred() != nullptr) throw Interrupted();
 }
 
 void bind_streams(nb::module_& module) {
@@ -43,9 +33,6 @@ void bind_streams(nb::module_& module) {
           "save", [](Client& self, bool already_raising) { save_streams(self.handles(), already_raising); },
           nb::arg("already_raising"));
   module.def("save_all_streams", [] { wait_without_raising(save_all_streams); });
-  module.def("save_streams_on_sigterm", &save_streams_on_sigterm);
-  module.def("take_over_sigterm", &take_over_sigterm);
-  module.def("keep_saving_on_sigterm", &keep_saving_on_sigterm);
   bind_producer(module);
   bind_consumer(module);
 }
