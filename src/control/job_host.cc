@@ -40,17 +40,6 @@ void post(std::vector<Blob>& box, const Blob& mail) {
   if (mail.size() != 0 && box.size() < kMostMail) box.push_back(mail);
 }
 
-/// Whoever owns a stream can write its cursor, so that may hold anything. If it is no job's cursor, the
-/// stream isn't done, and the generator that takes it fails it.
-JobCursor read_cursor(const Blob& state, Detail detail) try {
-  auto cursor = unpack<JobCursor>(state.view());
-  if (cursor.rest.size() == 0) return {};
-  if (detail == Detail::kAll) return cursor;
-  return {cursor.done, detail == Detail::kTally ? cursor.tally : Blob()};
-} catch (const Error&) {
-  return {};
-}
-
 void add_progress(const JobProgress& progress, const JobCurves& curves, nlohmann::ordered_json& job) {
   for (size_t i = 0; i < std::min(progress.points.size(), curves.points.size()); ++i) {
     const auto& [curve, x] = curves.points[i];
@@ -181,7 +170,7 @@ JobSurvey JobHost::survey(const SurveyJobs& wanted) {
   std::erase_if(found.streams, [&](const StreamSighting& stream) { return is_unwanted(stream.run); });
   if (wanted.streams > Detail::kDone) recall(wanted.run, found.streams);
   for (StreamSighting& stream : found.streams) {
-    if (stream.cursor.rest.size() != 0) stream.cursor = read_cursor(stream.cursor.rest, *wanted.streams);
+    if (stream.cursor.rest.size() != 0) stream.cursor = read_job_cursor(stream.cursor.rest, *wanted.streams);
   }
   if (wanted.progress) found.progress = store_.progress();
   std::erase_if(found.progress, [&](const auto& entry) { return is_unwanted(entry.first); });

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <chrono>
 
+#include "base/pack.h"
+
 namespace seamgrid {
 
 int64_t unix_milliseconds() {
@@ -12,6 +14,17 @@ int64_t unix_milliseconds() {
 double seconds_run(const JobRun& run) {
   const int64_t until = run.has_ended() ? run.ended_ms : unix_milliseconds();
   return run.started_ms == 0 ? 0 : std::max(0.0, 1e-3 * static_cast<double>(until - run.started_ms));
+}
+
+JobCursor read_job_cursor(const Blob& state, StreamSighting::Detail detail) try {
+  using Detail = StreamSighting::Detail;
+  if (state.size() == 0) return {};
+  auto cursor = unpack<JobCursor>(state.view());
+  if (cursor.rest.size() == 0) return {};
+  if (detail == Detail::kAll) return cursor;
+  return {cursor.done, detail == Detail::kTally ? cursor.tally : Blob()};
+} catch (const Error&) {
+  return {};
 }
 
 PointProgress JobProgress::total() const {

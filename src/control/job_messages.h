@@ -38,6 +38,10 @@ struct StreamSighting {
   SG_FIELDS(run, index, id, round, unused_ms, cursor)
 };
 
+/// Whoever owns a stream can write its cursor, so that may hold anything. If it is no job's cursor, the
+/// stream isn't done, and the generator that takes it fails it.
+JobCursor read_job_cursor(const Blob& state, StreamSighting::Detail detail);
+
 struct PointProgress {
   uint64_t shots = 0;
   uint64_t errors = 0;

@@ -8,14 +8,13 @@
 #include "job/range_workers.h"
 #include "job/run_clocks.h"
 #include "job/run_share.h"
-#include "job/takeover.h"
+#include "job/stream_taker.h"
 #include "rounds/window_size.h"
+#include "system/asio_loop.h"
 #include "system/os_threads.h"
 
 namespace seamgrid {
 namespace {
-
-using Detail = StreamSighting::Detail;
 
 constexpr Duration kLeadStep = std::chrono::milliseconds(50);
 
@@ -24,12 +23,6 @@ ClusterFile cluster_of(const GeneratorSetup& setup) {
           .nodes = setup.nodes,
           .replicas = setup.replicas,
           .credentials = setup.credentials};
-}
-
-std::set<RunTag> ready_runs(const std::optional<GeneratorReport>& report) {
-  std::set<RunTag> runs;
-  for (const auto& [run, open] : report.value_or(GeneratorReport{}).ready) runs.insert(run);
-  return runs;
 }
 
 bool is_ready(const auto& future) {
@@ -47,31 +40,49 @@ class GeneratorProcess {
                            .saves_when_dropped = false,
                            .as_node = setup_.self}),
         ranges_(setup_.cores),
-        takeover_(setup_.self),
-        votes_(control_, /*keeps_links=*/false),
         ages_(control_, /*keeps_links=*/false),
         counts_(control_, /*keeps_links=*/false),
         lead_loop_(OsThreads().repeat([this] { return lead(); })) {}
 
-  void step() {
+  void run() {
+    poll();
+    loop_.run();
+  }
+
+ private:
+  void poll() {
     const Time made_at = Clock::now();
     GeneratorPoll poll{catalog_->revision, report(made_at), {}, made_at.time_since_epoch().count()};
     if (const std::vector<RangeResult> results = ranges_.take_results(); !results.empty())
       poll.for_lead = Blob(pack(results));
-    auto view = ask_own_node(poll);
+    poller_->run([this, poll = std::move(poll)] {
+      std::optional<GeneratorView> view;
+      try {
+        view = own_node_.ask<GeneratorView>(JobRequest(poll), JobPolicy::kRequestTimeout);
+        complaint_.clear();
+      } catch (const Error& error) {
+        if (std::exchange(complaint_, error.what()) != error.what()) spdlog::warn("{}", error.what());
+      }
+      loop_.post([this, view = std::move(view)]() mutable {
+        view ? step(*view) : on_silence();
+        timer_->set(Clock::now() + JobPolicy::kPoll);
+      });
+    });
+  }
+
+  void step(GeneratorView& view) {
     const Time now = polled_at_ = Clock::now();
     if (view.catalog) catalog_ = std::make_shared<const JobCatalog>(std::move(*view.catalog));
     for (const auto& [tag, progress] : view.progress) progress_[tag] = progress;
     follow_clocks(view, now);
+    links_.set_members(catalog_->members);
     follow_runs();
     follow_counts(now);
     for (const Blob& mail : view.from_lead) take_leases(unpack<std::vector<RangeLease>>(mail.view()));
-    takeover_.on_answer(setup_.self, view.streams, {}, now);
-    take_streams(view.streams, now);
+    taker_.follow(catalog_, ready_shares());
     publish(view, now);
   }
 
- private:
   /// An active run. It is read in two steps, since the lead needs only the first.
   struct Run {
     std::shared_ptr<const PlannedRun> planned;
@@ -85,13 +96,10 @@ class GeneratorProcess {
     std::future<std::function<void(Run&)>> loading;
   };
 
-  GeneratorView ask_own_node(const GeneratorPoll& poll) try {
-    return own_node_.ask<GeneratorView>(JobRequest(poll), JobPolicy::kRequestTimeout);
-  } catch (const Error&) {
+  void on_silence() {
     for (const auto& [tag, run] : runs_) {
       if (run.share && Clock::now() > polled_at_ + JobPolicy::kNodeSilence) run.share->let_go();
     }
-    throw;
   }
 
   GeneratorReport report(Time now) const {
@@ -260,32 +268,15 @@ class GeneratorProcess {
     }
   }
 
-  void take_streams(const std::vector<StreamSighting>& here, Time now) {
-    for (const auto& [node, survey] : votes_.take_replies()) {
-      if (survey) takeover_.on_answer(node, survey->streams, ready_runs(survey->generator), now);
-    }
-    std::map<StreamId, Round> cursors;
-    for (const StreamSighting& stream : here) cursors[stream.id] = stream.round;
-    std::vector<Takeover::Candidate> candidates;
+  std::map<RunTag, Share*> ready_shares() const {
+    std::map<RunTag, Share*> ready;
     for (const auto& [id, job] : catalog_->jobs) {
       const JobRun& record = job.current();
       if (!record.is_active() || record.cancelling || !runs_.at(record.tag).share) continue;
       if (record.state == RunState::kRunning && !clocks_.start_of(record.tag)) continue;
-      const RunShare& share = *runs_.at(record.tag).share;
-      const std::set<uint32_t> not_wanted = share.not_wanted(now);
-      for (const StreamRecord& stream : catalog_->streams) {
-        if (stream.job_run == record.tag && !not_wanted.contains(stream.job_stream))
-          candidates.push_back(
-              {&stream, record.started_ms != 0, share.backlog(stream.job_stream, cursors[stream.id], now)});
-      }
+      ready[record.tag] = runs_.at(record.tag).share.get();
     }
-    const auto [bids, to_ask] = takeover_.decide(candidates, now);
-    for (const auto& [stream, last_heard] : bids) runs_.at(stream->job_run).share->bid(*stream, last_heard);
-    if (!bids.empty()) spdlog::info("bidding for {} streams, such as {}", bids.size(), bids[0].record->name);
-    for (const NodeId node : to_ask) {
-      if (catalog_->members.contains(node))
-        votes_.ask(catalog_->members.at(node), SurveyJobs{.streams = Detail::kDone});
-    }
+    return ready;
   }
 
   void publish(const GeneratorView& view, Time now) {
@@ -332,8 +323,14 @@ class GeneratorProcess {
   Client client_;
   SharedThreads threads_;
   RangeWorkers ranges_;
-  Takeover takeover_;
-  NodeRequests<JobSurvey> votes_;
+  AsioLoop loop_;
+  TcpNetwork network_{loop_.io(), node_tls(cluster_, setup_.self)};
+  GeneratorLinks links_{loop_, network_, cluster_.name, cluster_.node(setup_.self),
+                        [this](const NodeNews& news) { taker_.on_news(news); }};
+  StreamTaker taker_{setup_.self, loop_, links_};
+  const std::unique_ptr<Timer> timer_ = loop_.make_timer([this] { poll(); });
+  std::string complaint_;  ///< The next thread's.
+  const std::unique_ptr<ThreadPool> poller_ = OsThreads().make_pool(1);
   NodeRequests<JobSurvey> ages_;
   NodeRequests<JobSurvey> counts_;
   NodeId asked_counts_of_ = 0;
@@ -360,14 +357,8 @@ class GeneratorProcess {
 void run_generator(const Path& setup) {
   GeneratorProcess generator(unpack<GeneratorSetup>(read_file(setup)));
   spdlog::info("the generator starts");
-  for (std::string complaint;; std::this_thread::sleep_for(JobPolicy::kPoll)) {
-    try {
-      generator.step();
-      complaint.clear();
-    } catch (const Error& error) {
-      if (std::exchange(complaint, error.what()) != error.what()) spdlog::warn("{}", error.what());
-    }
-  }
+  generator.run();
+  std::abort();
 }
 
 }  // namespace seamgrid

@@ -2,39 +2,31 @@
 
 #include "job/job_stream.h"
 #include "job/run_devices.h"
+#include "job/share.h"
 #include "job/shared_threads.h"
 #include "sweep/check/reference_sampler.h"
 
 namespace seamgrid {
 
-/// The streams of one run that one generator has. For any threads.
-class RunShare {
+/// The real `Share`. For any threads. Destroying it may block.
+class RunShare final : public Share {
  public:
   /// `client` and `threads` must outlive this.
   RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const RunDevices> devices, Client& client,
            SharedThreads& threads);
-  ~RunShare();
+  ~RunShare() override;
 
-  /// Starts the clocks at that time. If it differs from the last call's, the streams are let go.
-  void start(Time time);
-  /// Leaves its streams to other generators, those that it is bidding for too.
-  void let_go();
-  /// Tells the streams how many errors their points have, for `max_errors`.
-  void on_progress(const JobProgress& progress);
-  /// Whether it has streams that go by a lead's counts, and those are overdue.
-  bool lacks_counts(Time now) const;
-  /// `last_heard` is when the stream's last generator was.
-  void bid(const StreamRecord& stream, Time last_heard);
+  void start(Time time) override;
+  void let_go() override;
+  void on_progress(const JobProgress& progress) override;
+  bool lacks_counts(Time now) const override;
+  void bid(const StreamRecord& stream, Time last_heard) override;
 
-  /// The rounds that a stream with a clock, whose cursor is at that round, is short of keeping up.
-  Round backlog(uint32_t stream, Round cursor, Time now) const;
-  /// The run is at least so many seconds old, if that stream's cursor is at that round.
-  double least_age(uint32_t stream, Round cursor) const;
-  /// The streams that it has, is bidding for, or has lately had trouble with.
-  std::set<uint32_t> not_wanted(Time now) const;
-  /// The streams that it keeps having trouble with, and why.
-  std::map<uint32_t, std::string> failures() const;
-  uint32_t open_streams() const;
+  Round backlog(uint32_t stream, Round cursor, Time now) const override;
+  double least_age(uint32_t stream, Round cursor) const override;
+  std::set<uint32_t> not_wanted(Time now) const override;
+  std::map<uint32_t, std::string> failures() const override;
+  uint32_t open_streams() const override;
 
  private:
   struct Trouble {

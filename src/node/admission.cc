@@ -76,6 +76,12 @@ Admission::UserHolding Admission::holding_of_user(const StreamRecord& stream) co
   return holding;
 }
 
+std::map<std::string, uint64_t> Admission::unread_outside_jobs() const {
+  std::map<std::string, uint64_t> bytes;
+  for (const auto& [user, account] : users_) bytes[user] = account.unread_outside_jobs;
+  return bytes;
+}
+
 void Admission::set_disk_room(uint64_t bytes) { disk_bound_ = unread_share(bytes); }
 
 void Admission::set_model_bytes(StreamId id, uint64_t bytes) { streams_.at(id).model->second.bytes = bytes; }
@@ -85,7 +91,7 @@ void Admission::add(const StreamRecord& stream, const Bounds& user_bounds) {
   user->second.bounds = user_bounds;
   if (streams_.contains(stream.id)) return;
   const auto model = user->second.models.try_emplace(stream.model_id).first;
-  streams_.emplace(stream.id, Stream{user, model, stream.background});
+  streams_.emplace(stream.id, Stream{user, model, stream.background, stream.job_run != 0});
   model->second.streams++;
   user->second.streams++;
 }
@@ -136,6 +142,7 @@ void Admission::count(const Stream& stream, int64_t sign) {
     total->undecoded_bytes += sign * stream.held().undecoded_bytes;
     total->unread_bytes += sign * stream.held().unread_bytes;
   }
+  if (!stream.is_of_job) stream.user->second.unread_outside_jobs += sign * stream.held().unread_bytes;
   if (stream.holding.needs_more_rounds)
     stream.user->second.unfinished_bytes += sign * stream.holding.unread_bytes;
 }

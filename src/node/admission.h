@@ -72,6 +72,8 @@ class Admission {
   void hold(StreamId id, const Holding& holding);
   /// With what is reserved.
   uint64_t unread_bytes(StreamId id) const { return streams_.at(id).held().unread_bytes; }
+  /// The same of each user's streams that belong to no job.
+  std::map<std::string, uint64_t> unread_outside_jobs() const;
   void set_model_bytes(StreamId id, uint64_t bytes);
 
   /// Nothing if the stream may append a batch of that size.
@@ -95,13 +97,15 @@ class Admission {
     bool overloaded = false;
     uint64_t trusted_bytes = 0;
     uint64_t unfinished_bytes = 0;  ///< Of the streams that need more rounds.
-    KeptModels models;              ///< By id.
+    uint64_t unread_outside_jobs = 0;
+    KeptModels models;  ///< By id.
   };
   using Users = std::map<std::string, Account>;
   struct Stream {
     Users::iterator user;
     KeptModels::iterator model;
     bool background = false;
+    bool is_of_job = false;
     Holding holding;
     uint64_t trusted_bytes = 0;
 

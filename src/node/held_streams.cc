@@ -1,5 +1,7 @@
 #include "node/held_streams.h"
 
+#include <cmath>
+
 #include "base/backoff.h"
 #include "base/error.h"
 #include "node/batch_check.h"
@@ -61,6 +63,10 @@ void HeldStreams::place(const StreamRecord& record, const Bounds& user_bounds) {
   if (record.model_bytes != 0) admission_.set_model_bytes(record.id, record.model_bytes);
   account(*stream, loop_.now());
   if (record.temporary) group_of(record.id).insert(record.id);
+  if (record.job_run != 0) {
+    job_changes_.push_back(record.id);
+    new_job_streams_++;
+  }
   want_model(*stream, false);
 }
 
@@ -75,6 +81,10 @@ void HeldStreams::remove(StreamId id) {
     wanted->second.users.erase(id);
   }
   removed.mapped()->gone = true;
+  set_cores(*removed.mapped(), 0);
+  note_job_change(*removed.mapped());
+  if (removed.mapped()->record.job_run != 0 && removed.mapped()->news == HeldStream::News::kNew)
+    new_job_streams_--;
   for (StreamWatcher* watcher : removed.mapped()->watchers) watcher->on_stream_changed();
 }
 
@@ -88,6 +98,7 @@ std::shared_ptr<HeldStream> HeldStreams::use(StreamId id, Time now) {
   if (found == streams_.end()) return nullptr;
   found->second->last_used = now;
   found->second->idle_visits = 0;
+  note_job_change(*found->second);
   if (!found->second->model) want_model(*found->second, true);
   return found->second;
 }
@@ -116,6 +127,7 @@ void HeldStreams::on_view(StreamId id, const roundlog::StreamView& view, Time no
   HeldStream& stream = *found->second;
   if (view.committed != stream.view.committed) stream.idle_visits = 0;
   stream.view = view;
+  note_job_change(stream);
   account(stream, now);
   for (StreamWatcher* watcher : stream.watchers) watcher->on_stream_changed();
 }
@@ -222,6 +234,7 @@ void HeldStreams::tick(Time now) {
     if (stream.watchers.empty()) stream.lag = {};
     if (stream.watchers.empty() && now - stream.last_used > kIdleAfter) stream.model.reset();
     account(stream, now);
+    set_cores(stream, stream.model ? cores_of(stream) : 0);
     if (stream.record.temporary && ++stream.idle_visits >= kVisitsToExpiry) handlers_.on_unused(stream);
     return !stream.model && !stream.record.temporary;
   });
@@ -241,14 +254,40 @@ double HeldStreams::cores_of(const HeldStream& stream) const {
   return cores;
 }
 
+void HeldStreams::set_cores(HeldStream& stream, double cores) {
+  const auto millicores = static_cast<uint32_t>(std::lround(1e3 * cores));
+  if (millicores == stream.millicores) return;
+  uint64_t& sum = millicores_[stream.record.user];
+  SG_CHECK(sum >= stream.millicores);
+  sum = sum - std::exchange(stream.millicores, millicores) + millicores;
+  if (sum == 0) millicores_.erase(stream.record.user);
+}
+
 UserLoads HeldStreams::by_user() const {
   UserLoads loads;
-  for (const auto& [id, stream] : streams_) {
-    UserLoad& load = loads[stream->record.user];
-    if (stream->record.job_run == 0) load.unread_bytes += admission_.unread_bytes(id);
-    load.cores += cores_of(*stream);
-  }
+  for (const auto& [user, bytes] : admission_.unread_outside_jobs()) loads[user].unread_bytes = bytes;
+  for (const auto& [user, millicores] : millicores_)
+    loads[user].cores = 1e-3 * static_cast<double>(millicores);
   return loads;
+}
+
+void HeldStreams::note_job_change(HeldStream& stream) {
+  if (stream.news != HeldStream::News::kGiven) return;
+  stream.news = HeldStream::News::kChanged;
+  job_changes_.push_back(stream.record.id);
+}
+
+std::vector<StreamId> HeldStreams::take_job_changes(size_t most) {
+  std::vector<StreamId> ids;
+  for (; !job_changes_.empty() && ids.size() < most; job_changes_.pop_front()) {
+    const auto found = streams_.find(ids.emplace_back(job_changes_.front()));
+    if (found != streams_.end() && found->second->record.job_run != 0 &&
+        std::exchange(found->second->news, HeldStream::News::kGiven) == HeldStream::News::kNew) {
+      SG_CHECK(new_job_streams_ != 0);
+      new_job_streams_--;
+    }
+  }
+  return ids;
 }
 
 void HeldStreams::add_to(NodeReport& report) const {

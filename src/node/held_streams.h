@@ -50,6 +50,9 @@ struct HeldStream {
   uint64_t refusals = 0;
   pool::CoresTaken ended_decoders;  ///< A stream may move between nodes every second.
   Duration lag{};                   ///< Of the latest correction that this node timed.
+  uint32_t millicores = 0;          ///< Its part of its user's, as of its last visit.
+  /// Of a job's stream. Invariant: unless it is `kGiven`, its id waits for `take_job_changes`.
+  enum class News : uint8_t { kNew, kChanged, kGiven } news = News::kNew;
 };
 
 /// The streams placed on a node: their models, and what each holds against its bounds.
@@ -105,6 +108,11 @@ class HeldStreams {
   void add_to(NodeReport& report) const;
   /// Without their cursors.
   std::vector<StreamSighting> of_jobs(Time now) const;
+  /// Up to so many streams of jobs that have come, gone, changed or been used since it last gave them.
+  std::vector<StreamId> take_job_changes(size_t most);
+  /// Each at least once.
+  bool has_given_all_job_streams() const { return new_job_streams_ == 0; }
+  /// The cores are up to a second old.
   UserLoads by_user() const;
   std::set<std::string> model_ids() const;
 
@@ -115,6 +123,8 @@ class HeldStreams {
   /// What is left of the bytes that were `promised` to this user's runs.
   uint64_t awaited_bytes(const std::string& user, std::map<RunTag, uint64_t> promised) const;
   double cores_of(const HeldStream& stream) const;
+  void set_cores(HeldStream& stream, double cores);
+  void note_job_change(HeldStream& stream);
   roundlog::Refused refuse(HeldStream& stream, BoundReached reached);
   /// A model that some streams are waiting for. Invariant: it is loading, or in `turns_`, or resting after a
   /// failure.
@@ -145,6 +155,9 @@ class HeldStreams {
   std::deque<std::string> turns_;  ///< Some may have been loaded out of turn since.
   size_t loading_ = 0;
   uint64_t refusals_ = 0;
+  std::deque<StreamId> job_changes_;
+  size_t new_job_streams_ = 0;                  ///< Invariant: so many are `News::kNew`.
+  std::map<std::string, uint64_t> millicores_;  ///< Invariant: the sums of their users' streams', but for 0.
 };
 
 }  // namespace seamgrid

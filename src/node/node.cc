@@ -3,6 +3,7 @@
 #include "base/pack.h"
 #include "control/disk_room.h"
 #include "node/disk_gauge.h"
+#include "node/job_feed.h"
 #include "node/peers.h"
 #include "node/replacer.h"
 #include "node/session.h"
@@ -55,6 +56,11 @@ class Node::State final : roundlog::Host {
                              .is_down = std::bind_front(&Peers::is_down, &peers_),
                              .in_force = std::bind_front(&roundlog::Service::placement_version, &log_),
                              .place = std::bind_front(&roundlog::Service::place, &log_)}),
+        generators_(options_.id,
+                    {.on_link = [this] { job_feed_.on_link(); }, .on_own_mail = [](const Blob&) {}}),
+        job_feed_(streams_, generators_,
+                  {.cursor = std::bind_front(&roundlog::Service::cursor, &log_),
+                   .load = std::bind_front(&State::load_for_jobs, this)}),
         parts_{loop_,
                options_.cluster,
                options_.id,
@@ -67,6 +73,7 @@ class Node::State final : roundlog::Host {
                moves_,
                traffic_,
                gauge_,
+               generators_,
                [this] { refresh_catalog(); },
                [this] { return cpu_seconds(); },
                catalog_was_current_},
@@ -316,6 +323,7 @@ class Node::State final : roundlog::Host {
     const PoolDemand load = pool_->load(now);
     gauge_.sample(load.busy, load.queue, log_.is_stalled(), now);
     if (refresh_wanted_) refresh_catalog();
+    if (ticks_ % (JobFeed::Policy::kTick / kTick) == 0) job_feed_.tick(now);
     if (ticks_ % kTicksPerSlowTick == 0) {
       for (const auto& [id, session] : sessions_) session->tick(now);
       std::erase_if(sessions_, [](const auto& entry) { return entry.second->closed(); });
@@ -368,6 +376,11 @@ class Node::State final : roundlog::Host {
 
   double cpu_seconds() const {
     return machine_.cpu_seconds() + pool_->unit_cpu_seconds() + control_.etcd_cpu_seconds();
+  }
+
+  NodeLoad load_for_jobs() const {
+    return {static_cast<uint32_t>(pool_->unit_pids().size() + 1), cpu_seconds(), streams_.by_user(),
+            control_.catalog().revision};
   }
 
   JobSurvey survey_jobs() const {
@@ -441,6 +454,8 @@ class Node::State final : roundlog::Host {
   roundlog::Service log_;
   StampNote stamp_note_{machine_.control()};
   WaitingMoves moves_;
+  GeneratorPort generators_;
+  JobFeed job_feed_;
   Replacer replacer_{options_.id, options_.cluster};
   Traffic traffic_;
   LoadGauge gauge_;

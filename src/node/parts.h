@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/control_plane.h"
+#include "node/generator_port.h"
 #include "node/held_streams.h"
 #include "node/load_gauge.h"
 #include "node/peers.h"
@@ -32,6 +33,7 @@ struct Parts {
   WaitingMoves& moves;
   Traffic& traffic;
   LoadGauge& gauge;
+  GeneratorPort& generators;
   /// Asks for the catalog to be brought up to the present. Sessions hear of it through `retry_parked`.
   std::function<void()> refresh_catalog;
   std::function<double()> cpu_seconds;

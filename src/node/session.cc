@@ -52,6 +52,7 @@ Session::Session(const Parts& parts, roundlog::ClientId id, std::shared_ptr<Conn
                                       channel_.close();
                                       subscriptions_.clear();
                                       loan_.reset();
+                                      generator_.reset();
                                     }});
 }
 
@@ -71,6 +72,7 @@ void Session::reject(const std::string& reason) {
   std::exchange(loan_, nullptr) ? channel_.close() : channel_.send(wire::Rejected{reason});
   rejected_ = true;
   caller_.reset();
+  generator_.reset();
   close_at_ = parts_.loop.now() + kRejectionLinger;
   subscriptions_.clear();
   parked_.clear();
@@ -171,7 +173,7 @@ void Session::tick(Time now) {
   if (std::exchange(received_bytes_, received) != received && !had_frame && caller_) {
     heard_ = true;  // A long frame is arriving.
     last_used_ = now;
-    if (peer_ && is_member()) parts_.log.on_peer_sending(*peer_);
+    if (peer_ && !generator_ && is_member()) parts_.log.on_peer_sending(*peer_);
   }
   vouch_for_streams(now);
   // A ping may be far back in the caller's queue, so show life to anyone who is sending.
@@ -229,14 +231,16 @@ void Session::dispatch(wire::ToNode& message) {
 void Session::handle(const wire::Hello& hello) {
   const std::string& certified = channel_.connection()->peer_name();
   if (parts_.turns_clients_away() && !is_a_nodes(certified)) return channel_.close();
-  is_stranger_ = hello.from && !hello.borrows_units && parts_.control.is_awaited_node(certified);
+  is_stranger_ =
+      hello.from && !hello.borrows_units && !hello.is_generator && parts_.control.is_awaited_node(certified);
   const Caller caller = is_stranger_ ? Caller{Caller::Role::kNode, std::string(kAdministratorName)}
                                      : parts_.control.identify(certified);
   if (hello.cluster != parts_.cluster.name || hello.to != parts_.self) {
     throw Error("{}{} of cluster \"{}\": the cluster file is another's, or out of date",
                 wire::Rejected::kMisdirected, parts_.self, parts_.cluster.name);
   }
-  if ((hello.from || hello.borrows_units) && caller.role != Caller::Role::kNode)
+  if (((hello.from || hello.borrows_units) && caller.role != Caller::Role::kNode) ||
+      (hello.is_generator && !hello.from))
     throw Error("only a node may speak as one");
   if (hello.from && !parts_.cluster.credentials.empty() && certified != node_common_name(*hello.from))
     throw Error("the certificate of \"{}\" isn't that of node {}", certified, *hello.from);
@@ -248,6 +252,10 @@ void Session::handle(const wire::Hello& hello) {
   client_name_ = hello.client;
   if (hello.borrows_units)
     loan_ = parts_.pool.lend_to([to = channel_.connection()](ByteView frame) { to->send(frame); });
+  if (hello.is_generator) {
+    if (!is_member()) throw Error("node {} is no member, or has another address", *peer_);
+    generator_ = parts_.generators.attach(*peer_, channel_);
+  }
   on_members_changed();
 }
 
@@ -361,6 +369,11 @@ void Session::handle(const wire::Relay& relay) {
   parts_.peers.relay(relay, [weak = weak_from_this()](const wire::Relayed& relayed) {
     if (const auto self = weak.lock()) self->send_log_reply(relayed);
   });
+}
+
+void Session::handle(wire::JobMail& mail) {
+  if (!generator_) throw Error("only a generator may send a generator's mail");
+  if (is_member()) parts_.generators.receive(*peer_, mail);
 }
 
 void Session::handle(const roundlog::PeerMessage& message) {

@@ -73,6 +73,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void handle(const wire::Reading& reading);
   void handle(const roundlog::PeerMessage& message);
   void handle(const wire::Relay& relay);
+  void handle(wire::JobMail& mail);
 
   const Parts& parts_;
   const roundlog::ClientId id_;
@@ -97,7 +98,8 @@ class Session : public std::enable_shared_from_this<Session> {
   std::map<StreamId, Parked> parked_;
   size_t parked_bytes_ = 0;
   std::unordered_map<StreamId, Subscription> subscriptions_;
-  std::unique_ptr<Loan> loan_;  ///< If it is set, the connection is the pool's.
+  std::unique_ptr<Loan> loan_;       ///< If it is set, the connection is the pool's.
+  std::shared_ptr<void> generator_;  ///< Its place at the `GeneratorPort`, if the caller is a generator.
 };
 
 }  // namespace seamgrid

@@ -10,6 +10,7 @@
 #include "catalog/cells.h"
 #include "grid/shape.h"
 #include "log/messages.h"
+#include "protocol/job_news.h"
 
 namespace seamgrid::wire {
 
@@ -35,7 +36,10 @@ struct Hello {
   std::string client;
   /// A node's own, if it knows it. A machine that has left may still run, after its id has gone to another.
   std::string address;
-  SG_FIELDS(cluster, to, from, borrows_units, client, address)
+  /// The caller is that node's generator. It sends `JobMail` only after `GeneratorPresence`, which a node of
+  /// an earlier release never sends.
+  bool is_generator = false;
+  SG_FIELDS(cluster, to, from, borrows_units, client, address, is_generator)
 };
 
 /// The answer to Hello. It comes again when the members change.
@@ -264,10 +268,27 @@ struct Saved {
   SG_FIELDS(streams)
 };
 
-/// Only nodes may send a `PeerMessage`.
+// Jobs. See job/generator_links.h.
+
+/// Whether the node's generator has its link to the node. It answers a generator's Hello, and comes again
+/// with each change.
+struct GeneratorPresence {
+  bool is_there = false;
+  SG_FIELDS(is_there)
+};
+
+/// From a generator to the node's generator, or between a node and its own. `body` is src/job's business.
+struct JobMail {
+  uint8_t topic = 0;
+  Blob body;
+  NodeId from = 0;  ///< The node fills it in.
+  SG_FIELDS(topic, body, from)
+};
+
+/// Only nodes may send a `PeerMessage`, and only generators `JobMail`.
 using ToNode = std::variant<Hello, Ping, Request, Locate, roundlog::Request, Subscribe, Credit, Cancel,
-                            Reading, roundlog::PeerMessage, Relay>;
+                            Reading, roundlog::PeerMessage, Relay, JobMail>;
 using FromNode = std::variant<Welcome, Rejected, Ping, Response, Located, roundlog::Reply, Corrections,
-                              Declined, Saved, Relayed>;
+                              Declined, Saved, Relayed, GeneratorPresence, JobMail, NodeNews>;
 
 }  // namespace seamgrid::wire

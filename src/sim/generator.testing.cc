@@ -47,8 +47,12 @@ void Generator::step() {
     const auto members = catalog.members | std::views::values;
     core_.emplace(server_.process(), *network_, std::vector<Member>(members.begin(), members.end()),
                   wire::Hello{.cluster = cluster_.file.name});
+    share_.emplace(job_, cluster_, *core_);
+    links_.emplace(server_.process(), *network_, cluster_.file.name, Cluster::member(self_),
+                   [this](const NodeNews& news) { taker_->on_news(news); });
+    taker_.emplace(self_, server_.process(), *links_);
   }
-  job.current().is_active() ? take_streams(catalog) : held_.clear();
+  take_streams(catalog);
 
   const Time now = world_.now();
   const bool has_better_lead = best_lead_ < self_ && now < lead_seen_at_ + JobPolicy::kLeadTimeout;
@@ -90,45 +94,17 @@ Generator::Reply Generator::answer(const Visit& visit) {
 // Streams with a clock.
 
 void Generator::take_streams(const Catalog& catalog) {
-  const auto ask_about_streams = [this](NodeId node) {
-    ask(node, {}, [this, node](const Reply& reply) {
-      takeover_.on_answer(node, reply.streams,
-                          reply.has_generator ? std::set{job_.planned().tag} : std::set<RunTag>(),
-                          world_.now());
-    });
-  };
-  ask_about_streams(self_);
-  std::vector<Takeover::Candidate> candidates;
+  const JobRun& run = catalog.jobs.begin()->second.current();
+  JobCatalog part{catalog.revision, catalog.members, catalog.jobs};
+  std::map<RunTag, Share*> ready;
+  run.is_active() ? void(ready[run.tag] = &*share_) : share_->let_go();
   for (const auto& [id, record] : catalog.streams) {
-    if (record.job_run == 0 || !record.is_on(self_) || held_.contains(record.job_stream)) continue;
+    if (!run.is_active() || record.job_run == 0 || !record.is_on(self_)) continue;
     server_.store_model(job_.streams()[record.job_stream].checker.shots().model());
-    candidates.push_back({&record, catalog.jobs.begin()->second.current().started_ms != 0});
+    part.streams.push_back(record);
   }
-  const auto [bids, to_ask] = takeover_.decide(candidates, world_.now());
-  for (const Takeover::Bid& bid : bids) {
-    const uint32_t index = bid.record->job_stream;
-    if (job_.streams()[index].producers != 0) world_.count("job's stream taken over");
-    Held& held = held_
-                     .try_emplace(index, world_, *core_, job_.streams()[index], *bid.record,
-                                  cluster_.options.bug == Bug::kSavesACountAheadOfItsCursor)
-                     .first->second;
-    held.timer = server_.process().make_timer([this, index] { tend(index); });
-    held.timer->set(world_.now());
-  }
-  for (const NodeId node : to_ask) ask_about_streams(node);
-}
-
-void Generator::tend(uint32_t index) {
-  Held& held = held_.at(index);
-  const bool is_open = held.producer.is_open() && held.consumer.is_open();
-  if (held.producer.is_fenced() || held.consumer.is_fenced() || held.consumer.is_done() ||
-      (!is_open && world_.now() > held.bid_at + JobPolicy::kBidTimeout.first)) {
-    held_.erase(index);
-    return;
-  }
-  if (is_open) held.producer.feed(/*may_close=*/false);
-  held.consumer.confirm();
-  held.timer->set(job_.streams()[index].next_batch_after(world_.now()));
+  links_->set_members(catalog.members);
+  taker_->follow(std::make_shared<const JobCatalog>(std::move(part)), ready);
 }
 
 // The point without a clock.

@@ -2,8 +2,8 @@
 
 #include "job/job_report.h"
 #include "job/range_dealer.h"
-#include "job/takeover.h"
-#include "sim/job.testing.h"
+#include "job/stream_taker.h"
+#include "sim/share.testing.h"
 
 namespace seamgrid::simulator {
 
@@ -15,17 +15,6 @@ class Generator {
   Generator& operator=(const Generator&) = delete;
 
  private:
-  struct Held {
-    Held(World& world, ClientCore& core, Stream& stream, const StreamRecord& record, bool counts_twice)
-        : bid_at(world.now()),
-          consumer(world, core, stream, record, counts_twice),
-          producer(world, core, stream, record) {}
-
-    Time bid_at;
-    Consumer consumer;
-    Producer producer;
-    std::unique_ptr<Timer> timer;
-  };
   struct Lead {
     RangeDealer dealer;
     RunCounts counts;
@@ -55,7 +44,6 @@ class Generator {
   std::function<void(Args...)> guarded(std::function<void(Args...)> task);
 
   void take_streams(const Catalog& catalog);
-  void tend(uint32_t index);
   void decode(const RangeLease& lease);
 
   void lead(const Catalog& catalog, const JobRecord& job);
@@ -74,8 +62,9 @@ class Generator {
   std::optional<ClientCore> core_;
   const std::unique_ptr<Timer> timer_;
 
-  Takeover takeover_{self_};
-  std::map<uint32_t, Held> held_;  ///< By index.
+  std::optional<SimulatedShare> share_;
+  std::optional<GeneratorLinks> links_;
+  std::optional<StreamTaker> taker_;
   Time decoding_until_;
   std::vector<RangeResult> results_;
   JobProgress saved_;  ///< As leads have told it.

@@ -1,0 +1,74 @@
+#include "node/job_feed.h"
+
+#include "node/channel.h"
+
+namespace seamgrid {
+
+using namespace std::chrono_literals;
+
+void JobFeed::on_link() {
+  untold_from_ = 0;
+  ticks_told_ = 0;
+}
+
+void JobFeed::tick(Time now) {
+  take_changes();
+  Channel* const generator = port_.own();
+  if (generator == nullptr) {
+    if (replicas_.empty()) due_.clear();
+  } else if (generator->queued_bytes() < Policy::kMostQueuedBytes) {
+    generator->send(next_news(now));
+  }
+}
+
+void JobFeed::take_changes() {
+  for (const StreamId id : streams_.take_job_changes(Policy::kMostStreamsPerTick)) {
+    const HeldStream* const held = streams_.find(id);
+    if (held == nullptr) {
+      replicas_.erase(id);
+      continue;
+    }
+    Replica& replica = replicas_[id];
+    StreamNews& news = replica.news;
+    std::tie(news.run, news.index, news.id, news.committed, replica.used_at) = std::tie(
+        held->record.job_run, held->record.job_stream, id, held->view.committed.round, held->last_used);
+    const roundlog::SavedCursor cursor = sources_.cursor(id);
+    news.round = cursor.progress.position.round;
+    // Blobs never change, so one that is still held has the same bytes.
+    const Blob& state = cursor.state;
+    if (state.view().data() != replica.state.view().data() || state.size() != replica.state.size()) {
+      replica.state = state;
+      news.cursor = read_job_cursor(state, StreamSighting::Detail::kTally);
+      replica.tally_is_due = true;
+    }
+    make_due(replica);
+  }
+}
+
+void JobFeed::make_due(Replica& replica) {
+  if (!std::exchange(replica.is_due, true)) due_.push_back(replica.news.id);
+}
+
+NodeNews JobFeed::next_news(Time now) {
+  NodeNews news{.made_at_ns = now.time_since_epoch().count()};
+  if (ticks_told_++ % Policy::kTicksPerLoad == 0) news.load = sources_.load();
+  const auto tell = [&](Replica& replica, bool with_tally) {
+    StreamNews& told = news.streams.emplace_back(replica.news);
+    told.unused_ms = static_cast<uint32_t>(std::min<Duration>(now - replica.used_at, 24h) / 1ms);
+    if (!std::exchange(replica.tally_is_due, false) && !with_tally) told.cursor.tally = {};
+  };
+  if (untold_from_ && streams_.has_given_all_job_streams()) {
+    auto next = replicas_.lower_bound(*untold_from_);
+    for (; next != replicas_.end() && news.streams.size() < Policy::kMostStreamsPerTick; ++next)
+      tell(next->second, true);
+    untold_from_ = next != replicas_.end() ? std::optional(next->first) : std::nullopt;
+  }
+  for (; !due_.empty() && news.streams.size() < Policy::kMostStreamsPerTick; due_.pop_front()) {
+    const auto found = replicas_.find(due_.front());
+    if (found != replicas_.end() && std::exchange(found->second.is_due, false)) tell(found->second, false);
+  }
+  news.is_whole = !untold_from_;
+  return news;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+
+#include "node/generator_port.h"
+#include "node/held_streams.h"
+
+namespace seamgrid {
+
+/// Pushes the changes of a node's replicas of jobs' streams to its generator. A tick's work is bounded, and
+/// a stream that doesn't change costs nothing.
+class JobFeed {
+ public:
+  struct Policy {
+    static constexpr Duration kTick = std::chrono::milliseconds(50);
+    static constexpr uint64_t kTicksPerLoad = 5;
+    /// More wait for the next tick.
+    static constexpr size_t kMostStreamsPerTick = 2048;
+    /// While so much waits for the generator, changes gather here instead, one for each stream.
+    static constexpr size_t kMostQueuedBytes = size_t{1} << 20;
+    static_assert(kMostQueuedBytes < GeneratorPort::kMostQueuedBytes);
+  };
+
+  struct Sources {
+    std::function<roundlog::SavedCursor(StreamId)> cursor;
+    std::function<NodeLoad()> load;
+  };
+
+  JobFeed(HeldStreams& streams, const GeneratorPort& port, Sources sources)
+      : streams_(streams), port_(port), sources_(std::move(sources)) {}
+
+  void tick(Time now);
+  /// See `GeneratorPort::Handlers`.
+  void on_link();
+
+ private:
+  struct Replica {
+    StreamNews news;  ///< With its tally.
+    Time used_at;
+    Blob state;           ///< Its cursor's, from which `news` has its own.
+    bool is_due = false;  ///< Invariant: exactly then, it is in `due_`.
+    bool tally_is_due = false;
+  };
+
+  void take_changes();
+  void make_due(Replica& replica);
+  NodeNews next_news(Time now);
+
+  HeldStreams& streams_;
+  const GeneratorPort& port_;
+  const Sources sources_;
+  std::map<StreamId, Replica> replicas_;
+  std::deque<StreamId> due_;  ///< Some may have gone since.
+  /// The generator's link has yet to be told of the replicas from this id on.
+  std::optional<StreamId> untold_from_;
+  uint64_t ticks_told_ = 0;  ///< On that link.
+};
+
+}  // namespace seamgrid
