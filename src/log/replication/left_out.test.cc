@@ -69,26 +69,61 @@ TEST_F(LeftOutCopy, FillsAStreamThatARecoveryWithoutItLeftEmpty) {
   EXPECT_TRUE(copy_goes());
 }
 
-TEST_F(LeftOutCopy, CompletesAStreamThatWentBackWithoutIt) {
-  const std::vector<Platter> copies = back_up();
+/// Node 3 alone keeps rounds 70 to 77. The other disks go back, and move the stream away from it.
+class LastCopy : public LeftOutCopy, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    LeftOutCopy::SetUp();
+    world.run_for(GetParam() * 37ms);  // Against the heartbeats and the gossip.
+  }
+  void others_go_back(const std::vector<Platter>& copies) {
+    producer.reset();
+    nodes[3].crash();
+    const Platter fullest = nodes[3].platter;
+    world.cuts.clear();
+    restore(copies);
+    nodes[3].crash();
+    cluster.move_stream(stream, {1, 2, 4});
+    ASSERT_TRUE(world.run_until(20s, [&] { return cluster.catalog.at(stream).moving_to.empty(); }));
+    restart_with(3, fullest);
+    world.run_for(3s);
+  }
+  void expect_recovery_to_complete_it() {
+    ASSERT_EQ(status(3).left_out, std::vector{stream});
+    accept_losses({{stream, {3}}});
+    world.run_for(1s);
+    EXPECT_EQ(reopen(), 77U);
+  }
+};
+
+TEST_P(LastCopy, CompletesAStreamThatWentBackUnnoticed) {
+  for (const NodeId node : {0, 1, 2, 4}) world.cuts.emplace(node, 3);  // So it hears no later stamp.
+  world.run_for(100ms);
+  std::vector<Platter> copies;
+  for (const Node& node : nodes) copies.push_back(node.platter);
   ASSERT_EQ(reopen(), 70U);
   ASSERT_TRUE(append(7));
-  producer.reset();
-  ASSERT_TRUE(levels());
-  nodes[3].crash();
-  const Platter fullest = nodes[3].platter;
-  restore(copies);
-  nodes[3].crash();
-  cluster.move_stream(stream, {1, 2, 4});
-  ASSERT_TRUE(world.run_until(20s, [&] { return cluster.catalog.at(stream).moving_to.empty(); }));
-  restart_with(3, fullest);
-  world.run_for(3s);
-  ASSERT_EQ(status(3).streams_in_doubt, std::vector{stream});
-  ASSERT_EQ(status(3).left_out, std::vector{stream});
-  accept_losses({{stream, {3}}});
   world.run_for(1s);
-  EXPECT_EQ(reopen(), 77U);
+  others_go_back(copies);
+  ASSERT_FALSE(nodes[1].service->disk_age().known_old);
+  ASSERT_EQ(status(3).streams_in_doubt, std::vector{stream});
+  expect_recovery_to_complete_it();
 }
+
+TEST_P(LastCopy, CompletesAStreamWhoseDisksItShowsToBeOld) {
+  const std::vector<Platter> copies = back_up();
+  world.run_for(2s);
+  ASSERT_EQ(reopen(), 70U);
+  ASSERT_TRUE(append(7));
+  // Its disk then has them, though mostly as a tail that it doesn't know to be committed.
+  ASSERT_TRUE(world.run_until(
+      1s, [&] { return replay_copy(world, nodes[3].platter).replicas.at(stream).end() == 77; }));
+  others_go_back(copies);
+  for (const NodeId node : {1, 2}) ASSERT_EQ(status(node).streams_in_doubt, std::vector{stream});
+  expect_recovery_to_complete_it();
+}
+
+INSTANTIATE_TEST_SUITE_P(AfterDelays, LastCopy, testing::Range(0, 16));
 
 TEST_F(LeftOutCopy, CompletesAStreamFromATailThatItNeverKnewToBeCommitted) {
   stream = cluster.create_stream({1, 2, 3});
