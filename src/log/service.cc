@@ -521,12 +521,11 @@ class Service::State {
   }
 
   /// A cursor passes only with its rounds. Or the replica might yet copy another history's, which it would
-  /// hide. A full disk must hear of releases to make room.
+  /// hide.
   bool must_copy_first(const Replica& replica, const Summary& other) {
     if (other.commit.index <= replica.commit()) return false;
     const Round committed = replica.checkpoint_at(replica.commit()).position().round;
-    return rejoin.accepts_losses(replica.id) ||
-           (furthest_read(other).position.round > committed && !is_full());
+    return rejoin.accepts_losses(replica.id) || furthest_read(other).position.round > committed;
   }
 
   /// Returns whether a promise or the cursor has grown.
@@ -543,7 +542,12 @@ class Service::State {
     if (replica.holds(other.commit)) store.commit(replica, other.commit.index);
     if (replica.commit() >= replica.peers_commit.first)
       replica.peers_commit = {other.commit.index, host.now()};
-    if (must_copy_first(replica, other)) return grew;
+    if (must_copy_first(replica, other)) {
+      // It can copy nothing until it has room.
+      if (is_full() && !rejoin.accepts_losses(replica.id))
+        store.make_room(replica, other.released.first_needed);
+      return grew;
+    }
     if (other.cursor) {
       SavedCursor lesser = other.cursor->cursor;
       // One that is behind a release is out of date, or from another history: no match for one that isn't.

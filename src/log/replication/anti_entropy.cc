@@ -168,8 +168,7 @@ void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip)
       std::max(watch.cursor_writer.anywhere, now - 1ms * gossip.cursor_writer_silent_ms);
   if (agrees(replica, gossip) && !contains(watch.agreeing, from)) watch.agreeing.push_back(from);
   const auto is_agreed = [&](NodeId node) { return node == options_.self || contains(watch.agreeing, node); };
-  if (replica.votes.cursor.cursor.progress < replica.votes.released &&
-      replica.votes.placement.has_quorum(is_agreed))
+  if (replica.has_outrun_cursor() && replica.votes.placement.has_quorum(is_agreed))
     rejoin_.on_cursor_lost(replica);
   // A writer that reaches this replica will send what it lacks, or else tell it to fetch.
   const bool is_fed =

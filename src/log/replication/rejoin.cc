@@ -36,6 +36,7 @@ void Rejoin::ask_afresh(const Replica& replica, Attempt& attempt) {
   attempt.nonce = fresh_nonce();
   attempt.released = replica.votes.released;
   attempt.first = replica.first();
+  attempt.first_round = replica.start().position().round;
   attempt.end = replica.end();
   attempt.responses.clear();
   send_requests(replica, attempt);
@@ -212,9 +213,9 @@ bool Rejoin::accepts_losses(StreamId stream) const {
 
 bool Rejoin::heeds(const Replica& replica, const Summary& other) const {
   // Copying it would drop a voter's whole log unseen, so it must first show that its history is the voters'.
-  if (replica.standing == Standing::kVoter && other.standing != Standing::kVoter &&
-      other.released.position > replica.checkpoint_at(replica.end()).position()) {
-    return false;
+  if (replica.standing == Standing::kVoter && other.standing != Standing::kVoter) {
+    const Position end = replica.checkpoint_at(replica.end()).position();
+    if (other.released.position > end || other.first_round > end.round) return false;
   }
   return other.standing != Standing::kLost || accepts_losses(replica.id);
 }
@@ -269,8 +270,9 @@ void Rejoin::on_fork(Replica& replica, const Summary& other) {
   Attempt& attempt = found->second;
   // A voter hears out neither a lost replica, nor one that has released more than it has. So its history goes
   // on.
-  const bool is_unheard = other.standing == Standing::kVoter && other.commit_round != 0 &&
-                          replica.votes.released.position.round > other.commit_round;
+  const bool is_unheard =
+      other.standing == Standing::kVoter && other.commit_round != 0 &&
+      std::max(replica.votes.released.position.round, replica.start().position().round) > other.commit_round;
   const bool yields = replica.standing == Standing::kLost && tally(replica, attempt).voters != 0
                           ? other.standing == Standing::kVoter &&
                                 (attempt.accepts_losses || defers_to_voters(replica, attempt))
@@ -324,7 +326,15 @@ bool Rejoin::has_lost_cursor(const Replica& replica, const Attempt& attempt) con
     const std::optional<CursorCopy>& other = response.summary.cursor;
     if (heeds(replica, response.summary) && other && other->version > latest->version) latest = &*other;
   }
-  return latest->cursor.progress < attempt.released;
+  const Progress& progress = latest->cursor.progress;
+  return progress < attempt.released || progress.first_needed < attempt.first_round;
+}
+
+bool Rejoin::has_fuller_peer(const Replica& replica, const Attempt& attempt, Round needed) {
+  return std::ranges::any_of(attempt.responses, [&](const auto& given) {
+    const Summary& other = given.second.summary;
+    return other.first_round <= needed && other.end.index >= replica.end() && !replica.contradicts(other);
+  });
 }
 
 bool Rejoin::voters_went_on(const Replica& replica, const Attempt& attempt) const {
@@ -344,6 +354,20 @@ void Rejoin::note_past(Replica& replica, const Attempt& attempt) {
   for (const auto& [node, response] : attempt.responses) {
     if (replica.holds(response.summary.commit)) replica.learn_past_of(response.summary);
   }
+}
+
+void Rejoin::restart_cursor(Replica& replica, const Progress& released) {
+  CursorCopy& copy = replica.votes.cursor;
+  copy.cursor = {released};
+  copy.version.sequence++;
+  if (released.first_needed < replica.start().position().round) {
+    const Position next = replica.first_whole_shot();
+    copy.cursor = {{next, next.round}};
+    if (next.round > replica.start().position().round) store_.keep_copy();
+    if (next.round_in_shot != 0) skip_to_cursor(replica);
+  }
+  spdlog::warn("stream {} has lost its cursor's state, and goes on from round {}", replica.id,
+               copy.cursor.progress.position.round);
 }
 
 /// The rounds before the cursor were delivered, so losing them must not make it hide their successors. Each
@@ -477,7 +501,9 @@ void Rejoin::advance(Replica& replica) {
   attempt.is_copying = best != nullptr && by_voters;
   if (best != nullptr) return repair_.request(replica, source);
   // Only answers from after a release can show that its cursor is lost, and it may have come with the copy.
-  if (std::max(votes.cursor.cursor.progress, attempt.released) < votes.released) {
+  const Progress read = std::max(votes.cursor.cursor.progress, attempt.released);
+  if (read < votes.released ||
+      std::max(read.first_needed, attempt.first_round) < replica.start().position().round) {
     ask_afresh(replica, attempt);
     return advance(replica);
   }
@@ -488,12 +514,13 @@ void Rejoin::advance(Replica& replica) {
   };
   attempt.is_at_odds = has_lost_cursor(replica, attempt) || is_past_end();
   if (attempt.is_at_odds && !attempt.accepts_losses) return;
-  if (votes.cursor.cursor.progress < attempt.released) {
-    spdlog::warn("stream {} has lost its cursor's state, and goes on from round {}", replica.id,
-                 votes.released.position.round);
-    votes.cursor.cursor = {votes.released};
-    votes.cursor.version.sequence++;
+  const bool lacks_unread = attempt.is_at_odds && read.first_needed < replica.start().position().round;
+  if (lacks_unread && has_fuller_peer(replica, attempt, read.first_needed)) {
+    discard(replica, attempt);
+    return advance(replica);
   }
+  if (lacks_unread || votes.cursor.cursor.progress < attempt.released)
+    restart_cursor(replica, votes.released);
   note_past(replica, attempt);
   if (is_past_end()) skip_to_cursor(replica);
   if (!by_voters && !attempt.accepts_losses && replica.standing == Standing::kRestarted)

@@ -47,7 +47,7 @@ class Rejoin {
 
   /// Makes a voter ask its peers, as after a restart.
   void stop_voting(Replica& replica);
-  /// A quorum has said that it has no cursor as far as the one that was released.
+  /// A quorum has said that it has no cursor as far as the one for which rounds were released.
   void on_cursor_lost(Replica& replica);
 
   /// The streams that wait although their replicas answer, since too few of those are whole, or they
@@ -80,6 +80,7 @@ class Rejoin {
     // The replica's, before it asked under this nonce.
     Progress released;
     Index first = 0;
+    Round first_round = 0;
     Index end = 0;
     bool is_at_odds =
         false;            ///< The answers suffice, but the log and the cursor don't fit them or each other.
@@ -108,14 +109,19 @@ class Rejoin {
   bool defers_to_voters(const Replica& replica, const Attempt& attempt) const;
   void give_up_claims(Replica& replica, const Attempt& attempt);
   void discard(Replica& replica, Attempt& attempt);
-  /// Whether the latest cursor among the answers is behind what was released before they were asked for. One
-  /// history never has that.
+  /// Whether the latest cursor among the answers is behind what was released or discarded before they were
+  /// asked for. One history never has that.
   bool has_lost_cursor(const Replica& replica, const Attempt& attempt) const;
+  /// Whether another replica has the rounds from `needed` on, as far as this one's log goes.
+  static bool has_fuller_peer(const Replica& replica, const Attempt& attempt, Round needed);
   /// Whether a later writer has gone on from a log that ends before the replica's starts. One history never
   /// has that, and no mark can show that there are two.
   bool voters_went_on(const Replica& replica, const Attempt& attempt) const;
   /// Before it takes another resumption's number.
   static void note_past(Replica& replica, const Attempt& attempt);
+  /// For a cursor whose rounds are gone: it goes on from the first shot that can be decoded, without its
+  /// state.
+  void restart_cursor(Replica& replica, const Progress& released);
   void skip_to_cursor(Replica& replica);
   /// The replica's `Votes::resumption` once it votes on these answers.
   std::optional<uint64_t> resumption_after(const Replica& replica, const Attempt& attempt) const;

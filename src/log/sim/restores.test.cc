@@ -468,17 +468,75 @@ TEST_F(LaggingReplica, BringsNoCursorOfItsUncommittedTailToAnotherHistory) {
   expect_other_history_stays_unread();
 }
 
-/// A known issue, which tests/bugs/open runs.
-TEST_F(LaggingReplica, DISABLED_BringsNoPositionToAnotherHistoryThoughItsDiskWasFull) {
+TEST_F(LaggingReplica, BringsNoPositionToAnotherHistoryThoughItsDiskWasFull) {
   const Mark read = miss_rounds();
   nodes[2].disk_room = 0;
   world.cuts.clear();
   confirm_all(read);
   ASSERT_EQ(view(2).end.round, 7U);
+  EXPECT_EQ(view(2).held_bytes, 0U) << "it must still make room";
   nodes[2].crash();
   nodes[2].disk_room = UINT64_MAX;
   expect_other_history_stays_unread();
+  EXPECT_EQ(view(2).first_round, 0U) << "the cursor that is left needs what it had discarded";
 }
+
+/// Node 2's full disk has discarded its rounds for a cursor that it never took, and which the others then
+/// lose.
+class FreedRounds : public TwoHistories, public testing::WithParamInterface<uint32_t> {
+ protected:
+  /// Returns the end of those rounds, which may be in mid-shot.
+  Round fall_behind() {
+    write(1, GetParam());
+    world.run_for(3s);
+    nodes[2].disk_room = 0;
+    world.cuts = {{kFirstClient, 2}};
+    write(1, 56 - GetParam());
+    EXPECT_TRUE(confirm(63));
+    world.run_for(3s);
+    EXPECT_EQ(view(2).first_round, 7 + GetParam());
+    EXPECT_EQ(nodes[2].service->cursor(stream).progress, Progress{});
+    world.cuts.clear();
+    nodes[2].disk_room = UINT64_MAX;
+    return view(2).end.round;
+  }
+  void expect_readable_from(Round round) {
+    for (const NodeId node : {0, 1, 2}) {
+      EXPECT_EQ(view(node).first_round, round);
+      EXPECT_EQ(view(node).committed, view(0).committed);
+      const Progress progress = nodes[node].service->cursor(stream).progress;
+      EXPECT_EQ(progress.first_needed, round);
+      EXPECT_EQ(progress.position.round, round);
+      EXPECT_EQ(progress.position.round_in_shot, 0U);
+    }
+  }
+};
+
+TEST_P(FreedRounds, AreFollowedByTheCursorOnceThereIsRoom) {
+  fall_behind();
+  world.run_for(3s);
+  ASSERT_TRUE(all_become_whole());
+  expect_readable_from(63);
+}
+
+TEST_P(FreedRounds, LeaveNoCursorOfOldDisksBehindTheLog) {
+  const Round end = fall_behind();
+  restore(backup);
+  write(0, 7);
+  node_2_returns();
+  expect_readable_from(end);
+  EXPECT_EQ(reopen(), end);
+}
+
+TEST_P(FreedRounds, GiveTheCursorItsPlaceIfNoOtherDiskIsLeft) {
+  const Round end = fall_behind();
+  restore({{}, {}});
+  node_2_returns();
+  expect_readable_from(end);
+  EXPECT_EQ(reopen(), end);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FreedRounds, testing::Values(7, 10));
 
 TEST_F(TwoHistories, NoReplicaServesAConsumerOfTheOtherHistory) {
   write(1, 56);

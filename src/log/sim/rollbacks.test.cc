@@ -12,14 +12,20 @@
 namespace seamgrid::roundlog::sim {
 namespace {
 
+struct Variant {
+  bool uneven =
+      false;  ///< Batches differ in length, and cursors lie anywhere and say whose rounds they follow.
+  bool full = false;  ///< One node lags with a full disk when the others go back.
+};
+
 class Rollbacks {
  public:
-  /// If it is `uneven`, batches differ in length, and cursors lie anywhere and say whose rounds they follow.
-  Rollbacks(uint64_t seed, bool trace, bool uneven)
+  Rollbacks(uint64_t seed, bool trace, Variant variant)
       : cluster_(seed, {.nodes = seed % 3 == 0 ? 5U : 3U}),
         copies_(nodes_.size()),
         trace_(trace),
-        uneven_(uneven) {
+        uneven_(variant.uneven),
+        full_(variant.full) {
     if (trace) spdlog::set_level(spdlog::level::info);
     for (Node& node : nodes_) node.reads = false;
     world_.run_for(300ms);
@@ -137,7 +143,17 @@ class Rollbacks {
     tell("all back");
   }
 
+  void fill_a_disk() {
+    const NodeId id = world_.below(nodes_.size());
+    nodes_[id].disk_room = 0;
+    world_.cuts.emplace(kFirstClient, id);
+    for (size_t left = 1 + world_.below(3); left != 0; --left)
+      require(use(10s), "a majority with room doesn't serve");
+    world_.run_for(world_.between(0s, 3s));
+  }
+
   void lose_majority() {
+    if (full_) fill_a_disk();
     Producer steady(cluster_, stream_);
     require(steady.reaches(Writer::State::kOpen, 10s), "a whole cluster doesn't serve");
     const bool is_alone = world_.chance(0.3);
@@ -145,6 +161,8 @@ class Rollbacks {
     for (int i = 0; is_alone && i < 3; ++i)
       require(!offer(steady, 7) && steady.reaches(Writer::State::kOpen), "no ack");
     harm(nodes_.size() - world_.below((nodes_.size() + 1) / 2));
+    world_.cuts.clear();
+    for (Node& node : nodes_) node.disk_room = UINT64_MAX;
     come_back(!is_alone);
     for (int orders = 0; !is_whole(); ++orders) {
       require(orders < 10, "the replicas never agree");
@@ -199,16 +217,17 @@ class Rollbacks {
   std::vector<std::vector<Platter>> copies_;
   const bool trace_;
   const bool uneven_;
+  const bool full_;
   std::map<uint64_t, uint64_t> parents_;  ///< Of each mark's hash.
   StreamId stream_ = 0;
 };
 
-void play_seeds(bool uneven) {
+void play_seeds(Variant variant) {
   const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
   const uint64_t seeds = setting("SEAMGRID_SEEDS", 600);
   Counters counters;
   for (uint64_t seed = first; seed < first + seeds; ++seed) {
-    Rollbacks story(seed, seeds == 1, uneven);
+    Rollbacks story(seed, seeds == 1, variant);
     try {
       story.play();
     } catch (const Violation& violation) {
@@ -221,8 +240,11 @@ void play_seeds(bool uneven) {
     EXPECT_GT(counters[rare], 0U) << rare;
 }
 
-TEST(Simulation, AgreesAgainAfterMostDisksGoBack) { play_seeds(/*uneven=*/false); }
-TEST(Simulation, AgreesAgainAfterMostDisksGoBackWithUnevenBatches) { play_seeds(/*uneven=*/true); }
+TEST(Simulation, AgreesAgainAfterMostDisksGoBack) { play_seeds({}); }
+TEST(Simulation, AgreesAgainAfterMostDisksGoBackWithUnevenBatches) { play_seeds({.uneven = true}); }
+TEST(Simulation, AgreesAgainAfterMostDisksGoBackBesideAFullOne) {
+  play_seeds({.uneven = true, .full = true});
+}
 
 }  // namespace
 }  // namespace seamgrid::roundlog::sim

@@ -45,6 +45,16 @@ void Replica::learn_past_of(const Summary& other) {
   while (known.size() > kMostRemembered) known.erase(known.begin());
 }
 
+Position Replica::first_whole_shot() const {
+  Position next = start_.position();
+  for (Index index = first(); index < end() && next.round_in_shot != 0; ++index) {
+    const Extent& extent = slot(index).extent;
+    const Round rest = extent.shot_length - next.round_in_shot;
+    next = extent.shot_length != kEndless && rest <= extent.rounds ? extent.at(rest) : extent.end();
+  }
+  return next;
+}
+
 bool Replica::is_payload(Index index, const Blob& bytes) const {
   const Slot& held = slot(index);
   return mark_at(index).after({{held.extent, bytes}, held.closes}).hash == held.hash;
@@ -105,8 +115,7 @@ void Replica::truncate(Index new_end) {
   if (new_end < commit()) committed_ = end_;
 }
 
-void Replica::trim() {
-  const Round needed = votes.kept_from.value_or(votes.released.first_needed);
+void Replica::trim_before(Round needed) {
   while (first() < commit() && start_.position().round < needed) {
     const Extent& extent = slots_.front().extent;
     if (extent.first.round + extent.rounds > needed) break;

@@ -18,6 +18,9 @@ struct Votes {
   /// later epoch may follow or replace its uncommitted ones. Never above `promised`.
   Epoch accepted;
   CursorCopy cursor;
+  /// Like the cursor, it is never taken from a log that has committed more, unless this one has the rounds
+  /// before it. A position has no mark, so it would pass for one in whichever history the replica copied
+  /// next.
   Progress released;
   /// The `ClusterInfo::recovered_until` of a catalog that lacked this placement. Else 0.
   uint64_t missed_by = 0;
@@ -143,6 +146,14 @@ class Replica {
   }
   /// Whether old disks may have given the other another history, unseen by this replica.
   bool may_be_forsaken_by(const Summary& other) const;
+  /// Whether rounds that its cursor needs have been released or discarded. Some majority then had a later
+  /// one.
+  bool has_outrun_cursor() const {
+    const Progress& saved = votes.cursor.cursor.progress;
+    return saved < votes.released || saved.first_needed < start_.position().round;
+  }
+  /// Where the first shot starts of which it has discarded nothing, or else the log's end.
+  Position first_whole_shot() const;
   /// Whether these are the bytes of that entry, which must be here.
   bool is_payload(Index index, const Blob& bytes) const;
   /// The first committed entry that ends after `round`, or else `commit`.
@@ -157,7 +168,8 @@ class Replica {
   void commit_to(Index index);
   void truncate(Index new_end);
   /// Drops the committed entries that `votes.released` no longer needs.
-  void trim();
+  void trim() { trim_before(votes.kept_from.value_or(votes.released.first_needed)); }
+  void trim_before(Round needed);
   /// Drops all entries, and goes on from `start`.
   void restart_at(const Checkpoint& start);
 

@@ -144,6 +144,12 @@ void Store::release(Replica& replica, const Progress& progress) {
   note_change(replica);
 }
 
+void Store::make_room(Replica& replica, Round first_needed) {
+  const Index first = replica.first();
+  shrink(replica, [&] { replica.trim_before(first_needed); });
+  if (replica.first() != first) note_change(replica);
+}
+
 void Store::doubt_releases(Replica& replica) {
   Votes& votes = replica.votes;
   if (!votes.kept_from && replica.end() != 0 && replica.standing != Standing::kLost)

@@ -42,6 +42,8 @@ class Store {
   void restart_at(Replica& replica, const Checkpoint& start);
   void commit(Replica& replica, Index index);
   void release(Replica& replica, const Progress& progress);
+  /// Frees the committed rounds before one that a peer has released, and claims no position.
+  void make_room(Replica& replica, Round first_needed);
   /// The releases from now on may be of a consumer that read other rounds, so they discard nothing.
   void doubt_releases(Replica& replica);
   /// A consumer of this log has got so far. That ends the doubt, unless more has been released.
