@@ -1,5 +1,6 @@
 """`recover` merges histories that had different machines."""
 
+import json
 import shutil
 import subprocess
 import time
@@ -178,6 +179,26 @@ def test_an_old_cluster_file_puts_no_removed_machine_in_a_members_place(cluster:
         kill(removed)
     assert "takes the place" not in said
     assert "No answer from node 3" in said
+
+
+def test_a_late_node_brings_a_users_limit_back(cluster: Cluster) -> None:
+    cluster.run("user", "limit", "ada", "--streams", 100, "--weight", 2)
+    cluster.down()
+    backup = shutil.copytree(disk(cluster, 0), cluster.directory / "backup")
+    cluster.up()
+    cluster.run("user", "limit", "ada", "--streams", 7, "--weight", 3)
+    cluster.down()
+    put_back(cluster, 0, backup)
+    put_back(cluster, 1, None)
+    start(cluster, 0, 1)
+    cluster.run("recover", "--yes")
+    cluster.run("user", "limit", "ada", "--weight", 4)
+    start(cluster, 2)
+    wait_until(lambda: all_serve(cluster))
+    (ada,) = (
+        user for user in json.loads(cluster.run("user", "list", "--json").stdout) if user["name"] == "ada"
+    )
+    assert (ada["max_streams"], ada["weight"]) == (7, 4)
 
 
 def test_recover_follows_a_reused_id_that_has_the_newest_disk(cluster: Cluster) -> None:

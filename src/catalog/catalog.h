@@ -77,6 +77,19 @@ struct RestoredKey {
   bool operator==(const RestoredKey&) const = default;
 };
 
+/// When each of a user's limits was last set, in Unix milliseconds, or 0. Two histories share no other order.
+/// Invariant: within one history a date grows whenever its limit changes, even if a clock goes back.
+struct LimitDates {
+  uint64_t undecoded_bytes = 0;
+  uint64_t unread_bytes = 0;
+  uint64_t streams = 0;
+  uint64_t model_bytes = 0;
+  uint64_t weight = 0;
+  uint64_t cores = 0;
+  SG_FIELDS(undecoded_bytes, unread_bytes, streams, model_bytes, weight, cores)
+  bool operator==(const LimitDates&) const = default;
+};
+
 struct User {
   std::string name;
   /// Names the one certificate that is valid for this user. Empty without TLS.
@@ -88,9 +101,10 @@ struct User {
   std::vector<std::string> replaced_keys;
   /// Dates `key_id`, if it names that. Release 0.2.0 lists no replaced keys, so only this shows its renewals.
   std::optional<RestoredKey> restored;
-  /// How often `limits` has changed, which shows the side of a fork that changed it.
+  /// How often nodes before cluster version 3 have changed `limits`. It stands in for a date that is missing.
   uint64_t limit_changes = 0;
-  SG_FIELDS(name, key_id, revoked, limits, replaced_keys, restored, limit_changes)
+  LimitDates limit_dates;
+  SG_FIELDS(name, key_id, revoked, limits, replaced_keys, restored, limit_changes, limit_dates)
   bool operator==(const User&) const = default;
 };
 

@@ -32,6 +32,7 @@ struct LimitUser {
   std::optional<uint32_t> weight;
   std::optional<double> cores;
   uint64_t as_of = kAnyRevision;
+  uint64_t time_ms = 0;  ///< The node that is asked fills it in, so it isn't sent.
   SG_FIELDS(name, undecoded_bytes, unread_bytes, streams, model_bytes, weight, cores, as_of)
 };
 struct RevokeUser {

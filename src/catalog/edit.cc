@@ -27,13 +27,7 @@ bool CatalogEdit::writes_a_member() const {
 }
 
 void CatalogEdit::put(const Member& member) { put_in(catalog_->members, member.id, member); }
-void CatalogEdit::put(const User& user) {
-  const auto listed = catalog_->users.find(user.name);
-  User counted = user;
-  if (user.limits != (listed != catalog_->users.end() ? listed->second : User{}).limits)
-    ++counted.limit_changes;
-  put_in(catalog_->users, user.name, counted);
-}
+void CatalogEdit::put(const User& user) { put_in(catalog_->users, user.name, user); }
 void CatalogEdit::put(const StreamRecord& stream) { put_in(catalog_->streams, stream.id, stream); }
 
 // A job shares the tombstones of streams, as if it were one that has no user.

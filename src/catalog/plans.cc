@@ -86,14 +86,20 @@ struct ChangePlanner {
     if (!catalog.upgraded() && (change.model_bytes || change.weight || change.cores))
       throw Error("limits on models, weight and cores can be set only once all nodes are upgraded");
     User limited = user(change.name);
-    Bounds& bounds = limited.limits.bounds;
-    bounds.undecoded_bytes = change.undecoded_bytes.value_or(bounds.undecoded_bytes);
-    bounds.unread_bytes = change.unread_bytes.value_or(bounds.unread_bytes);
-    limited.limits.streams = change.streams.value_or(limited.limits.streams);
-    limited.limits.model_bytes = change.model_bytes.value_or(limited.limits.model_bytes);
-    limited.limits.weight = change.weight.value_or(limited.limits.weight);
-    limited.limits.cores = change.cores.value_or(limited.limits.cores);
-    if (const double cores = limited.limits.cores; cores != 0 && !(cores >= 0.01 && cores <= 1e6))
+    const auto set = [&](auto& limit, const auto& wanted, uint64_t& date) {
+      if (!wanted) return;
+      date = std::max(change.time_ms, date + (limit != *wanted ? 1 : 0));
+      limit = *wanted;
+    };
+    UserLimits& limits = limited.limits;
+    LimitDates& dates = limited.limit_dates;
+    set(limits.bounds.undecoded_bytes, change.undecoded_bytes, dates.undecoded_bytes);
+    set(limits.bounds.unread_bytes, change.unread_bytes, dates.unread_bytes);
+    set(limits.streams, change.streams, dates.streams);
+    set(limits.model_bytes, change.model_bytes, dates.model_bytes);
+    set(limits.weight, change.weight, dates.weight);
+    set(limits.cores, change.cores, dates.cores);
+    if (const double cores = limits.cores; cores != 0 && !(cores >= 0.01 && cores <= 1e6))
       throw Error("a limit on cores must be from 0.01 to a million, or 0 for none, not {}", cores);
     edit.put(limited);
   }

@@ -75,15 +75,27 @@ void merge(const Catalog& copy, const Catalog& newest, IndexedCatalog& merged, R
   }
 }
 
-/// If only one side of a fork has changed a user's limits, it has changed them more often.
-void merge_limits(const Catalog& fork, RebuiltCatalog& result) {
+void note_disputed_limits(const Catalog& fork, const Catalog& newest, RebuiltCatalog& result) {
   for (const auto& [name, known] : fork.users) {
-    User& user = result.catalog.users.at(name);
-    if (known.limits == user.limits) continue;
-    result.disputed_limits.insert(name);
-    if (known.limit_changes > user.limit_changes)
-      std::tie(user.limits, user.limit_changes) = std::tie(known.limits, known.limit_changes);
+    if (newest.users.contains(name) && newest.users.at(name).limits != known.limits)
+      result.disputed_limits.insert(name);
   }
+}
+
+void take_later_limits(const User& known, User& user) {
+  const auto take = [&](auto& limit, const auto& other, uint64_t LimitDates::*date) {
+    const uint64_t set_at = std::max(known.limit_dates.*date, known.limit_changes);
+    if (set_at <= std::max(user.limit_dates.*date, user.limit_changes)) return;
+    limit = other;
+    user.limit_dates.*date = set_at;
+  };
+  UserLimits& limits = user.limits;
+  take(limits.bounds.undecoded_bytes, known.limits.bounds.undecoded_bytes, &LimitDates::undecoded_bytes);
+  take(limits.bounds.unread_bytes, known.limits.bounds.unread_bytes, &LimitDates::unread_bytes);
+  take(limits.streams, known.limits.streams, &LimitDates::streams);
+  take(limits.model_bytes, known.limits.model_bytes, &LimitDates::model_bytes);
+  take(limits.weight, known.limits.weight, &LimitDates::weight);
+  take(limits.cores, known.limits.cores, &LimitDates::cores);
 }
 
 /// Ends the present terms.
@@ -184,7 +196,7 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
     std::ranges::copy(unknown_revocations(copy, catalog), std::back_inserter(catalog.deferred_revocations));
     for (const User& user : later_users(copy, catalog)) catalog.users[user.name] = user;
     if (ancestry(copy, newest) == Ancestry::kDescendant) continue;
-    if (copy.lineage.base == newest.lineage.base) merge_limits(copy, result);
+    if (copy.lineage.base == newest.lineage.base) note_disputed_limits(copy, newest, result);
     for (const auto& [id, job] : copy.jobs) {
       if (copy.lineage.base == newest.lineage.base || catalog.jobs.contains(id)) keep_job(result, job);
     }
@@ -323,6 +335,9 @@ std::vector<RevokedMachine> due_revocations(const Catalog& catalog, NodeId self,
 }
 
 std::vector<User> later_users(const Catalog& copy, const Catalog& catalog) {
+  // An earlier release drops the dates when it changes a limit, so the catalog's own past may seem later.
+  const bool is_past =
+      has_seen(catalog, {.revision = copy.revision, .origin = copy.lineage.origin_of(copy.revision)});
   std::vector<User> later;
   for (const auto& [name, known] : copy.users) {
     const auto listed = catalog.users.find(name);
@@ -340,6 +355,7 @@ std::vector<User> later_users(const Catalog& copy, const Catalog& catalog) {
       user.restored = restored_from(copy, known).restored;
     }
     user.revoked |= known.revoked && known.key_id == user.key_id;
+    if (!is_past) take_later_limits(known, user);
     if (user != listed->second) later.push_back(user);
   }
   return later;

@@ -56,8 +56,8 @@ bool is_on_stranger(const StreamRecord& stream, const Catalog& catalog);
 void replace_strangers(RebuiltCatalog& rebuilt, const std::set<NodeId>& expected,
                        const std::set<NodeId>& silent = {});
 
-/// What `catalog` should hold of the users that only `copy` has, or whose certificate it has revoked or
-/// replaced.
+/// What `catalog` should hold of the users that only `copy` has, whose certificate it has revoked or
+/// replaced, or for whom it has set a limit later.
 std::vector<User> later_users(const Catalog& copy, const Catalog& catalog);
 /// The machines' certificates that only `copy` has revoked, but for any that a member may be using.
 /// `certificates` has those that members are known to use.

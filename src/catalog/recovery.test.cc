@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "catalog/edit.h"
 #include "catalog/history.h"
+#include "catalog/plans.h"
 #include "catalog/record.h"
 
 namespace seamgrid {
@@ -236,27 +237,57 @@ TEST(Rebuild, DefersARevocationUntilItCanShutNoMemberOut) {
   EXPECT_THAT(due_revocations(merged, 1, "node 1's"), ElementsAre(removed));
 }
 
-TEST(Rebuild, KeepsTheLimitsOfTheSideOfAForkThatChangedThem) {
+Catalog limited(Catalog catalog, LimitUser change, uint64_t time_ms) {
   const CatalogKeys keys(ClusterFile{.name = "lab"});
-  const auto limited = [&](Catalog catalog, uint32_t streams) {
-    const IndexedCatalog indexed(catalog);
-    CatalogEdit edit(keys, indexed, 3, 0);
-    User& user = catalog.users.at("ada");
-    user.limits.streams = streams;
-    edit.put(user);
-    user = read_record<User>(edit.transaction().writes.at(0).value.value());
-    return catalog;
-  };
-  const Catalog shorter = limited(branch(31, 1024, "ours", 2000), 100);
-  const Catalog longer = limited(branch(32, 1536, "theirs", 9000), 100);
+  const IndexedCatalog indexed(catalog);
+  CatalogEdit edit(keys, indexed, 3, 0);
+  change.name = "ada";
+  change.time_ms = time_ms;
+  plan_change(change, {.cluster = ClusterFile{}}, edit);
+  catalog.users.at("ada") = read_record<User>(edit.transaction().writes.at(0).value.value());
+  return catalog;
+}
+
+TEST(Rebuild, KeepsTheLimitThatEitherSideOfAForkSetLast) {
+  const Catalog shorter = limited(branch(31, 1024, "ours", 2000), {.streams = 100}, 50);
+  const Catalog longer = limited(branch(32, 1536, "theirs", 9000), {.streams = 100}, 50);
   const auto streams_after = [](const Catalog& one, const Catalog& other) {
     const RebuiltCatalog rebuilt = rebuild_catalog({{0, one}, {1, other}}, 10'000);
     EXPECT_THAT(rebuilt.disputed_limits, ElementsAre("ada"));
     return rebuilt.catalog.users.at("ada").limits.streams;
   };
-  EXPECT_EQ(streams_after(limited(shorter, 7), longer), 7U);
-  EXPECT_EQ(streams_after(shorter, limited(longer, 8)), 8U);
-  EXPECT_EQ(streams_after(limited(shorter, 7), limited(longer, 8)), 8U);
+  EXPECT_EQ(streams_after(limited(shorter, {.streams = 7}, 60), longer), 7U);
+  EXPECT_EQ(streams_after(limited(shorter, {.streams = 7}, 40), longer), 7U) << "its clock went back";
+  EXPECT_EQ(streams_after(shorter, limited(longer, {.streams = 8}, 60)), 8U);
+  EXPECT_EQ(streams_after(limited(shorter, {.streams = 7}, 60), limited(longer, {.streams = 8}, 70)), 8U);
+  EXPECT_EQ(streams_after(limited(shorter, {.streams = 7}, 70), limited(longer, {.streams = 8}, 60)), 7U);
+
+  Catalog counted = branch(31, 1024, "ours", 2000);  // As an earlier release saved it.
+  counted.users.at("ada").limits.streams = 7;
+  counted.users.at("ada").limit_changes = 1;
+  EXPECT_EQ(streams_after(counted, branch(32, 1536, "theirs", 9000)), 7U);
+}
+
+TEST(Rebuild, ALateCopyBringsBackTheLimitsThatWereNotSetSince) {
+  const Catalog backup = limited(branch(31, 1024, "ours", 2000), {.unread_bytes = 5, .streams = 100}, 50);
+  Catalog late = limited(backup, {.unread_bytes = 6, .streams = 7}, 60);
+  late.revision = 3000;
+  const Catalog rebuilt = rebuild_catalog({{0, backup}}, 10'000).catalog;
+  const auto limits_after = [&](Catalog catalog) {
+    for (const User& user : later_users(late, catalog)) catalog.users[user.name] = user;
+    EXPECT_THAT(later_users(late, catalog), ElementsAre());
+    const UserLimits& limits = catalog.users.at("ada").limits;
+    return std::pair<int, int>(limits.streams, limits.bounds.unread_bytes);
+  };
+  EXPECT_EQ(limits_after(rebuilt), std::pair(7, 6));
+  EXPECT_EQ(limits_after(limited(rebuilt, {.streams = 9}, 70)), std::pair(9, 6));
+  EXPECT_EQ(limits_after(limited(rebuilt, {.streams = 100}, 70)), std::pair(100, 6)) << "it was set again";
+
+  Catalog undated = late;  // An earlier release changed it, and the late copy is only behind.
+  undated.revision = 4000;
+  undated.users.at("ada").limits.streams = 50;
+  undated.users.at("ada").limit_dates = {};
+  EXPECT_EQ(limits_after(rebuild_catalog({{0, undated}}, 10'000).catalog), std::pair(50, 6));
 }
 
 TEST(Rebuild, KeepsTheFullestResultThatSomeNodeHolds) {

@@ -129,6 +129,7 @@ Catalog ControlService::change(const Caller& caller, CatalogChange change) const
   auto* const deletion = std::get_if<DeleteStreams>(&change);
   auto* const of_job = std::get_if<JobChange>(&change);
   if (of_job != nullptr) std::tie(of_job->caller, of_job->time_ms) = std::pair(caller, unix_milliseconds());
+  if (auto* const limit = std::get_if<LimitUser>(&change)) limit->time_ms = unix_milliseconds();
   if (caller.role == Caller::Role::kUser && deletion == nullptr && of_job == nullptr &&
       !std::holds_alternative<NoChange>(change)) {
     throw Error("only the administrator may change users or machines");
