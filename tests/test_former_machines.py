@@ -12,6 +12,7 @@ import stim
 
 import seamgrid as sg
 from harness import PROGRAM, Cluster, bring_in, free_address, is_running, seamgrid, wait_until
+from test_catalog_disks import MakeCluster
 
 TIMEOUT = 120
 
@@ -108,6 +109,46 @@ def test_a_backup_at_its_own_address_reaches_no_cluster_that_its_file_has_elsewh
         finally:
             copy.kill()
     assert "kept" in cluster.run("stream", "list").stdout
+
+
+@pytest.mark.parametrize("newcomers", [(), (7, 8)])
+def test_a_backup_reaches_no_cluster_that_its_file_omits(
+    cluster: Cluster, tmp_path: Path, newcomers: tuple[int, ...]
+) -> None:
+    save_a_shot(sg.Cluster(cluster.file).open_producer("kept", model(0)))
+    settings = tomllib.loads(cluster.file.read_text())
+    cluster.kill(0)
+    backup = shutil.copytree(cluster.directory / "node0", cluster.directory / "node-backup")
+    addresses = {0: settings["nodes"][0]["address"]} | {node: free_address() for node in newcomers}
+    nodes = ", ".join(f'{{ id = {node}, address = "{address}" }}' for node, address in addresses.items())
+    drill = tmp_path / "drill.toml"
+    drill.write_text(f'version = 1\nname = "{settings["name"]}"\nnodes = [{nodes}]\n')
+
+    words = [PROGRAM, "node", "--cluster", drill, "--id", 0, "--dir", backup, "--units", 1]
+    log = tmp_path / "drill.log"
+    with log.open("wb") as out, subprocess.Popen([str(word) for word in words], stderr=out) as copy:
+        try:
+            wait_until(lambda: "serves nothing" in log.read_text() or cluster.node(0)["state"] == "serving")
+            assert seamgrid("stream", "delete", "kept", "--cluster", drill, check=False).returncode != 0
+        finally:
+            copy.kill()
+    assert "kept" in cluster.run("stream", "list").stdout
+    assert "lacks half or more of nodes 0, 1, 2" in log.read_text()
+
+
+def test_a_node_starts_with_the_file_from_before_its_cluster_grew(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(1)
+    old_file = shutil.copy(cluster.file, cluster.directory / "old.toml")
+    for node in (1, 2):
+        bring_in(cluster, node, "add")
+    wait_until(lambda: all(node["etcd_voter"] for node in cluster.status()["nodes"]))
+    cluster.kill(0)
+    words = [PROGRAM, "node", "--cluster", old_file, "--id", 0, "--dir", cluster.directory / "node0"]
+    with subprocess.Popen([*map(str, words), "--units", "1"]) as founder:
+        try:
+            wait_until(lambda: cluster.node(0)["state"] == "serving")
+        finally:
+            founder.kill()
 
 
 def test_a_node_starts_with_an_old_file_that_has_one_of_three_ids_elsewhere(cluster: Cluster) -> None:

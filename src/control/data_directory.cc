@@ -18,7 +18,8 @@ struct SavedCatalog {
   Catalog catalog;
   /// Those that have been members, or in this node's cluster file, besides the present members.
   std::vector<NodeId> known_nodes;
-  SG_FIELDS(cluster, node, catalog, known_nodes)
+  std::vector<NodeId> listed;  ///< In the cluster file of the run that saved it.
+  SG_FIELDS(cluster, node, catalog, known_nodes, listed)
 };
 
 std::optional<SavedCatalog> read_saved(const Files& files) {
@@ -51,6 +52,9 @@ DataDirectory::DataDirectory(std::unique_ptr<Files> files, const ClusterFile& cl
   if (saved && saved->catalog.revision != 0) {
     loaded_ = std::move(saved->catalog);
     known.insert(saved->known_nodes.begin(), saved->known_nodes.end());
+    for (const NodeId id : saved->listed) {
+      if (loaded_.members.contains(id)) last_listed_.emplace(id, loaded_.members.at(id));
+    }
     if (loaded_.identity == 0) {
       loaded_.identity = derived_identity(loaded_.founding);
       for (auto& [id, stream] : loaded_.streams) stream.token = derived_token(loaded_.identity, stream);
@@ -60,13 +64,14 @@ DataDirectory::DataDirectory(std::unique_ptr<Files> files, const ClusterFile& cl
   }
   for (const auto& [id, member] : loaded_.members) known.insert(id);
   for (const Member& member : cluster.nodes) {
+    listed_.push_back(member.id);
     if (known.insert(member.id).second) strangers_.insert(member.id);
   }
   known_nodes_.assign(known.begin(), known.end());
 }
 
 std::string DataDirectory::record_of(const Catalog& catalog) const {
-  return write_record(std::tie(cluster_, self_, catalog, known_nodes_), catalog.version);
+  return write_record(std::tie(cluster_, self_, catalog, known_nodes_, listed_), catalog.version);
 }
 
 void DataDirectory::save(const std::string& record) const { files_->replace(kCatalogFile, bytes_of(record)); }

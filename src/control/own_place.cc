@@ -17,17 +17,41 @@ using namespace std::chrono_literals;
 
 namespace {
 
-/// Whether these nodes, at the addresses of the directory's catalog, have gone on without this one.
+/// Of the directory's cluster, from these nodes, at the addresses in its catalog.
+std::map<NodeId, EtcdReport> reports_of(const std::map<NodeId, Member>& nodes, const Catalog& own,
+                                        const ClusterFile& cluster, NodeId self) {
+  std::map<NodeId, EtcdReport> reports;
+  if (nodes.empty()) return reports;
+  // They are asked only once, so one that is busy mustn't pass for gone.
+  const ControlClient client(cluster, node_identity(cluster, self));
+  for (auto& [id, answer] : client.ask_all<EtcdReport>(nodes, EtcdReportRequest{}, 10s)) {
+    if (answer.reply && answer.reply->identity == own.identity) reports[id] = std::move(*answer.reply);
+  }
+  return reports;
+}
+
+/// Whether these nodes have gone on without this one.
 bool has_been_removed(const Catalog& own, const std::map<NodeId, Member>& nodes, const ClusterFile& cluster,
                       NodeId self) {
-  if (nodes.empty()) return false;
-  // They are asked only once, so one that is busy mustn't pass for gone.
-  const auto answers = ControlClient(cluster, node_identity(cluster, self))
-                           .ask_all<EtcdReport>(nodes, EtcdReportRequest{}, 10s);
-  return std::ranges::any_of(answers | std::views::values, [&](const Answer<EtcdReport>& answer) {
-    const std::optional<EtcdReport>& other = answer.reply;
-    return other && other->identity == own.identity && other->revision > own.revision &&
-           !other->members.contains(self);
+  return std::ranges::any_of(reports_of(nodes, own, cluster, self), [&](const auto& other) {
+    return other.second.revision > own.revision && !other.second.members.contains(self);
+  });
+}
+
+/// A file from before the cluster grew omits nodes too, so only those of the last run's file count. Half of
+/// them may have been replaced since a backup, but then the file has their successors, and they are no
+/// members.
+bool leaves_the_cluster_out(const Catalog& own, const std::map<NodeId, Member>& last_listed,
+                            const ClusterFile& cluster, NodeId self) {
+  std::map<NodeId, Member> dropped = last_listed;
+  for (const Member& each : cluster.nodes) {
+    if (!is_listed_elsewhere(each, last_listed)) dropped.erase(each.id);
+  }
+  if (dropped.empty() || 2 * dropped.size() < last_listed.size()) return false;
+  if (2 * cluster.nodes.size() <= last_listed.size()) return true;
+  return std::ranges::any_of(reports_of(dropped, own, cluster, self), [&](const auto& other) {
+    const std::map<NodeId, Member>& members = other.second.members;
+    return members.contains(other.first) && !is_listed_elsewhere(dropped.at(other.first), members);
   });
 }
 
@@ -62,12 +86,21 @@ void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId
     for (const Member& each : cluster.nodes) {
       if (is_listed_elsewhere(each, own.members)) moved.emplace(each.id, own.members.at(each.id));
     }
-    if (2 * moved.size() < cluster.nodes.size() && !has_been_removed(own, moved, cluster, self)) return;
+    std::string cause;
+    if (2 * moved.size() >= cluster.nodes.size() || has_been_removed(own, moved, cluster, self)) {
+      cause = fmt::format("this directory has nodes {} at other addresses than the cluster file",
+                          fmt::join(moved | std::views::keys, ", "));
+    } else if (leaves_the_cluster_out(own, directory.last_listed(), cluster, self)) {
+      cause =
+          fmt::format("the cluster file lacks half or more of nodes {}, with which this directory last ran",
+                      fmt::join(directory.last_listed() | std::views::keys, ", "));
+    } else {
+      return;
+    }
     spdlog::error(
-        "this directory has nodes {} at other addresses than the cluster file, so the node serves nothing "
-        "unless the file's other nodes know better. A backup needs its old addresses. If the file is old, "
-        "restart the node with the present one",
-        fmt::join(moved | std::views::keys, ", "));
+        "{}, so the node serves nothing unless the file's other nodes know better. A backup needs its old "
+        "addresses. If the file is old, restart the node with the present one",
+        cause);
   } else {
     // A catalog has no address for a machine that has left, or has yet to come.
     if (!is_member && std::ranges::any_of(cluster.nodes, is_in_place)) return;

@@ -13,8 +13,9 @@ bool is_listed_elsewhere(const Member& node, const std::map<NodeId, Member>& mem
 
 /// A directory whose catalog has this node at another address may be a copy of one that runs there, and all
 /// the addresses in it those of a live cluster. So may one that has half of the nodes elsewhere, or some that
-/// have since removed this one. No node may start on it, until the cluster file's nodes show that it is only
-/// old, or is another cluster's and can be set aside. Returns at once for any other directory.
+/// have since removed this one, and one whose file has dropped half of the nodes since its last run. No node
+/// may start on it, until the cluster file's nodes show that it is only old, or is another cluster's and can
+/// be set aside. Returns at once for any other directory.
 void wait_for_own_place(const Path& data_dir, const ClusterFile& cluster, NodeId self);
 
 }  // namespace seamgrid
