@@ -219,7 +219,8 @@ void Administration::see_off(NodeId id) const {
 
 // Until its member of etcd is removed, and another votes in its place, the cluster survives fewer failures.
 void Administration::wait_to_leave_etcd(NodeId id) const {
-  wait_for(fmt::format("node {} to leave etcd", id), [&] { return status().has_left_etcd(id); });
+  const uint64_t removed_by = change(NoChange{}).revision;
+  wait_for(fmt::format("node {} to leave etcd", id), [&] { return status().has_left_etcd(id, removed_by); });
 }
 
 void Administration::wait_for(std::string_view what, const std::function<bool()>& done) const {

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/printable.h"
+#include "catalog/cells.h"
 #include "catalog/history.h"
 
 namespace seamgrid {
@@ -191,7 +192,7 @@ std::string ClusterStatus::why_needed(NodeId id) const {
   return {};
 }
 
-bool ClusterStatus::has_left_etcd(NodeId id) const {
+bool ClusterStatus::has_left_etcd(NodeId id, uint64_t removed_by) const {
   const auto could_vote = [&](NodeId node) {
     return nodes.contains(node) && (healthy(node) || state(node) == NodeState::kCatchingUp);
   };
@@ -207,8 +208,9 @@ bool ClusterStatus::has_left_etcd(NodeId id) const {
            (std::ranges::count(voters, id) != 0 || voters.size() != node.reply->etcd_members ||
             voters.size() < std::min(able, kMaxVoters) || std::ranges::any_of(voters, is_learning));
   };
-  const auto sees_etcd = [](const Answer<NodeStatus>& node) {
-    return node.reply && node.reply->etcd.serving;
+  const auto sees_etcd = [&](const Answer<NodeStatus>& node) {
+    return node.reply && node.reply->etcd.serving &&
+           node.reply->etcd_members_as_of.value_or(removed_by) >= removed_by;
   };
   return !nodes.contains(id) && std::ranges::any_of(nodes | std::views::values, sees_etcd) &&
          std::ranges::none_of(nodes | std::views::values, sees_it_unfinished);
@@ -233,6 +235,28 @@ uint64_t ClusterStatus::acknowledged() const {
   uint64_t total = catalog.deleted_rounds;
   for (const StreamStatus& stream : streams()) total += stream.report.acknowledged;
   return total;
+}
+
+bool has_heard(const ClusterFile& cluster, NodeId id, const NodeStatus& node, NodeId other) {
+  // The list also has the nodes for which its neighbours speak.
+  return std::ranges::count(node.etcd.compared_with, other) != 0 && node.catalog.members.contains(id) &&
+         std::ranges::binary_search(neighbours_of(id, node.catalog.members, cluster.replicas), other);
+}
+
+void refuse_unproven_answers(const ClusterFile& cluster, ClusterStatus& status) {
+  for (auto& [id, answer] : status.nodes) {
+    if (!answer.reply || answer.reply->node || !status.catalog.members.at(id).draining) continue;
+    const auto vouches = [&, newcomer = id](const auto& other) {
+      const std::optional<NodeStatus>& node = other.second.reply;
+      return other.first != newcomer && node && has_heard(cluster, other.first, *node, newcomer);
+    };
+    if (std::ranges::any_of(status.nodes, vouches)) continue;
+    answer = {
+        .failure = fmt::format("a node of release 0.2.0 answers at the address of node {}, but no other has "
+                               "heard it under that id; if it is a removed machine, stop it",
+                               id),
+        .refused = true};
+  }
 }
 
 void refuse_other_nodes_answers(std::map<NodeId, Answer<NodeStatus>>& answers) {
@@ -268,6 +292,7 @@ ClusterStatus gather_status(const ClusterFile& cluster, const ControlClient& cli
   }
   std::erase_if(status.nodes, [&](const auto& node) { return !status.catalog.members.contains(node.first); });
   refuse_other_nodes_answers(status.nodes);
+  refuse_unproven_answers(cluster, status);
   status.behind = nodes_behind_on_moves(status);
   return status;
 }

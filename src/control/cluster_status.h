@@ -51,8 +51,9 @@ struct ClusterStatus {
   bool healthy(NodeId id) const;
   /// Why the cluster or some stream would lose its majority without this node. Empty if it can safely stop.
   std::string why_needed(NodeId id) const;
-  /// A removed machine has no member of etcd any more, and another votes in its place if one can.
-  bool has_left_etcd(NodeId id) const;
+  /// A removed machine has no member of etcd any more, and another votes in its place if one can. The
+  /// catalog lacked it at that revision. What a node saw before then may be from before the machine joined.
+  bool has_left_etcd(NodeId id, uint64_t removed_by) const;
   std::vector<StreamStatus> streams() const;
   /// Of all streams, the deleted included.
   uint64_t acknowledged() const;
@@ -62,6 +63,14 @@ enum class CatalogCopies : uint8_t {
   kAll,
   kNewest,  ///< Each node's own may have only its own streams, so that a large cluster sends little.
 };
+
+/// Whether the node has heard `other` since it started, on the port for rounds, which checks ids.
+bool has_heard(const ClusterFile& cluster, NodeId id, const NodeStatus& node, NodeId other);
+
+/// Release 0.2.0 doesn't say which node answers, so a removed one could pass for a newcomer at its address.
+/// The answer of a member that takes no streams yet becomes a failure, unless another has heard it under its
+/// id.
+void refuse_unproven_answers(const ClusterFile& cluster, ClusterStatus& status);
 
 /// An answer from another node than the one that was asked becomes a failure.
 void refuse_other_nodes_answers(std::map<NodeId, Answer<NodeStatus>>& answers);

@@ -21,6 +21,24 @@ TEST(ClusterStatus, ShowsANodeWhoseCatalogForkedWithinOneTerm) {
   EXPECT_THAT(status.problem(1), testing::HasSubstr("seamgrid recover"));
 }
 
+TEST(ClusterStatus, TakesANodeThatGivesNoIdForANewcomerOnlyOnceANeighbourHasHeardIt) {
+  const auto is_taken = [](NodeId witness, uint32_t replicas) {
+    ClusterStatus status;
+    for (NodeId id = 0; id < 11; ++id) status.catalog.members[id] = {.id = id, .draining = id == 9};
+    for (NodeId id = 0; id < 11; ++id) {
+      status.nodes[id].reply = NodeStatus{.settled = true, .catalog = status.catalog};
+      if (id == witness) status.nodes[id].reply->etcd.compared_with = {9};
+    }
+    refuse_unproven_answers({.replicas = replicas}, status);
+    EXPECT_TRUE(status.healthy(0));
+    return status.healthy(9);
+  };
+  EXPECT_FALSE(is_taken(9, 0));
+  EXPECT_TRUE(is_taken(0, 0));
+  EXPECT_FALSE(is_taken(0, 5)) << "it lists every node of another cell";
+  EXPECT_TRUE(is_taken(8, 5));
+}
+
 TEST(ClusterStatus, SaysThatStreamsWaitForRecover) {
   const Catalog catalog{.revision = 2000, .members = {{0, {0}}}, .identity = 7};
   ClusterStatus status{.catalog = catalog};
@@ -104,7 +122,7 @@ TEST(ClusterStatus, TakesOnlyAVotersWordThatAMachineHasLeftEtcd) {
     status.nodes[id] = {};
     if (id != 5) status.nodes[id].reply = NodeStatus{.etcd = {.voters = {1, 2, 3, 4}}, .settled = true};
   }
-  EXPECT_FALSE(status.has_left_etcd(0)) << "in an election";
+  EXPECT_FALSE(status.has_left_etcd(0, 2000)) << "in an election";
   const auto set_members = [&](uint32_t count) {
     for (NodeId id = 1; id <= 4; ++id) {
       status.nodes[id].reply->etcd.serving = true;
@@ -112,9 +130,13 @@ TEST(ClusterStatus, TakesOnlyAVotersWordThatAMachineHasLeftEtcd) {
     }
   };
   set_members(5);
-  EXPECT_FALSE(status.has_left_etcd(0)) << "while the spare is down";
+  EXPECT_FALSE(status.has_left_etcd(0, 2000)) << "while the spare is down";
   set_members(4);
-  EXPECT_TRUE(status.has_left_etcd(0));
+  EXPECT_TRUE(status.has_left_etcd(0, 2000)) << "by the word of an earlier release";
+  for (NodeId id = 1; id <= 4; ++id) status.nodes[id].reply->etcd_members_as_of = 1000;
+  EXPECT_FALSE(status.has_left_etcd(0, 2000)) << "by what they saw before it joined";
+  status.nodes[3].reply->etcd_members_as_of = 2000;
+  EXPECT_TRUE(status.has_left_etcd(0, 2000));
 }
 
 TEST(ClusterStatus, PromisesOnlyTheCopiesThatEveryStreamHas) {

@@ -65,8 +65,13 @@ struct NodeStatus {
   std::vector<NodeId> unreached;
   /// Which node this is. Release 0.2.0 doesn't say.
   std::optional<NodeId> node;
+  /// The ids in the cluster file with which it was started.
+  std::vector<NodeId> listed;
+  /// `etcd_members` and `etcd.voters` may be seconds old, but were read after the catalog had this revision.
+  /// Earlier releases don't say.
+  std::optional<uint64_t> etcd_members_as_of;
   SG_FIELDS(version, pid, data_dir, etcd, settled, report, catalog, etcd_members, caller, free_disk_bytes,
-            certificate_expiry, unreached, node)
+            certificate_expiry, unreached, node, listed, etcd_members_as_of)
 };
 
 }  // namespace seamgrid

@@ -340,13 +340,17 @@ class ControlPlane::State {
       const EtcdSupervisor::View view = supervisor_.view();
       std::set<NodeId> unreached = down_.get();
       unreached.insert(view.unreached_voters.begin(), view.unreached_voters.end());
+      std::vector<NodeId> listed;
+      std::ranges::transform(cluster_.nodes, std::back_inserter(listed), &Member::id);
       done({.version = SEAMGRID_VERSION,
             .etcd = view.report,
             .settled = view.settled && follower_.following() && catalog_->revision != 0,
             .report = handlers_.report(),
             .catalog = *catalog_,
             .etcd_members = view.etcd_members,
-            .unreached = {unreached.begin(), unreached.end()}});
+            .unreached = {unreached.begin(), unreached.end()},
+            .listed = std::move(listed),
+            .etcd_members_as_of = view.members_as_of});
     });
   }
 

@@ -107,6 +107,25 @@ bool may_be_later_than(const Catalog& catalog, NodeId id, const NodeStatus& node
   return !catalog.has_removed(id) && (!node.etcd.has_data || node.catalog.members.contains(id));
 }
 
+/// A removed machine that was wiped looks like one that came after the disks were copied. But a machine that
+/// left before a restore is in no running node's file, and has been heard by none.
+void check_has_left(const ClusterFile& file, const ClusterStatus& status, NodeId gone) {
+  std::vector<NodeId> witnesses;
+  for (const auto& [id, answer] : status.nodes) {
+    const std::optional<NodeStatus>& node = answer.reply;
+    if (node && node->catalog.members.contains(gone) &&
+        (std::ranges::count(node->listed, gone) != 0 || has_heard(file, id, *node, gone)))
+      witnesses.push_back(id);
+  }
+  if (witnesses.empty()) return;
+  throw Error(
+      "this cluster file lacks node {0}, which is silent, but nodes {1} have it in theirs or have heard it "
+      "since "
+      "they started; use the present file, or if node {0} has left for good, restart those nodes with this "
+      "one",
+      gone, fmt::join(witnesses, ", "));
+}
+
 /// Every disk may be from before machines were changed. A newcomer then takes the place of a machine that is
 /// silent and not in the cluster file, as if it were that machine with an empty disk.
 std::map<NodeId, NodeId> replacements(const ClusterFile& file, const ClusterStatus& status) {
@@ -116,6 +135,7 @@ std::map<NodeId, NodeId> replacements(const ClusterFile& file, const ClusterStat
     if (node.reply && may_be_later_than(status.catalog, id, *node.reply) && successors.size() < gone.size())
       successors.emplace(gone[successors.size()], id);
   }
+  for (const auto& [left, successor] : successors) check_has_left(file, status, left);
   return successors;
 }
 

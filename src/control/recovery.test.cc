@@ -171,6 +171,25 @@ TEST(Recovery, PutsNoRemovedMachineInAMembersPlace) {
   EXPECT_TRUE(keeps_the_member(status));
 }
 
+TEST(Recovery, PutsNoWipedMachineInThePlaceOfAMemberThatARunningNodeKnows) {
+  const auto swaps = [](const std::function<void(NodeStatus&)>& change_node_1) {
+    ClusterStatus status = forked();
+    status.nodes[2].reply.reset();
+    change_node_1(*status.nodes[1].reply);
+    std::map<NodeId, Answer<NodeStatus>> unknown;
+    unknown[3].reply = NodeStatus{.etcd = {.program = kProgramVersion}, .node = 3, .listed = {0, 1, 3}};
+    return rebuild_from({.nodes = {{0}, {1}, {3}}}, status, unknown, 10'000).replaced.contains(2);
+  };
+  const auto is_refused = testing::ThrowsMessage<Error>(testing::HasSubstr("lacks node 2"));
+  EXPECT_THAT([&] { swaps([](NodeStatus& node) { node.listed = {0, 1, 2}; }); }, is_refused);
+  EXPECT_THAT([&] { swaps([](NodeStatus& node) { node.etcd.compared_with = {0, 2}; }); }, is_refused);
+  EXPECT_TRUE(swaps([](NodeStatus& node) { node.listed = {0, 1, 3}; }));
+  EXPECT_TRUE(swaps([](NodeStatus& node) {
+    node.listed = {0, 1, 2};
+    node.catalog.members.erase(2);
+  })) << "it has seen node 2 leave since it started";
+}
+
 TEST(Recovery, AdmitsNoMachineWhoseCertificateIsRevoked) {
   const auto members_with = [](const std::string& serial) {
     ClusterStatus status = forked();

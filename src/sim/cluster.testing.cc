@@ -157,11 +157,11 @@ NodeId Cluster::add_machine(std::optional<NodeId> replaces) {
 
 void Cluster::remove_machine(NodeId id) {
   move_streams(DrainNode{id});
-  change(RemoveNode{id});
+  const uint64_t removed_by = change(RemoveNode{id}).revision;
   std::erase(file.nodes, member(id));
   await(kSettleLimit, "a removed node to leave etcd", [&] {
     const ClusterStatus now = status();
-    return now.catalog.revision != 0 && now.has_left_etcd(id);
+    return now.catalog.revision != 0 && now.has_left_etcd(id, removed_by);
   });
   const sim::EtcdData* newest = nullptr;
   for (const auto& [node, host] : etcd.hosts) {

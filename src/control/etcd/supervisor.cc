@@ -478,6 +478,7 @@ void EtcdSupervisor::publish(const MembershipAction& action) {
   if (quorum_ || !awaits_election) endpoint_.set(quorum_ ? std::optional(quorum_->endpoint) : std::nullopt);
   if (quorum_) {
     view.etcd_members = quorum_->membership.size();
+    view.members_as_of = quorum_->head.revision;
     view.settled =
         action.kind == Kind::kNone && quorum_->head.revision != 0 && (!report.serving || save_membership());
   }

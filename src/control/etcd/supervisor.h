@@ -45,6 +45,7 @@ class EtcdSupervisor {
     /// It is a voter, or rightly isn't.
     bool settled = false;
     uint32_t etcd_members = 0;
+    uint64_t members_as_of = 0;  ///< The catalog had reached this revision before they were read.
     /// Those that didn't answer, and with which it has no heartbeats.
     std::vector<NodeId> unreached_voters;
   };
