@@ -1,14 +1,16 @@
 """Windows add next to no errors to those of whole shots, and users can choose them."""
 
+import warnings
 from pathlib import Path
 
 import numpy as np
 import pytest
 import stim
 
-from harness import seamgrid
+from harness import Cluster, seamgrid
+from seamgrid import Cluster as Client
 from seamgrid import Decoder, Model
-from seamgrid.circuits import modular_memory
+from seamgrid.circuits import error_model, modular_memory
 from sweeping import SMALL, Sweep
 
 
@@ -80,3 +82,54 @@ def test_the_buffer_reaches_distant_backers() -> None:
         return Model.from_detector_error_model(f"repeat 400 {{\n{body}}}\n{after}{places}")
 
     assert model(30).buffer > model(0).buffer + 32 > 32
+
+
+def test_every_interface_warns_of_a_buffer_that_is_too_short(tmp_path: Path, cluster: Cluster) -> None:
+    settings = {"distance": 5, "basis": "X", "p_bulk": 0.004}
+    circuit = modular_memory(**settings, rounds=200)
+    model = Model.from_stim_circuit(circuit)
+    error_model(circuit).to_file(tmp_path / "model.dem")
+    needed = model.with_window(core=5).buffer
+    advice = f"a core of 5 needs {needed} "
+
+    def printed(buffer: int, rounds: int = 200) -> list[str]:
+        entry = {**settings, "rounds_per_shot": rounds, "core": 5, "buffer": buffer, "max_shots": 1}
+        workload = Sweep(tmp_path, entry).workload
+        window = ("--core", 5, "--buffer", buffer)
+        commands = [
+            ("sweep", workload, "--out", tmp_path / "out"),
+            ("sweep", workload, "--check"),
+            ("submit", workload, "--cluster", cluster.file),
+            ("predict", "--dem", tmp_path / "model.dem", *window),
+            (
+                "count_mistakes",
+                "--dem",
+                tmp_path / "model.dem",
+                "--in_includes_appended_observables",
+                *window,
+            ),
+        ]
+        return [seamgrid(*command).stderr for command in commands]
+
+    assert all(advice in text for text in printed(5))
+    assert not any("buffer" in text for text in printed(needed))
+    assert "buffer" not in printed(5, rounds=10)[0], "such a shot is one window"
+    with pytest.warns(UserWarning, match=advice):
+        model.with_window(core=5, buffer=needed - 1)
+    with Client(cluster.file) as client:
+        with pytest.warns(UserWarning, match=advice):
+            client.open_producer("short-buffer", circuit, core=5, buffer=5).close()
+        client.delete_stream("short-buffer")
+    with warnings.catch_warnings(action="error"):
+        for window in ({"core": 5}, {"core": 0}, {"core": 5, "buffer": needed}):
+            model.with_window(**window)
+
+
+def test_windows_for_a_model_that_is_decoded_whole_are_warned_of() -> None:
+    lines = (
+        f"detector({t}) D{t}\nerror({0.01 + t / 1000}) D{t} L0\nerror(0.1) D{t} D{t + 1}" for t in range(30)
+    )
+    model = Model.from_detector_error_model("\n".join([*lines, "error(0.1) D30"]))
+    assert model.core == 0
+    with pytest.warns(UserWarning, match="none is known to be enough"):
+        model.with_window(core=5, buffer=5)

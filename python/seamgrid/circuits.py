@@ -230,7 +230,10 @@ def modular_memory(
 
 
 def error_model(circuit: stim.Circuit) -> stim.DetectorErrorModel:
-    """The circuit's errors, split into graph-like pieces as sinter splits them, with loops kept folded."""
+    """The circuit's errors, split into graph-like pieces as sinter splits them, with loops kept folded.
+
+    It is for decoding. Stim's splitting can change what an error flips, so draw shots from the circuit.
+    """
     return circuit.detector_error_model(decompose_errors=True, approximate_disjoint_errors=True)
 
 
@@ -240,6 +243,10 @@ def _device(circuit: stim.Circuit) -> str:
         Path(file).read_bytes() for file in (__file__, _exact_noise.__file__, _probes.__file__)
     )
     text = f"# {stim.__version__} {hashlib.sha256(sources).hexdigest()}\n{error_model(circuit)}"
+    # Decomposing can change what an error flips, so the sweep compares the model with these.
+    text += (
+        f"\n# Whole errors\n{circuit.without_tags().detector_error_model(approximate_disjoint_errors=True)}"
+    )
     noise = _exact_noise.exact_noise(circuit)
     return text if noise is None else f"{text}\n# Exact noise\n{noise}"
 

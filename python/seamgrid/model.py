@@ -63,6 +63,7 @@ class Model:
         """The same graph with other windows. A core of 0 decodes shots whole.
 
         If only a shorter core is given, the buffer grows with it, so that the windows stay as accurate.
+        A buffer that may be too short for that gives a `UserWarning`.
         """
         if not all(size is None or 0 <= size < 2**32 for size in (core, buffer)):
             raise _core.Error(f"a core of {core} rounds with a buffer of {buffer} is no window")

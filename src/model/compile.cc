@@ -12,7 +12,7 @@
 namespace seamgrid {
 namespace {
 
-enum class Wanted { kGraph, kGraphAndNoise };
+enum class Wanted { kGraph, kGraphAndSpacing, kGraphAndNoise };
 
 /// `Model::former` is compiled without rivals, with the largest loop as its period in any case, with loops
 /// that stay in place merged, with no regard to erasures, and with windows for the first few observables.
@@ -156,7 +156,10 @@ NoisyModel compile(std::string_view text, Wanted wanted) {
                           sample->kinds.differs_from_former || has_toss_up(sample->dem) ||
                           !sample->graph.rivals.empty() || dem.observable_count > kFormerObservables;
   if (unrolled) sample = std::move(unrolled);
+  const std::optional<double> check_spacing =
+      wanted == Wanted::kGraph ? std::nullopt : find_check_spacing(sample->dem, sample->layers);
   NoisyModel compiled = model_of(*std::move(sample), dem, wanted, Edition::kCurrent);
+  compiled.check_spacing = check_spacing;
   if (!may_differ) return compiled;
   try {
     NoisyModel former =
@@ -186,6 +189,10 @@ Model compile_model(std::string_view dem, std::string_view source_name) {
 
 NoisyModel compile_noisy_model(std::string_view dem, std::string_view source_name) {
   return compile_named(dem, source_name, Wanted::kGraphAndNoise);
+}
+
+NoisyModel compile_without_noise(std::string_view dem, std::string_view source_name) {
+  return compile_named(dem, source_name, Wanted::kGraphAndSpacing);
 }
 
 Blob read_dem_file(const Path& path) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string_view>
 
 #include "base/file.h"
@@ -15,12 +16,16 @@ struct NoisyModel {
   Model model;
   Noise noise;
   Noise former_noise;  ///< That of `model.former()`, if it has one.
+  /// `find_check_spacing` of the text: by this a user's count of rounds can be checked.
+  std::optional<double> check_spacing;
 };
 
-// Both compile the text of a Stim detector error model, without unrolling its loops. They throw `Error`,
+// These compile the text of a Stim detector error model, without unrolling its loops. They throw `Error`,
 // naming `source_name`, the line and the cause.
 Model compile_model(std::string_view dem, std::string_view source_name);
 NoisyModel compile_noisy_model(std::string_view dem, std::string_view source_name);
+/// For a device whose noise comes from elsewhere: the model is `compile_model`'s, and the noise is empty.
+NoisyModel compile_without_noise(std::string_view dem, std::string_view source_name);
 
 /// Reads the text from a file or a pipe.
 Model compile_model_file(const Path& path);

@@ -103,6 +103,11 @@ uint32_t buffer_over_head(uint32_t core, const Model& model) {
   return is_phase && core != 0 && core < std::min(head + buffer, model.windowing().core) ? head + buffer : 0;
 }
 
+/// The shortest buffer with which this core is known to be as accurate as the model's own windows.
+uint32_t safe_buffer(uint32_t core, const Model& model) {
+  return std::max(buffer_following(core, model.windowing()), buffer_over_head(core, model));
+}
+
 }  // namespace
 
 Windowing default_windowing(const Model& model, const Mechanisms& errors, const Layers& layers,
@@ -145,7 +150,7 @@ Model with_chosen_windows(const Model& model, const WindowChoice& choice) {
   };
   const Windowing following = windows_of(model);
   Windowing chosen = following;
-  if (!choice.buffer) chosen.buffer = std::max(chosen.buffer, buffer_over_head(chosen.core, model));
+  if (!choice.buffer) chosen.buffer = safe_buffer(chosen.core, model);
   Model changed = with(model, chosen);
   if (model.former() == nullptr && chosen == following) return changed;
   const Model& former = model.former() != nullptr ? *model.former() : model;
@@ -154,6 +159,26 @@ Model with_chosen_windows(const Model& model, const WindowChoice& choice) {
   } catch (const Error&) {
     return changed;  // No stream was stored with windows that were refused.
   }
+}
+
+std::optional<std::string> doubt_about_windows(const Model& model, const Windowing& chosen,
+                                               Round shot_length) {
+  const bool is_one_window = shot_length != kEndless && shot_length <= Round{chosen.core} + chosen.buffer;
+  if (chosen.core == 0 || is_one_window || chosen == model.windowing()) return std::nullopt;
+  if (model.windowing().core == 0) {
+    return fmt::format(
+        "a buffer of {} rounds may multiply the logical errors: none is known to be enough for this model, "
+        "so "
+        "its shots are decoded whole by default. Compare with a core of 0",
+        chosen.buffer);
+  }
+  const uint32_t safe = safe_buffer(chosen.core, model);
+  if (chosen.buffer >= safe) return std::nullopt;
+  return fmt::format(
+      "a buffer of {} rounds may multiply the logical errors: with this noise, a core of {} needs {} to be "
+      "as "
+      "accurate as whole shots. Give only the core to get that",
+      chosen.buffer, chosen.core, safe);
 }
 
 bool can_be_windowed(const Model& model) { return junction_depth(model) != RoundGraph::kUnreached; }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 
 #include "model/graph/layers.h"
 #include "model/model.h"
@@ -22,6 +23,11 @@ struct WindowChoice {
 /// The model with those windows. A buffer that isn't given follows the core, so that the windows stay as
 /// accurate as the model's own. Throws `Error` if the model can't be windowed so.
 Model with_chosen_windows(const Model& model, const WindowChoice& choice);
+
+/// A warning, if `chosen` may make more errors than the windows that `model` has. Whatever takes a user's
+/// windows must show it. `shot_length` is kEndless if shots may have any.
+std::optional<std::string> doubt_about_windows(const Model& model, const Windowing& chosen,
+                                               Round shot_length);
 
 /// Whether every junction would have a correction.
 bool can_be_windowed(const Model& model);

@@ -81,9 +81,8 @@ Folding fold(const NoiseText& text, const Model& model) {
       std::tie(head, period, tail) = std::tie(begin, rounds, left_over);
   }
   if (head + period + tail > kMaxUnrolledRounds) {
-    throw Error(
-        "its exclusive noise can't be drawn exactly: more than {} rounds of it don't repeat, the limit",
-        kMaxUnrolledRounds);
+    throw Error("its noise can't be drawn exactly: more than {} rounds of it don't repeat, the limit",
+                kMaxUnrolledRounds);
   }
   return {static_cast<uint32_t>(head), static_cast<uint32_t>(period), static_cast<uint32_t>(tail)};
 }
@@ -104,7 +103,10 @@ void merge_last_two_if_alike(RoundNoise& list) {
 /// Lists the errors of each slot of a folding.
 class Unroller {
  public:
-  Unroller(const NoiseText& text, const Model& model) : text_(text), model_(model) {}
+  Unroller(const NoiseText& text, const Model& model)
+      : text_(text),
+        model_(model),
+        detectors_(model.first_detector(model.source_length(), model.source_length())) {}
 
   /// Appends rounds `begin` up to `end` to `slots`.
   void unroll(Round begin, Round end, std::vector<RoundErrors>& slots) {
@@ -163,7 +165,7 @@ class Unroller {
     steps_ = saturating_sum(steps_, steps);
     if (steps_ > kMaxUnrolledTargets) {
       throw Error(
-          "its exclusive noise can't be drawn exactly: it has more than {} cases, the limit, outside the "
+          "its noise can't be drawn exactly: it has more than {} cases, the limit, outside the "
           "rounds that repeat",
           kMaxUnrolledTargets);
     }
@@ -193,11 +195,11 @@ class Unroller {
     const auto add_case = [&](uint32_t index, uint64_t times, RoundNoise& list) {
       targets_.clear();
       for (const uint32_t target : targets_of(text_.cases, index)) {
+        if (use.shift + target >= detectors_) throw Error("its noise flips a detector that its model lacks");
         const uint64_t in_round = use.shift + target - round_start;
         if (in_round >= kMaxUnrolledDetectors) {
-          throw Error(
-              "its exclusive noise can't be drawn exactly: an error spans more than {} detectors, the limit",
-              kMaxUnrolledDetectors);
+          throw Error("its noise can't be drawn exactly: an error spans more than {} detectors, the limit",
+                      kMaxUnrolledDetectors);
         }
         targets_.push_back(in_round);
       }
@@ -217,6 +219,7 @@ class Unroller {
 
   const NoiseText& text_;
   const Model& model_;
+  uint64_t detectors_;  ///< In the shot.
   Detectors wanted_{};
   uint64_t steps_ = 0;  ///< Cases and passes so far.
   std::vector<Use> uses_;

@@ -97,6 +97,7 @@ struct Device::Stored {
 };
 
 Device::Device(const NoisyModel& compiled) : Device(compiled.model, independent_noise(compiled)) {
+  facts.check_spacing = compiled.check_spacing;
   if (const Model* const former = compiled.model.former())
     former_noise_id = seamgrid::noise_id(independent_noise({*former, compiled.former_noise}));
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 
 #include "model/compile.h"
@@ -26,6 +27,16 @@ class SharedTables {
   std::map<uint64_t, Blob> by_checksum_;
 };
 
+/// What building a device showed of its circuit or error model.
+struct SourceFacts {
+  /// `count_unmatched_errors` of the circuit's own errors and the decomposed ones that the decoder gets.
+  uint64_t unmatched_errors = 0;
+  /// The `noise_id` of the decomposed errors, if it would be wrong to draw those. Earlier releases did.
+  std::string misdrawn_noise_id;
+  std::optional<double> check_spacing;  ///< As in `NoisyModel`.
+  SG_FIELDS(unmatched_errors, misdrawn_noise_id, check_spacing)
+};
+
 /// A simulated device: the graph that nodes decode, and the noise that a `Generator` draws.
 struct Device {
   explicit Device(const NoisyModel& compiled);
@@ -37,7 +48,7 @@ struct Device {
   /// drawn.
   static Device checked(ByteView stored, const std::set<Round>& shot_lengths);
 
-  /// Only this build reads it. It has nothing of the former model.
+  /// Only this build reads it. It has nothing of the former model, nor `facts`.
   Bytes stored_form() const;
 
   void share_tables(SharedTables& tables);
@@ -55,6 +66,7 @@ struct Device {
   std::string noise_id;  ///< Differs for any two devices whose errors do.
   /// That of the same errors, folded as `model.former()` is. Empty if there is no such model.
   std::string former_noise_id;
+  SourceFacts facts;
   Folding folding;  ///< Of the noise.
   std::vector<uint64_t> observable_sets;
   std::vector<NoiseTable> noise;      ///< The distinct ones.

@@ -24,7 +24,10 @@ class Parser {
       if (scanner_.take_word("error")) {
         read_case(block);
       } else if (scanner_.take_word("shift_detectors")) {
+        scanner_.read_arguments(arguments_);
         block.shift = saturating_sum(block.shift, read_number());
+      } else if (scanner_.take_word("detector") || scanner_.take_word("logical_observable")) {
+        skip_declaration();
       } else if (scanner_.take_word("repeat") && depth < kMaxRepeatDepth) {
         read_loop(block, depth);
       } else {
@@ -50,6 +53,13 @@ class Parser {
   uint64_t read_number() {
     scanner_.next_target();
     return scanner_.read_integer();
+  }
+
+  void skip_declaration() {
+    scanner_.read_arguments(arguments_);
+    scanner_.next_target();
+    if (!scanner_.take('d')) scanner_.take('l');
+    scanner_.read_integer();
   }
 
   void read_loop(Block& block, uint32_t depth) {

@@ -8,7 +8,8 @@
 
 namespace seamgrid {
 
-/// The parsed text of a circuit's exact noise (python/seamgrid/_exact_noise.py), with its loops.
+/// The parsed text of a circuit's exact noise (python/seamgrid/_exact_noise.py), with its loops. Stim's
+/// error model of a circuit without tags is such a text too, if it isn't decomposed.
 struct NoiseText {
   /// Cases of which at most one happens. A group of one is an independent error.
   struct Group {

@@ -1,6 +1,7 @@
 #include "offline/file_decoder.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "base/error.h"
 #include "model/compile.h"
@@ -17,10 +18,18 @@ std::string line_of(std::span<const Gap> gaps) {
   return line + '\n';
 }
 
+Model model_of(const FileOptions& options) {
+  const Model own = compile_model_file(options.dem);
+  Model model = with_chosen_windows(own, options.windows);
+  if (const auto doubt = doubt_about_windows(own, model.windowing(), model.source_length()))
+    spdlog::warn("{}", *doubt);
+  return model;
+}
+
 }  // namespace
 
 FileDecoder::FileDecoder(const FileOptions& options)
-    : model_(with_chosen_windows(compile_model_file(options.dem), options.windows)),
+    : model_(model_of(options)),
       shape_{whole_shot_detectors(model_), options.has_observables ? model_.observable_count() : 0},
       reader_(options.shots, options.format, shape_),
       engine_(make_engine(model_, options.engine)) {

@@ -40,6 +40,18 @@ nb::tuple compile_file_and_keep_text(const Path& path) {
   return nb::make_tuple(std::move(model), to_python(text.view()));
 }
 
+Model with_windowing(const Model& model, std::optional<uint32_t> core, std::optional<uint32_t> buffer) {
+  std::optional<GilReleased> released(std::in_place);
+  Model changed = with_chosen_windows(model, {core, buffer});
+  released.reset();
+  const Round length = changed.allows_length(kEndless) ? kEndless : changed.source_length();
+  const std::optional<std::string> doubt = doubt_about_windows(model, changed.windowing(), length);
+  constexpr int kCallerOfWithWindow = 2;
+  if (doubt && PyErr_WarnEx(PyExc_UserWarning, doubt->c_str(), kCallerOfWithWindow) != 0)
+    throw nb::python_error();
+  return changed;
+}
+
 }  // namespace
 
 void bind_model(nb::module_& module) {
@@ -61,12 +73,7 @@ void bind_model(nb::module_& module) {
       .def("allows_length", &Model::allows_length)
       .def("first_detector", &first_detector)
       .def("edge_observables", &edge_observables)
-      .def(
-          "with_windowing",
-          [](const Model& model, std::optional<uint32_t> core, std::optional<uint32_t> buffer) {
-            return with_chosen_windows(model, {core, buffer});
-          },
-          nb::arg().none(), nb::arg().none(), WithoutGil());
+      .def("with_windowing", &with_windowing, nb::arg().none(), nb::arg().none());
 }
 
 }  // namespace seamgrid

@@ -1,10 +1,13 @@
 #include "sweep/plan.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/error.h"
 #include "base/parallel.h"
 #include "decode/kernel.h"
 #include "protocol/messages.h"
 #include "sweep/results/display.h"
+#include "sweep/stated_rounds.h"
 
 namespace seamgrid {
 namespace {
@@ -40,6 +43,35 @@ void check_model(const StreamEntry& entry, const Model& model, Round shot_length
   }
 }
 
+std::optional<std::string> doubt_about_model(const Device& device) {
+  if (device.facts.unmatched_errors == 0) return std::nullopt;
+  return fmt::format(
+      "decomposing in Stim changed the chances of {}. The sweep draws the circuit's own, but the decoder has "
+      "Stim's "
+      "model, as sinter's do. A `dem` file of that model would have other noise than the circuit",
+      counted(device.facts.unmatched_errors, "error"));
+}
+
+/// Warnings of one kind, which a sweep may have for thousands of points.
+class Doubts {
+ public:
+  void add(const StreamEntry& entry, const std::optional<std::string>& doubt) {
+    if (doubt) texts_.insert(fmt::format("{}: {}", name_of(entry), *doubt));
+  }
+
+  void warn() const {
+    constexpr size_t kMostShown = 5;
+    size_t shown = 0;
+    for (const std::string& text : texts_) {
+      if (++shown > kMostShown) return spdlog::warn("and {} more like that", texts_.size() - kMostShown);
+      spdlog::warn("{}", text);
+    }
+  }
+
+ private:
+  std::set<std::string> texts_;
+};
+
 std::shared_ptr<const Device> with_windows(std::shared_ptr<const Device> device, const WindowChoice& choice) {
   if (choice == WindowChoice{}) return device;
   Device changed = *device;
@@ -62,6 +94,9 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
   };
   std::map<std::pair<const Device*, WindowChoice>, Windowed> distinct;
   std::vector<PreparedEntry> prepared;
+  Doubts about_models;
+  Doubts about_lengths;
+  Doubts about_windows;
   for (size_t i = 0; i < devices.size(); ++i) {
     const StreamEntry& entry = workload.entries[i];
     auto& [device, id] = distinct[{devices[i].get(), entry.windows}];
@@ -72,6 +107,9 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
     const Model& model = device->model;
     const Round length = shot_length_of(entry, model);
     check_model(entry, model, length);
+    about_models.add(entry, doubt_about_model(*device));
+    about_lengths.add(entry, check_stated_rounds(entry, *device));
+    about_windows.add(entry, doubt_about_windows(devices[i]->model, model.windowing(), length));
     prepared.push_back({entry, device, length, point_of(entry, *device, id)});
   }
   std::set<std::string> with_gaps;  // All entries of a point have them, or none.
@@ -89,6 +127,7 @@ std::vector<PreparedEntry> prepare_entries(const Workload& workload, ModelCache&
       throw Error("{}: {}", name_of(entry), error.what());
     }
   });
+  for (const Doubts* doubts : {&about_models, &about_lengths, &about_windows}) doubts->warn();
   return prepared;
 }
 

@@ -16,6 +16,7 @@
 #include "model/limits.h"
 #include "noise/compile.h"
 #include "noise/generator.h"
+#include "noise/unmatched.h"
 #include "sweep/python.h"
 
 namespace seamgrid {
@@ -33,14 +34,15 @@ struct CachedDevice {
   Blob device;
   Blob former_model;
   std::string former_noise_id;
-  SG_FIELDS(device, former_model, former_noise_id)
+  SourceFacts facts;
+  SG_FIELDS(device, former_model, former_noise_id, facts)
 };
 
 /// A checksum, then the device. The file's name covers the format's version.
 Bytes stored_form(const Device& device) {
   const Model* const former = device.model.former();
   Bytes bytes = pack(CachedDevice{Blob(device.stored_form()), former != nullptr ? former->bytes() : Blob(),
-                                  device.former_noise_id});
+                                  device.former_noise_id, device.facts});
   const uint64_t sum = checksum(bytes);
   bytes.insert(bytes.begin(), sizeof sum, 0);
   std::memcpy(bytes.data(), &sum, sizeof sum);
@@ -59,6 +61,7 @@ std::optional<Device> read_device(const Path& file) {
   Device device(cached.device.view());
   if (cached.former_model.size() != 0) device.model = device.model.with_former(Model(cached.former_model));
   device.former_noise_id = cached.former_noise_id;
+  device.facts = cached.facts;
   return device;
 }
 
@@ -95,7 +98,8 @@ std::vector<std::string> arguments_for(const ModularCircuit& circuit, Round roun
 }
 
 /// What `python -m seamgrid.circuits --device` prints: a comment with the versions of Stim and of that
-/// module, the error model, and then the exact noise if the model only approximates it.
+/// module, the decomposed error model, the same errors whole, and then the exact noise if those only
+/// approximate it.
 std::string describe_device(std::vector<std::string> arguments, const std::string& name,
                             ByteView input = {}) {
   arguments.emplace_back("--device");
@@ -112,16 +116,38 @@ std::string former_noise_id(std::string_view exact_noise, const Model& former) t
   return "";  // No results were counted with noise that was refused.
 }
 
+/// Cuts off the end of `text` from a heading on. Empty if there is no such heading.
+std::string_view take_section(std::string_view& text, std::string_view heading) {
+  const size_t start = std::min(text.find(heading), text.size());
+  return std::exchange(text, text.substr(0, start)).substr(start);
+}
+
+/// Invariant: the device draws the circuit's own errors. The decomposed ones stand in for those only where
+/// they have been shown to be the same.
 Device compile_device(std::string_view description, const std::string& name) {
-  const size_t noise = description.find("\n# Exact noise\n");
-  const std::string_view dem = description.substr(0, noise);
+  const std::string_view exact_noise = take_section(description, "\n# Exact noise\n");
+  const std::string_view whole_errors = take_section(description, "\n# Whole errors\n");
+  if (whole_errors.empty()) throw Error("the Python package seamgrid is older than this program; update it");
   const std::string dem_name = "the error model of " + name;
-  if (noise == std::string_view::npos) return Device(compile_noisy_model(dem, dem_name));
-  const Model model = compile_model(dem, dem_name);
+  const NoisyModel compiled = exact_noise.empty() ? compile_noisy_model(description, dem_name)
+                                                  : compile_without_noise(description, dem_name);
+  const Model& model = compiled.model;
   try {
-    Device device(model, compile_noise(description.substr(noise), model));
-    if (model.former() != nullptr)
-      device.former_noise_id = former_noise_id(description.substr(noise), *model.former());
+    const uint64_t unmatched = count_unmatched_errors(description, whole_errors);
+    if (exact_noise.empty() && unmatched == 0) return Device(compiled);
+    if (unmatched != 0 && !has_edges_for(description, whole_errors)) {
+      throw Error(
+          "Stim dropped detectors from a large error as it decomposed it, and no edges can correct those. "
+          "Give "
+          "the qubits of that error a little noise of their own");
+    }
+    Device device(model, compile_noise(exact_noise.empty() ? whole_errors : exact_noise, model));
+    device.facts = {.unmatched_errors = unmatched, .check_spacing = compiled.check_spacing};
+    if (exact_noise.empty()) {
+      device.facts.misdrawn_noise_id = noise_id(independent_noise(compiled));
+    } else if (model.former() != nullptr) {
+      device.former_noise_id = former_noise_id(exact_noise, *model.former());
+    }
     return device;
   } catch (const Error& error) {
     throw Error("{}: {}", name, error.what());
@@ -153,6 +179,10 @@ std::shared_ptr<const Device> ModelCache::load(const ModelSource& source) {
                                        circuit.distance, circuit.p_bulk, circuit.p_seam);
   if (circuit.shot_length == kEndless || circuit.shot_length >= kFoldedRounds) {
     auto device = from_stim(arguments_for(circuit, kFoldedRounds), name);
+    // Noise that doesn't come from the model suits no other length.
+    if (device->facts.unmatched_errors != 0)
+      throw Error("Stim {} decomposes the errors of {} wrongly; install another version", stim_version_,
+                  name);
     if (device->model.allows_length(circuit.shot_length)) return device;
     if (circuit.shot_length == kEndless) {
       throw Error("{} can't be decoded in windows, so its shots can't be endless; set rounds_per_shot", name);

@@ -8,6 +8,11 @@ namespace {
 
 constexpr size_t kNoiseDigits = 12;
 
+/// The hash is of the folded noise, which shots of any length share.
+std::string label_of(const std::string& noise_id, const Model& model) {
+  return fmt::format("{:.{}}-{}", noise_id, kNoiseDigits, model.source_length());
+}
+
 nlohmann::json metadata_of(const StreamEntry& entry, const Device& device) {
   nlohmann::json metadata{{"user", entry.user}};
   if (const auto* circuit = std::get_if<ModularCircuit>(&entry.source)) {
@@ -26,9 +31,7 @@ nlohmann::json metadata_of(const StreamEntry& entry, const Device& device) {
     if (entry.stated_rounds) metadata["rounds"] = *entry.stated_rounds;
     metadata["file"] = nlohmann::json::parse(
         nlohmann::json(entry.file_label).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-    // The hash is of the folded noise, which shots of any length share.
-    metadata["noise_id"] =
-        fmt::format("{:.{}}-{}", device.noise_id, kNoiseDigits, device.model.source_length());
+    metadata["noise_id"] = label_of(device.noise_id, device.model);
   }
   if (entry.windows.core) metadata["core"] = *entry.windows.core;
   if (entry.windows.buffer) metadata["buffer"] = *entry.windows.buffer;
@@ -56,6 +59,13 @@ std::string former_id_of(const SweepPoint& point, const Device& device) {
   nlohmann::json metadata = point.metadata;
   metadata["noise_id"] = noise.substr(0, kNoiseDigits);
   return experiment == point.experiment ? "" : strong_id_of(experiment, metadata);
+}
+
+std::string misdrawn_id_of(const SweepPoint& point, const Device& device, const std::string& model_id) {
+  const std::string& noise = device.facts.misdrawn_noise_id;
+  nlohmann::json metadata = point.metadata;
+  metadata["noise_id"] = label_of(noise, device.model);
+  return strong_id_of(experiment_of(point.rule, noise, device.model, model_id), metadata);
 }
 
 }  // namespace
@@ -88,7 +98,8 @@ SweepPoint point_of(const StreamEntry& entry, const Device& device, const std::s
   point.strong_id = strong_id_of(experiment, point.metadata);
   if (std::holds_alternative<StimFile>(entry.source)) {
     point.experiment = experiment;
-    point.replaces = former_id_of(point, device);
+    point.replaces = device.facts.misdrawn_noise_id.empty() ? former_id_of(point, device)
+                                                            : misdrawn_id_of(point, device, model_id);
   }
   return point;
 }

@@ -23,7 +23,8 @@ struct SweepPoint {  // NOLINT(bugprone-exception-escape): the destructor of a J
   /// All that `strong_id` covers but the metadata, as JSON, if its `noise_id` ends in a length. It tells
   /// which rows without that length are of the same circuit and windows.
   std::string experiment;
-  /// The `strong_id` of the same entry under `Model::former`, if that decodes otherwise. It isn't stored.
+  /// The `strong_id` of the same entry under `Model::former`, if that decodes otherwise, or under
+  /// `SourceFacts::misdrawn_noise_id`. It isn't stored.
   std::string replaces;
 
   /// The `decoder` of results in format version 1. Later ones add the rule's version.
