@@ -15,6 +15,7 @@ import seamgrid as sg
 from harness import Cluster, kill, paused, wait_until
 from test_shutting_out import connect
 from test_users import add_user
+from wire import opening
 
 TIMEOUT = 120
 
@@ -24,7 +25,7 @@ def welcomed(user: Cluster, node: dict) -> SSLSocket | None:
     hello = b"\x92\x00\x92\xd9" + bytes([len(name)]) + name + bytes([node["id"]])  # [0, [name, id]]
     caller = connect(node["address"], 0, user.directory / "credentials/client.pem")
     with suppress(OSError), caller.makefile("rb") as replies:
-        caller.sendall(b"SEAMGR\x01\x00" + len(hello).to_bytes(4, "little") + hello)
+        caller.sendall(opening(hello))
         if replies.read(14)[12:] == b"\x92\x00":
             return caller
     caller.close()

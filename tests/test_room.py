@@ -16,6 +16,7 @@ import seamgrid as sg
 from harness import Cluster, children, paused, wait_until
 from seamgrid.circuits import modular_memory
 from test_job_faults import is_etcd
+from wire import opening
 
 
 @contextmanager
@@ -191,9 +192,7 @@ def test_a_consumer_that_hides_its_waiting_meets_the_bound(cluster: Cluster) -> 
     )
     host, port = cluster.node(0)["address"].split(":")
     with socket.create_connection((host, int(port))) as node:
-        node.sendall(
-            b"SEAMGR\x01\x00" + b"".join(len(m).to_bytes(4, "little") + m for m in (hello, subscribe))
-        )
+        node.sendall(opening(hello, subscribe))
         node.setblocking(False)
 
         def is_refused() -> bool:

@@ -20,6 +20,7 @@ from harness import PROGRAM, Cluster, wait_until
 from jobs import Job, generators_of
 from sweeping import SMALL, Sweep
 from test_users import add_user
+from wire import opening
 
 
 def test_a_revoked_users_jobs_are_cancelled(make_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
@@ -112,7 +113,7 @@ def is_welcomed(user: Cluster, address: str) -> bool:
     name = tomllib.loads(user.file.read_text())["name"].encode()
     hello = b"\x92\x00\x92\xd9" + bytes([len(name)]) + name + b"\x00"  # [0, [name, 0]]
     with connect(address, 0, user.directory / "credentials/client.pem") as caller, suppress(OSError):
-        caller.sendall(b"SEAMGR\x01\x00" + len(hello).to_bytes(4, "little") + hello)
+        caller.sendall(opening(hello))
         return caller.makefile("rb").read(14)[12:] == b"\x92\x00"
     return False
 

@@ -1,4 +1,4 @@
-"""Each script in open/ shows one of the README's known issues, and exits 0 once that is fixed."""
+"""Each script in open/ shows a known issue, and exits 0 once that is fixed. Those in replaced/ must pass."""
 
 import os
 import signal
@@ -10,16 +10,21 @@ import pytest
 
 HERE = Path(__file__).parent
 TIME_LIMIT_S = 300
+KNOWN = pytest.mark.xfail(reason="a known issue; some are races, and may pass", strict=False)
+SCRIPTS = [
+    pytest.param(script, id=script.stem, marks=marks)
+    for folder, marks in (("open", KNOWN), ("replaced", ()))
+    for script in sorted(HERE.glob(f"{folder}/*.py"))
+]
 
 
-@pytest.mark.xfail(reason="a known issue; some are races, and may pass", strict=False)
-@pytest.mark.parametrize("script", sorted(HERE.glob("open/*.py")), ids=lambda script: script.stem)
+@pytest.mark.parametrize("script", SCRIPTS)
 def test_it_is_fixed(script: Path) -> None:
     if "SECOND_RELEASE" in script.read_text() and "SECOND_RELEASE" not in os.environ:
         pytest.skip("needs $SECOND_RELEASE, a checkout of f6cc9c6 after its scripts/setup")
     environment = {
         **os.environ,
-        "PYTHONPATH": str(HERE / "labs"),
+        "PYTHONPATH": f"{HERE / 'labs'}:{HERE.parent}",
         "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
     }
     with subprocess.Popen(

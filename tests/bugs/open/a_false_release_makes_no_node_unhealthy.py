@@ -6,6 +6,7 @@ import struct
 import time
 
 from nodes import CIRCUIT, Nodes, shots
+from wire import opening
 
 CONTROL = bool(os.environ.get("CONTROL"))
 nodes = Nodes(3)
@@ -25,11 +26,8 @@ def packed(value):
 
 
 def send(node, message):
-    frames = b"".join(
-        struct.pack("<I", len(packed(each))) + packed(each) for each in ([0, ["check", node]], message)
-    )
     with socket.create_connection((nodes.host, 21000 + 5 * node)) as link:
-        link.sendall(b"SEAMGR\x01\x00" + frames)
+        link.sendall(opening(packed([0, ["check", node]]), packed(message)))
         time.sleep(1.5)
         return link.recv(1 << 16)
 
