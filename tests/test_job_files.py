@@ -180,7 +180,7 @@ def test_recover_keeps_the_fuller_of_a_runs_two_results(
     cluster.down()
     shutil.copytree(cluster.directory / "node0", tmp_path / "copy")
     cluster.up()
-    cluster.run("user", "limit", "default", "--cores", 3)
+    cluster.run("user", "limit", "default", "--cores", 1)
     wait_until(lambda: job.shots() and job.fetch()["unlogged"]["cpu_seconds"] > 10)
     submitted = pieces(cluster, 2)
     first = cancel()

@@ -1,0 +1,1 @@
+"""Runs the tests of all suites from one queue, the longest first. See docs/internals/testing.md."""

@@ -1,0 +1,130 @@
+"""Lists each suite's entries: commands that can run in any order, and at once."""
+
+import io
+import re
+import subprocess
+import sys
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from contextlib import redirect_stdout
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import pytest
+
+from harness import ROOT
+from runner.costs import SLOW_S, Cost, Costs
+
+# The sanitizers' shadow memory collides with the wide address randomisation of recent kernels.
+FIXED_ADDRESSES = ["setarch", "--addr-no-randomize"]
+# These only compute, or run on a simulator's clock. So they give way to the tests with real timeouts.
+PATIENT_MODULES = ("decode", "grid", "log", "model", "noise", "rounds", "sim")
+GIVE_WAY = ["nice", "-n", "19"]
+# These start no thread, take minutes each under the thread sanitizer, and run code that other tests run too.
+LONG_AND_OF_ONE_THREAD = (
+    "Scale.*:Simulated/Lag.*:Cells.*Within50Ms*:*PlantedBug*:KernelTest.*ThousandsOfTicks"
+    ":Simulation.AgreesAgainAfterMostDisksGoBack*"
+)
+
+
+@dataclass
+class Entry:
+    """In its command and environment, `{folder}` stands for a folder of its own, which holds its `files`."""
+
+    name: str
+    command: list[str]
+    environment: dict[str, str] = field(default_factory=dict)
+    files: dict[str, str] = field(default_factory=dict)
+
+    def slow_parts(self, folder: Path) -> dict[str, Cost]:
+        """The Python tests that should have a process of their own. Their CPU time is a guess until then."""
+        if "::" in self.name or not (folder / "passed").exists():
+            return {}
+        slow = re.findall(r"^([\d.]+)s call +(tests/.*)$", (folder / "log").read_text(errors="replace"), re.M)
+        return {python_name(test): Cost(float(seconds), float(seconds)) for seconds, test in slow}
+
+
+def output_of(*words: object) -> str:
+    return subprocess.run(list(map(str, words)), check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def gtest_cases(program: Path, skipped: str) -> Iterator[str]:
+    group = ""
+    listing = output_of(*FIXED_ADDRESSES, program, "--gtest_list_tests", f"--gtest_filter=-{skipped}")
+    for line in listing.splitlines()[1:]:  # The first names the file of `main`.
+        if not line.startswith(" "):
+            group = line.split()[0]
+        elif "DISABLED_" not in (case := group + line.split()[0]):
+            yield case
+
+
+def gtests(suite: str, build: Path, skipped: str = "") -> Iterator[Entry]:
+    # Every process's report goes to the folder, since no test may notice what happens to a node or a unit.
+    environment = {f"{name}_OPTIONS": "log_path={folder}/report" for name in ("ASAN", "UBSAN", "TSAN")}
+    environment["TSAN_OPTIONS"] += " suppressions={folder}/suppressions"
+    environment["SEAMGRID_PROGRAM"] = str(build / "seamgrid")
+    files = {"suppressions": Path(__file__).with_name("thread_suppressions.txt").read_text()}
+    for module in sorted({file.relative_to(ROOT).parts[1] for file in ROOT.glob("src/**/*.test.cc")}):
+        program = build / "src" / module / f"{module}_test"
+        words = [*GIVE_WAY * (module in PATIENT_MODULES), *FIXED_ADDRESSES * (suite != "cpp"), str(program)]
+        for case in gtest_cases(program, skipped):
+            yield Entry(f"{suite}/{module}/{case}", [*words, f"--gtest_filter={case}"], environment, files)
+
+
+def python_name(test: str) -> str:
+    """Without the characters that CTest would need quoted."""
+    spelt = re.sub(
+        r"[^\w.:=+/ \[\]-]", lambda odd: f"%{ord(odd[0]):x}", test.removeprefix("tests/"), flags=re.A
+    )
+    return "python/" + spelt.replace(" ", "_").replace("[", "/").replace("]", "")
+
+
+def pytests(costs: Costs) -> Iterator[Entry]:
+    """A test that is slow or starts a cluster gets a process of its own. The rest of each file share one."""
+    groups: dict[str, list[str]] = defaultdict(list)
+
+    class Grouper:
+        @pytest.hookimpl(trylast=True)
+        def pytest_collection_modifyitems(self, items: list[pytest.Function]) -> None:
+            for item in items:
+                is_apart = python_name(item.nodeid) in costs or "make_cluster" in item.fixturenames
+                groups[python_name(item.nodeid if is_apart else item.location[0])].append(item.nodeid)
+
+    with redirect_stdout(io.StringIO()) as listing:
+        status = pytest.main(["--collect-only", "-qq", "-p", "no:cacheprovider"], [Grouper()])
+    if status:
+        sys.exit(listing.getvalue())
+    flags = [
+        "-q",
+        "--tb=short",
+        "-p",
+        "no:cacheprovider",
+        "-p",
+        "no:xdist",
+        "--durations=0",
+        f"--durations-min={SLOW_S}",
+    ]
+    for name, tests in groups.items():
+        command = [sys.executable, "-m", "pytest", *flags, "@{folder}/tests"]
+        yield Entry(name, command, files={"tests": "\n".join(tests)})
+
+
+def corpora() -> Iterator[Entry]:
+    for source in sorted(ROOT.glob("src/**/*.fuzz.cc")):
+        fuzzer = f"{source.relative_to(ROOT).parts[1]}_{source.name.partition('.')[0]}"
+        yield Entry(f"corpus/{fuzzer}", ["scripts/fuzz", "--replay", fuzzer])
+
+
+def models() -> Iterator[Entry]:
+    for check in output_of(ROOT / "scripts" / "check-model", "--list").splitlines():
+        yield Entry(f"model/{check.replace(' ', ',')}", [*GIVE_WAY, "scripts/check-model", *check.split()])
+
+
+SUITES: dict[str, Callable[[Costs], Iterator[Entry]]] = {
+    "cpp": lambda _: gtests("cpp", ROOT / "build"),
+    "python": pytests,
+    "address": lambda _: gtests("address", ROOT / "build-address"),
+    "thread": lambda _: gtests("thread", ROOT / "build-thread", LONG_AND_OF_ONE_THREAD),
+    "corpus": lambda _: corpora(),
+    "model": lambda _: models(),
+}
