@@ -8,3 +8,5 @@ A row with more than the last fetch may as well be from a later fetch of the sam
 **Open.** No fix was built. The file is kept as `unread-stats.csv`.
 
 **Test:** `tests/bugs/open/a_fetch_keeps_combined_rows.py`, expected to fail.
+
+**Since then:** [labels on the shots](whose-shots.md) ended this, and its test is in `tests/test_stats_rows.py`.

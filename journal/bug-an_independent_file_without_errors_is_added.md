@@ -7,3 +7,5 @@
 **Open.** Accepting such files would count a real copy's shots twice without a word, which is worse, so the fix stays. The file's own directory is accepted.
 
 **Test:** `tests/bugs/open/an_independent_file_without_errors_is_added.py`, expected to fail.
+
+**Since then:** [labels on the shots](whose-shots.md) ended this, and its test is in `tests/test_stats_rows.py`.

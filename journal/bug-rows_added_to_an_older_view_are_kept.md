@@ -17,3 +17,5 @@ the file as `unread-stats.csv`, says so, and writes its own counts.
 A point's first row, if it has more than the tally, is still taken to include it, as after `sinter combine`: nothing can tell.
 
 **What failed:** Counts alone don't identify rows. Round numbers of shots with no errors agree by chance.
+
+**Since then:** [labels on the shots](whose-shots.md) ended this, and its test is in `tests/test_stats_rows.py`.

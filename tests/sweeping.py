@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +17,11 @@ def _toml(value: object) -> str:
     if isinstance(value, dict):
         return "{" + ", ".join(f"{key} = {_toml(item)}" for key, item in value.items()) + "}"
     return json.dumps(value)
+
+
+def bins(row: sinter.TaskStats) -> Counter[str]:
+    """Its `custom_counts` without the labels of its runs."""
+    return Counter({key: count for key, count in row.custom_counts.items() if not key.startswith("run:")})
 
 
 class Sweep:

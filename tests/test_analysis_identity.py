@@ -154,7 +154,13 @@ def test_a_point_that_both_releases_extended_is_one_point(
 
 def test_a_point_that_one_directory_has_superseded_is_still_added_up(stored: Path, tmp_path: Path) -> None:
     rows = sinter.read_stats_from_csv_files(stored / "stats.csv")
-    more = write(tmp_path / "more.csv", [row.with_edits(shots=row.shots + 1) for row in rows])
+    rows = [
+        row.with_edits(
+            shots=row.shots + 1, custom_counts=Counter({f"run:9.1:0-{row.shots + 1}": row.shots + 1})
+        )
+        for row in rows
+    ]
+    more = write(tmp_path / "more.csv", rows)
     seamgrid("sweep", stored / "workload.toml", "--out", stored)
     points = analyze(more, stored)["points"]
     assert [point["shots"] for point in points if point["decoder"] != OURS] == [201] * 4
@@ -212,22 +218,6 @@ def test_a_row_above_a_sweeps_own_is_refused_after_its_sweep_went_on(tmp_path: P
     (ada.out / "stats.csv").write_text((bob.out / "stats.csv").read_text() + own)
     Sweep(tmp_path / "bob", {**SMALL, "max_shots": 3000}).run(None)
     assert_refused(ada.out, bob.out)
-
-
-def test_a_bare_older_copy_of_a_sweeps_rows_is_refused(tmp_path: Path) -> None:
-    def run(shots: int) -> Sweep:
-        sweep = Sweep(tmp_path, {**SMALL, "distance": [3, 5], "max_shots": shots})
-        sweep.run(None)
-        return sweep
-
-    first, second = run(1000).stats()
-    out = run(3000).out
-    (out / "my-report-draft.json").write_text("[]")
-    monday = write(tmp_path / "monday.csv", [first, second])
-    assert_refused(out, monday)
-    assert_refused(monday, out / "stats.csv")
-    other = write(tmp_path / "other.csv", [first, second.with_edits(errors=second.errors + 1)])
-    assert [point["shots"] for point in analyze(out, other)["points"]] == [4000, 4000]
 
 
 def test_a_spreadsheets_empty_rows_are_skipped(tmp_path: Path) -> None:

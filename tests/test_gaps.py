@@ -20,7 +20,7 @@ from harness import seamgrid
 from model_rules import HERALDS, compile_graph
 from seamgrid._core import RULES
 from seamgrid.circuits import error_model, modular_memory
-from sweeping import SMALL, Sweep
+from sweeping import SMALL, Sweep, bins
 from variants import memory, with_erasure, with_per_qubit_noise, with_xzzx_bias, without_coordinates
 
 TIMEOUT = 120
@@ -257,32 +257,30 @@ def test_a_sweep_counts_its_shots_by_their_gaps(tmp_path: Path) -> None:
     assert "discarding up to 10%" in sweep.printed
     assert (sweep.out / "analysis" / "against_discards.pdf").exists()
     rows = {row.json_metadata["path"]: row for row in sweep.stats()}
-    assert not rows.pop("without").custom_counts
+    assert not bins(rows.pop("without"))
 
     circuit = modular_memory(distance=3, rounds=10, p_bulk=0.003, p_seam=0.05)
     shots, truth = circuit.compile_detector_sampler(seed=1).sample(100_000, separate_observables=True)
     for path, row in rows.items():
         model = sg.Model.from_stim_circuit(circuit).with_window(**windows[path.split()[0]])
         predictions, gaps = sg.Decoder(model).decode_batch(shots, return_gaps=True)
-        assert sum(row.custom_counts.values()) == row.shots == 10_000
-        assert sum(count for key, count in row.custom_counts.items() if key[0] == "E") == row.errors
+        assert sum(bins(row).values()) == row.shots == 10_000
+        assert sum(count for key, count in bins(row).items() if key[0] == "E") == row.errors
         for letter, cut in itertools.product("CE", (1, 8, 16, 32)):
             share = np.mean((gaps < cut) & ((predictions != truth) == (letter == "E")))
-            counted = sum(
-                n for key, n in row.custom_counts.items() if key[0] == letter and int(key[1:]) < cut
-            )
+            counted = sum(n for key, n in bins(row).items() if key[0] == letter and int(key[1:]) < cut)
             assert abs(counted - share * row.shots) < 5 * np.sqrt(share * row.shots + 1), (path, letter, cut)
 
     # A second run adds to the bins, and the analysis reads them.
     sweep = Sweep(tmp_path, {**entries[0], "max_shots": 15_000}, seed=1)
     sweep.run(None)
     (row,) = (row for row in sweep.stats() if row.shots == 15_000)
-    assert not rows["whole False"].custom_counts - row.custom_counts
+    assert not bins(rows["whole False"]) - bins(row)
     curves = json.loads(seamgrid("analyze", sweep.out, "--json").stdout)["discards"]
     (cuts,) = (curve["cuts"] for curve in curves if "whole False" in curve["of"])
     assert (cuts[0]["discarded"], cuts[0]["shots"], cuts[0]["errors"]) == (0, 15_000, row.errors)
     for cut in cuts:
-        kept = {key: n for key, n in row.custom_counts.items() if int(key[1:]) >= cut["least_gap"]}
+        kept = {key: n for key, n in bins(row).items() if int(key[1:]) >= cut["least_gap"]}
         assert cut["errors"] == sum(n for key, n in kept.items() if key[0] == "E")
         assert cut["discarded"] == pytest.approx(1 - sum(kept.values()) / 15_000)
 
@@ -296,7 +294,7 @@ def test_a_job_counts_the_same_gaps_as_a_sweep(tmp_path: Path, cluster_file: Pat
         seamgrid("job", verb[0], job, *verb[1:], "--cluster", cluster_file)
     fetched = sinter.read_stats_from_csv_files(tmp_path / "job" / "stats.csv")
     expected = {row.strong_id: row.custom_counts for row in sweep.stats()}
-    assert [sum(counts.values()) for counts in expected.values()] == [2000, 2000]
+    assert [bins(row).total() for row in sweep.stats()] == [2000, 2000]
     assert {row.strong_id: row.custom_counts for row in fetched} == expected
 
 

@@ -12,7 +12,7 @@ import pytest
 from faults.machines import send
 from harness import Cluster, kill, seamgrid, wait_until
 from jobs import Job, counts, generators_of
-from sweeping import SMALL, Sweep
+from sweeping import SMALL, Sweep, bins
 from test_status_page import MARKUP, fetch, page_url
 from test_users import add_user
 
@@ -60,7 +60,7 @@ def test_a_job_counts_what_a_sweep_counts_and_can_be_extended(shared: Cluster, t
     assert {stat.strong_id: (stat.shots, stat.errors, stat.custom_counts) for stat in job.sweep.stats()} == {
         stat.strong_id: (stat.shots, stat.errors, stat.custom_counts) for stat in local.stats()
     }
-    assert sum(bool(stat.custom_counts) for stat in job.sweep.stats()) == 3
+    assert sum(bool(bins(stat)) for stat in job.sweep.stats()) == 3
     assert {"report-1.json", "workload-2.toml", "run.json", "error_rates.png"} <= set(
         os.listdir(job.sweep.out)
     )

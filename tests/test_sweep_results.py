@@ -16,7 +16,7 @@ import pytest
 import sinter
 
 from harness import PROGRAM, ROOT, Cluster, paused, seamgrid, wait_until
-from sweeping import SMALL, Sweep
+from sweeping import SMALL, Sweep, bins
 
 
 @contextmanager
@@ -43,9 +43,8 @@ def test_the_first_releases_results_open_whole_and_stay_apart(tmp_path: Path) ->
     report = sweep.run(None)
 
     assert report["run"] == 3
-    assert set((stored / "stats.csv").read_text().splitlines()) < set(
-        (sweep.out / "stats.csv").read_text().splitlines()
-    )
+    unlabelled = [row.with_edits(custom_counts=bins(row)) for row in sweep.stats()]
+    assert all(row in unlabelled for row in sinter.read_stats_from_csv_files(stored / "stats.csv"))
     old = [point for point in report["points"] if point["superseded"]]
     new = [point for point in report["points"] if not point["superseded"]]
     assert sorted(point["shots"] for point in old) == [2000, 2000, 2000, 3000, 5050]
@@ -69,7 +68,7 @@ def test_results_of_version_2_get_more_shots_under_their_own_ids(tmp_path: Path)
     assert sweep.run(None)["unlogged"]["shots"] == 400
     for old, new in zip(before, sweep.stats(), strict=True):
         assert (new.strong_id, new.json_metadata, new.shots) == (old.strong_id, old.json_metadata, 700)
-        assert (new.decoder, new.custom_counts) == (old.decoder, old.custom_counts)
+        assert (new.decoder, bins(new)) == (old.decoder, old.custom_counts)
     for file in (stored / "failed_shots").iterdir():
         assert (sweep.out / "failed_shots" / file.name).read_bytes() == file.read_bytes()
 
@@ -102,9 +101,7 @@ def test_the_rate_per_round_of_unequal_observables(tmp_path: Path, cluster_file:
     (point,) = sweep.run(None, "--cluster", cluster_file)["points"]
     assert point["per_shot"] > 0.5
     assert (point["flag"], point["per_round"]) == ("", pytest.approx(1 - 0.94 * 0.97 * 0.998, rel=0.03))
-    assert sweep.stats()[0].custom_counts == {
-        f"L{i}": count for i, count in enumerate(point["observable_errors"])
-    }
+    assert bins(sweep.stats()[0]) == {f"L{i}": count for i, count in enumerate(point["observable_errors"])}
 
 
 def test_a_seed_repeats_a_point_whatever_its_streams_speeds(tmp_path: Path, cluster_file: Path) -> None:

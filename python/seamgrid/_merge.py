@@ -5,7 +5,6 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
-from itertools import combinations
 from pathlib import Path
 
 import sinter
@@ -65,8 +64,7 @@ def _added(a: sinter.TaskStats, b: sinter.TaskStats) -> sinter.TaskStats:
 def read_points(paths: Sequence[Path]) -> list[Point]:
     """Raises ValueError if two of them share noise. A path is a sweep's directory, or a CSV file."""
     sources = [read_source(path) for path in paths]
-    for a, b in combinations(sources, 2):
-        check_independent(a, b)
+    check_independent(sources)
     rows: dict[str, sinter.TaskStats] = {}
     for row in _with_lengths(sources):
         rows[row.strong_id] = _added(rows[row.strong_id], row) if row.strong_id in rows else row

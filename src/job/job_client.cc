@@ -199,22 +199,25 @@ Json JobClient::fetch(const std::string& id, const Path& path) {
   }
   Json report;
   bool had_more = false;
-  const RunResults latest = results_now(job, job.runs[last - 1], Detail::kAll);
+  Tallies tallies = out.read_tallies();
   for (auto number = static_cast<uint32_t>(std::max<size_t>(known.size(), 1)); number <= last; ++number) {
     const JobRun& run = job.runs[number - 1];
-    RunResults results = number == last ? latest : results_now(job, run, Detail::kAll);
+    RunResults results = results_now(job, run, Detail::kAll);
+    const JobPlan plan = read_plan(run, reader());
+    had_more = tallies.take_count({.seed = plan.seed, .number = number}, results.tallies);
     if (number > known.size()) {
-      const JobPlan plan = read_plan(run, reader());
       Json record = Json::parse(plan.record);
       record.update({{"job", id},
                      {"tag", std::to_string(run.tag)},
                      {"started", time_json(run.started_ms != 0 ? run.started_ms : run.submitted_ms)}});
-      if (number == 1) out.replace_tallies(results.tallies, latest.tallies);  // It creates run.json.
+      if (number == 1) out.write_tallies(tallies);  // It creates run.json.
       out.add_run(record, plan.workload);
     }
-    had_more = out.replace_tallies(results.tallies, latest.tallies);
+    out.write_tallies(tallies);
     out.write_report(report = std::move(results.report));
   }
+  // Only now, since the file may be from a later fetch, and have rows of all these runs.
+  out.write_stats(tallies, OutDirectory::Rows::kMerge);
   if (had_more) {
     spdlog::warn(
         "an earlier fetch had more shots of some points than job {} has now, and {} keeps them. Fetch into "

@@ -6,7 +6,7 @@
 #include "python/bindings.h"
 #include "sweep/results/error_rate.h"
 #include "sweep/results/point.h"
-#include "sweep/results/stats_file.h"
+#include "sweep/results/stored_results.h"
 
 namespace seamgrid {
 
@@ -31,9 +31,10 @@ void bind_rates(nb::module_& module) {
   module.def("strong_id", [](const std::string& experiment, const std::string& metadata) {
     return strong_id_of(experiment, nlohmann::json::parse(metadata));
   });
-  module.def("read_stats_file", [](const nb::bytes& path) {
-    const std::string text = read_stats_file(std::string(path.c_str(), path.size()));
-    return nb::bytes(text.data(), text.size());
+  module.def("read_listing", [](const nb::bytes& directory) {
+    const Listing listing = read_listing(std::string(directory.c_str(), directory.size()));
+    const auto bytes = [](const std::string& text) { return nb::bytes(text.data(), text.size()); };
+    return nb::make_tuple(bytes(listing.whole), bytes(listing.left_out));
   });
 }
 

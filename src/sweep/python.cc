@@ -1,10 +1,12 @@
 #include "sweep/python.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <cstring>
+#include <sstream>
 
 #include "base/error.h"
 #include "base/file.h"
@@ -52,6 +54,11 @@ std::string run_python(const std::string& module, const std::vector<std::string>
   if (WEXITSTATUS(status) != 0) {
     const std::string text = contents(complaints);
     throw Error("{}", text.substr(0, text.find_last_not_of('\n') + 1));
+  }
+  std::istringstream lines(contents(complaints));
+  for (std::string line; std::getline(lines, line);) {
+    if (constexpr std::string_view kOurs = "warning: "; line.starts_with(kOurs))
+      spdlog::warn("{}", line.substr(kOurs.size()));
   }
   return contents(output);
 }

@@ -196,7 +196,7 @@ bool run_sweep(const SweepOptions& options) {
           [&](const std::vector<StreamState>& streams) {
             count_shots(streams, recorder);
             unlogged.count();
-            recorder.save();
+            recorder.save_progress();
           },
       .other_cpu_seconds = [&] { return unlogged.cpu_seconds(); },
       .on_progress = [&](const RunProgress& progress) { status->show(progress_text(progress)); }};

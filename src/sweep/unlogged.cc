@@ -96,7 +96,7 @@ size_t UnloggedCount::finish(StatusLine& status) {
   const auto save = [&] {
     try {
       count();
-      recorder_.save();
+      recorder_.save_progress();
       failure.clear();
     } catch (const std::exception& error) {
       if (std::exchange(failure, error.what()) != error.what())

@@ -74,6 +74,17 @@ struct Tally {
     }
     return gained;
   }
+
+  /// Whether it may be the sum of `part` and some other shots, seconds aside.
+  bool includes(const Tally& part) const {
+    const Tally rest = since(part);
+    Tally sum = part;
+    (sum += rest).seconds = seconds;
+    const auto is_possible = [&](GapCount bin) { return bin.errors <= bin.shots && bin.shots <= rest.shots; };
+    return sum == *this && rest.errors + rest.discards <= rest.shots &&
+           std::ranges::all_of(rest.by_gap, is_possible) &&
+           (rest.shots > 0 || rest.observable_errors.empty());
+  }
 };
 
 }  // namespace seamgrid

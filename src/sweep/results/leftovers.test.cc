@@ -86,7 +86,7 @@ TEST_F(KilledRun, FailedShotsThatNoCursorCouldHoldAreReported) {
 TEST_F(KilledRun, ItsLastShotsGiveWayIfARunInBetweenHasMetMaxShots) {
   entries[0].entry.stop_rules.max_shots = 1000;
   Recorder recorder = open();
-  recorder.tallies().points.begin()->second.tally.shots = 1000;
+  recorder.tallies().own.begin()->second["between"].counted.shots = 600;
   recorder.start();
   collect_leftovers(service, {.number = 3, .tag = "next", .cluster = "c", .directory = out.inode()},
                     recorder);
@@ -156,15 +156,16 @@ TEST_F(KilledRun, AnOutageInMidDeletionLosesNoTally) {
 }
 
 TEST_F(KilledRun, ACopyWithANewerStatsFileCountsNoShotTwice) {
-  const std::string row = stats_row(entries[0].point, {.shots = 430, .errors = 42});
+  const std::string row =
+      StatsRow::of(entries[0].point, {.shots = 430, .errors = 42}, {ShotLabel::of("0.1", 0, 430)}).line();
   replace_file(directory.path() / "stats.csv", bytes_of(std::string(kStatsHeader) + "\n" + row));
   EXPECT_EQ(collect(), 0);
-  EXPECT_EQ(stored().shots, 430);
+  EXPECT_EQ(stored(), whole);
 }
 
 TEST_F(KilledRun, AColleaguesRowCostsNoTally) {
   const Path stats = directory.path() / "stats.csv";
-  const std::string row = stats_row(entries[0].point, {.shots = 30});
+  const std::string row = StatsRow::of(entries[0].point, {.shots = 30}).line();
   replace_file(stats, bytes_of(std::string(text_of(read_file(stats))) + row));
   EXPECT_EQ(collect(), 0);
   EXPECT_EQ(stored().shots, whole.shots + 30);

@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 #include <sys/file.h>
 
+#include <random>
+
 #include "sweep/results/stats_file.h"
 
 namespace seamgrid {
@@ -11,6 +13,7 @@ namespace {
 
 using testing::HasSubstr;
 using testing::ThrowsMessage;
+using Rows = OutDirectory::Rows;
 
 class Out : public testing::Test {
  protected:
@@ -18,33 +21,94 @@ class Out : public testing::Test {
   std::string read(const char* name) const { return std::string(text_of(read_file(path / name))); }
 
   /// Runs as a sweep does that adds `shots` to the point "a", and returns its total.
-  uint64_t extend(uint64_t shots) const {
+  uint64_t extend(uint64_t shots) {
     OutDirectory out(path);
     Tallies tallies = out.read_tallies();
+    ++run.number;
     return extend(out, tallies, shots);
   }
-  uint64_t extend(OutDirectory& out, Tallies& tallies, uint64_t shots) const {
+  void count(Tallies& tallies, uint64_t shots) const {
     tallies.add_points({point});
-    tallies.points.at("a").tally += {.shots = shots, .errors = shots / 10};
-    out.write_tallies(tallies);
+    const Tally gain{.shots = shots, .errors = shots / 10};
+    tallies.points.at("a").tally += gain;
+    tallies.own["a"][run.label()].counted += gain;
+  }
+  uint64_t extend(OutDirectory& out, Tallies& tallies, uint64_t shots, Rows rows = Rows::kMerge) const {
+    count(tallies, shots);
+    out.write_stats(tallies, rows);
     return tallies.points.at("a").tally.shots;
   }
-  Tallies job_with(uint64_t shots) const {
-    Tallies job;
-    if (shots > 0) (job.points["a"] = point).tally = {.shots = shots, .seconds = shots / 7.0};
-    return job;
+  /// Fetches a job whose runs had these totals, and says if the directory had more.
+  bool fetch(const std::vector<uint64_t>& totals, const Path& into = {}) const {
+    OutDirectory out(into.empty() ? path : into);
+    Tallies tallies = out.read_tallies();
+    bool had_more = false;
+    for (uint32_t number = 1; number <= totals.size(); ++number) {
+      Tallies job;
+      const uint64_t shots = totals[number - 1];
+      if (shots > 0) (job.points["a"] = point).tally = {.shots = shots, .errors = shots / 10};
+      had_more = tallies.take_count({.seed = 7, .number = number}, job);
+      out.write_tallies(tallies);
+    }
+    out.write_stats(tallies, Rows::kMerge);
+    return had_more;
   }
-  std::string file_of(const std::vector<Tally>& rows) const {
-    std::string text = fmt::format("{}\n", kStatsHeader);
-    for (const Tally& row : rows) text += stats_row(point, row);
-    return text;
+  /// A row of the point from another directory's run, or without a label.
+  std::string row_of(const std::string& label, uint64_t shots) const {
+    std::vector<ShotLabel> labels;
+    if (!label.empty()) labels.push_back(ShotLabel::of(label, 0, shots));
+    return StatsRow::of(point, {.shots = shots, .errors = shots / 5}, labels).line();
+  }
+  /// As `sinter combine` does for the point's rows.
+  std::string combined(const std::string& text, bool strips = false) const {
+    Tally sum;
+    std::map<ShotLabel, uint64_t> counts;
+    for (const StatsRow& row : parse_stats(text).rows) {
+      sum += row.tally;
+      for (const ShotLabel& label : row.labels)
+        counts[ShotLabel::of(label.run, label.from, label.to)] += label.shots;
+    }
+    std::vector<ShotLabel> labels;
+    for (const auto& [label, shots] : counts) labels.emplace_back(label).shots = shots;
+    return header + StatsRow::of(point, sum, strips ? std::vector<ShotLabel>() : labels).line();
+  }
+  /// Makes the directory as a release without labels left it.
+  void store_unlabelled(uint64_t own, uint64_t added, const std::string& rows) const {
+    std::filesystem::remove_all(path);
+    make_directories(path);
+    Tallies tallies;
+    (tallies.points["a"] = point).tally = {.shots = own + added, .errors = (own + added) / 5};
+    nlohmann::json json = stored_form(tallies);
+    json.erase("own");
+    json["version"] = 2;
+    json["added"]["a"] = json["points"]["a"]["tally"];
+    json["added"]["a"].update({{"shots", added}, {"errors", added / 5}});
+    write("tallies.json", json.dump());
+    write("run.json", R"({"version": 2, "runs": [{"seed": 7, "run": 1}, {"seed": 7, "run": 2}]})");
+    write("stats.csv", header + rows);
   }
   void overwrite(const std::string& text) const {
     write_all(open_file(path / "stats.csv", O_WRONLY | O_TRUNC), bytes_of(text), path);
   }
   bool has_file_aside() const { return std::filesystem::exists(path / "unread-stats.csv"); }
-  StatsRows stats() const { return parse_stats(read("stats.csv"), {{"a", point}}).value(); }
+  /// The sum of the point's rows, in a file that sinter can read.
+  Tally listed() const {
+    const StatsTable table = parse_stats(read("stats.csv"));
+    EXPECT_TRUE(table.is_clean);
+    Tally sum;
+    for (const StatsRow& row : table.rows) sum += row.strong_id == "a" ? row.tally : Tally();
+    return sum;
+  }
+  std::string others() const {
+    std::string lines;
+    for (const StatsRow& row : parse_stats(read("stats.csv")).rows)
+      lines += row.strong_id == "a" ? "" : row.line();
+    return lines;
+  }
+  size_t row_count() const { return parse_stats(read("stats.csv")).rows.size(); }
 
+  RunIdentity run{.seed = 1, .number = 0};
+  const std::string header = fmt::format("{}\n", kStatsHeader);
   const TemporaryDirectory top;
   const Path path = top.path() / "out";
   const SweepPoint point{"a", "plain", {{"rounds", 5}, {"note", "\"x\", y"}}, {}, "seamgrid-plain-9"};
@@ -61,10 +125,10 @@ TEST_F(Out, RefusesWhatItCannotExtend) {
   EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("has a report.json")));
   write("stats.csv", "someone else's");
   EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("can't be extended")));
-  write("tallies.json", R"({"version": 3})");
+  write("tallies.json", R"({"version": 4})");
   EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("repeat the noise")));
   write("run.json", "");
-  EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("version 3, and this program reads up to version 2")));
+  EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("version 4, and this program reads up to version 3")));
   write("tallies.json", R"({"version": 1)");
   EXPECT_THAT(open, ThrowsMessage<Error>(HasSubstr("damaged")));
 }
@@ -75,7 +139,7 @@ TEST_F(Out, LeavesAHardLinkedSnapshotAsItWas) {
   std::filesystem::create_hard_link(path / "stats.csv", path / "snapshot.csv");
   EXPECT_EQ(extend(10), 20);
   EXPECT_EQ(read("snapshot.csv"), before);
-  EXPECT_EQ(stats().ours.at("a").shots, 20);
+  EXPECT_EQ(listed().shots, 20);
 }
 
 TEST_F(Out, TrimsNoFailedShotsOfAHardLinkedDirectory) {
@@ -91,13 +155,13 @@ TEST_F(Out, AppendsToAPointUnderTheNameThatItsRowsHave) {
   {
     OutDirectory out(path);
     Tallies tallies;
-    (tallies.points["a"] = point).decoder += "-superseded";
-    tallies.points["a"].tally = {.shots = 10};
-    out.write_tallies(tallies);
+    count(tallies, 10);
+    tallies.points["a"].decoder += "-superseded";
+    out.write_stats(tallies, Rows::kMerge);
   }
   const Fd as_a_pager_does = open_file(path / "stats.csv", O_RDONLY);
   EXPECT_EQ(extend(10), 20);
-  EXPECT_EQ(stats().running.at("a").size(), 2);
+  EXPECT_EQ(row_count(), 2);
   EXPECT_THAT(read("stats.csv"), testing::Not(HasSubstr(point.decoder + ",")));
 }
 
@@ -155,17 +219,17 @@ TEST_F(Out, KeepsOthersRowsAsASpreadsheetSavesThem) {
   for (const char c : read("stats.csv") + foreign) saved += c == '\n' ? "\r\n" : std::string(1, c);
   write("stats.csv", saved.substr(0, saved.size() - 2));
   EXPECT_EQ(extend(100), 200);
-  EXPECT_EQ(stats().others, foreign);
-  EXPECT_EQ(stats().ours.at("a").shots, 200);
+  EXPECT_EQ(others(), foreign);
+  EXPECT_EQ(listed().shots, 200);
 }
 
 TEST_F(Out, AddsAColleaguesRowsOfTheSamePointOnce) {
   extend(100);
   const Tally theirs{.shots = 50, .errors = 9, .observable_errors = {4, 0, 6}};
-  write("stats.csv", read("stats.csv") + stats_row(point, theirs));
+  write("stats.csv", read("stats.csv") + StatsRow::of(point, theirs).line());
   EXPECT_EQ(extend(0), 150);
   EXPECT_EQ(extend(0), 150);
-  EXPECT_EQ(stats().ours.at("a"), (Tally{.shots = 150, .errors = 19, .observable_errors = {4, 0, 6}}));
+  EXPECT_EQ(listed(), (Tally{.shots = 150, .errors = 19, .observable_errors = {4, 0, 6}}));
 }
 
 TEST_F(Out, LosesNoRowOfAProgramThatHoldsTheFileOpen) {
@@ -177,9 +241,9 @@ TEST_F(Out, LosesNoRowOfAProgramThatHoldsTheFileOpen) {
       write_all(sinter, bytes_of(foreign), path);
     }
   }
-  EXPECT_EQ(stats().ours.at("a").shots, 300);
+  EXPECT_EQ(listed().shots, 300);
   EXPECT_EQ(extend(100), 400);
-  EXPECT_EQ(stats().others, foreign + foreign);
+  EXPECT_EQ(others(), foreign + foreign);
   EXPECT_EQ(std::ranges::count(read("stats.csv"), '\n'), 4);
 }
 
@@ -191,7 +255,7 @@ TEST_F(Out, LosesNoRowOfAProgramThatFoundTheFileBeforeASave) {
   write_all(open_file(fmt::format("/proc/self/fd/{}", found.get()), O_WRONLY | O_APPEND), bytes_of(foreign),
             path);
   EXPECT_EQ(extend(100), 300);
-  EXPECT_EQ(stats().others, foreign);
+  EXPECT_EQ(others(), foreign);
 }
 
 TEST_F(Out, MendsARewriteThatWasCutShortAtAnyByte) {
@@ -217,187 +281,279 @@ TEST_F(Out, TakesInOthersRowsThoughOurLastSaveDidNotReachTheFile) {
   extend(100);
   const std::string before = read("stats.csv");
   extend(100);
-  const std::string stale = before + stats_row(point, {.shots = 30});
+  const std::string stale = before + row_of("", 30);
   write_all(open_file(path / "stats.csv", O_WRONLY | O_TRUNC), bytes_of(stale), path);
   EXPECT_EQ(extend(0), 230);
 }
 
+TEST_F(Out, WhileItRunsItOnlyAppendsAndAtTheEndItMerges) {
+  OutDirectory out(path);
+  Tallies tallies;
+  std::string before;
+  for (uint64_t turn = 1; turn <= 5; ++turn) {
+    extend(out, tallies, 100, Rows::kAppend);
+    EXPECT_TRUE(read("stats.csv").starts_with(before));
+    before = read("stats.csv");
+    EXPECT_EQ(listed().shots, 100 * turn);
+    EXPECT_EQ(row_count(), turn);
+  }
+  extend(out, tallies, 0);
+  EXPECT_EQ(
+      read("stats.csv"),
+      header + StatsRow::of(point, {.shots = 500, .errors = 50}, {ShotLabel::of("1.0", 0, 500)}).line());
+}
+
 TEST_F(Out, AFetchKeepsOthersRowsOfItsPoints) {
-  const auto fetch = [&](uint64_t shots) {
-    Tallies counted;
-    counted.add_points({point});
-    counted.points.at("a").tally.shots = shots;
-    OutDirectory(path).replace_tallies(counted, counted);
-    return stats().ours.at("a").shots;
-  };
-  fetch(1000);
-  write("stats.csv", read("stats.csv") + stats_row(point, {.shots = 50}));
-  EXPECT_EQ(fetch(1000), 1050);
-  EXPECT_EQ(fetch(2000), 2050);
-  const std::string text = read("stats.csv");
-  const size_t rows = text.find('\n') + 1;
-  const std::string sorted = text.substr(0, rows) + stats_row(point, {.shots = 1050}) + text.substr(rows);
-  write_all(open_file(path / "stats.csv", O_WRONLY | O_TRUNC), bytes_of(sorted), path);
-  EXPECT_EQ(fetch(2000), 3100) << "a row above ours is as long as ours was a save ago";
+  fetch({1000});
+  overwrite(read("stats.csv") + row_of("", 50));
+  fetch({1000});
+  EXPECT_EQ(listed().shots, 1050);
+  fetch({2000});
+  EXPECT_EQ(listed().shots, 2050);
+  overwrite(header + row_of("", 1050) + read("stats.csv").substr(header.size()));
+  fetch({2000});
+  EXPECT_EQ(listed().shots, 3100) << "a row above ours is as long as ours was a save ago";
 }
 
 TEST_F(Out, AFetchKeepsWhatAnEarlierOneHadMoreOf) {
-  Tallies counted;
-  counted.add_points({point});
   for (const uint64_t shots : {1000, 10, 0, 2000}) {
-    counted.points.at("a").tally.shots = shots;
-    EXPECT_EQ(OutDirectory(path).replace_tallies(counted, counted), shots < 1000);
-    EXPECT_EQ(stats().ours.at("a").shots, std::max<uint64_t>(shots, 1000));
+    EXPECT_EQ(fetch({shots}), shots < 1000);
+    EXPECT_EQ(listed().shots, std::max<uint64_t>(shots, 1000));
   }
-  EXPECT_TRUE(OutDirectory(path).replace_tallies({}, {}));
-  EXPECT_EQ(stats().ours.at("a").shots, 2000);
 }
 
 TEST_F(Out, AFetchCountsTheRowsOfALaterFetchOnce) {
-  const Tallies job = job_with(2000);
-  for (const uint64_t first : {0, 1000}) {
-    const Tally start = first == 0 ? Tally() : job_with(first).points.at("a").tally;
-    const Tally whole = job.points.at("a").tally;
-    for (const std::string& later : {file_of({whole}), file_of({start, whole.since(start)}),
-                                     file_of({job_with(1500).points.at("a").tally})}) {
+  const Path later = top.path() / "later";
+  for (const uint64_t first : {0, 500, 1000}) {
+    for (const uint64_t second : {1500, 2000}) {
       for (const bool is_held_open : {false, true}) {
-        std::filesystem::remove_all(path);
-        OutDirectory(path).replace_tallies(job_with(first), job_with(first));
-        overwrite(later);
-        const Fd pager = is_held_open ? open_file(path / "stats.csv", O_RDONLY) : Fd();
-        OutDirectory out(path);
-        out.replace_tallies(job_with(first), job);  // Its first run, and then its second.
-        EXPECT_FALSE(out.replace_tallies(job, job));
-        EXPECT_EQ(stats().ours.at("a").shots, 2000) << first << later;
-        EXPECT_EQ(out.read_tallies().points.at("a").tally.shots, 2000) << first << later;
-        EXPECT_EQ(has_file_aside(), later.find("\n1500,") != std::string::npos) << first << later;
+        for (const Path& each : {path, later}) {
+          std::filesystem::remove_all(each);
+          fetch({first}, each);
+        }
+        const Fd pager = is_held_open ? open_file(later / "stats.csv", O_RDONLY) : Fd();
+        fetch({1000, second}, later);
+        overwrite(std::string(text_of(read_file(later / "stats.csv"))));
+        EXPECT_FALSE(fetch({1000, 2000}));
+        EXPECT_EQ(listed(), (Tally{.shots = 2000, .errors = 200}));
+        EXPECT_FALSE(has_file_aside());
       }
     }
   }
 }
 
-TEST_F(Out, AFetchKnowsTheRowsThatAnotherAppended) {
-  const Path other = top.path() / "other";
-  for (const Path& each : {path, other}) OutDirectory(each).replace_tallies(job_with(1000), job_with(1000));
-  const Fd pager = open_file(other / "stats.csv", O_RDONLY);
-  OutDirectory(other).replace_tallies(job_with(1500), job_with(1500));
-  overwrite(std::string(text_of(read_file(other / "stats.csv"))));
-  ASSERT_EQ(stats().running.at("a").size(), 2);
-  OutDirectory(path).replace_tallies(job_with(2000), job_with(2000));
-  EXPECT_EQ(stats().ours.at("a").shots, 2000);
-
-  overwrite(read("stats.csv") + stats_row(point, job_with(3000).points.at("a").tally));
-  OutDirectory(path).replace_tallies(job_with(3000), job_with(3000));
-  EXPECT_EQ(stats().ours.at("a").shots, 3000);
-}
-
-TEST_F(Out, AFetchTakesInOthersRowsBetweenThoseThatItAppends) {
-  OutDirectory(path).replace_tallies(job_with(1000), job_with(1000));
-  const Fd sinter = open_file(path / "stats.csv", O_WRONLY | O_APPEND);
-  for (uint64_t turn = 1; turn <= 5; ++turn) {
-    write_all(sinter, bytes_of(stats_row(point, {.shots = 10, .seconds = 0.25})), path);
-    Tallies job = job_with(1000 + 500 * turn);
-    OutDirectory(path).replace_tallies(job, job);
-    job.points.at("a").tally.seconds += 1;
-    OutDirectory(path).replace_tallies(job, job);
-    EXPECT_EQ(stats().ours.at("a").shots, 1000 + 510 * turn);
-  }
+TEST_F(Out, AFetchKeepsCombinedRowsAsTheJobGoesOn) {
+  fetch({500});
+  overwrite(combined(read("stats.csv") + row_of("bob", 50)));
+  fetch({1000});
+  overwrite(combined(read("stats.csv") + row_of("", 1000)));
+  fetch({1000, 3000});
+  EXPECT_EQ(listed(), (Tally{.shots = 4050, .errors = 510}));
   EXPECT_FALSE(has_file_aside());
 }
 
-TEST_F(Out, AFetchKeepsARowThatOnlyHasTheCountsOfTheJobsGain) {
-  OutDirectory(path).replace_tallies(job_with(1000), job_with(1000));
-  overwrite(read("stats.csv") + stats_row(point, {.shots = 1000, .seconds = 3}));
-  OutDirectory(path).replace_tallies(job_with(2000), job_with(2000));
-  EXPECT_EQ(stats().ours.at("a").shots, 3000);
-  EXPECT_FALSE(has_file_aside());
+TEST_F(Out, AFetchFollowsAJobWhoseEarlierRunHasChanged) {
+  fetch({1000});
+  OutDirectory out(path);
+  Tallies tallies = out.read_tallies();
+  Tallies job;
+  (job.points["a"] = point).tally = {.shots = 1100, .errors = 90};
+  tallies.take_count({.seed = 7, .number = 2}, job);
+  out.write_stats(tallies, Rows::kMerge);
+  EXPECT_EQ(listed(), job.points["a"].tally);
 }
 
-TEST_F(Out, KeepsAsideRowsThatWereAddedToAnOlderView) {
-  for (const uint64_t theirs : {150, 300, 500}) {
-    for (const bool is_running : {false, true}) {
+TEST_F(Out, KeepsRowsThatWereAddedToAnOlderViewOrTookItsPlace) {
+  for (const uint64_t theirs : {150, 300, 400, 500}) {
+    for (const bool has_older_view : {false, true}) {
       for (const bool is_held_open : {false, true}) {
         std::filesystem::remove_all(path);
         extend(100);
-        const std::string edited = read("stats.csv") + stats_row(point, {.shots = theirs}) + foreign;
+        const std::string edited =
+            (has_older_view ? read("stats.csv") : header) + row_of("bob", theirs) + foreign;
         extend(300);
-        OutDirectory out(path);
-        Tallies tallies = out.read_tallies();
-        extend(out, tallies, 0);
         overwrite(edited);
         const Fd pager = is_held_open ? open_file(path / "stats.csv", O_RDONLY) : Fd();
-        if (!is_running) tallies = out.read_tallies();
-        EXPECT_EQ(extend(out, tallies, 0), 400);
-        ASSERT_TRUE(has_file_aside());
-        EXPECT_EQ(read("unread-stats.csv"), edited);
-        EXPECT_EQ(read("stats.csv"), file_of({{.shots = 400, .errors = 40}}) + foreign);
+        EXPECT_EQ(extend(0), 400 + theirs);
+        EXPECT_EQ(listed(), (Tally{.shots = 400 + theirs, .errors = 40 + theirs / 5}));
+        EXPECT_EQ(others(), foreign);
+        EXPECT_FALSE(has_file_aside());
       }
     }
   }
 }
 
-TEST_F(Out, KeepsAsideRowsThatOnlyHaveOurCounts) {
-  for (const uint64_t theirs : {1000, 2000}) {
-    std::filesystem::remove_all(path);
-    OutDirectory(path).replace_tallies(job_with(1000), job_with(1000));
-    const std::string edited = read("stats.csv") + stats_row(point, {.shots = theirs, .seconds = 3});
-    OutDirectory(path).replace_tallies(job_with(2000), job_with(2000));
-    overwrite(edited);
-    EXPECT_EQ(extend(0), 2000);
-    ASSERT_TRUE(has_file_aside());
-    EXPECT_EQ(read("unread-stats.csv"), edited);
+TEST_F(Out, SplitsACombinedRowOfARunThatWasKilledAfterItsLastRow) {
+  {
+    OutDirectory out(path);
+    Tallies tallies;
+    for (int turn = 0; turn < 2; ++turn) extend(out, tallies, 100, Rows::kAppend);
+    count(tallies, 30);
+    out.write_tallies(tallies);
+  }
+  overwrite(combined(read("stats.csv") + row_of("bob", 50)));
+  EXPECT_EQ(extend(0), 280);
+  EXPECT_EQ(listed(), (Tally{.shots = 280, .errors = 33}));
+  EXPECT_FALSE(has_file_aside());
+}
+
+TEST_F(Out, CountsNoCopyOfItsOwnRowsOrOfOthers) {
+  extend(100);
+  const std::string own = read("stats.csv").substr(header.size());
+  overwrite(combined(header + own + own));
+  EXPECT_EQ(extend(0), 100);
+  overwrite(header + own + header + own);
+  EXPECT_EQ(extend(0), 100);
+  EXPECT_FALSE(has_file_aside()) << "tallies.json has all that went";
+  overwrite(header + row_of("bob", 50) + own + row_of("bob", 80));
+  EXPECT_EQ(extend(0), 180);
+  EXPECT_EQ(listed().shots, 180);
+}
+
+TEST_F(Out, SetsAsideRowsThatMayHaveItsOwnShots) {
+  extend(100);
+  const std::string own = read("stats.csv");
+  const std::string bobs = row_of("bob", 50);
+  const std::string cut_before_labels = own.substr(header.size(), own.rfind(",\"{") + 1 - header.size());
+  for (const std::string& text :
+       {combined(own + bobs, /*strips=*/true), combined(own + own + bobs),
+        combined(header + row_of("1.1", 60) + bobs), own + row_of("1.1", 200), own + cut_before_labels,
+        own + combined(bobs + bobs).substr(header.size())}) {
+    overwrite(text);
+    EXPECT_EQ(extend(0), 100) << text;
+    EXPECT_EQ(read("stats.csv"), own);
+    EXPECT_EQ(read("unread-stats.csv"), text);
+    std::filesystem::remove(path / "unread-stats.csv");
   }
 }
 
-TEST_F(Out, TakesInRowsThatAreSortedCombinedOrAppendedAmidASave) {
-  const Tally first{.shots = 100, .errors = 10};
-  const Tally gain{.shots = 300, .errors = 30};
-  const Tally ours = Tally(first) += gain;
-  const Tally theirs{.shots = 50, .errors = 1};
-  for (const std::string& text : {file_of({theirs, ours}), file_of({Tally(ours) += theirs}),
-                                  file_of({first, theirs, gain}), file_of({first, gain, theirs}),
-                                  file_of({Tally(ours) += {.shots = 20}, theirs.since({.shots = 20})})}) {
-    for (const bool is_running : {false, true}) {
-      std::filesystem::remove_all(path);
-      extend(100);
-      OutDirectory out(path);
-      Tallies tallies = out.read_tallies();
-      extend(out, tallies, 300);
-      overwrite(text);
-      if (!is_running) tallies = out.read_tallies();
-      EXPECT_EQ(extend(out, tallies, 0), 450) << text;
-      EXPECT_FALSE(has_file_aside()) << text;
+TEST_F(Out, CountsRightWhereverACrashCutsAnAppendedRow) {
+  extend(100);
+  const size_t start = read("stats.csv").size();
+  {
+    const Fd pager = open_file(path / "stats.csv", O_RDONLY);
+    extend(200);
+  }
+  const std::string text = read("stats.csv");
+  const Tallies tallies = OutDirectory(path).read_tallies();
+  const std::string whole = listing_of(parse_stats(text), tallies).whole;
+  for (size_t size = start; size <= text.size(); ++size)
+    ASSERT_EQ(listing_of(parse_stats(text.substr(0, size)), tallies).whole, whole) << text.substr(0, size);
+}
+
+TEST_F(Out, AnyEditsThatKeepTheLabelsCountEachShotOnce) {
+  std::mt19937 random(1);
+  for (int history = 0; history < 5; ++history) {
+    std::filesystem::remove_all(path);
+    OutDirectory out(path);
+    Tallies tallies;
+    extend(out, tallies, 10);
+    std::vector<std::string> views{read("stats.csv")};
+    for (int step = 0; step < 40; ++step) {
+      const std::string older = views[random() % views.size()];
+      const std::string theirs = row_of(fmt::format("bob{}", random() % 20), 5 + random() % 3 * 5);
+      const std::string now = read("stats.csv");
+      const std::array edits{now + theirs, older + theirs, now + older, combined(now + theirs),
+                             combined(now + older)};
+      overwrite(edits[random() % edits.size()]);
+      run.number += random() % 3 == 0;
+      extend(out, tallies, 10 * (random() % 3), random() % 4 == 0 ? Rows::kMerge : Rows::kAppend);
+      std::map<std::string, uint64_t> shots;
+      for (const StatsRow& row : parse_stats(views.emplace_back(read("stats.csv"))).rows) {
+        for (const ShotLabel& label : row.labels)
+          ASSERT_EQ(std::exchange(shots[label.run], label.to), label.from);
+      }
+      Tally wanted = sum_of(tallies.own_of("a"));
+      for (const auto& [label, count] : shots)
+        wanted += label.starts_with("bob") ? Tally{.shots = count, .errors = count / 5} : Tally();
+      ASSERT_EQ(listed(), wanted);
+      ASSERT_EQ(tallies.points.at("a").tally, wanted);
+      std::filesystem::remove(path / "unread-stats.csv");
     }
+  }
+}
+
+TEST_F(Out, LabelsTheRowsOfAnEarlierRelease) {
+  const std::string fetched_gain = "200,40,0,1.2340,seamgrid-plain-9,a,{},\n";
+  for (const auto& [added, rows, total, is_aside] :
+       std::vector<std::tuple<uint64_t, std::string, uint64_t, bool>>{
+           {0, row_of("", 100), 100, false},
+           {0, row_of("", 60) + row_of("", 40) + row_of("", 100), 200, false},
+           {0, row_of("", 500) + row_of("", 100), 600, false},
+           {0, row_of("bob", 100), 200, false},
+           {50, row_of("", 150) + row_of("bob", 20), 170, false},
+           {50, row_of("", 100) + row_of("bob", 50), 150, false},
+           {50, "", 150, false},
+           {0, row_of("", 500), 100, true},
+           {0, row_of("", 100) + fetched_gain, 100, true}}) {
+    store_unlabelled(100, added, rows + foreign);
+    const std::string stored = read("tallies.json");
+    EXPECT_EQ(OutDirectory(path).read_tallies().points.at("a").tally.shots, total) << rows;
+    EXPECT_EQ(read("stats.csv"), header + rows + foreign) << "reading changes nothing";
+    for (int tries = 0; tries < 2; ++tries) {
+      write("tallies.json", stored);  // A crash came between the rows and the tallies.
+      EXPECT_EQ(extend(0), total) << rows;
+      EXPECT_EQ(listed(), (Tally{.shots = total, .errors = total / 5})) << rows;
+    }
+    EXPECT_THAT(read("stats.csv"), HasSubstr("run:7.1:0-100"));
+    EXPECT_EQ(others(), foreign);
+    EXPECT_EQ(has_file_aside(), is_aside) << rows;
+  }
+}
+
+TEST_F(Out, LabelsAnEarlierReleasesRowsWhileAnotherProgramHasThemOpen) {
+  store_unlabelled(100, 0, row_of("", 100));
+  const Fd sinter = open_file(path / "stats.csv", O_WRONLY | O_APPEND);
+  EXPECT_EQ(extend(10), 110);
+  write_all(sinter, bytes_of(foreign), path);
+  EXPECT_EQ(listed().shots, 110);
+  EXPECT_EQ(read("unread-stats.csv"), header + row_of("", 100) + foreign);
+}
+
+TEST_F(Out, SetsAsideAnyRowThatSinterCannotRead) {
+  extend(100);
+  const std::string own = read("stats.csv");
+  const std::string odd_but_sound =
+      "1,0,0,0,a b,x,\"{\"\"bias\"\":Infinity}\",\"{\"\"run:\"\":-1}\"\n0,0,0,0,d,y,7\n";
+  for (const std::string& row : std::vector<std::string>{
+           "5000,12,0,0.310,pymatching,9c41e07b", "5,1,0,0,d,z,\"{\"\"d\"\":", "5,1,0,0,d,z,{,\n",
+           "5,6,0,0,d,z,{},\n", "5,1,0,nan,d,z,{},\n", "5e3,1,0,0,d,z,{},\n", "5,1,0,0,d,z,{},[]\n",
+           "5,1,0,0,\xff,z,{},\n", "5,1,0,0,d,z,{},\"{\"\"k\"\":0.5}\"\n", "5,1,0,0,d,z, \"{}\"x,\n",
+           "5,1,0,0,d,z,{},5,1,0,0,d,z,{},\n", "5,1,0,0,another,abc,{},\n", std::string(300, '\0'),
+           "5,1,0,0,d,z," + std::string(100000, '[') + ",\n"}) {
+    overwrite(own + foreign + odd_but_sound + row);
+    EXPECT_EQ(extend(0), 100);
+    EXPECT_EQ(read("stats.csv"), own + foreign + odd_but_sound);
+    EXPECT_EQ(read("unread-stats.csv"), own + foreign + odd_but_sound + row);
+    std::filesystem::remove(path / "unread-stats.csv");
   }
 }
 
 TEST_F(Out, KeepsOthersRowsWhateverTheColumns) {
   extend(100);
   const std::string saved =
-      "note,errors,shots,discards,seconds,decoder,strong_id,json_metadata\n"
-      "mine,10,100,0,0,seamgrid-plain-9,a,{}\n"
+      "note,errors,shots,discards,seconds,decoder,strong_id,json_metadata,custom_counts\n"
+      "mine,10,100,0,0,seamgrid-plain-9,a,{},\"{\"\"run:1.1:0-100\"\":100}\"\n"
       "\"Bob's, from May\",1,50,0,0,seamgrid-plain-9,a,{}\n"
       ",,,,,,,\n"
       "a row that was cut,7\n"
       ",7,500,0,1.50,pymatching,abc,\"{\"\"d\"\": 3}\"\n";
   write("stats.csv", saved);
   EXPECT_EQ(extend(100), 250);
-  EXPECT_EQ(stats().others, "500,7,0,1.50,pymatching,abc,\"{\"\"d\"\": 3}\",\n");
+  EXPECT_EQ(others(), "500,7,0,1.50,pymatching,abc,\"{\"\"d\"\": 3}\",\n");
   EXPECT_EQ(read("unread-stats.csv"), saved);
 }
 
 TEST_F(Out, ReadsAppendedRowsByTheirOwnHeader) {
   extend(100);
-  overwrite(read("stats.csv") +
-            fmt::format("note,{}\nBob's,{}", kStatsHeader, stats_row(point, {.shots = 50})));
+  overwrite(read("stats.csv") + "note," + header + "Bob's," + row_of("", 50));
   EXPECT_EQ(extend(0), 150);
-  EXPECT_EQ(read("stats.csv"), file_of({{.shots = 150, .errors = 10}}));
+  EXPECT_EQ(listed(), (Tally{.shots = 150, .errors = 20}));
 }
 
 TEST_F(Out, TakesNoOthersRowForOursThatCannotBeRead) {
   extend(100);
-  const std::string saved =
-      file_of({{.shots = 500, .errors = 50}}) + "1.00E+02,10,0,0,seamgrid-plain-9,a,{},\n";
+  const std::string saved = header + row_of("", 500) + "1.00E+02,10,0,0,seamgrid-plain-9,a,{},\n";
   overwrite(saved);
   EXPECT_EQ(extend(0), 100);
   EXPECT_EQ(read("unread-stats.csv"), saved);
@@ -407,7 +563,16 @@ TEST_F(Out, DropsASpreadsheetsEmptyRows) {
   extend(100);
   write("stats.csv", read("stats.csv") + ",,,,,,,\r\n");
   extend(100);
-  EXPECT_EQ(read("stats.csv"), file_of({{.shots = 200, .errors = 20}}));
+  EXPECT_EQ(listed().shots, 200);
+  EXPECT_FALSE(has_file_aside());
+}
+
+TEST_F(Out, ThousandsOfRunsMakeNoFieldTooLongForSinter) {
+  OutDirectory out(path);
+  Tallies tallies;
+  for (run.seed = UINT64_MAX; run.number < 5000; ++run.number) count(tallies, 10);
+  out.write_stats(tallies, Rows::kAppend);
+  EXPECT_EQ(listed().shots, 50000);
 }
 
 TEST_F(Out, SetsAsideAFileInAnotherFormat) {
@@ -415,7 +580,7 @@ TEST_F(Out, SetsAsideAFileInAnotherFormat) {
   write("stats.csv", "shots;errors\n100;10\n");
   EXPECT_EQ(extend(100), 200);
   EXPECT_EQ(read("unread-stats.csv"), "shots;errors\n100;10\n");
-  EXPECT_EQ(stats().ours.at("a").shots, 200);
+  EXPECT_EQ(listed().shots, 200);
 }
 
 TEST_F(Out, APointSupersedesOnlyOtherExperimentsWithoutALength) {

@@ -68,10 +68,24 @@ bool Recorder::would_overshoot(const OpenStream& stream, const StreamCount& coun
 
 void Recorder::start() {
   has_news_ = true;
+  started_ = std::chrono::steady_clock::now();
   save();
 }
 
 void Recorder::save() {
+  save([&] { out_.write_stats(tallies_, OutDirectory::Rows::kMerge); });
+}
+
+void Recorder::save_progress() {
+  save([&] {
+    const auto now = std::chrono::steady_clock::now();
+    if (now < next_rows_) return out_.write_tallies(tallies_);
+    out_.write_stats(tallies_, OutDirectory::Rows::kAppend);
+    next_rows_ = now + (now - started_) / 10;
+  });
+}
+
+void Recorder::save(const std::function<void()>& write) {
   if (!has_news_) return out_.note_open_runs(tallies_);
   std::exception_ptr failure;
   std::map<PointOfRun, FailedShotsFile> appended = append_failed_shots(failure);
@@ -81,13 +95,13 @@ void Recorder::save() {
   };
   swap_records();
   try {
-    out_.write_tallies(tallies_);
+    write();
   } catch (const std::exception&) {
     if (appended.empty()) throw;
     // The tallies matter more, so the new failed shots give up their room.
     swap_records();
     trim_failed_shots();
-    out_.write_tallies(tallies_);
+    write();
     throw;
   }
   for (const auto& [key, file] : appended) unsaved_.erase(key);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <chrono>
+
 #include "sweep/plan.h"
 #include "sweep/results/out_directory.h"
 
@@ -23,12 +25,16 @@ class Recorder {
   /// Until a shot is counted or `start` is called, it only notes the open runs. So a run that its cluster
   /// refuses leaves the results as they were.
   void save();
+  /// The same while the run counts. Each time that stats.csv is brought up to date it gains a row for each
+  /// point, so that is only done when the run has grown older by a tenth: about a hundred times in a night.
+  void save_progress();
   /// The run's streams are open. Saves.
   void start();
 
  private:
   using PointOfRun = std::pair<std::string, std::string>;  ///< The run's tag and the `strong_id`.
 
+  void save(const std::function<void()>& write);
   /// Cuts each open run's files back to what the tallies record.
   void trim_failed_shots();
   /// Appends them to their files, but records nothing. What didn't fit is told in `failure`.
@@ -41,6 +47,8 @@ class Recorder {
   std::map<std::string, uint64_t> most_shots_;           ///< The same.
   std::map<PointOfRun, std::vector<FailedShot>> unsaved_;
   bool has_news_ = false;
+  std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
+  std::chrono::steady_clock::time_point next_rows_;
 };
 
 }  // namespace seamgrid

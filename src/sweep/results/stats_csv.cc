@@ -4,104 +4,144 @@
 
 #include <algorithm>
 #include <charconv>
-#include <cmath>
-#include <set>
-#include <sstream>
+#include <optional>
+
+#include "base/printable.h"
 
 namespace seamgrid {
 namespace {
 
+using Json = nlohmann::json;
+
 enum Column : uint8_t { kShots, kErrors, kDiscards, kSeconds, kDecoder, kId, kMetadata, kCounts, kColumns };
 
-std::string csv_quoted(std::string_view text) {
+constexpr size_t kLongestField = 131072;  ///< That Python's `csv` reads.
+constexpr int kDeepestJson = 300;  ///< Comparing recurses. A workload's tables have at most 256 levels.
+
+std::string csv_field(std::string_view text) {
+  if (text.find_first_of("\",") == std::string::npos) return std::string(text);
   std::string quoted = "\"";
   for (const char c : text) quoted.append(c == '"' ? 2 : 1, c);
   return quoted + '"';
 }
 
-/// Without their quotes, or the spaces that sinter pads them with.
+/// Without their quotes, as Python's `csv` reads them. None if it would fail, or read on into the next line.
 std::vector<std::string> fields_of(std::string_view line) {
   std::vector<std::string> fields(1);
   bool quoted = false;
   for (size_t i = 0; i < line.size(); ++i) {
-    if (line[i] == '"') {
-      quoted = !quoted;
-      if (quoted && i > 0 && line[i - 1] == '"') fields.back() += '"';
-    } else if (!quoted && line[i] == ',') {
+    if (line[i] == '\0' || line[i] == '\r' || fields.back().size() == kLongestField) return {};
+    if (line[i] == '"' && quoted) {
+      quoted = line.substr(i).starts_with("\"\"");
+      if (quoted) fields.back() += line[++i];
+    } else if (line[i] == '"' && fields.back().empty()) {
+      quoted = true;
+    } else if (line[i] == ',' && !quoted) {
       fields.emplace_back();
-    } else if (quoted || line[i] != ' ') {
+    } else {
       fields.back() += line[i];
     }
   }
+  if (quoted) fields.clear();
   return fields;
+}
+
+std::string_view unpadded(std::string_view text) {
+  text.remove_prefix(std::min(text.size(), text.find_first_not_of(' ')));
+  return text.substr(0, text.find_last_not_of(' ') + 1);
 }
 
 template <class Number>
 bool read_number(std::string_view text, Number& number) {
+  text = unpadded(text);
   const auto [end, failure] = std::from_chars(text.data(), text.data() + text.size(), number);
   return failure == std::errc() && end == text.data() + text.size();
 }
 
-std::optional<Tally> tally_of(const std::vector<std::string>& fields) {
-  Tally tally;
-  if (!read_number(fields[kShots], tally.shots) || !read_number(fields[kErrors], tally.errors) ||
-      !read_number(fields[kDiscards], tally.discards) || !read_number(fields[kSeconds], tally.seconds) ||
-      tally.errors > tally.shots || tally.discards > tally.shots - tally.errors) {
+/// Discarded if it isn't JSON as Python writes it, with NaN and Infinity. Those become numbers.
+Json python_json(std::string text) {
+  for (const std::string_view word : {"NaN", "Infinity"}) {
+    for (size_t at = 0; (at = text.find(word, at)) != std::string::npos;)
+      text.replace(at, word.size(), "1e308");
+  }
+  bool is_too_deep = false;
+  const auto check_depth = [&](int depth, auto, auto&) { return !(is_too_deep |= depth > kDeepestJson); };
+  Json json = Json::parse(text, check_depth, /*allow_exceptions=*/false);
+  if (is_too_deep) return Json::value_t::discarded;
+  return json;
+}
+
+bool is_utf8(const std::string& text) {
+  const auto dump = [&](Json::error_handler_t handler) { return Json(text).dump(-1, ' ', false, handler); };
+  return dump(Json::error_handler_t::ignore) == dump(Json::error_handler_t::replace);
+}
+
+std::optional<ShotLabel> label_of(std::string_view key, uint64_t shots) {
+  constexpr std::string_view kPrefix = "run:";
+  if (!key.starts_with(kPrefix)) return std::nullopt;
+  key.remove_prefix(kPrefix.size());
+  const size_t colon = key.find(':');
+  const size_t dash = key.find('-', colon);
+  ShotLabel label{.run = std::string(key.substr(0, colon)), .shots = shots};
+  if (dash == std::string::npos || !read_number(key.substr(colon + 1, dash - colon - 1), label.from) ||
+      !read_number(key.substr(dash + 1), label.to) || label.to <= label.from) {
     return std::nullopt;
   }
-  if (fields[kCounts].empty()) return tally;
-  const auto counts = nlohmann::json::parse(fields[kCounts], nullptr, /*allow_exceptions=*/false);
-  if (!counts.is_object()) return std::nullopt;
-  const auto count_of = [&](char letter, size_t number) {
-    const auto count = counts.find(fmt::format("{}{}", letter, number));
-    return count != counts.end() && count->is_number_unsigned() ? count->get<uint64_t>() : 0;
-  };
-  for (uint32_t i = 0; i < kMaxCountedObservables; ++i) tally.add_observable_errors(i, count_of('L', i));
-  for (size_t bin = 0; bin < kGapBins; ++bin) {
-    const uint64_t errors = count_of('E', least_gap_in(bin));
-    tally.add_to_gap_bin(bin, {count_of('C', least_gap_in(bin)) + errors, errors});
+  return label;
+}
+
+bool read_counts(StatsRow& row) {
+  if (row.counts.empty()) return true;
+  const Json counts = python_json(row.counts);
+  if (!counts.is_object()) return false;
+  for (const auto& [key, value] : counts.items()) {
+    if (!value.is_number_integer()) return false;
+    if (!value.is_number_unsigned() || key.empty()) continue;
+    const uint64_t count = value;
+    if (std::optional<ShotLabel> label = label_of(key, count)) {
+      if (count < label->to - label->from || count > row.unlabelled_shots()) return false;
+      row.labels.push_back(std::move(*label));
+    } else if (uint32_t number = 0; !read_number(std::string_view(key).substr(1), number)) {
+      continue;
+    } else if (key[0] == 'L' && number < kMaxCountedObservables) {
+      row.tally.add_observable_errors(number, count);
+    } else if ((key[0] == 'C' || key[0] == 'E') && number <= least_gap_in(kGapBins - 1)) {
+      row.tally.add_to_gap_bin(gap_bin(number), {count, key[0] == 'E' ? count : 0});
+    }
   }
-  return tally;
+  return true;
 }
 
-/// Those that have anything. A spreadsheet saves an empty row as commas.
-std::vector<std::string> lines_of(std::string_view text) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  std::vector<std::string> found;
-  std::istringstream lines{std::string(text)};
-  for (std::string line; std::getline(lines, line);) {
-    if (line.ends_with('\r')) line.pop_back();
-    if (line.find_first_not_of(", ") != std::string::npos) found.push_back(std::move(line));
+/// `fields` are by `Column`.
+std::optional<StatsRow> row_of(std::vector<std::string> fields) {
+  StatsRow row{.decoder = std::move(fields[kDecoder]),
+               .strong_id = std::move(fields[kId]),
+               .metadata = std::move(fields[kMetadata]),
+               .seconds = std::string(unpadded(fields[kSeconds])),
+               .counts = std::move(fields[kCounts])};
+  Tally& tally = row.tally;
+  const bool has_numbers =
+      read_number(fields[kShots], tally.shots) && read_number(fields[kErrors], tally.errors) &&
+      read_number(fields[kDiscards], tally.discards) && read_number(row.seconds, tally.seconds) &&
+      tally.seconds >= 0 && tally.errors <= tally.shots && tally.discards <= tally.shots - tally.errors;
+  if (!has_numbers || !is_utf8(row.decoder) || !is_utf8(row.strong_id) ||
+      python_json(row.metadata).is_discarded() || !read_counts(row)) {
+    return std::nullopt;
   }
-  return found;
+  return row;
 }
 
-bool is_header(const std::vector<std::string>& fields) {
-  return std::ranges::count(fields, "shots") > 0 && std::ranges::count(fields, "strong_id") > 0;
-}
-
-bool is_fetched_gain(std::string_view seconds) {
-  return seconds.ends_with('0') && seconds.size() > 5 && seconds[seconds.size() - 5] == '.';
-}
-
-bool has_same_counts(const Tally& a, const Tally& b) {
-  return a.shots == b.shots && a.errors == b.errors && a.discards == b.discards;
-}
-
-/// Round numbers of shots with no errors agree by chance. Their seconds, to sinter's digits, hardly do.
-bool is_written_as(const Tally& tally, const Tally& sum, size_t rows) {
-  const double longer = std::max(tally.seconds, sum.seconds);
-  double rounding = 0.051;
-  if (longer < 10) rounding = longer < 1 ? 0.0006 : 0.006;
-  return has_same_counts(tally, sum) &&
-         std::abs(tally.seconds - sum.seconds) <= rounding * static_cast<double>(rows);
+/// Its columns' names, or none if it is no header.
+std::vector<std::string> header_of(std::vector<std::string> fields) {
+  const auto has = [&](std::string_view name) { return std::ranges::count(fields, name, unpadded) > 0; };
+  if (!has("shots") || !has("strong_id")) return {};
+  for (std::string& field : fields) field = std::string(unpadded(field));
+  return fields;
 }
 
 }  // namespace
 
-std::string stats_row(const SweepPoint& point, const Tally& tally, bool as_fetched_gain) {
-  if (tally.shots == 0) return "";
+StatsRow StatsRow::of(const SweepPoint& point, const Tally& tally, std::vector<ShotLabel> labels) {
   nlohmann::ordered_json counts;
   for (size_t i = 0; i < tally.observable_errors.size(); ++i) {
     if (tally.observable_errors[i] > 0) counts[fmt::format("L{}", i)] = tally.observable_errors[i];
@@ -111,90 +151,89 @@ std::string stats_row(const SweepPoint& point, const Tally& tally, bool as_fetch
     if (shots > errors) counts[fmt::format("C{}", least_gap_in(bin))] = shots - errors;
     if (errors > 0) counts[fmt::format("E{}", least_gap_in(bin))] = errors;
   }
-  return fmt::format("{},{},{},{:.3f}{},{},{},{},{}\n", tally.shots, tally.errors, tally.discards,
-                     tally.seconds, as_fetched_gain ? "0" : "", point.decoder, point.strong_id,
-                     csv_quoted(point.metadata.dump()), counts.is_null() ? "" : csv_quoted(counts.dump()));
+  for (const auto& [run, from, to, shots] : labels)
+    counts[fmt::format("run:{}:{}-{}", run, from, to)] = shots;
+  return {.tally = tally,
+          .labels = std::move(labels),
+          .decoder = point.decoder,
+          .strong_id = point.strong_id,
+          .metadata = point.metadata.dump(),
+          .seconds = fmt::format("{:.3f}", tally.seconds),
+          .counts = counts.is_null() ? "" : counts.dump()};
 }
 
-std::optional<StatsRows> parse_stats(std::string_view text, const std::map<std::string, SweepPoint>& points) {
-  StatsRows rows;
-  bool has_header = false;
-  for (const std::string& line : lines_of(text)) {
-    const std::vector<std::string> fields = fields_of(line);
-    if (fields == fields_of(kStatsHeader)) {
-      has_header = true;
-      continue;
-    }
-    if (!has_header || is_header(fields)) return std::nullopt;
-    if (fields.size() <= kId || !points.contains(fields[kId])) {
-      rows.others += line + '\n';
-    } else if (const auto tally = fields.size() == kColumns ? tally_of(fields) : std::nullopt) {
-      rows.running[fields[kId]].push_back(rows.ours[fields[kId]] += *tally);
-      rows.decoders[fields[kId]] = fields[kDecoder];
-      if (is_fetched_gain(fields[kSeconds])) rows.fetched[fields[kId]] = rows.ours[fields[kId]].shots;
-    } else {
-      return std::nullopt;
-    }
+uint64_t StatsRow::unlabelled_shots() const {
+  uint64_t shots = tally.shots;
+  for (const ShotLabel& label : labels) shots -= label.shots;
+  return shots;
+}
+
+bool StatsRow::is_named_as(const StatsRow& other) const {
+  return decoder == other.decoder &&
+         (metadata == other.metadata || python_json(metadata) == python_json(other.metadata));
+}
+
+void StatsRow::name_as(const StatsRow& other) {
+  if (is_named_as(other)) return;
+  decoder = other.decoder;
+  metadata = other.metadata;
+  as_read.clear();
+}
+
+std::string StatsRow::line() const {
+  if (!as_read.empty()) return as_read + '\n';
+  if (tally.shots == 0) return "";
+  return fmt::format("{},{},{},{},{},{},{},{}\n", tally.shots, tally.errors, tally.discards, seconds,
+                     csv_field(decoder), csv_field(strong_id), csv_field(metadata), csv_field(counts));
+}
+
+void StatsTable::leave_out(std::string_view why) {
+  is_clean = false;
+  if (left_out.empty()) left_out = printable(why);
+}
+
+StatsTable parse_stats(std::string_view text) {
+  StatsTable table;
+  if (constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF"; text.starts_with(kByteOrderMark)) {
+    text.remove_prefix(kByteOrderMark.size());
+    table.is_clean = false;
   }
-  return rows;
-}
-
-std::string readable_stats(std::string_view text, const std::map<std::string, SweepPoint>& points) {
-  const std::vector<std::string> names = fields_of(kStatsHeader);
-  std::vector<std::string> header;
-  std::vector<std::vector<std::string>> rows;
-  std::set<std::string> incomplete;
-  for (const std::string& line : lines_of(text)) {
-    const std::vector<std::string> given = fields_of(line);
-    if (is_header(given)) {
-      header = given;
+  const std::vector<std::string> sinters = fields_of(kStatsHeader);
+  std::vector<std::string> header = sinters;
+  size_t headers = 0;
+  for (size_t number = 1; !text.empty(); ++number) {
+    std::string_view line = text.substr(0, text.find('\n'));
+    const bool has_newline = line.size() < text.size();
+    text.remove_prefix(line.size() + has_newline);
+    if (line.ends_with('\r')) line.remove_suffix(1);
+    if (line.find_first_not_of(", ") == std::string::npos) {  // A spreadsheet saves an empty row as commas.
+      table.is_clean &= line.empty() && headers > 0;
       continue;
     }
+    std::vector<std::string> given = fields_of(line);
+    if (std::vector<std::string> names = header_of(given); !names.empty()) {
+      header = std::move(names);
+      ++headers;
+      if (header != sinters) table.leave_out("has other columns than sinter's");
+      continue;
+    }
+    table.is_clean &= headers > 0;
     std::vector<std::string> fields(kColumns);
     for (size_t i = 0; i < std::min(header.size(), given.size()); ++i) {
-      const auto name = std::ranges::find(names, header[i]);
-      if (name != names.end()) fields[name - names.begin()] = given[i];
+      const auto name = std::ranges::find(sinters, header[i]);
+      if (name != sinters.end()) fields[name - sinters.begin()] = std::move(given[i]);
     }
-    if (tally_of(fields) && !fields[kId].empty() && nlohmann::json::accept(fields[kMetadata])) {
-      rows.push_back(std::move(fields));
-    } else if (points.contains(fields[kId])) {
-      incomplete.insert(fields[kId]);
+    std::optional<StatsRow> row = given.size() <= header.size() ? row_of(std::move(fields)) : std::nullopt;
+    if (!row) {
+      table.leave_out(fmt::format("has a row that can't be read, in line {}", number));
+      continue;
     }
+    if (header == sinters) row->as_read = line;
+    table.rows.push_back(std::move(*row));
+    table.ends_in_mid_row = !has_newline;
   }
-  std::string readable = fmt::format("{}\n", kStatsHeader);
-  for (const std::vector<std::string>& fields : rows) {
-    if (incomplete.contains(fields[kId])) continue;
-    for (const std::string& field : fields)
-      readable += (field.find_first_of("\", ") == std::string::npos ? field : csv_quoted(field)) + ',';
-    readable.back() = '\n';
-  }
-  return readable;
-}
-
-std::optional<Tally> start_written_of(const std::vector<Tally>& sums, const Tally& tally) {
-  for (size_t i = 0; i < sums.size(); ++i) {
-    if (is_written_as(tally, sums[i], i + 1)) return sums[i];
-  }
-  return std::nullopt;
-}
-
-bool has_rows_of(const std::vector<Tally>& sums, const Tally& ours, uint64_t before) {
-  Tally above;
-  Tally earlier;
-  for (const Tally& sum : sums) {
-    const Tally row = sum.since(std::exchange(above, sum));
-    const Tally as_gain = Tally(earlier) += row;
-    if (is_written_as(ours, row, 1) || is_written_as(ours, as_gain, sums.size())) return true;
-    if (sum.shots == before) earlier = sum;
-  }
-  return ours.shots == 0 || start_written_of(sums, ours);
-}
-
-bool may_be_sum_with(const std::vector<Tally>& sums, const Tally& ours) {
-  if (sums.empty()) return false;
-  const Tally rest = sums[0].since(ours);
-  return rest.shots > 0 && rest.errors + rest.discards <= rest.shots &&
-         has_same_counts(Tally(ours) += rest, sums[0]);
+  table.is_clean &= headers == 1;
+  return table;
 }
 
 }  // namespace seamgrid

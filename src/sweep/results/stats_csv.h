@@ -1,7 +1,7 @@
 #pragma once
 
-#include <map>
-#include <optional>
+#include <compare>
+#include <vector>
 
 #include "sweep/results/point.h"
 
@@ -10,33 +10,54 @@ namespace seamgrid {
 constexpr std::string_view kStatsHeader =
     "shots,errors,discards,seconds,decoder,strong_id,json_metadata,custom_counts";
 
-/// A line of sinter's CSV format that gives `tally` to the point, or "" if that has no shots. A job's gain
-/// that a fetch appends has a 0 as a fourth decimal of its seconds, or it would pass for others' shots.
-std::string stats_row(const SweepPoint& point, const Tally& tally, bool as_fetched_gain = false);
+/// Says whose shots a row has: those that a run counted for its point, from the `from`th up to the `to`th. It
+/// is `custom_counts["run:RUN:FROM-TO"] = shots`, which sinter keeps when it appends, combines or copies.
+struct ShotLabel {
+  std::string run;  ///< `RunIdentity::label`
+  uint64_t from = 0;
+  uint64_t to = 0;
+  uint64_t shots = 0;  ///< `to - from`, unless sinter has added the row to a copy of itself.
 
-/// What a file in that format holds.
-struct StatsRows {
-  std::map<std::string, Tally> ours;                  ///< By `strong_id`: the sum of each known point's rows.
-  std::map<std::string, std::vector<Tally>> running;  ///< That sum after each row.
-  std::string others;                                 ///< All other rows, as they were written.
-  std::map<std::string, std::string> decoders;        ///< By `strong_id`, as the rows of `ours` name them.
-  std::map<std::string, uint64_t> fetched;            ///< The shots of `running` after the last fetched gain.
+  static ShotLabel of(std::string run, uint64_t from, uint64_t to) {
+    return {std::move(run), from, to, to - from};
+  }
+  auto operator<=>(const ShotLabel&) const = default;
 };
 
-/// Nothing if the text isn't in sinter's format.
-std::optional<StatsRows> parse_stats(std::string_view text, const std::map<std::string, SweepPoint>& points);
+/// A row that sinter can read.
+struct StatsRow {
+  Tally tally;
+  std::vector<ShotLabel> labels;  ///< Invariant: their shots add up to no more than the tally's.
+  std::string decoder;
+  std::string strong_id;
+  std::string metadata;  ///< As JSON.
+  std::string seconds;   ///< As written.
+  std::string counts;    ///< The same, of `custom_counts`.
+  std::string as_read;   ///< Its line, if that had sinter's columns and nothing has changed since.
 
-/// The text in sinter's own columns, without any other column, or any row that can't be read by its header.
-/// Such a row takes the other rows of one of `points` with it, which could be mistaken for it.
-std::string readable_stats(std::string_view text, const std::map<std::string, SweepPoint>& points);
+  static StatsRow of(const SweepPoint& point, const Tally& tally, std::vector<ShotLabel> labels = {});
+  uint64_t unlabelled_shots() const;
+  /// sinter refuses rows of one `strong_id` that differ in their decoder or metadata.
+  bool is_named_as(const StatsRow& other) const;
+  void name_as(const StatsRow& other);
+  /// With its newline, or "" if it has no shots and wasn't read.
+  std::string line() const;
+};
 
-// These take a point's `StatsRows::running`.
+/// All that can be read of a stats.csv.
+struct StatsTable {
+  std::vector<StatsRow> rows;
+  /// Whether the file has one header, sinter's, and then only these rows and empty lines.
+  bool is_clean = true;
+  /// Why the file has something that these rows lack, or "". It follows the file's name in a sentence.
+  std::string left_out;
+  bool ends_in_mid_row = false;  ///< The last of `rows` has no newline.
 
-/// Whether some of the rows are `ours`. That came as rows of `before` shots, and perhaps one more.
-bool has_rows_of(const std::vector<Tally>& sums, const Tally& ours, uint64_t before);
-/// Whether the first row may have `ours` and more, as from `sinter combine`.
-bool may_be_sum_with(const std::vector<Tally>& sums, const Tally& ours);
-/// The sum of the first few rows, if that is `tally`.
-std::optional<Tally> start_written_of(const std::vector<Tally>& sums, const Tally& tally);
+  /// Notes the first reason. The file can't be appended to from then on.
+  void leave_out(std::string_view why);
+};
+
+/// Takes any text. Rows are read by the last header above them.
+StatsTable parse_stats(std::string_view text);
 
 }  // namespace seamgrid

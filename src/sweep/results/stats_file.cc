@@ -114,10 +114,6 @@ void mend_stats_file(const Path& path) {
 
 bool rewrite_stats_file(const Path& path, std::string_view old_text, std::string_view text) {
   if (text == old_text) return true;
-  if (access(path.c_str(), W_OK) != 0) {
-    replace_result(path, text);
-    return true;
-  }
   const Fd file = open_file(path, O_RDWR);
   // Empty lines mean nothing in CSV. Once they have taken the room, a full disk can't tear the rewrite.
   const size_t size = std::max(old_text.size(), text.size());

@@ -16,7 +16,7 @@ std::string read_stats_file(const Path& path);
 void mend_stats_file(const Path& path);
 
 /// Durably changes the text from `old_text` to `text`. False, with nothing changed, if the file has other
-/// text by now, or another program may have it open. A colleague's file that we may not write is replaced.
+/// text by now, or another program may have it open.
 bool rewrite_stats_file(const Path& path, std::string_view old_text, std::string_view text);
 
 /// Durably adds whole rows, or none.

@@ -1,5 +1,6 @@
 #include "sweep/results/tallies.h"
 
+#include <algorithm>
 #include <set>
 
 namespace seamgrid {
@@ -14,8 +15,18 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureSaving, per_point, format)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailedShotsFile, shots, bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenRun, identity, generator, failures, failed_shots)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OpenStream, run, name, strong_id, place, counted)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StatsMark, inode, shots)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tallies, points, open_runs, open_streams, added, stats)
+
+void to_json(nlohmann::json& json, const RunShots& shots) {
+  json["counted"] = shots.counted;
+  if (shots.listed != shots.counted) json["listed"] = shots.listed;
+}
+
+void from_json(const nlohmann::json& json, RunShots& shots) {
+  json.at("counted").get_to(shots.counted);
+  shots.listed = json.value("listed", shots.counted);
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tallies, points, open_runs, open_streams, own)
 
 namespace {
 
@@ -46,6 +57,50 @@ void migrate_from_version_1(nlohmann::json& stored) {
 
 NoiseKey RunIdentity::noise_key(const std::string& strong_id, uint32_t place) const {
   return NoiseKey(fmt::format("{} {} {} {}", seed, number, strong_id, place));
+}
+
+std::string RunIdentity::label() const { return fmt::format("{}.{}", seed, number); }
+
+Tally sum_of(const OwnShots& own) {
+  Tally sum;
+  for (const auto& [run, shots] : own) sum += shots.counted;
+  return sum;
+}
+
+const OwnShots& Tallies::own_of(const std::string& strong_id) const {
+  static const OwnShots none;
+  const auto found = own.find(strong_id);
+  return found == own.end() ? none : found->second;
+}
+
+void Tallies::add_up(const std::map<std::string, Tally>& others) {
+  for (auto& [strong_id, point] : points) {
+    point.tally = sum_of(own_of(strong_id));
+    if (const auto theirs = others.find(strong_id); theirs != others.end()) point.tally += theirs->second;
+  }
+}
+
+bool Tallies::take_count(const RunIdentity& run, const Tallies& job) {
+  bool has_more = std::ranges::any_of(own, [&](const auto& point) {
+    return !job.points.contains(point.first) && sum_of(point.second).shots > 0;
+  });
+  for (const auto& [strong_id, counted] : job.points) {
+    OwnShots& runs = own[strong_id];
+    const Tally had = sum_of(runs);
+    SweepPoint& point = points[strong_id];
+    const Tally others = std::exchange(point, counted).tally.since(had);
+    if (had.shots > counted.tally.shots) {
+      has_more = true;
+    } else if (had.shots < counted.tally.shots) {
+      runs[run.label()].counted = {};
+      if (!counted.tally.includes(sum_of(runs))) {  // A restore has changed an earlier run's result.
+        for (auto& [label, shots] : runs) shots.counted = {};
+      }
+      runs[run.label()].counted = counted.tally.since(sum_of(runs));
+    }
+    (point.tally = sum_of(runs)) += others;
+  }
+  return has_more;
 }
 
 const SweepPoint* Tallies::twin_of(const SweepPoint& point) const {
@@ -90,12 +145,6 @@ bool Tallies::keep_further(const Tallies& other) {
   return had_more;
 }
 
-void Tallies::make_room_for(const Tallies& other) {
-  for (const auto& [strong_id, theirs] : other.points) {
-    if (const auto [point, is_new] = points.try_emplace(strong_id, theirs); is_new) point->second.tally = {};
-  }
-}
-
 void Tallies::add_open_runs(const Tallies& other) {
   for (const OpenStream& stream : other.open_streams) {
     if (open_runs.contains(stream.run)) continue;
@@ -108,7 +157,9 @@ void Tallies::add_open_runs(const Tallies& other) {
 
 void Tallies::count(OpenStream& stream, const Tally& tally) {
   if (tally.shots <= stream.counted.shots) return;
-  points.at(stream.strong_id).tally += tally.since(stream.counted);
+  const Tally gain = tally.since(stream.counted);
+  points.at(stream.strong_id).tally += gain;
+  own[stream.strong_id][open_runs.at(stream.run).identity.label()].counted += gain;
   stream.counted = tally;
 }
 
@@ -127,8 +178,7 @@ nlohmann::json stored_form(const Tallies& tallies) { return tallies; }
 Tallies tallies_from(nlohmann::json stored) {
   if (stored.at("version") == 1) migrate_from_version_1(stored);
   for (nlohmann::json& point : stored.at("points")) point.emplace("experiment", "");
-  stored.emplace("added", nlohmann::json::object());
-  stored.emplace("stats", StatsMark{});
+  if (stored.at("version") < kTalliesVersion) stored["own"] = nlohmann::json::object();
   auto tallies = stored.get<Tallies>();
   std::set<std::string> open_points;
   for (const OpenStream& stream : tallies.open_streams) {
@@ -141,6 +191,10 @@ Tallies tallies_from(nlohmann::json stored) {
     return point.second.tally.shots == 0 && !open_points.contains(point.first);
   });
   return tallies;
+}
+
+std::map<std::string, Tally> added_in(const nlohmann::json& stored) {
+  return stored.value("added", std::map<std::string, Tally>());
 }
 
 }  // namespace seamgrid

@@ -8,8 +8,10 @@
 
 namespace seamgrid {
 
-/// Of tallies.json and run.json.
+/// Of run.json, and of the tallies that a job stores, which don't say whose shots are whose.
 constexpr int kResultsVersion = 2;
+/// Of tallies.json. Earlier releases would take the labels off stats.csv, so they must refuse it.
+constexpr int kTalliesVersion = 3;
 
 /// What sets one run apart from the others that it is added to.
 struct RunIdentity {
@@ -23,6 +25,8 @@ struct RunIdentity {
 
   /// Shots are added up only within a point, where the run's number and the stream's place differ.
   NoiseKey noise_key(const std::string& strong_id, uint32_t place) const;
+  /// Names its shots in stats.csv. Runs that agree in it draw the same noise, so their shots can't be added.
+  std::string label() const;
 };
 
 /// A run that may still have streams.
@@ -42,20 +46,32 @@ struct OpenStream {
   Tally counted;       ///< What the point's tally already holds of this stream.
 };
 
-/// How stats.csv stood when the tallies were saved, which tells others' rows in it from ours.
-struct StatsMark {
-  uint64_t inode = 0;                     ///< A copy has another.
-  std::map<std::string, uint64_t> shots;  ///< By `strong_id`: what its rows had before that save.
+/// What one run has counted for one point.
+struct RunShots {
+  Tally counted;
+  /// That, when stats.csv was last brought up to date. It is what `sinter combine` may have added to others'.
+  Tally listed;
 };
+
+/// A point's shots, by `RunIdentity::label`.
+using OwnShots = std::map<std::string, RunShots>;
+
+Tally sum_of(const OwnShots& own);
 
 /// All that has been counted in an output directory. It is saved whole, so no shot can be in it twice.
 struct Tallies {
   std::map<std::string, SweepPoint> points;  ///< By `strong_id`.
   std::map<std::string, OpenRun> open_runs;  ///< By tag.
   std::vector<OpenStream> open_streams;
-  std::map<std::string, Tally> added;  ///< By `strong_id`: the part of a point that came as others' rows.
-  StatsMark stats;
+  /// By `strong_id`. Invariant in a directory: a point's tally is the sum of these, and of others' rows.
+  std::map<std::string, OwnShots> own;
 
+  const OwnShots& own_of(const std::string& strong_id) const;
+  /// Makes each point's tally the sum of its own shots and of `others`, which is by `strong_id`.
+  void add_up(const std::map<std::string, Tally>& others);
+  /// Takes a job's count of all its runs up to `run`, and gives that one what the other runs don't account
+  /// for. Points of which this has more stay, and it says if there are any.
+  bool take_count(const RunIdentity& run, const Tallies& job);
   /// The same experiment under its id without a length, if that is another one and is here, or null.
   const SweepPoint* twin_of(const SweepPoint& point) const;
   /// Adds the points that are new, and marks as superseded any other that one of them replaces, or that has
@@ -63,8 +79,6 @@ struct Tallies {
   void add_points(const std::vector<SweepPoint>& added_points);
   /// For another count of the same runs. Takes the points of which it has more shots, and says if it had any.
   bool keep_further(const Tallies& other);
-  /// Adds the points of `other` that this lacks, with no shots.
-  void make_room_for(const Tallies& other);
   /// Adds the open runs of `other` that this lacks, with their streams.
   void add_open_runs(const Tallies& other);
   /// Brings a stream's part of its point up to `tally`. An older tally changes nothing.
@@ -77,5 +91,7 @@ struct Tallies {
 nlohmann::json stored_form(const Tallies& tallies);
 /// Reads any released version. Throws a JSON exception if it is damaged.
 Tallies tallies_from(nlohmann::json stored);
+/// Of a version before 3, by `strong_id`: the part of a point's tally that came as others' rows.
+std::map<std::string, Tally> added_in(const nlohmann::json& stored);
 
 }  // namespace seamgrid
