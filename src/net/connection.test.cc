@@ -154,14 +154,14 @@ TEST(Framing, NoFlippedBitIsDelivered) {
   }
 }
 
-TEST(Framing, ReadsASenderThatGivesNoChecksums) {
+TEST(Framing, RefusesEvenAFirstFrameWithoutItsChecksum) {
   Bytes bytes;
   append_greeting(bytes);
   bytes.insert(bytes.end(), {9, 0, 0, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9});
   FrameReader reader;
   std::ranges::copy(bytes, reader.space().begin());
   reader.received(bytes.size());
-  EXPECT_EQ(reader.next().value_or(ByteView()).size(), 9);
+  EXPECT_THAT([&] { reader.next(); }, ThrowsMessage<Error>(HasSubstr("damaged")));
 }
 
 TEST(Address, ParsesAndPrints) {

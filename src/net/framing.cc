@@ -30,6 +30,13 @@ Integer load(const uint8_t* at) {
   return value;
 }
 
+ByteView verified(ByteView frame) {
+  const ByteView message = frame.first(frame.size() - std::min(frame.size(), sizeof(uint64_t)));
+  if (frame.size() < sizeof(uint64_t) || checksum(message) != load<uint64_t>(message.data() + message.size()))
+    throw Error("a frame was damaged on its way, or the peer runs version 0.1.0 and must be upgraded");
+  return message;
+}
+
 }  // namespace
 
 void append_greeting(Bytes& out) {
@@ -112,18 +119,6 @@ std::optional<ByteView> FrameReader::next() {
   if (end_ - begin_ < sizeof(uint32_t) + size) return std::nullopt;
   begin_ += sizeof(uint32_t) + size;
   return verified({buffer_.data() + begin_ - size, size});
-}
-
-ByteView FrameReader::verified(ByteView frame) {
-  if (frame.size() >= sizeof(uint64_t)) {
-    const ByteView message = frame.first(frame.size() - sizeof(uint64_t));
-    if (checksum(message) == load<uint64_t>(message.data() + message.size())) {
-      has_checksums_ = true;
-      return message;
-    }
-  }
-  if (has_checksums_) throw Error("a frame was damaged on its way");
-  return frame;
 }
 
 }  // namespace seamgrid

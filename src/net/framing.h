@@ -2,9 +2,6 @@
 
 // Each direction of a connection is "SEAMGR", a 2-byte wire version, and then frames, each after its 4-byte
 // length. A frame ends in the 8-byte checksum of its other bytes. Integers are little-endian.
-//
-// The checksum is optional in wire version 1, whose readers ignore what follows a message. A sender that has
-// given one must go on doing so.
 
 #include <optional>
 
@@ -33,15 +30,12 @@ class FrameReader {
   void skip_frames_over(size_t bytes) { longest_ = bytes; }
 
  private:
-  ByteView verified(ByteView frame);
-
   Bytes buffer_;
   size_t begin_ = 0;  ///< The unread bytes are begin_ up to end_.
   size_t end_ = 0;
   size_t longest_ = SIZE_MAX;
   size_t to_skip_ = 0;
   bool greeted_ = false;
-  bool has_checksums_ = false;
 };
 
 }  // namespace seamgrid
