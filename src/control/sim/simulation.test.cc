@@ -34,18 +34,21 @@ TEST_F(CatalogSimulation, KeepsEveryPromise) {
   }
 }
 
-TEST_F(CatalogSimulation, FindsEachPlantedBug) {
-  for (const Bug bug :
-       {Bug::kResumesFromOldDisks, Bug::kIgnoresNewNodesInTheFile, Bug::kFollowsAForkThatHasCaughtUp,
-        Bug::kNeverChecksItsStore, Bug::kIgnoresEtcdVersions, Bug::kCommitsWithoutConditions}) {
-    uint64_t seed = 0;
-    std::string violation;
-    while (violation.empty() && seed < 2000) violation = simulate(seed++, bug).violation;
-    EXPECT_EQ(simulate(seed - 1).violation, "");
-    EXPECT_NE(violation, "") << "bug " << static_cast<int>(bug);
-    fmt::print("bug {}, seed {}: {}\n", static_cast<int>(bug), seed - 1, violation);
-  }
+class PlantedBug : public CatalogSimulation, public testing::WithParamInterface<Bug> {};
+
+TEST_P(PlantedBug, IsFound) {
+  uint64_t seed = 0;
+  std::string violation;
+  while (violation.empty() && seed < 2000) violation = simulate(seed++, GetParam()).violation;
+  EXPECT_EQ(simulate(seed - 1).violation, "");
+  EXPECT_NE(violation, "");
+  fmt::print("seed {}: {}\n", seed - 1, violation);
 }
+
+INSTANTIATE_TEST_SUITE_P(CatalogSimulation, PlantedBug,
+                         testing::Values(Bug::kResumesFromOldDisks, Bug::kIgnoresNewNodesInTheFile,
+                                         Bug::kFollowsAForkThatHasCaughtUp, Bug::kNeverChecksItsStore,
+                                         Bug::kIgnoresEtcdVersions, Bug::kCommitsWithoutConditions));
 
 }  // namespace
 }  // namespace seamgrid::sim
