@@ -8,3 +8,21 @@ a second dies, and both return. `bench/holds.py` judges each run, with the logs 
 1. With no fault, 26 of 400 streams missed 50 ms on separate machines, and none does on one quiet host. Is that the hosts'
    stalls, or ours? If it is the hosts', does a stall of one machine hurt only the streams that it generates?
 2. Do three such machines have the cores for the night at all, with their virtual network's cost?
+
+## Before the hand-over
+
+3dce46d, whose jobs are those of 843e18f. Five EPYC virtual machines with TLS, 3 ms apart at the least. One run each.
+
+| Run | Hosts' share of each machine | Lag p50 / p99, ms | Acknowledgement | Streams over 50 ms | Seconds without a majority |
+|---|---|---|---|---|---|
+| Calm, 100 s | 8, 4, 21, 2 and 7% | 15 / 70 | 9 / 39 | 86 | 0 |
+| 150 s: slowed at 14 s for 20 s, deaths at 49 and 74 s, returns at 110 s | 7, 7, 12, 2 and 11% | 17 / 138 | 11 / 93 | 400 | 5 |
+
+1. It is ours. The calm run never lacked a majority. For its first 19 s one machine's probe missed by 25 to 93 ms in almost every
+   second, and about 70 streams were late throughout, which is one generator's share. So a real slow machine is one
+   whose host takes a fifth of its time, in stalls of 30 to 50 ms, and it comes and goes within a minute.
+2. Three machines have the cores: the one that was looked at was 55% idle. Yet in many seconds 300 streams were late while no probe took over 40 ms.
+   A correction crosses this network four times, and a probe's ping twice. Lag was 1.5 to 1.8 times the acknowledgement's delay at
+   both quantiles. That points at the trips and the packets, and not at decoding.
+3. The first 3 s of a run are late for up to half of the streams, even on calm machines. That alone is 1% of 300 s.
+4. The return cost 392 streams 0.8 s of their rounds each.

@@ -100,6 +100,27 @@ def test_a_node_whose_units_cannot_start_says_so(frail: Cluster) -> None:
     wait_until(lambda: states(frail) == ["serving"] * 3)
 
 
+def test_status_shows_the_lag_of_a_stream_that_nobody_decodes(frail: Cluster) -> None:
+    def lag_ms() -> float:
+        return max(user["lag_ms"] for user in frail.status()["users"])
+
+    marks = [frail.directory / f"node{number}/stillborn" for number in range(3)]
+    for number, mark in enumerate(marks):
+        mark.touch()
+        for pid in frail.node(number)["unit_pids"]:
+            kill(pid)
+    client = sg.Cluster(frail.file)
+    store(client, "stream")
+    consumer = client.open_consumer("stream")
+    wait_until(lambda: lag_ms() > 1000)
+    for mark in marks:
+        mark.unlink()
+    while consumer.read(TIMEOUT):
+        pass
+    del consumer
+    wait_until(lambda: lag_ms() == 0)
+
+
 @pytest.fixture
 def stored(cluster: Cluster) -> list[tuple[int, bool, bytes]]:
     """The corrections of a stream that `cluster` holds unread. Name it before `frail`, which restarts it."""

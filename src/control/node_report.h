@@ -16,8 +16,8 @@ struct StreamReport {
   uint64_t confirmed = 0;     ///< The saved cursor's round.
   uint64_t unread_bytes = 0;
   uint64_t refusals = 0;  ///< Batches that this node refused since it started.
-  /// From a correction's last round being known as saved to the correction's sending, lately. 0 if this node
-  /// doesn't decode the stream.
+  /// From a correction's last round being known as saved to the correction's sending, lately, or for how long
+  /// the consumer is known to have awaited one, if that is longer.
   double lag_ms = 0;
   bool closed = false;
   double cores = 0;  ///< That this node has lately spent on decoding it.

@@ -136,6 +136,11 @@ void HeldStreams::on_reading(HeldStream& stream, const wire::Reading::Stream& re
   stream.delivered = reading.next;
   stream.awaited_until = reading.waiting ? now + kConsumerSilence : now;
   if (reading.waiting) stream.hidden.on_waiting();
+  if (reading.waiting && stream.model) {
+    stream.waiting_lag.on_waiting(stream.model->model.windowing(), reading.next, stream.view.committed, now);
+  } else {
+    stream.waiting_lag = {};
+  }
   account(stream, now);
 }
 
@@ -232,6 +237,7 @@ void HeldStreams::tick(Time now) {
   std::erase_if(visited_[ticks_++ % kTicksPerVisit], [&](StreamId id) {
     HeldStream& stream = *streams_.at(id);
     if (stream.watchers.empty()) stream.lag = {};
+    if (now >= stream.awaited_until) stream.waiting_lag = {};
     if (stream.watchers.empty() && now - stream.last_used > kIdleAfter) stream.model.reset();
     account(stream, now);
     set_cores(stream, stream.model ? cores_of(stream) : 0);
@@ -301,7 +307,7 @@ void HeldStreams::add_to(NodeReport& report) const {
                               .confirmed = confirmed,
                               .unread_bytes = view.held_bytes,
                               .refusals = stream->refusals,
-                              .lag_ms = 1e3 * to_seconds(stream->lag),
+                              .lag_ms = 1e3 * to_seconds(std::max(stream->lag, stream->waiting_lag.least())),
                               .closed = view.closed,
                               .cores = cores_of(*stream)});
   }

@@ -11,6 +11,7 @@
 #include "node/admission.h"
 #include "node/hidden_waiting.h"
 #include "node/ready_models.h"
+#include "node/waiting_lag.h"
 #include "pool/schedule/recent_work.h"
 #include "protocol/messages.h"
 
@@ -50,7 +51,8 @@ struct HeldStream {
   uint64_t refusals = 0;
   pool::CoresTaken ended_decoders;  ///< A stream may move between nodes every second.
   Duration lag{};                   ///< Of the latest correction that this node timed.
-  uint32_t millicores = 0;          ///< Its part of its user's, as of its last visit.
+  WaitingLag waiting_lag;
+  uint32_t millicores = 0;  ///< Its part of its user's, as of its last visit.
   /// Of a job's stream. Invariant: unless it is `kGiven`, its id waits for `take_job_changes`.
   enum class News : uint8_t { kNew, kChanged, kGiven } news = News::kNew;
 };
