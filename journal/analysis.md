@@ -33,4 +33,4 @@ underrate Λ. A Poisson regression keeps them. Its coverage was 98%, 97% and 96%
 because a misfit widens the interval and a lucky fit never narrows it.
 
 **A wrong guess:** that Λ above 1 is enough for a projection. Shots that grow with d give Λ = (d₂/d₁)^(2/(d₂−d₁)) at the threshold
-itself, 1.27 for d = 5 and 13. A projection now needs more than that.
+itself, 1.27 for d = 5 and 13. A projection now needs more than that, and [has laws of its own](projections.md).

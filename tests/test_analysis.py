@@ -5,15 +5,18 @@ import shutil
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
 import sinter
+from matplotlib.figure import Figure
+from scipy.stats import binom
 
 from harness import seamgrid
 from seamgrid._fits import fit_threshold
 from seamgrid._points import Point
-from seamgrid.analysis import Analysis
+from seamgrid.analysis import Analysis, _draw_slopes
 from seamgrid.circuits import modular_memory
 from sweeping import SMALL, Sweep
 
@@ -83,7 +86,8 @@ def test_the_intervals_of_lambda_and_its_projections_cover_the_truth(shots: int)
         true_distance = 2 * np.log(0.0015 / 1e-12) / np.log(factor) - 1
         truths = ((fit, factor), (rate, true_rate), (needed, true_distance))
         covered += [figure["low"] < truth < figure["high"] for figure, truth in truths]
-    assert all(276 <= count <= 298 for count in covered), covered
+    assert 276 <= covered[0] <= 298
+    assert min(covered[1:]) >= 285, "projections also cover other laws, so they may cover this one always"
 
 
 @pytest.mark.parametrize(("modules", "basis"), [((2, 1), "Z"), ((2, 1), "X"), ((1, 2), "Z"), ((2, 2), "Z")])
@@ -118,6 +122,93 @@ def test_nothing_is_projected_where_only_longer_shots_make_the_rate_per_round_fa
     ]
     assert fit["low"] > 1
     assert fit["projected_rates"] == fit["needed_distances"] == []
+    assert (fit["below_threshold"], fit["why_no_projection"]) == (False, "not surely below threshold")
+
+
+def majority_vote(d: int) -> float:
+    return float(binom.sf(d // 2, d, 0.15))
+
+
+def along_a_seam(d: int) -> float:
+    """Per round. It matches sweeps of a 10% seam from d = 5 to 35."""
+    return float(0.075 * d**-0.85 * np.exp(-0.12 * d))
+
+
+def counted(rate: Callable[[int], float], distances: Sequence[int], seed: int, **more: object) -> list[Point]:
+    """Shots of one round, each point with about 2,000 errors."""
+    random = np.random.default_rng(seed)
+    shots = {d: round(2000 / rate(d)) for d in distances}
+    return [
+        Point("x", {"d": d, "rounds": 1, **more}, n, int(random.binomial(n, rate(d))))
+        for d, n in shots.items()
+    ]
+
+
+@pytest.mark.parametrize("rate", [majority_vote, along_a_seam, lambda d: 0.01 * d**0.5 * 3 ** (-d / 2)])
+@pytest.mark.parametrize("distances", [(9, 15), (7, 11, 15), (3, 5, 7, 9, 21)])
+def test_projections_cover_laws_that_bend(rate: Callable[[int], float], distances: Sequence[int]) -> None:
+    needed = next(d for d in range(1, 999, 2) if rate(d) < 1e-12)
+    covered = 0
+    for seed in range(40):
+        (fit,) = Analysis(counted(rate, distances, seed)).summary()["suppression"]
+        covered += any(
+            each["low"] < needed and needed - 2 < each["high"] < 3 * needed
+            for each in fit["needed_distances"][-1:]
+        ) and all(each["low"] < rate(each["code_distance"]) < each["high"] for each in fit["projected_rates"])
+    assert covered >= 38
+
+
+def test_a_projection_from_real_sweeps_covers_a_larger_distance(tmp_path: Path) -> None:
+    def analyzed(name: str, **keys: object) -> Any:
+        sweep = Sweep(
+            tmp_path / name, {"p_bulk": 0.001, "p_seam": 0.08, "rounds_per_shot": "3d", **keys}, seed=1
+        )
+        sweep.run(None)
+        return json.loads(seamgrid("analyze", sweep.out, "--json").stdout)
+
+    (fit,) = analyzed("small", distance=[3, 7], max_errors=3000)["suppression"]
+    projected = fit["projected_rates"][-1]
+    (point,) = analyzed("large", distance=projected["code_distance"], max_errors=40)["points"]
+    assert projected["low"] < point["per_round"]["value"] < projected["high"]
+
+
+@pytest.mark.parametrize(
+    ("rate", "distances", "reason"),
+    [
+        (lambda d: 1e-5 + 0.1 * 4 ** (-d / 2), (7, 13, 19), "no one law"),
+        (lambda d: 0.05 * d**-1.3, (5, 9, 13), "too near threshold"),
+        (along_a_seam, (8, 9), "too few distances"),
+    ],
+)
+def test_it_says_why_nothing_is_projected(
+    rate: Callable[[int], float], distances: Sequence[int], reason: str
+) -> None:
+    (fit,) = Analysis(counted(rate, distances, 1)).summary()["suppression"]
+    assert (fit["projected_rates"], fit["needed_distances"], fit["why_no_projection"]) == ([], [], reason)
+
+
+def test_odd_and_even_modules_are_projected_apart() -> None:
+    def rate(d: int) -> float:
+        return along_a_seam(2 * d) * (1 if d % 2 else 3)
+
+    (fit,) = Analysis(counted(rate, range(4, 10), 1, modules="2x2")).summary()["suppression"]
+    assert [each["code_distance"] for each in fit["projected_rates"]] == [30, 38, 54]
+    assert all(
+        each["low"] < rate(each["code_distance"] // 2) < each["high"] for each in fit["projected_rates"]
+    )
+
+
+def test_a_plot_ends_near_its_points_however_far_its_lines_fall() -> None:
+    points = [Point("x", {"d": d}, 10**6, errors) for d, errors in ((3, 10000), (5, 100), (51, 0))]
+    axes = Figure().subplots()
+    _draw_slopes(axes, Analysis(points).against_distance[0])
+    assert 1e-7 < axes.get_ylim()[0] < 4e-6
+
+
+def test_metadata_that_is_infinite_is_no_axis(tmp_path: Path) -> None:
+    points = [Point("x", {"d": 3, "p": 0.1}, 1000, 10), Point("y", {"d": 3, "bias": float("inf")}, 7, 0)]
+    Analysis(points).save(tmp_path)
+    assert (tmp_path / "against_noise.png").exists()
 
 
 def test_curves_that_cross_at_no_one_place_are_a_poor_fit() -> None:

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,7 +12,7 @@ from seamgrid._points import Point, grouped
 
 Floats = NDArray[np.float64]
 
-_Z = 1.959964
+Z_95 = 1.959964
 # With fewer errors, the logarithm of a rate is far from normal.
 _LEAST_ERRORS = 10
 # A polynomial holds only near the crossing, so each curve gives it this many points on either side.
@@ -75,7 +75,7 @@ class _Curve:
 
 def _curve(points: Sequence[Point], key: str) -> _Curve:
     rows = sorted(
-        (math.log(point.metadata[key]), math.log(flips.value), math.log(flips.high / flips.low) / (2 * _Z))
+        (math.log(point.metadata[key]), math.log(flips.value), math.log(flips.high / flips.low) / (2 * Z_95))
         for point in points
         if point.errors >= _LEAST_ERRORS and point.metadata[key] > 0 and (flips := point.flips_per_shot())
     )
@@ -131,7 +131,7 @@ def _fit_crossing(curves: Iterable[_Curve], rough: float, points_a_side: int) ->
         best = min(range(len(grid)), key=lambda i: misfits[i].chi_squared)
         excess = np.array([misfit.chi_squared - misfits[best].chi_squared for misfit in misfits])
         excess = np.sqrt(excess / misfits[best].widening)
-        (inside,) = np.nonzero(excess <= _Z)
+        (inside,) = np.nonzero(excess <= Z_95)
         if turn == 0 and (inside[0] == 0 or inside[-1] == len(grid) - 1):
             raise Unsupported(
                 "the crossing may lie outside the noises that were run: add shots, or a wider range"
@@ -139,7 +139,7 @@ def _fit_crossing(curves: Iterable[_Curve], rough: float, points_a_side: int) ->
         before, after = max(inside[0] - 1, 0), min(inside[-1] + 1, len(grid) - 1)
         low, high = grid[before], grid[after]
     ends = [
-        np.interp(_Z, excess[[a, b]], grid[[a, b]]) for a, b in ((inside[0], before), (inside[-1], after))
+        np.interp(Z_95, excess[[a, b]], grid[[a, b]]) for a, b in ((inside[0], before), (inside[-1], after))
     ]
     return Interval(math.exp(grid[best]), *map(math.exp, ends)), misfits[best]
 
@@ -165,70 +165,104 @@ def fit_threshold(points: Sequence[Point], key: str) -> Threshold:
 
 
 @dataclass(frozen=True)
-class Suppression:
-    """The rate falls by the factor Λ whenever the code's distance grows by 2."""
+class Count:
+    """A point as a Poisson count, whose mean is its rate times its exposure."""
 
-    unit: str  # "round", or "shot" if the rounds aren't known.
-    distances: list[float]
-    line: Floats  # The logarithm of the rate is line[0] + line[1] * distance.
+    distance: float  # The code's.
+    errors: float
+    exposure: float
+    module_distance: float
+
+
+def measured(counts: Iterable[Count]) -> list[float]:
+    """The distances with enough errors to fix a law, in order."""
+    return sorted({count.distance for count in counts if count.errors >= _LEAST_ERRORS / 2})
+
+
+@dataclass(frozen=True)
+class Law:
+    """The logarithm of the rate is line[0] + line[1] * distance + power * log(distance)."""
+
+    power: float
+    line: Floats
     covariance: Floats
     misfit: Misfit
-    # The factor by which shots grew for each 2 of distance. Above the threshold, that alone gives such a Λ.
-    lengthening: float
 
-    @property
-    def is_below_threshold(self) -> bool:
-        """Whether a larger distance surely helps, so that a projection means something."""
-        return self.factor.low > self.lengthening
-
-    def _exp_of(self, weights: Sequence[float]) -> Interval:
-        vector = np.array(weights)
-        middle, radius = vector @ self.line, _Z * math.sqrt(vector @ self.covariance @ vector)
-        return Interval(*(math.exp(min(middle + side * radius, 700)) for side in (0, -1, 1)))
+    def widened(self, misfit: Misfit) -> "Law":
+        return replace(self, covariance=self.covariance * misfit.widening)
 
     @property
     def factor(self) -> Interval:
-        return self._exp_of([0, -2])
+        """By which the line falls when the distance grows by 2."""
+        radius = Z_95 * math.sqrt(self.covariance[1, 1])
+        return Interval(*(math.exp(min(2 * (side * radius - self.line[1]), 700)) for side in (0, -1, 1)))
 
-    def rate_at(self, distance: float) -> Interval:
-        return self._exp_of([1, distance])
-
-    def distance_for(self, rate: float) -> Interval:
-        """The code's distance for this rate, with Fieller's interval. It needs `is_below_threshold`."""
-        line = self.line - [math.log(rate), 0]
-        form = np.outer(line, line) - _Z**2 * self.covariance
-        low, high = sorted(np.roots([form[1, 1], 2 * form[0, 1], form[0, 0]]).real)
-        return Interval(float(-line[0] / line[1]), float(low), float(high))
+    def log_rates(self, distances: Floats, deviations: float = 0) -> Floats:
+        """So many standard deviations above the fit."""
+        design = np.vander(distances, 2, increasing=True)
+        spread = np.sqrt(np.sum(design @ self.covariance * design, axis=1))
+        log_rates: Floats = design @ self.line + self.power * np.log(distances) + deviations * spread
+        return log_rates
 
 
-def fit_suppression(points: Sequence[Point]) -> Suppression:
+def fit_law(points: Sequence[Count], power: float) -> Law:
     """A Poisson regression, so that points with few errors or none count for what they say."""
-    unit = "round" if all(point.rounds for point in points) else "shot"
-    rows = []
-    for point in points:
-        if not (rate := point.estimate(unit)) or point.rate.flag == "saturated":
-            continue
-        count = float(point.errors)
-        if count >= 3 * _LEAST_ERRORS:  # The count that would be as precise, were no two flips to cancel.
-            count = (2 * _Z / math.log(rate.high / rate.low)) ** 2
-        exposure = count / rate.value if count else point.shots * ((unit == "round" and point.rounds) or 1)
-        rows.append((point.code_distance, count, exposure))
-    if len({distance for distance, count, _ in rows if count >= _LEAST_ERRORS / 2}) < 2:
-        raise Unsupported(f"it takes two unsaturated distances, each with {_LEAST_ERRORS // 2} errors")
-    distances, counts, exposures = np.array(rows).T
+    distances, counts, exposures = np.array([(p.distance, p.errors, p.exposure) for p in points], float).T
+    exposures = exposures * distances**power
     design = np.vander(distances, 2, increasing=True)
     # Iteratively reweighted least squares, from the counts themselves.
     means = counts + 0.1
     for _ in range(50):
         information = design.T @ (design * means[:, None])
         line = np.linalg.solve(information, design.T @ (means * np.log(means / exposures) + counts - means))
-        means = np.maximum(exposures * np.exp(design @ line), 1e-100)
+        means, before = np.maximum(exposures * np.exp(design @ line), 1e-100), means
+        if np.allclose(means, before, rtol=1e-12, atol=0):
+            break
     deviance = 2 * np.sum(counts * np.log(np.maximum(counts, 1e-100) / means) - counts + means)
     # A point without errors adds twice its mean to the deviance, so one that expects none can't stray.
     misfit = Misfit(max(float(deviance), 0), int(np.sum((counts > 0) | (means >= 0.5))) - 2)
-    covariance = np.linalg.inv(information) * misfit.widening
+    return Law(power, line, np.linalg.inv(information), misfit)
+
+
+@dataclass(frozen=True)
+class Suppression:
+    """Among the distances that were run, the rate falls by the factor Λ whenever the code's grows by 2."""
+
+    unit: str  # "round", or "shot" if the rounds aren't known.
+    counts: list[Count]
+    law: Law
+    # The factor by which shots grew for each 2 of distance. Above the threshold, that alone gives such a Λ.
+    lengthening: float
+
+    @property
+    def distances(self) -> list[float]:
+        return sorted({count.distance for count in self.counts})
+
+    @property
+    def misfit(self) -> Misfit:
+        return self.law.misfit
+
+    @property
+    def is_below_threshold(self) -> bool:
+        """Whether a larger distance surely makes fewer shots fail."""
+        return self.law.factor.low > self.lengthening
+
+
+def fit_suppression(points: Sequence[Point]) -> Suppression:
+    unit = "round" if all(point.rounds for point in points) else "shot"
+    counts = []
+    for point in points:
+        if not (rate := point.estimate(unit)) or point.rate.flag == "saturated":
+            continue
+        errors = float(point.errors)
+        if errors >= 3 * _LEAST_ERRORS:  # The count that would be as precise, were no two flips to cancel.
+            errors = (2 * Z_95 / math.log(rate.high / rate.low)) ** 2
+        exposure = errors / rate.value if errors else point.shots * ((unit == "round" and point.rounds) or 1)
+        counts.append(Count(point.code_distance, errors, exposure, point.metadata["d"]))
+    if len(measured(counts)) < 2:
+        raise Unsupported(f"it takes two unsaturated distances, each with {_LEAST_ERRORS // 2} errors")
+    law = fit_law(counts, power=0)
     rounds = {point.code_distance: (unit == "round" and point.rounds) or 1 for point in points}
-    lengthening = (rounds[max(distances)] / rounds[min(distances)]) ** (2 / np.ptp(distances))
-    return Suppression(
-        unit, sorted({row[0] for row in rows}), line, covariance, misfit, max(float(lengthening), 1)
-    )
+    first, *_, last = sorted(count.distance for count in counts)
+    lengthening = (rounds[last] / rounds[first]) ** (2 / (last - first))
+    return Suppression(unit, counts, law.widened(law.misfit), max(float(lengthening), 1))

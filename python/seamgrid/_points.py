@@ -21,7 +21,8 @@ _ORIGIN_KEYS = ("user", "file", "noise_id", "observables")
 
 
 def is_number(value: object) -> TypeGuard[float]:
-    return isinstance(value, int | float) and not isinstance(value, bool)
+    """Of a size that can be fitted and plotted, so neither infinite nor NaN."""
+    return isinstance(value, int | float) and not isinstance(value, bool) and abs(value) < 1e300
 
 
 def _count(value: object) -> int | None:

@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import math
 import os
 import sys
 from collections.abc import Callable, Iterator, Sequence
@@ -11,6 +10,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
+import numpy as np
 from matplotlib import rc_context
 from matplotlib.axes import Axes
 from matplotlib.backends.backend_pdf import PdfPages
@@ -22,12 +22,13 @@ from seamgrid._discards import Cut, cuts_of, discard_panels, draw_discards, name
 from seamgrid._fits import Interval, Suppression, Threshold, Unsupported, fit_suppression, fit_threshold
 from seamgrid._merge import read_points
 from seamgrid._points import Point, is_numeric, sort_key, values_of
+from seamgrid._projection import project
 
 Fit = TypeVar("Fit", Threshold, Suppression)
 Drawn = TypeVar("Drawn")
 
 _TARGET_RATES = (1e-6, 1e-9, 1e-12)
-_FURTHER = (1.5, 2, 3)  # Times the largest distance that was run.
+_FURTHER = (1.5, 2, 3)  # Times the largest distance that was measured.
 _DISCARDED_SHARES = (0, 0.01, 0.1, 0.5)
 _LINES_AFTER_A_SWEEP = 20
 
@@ -106,7 +107,8 @@ class Analysis:
                 {
                     "of": fitted.name(label),
                     "per": fit.unit,
-                    **asdict(fit.factor),
+                    **asdict(fit.law.factor),
+                    "below_threshold": fit.is_below_threshold,
                     **_basis_of(fit),
                     **_projection(fit),
                 }
@@ -145,16 +147,20 @@ def _basis_of(fit: Threshold | Suppression) -> dict[str, Any]:
 
 
 def _projection(fit: Suppression) -> dict[str, Any]:
-    """Empty unless errors surely fall with the distance."""
-    further = (
-        [math.ceil(times * max(fit.distances)) | 1 for times in _FURTHER] if fit.is_below_threshold else []
-    )
-    return {
-        "projected_rates": [{"code_distance": d, **asdict(fit.rate_at(d))} for d in further],
-        "needed_distances": [
-            {"rate": rate, **asdict(fit.distance_for(rate))} for rate in _TARGET_RATES if further
-        ],
-    }
+    try:
+        projection = project(fit)
+        return {
+            "projected_rates": [
+                {"code_distance": d, **asdict(projection.rate_at(d))}
+                for d in map(projection.further, _FURTHER)
+            ],
+            "needed_distances": [
+                {"rate": rate, **asdict(projection.distance_for(rate))} for rate in _TARGET_RATES
+            ],
+            "why_no_projection": None,
+        }
+    except Unsupported as reason:
+        return {"projected_rates": [], "needed_distances": [], "why_no_projection": str(reason)}
 
 
 def _reading_order(point: Point) -> list[Any]:
@@ -191,14 +197,13 @@ def _draw_slopes(axes: Axes, fitted: FittedPanel[Suppression]) -> None:
     curves = fitted.panel.curves
     unit = "round" if all(point.rounds for curve in curves.values() for point in curve) else "shot"
     colors = plots.draw_panel(axes, fitted.panel, unit)
+    axes.set_ylim(axes.get_ylim())  # A line may fall far below a point without errors.
     for label, fit in fitted.fits.items():
         modules_across = curves[label][0].code_distance / curves[label][0].metadata["d"]
-        ends = [min(fit.distances), max(fit.distances) * (_FURTHER[0] if fit.is_below_threshold else 1)]
         if fit.unit == unit:
-            rates = [fit.rate_at(distance).value for distance in ends]
-            axes.plot(
-                [end / modules_across for end in ends], rates, color=colors[label], linewidth=0.5, alpha=0.6
-            )
+            ends = np.array([min(fit.distances), max(fit.distances)], float)
+            rates = np.exp(fit.law.log_rates(ends))
+            axes.plot(ends / modules_across, rates, color=colors[label], linewidth=0.5, alpha=0.6)
         if modules_across != 1:
             axes.set_xlabel(f"distance of a module; the code's is {modules_across:g} times that")
     axes.xaxis.set_major_locator(MaxNLocator(integer=True))
@@ -273,7 +278,7 @@ def _fits_text(summary: dict[str, Any], most: int | None = None) -> Iterator[str
     factors = [
         [
             f"{_with_interval(fit, '.3g')} per {fit['per']}",
-            _with_interval(next(iter(fit["needed_distances"][-1:]), None), ".0f"),
+            fit["why_no_projection"] or _with_interval(fit["needed_distances"][-1], ".0f"),
             mark(fit),
         ]
         for fit in summary["suppression"]
@@ -294,6 +299,8 @@ def _fits_text(summary: dict[str, Any], most: int | None = None) -> Iterator[str
             yield f"and {len(rows) - most} more, which `seamgrid analyze` prints"
     if any(fit["poor_fit"] for fit in summary["thresholds"] + summary["suppression"]):
         yield "A poor fit's interval is widened, but may still be off: the distances follow no one law."
+    if any(fit["value"] > 1 and not fit["below_threshold"] for fit in summary["suppression"]):
+        yield "A Λ over 1 doesn't prove a noise to be below the threshold: longer shots alone can give that."
     reasons = [f"No {each['fit']} for {each['of']}: {each['reason']}." for each in summary["unsupported"]]
     if most is not None and len(reasons) > most / 4:
         reasons = [f"The data doesn't support {len(reasons)} other fits. `seamgrid analyze` says why."]

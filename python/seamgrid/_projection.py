@@ -1,0 +1,102 @@
+"""Projects a rate to larger distances than were run. journal/projections.md has the evidence.
+
+Rates follow A d^power / Λ^(d/2) better than any straight line, but a sweep can't measure the power that will
+hold far beyond its distances. So an interval covers the fits with every plausible one.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from seamgrid._fits import Z_95, Count, Floats, Interval, Law, Suppression, Unsupported, fit_law, measured
+
+# The least, the usual and the most. A shot of unknown length may have d rounds, or a fixed number.
+_POWERS = {"round": (-1.5, -0.5, 1.0), "shot": (-1.5, 0.5, 2.0)}
+_POWER_STEP = 0.25
+# Smaller distances say less about large ones, however well they are measured.
+_LARGEST_DISTANCES = 3
+# Above this, rates per shot bend towards their plateau.
+_MOST_PER_SHOT = 0.1
+_SEARCHED_DISTANCES = np.geomspace(1, 1e5, 2000)
+
+
+@dataclass(frozen=True)
+class Projection:
+    largest: float  # Of the distances that were measured.
+    step: float  # From one distance to the next that follows the same law.
+    usual: Law
+    laws: list[Law]
+
+    def _log_rates(self, distances: Floats) -> tuple[Floats, Floats, Floats]:
+        """The value, and the low and high ends."""
+        return (
+            self.usual.log_rates(distances),
+            np.min([law.log_rates(distances, -Z_95) for law in self.laws], axis=0),
+            np.max([law.log_rates(distances, Z_95) for law in self.laws], axis=0),
+        )
+
+    def further(self, times: float) -> int:
+        """The first distance of this law that is so many times the largest."""
+        return round(self.largest + self.step * math.ceil((times - 1) * self.largest / self.step))
+
+    def rate_at(self, distance: float) -> Interval:
+        return Interval(*(math.exp(min(end[0], 0)) for end in self._log_rates(np.array([distance], float))))
+
+    def distance_for(self, rate: float) -> Interval:
+        """The code's distance from which on the rate is this or less."""
+        return Interval(
+            *(_last_crossing(end, math.log(rate)) for end in self._log_rates(_SEARCHED_DISTANCES))
+        )
+
+
+def _last_crossing(log_rates: Floats, wanted: float) -> float:
+    (above,) = np.nonzero(log_rates > wanted)
+    if len(above) == 0:
+        return 1
+    if above[-1] == len(log_rates) - 1:
+        raise Unsupported("too near threshold")
+    ends = [above[-1] + 1, above[-1]]
+    return float(np.interp(wanted, log_rates[ends], _SEARCHED_DISTANCES[ends]))
+
+
+def _largest_alike(counts: Sequence[Count]) -> list[Count]:
+    """Those of the largest measured distances, and of any larger ones with fewer errors.
+
+    Odd and even modules follow different laws, even where the code's distance is even for both.
+    """
+    by_parity = (
+        [count for count in counts if round(count.module_distance) % 2 == parity] for parity in (0, 1)
+    )
+    usable = [alike for alike in by_parity if len(measured(alike)) >= 2]
+    if not usable:
+        raise Unsupported("too few distances")
+    alike = max(usable, key=lambda alike: measured(alike)[-1])
+    return [count for count in alike if count.distance >= measured(alike)[-_LARGEST_DISTANCES:][0]]
+
+
+def project(fit: Suppression) -> Projection:
+    """Raises `Unsupported`, in a few words, unless rates surely fall under every plausible law."""
+    if not fit.is_below_threshold:
+        is_misfit = fit.misfit.is_poor and fit.law.factor.value > fit.lengthening
+        raise Unsupported("no one law" if is_misfit else "not surely below threshold")
+    counts = _largest_alike(
+        [
+            count
+            for count in fit.counts
+            if fit.unit == "round" or count.errors <= _MOST_PER_SHOT * count.exposure
+        ]
+    )
+    least, usual, most = _POWERS[fit.unit]
+    laws = {
+        power: fit_law(counts, power) for power in np.arange(least, most + _POWER_STEP, _POWER_STEP).tolist()
+    }
+    misfit = min((law.misfit for law in laws.values()), key=lambda misfit: misfit.chi_squared)
+    if misfit.is_poor:
+        raise Unsupported("no one law")
+    widened = [law.widened(misfit) for law in laws.values()]
+    if any(law.factor.low <= 1 for law in widened):
+        raise Unsupported("too near threshold")
+    step = 2 * counts[0].distance / counts[0].module_distance
+    return Projection(measured(counts)[-1], step, laws[usual], widened)
