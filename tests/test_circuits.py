@@ -3,13 +3,17 @@
 import random
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 import stim
 
+from harness import seamgrid
 from noisy_circuits import CaseTable
+from seamgrid import Decoder
 from seamgrid._exact_noise import exact_noise
 from seamgrid.circuits import error_model, modular_memory
+from sweeping import Sweep
 
 
 def edge_chances(circuit: stim.Circuit) -> list[float]:
@@ -124,3 +128,31 @@ def test_waiting_depolarizes_every_data_qubit_before_each_round() -> None:
         "surface_code:rotated_memory_z", distance=5, rounds=3, before_round_data_depolarization=0.02
     )
     assert edge_chances(ours) == pytest.approx(edge_chances(theirs))
+
+
+def test_a_code_that_isnt_graph_like_is_told_so_and_sent_to_no_flag_that_fails(tmp_path: Path) -> None:
+    circuit = stim.Circuit.generated(
+        "color_code:memory_xyz", distance=5, rounds=3, after_clifford_depolarization=0.001
+    )
+    circuit.to_file(tmp_path / "colour.stim")
+    workload = Sweep(tmp_path, {"circuit": "colour.stim", "max_shots": 1}).workload
+    with pytest.raises(ValueError, match="isn't graph-like") as refusal:
+        Decoder.from_stim_circuit(circuit)
+    for message in (str(refusal.value), seamgrid("sweep", workload, "--check", check=False).stderr):
+        assert "decoder for hypergraphs" in message
+        assert "ignore_decomposition_failures" not in message
+    ignored = circuit.detector_error_model(decompose_errors=True, ignore_decomposition_failures=True)
+    with pytest.raises(ValueError, match="without --ignore_decomposition_failures.*isn't graph-like"):
+        Decoder(ignored)
+    with pytest.raises(ValueError, match="^The circuit contains non-deterministic detectors"):
+        error_model(stim.Circuit("H 0\nM 0\nDETECTOR rec[-1]"))
+
+
+def test_detectors_that_compare_with_the_last_measurement_are_graph_like_as_advised() -> None:
+    def memory(detector: str) -> stim.Circuit:
+        checks = "X_ERROR(0.01) 0 1 2\nMZZ(0.01) 0 1 1 2\n"
+        return stim.Circuit("MPAD 0 0\n" + (checks + detector.format(-1, -3) + detector.format(-2, -4)) * 4)
+
+    with pytest.raises(ValueError, match="compare a check with its last measurement"):
+        error_model(stim.Circuit(str(memory("DETECTOR rec[{}]\n")).replace("MZZ(0.01)", "MZZ")))
+    assert Decoder.from_stim_circuit(memory("DETECTOR rec[{}] rec[{}]\n")).num_detectors == 8

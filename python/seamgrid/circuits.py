@@ -234,7 +234,22 @@ def error_model(circuit: stim.Circuit) -> stim.DetectorErrorModel:
 
     It is for decoding. Stim's splitting can change what an error flips, so draw shots from the circuit.
     """
-    return circuit.detector_error_model(decompose_errors=True, approximate_disjoint_errors=True)
+    try:
+        return circuit.detector_error_model(decompose_errors=True, approximate_disjoint_errors=True)
+    except ValueError as error:
+        # The rest of Stim's message advises a flag whose model no matching decoder can use.
+        cause = str(error).partition("\n\n")[0]
+    _whole_errors(circuit)  # If splitting wasn't the trouble, this raises Stim's own message.
+    raise ValueError(
+        "the circuit isn't graph-like: Stim can't split its errors into pieces of at most two detectors. "
+        "Colour codes, bivariate bicycle codes and transversal CNOTs need a decoder for hypergraphs. If this "
+        "should be a matching code, let each detector compare a check with its last measurement, or leave "
+        f"out the detectors that the observable doesn't need. Stim says: {cause}"
+    )
+
+
+def _whole_errors(circuit: stim.Circuit) -> stim.DetectorErrorModel:
+    return circuit.without_tags().detector_error_model(approximate_disjoint_errors=True)
 
 
 def _device(circuit: stim.Circuit) -> str:
@@ -244,9 +259,7 @@ def _device(circuit: stim.Circuit) -> str:
     )
     text = f"# {stim.__version__} {hashlib.sha256(sources).hexdigest()}\n{error_model(circuit)}"
     # Decomposing can change what an error flips, so the sweep compares the model with these.
-    text += (
-        f"\n# Whole errors\n{circuit.without_tags().detector_error_model(approximate_disjoint_errors=True)}"
-    )
+    text += f"\n# Whole errors\n{_whole_errors(circuit)}"
     noise = _exact_noise.exact_noise(circuit)
     return text if noise is None else f"{text}\n# Exact noise\n{noise}"
 

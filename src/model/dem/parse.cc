@@ -220,8 +220,12 @@ class Parser {
     std::vector<Piece>& pieces = dem_.mechanisms.pieces;
     cancel_pairs(detectors_);
     if (detectors_.size() > 2) {
-      throw Error("error flips {} detectors and is not decomposed; make the model with --decompose_errors",
-                  detectors_.size());
+      throw Error(
+          "error flips {} detectors and is not decomposed. Make the model with --decompose_errors, and "
+          "without "
+          "--ignore_decomposition_failures. If Stim then fails, the code isn't graph-like, and needs a "
+          "decoder for hypergraphs",
+          detectors_.size());
     }
     const uint32_t observables = sets.number(observables_);
     error.observables = sets.sum(error.observables, observables);
