@@ -33,3 +33,5 @@ the slow last resort. [Graphs with neither observables nor sides](bug-a_torus_wi
 
 **What lost:** Leaving out all edges past the cap made slightly fewer errors, but would leave out the bulk beside a noisy seam. Capping up to 8 threshold weights made shortcuts. The whole range for every graph cost circuit-level
 graphs up to 1.7 times the errors, since pairing and waiting suit a weight of 32.
+
+**Replaced** by [the true ratios](true-ratios.md).

@@ -5,6 +5,6 @@
 **How it shows, and why:** One heavy edge joins a good patch of distance 9 to one with chances of 30 to 45%. The good one makes 871 errors, where 0.2.0 makes 283 and PyMatching 245.
 By reading, the first logical operator to percolate sets the scale of the whole component.
 
-**Open.** No fix was built. The earlier fix stays, since without it far more graphs are worse than in 0.2.0, and by up to 20 times.
+**Fix:** The fits are gone, and such a graph is [decoded by its true ratios](true-ratios.md).
 
-**Test:** `tests/bugs/open/a_noisy_neighbour_flattens_no_good_code.py`, expected to fail.
+**Test:** `tests/test_python_graphs.py`: the test of this name, seen failing without the fix.

@@ -7,6 +7,8 @@ Most such graphs did as badly in 0.2.0, but a few did up to 5 times better there
 
 **Cause:** No logical operator is known, so the scale comes from the level at which most nodes are joined. The operator along the seam is lost at that level, and nothing says which of the two the user will read.
 
-**Not fixed.** Waiting until 80% or 90% of the nodes are joined suits these graphs, but cost others, with a quiet half, up to 12 times the errors of 0.2.0.
+**What lost:** Waiting until 80% or 90% of the nodes are joined suits these graphs, but cost others, with a quiet half, up to 12 times the errors of 0.2.0.
 
-**Script:** `tests/bugs/open/a_torus_without_observables_keeps_its_ratios.py`.
+**Fix:** The fits are gone, and such a graph is [decoded by its true ratios](true-ratios.md).
+
+**Test:** `tests/test_python_graphs.py`: `test_a_heavy_seam_on_a_torus_keeps_its_ratios`, seen failing without the fix.

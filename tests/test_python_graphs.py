@@ -1,5 +1,6 @@
 """Graphs that are built or edited in Python keep their weights and their observables."""
 
+import functools
 import math
 import pickle
 import random
@@ -10,6 +11,7 @@ import pytest
 import stim
 
 import seamgrid as sg
+from seamgrid.circuits import modular_memory
 
 
 def ladder(along: float, across: float, *, length: int = 24) -> sg.Decoder:
@@ -238,7 +240,8 @@ def test_a_heavy_seam_keeps_its_ratios(bulk, names_faults):
     assert ours <= 1.4 * theirs + 20
 
 
-def test_a_heavy_seam_on_a_torus_keeps_its_ratios_for_the_observable_that_crosses_it():
+@pytest.mark.parametrize("names_faults", [True, False])
+def test_a_heavy_seam_on_a_torus_keeps_its_ratios(names_faults):
     ring = np.eye(9) + np.roll(np.eye(9), 1, axis=0)
     checks = np.hstack([np.kron(ring, np.eye(9)), np.kron(np.eye(9), ring)]).astype(np.uint8)
     row = np.r_[np.arange(81) // 9, np.arange(81) // 9 - 0.5]
@@ -246,8 +249,26 @@ def test_a_heavy_seam_on_a_torus_keeps_its_ratios_for_the_observable_that_crosse
     def draw_weights(draw):
         return np.where(abs(row - 4.5) < 1, 2 * 7.5 ** draw.random(row.size), 0.007)
 
-    ours, theirs = errors_in_draws(checks, (row == 0).astype(np.uint8)[None], draw_weights)
+    ours, theirs = errors_in_draws(
+        checks, (row == 0).astype(np.uint8)[None], draw_weights, names_faults=names_faults
+    )
     assert ours <= 1.4 * theirs + 20
+
+
+def test_a_noisy_neighbour_flattens_no_good_code():
+    """One heavy edge joins a patch of distance 9 to one of distance 3."""
+    checks = np.zeros((78, 159), np.uint8)
+    checks[:72, :145], checks[72:, 145:158], checks[71:73, 158] = planar_code(9)[0], planar_code(3)[0], 1
+    faults = np.array([np.arange(159) < 9, abs(np.arange(159) - 146) <= 1], np.uint8)
+    draw = np.random.default_rng(2)
+    weights = np.r_[draw.choice([2, 3, 7], 145), np.full(13, 0.4), 15]
+    flips = (draw.random((100_000, 159), np.float32) < 1 / (1 + np.exp(weights))).astype(np.float32)
+    events, truth = (flips @ checks.T % 2).astype(np.uint8), flips @ faults[0] % 2
+    ours, theirs = (
+        (each.Matching(checks, weights, faults_matrix=faults).decode_batch(events)[:, 0] != truth).sum()
+        for each in (sg, pymatching)
+    )
+    assert ours <= 1.8 * theirs
 
 
 def test_edges_that_happen_beside_a_noisy_seam_need_no_last_resort():
@@ -372,3 +393,54 @@ def test_an_edit_keeps_the_rounds_of_a_circuit():
     decoder.ensure_num_fault_ids(2)
     assert (decoder.model.rounds, decoder.model.buffer) == (before.rounds, before.buffer)
     assert np.array_equal(decoder.decode_batch(shots)[:, :1], predictions)
+
+
+SEAM = modular_memory(distance=5, rounds=20, p_bulk=0.003, p_seam=0.05)
+
+
+def replace_edges(decoder, edges, factor):
+    for u, v, data in edges:
+        add = decoder.add_boundary_edge if v is None else functools.partial(decoder.add_edge, node2=v)
+        add(u, fault_ids=data["fault_ids"], weight=factor * data["weight"], merge_strategy="replace")
+
+
+@pytest.mark.parametrize(
+    "edit",
+    [
+        lambda decoder: replace_edges(decoder, decoder.edges()[100:101], 1),
+        lambda decoder: replace_edges(decoder, decoder.edges()[100:101], math.inf),
+        lambda decoder: replace_edges(decoder, decoder.edges(), 1.03),
+        lambda decoder: replace_edges(decoder, decoder.edges(), 0.97),
+        lambda decoder: decoder.set_boundary_nodes([decoder.num_nodes]),
+    ],
+    ids=["one edge", "one forbidden", "all heavier", "all lighter", "a new boundary node"],
+)
+def test_correlations_that_are_asked_for_are_not_dropped(edit):
+    events, flips = SEAM.compile_detector_sampler(seed=2).sample(20_000, separate_observables=True)
+    decoder = sg.Decoder(SEAM, enable_correlations=True)
+
+    def errors(correlated):
+        return (decoder.decode_batch(events, enable_correlations=correlated) != flips).sum()
+
+    before = errors(True)
+    edit(decoder)
+    assert errors(True) < 1.1 * before < errors(False)
+
+
+def test_correlations_outlive_a_detector_that_becomes_the_boundary():
+    events, flips = SEAM.compile_detector_sampler(seed=2).sample(20_000, separate_observables=True)
+    decoder = sg.Decoder(SEAM)
+    decoder.set_boundary_nodes([0])
+    correlated, plain = (
+        (decoder.decode_batch(events, enable_correlations=on) != flips).sum() for on in (True, False)
+    )
+    assert correlated < 0.75 * plain
+
+
+def test_an_edited_edge_of_a_joint_error_has_the_weight_that_it_was_given():
+    text = "error(0.1) D0 L0 ^ D2\nerror(0.02) D0 D1\nerror(0.3) D1\nerror(0.01) D2 D3\nerror(0.01) D3"
+    for weight, flips in (0.5, 1), (4, 1), (5.5, 0), (math.inf, 0), (-1, 1):
+        decoder = sg.Decoder(text, rule="plain")
+        decoder.add_boundary_edge(0, 0, weight, merge_strategy="replace")
+        assert decoder.decode_to_edges_array([0, 0, 1, 0]).tolist()[-1] == [2, -1]
+        assert decoder.decode([1, 0, 0, 0]).tolist() == [flips]

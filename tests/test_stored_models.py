@@ -5,11 +5,13 @@ import pickle
 import numpy as np
 import pytest
 
+import ratios_rule
 import seamgrid as sg
 from harness import ROOT
 
 STORED = np.load(ROOT / "tests" / "stored" / "models-v3" / "models.npz")
 NAMES = [key.removesuffix(".model") for key in STORED if key.endswith(".model")]
+FAR_SPREAD = ["wide weights", "negative weights"]
 
 
 @pytest.mark.parametrize("rule", ["plain", "correlated", "accurate"])
@@ -20,10 +22,21 @@ def test_a_model_gives_its_releases_edges(name: str, rule: str) -> None:
     assert np.array_equal(np.concatenate(edges), STORED[f"{name}.{rule}"])
 
 
-@pytest.mark.parametrize("when", ["unused", "decoder"], ids=["before its first shot", "after it"])
-@pytest.mark.parametrize("name", NAMES)
+@pytest.mark.parametrize(
+    ("name", "when"),
+    [(name, "decoder") for name in NAMES] + [(name, "unused") for name in NAMES if name not in FAR_SPREAD],
+)
 def test_a_decoder_gives_its_releases_answers(name: str, when: str) -> None:
     decoder = pickle.loads(STORED[f"{name}.{when}"].tobytes())
     predictions, weights = decoder.decode_batch(STORED[f"{name}.shots"], return_weights=True)
     assert np.array_equal(predictions, STORED[f"{name}.predictions"])
     assert weights == pytest.approx(STORED[f"{name}.weights"])
+
+
+@pytest.mark.parametrize("name", FAR_SPREAD)
+def test_a_far_spread_graph_that_was_not_yet_compiled_is_decoded_by_its_ratios(name: str) -> None:
+    decoder = pickle.loads(STORED[f"{name}.unused"].tobytes())
+    weights = {(u, -1 if v is None else v): data["weight"] for u, v, data in decoder.edges()}
+    for shot in STORED[f"{name}.shots"]:
+        edges, _ = ratios_rule.decode(weights, set(np.flatnonzero(shot).tolist()))
+        assert set(map(tuple, decoder.decode_to_edges_array(shot).tolist())) == edges

@@ -3,6 +3,8 @@
 import functools
 import math
 import operator
+import statistics
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from typing import Any, Self
@@ -12,8 +14,9 @@ import stim
 from numpy.typing import ArrayLike, NDArray
 
 from seamgrid._arrays import unpack
-from seamgrid._core import Error
-from seamgrid._weights import to_log_odds
+from seamgrid._core import Error, compile_ratios
+from seamgrid._correlations import Ends, JointError, errors_for, rate
+from seamgrid.model import Model
 
 #: The second end of an edge to the boundary.
 BOUNDARY = -1
@@ -23,6 +26,10 @@ MAX_OBSERVABLES = 4096
 # A model is compiled from probabilities, and no weight is so heavy that its own would round to 0 or 1.
 _WEIGHT_RANGE = (-30, 600)
 _CLEARLY_LIKELY = 0.5 + 1e-9  # As in the compiler.
+# Stored models depend on these three.
+_MEDIAN_LOG_ODDS = math.log(99)  # That of a 1% error.
+_CLOSE = 12  # The kernel would blur a weight that is further below the median.
+_HEAVIEST_KEPT = 20.99  # The compiler may leave out an edge that weighs over 21.
 
 
 @dataclass(frozen=True)
@@ -38,6 +45,7 @@ class Origin:
 
     constant_faults: frozenset[int]  #: Flipped in every shot, by likely errors without detectors.
     coordinates: dict[int, list[float]]
+    joint_errors: tuple[JointError, ...] = ()
 
 
 def _weight(probability: float) -> float:
@@ -59,6 +67,14 @@ def _either_weight(a: float, b: float) -> float:
     if math.isinf(a) or math.isinf(b):
         return lighter
     return lighter + math.log1p(math.exp(-abs(a + b))) - math.log1p(math.exp(-abs(a - b)))
+
+
+def _scale_to_log_odds(weights: Iterable[float]) -> float | None:
+    """None if they lie too far apart for the kernel's range."""
+    sizes = [abs(weight) for weight in weights if 0 < abs(weight) < math.inf] or [1]
+    median = statistics.median(sizes)
+    scale = _MEDIAN_LOG_ODDS / median
+    return scale if median <= _CLOSE * min(sizes) and 0 < scale * max(sizes) <= _HEAVIEST_KEPT else None
 
 
 def _merge_independent(old: Edge, new: Edge) -> Edge:
@@ -98,6 +114,11 @@ def _pieces(error: stim.DemInstruction) -> tuple[dict[tuple[int, ...], frozenset
 def ends(node1: int, node2: int) -> tuple[int, int]:
     """An edge's key: its lower node first, but the boundary last."""
     return (node1, node2) if node2 == BOUNDARY or 0 <= node1 < node2 else (node2, node1)
+
+
+def _ends_of(nodes: Iterable[int]) -> Ends:
+    """One node makes an edge to the boundary."""
+    return ends(*[*nodes, BOUNDARY][:2])
 
 
 def indices(values: int | Iterable[int] | None, what: str) -> list[int]:
@@ -148,15 +169,22 @@ class Graph:
     def from_detector_error_model(cls, model: stim.DetectorErrorModel) -> Self:
         """With the edges that the compiler finds (docs/models.md, "Edges")."""
         chances: dict[tuple[int, ...], dict[frozenset[int], float]] = {}
+        joint_rates = defaultdict[tuple[tuple[int, ...], ...], float](float)
         for error in model.flattened():
             if error.type != "error" or (chance := error.args_copy()[0]) == 0:
                 continue
             pieces, unseen = _pieces(error)
+            if len(pieces) > 1:
+                joint_rates[tuple(pieces)] += rate(chance)
             for nodes, faults in (pieces or {(): unseen}).items():
                 parallel = chances.setdefault(nodes, {})
                 parallel[faults] = _either(parallel.get(faults, 0), chance)
         likely = [faults for faults, chance in chances.pop((), {}).items() if chance > _CLEARLY_LIKELY]
-        origin = Origin(functools.reduce(operator.xor, likely, frozenset()), model.get_detector_coordinates())
+        origin = Origin(
+            functools.reduce(operator.xor, likely, frozenset()),
+            model.get_detector_coordinates(),
+            tuple((tuple(map(_ends_of, pieces)), joint) for pieces, joint in joint_rates.items()),
+        )
         graph = cls(num_nodes=model.num_detectors, num_fault_ids=model.num_observables, origin=origin)
         for nodes, parallel in chances.items():
             faults = max(sorted(parallel, key=sorted), key=parallel.__getitem__)
@@ -214,8 +242,7 @@ class Graph:
         return graph
 
     def add(self, nodes: list[int], edge: Edge, merge_strategy: str) -> None:
-        """One node makes an edge to the boundary."""
-        key = ends(*[*nodes, BOUNDARY][:2])
+        key = _ends_of(nodes)
         if merge_strategy not in (*_MERGES, "disallow"):
             raise Error(
                 f"merge_strategy is {merge_strategy!r}; expected 'disallow' or one of {list(_MERGES)}"
@@ -250,10 +277,20 @@ class Graph:
         """With its boundary nodes made one. Of the edges that this makes parallel, the lightest stays."""
         merged = Graph()
         for key, edge in self.edges.items():
-            nodes = [node for node in key if node != BOUNDARY and node not in self.boundary]
-            if nodes and key[0] != key[1] and edge.weight != math.inf:
+            if (nodes := self._detectors(key)) and key[0] != key[1] and edge.weight != math.inf:
                 merged.add(nodes, edge, "smallest-weight")
-        return DecodableGraph(merged.edges, self.num_nodes, self.num_fault_ids, self.origin)
+        origin = self.origin and replace(self.origin, joint_errors=tuple(self._merged_errors(self.origin)))
+        return DecodableGraph(merged.edges, self.num_nodes, self.num_fault_ids, origin)
+
+    def _detectors(self, key: Ends) -> list[int]:
+        return [node for node in key if node != BOUNDARY and node not in self.boundary]
+
+    def _merged_errors(self, origin: Origin) -> Iterator[JointError]:
+        for pieces, joint in origin.joint_errors:
+            merged = [_ends_of(nodes) for piece in pieces if (nodes := self._detectors(piece))]
+            left = tuple(piece for piece in dict.fromkeys(merged) if merged.count(piece) % 2)
+            if len(left) > 1 and joint:
+                yield left, joint
 
 
 @dataclass(frozen=True)
@@ -270,8 +307,12 @@ class DecodableGraph:
         """Whether its model's observables are its fault ids. Otherwise the model has none."""
         return self.num_fault_ids <= MAX_OBSERVABLES
 
-    def error_model(self) -> str:
-        return "\n".join(self._error_model_lines())
+    def compile(self) -> Model:
+        scale = 1 if self.origin else _scale_to_log_odds(edge.weight for edge in self.edges.values())
+        if scale is not None:
+            return Model.from_detector_error_model("\n".join(self._error_model_lines(scale)))
+        edges = [(*key, edge.weight, self._observables(edge)) for key, edge in self.edges.items()]
+        return Model(compile_ratios(self.num_nodes, self.num_fault_ids * self.has_observables, edges))
 
     def weight_of(self, correction: NDArray[np.int64]) -> float:
         return math.fsum(self.edges[u, v].weight for u, v in correction.tolist())
@@ -281,21 +322,23 @@ class DecodableGraph:
         faults += self.origin.constant_faults if self.origin else ()
         return (np.bincount(np.array(faults, int), minlength=self.num_fault_ids) % 2).astype(np.uint8)
 
-    def _error_model_lines(self) -> Iterator[str]:
-        log_odds = {key: edge.weight for key, edge in self.edges.items()}
-        if not self.origin:
-            log_odds = to_log_odds(log_odds, {key: edge.fault_ids for key, edge in self.edges.items()})
+    def _observables(self, edge: Edge) -> list[int]:
+        return list(edge.fault_ids) if self.has_observables else []
+
+    def _error_model_lines(self, scale: float) -> Iterator[str]:
         for node, place in self.origin.coordinates.items() if self.origin else ():
             if place:
                 yield f"detector({', '.join(map(repr, place))}) D{node}"
         if self.origin and self.origin.constant_faults and self.has_observables:
             yield "error(1) " + " ".join(f"L{fault}" for fault in self.origin.constant_faults)
+        chances, targets = {}, {}
         for key, edge in self.edges.items():
-            chance = _probability(min(max(log_odds[key], _WEIGHT_RANGE[0]), _WEIGHT_RANGE[1]))
-            chance = 1 if edge.error_probability == 1 and edge.weight == -math.inf else chance
-            targets = [f"D{node}" for node in key if node != BOUNDARY]
-            targets += [f"L{fault}" for fault in edge.fault_ids if self.has_observables]
-            yield f"error({chance!r}) {' '.join(targets)}"
+            chance = _probability(min(max(scale * edge.weight, _WEIGHT_RANGE[0]), _WEIGHT_RANGE[1]))
+            chances[key] = 1 if edge.error_probability == 1 and edge.weight == -math.inf else chance
+            detectors = [f"D{node}" for node in key if node != BOUNDARY]
+            targets[key] = " ".join(detectors + [f"L{fault}" for fault in self._observables(edge)])
+        for chance, pieces in errors_for(chances, self.origin.joint_errors if self.origin else ()):
+            yield f"error({chance!r}) {' ^ '.join(targets[piece] for piece in pieces)}"
         if self.num_nodes:
             yield f"detector D{self.num_nodes - 1}"
         if self.num_fault_ids and self.has_observables:

@@ -27,7 +27,7 @@ class GraphMethods:
     @property
     def model(self) -> Model:
         if self._model is None:
-            self._model = Model.from_detector_error_model(self._decodable.error_model())
+            self._model = self._decodable.compile()
         return self._model
 
     @property
@@ -79,7 +79,7 @@ class GraphMethods:
         *,
         merge_strategy: str = "disallow",
     ) -> None:
-        """A decoder that was made from an error model forgets that model's correlations."""
+        """A decoder that was made from an error model keeps its correlations (docs/python.md)."""
         self._add([node1, node2], fault_ids, weight, error_probability, merge_strategy)
 
     def add_boundary_edge(

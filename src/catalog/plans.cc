@@ -316,7 +316,8 @@ void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext
   check_name("user's name", wanted.user);
   check_name("stream's name", wanted.name);
   check_name("model's id", wanted.model_id);
-  if (wanted.rule_version > 1 && !catalog.upgraded()) {
+  if ((wanted.rule_version > 1 && !catalog.upgraded()) ||
+      (wanted.rule_version > 2 && catalog.version < ClusterVersion::k3)) {
     throw Error(
         "the cluster takes new streams under version {} of the rules only once all its nodes are upgraded",
         wanted.rule_version);

@@ -331,7 +331,10 @@ TEST_F(Plans, KeepNewRulesOffUntilEveryNodeHasThem) {
   EXPECT_THAT([&] { create_under(2); }, ThrowsMessage<Error>(HasSubstr("all its nodes are upgraded")));
   set_version(ClusterVersion::k2);
   create_under(2);
-  EXPECT_THAT(catalog_->streams, SizeIs(2));
+  EXPECT_THAT([&] { create_under(3); }, ThrowsMessage<Error>(HasSubstr("all its nodes are upgraded")));
+  set_version(ClusterVersion::k3);
+  create_under(3);
+  EXPECT_THAT(catalog_->streams, SizeIs(3));
 }
 
 TEST_F(Plans, KeepEachStreamWithinACell) {

@@ -15,7 +15,7 @@ bool FlatShots::suit(const KernelModel& model, Round shot_length) {
   constexpr uint64_t kMostDetectors = 1 << 12;
   constexpr uint64_t kMostEdges = 16 * kMostDetectors;
   const Model& graph = model.model();
-  if (graph.version() == 1 || has_likely_edges(graph) || shot_length == kEndless ||
+  if (!graph.suits_kernel() || has_likely_edges(graph) || shot_length == kEndless ||
       shot_length > kMostDetectors || segment_at(graph.windowing(), shot_length, 0).end != shot_length)
     return false;
   uint64_t edges = 0;

@@ -34,6 +34,8 @@ GapDecoder::GapDecoder(std::shared_ptr<const GapGraph> graph)
       whole_(model_.observables(0).size()),
       predicted_(whole_.size()),
       scratch_(graph_) {
+  if (model_.version() == kRatiosVersion)
+    search_by_ratios_.emplace(model_, graph_.kernel_model.ratios_graph());
   steps_.kernel().observe([this](const HalfPass& pass, const kernel::State& state) { observe(pass, state); });
 }
 
@@ -51,19 +53,37 @@ bool GapDecoder::predict(RoundsView shots, std::span<uint64_t> observables, std:
   return segment_at(model_.windowing(), length, 0).end == length && decode_whole(shots, observables, gaps);
 }
 
-bool GapDecoder::decode_whole(RoundsView shots, std::span<uint64_t> observables, std::span<Gap> gaps) {
-  const Round length = graph_.shot_length;
-  const size_t count = shots.rounds() / length;
-  SG_CHECK(shots.rounds() % length == 0 && gaps.size() == count * model_.observable_count());
-  if (count == 0) return true;
-  const SegmentInput all{{0, shots.rounds(), {length, 0, shots.rounds()}}, shots};
+bool GapDecoder::correct(RoundsView shots) {
+  const SegmentInput all{{0, shots.rounds(), {graph_.shot_length, 0, shots.rounds()}}, shots};
   corrections_.carried.emplace();
   corrections_.rounds.clear();
   finished_passes_ = 0;
   bool is_explained = false;
   steps_.decode(graph_.kernel_model, graph_.rule, {&all, 1}, corrections_,
                 [&](size_t /*segment*/, bool is_corrected) { is_explained = is_corrected; });
-  if (!is_explained || finished_passes_ != graph_.kernel_model.half_passes(graph_.rule).size()) return false;
+  return is_explained;
+}
+
+bool GapDecoder::decode_by_ratios(RoundsView shots, std::span<uint64_t> observables, std::span<Gap> gaps) {
+  const size_t count = model_.observable_count();
+  std::ranges::fill(observables, 0);
+  for (size_t shot = 0; shot < shots.rounds(); shot++) {
+    if (!correct(shots.slice(shot, 1))) return false;
+    flip_observables(model_, 1, 0, corrections_.rounds,
+                     observables.subspan(shot * whole_.size(), whole_.size()));
+    search_by_ratios_->find(steps_.clusters(), gaps.subspan(shot * count, count));
+  }
+  return true;
+}
+
+bool GapDecoder::decode_whole(RoundsView shots, std::span<uint64_t> observables, std::span<Gap> gaps) {
+  const Round length = graph_.shot_length;
+  const size_t count = shots.rounds() / length;
+  SG_CHECK(shots.rounds() % length == 0 && gaps.size() == count * model_.observable_count());
+  if (count == 0) return true;
+  if (search_by_ratios_) return decode_by_ratios(shots, observables, gaps);
+  if (!correct(shots) || finished_passes_ != graph_.kernel_model.half_passes(graph_.rule).size())
+    return false;
 
   std::ranges::fill(observables, 0);
   const auto find_gaps = SG_FOR_INSTRUCTION_SET(graph_.kernel_model.instructions(), find_gaps);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "decode/gap/search.h"
+#include "decode/ratios/gaps.h"
 #include "decode/segment_steps.h"
 
 namespace seamgrid {
@@ -25,6 +26,10 @@ class GapDecoder {
  private:
   /// False if any shot needs the last resort or has no correction.
   bool decode_whole(RoundsView shots, std::span<uint64_t> observables, std::span<Gap> gaps);
+  /// Into `corrections_`. False if any shot has none.
+  bool correct(RoundsView shots);
+  /// `decode_whole`, for a model of kRatiosVersion.
+  bool decode_by_ratios(RoundsView shots, std::span<uint64_t> observables, std::span<Gap> gaps);
   /// Keeps the cells of a half-pass.
   void observe(const HalfPass& pass, const kernel::State& state);
 
@@ -42,6 +47,7 @@ class GapDecoder {
   std::vector<uint64_t> predicted_;
   std::vector<Gap> quiet_gaps_;  ///< Those of every shot without a result, once there has been one.
   gap::Scratch scratch_;
+  std::optional<ratios::GapSearch> search_by_ratios_;  ///< In place of the graph's rows, for kRatiosVersion.
 };
 
 }  // namespace seamgrid

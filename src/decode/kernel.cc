@@ -35,12 +35,12 @@ uint64_t most_layers(const kernel::Tables& tables, const Slab& window) {
 }  // namespace
 
 bool fits_kernel(const KernelModel& model, const Slab& window) {
-  return model.model().version() != 1 &&
+  return model.model().suits_kernel() &&
          fit(model.kernel_tables(), 1 + most_layers(model.kernel_tables(), window));
 }
 
 void check_fits_kernel(const KernelModel& model, Round shot_length) {
-  if (model.model().version() == 1) return;
+  if (!model.model().suits_kernel()) return;
   // The longest window is no longer than this, wherever it lies. The shot's ends may have larger rounds.
   const Windowing& windowing = model.model().windowing();
   const Round longest = windowing.core + 2 * Round{windowing.buffer};

@@ -22,7 +22,8 @@ size_t aligned(size_t size) { return (size + kAlignment - 1) / kAlignment * kAli
 
 Blob build_sections(const Model& model, InstructionSet instructions) {
   std::array<Bytes, 3> sections;
-  if (model.version() != 1)
+  if (model.version() == kRatiosVersion) sections = {ratios::build_tables(model), build_check_tables(model)};
+  if (model.suits_kernel())
     sections = {kernel::build_tables(model, instructions), build_check_tables(model),
                 build_junction_tables(model)};
   size_t size = sizeof(Contents);

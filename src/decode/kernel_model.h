@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/lanes/instruction_set.h"
+#include "decode/ratios/graph.h"
 #include "decode/rule.h"
 
 namespace seamgrid {
@@ -33,6 +34,8 @@ class KernelModel {
     return *reinterpret_cast<const kernel::Tables*>(sections_[0].data());
   }
   ByteView kernel_table_bytes() const { return sections_[0]; }
+  /// What a model of kRatiosVersion has in their place.
+  ratios::Graph ratios_graph() const { return {model_, sections_[0]}; }
   /// As `build_check_tables` made them.
   ByteView check_tables() const { return sections_[1]; }
   /// As `build_junction_tables` made them.

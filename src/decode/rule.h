@@ -17,11 +17,12 @@ enum class Rule : uint8_t { kPlain, kCorrelated, kAccurate };
 inline constexpr std::array kRules{Rule::kPlain, Rule::kCorrelated, Rule::kAccurate};
 constexpr Rule kDefaultRule = Rule::kCorrelated;
 
-/// Recorded with each stream, where it equals its model's version. Any change to a rule's edges raises it.
+/// That of error models. A stream records its own model's version. Any change to a rule's edges takes a new
+/// one.
 constexpr uint32_t kRuleVersion = kModelVersion;
 
 constexpr bool has_rule(uint32_t version, Rule rule) {
-  return version >= 1 && version <= kRuleVersion &&
+  return version >= 1 && version <= kHighestModelVersion &&
          rule <= (version == 1 ? Rule::kCorrelated : Rule::kAccurate);
 }
 

@@ -7,6 +7,7 @@
 #include "decode/edge_sort.h"
 #include "decode/junction.h"
 #include "decode/parity.h"
+#include "decode/ratios/clusters.h"
 #include "decode/reference.h"
 #include "decode/round_bounds.h"
 #include "decode/syndrome_check.h"
@@ -45,6 +46,18 @@ void sort_and_cancel(std::vector<uint32_t>& items, size_t first) {
 Round in_shot(Round round, Round shot_length) {
   return shot_length == kEndless || round < shot_length ? round : round % shot_length;
 }
+
+/// A result that has all rounds from the first.
+class WholeEdges final : public WindowEdges {
+ public:
+  explicit WholeEdges(RoundsView rounds) : rounds_(rounds) {}
+  void append(Round begin, Round end, RoundLists& edges) override {
+    edges.add_rounds(rounds_.slice(begin, end - begin));
+  }
+
+ private:
+  RoundsView rounds_;
+};
 
 /// A window of a batch.
 class KernelEdges final : public WindowEdges {
@@ -115,6 +128,8 @@ ListedEdges::ListedEdges(const Slab& window, std::span<const SlabEdge> edges) : 
 
 struct SegmentSteps::State {
   Kernel kernel;
+  ratios::Clusters clusters;
+  RoundLists by_ratios;
   SyndromeCheck check;
   RoundLists assumed;
   RoundLists grown;
@@ -173,6 +188,19 @@ struct SegmentSteps::State {
                               UsableEdges::kPresent);
   }
 
+  /// For a model of kRatiosVersion, each of whose rounds is a shot.
+  std::optional<WholeEdges> decode_by_ratios(const KernelModel& model, const Slab& window,
+                                             RoundsView defects) {
+    if (!fits_model(model.model(), window, defects)) return std::nullopt;
+    const RoundsView shots = assume_likely_edges(model.model(), window, defects, assumed);
+    by_ratios.clear();
+    for (size_t shot = 0; shot < shots.rounds(); shot++, by_ratios.end_round()) {
+      if (!clusters.decode(model.ratios_graph(), shots[shot], by_ratios.items)) return std::nullopt;
+      sort_and_cancel(by_ratios.items, by_ratios.starts.back());
+    }
+    return WholeEdges(by_ratios);
+  }
+
   /// The edges of one window in plain code: the last resort, or any rule of version 1.
   std::optional<ListedEdges> decode_slowly(const Model& model, Rule rule, const Slab& window,
                                            RoundsView defects) {
@@ -190,9 +218,11 @@ SegmentSteps::~SegmentSteps() = default;
 
 Kernel& SegmentSteps::kernel() { return state_->kernel; }
 
+const ratios::Clusters& SegmentSteps::clusters() const { return state_->clusters; }
+
 void SegmentSteps::decode(const KernelModel& model, Rule rule, std::span<const SegmentInput> segments,
                           Corrections& out, const std::function<void(size_t, bool)>& done) {
-  const bool has_kernel = model.model().version() != 1;
+  const bool has_kernel = model.model().suits_kernel();
   size_t next = 0;
   const auto take = [&](WindowEdges* edges) {
     const SegmentInput& input = segments[next];
@@ -201,6 +231,13 @@ void SegmentSteps::decode(const KernelModel& model, Rule rule, std::span<const S
     if (!is_corrected) out.carried.emplace();
     done(next++, is_corrected);
   };
+  if (model.model().version() == kRatiosVersion) {
+    for (const auto& [segment, defects] : segments) {
+      std::optional<WholeEdges> edges = state_->decode_by_ratios(model, segment.window, defects);
+      take(edges ? &*edges : nullptr);
+    }
+    return;
+  }
   for (size_t alone_until = 0; next < segments.size();) {
     const std::span<const SegmentInput> left =
         segments.subspan(next, next < alone_until ? 1 : std::dynamic_extent);

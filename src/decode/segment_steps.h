@@ -18,6 +18,10 @@
 
 namespace seamgrid {
 
+namespace ratios {
+class Clusters;
+}
+
 /// Whether each of the slab's rounds names only detectors that the model has.
 bool fits_model(const Model& model, const Slab& slab, RoundsView defects);
 
@@ -91,8 +95,9 @@ class SegmentSteps {
   ~SegmentSteps();
 
   /// Decodes consecutive segments on this thread, and calls `done` after each with its place in `segments`.
-  /// One that fails adds no rounds, and carries nothing on. A model of version 1 goes to the reference.
-  /// Throws `Error` at a window that is past the kernel's limits.
+  /// One that fails adds no rounds, and carries nothing on. A model of version 1 goes to the reference, and
+  /// one of kRatiosVersion to `ratios::Clusters`. Throws `Error` at a window that is past the kernel's
+  /// limits.
   void decode(const KernelModel& model, Rule rule, std::span<const SegmentInput> segments, Corrections& out,
               const std::function<void(size_t segment, bool is_corrected)>& done);
 
@@ -106,6 +111,8 @@ class SegmentSteps {
   bool close(const KernelModel& model, const OpenJunction& junction, RoundLists& rounds);
 
   Kernel& kernel();
+  /// As the last shot of a model of kRatiosVersion left it.
+  const ratios::Clusters& clusters() const;
 
  private:
   struct State;

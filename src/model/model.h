@@ -20,6 +20,10 @@ using Weight = uint8_t;
 
 /// The format of compiled models. A model of version n is decoded by version n of the rules.
 constexpr uint32_t kModelVersion = 2;
+/// That of a graph whose weights have no unit and lie far apart (model/ratios.h). It has the arrays of
+/// version 2, for one round whose edges are all absent, and has a rule of its own.
+constexpr uint32_t kRatiosVersion = 3;
+constexpr uint32_t kHighestModelVersion = kRatiosVersion;
 
 constexpr Weight kMinWeight = 2;    ///< Of an edge that costs nothing.
 constexpr Weight kMaxWeight = 100;  ///< An edge that would weigh more is absent.
@@ -199,8 +203,10 @@ class Model {
   const Model* former() const { return former_.get(); }
   Model with_former(const Model& former) const;
 
-  /// kModelVersion, or 1 for a model that release 1 compiled. Only the reference decodes those.
+  /// kModelVersion, kRatiosVersion, or 1 for a model that release 1 compiled, which only the reference
+  /// decodes.
   uint32_t version() const { return version_; }
+  bool suits_kernel() const { return version_ == kModelVersion; }
   const PartTraits& parts() const { return parts_; }
   /// The most rounds between an edge and a backer. Backers lie within the shot at every allowed length.
   uint32_t backer_reach() const { return backer_reach_; }

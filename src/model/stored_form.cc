@@ -64,10 +64,10 @@ ModelHeader read_header(ByteView bytes) {
     throw Error("these bytes are not a compiled model");
   }
   std::memcpy(&header, bytes.data(), sizeof header);
-  if (header.version < 1 || header.version > kModelVersion) {
+  if (header.version < 1 || header.version > kHighestModelVersion) {
     throw Error(
         "the compiled model has format version {}, but this program reads versions 1 to {}; compile it again",
-        header.version, kModelVersion);
+        header.version, kHighestModelVersion);
   }
   return header;
 }

@@ -5,6 +5,8 @@
 // slot's first detector and their total, the observable sets, and then the arrays of each `RoundKind` in its
 // order. If any kind has rivals, those of each kind follow all the other arrays.
 //
+// In version 3, `absent_weights` holds the ratios of model/ratios.h.
+//
 // Version 1 is still read. It has no `ModelTraits`, and a kind's arrays are `edges`, `first_edge`,
 // `likely_edges`, `first_partner`, `partners`, `points` and `defect_chances`.
 

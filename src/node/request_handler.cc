@@ -42,7 +42,7 @@ struct RequestHandler {
     check_name("stream name", wanted.name);
     if (!has_rule(wanted.rule_version, static_cast<Rule>(wanted.rule))) {
       throw Error("the client asks for version {} of rule {}, which a node of rule version {} doesn't have",
-                  wanted.rule_version, wanted.rule, kRuleVersion);
+                  wanted.rule_version, wanted.rule, kHighestModelVersion);
     }
     parts.models.get(wanted.model_id, nullptr, [*this, open](const ReadyModels::Result& result) {
       result.model ? create(open, result.model) : reply({.outcome = Outcome::kLacksModel});

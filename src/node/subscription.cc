@@ -31,9 +31,10 @@ Subscription::Subscription(const Parts& parts, Channel& channel, std::shared_ptr
       credit_(std::clamp(request.credit, -kMostCredit, kMostCredit)),
       moved_(next_, parts.loop.now()) {
   stream_->watchers.push_back(this);
-  if (const uint32_t version = stream_->record.rule_version; version > kRuleVersion) {
-    const std::string reason = fmt::format(
-        "it was opened under version {} of its rule, and this node has version {}", version, kRuleVersion);
+  if (const uint32_t version = stream_->record.rule_version; version > kHighestModelVersion) {
+    const std::string reason =
+        fmt::format("it was opened under version {} of its rule, and this node has version {}", version,
+                    kHighestModelVersion);
     decline({.reason = reason, .cannot_decode = true});
     return;
   }

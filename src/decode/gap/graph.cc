@@ -312,7 +312,7 @@ void check_has_gaps(const Model& model, Round shot_length) {
 GapGraph::GapGraph(KernelModel its_model, Rule its_rule, Round length)
     : kernel_model(std::move(its_model)), rule(its_rule), shot_length(length) {
   check_has_gaps(kernel_model.model(), shot_length);
-  Builder(*this).build();
+  if (kernel_model.model().suits_kernel()) Builder(*this).build();
 }
 
 }  // namespace seamgrid

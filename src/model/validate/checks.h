@@ -27,5 +27,6 @@ std::set<std::pair<uint32_t, uint32_t>> successive_kinds(const Model& model);
 // Each checks what only its version has. All else is known to be sound.
 void check_version_1(const Model& model);
 void check_version_2(const Model& model);
+void check_version_3(const Model& model);
 
 }  // namespace seamgrid::validation

@@ -74,6 +74,7 @@ void Model::validate() const {
 
   for (const RoundKind& kind : kinds_) check_kind(kind, observable_set_count_);
   version_ == 1 ? validation::check_version_1(*this) : validation::check_version_2(*this);
+  if (version_ == kRatiosVersion) validation::check_version_3(*this);
   check_windowing(*this);
 }
 
