@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/file_lock.h"
 #include "base/random.h"
 #include "control/certificate_facts.h"
 #include "control/certificates.h"
@@ -40,15 +41,11 @@ Catalog change_once(const ControlClient& client, const std::map<NodeId, Member>&
   }
 }
 
-/// Holds the file until it is replaced, if its file system can lock what is only read.
+/// Holds the file until it is replaced, if its file system can lock it.
 Fd lock_file(const Path& path, Duration timeout) {
   for (const Time deadline = Clock::now() + timeout;; std::this_thread::sleep_for(20ms)) {
-    Fd file = open_file(path, O_RDONLY);
-    if (flock(file.get(), LOCK_EX | LOCK_NB) == 0) {
-      if (std::filesystem::equivalent(path, fmt::format("/proc/self/fd/{}", file.get()))) return file;
-    } else if (errno != EWOULDBLOCK) {
-      return file;
-    }
+    Fd file = open_to_lock(path);
+    if (take_lock(file, LOCK_EX | LOCK_NB, path) != Locking::kBusy && is_at(file, path)) return file;
     if (Clock::now() > deadline)
       throw Error("another command holds {}; run this one again to carry on", path.string());
   }

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <regex>
 
+#include "base/file_lock.h"
 #include "base/parallel.h"
 #include "base/process.h"
 #include "base/random.h"
@@ -30,7 +31,7 @@ constexpr Duration kStopLimit = 10s;
 /// Keeps two commands from starting the same cluster at once.
 Fd take_turn(const Path& directory) {
   Fd lock = open_file(directory, O_RDONLY | O_DIRECTORY);
-  if (flock(lock.get(), LOCK_EX) != 0) throw_errno("can't lock " + directory.string());
+  take_lock(lock, LOCK_EX, directory);  // Where there are no locks, the nodes say so.
   return lock;
 }
 

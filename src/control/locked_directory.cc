@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/file_lock.h"
 #include "control/free_ports.h"
 
 namespace seamgrid {
@@ -17,7 +18,11 @@ namespace fs = std::filesystem;
 Fd lock_directory(const Path& directory) {
   Fd lock = open_file(directory, O_RDONLY | O_DIRECTORY);
   const Time deadline = Clock::now() + kPredecessorTimeout;
-  while (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+  for (Locking locking{}; (locking = take_lock(lock, LOCK_EX | LOCK_NB, directory)) != Locking::kHeld;) {
+    if (locking == Locking::kUnsupported) {
+      throw Error("the file system of {} has no locks, so two nodes could spoil its data; use a local disk",
+                  directory.string());
+    }
     if (Clock::now() > deadline) throw Error("another node is using {}", directory.string());
     std::this_thread::sleep_for(20ms);
   }

@@ -10,6 +10,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/file_lock.h"
 #include "base/hash.h"
 #include "base/pack.h"
 #include "base/parallel.h"
@@ -244,9 +245,7 @@ std::shared_ptr<const Device> ModelCache::from_stim(const std::vector<std::strin
     try {
       fs::create_directories(directory_);
       held = open_file(file, O_RDWR | O_CREAT);
-      while (flock(held.get(), LOCK_EX) != 0) {
-        if (errno != EINTR) throw_errno("can't lock " + file.string());
-      }
+      take_lock(held, LOCK_EX, file);  // Without locks, two may build it. A torn file fails its checksum.
       futimens(held.get(), nullptr);
       if (auto device = read_device(file)) return share(std::move(*device));
     } catch (const std::runtime_error& error) {

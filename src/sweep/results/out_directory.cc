@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/file_lock.h"
 #include "sweep/results/drafts.h"
 #include "sweep/results/stats_file.h"
 
@@ -37,12 +38,6 @@ constexpr std::array kFigures{"error_rates.png",
                               "analysis/against_discards.png",
                               "analysis/against_discards.pdf"};
 
-bool is_at(const Fd& file, const Path& path) {
-  struct stat held {};
-  struct stat named {};
-  return fstat(file.get(), &held) == 0 && stat(path.c_str(), &named) == 0 && held.st_ino == named.st_ino;
-}
-
 }  // namespace
 
 OutDirectory::OutDirectory(const Path& path) {
@@ -67,22 +62,35 @@ OutDirectory::OutDirectory(const Path& path) {
   remove_drafts(path);
 }
 
-OutDirectory::~OutDirectory() { unlinkat(directory_.get(), kLock, 0); }
+OutDirectory::~OutDirectory() { unlinkat(directory_.get(), lock_name_.c_str(), 0); }
 
 void OutDirectory::lock() {
-  const auto take = [&](const Fd& file) {
-    if (flock(file.get(), LOCK_EX | LOCK_NB) == 0) return;
-    if (errno != EWOULDBLOCK) throw_errno("can't lock " + path().string());
-    throw Error("another sweep is writing to {}; stop it, or choose another --out", path().string());
+  const auto take = [&](const Fd& file, int how) {
+    const Locking locking = take_lock(file, how | LOCK_NB, path());
+    if (locking == Locking::kBusy)
+      throw Error("another sweep is writing to {}; stop it, or choose another --out", path().string());
+    return locking == Locking::kHeld;
   };
-  take(directory_);
-  // On NFS, only a lock on a file reaches other machines. A colleague's killed run may have left that file.
-  const Path file = path() / kLock;
-  do {
-    const bool is_anothers = access(file.c_str(), W_OK) != 0 && errno == EACCES;
-    lock_ = open_file(file, is_anothers ? O_RDONLY : O_RDWR | O_CREAT, 0666);
-    take(lock_);
-  } while (!is_at(lock_, file));  // Its last holder has removed it meanwhile.
+  const bool is_held_here = take(directory_, LOCK_EX);
+  // Only a file's lock reaches other machines. One that a colleague's killed run has left can only be shared,
+  // which keeps that colleague out. Whoever else shares it goes on to the same next file as we do.
+  for (lock_name_ = kLock;;) {
+    const Path file = path() / lock_name_;
+    const bool is_anothers = access(file.c_str(), W_OK) != 0 && errno == EACCES && fs::exists(file);
+    Fd lock = open_file(file, is_anothers ? O_RDONLY : O_RDWR | O_CREAT, 0666);
+    const bool is_held = take(lock, is_anothers ? LOCK_SH : LOCK_EX);
+    if (!is_at(lock, file)) continue;
+    locks_.push_back(std::move(lock));
+    if (is_anothers) {
+      lock_name_ += "+";
+      continue;
+    }
+    if (!is_held) {
+      spdlog::warn("{} can't be locked, so take care that no other sweep{} uses it meanwhile",
+                   path().string(), is_held_here ? " on another machine" : "");
+    }
+    return;
+  }
 }
 
 Path OutDirectory::path() const {

@@ -54,7 +54,8 @@ class OutDirectory {
   nlohmann::ordered_json read_runs() const;
 
   Fd directory_;
-  Fd lock_;
+  std::vector<Fd> locks_;
+  std::string lock_name_;                    ///< Of the last, which is ours alone.
   std::optional<StoredTallies> unlabelled_;  ///< An earlier release's, until the first write.
 };
 
