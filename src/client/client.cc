@@ -210,17 +210,33 @@ std::shared_ptr<ConsumerHandle> Client::open_consumer_handle(const StreamName& n
 
 Client::Ends Client::take_over(const StreamRecord& stream, const std::shared_ptr<const Model>& model,
                                std::function<void()> on_readable,
-                               const std::function<void(Round)>& on_acknowledged, Duration timeout) {
+                               const std::function<void(Round)>& on_acknowledged, Duration timeout,
+                               bool waits) {
   const Timeout in_all(Clock::now(), timeout);
   // Whichever wins first, the cursor is within what the producer finds: only saved rounds are corrected.
-  const auto consumer =
-      std::make_shared<ConsumerHandle>(state(), stream, model, std::move(on_readable), std::nullopt);
   const auto producer = std::make_shared<ProducerHandle>(state(), stream, model);
+  const auto consumer =
+      std::make_shared<ConsumerHandle>(state(), stream, model, std::move(on_readable), std::nullopt, waits);
+  producer->watch(on_acknowledged);
   wait_until_open(*state(), *producer, in_all.deadline - Clock::now());
   wait_until_open(*state(), *consumer, in_all.deadline - Clock::now());
-  producer->watch(on_acknowledged);
-  return {std::make_unique<ClusterConsumer>(consumer), std::make_unique<ClusterProducer>(producer),
-          producer->last()};
+  Ends ends{std::make_unique<ClusterConsumer>(consumer), std::make_unique<ClusterProducer>(producer),
+            producer->last()};
+  if (waits) ends.read_from = std::bind_front(&ConsumerHandle::read_from, consumer.get());
+  return ends;
+}
+
+bool Client::approach(const StreamRecord& stream) {
+  ClientThread& thread = state()->thread_of(stream.id);
+  size_t prompt = 0;
+  thread.run([&] {
+    Links& links = thread.core().links();
+    for (const NodeId node : stream.replicas) {
+      links.keep(node);
+      prompt += links.view().prompt(node) ? 1 : 0;
+    }
+  });
+  return 2 * prompt > stream.replicas.size();
 }
 
 void Client::delete_stream(const StreamName& name, Duration in_all) {

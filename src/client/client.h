@@ -160,12 +160,17 @@ class Client {
     std::unique_ptr<Consumer> consumer;
     std::unique_ptr<Producer> producer;
     std::optional<Extent> last;  ///< The last batch that the stream holds.
+    /// If it is set, the consumer reads nothing until it is told here where to start: at its cursor, or
+    /// further on, where an earlier consumer has stopped. Call it only while the consumer exists.
+    std::function<void(const Position&)> read_from;
   };
   /// Opens both ends of a stream whose record and model the caller has, so it needs the stream's replicas but
-  /// no catalog. It gives up after `timeout`, and outbids nobody from then on.
+  /// no catalog. It gives up after `timeout`, and outbids nobody from then on. With `waits`, see `read_from`.
   Ends take_over(const StreamRecord& stream, const std::shared_ptr<const Model>& model,
                  std::function<void()> on_readable, const std::function<void(Round)>& on_acknowledged,
-                 Duration timeout);
+                 Duration timeout, bool waits);
+  /// Connects to the stream's replicas, if it hasn't. Returns whether a majority of them answers by now.
+  bool approach(const StreamRecord& stream);
   /// Discards the stream, unread rounds included. Does nothing if there is none.
   void delete_stream(const StreamName& name, Duration timeout = kCatalogTimeout);
 

@@ -15,11 +15,12 @@ static_assert(kMaxCursorState == roundlog::kMaxCursorBytes);
 
 ConsumerHandle::ConsumerHandle(std::shared_ptr<ClientState> client, const StreamRecord& record,
                                std::shared_ptr<const Model> model, std::function<void()> on_readable,
-                               std::optional<GridShape> grid)
+                               std::optional<GridShape> grid, bool waits)
     : StreamHandle(std::move(client), record),
       model_(std::move(model)),
       rule_(static_cast<Rule>(record.rule)),
       stream_identity_(checksum(bytes_of(title()), record.id ^ record.token)),
+      waits_(waits),
       on_readable_(std::move(on_readable)) {
   const auto on_corrections = [this](CorrectionBatch batch) {
     thread_.count_batch();
@@ -27,7 +28,7 @@ ConsumerHandle::ConsumerHandle(std::shared_ptr<ClientState> client, const Stream
     changed_.notify();
     if (on_readable_) on_readable_();
   };
-  ConsumerCore::Options options{model_->windowing(), grid, on_corrections, [this] { publish(); }};
+  ConsumerCore::Options options{model_->windowing(), grid, on_corrections, [this] { publish(); }, waits};
   thread_.run([&] { core_ = std::make_unique<ConsumerCore>(thread_.core(), record, std::move(options)); });
 }
 
@@ -55,9 +56,15 @@ bool ConsumerHandle::wait_until_open(Duration timeout) {
   wait(kWaitForModel, [&] {
     const Status& status = status_.read();
     check(status.failure);
-    return status.served || status.ended;
+    return status.served || status.ended || waits_;
   });
   return true;
+}
+
+void ConsumerHandle::read_from(const Position& position) {
+  const Lock lock(mutex_);
+  read_until_ = position;
+  thread_.post([this, position] { core_->read_from(position); });
 }
 
 void ConsumerHandle::check_alive() {

@@ -13,11 +13,13 @@ class ConsumerHandle final : public StreamHandle {
  public:
   ConsumerHandle(std::shared_ptr<ClientState> client, const StreamRecord& record,
                  std::shared_ptr<const Model> model, std::function<void()> on_readable,
-                 std::optional<GridShape> grid);
+                 std::optional<GridShape> grid, bool waits = false);
   ~ConsumerHandle() override;
 
   /// Waits until it has fenced earlier consumers and found the cursor. False on a timeout.
   bool wait_until_open(Duration timeout);
+  /// See `ConsumerCore::read_from`.
+  void read_from(const Position& position);
 
   // As in `Consumer`.
 
@@ -49,6 +51,7 @@ class ConsumerHandle final : public StreamHandle {
   const std::shared_ptr<const Model> model_;
   const Rule rule_;
   const uint64_t stream_identity_;
+  const bool waits_;
   /// Invariant: corrections come here before any status that counts them.
   Mailbox<CorrectionBatch> unread_;
   Latest<Status> status_;

@@ -83,7 +83,9 @@ void report_moves(const std::vector<StreamFigures>& streams, Json& report) {
     moves += stream.moves;
     moved += stream.moves != 0 ? 1 : 0;
     refused += stream.offers.refused - stream.refused_after_moves;
-    report["by_stream"][i].update({{"moves", stream.moves}, {"lag_outside_moves_ms", quantiles(stream.lag)}});
+    report["by_stream"][i].update({{"generators", stream.generators},
+                                   {"moves", stream.moves},
+                                   {"lag_outside_moves_ms", quantiles(stream.lag)}});
   }
   report["moves"] = {{"count", moves},
                      {"streams", moved},

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "job/policy.h"
+#include "job/takeover_policy.h"
+#include "protocol/readiness.h"
 
 namespace seamgrid {
 namespace {
@@ -13,14 +15,21 @@ constexpr Round kKeptRounds = 1 << 18;
 }  // namespace
 
 JobStream::JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point,
-                     std::optional<Time> vacant_since, Open open, RunWorkers& workers)
+                     Origin origin, Open open, RunWorkers& workers)
     : name_(std::move(name)),
       plan_(std::move(plan)),
       checked_plan_(plan_),
-      vacant_since_(vacant_since),
-      workers_(workers) {
+      origin_(origin),
+      working_(plan_.entry.rate ? &workers.clocked : &workers.unclocked),
+      bidding_(&workers.blocking) {
   checked_plan_.point = std::move(checkers_point);
-  workers_.blocking.post([this, open = std::move(open)] { bid(open); });
+  bidding_.post([this, open = std::move(open)] { bid(open); });
+}
+
+JobStream::~JobStream() {
+  bidding_.stop();
+  working_.stop();
+  drop();
 }
 
 void JobStream::bid(const Open& open) try {
@@ -49,7 +58,7 @@ bool JobStream::tick(Time now, const std::optional<RunClock>& clock,
     step(now);
     return false;
   }
-  if (!clock) {
+  if (!clock || (origin_.awaits_baton && !baton_)) {
     ends_.consumer->flush(Duration::zero());  // Only to find out if it has been fenced.
     return false;
   }
@@ -66,12 +75,11 @@ bool JobStream::tick(Time now, const std::optional<RunClock>& clock,
 
 void JobStream::start(Time now, const RunClock& clock) {
   clock_ = clock;
-  served_at_ = progressed_at_ = now;
-  Workers& workers = plan_.entry.rate ? workers_.clocked : workers_.unclocked;
+  served_at_ = progressed_at_ = all_saved_at_ = now;
   checker_.emplace(checked_plan_,
                    Checker::Options{.name = name_, .run_start = clock_.start, .kept_rounds = kKeptRounds});
-  feeder_.emplace(plan_, BatchSchedule(plan_, clock_.start, clock_.stop), *checker_, acks_, workers);
-  reader_.emplace(*checker_, workers, [this](const std::exception&) {
+  feeder_.emplace(plan_, BatchSchedule(plan_, clock_.start, clock_.stop), *checker_, acks_, working_);
+  reader_.emplace(*checker_, working_, [this](const std::exception&) {
     const std::lock_guard lock(mutex_);
     if (!read_failure_) read_failure_ = std::current_exception();
   });
@@ -84,10 +92,7 @@ void JobStream::start(Time now, const RunClock& clock) {
   on_acknowledged(end);
   std::string failure;
   try {
-    if (!saved.state.empty()) figures_ = StreamFigures::in(unpack<JobCursor>(saved.state));
-    const bool is_at_end = ends_.last && saved.position == ends_.last->end();
-    if (figures_.checker.deliveries.position != saved.position || !(is_at_end || is_planned(saved.position)))
-      throw Error("someone else has moved its cursor");
+    take_figures(saved);
     if (ends_.last) {
       checker_->resume(figures_.checker, *ends_.last);
       feeder_->resume(*ends_.last);
@@ -98,6 +103,10 @@ void JobStream::start(Time now, const RunClock& clock) {
     figures_.checker.deliveries.position = saved.position;
   }
   if (figures_.done) return drop();
+  resumed_at_ = figures_.checker.deliveries.position.round;
+  if (ends_.read_from) ends_.read_from(figures_.checker.deliveries.position);
+  if (figures_.generators.empty() || figures_.generators.back() != origin_.generator)
+    figures_.generators.push_back(origin_.generator);
   if (!plan_.entry.rate) {
     const Duration used = from_seconds(std::clamp(figures_.clocked_seconds, 0.0, kMaxSweepSeconds));
     postpone(now - (clock_.start + used));
@@ -114,6 +123,21 @@ void JobStream::start(Time now, const RunClock& clock) {
   set_pace(now);
   feeder_->start(producer_);
   stage_ = Stage::kFeeding;
+}
+
+void JobStream::take_figures(const Cursor& saved) {
+  if (!saved.state.empty()) figures_ = StreamFigures::in(unpack<JobCursor>(saved.state));
+  const Position end = ends_.last ? ends_.last->end() : Position();
+  if (figures_.checker.deliveries.position != saved.position ||
+      !(saved.position == end || is_planned(saved.position)))
+    throw Error("someone else has moved its cursor");
+  if (!baton_ || baton_->size() == 0 || figures_.done) return;
+  StreamFigures passed = StreamFigures::in(unpack<JobCursor>(baton_->view()));
+  // Otherwise a third generator has had the stream meanwhile.
+  if (const Position at = passed.checker.deliveries.position; saved.position <= at && at <= end) {
+    figures_ = std::move(passed);
+    vacant_since_.reset();
+  }
 }
 
 void JobStream::check_end(const Extent& last, const RunClock& run_clock) const {
@@ -150,13 +174,16 @@ void JobStream::on_acknowledged(Round end) {
 }
 
 void JobStream::step(Time now) {
-  if (stage_ == Stage::kSavingLast) return reader_->all_saved() ? drop() : void();
+  if (stage_ == Stage::kStopped) return end_when_drained(now);
   const bool is_saved = reader_->all_saved();  // It throws if another generator has the cursor.
+  if (is_saved) all_saved_at_ = now;
+  if (stage_ == Stage::kSavingLast) return is_saved ? drop() : void();
   const Round delivered = checker_->deliveries().position.round;
   const Offers offers = feeder_->offers(now);
   if (offers.is_own_trouble) return give_up(offers.obstacle);
   if (!offers.obstacle.empty()) throw Error("{}", offers.obstacle);
   on_acknowledged(offers.acknowledged);
+  owed_from_ = offers.owed_from;
   if (const std::optional<Time> since = reader_->waiting_since()) {
     producer_->flush(
         Duration::zero());  // It throws if it is known to be fenced, which an idle one may never be.
@@ -193,7 +220,62 @@ void JobStream::step(Time now) {
     stage_ = Stage::kDraining;
   } else if (stage_ == Stage::kDraining && delivered >= end_ && checker_->end_comparisons()) {
     finish("");
+  } else if (stage_ == Stage::kFeeding && released_at_) {
+    stop_after_a_batch(now, offers);
   }
+}
+
+void JobStream::release(Time now) {
+  if (stage_ != Stage::kFeeding || released_at_) return;
+  released_at_ = now;
+  batches_at_release_ = feeder_->offers(now).batches;
+}
+
+void JobStream::stop_after_a_batch(Time now, const Offers& offers) {
+  if (offers.batches == batches_at_release_ && offers.owed_from < now + TakeoverPolicy::kHandOver &&
+      now < *released_at_ + TakeoverPolicy::kHandOver)
+    return;
+  feeder_->abandon();
+  sent_ = producer_->next();
+  released_at_ = now;
+  stage_ = Stage::kStopped;
+}
+
+void JobStream::end_when_drained(Time now) {
+  bool awaits_more = segment_ready(plan_.device->model.windowing(), checker_->deliveries().position, sent_) &&
+                     now < *released_at_ + TakeoverPolicy::kLongestDrain;
+  try {
+    if (acknowledged_ < sent_.round) producer_->flush(Duration::zero());
+    reader_->all_saved();
+  } catch (const Error&) {
+    awaits_more = false;  // The successor has won that end, and will do the rest.
+  }
+  if (awaits_more) return;
+  reader_->set_stalled(true);
+  Offers offers = feeder_->offers(now);
+  offers.acknowledged = acknowledged_;
+  note(now, offers);
+  const std::optional<Cursor> cursor = reader_->cursor_if_sound();
+  own_baton_ = cursor ? Blob(cursor->state) : Blob();
+  stage_ = Stage::kOver;
+}
+
+Spell JobStream::spell(Time now) const {
+  const Stage stage = stage_;
+  if (stage == Stage::kBidding) return {.waited = now - bid_at_};
+  if (stage == Stage::kOpened) return {Spell::Stage::kHolding};
+  const Duration behind = now - std::min(owed_from_, now);
+  return {stage == Stage::kFeeding   ? Spell::Stage::kFeeding
+          : stage == Stage::kStopped ? Spell::Stage::kStopped
+                                     : Spell::Stage::kHolding,
+          stage == Stage::kFeeding && plan_.entry.rate ? std::optional(behind) : std::nullopt,
+          std::max(behind, now - all_saved_at_)};
+}
+
+bool JobStream::is_moving() const {
+  const Stage stage = stage_;
+  if (stage <= Stage::kOpened) return origin_.vacant_since.has_value();
+  return stage == Stage::kStopped || (stage == Stage::kFeeding && released_at_);
 }
 
 void JobStream::keep_time(Time now, const Offers& offers, Round delivered, bool is_saved) {
@@ -264,7 +346,7 @@ void JobStream::finish(std::string failure) {
 }
 
 void JobStream::drop() {
-  if (!is_open()) return;
+  if (stage_ == Stage::kBidding) return;
   if (feeder_) feeder_->abandon();
   if (reader_) reader_->abandon();
   if (checker_) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "job/error_share.h"
+#include "job/share.h"
 #include "job/stream_figures.h"
 #include "runtime/latest.h"
 #include "sweep/run/stream_run.h"
@@ -8,8 +9,8 @@
 namespace seamgrid {
 
 /// One generator's spell with a job's stream: it takes both ends, goes on from the cursor, and runs the
-/// sweep's feeder and checker until the stream is done or another generator has it. One thread calls these
-/// methods.
+/// sweep's feeder and checker until the stream is done or another generator has it. One thread at a time
+/// calls these methods.
 ///
 /// Unlike a sweep's stream, it abandons nothing when the clock stops. So its shots depend on the plan alone.
 ///
@@ -28,22 +29,36 @@ class JobStream {
     std::optional<Time> stop;
   };
 
-  /// `vacant_since` is when an earlier generator was last heard, if the clocks had started. `workers` must
-  /// stop before this goes.
-  JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point,
-            std::optional<Time> vacant_since, Open open, RunWorkers& workers);
+  /// How the spell has come about.
+  struct Origin {
+    NodeId generator = 0;
+    std::optional<Time> vacant_since;  ///< When the stream last showed progress, if the clocks had started.
+    bool awaits_baton = false;         ///< `Open` then sets `Ends::read_from`.
+  };
 
-  /// Call it every 50 ms or so. Returns true once, when `checker` has come to exist. There is a
-  /// `leeway` while its point has a `max_errors` to meet.
+  /// `workers` must last until this is over.
+  JobStream(std::string name, StreamPlan plan, std::shared_ptr<PointCounts> checkers_point, Origin origin,
+            Open open, RunWorkers& workers);
+  /// Waits for its tasks that are running, a bid among them.
+  ~JobStream();
+
+  /// Call it every 50 ms or so, and far more often while it `is_moving`. Returns true once, when `checker`
+  /// has come to exist. There is a `leeway` while its point has a `max_errors` to meet.
   bool tick(Time now, const std::optional<RunClock>& clock,
             const std::optional<Leeway>& leeway = std::nullopt);
   /// Lets go of the stream, as if this process had died.
   void drop();
+  /// As in `Share`.
+  void pass(Blob baton) { baton_ = std::move(baton); }
+  void release(Time now);
+  /// Once it is over, if that was by `release`. It must still be dropped, which takes a while.
+  const std::optional<Blob>& own_baton() const { return own_baton_; }
 
+  Spell spell(Time now) const;
+  bool is_moving() const;
   Checker& checker() { return *checker_; }
   std::optional<uint64_t> errors_left() const { return plan_.errors_left(); }
   bool is_open() const { return stage_ != Stage::kBidding && stage_ != Stage::kOver; }
-  /// If not, no task refers to it once it is over.
   bool has_started() const { return checker_.has_value(); }
   bool is_over() const { return stage_ == Stage::kOver; }
   /// Once it is over: why it let go, if another generator might do better and none had taken the stream.
@@ -51,10 +66,12 @@ class JobStream {
   bool has_delivered() const { return checker_ && checker_->deliveries().position.round > resumed_at_; }
 
  private:
-  enum class Stage : uint8_t { kBidding, kOpened, kFeeding, kDraining, kSavingLast, kOver };
+  enum class Stage : uint8_t { kBidding, kOpened, kFeeding, kStopped, kDraining, kSavingLast, kOver };
 
   void bid(const Open& open);
   void start(Time now, const RunClock& clock);
+  /// The baton's figures, or else those of the saved cursor. Throws `Error` if they are malformed.
+  void take_figures(const Cursor& saved);
   /// Throws `Error` if the plan wouldn't have left the stream so.
   void check_end(const Extent& last, const RunClock& run_clock) const;
   /// Whether a round is there if no shot before it was cut short.
@@ -62,6 +79,9 @@ class JobStream {
   bool may_judge(const CorrectionBatch& batch) const;
   void on_acknowledged(Round end);
   void step(Time now);
+  /// These two are the steps of a release.
+  void stop_after_a_batch(Time now, const Offers& offers);
+  void end_when_drained(Time now);
   /// These two are for a stream without a rate.
   void keep_time(Time now, const Offers& offers, Round delivered, bool is_saved);
   void postpone(Duration by);
@@ -83,8 +103,11 @@ class JobStream {
   /// The same with `checkers_point`. `max_errors` goes by the streams' whole tallies, or shots that are
   /// decoded again after a move would count twice towards it.
   StreamPlan checked_plan_;
-  const std::optional<Time> vacant_since_;
-  RunWorkers& workers_;
+  const Origin origin_;
+  const Time bid_at_ = Clock::now();
+  /// Its own ways to the shared threads, so that it can end its tasks, and then be freed.
+  Workers working_;
+  Workers bidding_;
 
   std::atomic<Stage> stage_{Stage::kBidding};
   AckTimer acks_;  ///< It outlives the producer, which tells it.
@@ -106,7 +129,15 @@ class JobStream {
   Round held_from_ = UINT64_MAX;  ///< The last `hold_from`.
   Round resumed_at_ = 0;
   std::string trouble_;
-  Round end_ = 0;  ///< Fixed from kDraining on.
+  Round end_ = 0;                                            ///< Fixed from kDraining on.
+  std::optional<Time> vacant_since_ = origin_.vacant_since;  ///< A baton clears it, and so excuses no lag.
+  std::optional<Blob> baton_;
+  std::optional<Blob> own_baton_;
+  std::optional<Time> released_at_;  ///< From kStopped on, when it stopped.
+  uint64_t batches_at_release_ = 0;
+  Position sent_;                 ///< Set from kStopped on.
+  Time owed_from_ = Time::max();  ///< See `Offers`.
+  Time all_saved_at_ = bid_at_;   ///< When no cursor was last on its way.
 
   SpinFirstMutex mutex_;  ///< Guards all below. The reader's lock is taken first.
   std::exception_ptr read_failure_;

@@ -32,7 +32,7 @@ Spells run_in_spells(
   for (std::optional<Time> vacant_since; !spells.figures.done; vacant_since = Clock::now()) {
     RunWorkers workers(1);
     JobStream stream(
-        "s", plan, std::make_shared<PointCounts>(), vacant_since,
+        "s", plan, std::make_shared<PointCounts>(), {.vacant_since = vacant_since},
         [&](std::function<void()> on_readable, const auto&) {
           return cluster.take_over("s", std::move(on_readable), reads);
         },
@@ -119,7 +119,7 @@ class NextGenerator : public testing::Test {
       tamper(opened);
       return opened;
     };
-    JobStream stream("s", plan_, std::make_shared<PointCounts>(), std::nullopt, open, workers);
+    JobStream stream("s", plan_, std::make_shared<PointCounts>(), {}, open, workers);
     const auto wrong = [&] { return stream.has_started() ? stream.checker().deliveries().wrong : 0; };
     for (; !stream.is_over() && wrong() == 0; std::this_thread::sleep_for(1ms))
       stream.tick(Clock::now(), JobStream::RunClock{start});
@@ -261,7 +261,7 @@ class OwnTime : public testing::Test {
       ends.consumer = std::make_unique<Replicas>(std::move(ends.consumer), are_up);
       return ends;
     };
-    JobStream stream("s", plan_, std::make_shared<PointCounts>(), std::nullopt, open, workers);
+    JobStream stream("s", plan_, std::make_shared<PointCounts>(), {}, open, workers);
     while (!stream.is_open()) std::this_thread::yield();
     for (Duration time = from; time < until; time += 50ms) {
       are_up = time < down_from || time >= down_until;
@@ -304,7 +304,7 @@ TEST(JobStream, WithoutARateItGetsTheTimeThatItsRunHasMissed) {
     const auto open = [&](std::function<void()> on_readable, const auto&) {
       return cluster.take_over("s", std::move(on_readable), SIZE_MAX);
     };
-    JobStream stream("s", plan, std::make_shared<PointCounts>(), std::nullopt, open, workers);
+    JobStream stream("s", plan, std::make_shared<PointCounts>(), {}, open, workers);
     for (const Time now = Clock::now(); !stream.is_over(); std::this_thread::sleep_for(1ms))
       stream.tick(Clock::now(), JobStream::RunClock{now - 2h, now - 1h});
     workers.stop();
@@ -323,7 +323,7 @@ uint64_t errors_of_a_backlog(const std::optional<ConsumerStall>& stall) {
   const auto open = [&](std::function<void()> on_readable, const auto&) {
     return cluster.take_over("s", std::move(on_readable), SIZE_MAX);
   };
-  JobStream stream("s", plan, std::make_shared<PointCounts>(), std::nullopt, open, workers);
+  JobStream stream("s", plan, std::make_shared<PointCounts>(), {}, open, workers);
   for (const Time start = Clock::now() - 1h; !stream.is_over(); std::this_thread::sleep_for(20ms)) {
     const Tally tally = stream.has_started() ? stream.checker().deliveries().tally : Tally{};
     plan.point->errors = tally.errors;

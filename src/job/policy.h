@@ -15,27 +15,8 @@ struct JobPolicy {
   /// After a run's files couldn't be loaded.
   static constexpr Duration kLoadAgainAfter = Ms(10'000);
 
-  // Takeover.
+  // Holding a stream. `TakeoverPolicy` says who does.
 
-  /// A consumer reports to every replica ten times a second. After this much silence, the others are asked.
-  static constexpr Duration kSuspectAfter = Ms(400);
-  /// A stream that a majority has heard nothing of for this long has lost its generator.
-  static constexpr Duration kVacantAfter = Ms(800);
-  /// A replica whose last answer is older is taken to be away.
-  static constexpr Duration kAnswerLifetime = Ms(500);
-  /// For each replica before it that could take a vacant stream, a generator waits this long. Before the
-  /// clocks start there is no hurry, and those may still be loading their devices.
-  static constexpr Duration kTurn = Ms(1000);
-  static constexpr Duration kTurnWhileOpening = Ms(30'000);
-  /// A bid that hasn't won by then is dropped. The next gets twice as long, since after an outage every
-  /// replica's promise carries a long tail of rounds.
-  static constexpr Backoff kBidTimeout{Ms(4000), Ms(64'000)};
-  /// A stream's first replica takes it back once it has kept up elsewhere for this long.
-  static constexpr Duration kReturnAfter = Ms(30'000);
-  /// Or at once, if the pace of this long shows that it would still be behind after `kReturnAfter`.
-  static constexpr Duration kMeasureBacklogEvery = Ms(6000);
-  /// A cursor is saved every second. One that is this far behind its window's end isn't keeping up.
-  static constexpr Duration kBehindBy = Ms(3000);
   /// The lag of a stream that moves is reported apart for this long, from its last generator's last word.
   static constexpr Duration kMoveExcuse = Ms(5000);
 
@@ -113,8 +94,6 @@ struct JobPolicy {
   static constexpr double kUsableShare = 0.8;
 };
 
-static_assert(JobPolicy::kSuspectAfter + 2 * JobPolicy::kPoll < JobPolicy::kVacantAfter);
-static_assert(JobPolicy::kVacantAfter + JobPolicy::kTurn < std::chrono::seconds(2));
 static_assert(JobPolicy::kLeasesPerCore * JobPolicy::kLeaseSeconds * 1000 <
               JobPolicy::kLeaseLifetime / JobPolicy::Ms(1));
 

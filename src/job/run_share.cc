@@ -1,11 +1,15 @@
 #include "job/run_share.h"
 
+#include <spdlog/spdlog.h>
+
 #include "job/policy.h"
+#include "job/takeover_policy.h"
 
 namespace seamgrid {
 namespace {
 
 constexpr Duration kTick = std::chrono::milliseconds(50);
+constexpr Duration kHurriedTick = std::chrono::microseconds(500);
 
 }  // namespace
 
@@ -14,13 +18,14 @@ RunShare::RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const 
     : run_(std::move(run)),
       devices_(std::move(devices)),
       client_(client),
-      workers_(&threads.streams),
+      workers_(threads.streams),
       sampler_(
           {},
           [before = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID)] {
             return cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - before;
           },
           &threads.reference),
+      chores_(&threads.streams.blocking),
       ticker_(&threads.ticks) {
   for (const PlannedRun::Point& point : run_->points) {
     PointCounts& counts = *errors_.emplace_back(std::make_shared<PointCounts>());
@@ -34,9 +39,11 @@ RunShare::RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const 
 }
 
 RunShare::~RunShare() {
+  is_ending_ = true;
   ticker_.stop();
-  workers_.stop();
-  for (const auto& [index, stream] : streams_) stream->drop();
+  chores_.stop();
+  sampler_.finish(Duration::zero());
+  streams_.clear();
 }
 
 void RunShare::start(Time time) {
@@ -51,7 +58,7 @@ void RunShare::start(Time time) {
 
 void RunShare::let_go() {
   const std::lock_guard lock(mutex_);
-  for (const auto& [index, stream] : streams_) leaving_.insert(index);
+  for (const auto& [index, held] : streams_) held->is_leaving = true;
 }
 
 void RunShare::on_progress(const JobProgress& progress) {
@@ -72,24 +79,23 @@ bool RunShare::lacks_counts(Time now) const {
   const std::lock_guard lock(mutex_);
   return clock_ && now > std::max(heard_at_, clock_->start) + 2 * JobPolicy::kCountEvery &&
          std::ranges::any_of(streams_,
-                             [](const auto& each) { return each.second->errors_left().has_value(); });
+                             [](const auto& each) { return each.second->stream.errors_left().has_value(); });
 }
 
-std::map<uint32_t, Leeway> RunShare::leeways(Time now) {
+void RunShare::set_leeways(Time now) {
   std::map<uint32_t, size_t> here;
-  for (const auto& [index, stream] : streams_) ++here[run_->places[index].point];
-  std::map<uint32_t, Leeway> found;
-  for (const auto& [index, stream] : streams_) {
+  for (const auto& [index, held] : streams_) ++here[run_->places[index].point];
+  for (const auto& [index, held] : streams_) {
     const uint32_t point = run_->places[index].point;
-    const std::optional<uint64_t> left = stream->errors_left();
+    const std::optional<uint64_t> left = held->stream.errors_left();
+    held->leeway.reset();
     if (!left) continue;
     ErrorShare& share = error_shares_[point];
     // The lead has no counts to tell before the start.
     if (!clock_ || now < clock_->start) share.on_word(now);
     share.on_errors(checkers_points_[point]->errors, now);
-    found[index] = share.leeway(*left, here[point], stream_counts_[point], now);
+    held->leeway = share.leeway(*left, here[point], stream_counts_[point], now);
   }
-  return found;
 }
 
 void RunShare::count_own_errors(uint32_t index, uint64_t errors) {
@@ -100,34 +106,94 @@ void RunShare::count_own_errors(uint32_t index, uint64_t errors) {
   errors_[point]->errors = std::max(errors_[point]->errors.load(), run_->points[point].earlier.errors + own);
 }
 
-void RunShare::bid(const StreamRecord& stream, Time last_heard) {
-  const uint32_t index = stream.job_stream;
+void RunShare::serve(NodeId generator, std::function<void()> on_news) {
+  const std::lock_guard lock(mutex_);
+  generator_ = generator;
+  on_news_ = std::move(on_news);
+}
+
+StreamPlan RunShare::plan_of(uint32_t index) const {
   const auto [point, device] = run_->places.at(index);
   StreamPlan plan = run_->streams[index].plan;
   plan.device = (*devices_)[device];
   plan.point = errors_[point];
   plan.resumable = true;
-  const std::lock_guard lock(mutex_);
-  if (streams_.contains(index)) return;
-  const Duration timeout = bid_timeouts_[index] = JobPolicy::kBidTimeout.after(bid_timeouts_[index]);
-  const auto open =
-      [this, stream, timeout, model = std::shared_ptr<const Model>(plan.device, &plan.device->model)](
-          std::function<void()> on_readable, const std::function<void(Round)>& on_acknowledged) {
-        return client_.take_over(stream, model, std::move(on_readable), on_acknowledged, timeout);
-      };
-  const auto vacant_since = clock_ ? std::optional(std::max(last_heard, clock_->start)) : std::nullopt;
-  streams_[index] = std::make_shared<JobStream>(stream.name, std::move(plan), checkers_points_[point],
-                                                vacant_since, open, workers_);
+  return plan;
 }
 
-Round RunShare::backlog(uint32_t stream, Round cursor, Time now) const {
-  const StreamPlan& plan = run_->streams.at(stream).plan;
-  const Windowing& windowing = (*devices_)[run_->places[stream].device]->model.windowing();
-  const Round window = windowing.core == 0 ? plan.shot_length : windowing.core + windowing.buffer;
+double RunShare::expected_work(uint32_t stream) const {
+  const StreamPlan plan = plan_of(stream);
+  if (!plan.entry.rate) return TakeoverPolicy::kCoresWithoutAClock;
+  return TakeoverPolicy::kSecondsPerDefect * *plan.entry.rate * plan.device->peak_defects +
+         TakeoverPolicy::kSecondsPerBatch * BatchSchedule(plan, Time(), std::nullopt).batch_rate();
+}
+
+void RunShare::prepare(const StreamRecord& stream) {
+  chores_.post([this, stream] {
+    const uint32_t index = stream.job_stream;
+    const StreamPlan plan = plan_of(index);
+    try {
+      if (plan.entry.gaps) {
+        checkers_points_[run_->places[index].point]->gap_graph.of(plan.device->model, plan.entry.rule,
+                                                                  plan.shot_length);
+      }
+    } catch (const std::exception& error) {
+      return spdlog::warn("can't prepare for {}: {}", stream.name, error.what());
+    }
+    for (const Time end = Clock::now() + TakeoverPolicy::kOfferLifetime; !client_.approach(stream);) {
+      if (is_ending_ || Clock::now() > end) return;
+      std::this_thread::sleep_for(TakeoverPolicy::kTick);
+    }
+    const std::lock_guard lock(mutex_);
+    untold_.prepared.insert(index);
+    on_news_();
+  });
+}
+
+void RunShare::bid(const StreamRecord& stream, std::optional<Time> last_progress) {
+  const uint32_t index = stream.job_stream;
+  StreamPlan plan = plan_of(index);
   const std::lock_guard lock(mutex_);
-  const std::optional<RoundClock> clock = clock_ ? plan.clock(clock_->start) : std::nullopt;
-  const Round due = clock ? clock->due_by(now - JobPolicy::kBehindBy) : 0;
-  return due - std::min(due, cursor + window);
+  SG_CHECK(!streams_.contains(index));
+  const Duration timeout = bid_timeouts_[index] = TakeoverPolicy::kBidTimeout.after(bid_timeouts_[index]);
+  JobStream::Origin origin{.generator = generator_, .awaits_baton = !last_progress};
+  if (clock_) origin.vacant_since = std::max(last_progress.value_or(Clock::now()), clock_->start);
+  const auto open = [this, stream, timeout, waits = origin.awaits_baton,
+                     model = std::shared_ptr<const Model>(plan.device, &plan.device->model)](
+                        std::function<void()> on_readable,
+                        const std::function<void(Round)>& on_acknowledged) {
+    if (is_ending_) throw Error("its run has ended");
+    return client_.take_over(stream, model, std::move(on_readable), on_acknowledged, timeout, waits);
+  };
+  streams_[index] = std::make_shared<Held>(
+      stream.name, std::move(plan), checkers_points_[run_->places[index].point], origin, open, workers_);
+  set_leeways(Clock::now());
+  set_moving(*streams_[index]);
+}
+
+void RunShare::pass(uint32_t stream, Blob baton) {
+  const std::lock_guard lock(mutex_);
+  if (!streams_.contains(stream)) return;
+  streams_.at(stream)->baton = std::move(baton);
+  set_moving(*streams_.at(stream));
+}
+
+void RunShare::release(uint32_t stream) {
+  const std::lock_guard lock(mutex_);
+  if (!streams_.contains(stream)) return;
+  streams_.at(stream)->is_released = true;
+  set_moving(*streams_.at(stream));
+}
+
+Share::Look RunShare::look() {
+  const Time now = Clock::now();
+  const std::lock_guard lock(mutex_);
+  Look look = std::exchange(untold_, {});
+  for (const auto& [index, held] : streams_) look.spells.emplace_hint(look.spells.end(), index, held->spell);
+  for (const auto& [index, trouble] : troubles_) {
+    if (now < trouble.until) look.resting.insert(index);
+  }
+  return look;
 }
 
 double RunShare::least_age(uint32_t stream, Round cursor) const {
@@ -137,16 +203,6 @@ double RunShare::least_age(uint32_t stream, Round cursor) const {
   const Round margin = plan.shot_length == kEndless ? 2 : plan.shot_length + 1;
   if (!clock || cursor < margin) return 0;
   return to_seconds(clock->due(cursor - margin) - Time());
-}
-
-std::set<uint32_t> RunShare::not_wanted(Time now) const {
-  const std::lock_guard lock(mutex_);
-  std::set<uint32_t> indices;
-  for (const auto& [index, stream] : streams_) indices.insert(index);
-  for (const auto& [index, trouble] : troubles_) {
-    if (now < trouble.until) indices.insert(index);
-  }
-  return indices;
 }
 
 std::map<uint32_t, std::string> RunShare::failures() const {
@@ -160,45 +216,83 @@ std::map<uint32_t, std::string> RunShare::failures() const {
 
 uint32_t RunShare::open_streams() const {
   const std::lock_guard lock(mutex_);
-  return std::ranges::count_if(streams_, [](const auto& stream) { return stream.second->is_open(); });
+  return std::ranges::count_if(streams_, [](const auto& each) { return each.second->stream.is_open(); });
 }
 
 void RunShare::tick() {
   std::unique_lock lock(mutex_);
+  set_leeways(Clock::now());
   const auto streams = streams_;
-  const auto clock = clock_;
-  const auto allowed = leeways(Clock::now());
-  const auto leaving = leaving_;
   lock.unlock();
-  for (const auto& [index, stream] : streams) {
-    const auto leeway = allowed.contains(index) ? std::optional(allowed.at(index)) : std::nullopt;
-    if (leaving.contains(index)) {
-      stream->drop();
-    } else if (stream->tick(Clock::now(), clock, leeway)) {
-      sampler_.add(stream->checker());
-    }
-    const bool counts = stream->has_started() && run_->streams[index].plan.awaits_errors();
-    const uint64_t errors = counts ? stream->checker().deliveries().tally.errors : 0;
-    const std::lock_guard held(mutex_);
-    if (counts) count_own_errors(index, errors);
-    if (troubles_.contains(index) && stream->has_delivered()) troubles_.at(index).in_a_row = 0;
-    if (stream->is_over()) on_over(index, stream);
-  }
+  for (const auto& [index, held] : streams) tend(index, held);
   ticker_.post_at(Clock::now() + kTick, [this] { tick(); });
 }
 
-void RunShare::on_over(uint32_t index, const std::shared_ptr<JobStream>& stream) {
-  if (stream->has_started()) {
-    over_.push_back(stream);
-    bid_timeouts_.erase(index);
+void RunShare::set_moving(Held& held) {
+  held.is_moving = true;
+  if (!std::exchange(is_hurrying_, true)) ticker_.post([this] { hurry(); });
+}
+
+void RunShare::hurry() {
+  std::unique_lock lock(mutex_);
+  std::map<uint32_t, std::shared_ptr<Held>> moving;
+  for (const auto& [index, held] : streams_) {
+    if (held->is_moving) moving[index] = held;
   }
-  if (!stream->trouble().empty()) {
+  is_hurrying_ = !moving.empty();
+  lock.unlock();
+  for (const auto& [index, held] : moving) tend(index, held);
+  if (!moving.empty()) ticker_.post_at(Clock::now() + kHurriedTick, [this] { hurry(); });
+}
+
+void RunShare::tend(uint32_t index, const std::shared_ptr<Held>& held) {
+  const std::lock_guard tending(held->tending);
+  JobStream& stream = held->stream;
+  std::unique_lock lock(mutex_);
+  if (const auto found = streams_.find(index); found == streams_.end() || found->second != held) return;
+  const auto [clock, leeway, is_released, is_leaving] =
+      std::tuple(clock_, held->leeway, std::exchange(held->is_released, false), held->is_leaving);
+  if (held->baton) stream.pass(*std::exchange(held->baton, std::nullopt));
+  held->is_moving = false;
+  lock.unlock();
+
+  if (is_released) stream.release(Clock::now());
+  if (is_leaving) {
+    stream.drop();
+  } else if (stream.tick(Clock::now(), clock, leeway)) {
+    sampler_.add(stream.checker());
+  }
+  const bool counts = stream.has_started() && run_->streams[index].plan.awaits_errors();
+  const uint64_t errors = counts ? stream.checker().deliveries().tally.errors : 0;
+
+  lock.lock();
+  if (counts) count_own_errors(index, errors);
+  if (troubles_.contains(index) && stream.has_delivered()) troubles_.at(index).in_a_row = 0;
+  if (stream.is_over()) return on_over(index, held);
+  if (stream.is_moving()) set_moving(*held);
+  const Spell before = std::exchange(held->spell, stream.spell(Clock::now()));
+  if (held->spell.stage == Spell::Stage::kStopped && before.stage != Spell::Stage::kStopped) on_news_();
+}
+
+void RunShare::on_over(uint32_t index, const std::shared_ptr<Held>& held) {
+  const JobStream& stream = held->stream;
+  if (stream.own_baton()) {
+    untold_.batons[index] = *stream.own_baton();
+    on_news_();
+  }
+  if (!stream.trouble().empty()) {
     Trouble& trouble = troubles_[index];
     const Duration rest = JobPolicy::kLeaveAfterTrouble.after(trouble.rest);
-    trouble = {stream->trouble(), trouble.in_a_row + 1, rest, Clock::now() + rest};
+    trouble = {stream.trouble(), trouble.in_a_row + 1, rest, Clock::now() + rest};
   }
-  leaving_.erase(index);
   streams_.erase(index);
+  if (!stream.has_started()) return;
+  bid_timeouts_.erase(index);
+  chores_.post([this, held] {
+    const std::lock_guard tending(held->tending);
+    held->stream.drop();
+    sampler_.remove({held, &held->stream.checker()});
+  });
 }
 
 }  // namespace seamgrid

@@ -16,15 +16,19 @@ class RunShare final : public Share {
            SharedThreads& threads);
   ~RunShare() override;
 
+  void serve(NodeId generator, std::function<void()> on_news) override;
+  double expected_work(uint32_t stream) const override;
+  void prepare(const StreamRecord& stream) override;
+  void bid(const StreamRecord& stream, std::optional<Time> last_progress) override;
+  void pass(uint32_t stream, Blob baton) override;
+  void release(uint32_t stream) override;
+  Look look() override;
+
   void start(Time time) override;
   void let_go() override;
   void on_progress(const JobProgress& progress) override;
   bool lacks_counts(Time now) const override;
-  void bid(const StreamRecord& stream, Time last_heard) override;
-
-  Round backlog(uint32_t stream, Round cursor, Time now) const override;
   double least_age(uint32_t stream, Round cursor) const override;
-  std::set<uint32_t> not_wanted(Time now) const override;
   std::map<uint32_t, std::string> failures() const override;
   uint32_t open_streams() const override;
 
@@ -36,12 +40,32 @@ class RunShare final : public Share {
     Time until;
   };
 
+  struct Held {
+    template <class... Args>
+    explicit Held(Args&&... args) : stream(std::forward<Args>(args)...) {}
+
+    std::mutex tending;  ///< Guards `stream`, and is taken before the share's lock.
+    JobStream stream;
+    // The share's lock guards these.
+    Spell spell;
+    std::optional<Leeway> leeway;
+    std::optional<Blob> baton;  ///< For `stream`, like the next two.
+    bool is_released = false;
+    bool is_leaving = false;
+    bool is_moving = true;
+  };
+
+  StreamPlan plan_of(uint32_t index) const;
   void tick();
-  /// These three need the lock.
-  /// By stream, for those whose points have a `max_errors` to meet.
-  std::map<uint32_t, Leeway> leeways(Time now);
+  /// Tends the streams that are moving, for as long as there are any.
+  void hurry();
+  void tend(uint32_t index, const std::shared_ptr<Held>& held);
+  // These need the lock.
+  void set_moving(Held& held);
+  /// Of the streams whose points have a `max_errors` to meet.
+  void set_leeways(Time now);
   void count_own_errors(uint32_t index, uint64_t errors);
-  void on_over(uint32_t index, const std::shared_ptr<JobStream>& stream);
+  void on_over(uint32_t index, const std::shared_ptr<Held>& held);
 
   const std::shared_ptr<const PlannedRun> run_;
   const std::shared_ptr<const RunDevices> devices_;
@@ -50,9 +74,12 @@ class RunShare final : public Share {
   std::vector<std::shared_ptr<PointCounts>> errors_;
   std::vector<std::shared_ptr<PointCounts>> checkers_points_;
   std::vector<size_t> stream_counts_;
-  RunWorkers workers_;
+  RunWorkers& workers_;
+  std::atomic<bool> is_ending_ = false;
 
-  mutable std::mutex mutex_;  ///< Guards the eleven below.
+  mutable std::mutex mutex_;  ///< Guards all down to `is_hurrying_`.
+  NodeId generator_ = 0;
+  std::function<void()> on_news_;
   /// What its own streams have counted, by stream and by point. It stops them if no lead tells of more.
   std::map<uint32_t, uint64_t> streams_errors_;
   std::map<uint32_t, uint64_t> points_errors_;
@@ -60,14 +87,14 @@ class RunShare final : public Share {
   JobProgress last_word_;                 ///< Only its times, which grow with each word of a lead.
   Time heard_at_;
   std::optional<JobStream::RunClock> clock_;
-  std::map<uint32_t, std::shared_ptr<JobStream>> streams_;
+  std::map<uint32_t, std::shared_ptr<Held>> streams_;
   std::map<uint32_t, Duration> bid_timeouts_;  ///< By stream: of its last bid, unless that won.
-  std::set<uint32_t> leaving_;
   std::map<uint32_t, Trouble> troubles_;
-  /// Tasks that were posted for them may still run, so they stay until the workers have stopped.
-  std::vector<std::shared_ptr<JobStream>> over_;
+  Look untold_;  ///< Only its `prepared` and `batons`.
+  bool is_hurrying_ = false;
 
   ReferenceSampler sampler_;
+  Workers chores_;  ///< They may wait for the client's thread.
   Workers ticker_;
 };
 

@@ -1,51 +1,43 @@
 #pragma once
 
 #include "job/generator_links.h"
-#include "job/share.h"
 #include "job/takeover.h"
 
 namespace seamgrid {
 
-/// The part of a generator that decides which of the jobs' streams it has. Use it on the generator's loop. It
-/// speaks to its like under `Topic::kStreams`.
+/// Runs a generator's `Takeover` on its loop. It speaks to its like under `Topic::kStreams`.
 class StreamTaker {
  public:
   StreamTaker(NodeId self, Loop& loop, GeneratorLinks& links);
 
-  /// `ready` are the runs whose streams it may take: their devices are loaded, they aren't being cancelled,
-  /// and their start is known if they are running. The shares last until the next call.
+  /// `ready` are the runs whose streams it may take. Call it when either changes, and before a share goes.
   void follow(std::shared_ptr<const JobCatalog> catalog, std::map<RunTag, Share*> ready);
+  /// From its own node.
   void on_news(const NodeNews& news);
 
+  /// Whether streams are being kept away from this machine.
+  bool is_slow() const { return takeover_.health() >= Health::kLate; }
+
  private:
-  struct Question {
-    SG_FIELDS()
-  };
-  struct Answer {
-    std::vector<StreamSighting> streams;
-    std::vector<RunTag> ready;
-    SG_FIELDS(streams, ready)
-  };
-  using Mail = std::variant<Question, Answer>;
   struct Replica {
-    StreamSighting sighting;
+    RunTag run = 0;
+    Round committed = 0;
+    bool is_done = false;
     Time used_at;
   };
 
-  void on_mail(NodeId from, ByteView mail);
-  /// Nothing unless its node's news is whole and fresh.
-  std::optional<Answer> answer() const;
-  void step();
+  void tell(StreamId stream, const Replica& replica);
+  void tick();
 
   const NodeId self_;
   Loop& loop_;
   GeneratorLinks& links_;
   std::shared_ptr<const JobCatalog> catalog_ = std::make_shared<const JobCatalog>();
   std::map<RunTag, Share*> ready_;
-  std::map<StreamId, Replica> replicas_;
-  std::optional<Time> news_at_;  ///< Of its node's latest, if that was whole.
-  Takeover takeover_{self_};
+  std::map<StreamId, Replica> replicas_;  ///< A stream's news may come before the catalog that has it.
+  Takeover takeover_;
   const std::unique_ptr<Timer> timer_;
+  const std::shared_ptr<Takeover*> alive_ = std::make_shared<Takeover*>(&takeover_);
 };
 
 }  // namespace seamgrid

@@ -1,89 +1,263 @@
 #include "job/takeover.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
-#include "job/policy.h"
+#include "base/error.h"
+#include "base/hash.h"
+#include "base/overloaded.h"
+#include "job/takeover_policy.h"
 
 namespace seamgrid {
+namespace {
 
-void Takeover::on_answer(NodeId node, const std::vector<StreamSighting>& streams, std::set<RunTag> ready,
-                         Time now) {
-  Answer& answer = answers_[node] = {.time = now, .ready = std::move(ready)};
-  for (const StreamSighting& stream : streams) {
-    answer.unused[stream.id] = std::chrono::milliseconds(stream.unused_ms);
-    if (stream.cursor.done) answer.done.insert(stream.id);
+using Policy = TakeoverPolicy;
+using std::chrono::milliseconds;
+
+constexpr std::array kHealthNames{"fit", "yet to prove fit", "late", "late, and shunned"};
+
+}  // namespace
+
+Takeover::Takeover(NodeId self, SendTakeoverMail send, Time now)
+    : self_(self), send_(std::move(send)), crew_(self, now), ticked_at_(now), called_at_(now) {}
+
+Time Takeover::awake(Time now) {
+  SG_CHECK(now >= called_at_);
+  stalled_ += std::max(now - std::exchange(called_at_, now) - Policy::kBeat, Duration());
+  return now - stalled_;
+}
+
+void Takeover::follow(const std::vector<StreamRecord>& streams, std::map<RunTag, Run> runs, Time now) {
+  now = awake(now);
+  runs_ = std::move(runs);
+  for (auto& [id, stream] : streams_) stream.is_placed = false;
+  for (const StreamRecord& record : streams) {
+    KnownStream& stream = streams_[record.id];
+    stream.record = record;
+    stream.is_placed = std::ranges::count(record.replicas, self_) != 0;
+    watches_.try_emplace(record.id, Watch{.progress_at = now});
+  }
+  std::erase_if(streams_, [&](const auto& each) {
+    return !runs_.contains(each.second.record.job_run) || (!each.second.is_placed && !each.second.spell);
+  });
+  std::erase_if(watches_, [&](const auto& each) { return !streams_.contains(each.first); });
+  std::set<NodeId> peers;
+  for (auto& [id, stream] : streams_) {
+    const Run& run = runs_.at(stream.record.job_run);
+    if (std::exchange(stream.share, run.share) != run.share) {
+      stream.work = run.share != nullptr ? run.share->expected_work(stream.record.job_stream) : 0;
+      stream.spell.reset();
+    }
+    stream.has_started = run.has_started;
+    peers.insert(stream.record.replicas.begin(), stream.record.replicas.end());
+  }
+  peers.erase(self_);
+  crew_.set_peers(peers);
+  look_at_shares();
+  hand_overs_.review(now);
+  SG_CHECK(watches_.size() == streams_.size());
+}
+
+void Takeover::on_replica(StreamId stream, Round committed, bool is_done, Duration unused, Time now) {
+  now = awake(now);
+  const auto found = watches_.find(stream);
+  if (found == watches_.end()) return;
+  Watch& watch = found->second;
+  const bool has_grown = std::exchange(watch.committed, committed) < committed;
+  watch.is_done = is_done;
+  // Rounds count only with a client's word, since replicas also copy them from each other. A client that
+  // claims nothing is a generator of an older release, or one whose beats don't come here.
+  const Time used_at = now - unused;
+  if ((has_grown || watch.claims.empty()) && used_at > watch.closed_at + Policy::kClientsSpeakEvery)
+    watch.progress_at = std::max(watch.progress_at, used_at);
+}
+
+void Takeover::on_mail(NodeId from, const TakeoverMail& mail, Time now) {
+  now = awake(now);
+  std::visit(Overloaded{[&](const Beat& beat) { on_beat(from, beat, now); },
+                        [&](const auto& step) { hand_overs_.on_mail(from, step, now); }},
+             mail);
+}
+
+void Takeover::on_beat(NodeId from, const Beat& beat, Time now) {
+  crew_.on_vitals(from, beat.vitals, now);
+  const Beat before = std::exchange(beats_[from], beat);
+  has_news_ |= before.votes != beat.votes;
+  for (const Claim& claim : before.claims) {
+    const auto watch = watches_.find(claim.stream);
+    if (watch == watches_.end() || std::ranges::binary_search(beat.claims, claim.stream, {}, &Claim::stream))
+      continue;
+    if (const auto ended = watch->second.claims.extract(from))
+      watch->second.progress_at = std::max(watch->second.progress_at, ended.mapped().progress_at);
+  }
+  for (const Claim& claim : beat.claims) {
+    const auto watch = watches_.find(claim.stream);
+    if (watch == watches_.end()) continue;
+    const Duration stalled = milliseconds(claim.stalled_ms);
+    watch->second.claims[from] = {now - stalled, stalled >= Policy::kPatience};
+    if (stalled < Policy::kPatience) watch->second.heir = claim.heir;
   }
 }
 
-const Takeover::Answer* Takeover::fresh_answer(NodeId node, StreamId stream, Time now) const {
-  const auto found = answers_.find(node);
-  const bool is_fresh = found != answers_.end() && now - found->second.time <= JobPolicy::kAnswerLifetime &&
-                        found->second.unused.contains(stream);
-  return is_fresh ? &found->second : nullptr;
+void Takeover::on_down(NodeId node, Time now) {
+  now = awake(now);
+  crew_.on_down(node, now);
+  hand_overs_.on_down(node);
+  beats_.erase(node);
+  for (auto& [id, watch] : watches_) {
+    if (watch.claims.erase(node) != 0) watch.closed_at = now;
+  }
+  has_news_ = true;
 }
 
-Takeover::Decision Takeover::decide(const std::vector<Candidate>& candidates, Time now) {
-  Decision decision;
-  const std::map<StreamId, Watch> before = std::exchange(watches_, {});
-  for (const Candidate& candidate : candidates) {
-    const auto found = before.find(candidate.record->id);
-    Watch watch = found != before.end() ? found->second : Watch{now};
-    const size_t bids = decision.bids.size();
-    consider(candidate, watch, now, decision);
-    if (decision.bids.size() == bids) watches_[candidate.record->id] = watch;
+void Takeover::look_at_shares() {
+  std::map<RunTag, Share::Look> looks;
+  for (const auto& [tag, run] : runs_) {
+    if (run.share != nullptr) looks[tag] = run.share->look();
   }
-  decision.to_ask.erase(self_);
-  return decision;
+  double lateness = 0;
+  size_t clocked = 0;
+  for (auto& [id, stream] : streams_) {
+    if (stream.share == nullptr) continue;
+    Share::Look& look = looks.at(stream.record.job_run);
+    const uint32_t index = stream.record.job_stream;
+    const auto spell = look.spells.find(index);
+    stream.spell = spell != look.spells.end() ? std::optional(spell->second) : std::nullopt;
+    stream.is_resting = look.resting.contains(index);
+    if (look.prepared.contains(index)) hand_overs_.on_prepared(id);
+    if (stream.spell && stream.spell->stage == Spell::Stage::kStopped) hand_overs_.on_stopped(id);
+    if (auto baton = look.batons.extract(index)) hand_overs_.on_baton(id, std::move(baton.mapped()));
+    if (!stream.spell || !stream.spell->behind) continue;
+    lateness += Crew::lateness_of(*stream.spell->behind);
+    ++clocked;
+  }
+  streams_lateness_ = lateness / static_cast<double>(std::max<size_t>(clocked, 1));
 }
 
-void Takeover::watch_backlog(Round backlog, Watch& watch, Time now) {
-  if (backlog == 0) {
-    watch.backlog.reset();
-    watch.is_stuck = false;
-    return;
-  }
-  watch.since = now;
-  if (watch.backlog && now - watch.backlog->first < JobPolicy::kMeasureBacklogEvery) return;
-  if (watch.backlog) {
-    const Round gained = watch.backlog->second - std::min(watch.backlog->second, backlog);
-    watch.is_stuck = gained * (JobPolicy::kReturnAfter / JobPolicy::kMeasureBacklogEvery) < backlog;
-  }
-  watch.backlog = {now, backlog};
+void Takeover::tick(Time now) {
+  const Duration gap = now - std::exchange(ticked_at_, now);
+  now = awake(now);
+  const Health before = crew_.health();
+  crew_.measure(gap, streams_lateness_, now);
+  if (crew_.health() != before) spdlog::info("this machine is {}", kHealthNames.at(size_t(crew_.health())));
+  bool beats = now >= next_beat_;
+  if (!std::exchange(has_news_, false) && !beats) return;
+  look_at_shares();
+  for (auto& [id, stream] : streams_) beats |= consider(stream, watches_.at(id), now);
+  hand_overs_.review(now);
+  if (now >= next_heirs_) name_heirs(now);
+  if (beats) send_beats(now);
 }
 
-void Takeover::consider(const Candidate& candidate, Watch& watch, Time now, Decision& decision) const {
-  const StreamRecord& stream = *candidate.record;
-  const std::optional<Time> vacant_since = std::exchange(watch.vacant_since, std::nullopt);
-  const Answer* const own = fresh_answer(self_, stream.id, now);
-  const auto place = std::ranges::find(stream.replicas, self_);
-  if (own == nullptr || own->done.contains(stream.id) || place == stream.replicas.end()) return;
-  watch_backlog(candidate.backlog, watch, now);
-  // Streams are spread evenly by their first replica, which takes them whoever else has. A move would set
-  // back one that is catching up, but faults may pile more on a generator than its link can ever catch up
-  // with.
-  const bool is_home = place == stream.replicas.begin() && (!candidate.has_started || watch.is_stuck ||
-                                                            now - watch.since >= JobPolicy::kReturnAfter);
-  if (!is_home && own->unused.at(stream.id) < JobPolicy::kSuspectAfter) return;
-  decision.to_ask.insert(stream.replicas.begin(), stream.replicas.end());
+Time Takeover::last_progress(const Watch& watch) {
+  // New rounds don't make up for a generator's own word that the stream is held up.
+  const bool is_withheld = !watch.claims.empty() && std::ranges::all_of(watch.claims, [](const auto& claim) {
+    return claim.second.is_withheld;
+  });
+  Time last = is_withheld ? Time::min() : watch.progress_at;
+  for (const auto& [node, claim] : watch.claims) last = std::max(last, claim.progress_at);
+  return last;
+}
 
-  std::vector<Time> last_heard;
-  size_t silent = 0;
-  size_t ahead = 0;
-  for (auto node = stream.replicas.begin(); node != stream.replicas.end(); ++node) {
-    const Answer* const answer = fresh_answer(*node, stream.id, now);
-    if (answer == nullptr) continue;
-    if (answer->done.contains(stream.id)) return;  // If that replica is lost, the end is done again.
-    last_heard.push_back(answer->time - answer->unused.at(stream.id));
-    silent += answer->unused.at(stream.id) >= JobPolicy::kVacantAfter ? 1 : 0;
-    ahead += node < place && (!candidate.has_started || answer->ready.contains(stream.job_run)) ? 1 : 0;
+bool Takeover::consider(KnownStream& stream, Watch& watch, Time now) {
+  if (stream.spell) watch.progress_at = now;
+  const Time last = last_progress(watch);
+  const bool votes = stream.is_placed && !stream.spell && watch.committed && !watch.is_done &&
+                     (now >= last + Policy::kPatience || (watch.claims.empty() && last <= watch.closed_at));
+  const bool is_new = votes && !watch.votes;
+  watch.votes = votes;
+  // Before the clocks start, a bid harms nobody. So a job opens in a cluster that is being upgraded, too.
+  const StreamRecord& record = stream.record;
+  const bool needs_votes = stream.has_started || watch.heir || record.replicas.front() != self_;
+  if (!votes || (needs_votes && 2 * count_votes(record, now) <= record.replicas.size())) {
+    watch.outvoted_since.reset();
+    return is_new;
   }
-  const size_t majority = stream.replicas.size() / 2 + 1;
-  if (silent >= majority) watch.vacant_since = vacant_since.value_or(now);
-  const Duration turn = candidate.has_started ? JobPolicy::kTurn : JobPolicy::kTurnWhileOpening;
-  if ((is_home && last_heard.size() >= majority) ||
-      (watch.vacant_since && now >= *watch.vacant_since + ahead * turn)) {
-    std::ranges::sort(last_heard);
-    decision.bids.push_back({&stream, last_heard[majority - 1]});
+  watch.outvoted_since = watch.outvoted_since.value_or(now);
+  if (!stream.may_be_taken() || now < *watch.outvoted_since + turns_before(stream, watch, now)) return is_new;
+  spdlog::debug("bidding for {}", record.name);
+  stream.share->bid(record, last + stalled_);
+  stream.spell.emplace();
+  watch.heir = self_;
+  watch.votes = false;
+  return true;
+}
+
+size_t Takeover::count_votes(const StreamRecord& stream, Time now) const {
+  return std::ranges::count_if(stream.replicas, [&](NodeId node) {
+    return node == self_ || (crew_.present(node, now) != nullptr &&
+                             std::ranges::binary_search(beats_.at(node).votes, stream.id));
+  });
+}
+
+Duration Takeover::turns_before(const KnownStream& stream, const Watch& watch, Time now) const {
+  const StreamRecord& record = stream.record;
+  const NodeId heir = watch.heir.value_or(record.replicas.front());
+  const auto rank = [&](NodeId node, Health health) {
+    return std::tuple(health >= Health::kLate, node != heir, health, checksum({}, record.id << 20 ^ node));
+  };
+  Duration turns{};
+  for (const NodeId node : record.replicas) {
+    if (node == self_ || watch.claims.contains(node)) continue;
+    const Vitals* const vitals = crew_.present(node, now);
+    if (vitals != nullptr && vitals->is_ready(record.job_run)) {
+      if (rank(node, vitals->health) < rank(self_, crew_.health())) turns += Policy::kTurn;
+    } else if (!watch.heir && node == heir) {
+      turns += vitals != nullptr && !stream.has_started ? Policy::kTurnWhileOpening : Policy::kTurnOfAStarter;
+    }
+  }
+  return turns;
+}
+
+void Takeover::name_heirs(Time now) {
+  next_heirs_ = now + Policy::kNameHeirsEvery;
+  std::vector<const KnownStream*> held;
+  for (const auto& [id, stream] : streams_) {
+    if (stream.spell) held.push_back(&stream);
+  }
+  // The largest first, each to whoever would have least. What they have now is left out: it is even already,
+  // unless a machine has just returned, and that one must not get them all at once.
+  std::ranges::stable_sort(held, std::greater(), &KnownStream::work);
+  std::map<NodeId, double> bequeathed;
+  for (const KnownStream* stream : held) {
+    std::optional<std::tuple<Health, double, double, NodeId>> best;
+    for (const NodeId node : stream->record.replicas) {
+      const Vitals* const vitals = crew_.present(node, now);
+      if (vitals == nullptr || !vitals->is_ready(stream->record.job_run)) continue;
+      const std::tuple rank(vitals->health, bequeathed[node], vitals->work, node);
+      best = std::min(best.value_or(rank), rank);
+    }
+    const NodeId heir = best ? std::get<3>(*best) : self_;
+    watches_.at(stream->record.id).heir = heir;
+    bequeathed[heir] += stream->work;
+  }
+}
+
+void Takeover::send_beats(Time now) {
+  next_beat_ = now + Policy::kBeat - Policy::kTick / 2;
+  std::map<NodeId, Beat> beats;
+  for (const auto& [id, stream] : streams_) {
+    const Watch& watch = watches_.at(id);
+    const std::vector<NodeId>& replicas = stream.record.replicas;
+    if (watch.votes) {
+      for (const NodeId node : replicas) beats[node].votes.push_back(id);
+    }
+    if (!stream.spell) continue;
+    const bool is_to_blame = crew_.health() >= Health::kLate || !crew_.has_majority_of(replicas, now);
+    const Duration stalled = is_to_blame ? std::min(stream.spell->waited, Policy::kLongestDelay) : Duration();
+    const Claim claim{id, watch.heir.value_or(self_), static_cast<uint32_t>(stalled / milliseconds(1))};
+    for (const NodeId node : replicas) beats[node].claims.push_back(claim);
+  }
+  const double work = hand_overs_.work();
+  for (const NodeId peer : crew_.peers()) {
+    Beat& beat = beats[peer];
+    beat.vitals = crew_.vitals_for(peer, now);
+    beat.vitals.work = work;
+    for (const auto& [tag, run] : runs_) {
+      if (run.share != nullptr) beat.vitals.ready.push_back(tag);
+    }
+    send_(peer, std::move(beat));
   }
 }
 

@@ -2,141 +2,367 @@
 
 #include <gmock/gmock.h>
 
-#include "job/policy.h"
+#include <deque>
+#include <numeric>
+#include <random>
+#include <ranges>
+
+#include "base/setting.testing.h"
+#include "job/takeover_policy.h"
+#include "runtime/simulated_loop.testing.h"
 
 namespace seamgrid {
 namespace {
 
 using namespace std::chrono_literals;
-using testing::ElementsAre;
-using testing::IsEmpty;
+using Policy = TakeoverPolicy;
 
-/// The generators of one stream's five replicas. Node 3 is its first, and 1 its second.
-class Takeovers : public testing::Test {
- protected:
-  Takeovers() {
-    for (const NodeId node : stream_.replicas) {
-      generators_.emplace(node, Takeover(node));
-      heard_at_[node] = now_;
+constexpr RunTag kRun = 7;
+
+/// Generators with the real rule, and a log in which the last bid of one that reaches a majority wins. The
+/// cluster's simulator has the real log, and far fewer streams.
+class Crews {
+ public:
+  struct Machine final : Share {
+    Machine(Crews& crews, NodeId id) : crews(crews), id(id) {}
+
+    void serve(NodeId, std::function<void()>) override {}
+    double expected_work(uint32_t stream) const override { return crews.works[stream]; }
+    void prepare(const StreamRecord& stream) override { untold.prepared.insert(stream.job_stream); }
+    void bid(const StreamRecord& stream, std::optional<Time> last_progress) override {
+      EXPECT_TRUE(held.emplace(stream.job_stream, crews.loop.now()).second);
+      ++(last_progress ? crews.takeovers : crews.hand_overs);
+      if (!last_progress) awaited.insert(stream.job_stream);
+      if (crews.has_majority(id)) crews.owners[stream.job_stream] = id;
     }
+    void pass(uint32_t stream, Blob) override { awaited.erase(stream); }
+    void release(uint32_t stream) override {
+      if (held.erase(stream) != 0) untold.batons[stream];
+    }
+    Look look() override {
+      const Time now = crews.loop.now();
+      const bool has_majority = crews.has_majority(id);
+      if (has_majority) {
+        served_at = now;
+        std::erase_if(held, [&](const auto& each) { return crews.owners[each.first] != id; });
+      }
+      Look look = std::exchange(untold, {});
+      for (const auto& [stream, since] : held) {
+        const Duration behind = std::min(delay + now - served_at, now - since);
+        look.spells[stream] =
+            awaited.contains(stream) ? Spell() : Spell{Spell::Stage::kFeeding, behind, behind};
+      }
+      return look;
+    }
+    void start(Time) override {}
+    void let_go() override {}
+    void on_progress(const JobProgress&) override {}
+    bool lacks_counts(Time) const override { return false; }
+    double least_age(uint32_t, Round) const override { return 0; }
+    std::map<uint32_t, std::string> failures() const override { return {}; }
+    uint32_t open_streams() const override { return 0; }
+
+    Crews& crews;
+    const NodeId id;
+    std::optional<Takeover> takeover;  ///< Nothing while it is dead.
+    std::map<uint32_t, Time> held;     ///< Each since then.
+    std::set<uint32_t> awaited;
+    Look untold;
+    Time served_at;
+    Duration delay{};  ///< Of its streams' commit points.
+    bool is_loading = false;
+  };
+
+  /// The streams' work differs a hundredfold.
+  Crews(NodeId count, uint32_t stream_count, uint64_t seed = 1) : dice(seed), owners(stream_count, count) {
+    for (uint32_t index = 0; index < stream_count; ++index) {
+      StreamRecord& record =
+          streams.emplace_back(StreamRecord{.id = 100 + index, .job_run = kRun, .job_stream = index});
+      for (NodeId place = 0; place < count; ++place) record.replicas.push_back((index + place) % count);
+      works.push_back(std::pow(100, std::uniform_real_distribution()(dice)));
+    }
+    for (NodeId id = 0; id < count; ++id) machines.emplace_back(*this, id);
+    for (NodeId id = 0; id < count; ++id) start(id);
   }
 
-  /// Returns who bid. Each bid wins.
-  std::vector<NodeId> pass(Duration time) {
-    std::vector<NodeId> bidders;
-    for (const Time end = now_ + time; now_ < end; now_ += JobPolicy::kPoll) {
-      backlog_ -= std::min(backlog_, gain_per_poll_);
-      for (auto& [node, heard_at] : heard_at_) {
-        if (owner_ && reaches(*owner_, node)) heard_at = now_;
-      }
-      for (auto& [node, generator] : generators_) {
-        if (dead_.contains(node) || loading_.contains(node)) continue;
-        answer(node, node);
-        const std::vector<Takeover::Candidate> candidates(owner_ == node ? 0 : 1,
-                                                          {&stream_, has_started_, backlog_});
-        const auto [bids, to_ask] = generator.decide(candidates, now_);
-        for (const NodeId other : to_ask) {
-          if (reaches(node, other)) answer(node, other);
-        }
-        if (!bids.empty()) owner_ = bidders.emplace_back(node);
-      }
-    }
-    return bidders;
+  void start(NodeId id) {
+    Machine& machine = machines[id];
+    machine.takeover.emplace(id, std::bind_front(&Crews::send, this, id), loop.now());
+    follow(id);
+    for (const StreamRecord& stream : streams)
+      machine.takeover->on_replica(stream.id, 0, false, 1h, loop.now());
   }
-
+  void follow(NodeId id) {
+    Machine& machine = machines[id];
+    machine.takeover->follow(streams, {{kRun, {machine.is_loading ? nullptr : &machine, has_started}}},
+                             loop.now());
+  }
+  void kill(NodeId id, bool closes_links = true) {
+    machines[id].takeover.reset();
+    machines[id].held.clear();
+    machines[id].awaited.clear();
+    for (Machine& other : machines) {
+      if (closes_links && other.takeover) other.takeover->on_down(id, loop.now());
+    }
+  }
+  void cut(NodeId id, const std::vector<NodeId>& others) {
+    for (const NodeId other : others) cuts.insert(std::minmax(id, other));
+  }
   bool reaches(NodeId from, NodeId to) const {
-    return !dead_.contains(from) && !dead_.contains(to) && !cuts_.contains({from, to}) &&
-           !cuts_.contains({to, from});
+    return machines[from].takeover && machines[to].takeover && !cuts.contains(std::minmax(from, to));
+  }
+  bool has_majority(NodeId id) const {
+    return 2 * std::ranges::count_if(machines, [&](const Machine& to) { return reaches(id, to.id); }) >
+           std::ssize(machines);
   }
 
-  void answer(NodeId asker, NodeId node) {
-    const StreamSighting sighting{.run = 7,
-                                  .id = stream_.id,
-                                  .unused_ms = static_cast<uint32_t>((now_ - heard_at_[node]) / 1ms),
-                                  .cursor = {.done = done_at_.contains(node)}};
-    generators_.at(asker).on_answer(node, {sighting},
-                                    loading_.contains(node) ? std::set<RunTag>() : std::set<RunTag>{7}, now_);
+  void run_for(Duration time) {
+    for (const Time end = loop.now() + time; loop.now() < end; loop.run_for(Policy::kTick)) {
+      for (Machine& machine : machines) {
+        if (machine.takeover) machine.takeover->tick(loop.now());
+      }
+    }
+  }
+  /// Returns the number of moves meanwhile.
+  size_t moves_in(Duration time) {
+    const size_t before = takeovers + hand_overs;
+    run_for(time);
+    return takeovers + hand_overs - before;
   }
 
-  const StreamRecord stream_{.id = 128, .replicas = {3, 1, 4, 0, 2}, .job_run = 7};
-  Time now_ = Time() + 1h;
-  std::map<NodeId, Takeover> generators_;
-  std::map<NodeId, Time> heard_at_;
-  std::optional<NodeId> owner_ = 3;
-  bool has_started_ = true;
-  Round backlog_ = 0;
-  Round gain_per_poll_ = 0;
-  std::set<NodeId> dead_;
-  std::set<NodeId> loading_;
-  std::set<NodeId> done_at_;
-  std::set<std::pair<NodeId, NodeId>> cuts_;
+  /// Of the mean machine's.
+  double work_on(NodeId id) const {
+    double own = 0;
+    for (size_t stream = 0; stream < owners.size(); ++stream) own += owners[stream] == id ? works[stream] : 0;
+    return own / std::reduce(works.begin(), works.end()) * double(machines.size());
+  }
+  size_t streams_on(NodeId id) const { return std::ranges::count(owners, id); }
+  bool are_all_served() const {
+    return std::ranges::all_of(streams, [&](const StreamRecord& stream) {
+      const NodeId id = owners[stream.job_stream];
+      return id < machines.size() && has_majority(id) && machines[id].held.contains(stream.job_stream) &&
+             !machines[id].awaited.contains(stream.job_stream);
+    });
+  }
+  size_t count(Health health) const {
+    return std::ranges::count_if(
+        machines, [&](const Machine& each) { return each.takeover && each.takeover->health() == health; });
+  }
+
+  SimulatedLoop loop;
+  std::mt19937_64 dice;
+  std::vector<StreamRecord> streams;
+  std::vector<double> works;
+  std::vector<NodeId> owners;
+  std::deque<Machine> machines;
+  std::set<std::pair<NodeId, NodeId>> cuts;
+  double loss = 0;  ///< Of the steps of hand-overs.
+  bool has_started = true;
+  size_t takeovers = 0;
+  size_t hand_overs = 0;
+
+ private:
+  void send(NodeId from, NodeId to, const TakeoverMail& mail) {
+    if (!std::holds_alternative<Beat>(mail) && std::bernoulli_distribution(loss)(dice)) return;
+    loop.post_after(1ms, [this, from, to, mail] {
+      if (reaches(from, to)) machines[to].takeover->on_mail(from, mail, loop.now());
+    });
+  }
 };
 
-TEST_F(Takeovers, TheFirstLiveReplicaBidsOnceWithinASecond) {
-  EXPECT_THAT(pass(60s), IsEmpty());
-  dead_ = {3, 1};
-  EXPECT_THAT(pass(1s), ElementsAre(4));
-  EXPECT_THAT(pass(60s), IsEmpty());
+struct FiveMachines : testing::Test, Crews {
+  FiveMachines() : Crews(5, 100) {
+    run_for(10s);
+    EXPECT_TRUE(are_all_served());
+    EXPECT_EQ(takeovers, streams.size());
+    takeovers = hand_overs = 0;
+  }
+};
+
+TEST_F(FiveMachines, EvenOutTheirWorkAndThenRest) {
+  for (NodeId id = 0; id < 5; ++id) EXPECT_NEAR(work_on(id), 1, Policy::kSlack);
+  EXPECT_EQ(moves_in(30s), 0);
 }
 
-TEST_F(Takeovers, AMinorityThatCannotHearTheGeneratorNeverBids) {
-  cuts_ = {{3, 1}, {3, 4}};
-  EXPECT_THAT(pass(60s), IsEmpty());
+TEST_F(FiveMachines, SpreadAKilledOnesStreamsAtOnceWithOneBidForEach) {
+  const size_t orphans = streams_on(2);
+  kill(2);
+  run_for(30ms);
+  EXPECT_TRUE(are_all_served());
+  EXPECT_EQ(takeovers, orphans);
+  for (const NodeId id : {0, 1, 3, 4}) EXPECT_NEAR(work_on(id), 1.25, 0.25);
 }
 
-TEST_F(Takeovers, AGeneratorThatIsCutOffLosesItsStreamAndDoesNotBidBack) {
-  cuts_ = {{3, 1}, {3, 4}, {3, 0}, {3, 2}};
-  EXPECT_THAT(pass(120s), ElementsAre(1));
+TEST_F(FiveMachines, TakeTheStreamsOfTwoThatFallSilentWithOneBidForEach) {
+  const size_t orphans = streams_on(2) + streams_on(3);
+  kill(2, /*closes_links=*/false);
+  kill(3, /*closes_links=*/false);
+  run_for(Policy::kPatience + Policy::kBeat + 3 * Policy::kTick);
+  EXPECT_TRUE(are_all_served());
+  EXPECT_EQ(takeovers, orphans);
 }
 
-TEST_F(Takeovers, AReplicaThatIsStillLoadingIsNotWaitedFor) {
-  owner_.reset();
-  loading_ = {3, 1};
-  EXPECT_THAT(pass(1s), ElementsAre(4));
+TEST_F(FiveMachines, MoveNothingForACutLink) {
+  cut(0, {1});
+  cut(2, {3, 4});
+  EXPECT_EQ(moves_in(10s), 0);
 }
 
-TEST_F(Takeovers, BeforeTheClocksStartTheFirstReplicaIsWaitedFor) {
-  owner_.reset();
-  has_started_ = false;
-  loading_ = {3};
-  EXPECT_THAT(pass(20s), IsEmpty());
-  loading_.clear();
-  EXPECT_THAT(pass(1s), ElementsAre(3));
+TEST_F(FiveMachines, TakeTheStreamsOfOneThatOnlyAMinorityHears) {
+  kill(4);
+  run_for(1s);
+  cut(0, {2, 3});
+  run_for(600ms);
+  EXPECT_TRUE(are_all_served());
+  run_for(10s);
+  EXPECT_EQ(streams_on(0), 0);
 }
 
-TEST_F(Takeovers, TheFirstReplicaTakesItsStreamBackOnlyAfterAWhile) {
-  owner_ = 1;
-  EXPECT_THAT(pass(JobPolicy::kReturnAfter - 1s), IsEmpty());
-  EXPECT_THAT(pass(60s), ElementsAre(3));
+TEST_F(FiveMachines, LoseNoStreamToOneThatWasCutOff) {
+  cut(0, {1, 2, 3, 4});
+  run_for(5s);
+  cuts.clear();
+  takeovers = 0;
+  run_for(30s);
+  EXPECT_EQ(takeovers, 0);
+  EXPECT_GT(work_on(0), 0.75);
 }
 
-TEST_F(Takeovers, AStreamThatIsCatchingUpMovesOnlyIfItIsVacant) {
-  owner_ = 1;
-  backlog_ = 3000;
-  gain_per_poll_ = 10;
-  EXPECT_THAT(pass(JobPolicy::kReturnAfter + 25s), IsEmpty());
-  backlog_ = 3000;
-  dead_ = {1};
-  EXPECT_THAT(pass(1s), ElementsAre(3));
+TEST_F(FiveMachines, MoveNothingAfterAllHaveBeenStopped) {
+  loop.run_for(3s);
+  EXPECT_EQ(moves_in(20s), 0);
 }
 
-TEST_F(Takeovers, AStreamThatCannotCatchUpElsewhereGoesHomeOnce) {
-  for (const Round gain : {0, 1}) {
-    owner_ = 1;
-    backlog_ = 3000;
-    gain_per_poll_ = gain;
-    EXPECT_THAT(pass(5s), IsEmpty());
-    EXPECT_THAT(pass(3s), ElementsAre(3));
-    EXPECT_THAT(pass(120s), IsEmpty());
+TEST_F(FiveMachines, GiveOneThatReturnsItsShareOnlyOnceItIsProvenAndAFewAtATime) {
+  kill(2);
+  run_for(5s);
+  start(2);
+  takeovers = 0;
+  EXPECT_EQ(moves_in(Policy::kProbation.first), 0);
+  for (int half_second = 0; half_second < 20; ++half_second) EXPECT_LE(moves_in(500ms), 6);
+  EXPECT_GT(work_on(2), 0.75);
+  EXPECT_EQ(takeovers, 0);
+  EXPECT_EQ(moves_in(30s), 0);
+}
+
+TEST_F(FiveMachines, GiveOneThatKeepsDyingEverFewerChances) {
+  size_t chances = 0;
+  for (int death = 0; death < 10; ++death) {
+    kill(2);
+    start(2);
+    run_for(6s);
+    chances += streams_on(2) != 0 ? 1 : 0;
+  }
+  EXPECT_EQ(chances, 2);
+}
+
+TEST_F(FiveMachines, ShunOneThatIsLateAndTryItEverMoreSeldom) {
+  machines[2].delay = 40ms;  // It seems well while it has no streams.
+  run_for(1s);
+  EXPECT_EQ(streams_on(2), 0);
+  for (const NodeId id : {0, 1, 3, 4}) EXPECT_NEAR(work_on(id), 1.25, 0.25);
+  run_for(120s);
+  EXPECT_LE(moves_in(120s), 12);
+  EXPECT_EQ(takeovers, 0);
+}
+
+TEST_F(FiveMachines, ShunOnlyOneOfTwoThatAreLate) {
+  machines[1].delay = machines[2].delay = 40ms;
+  run_for(2s);
+  EXPECT_EQ(count(Health::kShunned), 1);
+  EXPECT_EQ(count(Health::kLate), 1);
+  EXPECT_EQ(std::min(streams_on(1), streams_on(2)), 0);
+  EXPECT_GT(std::max(work_on(1), work_on(2)), 0.75);
+}
+
+TEST_F(FiveMachines, TakeWhatFallsFarBehindOnASecondOneToo) {
+  machines[1].delay = machines[2].delay = 1h;
+  run_for(1s);
+  EXPECT_EQ(streams_on(1) + streams_on(2), 0);
+  EXPECT_TRUE(are_all_served());
+}
+
+TEST_F(FiveMachines, MoveNothingWhenAllAreLate) {
+  for (const Duration delay : {30ms, 300ms, 30'000ms, 0ms}) {
+    for (Machine& machine : machines) machine.delay = delay + delay * machine.id / 8;
+    EXPECT_EQ(moves_in(20s), 0) << delay / 1ms << " ms";
   }
 }
 
-TEST_F(Takeovers, AStreamThatIsDoneIsLeftAloneUntilThatCursorIsLost) {
-  owner_.reset();
-  done_at_ = {2};
-  EXPECT_THAT(pass(60s), IsEmpty());
-  dead_ = {2};
-  EXPECT_THAT(pass(2s), ElementsAre(3));
+TEST_F(FiveMachines, HerdNothingWhenEachIsLateInTurn) {
+  for (int turn = 0; turn < 40; ++turn) {
+    machines[turn % 5].delay = 40ms;
+    run_for(2s);
+    machines[turn % 5].delay = {};
+    for (NodeId id = 0; id < 5; ++id) EXPECT_LT(work_on(id), 1.8) << "turn " << turn;
+  }
+}
+
+TEST_F(FiveMachines, LeaveAStreamToAClientThatClaimsNothing) {
+  kill(2);
+  machines[2].held.clear();
+  run_for(1s);
+  const StreamRecord& added = streams.emplace_back(
+      StreamRecord{.id = 1, .replicas = {2, 0, 1, 3, 4}, .job_run = kRun, .job_stream = 100});
+  works.push_back(0);
+  owners.push_back(2);
+  for (const NodeId id : {0, 1, 3, 4}) follow(id);
+  for (int report = 0; report < 50; ++report) {
+    for (const NodeId id : {0, 1, 3, 4})
+      machines[id].takeover->on_replica(added.id, 0, false, {}, loop.now());
+    run_for(Policy::kClientsSpeakEvery);
+  }
+  EXPECT_EQ(owners.back(), 2);
+  run_for(2s);
+  EXPECT_TRUE(are_all_served());
+}
+
+TEST_F(FiveMachines, LeaveAStreamThatIsDone) {
+  const NodeId owner = owners[0];
+  for (Machine& machine : machines) machine.takeover->on_replica(streams[0].id, 0, true, {}, loop.now());
+  machines[owner].held.erase(0);
+  run_for(5s);
+  EXPECT_EQ(takeovers, 0);
+}
+
+TEST(Takeover, BeforeTheStartWaitsForAFirstReplicaThatIsLoading) {
+  Crews crews(3, 3);
+  crews.has_started = false;
+  crews.machines[1].is_loading = true;
+  for (NodeId id = 0; id < 3; ++id) crews.follow(id);
+  crews.run_for(Policy::kTurnWhileOpening);
+  EXPECT_THAT(crews.owners, testing::ElementsAre(0, 3, 2));
+  crews.run_for(1s);
+  EXPECT_TRUE(crews.are_all_served());
+}
+
+TEST(Takeover, EveryStreamIsServedAndAllComeToRestWhateverHappened) {
+  for (uint64_t seed = 0; seed < setting("SEAMGRID_SEEDS", 10); ++seed) {
+    const NodeId count = 3 + seed % 7;
+    Crews crews(count, 4 * count, seed);
+    crews.loss = 0.1;
+    for (int fault = 0; fault < 20; ++fault) {
+      const NodeId id = crews.dice() % count;
+      const uint64_t kind = crews.dice() % 6;
+      if (kind < 2) crews.machines[id].takeover ? crews.kill(id, kind == 0) : crews.start(id);
+      if (kind == 2) crews.cut(id, {NodeId((id + 1 + crews.dice() % (count - 1)) % count)});
+      if (kind == 3) crews.cuts.clear();
+      if (kind > 3) crews.machines[id].delay = kind == 4 ? 1ms * int(crews.dice() % 1000) : 0ms;
+      crews.run_for(10ms * int(crews.dice() % 150));
+    }
+    crews.cuts.clear();
+    crews.loss = 0;
+    for (NodeId id = 0; id < count; ++id) {
+      crews.machines[id].delay = {};
+      if (!crews.machines[id].takeover) crews.start(id);
+    }
+    crews.run_for(Policy::kPatience);
+    for (int ticks = 0; ticks < 200 && !crews.are_all_served(); ++ticks) crews.run_for(Policy::kTick);
+    EXPECT_TRUE(crews.are_all_served()) << "seed " << seed;
+    crews.run_for(80s);
+    EXPECT_EQ(crews.count(Health::kFit), count) << "seed " << seed;
+    EXPECT_EQ(crews.moves_in(10s), 0) << "seed " << seed;
+  }
 }
 
 }  // namespace

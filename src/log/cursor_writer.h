@@ -26,6 +26,8 @@ class CursorWriter final : public Proposer {
   /// stops, as its cursors would hide the rounds that take the place of the lost ones. An earlier
   /// release's node names none, and no mark then covers all that was read.
   void note_read(const Mark& mark);
+  /// The consumer starts further on than the cursor that it found, and may release that before it has read.
+  void skip_ahead() { opening_read_ = {}; }
   /// Until it has read anything, its state follows from the rounds before the cursor that it found.
   const Mark& read() const { return open_ && read_.index == 0 ? opening_read_ : read_; }
 

@@ -84,16 +84,18 @@ void Producer::feed(bool may_close) {
   }
 }
 
-Consumer::Consumer(World& world, ClientCore& core, Stream& stream, const StreamRecord& record,
-                   bool counts_twice)
+Consumer::Consumer(World& world, ClientCore& core, Stream& stream, const StreamRecord& record, Bug bug,
+                   bool awaits_baton)
     : world_(world),
       stream_(stream),
-      counts_twice_(counts_twice),
+      bug_(bug),
+      awaits_baton_(awaits_baton),
       confirmed_(stream.checker.confirmed()),
       core_(core, record,
             {.windowing = stream.checker.shots().model().windowing(),
              .on_corrections = [this](const CorrectionBatch& batch) { on_corrections(batch); },
-             .on_change = [this] { on_change(); }}) {
+             .on_change = [this] { on_change(); },
+             .waits = awaits_baton}) {
   stream.consumers++;
 }
 
@@ -101,10 +103,15 @@ bool Consumer::is_fenced() const {
   return simulator::is_fenced(world_, core_, stream_, stream_.consumers - 1);
 }
 
+void Consumer::pass(Blob baton) {
+  baton_ = std::move(baton);
+  on_change();
+}
+
 void Consumer::on_change() {
   StreamChecker& checker = stream_.checker;
   const ConsumerCore::Status& status = core_.status();
-  if (!status.start || !core_.failure().empty()) return;
+  if (!status.start || !core_.failure().empty() || (awaits_baton_ && !baton_)) return;
   require(status.undecodable.empty(), "{}: {}", checker.name(), status.undecodable);
   if (!next_) {
     const ByteView state = status.saved.state.view();
@@ -112,6 +119,12 @@ void Consumer::on_change() {
     checker.on_consumer_open(*status.start, chain_, confirmed_);
     next_ = last_batch_ = confirmed_ = *status.start;
     if (next_->round != 0) world_.count("consumer resumed from its cursor");
+    if (const Baton baton = baton_ && baton_->size() != 0 ? unpack<Baton>(baton_->view()) : Baton();
+        baton.position > *next_) {
+      chain_ = baton.chain;
+      if (stream_.options.bug != MoveBug::kReadsAgainWhatABatonCounts) next_ = last_batch_ = baton.position;
+    }
+    if (awaits_baton_) core_.read_from(*next_);
   }
   checker.on_cursor_saved(status.saved.progress.position);
   if (status.ended) {
@@ -130,6 +143,8 @@ void Consumer::on_corrections(const CorrectionBatch& batch) {
         segment_at(checker.shots().model().windowing(), checker.shots().length(), next_->round_in_shot);
     const Round depends_until = std::min(next_->round + first.window.end - first.begin, batch.depends_until);
     stream_.lags.push_back(world_.now() - stream_.due(depends_until));
+    if (stream_.lags.back() > 50ms)
+      spdlog::info("{} is {} ms late at round {}", checker.name(), stream_.lags.back() / 1ms, next_->round);
   }
   if (batch.failed) world_.count("failure record");
   checker.on_corrections(*next_, batch, chain_);
@@ -141,7 +156,7 @@ void Consumer::confirm() {
   if (!next_ || *next_ == confirmed_ || world_.now() < next_confirmation_) return;
   next_confirmation_ = world_.now() + stream_.options.confirm_period;
   const bool is_last = next_->round == stream_.options.job_rounds;
-  confirmed_ = counts_twice_ && !is_last ? last_batch_ : *next_;
+  confirmed_ = bug_ == Bug::kSavesACountAheadOfItsCursor && !is_last ? last_batch_ : *next_;
   const JobCursor state{is_last, Blob(pack(Tally{chain_.shots, chain_.errors})), Blob(pack(chain_))};
   core_.confirm({{confirmed_, first_needed_round(stream_.checker.shots().model().windowing(), confirmed_)},
                  Blob(pack(state))});

@@ -3,9 +3,13 @@
 // A user's code on the two ends of a stream. Each reports all that it is told to the stream's checker.
 
 #include "client/core/consumer_core.h"
+#include "sim/bugs.testing.h"
 #include "sim/checker.testing.h"
 
 namespace seamgrid::simulator {
+
+/// Planted in the way that a job's stream moves. See `Bug`.
+enum class MoveBug : uint8_t { kNone, kReadsAgainWhatABatonCounts, kHidesItsDelays };
 
 struct StreamOptions {
   size_t model = 0;  ///< Below `Shots::kModels`.
@@ -17,6 +21,7 @@ struct StreamOptions {
   std::optional<Round> job_rounds;
   std::string user;  ///< Empty for the default one.
   bool background = false;
+  MoveBug bug = MoveBug::kNone;
 };
 
 /// A stream as its user sees it, through any number of clients. The user opens it, feeds it on a clock and
@@ -48,6 +53,7 @@ struct Stream {
   // That were ever made. One may be fenced only if there was another.
   uint32_t producers = 0;
   uint32_t consumers = 0;
+  std::optional<NodeId> generator;  ///< Of a job's stream: the last that opened it.
 };
 
 class Producer {
@@ -59,6 +65,9 @@ class Producer {
   bool is_fenced() const;
   /// Appends the rounds that are due, or closes the stream.
   void feed(bool may_close);
+  // Only once it is open.
+  const Position& end() const { return *end_; }
+  const Position& acknowledged() const { return acknowledged_; }
 
  private:
   void on_change();
@@ -75,9 +84,9 @@ class Producer {
 
 class Consumer {
  public:
-  /// With `counts_twice`, it has a planted bug: it saves its latest count with the position before.
-  Consumer(World& world, ClientCore& core, Stream& stream, const StreamRecord& record,
-           bool counts_twice = false);
+  /// One that `awaits_baton` is open only once it has been given one.
+  Consumer(World& world, ClientCore& core, Stream& stream, const StreamRecord& record, Bug bug = Bug::kNone,
+           bool awaits_baton = false);
 
   bool is_open() const { return next_.has_value(); }
   /// As a producer is.
@@ -86,14 +95,28 @@ class Consumer {
   bool is_done() const { return is_done_; }
   /// Saves its cursor, if that is due.
   void confirm();
+  bool all_saved() const { return core_.status().saved.progress.position == confirmed_; }
+  /// Only once it is open.
+  const Position& next() const { return *next_; }
+  /// These two are as in `Share`.
+  Blob baton() const { return Blob(pack(Baton{*next_, chain_})); }
+  void pass(Blob baton);
 
  private:
+  struct Baton {
+    Position position;
+    Chain chain;
+    SG_FIELDS(position, chain)
+  };
+
   void on_change();
   void on_corrections(const CorrectionBatch& batch);
 
   World& world_;
   Stream& stream_;
-  const bool counts_twice_;
+  const Bug bug_;
+  const bool awaits_baton_;
+  std::optional<Blob> baton_;
   Position confirmed_;  ///< Until it is open, by any consumer before this one was made.
   ConsumerCore core_;
   std::optional<Position> next_;

@@ -40,8 +40,18 @@ struct Wires::Pipe : std::enable_shared_from_this<Pipe> {
       free_at = std::max(free_at, wires.world_.now()) + from_seconds(double(bytes) / double(rate));
       delay += free_at - wires.world_.now();
     }
+    if (from != to) {
+      delay += wait_in_queue(wires.host(from), &Host::sent_until, bytes);
+      delay += wait_in_queue(wires.host(to), &Host::received_until, bytes);
+    }
     packets.push_back({kind, wires.world_.now() + delay, std::move(frames), bytes});
     if (packets.size() == 1) deliver_after(delay);
+  }
+  Duration wait_in_queue(Host& host, Time Host::*until, size_t bytes) const {
+    if (host.shared_bytes_per_s == 0) return {};
+    const Time now = wires.world_.now();
+    host.*until = std::max(host.*until, now) + from_seconds(double(bytes) / double(host.shared_bytes_per_s));
+    return host.*until - now;
   }
   /// On a slow link, each frame comes by itself, and a long one bit by bit.
   void push_data(std::vector<Bytes> frames, size_t bytes) {

@@ -25,6 +25,9 @@ class Wires {
     bool powered = true;
     Duration extra_delay{};
     uint64_t bytes_per_s = 0;  ///< That each of its connections sends to another machine. 0 for no limit.
+    uint64_t shared_bytes_per_s = 0;  ///< The same for all of them together, and for all that they receive.
+    Time sent_until;                  ///< At that speed, like the next.
+    Time received_until;
     uint64_t frames_sent = 0;
     uint64_t bytes_sent = 0;
     uint64_t trickled = 0;  ///< Bytes of an unfinished frame that each of its connections has delivered.

@@ -2,23 +2,74 @@
 
 #include <ranges>
 
-#include "job/policy.h"
+#include "job/takeover_policy.h"
+#include "protocol/readiness.h"
 
 namespace seamgrid::simulator {
+namespace {
 
-void SimulatedShare::bid(const StreamRecord& record, Time /*last_heard*/) {
-  const uint32_t index = record.job_stream;
-  Stream& stream = job_.streams()[index];
-  if (stream.producers != 0) world_.count("job's stream taken over");
-  const bool counts_twice = cluster_.options.bug == Bug::kSavesACountAheadOfItsCursor;
-  Held& held = held_.try_emplace(index, world_, core_, stream, record, counts_twice).first->second;
-  held.timer = core_.loop().make_timer([this, index] { tend(index); });
-  held.timer->set(world_.now());
+constexpr Duration kHurriedTick = 1ms;
+
+}  // namespace
+
+void SimulatedShare::serve(NodeId generator, std::function<void()> on_news) {
+  generator_ = generator;
+  on_news_ = std::move(on_news);
 }
 
-std::set<uint32_t> SimulatedShare::not_wanted(Time /*now*/) const {
-  const auto indices = held_ | std::views::keys;
-  return {indices.begin(), indices.end()};
+double SimulatedShare::expected_work(uint32_t stream) const {
+  const StreamOptions& options = job_.streams()[stream].options;
+  return options.batch_rounds / to_seconds(options.batch_period) * 1e-6;
+}
+
+void SimulatedShare::prepare(const StreamRecord& stream) {
+  for (const NodeId node : stream.replicas) core_.links().keep(node);
+  untold_.prepared.insert(stream.job_stream);
+  on_news_();
+}
+
+void SimulatedShare::bid(const StreamRecord& record, std::optional<Time> last_progress) {
+  const uint32_t index = record.job_stream;
+  Stream& stream = job_.streams()[index];
+  if (stream.producers != 0)
+    world_.count(last_progress ? "job's stream taken over" : "job's stream handed over");
+  const auto [held, is_new] = held_.try_emplace(index, cluster_, core_, stream, record, !last_progress);
+  require(is_new, "a generator bids for {}, which it has", record.name);
+  held->second.timer = core_.loop().make_timer([this, index] { tend(index); });
+  held->second.timer->set(world_.now());
+}
+
+void SimulatedShare::pass(uint32_t stream, Blob baton) {
+  if (held_.contains(stream)) held_.at(stream).consumer.pass(std::move(baton));
+}
+
+void SimulatedShare::release(uint32_t stream) {
+  if (!held_.contains(stream)) return;
+  Held& held = held_.at(stream);
+  held.is_released = true;
+  if (job_.streams()[stream].next_batch_after(world_.now()) > world_.now() + TakeoverPolicy::kHandOver)
+    held.timer->set(world_.now());
+}
+
+Share::Look SimulatedShare::look() {
+  Look look = std::exchange(untold_, {});
+  for (const uint32_t index : held_ | std::views::keys) look.spells[index] = spell_of(index);
+  return look;
+}
+
+Spell SimulatedShare::spell_of(uint32_t index) const {
+  const Held& held = held_.at(index);
+  const Stream& stream = job_.streams()[index];
+  const Time now = world_.now();
+  if (held.stopped_at) return {Spell::Stage::kStopped};
+  if (!held.opened_at) return {.waited = now - held.bid_at};
+  if (stream.options.bug == MoveBug::kHidesItsDelays) return {Spell::Stage::kFeeding};
+  const Duration unsaved = held.consumer.all_saved() ? Duration() : now - held.all_saved_at;
+  const Round acknowledged = held.producer.acknowledged().round;
+  if (acknowledged == stream.options.job_rounds) return {.stage = Spell::Stage::kHolding, .waited = unsaved};
+  const Duration behind =
+      now - std::clamp(stream.due(acknowledged + stream.options.batch_rounds), *held.opened_at, now);
+  return {Spell::Stage::kFeeding, behind, std::max(behind, unsaved)};
 }
 
 uint32_t SimulatedShare::open_streams() const {
@@ -27,14 +78,35 @@ uint32_t SimulatedShare::open_streams() const {
 
 void SimulatedShare::tend(uint32_t index) {
   Held& held = held_.at(index);
-  if (held.producer.is_fenced() || held.consumer.is_fenced() || held.consumer.is_done() ||
-      (!held.is_open() && world_.now() > held.bid_at + JobPolicy::kBidTimeout.first)) {
+  Stream& stream = job_.streams()[index];
+  const Time now = world_.now();
+  const bool is_fenced = held.producer.is_fenced() || held.consumer.is_fenced();
+  if (held.stopped_at) {
+    if (!is_fenced && now < *held.stopped_at + TakeoverPolicy::kLongestDrain &&
+        segment_ready(stream.checker.shots().model().windowing(), held.consumer.next(), held.producer.end()))
+      return held.timer->set(now + kHurriedTick);
+    untold_.batons[index] = held.consumer.baton();
+    on_news_();
+  }
+  if (held.stopped_at || is_fenced || held.consumer.is_done() ||
+      (!held.is_open() && now > held.bid_at + TakeoverPolicy::kBidTimeout.first)) {
     held_.erase(index);
     return;
   }
-  if (held.is_open()) held.producer.feed(/*may_close=*/false);
+  if (!held.is_open()) return held.timer->set(now + std::max(kHurriedTick, (now - held.bid_at) / 16));
+  if (!held.opened_at) {
+    held.opened_at = now;
+    stream.generator = generator_;
+  }
+  held.producer.feed(/*may_close=*/false);
+  if (held.is_released) {
+    held.stopped_at = now;
+    on_news_();
+    return held.timer->set(now + kHurriedTick);
+  }
+  if (held.consumer.all_saved()) held.all_saved_at = now;
   held.consumer.confirm();
-  held.timer->set(job_.streams()[index].next_batch_after(world_.now()));
+  held.timer->set(stream.next_batch_after(now));
 }
 
 }  // namespace seamgrid::simulator

@@ -11,40 +11,52 @@ class SimulatedShare final : public Share {
   /// `core` must outlive this.
   SimulatedShare(Job& job, Cluster& cluster, ClientCore& core) : job_(job), cluster_(cluster), core_(core) {}
 
+  void serve(NodeId generator, std::function<void()> on_news) override;
+  double expected_work(uint32_t stream) const override;
+  void prepare(const StreamRecord& stream) override;
+  void bid(const StreamRecord& stream, std::optional<Time> last_progress) override;
+  void pass(uint32_t stream, Blob baton) override;
+  void release(uint32_t stream) override;
+  Look look() override;
+
   void start(Time) override {}
   void let_go() override { held_.clear(); }
   void on_progress(const JobProgress&) override {}
   bool lacks_counts(Time) const override { return false; }
-  void bid(const StreamRecord& stream, Time last_heard) override;
-
-  Round backlog(uint32_t, Round, Time) const override { return 0; }
   double least_age(uint32_t, Round) const override { return 0; }
-  std::set<uint32_t> not_wanted(Time now) const override;
   std::map<uint32_t, std::string> failures() const override { return {}; }
   uint32_t open_streams() const override;
 
  private:
   struct Held {
-    Held(World& world, ClientCore& core, Stream& stream, const StreamRecord& record, bool counts_twice)
-        : bid_at(world.now()),
-          consumer(world, core, stream, record, counts_twice),
-          producer(world, core, stream, record) {}
+    Held(Cluster& cluster, ClientCore& core, Stream& stream, const StreamRecord& record, bool awaits_baton)
+        : bid_at(cluster.world.now()),
+          consumer(cluster.world, core, stream, record, cluster.options.bug, awaits_baton),
+          producer(cluster.world, core, stream, record) {}
 
     bool is_open() const { return producer.is_open() && consumer.is_open(); }
 
-    Time bid_at;
+    const Time bid_at;
     Consumer consumer;
     Producer producer;
     std::unique_ptr<Timer> timer;
+    std::optional<Time> opened_at;
+    Time all_saved_at = bid_at;
+    bool is_released = false;
+    std::optional<Time> stopped_at;
   };
 
   void tend(uint32_t index);
+  Spell spell_of(uint32_t index) const;
 
   Job& job_;
   Cluster& cluster_;
   World& world_ = cluster_.world;
   ClientCore& core_;
+  NodeId generator_ = 0;
+  std::function<void()> on_news_;
   std::map<uint32_t, Held> held_;  ///< By index.
+  Look untold_;
 };
 
 }  // namespace seamgrid::simulator

@@ -24,6 +24,13 @@ ConsumerCore::~ConsumerCore() {
   follow_route();
 }
 
+void ConsumerCore::read_from(const Position& position) {
+  SG_CHECK(status_.start && *status_.start <= position && !route_);
+  if (position != *status_.start) cursor_writer_.skip_ahead();
+  route_.emplace(core_.links().view(), record_, options_.windowing, position);
+  core_.consumers().add(*this, core_.loop().now());
+}
+
 void ConsumerCore::make_room(int64_t cost) {
   credit_ += cost;
   for (const NodeId node : route_->subscribed()) core_.links().send(node, wire::Credit{id(), uint32_t(cost)});
@@ -37,10 +44,9 @@ void ConsumerCore::confirm(roundlog::SavedCursor cursor) {
 
 bool ConsumerCore::advance(Time now) {
   if (!cursor_writer_.open()) return false;
-  if (!route_) {
+  if (!status_.start) {
     status_.start = cursor_writer_.saved().progress.position;
-    route_.emplace(core_.links().view(), record_, options_.windowing, *status_.start);
-    core_.consumers().add(*this, now);
+    if (!options_.waits) read_from(*status_.start);
   }
   status_.ended = all_received();
   status_.saved = cursor_writer_.saved();

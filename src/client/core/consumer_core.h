@@ -19,10 +19,11 @@ class ConsumerCore final : public StreamEnd {
     /// Gets the corrections from the saved cursor on, in order. It must not destroy anything.
     std::function<void(CorrectionBatch)> on_corrections;
     std::function<void()> on_change;
+    bool waits = false;  ///< It asks for no corrections until `read_from`.
   };
 
   struct Status {
-    /// Where the corrections start. Set once earlier consumers are fenced, and the cursor is found.
+    /// The cursor that it found. Set once earlier consumers are fenced.
     std::optional<Position> start;
     bool served = false;      ///< A node that it subscribed at has been ready.
     bool ended = false;       ///< The stream is closed, and all its corrections have come.
@@ -38,6 +39,9 @@ class ConsumerCore final : public StreamEnd {
 
   const Status& status() const { return status_; }
 
+  /// For one that `waits`, once `start` is set. An earlier consumer must have read up to there, from `start`
+  /// or before.
+  void read_from(const Position& position);
   /// Corrections of this `wire::cost_of` have been read.
   void make_room(int64_t cost);
   /// Only after `start` is set, and never before the last cursor.
@@ -68,7 +72,7 @@ class ConsumerCore final : public StreamEnd {
 
   const Options options_;
   roundlog::CursorWriter cursor_writer_;
-  std::optional<Route> route_;  ///< Made once the cursor is known. Only then is this in the `ConsumerSet`.
+  std::optional<Route> route_;  ///< Made once it reads. Only then is this in the `ConsumerSet`.
   std::map<NodeId, std::pair<uint32_t, Bytes>> pieces_;  ///< Of a batch's edges, with their subscription.
   uint64_t placement_ = 0;                               ///< The version that the route has.
   int64_t credit_ = kRoom;       ///< What the serving node has, once all in flight has arrived.

@@ -27,6 +27,10 @@ class ReferenceSampler {
   void add(Checker& checker) {
     workers_.post([this, &checker] { checkers_.push_back(&checker); });
   }
+  /// For any thread. It keeps the checker until it can no longer use it.
+  void remove(std::shared_ptr<Checker> checker) {
+    workers_.post([this, checker = std::move(checker)] { std::erase(checkers_, checker.get()); });
+  }
   /// Stops, after a last turn through the streams. A comparison that isn't over in `time` is given up.
   void finish(Duration time);
   double cpu_seconds() const { return cpu_seconds_; }

@@ -42,6 +42,7 @@ void Feeder::resume(const Extent& last) {
 void Feeder::start(std::shared_ptr<Producer> producer) {
   const std::lock_guard lock(mutex_);
   producer_ = std::move(producer);
+  excused_at_ = Clock::now();
   plan_next();
 }
 
@@ -62,6 +63,7 @@ void Feeder::restart(const Position& sealed_end) {
   const std::lock_guard lock(mutex_);
   ++restarts_;
   made_ = {};
+  owed_.clear();
   schedule_.restart(sealed_end);
   checker_.withdraw_from(sealed_end.round);
   offers_.taken = sealed_end.round;
@@ -84,6 +86,10 @@ Offers Feeder::offers(Time now) {
   read_producer();
   offers_.due = schedule_.due_by(now);
   offers_.finished |= schedule_.finished() && made_.size() == 0;
+  while (!owed_.empty() && owed_.front().first <= offers_.acknowledged) owed_.pop_front();
+  const Time owed = !owed_.empty() ? owed_.front().second : planned_ ? planned_for_ : Time::max();
+  if (owed == Time::max() || offers_.acknowledged < excused_until_) excused_at_ = now;
+  offers_.owed_from = std::max(owed, excused_at_);
   try {
     // With nothing left to offer, only this can tell that the last rounds will never be saved.
     if (offers_.finished && offering()) producer_->flush(Duration::zero());
@@ -100,9 +106,11 @@ Histogram Feeder::making_delays() {
 
 void Feeder::plan_next() {
   if (planned_ || !offering() || made_.size() >= kBatchesAhead) return;
-  const std::optional<Time> due = schedule_.next_due(Clock::now(), checker_.deliveries().delivered);
+  const Time now = Clock::now();
+  const std::optional<Time> due = schedule_.next_due(now, checker_.deliveries().delivered);
   if (!due) return;
   planned_ = true;
+  planned_for_ = plan_.entry.rate ? *due : std::max(*due, now);
   workers_.post_at(*due, [this, number = ++plan_number_] { make_next(number); });
 }
 
@@ -117,6 +125,7 @@ void Feeder::make_next(uint64_t plan_number) {
   if (!extent) return;
   const uint64_t restarts = restarts_;
   const Time due = schedule_.due(*extent, now);
+  owed_.emplace_back(extent->first.round + extent->rounds, due);
   lock.unlock();
   const CpuSample cpu;
   Made made = make(*extent, due, now);
@@ -181,6 +190,7 @@ void Feeder::read_producer() {
   // Nodes refuse from some round onwards, so the rounds newly refused are the last ones taken.
   const Round before = std::exchange(refused_by_nodes_, producer_->refused());
   if (refused_by_nodes_ > before) {
+    excused_until_ = offers_.taken;
     count_refused(offers_.taken - std::min(offers_.taken, refused_by_nodes_ - before), offers_.taken);
   }
   offers_.refused = std::max(offers_.refused, refused_by_nodes_);

@@ -24,6 +24,9 @@ struct Offers {
   std::string obstacle;           ///< Why the producer takes nothing until the stream is sealed, or "".
   bool is_own_trouble = false;    ///< The obstacle is this machine's, such as a lack of memory.
   bool finished = false;          ///< Nothing more will be offered.
+  /// When the first batch that isn't acknowledged fell due, or will. It is no earlier than the last time that
+  /// the stream started, was held, or waited for nodes that had refused it.
+  Time owed_from = Time::max();
 
   /// Adds the counts, and leaves the rest.
   Offers& operator+=(const Offers& other);
@@ -83,6 +86,11 @@ class Feeder {
   bool awaiting_retry_ = false;
   Round refused_until_ = 0;
   Round refused_by_nodes_ = 0;
+  // For `Offers::owed_from`.
+  std::deque<std::pair<Round, Time>> owed_;  ///< The end and due time of each batch, from its claim on.
+  Time planned_for_;
+  Time excused_at_;
+  Round excused_until_ = 0;
 };
 
 }  // namespace seamgrid

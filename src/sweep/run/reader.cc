@@ -125,6 +125,11 @@ void Reader::confirm_if_sound() {
   if (consumer_ && !is_torn_) consumer_->confirm(make_cursor_());
 }
 
+std::optional<Cursor> Reader::cursor_if_sound() {
+  const std::lock_guard lock(mutex_);
+  return is_torn_ ? std::nullopt : std::optional(make_cursor_());
+}
+
 bool Reader::all_saved() {
   const std::lock_guard lock(mutex_);
   return consumer_ && consumer_->flush(Duration::zero());

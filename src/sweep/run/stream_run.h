@@ -34,9 +34,6 @@ inline size_t calls_at_once(size_t streams) {
 /// The threads that all streams of a run share.
 struct RunWorkers {
   explicit RunWorkers(size_t streams);
-  /// On the threads of `pool`.
-  explicit RunWorkers(RunWorkers* pool)
-      : clocked(&pool->clocked), unclocked(&pool->unclocked), blocking(&pool->blocking) {}
   void stop();
 
   Workers clocked;    ///< Makes and checks rounds that have a clock.

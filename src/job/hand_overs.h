@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+
+#include "job/crew.h"
+#include "job/share.h"
+
+namespace seamgrid {
+
+/// A job's stream that is placed on this node, or was when this generator took it.
+struct KnownStream {
+  StreamRecord record;
+  bool is_placed = true;
+  bool has_started = false;  ///< Its run's clocks have.
+  Share* share = nullptr;    ///< Null unless this generator could take it.
+  double work = 0;           ///< Known with `share`, like the next two.
+  std::optional<Spell> spell;
+  bool is_resting = false;
+
+  bool may_be_taken() const { return share != nullptr && is_placed && !spell && !is_resting; }
+};
+using KnownStreams = std::map<StreamId, KnownStream>;
+using SendTakeoverMail = std::function<void(NodeId to, const TakeoverMail&)>;
+
+/// Moves streams between generators that are both alive: all from a machine that is shunned, and otherwise a
+/// few at a time, from more expected work to less. Each of the latter lowers the sum of the squares of the
+/// machines' work, so they come to an end.
+///
+/// No step is needed for safety. If one is lost, the stream shows no progress, and is taken over.
+class HandOvers {
+ public:
+  HandOvers(KnownStreams& streams, const Crew& crew, SendTakeoverMail send)
+      : streams_(streams), crew_(crew), send_(std::move(send)) {}
+
+  void on_mail(NodeId from, const StreamOffer& offer, Time now);
+  void on_mail(NodeId from, const OfferAnswer& answer, Time now);
+  void on_mail(NodeId from, const StreamStopped& stopped, Time now);
+  void on_mail(NodeId from, const Baton& baton, Time now);
+  void on_down(NodeId node);
+
+  // From the shares.
+
+  void on_prepared(StreamId stream);
+  void on_stopped(StreamId stream);
+  void on_baton(StreamId stream, Blob state);
+
+  /// Ends those that have failed, and makes new offers.
+  void review(Time now);
+  /// That this generator will have when those under way are over.
+  double work() const;
+
+ private:
+  enum class Stage : uint8_t { kOffered, kAccepted, kStopped };
+  struct Move {
+    NodeId peer = 0;
+    Time deadline;
+    Stage stage = Stage::kOffered;
+  };
+  using Moves = std::map<StreamId, Move>;
+
+  /// Null unless that stream's move is with that peer, and at that stage.
+  static Move* find(Moves& moves, StreamId stream, NodeId peer, Stage stage);
+  void end_failed(Time now);
+  void make_offers(Time now);
+
+  KnownStreams& streams_;
+  const Crew& crew_;
+  const SendTakeoverMail send_;
+  Moves outgoing_;
+  Moves incoming_;  ///< Invariant: a spell that awaits a baton has one here, at `kStopped`.
+  Time next_offer_;
+  Time next_welcome_;
+  StreamId last_offered_ = 0;
+};
+
+}  // namespace seamgrid

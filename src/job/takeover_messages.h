@@ -1,0 +1,80 @@
+#pragma once
+
+// What generators say to each other about who has which stream. Any of it may be lost.
+
+#include <algorithm>
+#include <variant>
+
+#include "base/bytes.h"
+#include "catalog/catalog.h"
+
+namespace seamgrid {
+
+/// In the order in which machines take the streams of one that has failed.
+enum class Health : uint8_t {
+  kFit,      ///< Only such a machine is handed streams.
+  kProving,  ///< It has lately started, or been cut off.
+  kLate,     ///< It keeps the streams that keep up, since enough others are shunned.
+  kShunned,  ///< It hands over all its streams.
+};
+
+/// What a generator says of its machine.
+struct Vitals {
+  Health health = Health::kProving;
+  double lateness = 0;
+  double work = 0;            ///< That is expected of its streams, and of those that are on their way to it.
+  std::vector<RunTag> ready;  ///< The runs whose streams it could take.
+  int64_t sent_us = 0;        ///< By its own clock.
+  /// The receiver's last `sent_us`, plus the time since that came.
+  std::optional<int64_t> echo_us;
+  SG_FIELDS(health, lateness, work, ready, sent_us, echo_us)
+
+  bool is_ready(RunTag run) const { return std::ranges::count(ready, run) != 0; }
+};
+
+/// The sender has the stream, or is bidding for it.
+struct Claim {
+  StreamId stream = 0;
+  NodeId heir = 0;          ///< Who should take it if the sender fails.
+  uint32_t stalled_ms = 0;  ///< For how long it has been held up, if the sender can blame nobody else.
+  SG_FIELDS(stream, heir, stalled_ms)
+};
+
+/// Each replaces the last. It names only streams of which the receiver is a replica, in order.
+struct Beat {
+  Vitals vitals;
+  std::vector<Claim> claims;
+  std::vector<StreamId> votes;  ///< The streams in which the sender sees no progress.
+  SG_FIELDS(vitals, claims, votes)
+};
+
+// A hand-over is these four, in this order.
+
+struct StreamOffer {
+  StreamId stream = 0;
+  /// The sender's, if the offer is only to even out the work.
+  std::optional<double> work;
+  SG_FIELDS(stream, work)
+};
+
+struct OfferAnswer {
+  StreamId stream = 0;
+  bool is_prepared = false;  ///< If not, it declines.
+  SG_FIELDS(stream, is_prepared)
+};
+
+/// The sender has offered its last batch, so the successor should bid.
+struct StreamStopped {
+  StreamId stream = 0;
+  SG_FIELDS(stream)
+};
+
+struct Baton {
+  StreamId stream = 0;
+  Blob state;  ///< See `Share::pass`.
+  SG_FIELDS(stream, state)
+};
+
+using TakeoverMail = std::variant<Beat, StreamOffer, OfferAnswer, StreamStopped, Baton>;
+
+}  // namespace seamgrid

@@ -1,0 +1,85 @@
+#pragma once
+
+#include "base/backoff.h"
+
+namespace seamgrid {
+
+/// The times and sizes by which streams move between generators. journal/hand-over.md has the reasons.
+struct TakeoverPolicy {
+  using Ms = std::chrono::milliseconds;
+
+  /// A generator that wakes later than this has been stalled, and knows for how long.
+  static constexpr Duration kTick = Ms(10);
+  static constexpr Duration kBeat = Ms(50);
+  /// A consumer speaks to every replica this often.
+  static constexpr Duration kClientsSpeakEvery = Ms(100);
+
+  // Progress.
+
+  /// A stream that has shown no progress for this long may be taken, and a generator that has sent no beat
+  /// for as long is away.
+  static constexpr Duration kPatience = Ms(250);
+  /// For each generator before it that could take a stream, a generator waits this long.
+  static constexpr Duration kTurn = Ms(150);
+  /// And this long for a stream's first replica that is starting, if nobody has had the stream yet. Before
+  /// the clocks start there is no hurry, so it may load its devices too.
+  static constexpr Duration kTurnOfAStarter = Ms(1000);
+  static constexpr Duration kTurnWhileOpening = Ms(30'000);
+  static constexpr Duration kNameHeirsEvery = Ms(500);
+  /// A bid that hasn't won by then is dropped. The next gets twice as long, since after an outage every
+  /// replica's promise carries a long tail of rounds.
+  static constexpr Backoff kBidTimeout{Ms(4000), Ms(64'000)};
+
+  // Fitness. A machine's lateness is the mean, over time, of the doublings by which its delay passes
+  // `kPrompt`.
+
+  static constexpr Duration kPrompt = Ms(10);
+  static constexpr Duration kLongestDelay = Ms(2000);
+  static constexpr Duration kLatenessMemory = Ms(2000);
+  /// A bound on a machine's lateness, given the median machine's.
+  struct Bound {
+    double times;
+    double plus;
+    constexpr double at(double median) const { return times * median + plus; }
+  };
+  /// One that is stopped for 40 ms of every 100 passes this in a second.
+  static constexpr Bound kLate{2, 0.15};
+  static constexpr Bound kCalm{1.5, 0.07};
+  /// For how long a machine must not have been late, or away, to be fit. It doubles with each relapse.
+  static constexpr Backoff kProbation{Ms(2000), Ms(256'000)};
+  static constexpr Duration kRelapseWithin = Ms(15'000);
+  /// While another machine waits to be shunned in its place.
+  static constexpr int kShortenedBy = 4;
+  /// One machine in so many may be shunned, and at least one.
+  static constexpr size_t kMachinesPerShunned = 4;
+
+  // Hand-overs.
+
+  /// Work is evened out only between machines that differ by more than this part of the busier one's.
+  static constexpr double kSlack = 0.15;
+  /// To even out the work, a generator offers one stream this often, and takes one twice as often.
+  static constexpr Duration kOfferEvery = Ms(200);
+  /// Of a machine that is shunned.
+  static constexpr size_t kOffersAtOnce = 32;
+  static constexpr Duration kOfferLifetime = Ms(2000);
+  /// About what a hand-over takes. A stream stops just after a batch, unless the next is further off.
+  static constexpr Duration kHandOver = Ms(30);
+  /// A generator that has stopped a stream waits this long for the last corrections.
+  static constexpr Duration kLongestDrain = Ms(100);
+  /// Its successor goes back to the saved cursor after this.
+  static constexpr Duration kAwaitBaton = Ms(250);
+
+  // Expected work, as a generator's CPU time. Only the ratios matter.
+
+  static constexpr double kSecondsPerDefect = 18e-9;
+  static constexpr double kSecondsPerBatch = 50e-6;
+  static constexpr double kCoresWithoutAClock = 0.1;
+
+  static_assert(kTick < kBeat && 2 * kClientsSpeakEvery < kPatience && 4 * kBeat < kPatience);
+  static_assert(2 * kBeat < kTurn, "a bid is heard of before the next one's turn");
+  static_assert(kPatience + kBeat + kTurn < Ms(500), "two machines may fall silent at once");
+  static_assert(kCalm.times <= kLate.times && kCalm.plus < kLate.plus && kCalm.times >= 1);
+  static_assert(kHandOver + kLongestDrain < kAwaitBaton && kAwaitBaton < kOfferLifetime);
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,20 @@
+#pragma once
+
+// Machines that are neither well nor dead. Each fault lasts until its result is dropped.
+
+#include "sim/cluster.testing.h"
+
+namespace seamgrid::simulator {
+
+/// All its processes are stopped for that long in each period.
+std::shared_ptr<void> stutter(Cluster& cluster, NodeId node, Duration stopped, Duration period);
+/// It is cut off for that long in each period.
+std::shared_ptr<void> flap(Cluster& cluster, NodeId node, Duration cut, Duration period);
+/// Each write of its journal takes this much longer, in this run of the node.
+std::shared_ptr<void> slow_disk(Cluster& cluster, NodeId node, Duration delay);
+/// All that it sends waits in one queue without bound, and so does all that it is sent.
+std::shared_ptr<void> slow_link(Cluster& cluster, NodeId node, uint64_t bytes_per_s);
+/// It and those others can't reach each other.
+std::shared_ptr<void> half_cut(Cluster& cluster, NodeId node, std::set<NodeId> others);
+
+}  // namespace seamgrid::simulator

@@ -1,0 +1,167 @@
+#include <gtest/gtest.h>
+
+#include "base/setting.testing.h"
+#include "sim/grey.testing.h"
+#include "sim/job.testing.h"
+
+namespace seamgrid::simulator {
+namespace {
+
+constexpr Duration kHolds = 50ms;
+
+/// A job on five machines that has settled. The streams' checkers judge every correction and cursor.
+struct Night {
+  static constexpr uint32_t kStreams = 15;
+
+  explicit Night(MoveBug bug = MoveBug::kNone)
+      : cluster(setting("SEAMGRID_FIRST_SEED", 0),
+                {.nodes = 5, .log = {}, .tracing = setting("SEAMGRID_TRACE", 0) != 0}),
+        job(cluster, {.streams = kStreams,
+                      .clocked_shots = 1'000'000,
+                      .unlogged = {.max_shots = 1},
+                      .stream = {.batch_rounds = 10, .batch_period = 20ms, .bug = bug}}) {
+    cluster.found();
+    job.submit();
+    cluster.await(10s, "the streams", [&] { return streams_on(4) != 0; });
+    cluster.world.run_for(4s);
+    takeovers = hand_overs = 0;
+  }
+
+  size_t streams_on(NodeId node) {
+    return std::ranges::count(job.streams(), std::optional(node), &Stream::generator);
+  }
+  /// Of any correction that came in that time, or is still awaited.
+  Duration worst_lag_in(Duration time) {
+    for (Stream& stream : job.streams()) stream.lags.clear();
+    cluster.world.run_for(time);
+    Duration worst{};
+    for (const Stream& stream : job.streams())
+      worst = std::max(worst, stream.lags.empty() ? time : std::ranges::max(stream.lags));
+    fmt::print("{} ms at worst; {} takeovers and {} hand-overs so far\n", worst / 1ms, takeovers, hand_overs);
+    return worst;
+  }
+
+  Cluster cluster;
+  Job job;
+  uint64_t& takeovers = cluster.world.counters["job's stream taken over"];
+  uint64_t& hand_overs = cluster.world.counters["job's stream handed over"];
+};
+
+struct GreyJob : testing::Test, Night {
+  /// The machine is well again.
+  void expect_a_return_that_nobody_feels(NodeId node, Duration within) {
+    takeovers = 0;
+    EXPECT_LE(worst_lag_in(within), kHolds);
+    EXPECT_GE(streams_on(node), 2);
+    EXPECT_EQ(takeovers, 0);
+  }
+};
+
+TEST_F(GreyJob, AKillCostsLittleAndTheReturnNothing) {
+  cluster.server(2).kill();
+  EXPECT_LE(worst_lag_in(2s), 300ms);
+  EXPECT_EQ(takeovers, kStreams / 5);
+  for (const NodeId node : {0, 1, 3, 4}) EXPECT_LE(streams_on(node), 4);
+  cluster.server(2).start();
+  expect_a_return_that_nobody_feels(2, 6s);
+}
+
+TEST_F(GreyJob, SoDoesAGeneratorsCrash) {
+  job.crash_generator(2);
+  EXPECT_LE(worst_lag_in(1s), 300ms);
+  expect_a_return_that_nobody_feels(2, 5s);
+}
+
+TEST_F(GreyJob, SoDoesTheLossOfTwoMachinesPower) {
+  for (const NodeId node : {2, 3}) cluster.server(node).lose_power();
+  EXPECT_LE(worst_lag_in(2s), 600ms);
+  EXPECT_EQ(takeovers, 2 * kStreams / 5);
+  for (const NodeId node : {2, 3}) cluster.server(node).start();
+  expect_a_return_that_nobody_feels(2, 8s);
+}
+
+TEST_F(GreyJob, SoDoesAPause) {
+  cluster.hold(2s, cluster.server(2).pause());
+  EXPECT_LE(worst_lag_in(1900ms), 600ms);
+  expect_a_return_that_nobody_feels(2, 12s);
+}
+
+TEST_F(GreyJob, SoDoesASilentCut) {
+  cluster.hold(2s, cluster.server(2).cut_off());
+  EXPECT_LE(worst_lag_in(1900ms), 600ms);
+  expect_a_return_that_nobody_feels(2, 12s);
+}
+
+TEST_F(GreyJob, AMachineThatIsSlowedBy40PercentLosesItsStreamsUntilItRecovers) {
+  std::shared_ptr<void> fault = stutter(cluster, 2, 40ms, 100ms);
+  cluster.await(3s, "its streams to leave", [&] { return streams_on(2) == 0; });
+  cluster.world.run_for(200ms);
+  hand_overs = 0;
+  EXPECT_LE(worst_lag_in(6s), kHolds);
+  EXPECT_EQ(hand_overs, 0);
+  fault.reset();
+  expect_a_return_that_nobody_feels(2, 6s);
+}
+
+TEST_F(GreyJob, OneThatStallsNowAndThenGetsNoneBack) {
+  const auto fault = stutter(cluster, 2, 300ms, 5s);
+  cluster.world.run_for(11s);
+  EXPECT_LE(worst_lag_in(11s), kHolds);
+}
+
+TEST_F(GreyJob, NorDoesOneThatFlaps) {
+  const auto fault = flap(cluster, 2, 1500ms, 3s);
+  EXPECT_LE(worst_lag_in(1s), 600ms);
+  EXPECT_LE(worst_lag_in(12s), kHolds);
+}
+
+TEST_F(GreyJob, NorOneWithASlowLink) {
+  const auto fault = slow_link(cluster, 2, 30'000);
+  worst_lag_in(3s);
+  EXPECT_LE(worst_lag_in(10s), kHolds);
+}
+
+TEST_F(GreyJob, ASlowDiskCostsNothing) {
+  const auto fault = slow_disk(cluster, 2, 200ms);
+  worst_lag_in(3s);
+  EXPECT_LE(worst_lag_in(3s), kHolds);
+  EXPECT_EQ(takeovers, 0);
+}
+
+TEST_F(GreyJob, NothingMovesWhenAllAreSlow) {
+  std::vector<std::shared_ptr<void>> faults;
+  for (const NodeId node : cluster.nodes()) {
+    faults.push_back(stutter(cluster, node, 40ms, 100ms));
+    faults.push_back(slow_disk(cluster, node, 100ms));
+    cluster.world.run_for(13ms);
+  }
+  worst_lag_in(8s);
+  faults.clear();
+  worst_lag_in(4s);
+  EXPECT_EQ(takeovers + hand_overs, 0);
+}
+
+Duration worst_lag_beside_a_half_cut_machine(MoveBug bug) {
+  Night night(bug);
+  night.cluster.server(4).kill();
+  night.cluster.world.run_for(1s);
+  const auto fault = half_cut(night.cluster, 0, {2, 3});
+  return night.worst_lag_in(3s);
+}
+
+TEST(HalfCutMachine, LosesItsStreamsThoughOneOtherHearsIt) {
+  EXPECT_LE(worst_lag_beside_a_half_cut_machine(MoveBug::kNone), 600ms);
+}
+
+TEST(HalfCutMachine, KeepsThemIfItHidesItsDelays) {
+  EXPECT_GT(worst_lag_beside_a_half_cut_machine(MoveBug::kHidesItsDelays), 2s);
+}
+
+TEST(HandOver, ThatCountsRoundsTwiceIsFound) {
+  Night night(MoveBug::kReadsAgainWhatABatonCounts);
+  const auto fault = stutter(night.cluster, 2, 40ms, 100ms);
+  EXPECT_THROW(night.worst_lag_in(4s), Violation);
+}
+
+}  // namespace
+}  // namespace seamgrid::simulator
