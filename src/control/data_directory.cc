@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "catalog/record.h"
 #include "control/locked_directory.h"
+#include "control/own_place.h"
 
 namespace seamgrid {
 namespace {
@@ -18,7 +19,8 @@ struct SavedCatalog {
   Catalog catalog;
   /// Those that have been members, or in this node's cluster file, besides the present members.
   std::vector<NodeId> known_nodes;
-  std::vector<NodeId> listed;  ///< In the cluster file of the run that saved it.
+  std::vector<NodeId>
+      listed;  ///< In that run's cluster file, but for ids that have since been used elsewhere.
   SG_FIELDS(cluster, node, catalog, known_nodes, listed)
 };
 
@@ -41,7 +43,7 @@ DataDirectory::DataDirectory(const Path& data_dir, const ClusterFile& cluster, N
     : DataDirectory(std::make_unique<LockedDirectory>(data_dir), cluster, self) {}
 
 DataDirectory::DataDirectory(std::unique_ptr<Files> files, const ClusterFile& cluster, NodeId self)
-    : files_(std::move(files)), cluster_(cluster.name), self_(self) {
+    : files_(std::move(files)), cluster_(cluster.name), self_(self), listed_(cluster.nodes) {
   std::optional<SavedCatalog> saved = read_saved(*files_);
   if (saved && (saved->cluster != cluster.name || saved->node != self)) {
     throw Error(
@@ -64,14 +66,17 @@ DataDirectory::DataDirectory(std::unique_ptr<Files> files, const ClusterFile& cl
   }
   for (const auto& [id, member] : loaded_.members) known.insert(id);
   for (const Member& member : cluster.nodes) {
-    listed_.push_back(member.id);
     if (known.insert(member.id).second) strangers_.insert(member.id);
   }
   known_nodes_.assign(known.begin(), known.end());
 }
 
 std::string DataDirectory::record_of(const Catalog& catalog) const {
-  return write_record(std::tie(cluster_, self_, catalog, known_nodes_, listed_), catalog.version);
+  std::vector<NodeId> listed;
+  for (const Member& member : listed_) {
+    if (!is_listed_elsewhere(member, catalog.members)) listed.push_back(member.id);
+  }
+  return write_record(std::tie(cluster_, self_, catalog, known_nodes_, listed), catalog.version);
 }
 
 void DataDirectory::save(const std::string& record) const { files_->replace(kCatalogFile, bytes_of(record)); }

@@ -23,7 +23,8 @@ class DataDirectory {
   /// The nodes that the cluster file names, and that were never members as far as this disk knows. They
   /// suggest that it is a copy from before they came.
   const std::set<NodeId>& strangers() const { return strangers_; }
-  /// The members that the cluster file of the directory's last run also named. Earlier releases saved none.
+  /// The members that the cluster file of the directory's last run had at the same addresses. Earlier
+  /// releases saved none.
   const std::map<NodeId, Member>& last_listed() const { return last_listed_; }
 
   /// What `save` takes, for a catalog that was read from etcd since the node started.
@@ -44,7 +45,7 @@ class DataDirectory {
   Catalog loaded_;
   std::set<NodeId> strangers_;
   std::vector<NodeId> known_nodes_;  ///< The cluster file's, and all that the disk knew at the start.
-  std::vector<NodeId> listed_;       ///< The cluster file's.
+  std::vector<Member> listed_;       ///< The cluster file's.
   std::map<NodeId, Member> last_listed_;
 };
 
