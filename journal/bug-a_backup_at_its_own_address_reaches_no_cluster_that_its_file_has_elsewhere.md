@@ -15,6 +15,4 @@ directory is merely old, or another cluster's.
 **Cost:** If half of the ids have been used again at other addresses, a node no longer starts with the file from before; its log asks for the present one.
 A directory from before then waits for a node with the later catalog. If fewer have, and an old address is silent, the start takes 10 s longer.
 
-**What is left:** A file that omits the other nodes, or moves under half of them, looks like one from before a change of machines. A member's copy at its own
-address then joins the live cluster as that member with an old disk. So does a removed one's reach it, if the moved nodes are silent as it starts.
-`tests/bugs/open/a_drill_that_omits_nodes_spares_the_live_cluster.py` shows the first.
+**Left open at first:** A file that omits the other nodes looks like one from before a change of machines. That was [fixed later](bug-a_drill_that_omits_nodes_spares_the_live_cluster.md).

@@ -12,5 +12,4 @@ limits differ, since both sides may have, or a node of 0.2.0, which counts nothi
 
 **Cost:** A field is appended to a user's record.
 
-**What is left:** A node that returns only after the recovery brings no limits back. Its count could outweigh a limit that the operator has set since.
-`tests/bugs/open/a_late_node_brings_a_users_limit_back.py` shows it.
+**Left open at first:** A node that returned only after the recovery brought no limits back. [Dates](bug-a_late_node_brings_a_users_limit_back.md) have since replaced the count, and its test.

@@ -1,4 +1,4 @@
-# A lagging replica brought a position to another history: fixed, except on a full disk
+# A lagging replica brought a position to another history
 
 **Found by:** the fixer of [another history's cursor](bug-a_dropped_historys_cursor_hides_no_kept_shot.md), by reading. It was then reproduced in the log's simulator, not on real nodes.
 
@@ -20,8 +20,4 @@ which names no mark, or from one whose mark lay in its uncommitted tail.
 
 **Cost:** A save waits until a majority knows that its rounds are committed. One that overtakes that news is sent again after 100 ms. Appends are untouched.
 
-**Not fixed:** A replica with a full disk can't copy, and must hear of releases to make room, so it still takes its peers' position. The simulator shows the same loss.
-Two ways out were weighed, and neither was built. A release cut down to the replica's own end may lie in mid-shot, and would become the cursor after a restore. One cut down to a shot's start frees nothing of a long shot.
-A fix needs a replica to discard rounds without claiming a position, or a mark in each saved position.
-
-**Script:** `a_full_replica_brings_no_position_to_another_history`.
+**Left open at first:** A replica with a full disk still took its peers' position. That was [fixed later](bug-a_full_replica_brings_no_position_to_another_history.md).

@@ -11,6 +11,4 @@ The same fix also refused a new machine whose id had been used before the backup
 
 **Cost:** None in speed.
 
-**Open:** A removed machine that was wiped, and started again with the old file, looks exactly like one that came after a backup and lost its disk. That needs a removal by 0.2.0, or a catalog without a quorum.
-So does one that 0.2.0 removed and that never voted. Refusing all such machines would leave restores from before a replacement waiting for good, which is far more common.
-`recover` names the swap before it acts. `tests/bugs/open/a_wiped_machine_of_the_second_release_swaps_no_member.py` shows it.
+**Left open at first:** A removed machine that was wiped looks exactly like one that came after a backup. That was [fixed later](bug-a_wiped_machine_of_the_second_release_swaps_no_member.md).

@@ -8,7 +8,7 @@ stream, and set their rounds aside, since it would fill only an empty stream.
 
 **Fix:** A left-out copy is given up only if the stream's end isn't in its log. Otherwise the replicas copy the rest from it.
 
-**Test:** `LeftOutCopy.CompletesAStreamThatWentBackWithoutIt`. `LeftOutCopy.IsSetAsideIfTheStreamHasGoneOnWithoutIt` used to
+**Test:** `LeftOutCopy.CompletesAStreamThatWentBackWithoutIt`, [now `LastCopy`](bug-a_left_out_copy_completes_its_stream_after_any_delay.md). `LeftOutCopy.IsSetAsideIfTheStreamHasGoneOnWithoutIt` used to
 append the very rounds that the copy had, and now appends others.
 `CompletesAStreamThatWentBackWithoutIt` fails with either half of the fix undone.
 

@@ -12,4 +12,4 @@ cluster file can reach the cluster through an address that has changed hands.
 
 **Test:** `test_a_removed_node_passes_for_no_new_one`.
 
-**Cost:** `NodeStatus` has a further field. A removed node that runs 0.2.0 doesn't send it, and so still passes.
+**Cost:** `NodeStatus` has a further field. A removed node that runs 0.2.0 doesn't send it, and so passed until [a later fix](bug-a_removed_node_of_the_second_release_passes_for_no_new_one.md).

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 import seamgrid as sg
-from harness import PROGRAM, Cluster, free_address, wait_until
+from harness import PROGRAM, Cluster, free_address, kill, wait_until
 from test_renewal_before_an_upgrade import release
 from test_room import noisy_model
 
@@ -60,3 +60,19 @@ def test_the_version_rises_once_every_member_is_upgraded(cluster: Cluster) -> No
         cluster.kill(node)
         cluster.up("--only", node)
     wait_until(lambda: cluster.status()["cluster_version"] == 3)
+
+
+def test_a_removed_node_of_the_second_release_passes_for_no_new_one(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path / "cluster")
+    release("up", "--dir", cluster.directory, "--nodes", 4, "--units", 1)
+    removed = cluster.node(3)
+    try:
+        cluster.kill(0)
+        cluster.up("--only", 0)
+        cluster.run("machine", "remove", 3)
+        words = ["replace", 2, "--id", 4, "--address", removed["address"], "--timeout_s", 10]
+        assert "node 4 to start" in cluster.run("machine", *words, check=False).stderr
+        assert [node["id"] for node in cluster.status()["nodes"]] == [0, 1, 2]
+    finally:
+        kill(removed["pid"])
+        cluster.destroy()

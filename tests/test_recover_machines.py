@@ -181,6 +181,25 @@ def test_an_old_cluster_file_puts_no_removed_machine_in_a_members_place(cluster:
     assert "No answer from node 3" in said
 
 
+def test_an_old_cluster_file_puts_no_wiped_machine_in_a_members_place(cluster: Cluster) -> None:
+    old_file = shutil.copy(cluster.file, cluster.directory / "old.toml")
+    removed = cluster.node(2)["pid"]
+    bring_in(cluster, 3, "replace", 2)
+    kill(removed)
+    cluster.down()
+    for node in (0, 2):
+        put_back(cluster, node, None)
+    start(cluster, 0, 1)
+    words = [PROGRAM, "node", "--cluster", old_file, "--id", 2, "--dir", disk(cluster, 2), "--units", 1]
+    with subprocess.Popen([str(word) for word in words]) as wiped:
+        try:
+            refused = seamgrid("recover", "--cluster", old_file, check=False)  # It waits 20 s for node 3.
+        finally:
+            wiped.kill()
+    assert "takes the place" not in refused.stdout
+    assert "this cluster file lacks node 3" in refused.stderr
+
+
 def test_a_late_node_brings_a_users_limit_back(cluster: Cluster) -> None:
     cluster.run("user", "limit", "ada", "--streams", 100, "--weight", 2)
     cluster.down()
