@@ -100,6 +100,7 @@ TEST_P(LastCopy, CompletesAStreamThatWentBackUnnoticed) {
   for (const NodeId node : {0, 1, 2, 4}) world.cuts.emplace(node, 3);  // So it hears no later stamp.
   world.run_for(100ms);
   std::vector<Platter> copies;
+  copies.reserve(nodes.size());
   for (const Node& node : nodes) copies.push_back(node.platter);
   ASSERT_EQ(reopen(), 70U);
   ASSERT_TRUE(append(7));
