@@ -8,7 +8,7 @@ Stim 1.16 keeps 32 detectors of an error that has 33 to 63.
 
 Was that the only such fault? We compared the decomposed and the whole model of 1,500 random one-round circuits on two to five Bell pairs.
 Stim refused 221, and **303 of the others differed**, all that we read in the same way: where a channel has a case that flips an observable and
-no detector, its decomposed cases lose or gain that observable. A development build of 1.17 gave the same counts. So a test for long errors would
+no detector, its decomposed cases lose or gain that observable. A development build of 1.17 gave the same counts, though it no longer cuts bursts. So a test for long errors would
 have missed most of the kind.
 
 ## Options
@@ -38,3 +38,5 @@ and one that was right and keeps its id and its seeded count.
 Stim analyzes the circuit twice. `sweep --check` at distance 51 with an empty cache took 6.7, 6.9 and 6.2 s before, and 10.5, 10.2 and 10.8 s after,
 in turns on three cores of a busy machine. With a warm cache it costs nothing. Checking the built-in circuit only at a small distance would save that,
 at the price of a second path that trusts Stim.
+
+The doubled text also broke a sweep under a limit on the size of files, since Python printed into a memory file. It now prints into a pipe.

@@ -48,6 +48,7 @@ they are far from independent. The old interval counts as right if it even touch
 The second set had Stim's repetition, unrotated and phenomenological circuits, an 11% seam up to d = 51, teleported seams, even distances and 2×2 modules.
 **A wrong guess:** that the parity of the code's distance tells which points follow one law. All seven misses were of 2×2 modules, whose code always has an even distance,
 while odd and even modules differ. Going by the module's parity made it 1,163 of 1,163, and the third set was run to check that.
+Its three misses are one fit, from d = 4 and 6 to d = 9, by 6%. `analyze` prints no distance of the other parity.
 
 The price is width. At a 10% seam, d = 21 to 35 now give 135 (115 to 158) for 10⁻¹². No sweep reached that rate, so the distances for it are checked only against
 exact and made-up laws, in `tests/test_analysis.py`. No projection can see a floor, or a second way to fail, that lies below every measured rate.

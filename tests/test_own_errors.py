@@ -51,6 +51,10 @@ def exposed_pair() -> stim.Circuit:
 
 CIRCUITS = {"loop.stim": bursts(12), "flat.stim": bursts(3).flattened(), "pair.stim": exposed_pair()}
 
+with_cut_bursts = pytest.mark.skipif(
+    not stim.__version__.startswith("1.16."), reason="later versions keep all detectors of a burst"
+)
+
 
 @pytest.mark.parametrize("logged", [False, True])
 def test_a_sweep_draws_whole_errors(tmp_path: Path, cluster: Cluster, logged: bool) -> None:
@@ -87,6 +91,7 @@ def test_a_job_draws_whole_errors(tmp_path: Path, cluster: Cluster) -> None:
     assert abs(point["errors"] - wanted) < 5 * (point["errors"] + wanted) ** 0.5
 
 
+@with_cut_bursts
 def test_an_error_that_the_decomposed_model_cant_correct_is_refused(tmp_path: Path) -> None:
     def swept(noisy_bits: int) -> subprocess.CompletedProcess[str]:
         lines = [
@@ -123,6 +128,7 @@ def test_a_changed_model_is_warned_of_on_every_run_and_no_other_is(tmp_path: Pat
         assert sorted(warnings) == sorted(changed)
 
 
+@with_cut_bursts
 def test_shots_that_the_third_release_misdrew_are_set_aside_and_its_others_go_on(tmp_path: Path) -> None:
     shutil.copytree(STORED, tmp_path / "old")
     workload = tmp_path / "old" / "workload.toml"

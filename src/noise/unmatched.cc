@@ -135,6 +135,7 @@ bool has_edges_for(std::string_view decomposed, std::string_view whole) {
   bool has_all = true;
   read_errors(whole, [&](double, const Flips& flips) {
     std::vector<uint32_t> odd;
+    odd.reserve(flips.detectors.size());
     for (const uint64_t detector : flips.detectors) odd.push_back(components.root(number(detector)));
     std::erase(odd, components.root(number(kBoundary)));
     cancel_pairs(odd);

@@ -1,10 +1,12 @@
 #include "sweep/python.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstring>
 #include <sstream>
 
@@ -38,15 +40,23 @@ std::string run_python(const std::string& module, const std::vector<std::string>
   python.arguments.insert(python.arguments.end(), arguments.begin(), arguments.end());
 
   const Fd given(memfd_create("stdin", MFD_CLOEXEC));
-  const Fd output(memfd_create("stdout", MFD_CLOEXEC));
   const Fd complaints(memfd_create("stderr", MFD_CLOEXEC));
-  if (given.get() < 0 || output.get() < 0 || complaints.get() < 0) throw_errno("can't make files for Python");
+  // The output is large, and a limit on the size of files doesn't hold for a pipe.
+  std::array<int, 2> ends{};
+  if (given.get() < 0 || complaints.get() < 0 || pipe2(ends.data(), O_CLOEXEC) != 0)
+    throw_errno("can't make files for Python");
+  const Fd from_python(ends[0]);
+  Fd output(ends[1]);
   write_all(given, input, "Python's input");
   lseek(given.get(), 0, SEEK_SET);
   python.descriptors = {given.get(), output.get(), complaints.get()};
   int status = 0;
+  std::string printed;
   try {
-    status = reap_child(spawn(python), 0).value().status;
+    const auto child = spawn(python);
+    output = Fd();
+    printed = contents(from_python);
+    status = reap_child(child, 0).value().status;
   } catch (const Error& error) {
     throw Error("{}. Run scripts/setup, or set SEAMGRID_PYTHON to a Python that has seamgrid", error.what());
   }
@@ -60,7 +70,7 @@ std::string run_python(const std::string& module, const std::vector<std::string>
     if (constexpr std::string_view kOurs = "warning: "; line.starts_with(kOurs))
       spdlog::warn("{}", line.substr(kOurs.size()));
   }
-  return contents(output);
+  return printed;
 }
 
 }  // namespace seamgrid
