@@ -94,6 +94,11 @@ bool Route::on_declined(NodeId node, uint32_t subscription, Time now) {
   return true;
 }
 
+void Route::renew(NodeId node, uint32_t subscription) {
+  Replica* const replica = find(node);
+  if (replica && subscription != 0 && replica->subscription == subscription) subscribe(*replica);
+}
+
 bool Route::on_cannot_decode(NodeId node, Time now) {
   Replica& replica = *find(node);
   replica.undecodable = next_;

@@ -47,6 +47,8 @@ class Route {
   void on_lost(NodeId node);
   /// The node can't serve this subscription. Returns whether it was a live one.
   bool on_declined(NodeId node, uint32_t subscription, Time now);
+  /// What this subscription has sent beyond `next` is void. If it is live, the same node is asked again.
+  void renew(NodeId node, uint32_t subscription);
   /// The node's units can't decode the next segment. Returns whether every replica has now said so.
   bool on_cannot_decode(NodeId node, Time now);
   void cancel_all();
