@@ -41,6 +41,9 @@ A save rewrote the file in place, under a lease that made `tar` fail once in 40,
 eight hours, so it appends when the run has grown older by a tenth. By the same arithmetic that is about 100 rows. Growth by a tenth of each point's shots was the first plan, but
 it leaves a finished point short until the end, and has the file read at nearly every save.
 
+With a hundred rows for each point, reading the file took 1.6 s of CPU for 1,000 points (29 MB). For 10,000 it took 16 s and 1.5 GB of memory (287 MB). So a running sweep
+also merges once that would save 16 MiB, which takes over 500 points in a night.
+
 The cost: after `kill -9`, `stats.csv` lacks up to an eleventh of the run until the next one. Its rates are right, and `analyze` reads the tallies.
 
 The lease stays, for the merge at a run's start and end, and for repairs. We had hoped to delete it, but [a rename loses rows](bug-tar_copies_a_running_sweep.md), and without any rewrite a damaged row
@@ -51,6 +54,8 @@ would stay for good. Where a repair gets no lease, the file is replaced and the 
 - *"Shots without a label are others'."* `sinter combine --strip_custom_counts` makes ours look like that, and they would be doubled. So would a row that a crash cut just before its last field,
   which is still a valid row. Such shots now count only while our labels are in the file, and a test cuts an appended row at every byte.
 - *"Write the tallies first, as always."* For the migration that is wrong: after a crash, the old rows would look stripped. It labels the rows first, and does no harm a second time.
+- *"Our reader takes what sinter's does."* Of 30,000 rows with random damage, it kept 44 that sinter refused, such as `-NaN` and a byte order mark in the metadata. Now it keeps none.
+  It sets aside 1% that sinter would read, such as numbers padded with tabs, or a line break inside a field.
 - *"A warning in Python reaches the user."* `seamgrid analyze` dropped the standard error of a run that succeeded.
 
 ## Earlier releases

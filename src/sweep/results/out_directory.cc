@@ -27,6 +27,8 @@ constexpr const char* kLock = ".sweep-lock";
 /// Other programs mostly have stats.csv open for a moment, in which their last row may look damaged.
 constexpr int kRewriteTries = 10;
 constexpr std::chrono::milliseconds kRewritePause{20};
+/// A night's rows of 10,000 points would take 290 MB, and 16 s to read.
+constexpr size_t kMostUnmergedBytes = size_t{16} << 20;
 /// What `seamgrid.analysis` writes or removes after a run. Before the first, any such file is the user's.
 constexpr std::array kFigures{"error_rates.png",
                               "timeline.png",
@@ -156,7 +158,8 @@ Listing OutDirectory::update_stats(const std::function<Listing(std::string_view)
     if (listing.gains) {
       append_to_stats_file(file, *listing.gains);
       try {
-        if (rows == Rows::kMerge) rewrite_stats_file(file, text + *listing.gains, listing.whole);
+        if (rows == Rows::kMerge || text.size() > listing.whole.size() + kMostUnmergedBytes)
+          rewrite_stats_file(file, text + *listing.gains, listing.whole);
       } catch (const Error& error) {
         spdlog::debug("the rows are saved, but not merged: {}", error.what());
       }

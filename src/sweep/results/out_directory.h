@@ -26,7 +26,7 @@ class OutDirectory {
   void write_tallies(const Tallies& tallies);
 
   enum class Rows : uint8_t {
-    kAppend,  ///< Readers are never kept waiting, or out.
+    kAppend,  ///< No reader is kept waiting, or out, until merging would save megabytes.
     kMerge,   ///< Then one row for each point's own shots, if no other program can have the file open.
   };
   /// Writes tallies.json, and brings stats.csv up to date with it. The tallies gain others' new rows.

@@ -303,6 +303,20 @@ TEST_F(Out, WhileItRunsItOnlyAppendsAndAtTheEndItMerges) {
       header + StatsRow::of(point, {.shots = 500, .errors = 50}, {ShotLabel::of("1.0", 0, 500)}).line());
 }
 
+TEST_F(Out, AHugeFileIsMergedWhileItRuns) {
+  OutDirectory out(path);
+  Tallies tallies;
+  extend(out, tallies, 170, Rows::kAppend);
+  std::string padded = header;
+  for (uint64_t shot = 0; shot < 170; ++shot) {
+    padded.append(100000, ' ');
+    padded += StatsRow::of(point, {.shots = 1}, {ShotLabel::of(run.label(), shot, shot + 1)}).line();
+  }
+  overwrite(padded);
+  EXPECT_EQ(extend(out, tallies, 100, Rows::kAppend), 270);
+  EXPECT_EQ(row_count(), 1);
+}
+
 TEST_F(Out, AFetchKeepsOthersRowsOfItsPoints) {
   fetch({1000});
   overwrite(read("stats.csv") + row_of("", 50));
@@ -415,10 +429,13 @@ TEST_F(Out, SetsAsideRowsThatMayHaveItsOwnShots) {
   const std::string own = read("stats.csv");
   const std::string bobs = row_of("bob", 50);
   const std::string cut_before_labels = own.substr(header.size(), own.rfind(",\"{") + 1 - header.size());
-  for (const std::string& text :
-       {combined(own + bobs, /*strips=*/true), combined(own + own + bobs),
-        combined(header + row_of("1.1", 60) + bobs), own + row_of("1.1", 200), own + cut_before_labels,
-        own + combined(bobs + bobs).substr(header.size())}) {
+  const std::array texts{combined(own + bobs, /*strips=*/true),
+                         combined(own + own + bobs),
+                         combined(header + row_of("1.1", 60) + bobs),
+                         own + row_of("1.1", 200),
+                         own + cut_before_labels,
+                         own + combined(bobs + bobs).substr(header.size())};
+  for (const std::string& text : texts) {
     overwrite(text);
     EXPECT_EQ(extend(0), 100) << text;
     EXPECT_EQ(read("stats.csv"), own);
@@ -515,16 +532,18 @@ TEST_F(Out, SetsAsideAnyRowThatSinterCannotRead) {
   const std::string own = read("stats.csv");
   const std::string odd_but_sound =
       "1,0,0,0,a b,x,\"{\"\"bias\"\":Infinity}\",\"{\"\"run:\"\":-1}\"\n0,0,0,0,d,y,7\n";
+  const std::string sound = own + foreign + odd_but_sound;
   for (const std::string& row : std::vector<std::string>{
            "5000,12,0,0.310,pymatching,9c41e07b", "5,1,0,0,d,z,\"{\"\"d\"\":", "5,1,0,0,d,z,{,\n",
-           "5,6,0,0,d,z,{},\n", "5,1,0,nan,d,z,{},\n", "5e3,1,0,0,d,z,{},\n", "5,1,0,0,d,z,{},[]\n",
-           "5,1,0,0,\xff,z,{},\n", "5,1,0,0,d,z,{},\"{\"\"k\"\":0.5}\"\n", "5,1,0,0,d,z, \"{}\"x,\n",
+           "5,6,0,0,d,z,{},\n", "5,1,0,nan,d,z,{},\n", "5,1,0,0,d,z,-NaN,\n", "5,1,0,0,d,z,\xEF\xBB\xBF{},\n",
+           "5e3,1,0,0,d,z,{},\n", "5,1,0,0,d,z,{},[]\n", "5,1,0,0,\xff,z,{},\n",
+           "5,1,0,0,d,z,{},\"{\"\"k\"\":0.5}\"\n", "5,1,0,0,d,z, \"{}\"x,\n",
            "5,1,0,0,d,z,{},5,1,0,0,d,z,{},\n", "5,1,0,0,another,abc,{},\n", std::string(300, '\0'),
            "5,1,0,0,d,z," + std::string(100000, '[') + ",\n"}) {
-    overwrite(own + foreign + odd_but_sound + row);
+    overwrite(sound + row);
     EXPECT_EQ(extend(0), 100);
-    EXPECT_EQ(read("stats.csv"), own + foreign + odd_but_sound);
-    EXPECT_EQ(read("unread-stats.csv"), own + foreign + odd_but_sound + row);
+    EXPECT_EQ(read("stats.csv"), sound);
+    EXPECT_EQ(read("unread-stats.csv"), sound + row);
     std::filesystem::remove(path / "unread-stats.csv");
   }
 }

@@ -15,6 +15,7 @@ using Json = nlohmann::json;
 
 enum Column : uint8_t { kShots, kErrors, kDiscards, kSeconds, kDecoder, kId, kMetadata, kCounts, kColumns };
 
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr size_t kLongestField = 131072;  ///< That Python's `csv` reads.
 constexpr int kDeepestJson = 300;  ///< Comparing recurses. A workload's tables have at most 256 levels.
 
@@ -58,11 +59,13 @@ bool read_number(std::string_view text, Number& number) {
   return failure == std::errc() && end == text.data() + text.size();
 }
 
-/// Discarded if it isn't JSON as Python writes it, with NaN and Infinity. Those become numbers.
+/// Discarded if it isn't JSON as Python reads it: with NaN and Infinity, which become lists, and no byte
+/// order mark.
 Json python_json(std::string text) {
-  for (const std::string_view word : {"NaN", "Infinity"}) {
+  if (text.starts_with(kByteOrderMark)) return Json::value_t::discarded;
+  for (const std::string_view word : {"NaN", "-Infinity", "Infinity"}) {
     for (size_t at = 0; (at = text.find(word, at)) != std::string::npos;)
-      text.replace(at, word.size(), "1e308");
+      text.replace(at, word.size(), fmt::format("[{}]", word.size()));
   }
   bool is_too_deep = false;
   const auto check_depth = [&](int depth, auto, auto&) { return !(is_too_deep |= depth > kDeepestJson); };
@@ -194,7 +197,7 @@ void StatsTable::leave_out(std::string_view why) {
 
 StatsTable parse_stats(std::string_view text) {
   StatsTable table;
-  if (constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF"; text.starts_with(kByteOrderMark)) {
+  if (text.starts_with(kByteOrderMark)) {
     text.remove_prefix(kByteOrderMark.size());
     table.is_clean = false;
   }

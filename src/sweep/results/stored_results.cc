@@ -18,7 +18,8 @@ std::span<StatsRow* const> rows_written_for(const Tally& total, const std::vecto
   };
   Tally sum;
   for (size_t i = 0; i < rows.size(); ++i) {
-    if (is_total(sum += rows[i]->tally)) return std::span(rows).first(i + 1);
+    sum += rows[i]->tally;
+    if (is_total(sum)) return std::span(rows).first(i + 1);
   }
   const auto row = std::ranges::find_if(rows, is_total, &StatsRow::tally);
   return {row, row == rows.end() ? row : row + 1};
