@@ -16,7 +16,7 @@ import seamgrid as sg
 from harness import Cluster, children, paused, wait_until
 from seamgrid.circuits import modular_memory
 from test_job_faults import is_etcd
-from wire import opening
+from wire import opening, token_in
 
 
 @contextmanager
@@ -185,12 +185,18 @@ def test_a_consumer_that_hides_its_waiting_meets_the_bound(cluster: Cluster) -> 
     producer = sg.Cluster(cluster.file).open_producer("stream", model)
     name = tomllib.loads(cluster.file.read_text())["name"].encode()
     hello = b"\x92\x00\x92\xd9" + bytes([len(name)]) + name + b"\x00"  # [0, [name, 0]]
-    # [5, [stream, 1, [0, 0, 0], 2**40]]
-    subscribe = b"\x92\x05\x94\xcf%b\x01\x93\x00\x00\x00\xcf%b" % (
-        int(cluster.status()["streams"][0]["id"]).to_bytes(8, "big"),
-        (1 << 40).to_bytes(8, "big"),
-    )
+    find = b"\x92\x02\x92\x01\x92\x01\x92\xa0\xa6stream"  # [2, [1, [1, ["", "stream"]]]]
     host, port = cluster.node(0)["address"].split(":")
+    with socket.create_connection((host, int(port)), 120) as node:
+        node.sendall(opening(hello, find))
+        received = b""
+        while (token := token_in(received)) is None:
+            received += node.recv(1 << 16) or pytest.fail("the node hung up")
+    # [5, [stream, 1, [0, 0, 0], 2**40, nil, token]]
+    numbers = (int(cluster.status()["streams"][0]["id"]), 1 << 40, token)
+    subscribe = b"\x92\x05\x96\xcf%b\x01\x93\x00\x00\x00\xcf%b\xc0\xcf%b" % tuple(
+        number.to_bytes(8, "big") for number in numbers
+    )
     with socket.create_connection((host, int(port))) as node:
         node.sendall(opening(hello, subscribe))
         node.setblocking(False)

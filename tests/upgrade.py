@@ -30,18 +30,17 @@ class Upgrade:
         self.out: Path = options.out
         self.release: Path = options.release / "build" / "seamgrid"
         self.cluster = Cluster(self.out / "cluster")
-        self.is_first_release = run(self.release, "--version").stdout.split()[-1] == "0.1.0"
-        self.job: str | None = None
+        self.job = ""
         model = error_model(modular_memory(distance=5, rounds=100, p_bulk=0.005))
         model.to_file(self.out / "model.dem")
         model.compile_sampler().sample_write(
             50, det_out_file=self.out / "shots.b8", det_out_format="b8", obs_out_file=None
         )
 
-    def predict(self, program: Path, *flags: object, check: bool = True) -> subprocess.CompletedProcess[str]:
+    def predict(self, program: Path, *flags: object) -> subprocess.CompletedProcess[str]:
         """Its output is the edges."""
         files = ("--dem", self.out / "model.dem", "--in", self.out / "shots.b8", "--out", self.out / "flips")
-        return run(program, "predict", *files, "--edges_out", "/dev/stdout", *flags, check=check)
+        return run(program, "predict", *files, "--edges_out", "/dev/stdout", *flags)
 
     def check_client(self, program: Path) -> None:
         """It opens, fills, reads and deletes a stream, and gets the edges that it finds by itself."""
@@ -65,17 +64,13 @@ class Upgrade:
         return {stream["id"]: stream["acknowledged"] for stream in status["streams"]}
 
     def upgrade_node(self, node_id: int) -> None:
-        assert self.cluster.status()["cluster_version"] == (1 if self.is_first_release else 2)
+        assert self.cluster.status()["cluster_version"] == 2
         wait_until(lambda: self.cluster.node(node_id)["safe_to_stop"])
         pid = self.cluster.node(node_id)["pid"]
         os.kill(pid, signal.SIGTERM)
         wait_until(lambda: not is_running(pid))
         self.hold(f"node {node_id} is stopped")
-        if self.is_first_release:
-            early = self.predict(PROGRAM, "--cluster", self.cluster.file, check=False)
-            assert early.returncode == 1, "a stream of the new rules opened beside an old node"
-        else:
-            self.check_client(PROGRAM)
+        self.check_client(PROGRAM)
         self.cluster.up("--only", node_id, "--units", self.options.units)
         self.hold(f"node {node_id} is upgraded")
 
@@ -100,19 +95,15 @@ class Upgrade:
     def upgrade_under(self, sweep: subprocess.Popen[bytes]) -> None:
         wait_until(lambda: sweep.poll() is not None or any(self.acknowledged().values()), MODELS_TIMEOUT_S)
         assert sweep.poll() is None, "the sweep ended; see sweep.log"
-        if not self.is_first_release:
-            workload = self.job_sweep("job", JOB_RATE).workload
-            self.job = run(self.release, "submit", workload, "--cluster", self.cluster.file).stdout.split()[
-                -1
-            ]
+        workload = self.job_sweep("job", JOB_RATE).workload
+        self.job = run(self.release, "submit", workload, "--cluster", self.cluster.file).stdout.split()[-1]
         self.hold("before the upgrade")
         for node in self.cluster.status()["nodes"]:
             self.upgrade_node(node["id"])
         wait_until(lambda: self.cluster.status()["cluster_version"] == 3)
         self.check_client(PROGRAM)
         self.hold("a new client has used a new stream")
-        if self.job:
-            self.check_job()
+        self.check_job()
         assert sweep.poll() is None, "the sweep ended; see sweep.log"
 
     def run(self) -> None:
@@ -143,7 +134,7 @@ def main() -> None:
     parser.add_argument("release", type=Path, help="a checkout of the release, after its scripts/setup")
     parser.add_argument("--out", type=Path, required=True, help="a new directory for logs and results")
     parser.add_argument("--workload", type=Path, default=ROOT / "bench" / "workloads" / "night.toml")
-    parser.add_argument("--scale", type=float, default=0.05, help="the old rules are decoded slowly")
+    parser.add_argument("--scale", type=float, default=0.05)
     parser.add_argument("--units", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3))
     parser.add_argument("--hold_s", type=float, default=5, help="how long each stage lasts at least")
     parser.add_argument("--job_s", type=float, default=200, help="the job must outlast the upgrade")

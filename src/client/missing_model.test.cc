@@ -75,7 +75,8 @@ TEST_F(MissingModel, ASubscriptionWaitsLongerForAModelThanForTheCatalog) {
   connection->start({.on_frame = on_frame, .on_closed = [](const std::string&) {}});
   connection->send(wire::encode<wire::ToNode>(wire::Hello{admin.cluster().name, kLacking}));
   for (const StreamId id : {known, kUnknown})
-    connection->send(wire::encode<wire::ToNode>(wire::Subscribe{id, 1}));
+    connection->send(wire::encode<wire::ToNode>(
+        wire::Subscribe{.stream = id, .subscription = 1, .token = record().token}));
   eventually([&] {
     io.poll();
     return first_declined.has_value();

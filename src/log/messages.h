@@ -9,9 +9,8 @@
 
 namespace seamgrid::roundlog {
 
-/// The running hash after a message's last entry, by which the receiver checks them all. The first release
-/// sends none.
-using EndHash = std::optional<uint64_t>;
+/// The running hash after a message's last entry, by which the receiver checks them all.
+using EndHash = uint64_t;
 
 // From a writer or a cursor writer to a replica.
 
@@ -33,7 +32,7 @@ struct Append {
   Index base = 0;    ///< The length of the log that this epoch recovered.
   Index commit = 0;  ///< So many entries are on a quorum.
   Index oldest = 0;  ///< The first entry that the writer can still send.
-  EndHash end_hash;
+  EndHash end_hash = 0;
   uint64_t resumption =
       0;  ///< The latest in the promises that won this epoch. Only until the replica counts.
   SG_FIELDS(epoch, pass, after, entries, base, commit, oldest, end_hash, resumption)
@@ -83,7 +82,7 @@ struct Promise {
   Epoch accepted;  ///< The log is a prefix of this epoch's, and holds all that the epoch recovered.
   Checkpoint committed;
   std::vector<Entry> tail;
-  EndHash end_hash;
+  EndHash end_hash = 0;
   uint64_t resumption = 0;  ///< See `Votes`.
   SG_FIELDS(epoch, accepted, committed, tail, end_hash, resumption)
 };
@@ -162,7 +161,7 @@ struct Hello {
   Stamp mine;  ///< The count is 0 until the sender has checked its disk against the receiver's memory.
   uint64_t your_run = 0;  ///< From the last Hello that the sender got.
   Stamp yours;
-  ClusterId cluster = 0;   ///< 0 from the first release, which has none of the fields from here on.
+  ClusterId cluster = 0;   ///< 0 while the sender doesn't know it.
   bool hears_you = false;  ///< Lately, and not through a third node.
   /// The sender's peers to which it can't forward a message.
   std::vector<NodeId> unreached;
@@ -258,7 +257,7 @@ struct Copy {
   Checkpoint after;
   bool trimmed = false;  ///< Nothing before `after` is needed any more.
   std::vector<Entry> entries;
-  EndHash end_hash;
+  EndHash end_hash = 0;
   SG_FIELDS(stream, summary, after, trimmed, entries, end_hash)
 };
 

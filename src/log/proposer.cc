@@ -100,10 +100,8 @@ void Proposer::tick(Time now) {
 
 void Proposer::set_placement(const Placement& placement, Time now) {
   if (superseded_ || placement.version <= options_.placement.version) return;
-  const Token token = options_.placement.token;
-  if (!may_be_same(placement.token, token)) return;
+  if (placement.token != options_.placement.token) return;
   options_.placement = placement;
-  options_.placement.token = std::max(placement.token, token);
   campaign(now);
 }
 

@@ -58,7 +58,7 @@ TEST_F(ProposerTest, AnOpenerThatWakesFencesNobodyThroughAReplicaThatMissedItsSu
   for (const Endpoint other : {Endpoint{0}, Endpoint{1}, kFirstClient}) world.cuts.emplace(other, 2);
   ASSERT_EQ(reopen(), 7U);
   world.cuts.erase({kFirstClient, 2});
-  send_to_all({stream, stream, Prepare{{.generation = 2, .owner = UINT64_MAX}, /*is_opening=*/true}});
+  send_to_all(request(Prepare{{.generation = 2, .owner = UINT64_MAX}, /*is_opening=*/true}));
   ASSERT_EQ(replay_copy(world, nodes[2].platter).replicas.at(stream).votes.promised.owner, UINT64_MAX);
   world.cuts.clear();
   for (int i = 0; i < 20; ++i) {
@@ -72,10 +72,10 @@ TEST_F(ProposerTest, TheLastEpochBlocksNoStream) {
   Consumer consumer(cluster, stream);
   ASSERT_TRUE(consumer.saves());
   for (const Epoch& last : {Epoch{UINT32_MAX, UINT64_MAX}, Epoch{1, UINT64_MAX, UINT32_MAX, UINT32_MAX}}) {
-    send_to_all({stream, stream, Prepare{last}});
-    send_to_all({stream, stream, Append{last}});
-    send_to_all({stream, stream, ClaimCursor{last}});
-    send_to_all({stream, stream, SaveCursor{{last}}});
+    send_to_all(request(Prepare{last, /*is_opening=*/true}));
+    send_to_all(request(Append{last}));
+    send_to_all(request(ClaimCursor{last, /*is_opening=*/true}));
+    send_to_all(request(SaveCursor{{last}}));
   }
   EXPECT_TRUE(append(7));
   EXPECT_EQ(reopen(), 7U);
@@ -86,7 +86,7 @@ TEST_F(ProposerTest, AReplicaThatMissedThousandsOfOwnersStillVotes) {
   producer.reset();
   for (const Endpoint other : {Endpoint{0}, Endpoint{1}, kFirstClient}) world.cuts.emplace(other, 2);
   for (const uint32_t generation : {1000, 2000, 3000})
-    send_to_all({stream, stream, Prepare{{generation, 1}}});
+    send_to_all(request(Prepare{{generation, 1}, /*is_opening=*/true}));
   world.cuts.clear();
   cut_off_clients(0);
   EXPECT_EQ(reopen(), 0U);
@@ -103,11 +103,11 @@ TEST_F(ProposerTest, AnotherStreamWithTheSameIdIsNotTouched) {
   EXPECT_TRUE(append(1));
 }
 
-TEST_F(ProposerTest, AClientThatKnowsNoTokensIsServed) {
+TEST_F(ProposerTest, AClientThatKnowsNoTokenIsNotServed) {
   const Token token = std::exchange(cluster.catalog.at(stream).token, 0);
-  producer.emplace(cluster, stream);
+  Producer stranger(cluster, stream);
   cluster.catalog.at(stream).token = token;
-  ASSERT_TRUE(producer->reaches(State::kOpen));
+  EXPECT_FALSE(stranger.reaches(State::kOpen));
   EXPECT_TRUE(append(1));
 }
 
@@ -188,7 +188,7 @@ TEST_F(FourNodes, AMoveUnderADeadOpenersNameEndsNoOwner) {
   const SendRequest send =
       cluster.proposer_options(cluster.add_client([](NodeId, const Reply&) {}), stream).send;
   world.cuts = {{0, 1}, {0, 2}};
-  send(0, {stream, stream, Prepare{{.generation = 2, .owner = UINT64_MAX}, /*is_opening=*/true}});
+  send(0, request(Prepare{{.generation = 2, .owner = UINT64_MAX}, /*is_opening=*/true}));
   world.run_for(50ms);
   cut_off_clients(0);
   ASSERT_EQ(reopen(), 0U);

@@ -187,7 +187,7 @@ class Service::State {
   template <class Respond>
   void serve(const Request& request, std::optional<ClientId> client, Respond respond) {
     Replica* replica = store.find(request.stream);
-    if (replica == nullptr || !may_be_same(request.token, replica->votes.placement.token))
+    if (replica == nullptr || request.token != replica->votes.placement.token)
       return respond(Reply{request.stream, {}, NotHere{}});
     const Placement& placement = replica->votes.placement;
     if (request.placement < placement.version) return respond(Reply{request.stream, {}, Moved{placement}});
@@ -219,17 +219,15 @@ class Service::State {
   /// Whether a peer's message is about this cluster, and the stream that this node has under that id.
   template <class Message>
   bool is_ours(const Message& message) {
-    const auto matches = [&](uint64_t theirs, uint64_t ours) {
-      return theirs == 0 ? !cluster.upgraded : theirs == ours;
-    };
     if constexpr (std::is_same_v<Message, Hello>) {
-      return matches(message.cluster, cluster.identity);
+      return message.cluster == cluster.identity;
     } else if constexpr (std::is_same_v<Message, Request> || std::is_same_v<Message, Reply> ||
                          std::is_same_v<Message, Forwarded>) {
       return true;  // `serve` checks a request, a reply answers a checked one, and the last holds another.
     } else {
       const Replica* replica = store.find(message.stream);
-      return replica != nullptr && matches(token_of(message), replica->votes.placement.token);
+      return replica != nullptr && token_of(message) != 0 &&
+             token_of(message) == replica->votes.placement.token;
     }
   }
 
@@ -461,7 +459,7 @@ class Service::State {
   /// False if the replica is of another stream with the same id.
   bool take_token(Replica& replica, Token token) {
     Token& held = replica.votes.placement.token;
-    if (held != 0 || token == 0) return may_be_same(held, token);
+    if (held != 0 || token == 0) return held == token;
     held = token;
     store.save_state(replica);
     return true;
@@ -496,9 +494,8 @@ class Service::State {
     if (placement.has(options.self)) left_out.forget(replica.id);
     if (replica.end() != 0 && placement.replicas != replica.holders())
       replica.votes.earlier_replicas = replica.holders();
-    const Token token = replica.votes.placement.token;  // A node of the first release sends none.
+    SG_CHECK(placement.token == replica.votes.placement.token);
     replica.votes.placement = placement;
-    replica.votes.placement.token = token;
     peers.part();
     store.save_state(replica);
     take_up(replica);

@@ -16,8 +16,8 @@ using NodeId = uint32_t;
 using StreamId = uint64_t;
 /// Random, and never 0, which stands for none.
 using ClusterId = uint64_t;
-/// Tells a stream from any other with its id, in another cluster or after a restore. The first release sends
-/// none, which is 0.
+/// Tells a stream from any other with its id, in another cluster or after a restore. It is 0 only in a
+/// journal of version 0.1.0, until the node has placed the stream.
 using Token = uint64_t;
 /// Counts a stream's entries from 0.
 using Index = uint64_t;
@@ -40,9 +40,6 @@ bool is_majority(const std::vector<NodeId>& nodes, Predicate agrees) {
 }
 
 inline size_t meeting_every_majority(size_t replicas) { return replicas - replicas / 2; }
-
-/// Whether two streams with one id may be the same.
-inline bool may_be_same(Token one, Token other) { return one == other || one == 0 || other == 0; }
 
 /// Which stream has an id, and which nodes keep it.
 struct Placement {

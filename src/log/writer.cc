@@ -116,7 +116,7 @@ Mark Writer::mark_at(Index index) const {
 
 void Writer::on_reply(NodeId from, const Reply& reply, Time now) {
   if (const auto* promise = std::get_if<Promise>(&reply.body)) {
-    if (!campaigning() || (promise->end_hash && promise->end_hash != end_of(*promise).mark.hash)) return;
+    if (!campaigning() || promise->end_hash != end_of(*promise).mark.hash) return;
     promises_[from] = *promise;
     if (count_promise(from)) recover(now);
   } else if (const auto* appended = std::get_if<Appended>(&reply.body)) {

@@ -184,8 +184,10 @@ TEST_F(WriterTest, ACommitThatOvertakesItsEntryCounts) {
   const SendRequest send =
       cluster.proposer_options(cluster.add_client([](NodeId, const Reply&) {}), stream).send;
   const Entry entry{cluster.checkers.at(stream).make_batch(0, {{}, 1, 7}, 100)};
-  send(0, {stream, stream, Commit{Mark{}.after(entry)}});
-  send(0, {stream, stream, Append{.epoch = {.generation = 9}, .entries = {entry}}});
+  send(0, request(Commit{Mark{}.after(entry)}));
+  const Epoch epoch{.generation = 9};
+  send(0, request(Prepare{epoch, /*is_opening=*/true}));
+  send(0, request(Append{.epoch = epoch, .entries = {entry}, .end_hash = Mark{}.after(entry).hash}));
   world.run_for(10ms);
   EXPECT_EQ(view(0).committed.round, 1U);
 }
@@ -300,8 +302,10 @@ TEST_F(WriterTest, CursorsAreFencedAndTrimTheLog) {
 TEST_F(WriterTest, AReaderThatIsAheadLearnsThatItsBatchWasReplaced) {
   Service& service = *nodes[0].service;
   const auto send = [&](uint32_t generation, uint32_t rounds, Index commit) {
-    const Append append{{generation, 9}, 0, {}, {{{{{}, rounds}}}}, 0, commit};
-    nodes[0].receive(kFirstClient + 99, {stream, stream, append});
+    const Entry entry{{{{}, rounds}}};
+    const Append append{{generation, 9}, 0, {}, {entry}, 0, commit, 0, Mark{}.after(entry).hash};
+    nodes[0].receive(kFirstClient + 99, request(Prepare{append.epoch, /*is_opening=*/true}));
+    nodes[0].receive(kFirstClient + 99, request(append));
   };
   const auto rounds_read = [&](ReadPoint& point) {
     return service.read(point).value_or(RoundBatch{}).extent.rounds;
@@ -321,8 +325,10 @@ TEST_F(WriterTest, AReaderThatIsAheadLearnsThatItsBatchWasReplaced) {
 TEST_F(WriterTest, ReplicasIgnoreMalformedAppends) {
   const Epoch epoch{9, 9};
   const auto send = [&](const Mark& after, const Entry& entry, Index commit) {
-    nodes[0].receive(kFirstClient + 99, {stream, stream, Append{epoch, 0, after, {entry}, 0, commit}});
+    nodes[0].receive(kFirstClient + 99,
+                     request(Append{epoch, 0, after, {entry}, 0, commit, 0, after.after(entry).hash}));
   };
+  nodes[0].receive(kFirstClient + 99, request(Prepare{epoch, /*is_opening=*/true}));
   send({}, {{{{5}, 1}}}, 1);
   send({}, {{{{}, 0}}}, 1);
   send({}, {{{{}, kMaxBatchRounds + 1}}}, 1);
@@ -330,6 +336,8 @@ TEST_F(WriterTest, ReplicasIgnoreMalformedAppends) {
   send({0, 77}, {{{{}, 1}}}, 1);
   send({UINT64_MAX, 0}, {{{{}, 1}}}, UINT64_MAX);
   EXPECT_EQ(view(0).end, Position{});
+  send({}, {{{{}, 1}}}, 1);
+  EXPECT_EQ(view(0).end.round, 1U);
 }
 
 }  // namespace

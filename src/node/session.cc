@@ -318,7 +318,7 @@ void Session::handle(const roundlog::Request& request) {
 void Session::handle(const wire::Subscribe& subscribe) {
   subscriptions_.erase(subscribe.stream);
   auto stream = parts_.streams.use(subscribe.stream, parts_.loop.now());
-  if (stream && stream->record.has_token(subscribe.token)) {
+  if (stream && stream->record.token == subscribe.token) {
     subscriptions_.try_emplace(subscribe.stream, parts_, channel_, std::move(stream), subscribe);
     return;
   }
@@ -348,7 +348,7 @@ void Session::handle(const wire::Reading& reading) {
   for (const wire::Reading::Stream& progress : reading.streams) {
     authorise(progress.id);
     const auto stream = parts_.streams.use(progress.id, now);
-    if (!stream || !stream->model || !stream->record.has_token(progress.token)) continue;
+    if (!stream || !stream->model || stream->record.token != progress.token) continue;
     if (peer_) {
       parts_.streams.on_decoding(*stream, progress.next, now);
       continue;

@@ -14,6 +14,7 @@ struct SimulatedSubscription : testing::Test {
     stream->is_read = false;
     cluster.await(10s, "some rounds", [&] { return stream->checker.acknowledged().round > 1000; });
     id = stream->checker.record().value().id;
+    token = stream->checker.record().value().token;
     connection = network->connect(Wires::address_of(0));
     connection->start(
         {.on_frame = [](ByteView) {}, .on_closed = [](const std::string& why) { FAIL() << why; }});
@@ -25,7 +26,7 @@ struct SimulatedSubscription : testing::Test {
   void send(const Message& message) {
     reader->run([&] { connection->send(wire::encode<wire::ToNode>(message)); });
   }
-  void subscribe() { send(wire::Subscribe{id, 1, {}, int64_t{1} << 40}); }
+  void subscribe() { send(wire::Subscribe{id, 1, {}, int64_t{1} << 40, {}, token}); }
   NodeReport report(NodeId node) { return cluster.server(node).status().value().report; }
 
   /// Has the node answer with about so many bytes.
@@ -42,6 +43,7 @@ struct SimulatedSubscription : testing::Test {
   Client client{cluster, kFirstClient};
   Stream* stream = nullptr;
   StreamId id = 0;
+  uint64_t token = 0;
   const std::shared_ptr<Process> reader = std::make_shared<Process>(cluster.world, "reader", nullptr);
   const std::unique_ptr<Network> network = cluster.wires.attach(kFirstClient + 1, *reader);
   std::shared_ptr<Connection> connection;
@@ -80,11 +82,11 @@ struct SimulatedLiar : SimulatedSubscription {
 TEST_F(SimulatedLiar, AConsumerThatNeverReportsMeetsTheBound) { expect_refusal(std::nullopt); }
 
 TEST_F(SimulatedLiar, AConsumerThatReportsToItsDecoderAloneMeetsTheBound) {
-  expect_refusal({{id, {}, true}});
+  expect_refusal({{id, {}, true, token}});
 }
 
 TEST_F(SimulatedLiar, AConsumerThatClaimsToBeAheadMeetsTheBound) {
-  expect_refusal({{id, {1'000'000, 25'000, 0}, true}});
+  expect_refusal({{id, {1'000'000, 25'000, 0}, true, token}});
 }
 
 }  // namespace

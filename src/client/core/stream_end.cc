@@ -47,7 +47,7 @@ void StreamEnd::on_reply(NodeId from, const roundlog::Reply& reply, Time now) {
 
 void StreamEnd::on_located(const std::optional<StreamRecord>& record, Time now) {
   if (!failure_.empty()) return;
-  if (!record || !record->has_token(record_.token)) return fail(std::string(kDeleted));
+  if (!record || record->token != record_.token) return fail(std::string(kDeleted));
   proposer().set_placement(placement_of(*record), now);
   touch();
 }

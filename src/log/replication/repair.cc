@@ -94,8 +94,8 @@ void Repair::on_copy(NodeId from, Replica& replica, const Copy& copy, const Gate
       store_.restart_at(replica, copy.after);
       store_.save_state(replica);
     }
-    std::vector known{other.commit, other.end};
-    if (copy.end_hash) known.push_back({copy.after.mark.index + copy.entries.size(), *copy.end_hash});
+    const Mark known[] = {
+        other.commit, other.end, {copy.after.mark.index + copy.entries.size(), copy.end_hash}};
     extend(store_, replica,
            {other.accepted, other.end.index, other.commit.index, copy.after.mark, copy.entries, known}, gate);
     store_.take_stranded(replica);

@@ -42,7 +42,7 @@ TEST_F(SlowLinks, ReplicasThatHaveTheCursorDoNotSendItToEachOther) {
   const SendRequest send =
       cluster.proposer_options(cluster.add_client([](NodeId, const Reply&) {}), stream).send;
   for (const NodeId node : {0, 1, 2})
-    send(node, {stream, stream, SaveCursor{{epoch, 9}, {{}, Blob(Bytes(kMaxCursorBytes))}}});
+    send(node, request(SaveCursor{{epoch, 9}, {{}, Blob(Bytes(kMaxCursorBytes))}}));
   world.run_for(1s);
   ASSERT_EQ(nodes[0].service->cursor(stream).state.size(), kMaxCursorBytes);
   limit_links(1'000'000);
@@ -63,7 +63,7 @@ TEST_F(SlowLinks, ReplicasDoNotChaseABusyConsumersCursor) {
   limit_links(10'000);
   for (uint64_t sequence = 9; sequence < 500; ++sequence) {
     for (const NodeId node : {0, 1, 2})
-      send(node, {stream, stream, SaveCursor{{epoch, sequence}, {{}, Blob(Bytes(kMaxCursorBytes))}}});
+      send(node, request(SaveCursor{{epoch, sequence}, {{}, Blob(Bytes(kMaxCursorBytes))}}));
     world.run_for(20ms);
   }
   EXPECT_LT(bytes_sent(), 20 * kMaxCursorBytes);

@@ -20,7 +20,6 @@ struct Voter {
   Store& store;
   Host& host;
   Replica& replica;
-  bool tells_openings;  ///< The first release's requests don't.
 
   /// Nothing if `epoch` now has the promise, or else the answer.
   std::optional<Vote> promise(Epoch& promised, const Epoch& accepted, const Epoch& epoch,
@@ -32,8 +31,7 @@ struct Voter {
     // Only an opening brings a new owner, or one from before a restore would evict its successor. If this
     // replica has only missed the opening, its peers know.
     const bool is_coordinators = epoch.proposer != 0;
-    if (tells_openings && !is_opening && !is_coordinators && epoch.owner != promised.owner &&
-        epoch.owner != accepted.owner)
+    if (!is_opening && !is_coordinators && epoch.owner != promised.owner && epoch.owner != accepted.owner)
       return Vote{NotHere{epoch}, true};
     if (epoch > promised) {
       promised = epoch;
@@ -77,8 +75,7 @@ struct Voter {
       if (must_rejoin) replica.resumption_asked_for = append.resumption;
       return !must_rejoin;
     };
-    const Mark end{append.after.index + append.entries.size(), append.end_hash.value_or(0)};
-    const std::span known(&end, append.end_hash ? 1 : 0);
+    const Mark known[] = {{append.after.index + append.entries.size(), append.end_hash}};
     const Extended extended = extend(
         store, replica, {append.epoch, append.base, append.commit, append.after, append.entries, known},
         {trust, admit, may_truncate});
@@ -156,7 +153,7 @@ std::optional<Refused> lack_of_room(const Store& store, Host& host, StreamId str
 }
 
 Vote vote(Store& store, Host& host, Replica& replica, const Request& request) {
-  return std::visit(Voter{store, host, replica, request.token != 0}, request.body);
+  return std::visit(Voter{store, host, replica}, request.body);
 }
 
 }  // namespace seamgrid::roundlog

@@ -11,9 +11,11 @@ TEST_F(ClaimTest, AFullReplicaTakesNoWordForWhatIsCommittedOrRecovered) {
   producer.reset();
   for (Node& node : nodes) node.refusing_until = Time::max();
   const Entry entry{cluster.checkers.at(stream).make_batch(liar, {{}, 1, 7}, 100)};
+  const Epoch epoch{.generation = 9};
+  for (const NodeId node : {0, 1, 2}) send(node, request(Prepare{epoch, /*is_opening=*/true}));
   const auto claim = [&](Index base, Index commit) {
-    const Append append{.epoch = {.generation = 9}, .entries = {entry}, .base = base, .commit = commit};
-    for (const NodeId node : {0, 1, 2}) send(node, {stream, stream, append});
+    const Append append{epoch, 0, {}, {entry}, base, commit, 0, Mark{}.after(entry).hash};
+    for (const NodeId node : {0, 1, 2}) send(node, request(append));
     world.run_for(100ms);
     return view(0).end.round + view(1).end.round + view(2).end.round;
   };

@@ -4,6 +4,8 @@
 namespace seamgrid::roundlog::sim {
 namespace {
 
+constexpr ClientId kNoClient = UINT64_MAX;
+
 /// Now and then flips a bit in the rounds that a message carries.
 template <class Message>
 void garble(World& world, Message& message) {
@@ -204,8 +206,12 @@ void Node::receive(Endpoint client, Request request) {
     for (const Entry& entry : append->entries) bytes_received += entry.batch.defects.size();
   }
   if (std::holds_alternative<SaveCursor>(request.body)) world_.count("cursor sent");
-  // With a token, the replica would refuse the entries of an owner whose bid it never saw.
-  if (cluster_.options.bug == Bug::kSkipFence) request.token = 0;
+  if (const auto* append = std::get_if<Append>(&request.body);
+      append && cluster_.options.bug == Bug::kSkipFence) {
+    // The promise is made only now. Without one, the replica would refuse the new owner's entries.
+    const Prepare late{append->epoch, /*is_opening=*/true};
+    service->receive_from_client(kNoClient, {request.stream, request.placement, late, request.token});
+  }
   const auto* prepare = std::get_if<Prepare>(&request.body);
   if (prepare != nullptr && cluster_.options.bug == Bug::kSkipFence) {
     unrecorded_prepares_[{client, request.stream}] = prepare->epoch;
@@ -216,13 +222,15 @@ void Node::receive(Endpoint client, Request request) {
 }
 
 void Node::send_to_client(ClientId client, const Reply& sent) {
+  if (client == kNoClient) return;
   Reply reply = carried(world_, sent);
   if (const auto asked = unrecorded_prepares_.find({client, reply.stream});
       asked != unrecorded_prepares_.end()) {
     const auto* fenced = std::get_if<Fenced>(&reply.body);
     if (fenced != nullptr && fenced->epoch == Epoch{}) {
       const Prepare prepare{fenced->promised < asked->second ? fenced->promised : asked->second};
-      const Request again{reply.stream, cluster_.catalog[reply.stream].version, prepare};
+      const Placement& placement = cluster_.catalog[reply.stream];
+      const Request again{reply.stream, placement.version, prepare, placement.token};
       return world_.after(
           0s, in_this_run([this, client, again] { service->receive_from_client(client, again); }));
     }

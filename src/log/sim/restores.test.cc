@@ -204,7 +204,7 @@ TEST_F(Restore, AReleaseWhoseCursorIsLostEverywhereIsReportedAndBecomesTheCursor
   const SendRequest send =
       cluster.proposer_options(cluster.add_client([](NodeId, const Reply&) {}), stream).send;
   for (Node& node : nodes) node.reads = false;
-  send(2, {stream, stream, Release{{{7, 1}, 7}}});
+  send(2, request(Release{{{7, 1}, 7}}));
   world.run_for(3s);
   for (const NodeId node : {0, 1, 2}) EXPECT_EQ(doubts(node), std::vector{stream});
   accept_losses();

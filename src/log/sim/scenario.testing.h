@@ -68,6 +68,10 @@ class Scenario : public testing::Test {
   void accept_losses(const FormerHolders& former_holders = {}) {
     for (Node& node : nodes) node.run([&] { node.service->accept_losses(former_holders); });
   }
+  /// For the stream as it was first placed.
+  Request request(decltype(Request::body) body) const {
+    return {stream, stream, std::move(body), cluster.catalog.at(stream).token};
+  }
   void cut_off_clients(NodeId node) { world.cuts.emplace(kFirstClient, node); }
 
   Cluster cluster;

@@ -6,7 +6,7 @@ import struct
 import time
 
 from nodes import CIRCUIT, Nodes, shots
-from wire import opening
+from wire import opening, token_in
 
 CONTROL = bool(os.environ.get("CONTROL"))
 nodes = Nodes(3)
@@ -39,7 +39,7 @@ at = before_name.rindex(b"\xcd")
 stream = int.from_bytes(before_name[at + 1 : at + 3], "big")
 rounds = 0 if CONTROL else 10
 for n in range(3):
-    send(n, [4, [stream, stream, [5, [[[rounds, rounds // 5, 0], rounds]]]]])
+    send(n, [4, [stream, stream, [5, [[[rounds, rounds // 5, 0], rounds]]], token_in(answer)]])
 time.sleep(8)
 assert nodes.serve(range(3), 30), [
     (node["state"], node["safe_to_stop"], node["problem"]) for node in nodes.status()
