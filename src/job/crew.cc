@@ -1,7 +1,6 @@
 #include "job/crew.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 
 #include "base/error.h"
@@ -14,12 +13,6 @@ using Policy = TakeoverPolicy;
 using std::chrono::microseconds;
 
 int64_t to_us(Duration time) { return time / microseconds(1); }
-
-template <class T>
-T nth_least(std::vector<T> values, size_t n) {
-  std::ranges::nth_element(values, values.begin() + n);
-  return values[n];
-}
 
 /// `sound_for` includes the `last` probation.
 Duration next_probation(Duration last, Duration sound_for) {
@@ -68,61 +61,78 @@ Duration Crew::link_delay(Time now) const {
   for (const auto& [node, peer] : peers_) {
     if (peer.vitals) delays.push_back(std::max(peer.delay, now - peer.heard_at - 2 * Policy::kBeat));
   }
-  return delays.empty() ? Duration() : nth_least(delays, (delays.size() - 1) / 2);
+  std::ranges::sort(delays);
+  return delays.empty() ? Duration() : delays[(delays.size() - 1) / 2];
 }
 
-void Crew::measure(Duration gap, double of_streams, Time now) {
+void Crew::measure(const Sample& sample, Time now) {
+  const double weight = 1 - std::exp(-to_seconds(sample.gap) / to_seconds(Policy::kLatenessMemory));
+  const auto add = [&](double& mean, double value) { mean += weight * ((sample.counts ? value : 0) - mean); };
   // What fell due in a stall has waited half of it.
-  const Duration delay = std::max((gap - Policy::kTick) / 2, link_delay(now));
-  const double weight = 1 - std::exp(-to_seconds(gap) / to_seconds(Policy::kLatenessMemory));
-  lateness_ += weight * (std::max(lateness_of(delay), of_streams) - lateness_);
-  judge(now);
+  add(lateness_.machine, lateness_of(std::max((sample.gap - Policy::kTick) / 2, link_delay(now))));
+  add(lateness_.streams, sample.streams);
+  add(lateness_.disk, lateness_of(sample.disk));
+  if (const std::optional<Lateness> usual = usual_lateness(now)) {
+    has_slow_disk_ = lateness_.disk > (has_slow_disk_ ? Policy::kLate : Policy::kSlowDisk).at(usual->disk);
+    judge(*usual, now);
+  } else {
+    sound_since_ = now;
+    if (health_ == Health::kFit) health_ = Health::kProving;
+  }
   SG_CHECK(health_ != Health::kFit || now >= sound_since_ + Policy::kProbation.first);
 }
 
-void Crew::judge(Time now) {
-  std::map<NodeId, const Vitals*> others;
-  std::vector<double> latenesses{lateness_};
+std::optional<Lateness> Crew::usual_lateness(Time now) const {
+  std::vector<Lateness> all{lateness_};
   for (const auto& [node, peer] : peers_) {
-    if (const Vitals* const vitals = present(node, now))
-      latenesses.push_back((others[node] = vitals)->lateness);
+    if (const Vitals* const vitals = present(node, now)) all.push_back(vitals->lateness);
   }
-  const size_t machines = peers_.size() + 1;
-  if (2 * latenesses.size() <= machines) {
-    sound_since_ = now;
-    if (health_ == Health::kFit) health_ = Health::kProving;
-    return;
+  if (2 * all.size() <= peers_.size() + 1) return std::nullopt;
+  const auto median = [&](double Lateness::*part) {
+    std::ranges::nth_element(all, all.begin() + std::ssize(all) / 2, {}, part);
+    return all[all.size() / 2].*part;
+  };
+  // Where most have no streams, this tells what theirs would be at the least.
+  const double least = std::max(median(&Lateness::machine), median(&Lateness::disk));
+  return Lateness{median(&Lateness::machine), std::max(median(&Lateness::streams), least),
+                  median(&Lateness::disk)};
+}
+
+void Crew::judge(const Lateness& usual, Time now) {
+  const auto passes = [&](const Lateness& lateness, const Policy::Bound& bound) {
+    return lateness.machine > bound.at(usual.machine) || lateness.streams > bound.at(usual.streams);
+  };
+  size_t others = 0;
+  std::map<Health, size_t> counts;
+  std::map<Health, size_t> lower_ids;
+  for (const auto& [node, peer] : peers_) {
+    const Vitals* const vitals = present(node, now);
+    if (vitals == nullptr) continue;
+    ++others;
+    if (vitals->health == Health::kLate && !passes(vitals->lateness, Policy::kLate)) continue;
+    ++counts[vitals->health];
+    lower_ids[vitals->health] += node < self_ ? 1 : 0;
   }
-  const double median = nth_least(latenesses, latenesses.size() / 2);
-  std::array<size_t, size_t(Health::kShunned) + 1> counts{};
-  std::array<size_t, counts.size()> lower_ids{};
-  for (const auto& [node, vitals] : others) {
-    const bool has_recovered =
-        vitals->health == Health::kLate && vitals->lateness <= Policy::kLate.at(median);
-    const auto health = size_t(has_recovered ? Health::kProving : std::min(vitals->health, Health::kShunned));
-    ++counts[health];
-    lower_ids[health] += node < self_ ? 1 : 0;
-  }
-  const size_t places = std::max<size_t>(machines / Policy::kMachinesPerShunned, 1);
-  if (lateness_ > Policy::kLate.at(median)) {
+  const size_t places = std::max<size_t>((peers_.size() + 1) / Policy::kMachinesPerShunned, 1);
+  if (passes(lateness_, Policy::kLate)) {
     if (health_ < Health::kLate) {
       probation_ = next_probation(probation_, now - sound_since_);
       health_ = Health::kLate;
       late_since_ = now;
     }
     // By then it has heard of any other that wants the same place. Its streams must not all fall on a few.
-    if (now >= late_since_ + 2 * Policy::kBeat && 2 * counts[size_t(Health::kFit)] > latenesses.size() &&
-        counts[size_t(Health::kShunned)] + lower_ids[size_t(Health::kLate)] < places)
-      health_ = Health::kShunned;
+    const bool has_place = now >= late_since_ + 2 * Policy::kBeat && 2 * counts[Health::kFit] > others + 1 &&
+                           counts[Health::kShunned] + lower_ids[Health::kLate] < places;
+    if (has_place) health_ = Health::kShunned;
     sound_since_ = now;
   }
-  if (health_ == Health::kShunned && lower_ids[size_t(Health::kShunned)] >= places) health_ = Health::kLate;
-  // Only the shunned serve a long probation, so that no more than those are kept idle.
-  const Duration to_serve = health_ != Health::kShunned          ? Duration()
-                            : counts[size_t(Health::kLate)] != 0 ? probation_ / Policy::kShortenedBy
-                                                                 : probation_;
-  if (lateness_ <= Policy::kCalm.at(median) &&
-      now >= sound_since_ + std::max(to_serve, Policy::kProbation.first))
+  if (health_ == Health::kShunned && lower_ids[Health::kShunned] >= places) health_ = Health::kLate;
+  // Only the shunned must prove much, so that no more than those are kept idle.
+  const bool is_awaited = counts[Health::kLate] != 0;
+  const bool is_shunned = health_ == Health::kShunned;
+  const Duration to_serve = is_shunned ? probation_ / (is_awaited ? Policy::kShortenedBy : 1) : Duration();
+  if (now >= sound_since_ + std::max(to_serve, Policy::kProbation.first) &&
+      (!is_shunned || is_awaited || !passes(lateness_, Policy::kCalm)))
     health_ = Health::kFit;
 }
 

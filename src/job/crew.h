@@ -19,11 +19,19 @@ class Crew {
   std::vector<NodeId> peers() const;
   void on_vitals(NodeId from, const Vitals& vitals, Time now);
   void on_down(NodeId node, Time now);
-  /// Call it at each tick, `gap` after the last. `of_streams` is the mean `lateness_of` their delays.
-  void measure(Duration gap, double of_streams, Time now);
+  struct Sample {
+    Duration gap;        ///< Since the last tick.
+    double streams = 0;  ///< The mean `lateness_of` their delays.
+    Duration disk{};     ///< For how long a write has been under way.
+    bool counts = true;  ///< While no run has started, machines load models, and their delays say nothing.
+  };
+  /// Call it at each tick.
+  void measure(const Sample& sample, Time now);
   static double lateness_of(Duration delay);
 
   Health health() const { return health_; }
+  /// That is no reason to move streams, which need only a majority's disks. Clients decode elsewhere.
+  bool has_slow_disk() const { return has_slow_disk_; }
   /// For a beat to that peer, but for `work` and `ready`.
   Vitals vitals_for(NodeId peer, Time now) const;
   /// Null unless the peer's beats are coming.
@@ -45,11 +53,14 @@ class Crew {
 
   /// To the nearer half of the peers.
   Duration link_delay(Time now) const;
-  void judge(Time now);
+  /// Of the machines that are present. Nothing unless those are a majority.
+  std::optional<Lateness> usual_lateness(Time now) const;
+  void judge(const Lateness& usual, Time now);
 
   const NodeId self_;
   std::map<NodeId, Peer> peers_;  ///< Invariant: without `self_`.
-  double lateness_ = 0;
+  Lateness lateness_;
+  bool has_slow_disk_ = false;
   Health health_ = Health::kProving;
   /// It has had a majority, and not been late, from then on. Invariant: if it is fit, for `kProbation.first`.
   Time sound_since_;

@@ -60,8 +60,7 @@ void HandOvers::on_mail(NodeId from, const StreamStopped& stopped, Time now) {
   KnownStream& stream = streams_.at(stopped.stream);
   if (!stream.may_be_taken()) return void(incoming_.erase(stopped.stream));
   *move = {from, now + Policy::kAwaitBaton, Stage::kStopped};
-  stream.share->bid(stream.record, std::nullopt);
-  stream.spell.emplace();
+  stream.bid(std::nullopt, now);
 }
 
 void HandOvers::on_baton(StreamId stream, Blob state) {
@@ -113,29 +112,36 @@ double HandOvers::work() const {
 }
 
 void HandOvers::make_offers(Time now) {
+  const auto must_go = [&](const KnownStream& stream) {
+    return crew_.health() == Health::kShunned || !stream.is_placed;
+  };
+  const auto evens = [&] { return now >= next_offer_ && outgoing_.empty(); };
+  std::vector<KnownStream*> candidates;
+  for (auto& [id, stream] : streams_) {
+    const bool is_free =
+        stream.spell && stream.spell->stage == Spell::Stage::kFeeding && !outgoing_.contains(id);
+    if (is_free && (must_go(stream) || evens())) candidates.push_back(&stream);
+  }
+  // A move may cost a stream some lag, as may a machine that fails its trial. So streams take turns.
+  std::ranges::stable_sort(candidates, {}, &KnownStream::moved_at);
   double own = work();
   std::map<NodeId, double> offered;
   for (const auto& [id, move] : outgoing_) offered[move.peer] += streams_.at(id).work;
-  // It goes round, so that a stream that is declined keeps no other back.
-  auto at = streams_.upper_bound(last_offered_);
-  for (size_t left = streams_.size(); left != 0 && outgoing_.size() < Policy::kOffersAtOnce; --left, ++at) {
-    if (at == streams_.end()) at = streams_.begin();
-    const auto& [id, stream] = *at;
-    if (!stream.spell || stream.spell->stage != Spell::Stage::kFeeding || outgoing_.contains(id)) continue;
-    const bool must_go = crew_.health() == Health::kShunned || !stream.is_placed;
-    if (!must_go && (now < next_offer_ || !outgoing_.empty())) continue;
+  for (KnownStream* const stream : candidates) {
+    if (outgoing_.size() >= Policy::kOffersAtOnce) break;
     std::optional<std::pair<double, NodeId>> least;
-    for (const NodeId node : stream.record.replicas) {
-      if (!crew_.welcomes(node, stream.record.job_run, now)) continue;
+    for (const NodeId node : stream->record.replicas) {
+      if (!crew_.welcomes(node, stream->record.job_run, now)) continue;
       const std::pair load(crew_.present(node, now)->work + offered[node], node);
       least = std::min(least.value_or(load), load);
     }
-    if (!least || !(must_go || evens_out(stream.work, own, least->first))) continue;
-    send_(least->second, StreamOffer{id, must_go ? std::nullopt : std::optional(own)});
-    outgoing_[id] = {least->second, now + Policy::kOfferLifetime};
-    offered[least->second] += stream.work;
-    own -= stream.work;
-    last_offered_ = id;
+    if (!least || !(must_go(*stream) || (evens() && evens_out(stream->work, own, least->first)))) continue;
+    const NodeId successor = least->second;
+    send_(successor, StreamOffer{stream->record.id, must_go(*stream) ? std::nullopt : std::optional(own)});
+    outgoing_[stream->record.id] = {successor, now + Policy::kOfferLifetime};
+    offered[successor] += stream->work;
+    own -= stream->work;
+    stream->moved_at = now;
     next_offer_ = now + Policy::kOfferEvery;
   }
 }

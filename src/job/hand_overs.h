@@ -16,7 +16,13 @@ struct KnownStream {
   double work = 0;           ///< Known with `share`, like the next two.
   std::optional<Spell> spell;
   bool is_resting = false;
+  Time moved_at;  ///< When this generator last took it, or offered it.
 
+  void bid(std::optional<Time> last_progress, Time now) {
+    share->bid(record, last_progress);
+    spell.emplace();
+    moved_at = now;
+  }
   bool may_be_taken() const { return share != nullptr && is_placed && !spell && !is_resting; }
 };
 using KnownStreams = std::map<StreamId, KnownStream>;
@@ -70,7 +76,6 @@ class HandOvers {
   Moves incoming_;  ///< Invariant: a spell that awaits a baton has one here, at `kStopped`.
   Time next_offer_;
   Time next_welcome_;
-  StreamId last_offered_ = 0;
 };
 
 }  // namespace seamgrid

@@ -15,8 +15,8 @@ class StreamTaker {
   /// From its own node.
   void on_news(const NodeNews& news);
 
-  /// Whether streams are being kept away from this machine.
-  bool is_slow() const { return takeover_.health() >= Health::kLate; }
+  /// Whether work is being kept away from this machine.
+  bool is_slow() const { return takeover_.is_slow(); }
 
  private:
   struct Replica {

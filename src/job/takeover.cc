@@ -139,7 +139,8 @@ void Takeover::tick(Time now) {
   const Duration gap = now - std::exchange(ticked_at_, now);
   now = awake(now);
   const Health before = crew_.health();
-  crew_.measure(gap, streams_lateness_, now);
+  const bool has_started = std::ranges::any_of(runs_, [](const auto& run) { return run.second.has_started; });
+  crew_.measure({gap, streams_lateness_, disk_wait_, has_started}, now);
   if (crew_.health() != before) spdlog::info("this machine is {}", kHealthNames.at(size_t(crew_.health())));
   bool beats = now >= next_beat_;
   if (!std::exchange(has_news_, false) && !beats) return;
@@ -177,8 +178,7 @@ bool Takeover::consider(KnownStream& stream, Watch& watch, Time now) {
   watch.outvoted_since = watch.outvoted_since.value_or(now);
   if (!stream.may_be_taken() || now < *watch.outvoted_since + turns_before(stream, watch, now)) return is_new;
   spdlog::debug("bidding for {}", record.name);
-  stream.share->bid(record, last + stalled_);
-  stream.spell.emplace();
+  stream.bid(last + stalled_, now);
   watch.heir = self_;
   watch.votes = false;
   return true;

@@ -30,6 +30,8 @@ class Takeover {
 
   /// What this node's replica of a stream has. `unused` is the time since a client last spoke of it there.
   void on_replica(StreamId stream, Round committed, bool is_done, Duration unused, Time now);
+  /// For how long this node's oldest write has awaited its disk.
+  void on_disk(Duration wait) { disk_wait_ = wait; }
   void on_mail(NodeId from, const TakeoverMail& mail, Time now);
   /// The link to that generator has closed.
   void on_down(NodeId node, Time now);
@@ -39,6 +41,7 @@ class Takeover {
   void tick(Time now);
 
   Health health() const { return crew_.health(); }
+  bool is_slow() const { return health() >= Health::kLate || crew_.has_slow_disk(); }
 
  private:
   struct HeardClaim {
@@ -78,6 +81,7 @@ class Takeover {
   Crew crew_;
   HandOvers hand_overs_{streams_, crew_, send_};
   double streams_lateness_ = 0;  ///< At the last look.
+  Duration disk_wait_{};
 
   Time ticked_at_;
   Time called_at_;

@@ -225,7 +225,7 @@ TEST_F(FiveMachines, LoseNoStreamToOneThatWasCutOff) {
   takeovers = 0;
   run_for(30s);
   EXPECT_EQ(takeovers, 0);
-  EXPECT_GT(work_on(0), 0.75);
+  EXPECT_GT(work_on(0), 1 - Policy::kSlack);
 }
 
 TEST_F(FiveMachines, MoveNothingAfterAllHaveBeenStopped) {
@@ -240,7 +240,7 @@ TEST_F(FiveMachines, GiveOneThatReturnsItsShareOnlyOnceItIsProvenAndAFewAtATime)
   takeovers = 0;
   EXPECT_EQ(moves_in(Policy::kProbation.first), 0);
   for (int half_second = 0; half_second < 20; ++half_second) EXPECT_LE(moves_in(500ms), 6);
-  EXPECT_GT(work_on(2), 0.75);
+  EXPECT_GT(work_on(2), 1 - Policy::kSlack);
   EXPECT_EQ(takeovers, 0);
   EXPECT_EQ(moves_in(30s), 0);
 }

@@ -18,10 +18,19 @@ enum class Health : uint8_t {
   kShunned,  ///< It hands over all its streams.
 };
 
+/// For each of these, the recent mean of the doublings by which its delay has passed `kPrompt`. Machines are
+/// compared in each alone, since one without streams would otherwise always seem the best.
+struct Lateness {
+  double machine = 0;  ///< Its generator's loop, and its links.
+  double streams = 0;  ///< Their commit points.
+  double disk = 0;
+  SG_FIELDS(machine, streams, disk)
+};
+
 /// What a generator says of its machine.
 struct Vitals {
   Health health = Health::kProving;
-  double lateness = 0;
+  Lateness lateness;
   double work = 0;            ///< That is expected of its streams, and of those that are on their way to it.
   std::vector<RunTag> ready;  ///< The runs whose streams it could take.
   int64_t sent_us = 0;        ///< By its own clock.

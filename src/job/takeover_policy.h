@@ -30,8 +30,7 @@ struct TakeoverPolicy {
   /// replica's promise carries a long tail of rounds.
   static constexpr Backoff kBidTimeout{Ms(4000), Ms(64'000)};
 
-  // Fitness. A machine's lateness is the mean, over time, of the doublings by which its delay passes
-  // `kPrompt`.
+  // Fitness. See `Lateness`.
 
   static constexpr Duration kPrompt = Ms(10);
   static constexpr Duration kLongestDelay = Ms(2000);
@@ -44,7 +43,9 @@ struct TakeoverPolicy {
   };
   /// One that is stopped for 40 ms of every 100 passes this in a second.
   static constexpr Bound kLate{2, 0.15};
-  static constexpr Bound kCalm{1.5, 0.07};
+  /// One that stalls for 40 ms once a second stays above this.
+  static constexpr Bound kCalm{1.5, 0.025};
+  static constexpr Bound kSlowDisk{2, 1};
   /// For how long a machine must not have been late, or away, to be fit. It doubles with each relapse.
   static constexpr Backoff kProbation{Ms(2000), Ms(256'000)};
   static constexpr Duration kRelapseWithin = Ms(15'000);
@@ -56,7 +57,7 @@ struct TakeoverPolicy {
   // Hand-overs.
 
   /// Work is evened out only between machines that differ by more than this part of the busier one's.
-  static constexpr double kSlack = 0.15;
+  static constexpr double kSlack = 0.25;
   /// To even out the work, a generator offers one stream this often, and takes one twice as often.
   static constexpr Duration kOfferEvery = Ms(200);
   /// Of a machine that is shunned.
