@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/etcd/membership_rules.h"
+#include "sim/grey.testing.h"
 
 namespace seamgrid::simulator {
 namespace {
@@ -46,7 +47,7 @@ void Faults::strike() {
   const Duration span = world_.between(1ms, world_.chance(0.4) ? 200ms : world_.chance(0.8) ? 2s : 6s);
   calm_at_ = std::max(calm_at_, world_.now() + span);
   spdlog::info("a fault for {:.4f} s", to_seconds(span));
-  const uint64_t kind = world_.below(20);
+  const uint64_t kind = world_.below(23);
   if (kind < 5) {
     strike_process(any_server(), span);
   } else if (kind < 10) {
@@ -57,6 +58,8 @@ void Faults::strike() {
     strike_client(clients_[world_.below(clients_.size())], span);
   } else if (kind < 17) {
     lose_all_power(span);
+  } else if (kind < 20) {
+    strike_grey(any_server(), span);
   } else if (!images_.empty()) {
     lose_data(cluster_.server(std::next(images_.begin(), world_.below(images_.size()))->first), span);
   }
@@ -156,6 +159,32 @@ void Faults::strike_disk(Server& server, Duration span) {
   }
 }
 
+void Faults::strike_grey(Server& server, Duration span) {
+  const NodeId id = server.id();
+  const auto strike = [&](std::string_view what, std::shared_ptr<void> fault) {
+    note(fmt::format("{}{}", what, span == kForGood ? " for good" : ""), id);
+    cluster_.hold(span, std::move(fault));
+  };
+  const Duration period = world_.between(10ms, world_.chance(0.5) ? 200ms : 4s);
+  const Duration part = world_.between(period / 10, period * 9 / 10);
+  switch (world_.below(5)) {
+    case 0:
+      return strike("slow CPU", stutter(cluster_, id, part, period));
+    case 1:
+      return strike("flapping", flap(cluster_, id, part, period));
+    case 2:
+      return strike("slow disk", slow_disk(cluster_, id, world_.between(5ms, 500ms)));
+    case 3:
+      return strike("slow link", slow_link(cluster_, id, uint64_t{10'000} << world_.below(8)));
+    default:
+      std::set<NodeId> others;
+      for (const NodeId other : cluster_.nodes()) {
+        if (world_.chance(0.6)) others.insert(other);
+      }
+      return strike("half cut off", half_cut(cluster_, id, std::move(others)));
+  }
+}
+
 void Faults::strike_client(Client& client, Duration span) {
   const uint64_t kind = world_.below(4);
   if (kind == 0) {
@@ -222,6 +251,7 @@ void Faults::strike_for_good() {
 }
 
 void Faults::harm_for_good(Server& server) {
+  if (world_.chance(0.4)) return strike_grey(server, kForGood);
   switch (world_.below(8)) {
     case 0:
       note("killed for good", server.id());

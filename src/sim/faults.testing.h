@@ -38,6 +38,8 @@ class Faults {
   void strike_process(Server& server, Duration span);
   void strike_network(Server& server, Duration span);
   void strike_disk(Server& server, Duration span);
+  /// It neither fails nor is well.
+  void strike_grey(Server& server, Duration span);
   void strike_client(Client& client, Duration span);
   void lose_data(Server& server, Duration span);
   void lose_all_power(Duration span);

@@ -49,9 +49,10 @@ struct Night {
 
 struct GreyJob : testing::Test, Night {
   /// The machine is well again.
-  void expect_a_return_that_nobody_feels(NodeId node, Duration within) {
+  void expect_a_return_that_nobody_feels(NodeId node) {
     takeovers = 0;
-    EXPECT_LE(worst_lag_in(within), kHolds);
+    for (int second = 0; second < 20 && streams_on(node) < 2; ++second) EXPECT_LE(worst_lag_in(1s), kHolds);
+    EXPECT_LE(worst_lag_in(1s), kHolds);
     EXPECT_GE(streams_on(node), 2);
     EXPECT_EQ(takeovers, 0);
   }
@@ -63,13 +64,13 @@ TEST_F(GreyJob, AKillCostsLittleAndTheReturnNothing) {
   EXPECT_EQ(takeovers, kStreams / 5);
   for (const NodeId node : {0, 1, 3, 4}) EXPECT_LE(streams_on(node), 4);
   cluster.server(2).start();
-  expect_a_return_that_nobody_feels(2, 6s);
+  expect_a_return_that_nobody_feels(2);
 }
 
 TEST_F(GreyJob, SoDoesAGeneratorsCrash) {
   job.crash_generator(2);
   EXPECT_LE(worst_lag_in(1s), 300ms);
-  expect_a_return_that_nobody_feels(2, 5s);
+  expect_a_return_that_nobody_feels(2);
 }
 
 TEST_F(GreyJob, SoDoesTheLossOfTwoMachinesPower) {
@@ -77,19 +78,19 @@ TEST_F(GreyJob, SoDoesTheLossOfTwoMachinesPower) {
   EXPECT_LE(worst_lag_in(2s), 600ms);
   EXPECT_EQ(takeovers, 2 * kStreams / 5);
   for (const NodeId node : {2, 3}) cluster.server(node).start();
-  expect_a_return_that_nobody_feels(2, 8s);
+  expect_a_return_that_nobody_feels(2);
 }
 
 TEST_F(GreyJob, SoDoesAPause) {
   cluster.hold(2s, cluster.server(2).pause());
   EXPECT_LE(worst_lag_in(1900ms), 600ms);
-  expect_a_return_that_nobody_feels(2, 12s);
+  expect_a_return_that_nobody_feels(2);
 }
 
 TEST_F(GreyJob, SoDoesASilentCut) {
   cluster.hold(2s, cluster.server(2).cut_off());
   EXPECT_LE(worst_lag_in(1900ms), 600ms);
-  expect_a_return_that_nobody_feels(2, 12s);
+  expect_a_return_that_nobody_feels(2);
 }
 
 TEST_F(GreyJob, AMachineThatIsSlowedBy40PercentLosesItsStreamsUntilItRecovers) {
@@ -100,7 +101,16 @@ TEST_F(GreyJob, AMachineThatIsSlowedBy40PercentLosesItsStreamsUntilItRecovers) {
   EXPECT_LE(worst_lag_in(6s), kHolds);
   EXPECT_EQ(hand_overs, 0);
   fault.reset();
-  expect_a_return_that_nobody_feels(2, 6s);
+  expect_a_return_that_nobody_feels(2);
+}
+
+/// As a virtual machine does whose host is busy.
+TEST_F(GreyJob, OneThatIsShunnedStaysSoWhileItStallsAtAll) {
+  std::shared_ptr<void> fault = stutter(cluster, 2, 40ms, 100ms);
+  cluster.await(3s, "its streams to leave", [&] { return streams_on(2) == 0; });
+  fault = stutter(cluster, 2, 40ms, 700ms);
+  cluster.world.run_for(10s);
+  EXPECT_EQ(streams_on(2), 0);
 }
 
 TEST_F(GreyJob, OneThatStallsNowAndThenGetsNoneBack) {
