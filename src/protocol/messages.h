@@ -189,7 +189,8 @@ struct Subscribe {
   uint64_t token = 0;             ///< The stream's, as the client knows it.
   roundlog::Mark read;        ///< From the last `Corrections`. A node serves only a log that goes on from it.
   bool takes_pieces = false;  ///< See `Corrections::to_come`.
-  SG_FIELDS(stream, subscription, from, credit, grid, token, read, takes_pieces)
+  bool takes_early = false;   ///< See `Corrections::is_early`.
+  SG_FIELDS(stream, subscription, from, credit, grid, token, read, takes_pieces, takes_early)
 };
 
 struct Credit {
@@ -208,11 +209,14 @@ struct Corrections {
   StreamId stream = 0;
   uint32_t subscription = 0;
   CorrectionBatch batch;
-  roundlog::Mark read;  ///< A committed prefix of the log, with all the rounds that the batch comes from.
+  roundlog::Mark read;  ///< A prefix of the log, with all the rounds that the batch comes from.
   /// If it isn't 0, `batch` has only a piece of its edges, and later messages bring this many more bytes of
   /// them. The last has all else.
   uint64_t to_come = 0;
-  SG_FIELDS(stream, subscription, batch, read, to_come)
+  /// `read` is committed unless this is set. It is set only for entries that came on this connection, and the
+  /// client must then hold the batch until its writer sees that mark on a majority.
+  bool is_early = false;
+  SG_FIELDS(stream, subscription, batch, read, to_come, is_early)
 };
 
 /// Of `cost_of`, for a consumer that takes no pieces. It leaves room in a frame for the rest of the message.
@@ -236,7 +240,9 @@ struct Declined {
   /// This node can't decode the next window, and waiting won't help. A consumer that every replica has told
   /// so gives up.
   bool cannot_decode = false;
-  SG_FIELDS(stream, subscription, reason, everywhere, cannot_decode)
+  /// Its early corrections are in doubt. The node can serve a new subscription at once.
+  bool ask_again = false;
+  SG_FIELDS(stream, subscription, reason, everywhere, cannot_decode, ask_again)
 };
 
 /// Consumers tell every replica how far they have got. That is how a node knows a stream's undecoded work
