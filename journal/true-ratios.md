@@ -25,14 +25,14 @@ All decoders get the same 2,000 shots. These are the errors over PyMatching's, i
 | The neighbour's script | 245 | 3.56 | 1.22 | 1.16 | Not run |
 | Time over PyMatching's, as the families' medians | | 0.07 to 0.16 | Not comparable | 0.84 to 0.96 | 0.88 to 1.04 |
 
-A few analog and regional graphs have close weights, and took the kernel in the last two columns.
+A few analog and regional graphs still took the kernel in the last two columns.
 
 - **Taking weights for log-odds** needs no new decoder, but the unit would matter, unlike in PyMatching. It was [measured before](bug-a_good_code_beside_a_noisy_one_keeps_its_ratios.md): 70 of 2,304 graphs made over twice PyMatching's errors.
 - **The rule's last resort** already takes wide weights. Its strides, pairing and waiting are in ticks, so it needs a unit too. It wasn't tried.
 - **Union-find that grows continuously** has no unit. With one rate for all clusters it mends both bugs, but is no better than the fit elsewhere. Slowing a cluster of k defects by k gains 4 to 10% by itself.
   Four families' worst graphs were run again with 20,000 shots. One rate made 1.22 to 1.79 times PyMatching's errors, and 1/k made 1.15 to 1.42. No other rate was tried.
 - **Exact matching** (`experiments/exact-matching`) is as quick, and ends the gap. It lost because it is a second algorithm in a union-find service: 570 lines against 260, with ties and
-  gaps that only its code can define. The chosen rule is three steps, and a second decoder checks each edge and gap. If 1.4 times PyMatching's errors ever matters, it is the remedy.
+  gaps that only its code can define. The chosen rule is three steps, and a second decoder checks each edge and gap. If that gap ever matters, it is the remedy.
 
 ## The design
 
@@ -41,8 +41,23 @@ A few analog and regional graphs have close weights, and took the kernel in the 
 - **Ratios are floats over the lightest weight,** so scaling a graph gives the same bytes, but for a rare rounding. Growth is in 128-bit integers, since floats would lose the light edges in any shot that crosses a heavy one.
 - **Marks such as 10³⁰⁰** pass any integer. A leap of over 2²⁴ times is then shortened to that, which is all that a float resolves. Only a graph that spans over 2⁶⁴ in smaller steps is refused.
 - **Gaps are logarithms.** A linear gap in 16 bits would need a unit, which is a guess again.
-- **Close weights keep the kernel,** by the unchanged test of `_scale_to_log_odds`. One factor scales them all, nothing is capped, and their stored streams reopen. They take a tenth of PyMatching's time,
-  and make 1.09 to 1.37 times its errors in the other five families. The 1.37 is for weights of 0, which the kernel makes 2. A prototype of the new rule made 1.17 there, but 1.23 against the kernel's 1.10 with equal weights.
+- **Weights within 3 times of each other keep the kernel,** and their stored models. It takes a tenth of PyMatching's time, and its pairing suits equal weights. The next section says why only those.
+
+## Which graphs keep the kernel
+
+At first all did that had escaped the fits: those with no weight over 4.5 medians, and none but 0 under a twelfth of it. One factor scales them, so they seemed safe. Seed 2, on which nothing had been chosen, showed otherwise.
+The kernel adds 2 to each weight and takes a stride for each edge, so paths of light edges cost too much. These are errors over PyMatching's, in all and for the kernel's worst graph, run again with 12,000 shots:
+
+| Weights | Kernel | By ratios |
+|---|---|---|
+| Equal | 1.17 (1.40) | 1.33 (1.71) |
+| Within 2 times | 1.09 (1.34) | 1.11 (1.38) |
+| Two classes at 1 and 3 (seed 3, 16 graphs) | 1.08 | 1.12 |
+| Within 10 times | 1.15 (1.38) | 1.11 (1.41) |
+| Two classes, 3 to 11 times apart | 1.30 (3.05) | 1.14 (1.11) |
+| Erasures of weight 0 | 1.31 (2.28) | 1.11 (1.77) |
+
+So the line is at 3, and a 0 is past it. On seed 2, the seven families of the first table made 1.04 to 1.22 times PyMatching's errors, and their worst graph 1.82 times.
 
 ## Cost
 

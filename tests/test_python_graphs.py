@@ -280,7 +280,7 @@ def test_edges_that_happen_beside_a_noisy_seam_need_no_last_resort():
     assert (decoder.decode_batch(checks.T[:-1], return_gaps=True)[1] > 0).all()
 
 
-@pytest.mark.parametrize("weights", [[1], [7.3], [1, 2], [0.3, 3, 3, 13], [0, 2, 3, -5]])
+@pytest.mark.parametrize("weights", [[1], [7.3], [1, 2], [1, 3, 3], [2, 3, -5]])
 def test_close_weights_give_the_model_that_the_second_release_stored(weights):
     weights = np.resize(np.array(weights, float), 120).tolist()
     scale = math.log(99) / float(np.median(np.abs([weight for weight in weights if weight])))
@@ -289,6 +289,18 @@ def test_close_weights_give_the_model_that_the_second_release_stored(weights):
         graph.add_edge(node, node + 1, 0, weight)
         lines.append(f"error({1 / (1 + math.exp(scale * weight))!r}) D{node} D{node + 1} L0")
     assert pickle.dumps(graph.model) == pickle.dumps(sg.Model.from_detector_error_model("\n".join(lines)))
+
+
+@pytest.mark.parametrize(("count", "light"), [(8, 0.11), (60, 0)])
+def test_a_class_of_light_edges_keeps_its_ratio(count, light):
+    """The light path to the boundary is longer than the heavy edge, and weighs less."""
+    graph = sg.Decoder()
+    for node in range(count - 1):
+        graph.add_edge(node, node + 1, None, light)
+    graph.add_boundary_edge(count - 1, None, light)
+    for node in 0, *range(count, 3 * count):
+        graph.add_boundary_edge(node, None, 1)
+    assert len(corrected(graph, 0)) == count
 
 
 def test_the_largest_float_is_a_heavy_weight():

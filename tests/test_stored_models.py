@@ -11,7 +11,7 @@ from harness import ROOT
 
 STORED = np.load(ROOT / "tests" / "stored" / "models-v3" / "models.npz")
 NAMES = [key.removesuffix(".model") for key in STORED if key.endswith(".model")]
-FAR_SPREAD = ["wide weights", "negative weights"]
+FAR_SPREAD = ["weighted torus", "log-odds", "small weights", "wide weights", "negative weights"]
 
 
 @pytest.mark.parametrize("rule", ["plain", "correlated", "accurate"])
@@ -37,6 +37,7 @@ def test_a_decoder_gives_its_releases_answers(name: str, when: str) -> None:
 def test_a_far_spread_graph_that_was_not_yet_compiled_is_decoded_by_its_ratios(name: str) -> None:
     decoder = pickle.loads(STORED[f"{name}.unused"].tobytes())
     weights = {(u, -1 if v is None else v): data["weight"] for u, v, data in decoder.edges()}
+    merged = {(u, -1 if v in decoder.boundary else v): weight for (u, v), weight in weights.items()}
     for shot in STORED[f"{name}.shots"]:
-        edges, _ = ratios_rule.decode(weights, set(np.flatnonzero(shot).tolist()))
+        edges, _ = ratios_rule.decode(merged, set(np.flatnonzero(shot).tolist()))
         assert set(map(tuple, decoder.decode_to_edges_array(shot).tolist())) == edges

@@ -26,10 +26,8 @@ MAX_OBSERVABLES = 4096
 # A model is compiled from probabilities, and no weight is so heavy that its own would round to 0 or 1.
 _WEIGHT_RANGE = (-30, 600)
 _CLEARLY_LIKELY = 0.5 + 1e-9  # As in the compiler.
-# Stored models depend on these three.
-_MEDIAN_LOG_ODDS = math.log(99)  # That of a 1% error.
-_CLOSE = 12  # The kernel would blur a weight that is further below the median.
-_HEAVIEST_KEPT = 20.99  # The compiler may leave out an edge that weighs over 21.
+_MEDIAN_LOG_ODDS = math.log(99)  # That of a 1% error. Stored models depend on it.
+_CLOSE = 3  # The kernel blurs weights that lie further apart (journal/true-ratios.md).
 
 
 @dataclass(frozen=True)
@@ -70,11 +68,12 @@ def _either_weight(a: float, b: float) -> float:
 
 
 def _scale_to_log_odds(weights: Iterable[float]) -> float | None:
-    """None if they lie too far apart for the kernel's range."""
-    sizes = [abs(weight) for weight in weights if 0 < abs(weight) < math.inf] or [1]
-    median = statistics.median(sizes)
-    scale = _MEDIAN_LOG_ODDS / median
-    return scale if median <= _CLOSE * min(sizes) and 0 < scale * max(sizes) <= _HEAVIEST_KEPT else None
+    """None if they lie too far apart for the kernel."""
+    sizes = [abs(weight) for weight in weights if abs(weight) < math.inf] or [1]
+    if not 0 < max(sizes) <= _CLOSE * min(sizes):
+        return None
+    scale = _MEDIAN_LOG_ODDS / statistics.median(sizes)
+    return scale if 0 < scale < math.inf else None
 
 
 def _merge_independent(old: Edge, new: Edge) -> Edge:
