@@ -1,8 +1,7 @@
-#include "job/generator.h"
-
 #include <csignal>
 
 #include "cli/command.h"
+#include "job/local_generator.h"
 
 namespace seamgrid {
 namespace {

@@ -11,6 +11,7 @@
 #include "cli/command.h"
 #include "control/own_place.h"
 #include "control/privileges.h"
+#include "job/host/local_host.h"
 #include "node/local_machine.h"
 
 namespace seamgrid {
@@ -57,6 +58,8 @@ int serve(Arguments& arguments) {
   std::signal(SIGPIPE, SIG_IGN);
   wait_for_own_place(arguments.machine.data_dir, options.cluster, options.id);
   keep_heap_warm();
+  arguments.machine.make_jobs = std::bind_front(make_local_job_host, options.cluster, options.id,
+                                                arguments.machine.data_dir, arguments.machine.pool.units + 1);
   while (!run_node(options, arguments.machine)) spdlog::info("node {} starts again", options.id);
   spdlog::info("node {} stops", options.id);
   return 0;

@@ -7,6 +7,7 @@
 #include "control/control_messages.h"
 #include "control/data_directory.h"
 #include "control/etcd/etcd.h"
+#include "control/job_service.h"
 #include "runtime/loop.h"
 #include "runtime/threads.h"
 
@@ -58,6 +59,8 @@ class ControlMachine {
   virtual std::string certificate() const { return {}; }
   /// Opens the control port and the status page, until the result is dropped.
   virtual std::shared_ptr<void> serve(ControlBackend backend) = 0;
+  /// Only while it serves.
+  virtual JobService& jobs() = 0;
 };
 
 }  // namespace seamgrid

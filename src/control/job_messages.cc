@@ -38,25 +38,13 @@ PointProgress JobProgress::total() const {
 void JobProgress::merge(const JobProgress& other) {
   for (size_t i = 0; i < other.points.size(); ++i) {
     if (i == points.size()) points.push_back(other.points[i]);
-    if (other.points[i].shots > points[i].shots) points[i] = other.points[i];
+    if (std::pair(other.points[i].shots, other.points[i].is_told()) >
+        std::pair(points[i].shots, points[i].is_told()))
+      points[i] = other.points[i];
   }
   server_cpu_seconds = std::max(server_cpu_seconds, other.server_cpu_seconds);
   generator_cpu_seconds = std::max(generator_cpu_seconds, other.generator_cpu_seconds);
   led_seconds = std::max(led_seconds, other.led_seconds);
-}
-
-JobsProgress next_in_turn(const std::map<RunTag, const JobProgress*>& runs, size_t bytes, RunTag& last) {
-  constexpr size_t kPointBytes = 40;  // Without its blobs.
-  JobsProgress taken;
-  size_t size = 0;
-  for (auto run = runs.upper_bound(last); taken.size() < runs.size(); ++run) {
-    if (run == runs.end()) run = runs.begin();
-    for (const PointProgress& point : run->second->points)
-      size += kPointBytes + point.unlogged.size() + point.logged.size();
-    if (size > bytes && !taken.empty()) break;
-    taken[last = run->first] = *run->second;
-  }
-  return taken;
 }
 
 }  // namespace seamgrid

@@ -1,7 +1,7 @@
 #pragma once
 
-// What is said about jobs on a node's control port. A node keeps jobs' files, shows its replicas of their
-// streams, and passes mail between its generator and the lead. Blobs are src/job's business.
+// What is said about jobs on a node's control port, which keeps jobs' files and shows its replicas of their
+// streams. Blobs are src/job's business.
 
 #include <optional>
 #include <variant>
@@ -49,6 +49,9 @@ struct PointProgress {
   Blob unlogged;            ///< All that was counted of a point without a clock, which nothing else holds.
   Blob logged;              ///< The tally of a point's streams, which outlasts one that is deleted.
   SG_FIELDS(shots, errors, seconds_left, unlogged, logged)
+
+  /// A node isn't told of every point.
+  bool is_told() const { return unlogged.size() != 0 || logged.size() != 0; }
 };
 
 /// What an active run has counted, by the lead's last look.
@@ -64,13 +67,10 @@ struct JobProgress {
 
   /// The sums of the counts, and the longest time left.
   PointProgress total() const;
-  /// Keeps whichever has counted more of each point, and its own in a tie.
+  /// Keeps whichever has counted more of each point, and in a tie its own, if it was told that.
   void merge(const JobProgress& other);
 };
 using JobsProgress = std::map<RunTag, JobProgress>;
-
-/// As many runs as fit in about `bytes`, and at least one, from the one after `last` on. It moves `last`.
-JobsProgress next_in_turn(const std::map<RunTag, const JobProgress*>& runs, size_t bytes, RunTag& last);
 
 /// The contents of `JobRun::curves`: where the status page draws each point, in the plan's order.
 struct JobCurves {
@@ -82,38 +82,6 @@ struct JobCurves {
   std::string x_name;
   std::vector<Point> points;
   SG_FIELDS(x_name, points)
-};
-
-/// How long ago a run's clocks started.
-struct RunAge {
-  double seconds = 0;
-  bool is_sure = false;  ///< If not, it is by the machine's wall clock.
-  SG_FIELDS(seconds, is_sure)
-};
-
-/// The one failure to load a run that no other machine can make up for.
-constexpr const char* kFilesAreLost = "no node has its files any more";
-
-/// What a stream of one of a run's devices takes. See `StreamRecord`.
-struct StreamSizes {
-  uint64_t reserved_bytes = 0;
-  uint64_t model_bytes = 0;
-  SG_FIELDS(reserved_bytes, model_bytes)
-};
-
-/// What a generator says of itself.
-struct GeneratorReport {
-  /// The runs whose devices it has loaded, each with the number of streams that it has open.
-  std::map<RunTag, uint32_t> ready;
-  double cpu_seconds = 0;                  ///< Without its ranges'.
-  std::map<RunTag, std::string> failures;  ///< Why it couldn't load a run, when it last tried.
-  std::map<RunTag, RunAge> ages;
-  std::map<RunTag, RunRoom> rooms;  ///< Of the runs that are ready, and have yet to get their streams.
-  /// The streams that it keeps letting go for trouble of its own, by run and index.
-  std::map<RunTag, std::map<uint32_t, std::string>> stream_failures;
-  /// For the runs in `rooms`, by device. Release 0.2.0 doesn't say.
-  std::map<RunTag, std::vector<StreamSizes>> sizes;
-  SG_FIELDS(ready, cpu_seconds, failures, ages, rooms, stream_failures, sizes)
 };
 
 // A job's owner may ask these, and each names its reply.
@@ -137,105 +105,20 @@ struct SurveyJobs {
   RunTag run = 0;  ///< 0 for all.
   std::optional<StreamSighting::Detail> streams;
   bool progress = false;
-  SG_FIELDS(run, streams, progress)
+  /// With `progress` and no `streams`, the node otherwise asks the lead's for the points that it isn't told
+  /// of.
+  bool only_own = false;
+  SG_FIELDS(run, streams, progress, only_own)
 };
 
-/// What a user's streams take of one node.
-struct UserLoad {
-  uint64_t unread_bytes = 0;  ///< Held or set aside, by those that belong to no job.
-  double cores = 0;           ///< Of the units, by all.
-  SG_FIELDS(unread_bytes, cores)
-};
-using UserLoads = std::map<std::string, UserLoad>;
-
+/// Earlier releases have five more fields, for their generators.
 struct JobSurvey {
   std::vector<StreamSighting> streams;
   JobsProgress progress;
-  std::optional<GeneratorReport> generator;  ///< If it runs, and only for a node.
-  uint32_t cores = 0;
-  double cpu_seconds = 0;  ///< Of the node, its units and its etcd, if `streams` were asked for.
-  /// The unread bytes that its limit and its disk allow, if `streams` were asked for by a lead.
-  std::optional<uint64_t> unread_room;
-  /// For a lead. It is no older than `generator`.
-  UserLoads users;
-  SG_FIELDS(streams, progress, generator, cores, cpu_seconds, unread_room, users)
+  SG_FIELDS(streams, progress)
 };
 
-// Only nodes may ask these.
-
-/// From a node's own generator, ten times a second. `GeneratorView`.
-struct GeneratorPoll {
-  uint64_t revision = 0;  ///< Of the last `JobCatalog` that it got.
-  GeneratorReport report;
-  Blob for_lead;
-  int64_t made_at_ns = 0;  ///< By the machine's monotonic clock.
-  SG_FIELDS(revision, report, for_lead, made_at_ns)
-};
-
-/// The part of the catalog that a generator needs.
-struct JobCatalog {
-  uint64_t revision = 0;
-  std::map<NodeId, Member> members;
-  JobRecords jobs;                    ///< Those that haven't ended.
-  std::vector<StreamRecord> streams;  ///< The active runs' that are placed on this node.
-  std::map<RunTag, uint32_t> stream_counts;
-  std::vector<StreamId> orphans;  ///< The streams of runs that have ended.
-  struct Share {
-    uint32_t weight = 1;
-    uint32_t free_streams = 0;
-    uint32_t streams = UINT32_MAX;  ///< The limit, like the next.
-    uint64_t unread_bytes = UINT64_MAX;
-    double cores = 0;
-    bool revoked = false;
-    SG_FIELDS(weight, free_streams, streams, unread_bytes, cores, revoked)
-  };
-  std::map<std::string, Share> users;  ///< Those whom `jobs` name.
-  double share_of_streams = 1;         ///< That each node holds.
-  SG_FIELDS(revision, members, jobs, streams, stream_counts, orphans, users, share_of_streams)
-};
-
-struct GeneratorView {
-  std::optional<JobCatalog> catalog;  ///< If it has changed.
-  bool following = false;             ///< The node hears etcd.
-  /// One of a lower id holds this node, or the generator has only just been started again.
-  bool has_better_lead = false;
-  bool has_other_lead = false;
-  std::vector<StreamSighting> streams;
-  JobsProgress progress;  ///< If it has changed.
-  std::vector<Blob> from_lead;
-  SG_FIELDS(catalog, following, has_better_lead, has_other_lead, streams, progress, from_lead)
-};
-
-/// `LeadReply`.
-struct LeadVisit {
-  NodeId from = 0;
-  SurveyJobs survey;
-  JobsProgress progress;
-  Blob for_generator;
-  /// It can act, and so turns other leads away.
-  bool holds = true;
-  SG_FIELDS(from, survey, progress, for_generator, holds)
-};
-
-struct LeadReply {
-  bool accepted = false;  ///< No other lead holds the node. If one does, no mail has changed hands.
-  JobSurvey survey;
-  std::vector<Blob> from_generator;
-  SG_FIELDS(accepted, survey, from_generator)
-};
-
-using JobRequest = std::variant<PutJobPiece, GetJobPiece, SurveyJobs, GeneratorPoll, LeadVisit>;
-
-/// What a node tells its generator, in a file.
-struct GeneratorSetup {
-  std::string cluster;
-  std::vector<Member> nodes;
-  uint32_t replicas = 0;
-  std::string credentials;
-  NodeId self = 0;
-  uint32_t cores = 0;
-  std::string data_dir;
-  SG_FIELDS(cluster, nodes, replicas, credentials, self, cores, data_dir)
-};
+/// Earlier releases' generators also send kinds 3 and 4, which are refused.
+using JobRequest = std::variant<PutJobPiece, GetJobPiece, SurveyJobs>;
 
 }  // namespace seamgrid

@@ -7,7 +7,6 @@
 #include "control/etcd/gateway.h"
 #include "control/etcd/process.h"
 #include "control/free_ports.h"
-#include "control/job_host.h"
 #include "control/monitor/page_server.h"
 
 namespace seamgrid {
@@ -51,13 +50,12 @@ Catalog change(const ControlBackend& backend, const Caller& caller, const Catalo
 
 struct Servers {
   Servers(const ClusterFile& cluster, NodeId self, const LocalAccess& access,
-          std::unique_ptr<JobHost> job_host, const ControlService::Backend& backend)
+          std::unique_ptr<JobService> job_host, const ControlService::Backend& backend)
       : jobs(std::move(job_host)),
         service(cluster, self, backend),
         page(cluster, self, access, backend.status, [this] { return jobs->jobs_json(); }) {}
-  ~Servers() { jobs->stop(); }
 
-  std::unique_ptr<JobHost> jobs;
+  std::unique_ptr<JobService> jobs;
   ControlService service;
   PageServer page;
 };
@@ -65,7 +63,7 @@ struct Servers {
 }  // namespace
 
 LocalControlMachine::LocalControlMachine(Loop& loop, ClusterFile cluster, NodeId self, const Path& data_dir,
-                                         const LocalAccess& access)
+                                         const LocalAccess& access, MakeJobs make_jobs)
     : loop_(loop),
       cluster_(std::move(cluster)),
       self_(self),
@@ -73,7 +71,8 @@ LocalControlMachine::LocalControlMachine(Loop& loop, ClusterFile cluster, NodeId
       access_(access),
       tls_(node_identity(cluster_, self)),
       directory_(take_over(data_dir, cluster_, self)),
-      peers_(cluster_, tls_) {}
+      peers_(cluster_, tls_),
+      make_jobs_(std::move(make_jobs)) {}
 
 std::unique_ptr<EtcdServer> LocalControlMachine::make_etcd_server(const Admits& admits) {
   return std::make_unique<EtcdProcess>(cluster_.node(self_), tls_, control_dir_, admits);
@@ -96,13 +95,8 @@ std::optional<EtcdReport> LocalControlMachine::look_for_self(const Member& throu
 }
 
 std::shared_ptr<void> LocalControlMachine::serve(ControlBackend backend) {
-  const auto survey = [backend] {
-    return await<JobSurvey>(2s, "it is too busy to report", backend.survey_jobs);
-  };
-  auto jobs =
-      std::make_unique<JobHost>(cluster_, self_, control_dir_.parent_path(), *backend.catalog, peers_,
-                                threads_, JobHost::Hooks{survey, backend.follows_catalog, backend.down});
-  JobHost* const host = jobs.get();
+  std::unique_ptr<JobService> jobs = make_jobs_(backend);
+  JobService* const host = jobs_ = jobs.get();
   const std::string serial = certificate();
   return std::make_shared<Servers>(cluster_, self_, access_, std::move(jobs),
                                    ControlService::Backend{
@@ -125,14 +119,15 @@ std::shared_ptr<void> LocalControlMachine::serve(ControlBackend backend) {
                                            },
                                        .status =
                                            [this, backend, host, serial] {
-                                             NodeStatus found = host->completed(status(backend));
+                                             NodeStatus found = status(backend);
+                                             host->add_to(found);
                                              found.etcd.certificate = serial;
                                              return found;
                                            },
                                        .change = std::bind_front(change, backend),
                                        .rebuild = backend.rebuild,
                                        .accept_losses = backend.accept_losses,
-                                       .jobs = std::bind_front(&JobHost::answer, host),
+                                       .jobs = std::bind_front(&JobService::answer, host),
                                    });
 }
 

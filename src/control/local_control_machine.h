@@ -10,10 +10,13 @@ namespace seamgrid {
 /// The real `ControlMachine`: files, an etcd process and HTTP.
 class LocalControlMachine final : public ControlMachine {
  public:
+  using MakeJobs = std::function<std::unique_ptr<JobService>(const ControlBackend&)>;
+
   /// Locks `data_dir`, and keeps its own files in `data_dir`/control. Throws `Error` if the directory belongs
   /// to another node or cluster, or it or a port is still in use after a wait.
-  LocalControlMachine(Loop& loop, ClusterFile cluster, NodeId self, const Path& data_dir,
-                      const LocalAccess& access);
+  LocalControlMachine(
+      Loop& loop, ClusterFile cluster, NodeId self, const Path& data_dir, const LocalAccess& access,
+      MakeJobs make_jobs = [](const ControlBackend&) { return std::make_unique<JobService>(); });
 
   Loop& loop() override { return loop_; }
   Threads& threads() override { return threads_; }
@@ -25,6 +28,7 @@ class LocalControlMachine final : public ControlMachine {
   std::optional<EtcdReport> look_for_self(const Member& through) override;
   std::string certificate() const override;
   std::shared_ptr<void> serve(ControlBackend backend) override;
+  JobService& jobs() override { return *jobs_; }
 
  private:
   NodeStatus status(const ControlBackend& backend) const;
@@ -39,6 +43,8 @@ class LocalControlMachine final : public ControlMachine {
   const int64_t certificate_expiry_ = tls_.enabled() ? tls_.expiry() : 0;
   DataDirectory directory_;
   const ControlClient peers_;
+  const MakeJobs make_jobs_;
+  JobService* jobs_ = nullptr;
 };
 
 }  // namespace seamgrid

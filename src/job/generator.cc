@@ -1,364 +1,179 @@
 #include "job/generator.h"
 
-#include <spdlog/spdlog.h>
-
-#include "base/guarded.h"
-#include "control/credentials.h"
-#include "job/lead.h"
-#include "job/range_workers.h"
-#include "job/run_clocks.h"
-#include "job/run_share.h"
-#include "job/stream_taker.h"
-#include "rounds/window_size.h"
-#include "system/asio_loop.h"
-#include "system/os_threads.h"
+#include "base/overloaded.h"
+#include "job/host/policy.h"
 
 namespace seamgrid {
 namespace {
 
-constexpr Duration kLeadStep = std::chrono::milliseconds(50);
+using Topic = GeneratorLinks::Topic;
 
-ClusterFile cluster_of(const GeneratorSetup& setup) {
-  return {.name = setup.cluster,
-          .nodes = setup.nodes,
-          .replicas = setup.replicas,
-          .credentials = setup.credentials};
-}
-
-bool is_ready(const auto& future) {
-  return future.valid() && future.wait_for(Duration::zero()) == std::future_status::ready;
-}
-
-class GeneratorProcess {
- public:
-  explicit GeneratorProcess(GeneratorSetup setup)
-      : setup_(std::move(setup)),
-        cluster_(cluster_of(setup_)),
-        files_(setup_.data_dir),
-        control_(cluster_, node_identity(cluster_, setup_.self)),
-        client_(cluster_, {.loops = std::clamp<size_t>(setup_.cores / 8, 1, 8),
-                           .saves_when_dropped = false,
-                           .as_node = setup_.self}),
-        ranges_(setup_.cores),
-        ages_(control_, /*keeps_links=*/false),
-        counts_(control_, /*keeps_links=*/false),
-        lead_loop_(OsThreads().repeat([this] { return lead(); })) {}
-
-  void run() {
-    poll();
-    loop_.run();
-  }
-
- private:
-  void poll() {
-    const Time made_at = Clock::now();
-    GeneratorPoll poll{catalog_->revision, report(made_at), {}, made_at.time_since_epoch().count()};
-    if (const std::vector<RangeResult> results = ranges_.take_results(); !results.empty())
-      poll.for_lead = Blob(pack(results));
-    poller_->run([this, poll = std::move(poll)] {
-      std::optional<GeneratorView> view;
-      try {
-        view = own_node_.ask<GeneratorView>(JobRequest(poll), JobPolicy::kRequestTimeout);
-        complaint_.clear();
-      } catch (const Error& error) {
-        if (std::exchange(complaint_, error.what()) != error.what()) spdlog::warn("{}", error.what());
-      }
-      loop_.post([this, view = std::move(view)]() mutable {
-        view ? step(*view) : on_silence();
-        timer_->set(Clock::now() + JobPolicy::kPoll);
-      });
-    });
-  }
-
-  void step(GeneratorView& view) {
-    const Time now = polled_at_ = Clock::now();
-    if (view.catalog) catalog_ = std::make_shared<const JobCatalog>(std::move(*view.catalog));
-    for (const auto& [tag, progress] : view.progress) progress_[tag] = progress;
-    follow_clocks(view, now);
-    links_.set_members(catalog_->members);
-    follow_runs();
-    follow_counts(now);
-    for (const Blob& mail : view.from_lead) take_leases(unpack<std::vector<RangeLease>>(mail.view()));
-    taker_.follow(catalog_, ready_shares());
-    publish(view, now);
-  }
-
-  /// An active run. It is read in two steps, since the lead needs only the first.
-  struct Run {
-    std::shared_ptr<const PlannedRun> planned;
-    std::shared_ptr<const RunDevices> devices;
-    RunRoom room;
-    std::vector<StreamSizes> sizes;
-    std::string failure;
-    Time load_again_at;
-    std::unique_ptr<RunShare> share;  ///< If it has streams and devices.
-    std::set<std::string> stored_models;
-    std::future<std::function<void(Run&)>> loading;
-  };
-
-  void on_silence() {
-    for (const auto& [tag, run] : runs_) {
-      if (run.share && Clock::now() > polled_at_ + JobPolicy::kNodeSilence) run.share->let_go();
-    }
-  }
-
-  GeneratorReport report(Time now) const {
-    GeneratorReport report{.cpu_seconds = cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - ranges_.cpu_seconds(),
-                           .ages = clocks_.ages(now)};
-    for (const auto& [tag, run] : runs_) {
-      if (run.devices) report.ready[tag] = run.share ? run.share->open_streams() : 0;
-      if (!run.devices && !run.failure.empty()) report.failures[tag] = run.failure;
-      if (!run.share) continue;
-      if (!report.ages.contains(tag)) {
-        report.rooms[tag] = run.room;
-        report.sizes[tag] = run.sizes;
-      }
-      if (auto failures = run.share->failures(); !failures.empty())
-        report.stream_failures[tag] = std::move(failures);
-    }
-    return report;
-  }
-
-  void follow_clocks(const GeneratorView& view, Time now) {
-    for (const auto& [node, survey] : ages_.take_replies()) {
-      if (survey && survey->generator) clocks_.on_answer(node, survey->generator->ages, now);
-    }
-    clocks_.follow(*catalog_, view.following, unix_milliseconds(), now);
-    for (const auto& [tag, saved] : progress_) {
-      if (saved.led_seconds > 0) clocks_.on_least_age(tag, *saved.led_seconds, now);
-    }
-    for (const StreamSighting& stream : view.streams) {
-      const auto run = runs_.find(stream.run);
-      if (run == runs_.end() || !run->second.share) continue;
-      if (const double age = run->second.share->least_age(stream.index, stream.round); age > 0)
-        clocks_.on_least_age(stream.run, age, now);
-    }
-    const std::optional<Duration> every = clocks_.ask_every();
-    if (!every || now < asked_ages_at_ + *every) return;
-    asked_ages_at_ = now;
-    const std::map<NodeId, Member>& members = catalog_->members;
-    auto next = members.upper_bound(setup_.self);
-    for (size_t asked = 1; asked < std::min(members.size(), JobPolicy::kMostClocksAsked); ++asked, ++next) {
-      if (next == members.end()) next = members.begin();
-      ages_.ask(next->second, SurveyJobs{});
-    }
-  }
-
-  void follow_runs() {
-    ranges_.keep_only(catalog_->stream_counts);
-    std::erase_if(ending_, [](const auto& ending) { return is_ready(ending); });
-    std::erase_if(progress_, [&](const auto& run) { return !catalog_->stream_counts.contains(run.first); });
-    for (auto at = runs_.begin(); at != runs_.end();) {
-      if (catalog_->stream_counts.contains(at->first) || ending_.size() >= JobPolicy::kTasksAtOnce) {
-        ++at;
-      } else {  // Its threads may take a while to stop.
-        ending_.push_back(
-            std::async(std::launch::async, [run = runs_.extract(at++)]() mutable { run = {}; }));
-      }
-    }
-    size_t loading = std::ranges::count_if(runs_, [](const auto& run) { return run.second.loading.valid(); });
-    for (const auto& [id, job] : catalog_->jobs) {
-      const JobRun& record = job.current();
-      if (!record.is_active()) continue;
-      Run& run = runs_[record.tag];
-      if (is_ready(run.loading)) {
-        --loading;
-        run.loading.get()(run);
-      }
-      if (!run.loading.valid() && Clock::now() >= run.load_again_at && loading < JobPolicy::kTasksAtOnce) {
-        load(job, run);
-        loading += run.loading.valid() ? 1 : 0;
-      }
-      if (!run.share) continue;
-      if (progress_.contains(record.tag)) run.share->on_progress(progress_.at(record.tag));
-      if (const std::optional<Time> start = clocks_.start_of(record.tag)) run.share->start(*start);
-    }
-  }
-
-  /// A lead that can't reach this node may reach another, so those are asked in turn.
-  void follow_counts(Time now) {
-    bool lacks_counts = false;
-    const auto replies = counts_.take_replies();
-    for (const auto& [tag, run] : runs_) {
-      if (!run.share) continue;
-      for (const auto& [node, survey] : replies) {
-        if (survey && survey->progress.contains(tag)) run.share->on_progress(survey->progress.at(tag));
-      }
-      lacks_counts |= run.share->lacks_counts(now);
-    }
-    if (!lacks_counts) return;
-    const auto next = catalog_->members.upper_bound(asked_counts_of_);
-    const Member& member = (next != catalog_->members.end() ? next : catalog_->members.begin())->second;
-    asked_counts_of_ = member.id;
-    counts_.ask(member, SurveyJobs{.progress = true});
-  }
-
-  /// Starts the next step of getting ready, if there is one.
-  void load(const JobRecord& job, Run& run) {
-    const auto in_background = [&](auto work) {
-      run.loading = std::async(std::launch::async, [id = job.id, work]() -> std::function<void(Run&)> {
-        try {
-          return work();
-        } catch (const Unavailable&) {
-          // The node is fetching the files. Other runs get their turn meanwhile.
-          return [](Run& waiting) { waiting.load_again_at = Clock::now() + JobPolicy::kPoll / 2; };
-        } catch (const std::exception& error) {
-          spdlog::error("can't load job {}: {}", id, error.what());
-          return [failure = std::string(error.what())](Run& failed) {
-            failed.failure = failure;
-            failed.load_again_at = Clock::now() + JobPolicy::kLoadAgainAfter;
-          };
-        }
-      });
-    };
-    if (!run.planned) {
-      return in_background([this, job] {
-        const auto planned = std::make_shared<const PlannedRun>(
-            job, job.current(), [this](RunTag tag, const JobFile& file) { return files_.load(tag, file); });
-        return [planned](Run& loaded) { loaded.planned = planned; };
-      });
-    }
-    if (!run.devices) {
-      return in_background([this, record = job.current(), planned = run.planned] {
-        const auto devices = std::make_shared<const RunDevices>(planned->plan, record, files_);
-        const RunRoom room = planned->plan.room(
-            planned->owner, [&](uint32_t device) -> const Model& { return (*devices)[device]->model; });
-        std::vector<StreamSizes> sizes;
-        for (uint32_t device = 0; device < planned->plan.devices.size(); ++device) {
-          const Model& model = (*devices)[device]->model;
-          sizes.push_back(
-              {kReservedWindows * coded_bytes(model, window_rounds(model)), model.bytes().size()});
-        }
-        return [this, devices, room, sizes](Run& loaded) {
-          loaded.devices = devices;
-          loaded.room = room;
-          loaded.sizes = sizes;
-          if (!loaded.planned->streams.empty())
-            loaded.share = std::make_unique<RunShare>(loaded.planned, devices, client_, threads_);
-        };
-      });
-    }
-    std::map<std::string, Model> models;
-    for (const StreamRecord& stream : catalog_->streams) {
-      if (stream.job_run == run.planned->tag && !run.stored_models.contains(stream.model_id))
-        models.emplace(stream.model_id,
-                       (*run.devices)[run.planned->places.at(stream.job_stream).device]->model);
-    }
-    if (models.empty()) return;
-    in_background([this, models] {
-      store_models(models);
-      return [models](Run& loaded) {
-        for (const auto& [id, model] : models) loaded.stored_models.insert(id);
-      };
-    });
-  }
-
-  /// Puts them in the node's store, where its replicas look first. No client uploads a job's models.
-  void store_models(const std::map<std::string, Model>& models) const {
-    for (const auto& [id, model] : models) {
-      const Path path = Path(setup_.data_dir) / "models" / model.id();
-      if (!std::filesystem::exists(path)) replace_file(path, model.bytes().view());
-    }
-  }
-
-  void take_leases(const std::vector<RangeLease>& leases) {
-    for (const RangeLease& lease : leases) {
-      if (const auto run = runs_.find(lease.run); run != runs_.end() && run->second.devices)
-        ranges_.add({lease, run->second.planned, run->second.devices});
-    }
-  }
-
-  std::map<RunTag, Share*> ready_shares() const {
-    std::map<RunTag, Share*> ready;
-    for (const auto& [id, job] : catalog_->jobs) {
-      const JobRun& record = job.current();
-      if (!record.is_active() || record.cancelling || !runs_.at(record.tag).share) continue;
-      if (record.state == RunState::kRunning && !clocks_.start_of(record.tag)) continue;
-      ready[record.tag] = runs_.at(record.tag).share.get();
-    }
-    return ready;
-  }
-
-  void publish(const GeneratorView& view, Time now) {
-    if (view.following) followed_at_ = now;
-    if (view.has_better_lead || (view.has_other_lead && !holds_) ||
-        now > followed_at_ + JobPolicy::kLeadTimeout)
-      free_since_ = now;
-    const auto place = catalog_->members.find(setup_.self);
-    GeneratorState state{catalog_};
-    // Having given way, it lets all others go first, for as long as it may take each to try.
-    const auto nodes = std::ssize(catalog_->members);
-    const bool goes_last = !leads_ && now < failed_at_.load() + 3 * nodes * JobPolicy::kGiveWayAfter;
-    const auto turns = std::distance(catalog_->members.begin(), place) + (goes_last ? nodes : 0);
-    state.may_lead = place != catalog_->members.end() && now > free_since_ + turns * JobPolicy::kLeadTurn;
-    for (const auto& [tag, run] : runs_) {
-      if (run.planned) state.runs[tag] = run.planned;
-      if (const std::optional<Time> start = clocks_.start_of(tag)) state.starts[tag] = *start;
-    }
-    state_.set({now, std::move(state)});
-  }
-
-  Duration lead() try {
-    const auto [published, state] = state_.get();
-    const Time now = Clock::now();
-    const bool leads = state.may_lead && now < published + JobPolicy::kLeadTimeout;
-    if (leads != lead_.has_value()) spdlog::info(leads ? "leading" : "no longer leading");
-    holds_ = leads && (!lead_ || lead_->holds());
-    if (!leads) lead_.reset();
-    if (leads && !lead_) lead_.emplace(setup_.self, control_);
-    leads_ = leads;
-    if (leads && lead_->keeps_failing(now)) failed_at_ = now;
-    if (leads) lead_->step(state, now);
-    return kLeadStep;
-  } catch (const Error& error) {
-    spdlog::warn("{}", error.what());
-    return kLeadStep;
-  }
-
-  const GeneratorSetup setup_;
-  const ClusterFile cluster_;
-  const JobFiles files_;
-  const ControlClient control_;
-  ControlClient::Link own_node_{control_, cluster_.node(setup_.self)};
-  Client client_;
-  SharedThreads threads_;
-  RangeWorkers ranges_;
-  AsioLoop loop_;
-  TcpNetwork network_{loop_.io(), node_tls(cluster_, setup_.self)};
-  GeneratorLinks links_{loop_, network_, cluster_.name, cluster_.node(setup_.self),
-                        [this](const NodeNews& news) { taker_.on_news(news); }};
-  StreamTaker taker_{setup_.self, loop_, links_};
-  const std::unique_ptr<Timer> timer_ = loop_.make_timer([this] { poll(); });
-  std::string complaint_;  ///< The next thread's.
-  const std::unique_ptr<ThreadPool> poller_ = OsThreads().make_pool(1);
-  NodeRequests<JobSurvey> ages_;
-  NodeRequests<JobSurvey> counts_;
-  NodeId asked_counts_of_ = 0;
-  Time asked_ages_at_;
-  RunClocks clocks_;
-  Time polled_at_;
-  std::shared_ptr<const JobCatalog> catalog_ = std::make_shared<const JobCatalog>();
-  JobsProgress progress_;
-  std::map<RunTag, Run> runs_;
-  std::vector<std::future<void>> ending_;
-  Time followed_at_ = Time::min();
-  Time free_since_ = Clock::now();  ///< It has followed the catalog, with no better lead, from then on.
-
-  Guarded<std::pair<Time, GeneratorState>> state_;
-  std::atomic<bool> leads_ = false;
-  std::atomic<bool> holds_ = false;
-  std::atomic<Time> failed_at_ = Time::min();  ///< When its lead last kept failing.
-  std::optional<Lead> lead_;                   ///< The next thread's.
-  const std::unique_ptr<Repeater> lead_loop_;
-};
+Member own_member(const GeneratorSetup& setup) { return ClusterFile{.nodes = setup.nodes}.node(setup.self); }
 
 }  // namespace
 
-void run_generator(const Path& setup) {
-  GeneratorProcess generator(unpack<GeneratorSetup>(read_file(setup)));
-  spdlog::info("the generator starts");
-  generator.run();
-  std::abort();
+JobGenerator::JobGenerator(const GeneratorSetup& setup, GeneratorMachine& machine)
+    : self_(setup.self),
+      machine_(machine),
+      links_(loop_, machine.network(), setup.cluster, own_member(setup),
+             std::bind_front(&JobGenerator::on_node_news, this)),
+      follower_(self_, loop_, links_,
+                {.report = [this](const Visit& visit) { return report(visit); },
+                 .on_lease =
+                     [this](const RangeLease& lease) {
+                       if (runs_.contains(lease.run) && loader_[lease.run].devices)
+                         loader_[lease.run].devices->count(lease);
+                     },
+                 .take_results = [this] { return machine_.take_results(); },
+                 .on_counts = std::bind_front(&JobGenerator::on_counts, this)}),
+      election_(self_, loop_, links_, machine, loop_.now() + Policy::Ms(setup.lead_after_ms)),
+      timer_(loop_.make_timer([this] { tick(); })) {
+  links_.listen(Topic::kHost, {.on_mail = [this](NodeId from, ByteView mail) {
+                  if (from == self_) on_host_mail(mail);
+                }});
+  timer_->set(loop_.now() + Policy::kStep);
+}
+
+// From its node.
+
+void JobGenerator::on_node_news(const NodeNews& news) {
+  heard_node_at_ = loop_.now();
+  if (news.load) std::tie(load_, loads_) = std::pair(*news.load, loads_ + 1);
+  for (const StreamNews& stream : news.streams) {
+    const auto run = stream.cursor.tally.size() != 0 ? runs_.find(stream.run) : runs_.end();
+    if (run != runs_.end() && run->second.share)
+      starts_.on_least_age(stream.run, run->second.share->least_age(stream.index, stream.round));
+  }
+  taker_.on_news(news);
+  follower_.on_news(news);
+}
+
+void JobGenerator::on_host_mail(ByteView mail) {
+  auto message = unpack_own<FromHost>(mail);
+  std::visit(Overloaded{[this](HostNews& news) { on_host_news(news); },
+                        [this](SavedProgress& saved) { follower_.on_saved(saved.run, saved.news); },
+                        [this](ChangeEnd& end) { election_.on_change_end(std::move(end)); }},
+             message);
+}
+
+void JobGenerator::on_host_news(HostNews& news) {
+  std::optional<JobCatalog> catalog = std::exchange(news.catalog, std::nullopt);
+  host_ = std::move(news);
+  const bool is_current =
+      host_.following && loop_.now() < Time(Duration(host_.made_at_ns)) + Policy::kNewsLifetime;
+  if (is_current) followed_at_ = loop_.now();
+  if (catalog) catalog_ = std::make_shared<const JobCatalog>(std::move(*catalog));
+  starts_.follow(*catalog_, is_current, machine_.unix_ms());
+  if (catalog) follow_runs();
+  follower_.follow(catalog_, host_.revision);
+}
+
+void JobGenerator::follow_runs() {
+  links_.set_members(catalog_->members);
+  machine_.keep_ranges_of(catalog_->stream_counts);
+  std::map<RunTag, Run> ended = std::exchange(runs_, {});  // The taker has their shares until the step.
+  for (const auto& [tag, streams] : catalog_->stream_counts) {
+    if (runs_.insert(ended.extract(tag)).inserted) continue;
+    runs_[tag].loads_before = loads_;
+    if (const JobProgress* const saved = follower_.counts().progress(tag))
+      on_counts(tag, ProgressNews::all_of(*saved));
+  }
+  step();
+}
+
+// With the lead.
+
+void JobGenerator::on_counts(RunTag tag, const ProgressNews& news) {
+  if (!runs_.contains(tag)) return;
+  Run& run = runs_.at(tag);
+  news.apply_to(run.counts);
+  run.has_new_counts = true;
+  starts_.on_least_age(tag, run.counts.led_seconds.value_or(0));
+}
+
+GeneratorReport JobGenerator::report(const Visit& visit) const {
+  GeneratorReport all{.load = load_, .unread_room = host_.unread_room, .cpu_seconds = machine_.cpu_seconds()};
+  for (const auto& [tag, run] : runs_) {
+    RunReport& own = all.runs[tag] = report(tag, run);
+    if (own.is_ready && visit.runs.contains(tag) && visit.runs.at(tag).wants_needs)
+      own.needs = loader_[tag].needs;
+  }
+  return all;
+}
+
+RunReport JobGenerator::report(RunTag tag, const Run& run) const {
+  const RunLoader::Run& loaded = loader_[tag];
+  if (!loaded.devices)
+    return {.failure = std::ranges::count(host_.hopeless, tag) != 0 ? kFilesAreLost : loaded.failure};
+  // The node's loop takes in a catalog before it passes on the host's news of that. See
+  // `GeneratorReport::load`.
+  RunReport own{.is_ready = loads_ > run.loads_before};
+  if (!run.share) return own;
+  own.open_streams = run.share->open_streams();
+  const std::map<uint32_t, std::string> failures = run.share->failures();
+  if (failures.empty()) return own;
+  for (const StreamRecord& stream : catalog_->streams) {
+    if (stream.job_run == tag && failures.contains(stream.job_stream))
+      own.stream_failures[stream.job_stream] = {failures.at(stream.job_stream), stream.replicas};
+  }
+  return own;
+}
+
+// Steps.
+
+void JobGenerator::tick() {
+  const Time now = loop_.now();
+  timer_->set(now + Policy::kStep);
+  if (now >= pulsed_at_ + HostPolicy::kPulseEvery) {
+    pulsed_at_ = now;
+    links_.send(Topic::kHost, self_, ToHost(GeneratorPulse{follower_.holder()}));
+  }
+  step();
+}
+
+void JobGenerator::step() {
+  SG_CHECK(runs_.size() == catalog_->stream_counts.size());
+  loader_.step(catalog_);
+  for (auto& [tag, run] : runs_) tend(tag, run);
+  taker_.follow(catalog_, ready_shares());
+  election_.step(state(), followed_at_, follower_.holder());
+}
+
+void JobGenerator::tend(RunTag tag, Run& run) {
+  const Time now = loop_.now();
+  if (const RunLoader::Run& loaded = loader_[tag]; !run.share) {
+    if (!loaded.devices || loaded.planned->streams.empty()) return;
+    run.share = loaded.devices->make_share();
+    for (const auto& [index, round] : follower_.counts().cursors(tag))
+      starts_.on_least_age(tag, run.share->least_age(index, round));
+  }
+  if (std::exchange(run.has_new_counts, false)) run.share->on_progress(run.counts);
+  if (const std::optional<Time> start = starts_.start_of(tag)) run.share->start(*start);
+  if (now > heard_node_at_ + Policy::kNodeSilence) run.share->let_go();
+  if (now >= run.asked_for_counts_at + Policy::kAskForCountsEvery && run.share->lacks_counts(now)) {
+    run.asked_for_counts_at = now;
+    follower_.ask_for_counts(tag);
+  }
+}
+
+std::map<RunTag, Share*> JobGenerator::ready_shares() const {
+  std::map<RunTag, Share*> ready;
+  for (const auto& [id, job] : catalog_->jobs) {
+    const JobRun& record = job.current();
+    if (!record.is_active() || record.cancelling || !runs_.at(record.tag).share) continue;
+    if (record.state == RunState::kRunning && !starts_.start_of(record.tag)) continue;
+    ready[record.tag] = runs_.at(record.tag).share.get();
+  }
+  return ready;
+}
+
+GeneratorState JobGenerator::state() const {
+  GeneratorState state{catalog_, host_.revision};
+  for (const auto& [tag, run] : runs_) {
+    if (loader_[tag].planned) state.runs[tag] = loader_[tag].planned;
+    if (const std::optional<Time> start = starts_.start_of(tag)) state.starts[tag] = *start;
+  }
+  return state;
 }
 
 }  // namespace seamgrid

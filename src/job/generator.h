@@ -1,12 +1,79 @@
 #pragma once
 
-#include "base/file.h"
+#include "job/lead/election.h"
+#include "job/lead/follower.h"
+#include "job/run_loader.h"
+#include "job/run_starts.h"
+#include "job/stream_taker.h"
 
 namespace seamgrid {
 
-/// The process that a node starts while any job is unfinished. It runs this machine's share of the jobs'
-/// streams, counts ranges of unlogged shots on the cores that are left, and may lead. It holds nothing worth
-/// saving, and runs until it is killed. `setup` is a file with a `GeneratorSetup`.
-[[noreturn]] void run_generator(const Path& setup);
+/// One node's generator, as a state machine on its machine's loop. It joins the parts that load the active
+/// runs, keep their clocks, take their streams, answer the lead, and may lead. It holds nothing worth saving.
+class JobGenerator {
+ public:
+  struct Policy {
+    using Ms = std::chrono::milliseconds;
+
+    static constexpr Duration kStep = Ms(50);
+    /// The host's news that has waited longer, as in a pause, doesn't show what the catalog is now.
+    static constexpr Duration kNewsLifetime = Ms(1000);
+    /// A generator whose node is silent hears no counts, and so lets its streams go.
+    static constexpr Duration kNodeSilence = Ms(5000);
+    /// While it lacks the lead's counts.
+    static constexpr Duration kAskForCountsEvery = Ms(250);
+    static_assert(kStep < kAskForCountsEvery && kNewsLifetime < kNodeSilence);
+  };
+
+  /// `machine` must outlive this, whose loops must have stopped by its end.
+  JobGenerator(const GeneratorSetup& setup, GeneratorMachine& machine);
+
+ private:
+  /// An active run.
+  struct Run {
+    uint64_t loads_before = 0;     ///< `loads_` when it was first seen.
+    std::shared_ptr<Share> share;  ///< Once its devices are loaded, if it has streams.
+    JobProgress counts;            ///< The most that it has heard from anyone, for its share.
+    bool has_new_counts = false;
+    Time asked_for_counts_at;
+  };
+
+  void on_node_news(const NodeNews& news);
+  void on_host_mail(ByteView mail);
+  void on_host_news(HostNews& news);
+  void follow_runs();
+  void on_counts(RunTag run, const ProgressNews& news);
+  GeneratorReport report(const Visit& visit) const;
+  RunReport report(RunTag tag, const Run& run) const;
+
+  void tick();
+  void step();
+  void tend(RunTag tag, Run& run);
+  /// The runs whose streams it may take.
+  std::map<RunTag, Share*> ready_shares() const;
+  GeneratorState state() const;
+
+  const NodeId self_;
+  GeneratorMachine& machine_;
+  Loop& loop_ = machine_.loop();
+  GeneratorLinks links_;
+
+  // As its node has last told them.
+  std::shared_ptr<const JobCatalog> catalog_ = std::make_shared<const JobCatalog>();
+  HostNews host_;  ///< Without its catalog.
+  NodeLoad load_;
+  uint64_t loads_ = 0;  ///< How many have come.
+  Time heard_node_at_;
+  Time followed_at_ = Time::min();
+  Time pulsed_at_;
+
+  std::map<RunTag, Run> runs_;  ///< Invariant: the active runs of `catalog_`, as in `loader_`.
+  RunLoader loader_{machine_};
+  RunStarts starts_{self_, loop_, links_};
+  StreamTaker taker_{self_, loop_, links_};
+  Follower follower_;
+  Election election_;
+  const std::unique_ptr<Timer> timer_;
+};
 
 }  // namespace seamgrid

@@ -3,6 +3,7 @@
 #include <array>
 #include <set>
 
+#include "job/job_catalog.h"
 #include "protocol/node_link.h"
 #include "runtime/loop.h"
 
@@ -29,7 +30,7 @@ class GeneratorLinks {
   };
 
   /// Whose mail it is. Each has its own type of message. The numbers are part of the wire format.
-  enum class Topic : uint8_t { kHost, kStreams, kClocks, kLead, kToLead, kCount };
+  enum class Topic : uint8_t { kHost = wire::JobMail::kOfHost, kStreams, kClocks, kLead, kFollower, kCount };
 
   struct Handlers {
     /// An `Error` from this, as from `unpack`, only drops that mail.
@@ -57,6 +58,7 @@ class GeneratorLinks {
   bool send(Topic topic, NodeId to, const Message& message) {
     return send_packed(topic, to, Blob(pack(message)));
   }
+  bool send_packed(Topic topic, NodeId to, Blob mail);
 
  private:
   struct Link {
@@ -69,7 +71,6 @@ class GeneratorLinks {
     std::set<NodeId> kept;
   };
 
-  bool send_packed(Topic topic, NodeId to, Blob mail);
   /// Null unless it is a member.
   Link* dial(NodeId node);
   void receive(NodeId node, wire::FromNode& message);

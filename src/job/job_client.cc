@@ -5,7 +5,7 @@
 
 #include <cmath>
 
-#include "control/job_files.h"
+#include "job/job_files.h"
 #include "job/policy.h"
 #include "sweep/results/display.h"
 #include "sweep/results/out_directory.h"

@@ -6,7 +6,7 @@
 
 #include "catalog/record.h"
 #include "job/job_report.h"
-#include "job/range_dealer.h"
+#include "job/lead/range_dealer.h"
 #include "job/range_workers.h"
 #include "model/fixtures.testing.h"
 #include "rounds/codec.h"

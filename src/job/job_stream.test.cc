@@ -374,21 +374,6 @@ TEST(StreamFigures, ATimelineForgetsNoLag) {
   EXPECT_EQ(timeline.worst_lag_us_from(1), 7);
 }
 
-TEST(JobProgress, RunsThatDoNotFitInOneVisitTakeTurns) {
-  const JobProgress large{std::vector<PointProgress>(1000)};
-  const std::map<RunTag, const JobProgress*> runs{{1, &large}, {2, &large}, {3, &large}};
-  RunTag last = 0;
-  const auto next = [&](size_t bytes) {
-    std::vector<RunTag> tags;
-    for (const auto& [tag, progress] : next_in_turn(runs, bytes, last)) tags.push_back(tag);
-    return tags;
-  };
-  EXPECT_EQ(next(100'000), (std::vector<RunTag>{1, 2}));
-  EXPECT_EQ(next(100'000), (std::vector<RunTag>{1, 3}));
-  EXPECT_EQ(next(1), std::vector<RunTag>{2});
-  EXPECT_EQ(next(1'000'000).size(), 3);
-}
-
 TEST(StreamFigures, TheLargestFitInACursorAndKeepTheirP99) {
   StreamFigures figures;
   figures.checker.mistakes.assign(32, UINT64_MAX);

@@ -8,12 +8,8 @@ namespace seamgrid {
 struct JobPolicy {
   using Ms = std::chrono::milliseconds;
 
-  /// How often a generator asks its node for news.
+  /// How often a generator looks at its streams and clocks.
   static constexpr Duration kPoll = Ms(100);
-  /// For any request to a node that changes nothing.
-  static constexpr Duration kRequestTimeout = Ms(3000);
-  /// After a run's files couldn't be loaded.
-  static constexpr Duration kLoadAgainAfter = Ms(10'000);
 
   // Holding a stream. `TakeoverPolicy` says who does.
 
@@ -22,8 +18,6 @@ struct JobPolicy {
 
   /// A correction waits this long for its rounds to be acknowledged to the generator that reads it.
   static constexpr Duration kAwaitOwnRounds = Ms(5000);
-  /// A generator whose node is silent hears no counts, and so lets its streams go.
-  static constexpr Duration kNodeSilence = Ms(5000);
   /// After trouble of its own with a stream, a generator leaves it to the others for this long.
   static constexpr Backoff kLeaveAfterTrouble{Ms(3000), Ms(30'000)};
   /// After so many such spells in a row that delivered nothing, it tells the lead.
@@ -31,7 +25,7 @@ struct JobPolicy {
 
   // `max_errors`.
 
-  /// An error reaches the cursor, the lead, its sum and then the nodes, each within `kCountEvery`.
+  /// For an error to reach the cursor, the lead, its sum and then the generators.
   static constexpr Duration kCountsAge = Ms(4000);
   /// Time for another generator to take the lead.
   static constexpr Duration kLongestWithoutCounts = Ms(15'000);
@@ -48,28 +42,15 @@ struct JobPolicy {
   static constexpr Duration kClocksSettleAfter = Ms(300'000);
   static constexpr size_t kMostClocksAsked = 9;
 
-  // The lead.
+  // The lead, as others see it. `LeadPolicy` has the rest.
 
-  /// Of the lead's changes to runs, and of a generator's loads. Each takes threads.
-  static constexpr size_t kTasksAtOnce = 8;
-  /// How long a generator waits, for each node of a lower id, before it leads.
-  static constexpr Duration kLeadTurn = Ms(200);
-  /// A lead that hasn't heard from etcd or from a node for this long gives up on it.
+  /// A lead that hasn't been heard for this long is taken to have gone.
   static constexpr Duration kLeadTimeout = Ms(3000);
-  /// One whose changes have kept failing for this long lets another try.
-  static constexpr Duration kGiveWayAfter = Ms(10'000);
-  /// It gathers the counts this often, and deals ranges at each visit.
+  /// It sums the counts this often, and deals ranges at each visit.
   static constexpr Duration kCountEvery = Ms(1000);
   static constexpr Duration kVisitEvery = Ms(250);
-  /// It tells the nodes the counts less often where points and nodes are so many that this would load it.
-  static constexpr Duration kTimeToTellAPoint = std::chrono::microseconds(5);
-  /// Another lead may have counted meanwhile, so what the nodes have saved is read back.
-  static constexpr Duration kReadBackEvery = Ms(10'000);
   /// Time for every generator to hear when the clocks start.
   static constexpr Duration kHeadStart = Ms(1000);
-  /// Once the streams are open, how long the start waits for the generators that would only take over. A
-  /// stream that the lead hasn't seen open, as behind a cut link, is waited for as long.
-  static constexpr Duration kWaitForStandbys = Ms(30'000);
 
   // Ranges of shots.
 
@@ -80,8 +61,6 @@ struct JobPolicy {
   static constexpr uint32_t kLeasesPerCore = 5;
   /// A lease is dealt again after this, though its first result still counts.
   static constexpr Duration kLeaseLifetime = Ms(5000);
-  /// After a run's time, for leases that other results wait for. A point whose cores are taken gets no more.
-  static constexpr Duration kWaitForLastLeases = 3 * kLeaseLifetime;
   /// What a user or a point has had counts half after this.
   static constexpr Duration kShareHalfLife = Ms(2000);
 

@@ -1,9 +1,16 @@
 #pragma once
 
 #include "base/clock.h"
-#include "control/job_messages.h"
+#include "job/job_catalog.h"
 
 namespace seamgrid {
+
+/// How long ago a run's clocks started.
+struct RunAge {
+  double seconds = 0;
+  bool is_sure = false;  ///< If not, it is by the machine's wall clock.
+  SG_FIELDS(seconds, is_sure)
+};
 
 /// When each running run's clocks started, by one generator's monotonic clock. It has no clock or socket of
 /// its own.
@@ -14,7 +21,7 @@ namespace seamgrid {
 /// clocks, but never makes a run younger than it is known to be.
 class RunClocks {
  public:
-  /// Call it at each poll. `is_current` says that the node hears etcd.
+  /// Call it with each news from the node. `is_current` says that the node hears etcd.
   void follow(const JobCatalog& catalog, bool is_current, int64_t unix_ms, Time now);
   /// A run has been going for at least so long.
   void on_least_age(RunTag run, double seconds, Time now);

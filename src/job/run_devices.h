@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/job_files.h"
+#include "job/job_files.h"
 #include "job/job_plan.h"
 
 namespace seamgrid {

@@ -14,8 +14,6 @@ std::shared_ptr<void> GeneratorPort::attach(NodeId from, Channel& channel) {
     set_own(nullptr);
   }
   set_own(&channel);
-  channel.send(wire::GeneratorPresence{true});
-  handlers_.on_link();
   return {this, [this, &channel](void*) {
             if (own_ == &channel) set_own(nullptr);
           }};
@@ -25,6 +23,8 @@ void GeneratorPort::set_own(Channel* channel) {
   SG_CHECK((own_ == nullptr) != (channel == nullptr));
   own_ = channel;
   for (Channel* other : others_) other->send(wire::GeneratorPresence{own_ != nullptr});
+  if (own_ != nullptr) own_->send(wire::GeneratorPresence{true});
+  handlers_.on_link();
 }
 
 void GeneratorPort::receive(NodeId from, wire::JobMail& mail) {

@@ -16,7 +16,7 @@ class GeneratorPort {
   static constexpr size_t kMostQueuedBytes = size_t{16} << 20;
 
   struct Handlers {
-    /// Its own generator has a new link, and has forgotten all that came on the last.
+    /// `own` has changed. A generator with a new link has forgotten all that came on the last.
     std::function<void()> on_link;
     std::function<void(const Blob&)> on_own_mail;
   };

@@ -313,16 +313,6 @@ void HeldStreams::add_to(NodeReport& report) const {
   }
 }
 
-std::vector<StreamSighting> HeldStreams::of_jobs(Time now) const {
-  std::vector<StreamSighting> found;
-  for (const auto& [id, stream] : streams_) {
-    if (stream->record.job_run == 0) continue;
-    const auto unused_ms = static_cast<uint32_t>(std::min<Duration>(now - stream->last_used, 24h) / 1ms);
-    found.push_back({stream->record.job_run, stream->record.job_stream, id, 0, unused_ms});
-  }
-  return found;
-}
-
 std::set<std::string> HeldStreams::model_ids() const {
   std::set<std::string> ids;
   for (const auto& [id, stream] : streams_) ids.insert(stream->record.model_id);

@@ -5,7 +5,6 @@
 #include <set>
 #include <unordered_map>
 
-#include "control/job_messages.h"
 #include "control/node_report.h"
 #include "log/service.h"
 #include "node/admission.h"
@@ -108,8 +107,6 @@ class HeldStreams {
   /// Call it every 100 ms or so.
   void tick(Time now);
   void add_to(NodeReport& report) const;
-  /// Without their cursors.
-  std::vector<StreamSighting> of_jobs(Time now) const;
   /// Up to so many streams of jobs that have come, gone, changed or been used since it last gave them.
   std::vector<StreamId> take_job_changes(size_t most);
   /// Each at least once.

@@ -6,9 +6,25 @@ namespace seamgrid {
 
 using namespace std::chrono_literals;
 
+JobFeed::JobFeed(Loop& loop, NodeId self, HeldStreams& streams, JobService& host, Sources sources)
+    : loop_(loop),
+      self_(self),
+      streams_(streams),
+      host_(host),
+      port_(self,
+            {.on_link = [this] { on_link(); }, .on_own_mail = std::bind_front(&JobService::on_mail, &host)}),
+      sources_(std::move(sources)) {}
+
 void JobFeed::on_link() {
   untold_from_ = 0;
   ticks_told_ = 0;
+  link_ = port_.own() != nullptr ? std::make_shared<int>() : nullptr;
+  if (!link_) return host_.on_link(nullptr);
+  host_.on_link([this, &loop = loop_, link = std::weak_ptr(link_)](Blob mail) {
+    loop.post([this, link, mail = std::move(mail)] {
+      if (!link.expired()) port_.own()->send(wire::JobMail{wire::JobMail::kOfHost, mail, self_});
+    });
+  });
 }
 
 void JobFeed::tick(Time now) {
@@ -22,6 +38,7 @@ void JobFeed::tick(Time now) {
 }
 
 void JobFeed::take_changes() {
+  std::vector<JobReplica> changed;
   for (const StreamId id : streams_.take_job_changes(Policy::kMostStreamsPerTick)) {
     const HeldStream* const held = streams_.find(id);
     if (held == nullptr) {
@@ -42,7 +59,11 @@ void JobFeed::take_changes() {
       replica.tally_is_due = true;
     }
     make_due(replica);
+    changed.push_back({{news.run, news.index, id, news.round, 0, {.rest = state}}, replica.used_at});
   }
+  if (host_has_all_ && replicas_.empty()) return;
+  host_has_all_ |= streams_.has_given_all_job_streams();
+  host_.on_replicas(std::move(changed), host_has_all_);
 }
 
 void JobFeed::make_due(Replica& replica) {
@@ -50,7 +71,7 @@ void JobFeed::make_due(Replica& replica) {
 }
 
 NodeNews JobFeed::next_news(Time now) {
-  NodeNews news{.made_at_ns = now.time_since_epoch().count()};
+  NodeNews news{.made_at_ns = now.time_since_epoch().count(), .revision = sources_.revision()};
   if (ticks_told_++ % Policy::kTicksPerLoad == 0) news.load = sources_.load();
   const auto tell = [&](Replica& replica, bool with_tally) {
     StreamNews& told = news.streams.emplace_back(replica.news);

@@ -2,13 +2,14 @@
 
 #include <deque>
 
+#include "control/job_service.h"
 #include "node/generator_port.h"
 #include "node/held_streams.h"
 
 namespace seamgrid {
 
-/// Pushes the changes of a node's replicas of jobs' streams to its generator. A tick's work is bounded, and
-/// a stream that doesn't change costs nothing.
+/// All that a node's loop does for jobs. It pushes the changes of its replicas to its generator and its
+/// `JobService`, and passes mail. A tick's work is bounded, and a stream that doesn't change costs nothing.
 class JobFeed {
  public:
   struct Policy {
@@ -24,14 +25,13 @@ class JobFeed {
   struct Sources {
     std::function<roundlog::SavedCursor(StreamId)> cursor;
     std::function<NodeLoad()> load;
+    std::function<uint64_t()> revision;
   };
 
-  JobFeed(HeldStreams& streams, const GeneratorPort& port, Sources sources)
-      : streams_(streams), port_(port), sources_(std::move(sources)) {}
+  JobFeed(Loop& loop, NodeId self, HeldStreams& streams, JobService& host, Sources sources);
 
   void tick(Time now);
-  /// See `GeneratorPort::Handlers`.
-  void on_link();
+  GeneratorPort& port() { return port_; }
 
  private:
   struct Replica {
@@ -42,18 +42,24 @@ class JobFeed {
     bool tally_is_due = false;
   };
 
+  void on_link();
   void take_changes();
   void make_due(Replica& replica);
   NodeNews next_news(Time now);
 
+  Loop& loop_;
+  const NodeId self_;
   HeldStreams& streams_;
-  const GeneratorPort& port_;
+  JobService& host_;
+  GeneratorPort port_;
   const Sources sources_;
   std::map<StreamId, Replica> replicas_;
   std::deque<StreamId> due_;  ///< Some may have gone since.
   /// The generator's link has yet to be told of the replicas from this id on.
   std::optional<StreamId> untold_from_;
-  uint64_t ticks_told_ = 0;  ///< On that link.
+  uint64_t ticks_told_ = 0;    ///< On that link.
+  std::shared_ptr<int> link_;  ///< It lasts as long as that link.
+  bool host_has_all_ = false;
 };
 
 }  // namespace seamgrid

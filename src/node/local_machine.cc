@@ -14,7 +14,7 @@ LocalMachine::LocalMachine(AsioLoop& loop, const NodeOptions& node, LocalMachine
       has_peers_(node.cluster.nodes.size() > 1),
       tls_(node_tls(node.cluster, node.id)),
       network_(loop.io(), tls_),
-      control_(loop, node.cluster, node.id, options_.data_dir, node.access) {}
+      control_(loop, node.cluster, node.id, options_.data_dir, node.access, options_.make_jobs) {}
 
 std::shared_ptr<void> LocalMachine::listen(Listener::OnAccept on_accept) {
   return std::make_shared<Listener>(loop_.io(), Address{listen_host(self_), self_.port}, tls_,

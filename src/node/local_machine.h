@@ -10,6 +10,7 @@ namespace seamgrid {
 struct LocalMachineOptions {
   Path data_dir;
   PoolOptions pool;
+  LocalControlMachine::MakeJobs make_jobs;
 };
 
 /// The real `Machine`.

@@ -39,7 +39,6 @@ class Node::State final : roundlog::Host {
                         log_.accept_losses(order.former_holders);
                       },
                   .on_restart_needed = [] { throw RestartNeeded(); },
-                  .survey_jobs = [this] { return survey_jobs(); },
                   .on_shut_out = [this] { for_sessions(&Session::on_users_changed); }}),
         pool_(machine.start_pool()),
         models_(loop_, machine.control().threads(), *pool_, machine.open_models()),
@@ -56,11 +55,10 @@ class Node::State final : roundlog::Host {
                              .is_down = std::bind_front(&Peers::is_down, &peers_),
                              .in_force = std::bind_front(&roundlog::Service::placement_version, &log_),
                              .place = std::bind_front(&roundlog::Service::place, &log_)}),
-        generators_(options_.id,
-                    {.on_link = [this] { job_feed_.on_link(); }, .on_own_mail = [](const Blob&) {}}),
-        job_feed_(streams_, generators_,
+        job_feed_(loop_, options_.id, streams_, machine.control().jobs(),
                   {.cursor = std::bind_front(&roundlog::Service::cursor, &log_),
-                   .load = std::bind_front(&State::load_for_jobs, this)}),
+                   .load = std::bind_front(&State::load_for_jobs, this),
+                   .revision = [this] { return control_.catalog().revision; }}),
         parts_{loop_,
                options_.cluster,
                options_.id,
@@ -73,7 +71,7 @@ class Node::State final : roundlog::Host {
                moves_,
                traffic_,
                gauge_,
-               generators_,
+               job_feed_.port(),
                [this] { refresh_catalog(); },
                [this] { return cpu_seconds(); },
                catalog_was_current_},
@@ -379,21 +377,7 @@ class Node::State final : roundlog::Host {
   }
 
   NodeLoad load_for_jobs() const {
-    return {static_cast<uint32_t>(pool_->unit_pids().size() + 1), cpu_seconds(), streams_.by_user(),
-            control_.catalog().revision};
-  }
-
-  JobSurvey survey_jobs() const {
-    JobSurvey survey{.streams = streams_.of_jobs(now()),
-                     .cores = static_cast<uint32_t>(pool_->unit_pids().size() + 1),
-                     .cpu_seconds = cpu_seconds()};
-    survey.users = streams_.by_user();
-    for (StreamSighting& stream : survey.streams) {
-      const roundlog::SavedCursor cursor = log_.cursor(stream.id);
-      stream.round = cursor.progress.position.round;
-      stream.cursor.rest = cursor.state;
-    }
-    return survey;
+    return {static_cast<uint32_t>(pool_->unit_pids().size() + 1), cpu_seconds(), streams_.by_user()};
   }
 
   std::set<StreamId> nameless_streams() const {
@@ -454,7 +438,6 @@ class Node::State final : roundlog::Host {
   roundlog::Service log_;
   StampNote stamp_note_{machine_.control()};
   WaitingMoves moves_;
-  GeneratorPort generators_;
   JobFeed job_feed_;
   Replacer replacer_{options_.id, options_.cluster};
   Traffic traffic_;

@@ -2,6 +2,8 @@
 
 // What a node pushes to its own generator. Both are the same program, on one machine.
 
+#include "base/clock.h"
+#include "base/error.h"
 #include "control/job_messages.h"
 #include "rounds/batch.h"
 
@@ -14,21 +16,29 @@ struct StreamNews : StreamSighting {
   SG_FIELDS(run, index, id, round, unused_ms, cursor, committed)
 };
 
+/// What a user's streams take of one node.
+struct UserLoad {
+  uint64_t unread_bytes = 0;  ///< Held or set aside, by those that belong to no job.
+  double cores = 0;           ///< Of the units, by all.
+  SG_FIELDS(unread_bytes, cores)
+};
+using UserLoads = std::map<std::string, UserLoad>;
+
 struct NodeLoad {
   uint32_t cores = 0;
   double cpu_seconds = 0;  ///< Of the node, its units and its etcd.
   UserLoads users;
-  uint64_t revision = 0;  ///< `users` counts the streams of this catalog.
-  SG_FIELDS(cores, cpu_seconds, users, revision)
+  SG_FIELDS(cores, cpu_seconds, users)
 };
 
 /// It comes at each of the node's ticks. A new link gets all replicas again.
 struct NodeNews {
   int64_t made_at_ns = 0;  ///< By the machine's monotonic clock.
+  uint64_t revision = 0;   ///< Of the catalog that has placed them.
   std::vector<StreamNews> streams;
   bool is_whole = false;         ///< Every replica has been told on this link.
   std::optional<NodeLoad> load;  ///< In the first, and then a few times a second.
-  SG_FIELDS(made_at_ns, streams, is_whole, load)
+  SG_FIELDS(made_at_ns, revision, streams, is_whole, load)
 
   Time made_at() const { return Time(Duration(made_at_ns)); }
 };

@@ -285,6 +285,8 @@ struct GeneratorPresence {
 
 /// From a generator to the node's generator, or between a node and its own. `body` is src/job's business.
 struct JobMail {
+  static constexpr uint8_t kOfHost = 0;  ///< The topic of the mail between a node and its own.
+
   uint8_t topic = 0;
   Blob body;
   NodeId from = 0;  ///< The node fills it in.

@@ -2,13 +2,12 @@
 
 #include "base/hash.h"
 #include "catalog/record.h"
+#include "job/job_report.h"
 #include "job/policy.h"
-#include "sim/generator.testing.h"
+#include "sim/job_machine.testing.h"
 
 namespace seamgrid::simulator {
 namespace {
-
-constexpr Duration kRestartDelay = 1s;
 
 Blob stored_plan(const JobOptions& options) {
   const Shots& shots = Shots::of_model(options.stream.model);
@@ -18,63 +17,48 @@ Blob stored_plan(const JobOptions& options) {
                 .rate = options.stream.batch_rounds / to_seconds(options.stream.batch_period),
                 .stop_rules = {.max_shots = options.clocked_shots}},
       .shot_length = shots.length(),
-      .strong_id = "clocked",
       .metadata = R"({"rounds": null})",
       .decoder = "simulated"};
   const JobPlan::Entry unlogged{.entry = {.stop_rules = options.unlogged},
                                 .shot_length = shots.length(),
                                 .unlogged = true,
                                 .shot_work = JobPolicy::kWorkPerSecond / 100,
-                                .strong_id = "unlogged",
                                 .metadata = R"({"rounds": null})",
                                 .decoder = "simulated"};
-  const std::string record =
-      write_record(JobPlan{.record = R"({"name": "simulated", "scale": 1})",
-                           .entries = {clocked, unlogged},
-                           .devices = {{0, shots.model_id(), shots.model().version()}}});
+  JobPlan plan{.seconds = options.seconds,
+               .record = R"({"name": "simulated", "scale": 1})",
+               .devices = {{0, shots.model_id(), shots.model().version()}}};
+  for (uint32_t i = 0; i < options.clocked_points + options.unlogged_points; i++)
+    plan.entries.emplace_back(i < options.clocked_points ? clocked : unlogged).strong_id =
+        fmt::format("point{}", i);
+  const std::string record = write_record(plan);
   return Blob(Bytes(record.begin(), record.end()));
 }
 
-void require_equal(const Tally& counted, const Tally& expected, const char* point) {
+void require_equal(const Tally& counted, const Tally& expected, size_t point) {
   require(counted.shots == expected.shots && counted.errors == expected.errors,
-          "the job counts {} errors in {} shots of its {} point, and an undisturbed run {} in {}",
+          "the job counts {} errors in {} shots of its point {}, and an undisturbed run {} in {}",
           counted.errors, counted.shots, point, expected.errors, expected.shots);
 }
 
 }  // namespace
 
-/// Keeps a generator on one run of a node.
-class Job::Seat {
- public:
-  Seat(Job& job, Server& server)
-      : restart_(server.process().make_timer(
-            [this, &job, &server] { generator.emplace(job, job.cluster_, server); })) {
-    restart_->set(job.cluster_.world.now());
-  }
-
-  void crash(Time now) {
-    generator.reset();
-    restart_->set(now + kRestartDelay);
-  }
-
-  std::optional<Generator> generator;
-
- private:
-  const std::unique_ptr<Timer> restart_;
-};
-
 Job::Job(Cluster& cluster, const JobOptions& options)
     : cluster_(cluster),
       options_(options),
-      record_{"job", "ada", "simulated", {{.tag = 1, .streams = {{"ada", options.streams}}}}},
-      planned_(record_, record_.runs[0], [&](RunTag, const JobFile&) { return stored_plan(options); }) {
+      plan_(stored_plan(options)),
+      record_{"job",
+              "ada",
+              "simulated",
+              {{.tag = 1, .streams = {{"ada", options.streams * options.clocked_points}}}}},
+      planned_(record_, record_.runs[0], [&](RunTag, const JobFile&) { return plan_; }) {
   for (const NamedPlan& named : planned_.streams) {
     StreamOptions stream = options.stream;
     stream.job_rounds = named.plan.entry.stop_rules.max_shots.value() * named.plan.shot_length;
     streams_.emplace_back(named.name.name, stream);
   }
   cluster.start_companion = [this](Server& server) {
-    auto seat = std::make_shared<Seat>(*this, server);
+    auto seat = std::make_shared<JobSeat>(*this, cluster_, server);
     seats_[server.id()] = seat;
     return seat;
   };
@@ -91,30 +75,81 @@ void Job::submit() {
       JobChange{record_.id, AddRun{.name = record_.name, .run = record_.runs[0]}, {.user = record_.owner}});
 }
 
+void Job::cancel() {
+  is_cancelled_ = true;
+  cluster_.change(JobChange{record_.id, CancelJob{}, {.user = record_.owner}});
+}
+
+std::shared_ptr<JobSeat> Job::seat(NodeId node) const {
+  return seats_.contains(node) ? seats_.at(node).lock() : nullptr;
+}
+
 void Job::crash_generator(NodeId node) {
-  if (const auto seat = seats_[node].lock()) seat->crash(cluster_.world.now());
+  if (const auto found = seat(node)) found->crash_generator();
 }
 
-Generator* Job::generator_on(NodeId node) const {
-  const std::shared_ptr<Seat> seat = seats_.at(node).lock();
-  return seat && seat->generator ? &*seat->generator : nullptr;
+JobRun Job::record() const {
+  std::pair<uint64_t, JobRun> newest{0, record_.runs[0]};
+  for (const auto& [node, seat] : seats_) {
+    if (seat.expired()) continue;
+    cluster_.server(node).control().catalog->read([&](const IndexedCatalog& catalog) {
+      if (catalog->revision > newest.first && catalog->jobs.contains(record_.id))
+        newest = {catalog->revision, catalog->jobs.at(record_.id).runs.at(0)};
+    });
+  }
+  return newest.second;
 }
 
-bool Job::is_error(uint64_t shot) { return checksum({}, shot) % 64 == 0; }
+bool Job::is_over() {
+  if (!is_submitted_ || is_over_) return true;
+  const auto has_seen_the_end = [this](const IndexedCatalog& catalog) {
+    return catalog->jobs.contains(record_.id) && catalog->jobs.at(record_.id).current().has_ended() &&
+           catalog.counts().of_jobs() == 0;
+  };
+  is_over_ = std::ranges::any_of(seats_, [&](const auto& seat) {
+    return !seat.second.expired() && cluster_.server(seat.first).control().catalog->read(has_seen_the_end);
+  });
+  if (is_over_) check_result(record());
+  return is_over_;
+}
 
-void Job::on_result(const std::vector<Tally>& counts) {
-  Tally clocked{.shots = options_.clocked_shots};
-  for (Stream& stream : streams_) {
+bool Job::is_error(uint32_t point, uint64_t shot) {
+  return checksum({}, shot + (uint64_t{point} << 40)) % 64 == 0;
+}
+
+JobFile Job::save_result(ByteView result) {
+  const RunResults results = RunResults::from(read_record<JobResult>(text_of(result)));
+  const std::string id = content_id(result);
+  results_[id].clear();
+  for (const PlannedRun::Point& point : planned_.points)
+    results_[id].push_back(results.tallies.points.at(point.strong_id).tally);
+  for (Stream& stream : streams_) stream.stage = Stream::Stage::kDeleting;
+  return {result.size(), {id}};
+}
+
+void Job::check_result(const JobRun& run) {
+  require(run.state != RunState::kFailed || may_fail, "the job has failed: {}", run.failure);
+  require(run.state != RunState::kCancelled || is_cancelled_, "the job was cancelled");
+  if (run.state != RunState::kDone && run.result.pieces.empty()) return;
+  const std::vector<Tally>& counts = result();
+  std::vector<Tally> clocked(options_.clocked_points, {.shots = options_.clocked_shots});
+  for (size_t i = 0; i < streams_.size() && run.state == RunState::kDone; i++) {
+    Stream& stream = streams_[i];
     const uint64_t shots = stream.options.job_rounds.value() / stream.checker.shots().length();
-    for (uint64_t shot = 0; shot < shots; shot++) clocked.errors += stream.checker.is_error(shot) ? 1 : 0;
-    stream.stage = Stream::Stage::kDeleting;
+    for (uint64_t shot = 0; shot < shots; shot++)
+      clocked.at(planned_.places[i].point).errors += stream.checker.is_error(shot) ? 1 : 0;
   }
-  require_equal(counts.at(0), clocked, "clocked");
-  Tally unlogged;
-  while (unlogged.shots != options_.unlogged.max_shots && unlogged.errors != options_.unlogged.max_errors) {
-    unlogged.errors += is_error(unlogged.shots++) ? 1 : 0;
+  for (size_t point = 0; point < clocked.size() && run.state == RunState::kDone; point++)
+    require_equal(counts.at(point), clocked[point], point);
+  const bool is_cut_short = options_.seconds || run.state != RunState::kDone;
+  for (uint32_t point = options_.clocked_points; point < counts.size(); point++) {
+    Tally unlogged;
+    while (unlogged.shots != options_.unlogged.max_shots && unlogged.errors != options_.unlogged.max_errors &&
+           !(is_cut_short && unlogged.shots == counts[point].shots)) {
+      unlogged.errors += is_error(point, unlogged.shots++) ? 1 : 0;
+    }
+    require_equal(counts[point], unlogged, point);
   }
-  require_equal(counts.at(1), unlogged, "unlogged");
   cluster_.world.count("job counted");
 }
 

@@ -6,18 +6,20 @@
 
 namespace seamgrid::simulator {
 
-class Generator;
+class JobSeat;
 
 struct JobOptions {
-  uint32_t streams = 3;  ///< Of one point with a clock.
-  uint64_t clocked_shots = 100;
-  StopRules unlogged{.max_shots = 4000, .max_errors = 50};  ///< Of one point without.
+  uint32_t streams = 3;                                     ///< Of each point with a clock.
+  uint64_t clocked_shots = 100;                             ///< Of each too.
+  StopRules unlogged{.max_shots = 4000, .max_errors = 50};  ///< Of each point without.
   StreamOptions stream{.batch_rounds = 20, .batch_period = 100ms};
+  uint32_t clocked_points = 1;
+  uint32_t unlogged_points = 1;
+  std::optional<double> seconds;  ///< With this, the unlogged points' counts are any true prefix.
 };
 
-/// One job, and a generator for it on each node. The real generator is a process with threads, so these are
-/// stand-ins around its real decisions: the plan, `Takeover`, `RangeDealer`, `RunCounts` and the catalog's
-/// steps. Make it before the nodes start, and let the cluster outlive it.
+/// One job, with a `JobSeat` on each node. It requires that the job ends with an undisturbed run's counts.
+/// Make it before the nodes start, and let the cluster outlive it.
 class Job {
  public:
   Job(Cluster& cluster, const JobOptions& options);
@@ -27,34 +29,54 @@ class Job {
 
   /// Lets time pass until the catalog has it. The submitter then goes.
   void submit();
+  /// The same for cancelling it. It may then end with any true counts.
+  void cancel();
   /// Ends that node's generator, and has another started soon.
   void crash_generator(NodeId node);
 
-  /// Whether a lead has deleted its streams, or never has to, as it wasn't submitted.
-  bool is_over() const { return !is_submitted_ || is_over_; }
+  /// Whether it has ended and its streams are deleted, or never has to, as it wasn't submitted.
+  bool is_over();
+  /// By the newest catalog of any node that is up. Only once it is submitted.
+  JobRun record() const;
+  /// By point, the clocked ones first. Only once it has ended with a result.
+  const std::vector<Tally>& result() const { return results_.at(record().result.pieces.at(0)); }
   std::deque<Stream>& streams() { return streams_; }
+  /// Null while the node is down.
+  std::shared_ptr<JobSeat> seat(NodeId node) const;
 
-  // For generators.
+  // Faults of jobs alone, by node.
+
+  std::set<NodeId> lacks_plan;
+  std::set<NodeId> fails_to_load;
+  /// The first's generator and host can't connect to the second node, though its client can.
+  std::set<std::pair<NodeId, NodeId>> closed_ports;
+  /// It fails, which is otherwise a violation.
+  bool may_fail = false;
+
+  // For seats.
 
   const PlannedRun& planned() const { return planned_; }
-  /// Which shots of the point without a clock fail.
-  static bool is_error(uint64_t shot);
-  /// A lead is about to save these counts, by point. They must be those of an undisturbed run.
-  void on_result(const std::vector<Tally>& counts);
-  void on_streams_deleted() { is_over_ = true; }
-  /// Null while the node has none.
-  Generator* generator_on(NodeId node) const;
+  const Blob& plan() const { return plan_; }
+  const Model& model() const { return Shots::of_model(options_.stream.model).model(); }
+  bool ports_are_open(NodeId from, NodeId to) const { return !closed_ports.contains({from, to}); }
+  /// Which shots of a point without a clock fail.
+  static bool is_error(uint32_t point, uint64_t shot);
+  JobFile save_result(ByteView result);
+  std::map<NodeId, uint64_t> points_told;  ///< To each node, by any lead.
 
  private:
-  class Seat;
+  void check_result(const JobRun& run);
 
   Cluster& cluster_;
   const JobOptions options_;
+  const Blob plan_;
   const JobRecord record_;
   const PlannedRun planned_;
   std::deque<Stream> streams_;
-  std::map<NodeId, std::weak_ptr<Seat>> seats_;
+  std::map<NodeId, std::weak_ptr<JobSeat>> seats_;
+  std::map<std::string, std::vector<Tally>> results_;  ///< That leads have saved, by their ids.
   bool is_submitted_ = false;
+  bool is_cancelled_ = false;
   bool is_over_ = false;
 };
 

@@ -89,9 +89,7 @@ class Server::Run final : public Machine, public ControlMachine {
     journal = disk.get();
     return disk;
   }
-  std::unique_ptr<Files> open_models() override {
-    return std::make_unique<Directory>(server_, *process, server_.disk_.models, "models");
-  }
+  std::unique_ptr<Files> open_models() override { return server_.open(&DiskImage::models, *process); }
   std::optional<uint64_t> free_disk_bytes() const override {
     return server_.disk_is_stalled() && server_.is_full_ ? 0 : uint64_t{1} << 40;
   }
@@ -146,6 +144,7 @@ class Server::Run final : public Machine, public ControlMachine {
     backend = std::move(given);
     return cluster_.start_companion ? cluster_.start_companion(server_) : nullptr;
   }
+  JobService& jobs() override { return server_.jobs.expired() ? no_jobs_ : *server_.jobs.lock(); }
 
  private:
   std::unique_ptr<sim::SimulatedEtcd> make_etcd() {
@@ -174,6 +173,7 @@ class Server::Run final : public Machine, public ControlMachine {
  private:
   const std::unique_ptr<Network> network_;
   DataDirectory directory_;
+  JobService no_jobs_;
   std::optional<Node> node_;
 };
 
@@ -224,10 +224,15 @@ void Server::on_exit(const std::exception_ptr& reason) {
 
 std::shared_ptr<void> Server::pause() {
   if (!is_up()) return nullptr;
-  process().pause();
-  return on_drop([paused = std::weak_ptr(run_->process), etcd = put_etcd_on_side(int(id_) + 1)]() mutable {
+  std::vector<std::weak_ptr<Process>> paused{run_->process, generator};
+  for (const auto& each : paused) {
+    if (const auto process = each.lock()) process->pause();
+  }
+  return on_drop([paused, etcd = put_etcd_on_side(int(id_) + 1)]() mutable {
     etcd.reset();
-    if (const auto process = paused.lock()) process->resume();
+    for (const auto& each : paused) {
+      if (const auto process = each.lock()) process->resume();
+    }
   });
 }
 
@@ -267,6 +272,20 @@ bool Server::disk_is_stalled() const { return world_.now() < stalled_until_; }
 
 void Server::store_model(const Model& model) {
   if (!disk_is_stalled()) disk_.models.try_emplace(model.id(), model.bytes());
+}
+
+std::unique_ptr<Files> Server::open(Folder DiskImage::*folder, Process& process) {
+  return std::make_unique<Directory>(*this, process, disk_.*folder,
+                                     folder == &DiskImage::jobs ? "jobs" : "models");
+}
+
+bool Server::reaches(NodeId node, Process& process) {
+  control_requests++;
+  Server& peer = cluster_.server(node);
+  const bool is_silent = !cluster_.wires.carries(id_, node) || !cluster_.wires.carries(node, id_) ||
+                         (peer.is_up() && peer.process().is_paused());
+  process.block_until(process.now() + (is_silent ? kRequestTimeout : 2ms));
+  return !is_silent && peer.is_up() && !peer.process().has_ended();
 }
 
 DiskImage Server::image() const {

@@ -15,6 +15,7 @@ struct DiskImage {
   roundlog::sim::Platter journal;
   Folder control;
   Folder models;
+  Folder jobs;
   std::optional<sim::EtcdData> etcd;
 };
 
@@ -38,7 +39,7 @@ class Server {
 
   // Each of these faults lasts until its result is dropped.
 
-  /// The node, its units and its etcd.
+  /// The node, its units, its etcd and its generator.
   std::shared_ptr<void> pause();
   /// From all others: what it sends, what it is sent, or both.
   std::shared_ptr<void> cut_off(bool outgoing = true, bool incoming = true);
@@ -52,6 +53,8 @@ class Server {
   void stall_disk_for(Duration span, bool full);
   /// As a generator does.
   void store_model(const Model& model);
+  /// For a process on this machine.
+  std::unique_ptr<Files> open(Folder DiskImage::*folder, Process& process);
   /// What is synced.
   DiskImage image() const;
   /// Only while the node is down.
@@ -68,6 +71,13 @@ class Server {
   /// Nothing if the node is down or paused.
   std::optional<NodeStatus> status();
   sim::EtcdHost& etcd() const;
+
+  /// Whether a request to that node's control port would be answered now. It takes `process` its time.
+  bool reaches(NodeId node, Process& process);
+
+  // A companion may set these, for one run of the node.
+  std::weak_ptr<JobService> jobs;
+  std::weak_ptr<Process> generator;
 
   /// Its units take this many times as long as others'.
   double slowness = 1;

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "job/lead/lead_machine.h"
+#include "job/range_lease.h"
+#include "job/share.h"
+#include "runtime/files.h"
+#include "runtime/network.h"
+
+namespace seamgrid {
+
+/// A run's devices in a generator's memory, and the work that needs them. No method blocks, nor does dropping
+/// this or a share.
+class LoadedDevices {
+ public:
+  virtual ~LoadedDevices() = default;
+
+  /// Any thread may call it.
+  virtual const Model& model(uint32_t device) const = 0;
+  virtual std::shared_ptr<Share> make_share() = 0;
+  /// The result comes from `GeneratorMachine::take_results`.
+  virtual void count(const RangeLease& lease) = 0;
+};
+
+/// All that a `JobGenerator` needs of the world. local_generator.cc has the real one, and sim/job_machine the
+/// other.
+class GeneratorMachine : public LeadMachine {
+ public:
+  virtual Loop& loop() = 0;
+  virtual Network& network() = 0;
+  /// Without its ranges'.
+  virtual double cpu_seconds() const = 0;
+  virtual std::vector<RangeResult> take_results() = 0;
+  /// Work on the ranges of any other run may be dropped.
+  virtual void keep_ranges_of(const std::map<RunTag, uint32_t>& runs) = 0;
+
+  // These block. They throw `Unavailable` while the node lacks a piece, and `Error` if they fail.
+
+  virtual Blob read(RunTag run, const JobFile& file) = 0;
+  virtual std::shared_ptr<LoadedDevices> load(std::shared_ptr<const PlannedRun> planned,
+                                              const JobRun& run) = 0;
+  /// The node's store, where its replicas look first.
+  virtual std::unique_ptr<Files> open_models() = 0;
+};
+
+}  // namespace seamgrid

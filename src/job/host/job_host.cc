@@ -1,0 +1,252 @@
+#include "job/host/job_host.h"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "base/overloaded.h"
+#include "catalog/job_plans.h"
+#include "control/disk_room.h"
+#include "job/host/job_page.h"
+#include "job/host/policy.h"
+#include "job/job_files.h"
+
+namespace seamgrid {
+
+JobHost::JobHost(ClusterFile cluster, NodeId self, ControlBackend control,
+                 std::unique_ptr<HostMachine> machine)
+    : cluster_(std::move(cluster)),
+      self_(self),
+      control_(std::move(control)),
+      machine_(std::move(machine)),
+      inbox_(machine_->threads().make_pool(1)),
+      stepper_(machine_->threads().repeat([this] { return step(); })) {}
+
+// Users.
+
+Bytes JobHost::answer(const Caller& caller, const JobRequest& request) {
+  return std::visit(Overloaded{[&](const PutJobPiece& put) {
+                                 machine_->put(caller, put);
+                                 return pack(true);
+                               },
+                               [&](const GetJobPiece& get) {
+                                 check_may_see(caller, get.run);
+                                 const std::optional<Blob> piece = machine_->piece(get.run, get.id);
+                                 if (!piece) throw Unavailable("{}", kLacksPiece);
+                                 return pack(*piece);
+                               },
+                               [&](const SurveyJobs& wanted) {
+                                 check_may_see(caller, wanted.run);
+                                 return pack(survey(wanted));
+                               }},
+                    request);
+}
+
+nlohmann::ordered_json JobHost::jobs_json() {
+  std::vector<JobRecord> jobs;
+  catalog_.read([&](const IndexedCatalog& catalog) {
+    std::ranges::copy(catalog->jobs | std::views::values, std::back_inserter(jobs));
+  });
+  return jobs_page(std::move(jobs), whole_progress(0), [this](RunTag run, const JobFile& file) {
+    return join_pieces(file, [&](const std::string& id) {
+      if (const std::optional<Blob> piece = machine_->piece(run, id)) return *piece;
+      throw Unavailable("{}", kLacksPiece);
+    });
+  });
+}
+
+void JobHost::check_may_see(const Caller& caller, RunTag run) const {
+  if (caller.role != Caller::Role::kUser) return;
+  catalog_.read([&](const IndexedCatalog& catalog) {
+    const JobRecord* const job = job_with_run(catalog->jobs, run);
+    if (job == nullptr || job->owner != caller.user) throw Unavailable("it knows no such job of yours");
+  });
+}
+
+JobSurvey JobHost::survey(const SurveyJobs& wanted) {
+  JobSurvey found;
+  if (wanted.streams) found.streams = sightings(wanted.run, *wanted.streams);
+  // Whoever wants the streams asks every node.
+  if (wanted.progress)
+    found.progress =
+        wanted.streams || wanted.only_own ? own_progress(wanted.run) : whole_progress(wanted.run);
+  return found;
+}
+
+std::vector<StreamSighting> JobHost::sightings(RunTag run, StreamSighting::Detail detail) const {
+  using Ms = std::chrono::milliseconds;
+  std::vector<StreamSighting> found;
+  std::unique_lock lock(mutex_);
+  if (!whole_at_) throw Unavailable("it is starting");
+  for (auto at = replicas_.lower_bound({run, 0});
+       at != replicas_.end() && (run == 0 || at->first.first == run); ++at) {
+    const Duration unused = std::clamp<Duration>(*whole_at_ - at->second.used_at, {}, std::chrono::hours(24));
+    found.emplace_back(at->second.sighting).unused_ms = static_cast<uint32_t>(unused / Ms(1));
+  }
+  lock.unlock();
+  for (StreamSighting& stream : found) stream.cursor = read_job_cursor(stream.cursor.rest, detail);
+  return found;
+}
+
+JobsProgress JobHost::own_progress(RunTag run) const {
+  JobsProgress progress = machine_->progress();
+  std::erase_if(progress, [&](const auto& entry) { return run != 0 && entry.first != run; });
+  return progress;
+}
+
+JobsProgress JobHost::whole_progress(RunTag run) {
+  JobsProgress progress = own_progress(run);
+  const std::optional<NodeId> lead = lead_.get();
+  const std::map<NodeId, Member> members = catalog_.head().members;
+  if (!lead || lead == self_ || !members.contains(*lead)) return progress;
+  // Its own may be old too, as of a point whose streams have moved away. With few nodes, none can be.
+  const auto is_whole = [](const auto& entry) {
+    return std::ranges::all_of(entry.second.points, &PointProgress::is_told);
+  };
+  if (cluster_.replicas == 0 && std::ranges::all_of(progress, is_whole)) return progress;
+  try {
+    const SurveyJobs wanted{.run = run, .progress = true, .only_own = true};
+    for (const auto& [tag, leads] :
+         machine_->survey(members.at(*lead), wanted, HostPolicy::kAskLeadTimeout).progress)
+      progress[tag].merge(leads);
+  } catch (const Error& error) {
+    spdlog::debug("can't ask the lead's node for the counts: {}", error.what());
+  }
+  return progress;
+}
+
+// The node's loop.
+
+void JobHost::on_replicas(std::vector<JobReplica> changed, bool is_whole) {
+  inbox_->run([this, changed = std::move(changed), is_whole, now = machine_->now()] {
+    const std::lock_guard lock(mutex_);
+    for (const JobReplica& replica : changed) {
+      JobReplica& kept = replicas_[{replica.sighting.run, replica.sighting.index}];
+      if (replica.sighting.round >= kept.sighting.round) kept.sighting = replica.sighting;
+      kept.used_at = replica.used_at;
+    }
+    if (is_whole || whole_at_) whole_at_ = now;
+  });
+}
+
+void JobHost::on_link(SendToGenerator send) {
+  link_.set(send ? std::make_shared<Link>(Link{std::move(send)}) : nullptr);
+  stepper_->wake();
+}
+
+void JobHost::on_mail(Blob mail) {
+  inbox_->run([this, mail = std::move(mail)] {
+    try {
+      auto message = unpack<ToHost>(mail.view());
+      std::visit([this](auto& held) { handle(held); }, message);
+    } catch (const Error& error) {
+      spdlog::warn("dropping the generator's mail: {}", error.what());
+    }
+  });
+}
+
+// The generator.
+
+void JobHost::handle(const GeneratorPulse& pulse) {
+  machine_->on_pulse();
+  lead_.set(pulse.lead);
+}
+
+void JobHost::handle(ChangeOrder& order) {
+  const std::shared_ptr<Link> link = link_.get();
+  if (!link) return;
+  const Caller caller{Caller::Role::kNode};
+  if (auto* const of_job = std::get_if<JobChange>(&order.change))
+    std::tie(of_job->caller, of_job->time_ms) = std::pair(caller, machine_->unix_ms());
+  control_.change(
+      caller, order.change,
+      [send = link->send, number = order.number](CatalogResult end, const Catalog& after) {
+        send(Blob(pack(FromHost(ChangeEnd{number, end.outcome, std::move(end.reason), after.revision}))));
+      });
+}
+
+Duration JobHost::step() {
+  const Time start = machine_->now();
+  follow_runs();
+  const std::shared_ptr<Link> link = link_.get();
+  if (!link) {
+    lead_.set(std::nullopt);
+    return HostPolicy::kIdleStep;
+  }
+  tell(*link);
+  return std::clamp<Duration>(HostPolicy::kRestsPerEffort * (machine_->now() - start), HostPolicy::kStep,
+                              10 * HostPolicy::kStep);
+}
+
+void JobHost::follow_runs() {
+  catalog_.read([&](const IndexedCatalog& catalog) {
+    if (std::exchange(followed_, catalog->revision) == catalog->revision) return;
+    std::set<RunTag> active;
+    bool has_work = catalog.counts().of_jobs() != 0;
+    for (const JobRecord& job : catalog->jobs | std::views::values) {
+      has_work |= !job.current().has_ended();
+      if (job.current().is_active()) active.insert(job.current().tag);
+    }
+    machine_->want_generator(has_work);
+    // The catalog stays locked, or the replicas of a run that is newer than `active` might come and go.
+    const std::lock_guard lock(mutex_);
+    for (auto at = replicas_.begin(); at != replicas_.end();) {
+      const auto end = replicas_.upper_bound({at->first.first, UINT32_MAX});
+      at = active.contains(at->first.first) ? end : replicas_.erase(at, end);
+    }
+  });
+}
+
+void JobHost::tell(Link& link) {
+  const auto send = [&](const FromHost& message) { link.send(Blob(pack(message))); };
+  if (!link.revision) {
+    for (const auto& [run, saved] : machine_->progress())
+      send(SavedProgress{run, ProgressNews::all_of(saved)});
+  }
+  const std::set<RunTag> hopeless = machine_->hopeless_runs();
+  HostNews news{.made_at_ns = machine_->now().time_since_epoch().count(),
+                .following = control_.follows_catalog(),
+                .hopeless = {hopeless.begin(), hopeless.end()},
+                .unread_room = std::min(cluster_.limits.node.unread_bytes, unread_share(machine_->room()))};
+  catalog_.read([&](const IndexedCatalog& catalog) {
+    news.revision = catalog->revision;
+    if (std::exchange(link.revision, news.revision) != news.revision)
+      news.catalog = job_catalog_of(catalog, cluster_, self_);
+  });
+  if (news.catalog) {
+    const Bytes before = std::exchange(link.catalog, pack(*news.catalog));
+    if (before == link.catalog) news.catalog.reset();
+  }
+  send(std::move(news));
+}
+
+JobCatalog job_catalog_of(const IndexedCatalog& catalog, const ClusterFile& cluster, NodeId self) {
+  JobCatalog part{.members = catalog->members, .share_of_streams = share_of_streams(*catalog, cluster)};
+  for (const auto& [id, job] : catalog->jobs) {
+    const JobRun& run = job.current();
+    if (run.has_ended()) continue;
+    part.jobs[id] = job;
+    if (run.is_active()) part.stream_counts[run.tag] = 0;
+    part.users[job.owner];
+    for (const auto& [user, streams] : run.streams) part.users[user];
+  }
+  for (auto& [user, share] : part.users) {
+    const UserLimits limits = catalog->limits_of(user, cluster.limits.user);
+    const auto held = static_cast<uint32_t>(catalog.counts().of_user(user));
+    share = {limits.weight,  limits.streams - std::min(limits.streams, held),
+             limits.streams, limits.bounds.unread_bytes,
+             limits.cores,   catalog->is_revoked(user)};
+  }
+  for (const auto& [id, stream] : catalog->streams) {
+    if (stream.job_run == 0) continue;
+    if (const auto active = part.stream_counts.find(stream.job_run); active != part.stream_counts.end()) {
+      ++active->second;
+      if (stream.is_on(self)) part.streams.push_back(stream);
+    } else {
+      part.orphans.push_back(id);
+    }
+  }
+  return part;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,58 @@
+#include "job/host/job_memory.h"
+
+#include <algorithm>
+
+#include "catalog/history.h"
+
+namespace seamgrid {
+
+std::vector<RunTag> JobMemory::follow(Catalog catalog) {
+  // After a restart, the node's copy may be behind.
+  const Ancestry backwards = ancestry(catalog, seen);
+  if (catalog.revision < seen.revision &&
+      (backwards == Ancestry::kDescendant || backwards == Ancestry::kRecovered))
+    return {};
+  const Ancestry forwards = ancestry(seen, catalog);
+  if (forwards == Ancestry::kForeign) *this = {};
+
+  std::vector<RunTag> deleted;
+  for (const auto& [id, job] : seen.jobs) {
+    const bool is_deleted =
+        !catalog.jobs.contains(id) &&
+        (forwards == Ancestry::kDescendant ||
+         (forwards == Ancestry::kRecovered && catalog.deleted(seen.with_origin({named_at[id]}))));
+    if (forwards != Ancestry::kDescendant || is_deleted) unlisted.push_back(job);
+    if (!is_deleted) continue;
+    std::erase_if(unlisted, [&, &id = id](const JobRecord& kept) {
+      if (kept.id != id) return false;
+      for (const JobRun& run : kept.runs) deleted.push_back(run.tag);
+      return true;
+    });
+  }
+  std::erase_if(unlisted, [&](const JobRecord& kept) {
+    const auto listed = catalog.jobs.find(kept.id);
+    return listed != catalog.jobs.end() && merged(listed->second, kept) == listed->second;
+  });
+  std::erase_if(named_at, [&](const auto& job) { return !catalog.jobs.contains(job.first); });
+  for (const auto& [id, job] : catalog.jobs) named_at.try_emplace(id, catalog.revision);
+  seen = std::move(catalog);
+  return deleted;
+}
+
+std::vector<JobRecord> JobMemory::offer(const JobRecords& jobs, const HoldsPiece& holds) const {
+  std::vector<JobRecord> offered = unlisted;
+  for (JobRecord& job : offered) {
+    for (JobRun& run : job.runs) {
+      const JobRecord* const listed = job_with_run(jobs, run.tag);
+      if (listed != nullptr && !std::ranges::all_of(run.result.pieces, std::bind_front(holds, run.tag)))
+        run = *listed->run(run.tag);
+    }
+  }
+  return offered;
+}
+
+bool JobMemory::is_unlisted(RunTag run) const {
+  return std::ranges::any_of(unlisted, [&](const JobRecord& job) { return job.run(run) != nullptr; });
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "job/job_files.h"
+
+namespace seamgrid {
+
+/// Sees to it that a node has a sound copy of every piece that a job's record names, and says what it lacks.
+/// One thread calls `step`, and any may call the others.
+class JobPieces {
+ public:
+  /// `files` and `peers` must outlive this. `down` gives the nodes that aren't worth asking.
+  JobPieces(NodeId self, const JobFiles& files, const ControlClient& peers,
+            std::function<std::set<NodeId>()> down)
+      : self_(self), files_(files), peers_(peers), down_(std::move(down)) {}
+
+  /// Fetches for a few seconds at most, and checks a few pieces. `catalog` needs only its members and jobs.
+  void step(const Catalog& catalog, bool has_changed, bool is_current);
+
+  struct Lack {
+    uint32_t awaited = 0;  ///< Pieces that it has yet to fetch, or to look for.
+    std::string problem;
+    std::set<RunTag> results;  ///< The runs whose results it doesn't hold.
+  };
+  Lack lack(const Catalog& catalog) const;
+  /// The unfinished runs that need a piece which every member has said that it lacks.
+  std::set<RunTag> hopeless_runs() const;
+
+ private:
+  using Piece = std::pair<RunTag, std::string>;
+  struct Missing {
+    Time excused_until;
+    int urgency = 0;  ///< Small files come first, and then the devices of runs that have left the queue.
+    std::set<NodeId> lacking;  ///< Those that said so when it was last asked for, and this node.
+  };
+
+  void review(const Catalog& catalog, bool is_current);
+  /// False if it got none.
+  bool fetch(const std::map<NodeId, Member>& members);
+  void scrub();
+
+  const NodeId self_;
+  const JobFiles& files_;
+  const ControlClient& peers_;
+  const std::function<std::set<NodeId>()> down_;
+
+  mutable std::mutex mutex_;  ///< Guards the five below, which only `step` changes.
+  std::set<Piece> held_;
+  std::map<Piece, Missing> missing_;
+  /// It has had all of a current catalog's pieces. So none that is new to it is one that it has lost.
+  bool was_whole_ = false;
+  std::set<RunTag> hopeless_;
+  std::string failure_;  ///< Why it couldn't save a piece.
+
+  Time next_review_;
+  std::vector<Piece> unscrubbed_;
+  Time next_scrub_;
+  Time next_pass_;
+};
+
+}  // namespace seamgrid

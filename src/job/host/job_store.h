@@ -1,0 +1,72 @@
+#pragma once
+
+#include "catalog/copy.h"
+#include "job/host/job_memory.h"
+#include "job/host/job_pieces.h"
+#include "job/progress_news.h"
+#include "runtime/threads.h"
+
+namespace seamgrid {
+
+/// What a node keeps of jobs beside their records: the files that those name, and the progress of active
+/// runs. A thread of its own fetches what is missing, and removes what has been deleted. For any
+/// threads.
+class JobStore {
+ public:
+  /// `catalog` and `peers` must outlive this. `down` gives the nodes that aren't worth asking.
+  JobStore(const ClusterFile& cluster, NodeId self, const Path& data_dir, const CatalogCopy& catalog,
+           const ControlClient& peers, Threads& threads, std::function<std::set<NodeId>()> down,
+           std::function<bool()> follows_catalog);
+
+  const JobFiles& files() const { return files_; }
+  /// Counts a piece that no record names against the caller's limit on models, and share of the disk.
+  void put(const Caller& caller, const PutJobPiece& put);
+  /// Adds what the node lacks of the jobs in the status's catalog, and what it has besides.
+  void add_to(NodeStatus& status);
+  /// See `JobPieces`.
+  std::set<RunTag> hopeless_runs() const { return pieces_.hopeless_runs(); }
+
+  /// It is on the disk a moment later.
+  void add_progress(RunTag run, const ProgressNews& news);
+  JobsProgress progress() const;
+
+ private:
+  struct Upload {
+    std::string user;
+    uint64_t bytes = 0;
+  };
+
+  Duration step();
+  /// Needs `memory_mutex_`.
+  void follow_catalog();
+  void clean(const JobMemory& memory);
+  void save_progress(const JobRecords& jobs);
+
+  const UserLimits default_limits_;
+  const JobFiles files_;
+  const CatalogCopy& catalog_;
+  const std::function<bool()> follows_catalog_;
+  JobPieces pieces_;
+
+  std::mutex memory_mutex_;  ///< Guards the four below.
+  JobMemory memory_;
+  uint64_t revision_ = 0;
+  bool has_news_ = true;  ///< For the thread.
+  std::vector<RunTag> deleted_;
+
+  mutable std::mutex mutex_;  ///< Guards the three below.
+  std::map<RunTag, Upload> uploads_;
+  JobsProgress progress_;
+  std::set<RunTag> unsaved_;
+
+  // The thread's.
+  JobMemory known_;  ///< `memory_`, as of its jobs' last change.
+  bool is_memory_saved_ = true;
+  /// How long the node has followed etcd. Only that shows that no record is going to name a folder.
+  Duration followed_for_{};
+  std::map<RunTag, Duration> unnamed_since_;  ///< By that clock.
+  Time next_cleaning_;
+  const std::unique_ptr<Repeater> loop_;
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "control/control_machine.h"
+
+namespace seamgrid {
+
+/// A `JobHost` on the real machine: files in `data_dir`/jobs, and a generator's process for so many cores.
+std::unique_ptr<JobService> make_local_job_host(const ClusterFile& cluster, NodeId self, const Path& data_dir,
+                                                uint32_t cores, const ControlBackend& control);
+
+}  // namespace seamgrid

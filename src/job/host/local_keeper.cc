@@ -1,0 +1,88 @@
+#include "job/host/local_keeper.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "base/pack.h"
+#include "base/process.h"
+#include "job/host/policy.h"
+
+namespace seamgrid {
+
+GeneratorKeeper::GeneratorKeeper(Threads& threads, Path directory, std::function<GeneratorSetup()> setup)
+    : directory_(std::move(directory)),
+      setup_(std::move(setup)),
+      no_lead_until_(Clock::now() + HostPolicy::kNoLeadAfterStart),
+      thread_(threads.repeat([this] { return step(); })) {}
+
+GeneratorKeeper::~GeneratorKeeper() {
+  thread_.reset();
+  stop();
+}
+
+void GeneratorKeeper::want(bool is_wanted) {
+  if (is_wanted_.exchange(is_wanted) != is_wanted) thread_->wake();
+}
+
+std::string GeneratorKeeper::problem() const {
+  const std::lock_guard lock(mutex_);
+  return failed_starts_ >= HostPolicy::kFailedStartsToTell ? last_failure_ : "";
+}
+
+void GeneratorKeeper::note_failure(std::string failure) {
+  const std::lock_guard lock(mutex_);
+  ++failed_starts_;
+  last_failure_ = std::move(failure);
+}
+
+Duration GeneratorKeeper::step() try {
+  const bool is_wanted = is_wanted_;
+  const Time now = Clock::now();
+  const auto ended = generator_ != 0 ? reap_child(generator_, WNOHANG) : std::nullopt;
+  if (ended) generator_ = 0;
+  if (!is_wanted || (generator_ != 0 && now > next_start_ + HostPolicy::kRunsWellAfter)) {
+    const std::lock_guard lock(mutex_);
+    failed_starts_ = 0;
+  }
+  if (ended) {
+    spdlog::warn("the generator has ended with status {}; its log is in {}", ended->status,
+                 directory_.string());
+    const bool ends_again = now < std::exchange(ends_again_until_, now + HostPolicy::kEndsAgainWithin);
+    rest_ = ends_again ? HostPolicy::kRestAfterEnding.after(rest_) : Duration();
+    next_start_ = std::max(next_start_, now + rest_);
+    note_failure("keeps ending; see jobs/generator.log in its directory");
+  }
+  const bool is_hung = generator_ != 0 && ++silent_steps_ > HostPolicy::kHungAfterSteps;
+  if (is_hung) spdlog::warn("the generator is silent, and will be started again");
+  if (ended || is_hung) no_lead_until_ = now + HostPolicy::kNoLeadAfterEnd;
+  if (!is_wanted || is_hung) stop();
+  if (is_wanted && generator_ == 0 && now >= next_start_) start();
+  return HostPolicy::kKeeperStep;
+} catch (const std::exception& error) {
+  spdlog::warn("can't start the generator: {}", error.what());
+  note_failure(fmt::format("can't start: {}", error.what()));
+  return HostPolicy::kRestartEvery;
+}
+
+void GeneratorKeeper::start() {
+  const Time now = Clock::now();
+  next_start_ = now + HostPolicy::kRestartEvery;
+  GeneratorSetup setup = setup_();
+  setup.lead_after_ms = static_cast<uint32_t>((std::max(no_lead_until_, now) - now) / HostPolicy::Ms(1));
+  make_directories(directory_);
+  replace_file(directory_ / "generator.setup", pack(setup));
+  silent_steps_ = 0;
+  generator_ = spawn({.program = "/proc/self/exe",
+                      .arguments = {"generator", directory_ / "generator.setup"},
+                      .log = directory_ / "generator.log"});
+}
+
+void GeneratorKeeper::stop() {
+  if (generator_ == 0) return;
+  kill(generator_, SIGKILL);  // It holds nothing worth saving.
+  reap_child(std::exchange(generator_, 0), 0);
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,183 @@
+#include "job/job_files.h"
+
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+#include <ranges>
+
+#include "base/hash.h"
+#include "base/random.h"
+#include "control/disk_room.h"
+
+namespace seamgrid {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+/// For each of connecting, writing and reading. Saving a piece takes a sync.
+constexpr Duration kFetchTimeout = 2s;
+constexpr Duration kSaveTimeout = 10s;
+constexpr Duration kUploadRetriesFor = 30s;
+
+constexpr const char* kAside = ".damaged";
+
+std::optional<Blob> read_piece(const Path& path, const std::string& id) try {
+  Blob piece(read_file(path));
+  return content_id(piece.view()) == id ? std::optional(piece) : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+/// All of them, from the `first`-th on.
+std::vector<Member> in_turn(const std::map<NodeId, Member>& nodes, uint64_t first) {
+  const auto all = nodes | std::views::values;
+  std::vector<Member> turn(all.begin(), all.end());
+  if (!turn.empty()) std::ranges::rotate(turn, turn.begin() + first % turn.size());
+  return turn;
+}
+
+}  // namespace
+
+Path JobFiles::folder_of(RunTag run) const { return directory_ / fmt::format("{:016x}", run); }
+
+void JobFiles::save(RunTag run, ByteView piece) const {
+  make_directories(folder_of(run));
+  replace_file(folder_of(run) / content_id(piece), piece);
+}
+
+bool JobFiles::has(RunTag run, const std::string& id) const {
+  std::error_code unreadable;
+  return fs::exists(folder_of(run) / id, unreadable);
+}
+
+std::optional<Blob> JobFiles::load(RunTag run, const std::string& id) const {
+  if (id.empty() || id.find_first_not_of("0123456789abcdef") != std::string::npos || !has(run, id))
+    return std::nullopt;
+  const Path path = folder_of(run) / id;
+  if (std::optional<Blob> piece = read_piece(path, id)) return piece;
+  spdlog::warn("{} is damaged or can't be read, and will be fetched again", path.string());
+  std::error_code gone;
+  fs::rename(path, folder_of(run) / (id + kAside), gone);  // The error may pass, and it may be the last copy.
+  return std::nullopt;
+}
+
+bool JobFiles::take_back(RunTag run, const std::string& id) const {
+  const std::optional<Blob> piece = read_piece(folder_of(run) / (id + kAside), id);
+  if (piece) save(run, piece->view());
+  return piece.has_value();
+}
+
+Blob JobFiles::load(RunTag run, const JobFile& file) const {
+  return join_pieces(file, [&](const std::string& id) {
+    const std::optional<Blob> piece = load(run, id);
+    if (!piece) throw Unavailable("this node lacks a piece of the job's files");
+    return *piece;
+  });
+}
+
+std::vector<RunTag> JobFiles::runs() const {
+  std::vector<RunTag> tags;
+  std::error_code absent;
+  for (const auto& entry : fs::directory_iterator(directory_, absent)) {
+    const std::string name = entry.path().filename();
+    RunTag tag = 0;
+    std::from_chars(name.data(), name.data() + name.size(), tag, 16);
+    if (entry.path() == folder_of(tag)) tags.push_back(tag);
+  }
+  return tags;
+}
+
+void JobFiles::tidy(const JobRun& run) const {
+  std::set<Path> kept;
+  for (const JobFile* file : run.files()) {
+    for (const std::string& id : file->pieces) {
+      kept.insert(id);
+      if (!has(run.tag, id)) kept.insert(id + kAside);
+    }
+  }
+  std::error_code left_for_later;
+  for (const Path& path : std::vector<Path>(fs::directory_iterator(folder_of(run.tag), left_for_later), {})) {
+    if (!kept.contains(path.filename())) fs::remove(path, left_for_later);
+  }
+}
+
+uint64_t JobFiles::room() const {
+  std::error_code unknown;
+  const fs::space_info space = fs::space(directory_.parent_path(), unknown);
+  return unknown ? 0 : beyond_reserve(space.available);
+}
+
+Blob join_pieces(const JobFile& file, const std::function<Blob(const std::string& id)>& piece) {
+  Bytes whole;
+  for (const std::string& id : file.pieces) {
+    const Blob part = piece(id);
+    whole.insert(whole.end(), part.view().begin(), part.view().end());
+  }
+  return Blob(std::move(whole));
+}
+
+Blob fetch_job_piece(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
+                     const std::string& id, std::set<NodeId>* lacking) {
+  std::string failure;
+  for (const Member& node : in_turn(nodes, random_id() / 2)) {
+    try {
+      auto piece = client.ask<Blob>(node, JobRequest(GetJobPiece{run, id}), kFetchTimeout);
+      if (content_id(piece.view()) == id) return piece;
+    } catch (const Error& error) {
+      failure = error.what();
+      if (lacking != nullptr && failure.ends_with(kLacksPiece)) lacking->insert(node.id);
+    }
+  }
+  throw Unavailable("no node that answers has the job's files: {}", failure);
+}
+
+void JobFileUpload::append(ByteView bytes) {
+  while (!bytes.empty()) {
+    const ByteView part = bytes.first(std::min(bytes.size(), JobFile::kPieceBytes - piece_.size()));
+    piece_.insert(piece_.end(), part.begin(), part.end());
+    bytes = bytes.subspan(part.size());
+    if (piece_.size() == JobFile::kPieceBytes) send_piece();
+  }
+}
+
+JobFile JobFileUpload::finish() {
+  if (!piece_.empty()) send_piece();
+  return std::exchange(file_, {});
+}
+
+void JobFileUpload::send_piece() {
+  const Blob piece(std::exchange(piece_, {}));
+  size_t wanted = majority_of(nodes_.size());
+  size_t spare = nodes_.size() - wanted;
+  std::string refusal;
+  // Each piece goes to other nodes, so that all of them can help to spread the file.
+  std::vector<Member> untried = in_turn(nodes_, run_ / 2 + wanted * file_.pieces.size());
+  for (const Time deadline = Clock::now() + kUploadRetriesFor; wanted != 0;) {
+    std::ranges::stable_partition(untried, [&](const Member& node) { return !failed_.contains(node.id); });
+    std::map<NodeId, Member> chosen;
+    for (const Member& node : untried | std::views::take(wanted)) chosen[node.id] = node;
+    untried.erase(untried.begin(), untried.begin() + wanted);
+    for (const auto& [id, answer] :
+         client_.ask_all<bool>(chosen, JobRequest(PutJobPiece{run_, piece}), kSaveTimeout)) {
+      if (answer.refused) {
+        if (spare-- == 0) throw Error("{}", answer.failure);
+        failed_.insert(id);
+        refusal = answer.failure;
+        continue;
+      }
+      if (answer.reply) {
+        --wanted;
+        continue;
+      }
+      if (Clock::now() > deadline)
+        throw Unavailable("can't save the job's files: {}", refusal.empty() ? answer.failure : refusal);
+      if (!failed_.insert(id).second) std::this_thread::sleep_for(100ms);
+      untried.push_back(chosen.at(id));
+    }
+  }
+  file_.bytes += piece.size();
+  file_.pieces.push_back(content_id(piece.view()));
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,90 @@
+#include "job/lead/briefing.h"
+
+#include "job/lead/policy.h"
+
+namespace seamgrid {
+namespace {
+
+/// A point's keepers are spread evenly over the members, and so over their racks.
+bool keeps(const Briefing::Seat& seat, uint32_t point) {
+  const size_t place = (seat.place + point) % seat.members;
+  return place * LeadPolicy::kKeepers % seat.members < LeadPolicy::kKeepers;
+}
+
+}  // namespace
+
+void Briefing::Run::untell() {
+  counting = 0;
+  for (auto& [point, told] : points) told = 0;
+}
+
+void Briefing::choose_points(const LedRun& led, const Seat& seat, Run& run) {
+  if (std::exchange(run.seat, seat) == seat) return;
+  run.counting = 0;
+  for (uint32_t point = 0; point < led.planned()->points.size(); ++point) {
+    if (seat.gets_all || (led.unlogged().contains(point) && keeps(seat, point)))
+      run.points.try_emplace(point);
+  }
+}
+
+ProgressNews Briefing::tell(const LedRun& led, Run& run, size_t& bytes) {
+  const JobProgress& progress = led.counts().progress;
+  ProgressNews news = ProgressNews::of(progress);
+  // Those that it was told longest ago come first, in case they can't all go before the next count.
+  std::vector<std::pair<uint64_t, uint32_t>> changed;
+  for (const auto& [point, told] : run.points) {
+    SG_CHECK(told <= led.countings());
+    if (told < led.changed_at(point)) changed.emplace_back(told, point);
+  }
+  std::ranges::sort(changed);
+  for (const auto& [told, point] : changed) {
+    if (bytes == 0) return news;
+    bytes -= std::min(bytes, news.add(progress, point));
+    run.points.at(point) = led.countings();
+  }
+  run.counting = led.countings();
+  return news;
+}
+
+void Briefing::write(const LedRuns& runs, const Seat& seat, Visit& visit) {
+  visit.follower = follower_;
+  std::vector<std::pair<uint64_t, RunTag>> behind;
+  for (const auto& [tag, led] : runs) {
+    Run& run = runs_[tag];
+    choose_points(led, seat, run);
+    visit.runs[tag].heard = run.heard;
+    if (run.is_known && run.counting < led.countings())
+      behind.emplace_back(led.countings() - run.counting, tag);
+  }
+  std::ranges::sort(behind, std::greater());
+  size_t bytes = LeadPolicy::kMostMailBytes;
+  for (const auto& [countings, tag] : behind) {
+    if (bytes != 0) visit.runs.at(tag).progress = tell(runs.at(tag), runs_.at(tag), bytes);
+  }
+  SG_CHECK(runs_.size() == runs.size());
+  has_more_ = bytes == 0;
+}
+
+void Briefing::on_reply(const LedRuns& runs, const VisitReply& reply) {
+  if (std::exchange(follower_, reply.follower) != reply.follower) on_lost();
+  for (auto& [tag, run] : runs_) {
+    const auto answered = reply.runs.find(tag);
+    if (answered == reply.runs.end()) {
+      run = {};
+      continue;
+    }
+    run.is_known = true;
+    run.heard = answered->second.until;
+    const std::vector<PlannedRun::StreamPlace>& places = runs.at(tag).planned()->places;
+    for (const StreamSighting& stream : answered->second.streams) {
+      if (stream.index < places.size() && run.points.try_emplace(places[stream.index].point).second)
+        run.counting = 0;
+    }
+  }
+}
+
+void Briefing::on_lost() {
+  for (auto& [tag, run] : runs_) run.untell();
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "job/lead/run_steps.h"
+
+namespace seamgrid {
+
+/// What a generator knows at one moment.
+struct GeneratorState {
+  std::shared_ptr<const JobCatalog> catalog;
+  uint64_t revision = 0;
+  std::map<RunTag, std::shared_ptr<const PlannedRun>> runs;  ///< The active ones whose plans it has read.
+  std::map<RunTag, Time> starts;                             ///< Of the running ones' clocks, once it knows.
+};
+
+/// What one generator does for all jobs: it visits every generator, deals ranges of unlogged shots, sums the
+/// counts, and has `RunSteps` change the catalog. It never sees a round, and streams run and move without it.
+/// Use it on the lead's loop.
+///
+/// It holds nothing that the nodes don't, and each of its changes to the catalog can be made twice. So two
+/// leads at once only waste work. One that can't act, for want of a majority or of some run's plan or because
+/// its changes keep failing, no longer *holds* the generators: it turns no other lead away.
+class Lead {
+ public:
+  struct Outbox {
+    std::function<void(NodeId, const ToFollower&)> to_follower;
+    std::function<void(const ChangeOrder&)> to_host;
+  };
+
+  /// `machine` and `pool` must outlive this.
+  Lead(NodeId self, LeadMachine& machine, ThreadPool& pool, Outbox outbox);
+
+  /// Call it every 50 ms or so, and before any other.
+  void step(const GeneratorState& state);
+  /// Throws `Error` if it makes no sense.
+  void on_reply(NodeId from, VisitReply reply);
+  void on_change_end(const ChangeEnd& end) { errands_.on_end(end); }
+  /// The link to that generator has come up, or mail to it has been lost.
+  void on_link(NodeId node, bool is_up);
+
+  bool holds() const { return holds_; }
+  bool keeps_failing() const { return errands_.keep_failing(); }
+
+ private:
+  struct Contact {
+    Briefing briefing;
+    Time visited_at = Time::min();
+    uint64_t awaited = 0;  ///< The number of the visit that is under way, or 0.
+  };
+
+  void follow(const GeneratorState& state, Time now);
+  void visit_if_due(NodeId node, Duration every);
+  void visit(NodeId node);
+  std::vector<RangeLease> deal(NodeId node);
+
+  const NodeId self_;
+  Loop& loop_;
+  const Outbox outbox_;
+  const uint64_t instance_ = loop_.random();  ///< See `Visit::lead`.
+  std::shared_ptr<const JobCatalog> catalog_;
+  Roster roster_;
+  RangeDealer dealer_;
+  LedRuns runs_;                        ///< Invariant: each is active in `catalog_`.
+  std::map<NodeId, Contact> contacts_;  ///< Invariant: the members of `catalog_`.
+  uint64_t visits_ = 0;
+  Errands errands_;
+  RunSteps steps_;
+  bool holds_ = true;
+  Time able_at_ = loop_.now();  ///< When it last could act, or began.
+  Time counted_at_ = loop_.now();
+};
+
+}  // namespace seamgrid

@@ -1,0 +1,110 @@
+#include "job/lead/led_run.h"
+
+#include <cmath>
+
+#include "job/lead/policy.h"
+
+namespace seamgrid {
+namespace {
+
+double seconds_left(const PlannedRun& run, const PlannedRun::Point& point, const Tally& tally,
+                    double elapsed) {
+  static const ShotSource kNoShots{.key = NoiseKey("")};
+  PrefixCount count(kNoShots, point.stop_rules, point.earlier, 0);
+  count.add_counted(tally);
+  if (count.is_done()) return 0;
+  const double by_rules =
+      tally.shots == 0 ? INFINITY : count.shots_left() / static_cast<double>(tally.shots) * elapsed;
+  const double by_clock =
+      std::min(run.plan.seconds.value_or(INFINITY), point.stop_s.value_or(INFINITY)) - elapsed;
+  return std::max(0.0, std::min(by_rules, by_clock));
+}
+
+}  // namespace
+
+LedRun::LedRun(std::shared_ptr<const PlannedRun> planned, RangeDealer& dealer)
+    : planned_(std::move(planned)), dealer_(dealer), told_(planned_->points.size()) {
+  counts_.progress.points.resize(planned_->points.size());
+  counts_.progress.led_seconds = 0;
+  dealer.add_run(planned_->tag, planned_->points);
+  unlogged_ = dealer.points_of(planned_->tag);
+}
+
+void LedRun::note_time(Duration since_start, bool can_deal) {
+  const double seconds = seconds_.emplace(std::max(0.0, to_seconds(since_start)));
+  const auto before = std::exchange(noted_seconds_, can_deal ? seconds_ : std::nullopt);
+  if (can_deal && before) {
+    const double gained = std::min(seconds - *before, to_seconds(JobPolicy::kLongestCharge));
+    const double led = std::max(led_seconds() + gained, std::exchange(older_led_seconds_, 0));
+    counts_.progress.led_seconds = std::max(led_seconds(), std::min(led, seconds));
+  }
+  if (!is_out_of_time() || std::exchange(is_closed_, true)) return;
+  for (const auto& [index, point] : unlogged_) point->close();
+}
+
+bool LedRun::is_out_of_time(Duration by) const {
+  return planned_->plan.seconds && led_seconds() >= *planned_->plan.seconds + to_seconds(by);
+}
+
+void LedRun::on_changes(const VisitReply::Run& changes) {
+  for (const StreamSighting& stream : changes.streams) counts_.add(stream);
+  const ProgressNews& saved = changes.progress;
+  if (saved.point_count > told_.size()) throw Error("its progress has more points than the plan");
+  PointProgress total;
+  for (const uint32_t index : saved.apply_to(counts_.progress)) {
+    const PointProgress& point = saved.points.at(index);
+    total = {total.shots + point.shots, 0, std::max(total.seconds_left, point.seconds_left)};
+    if (unlogged_.contains(index) && point.unlogged.size() != 0)
+      unlogged_.at(index)->adopt(unpack<RangeCount>(point.unlogged.view()));
+  }
+  if (saved.times.led_seconds || total.shots == 0) return;
+  const std::optional<double>& seconds = planned_->plan.seconds;
+  older_led_seconds_ = std::max(older_led_seconds_, seconds ? *seconds - total.seconds_left : INFINITY);
+}
+
+void LedRun::add_cpu_seconds(double of_servers, double of_generators) {
+  if (seconds_.value_or(0) == 0) return;
+  counts_.progress.server_cpu_seconds += of_servers;
+  counts_.progress.generator_cpu_seconds += of_generators;
+}
+
+void LedRun::count() {
+  ++countings_;
+  std::vector<PointProgress>& points = counts_.progress.points;
+  SG_CHECK(points.size() == told_.size());
+  const std::vector<Tally> logged = counts_.logged_tallies(*planned_);
+  for (uint32_t i = 0; i < points.size(); ++i) {
+    const PlannedRun::Point& point = planned_->points[i];
+    if (point.shots) {
+      const RangeCount count = unlogged_.at(i)->count();
+      points[i] = {count.tally.shots, count.tally.errors,
+                   seconds_left(*planned_, point, count.tally, led_seconds()), Blob(pack(count))};
+    } else {
+      points[i] = {logged[i].shots,
+                   logged[i].errors,
+                   seconds_left(*planned_, point, logged[i], seconds_.value_or(0)),
+                   {},
+                   Blob(pack(logged[i]))};
+    }
+    note_change(i);
+  }
+}
+
+void LedRun::note_change(uint32_t index) {
+  const PointProgress& point = counts_.progress.points[index];
+  Told& told = told_[index];
+  const auto [least, most] = std::minmax(told.seconds_left, point.seconds_left);
+  if (told.counting == 0 || told.shots != point.shots || told.unlogged != point.unlogged ||
+      least < (1 - LeadPolicy::kChangeOfTimeLeft) * most)
+    told = {countings_, point.shots, point.seconds_left, point.unlogged};
+}
+
+bool LedRun::has_finished() const {
+  const auto is_over = [&](const auto& point) {
+    return point.second->is_done() || (is_out_of_time() && !point.second->awaits_leases());
+  };
+  return (is_out_of_time(LeadPolicy::kWaitForLastLeases) || std::ranges::all_of(unlogged_, is_over)) &&
+         counts_.all_streams_done(*planned_);
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,107 @@
+#include "job/lead/roster.h"
+
+#include <cmath>
+#include <ranges>
+
+#include "job/lead/policy.h"
+
+namespace seamgrid {
+
+void Roster::follow(std::shared_ptr<const JobCatalog> catalog, Time now) {
+  catalog_ = std::move(catalog);
+  std::erase_if(present_, [&](const auto& node) {
+    return !catalog_->members.contains(node.first) || now >= node.second.accepted_at + LeadPolicy::kTimeout;
+  });
+}
+
+Roster::CpuGain Roster::on_report(NodeId node, GeneratorReport report, bool accepted, Time now) {
+  SG_CHECK(catalog_->members.contains(node));
+  const CpuGain total{report.load.cpu_seconds, report.cpu_seconds};
+  const CpuGain before = std::exchange(cpu_seconds_.try_emplace(node, total).first->second, total);
+  if (accepted) present_[node].accepted_at = now;
+  if (present_.contains(node)) present_.at(node).report = std::move(report);
+  // A count starts again when its process does.
+  return {std::max(0.0, total.server - before.server), std::max(0.0, total.generator - before.generator)};
+}
+
+const GeneratorReport* Roster::report_of(NodeId node) const {
+  return present_.contains(node) ? &present_.at(node).report : nullptr;
+}
+
+const RunReport* Roster::find(NodeId node, RunTag run) const {
+  const GeneratorReport* const report = report_of(node);
+  return report != nullptr && report->runs.contains(run) ? &report->runs.at(run) : nullptr;
+}
+
+std::vector<const RunReport*> Roster::ready_for(RunTag run) const {
+  std::vector<const RunReport*> ready;
+  for (const NodeId node : present_ | std::views::keys) {
+    if (const RunReport* const report = find(node, run); report != nullptr && report->is_ready)
+      ready.push_back(report);
+  }
+  return ready;
+}
+
+double Roster::cores() const {
+  double cores = 0;
+  for (const auto& [id, node] : present_) cores += node.report.load.cores;
+  return cores;
+}
+
+uint64_t Roster::unread_room() const {
+  std::vector<uint64_t> rooms;
+  rooms.reserve(present_.size());
+  for (const auto& [id, node] : present_) rooms.push_back(node.report.unread_room);
+  std::ranges::sort(rooms);
+  return rooms.at(rooms.size() / 2);
+}
+
+HeldBytes Roster::held_outside_jobs(std::optional<RunTag> run) const {
+  std::map<std::string, std::vector<uint64_t>> on_nodes;
+  size_t nodes = 0;
+  for (const auto& [id, node] : present_) {
+    if (run && (find(id, *run) == nullptr || !find(id, *run)->is_ready)) continue;
+    ++nodes;
+    for (const auto& [user, load] : node.report.load.users) on_nodes[user].push_back(load.unread_bytes);
+  }
+  const size_t holders = std::ranges::count(catalog_->members | std::views::values, false, &Member::draining);
+  const size_t replicas = std::llround(catalog_->share_of_streams * static_cast<double>(holders));
+  const size_t majority = std::min<size_t>(majority_of(replicas), nodes);
+  HeldBytes held;
+  for (auto& [user, bytes] : on_nodes) {
+    std::ranges::sort(bytes, std::greater());
+    if (bytes.size() >= majority) held[user] = bytes[majority - 1];
+  }
+  return held;
+}
+
+std::optional<std::string> Roster::failure_of_majority(RunTag run) const {
+  size_t failed = 0;
+  for (const NodeId node : present_ | std::views::keys) {
+    const RunReport* const report = find(node, run);
+    if (report != nullptr && !report->failure.empty() && is_majority(++failed)) return report->failure;
+  }
+  return std::nullopt;
+}
+
+std::map<uint32_t, std::string> Roster::hopeless_streams(RunTag run) const {
+  std::map<uint32_t, std::string> hopeless;
+  for (const RunReport* report : ready_for(run)) {
+    for (const auto& [index, failure] : report->stream_failures) {
+      size_t here = 0;
+      size_t failing = 0;
+      for (const NodeId replica : failure.replicas) {
+        const RunReport* const other = find(replica, run);
+        here += present_.contains(replica) ? 1 : 0;
+        failing +=
+            other != nullptr && (!other->failure.empty() || other->stream_failures.contains(index)) ? 1 : 0;
+      }
+      if (failing == here &&
+          failing >= majority_of(std::max<size_t>(failure.replicas.size(), kLeastReplicas)))
+        hopeless[index] = failure.reason;
+    }
+  }
+  return hopeless;
+}
+
+}  // namespace seamgrid

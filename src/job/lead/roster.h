@@ -1,0 +1,57 @@
+#pragma once
+
+#include "control/etcd/report.h"
+#include "job/lead/messages.h"
+#include "job/lead/queue.h"
+
+namespace seamgrid {
+
+/// What the generators have told a lead of themselves and their nodes. One is *present* from when it takes
+/// the lead for its own, until it is lost or has been silent for long. All figures are of those.
+class Roster {
+ public:
+  struct CpuGain {
+    double server = 0;
+    double generator = 0;
+  };
+
+  /// Call it at each step.
+  void follow(std::shared_ptr<const JobCatalog> catalog, Time now);
+  /// Returns the CPU seconds since that generator's last report.
+  CpuGain on_report(NodeId node, GeneratorReport report, bool accepted, Time now);
+  void on_lost(NodeId node) { present_.erase(node); }
+
+  size_t size() const { return present_.size(); }
+  bool is_majority(size_t nodes) const { return nodes >= majority_of(catalog_->members.size()); }
+  /// Null unless it is present.
+  const GeneratorReport* report_of(NodeId node) const;
+  /// Of those that have loaded the run.
+  std::vector<const RunReport*> ready_for(RunTag run) const;
+
+  double cores() const;
+  /// The median. Only if any is present.
+  uint64_t unread_room() const;
+  /// On as many nodes as make a majority of a stream's replicas, so that one that is behind holds up no run.
+  /// If there are fewer, on all. With a run, only those that have loaded it count: they are sure to know the
+  /// streams that were opened just before it.
+  HeldBytes held_outside_jobs(std::optional<RunTag> run = std::nullopt) const;
+
+  /// One machine's trouble, such as too little memory, fails no job.
+  std::optional<std::string> failure_of_majority(RunTag run) const;
+  /// Nor does it fail a stream, while the generator of another of its replicas might do better. By index.
+  std::map<uint32_t, std::string> hopeless_streams(RunTag run) const;
+
+ private:
+  struct Present {
+    Time accepted_at;
+    GeneratorReport report;
+  };
+
+  const RunReport* find(NodeId node, RunTag run) const;
+
+  std::shared_ptr<const JobCatalog> catalog_;
+  std::map<NodeId, Present> present_;  ///< Invariant: all are members.
+  std::map<NodeId, CpuGain> cpu_seconds_;
+};
+
+}  // namespace seamgrid

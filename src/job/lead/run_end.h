@@ -1,0 +1,13 @@
+#pragma once
+
+#include "catalog/changes.h"
+#include "job/lead/lead_machine.h"
+
+namespace seamgrid {
+
+/// Gathers a run's last cursors, saves its result, and returns `end` with that. A run that has wrong counts
+/// ends as failed. It blocks, and throws `Unavailable` if some of the counts must be waited for.
+AdvanceRun save_result(LeadMachine& machine, const std::map<NodeId, Member>& nodes, const PlannedRun& run,
+                       RunCounts counts, AdvanceRun end);
+
+}  // namespace seamgrid

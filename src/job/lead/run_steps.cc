@@ -1,0 +1,169 @@
+#include "job/lead/run_steps.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+#include "job/lead/policy.h"
+#include "job/lead/run_end.h"
+
+namespace seamgrid {
+namespace {
+
+using Kind = Errands::Subject::Kind;
+
+AdvanceRun failed(RunTag run, std::string failure) {
+  return {.run = run, .to = RunState::kFailed, .failure = std::move(failure)};
+}
+
+}  // namespace
+
+void RunSteps::step(const JobCatalog& catalog, Time now) {
+  SG_CHECK(roster_.is_majority(roster_.size()));
+  std::erase_if(watches_, [&](const auto& watch) { return !catalog.is_active(watch.first); });
+  // In turn, so that runs that can't end hold up no other.
+  std::multimap<Time, const JobRecord*> idle;
+  for (const auto& [id, job] : catalog.jobs) {
+    const RunTag tag = job.current().tag;
+    if (catalog.is_active(tag) && !errands_.is_under_way({.run = tag}))
+      idle.emplace(watches_[tag].busy_at, &job);
+  }
+  for (const auto& [busy_at, job] : idle) {
+    if (errands_.runs_under_way() >= LeadPolicy::kRunsAtOnce) break;
+    advance(*job, catalog, now);
+    if (const RunTag tag = job->current().tag; errands_.is_under_way({.run = tag}))
+      watches_.at(tag).busy_at = now;
+  }
+  if (!errands_.is_under_way({Kind::kRevoked})) cancel_for_revoked_users(catalog);
+  if (!errands_.is_under_way({Kind::kQueue})) start_next(catalog);
+  if (!errands_.is_under_way({Kind::kOrphans})) delete_orphans(catalog);
+}
+
+void RunSteps::on_ended(const LedRun& run) {
+  for (const auto& [index, stream] : run.counts().streams) rounds_[stream.id] = stream.round;
+}
+
+void RunSteps::change(const std::string& job, const AdvanceRun& step) {
+  errands_.start({.run = step.run}, {JobChange{job, step}});
+}
+
+void RunSteps::advance(const JobRecord& job, const JobCatalog& catalog, Time now) {
+  const JobRun& record = job.current();
+  if (const auto failure = roster_.failure_of_majority(record.tag))
+    return finish(job, failed(record.tag, *failure), catalog);
+  if (record.cancelling) return finish(job, {record.tag, RunState::kCancelled}, catalog);
+  if (!runs_.contains(record.tag)) return;
+  const LedRun& run = runs_.at(record.tag);
+  if (record.state == RunState::kOpening) return open(job, *run.planned(), catalog, now);
+  if (const std::optional<AdvanceRun> end = end_of(record, run, catalog)) finish(job, *end, catalog);
+}
+
+void RunSteps::open(const JobRecord& job, const PlannedRun& planned, const JobCatalog& catalog, Time now) {
+  const JobRun& record = job.current();
+  const size_t created = catalog.stream_counts.at(record.tag);
+  if (created >= planned.streams.size()) return start_when_open(planned, now);
+  if (created == 0) {
+    // Only the figures that the queue goes by send it back there, where it holds no cores.
+    if (has_lost_its_streams(catalog, record) ||
+        has_lost_its_room(catalog, record, roster_.held_outside_jobs()))
+      return change(job.id, {record.tag, RunState::kQueued});
+    if (has_lost_its_room(catalog, record, roster_.held_outside_jobs(record.tag))) return;
+  }
+  for (const RunReport* report : roster_.ready_for(record.tag)) {
+    if (report->needs) return create_streams(planned, *report->needs);
+  }
+}
+
+void RunSteps::create_streams(const PlannedRun& planned, const RunNeeds& needs) {
+  std::deque<CatalogChange> changes;
+  for (uint32_t first = 0; first < planned.streams.size(); first += LeadPolicy::kStreamsPerChange) {
+    CreateRunStreams creation{.run = planned.tag, .room = needs.room};
+    const size_t end = std::min<size_t>(first + LeadPolicy::kStreamsPerChange, planned.streams.size());
+    for (uint32_t i = first; i < end; ++i) {
+      StreamRecord& wanted = creation.streams.emplace_back(planned.wanted_stream(i));
+      if (const uint32_t device = planned.places.at(i).device; device < needs.sizes.size())
+        std::tie(wanted.reserved_bytes, wanted.model_bytes) = needs.sizes[device].fields();
+    }
+    changes.emplace_back(JobChange{planned.job_id, std::move(creation)});
+  }
+  errands_.start({.run = planned.tag}, std::move(changes),
+                 [id = planned.job_id, tag = planned.tag](const std::string& reason) {
+                   return JobChange{id, failed(tag, reason)};
+                 });
+}
+
+void RunSteps::start_when_open(const PlannedRun& planned, Time now) {
+  const std::vector<const RunReport*> ready = roster_.ready_for(planned.tag);
+  size_t open = 0;
+  for (const RunReport* report : ready) open += report->open_streams;
+  const bool are_all_open = !ready.empty() && open >= planned.streams.size();
+  if (!are_all_open && !roster_.is_majority(ready.size())) return;
+  Watch& watch = watches_.at(planned.tag);
+  if (!watch.opened_at || open > watch.most_open)
+    std::tie(watch.opened_at, watch.most_open) = std::pair(now, open);
+  if ((!are_all_open || ready.size() < roster_.size()) &&
+      now < *watch.opened_at + LeadPolicy::kWaitForStandbys)
+    return;
+  change(planned.job_id,
+         {planned.tag, RunState::kRunning, machine_.unix_ms() + JobPolicy::kHeadStart / JobPolicy::Ms(1)});
+}
+
+std::optional<AdvanceRun> RunSteps::end_of(const JobRun& record, const LedRun& run,
+                                           const JobCatalog& catalog) const {
+  if (catalog.stream_counts.at(record.tag) < record.stream_count())
+    return failed(record.tag, "some of its streams were deleted");
+  for (const auto& [index, reason] : roster_.hopeless_streams(record.tag)) {
+    const auto stream = run.counts().streams.find(index);
+    if (stream == run.counts().streams.end() || stream->second.cursor.done) continue;
+    return failed(record.tag, fmt::format("no generator can run {}: {}",
+                                          run.planned()->streams.at(index).name.name, reason));
+  }
+  return run.has_finished() ? std::optional(AdvanceRun{record.tag, RunState::kDone}) : std::nullopt;
+}
+
+void RunSteps::finish(const JobRecord& job, AdvanceRun end, const JobCatalog& catalog) {
+  const auto led = runs_.find(end.run);
+  // It has counted nothing, or nothing that can be told without its plan.
+  if (job.current().state == RunState::kOpening || (led == runs_.end() && end.failure == kFilesAreLost))
+    return change(job.id, end);
+  if (led == runs_.end() || !led->second.seconds()) return;
+  LedRun& run = led->second;
+  end.ran_ms = std::llround(1e3 * *run.seconds());
+  run.count();
+  errands_.start_after({.run = end.run}, [&machine = machine_, nodes = catalog.members,
+                                          planned = run.planned(), counts = run.counts(), end] {
+    JobChange change{planned->job_id, save_result(machine, nodes, *planned, counts, end)};
+    spdlog::info("run {} of job {} has ended", planned->number, planned->job_id);
+    return change;
+  });
+}
+
+void RunSteps::cancel_for_revoked_users(const JobCatalog& catalog) {
+  std::deque<CatalogChange> changes;
+  for (const auto& [id, job] : catalog.jobs) {
+    const auto goes_on = [](const JobRun& run) { return !run.has_ended() && !run.cancelling; };
+    if (catalog.users.at(job.owner).revoked && std::ranges::any_of(job.runs, goes_on))
+      changes.emplace_back(JobChange{id, CancelJob{static_cast<uint32_t>(job.runs.size())}});
+  }
+  if (!changes.empty()) errands_.start({Kind::kRevoked}, std::move(changes));
+}
+
+void RunSteps::start_next(const JobCatalog& catalog) {
+  const auto is_queued = [](const auto& job) { return job.second.current().state == RunState::kQueued; };
+  if (std::ranges::none_of(catalog.jobs, is_queued)) return;
+  if (const JobRecord* const job =
+          next_to_start(catalog, roster_.cores(), roster_.unread_room(), roster_.held_outside_jobs()))
+    errands_.start({Kind::kQueue}, {JobChange{job->id, AdvanceRun{job->current().tag, RunState::kOpening}}});
+}
+
+void RunSteps::delete_orphans(const JobCatalog& catalog) {
+  if (catalog.orphans.empty()) return rounds_.clear();
+  DeleteStreams deletion;
+  for (const StreamId id :
+       std::span(catalog.orphans)
+           .first(std::min<size_t>(catalog.orphans.size(), LeadPolicy::kStreamsPerChange)))
+    deletion.acknowledged[id] = rounds_[id];
+  errands_.start({Kind::kOrphans}, {deletion});
+}
+
+}  // namespace seamgrid

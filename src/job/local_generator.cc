@@ -1,0 +1,121 @@
+#include "job/local_generator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "control/credentials.h"
+#include "job/generator.h"
+#include "job/lead/policy.h"
+#include "job/range_workers.h"
+#include "job/run_share.h"
+#include "system/asio_loop.h"
+#include "system/directory.h"
+#include "system/os_threads.h"
+
+namespace seamgrid {
+namespace {
+
+/// It is never destroyed, since its process ends only by being killed.
+class LocalGeneratorMachine final : public GeneratorMachine {
+ public:
+  explicit LocalGeneratorMachine(const GeneratorSetup& setup)
+      : cluster_{.name = setup.cluster,
+                 .nodes = setup.nodes,
+                 .replicas = setup.replicas,
+                 .credentials = setup.credentials},
+        self_(setup.self),
+        data_dir_(setup.data_dir),
+        client_(cluster_, {.loops = std::clamp<size_t>(setup.cores / 8, 1, 8),
+                           .saves_when_dropped = false,
+                           .as_node = self_}),
+        ranges_(setup.cores) {}
+
+  [[noreturn]] void run() {
+    std::thread([this] { lead_loop_.run(); }).detach();
+    loop_.run();
+    std::abort();  // Nothing stops it.
+  }
+
+  Loop& loop() override { return loop_; }
+  Loop& lead_loop() override { return lead_loop_; }
+  Threads& threads() override { return threads_; }
+  Network& network() override { return network_; }
+  int64_t unix_ms() const override { return unix_milliseconds(); }
+  double cpu_seconds() const override {
+    return cpu_seconds_of(CLOCK_PROCESS_CPUTIME_ID) - ranges_.cpu_seconds();
+  }
+
+  std::vector<RangeResult> take_results() override { return ranges_.take_results(); }
+  void keep_ranges_of(const std::map<RunTag, uint32_t>& runs) override { ranges_.keep_only(runs); }
+
+  Blob read(RunTag run, const JobFile& file) override { return files_.load(run, file); }
+  std::shared_ptr<LoadedDevices> load(std::shared_ptr<const PlannedRun> planned, const JobRun& run) override {
+    auto devices = std::make_shared<const RunDevices>(planned->plan, run, files_);
+    return make_dropped_aside<Devices>(*this, std::move(planned), std::move(devices));
+  }
+  std::unique_ptr<Files> open_models() override { return std::make_unique<Directory>(data_dir_ / "models"); }
+
+  std::set<NodeId> gather(RunCounts& counts, const std::map<NodeId, Member>& nodes, RunTag run) override {
+    return counts.gather(control_, nodes, run, StreamSighting::Detail::kAll);
+  }
+  Catalog read_catalog() override {
+    return control_.ask<Catalog>(cluster_.node(self_), CatalogChange(NoChange{}), LeadPolicy::kChangeTimeout);
+  }
+  JobFile save_result(const std::map<NodeId, Member>& nodes, RunTag run, ByteView result) override {
+    JobFileUpload upload(control_, nodes, run);
+    upload.append(result);
+    return upload.finish();
+  }
+
+ private:
+  class Devices final : public LoadedDevices {
+   public:
+    Devices(LocalGeneratorMachine& machine, std::shared_ptr<const PlannedRun> planned,
+            std::shared_ptr<const RunDevices> devices)
+        : machine_(machine), planned_(std::move(planned)), devices_(std::move(devices)) {}
+
+    const Model& model(uint32_t device) const override { return (*devices_)[device]->model; }
+    std::shared_ptr<Share> make_share() override {
+      return machine_.make_dropped_aside<RunShare>(planned_, devices_, machine_.client_,
+                                                   machine_.shared_threads_);
+    }
+    void count(const RangeLease& lease) override { machine_.ranges_.add({lease, planned_, devices_}); }
+
+   private:
+    LocalGeneratorMachine& machine_;
+    const std::shared_ptr<const PlannedRun> planned_;
+    const std::shared_ptr<const RunDevices> devices_;
+  };
+
+  /// A share's tasks may take a while to stop, and devices to be freed.
+  template <class T, class... Args>
+  std::shared_ptr<T> make_dropped_aside(Args&&... args) {
+    return {new T(std::forward<Args>(args)...),
+            [this](T* ended) { endings_->run([ended] { delete ended; }); }};
+  }
+
+  const ClusterFile cluster_;
+  const NodeId self_;
+  const Path data_dir_;
+  const JobFiles files_{data_dir_};
+  const ControlClient control_{cluster_, node_identity(cluster_, self_)};
+  Client client_;
+  SharedThreads shared_threads_;
+  RangeWorkers ranges_;
+  OsThreads threads_;
+  const std::unique_ptr<ThreadPool> endings_ = threads_.make_pool(2);
+  AsioLoop loop_;
+  AsioLoop lead_loop_;
+  TcpNetwork network_{loop_.io(), node_tls(cluster_, self_)};
+};
+
+}  // namespace
+
+void run_generator(const Path& setup_file) {
+  const auto setup = unpack<GeneratorSetup>(read_file(setup_file));
+  LocalGeneratorMachine machine(setup);
+  const JobGenerator generator(setup, machine);
+  spdlog::info("the generator starts");
+  machine.run();
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,189 @@
+#include <gmock/gmock.h>
+
+#include "base/setting.testing.h"
+#include "job/lead/policy.h"
+#include "sim/job_machine.testing.h"
+
+namespace seamgrid::simulator {
+namespace {
+
+constexpr StopRules kNeverMet{.max_shots = uint64_t{1} << 50};
+
+/// `Job` itself compares each result with an undisturbed run's.
+struct Led {
+  Led(const ClusterOptions& options, const JobOptions& wanted)
+      : cluster(setting("SEAMGRID_FIRST_SEED", 0), traced(options)), job(cluster, wanted) {
+    cluster.found();
+  }
+
+  static ClusterOptions traced(ClusterOptions options) {
+    options.tracing = setting("SEAMGRID_TRACE", 0) != 0;
+    return options;
+  }
+  /// Returns how long it took.
+  Duration await(Duration limit, std::string_view what, const std::function<bool()>& done) {
+    const Time start = cluster.world.now();
+    cluster.await(limit, what, done);
+    return cluster.world.now() - start;
+  }
+  void start() {
+    job.submit();
+    await(60s, "the start", [&] { return job.record().state == RunState::kRunning; });
+  }
+  RunState finish(Duration limit = 30s) {
+    await(limit, "the job's end", [&] { return job.is_over(); });
+    return job.record().state;
+  }
+  /// As `job wait` and the status page get it, or with `only_own` as the node has it.
+  JobProgress progress_on(NodeId node, bool only_own = false) {
+    const SurveyJobs wanted{.run = job.planned().tag, .progress = true, .only_own = only_own};
+    return unpack<JobSurvey>(job.seat(node)->host().answer({Caller::Role::kNode}, wanted))
+        .progress[wanted.run];
+  }
+  Duration await_more_shots(NodeId node) {
+    return await(30s, "more shots", [&, before = progress_on(node, true).total().shots] {
+      return progress_on(node, true).total().shots > before;
+    });
+  }
+
+  Cluster cluster;
+  Job job;
+};
+
+TEST(SimulatedLead, ThatLacksAMajorityStopsNoJob) {
+  Led led({.nodes = 5}, {.streams = 1});
+  led.job.closed_ports = {{0, 2}, {0, 3}, {1, 3}};
+  led.cluster.server(4).kill();
+  led.job.submit();
+  EXPECT_EQ(led.finish(90s), RunState::kDone);
+}
+
+TEST(SimulatedLead, ThatLacksThePlanStopsNoJob) {
+  Led led({}, {});
+  led.job.lacks_plan = {0};
+  led.job.submit();
+  EXPECT_EQ(led.finish(90s), RunState::kDone);
+}
+
+TEST(SimulatedLead, ThatKeepsDyingStopsNoJob) {
+  Led led({}, {});
+  led.job.submit();
+  for (int turn = 0; turn < 200 && !led.job.is_over(); turn++) {
+    led.cluster.world.run_for(400ms);
+    led.job.crash_generator(0);
+  }
+  EXPECT_EQ(led.finish(0s), RunState::kDone);
+}
+
+TEST(SimulatedLead, StartsAndEndsStreamsOfAGeneratorThatItCannotReach) {
+  Led led({}, {});
+  led.job.closed_ports = {{0, 2}, {1, 2}, {2, 0}};
+  led.job.submit();
+  EXPECT_EQ(led.finish(90s), RunState::kDone);
+}
+
+TEST(SimulatedLead, FailsARunOnlyIfAMajorityCannotLoadIt) {
+  for (const auto& [nodes, state] :
+       {std::pair{std::set<NodeId>{0}, RunState::kDone}, {std::set<NodeId>{0, 2}, RunState::kFailed}}) {
+    Led led({}, {});
+    led.job.fails_to_load = nodes;
+    led.job.may_fail = true;
+    led.job.submit();
+    EXPECT_EQ(led.finish(90s), state);
+    EXPECT_EQ(led.job.record().failure, state == RunState::kFailed ? "out of memory" : "");
+  }
+}
+
+TEST(SimulatedLead, ThatCannotGatherAStreamsCountsGivesWay) {
+  Led led({.nodes = 5, .replicas = 3}, {.streams = 10, .clocked_shots = 1'000'000, .unlogged = kNeverMet});
+  led.start();
+  led.cluster.world.run_for(5s);
+  const uint64_t before = led.progress_on(0).points.at(0).shots;
+  std::set<NodeId> far;
+  for (const auto& [id, stream] : led.cluster.status().catalog.streams) {
+    std::set<NodeId> others(stream.replicas.begin(), stream.replicas.end());
+    std::erase_if(others, [](NodeId node) { return node < 2; });
+    if (others.size() >= 2) far = {*others.begin(), *others.rbegin()};
+  }
+  ASSERT_EQ(far.size(), 2U);
+  // The links that are open stay so, and only new requests fail.
+  for (const NodeId node : far) led.job.closed_ports.insert({{0, node}, {1, node}});
+  led.job.cancel();
+  led.cluster.world.run_for(LeadPolicy::kGiveWayAfter);
+  EXPECT_EQ(led.job.record().state, RunState::kRunning);
+  EXPECT_EQ(led.finish(60s), RunState::kCancelled);
+  EXPECT_GE(led.job.result().at(0).shots, before);
+  EXPECT_GT(before, 0U);
+}
+
+TEST(SimulatedLead, IsFollowedAtOnceWhenItEndsAndAfterItsTimeoutWhenItFallsSilent) {
+  Led led({.nodes = 7}, {.streams = 1, .clocked_shots = 1, .unlogged = kNeverMet});
+  led.start();
+  led.cluster.world.run_for(5s);
+  const auto expect_counts_within = [&](const char* fault, Duration limit) {
+    led.cluster.world.run_for(100ms);
+    const Duration gap = 100ms + led.await_more_shots(6);
+    fmt::print("{}: new counts after {} ms\n", fault, gap / 1ms);
+    EXPECT_LT(gap, limit) << fault;
+    led.cluster.world.run_for(10s);
+  };
+  // The new lead's first count is a second after its start.
+  led.cluster.server(0).kill();
+  expect_counts_within("a kill", LeadPolicy::kTimeout);
+  led.job.crash_generator(1);
+  expect_counts_within("a generator's end", LeadPolicy::kTimeout);
+  led.job.seat(2)->generator()->pause();
+  expect_counts_within("a pause", 2 * LeadPolicy::kTimeout);
+}
+
+TEST(SimulatedLead, ChargesATimedRunNothingForAnOutage) {
+  const auto shots = [](bool has_outage) {
+    Led led({}, {.streams = 1, .clocked_shots = 1, .unlogged = kNeverMet, .seconds = 10});
+    led.start();
+    led.cluster.world.run_for(5s);
+    if (has_outage) {
+      for (const NodeId node : led.cluster.nodes()) led.cluster.server(node).lose_power();
+      led.cluster.world.run_for(60s);
+      for (const NodeId node : led.cluster.nodes()) led.cluster.server(node).start();
+    }
+    EXPECT_EQ(led.finish(60s), RunState::kDone);
+    return static_cast<double>(led.job.result().at(1).shots);
+  };
+  EXPECT_NEAR(shots(true) / shots(false), 1, 0.2);
+}
+
+TEST(SimulatedLead, TellsANodeOnlyItsOwnPointsThatHaveChangedAndAnyNodeGivesUsersAll) {
+  constexpr uint32_t kNodes = 20;
+  constexpr uint32_t kPoints = 60;  // Of each kind.
+  Led led({.nodes = kNodes, .replicas = 3}, {.streams = 1,
+                                             .clocked_shots = 1'000'000,
+                                             .unlogged = {.max_shots = 10},
+                                             .stream = {.batch_rounds = 20, .batch_period = 500ms},
+                                             .clocked_points = kPoints,
+                                             .unlogged_points = kPoints});
+  led.start();
+  led.cluster.world.run_for(8s);
+  led.job.points_told.clear();
+  led.cluster.world.run_for(5s);
+  std::map<NodeId, uint64_t> replicas;
+  for (const auto& [id, stream] : led.cluster.status().catalog.streams) {
+    for (const NodeId node : stream.replicas) replicas[node]++;
+  }
+  std::vector<size_t> keepers(2 * kPoints);
+  for (NodeId node = 1; node < kNodes; node++) {
+    // The unlogged points are done, so only the clocked ones are told, once a second.
+    EXPECT_LE(led.job.points_told[node], 5 * replicas[node]) << "node " << node;
+    EXPECT_GE(led.job.points_told[node], replicas[node]) << "node " << node;
+    const JobProgress own = led.progress_on(node, true);
+    for (size_t point = 0; point < own.points.size(); point++) keepers[point] += own.points[point].is_told();
+  }
+  for (size_t point = kPoints; point < keepers.size(); point++)
+    EXPECT_THAT(keepers[point], testing::AnyOf(LeadPolicy::kKeepers - 1, LeadPolicy::kKeepers));
+  const JobProgress all = led.progress_on(kNodes - 1);
+  EXPECT_EQ(std::ranges::count_if(all.points, [](const auto& point) { return point.shots != 0; }),
+            2 * kPoints);
+  EXPECT_EQ(all.total().shots, led.progress_on(0).total().shots);
+}
+
+}  // namespace
+}  // namespace seamgrid::simulator
