@@ -291,7 +291,13 @@ def etcd_that(tmp_path: Path, script: str) -> dict[str, str]:
 def test_an_older_etcd_restarts_and_names_the_cause_if_it_must_join(
     cluster: Cluster, open_path: Path
 ) -> None:
-    older = etcd_that(open_path, '[ "$1" = --version ] && exec echo etcd Version: 3.1.0')
+    def calling_itself(version: str) -> dict[str, str]:
+        (open_path / version).mkdir()
+        return etcd_that(open_path / version, f'[ "$1" = --version ] && exec echo etcd Version: {version}')
+
+    older, newer = calling_itself("3.4.0"), calling_itself("3.5.0")
+    cluster.down()
+    seamgrid("up", "--dir", cluster.directory, env=newer)
     cluster.kill(2)
     seamgrid("up", "--dir", cluster.directory, env=older)
     assert cluster.node(2)["etcd_voter"]
@@ -300,7 +306,7 @@ def test_an_older_etcd_restarts_and_names_the_cause_if_it_must_join(
     put_back(cluster, 2, None)
     with subprocess.Popen([PROGRAM, "up", "--dir", cluster.directory], env=older) as up:
         wait_until(
-            lambda: re.search("its etcd 3.1 can't join the others' etcd 3", cluster.node(2)["problem"])
+            lambda: re.search("its etcd 3.4 can't join the others' etcd 3.5", cluster.node(2)["problem"])
         )
         up.kill()
     assert cluster.node(2)["state"] == "failing"

@@ -9,7 +9,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <ranges>
-#include <sstream>
+#include <regex>
 
 #include "base/error.h"
 #include "base/process.h"
@@ -20,24 +20,21 @@ namespace seamgrid {
 namespace {
 
 constexpr const char* kMark = "seamgrid-revision";
+constexpr EtcdVersion kOldestEtcd = 304;  // The first that has learners.
 
 std::string url(const std::string& host, uint16_t port, const TlsIdentity& tls) {
   return tls.scheme() + to_string(Address{host, port});
 }
 
-EtcdVersion version_of(const Path& program, const Path& log) {
-  try {
-    std::filesystem::remove(log);
-    reap_child(spawn({.program = program, .arguments = {"--version"}, .log = log}), 0);
-    std::istringstream text{std::string(text_of(read_file(log)))};  // "etcd Version: 3.5.21"
-    std::string word;
-    EtcdVersion major = 0;
-    EtcdVersion minor = 0;
-    char dot = 0;
-    return text >> word >> word >> major >> dot >> minor ? 100 * major + minor : 0;
-  } catch (const Error&) {
-    return 0;  // As on a full disk, which the node must outlive.
-  }
+EtcdVersion version_of(const Path& program) {
+  const MemoryFile output("etcd's version", {});  // A node must start on a full disk too.
+  const int file = output.descriptor();
+  reap_child(spawn({.program = program, .arguments = {"--version"}, .descriptors = {file, file, file}}), 0);
+  const Bytes printed = read_file(fmt::format("/proc/self/fd/{}", file));
+  const std::string text(text_of(printed));
+  std::smatch found;
+  if (!std::regex_search(text, found, std::regex(R"(etcd Version: (\d{1,3})\.(\d{1,2}))"))) return 0;
+  return 100 * std::stoul(found[1]) + std::stoul(found[2]);
 }
 
 /// etcd's log is JSON, but Go's runtime writes plain text: the cause, and then many lines of stack.
@@ -61,25 +58,32 @@ std::string cause_in(const Path& log) {
 
 }  // namespace
 
-Path find_etcd() {
+EtcdProgram find_etcd() {
   const char* const search_path = std::getenv("PATH");
   const std::string_view directories = search_path != nullptr ? search_path : "/usr/bin";
+  std::string too_old;
   for (const auto directory : std::views::split(directories, ':')) {
-    Path candidate = Path(directory.begin(), directory.end()) / "etcd";
-    if (candidate.is_absolute() && access(candidate.c_str(), X_OK) == 0) return candidate;
+    const Path candidate = Path(directory.begin(), directory.end()) / "etcd";
+    std::error_code unreadable;
+    if (!candidate.is_absolute() || !std::filesystem::is_regular_file(candidate, unreadable) ||
+        access(candidate.c_str(), X_OK) != 0) {
+      continue;
+    }
+    const EtcdVersion version = version_of(candidate);
+    // One that can't even say its version is started, so that its own complaint reaches the operator.
+    if (version == 0 || version >= kOldestEtcd) return {candidate, version};
+    if (too_old.empty())
+      too_old = fmt::format(" ({} is {}.{})", candidate.string(), version / 100, version % 100);
   }
   throw Error(
-      "nodes need etcd 3.4 or later, which isn't on the PATH; on Debian or Ubuntu, install it with "
-      "`sudo apt-get install etcd-server`");
+      "nodes need etcd 3.4 or later, which isn't on the PATH{}; on Debian or Ubuntu, install it with "
+      "`sudo apt-get install etcd-server`",
+      too_old);
 }
 
 EtcdProcess::EtcdProcess(Member self, TlsIdentity tls, const Path& directory,
                          const EtcdPortGuard::Admits& admits)
-    : self_(std::move(self)),
-      tls_(std::move(tls)),
-      data_(directory / "etcd"),
-      log_(directory / "etcd.log"),
-      version_(version_of(program_, log_)) {
+    : self_(std::move(self)), tls_(std::move(tls)), data_(directory / "etcd"), log_(directory / "etcd.log") {
   if (!tls_.enabled())
     guard_.emplace(
         self_, admits ? admits : [](const std::string&) { return true; });
@@ -145,7 +149,7 @@ void EtcdProcess::start(const std::string& initial_cluster, const std::string& c
       "--log-outputs=stderr",
       "--log-level=error",
   };
-  if (version_ < 308) arguments.emplace_back("--max-snapshots=2");
+  if (version() < 308) arguments.emplace_back("--max-snapshots=2");
   if (tls_.enabled()) {
     for (const std::string side : {"--", "--peer-"}) {
       arguments.push_back(side + "client-cert-auth=true");
@@ -157,12 +161,12 @@ void EtcdProcess::start(const std::string& initial_cluster, const std::string& c
       arguments.push_back(side + "crl-file=/proc/self/fd/3");
     // A machine may connect from another of its addresses than the one in its certificate.
     arguments.push_back(
-        fmt::format("--{}peer-skip-client-san-verification=true", version_ < 306 ? "experimental-" : ""));
+        fmt::format("--{}peer-skip-client-san-verification=true", version() < 306 ? "experimental-" : ""));
   }
   std::filesystem::remove(log_);
   // etcd would also obey ETCD_* and proxy variables. By default Go lets the heap double between collections.
   const std::vector<std::string> environment = {"GOMAXPROCS=1", "GOGC=25"};
-  pid_ = spawn({.program = program_,
+  pid_ = spawn({.program = program_.path,
                 .arguments = arguments,
                 .environment = environment,
                 .log = log_,

@@ -12,8 +12,13 @@
 
 namespace seamgrid {
 
-/// Looks on the PATH. Throws `Error`, saying how to get etcd, if it isn't there.
-Path find_etcd();
+struct EtcdProgram {
+  Path path;
+  EtcdVersion version = 0;
+};
+
+/// The first on the PATH that isn't too old. Throws `Error`, saying how to get one, if there is none.
+EtcdProgram find_etcd();
 
 /// A node's etcd as a child process, which dies with the thread that started it.
 class EtcdProcess final : public EtcdServer {
@@ -30,7 +35,7 @@ class EtcdProcess final : public EtcdServer {
   void set_aside() override;
   bool running() override;
   std::string failure() const override { return failure_; }
-  EtcdVersion version() const override { return version_; }
+  EtcdVersion version() const override { return program_.version; }
 
   // Any thread may call these.
   bool has_data() const override;
@@ -46,12 +51,11 @@ class EtcdProcess final : public EtcdServer {
   bool reap(int wait_options);
   void rename_data(const Path& to);
 
-  const Path program_ = find_etcd();
+  const EtcdProgram program_ = find_etcd();
   const Member self_;
   const TlsIdentity tls_;
   const Path data_;
   const Path log_;
-  const EtcdVersion version_;
   std::optional<EtcdPortGuard> guard_;
   MemoryFile revoked_{"revoked", {}};  ///< etcd reads it at each new connection.
   std::string failure_;
