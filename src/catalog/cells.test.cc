@@ -23,7 +23,7 @@ TEST(Cells, TheLastTakesThoseLeftOverAndADrainingNodeIsInNone) {
   EXPECT_THAT(cells[1], ElementsAre(4, 5, 6, 7, 8));
   EXPECT_EQ(cells.index_of(1), 0);
   EXPECT_EQ(cells.index_of(99), 1);
-  EXPECT_EQ(Cells({}, 3).index_of(1), 0);
+  EXPECT_EQ(Cells(members_up_to(0), 3).index_of(1), 0);
 }
 
 TEST(Cells, NeighboursAreMutualFewAndIncludeTheCell) {
@@ -41,6 +41,25 @@ TEST(Cells, NeighboursAreMutualFewAndIncludeTheCell) {
     }
   }
   EXPECT_THAT(neighbours_of(3, members_up_to(30), 0), SizeIs(30));
+}
+
+TEST(Cells, TakeOneMachineOfEachRackOnceEveryNodeKnowsRacks) {
+  Catalog catalog{.members = members_up_to(18), .version = ClusterVersion::k2};
+  for (auto& [id, member] : catalog.members)
+    std::tie(member.host, member.rack) = std::pair(std::to_string(id), std::to_string(id / 3));
+  EXPECT_THAT(Cells(catalog, 5)[1], ElementsAre(5, 6, 7, 8, 9));
+  catalog.version = ClusterVersion::k3;
+  const Cells cells(catalog, 5);
+  ASSERT_EQ(cells.count(), 3);
+  EXPECT_THAT(cells[1], ElementsAre(1, 4, 7, 10, 13, 16));
+}
+
+TEST(Cells, TakeOneNodeOfEachMachine) {
+  std::map<NodeId, Member> members = members_up_to(12);
+  for (auto& [id, member] : members) member.host = std::to_string(id / 4);
+  const Cells cells(members, 3);
+  ASSERT_EQ(cells.count(), 4);
+  EXPECT_THAT(cells[1], ElementsAre(1, 5, 9));
 }
 
 }  // namespace

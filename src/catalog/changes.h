@@ -122,16 +122,25 @@ struct NoChange {
   SG_FIELDS()
 };
 
+/// Needs cluster version 3. Nodes then move the streams and voters that share a rack.
+struct SetRacks {
+  std::map<NodeId, std::string> racks;
+  uint64_t as_of = kAnyRevision;
+  SG_FIELDS(racks, as_of)
+};
+
 /// A node's own request, never an operator's: it starts to move a stream, if its placement is still this one.
 struct ReplaceReplica {
   StreamId stream = 0;
   uint64_t placement = 0;
-  NodeId dead = 0;
+  NodeId leaving = 0;
   NodeId spare = 0;
+  /// Otherwise the move must make the stream less crowded, so no such move is ever undone by another.
+  bool is_dead = true;
 };
 
 /// Each can be repeated without harm. It is answered with the catalog that results.
 using CatalogChange = std::variant<NoChange, AddUser, LimitUser, RevokeUser, DeleteStreams, RegisterNode,
-                                   AdmitNode, DrainNode, RemoveNode, JobChange>;
+                                   AdmitNode, DrainNode, RemoveNode, JobChange, SetRacks>;
 
 }  // namespace seamgrid

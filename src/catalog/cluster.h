@@ -29,7 +29,10 @@ struct Member {
   bool draining = false;
   /// It has never served, so its empty disk has lost nothing. Only the catalog sets this, too.
   bool is_new = false;
-  SG_FIELDS(id, host, port, control_port, etcd_port, etcd_peer_port, page_port, draining, is_new)
+  /// Machines that may fail together. Empty for a machine that fails by itself. Earlier programs would drop
+  /// it, so the catalog has none before cluster version 3.
+  std::string rack;
+  SG_FIELDS(id, host, port, control_port, etcd_port, etcd_peer_port, page_port, draining, is_new, rack)
   bool operator==(const Member&) const = default;
 
   Address address() const { return {host, port}; }

@@ -56,7 +56,8 @@ void ClusterMetadata::put_in(Catalog& catalog) const {
 void StreamCounts::change(const StreamRecord& stream, int by) {
   count(of_user_, stream.user, by);
   if (stream.job_run != 0) of_jobs_ += by;
-  for (const NodeId node : stream.replicas) count(held_, node, by);
+  for (const NodeId node : stream.moving_to.empty() ? stream.replicas : stream.moving_to)
+    count(held_, node, by);
   if (stream.replicas.empty()) return;
   count(decoded_, stream.replicas.front(), by);
   count(decoded_of_model_, {stream.replicas.front(), stream.model_id}, by);

@@ -56,7 +56,7 @@ struct CatalogUpdate {
   std::vector<CatalogWrite> writes;
 };
 
-/// How many streams each user has, and each node holds and decodes.
+/// How many streams each user has, and each node decodes, and holds once the moves under way have ended.
 class StreamCounts {
  public:
   void add(const StreamRecord& stream) { change(stream, 1); }

@@ -4,19 +4,14 @@
 #include <cmath>
 #include <functional>
 
+#include "base/error.h"
 #include "base/hash.h"
+#include "catalog/placement_policy.h"
 
 namespace seamgrid {
 namespace {
 
-/// A stream that has just opened shows in no reported load, so each counts as this much of a cell.
-constexpr double kLoadOfStream = 1.0 / 2000;
-/// A client gets a further cell once its own hold this many times the streams of that one, and this many
-/// more,
-constexpr double kToleratedRatio = 1.1;
-constexpr double kToleratedStreams = 100;
-/// or have this load and more streams.
-constexpr double kHighLoad = 0.8;
+using Policy = PlacementPolicy;
 
 class Placer {
  public:
@@ -25,7 +20,7 @@ class Placer {
         context_(context),
         existing_(edit.catalog().counts()),
         created_(edit.created()),
-        cells_(edit.catalog()->members, context.cluster.replicas),
+        cells_(*edit.catalog(), context.cluster.replicas),
         silent_(context.silent) {
     for (const NearNode& node : context.near) {
       if (node.down) silent_.insert(node.id);
@@ -33,6 +28,7 @@ class Placer {
   }
 
   const Cells& cells() const { return cells_; }
+  bool is_silent(NodeId id) const { return silent_.contains(id); }
 
   /// Nothing if no member takes streams.
   std::optional<NodeId> decoder() const {
@@ -51,15 +47,14 @@ class Placer {
     return nodes.empty() ? std::nullopt : std::optional(nodes.front());
   }
 
-  /// All that take streams. Only the next cell stands in for one, so that few further links are needed.
+  /// All that take streams. Only the next cells stand in for one, so that few further links are needed.
   std::vector<NodeId> holders_around(size_t home) const {
     std::vector<NodeId> nodes;
     for (size_t cell = 0; cell < cells_.count(); cell++)
       nodes.insert(nodes.end(), cells_[cell].begin(), cells_[cell].end());
     sort_by(nodes, [&](NodeId id) {
-      const size_t distance = (cells_.index_of(id) + cells_.count() - home) % cells_.count();
-      return std::tuple(silent_.contains(id), distance, context_.cluster.replicas == 0 ? 0 : held(id),
-                        lot(id));
+      return std::tuple(silent_.contains(id), cells_.distance(home, id),
+                        context_.cluster.replicas == 0 ? 0 : held(id), lot(id));
     });
     return nodes;
   }
@@ -110,8 +105,8 @@ class Placer {
     std::optional<Choice> other;
     for (size_t cell = 0; cell < cells_.count(); cell++) {
       const std::optional<double> load = reported_load(cell);
-      const Choice choice(load.value_or(0) + kLoadOfStream * streams_in(cell), lot(cells_[cell].front()),
-                          cell);
+      const Choice choice(load.value_or(0) + Policy::kLoadOfStream * streams_in(cell),
+                          lot(cells_[cell].front()), cell);
       std::optional<Choice>& best = load ? own : other;
       best = std::min(best.value_or(choice), choice);
     }
@@ -119,8 +114,9 @@ class Placer {
     const size_t cell = std::get<2>(*own);
     if (!other) return cell;
     const double fewest = streams_in(std::get<2>(*other));
-    const double tolerated =
-        *reported_load(cell) >= kHighLoad ? fewest : kToleratedRatio * fewest + kToleratedStreams;
+    const double tolerated = *reported_load(cell) >= Policy::kHighLoad
+                                 ? fewest
+                                 : Policy::kToleratedRatio * fewest + Policy::kToleratedStreams;
     return streams_in(cell) > tolerated ? std::get<2>(*other) : cell;
   }
 
@@ -156,18 +152,37 @@ std::vector<NodeId> choose_replicas(const StreamRecord& stream, const PlanContex
   const auto first = std::ranges::find(replicas, *decoder);
   std::rotate(replicas.begin(), first, first + 1);
   if (const size_t copies = context.cluster.replicas; copies != 0 && replicas.size() > copies) {
+    // A copy that shares a rack is better than one that is down. It moves once it can.
+    const Topology& topology = placer.cells().topology();
+    const size_t fit = std::ranges::count_if(replicas, [&](NodeId id) { return !placer.is_silent(id); });
+    topology.spread(std::span(replicas).first(fit), copies, /*kept=*/1);
+    topology.spread(replicas, copies, /*kept=*/std::max<size_t>(fit, 1));
+    const bool all_are_fit = fit == replicas.size();
     replicas.resize(copies);
+    SG_CHECK(!all_are_fit || topology.of(replicas) == placer.cells().least_crowding());
     require_news(replicas, context);
   }
   return replicas;
 }
 
-std::vector<NodeId> rank_spares(const StreamRecord& stream, const PlanContext& context,
+std::vector<NodeId> best_spares(const StreamRecord& stream, NodeId leaving, const PlanContext& context,
                                 const CatalogEdit& edit) {
   const Placer placer(stream, context, edit);
-  std::vector<NodeId> spares =
-      placer.holders_around(placer.cells().index_of(std::ranges::min(stream.replicas)));
+  const Cells& cells = placer.cells();
+  const NodeId central = std::ranges::max(stream.replicas, {}, [&](NodeId node) {
+    return std::ranges::count(stream.replicas, cells.index_of(node),
+                              [&](NodeId id) { return cells.index_of(id); });
+  });
+  std::vector<NodeId> spares = placer.holders_around(cells.index_of(central));
   std::erase_if(spares, [&](NodeId node) { return stream.is_on(node); });
+  if (spares.empty()) return spares;
+  std::vector<NodeId> staying = stream.replicas;
+  std::erase(staying, leaving);
+  const auto drawback = [&](NodeId node) {
+    return std::pair(placer.is_silent(node), cells.topology().added_by(node, staying));
+  };
+  const auto least = drawback(std::ranges::min(spares, {}, drawback));
+  std::erase_if(spares, [&](NodeId node) { return drawback(node) != least; });
   return spares;
 }
 

@@ -28,8 +28,9 @@ void require_news(const std::vector<NodeId>& chosen, const PlanContext& context)
 /// The replicas of a new stream, its preferred decoder first. It may throw `NoNews`.
 std::vector<NodeId> choose_replicas(const StreamRecord& stream, const PlanContext& context,
                                     const CatalogEdit& edit);
-/// The members that take streams and lack this one, best first: those of its cell, and then of the next.
-std::vector<NodeId> rank_spares(const StreamRecord& stream, const PlanContext& context,
+/// The members that could take the place of `leaving`, as fit and as little crowded as any is. Those of the
+/// stream's cell come first, and then those that stand in.
+std::vector<NodeId> best_spares(const StreamRecord& stream, NodeId leaving, const PlanContext& context,
                                 const CatalogEdit& edit);
 
 }  // namespace seamgrid

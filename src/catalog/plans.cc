@@ -13,7 +13,8 @@ namespace {
 /// These are judged by all the members, and no plan sees the writes of the others in its edit.
 template <class Change>
 constexpr bool kIsOfMachines = std::is_same_v<Change, RegisterNode> || std::is_same_v<Change, AdmitNode> ||
-                               std::is_same_v<Change, DrainNode> || std::is_same_v<Change, RemoveNode>;
+                               std::is_same_v<Change, DrainNode> || std::is_same_v<Change, RemoveNode> ||
+                               std::is_same_v<Change, SetRacks>;
 
 std::array<uint16_t, 5> ports_of(const Member& member) {
   return {member.port, member.control_port, member.etcd_port, member.etcd_peer_port, member.page_port};
@@ -70,6 +71,8 @@ struct ChangePlanner {
   void operator()(const NoChange&) const {}
   void operator()(const JobChange& change) const { plan_job_change(change, context, edit); }
 
+  void operator()(const SetRacks& change) const { plan_racks(change.racks, edit); }
+
   void operator()(const AddUser& change) const {
     User added = user(change.name);
     if (added.key_id == change.key_id && change.replaces) return;
@@ -118,6 +121,7 @@ struct ChangePlanner {
   }
 
   void operator()(const RegisterNode& change) const {
+    if (!change.member.rack.empty()) check_rack(change.member.rack, catalog);
     for (const auto& [id, other] : catalog.members) {
       const bool same_id = id == change.member.id;
       const bool same_address = other.address() == change.member.address();
@@ -151,11 +155,14 @@ struct ChangePlanner {
     admitted.is_new = false;  // It has caught up, and a node of release 0.2.0 doesn't drop the mark itself.
     edit.put(admitted);
     if (leaving) edit.put(*leaving);
+    const Topology topology(catalog.members);
     for (const auto& [id, stream] : catalog.streams) {
       if (stream.is_on(change.id)) continue;
       std::vector<NodeId> replicas = stream.replicas;
       if (change.replaces && stream.is_on(*change.replaces)) {
         std::ranges::replace(replicas, *change.replaces, change.id);
+        // The drain that follows finds such a stream a better place.
+        if (context.cluster.replicas != 0 && topology.of(replicas) > topology.of(stream.replicas)) continue;
       } else if (context.cluster.replicas == 0) {
         replicas.push_back(change.id);
       }
@@ -168,19 +175,15 @@ struct ChangePlanner {
     edit.put(drained(change.id));
     for (const auto& [id, stream] : catalog.streams) {
       if (!stream.is_on(change.id) || edit.full()) continue;
-      std::vector<NodeId> spares = rank_spares(stream, context, edit);
+      std::vector<NodeId> spares = best_spares(stream, change.id, context, edit);
       spares.resize(std::min(spares.size(), least_nodes()));
       std::vector<NodeId> replicas = stream.replicas;
       if (spares.empty()) {
         std::erase(replicas, change.id);
       } else {
-        // Loads don't change within one transaction, so its streams take turns among the spares that
-        // answer.
-        const size_t answering =
-            std::ranges::count_if(spares, [&](NodeId node) { return !context.silent.contains(node); });
+        // Loads don't change within one transaction, so its streams take turns among the spares.
         if (stream.moving_to.empty()) require_news(spares, context);
-        std::ranges::replace(replicas, change.id,
-                             spares[edit.writes_wanted() % std::max<size_t>(answering, 1)]);
+        std::ranges::replace(replicas, change.id, spares[edit.writes_wanted() % spares.size()]);
       }
       place(stream, replicas);
     }
@@ -355,25 +358,6 @@ void plan_first_service(NodeId id, CatalogEdit& edit) {
   Member member = found->second;
   member.is_new = false;
   edit.put(member);
-}
-
-void plan_replacement(const ReplaceReplica& wanted, const PlanContext& context, CatalogEdit& edit) {
-  const Catalog& catalog = *edit.catalog();
-  const StreamRecord* stream = catalog.stream(wanted.stream);
-  const auto spare = catalog.members.find(wanted.spare);
-  if (stream == nullptr || stream->placement != wanted.placement || !stream->moving_to.empty() ||
-      spare == catalog.members.end() || spare->second.draining || stream->is_on(wanted.spare)) {
-    return;
-  }
-  // Heartbeats have shown that the spare is alive, but not that it is fit.
-  const NodeId chosen =
-      context.silent.contains(wanted.spare) ? rank_spares(*stream, context, edit).at(0) : wanted.spare;
-  require_news({chosen}, context);
-  if (context.silent.contains(chosen)) return;
-  StreamRecord moving = *stream;
-  moving.moving_to = stream->replicas;
-  std::ranges::replace(moving.moving_to, wanted.dead, chosen);
-  edit.put(moving);
 }
 
 void plan_upgrade(const std::set<NodeId>& upgraded, CatalogEdit& edit) {

@@ -5,6 +5,7 @@
 // One that places streams may throw `NoNews`.
 
 #include "catalog/changes.h"
+#include "catalog/move_plans.h"
 #include "catalog/opening_room.h"
 #include "catalog/placement.h"
 
@@ -17,7 +18,6 @@ void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext
 void plan_end_of_move(StreamId id, uint64_t placement, CatalogEdit& edit);
 /// The member is no longer new.
 void plan_first_service(NodeId id, CatalogEdit& edit);
-void plan_replacement(const ReplaceReplica& wanted, const PlanContext& context, CatalogEdit& edit);
 /// Raises the cluster's version, if these nodes, which run this program, are all the members.
 void plan_upgrade(const std::set<NodeId>& upgraded, CatalogEdit& edit);
 void plan_change(const CatalogChange& change, const PlanContext& context, CatalogEdit& edit);

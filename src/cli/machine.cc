@@ -7,9 +7,14 @@ struct Options {
   NodeId leaving = 0;
   NodeId id = 0;
   std::string address;
+  std::string rack;
   uint32_t timeout_s = 1800;
 
-  Member arriving() const { return member_at(id, parse_address(address)); }
+  Member arriving() const {
+    Member member = member_at(id, parse_address(address));
+    member.rack = rack;
+    return member;
+  }
 };
 
 void add(const Options& options, Administration& cluster) {
@@ -66,6 +71,7 @@ Command::Action configure(CLI::App& app) {
         ->check(CLI::Range(NodeId{0}, kMaxNodeId));
     command->add_option("--address", options->address, "Its host:port; it takes the next four ports too")
         ->required();
+    command->add_option("--rack", options->rack, "Its rack, in a cluster that has racks");
   }
   return verbs.action();
 }

@@ -39,6 +39,9 @@ void add_local_facts(const Path& cluster_file, Json& nodes) {
 void print_text(const Json& status, bool all) {
   std::vector<std::string> columns{"id",         "state",        "address",       "version",        "pid",
                                    "etcd_voter", "safe_to_stop", "journal_bytes", "free_disk_bytes"};
+  const auto has_rack = [](const Json& node) { return !node["rack"].is_null(); };
+  if (std::any_of(status["nodes"].begin(), status["nodes"].end(), has_rack))
+    columns.insert(columns.begin() + 3, "rack");
   const auto has_certificate = [](const Json& node) { return !node["certificate_expires"].is_null(); };
   if (std::any_of(status["nodes"].begin(), status["nodes"].end(), has_certificate))
     columns.emplace_back("certificate_expires");

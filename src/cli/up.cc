@@ -21,6 +21,9 @@ Command::Action configure(CLI::App& app) {
   app.add_option("--replicas", options->cluster.replicas,
                  "Copies of each stream (default: one on every node)")
       ->check(CLI::IsMember({3, 5}));
+  app.add_option("--racks", options->cluster.racks,
+                 "Deal the nodes to so many racks, in runs of consecutive ids")
+      ->check(CLI::Range(1, 256));
   app.add_option("--only", options->cluster.only, "Start just this node, and leave other stopped ones");
   app.add_flag("--tls", options->cluster.tls,
                "Give a new cluster credentials, so that users must authenticate");

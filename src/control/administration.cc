@@ -51,6 +51,30 @@ Fd lock_file(const Path& path, Duration timeout) {
   }
 }
 
+/// With the rack that was given, or else the one that is known for its machine, or that of the machine which
+/// it replaces.
+Member with_rack(Member member, std::optional<NodeId> replaces, const Catalog& catalog,
+                 const ClusterFile& file) {
+  std::vector<Member> known = file.nodes;
+  for (const auto& [id, listed] : catalog.members) {
+    if (!listed.rack.empty()) std::erase_if(known, [&](const Member& node) { return node.id == listed.id; });
+    if (std::ranges::count(known, id, &Member::id) == 0) known.push_back(listed);
+  }
+  const auto take_from = [&](const auto& is_alike) {
+    const auto found = std::ranges::find_if(known, is_alike);
+    if (member.rack.empty() && found != known.end()) member.rack = found->rack;
+  };
+  take_from([&](const Member& node) { return node.address() == member.address(); });
+  take_from([&](const Member& node) { return node.host == member.host && !is_loopback(node.host); });
+  take_from([&](const Member& node) { return node.id == replaces; });
+  if (member.rack.empty() && !catalog.members.contains(member.id) &&
+      std::ranges::any_of(known, [](const Member& node) { return !node.rack.empty(); })) {
+    throw Error("the cluster has racks, so say with --rack which one node {} is in", member.id);
+  }
+  check_one_rack(member, known);
+  return member;
+}
+
 }  // namespace
 
 Administration::Administration(const Path& cluster_file)
@@ -131,7 +155,10 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
     return see_off(*replaces);
   }
 
-  const Catalog registered = change(RegisterNode{member});
+  const Member arriving = with_rack(member, replaces, before, cluster_);
+  Catalog registered = change(RegisterNode{arriving});
+  if (registered.members.contains(member.id) && registered.members.at(member.id).rack != arriving.rack)
+    registered = change(SetRacks{{{member.id, arriving.rack}}});
   try {
     record_members(registered);
     spdlog::info("node {} is in {}; start it with that file", member.id, path_.string());
@@ -163,7 +190,7 @@ void Administration::drain(const DrainNode& command) const {
   wait_for(fmt::format("the others to be healthy enough to spare node {}", id), [&] {
     const ClusterStatus now = status();
     const bool will_be_refused = !now.nodes.contains(id) || now.nodes.size() <= kLeastReplicas;
-    return will_be_refused || now.why_needed(id).empty();
+    return will_be_refused || now.why_needed(id, /*is_leaving=*/true).empty();
   });
   move_streams(command);
 }
@@ -242,8 +269,13 @@ void Administration::record_members(const Catalog& known) {
   // Other commands may have come since, and written the file.
   const Fd lock = lock_file(path_, std::max<Duration>(timeout, 1min));
   const Catalog catalog = client_.change(known.members, NoChange{});
+  std::map<NodeId, Member> listed = read_cluster_file(path_).members();
   cluster_.nodes.clear();
-  for (const auto& [id, member] : catalog.members) cluster_.nodes.push_back(member);
+  for (auto [id, member] : catalog.members) {
+    // No node may have started with the file's racks yet.
+    if (member.rack.empty() && listed[id].address() == member.address()) member.rack = listed[id].rack;
+    cluster_.nodes.push_back(member);
+  }
   if (!cluster_.credentials.empty()) make_credentials(cluster_, catalog.revoked_serials());
   replace_nodes_in_cluster_file(path_, cluster_.nodes);
 }

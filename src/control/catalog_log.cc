@@ -21,6 +21,8 @@ void log_members(const std::map<NodeId, Member>& before, const std::map<NodeId, 
       spdlog::info("node {} was added at {}", id, to_string(member.address()));
     } else if (old->second.draining != member.draining) {
       spdlog::info("node {} {}", id, member.draining ? "is draining" : "takes streams");
+    } else if (old->second.rack != member.rack) {
+      spdlog::info("node {} is in rack {}", id, printable(member.rack));
     }
   }
   for (const auto& [id, member] : before) {

@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/toml_table.h"
+#include "catalog/spread.h"
 
 namespace seamgrid {
 namespace {
@@ -49,7 +50,7 @@ Limits read_limits(const TomlValue& value) {
 
 Member read_member(const TomlValue& value, const ClusterFile& cluster) {
   const TomlTable table =
-      value.table({"id", "address", "control_port", "etcd_port", "etcd_peer_port", "page_port"});
+      value.table({"id", "address", "rack", "control_port", "etcd_port", "etcd_peer_port", "page_port"});
   const NodeId id = table.at("id").integer(0, kMaxNodeId);
   if (std::ranges::count(cluster.nodes, id, &Member::id) != 0) table.at("id").fail("is another node's too");
   const TomlValue address = table.at("address");
@@ -69,6 +70,13 @@ Member read_member(const TomlValue& value, const ClusterFile& cluster) {
   }
   for (const auto& [key, port] : kOtherPorts) {
     if (const auto given = table.find(key)) member.*port = given->integer(1, UINT16_MAX);
+  }
+  if (const auto rack = table.find("rack")) member.rack = rack->text();
+  try {
+    if (table.find("rack")) check_rack_name(member.rack);
+    check_one_rack(member, cluster.nodes);
+  } catch (const Error& error) {
+    table.find("rack").value_or(address).fail(fmt::format("is wrong: {}", error.what()));
   }
   return member;
 }
@@ -93,6 +101,7 @@ void write_with_credentials(const Path& path, const ClusterFile& cluster, const 
   for (const Member& member : cluster.nodes) {
     text += fmt::format("\n[[nodes]]\nid = {}\naddress = {}\n", member.id,
                         toml_quoted(to_string(member.address())));
+    if (!member.rack.empty()) text += fmt::format("rack = {}\n", toml_quoted(member.rack));
     const Member usual = member_at(member.id, member.address());
     for (const auto& [key, port] : kOtherPorts) {
       if (member.*port != usual.*port) text += fmt::format("{} = {}\n", key, member.*port);
@@ -178,6 +187,15 @@ void check_host(const std::string& host) {
   };
   if (not_numeric ? host.empty() || !std::ranges::all_of(host, in_names) : address.is_unspecified()) {
     throw Error("\"{}\" is not one machine's name or numeric address", host);
+  }
+}
+
+void check_one_rack(const Member& member, const std::vector<Member>& others) {
+  if (is_loopback(member.host)) return;
+  for (const Member& other : others) {
+    if (other.id == member.id || other.host != member.host || other.rack == member.rack) continue;
+    throw Error("node {} is on the same machine, and has {}", other.id,
+                other.rack.empty() ? "no rack" : "rack " + other.rack);
   }
 }
 

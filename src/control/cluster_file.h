@@ -14,6 +14,9 @@ void replace_nodes_in_cluster_file(const Path& path, const std::vector<Member>& 
 
 /// Throws `Error` unless `host` can be one machine's name or numeric address.
 void check_host(const std::string& host);
+/// Throws `Error` if a machine would be in two racks. Nodes on loopback only stand in for machines, so they
+/// may.
+void check_one_rack(const Member& member, const std::vector<Member>& others);
 bool is_loopback(const std::string& host);
 /// What the node binds: its host if it is a numeric address, and otherwise every interface, on IPv6 if
 /// the name has no other address. It may wait for the lookup.

@@ -33,6 +33,7 @@ TEST_F(ClusterFiles, ReadWhatWasWritten) {
                       .replicas = 3,
                       .credentials = directory_.path() / "keys"};
   cluster.nodes[1].page_port = 80;
+  cluster.nodes[1].rack = "r3";
   cluster.limits.user.bounds.unread_bytes = uint64_t{9} << 30;
   write_cluster_file(path_, cluster);
   EXPECT_EQ(read_cluster_file(path_), cluster);
@@ -77,6 +78,17 @@ TEST_F(ClusterFiles, NameTheLineAndTheCause) {
   expect_error(head_ + "[[nodes]]\nid = 0\n", "3: `address` is missing");
   expect_error(head_ + "[[nodes]]\nid = 0\naddress = 'nowhere'\n", "5: `address` is wrong");
   expect_error(head_ + "[[nodes\n", "3: ");
+}
+
+TEST_F(ClusterFiles, PutAMachineInOneRackThatHasAName) {
+  expect_error(head_ + node_ + "rack = ''\n", "6: `rack` is");
+  expect_error(head_ + node_ + "rack = 3\n", "6: `rack` must be");
+  expect_error(head_ + node_ + "rack = 'r3 '\n", "6: `rack` is wrong: a rack's name must be");
+  const std::string two = head_ + "credentials = 'keys'\n[[nodes]]\nid = 0\naddress = 'a.example:7400'\n" +
+                          "rack = 'r1'\n[[nodes]]\nid = 1\naddress = 'a.example:7410'\n";
+  expect_error(two + "rack = 'r2'\n", "11: `rack` is wrong: node 0 is on the same machine, and has rack r1");
+  expect_error(two, "10: `address` is wrong: node 0 is on the same machine");
+  EXPECT_EQ(read(two + "rack = 'r1'\n").node(1).rack, "r1");
 }
 
 TEST_F(ClusterFiles, RefuseToLeaveLoopbackWithoutTls) {

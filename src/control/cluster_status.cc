@@ -61,6 +61,42 @@ std::pair<bool, uint64_t> freshness(const Answer<NodeStatus>& node) {
                     : std::pair(false, uint64_t{0});
 }
 
+/// How many racks may fail, whichever they are, and leave a majority of these.
+size_t racks_to_spare(const Topology& topology, const std::vector<NodeId>& nodes) {
+  std::map<NodeId, size_t> in_rack;
+  for (const NodeId node : nodes) in_rack[topology.rack_of(node)]++;
+  std::multiset<size_t, std::greater<>> counts;
+  for (const auto& [rack, count] : in_rack) counts.insert(count);
+  size_t left = nodes.size();
+  size_t racks = 0;
+  for (const size_t count : counts) {
+    if ((left -= count) < majority_of(nodes.size())) break;
+    racks++;
+  }
+  return racks;
+}
+
+std::string describe_spread(const Cells& cells, const Catalog& catalog, size_t copies) {
+  const Topology& topology = cells.topology();
+  if (topology.is_flat()) return {};
+  std::vector<NodeId> next = cells[0];
+  topology.spread(next, copies);
+  next.resize(std::min(next.size(), copies));
+  size_t spare = racks_to_spare(topology, next);
+  size_t crowded = 0;
+  for (const auto& [id, stream] : catalog.streams) {
+    spare = std::min(spare, racks_to_spare(topology, stream.replicas));
+    crowded += stream.replicas.size() == copies && topology.of(stream.replicas) > topology.of(next) ? 1 : 0;
+  }
+  const auto has_rack = [](const Member& member) { return !member.rack.empty(); };
+  const char* const unit =
+      std::ranges::any_of(catalog.members | std::views::values, has_rack) ? "rack" : "machine";
+  return (spare == 0 ? fmt::format(" The loss of one {} can stop a stream.", unit)
+                     : fmt::format(" Every stream survives the loss of any {} {}{}.", spare, unit,
+                                   spare == 1 ? "" : "s")) +
+         (crowded == 0 ? "" : fmt::format(" Streams that have yet to spread: {}.", crowded));
+}
+
 }  // namespace
 
 std::string_view state_name(NodeState state) {
@@ -159,7 +195,7 @@ bool ClusterStatus::healthy(NodeId id) const {
   return found == NodeState::kServing || found == NodeState::kDraining;
 }
 
-std::string ClusterStatus::why_needed(NodeId id) const {
+std::string ClusterStatus::why_needed(NodeId id, bool is_leaving) const {
   std::set<NodeId> left;
   std::vector<NodeId> voters_left;
   for (const auto& [other, answer] : nodes) {
@@ -175,9 +211,8 @@ std::string ClusterStatus::why_needed(NodeId id) const {
     return fmt::format("{} other {}, nodes {}, can't reach each other", whose, what,
                        fmt::join(healthy, ", "));
   };
-  if (std::string why = shortfall(voters_left, std::min(nodes.size(), kMaxVoters), "the catalog's", "voters");
-      !why.empty())
-    return why;
+  const size_t voters = std::min(nodes.size() - (is_leaving ? 1 : 0), kMaxVoters);
+  if (std::string why = shortfall(voters_left, voters, "the catalog's", "voters"); !why.empty()) return why;
   std::set<std::vector<NodeId>> groups;
   for (const auto& [stream_id, stream] : catalog.streams) {
     if (!stream.is_on(id)) continue;
@@ -240,7 +275,7 @@ uint64_t ClusterStatus::acknowledged() const {
 bool has_heard(const ClusterFile& cluster, NodeId id, const NodeStatus& node, NodeId other) {
   // The list also has the nodes for which its neighbours speak.
   return std::ranges::count(node.etcd.compared_with, other) != 0 && node.catalog.members.contains(id) &&
-         std::ranges::binary_search(neighbours_of(id, node.catalog.members, cluster.replicas), other);
+         std::ranges::binary_search(Cells(node.catalog, cluster.replicas).neighbours_of(id), other);
 }
 
 void refuse_unproven_answers(const ClusterFile& cluster, ClusterStatus& status) {
@@ -310,6 +345,7 @@ std::string describe_promise(const ClusterFile& cluster, const Catalog& catalog)
                 "Each stream is on {} of the {} nodes, and survives the failure of any {} of its own {}, "
                 "not of any minority of the cluster.",
                 copies, holders, spare, copies);
+  promise += describe_spread(Cells(catalog, cluster.replicas), catalog, copies);
   if (catalog.members.size() > kMaxVoters) {
     promise += fmt::format(" Opening a stream also needs {} of the catalog's {} voters.",
                            majority_of(kMaxVoters), kMaxVoters);

@@ -50,7 +50,8 @@ struct ClusterStatus {
   /// It answers, and is a full replica of every stream that it should hold.
   bool healthy(NodeId id) const;
   /// Why the cluster or some stream would lose its majority without this node. Empty if it can safely stop.
-  std::string why_needed(NodeId id) const;
+  /// One that `is_leaving` runs until etcd has removed it, so the majority is that of the voters who remain.
+  std::string why_needed(NodeId id, bool is_leaving = false) const;
   /// A removed machine has no member of etcd any more, and another votes in its place if one can. The
   /// catalog lacked it at that revision. What a node saw before then may be from before the machine joined.
   bool has_left_etcd(NodeId id, uint64_t removed_by) const;

@@ -38,6 +38,7 @@ class ControlPlane::State {
         Handlers handlers)
       : machine_(machine),
         cluster_(std::move(cluster_file)),
+        self_(self),
         access_(access),
         handlers_(std::move(handlers)),
         catalog_(directory_.load_catalog()),
@@ -270,6 +271,21 @@ class ControlPlane::State {
     if (const auto serials = catalog_->revoked_serials(); refused_ != serials)
       etcd_->refuse(refused_ = serials);
     if (handlers_.on_change) handlers_.on_change(changed);
+    tell_racks();
+  }
+
+  /// Once in a run, so that an operator's later command holds.
+  void tell_racks() {
+    if (!has_read_catalog_ || catalog_->version < ClusterVersion::k3 || std::exchange(tells_racks_, true))
+      return;
+    if (racks_to_tell(cluster_, self_, *catalog_).empty()) return;
+    const auto plan = [this](const PlanContext&, CatalogEdit& edit) {
+      plan_racks(racks_to_tell(cluster_, self_, *edit.catalog()), edit);
+    };
+    submit(plan, std::nullopt, [this](const CatalogResult& result) {
+      tells_racks_ = result.outcome != Outcome::kUnavailable;
+      tell_racks();
+    });
   }
 
   void on_update(const Catalog& before, const CatalogUpdate& update) {
@@ -365,6 +381,7 @@ class ControlPlane::State {
   ControlMachine& machine_;
   Loop& loop_ = machine_.loop();
   const ClusterFile cluster_;
+  const NodeId self_;
   const bool has_credentials_ = !cluster_.credentials.empty();
   const LocalAccess access_;
   const Handlers handlers_;
@@ -376,6 +393,7 @@ class ControlPlane::State {
   /// The first release's journal is known to be ours only by the catalog of version 1 that lies beside it.
   std::atomic<bool> holds_back_upgrade_ = has_first_release(*catalog_);
   std::vector<std::string> refused_ = catalog_->revoked_serials();
+  bool tells_racks_ = false;  ///< It has done so, or is at it.
   Guarded<DiskAge> disk_;
   Guarded<std::set<NodeId>> down_;
   Guarded<ShutOutNames> heard_of_;  ///< From other nodes. Only the supervisor's thread adds to it.

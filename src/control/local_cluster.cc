@@ -12,6 +12,7 @@
 #include "base/parallel.h"
 #include "base/process.h"
 #include "base/random.h"
+#include "control/administration.h"
 #include "control/certificates.h"
 #include "control/cluster_status.h"
 #include "control/etcd/process.h"
@@ -77,6 +78,20 @@ bool can_do_without(const ClusterStatus& status, NodeId id) {
   return (state == NodeState::kUnreachable || state == NodeState::kFailing) && status.why_needed(id).empty();
 }
 
+void deal_to_racks(std::vector<Member>& nodes, uint32_t racks) {
+  if (racks > nodes.size()) throw Error("{} racks need at least as many nodes, not {}", racks, nodes.size());
+  for (size_t i = 0; i < nodes.size(); i++) nodes[i].rack = fmt::format("r{}", i * racks / nodes.size());
+}
+
+std::vector<Member> new_members(uint32_t count, uint32_t racks) {
+  std::vector<Member> nodes = free_local_members(count);
+  if (racks == 0) return nodes;
+  deal_to_racks(nodes, racks);
+  // Nodes at one address would be one machine.
+  for (Member& node : nodes) node.host.replace(node.host.rfind('.') + 1, 3, std::to_string(node.id));
+  return nodes;
+}
+
 }  // namespace
 
 LocalCluster::LocalCluster(const Path& directory)
@@ -121,7 +136,7 @@ ClusterFile LocalCluster::read_or_create(const LocalClusterOptions& options) con
     if (options.replicas > nodes)
       throw Error("{} replicas need at least as many nodes, not {}", options.replicas, nodes);
     write_cluster_file(cluster_file(), {.name = "local-" + random_name(),
-                                        .nodes = free_local_members(nodes),
+                                        .nodes = new_members(nodes, options.racks),
                                         .replicas = options.replicas,
                                         .credentials = options.tls ? directory_ / "credentials" : Path()});
   }
@@ -139,6 +154,11 @@ ClusterFile LocalCluster::read_or_create(const LocalClusterOptions& options) con
       throw Error("node {} is at {}, but `up` runs only local clusters; run `seamgrid node` on each machine",
                   member.id, member.host);
     }
+  }
+  if (options.racks != 0) {
+    const std::vector<Member> before = cluster.nodes;
+    deal_to_racks(cluster.nodes, options.racks);
+    if (cluster.nodes != before) replace_nodes_in_cluster_file(cluster_file(), cluster.nodes);
   }
   if (options.tls) make_credentials(cluster);
   return cluster;
@@ -189,7 +209,16 @@ void LocalCluster::up(const LocalClusterOptions& options) const {
         return started.contains(node.id) && status.nodes.at(node.id).reply->pid != started.at(node.id);
       return started.contains(node.id) || !can_do_without(status, node.id) || pids(node.id).empty();
     });
-    if (awaited == wanted.end()) return;
+    if (awaited == wanted.end()) {
+      SetRacks missing;  // Nodes that were running have read the file as it was.
+      for (const Member& node : cluster.nodes) {
+        const auto known = status.catalog.members.find(node.id);
+        if (options.racks != 0 && known != status.catalog.members.end() && known->second.rack != node.rack)
+          missing.racks[node.id] = node.rack;
+      }
+      if (!missing.racks.empty()) Administration(cluster_file()).change(missing);
+      return;
+    }
     if (const NodeId id = awaited->id; Clock::now() > deadline) {
       throw Error("node {} is still {} after {} s: {} (see {}); the nodes were left running", id,
                   state_name(status.state(id)), to_seconds(kStartLimit), status.problem(id),

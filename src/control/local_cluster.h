@@ -13,6 +13,8 @@ struct LocalClusterOptions {
   uint32_t units = 0;
   /// For a new cluster: see `ClusterFile::replicas`.
   uint32_t replicas = 0;
+  /// Deals the nodes to so many racks, in runs of consecutive ids. 0 keeps an existing cluster's.
+  uint32_t racks = 0;
   /// Starts and awaits only this node.
   std::optional<NodeId> only;
   /// A new cluster gets credentials, so that several Unix users can share it, each kept to their own streams.

@@ -16,6 +16,7 @@ Json node_json(const ClusterStatus& status, const Member& member) {
           {"state", state_name(status.state(member.id))},
           {"problem", status.problem(member.id)},
           {"address", to_string(member.address())},
+          {"rack", member.rack.empty() ? Json() : Json(member.rack)},
           {"page_port", member.page_port},
           {"version", if_known(node.version)},
           {"pid", if_known(node.pid)},

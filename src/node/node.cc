@@ -225,6 +225,7 @@ class Node::State final : roundlog::Host {
       pool_->borrow_from(peers_.lenders(neighbours_of(options_.id, members_, options_.cluster.replicas)));
       for_sessions(&Session::on_members_changed);
     }
+    replacer_.follow(catalog, changed);
     choose_neighbours();
     if (catalog.users != users_) {
       users_ = catalog.users;

@@ -1,59 +1,127 @@
 #include "node/replacer.h"
 
 #include <algorithm>
+#include <ranges>
 
-#include "catalog/cells.h"
+#include "base/error.h"
+#include "catalog/placement_policy.h"
 
 namespace seamgrid {
+
+struct Replacer::Review {
+  const Replacer& replacer;
+  const IndexedCatalog& catalog;
+  const FailureDetector& detector;
+  const Time now;
+  const Cells& cells = replacer.cells_;
+  const size_t home = cells.index_of(replacer.self_);
+  std::vector<ReplaceReplica> moves;
+
+  bool is_dead(NodeId node) const { return detector.is_dead(node, replacer.dead_after_, now); }
+  bool is_lively(NodeId node) const { return node == replacer.self_ || detector.is_lively(node, now); }
+
+  std::optional<NodeId> dead_one(const std::vector<NodeId>& nodes) const {
+    const auto found = std::ranges::find_if(nodes, [&](NodeId node) { return is_dead(node); });
+    return found != nodes.end() ? std::optional(*found) : std::nullopt;
+  }
+
+  /// So a move doesn't wait for its newcomer.
+  bool can_spare(const StreamRecord& stream, std::optional<NodeId> leaving) const {
+    const auto stays = [&](NodeId node) { return node != leaving && is_lively(node); };
+    return 2 * size_t(std::ranges::count_if(stream.replicas, stays)) > stream.replicas.size();
+  }
+
+  /// Streams are spread evenly by their first replica, so all nodes share the work. Earlier programs go by
+  /// id.
+  bool acts_for(const StreamRecord& stream) const {
+    auto lively = stream.replicas | std::views::filter([&](NodeId node) { return is_lively(node); });
+    SG_CHECK(!lively.empty());  // This node is one.
+    const NodeId first = catalog->version >= ClusterVersion::k3 ? lively.front() : std::ranges::min(lively);
+    return first == replacer.self_ && can_spare(stream, std::nullopt);
+  }
+
+  void consider(const StreamRecord& stream) {
+    const std::optional<NodeId> dead = dead_one(stream.replicas);
+    // Of two that share a rack, the later leaves. So the stream ends up in its first replica's cell.
+    std::vector<NodeId> by_claim = stream.replicas;
+    std::ranges::stable_sort(
+        by_claim, {}, [&](NodeId node) { return std::pair(!is_lively(node), cells.distance(home, node)); });
+    std::optional<std::tuple<Crowding, size_t, size_t>> best;
+    ReplaceReplica move{.stream = stream.id, .placement = stream.placement, .is_dead = dead.has_value()};
+    for (const NodeId spare : replacer.candidates_) {
+      if (stream.is_on(spare) || !is_lively(spare)) continue;
+      const std::optional<NodeId> leaving = dead ? dead : cells.topology().displaced_by(spare, by_claim);
+      if (!leaving || !can_spare(stream, leaving)) continue;
+      const std::tuple rank(
+          cells.topology().of(swapped(stream.replicas, *leaving, spare)), cells.distance(home, spare),
+          catalog.counts().held_by(spare) + size_t(std::ranges::count(moves, spare, &ReplaceReplica::spare)));
+      if (!best || rank < *best) std::tie(best, move.leaving, move.spare) = std::tie(rank, *leaving, spare);
+    }
+    if (best) moves.push_back(move);
+  }
+};
+
+void Replacer::follow(const Catalog& catalog, const std::vector<StreamId>& changed) {
+  if (replicas_ == 0) return;
+  if (catalog.members != members_ || catalog.version != version_) {
+    std::tie(members_, version_) = std::tie(catalog.members, catalog.version);
+    cells_ = Cells(catalog, replicas_);
+    for (const StreamId id : std::set(own_)) classify(catalog, id);
+  }
+  for (const StreamId id : changed) classify(catalog, id);
+}
+
+void Replacer::classify(const Catalog& catalog, StreamId id) {
+  own_.erase(id);
+  crowded_.erase(id);
+  const StreamRecord* const stream = catalog.stream(id);
+  if (stream == nullptr || std::ranges::count(stream->replicas, self_) == 0) return;
+  own_.insert(id);
+  // One from before `replicas` was set may have more copies, and keeps them.
+  if (stream->replicas.size() == replicas_ &&
+      cells_.topology().of(stream->replicas) > cells_.least_crowding())
+    crowded_.insert(id);
+}
 
 std::vector<ReplaceReplica> Replacer::review(const IndexedCatalog& catalog, const FailureDetector& detector,
                                              Time now) {
   candidates_.clear();
-  const auto is_dead = [&](NodeId node) { return detector.is_dead(node, dead_after_, now); };
-  const auto is_lively = [&](NodeId node) { return node == self_ || detector.is_lively(node, now); };
-  const auto needs_replacing = [&](const auto& member) {
-    return is_dead(member.first) && catalog.counts().held_by(member.first) != 0;
-  };
-  if (replicas_ == 0 || std::ranges::none_of(catalog->members, needs_replacing)) return {};
-
+  Review review{*this, catalog, detector, now};
+  const bool any_dead =
+      std::ranges::any_of(members_ | std::views::keys, [&](NodeId node) { return review.is_dead(node); });
   std::vector<const StreamRecord*> waiting;
   size_t moving = 0;
-  for (const auto& [id, stream] : catalog->streams) {
-    const std::vector<NodeId>& nodes = stream.replicas;
-    const auto acts_first = [&](NodeId node) { return node < self_ && is_lively(node); };
-    if (std::ranges::count(nodes, self_) == 0 || std::ranges::none_of(nodes, is_dead) ||
-        std::ranges::any_of(nodes, acts_first) ||
-        2 * size_t(std::ranges::count_if(nodes, is_lively)) <= nodes.size())
-      continue;
-    if (candidates_.empty()) find_candidates(*catalog, *std::ranges::find_if(nodes, is_dead), detector, now);
-    stream.moving_to.empty() ? waiting.push_back(&stream) : void(moving++);
+  for (const StreamId id : any_dead ? own_ : crowded_) {
+    const StreamRecord* const stream = catalog->stream(id);
+    SG_CHECK(stream != nullptr);
+    if ((!crowded_.contains(id) && !review.dead_one(stream->replicas)) || !review.acts_for(*stream)) continue;
+    stream->moving_to.empty() ? waiting.push_back(stream) : void(moving++);
   }
+  if (waiting.empty() && moving == 0) return {};
 
-  const Cells cells(catalog->members, replicas_);
-  std::vector<ReplaceReplica> moves;
+  find_candidates(detector, now);
+  std::ranges::stable_partition(
+      waiting, [&](const StreamRecord* stream) { return review.dead_one(stream->replicas).has_value(); });
+  std::set<std::vector<NodeId>> hopeless;  // While a rack is away, many streams are alike in that.
   for (const StreamRecord* const stream : waiting) {
-    if (moving + moves.size() >= kMostMoves) break;
-    const NodeId dead = *std::ranges::find_if(stream->replicas, is_dead);
-    std::vector<NodeId> spares = candidates_;
-    std::erase_if(spares, [&](NodeId node) { return stream->is_on(node) || !is_lively(node); });
-    if (spares.empty()) continue;
-    const NodeId spare = std::ranges::min(spares, {}, [&](NodeId node) {
-      return std::pair(
-          cells.index_of(node) != cells.index_of(dead),
-          catalog.counts().held_by(node) + std::ranges::count(moves, node, &ReplaceReplica::spare));
-    });
-    moves.push_back({stream->id, stream->placement, dead, spare});
+    const size_t before = review.moves.size();
+    if (moving + before >= PlacementPolicy::kMostMoves) break;
+    if (hopeless.contains(stream->replicas)) continue;
+    review.consider(*stream);
+    if (review.moves.size() == before) hopeless.insert(stream->replicas);
   }
-  return moves;
+  return std::move(review.moves);
 }
 
-/// The dead node's cell, and the following ones until they have more nodes than a stream.
-void Replacer::find_candidates(const Catalog& catalog, NodeId dead, const FailureDetector& detector,
-                               Time now) {
-  const Cells cells(catalog.members, replicas_);
+/// This node's cell, and those that stand in for it, until they have more nodes than a stream.
+void Replacer::find_candidates(const FailureDetector& detector, Time now) {
+  const size_t home = cells_.index_of(self_);
+  const size_t least_distance = cells_.topology().is_flat() ? 0 : 1;
   size_t present = 0;
-  for (size_t step = 0; step < cells.count() && present <= replicas_; step++) {
-    for (const NodeId node : cells[(cells.index_of(dead) + step) % cells.count()]) {
+  for (size_t step = 0; step < cells_.count(); step++) {
+    const std::vector<NodeId>& cell = cells_[(home + step) % cells_.count()];
+    if (present > replicas_ && cells_.distance(home, cell.front()) > least_distance) break;
+    for (const NodeId node : cell) {
       candidates_.push_back(node);
       present += detector.is_absent(node, now) ? 0 : 1;
     }

@@ -1,24 +1,25 @@
 #pragma once
 
-#include <functional>
+#include <set>
 
+#include "catalog/cells.h"
 #include "catalog/changes.h"
 #include "catalog/index.h"
 #include "runtime/failure_detector.h"
 
 namespace seamgrid {
 
-/// Gives a dead node's place in its streams to other nodes, a few streams at a time. Of a stream's lively
-/// replicas the one with the lowest id acts, and only if they are a majority. It is told the time.
+/// Gives other nodes the place of a replica that is dead, or that shares a rack or a machine with another
+/// needlessly. It moves a few streams at a time, by one replica each. The first of a stream's lively replicas
+/// acts, and only if those that stay are a majority. It is told the time.
 class Replacer {
  public:
-  /// Each move copies a stream's unread rounds, and perhaps its model, beside the running streams.
-  static constexpr size_t kMostMoves = 4;
-
   /// Without `replicas` every node has every stream, and there is nothing to do.
   Replacer(NodeId self, const ClusterFile& cluster)
       : self_(self), replicas_(cluster.replicas), dead_after_(from_seconds(cluster.limits.replace_after_s)) {}
 
+  /// Call it at each change of the catalog, and at first with all its streams.
+  void follow(const Catalog& catalog, const std::vector<StreamId>& changed);
   /// The moves to ask for now. Asking twice does no harm. Call it a few times a second.
   std::vector<ReplaceReplica> review(const IndexedCatalog& catalog, const FailureDetector& detector,
                                      Time now);
@@ -26,11 +27,20 @@ class Replacer {
   const std::vector<NodeId>& candidates() const { return candidates_; }
 
  private:
-  void find_candidates(const Catalog& catalog, NodeId dead, const FailureDetector& detector, Time now);
+  struct Review;
+
+  void classify(const Catalog& catalog, StreamId id);
+  void find_candidates(const FailureDetector& detector, Time now);
 
   const NodeId self_;
   const size_t replicas_;
   const Duration dead_after_;
+  // As of the last `follow`.
+  std::map<NodeId, Member> members_;
+  ClusterVersion version_ = ClusterVersion::k1;
+  Cells cells_{members_, 0};
+  std::set<StreamId> own_;      ///< Invariant: exactly those whose `replicas` has this node.
+  std::set<StreamId> crowded_;  ///< Invariant: those of `own_` above `Cells::least_crowding`.
   std::vector<NodeId> candidates_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "catalog/placement_policy.h"
+
 namespace seamgrid {
 namespace {
 
@@ -14,10 +16,32 @@ struct ReplacerTest : testing::Test {
   ReplacerTest() {
     for (NodeId id = 0; id < 9; id++) catalog.apply({.writes = {Member{.id = id}}});
     for (StreamId id = 1; id <= 10; id++)
-      catalog.apply({.writes = {StreamRecord{.id = id, .name = std::to_string(id), .replicas = {0, 1, 2}}}});
+      write(StreamRecord{.id = id, .name = std::to_string(id), .replicas = {0, 1, 2}});
     for (const NodeId node : {0, 2}) watch(node);
   }
 
+  void write(const CatalogWrite& change) { replacer.follow(*catalog, catalog.apply({.writes = {change}})); }
+  /// Each three ids are a rack, and every stream is this node's to move.
+  void give_racks() {
+    write(ClusterMetadata{.version = ClusterVersion::k3});
+    for (NodeId id = 0; id < 9; id++)
+      write(Member{.id = id, .host = std::to_string(id), .rack = std::to_string(id / 3)});
+    for (StreamId id = 1; id <= 10; id++)
+      write(StreamRecord{.id = id, .name = std::to_string(id), .replicas = {1, 0, 2}});
+  }
+  /// Returns how many moves it took until none was wanted.
+  size_t settle() {
+    size_t count = 0;
+    for (std::vector<ReplaceReplica> moves; count < 100 && !(moves = run_for(2s)).empty();
+         count += moves.size()) {
+      for (const ReplaceReplica& move : moves) {
+        StreamRecord moved = *catalog->stream(move.stream);
+        moved.replicas = swapped(moved.replicas, move.leaving, move.spare);
+        write(moved);
+      }
+    }
+    return count;
+  }
   void watch(NodeId node) {
     if (node == 1) return;
     detector.watch(node, now);
@@ -49,25 +73,25 @@ TEST_F(ReplacerTest, WaitsMinutesAndThenMovesAFewStreamsAtATimeToLivelyNodes) {
   silent = {0, 4};
   EXPECT_THAT(run_for(299s), IsEmpty());
   const std::vector<ReplaceReplica> moves = run_for(5s);
-  ASSERT_THAT(moves, SizeIs(Replacer::kMostMoves));
+  ASSERT_THAT(moves, SizeIs(PlacementPolicy::kMostMoves));
   for (const ReplaceReplica& move : moves) {
-    EXPECT_EQ(move.dead, 0);
+    EXPECT_EQ(move.leaving, 0);
     EXPECT_THAT(move.spare, testing::AnyOf(3, 5));
     StreamRecord moving = *catalog->stream(move.stream);
     moving.moving_to = {move.spare, 1, 2};
-    catalog.apply({.writes = {moving}});
+    write(moving);
   }
   EXPECT_THAT(run_for(1s), IsEmpty());
   StreamRecord moved = *catalog->stream(moves[0].stream);
   moved.replicas = std::exchange(moved.moving_to, {});
-  catalog.apply({.writes = {moved}});
+  write(moved);
   EXPECT_THAT(run_for(1s), SizeIs(1));
 }
 
 TEST_F(ReplacerTest, LooksFurtherIfTheNextCellIsAway) {
   silent = {0, 3, 4, 5};
   EXPECT_THAT(run_for(305s),
-              testing::AllOf(SizeIs(Replacer::kMostMoves),
+              testing::AllOf(SizeIs(PlacementPolicy::kMostMoves),
                              testing::Each(testing::Field(&ReplaceReplica::spare, testing::Ge(6)))));
 }
 
@@ -79,6 +103,25 @@ TEST_F(ReplacerTest, LeavesItToALivelyReplicaWithALowerId) {
 TEST_F(ReplacerTest, ANodeThatIsCutOffReplacesNobody) {
   silent = {0, 2};
   EXPECT_THAT(run_for(10min), IsEmpty());
+}
+
+TEST_F(ReplacerTest, SpreadsStreamsOverNewRacksAsFarAsTheyAnswer) {
+  give_racks();
+  silent = {6, 7, 8};
+  EXPECT_EQ(settle(), 10);
+  silent = {};
+  EXPECT_EQ(settle(), 10);
+  for (const auto& [id, stream] : catalog->streams)
+    EXPECT_THAT(stream.replicas, testing::UnorderedElementsAre(1, 4, 7));
+  EXPECT_THAT(replacer.candidates(), IsEmpty());
+}
+
+TEST_F(ReplacerTest, GivesUpNoLivelyCopyThatAMajorityNeeds) {
+  give_racks();
+  for (StreamId id = 1; id <= 10; id++)
+    write(StreamRecord{.id = id, .name = std::to_string(id), .replicas = {1, 0, 4}});
+  silent = {4};
+  EXPECT_EQ(settle(), 0);
 }
 
 }  // namespace

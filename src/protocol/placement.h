@@ -13,7 +13,7 @@ inline roundlog::Placement placement_of(const StreamRecord& stream) {
 /// Nodes of the first release know no cells, so until all are upgraded there is one.
 inline roundlog::ClusterInfo cluster_info_of(const Catalog& catalog, NodeId self, size_t replicas) {
   roundlog::ClusterInfo info{catalog.identity, catalog.upgraded(),
-                             neighbours_of(self, catalog.members, catalog.upgraded() ? replicas : 0)};
+                             Cells(catalog, catalog.upgraded() ? replicas : 0).neighbours_of(self)};
   for (const auto& [id, member] : catalog.members) info.machines.push_back(id);
   return info;
 }

@@ -112,4 +112,50 @@ bool nodes_agree_with_users(Cluster& cluster, std::deque<Client>& clients, bool 
   });
 }
 
+std::vector<NodeId> voters_of(Cluster& cluster) {
+  const sim::EtcdData* newest = nullptr;
+  for (const auto& [node, host] : cluster.etcd.hosts) {
+    if (host.running && (newest == nullptr || host.data->applied > newest->applied)) newest = &*host.data;
+  }
+  std::vector<NodeId> voters;
+  if (newest == nullptr) return voters;
+  for (const Member& node : cluster.file.nodes) {
+    for (const auto& [id, member] : newest->store.members) {
+      if (!member.learner && member.peer_address == etcd_peer_address(node)) voters.push_back(node.id);
+    }
+  }
+  return voters;
+}
+
+bool is_spread(const ClusterFile& file, const std::vector<NodeId>& nodes) {
+  const auto pairs_in = [&](uint32_t set) {
+    size_t pairs = 0;
+    for (size_t one = 0; one < file.nodes.size(); one++) {
+      if ((set >> one & 1) == 0 || file.nodes[one].rack.empty()) continue;
+      for (size_t other = 0; other < one; other++)
+        pairs += (set >> other & 1) != 0 && file.nodes[one].rack == file.nodes[other].rack;
+    }
+    return pairs;
+  };
+  SG_CHECK(file.nodes.size() <= 20);
+  uint32_t own = 0;
+  for (const NodeId node : nodes)
+    own |= 1U << (std::ranges::find(file.nodes, node, &Member::id) - file.nodes.begin());
+  const size_t pairs = pairs_in(own);
+  for (uint32_t set = 0; pairs != 0 && set < 1U << file.nodes.size(); set++) {
+    if (std::popcount(set) == std::popcount(own) && pairs_in(set) < pairs) return false;
+  }
+  return true;
+}
+
+bool voters_are_spread(Cluster& cluster) {
+  return etcd_is_whole(cluster) && is_spread(cluster.file, voters_of(cluster));
+}
+
+bool streams_are_spread(Cluster& cluster) {
+  return std::ranges::all_of(cluster.status().catalog.streams, [&](const auto& entry) {
+    return entry.second.moving_to.empty() && is_spread(cluster.file, entry.second.replicas);
+  });
+}
+
 }  // namespace seamgrid::simulator

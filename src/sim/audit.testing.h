@@ -17,4 +17,12 @@ bool etcd_is_whole(Cluster& cluster);
 /// Whether each node's catalog has just the running streams, and each node keeps just those placed on it.
 bool nodes_agree_with_users(Cluster& cluster, std::deque<Client>& clients, bool job_runs);
 
+/// The nodes that vote, by the etcd that has got furthest.
+std::vector<NodeId> voters_of(Cluster& cluster);
+/// Whether no other set of as many nodes has fewer pairs in one rack, by the cluster file and brute force.
+bool is_spread(const ClusterFile& file, const std::vector<NodeId>& nodes);
+bool voters_are_spread(Cluster& cluster);
+/// And none is moving.
+bool streams_are_spread(Cluster& cluster);
+
 }  // namespace seamgrid::simulator

@@ -1,6 +1,7 @@
 #include "sim/bugs.testing.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "catalog/record.h"
 
@@ -41,6 +42,10 @@ class BuggyEtcd final : public sim::SimulatedEtcd {
 
   StreamRecord misplaced(StreamRecord stream) const {
     if (bug_ == Bug::kPlacesTwoCopiesOnOneNode) stream.replicas.back() = stream.replicas.front();
+    if (bug_ == Bug::kCrowdsARack &&
+        stream.placement == 0) {  // It takes the lowest ids, as if there were none.
+      std::iota(stream.replicas.begin(), stream.replicas.end(), 0);
+    }
     if (bug_ == Bug::kForgetsAMove) stream.moving_to.clear();
     return stream;
   }

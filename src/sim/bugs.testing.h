@@ -20,6 +20,8 @@ enum class Bug : uint8_t {
   // Double counts in a job.
   kSavesACountAheadOfItsCursor,
   kAddsASavedCountToItsOwn,
+  // In the placement by racks.
+  kCrowdsARack,
 };
 
 /// A node's way to etcd. See `sim::SimulatedEtcd`.

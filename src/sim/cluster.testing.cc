@@ -53,6 +53,7 @@ Cluster::Cluster(uint64_t seed, const ClusterOptions& options)
     file.nodes.push_back(member(id));
     servers_.emplace_back(*this, id);
   }
+  if (options.racks != 0) deal_to_racks(options.racks);
   tick_etcd();
 }
 
@@ -70,6 +71,11 @@ std::vector<NodeId> Cluster::nodes() const {
   std::vector<NodeId> ids;
   std::ranges::transform(file.nodes, std::back_inserter(ids), &Member::id);
   return ids;
+}
+
+void Cluster::deal_to_racks(uint32_t racks) {
+  for (size_t i = 0; i < file.nodes.size(); i++)
+    file.nodes[i].rack = fmt::format("r{}", i * racks / file.nodes.size());
 }
 
 void Cluster::found() {
@@ -142,12 +148,14 @@ void Cluster::move_streams(const CatalogChange& cause) {
   });
 }
 
-NodeId Cluster::add_machine(std::optional<NodeId> replaces) {
+NodeId Cluster::add_machine(std::optional<NodeId> replaces, const std::string& rack) {
   const NodeId id = servers_.size();
   world.count(replaces ? "machine replaced" : "machine added");
   Server& added = servers_.emplace_back(*this, id);
-  change(RegisterNode{member(id)});
-  file.nodes.push_back(member(id));
+  Member listed = member(id);
+  listed.rack = rack;
+  change(RegisterNode{listed});
+  file.nodes.push_back(listed);
   added.start();
   await(kSettleLimit, "a new node to catch up", [&] { return problem_of(id).empty(); });
   move_streams(AdmitNode{id, replaces});
@@ -158,7 +166,7 @@ NodeId Cluster::add_machine(std::optional<NodeId> replaces) {
 void Cluster::remove_machine(NodeId id) {
   move_streams(DrainNode{id});
   const uint64_t removed_by = change(RemoveNode{id}).revision;
-  std::erase(file.nodes, member(id));
+  std::erase_if(file.nodes, [&](const Member& node) { return node.id == id; });
   await(kSettleLimit, "a removed node to leave etcd", [&] {
     const ClusterStatus now = status();
     return now.catalog.revision != 0 && now.has_left_etcd(id, removed_by);

@@ -10,6 +10,7 @@ namespace seamgrid::simulator {
 struct ClusterOptions {
   NodeId nodes = 3;
   uint32_t replicas = 0;
+  uint32_t racks = 0;  ///< See `Cluster::deal_to_racks`.
   Limits limits;
   NetworkOptions network;
   UnitOptions units;
@@ -34,6 +35,8 @@ class Cluster {
   /// Those in the cluster file.
   std::vector<NodeId> nodes() const;
 
+  /// In the cluster file, in runs of consecutive ids.
+  void deal_to_racks(uint32_t racks);
   /// Starts all nodes, and waits until they are healthy.
   void found();
   /// Lets time pass until `done`. Throws `Violation` after `limit`.
@@ -49,7 +52,7 @@ class Cluster {
   /// Asks one node after another until the change is made. Returns the catalog that results.
   Catalog change(const CatalogChange& change);
   /// As `seamgrid machine add` and `replace` do. Returns the new node.
-  NodeId add_machine(std::optional<NodeId> replaces = {});
+  NodeId add_machine(std::optional<NodeId> replaces = {}, const std::string& rack = {});
   /// As `seamgrid machine remove` does. It is then switched off.
   void remove_machine(NodeId id);
 

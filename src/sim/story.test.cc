@@ -41,6 +41,7 @@ TEST(Stories, AreReplayedExactlyFromTheirSeeds) {
 TEST(Stories, FindEachPlantedBug) {
   for (const auto& [bug, symptom] : {std::pair{Bug::kAcknowledgesBeforeSync, "were acknowledged"},
                                      {Bug::kPlacesTwoCopiesOnOneNode, "different nodes"},
+                                     {Bug::kCrowdsARack, "share a rack needlessly"},
                                      {Bug::kForgetsAMove, "etcd is written to without end"},
                                      {Bug::kSkipsAChange, "deleted"},
                                      {Bug::kKeepsRemovedMembers, "waited in vain"},

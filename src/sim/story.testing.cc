@@ -14,8 +14,11 @@ using Stage = Stream::Stage;
 /// For a healthy majority to do what it was asked. It is far more than any timeout of the product's.
 constexpr Duration kProgressLimit = 60s;
 constexpr Duration kJobLimit = 120s;
+constexpr Duration kSpreadLimit = 200s;
 constexpr size_t kMostStreams = 5;
 constexpr size_t kMostEtcdEntries = 1000;
+
+uint32_t draw_racks(World& dice, size_t nodes) { return 2 + dice.below(std::min<size_t>(nodes - 1, 6)); }
 
 ClusterOptions draw_cluster(uint64_t seed) {
   constexpr std::array<std::pair<NodeId, uint32_t>, 8> kShapes{
@@ -31,6 +34,8 @@ ClusterOptions draw_cluster(uint64_t seed) {
   options.units.count = 1 + dice.below(3);
   if (dice.chance(0.5)) options.limits.replace_after_s = 2;
   if (options.replicas == 5 && dice.chance(0.25)) options.nodes = 15;
+  if ((options.replicas != 0 || options.nodes > kMaxVoters) && dice.chance(0.4))
+    options.racks = draw_racks(dice, options.nodes);
   return options;
 }
 
@@ -69,6 +74,7 @@ class Story {
       clients_.emplace_back(cluster, host);
       open_stream();
     }
+    if (has_racks()) audit_first_placements();
     if (world_.chance(0.4)) job_.submit();
     suffer_passing_faults();
     if (world_.chance(0.3)) suffer_passing_faults();
@@ -86,6 +92,50 @@ class Story {
       }
     }
     return found;
+  }
+
+  bool has_racks() const { return !cluster.file.nodes.front().rack.empty(); }
+
+  /// While all nodes are fit, a stream is spread from its start.
+  void audit_first_placements() {
+    cluster.await(kProgressLimit, "the first streams to open",
+                  [this] { return streams_in(Stage::kOpening, Stage::kOpening).empty(); });
+    for (const Stream* stream : streams_in(Stage::kRunning, Stage::kRunning)) {
+      require(is_spread(cluster.file, stream->checker.record().value().replicas),
+              "{} opens with copies that share a rack needlessly", stream->checker.name());
+    }
+  }
+
+  /// By the cluster file and one restart, or by the operator's command. It may have had others.
+  void give_racks() {
+    const bool by_restart = !has_racks() && world_.chance(0.5);
+    world_.count(has_racks() ? "racks changed" : "racks given");
+    cluster.deal_to_racks(draw_racks(world_, cluster.file.nodes.size()));
+    if (by_restart) {
+      Server& server = cluster.server(cluster.file.nodes[world_.below(cluster.file.nodes.size())].id);
+      server.kill();
+      return server.start();
+    }
+    SetRacks racks;
+    for (const Member& node : cluster.file.nodes) racks.racks[node.id] = node.rack;
+    cluster.change(racks);
+  }
+
+  /// The machines of as many racks as may fail if the copies and voters are spread as they must be.
+  std::vector<NodeId> racks_to_lose() {
+    std::map<std::string, std::vector<NodeId>> racks;
+    for (const Member& node : cluster.file.nodes) racks[node.rack].push_back(node.id);
+    if (!has_racks() || racks.size() < kLeastReplicas || cluster.file.nodes.size() < 2 * kLeastReplicas)
+      return {};
+    std::vector<NodeId> lost;
+    for (size_t left = cluster.file.replicas == 5 && racks.size() >= 5 ? 1 + world_.below(2) : 1; left != 0;
+         left--) {
+      const auto rack = racks.extract(std::next(racks.begin(), world_.below(racks.size())));
+      std::ranges::copy(rack.mapped(), std::back_inserter(lost));
+    }
+    // A rack may have so many of the machines that it must hold a majority of the copies or voters.
+    const size_t others = cluster.file.nodes.size() - lost.size();
+    return others >= majority_of(kMaxVoters) ? lost : std::vector<NodeId>();
   }
 
   void watch_for_livelock() {
@@ -158,7 +208,8 @@ class Story {
       world_.count("machine removed");
       cluster.remove_machine(chosen);
     } else {
-      cluster.add_machine(kind == 1 ? std::nullopt : std::optional(chosen));
+      const std::string rack = has_racks() ? cluster.file.nodes[world_.below(nodes.size())].rack : "";
+      cluster.add_machine(kind == 1 ? std::nullopt : std::optional(chosen), rack);
     }
   }
 
@@ -179,6 +230,7 @@ class Story {
     }
     const Time last_strike = world_.now() + span;
     if (machines_change) change_machines();
+    if (cluster.file.replicas != 0 && world_.chance(0.25)) give_racks();
     while (world_.now() <= std::max(last_strike, faults_.calm_at())) {
       world_.run_for(300ms);
       audit_catalogs(cluster, clients_);
@@ -189,7 +241,12 @@ class Story {
   }
 
   void suffer_lasting_faults() {
-    faults_.strike_for_good();
+    if (const std::vector<NodeId> lost = racks_to_lose(); !lost.empty() && world_.chance(0.6)) {
+      world_.count("racks lost for good");
+      for (const NodeId id : lost) cluster.server(id).lose_power();
+    } else {
+      faults_.strike_for_good();
+    }
     for (int audit = 0; audit < 3; audit++) {
       world_.run_for(world_.between(0s, 300ms));
       audit_disks(cluster, clients_);
@@ -206,6 +263,10 @@ class Story {
   void settle() {
     cluster.await_health();
     cluster.await(kProgressLimit, "etcd to have its voters", [this] { return etcd_is_whole(cluster); });
+    if (has_racks()) {
+      cluster.await(kSpreadLimit, "the streams and voters to spread over the racks",
+                    [this] { return streams_are_spread(cluster) && voters_are_spread(cluster); });
+    }
     cluster.await_health();
     audit_catalogs(cluster, clients_);
     cluster.await(kProgressLimit, "the nodes to keep just the users' streams",

@@ -28,6 +28,13 @@ struct EtcdMember {
   bool learner = false;
 };
 
+/// What one member says of its store.
+struct EtcdCondition {
+  bool has_alarm = false;  ///< Any member's. It stops writes, or all requests.
+  uint64_t file_bytes = 0;
+  uint64_t used_bytes = 0;  ///< Of the file.
+};
+
 inline std::string etcd_peer_address(const Member& node) {
   return to_string(Address{node.host, node.etcd_peer_port});
 }
@@ -59,6 +66,12 @@ class Etcd {
   virtual std::vector<EtcdMember> add_learner(const Member& at, const Member& node) = 0;
   virtual void promote(const Member& at, uint64_t id) = 0;
   virtual void remove(const Member& at, uint64_t id) = 0;
+
+  virtual EtcdCondition condition(const Member& at) = 0;
+  /// Shrinks that member's file to what is in use. It serves nothing meanwhile.
+  virtual void defragment(const Member& at) = 0;
+  /// Ends every member's alarms, and returns their names.
+  virtual std::vector<std::string> disarm(const Member& at) = 0;
 };
 
 /// This node's etcd, and its data.

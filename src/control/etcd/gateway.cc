@@ -15,6 +15,9 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration kWriteTimeout = std::chrono::seconds(2);
+// Their answers have no header.
+constexpr const char* kDefragment = "maintenance/defragment";
+constexpr const char* kAlarm = "maintenance/alarm";
 
 std::string to_base64(std::string_view text) {
   Bytes out((text.size() + 2) / 3 * 4 + 1);
@@ -155,7 +158,7 @@ Json EtcdGateway::call(const Member& at, const std::string& method, const Json& 
   Json body = Json::parse(reply.body, nullptr, /*allow_exceptions=*/false);
   if (!body.is_object())
     throw Unavailable("etcd's answer to {} isn't JSON (status {})", method, reply.status);
-  if (reply.status != 200 || !body.contains("header")) {
+  if (reply.status != 200 || !(body.contains("header") || method == kDefragment || method == kAlarm)) {
     throw Unavailable("etcd refused {}: {}", method, body.value("message", "no reason given"));
   }
   return body;
@@ -242,6 +245,28 @@ void EtcdGateway::promote(const Member& at, uint64_t id) {
 
 void EtcdGateway::remove(const Member& at, uint64_t id) {
   call(at, "cluster/member/remove", {{"ID", std::to_string(id)}}, kWriteTimeout);
+}
+
+EtcdCondition EtcdGateway::condition(const Member& at) {
+  Json status = call(at, "maintenance/status", Json::object(), std::chrono::seconds(1));
+  const auto is_alarm = [](const Json& error) { return error.dump().find("alarm:") != std::string::npos; };
+  return {std::any_of(status["errors"].begin(), status["errors"].end(), is_alarm), number(status, "dbSize"),
+          number(status, "dbSizeInUse")};
+}
+
+void EtcdGateway::defragment(const Member& at) {
+  call(at, kDefragment, Json::object(), kWholeCatalogTimeout);
+}
+
+std::vector<std::string> EtcdGateway::disarm(const Member& at) {
+  Json listed = call(at, kAlarm, {{"action", "GET"}}, kWriteTimeout);
+  std::vector<std::string> names;
+  for (Json& alarm : listed["alarms"]) {
+    alarm["action"] = "DEACTIVATE";
+    call(at, kAlarm, alarm, kWriteTimeout);
+    names.push_back(alarm.value("alarm", ""));
+  }
+  return names;
 }
 
 }  // namespace seamgrid

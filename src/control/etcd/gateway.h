@@ -26,6 +26,9 @@ class EtcdGateway final : public Etcd {
   std::vector<EtcdMember> add_learner(const Member& at, const Member& node) override;
   void promote(const Member& at, uint64_t id) override;
   void remove(const Member& at, uint64_t id) override;
+  EtcdCondition condition(const Member& at) override;
+  void defragment(const Member& at) override;
+  std::vector<std::string> disarm(const Member& at) override;
 
  private:
   class Watch;

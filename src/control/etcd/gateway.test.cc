@@ -112,5 +112,19 @@ TEST_F(RealEtcd, AListingIsWholeThroughAGatewayThatBoundsItsReplies) {
   for (size_t i = 0; i < kKeys; ++i) EXPECT_EQ(listing.entries[i].key, writes[i].key);
 }
 
+TEST_F(RealEtcd, AFileShrinksToWhatIsInUse) {
+  for (int i = 0; i < 8; ++i) write({{.key = "large", .value = std::string(1 << 20, 'x'), .blind = true}});
+  write({{.key = "large", .value = "small", .blind = true}});
+  const nlohmann::json compaction{{"revision", std::to_string(revision())}, {"physical", true}};
+  HttpClient({node.host, node.etcd_port}, {})
+      .post("/v3/kv/compaction", compaction.dump(), "application/json", kPatience);
+  ASSERT_GT(gateway.condition(node).file_bytes, 8 << 20);
+  gateway.defragment(node);
+  const EtcdCondition after = gateway.condition(node);
+  EXPECT_LT(after.file_bytes, 1 << 20);
+  EXPECT_GT(after.used_bytes, 0);
+  EXPECT_FALSE(after.has_alarm);
+}
+
 }  // namespace
 }  // namespace seamgrid

@@ -43,12 +43,32 @@ size_t count_answers(const Observation& seen, Predicate predicate) {
   return std::ranges::count_if(seen.answers | std::views::values, predicate);
 }
 
-/// How many nodes below `limit` could join.
-size_t spares_before(const Observation& seen, NodeId limit) {
-  return std::ranges::count_if(seen.answers, [&](const auto& answer) {
-    return answer.first < limit && !answer.second.failing &&
-           std::ranges::count(*seen.membership, std::optional(answer.first), &RaftMember::node) == 0;
-  });
+/// The nodes of the voters, in order of id.
+std::vector<NodeId> voting_nodes(const std::vector<RaftMember>& membership) {
+  std::vector<NodeId> nodes;
+  for (const RaftMember& member : membership) {
+    if (!member.learner && member.node) nodes.push_back(*member.node);
+  }
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
+bool could_join(const Observation& seen, NodeId node) {
+  return seen.answers.contains(node) && !seen.answers.at(node).failing &&
+         std::ranges::count(*seen.membership, std::optional(node), &RaftMember::node) == 0;
+}
+
+size_t spares(const Observation& seen) {
+  return std::ranges::count_if(seen.nodes, [&](NodeId node) { return could_join(seen, node); });
+}
+
+/// How many spares come before this node for a free place. Those that spread the voters best are first.
+size_t spares_before(const Observation& seen, NodeId self) {
+  const std::vector<NodeId> voting = voting_nodes(*seen.membership);
+  std::vector<NodeId> order = in_turn({seen.nodes.begin(), seen.nodes.end()}, seen.topology);
+  std::ranges::stable_sort(order, {}, [&](NodeId node) { return seen.topology.added_by(node, voting); });
+  return std::count_if(order.begin(), std::ranges::find(order, self),
+                       [&](NodeId node) { return could_join(seen, node); });
 }
 
 bool can_vote(const EtcdReport& node) { return node.running || (node.has_data && !node.data_unusable); }
@@ -117,6 +137,29 @@ MembershipAction wait_for_quorum(const Observation& seen) {
 }
 
 }  // namespace
+
+std::vector<NodeId> in_turn(std::vector<NodeId> nodes, const Topology& topology) {
+  topology.spread(nodes, MembershipPolicy::kCandidates);
+  return nodes;
+}
+
+std::optional<RaftMember> voter_displaced_by(NodeId node, const std::vector<RaftMember>& membership,
+                                             const Topology& topology) {
+  const std::optional<NodeId> displaced = topology.displaced_by(node, voting_nodes(membership));
+  if (!displaced) return std::nullopt;
+  return *std::ranges::find(membership, displaced, &RaftMember::node);
+}
+
+void MembershipRules::reset() {
+  MembershipRules fresh(self_);
+  fresh.spreadings_ = spreadings_;
+  *this = std::move(fresh);
+}
+
+std::vector<NodeId> MembershipRules::missed_voters() const {
+  const auto idle = idle_since_ | std::views::keys;
+  return voting_nodes({idle.begin(), idle.end()});
+}
 
 MembershipAction MembershipRules::decide(const Observation& seen) {
   track_members(seen);
@@ -206,13 +249,31 @@ MembershipAction MembershipRules::as_voter(const Observation& seen, const RaftMe
     const bool unfit = seen.store == StoreCheck::kDamaged || idle_for(seen, own) >= kStuckAfter;
     return {unfit && others_serving(seen, own) >= majority_of(voters(seen)) ? Kind::kStop : Kind::kWait};
   }
-  const bool has_successor = voters(seen) == seen.membership->size() && voters(seen) >= wanted_voters(seen) &&
-                             spares_before(seen, kMaxNodeId + 1) != 0;
+  const auto is_on_its_way = [&](const RaftMember& member) {
+    return member.learner && answers(seen, member);
+  };
+  const bool has_successor =
+      voters(seen) + std::ranges::count_if(*seen.membership, is_on_its_way) + spares(seen) >
+      wanted_voters(seen);
   for (const RaftMember& member : *seen.membership) {
-    const bool abandoned = has_successor && idle_for(seen, member) >= kAbandonedAfter;
-    if ((!member.node || abandoned) && can_spare(seen, member)) return {Kind::kRemove, member.id};
+    if ((!member.node || (has_successor && is_abandoned(seen, member))) && can_spare(seen, member))
+      return {Kind::kRemove, member.id};
   }
   return {Kind::kNone};
+}
+
+// A majority must miss it, so that neither one cut link nor this node's own stall costs a voter its place.
+// Earlier programs don't say whom they miss.
+bool MembershipRules::is_abandoned(const Observation& seen, const RaftMember& member) const {
+  if (member.learner || idle_for(seen, member) < (answers(seen, member) ? kUselessAfter : kAbandonedAfter))
+    return false;
+  const size_t agreeing = std::ranges::count_if(*seen.membership, [&](const RaftMember& other) {
+    if (other.learner || !serves(seen, other)) return false;
+    const EtcdReport& report = seen.answers.at(*other.node);
+    return other.node == self_ || report.program < ClusterVersion::k3 ||
+           std::ranges::count(report.missed_voters, member.node) != 0;
+  });
+  return agreeing >= majority_of(voters(seen));
 }
 
 // A starting etcd asks every voter for its version, and waits for ever for one that is paused. The only way
@@ -220,11 +281,21 @@ MembershipAction MembershipRules::as_voter(const Observation& seen, const RaftMe
 MembershipAction MembershipRules::as_learner(const Observation& seen, const RaftMember& own) {
   const bool unblocked =
       blocked_by_ && std::ranges::count(*seen.membership, *blocked_by_, &RaftMember::id) == 0;
-  if (unblocked || seen.store == StoreCheck::kDamaged || voters(seen) >= wanted_voters(seen) ||
+  const bool has_room = voters(seen) < wanted_voters(seen);
+  const auto displaced = voters(seen) == wanted_voters(seen)
+                             ? voter_displaced_by(self_, *seen.membership, seen.topology)
+                             : std::nullopt;
+  if (unblocked || seen.store == StoreCheck::kDamaged || (!has_room && !displaced) ||
       idle_for(seen, own) >= kLearnerLimit) {
     return {Kind::kStop};
   }
-  if (seen.store == StoreCheck::kSound) return {Kind::kPromote, own.id};
+  if (seen.store == StoreCheck::kSound) {
+    if (has_room) return {Kind::kPromote, own.id};
+    // Only now, so that a spare which can't join costs no voter. One that is missing goes first.
+    return others_serving(seen, *displaced) + 1 == voters(seen)
+               ? MembershipAction{.kind = Kind::kPromote, .member = own.id, .displaced = displaced->id}
+               : MembershipAction{Kind::kWait};
+  }
   for (const RaftMember& member : *seen.membership) {
     if (!member.learner && std::min(idle_for(seen, own), idle_for(seen, member)) >= kBlockedAfter &&
         can_spare(seen, member)) {
@@ -235,7 +306,7 @@ MembershipAction MembershipRules::as_learner(const Observation& seen, const Raft
   return {Kind::kWait};
 }
 
-MembershipAction MembershipRules::as_spare(const Observation& seen) const {
+MembershipAction MembershipRules::as_spare(const Observation& seen) {
   const EtcdReport& own = seen.answers.at(self_);
   // A machine that has left the cluster may still be needed for the quorum that removes its member.
   if (!seen.nodes.contains(self_)) return {Kind::kNone};
@@ -247,7 +318,12 @@ MembershipAction MembershipRules::as_spare(const Observation& seen) const {
     const bool stuck = idle_for(seen, member) >= (answers(seen, member) ? kLearnerLimit : kStuckAfter);
     return stuck ? MembershipAction{Kind::kRemove, member.id} : MembershipAction{Kind::kWait};
   }
-  if (!short_since_) return {Kind::kNone};
+  if (!short_since_) {
+    if (!should_spread(seen)) return {Kind::kNone};
+    could_spread_since_.reset();
+    ++spreadings_;
+    return {Kind::kJoin};
+  }
   // A starting etcd takes the membership from the first voter that answers, and ends if that is out of date.
   for (const RaftMember& member : *seen.membership) {
     // One that has yet to hear of this node refuses to report to it.
@@ -258,11 +334,20 @@ MembershipAction MembershipRules::as_spare(const Observation& seen) const {
     }
   }
   // One that can't hear etcd's leader would otherwise take the one place for learners again and again.
-  const bool has_rivals = spares_before(seen, kMaxNodeId + 1) > (own.failing ? 0 : 1);
+  const bool has_rivals = spares(seen) > (own.failing ? 0 : 1);
   const Duration deference =
       has_rivals ? kBlockedAfter * std::min(idle_memberships_, kMostDeference) : Duration();
   const bool own_turn = seen.now - *short_since_ >= deference + kJoinStagger * spares_before(seen, self_);
   return refusal_of_version(seen, self_).value_or(MembershipAction{own_turn ? Kind::kJoin : Kind::kWait});
+}
+
+bool MembershipRules::should_spread(const Observation& seen) const {
+  const Duration trial = kSpreadAfter * (1 << std::min(spreadings_, kMostDoublings));
+  return could_spread_since_ &&
+         seen.now - *could_spread_since_ >= trial + kJoinStagger * spares_before(seen, self_) &&
+         voters(seen) == wanted_voters(seen) && !refusal_of_version(seen, self_) &&
+         std::ranges::all_of(*seen.membership,
+                             [&](const RaftMember& member) { return serves(seen, member); });
 }
 
 void MembershipRules::track_members(const Observation& seen) {
@@ -282,6 +367,10 @@ void MembershipRules::track_members(const Observation& seen) {
   const bool is_short =
       seen.membership && voters(seen) == seen.membership->size() && voters(seen) < wanted_voters(seen);
   short_since_ = is_short ? std::optional(short_since_.value_or(seen.now)) : std::nullopt;
+
+  if (seen.now - std::exchange(last_look_, seen.now) > kViewLifetime) could_spread_since_.reset();
+  const bool could_spread = seen.membership && voter_displaced_by(self_, *seen.membership, seen.topology);
+  could_spread_since_ = could_spread ? std::optional(could_spread_since_.value_or(seen.now)) : std::nullopt;
 }
 
 Duration MembershipRules::idle_for(const Observation& seen, const RaftMember& member) const {

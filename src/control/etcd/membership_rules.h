@@ -3,8 +3,8 @@
 #include <optional>
 #include <set>
 
-#include "base/clock.h"
-#include "control/etcd/report.h"
+#include "catalog/spread.h"
+#include "control/etcd/policy.h"
 
 namespace seamgrid {
 
@@ -32,7 +32,14 @@ struct Observation {
   bool data_is_old = false;
   StoreCheck store = StoreCheck::kPending;
   std::set<NodeId> strangers;  ///< Those of `nodes` that this disk never knew.
+  Topology topology;
 };
+
+/// The order in which nodes see to etcd's membership: the candidates, and then the rest by id.
+std::vector<NodeId> in_turn(std::vector<NodeId> nodes, const Topology& topology);
+/// The voter whose place this node should take, since they would then be less crowded.
+std::optional<RaftMember> voter_displaced_by(NodeId node, const std::vector<RaftMember>& membership,
+                                             const Topology& topology);
 
 struct MembershipAction {
   enum class Kind : uint8_t {
@@ -52,6 +59,8 @@ struct MembershipAction {
   uint64_t member = 0;
   /// For `kWait` and `kFail`: for an operator to read. Empty for a wait that is part of a normal start.
   std::string reason;
+  uint64_t displaced =
+      0;  ///< For `kPromote`: a voter to remove first, since there are never more than wanted.
   bool operator==(const MembershipAction&) const = default;
 };
 
@@ -61,36 +70,24 @@ struct MembershipAction {
 /// from its data only after a majority of the nodes have compared the disk with what they remember of it.
 /// Data that is old or damaged is replaced: the node removes its member, and joins as a learner. That needs a
 /// quorum of the others, and without one the node waits, with its data untouched.
-class MembershipRules {
+class MembershipRules : public MembershipPolicy {
  public:
-  /// How long absent nodes get to arrive before a resumption, so that the freshest disks are among those
-  /// used.
-  static constexpr Duration kArrivalGrace = std::chrono::seconds(2);
-  /// After this, the freshest having failed to make a quorum, every node with usable data resumes.
-  static constexpr Duration kResumeAllAfter = std::chrono::seconds(10);
-  /// How long a voter may go without serving, or a learner's node without answering, while there is a quorum.
-  static constexpr Duration kStuckAfter = std::chrono::seconds(10);
-  /// How long a learner may take to start before a voter that isn't serving is blamed.
-  static constexpr Duration kBlockedAfter = std::chrono::seconds(4);
-  /// How long any learner may hold the one place for learners.
-  static constexpr Duration kLearnerLimit = std::chrono::seconds(60);
-  /// How long a voter may be away before it makes way for a spare node.
-  static constexpr Duration kAbandonedAfter = std::chrono::seconds(20);
-  /// Nodes take turns at a free place, since etcd leaves the second of two changes at once unanswered.
-  static constexpr Duration kJoinStagger = std::chrono::milliseconds(300);
-
   explicit MembershipRules(NodeId self) : self_(self) {}
 
   MembershipAction decide(const Observation& seen);
   /// For a look that found every voter serving, and so needed no decision.
-  void reset() { *this = MembershipRules(self_); }
+  void reset();
+  /// See `EtcdReport::missed_voters`.
+  std::vector<NodeId> missed_voters() const;
 
  private:
   MembershipAction without_quorum(const Observation& seen);
   MembershipAction as_stopped_member(const Observation& seen, const RaftMember& own) const;
   MembershipAction as_voter(const Observation& seen, const RaftMember& own) const;
   MembershipAction as_learner(const Observation& seen, const RaftMember& own);
-  MembershipAction as_spare(const Observation& seen) const;
+  MembershipAction as_spare(const Observation& seen);
+  bool is_abandoned(const Observation& seen, const RaftMember& member) const;
+  bool should_spread(const Observation& seen) const;
   bool among_freshest(const Observation& seen) const;
   void track_members(const Observation& seen);
   Duration idle_for(const Observation& seen, const RaftMember& member) const;
@@ -108,6 +105,10 @@ class MembershipRules {
   std::optional<Time> short_since_;
   /// The member that we chose to remove while our present etcd was starting.
   std::optional<uint64_t> blocked_by_;
+  /// Since when this node could have made the voters less crowded, and has been looking throughout.
+  std::optional<Time> could_spread_since_;
+  Time last_look_;
+  uint32_t spreadings_ = 0;  ///< That this run of the node has begun.
 };
 
 }  // namespace seamgrid

@@ -251,5 +251,70 @@ TEST(MembershipRules, ARemovedMachineLosesItsMemberAndDoesNotComeBack) {
   EXPECT_EQ(after(1h, 3, cluster_of(3, answers, {{voter(0), voter(1)}})).kind, Kind::kNone);
 }
 
+/// Nodes 0 to 4 vote, and the rest are spares. Each two ids are a rack.
+Observation in_racks(NodeId size) {
+  Observation seen = cluster_of(size, {}, {{voter(0), voter(1), voter(2), voter(3), voter(4)}});
+  std::map<NodeId, Member> members;
+  for (NodeId id = 0; id < size; ++id) {
+    members[id] = {.id = id, .host = std::to_string(id), .rack = std::to_string(id / 2)};
+    seen.answers[id] = id < 5 ? kServing : EtcdReport{};
+    seen.answers[id].program = kProgramVersion;
+  }
+  seen.topology = Topology(members);
+  return seen;
+}
+
+/// How long a node that looks each second takes to want something, or an hour.
+Duration time_to_act(MembershipRules& rules, Observation& seen) {
+  const Time start = seen.now;
+  while (seen.now - start < 1h && rules.decide(seen).kind == Kind::kNone) seen.now += 1s;
+  return seen.now - start;
+}
+
+TEST(MembershipRules, AVoterKeepsItsPlaceUnlessAMajorityMissIt) {
+  Observation seen = in_racks(6);
+  seen.answers.erase(4);
+  seen.answers[1].missed_voters = {4};
+  EXPECT_EQ(after(1h, 0, seen).kind, Kind::kNone);
+  seen.answers[2].missed_voters = {4};
+  EXPECT_EQ(after(MembershipRules::kAbandonedAfter, 0, seen), (MembershipAction{Kind::kRemove, 104}));
+  seen.answers[4] = restarted();
+  EXPECT_EQ(after(MembershipRules::kUselessAfter - 1s, 0, seen).kind, Kind::kNone);
+  EXPECT_EQ(after(MembershipRules::kUselessAfter, 0, seen), (MembershipAction{Kind::kRemove, 104}));
+}
+
+TEST(MembershipRules, ASecondLostVoterGoesBeforeTheFirstIsReplacedIfBothHaveSpares) {
+  Observation seen = cluster_of(7, {{0, kServing}, {1, kServing}, {2, kServing}, {5, {}}},
+                                {{voter(0), voter(1), voter(2), voter(3)}});
+  EXPECT_EQ(after(1h, 0, seen).kind, Kind::kNone);
+  seen.answers[6] = {};
+  EXPECT_EQ(after(MembershipRules::kAbandonedAfter, 0, seen), (MembershipAction{Kind::kRemove, 103}));
+}
+
+TEST(MembershipRules, AFreePlaceGoesToARackThatHasNoVoter) {
+  Observation seen = in_racks(8);
+  seen.membership->erase(seen.membership->begin() + 1);
+  seen.answers[1] = {};
+  EXPECT_EQ(after(0s, 6, seen).kind, Kind::kJoin);
+  for (const NodeId node : {1, 5, 7}) EXPECT_EQ(after(0s, node, seen).kind, Kind::kWait) << node;
+}
+
+TEST(MembershipRules, ASpareCatchesUpBeforeItDisplacesAVoterThatSharesARack) {
+  Observation seen = in_racks(8);
+  MembershipRules useless(5);
+  EXPECT_EQ(time_to_act(useless, seen), 1h);
+  MembershipRules rules(6);
+  EXPECT_EQ(time_to_act(rules, seen), MembershipRules::kSpreadAfter);
+  EXPECT_GE(time_to_act(rules, seen), 2 * MembershipRules::kSpreadAfter) << "at its second try";
+  seen.membership->push_back(learner(6));
+  seen.answers[6] = kElecting;
+  seen.store = StoreCheck::kPending;
+  EXPECT_EQ(rules.decide(seen).kind, Kind::kWait);
+  seen.store = StoreCheck::kSound;
+  EXPECT_EQ(rules.decide(seen), (MembershipAction{.kind = Kind::kPromote, .member = 106, .displaced = 103}));
+  seen.answers.erase(0);
+  EXPECT_EQ(rules.decide(seen).kind, Kind::kWait);
+}
+
 }  // namespace
 }  // namespace seamgrid

@@ -64,9 +64,11 @@ struct EtcdReport {
   std::vector<uint64_t> shut_out;
   /// The serial number of its certificate, if it has one.
   std::string certificate;
+  /// The voters that weren't serving when it last looked.
+  std::vector<NodeId> missed_voters;
   SG_FIELDS(running, serving, lost_quorum, has_data, data_unusable, revision, program, identity, members,
             newest_base, compared_with, etcd_version, failed_starts, problem, failing, diverged, voters,
-            is_full, instance, found_instance, shut_out, certificate)
+            is_full, instance, found_instance, shut_out, certificate, missed_voters)
 };
 
 }  // namespace seamgrid

@@ -11,6 +11,7 @@
 #include "catalog/history.h"
 #include "catalog/record.h"
 #include "catalog/recovery.h"
+#include "control/etcd/upkeep.h"
 #include "control/own_place.h"
 
 namespace seamgrid {
@@ -18,24 +19,8 @@ namespace {
 
 using namespace std::chrono_literals;
 using Kind = MembershipAction::Kind;
+using Policy = MembershipPolicy;
 
-constexpr Duration kVoterRest = 1500ms;
-constexpr Duration kSpareRest = 4s;
-/// A view older than this, as after a pause, says nothing about the quorum.
-constexpr Duration kViewLifetime = 8s;
-static_assert(kViewLifetime >= 2 * kSpareRest);
-/// Several elections' worth. A shorter gap isn't reported as a lost quorum.
-constexpr Duration kQuorumLostAfter = 3s;
-constexpr Duration kVotersCheckPeriod = 4s;
-constexpr Duration kTwinCheckPeriod = 2s;
-constexpr Duration kStoreCheckPeriod = 60s;
-/// So that an etcd that can't start, as on a full disk, doesn't flood the others with changes of membership.
-constexpr Duration kStartSpacing = 2s;
-constexpr Duration kRetryDataAfter = 15s;
-/// So many nodes, the first by id, see to etcd's membership. The others stand by for this long, and a turn
-/// more for each node before them. Otherwise each election would make every node ask every other.
-constexpr size_t kCandidates = 2 * kMaxVoters;
-constexpr Duration kStandByFor = 10s;
 constexpr std::string_view kDiverged =
     "etcd lacks changes to the catalog that this node has seen; `seamgrid recover` puts them back";
 
@@ -65,21 +50,22 @@ EtcdSupervisor::EtcdSupervisor(ClusterFile cluster, NodeId self, std::set<NodeId
 EtcdSupervisor::View EtcdSupervisor::view() const {
   View view = view_.get();
   view.report.revision = copy_.revision();
-  if (host_.now() - view.seen_at > kViewLifetime) {
+  if (host_.now() - view.seen_at > Policy::kViewLifetime) {
     view.report.lost_quorum = view.report.serving = view.settled = false;
   }
   return view;
 }
 
 Duration EtcdSupervisor::step() {
-  if (halted_) return kSpareRest;
+  if (halted_) return Policy::kSpareRest;
   newest_base_ = std::max(newest_base_, ordered_base_.load());
   MembershipAction action{Kind::kWait};
   try {
     if (const std::shared_ptr<const Catalog> catalog = to_restore_.get()) continue_restoring(*catalog);
     look();
-    if (halted_) return kSpareRest;
+    if (halted_) return Policy::kSpareRest;
     if (quorum_) endpoint_.set(quorum_->endpoint);  // Deciding may wait for a node that is away.
+    keep_etcd_up();
     action = decide();
     publish(action);
     const auto is_a_nodes = [](const RaftMember& member) { return member.node.has_value(); };
@@ -90,22 +76,55 @@ Duration EtcdSupervisor::step() {
     spdlog::debug("{}", error.what());  // Such as a learner that hasn't caught up. The next step looks again.
   } catch (const std::exception& error) {
     publish({.kind = Kind::kFail, .reason = error.what()});
-    return kVoterRest;
+    return Policy::kVoterRest;
   }
-  if (!unsettled_since_) return server_.running() ? kVoterRest : kSpareRest;
+  if (!unsettled_since_)
+    return server_.running() || rank() < Policy::kCandidates ? Policy::kVoterRest : Policy::kSpareRest;
   // Each of these steps may ask every node.
-  const bool drags_on = host_.now() - *unsettled_since_ > 2 * MembershipRules::kResumeAllAfter;
+  const bool drags_on = host_.now() - *unsettled_since_ > 2 * Policy::kResumeAllAfter;
   return std::max<Duration>(drags_on ? 300ms : 50ms,
-                            (drags_on || rank() >= kCandidates ? 10ms : 2ms) * nodes_.size());
+                            (drags_on || rank() >= Policy::kCandidates ? 10ms : 2ms) * nodes_.size());
 }
 
-size_t EtcdSupervisor::rank() const { return std::distance(nodes_.begin(), nodes_.lower_bound(self_.id)); }
+std::vector<NodeId> EtcdSupervisor::turns() const {
+  const auto ids = nodes_ | std::views::keys;
+  return in_turn({ids.begin(), ids.end()}, Topology(nodes_));
+}
+
+size_t EtcdSupervisor::rank() const {
+  const std::vector<NodeId> order = turns();
+  return std::ranges::find(order, self_.id) - order.begin();
+}
+
+// Earlier programs would take a sixth member for one that is left over.
+Topology EtcdSupervisor::topology() const {
+  return quorum_ && (quorum_->head.revision == 0 || quorum_->head.version >= ClusterVersion::k3)
+             ? Topology(nodes_)
+             : Topology();
+}
+
+// An alarm for damage stops reads too, so it shows as a lost quorum.
+void EtcdSupervisor::keep_etcd_up() {
+  if (!server_.running() || learning_) is_full_ = false;
+  if (!server_.running() || learning_ || data_is_old() || host_.now() < next_upkeep_ ||
+      (quorum_ ? quorum_->endpoint.id != self_.id : !has_lost_quorum_)) {
+    return;
+  }
+  try {
+    const Upkeep done = keep_up(etcd_, self_);
+    is_full_ = done == Upkeep::kFull;
+    if (done == Upkeep::kDisarmed) next_store_check_ = {};
+  } catch (const Unavailable& error) {
+    spdlog::debug("{}", error.what());
+  }
+  next_upkeep_ = host_.now() + Policy::kUpkeepPeriod;
+}
 
 bool EtcdSupervisor::may_stand_by() const {
-  if (rank() < kCandidates || server_.running() || server_.has_data()) return false;
+  if (rank() < Policy::kCandidates || server_.running() || server_.has_data()) return false;
   const Catalog own = copy_.head();
   return (own.revision == 0 || own.upgraded()) && host_.now() - restless_since_.value_or(host_.now()) <
-                                                      kStandByFor + MembershipRules::kJoinStagger * rank();
+                                                      Policy::kStandByFor + Policy::kJoinStagger * rank();
 }
 
 void EtcdSupervisor::look() {
@@ -146,9 +165,9 @@ void EtcdSupervisor::survey() {
   if (!quorum_) asked.merge(cluster_.members());
   asked.erase(self_.id);
   if (standing_by_) {
-    const NodeId first_other = std::next(nodes_.begin(), kCandidates - 1)->first + 1;
-    std::erase_if(
-        asked, [&](const auto& node) { return node.first >= first_other && !voters_.contains(node.first); });
+    for (const NodeId id : turns() | std::views::drop(Policy::kCandidates)) {
+      if (!voters_.contains(id)) asked.erase(id);
+    }
   }
   answers_ = host_.survey(asked);
   // Another cluster's disk has other addresses for the file's ids, and so may an old one. Those machines
@@ -298,7 +317,7 @@ void EtcdSupervisor::check_store() {
     store_ = StoreCheck::kDamaged;
     damage_ = error.what();
   }
-  next_store_check_ = host_.now() + kStoreCheckPeriod;
+  next_store_check_ = host_.now() + Policy::kStoreCheckPeriod;
 }
 
 // Damage can make a record vanish, and a copy can't miss what it never had. So a store that is ahead of the
@@ -349,7 +368,7 @@ bool EtcdSupervisor::rule_out_twin() {
   const Member& witness = witnesses[(self_.id + witness_turn_++) % witnesses.size()];
   const std::optional<EtcdReport> report = host_.look_for_self(witness);
   if (!report) return false;
-  next_twin_check_ = host_.now() + kTwinCheckPeriod;
+  next_twin_check_ = host_.now() + Policy::kTwinCheckPeriod;
   const auto listed = report->members.find(self_.id);
   if (report->found_instance == 0 || report->found_instance == instance_ || listed == report->members.end() ||
       listed->second.address() != self_.address()) {
@@ -376,18 +395,15 @@ bool EtcdSupervisor::is_at_rest() {
     return false;
   }
   if (std::ranges::count(membership, std::optional(self_.id), &RaftMember::node) == 0) {
-    return !server_.has_data() && !server_.running();
+    return !server_.has_data() && !server_.running() && !voter_displaced_by(self_.id, membership, topology());
   }
   if (quorum_->endpoint.id != self_.id) return false;
-  if (host_.now() < next_voters_check_) return true;
   try {
     const auto follows = [&](const RaftMember& member) { return etcd_.has_leader(nodes_.at(*member.node)); };
-    if (!std::ranges::all_of(membership, follows)) return false;
+    return std::ranges::all_of(membership, follows);
   } catch (const Unavailable&) {
     return false;
   }
-  next_voters_check_ = host_.now() + kVotersCheckPeriod;
-  return true;
 }
 
 // Only a node's neighbours remember its disk. They speak for the other members, once it has heard enough of
@@ -395,7 +411,7 @@ bool EtcdSupervisor::is_at_rest() {
 std::vector<NodeId> EtcdSupervisor::nodes_compared_with(const Catalog& own) const {
   std::vector<NodeId> compared = disk_.compared_with;
   if (!own.upgraded()) return compared;
-  const std::vector<NodeId> neighbours = neighbours_of(self_.id, own.members, cluster_.replicas);
+  const std::vector<NodeId> neighbours = Cells(own, cluster_.replicas).neighbours_of(self_.id);
   const auto is_compared = [&](NodeId id) { return id == self_.id || std::ranges::count(compared, id) != 0; };
   if (server_.has_data() && 2 * size_t(std::ranges::count_if(neighbours, is_compared)) < neighbours.size())
     return compared;
@@ -415,14 +431,14 @@ EtcdReport EtcdSupervisor::own_report() {
   } else if (starting_ && !running) {
     starting_ = false;
     ++failed_starts_;
-    unusable_until_ = now + kRetryDataAfter;
+    unusable_until_ = now + Policy::kRetryDataAfter;
     if (std::exchange(founding_, false)) server_.wipe();
   }
   Catalog own = copy_.head();
   std::vector<NodeId> compared_with = nodes_compared_with(own);
   return {.running = running,
           .serving = serving,
-          .lost_quorum = !quorum_ && (!last_quorum_ || now - *last_quorum_ >= kQuorumLostAfter),
+          .lost_quorum = !quorum_ && (!last_quorum_ || now - *last_quorum_ >= Policy::kQuorumLostAfter),
           .has_data = server_.has_data(),
           .data_unusable = data_is_old() || (!running && now < unusable_until_),
           .revision = own.revision,
@@ -434,7 +450,8 @@ EtcdReport EtcdSupervisor::own_report() {
           .etcd_version = server_.version(),
           .failed_starts = failed_starts_,
           .voters = {voters_.begin(), voters_.end()},
-          .instance = instance_};
+          .instance = instance_,
+          .missed_voters = rules_.missed_voters()};
 }
 
 MembershipAction EtcdSupervisor::decide() {
@@ -455,8 +472,11 @@ MembershipAction EtcdSupervisor::decide() {
   }
   if (!answers_) survey();
   if (!rule_out_twin()) throw Unavailable("it isn't sure that this machine is node {}", self_.id);
-  Observation seen{
-      .nodes = strangers_, .data_is_old = data_is_old(), .store = store_, .strangers = strangers_};
+  Observation seen{.nodes = strangers_,
+                   .data_is_old = data_is_old(),
+                   .store = store_,
+                   .strangers = strangers_,
+                   .topology = topology()};
   for (const auto& [id, node] : nodes_) seen.nodes.insert(id);
   for (const auto& [id, report] : *answers_) {
     if (seen.nodes.contains(id)) seen.answers[id] = report;
@@ -495,6 +515,8 @@ void EtcdSupervisor::publish(const MembershipAction& action) {
   } else if (store_ == StoreCheck::kDamaged && report.running) {
     report.problem = fmt::format(
         "etcd's store is damaged ({}); if no other node has a sound one, run `seamgrid recover`", damage_);
+  } else if (is_full_) {
+    report.problem = "the catalog has filled etcd's 2 GiB, and takes no more changes";
   } else if (failed_starts_ > 1) {
     report.problem = "etcd can't start: " + server_.failure();
   } else {
@@ -548,7 +570,7 @@ void EtcdSupervisor::begin_start(bool from_data) {
   if (from_data) return;
   data_is_new_ = true;
   data_base_ = newest_base_;
-  next_start_ = host_.now() + kStartSpacing;
+  next_start_ = host_.now() + Policy::kStartSpacing;
 }
 
 void EtcdSupervisor::act(const MembershipAction& action) {
@@ -586,7 +608,7 @@ void EtcdSupervisor::act(const MembershipAction& action) {
                                                : store_ == StoreCheck::kDamaged
                                                    ? "its store is damaged: " + damage_
                                                    : "it isn't doing its part");
-      if (std::exchange(starting_, false)) unusable_until_ = host_.now() + kRetryDataAfter;
+      if (std::exchange(starting_, false)) unusable_until_ = host_.now() + Policy::kRetryDataAfter;
       server_.stop();
       break;
     case Kind::kRemove:
@@ -598,7 +620,7 @@ void EtcdSupervisor::act(const MembershipAction& action) {
       break;
     case Kind::kJoin: {
       if (host_.now() < next_start_) break;
-      next_start_ = host_.now() + kStartSpacing;
+      next_start_ = host_.now() + Policy::kStartSpacing;
       const std::vector<EtcdMember> members = etcd_.add_learner(quorum_->endpoint, self_);
       begin_start(/*from_data=*/false);
       learning_ = true;
@@ -609,10 +631,23 @@ void EtcdSupervisor::act(const MembershipAction& action) {
     }
     case Kind::kPromote:
       etcd_.has_leader(self_);  // etcd itself only checks that the log has arrived, not that it has started.
+      if (action.displaced != 0) displace(action.displaced);
       etcd_.promote(quorum_->endpoint, action.member);
       spdlog::info("etcd: caught up, and now a voter");
       break;
   }
+}
+
+// Through another voter, so that the promotion can follow at once.
+void EtcdSupervisor::displace(uint64_t voter) {
+  const auto stays = [&](const RaftMember& member) {
+    return member.id != voter && !member.learner && member.node;
+  };
+  const auto other = std::ranges::find_if(quorum_->membership, stays);
+  SG_CHECK(other != quorum_->membership.end());
+  quorum_->endpoint = nodes_.at(*other->node);
+  etcd_.remove(quorum_->endpoint, voter);
+  spdlog::info("etcd: removed member {:x}, which shares a rack or a machine with another", voter);
 }
 
 void EtcdSupervisor::continue_restoring(const Catalog& catalog) {

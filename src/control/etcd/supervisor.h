@@ -78,8 +78,11 @@ class EtcdSupervisor {
     std::vector<RaftMember> membership;
   };
 
-  /// How many members have a lower id.
+  std::vector<NodeId> turns() const;
+  /// Its place in `turns`.
   size_t rank() const;
+  Topology topology() const;
+  void keep_etcd_up();
   bool may_stand_by() const;
   void look();
   void survey();
@@ -100,6 +103,7 @@ class EtcdSupervisor {
   void act(const MembershipAction& action);
   void raise_version();
   void begin_start(bool from_data);
+  void displace(uint64_t voter);
   void continue_restoring(const Catalog& catalog);
 
   const ClusterFile cluster_;
@@ -135,7 +139,6 @@ class EtcdSupervisor {
   std::optional<Time> restless_since_;  ///< Since when it hasn't been at rest.
   std::set<NodeId> voters_;             ///< Of the last quorum.
   size_t endpoint_turn_ = 0;            ///< Spreads the nodes that have no etcd over those that have.
-  Time next_voters_check_;
   Time next_twin_check_;
   size_t witness_turn_ = 0;
 
@@ -153,6 +156,8 @@ class EtcdSupervisor {
   uint64_t joined_at_revision_ = 0;  ///< A learner has its copy once it has reached this.
   uint64_t found_revision_ = 0;      ///< Of the store, when it was first read since etcd started.
   Time next_store_check_;
+  Time next_upkeep_;
+  bool is_full_ = false;                      ///< See `Upkeep::kFull`.
   std::vector<RaftMember> saved_membership_;  ///< What it would restart with.
   uint64_t last_learner_ = 0;
 

@@ -112,16 +112,18 @@ std::string summary_html(const Json& status) {
 
 /// The page reloads itself, which would close a list that folds. So a large cluster's plain nodes come last.
 std::string machines_html(std::string_view title, const Json& nodes) {
-  return table_html(title, nodes,
-                    {{"id", "Node", Style::kText},
-                     {"state", "State", Style::kState},
-                     {"address", "Address", Style::kText},
-                     {"version", "Version", Style::kText},
-                     {"safe_to_stop", "Safe to stop", Style::kFlag},
-                     {"journal_bytes", "Journal", Style::kBytes},
-                     {"rounds_decoded", "Decoded", Style::kCount},
-                     {"refusals", "Refusals", Style::kCount},
-                     {"problem", "Problem", Style::kText}});
+  std::vector<Column> columns{{"id", "Node", Style::kText},
+                              {"state", "State", Style::kState},
+                              {"address", "Address", Style::kText},
+                              {"version", "Version", Style::kText},
+                              {"safe_to_stop", "Safe to stop", Style::kFlag},
+                              {"journal_bytes", "Journal", Style::kBytes},
+                              {"rounds_decoded", "Decoded", Style::kCount},
+                              {"refusals", "Refusals", Style::kCount},
+                              {"problem", "Problem", Style::kText}};
+  if (std::any_of(nodes.begin(), nodes.end(), [](const Json& node) { return !node.at("rack").is_null(); }))
+    columns.insert(columns.begin() + 3, {"rack", "Rack", Style::kText});
+  return table_html(title, nodes, columns);
 }
 
 std::string streams_html(const Json& all) {

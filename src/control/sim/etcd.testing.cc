@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "control/etcd/upkeep.h"
 
 namespace seamgrid::sim {
 namespace {
@@ -229,6 +230,9 @@ EtcdListing SimulatedEtcd::list(const Member& at, const EtcdQuery& query) {
 
 bool SimulatedEtcd::commit(const Member& at, const EtcdTransaction& transaction) {
   EtcdHost& host = call(at);
+  if (host.data->wasted_bytes > UpkeepPolicy::kQuotaBytes && !host.data->store.has_alarm)
+    network_.propose(host, {.apply = [](Store& store) { store.has_alarm = true; }});
+  if (host.data->store.has_alarm) throw Unavailable("database space exceeded");
   network_.propose(host, {.apply = std::bind_front(apply_transaction, transaction)});
   return host.data->store.last_succeeded;
 }
@@ -292,6 +296,21 @@ void SimulatedEtcd::remove(const Member& at, uint64_t id) {
   };
   network_.count("member removed");
   network_.propose(call(at), {.apply = remove, .changes_members = true});
+}
+
+EtcdCondition SimulatedEtcd::condition(const Member& at) {
+  const EtcdHost& host =
+      network_.hosts.at(at.id);  // Its own, which answers at once, with or without a leader.
+  if (!host.running) throw Unavailable("no answer");
+  return {host.data->store.has_alarm, host.data->wasted_bytes};
+}
+
+void SimulatedEtcd::defragment(const Member& at) { call(at).data->wasted_bytes = 0; }
+
+std::vector<std::string> SimulatedEtcd::disarm(const Member& at) {
+  network_.propose(call(at), {.apply = [](Store& store) { store.has_alarm = false; }});
+  network_.count("alarm ended");
+  return {"NOSPACE"};
 }
 
 void SimulatedEtcd::found() {

@@ -34,6 +34,7 @@ struct Store {
   EtcdVersion cluster_version = 0;
   std::string damaged_key;  ///< Its value is read with a bit flipped.
   bool last_succeeded = false;
+  bool has_alarm = false;  ///< It refuses transactions.
 };
 
 struct LogEntry {
@@ -49,6 +50,7 @@ struct EtcdData {
   uint64_t term = 0;
   std::vector<std::shared_ptr<const LogEntry>> log;
   size_t applied = 0;
+  uint64_t wasted_bytes = 0;  ///< Of its file. Past the quota, a transaction through it raises the alarm.
   Store store;
 };
 
@@ -121,6 +123,9 @@ class SimulatedEtcd : public Etcd, public EtcdServer {
   std::vector<EtcdMember> add_learner(const Member& at, const Member& node) override;
   void promote(const Member& at, uint64_t id) override;
   void remove(const Member& at, uint64_t id) override;
+  EtcdCondition condition(const Member& at) override;
+  void defragment(const Member& at) override;
+  std::vector<std::string> disarm(const Member& at) override;
 
   void found() override;
   void join(const std::vector<EtcdMember>& members) override;

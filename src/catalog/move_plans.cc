@@ -1,0 +1,63 @@
+#include "catalog/move_plans.h"
+
+#include "base/error.h"
+
+namespace seamgrid {
+
+void plan_replacement(const ReplaceReplica& wanted, const PlanContext& context, CatalogEdit& edit) {
+  const Catalog& catalog = *edit.catalog();
+  const StreamRecord* stream = catalog.stream(wanted.stream);
+  const auto spare = catalog.members.find(wanted.spare);
+  if (stream == nullptr || stream->placement != wanted.placement || !stream->moving_to.empty() ||
+      spare == catalog.members.end() || spare->second.draining || stream->is_on(wanted.spare)) {
+    return;
+  }
+  // Heartbeats have shown that the spare is alive, but not that it is fit.
+  const NodeId chosen = context.silent.contains(wanted.spare)
+                            ? best_spares(*stream, wanted.leaving, context, edit).at(0)
+                            : wanted.spare;
+  StreamRecord moving = *stream;
+  moving.moving_to = swapped(stream->replicas, wanted.leaving, chosen);
+  if (!wanted.is_dead) {
+    const Topology topology(catalog.members);
+    if (topology.of(moving.moving_to) >= topology.of(stream->replicas)) return;
+  }
+  require_news({chosen}, context);
+  if (!context.silent.contains(chosen)) edit.put(moving);
+}
+
+void check_rack(const std::string& rack, const Catalog& catalog) {
+  check_rack_name(rack);
+  if (catalog.version < ClusterVersion::k3)
+    throw Error("the cluster takes racks only once all its nodes are upgraded");
+}
+
+void plan_racks(const std::map<NodeId, std::string>& racks, CatalogEdit& edit) {
+  const Catalog& catalog = *edit.catalog();
+  for (const auto& [id, rack] : racks) {  // Before any write, which a refusal would not take back.
+    if (!catalog.members.contains(id)) throw Error("the cluster has no node {}", id);
+    check_rack(rack, catalog);
+  }
+  for (const auto& [id, rack] : racks) {
+    Member member = catalog.members.at(id);
+    member.rack = rack;
+    edit.put(member);
+  }
+}
+
+std::map<NodeId, std::string> racks_to_tell(const ClusterFile& file, NodeId self, const Catalog& catalog) {
+  const Topology in_file(file.members());
+  std::map<NodeId, std::string> racks;
+  for (const Member& listed : file.nodes) {
+    const auto known = catalog.members.find(listed.id);
+    if (listed.rack.empty() || known == catalog.members.end() ||
+        known->second.address() != listed.address() || known->second.rack == listed.rack) {
+      continue;
+    }
+    if (known->second.rack.empty() || in_file.machine_of(listed.id) == in_file.machine_of(self))
+      racks[listed.id] = listed.rack;
+  }
+  return racks;
+}
+
+}  // namespace seamgrid

@@ -1,0 +1,20 @@
+#pragma once
+
+// The plans that nodes make by themselves to keep streams spread. See plans.h for what a plan is.
+
+#include "catalog/changes.h"
+#include "catalog/placement.h"
+
+namespace seamgrid {
+
+void plan_replacement(const ReplaceReplica& wanted, const PlanContext& context, CatalogEdit& edit);
+
+/// Throws `Error` for a bad name, or before cluster version 3.
+void check_rack(const std::string& rack, const Catalog& catalog);
+/// Puts these members in these racks.
+void plan_racks(const std::map<NodeId, std::string>& racks, CatalogEdit& edit);
+/// The racks that a starting node takes from its cluster file: its own machine's, and those that the catalog
+/// lacks. So one restart gives a cluster all its racks, and no other machine's old file undoes a change.
+std::map<NodeId, std::string> racks_to_tell(const ClusterFile& file, NodeId self, const Catalog& catalog);
+
+}  // namespace seamgrid
