@@ -312,6 +312,10 @@ void Session::handle(const roundlog::Request& request) {
   if (!parts_.streams.find(request.stream) && parts_.is_deleted(request.stream))
     return channel_.send(wire::Located{request.stream});
   parts_.moves.on_request(request);
+  if (const auto* const append = std::get_if<roundlog::Append>(&request.body)) {
+    const auto found = subscriptions_.find(request.stream);
+    if (found != subscriptions_.end()) found->second.on_own_append(*append);
+  }
   parts_.log.receive_from_client(id_, request);
 }
 

@@ -26,6 +26,7 @@ Subscription::Subscription(const Parts& parts, Channel& channel, std::shared_ptr
       number_(request.subscription),
       grid_(request.grid),
       takes_pieces_(request.takes_pieces),
+      takes_early_(request.takes_early && request.takes_pieces),
       next_(request.from),
       read_(request.read),
       credit_(std::clamp(request.credit, -kMostCredit, kMostCredit)),
@@ -68,6 +69,10 @@ void Subscription::add_credit(uint32_t more) {
   pump();
 }
 
+void Subscription::on_own_append(const roundlog::Append& append) {
+  if (takes_early_ && !append.entries.empty()) early_until_ = append.after.index + append.entries.size();
+}
+
 void Subscription::on_stream_changed() {
   if (ended_) return;
   if (stream_->gone) return decline({.reason = "the stream is no longer on this node"});
@@ -75,12 +80,13 @@ void Subscription::on_stream_changed() {
   if (parts_.log.is_replaced(read_point_)) rewind();
   gate_.on_committed(stream_->view.committed);
   time_segment();
-  send_committed();
+  send_passed();
 }
 
 void Subscription::rewind() {
   close_decoder();
-  gate_ = {};
+  if (std::exchange(gate_, {}).has_passed_uncommitted())
+    return decline({.reason = "rounds that it has decoded may be replaced", .ask_again = true});
   check_.emplace(model_->model, next_);
   read_point_ = {stream_->record.id, check_->first_round(), read_point_.reads_ahead};
 }
@@ -89,7 +95,7 @@ void Subscription::pump() {
   if (ended_) return;
   if (unsent_) {
     send_pieces();
-    return unsent_ ? void() : send_committed();
+    return unsent_ ? void() : send_passed();
   }
   if (credit_ <= 0 || !channel_.has_room_for_corrections()) return;
   if (!decoder_ && !(segment_ready(windowing(), next_, stream_->view.end) &&
@@ -137,7 +143,7 @@ void Subscription::feed() {
     parts_.traffic.decoders_opened++;
     decoder_ = parts_.pool.open(model_->prepared, options, [this](CorrectionBatch batch) {
       gate_.push(std::move(batch));
-      send_committed();
+      send_passed();
     });
   }
   while (decoder_->wants_more()) {
@@ -148,42 +154,52 @@ void Subscription::feed() {
       return decline({.reason = error.what()});
     }
     if (!batch) return;
-    if (batch->extent.end() > stream_->view.committed) gate_.on_fed(batch->extent);
+    if (batch->extent.end() > stream_->view.committed) gate_.on_fed(batch->extent, *read_point_.next);
     if (check_->wanted(batch->extent)) decoder_->feed(*batch);
   }
 }
 
-void Subscription::send_committed() {
-  for (std::optional<CorrectionBatch> batch; !unsent_ && (batch = gate_.pop());) {
-    if (batch->is_too_large) return decline({.reason = describe_too_large(*batch), .everywhere = true});
-    if (!takes_pieces_ && wire::cost_of(*batch) > wire::kMaxCorrectionBytes) {
+void Subscription::send_passed() {
+  for (std::optional<CommitGate::Passed> passed; !unsent_ && (passed = gate_.pop(early_until_));) {
+    const CorrectionBatch& batch = passed->batch;
+    if (batch.is_too_large) return decline({.reason = describe_too_large(batch), .everywhere = true});
+    if (!takes_pieces_ && wire::cost_of(batch) > wire::kMaxCorrectionBytes) {
       return decline(
           {.reason = fmt::format(
                "the correction of the {} rounds from round {} takes {} bytes, and this client takes at "
                "most {}; upgrade it",
-               batch->extent.rounds, batch->extent.first.round, wire::cost_of(*batch),
+               batch.extent.rounds, batch.extent.first.round, wire::cost_of(batch),
                wire::kMaxCorrectionBytes),
            .everywhere = true});
     }
-    send(std::move(*batch));
+    send(std::move(*passed));
   }
   pump();
 }
 
-void Subscription::send(CorrectionBatch batch) {
+void Subscription::send(CommitGate::Passed passed) {
+  auto& [batch, awaits] = passed;
+  SG_CHECK(takes_early_ || !awaits);
   next_ = batch.extent.end();
   credit_ -= wire::cost_of(batch);
   parts_.traffic.rounds_decoded += batch.extent.rounds;
   parts_.traffic.defects_decoded += batch.defects;
   if (!stream_->record.background) parts_.gauge.count_work(wire::work_of(batch));
   read_ = parts_.log.committed_mark(read_point_).value_or(read_);
-  wire::Corrections corrections{stream_->record.id, number_, std::move(batch), read_};
+  wire::Corrections corrections{stream_->record.id,
+                                number_,
+                                std::move(batch),
+                                awaits.value_or(read_),
+                                0,
+                                /*is_early=*/awaits.has_value()};
   if (takes_pieces_ && corrections.batch.edges.size() > kPieceBytes) {
     unsent_ = std::move(corrections);
   } else {
     channel_.send(corrections);
   }
-  if (timed_ && !segment_ready(windowing(), next_, timed_->committed)) {
+  if (!timed_) {
+    if (awaits) stream_->lag = {};
+  } else if (!segment_ready(windowing(), next_, timed_->committed)) {
     stream_->lag = parts_.loop.now() - std::exchange(timed_, std::nullopt)->since;
     time_segment();
   }

@@ -10,7 +10,8 @@ namespace seamgrid {
 inline uint64_t owner_of(const std::string& user) { return std::hash<std::string>()(user); }
 
 /// Feeds a stream's batches to a decoder as they come, and sends each correction to a consumer once its
-/// rounds are committed. Without credit it decodes nothing: corrections are never stored.
+/// rounds are committed, or at once if the same client wrote them. Without credit it decodes nothing:
+/// corrections are never stored.
 class Subscription final : public StreamWatcher {
  public:
   /// The stream must have its model.
@@ -24,6 +25,8 @@ class Subscription final : public StreamWatcher {
   /// It has told the consumer why, and does nothing more.
   bool ended() const { return ended_; }
   void add_credit(uint32_t more);
+  /// The stream's writer has sent this on the consumer's connection.
+  void on_own_append(const roundlog::Append& append);
   void on_stream_changed() override;
   double cores() const override { return decoder_ ? decoder_->cores() : 0; }
   /// Sends, and feeds the decoder, all that there is room for.
@@ -39,14 +42,15 @@ class Subscription final : public StreamWatcher {
     Time since;
   };
 
-  /// Drops all that was read, and reads again from `next_`.
+  /// Drops all that was read, and reads again from `next_`. If early corrections are in doubt, only the
+  /// consumer knows where to go on, and it is told to ask again.
   void rewind();
   void feed();
   void close_decoder();
   /// Only what is committed can be held against the stream.
   void on_fault(wire::Declined declined);
-  void send_committed();
-  void send(CorrectionBatch batch);
+  void send_passed();
+  void send(CommitGate::Passed passed);
   /// Sends as much of `unsent_` as there is room for.
   void send_pieces();
   void tell_saved();
@@ -61,8 +65,11 @@ class Subscription final : public StreamWatcher {
   const uint32_t number_;
   const std::optional<GridShape> grid_;
   const bool takes_pieces_;
+  const bool takes_early_;
+  /// The consumer's client has written the log this far, and so will be the first to know of its commit.
+  roundlog::Index early_until_ = 0;
   Position next_;        ///< Of the next corrections.
-  roundlog::Mark read_;  ///< As the consumer has it.
+  roundlog::Mark read_;  ///< As the consumer has it, if none was early.
   int64_t credit_;
   std::optional<ReadCheck> check_;
   roundlog::ReadPoint read_point_{.reads_ahead = true};
