@@ -45,6 +45,8 @@ void print_text(const Json& status, bool all) {
   const auto has_certificate = [](const Json& node) { return !node["certificate_expires"].is_null(); };
   if (std::any_of(status["nodes"].begin(), status["nodes"].end(), has_certificate))
     columns.emplace_back("certificate_expires");
+  const auto is_slow = [](const Json& node) { return node["slow"].get<bool>(); };
+  if (std::any_of(status["nodes"].begin(), status["nodes"].end(), is_slow)) columns.emplace_back("slow");
   columns.emplace_back("problem");
   const Json nodes = all ? status["nodes"] : notable_nodes(status["nodes"]);
   fmt::print("Cluster {}. {}\nStreams: {}. Rounds acknowledged: {}.\n\n{}",

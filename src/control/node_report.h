@@ -82,10 +82,12 @@ struct NodeReport {
   std::map<NodeId, StreamId> awaited_nodes;
   /// The runs whose results, as its copy of the catalog gives them, it doesn't hold.
   std::vector<RunTag> lacked_results;
+  /// Its generator finds it much later than most machines, so work is kept away. Only while a job runs.
+  bool is_slow = false;
   SG_FIELDS(streams_catching_up, trouble, unit_pids, cpu_seconds, journal_bytes, rounds_saved, rounds_decoded,
             refusals, streams, counters, clients, streams_in_doubt, unlisted_streams, job_pieces_awaited,
             jobs_problem, unlisted_jobs, left_out_streams, given_up_streams, more_given_up, awaited_nodes,
-            lacked_results)
+            lacked_results, is_slow)
 };
 
 }  // namespace seamgrid

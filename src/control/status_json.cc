@@ -15,6 +15,7 @@ Json node_json(const ClusterStatus& status, const Member& member) {
   return {{"id", member.id},
           {"state", state_name(status.state(member.id))},
           {"problem", status.problem(member.id)},
+          {"slow", node.report.is_slow},
           {"address", to_string(member.address())},
           {"rack", member.rack.empty() ? Json() : Json(member.rack)},
           {"page_port", member.page_port},
@@ -84,8 +85,8 @@ Json notable_nodes(const Json& nodes) {
   constexpr size_t kFewNodes = 12;
   Json notable = Json::array();
   for (const Json& node : nodes) {
-    const bool is_plain =
-        node.at("state") == "serving" && node.at("safe_to_stop") == true && node.at("etcd_voter") == false;
+    const bool is_plain = node.at("state") == "serving" && node.at("safe_to_stop") == true &&
+                          node.at("etcd_voter") == false && node.at("slow") == false;
     if (nodes.size() <= kFewNodes || !is_plain) notable.push_back(node);
   }
   return notable;

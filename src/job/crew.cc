@@ -71,7 +71,7 @@ void Crew::measure(const Sample& sample, Time now) {
   // What fell due in a stall has waited half of it.
   add(lateness_.machine, lateness_of(std::max((sample.gap - Policy::kTick) / 2, link_delay(now))));
   add(lateness_.streams, sample.streams);
-  add(lateness_.disk, lateness_of(sample.disk));
+  add(lateness_.disk, sample.disk_is_stalled ? lateness_of(Policy::kDiskStall) : 0);
   if (const std::optional<Lateness> usual = usual_lateness(now)) {
     has_slow_disk_ = lateness_.disk > (has_slow_disk_ ? Policy::kLate : Policy::kSlowDisk).at(usual->disk);
     judge(*usual, now);

@@ -22,7 +22,7 @@ class Crew {
   struct Sample {
     Duration gap;        ///< Since the last tick.
     double streams = 0;  ///< The mean `lateness_of` their delays.
-    Duration disk{};     ///< For how long a write has been under way.
+    bool disk_is_stalled = false;
     bool counts = true;  ///< While no run has started, machines load models, and their delays say nothing.
   };
   /// Call it at each tick.

@@ -126,7 +126,7 @@ void JobGenerator::tick() {
   timer_->set(now + Policy::kStep);
   if (now >= pulsed_at_ + HostPolicy::kPulseEvery) {
     pulsed_at_ = now;
-    links_.send(Topic::kHost, self_, ToHost(GeneratorPulse{follower_.holder()}));
+    links_.send(Topic::kHost, self_, ToHost(GeneratorPulse{follower_.holder(), taker_.is_slow()}));
   }
   step();
 }

@@ -120,7 +120,8 @@ void HandOvers::make_offers(Time now) {
   for (auto& [id, stream] : streams_) {
     const bool is_free =
         stream.spell && stream.spell->stage == Spell::Stage::kFeeding && !outgoing_.contains(id);
-    if (is_free && (must_go(stream) || evens())) candidates.push_back(&stream);
+    if (is_free && (must_go(stream) || (evens() && now >= stream.moved_at + Policy::kSettle)))
+      candidates.push_back(&stream);
   }
   // A move may cost a stream some lag, as may a machine that fails its trial. So streams take turns.
   std::ranges::stable_sort(candidates, {}, &KnownStream::moved_at);

@@ -16,7 +16,7 @@ struct KnownStream {
   double work = 0;           ///< Known with `share`, like the next two.
   std::optional<Spell> spell;
   bool is_resting = false;
-  Time moved_at;  ///< When this generator last took it, or offered it.
+  Time moved_at;  ///< When its clock started, or this generator last took or offered it.
 
   void bid(std::optional<Time> last_progress, Time now) {
     share->bid(record, last_progress);

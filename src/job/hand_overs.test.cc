@@ -9,13 +9,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Runs a stream whose clock started long ago, by two generators that hand it over whenever it has delivered
-/// anything. `carry` sees each baton. A spell is freed while the threads that it shared run on.
+/// Runs a stream by two generators that hand it over whenever it has delivered anything. Each spell finds
+/// some hundreds of rounds due. `carry` sees each baton. A spell is freed while the threads that it shared
+/// run on.
 StreamFigures run_in_relay(const StreamPlan& plan, const std::function<void(Blob&)>& carry) {
   FakeCluster cluster;
-  cluster.unread_bound = 500;
   cluster.plant("s", plan.device->model, {});
-  const JobStream::RunClock clock{Clock::now() - 1h};
   RunWorkers workers(1);
   std::optional<Blob> baton;
   for (NodeId generator = 0; generator == 0 || baton; ++generator) {
@@ -30,6 +29,7 @@ StreamFigures run_in_relay(const StreamPlan& plan, const std::function<void(Blob
     JobStream stream("s", plan, std::make_shared<PointCounts>(),
                      {generator % 2, baton ? std::optional(Clock::now()) : std::nullopt, baton.has_value()},
                      open, workers);
+    const JobStream::RunClock clock{Clock::now() - 53s * (generator + 1)};
     if (baton) stream.pass(*baton);
     for (Time now = Clock::now(); !stream.is_over(); now += 20ms) {
       if (stream.has_delivered()) stream.release(now);
@@ -44,8 +44,10 @@ StreamFigures run_in_relay(const StreamPlan& plan, const std::function<void(Blob
 struct Batons : testing::Test {
   Batons() {
     plan.entry.stop_rules.max_shots = 100;
+    StreamPlan quick = plan;
+    quick.entry.rate = 1e6;
     FakeCluster cluster;
-    undisturbed = run_streams({{{"user", "s"}, plan}}, cluster.service(), {}).streams.at(0).deliveries;
+    undisturbed = run_streams({{{"user", "s"}, quick}}, cluster.service(), {}).streams.at(0).deliveries;
   }
 
   bool counts_alike(const StreamFigures& figures) const {
@@ -54,7 +56,7 @@ struct Batons : testing::Test {
            seen.delivered == undisturbed.delivered && seen.wrong == 0;
   }
 
-  StreamPlan plan = small_plan(70, 1e6);
+  StreamPlan plan = small_plan(70, 10);
   Deliveries undisturbed;
 };
 

@@ -51,6 +51,7 @@ void StreamTaker::follow(std::shared_ptr<const JobCatalog> catalog, std::map<Run
 }
 
 void StreamTaker::on_news(const NodeNews& news) {
+  takeover_.on_disk(news.is_stalled);
   for (const StreamNews& stream : news.streams) {
     tell(stream.id, replicas_[stream.id] = {stream.run, stream.committed, stream.cursor.done,
                                             news.made_at() - TakeoverPolicy::Ms(stream.unused_ms)});

@@ -49,7 +49,7 @@ void Takeover::follow(const std::vector<StreamRecord>& streams, std::map<RunTag,
       stream.work = run.share != nullptr ? run.share->expected_work(stream.record.job_stream) : 0;
       stream.spell.reset();
     }
-    stream.has_started = run.has_started;
+    if (std::exchange(stream.has_started, run.has_started) != run.has_started) stream.moved_at = now;
     peers.insert(stream.record.replicas.begin(), stream.record.replicas.end());
   }
   peers.erase(self_);
@@ -88,8 +88,7 @@ void Takeover::on_beat(NodeId from, const Beat& beat, Time now) {
     const auto watch = watches_.find(claim.stream);
     if (watch == watches_.end() || std::ranges::binary_search(beat.claims, claim.stream, {}, &Claim::stream))
       continue;
-    if (const auto ended = watch->second.claims.extract(from))
-      watch->second.progress_at = std::max(watch->second.progress_at, ended.mapped().progress_at);
+    watch->second.end_claim(from);
   }
   for (const Claim& claim : beat.claims) {
     const auto watch = watches_.find(claim.stream);
@@ -106,7 +105,7 @@ void Takeover::on_down(NodeId node, Time now) {
   hand_overs_.on_down(node);
   beats_.erase(node);
   for (auto& [id, watch] : watches_) {
-    if (watch.claims.erase(node) != 0) watch.closed_at = now;
+    if (watch.end_claim(node)) watch.closed_at = now;
   }
   has_news_ = true;
 }
@@ -140,7 +139,7 @@ void Takeover::tick(Time now) {
   now = awake(now);
   const Health before = crew_.health();
   const bool has_started = std::ranges::any_of(runs_, [](const auto& run) { return run.second.has_started; });
-  crew_.measure({gap, streams_lateness_, disk_wait_, has_started}, now);
+  crew_.measure({gap, streams_lateness_, disk_is_stalled_, has_started}, now);
   if (crew_.health() != before) spdlog::info("this machine is {}", kHealthNames.at(size_t(crew_.health())));
   bool beats = now >= next_beat_;
   if (!std::exchange(has_news_, false) && !beats) return;
@@ -149,6 +148,12 @@ void Takeover::tick(Time now) {
   hand_overs_.review(now);
   if (now >= next_heirs_) name_heirs(now);
   if (beats) send_beats(now);
+}
+
+bool Takeover::Watch::end_claim(NodeId node) {
+  const auto ended = claims.extract(node);
+  if (ended) progress_at = std::max(progress_at, ended.mapped().progress_at);
+  return !ended.empty();
 }
 
 Time Takeover::last_progress(const Watch& watch) {
@@ -164,8 +169,9 @@ Time Takeover::last_progress(const Watch& watch) {
 bool Takeover::consider(KnownStream& stream, Watch& watch, Time now) {
   if (stream.spell) watch.progress_at = now;
   const Time last = last_progress(watch);
+  const Duration patience = stream.has_started || !watch.heir ? Policy::kPatience : Policy::kWhileOpening;
   const bool votes = stream.is_placed && !stream.spell && watch.committed && !watch.is_done &&
-                     (now >= last + Policy::kPatience || (watch.claims.empty() && last <= watch.closed_at));
+                     (now >= last + patience || (watch.claims.empty() && last <= watch.closed_at));
   const bool is_new = votes && !watch.votes;
   watch.votes = votes;
   // Before the clocks start, a bid harms nobody. So a job opens in a cluster that is being upgraded, too.
@@ -202,9 +208,10 @@ Duration Takeover::turns_before(const KnownStream& stream, const Watch& watch, T
     if (node == self_ || watch.claims.contains(node)) continue;
     const Vitals* const vitals = crew_.present(node, now);
     if (vitals != nullptr && vitals->is_ready(record.job_run)) {
-      if (rank(node, vitals->health) < rank(self_, crew_.health())) turns += Policy::kTurn;
+      if (rank(node, vitals->health) < rank(self_, crew_.health()))
+        turns += stream.has_started ? Policy::kTurn : Policy::kWhileOpening;
     } else if (!watch.heir && node == heir) {
-      turns += vitals != nullptr && !stream.has_started ? Policy::kTurnWhileOpening : Policy::kTurnOfAStarter;
+      turns += vitals != nullptr && !stream.has_started ? Policy::kTurnOfALoader : Policy::kTurnOfAStarter;
     }
   }
   return turns;
@@ -214,7 +221,8 @@ void Takeover::name_heirs(Time now) {
   next_heirs_ = now + Policy::kNameHeirsEvery;
   std::vector<const KnownStream*> held;
   for (const auto& [id, stream] : streams_) {
-    if (stream.spell) held.push_back(&stream);
+    // A bid may fail while replicas load their models. It is then made again from the same place.
+    if (stream.spell && stream.has_started) held.push_back(&stream);
   }
   // The largest first, each to whoever would have least. What they have now is left out: it is even already,
   // unless a machine has just returned, and that one must not get them all at once.

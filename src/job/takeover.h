@@ -30,8 +30,7 @@ class Takeover {
 
   /// What this node's replica of a stream has. `unused` is the time since a client last spoke of it there.
   void on_replica(StreamId stream, Round committed, bool is_done, Duration unused, Time now);
-  /// For how long this node's oldest write has awaited its disk.
-  void on_disk(Duration wait) { disk_wait_ = wait; }
+  void on_disk(bool is_stalled) { disk_is_stalled_ = is_stalled; }
   void on_mail(NodeId from, const TakeoverMail& mail, Time now);
   /// The link to that generator has closed.
   void on_down(NodeId node, Time now);
@@ -58,6 +57,9 @@ class Takeover {
     bool is_done = false;
     bool votes = false;
     std::optional<Time> outvoted_since;
+
+    /// Returns whether that node had one.
+    bool end_claim(NodeId node);
   };
 
   /// The time, less this generator's own stalls. Nobody else is to blame for what it missed in those.
@@ -81,7 +83,7 @@ class Takeover {
   Crew crew_;
   HandOvers hand_overs_{streams_, crew_, send_};
   double streams_lateness_ = 0;  ///< At the last look.
-  Duration disk_wait_{};
+  bool disk_is_stalled_ = false;
 
   Time ticked_at_;
   Time called_at_;

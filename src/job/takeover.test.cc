@@ -172,7 +172,7 @@ class Crews {
 
 struct FiveMachines : testing::Test, Crews {
   FiveMachines() : Crews(5, 100) {
-    run_for(10s);
+    run_for(20s);
     EXPECT_TRUE(are_all_served());
     EXPECT_EQ(takeovers, streams.size());
     takeovers = hand_overs = 0;
@@ -325,15 +325,56 @@ TEST_F(FiveMachines, LeaveAStreamThatIsDone) {
   EXPECT_EQ(takeovers, 0);
 }
 
+TEST_F(FiveMachines, FinishAStreamAgainWhoseLastCursorIsLost) {
+  const NodeId owner = owners[0];
+  machines[owner].takeover->on_replica(streams[0].id, 0, true, {}, loop.now());
+  machines[owner].held.erase(0);
+  kill(owner);
+  run_for(1s);
+  EXPECT_TRUE(are_all_served());
+}
+
+TEST_F(FiveMachines, WaitForNoneThatIsStillLoading) {
+  machines[1].is_loading = true;
+  follow(1);
+  run_for(2 * Policy::kBeat);
+  const size_t orphans = streams_on(2);
+  takeovers = 0;
+  kill(2);
+  run_for(30ms);
+  EXPECT_GE(takeovers, orphans);
+  EXPECT_EQ(streams_on(2), 0);
+}
+
+TEST_F(FiveMachines, LeaveStreamsThatAreCatchingUpWhereTheyAre) {
+  for (Machine& machine : machines) machine.delay = 10s;
+  run_for(10s);
+  for (Machine& machine : machines) {  // Some catch up later than others.
+    machine.delay = {};
+    EXPECT_EQ(moves_in(400ms), 0);
+  }
+  EXPECT_EQ(moves_in(20s), 0);
+}
+
 TEST(Takeover, BeforeTheStartWaitsForAFirstReplicaThatIsLoading) {
   Crews crews(3, 3);
   crews.has_started = false;
   crews.machines[1].is_loading = true;
   for (NodeId id = 0; id < 3; ++id) crews.follow(id);
-  crews.run_for(Policy::kTurnWhileOpening);
+  crews.run_for(Policy::kTurnOfALoader);
   EXPECT_THAT(crews.owners, testing::ElementsAre(0, 3, 2));
   crews.run_for(1s);
   EXPECT_TRUE(crews.are_all_served());
+}
+
+TEST(Takeover, BeforeTheStartTakesNothingFromOneThatStalls) {
+  Crews crews(3, 3);
+  crews.has_started = false;
+  for (NodeId id = 0; id < 3; ++id) crews.follow(id);
+  crews.run_for(1s);
+  crews.cut(0, {1, 2});
+  EXPECT_EQ(crews.moves_in(Policy::kWhileOpening / 2), 0);
+  EXPECT_EQ(crews.moves_in(2 * Policy::kWhileOpening), 1);
 }
 
 TEST(Takeover, EveryStreamIsServedAndAllComeToRestWhateverHappened) {

@@ -21,10 +21,12 @@ struct TakeoverPolicy {
   static constexpr Duration kPatience = Ms(250);
   /// For each generator before it that could take a stream, a generator waits this long.
   static constexpr Duration kTurn = Ms(150);
-  /// And this long for a stream's first replica that is starting, if nobody has had the stream yet. Before
-  /// the clocks start there is no hurry, so it may load its devices too.
+  /// And this long for a stream's first replica that is starting, if nobody has had the stream yet.
   static constexpr Duration kTurnOfAStarter = Ms(1000);
-  static constexpr Duration kTurnWhileOpening = Ms(30'000);
+  /// Before the clocks start there is no hurry, and machines stall as they load. So a first replica gets the
+  /// time to load its devices, and this is both the patience and the turn.
+  static constexpr Duration kTurnOfALoader = Ms(30'000);
+  static constexpr Duration kWhileOpening = Ms(2000);
   static constexpr Duration kNameHeirsEvery = Ms(500);
   /// A bid that hasn't won by then is dropped. The next gets twice as long, since after an outage every
   /// replica's promise carries a long tail of rounds.
@@ -45,7 +47,9 @@ struct TakeoverPolicy {
   static constexpr Bound kLate{2, 0.15};
   /// One that stalls for 40 ms once a second stays above this.
   static constexpr Bound kCalm{1.5, 0.025};
-  static constexpr Bound kSlowDisk{2, 1};
+  /// A node says only whether a write has taken this long. A fifth of the time passes the bound.
+  static constexpr Duration kDiskStall = Ms(100);
+  static constexpr Bound kSlowDisk{2, 0.6};
   /// For how long a machine must not have been late, or away, to be fit. It doubles with each relapse.
   static constexpr Backoff kProbation{Ms(2000), Ms(256'000)};
   static constexpr Duration kRelapseWithin = Ms(15'000);
@@ -60,6 +64,8 @@ struct TakeoverPolicy {
   static constexpr double kSlack = 0.25;
   /// To even out the work, a generator offers one stream this often, and takes one twice as often.
   static constexpr Duration kOfferEvery = Ms(200);
+  /// It leaves a stream alone for this long after the clocks' start, or its last move.
+  static constexpr Duration kSettle = Ms(5000);
   /// Of a machine that is shunned.
   static constexpr size_t kOffersAtOnce = 32;
   static constexpr Duration kOfferLifetime = Ms(2000);

@@ -71,7 +71,9 @@ void JobFeed::make_due(Replica& replica) {
 }
 
 NodeNews JobFeed::next_news(Time now) {
-  NodeNews news{.made_at_ns = now.time_since_epoch().count(), .revision = sources_.revision()};
+  NodeNews news{.made_at_ns = now.time_since_epoch().count(),
+                .revision = sources_.revision(),
+                .is_stalled = sources_.is_stalled()};
   if (ticks_told_++ % Policy::kTicksPerLoad == 0) news.load = sources_.load();
   const auto tell = [&](Replica& replica, bool with_tally) {
     StreamNews& told = news.streams.emplace_back(replica.news);

@@ -26,6 +26,7 @@ class JobFeed {
     std::function<roundlog::SavedCursor(StreamId)> cursor;
     std::function<NodeLoad()> load;
     std::function<uint64_t()> revision;
+    std::function<bool()> is_stalled;
   };
 
   JobFeed(Loop& loop, NodeId self, HeldStreams& streams, JobService& host, Sources sources);

@@ -38,7 +38,8 @@ struct NodeNews {
   std::vector<StreamNews> streams;
   bool is_whole = false;         ///< Every replica has been told on this link.
   std::optional<NodeLoad> load;  ///< In the first, and then a few times a second.
-  SG_FIELDS(made_at_ns, revision, streams, is_whole, load)
+  bool is_stalled = false;       ///< Its disk is, as it tells its clients.
+  SG_FIELDS(made_at_ns, revision, streams, is_whole, load, is_stalled)
 
   Time made_at() const { return Time(Duration(made_at_ns)); }
 };

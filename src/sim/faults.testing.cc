@@ -65,6 +65,12 @@ void Faults::strike() {
   }
 }
 
+void Faults::strike_slowly() {
+  const Duration span = world_.between(300ms, 4s);
+  calm_at_ = std::max(calm_at_, world_.now() + span);
+  world_.chance(0.6) ? strike_grey(any_server(), span) : strike_process(any_server(), span);
+}
+
 void Faults::strike_process(Server& server, Duration span) {
   if (!server.is_up()) return;
   switch (world_.below(8)) {
@@ -242,7 +248,8 @@ void Faults::lose_all_power(Duration span) {
 void Faults::strike_for_good() {
   if (world_.chance(0.15)) {
     const NodeId one = any_server().id();
-    return cut_link(one, world_.chance(0.5) ? any_server().id() : clients_.front().host(), kForGood);
+    return cut_link(one, world_.chance(0.5) || clients_.empty() ? any_server().id() : clients_.front().host(),
+                    kForGood);
   }
   std::set<NodeId> harmed;
   while (harmed.size() < minority()) {

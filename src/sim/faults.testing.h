@@ -21,6 +21,8 @@ class Faults {
 
   /// One fault, which ends by itself. Any number of nodes may be struck at once.
   void strike();
+  /// The same, but for seconds, on a node alone, and most often so that it is only slow.
+  void strike_slowly();
   /// When all that have struck will be over.
   Time calm_at() const { return calm_at_; }
 

@@ -1,8 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "base/setting.testing.h"
+#include "sim/faults.testing.h"
 #include "sim/grey.testing.h"
-#include "sim/job.testing.h"
+#include "sim/job_machine.testing.h"
 
 namespace seamgrid::simulator {
 namespace {
@@ -30,6 +31,16 @@ struct Night {
   size_t streams_on(NodeId node) {
     return std::ranges::count(job.streams(), std::optional(node), &Stream::generator);
   }
+  /// As `seamgrid status` says.
+  std::set<NodeId> slow_nodes() {
+    std::set<NodeId> slow;
+    for (const NodeId node : cluster.nodes()) {
+      NodeStatus status;
+      job.seat(node)->host().add_to(status);
+      if (status.report.is_slow) slow.insert(node);
+    }
+    return slow;
+  }
   /// Of any correction that came in that time, or is still awaited.
   Duration worst_lag_in(Duration time) {
     for (Stream& stream : job.streams()) stream.lags.clear();
@@ -54,6 +65,7 @@ struct GreyJob : testing::Test, Night {
     for (int second = 0; second < 20 && streams_on(node) < 2; ++second) EXPECT_LE(worst_lag_in(1s), kHolds);
     EXPECT_LE(worst_lag_in(1s), kHolds);
     EXPECT_GE(streams_on(node), 2);
+    EXPECT_EQ(slow_nodes(), std::set<NodeId>{});
     EXPECT_EQ(takeovers, 0);
   }
 };
@@ -100,6 +112,7 @@ TEST_F(GreyJob, AMachineThatIsSlowedBy40PercentLosesItsStreamsUntilItRecovers) {
   hand_overs = 0;
   EXPECT_LE(worst_lag_in(6s), kHolds);
   EXPECT_EQ(hand_overs, 0);
+  EXPECT_EQ(slow_nodes(), std::set<NodeId>{2});
   fault.reset();
   expect_a_return_that_nobody_feels(2);
 }
@@ -131,11 +144,11 @@ TEST_F(GreyJob, NorOneWithASlowLink) {
   EXPECT_LE(worst_lag_in(10s), kHolds);
 }
 
-TEST_F(GreyJob, ASlowDiskCostsNothing) {
+TEST_F(GreyJob, ASlowDiskIsNamedAndCostsNothing) {
   const auto fault = slow_disk(cluster, 2, 200ms);
-  worst_lag_in(3s);
-  EXPECT_LE(worst_lag_in(3s), kHolds);
-  EXPECT_EQ(takeovers, 0);
+  EXPECT_LE(worst_lag_in(4s), kHolds);
+  EXPECT_EQ(takeovers + hand_overs, 0);
+  EXPECT_EQ(slow_nodes(), std::set<NodeId>{2});
 }
 
 TEST_F(GreyJob, NothingMovesWhenAllAreSlow) {
@@ -149,6 +162,44 @@ TEST_F(GreyJob, NothingMovesWhenAllAreSlow) {
   faults.clear();
   worst_lag_in(4s);
   EXPECT_EQ(takeovers + hand_overs, 0);
+}
+
+/// Unlike the stories, it gives machines the time to be shunned and to prove fit. `Job` checks the counts.
+TEST(GreyStories, EndWithAnUndisturbedRunsCounts) {
+  const uint64_t first = setting("SEAMGRID_FIRST_SEED", 0);
+  Counters moves;
+  for (uint64_t seed = first; seed < first + setting("SEAMGRID_SEEDS", 4); ++seed) try {
+      constexpr std::array<std::pair<NodeId, uint32_t>, 4> kShapes{{{5, 0}, {3, 0}, {4, 0}, {6, 3}}};
+      const auto [nodes, replicas] = kShapes[seed % kShapes.size()];
+      Cluster cluster(seed,
+                      {.nodes = nodes, .replicas = replicas, .tracing = setting("SEAMGRID_TRACE", 0) != 0});
+      const size_t model = cluster.world.below(Shots::kModels);
+      Job job(cluster, {.streams = 2 * nodes,
+                        .clocked_shots = 2 * nodes * 3000 / Shots::of_model(model).length(),
+                        .unlogged = {.max_shots = 1},
+                        .stream = {.model = model, .batch_rounds = 20, .batch_period = 100ms}});
+      cluster.found();
+      job.submit();
+      cluster.world.run_for(3s);
+      std::deque<Client> no_clients;
+      Faults faults(cluster, no_clients, {});
+      for (int fault = 0; fault < 6; ++fault) {
+        faults.strike_slowly();
+        cluster.world.run_for(cluster.world.between(0s, 3s));
+      }
+      cluster.world.run_for(std::max(faults.calm_at() - cluster.world.now(), Duration()));
+      cluster.await_health();
+      faults.strike_for_good();
+      cluster.await(120s, "the job's end", [&] { return job.is_over(); });
+      for (const char* kind : {"job counted", "job's stream taken over", "job's stream handed over"})
+        moves[kind] += cluster.world.counters[kind];
+    } catch (const Violation& violation) {
+      ADD_FAILURE() << "seed " << seed << ", " << violation.what();
+    }
+  for (const auto& [kind, count] : moves) {
+    fmt::print("{:>10} {}\n", count, kind);
+    EXPECT_GT(count, 0) << kind;
+  }
 }
 
 Duration worst_lag_beside_a_half_cut_machine(MoveBug bug) {

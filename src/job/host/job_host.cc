@@ -129,6 +129,11 @@ void JobHost::on_replicas(std::vector<JobReplica> changed, bool is_whole) {
   });
 }
 
+void JobHost::add_to(NodeStatus& status) {
+  machine_->add_to(status);
+  status.report.is_slow = is_slow_;
+}
+
 void JobHost::on_link(SendToGenerator send) {
   link_.set(send ? std::make_shared<Link>(Link{std::move(send)}) : nullptr);
   stepper_->wake();
@@ -150,6 +155,7 @@ void JobHost::on_mail(Blob mail) {
 void JobHost::handle(const GeneratorPulse& pulse) {
   machine_->on_pulse();
   lead_.set(pulse.lead);
+  is_slow_ = pulse.is_slow;
 }
 
 void JobHost::handle(ChangeOrder& order) {
@@ -171,6 +177,7 @@ Duration JobHost::step() {
   const std::shared_ptr<Link> link = link_.get();
   if (!link) {
     lead_.set(std::nullopt);
+    is_slow_ = false;
     return HostPolicy::kIdleStep;
   }
   tell(*link);

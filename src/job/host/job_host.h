@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "base/guarded.h"
 #include "control/control_machine.h"
 #include "job/host/host_machine.h"
@@ -14,7 +16,7 @@ class JobHost final : public JobService {
   JobHost(ClusterFile cluster, NodeId self, ControlBackend control, std::unique_ptr<HostMachine> machine);
 
   Bytes answer(const Caller& caller, const JobRequest& request) override;
-  void add_to(NodeStatus& status) override { machine_->add_to(status); }
+  void add_to(NodeStatus& status) override;
   nlohmann::ordered_json jobs_json() override;
 
   void on_replicas(std::vector<JobReplica> changed, bool is_whole) override;
@@ -55,6 +57,7 @@ class JobHost final : public JobService {
   /// Never held for long, since the node's loop sets it.
   Guarded<std::shared_ptr<Link>> link_;
   Guarded<std::optional<NodeId>> lead_;
+  std::atomic<bool> is_slow_ = false;
 
   mutable std::mutex mutex_;  ///< Guards the two below.
   /// By run and index. Invariant: a cursor never goes back here, and stays until its run ends. So a count

@@ -45,7 +45,8 @@ struct SavedProgress {
 /// A generator that stops sending this is started again.
 struct GeneratorPulse {
   std::optional<NodeId> lead;  ///< The one that holds it.
-  SG_FIELDS(lead)
+  bool is_slow = false;        ///< See `NodeReport`.
+  SG_FIELDS(lead, is_slow)
 };
 
 /// From a lead. It is answered with `ChangeEnd`, unless the link is lost.
