@@ -4,6 +4,8 @@
 for the night's 400 streams, beside about 90 MB/s of rounds. A takeover can't be quicker than the silence that it waits for, 0.8 s, plus a poll, a round
 trip to the other replicas and two synced promises: about 1 s.
 
+[Hand-overs](hand-over.md) have since replaced the takeover by silence, and the way home, that this entry describes.
+
 ## The problem
 
 The cluster survived two failures, and the night's sweep survived none: it was one process on its user's machine. That machine also sent every copy

@@ -88,7 +88,7 @@ def main(fault: str, directory: Path) -> None:
     histories = [stream["generators"] for stream in report["by_stream"]]
     assert any(GREY in history for history in histories), histories
     assert [GREY] not in histories, histories
-    assert not (report["wrong"] or report["missing"] or report["failures"])
+    assert not any(report[key] for key in ("wrong", "missing", "failures"))
 
 
 if __name__ == "__main__":
