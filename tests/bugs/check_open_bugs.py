@@ -20,8 +20,9 @@ SCRIPTS = [
 
 @pytest.mark.parametrize("script", SCRIPTS)
 def test_it_is_fixed(script: Path) -> None:
-    if "SECOND_RELEASE" in script.read_text() and "SECOND_RELEASE" not in os.environ:
-        pytest.skip("needs $SECOND_RELEASE, a checkout of f6cc9c6 after its scripts/setup")
+    for release, commit in ("FIRST_RELEASE", "e471366"), ("SECOND_RELEASE", "f6cc9c6"):
+        if release in script.read_text() and release not in os.environ:
+            pytest.skip(f"needs ${release}, a checkout of {commit} after its scripts/setup")
     environment = {
         **os.environ,
         "PYTHONPATH": f"{HERE / 'labs'}:{HERE.parent}",
