@@ -26,3 +26,16 @@ a second dies, and both return. `bench/holds.py` judges each run, with the logs 
    both quantiles. That points at the trips and the packets, and not at decoding.
 3. The first 3 s of a run are late for up to half of the streams, even on calm machines. That alone is 1% of 300 s.
 4. The return cost 392 streams 0.8 s of their rounds each.
+
+## With the hand-over
+
+Question: do streams leave a machine that real stalls slow down, without moving for the noise that all machines share? One host has no such stalls, and its links cost nothing.
+
+7e170f0, one run of 180 s, on other hosts, which took 6, 2, 5, 16 and 9%. Slowed at 40 s for 20 s, deaths at 85 and 110 s, returns at 135 s.
+Lag was 15 / 69 ms. 147 streams were over 50 ms, or 78 without the 3 s that lacked a majority.
+
+- The slowed machine was shunned within 1.2 s, and few streams were late after that.
+- The machine that lost 16% was shunned once, passed for fit after 6 s without load, and was never shunned again. The worst streams were those that it made.
+- A death's longest gap was 520 ms, yet 380 streams had 0.6 s of rounds late, and not only the dead generator's 80.
+- The return made 165 streams late for 0.05 s each.
+- With three machines, up to 350 streams were late together in 12 of the 25 s.
