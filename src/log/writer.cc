@@ -43,7 +43,10 @@ Checkpoint end_of(const Promise& promise) {
 
 }  // namespace
 
-Writer::Writer(ProposerOptions options, Time now) : Proposer(std::move(options)) { campaign(now); }
+Writer::Writer(ProposerOptions options, Time now, std::function<void(const Committed&)> on_commit)
+    : Proposer(std::move(options)), on_commit_(std::move(on_commit)) {
+  campaign(now);
+}
 
 Writer::State Writer::state() const {
   if (goal_ == Goal::kAppend && end_.closed) return State::kClosed;
@@ -112,6 +115,11 @@ void Writer::push(Entry entry) {
 
 Mark Writer::mark_at(Index index) const {
   return index == end_.mark.index ? end_.mark : slots_[index - oldest()].before;
+}
+
+bool Writer::is_pending(const Mark& mark) const {
+  return !superseded() && mark.index > commit_ && mark.index <= end_.mark.index &&
+         mark_at(mark.index) == mark;
 }
 
 void Writer::on_reply(NodeId from, const Reply& reply, Time now) {
@@ -327,8 +335,9 @@ void Writer::commit_to(Index index, Time now) {
   for (; commit_ < index; ++commit_) {
     Slot& slot = slots_[commit_ - oldest()];
     slot.committed_at = now;
-
-    acknowledged_ = std::max(acknowledged_, slot.entry.batch.extent.end());
+    const Position end = slot.entry.batch.extent.end();
+    acknowledged_ = std::max(acknowledged_, end);
+    if (on_commit_) on_commit_({mark_at(commit_ + 1), end.round});
   }
   if (refusal_ && acknowledged_.round > refusal_->first_round) refusal_.reset();
 }

@@ -22,7 +22,14 @@ class Writer final : public Proposer {
     kInterrupted,
   };
 
-  Writer(ProposerOptions options, Time now);
+  /// An entry that a quorum has synced.
+  struct Committed {
+    Mark mark;      ///< After it.
+    Round end = 0;  ///< Of its rounds.
+  };
+
+  /// `on_commit` must not call back.
+  Writer(ProposerOptions options, Time now, std::function<void(const Committed&)> on_commit = {});
 
   State state() const;
   /// The end of all that was taken: `position()` is where the next batch starts, and `last` is for
@@ -31,6 +38,8 @@ class Writer final : public Proposer {
   /// What is before this is on a quorum.
   Position acknowledged() const { return acknowledged_; }
   bool all_acknowledged() const { return goal_ == Goal::kAppend ? commit_ == end_.mark.index : settled(); }
+  /// Whether that is the mark after an entry which it is still trying to commit.
+  bool is_pending(const Mark& mark) const;
   /// Of the rounds taken, those that the nodes refused at least once.
   Round refused_rounds() const { return refused_rounds_; }
   /// What `offer` answers while the nodes refuse.
@@ -117,6 +126,7 @@ class Writer final : public Proposer {
     return *std::ranges::find(followers_, node, &Follower::node);
   }
 
+  const std::function<void(const Committed&)> on_commit_;
   Goal goal_ = Goal::kOpen;
   std::map<NodeId, Promise> promises_;
   std::vector<Follower> followers_;

@@ -20,6 +20,8 @@ enum class Bug : uint8_t {
   // Double counts in a job.
   kSavesACountAheadOfItsCursor,
   kAddsASavedCountToItsOwn,
+  // In a client.
+  kDeliversEarly,
   // In the placement by racks.
   kCrowdsARack,
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/frames.h"
+
 namespace seamgrid::simulator {
 namespace {
 
@@ -129,7 +131,19 @@ class Client::Run {
   std::list<Device> devices;
 };
 
-Client::Client(Cluster& cluster, HostId host) : cluster_(cluster), host_(host) { start(); }
+Client::Client(Cluster& cluster, HostId host) : cluster_(cluster), host_(host) {
+  cluster.wires.host(host).tap_received = [&cluster](Bytes& frame) {
+    auto message = wire::decode<wire::FromNode>(frame);
+    const auto* const declined = std::get_if<wire::Declined>(&message);
+    if (declined != nullptr && declined->ask_again) cluster.world.count("early corrections withdrawn");
+    auto* const corrections = std::get_if<wire::Corrections>(&message);
+    if (corrections == nullptr || !corrections->is_early) return;
+    cluster.world.count("early correction");
+    corrections->is_early = cluster.options.bug != Bug::kDeliversEarly;
+    frame = pack(message);
+  };
+  start();
+}
 
 Client::~Client() = default;
 

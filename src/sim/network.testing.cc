@@ -126,6 +126,7 @@ class Wires::Socket final : public Connection, public std::enable_shared_from_th
 
   void receive(const std::shared_ptr<Pipe>& from, Pipe::Packet packet) {
     if (packet.frames.empty()) trickled_ += packet.bytes;
+    if (const auto& tap = wires_.host(out_->from).tap_received) std::ranges::for_each(packet.frames, tap);
     process_->run_input([weak = weak_from_this(), from, packet = std::move(packet)] {
       from->acknowledge(packet.bytes, kFirstRetransmission);
       // A handler may drop the last reference, and then hears no more.
@@ -150,6 +151,7 @@ class Wires::Socket final : public Connection, public std::enable_shared_from_th
  private:
   void queue(Bytes frame) {
     if (closed_) return;
+    if (const auto& tap = wires_.host(out_->from).tap_sent) tap(frame);
     queued_ += frame.size();
     unsent_.push_back(std::move(frame));
     write_soon();

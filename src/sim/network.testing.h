@@ -31,6 +31,9 @@ class Wires {
     uint64_t frames_sent = 0;
     uint64_t bytes_sent = 0;
     uint64_t trickled = 0;  ///< Bytes of an unfinished frame that each of its connections has delivered.
+    /// If these are set, they see each frame that it sends or receives, and may change it.
+    std::function<void(Bytes&)> tap_sent;
+    std::function<void(Bytes&)> tap_received;
   };
 
   Wires(World& world, const NetworkOptions& options);

@@ -24,8 +24,9 @@ TEST(Stories, KeepEveryPromise) {
   for (const auto& [what, count] : counters) fmt::print("{:>10} {}\n", count, what);
   fmt::print("{:>10.0f} simulated seconds\n", to_seconds(simulated));
   if (seeds < kQuickSeeds) return;
-  for (const char* usual : {"consumer resumed from its cursor", "failure record", "job counted", "link cut",
-                            "pause", "power loss everywhere", "read from disk", "stream deleted"}) {
+  for (const char* usual :
+       {"consumer resumed from its cursor", "early correction", "failure record", "job counted", "link cut",
+        "pause", "power loss everywhere", "read from disk", "stream deleted"}) {
     EXPECT_GT(counters[usual], 0) << usual;
   }
 }
@@ -47,7 +48,8 @@ TEST(Stories, FindEachPlantedBug) {
                                      {Bug::kKeepsRemovedMembers, "waited in vain"},
                                      {Bug::kFoundsInsteadOfRestarting, "waited in vain"},
                                      {Bug::kSavesACountAheadOfItsCursor, "a tally that isn't"},
-                                     {Bug::kAddsASavedCountToItsOwn, "an undisturbed run"}}) {
+                                     {Bug::kAddsASavedCountToItsOwn, "an undisturbed run"},
+                                     {Bug::kDeliversEarly, "only a minority of disks"}}) {
     uint64_t seed = 0;
     std::string violation;
     while (violation.find(symptom) == std::string::npos && seed < 500)

@@ -74,13 +74,35 @@ bool ConsumerCore::join(NodeId from, wire::Corrections& corrections) {
 
 void ConsumerCore::on_corrections(NodeId from, wire::Corrections& corrections, Time now) {
   if (!join(from, corrections)) return;
+  held_.push(from, std::move(corrections));
+  release(now);
+}
+
+void ConsumerCore::on_written(std::span<const roundlog::Writer::Committed> entries, Time now) {
+  for (const auto& entry : entries) held_.on_committed(entry);
+  release(now);
+}
+
+void ConsumerCore::release(Time now) {
+  while (auto arrival = held_.pop()) deliver(arrival->from, arrival->corrections, now);
+  const auto may_commit = [this](const auto& mark) { return core_.consumers().may_commit(id(), mark); };
+  while (const auto source = held_.drop_hopeless(may_commit)) {
+    route_->renew(source->node, source->subscription);
+    follow_route();
+  }
+}
+
+void ConsumerCore::deliver(NodeId from, wire::Corrections& corrections, Time now) {
+  SG_CHECK(!corrections.is_early || held_.is_committed(corrections.read));
   CorrectionBatch& batch = corrections.batch;
   const bool wanted = route_->on_corrections(from, corrections.subscription, batch.extent, now);
   if (wanted) {
     credit_ -= wire::cost_of(batch);
     cursor_writer_.note_read(corrections.read);
     if (!status_.obstacle.empty()) set_obstacle("");
-    pieces_.clear();  // The other subscriptions are cancelled.
+    held_.on_delivered(from, batch.extent.end().round);
+    // The other subscriptions are cancelled.
+    std::erase_if(pieces_, [&](const auto& each) { return each.first != from; });
   }
   follow_route();
   if (!wanted) return;
@@ -96,6 +118,10 @@ void ConsumerCore::on_corrections(NodeId from, wire::Corrections& corrections, T
 }
 
 void ConsumerCore::on_declined(NodeId from, const wire::Declined& declined, Time now) {
+  if (declined.ask_again) {
+    route_->renew(from, declined.subscription);
+    return follow_route();
+  }
   if (!route_->on_declined(from, declined.subscription, now)) return;
   if (declined.everywhere) fail(declined.reason);
   if (declined.cannot_decode && route_->on_cannot_decode(from, now)) {
@@ -132,6 +158,7 @@ void ConsumerCore::on_acknowledged(const Position& saved, Time now) {
 }
 
 void ConsumerCore::review(Time now) {
+  release(now);  // The producer may be gone.
   if (const roundlog::Placement& placement = cursor_writer_.placement(); placement.version != placement_) {
     placement_ = placement.version;
     route_->set_replicas(placement.members());
@@ -158,9 +185,9 @@ wire::Reading::Stream ConsumerCore::progress() {
 void ConsumerCore::follow_route() {
   for (const Route::Step& step : route_->take_steps()) {
     if (step.kind == Route::Step::Kind::kSubscribe) {
-      core_.links().send(step.node,
-                         wire::Subscribe{id(), step.subscription, route_->next(), credit_, options_.grid,
-                                         record_.token, cursor_writer_.read(), /*takes_pieces=*/true});
+      core_.links().send(step.node, wire::Subscribe{id(), step.subscription, route_->next(), credit_,
+                                                    options_.grid, record_.token, cursor_writer_.read(),
+                                                    /*takes_pieces=*/true, /*takes_early=*/true});
     } else {
       core_.links().send(step.node, wire::Cancel{id(), step.subscription});
     }

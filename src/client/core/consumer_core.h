@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/core/held_corrections.h"
 #include "client/core/route.h"
 #include "client/core/stream_end.h"
 #include "log/cursor_writer.h"
@@ -50,6 +51,7 @@ class ConsumerCore final : public StreamEnd {
   // For `ConsumerSet`.
 
   void on_corrections(NodeId from, wire::Corrections& corrections, Time now);
+  void on_written(std::span<const roundlog::Writer::Committed> entries, Time now);
   void on_declined(NodeId from, const wire::Declined& declined, Time now);
   void on_saved(NodeId from, const wire::Saved::Stream& saved, Time now);
   void on_acknowledged(const Position& saved, Time now);
@@ -64,6 +66,9 @@ class ConsumerCore final : public StreamEnd {
 
   /// Keeps a piece, or gives the last one all the edges. Returns whether the batch is whole.
   bool join(NodeId from, wire::Corrections& corrections);
+  /// Delivers all that `held_` lets go, and asks again for what it would hold in vain.
+  void release(Time now);
+  void deliver(NodeId from, wire::Corrections& corrections, Time now);
   void follow_route();
   void set_obstacle(std::string obstacle);
   bool all_received() const { return end_ && route_->next() >= *end_; }
@@ -74,8 +79,9 @@ class ConsumerCore final : public StreamEnd {
   roundlog::CursorWriter cursor_writer_;
   std::optional<Route> route_;  ///< Made once it reads. Only then is this in the `ConsumerSet`.
   std::map<NodeId, std::pair<uint32_t, Bytes>> pieces_;  ///< Of a batch's edges, with their subscription.
-  uint64_t placement_ = 0;                               ///< The version that the route has.
-  int64_t credit_ = kRoom;       ///< What the serving node has, once all in flight has arrived.
+  HeldCorrections held_;
+  uint64_t placement_ = 0;       ///< The version that the route has.
+  int64_t credit_ = kRoom;       ///< What the serving node has, once all that it has sent is delivered.
   int64_t unreported_ = 0;       ///< Received since the replicas were told of the progress.
   std::optional<Position> end_;  ///< Of a closed stream.
   double fresh_work_ = 0;        ///< Since the last report.

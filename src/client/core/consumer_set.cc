@@ -41,6 +41,16 @@ void ConsumerSet::receive(NodeId from, const wire::Saved& saved, Time now) {
   }
 }
 
+void ConsumerSet::on_written(StreamId stream, std::span<const roundlog::Writer::Committed> entries,
+                             Time now) {
+  if (auto* const consumer = find(stream)) consumer->on_written(entries, now);
+}
+
+bool ConsumerSet::may_commit(StreamId stream, const roundlog::Mark& mark) const {
+  return std::ranges::any_of(producers_.find(stream),
+                             [&](const auto& producer) { return producer.object->may_commit(mark); });
+}
+
 void ConsumerSet::on_lost(NodeId node) {
   for (const auto& [id, consumer] : consumers_) consumer->route().on_lost(node);
 }

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <span>
+
 #include "client/core/links.h"
 #include "client/core/stream_table.h"
+#include "log/writer.h"
 
 namespace seamgrid {
 
@@ -12,7 +15,7 @@ class StreamEnd;
 /// keeps their deadlines.
 class ConsumerSet {
  public:
-  /// A consumer whose producer is among these knows at once when a window is due.
+  /// A consumer whose producer is among these knows at once when a window is due, and gets early corrections.
   ConsumerSet(Links& links, const StreamTable<StreamEnd>& producers) : links_(links), producers_(producers) {}
 
   /// It fails this client's earlier consumer of the stream.
@@ -22,6 +25,10 @@ class ConsumerSet {
   void receive(NodeId from, wire::Corrections& corrections, Time now);
   void receive(NodeId from, const wire::Declined& declined, Time now);
   void receive(NodeId from, const wire::Saved& saved, Time now);
+  /// A producer of the stream has changed, and has committed these entries.
+  void on_written(StreamId stream, std::span<const roundlog::Writer::Committed> entries, Time now);
+  /// Whether `on_written` may yet bring this mark.
+  bool may_commit(StreamId stream, const roundlog::Mark& mark) const;
   void on_lost(NodeId node);
   /// Call it whenever the view of the nodes has changed.
   void review(Time now);

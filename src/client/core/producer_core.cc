@@ -15,9 +15,22 @@ constexpr Duration kRefreshTimeout = std::chrono::seconds(5);
 }  // namespace
 
 ProducerCore::ProducerCore(ClientCore& core, StreamRecord record, std::function<void()> on_change)
-    : StreamEnd(core, Role::kProducer, std::move(record), std::move(on_change)),
-      writer_(proposer_options(), core.loop().now()) {
+    : StreamEnd(core, Role::kProducer, std::move(record), [this] { tell_of_change(); }),
+      tell_owner_(std::move(on_change)),
+      writer_(proposer_options(), core.loop().now(),
+              [this](const auto& entry) { untold_.push_back(entry); }) {
   if (record_.temporary) writer_.stay_in_touch();
+}
+
+bool ProducerCore::may_commit(const roundlog::Mark& mark) const {
+  return (failure().empty() && writer_.is_pending(mark)) ||
+         std::ranges::find(untold_, mark, &roundlog::Writer::Committed::mark) != untold_.end();
+}
+
+void ProducerCore::tell_of_change() {
+  tell_owner_();
+  core_.consumers().on_written(id(), untold_, core_.loop().now());
+  untold_.clear();
 }
 
 void ProducerCore::append(RoundBatch batch, Code code) {
@@ -86,7 +99,7 @@ bool ProducerCore::advance(Time now) {
   status_.state = state;
   status_.acknowledged = writer_.acknowledged().round;
   status_.refused = writer_.refused_rounds();
-  if (!status_.refusal && !writer_.refusal()) return summary() != before;
+  if (!status_.refusal && !writer_.refusal()) return summary() != before || !untold_.empty();
   status_.refusal = writer_.refusal();
   return true;
 }

@@ -42,6 +42,7 @@ class ProducerCore final : public StreamEnd {
 
   const Status& status() const { return status_; }
   Position acknowledged() const override { return writer_.acknowledged(); }
+  bool may_commit(const roundlog::Mark& mark) const override;
 
   /// Takes any batch that follows the last. The caller bounds them, by `settled_cost`.
   void append(RoundBatch batch, Code code);
@@ -66,9 +67,13 @@ class ProducerCore final : public StreamEnd {
   bool advance(Time now) override;
   void on_silence(Time now) override;
 
+  /// The owner hears of an acknowledgement before the consumer delivers what follows from it.
+  void tell_of_change();
   /// Small batches that came in one turn, or that wait behind a refusal, travel as one.
   void join_first_batches();
 
+  const std::function<void()> tell_owner_;
+  std::vector<roundlog::Writer::Committed> untold_;  ///< Committed in this turn.
   roundlog::Writer writer_;
   std::deque<Queued> queued_;
   std::deque<Unsettled> unsettled_;  ///< One for each batch in `queued_` or unacknowledged, before joining.

@@ -33,6 +33,8 @@ class StreamEnd {
   Time end_turn(Time now);
   /// How far a producer knows the stream to be on a majority.
   virtual Position acknowledged() const { return {}; }
+  /// Whether a producer may yet tell the consumer that this mark is committed.
+  virtual bool may_commit(const roundlog::Mark& /*mark*/) const { return false; }
 
   size_t alarm = 0;
 
