@@ -311,11 +311,11 @@ class Story {
     note(replaced ? "machine replaced" : "machine added", id);
     world_.etcd.hosts[id];
     world_.disks[id];
-    change(RegisterNode{World::member(id)});
+    change(RegisterNode{world_.member(id)});
     world_.add_machine(id);
     settle();
     if (!replaced) return;
-    const auto remove = [node = World::member(*replaced)](CatalogEdit& edit) {
+    const auto remove = [node = world_.member(*replaced)](CatalogEdit& edit) {
       if (edit.catalog()->members.contains(node.id)) edit.erase(node);
     };
     const auto has_left = [&] {
@@ -326,7 +326,7 @@ class Story {
     };
     if (!wait_until(kSettleLimit, has_left)) throw Violation{"a machine never leaves." + problems()};
     pass(5s);
-    std::erase(world_.file.nodes, World::member(*replaced));
+    std::erase(world_.file.nodes, world_.member(*replaced));
     world_.crash(*replaced);
     settle();
   }

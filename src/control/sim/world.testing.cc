@@ -126,9 +126,15 @@ void Process::run() {
   busy_ = false;
 }
 
-World::World(uint64_t seed, NodeId nodes, Bug bug) : dice(seed), bug(bug) {
+World::World(uint64_t seed, NodeId nodes, Bug bug) : dice(seed), bug(bug), has_racks(seed % 7 < 3) {
   etcd.count = [this](const char* event) { count(event); };
   for (NodeId id = 0; id < nodes; ++id) add_machine(id);
+}
+
+Member World::member(NodeId id) const {
+  Member listed = member_at(id, {"127.0.0.1", uint16_t(7000 + 5 * id)});
+  if (has_racks) listed.rack = std::to_string(id / 2);
+  return listed;
 }
 
 void World::add_machine(NodeId id) {

@@ -77,7 +77,7 @@ class World {
  public:
   World(uint64_t seed, NodeId nodes, Bug bug);
 
-  static Member member(NodeId id) { return member_at(id, {"127.0.0.1", uint16_t(7000 + 5 * id)}); }
+  Member member(NodeId id) const;
   /// Puts it in the cluster file, with an empty disk.
   void add_machine(NodeId id);
   void start(NodeId id);
@@ -91,6 +91,7 @@ class World {
 
   Dice dice;
   const Bug bug;
+  const bool has_racks;  ///< Each two ids are one, so machines that are added displace voters.
   Time now = Time() + std::chrono::hours(1);
   ClusterFile file{.name = "simulated"};
   EtcdNetwork etcd{dice};
