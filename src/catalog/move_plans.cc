@@ -1,5 +1,7 @@
 #include "catalog/move_plans.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/error.h"
 
 namespace seamgrid {
@@ -46,16 +48,18 @@ void plan_racks(const std::map<NodeId, std::string>& racks, CatalogEdit& edit) {
 }
 
 std::map<NodeId, std::string> racks_to_tell(const ClusterFile& file, NodeId self, const Catalog& catalog) {
-  const Topology in_file(file.members());
   std::map<NodeId, std::string> racks;
   for (const Member& listed : file.nodes) {
     const auto known = catalog.members.find(listed.id);
-    if (listed.rack.empty() || known == catalog.members.end() ||
-        known->second.address() != listed.address() || known->second.rack == listed.rack) {
+    if (listed.rack.empty() || known == catalog.members.end() || known->second.address() != listed.address())
       continue;
-    }
-    if (known->second.rack.empty() || in_file.machine_of(listed.id) == in_file.machine_of(self))
+    if (known->second.rack.empty()) {
       racks[listed.id] = listed.rack;
+    } else if (listed.id == self && known->second.rack != listed.rack) {
+      spdlog::warn(
+          "this node stays in rack {}, though its cluster file says {}; `machine add --rack` changes it",
+          known->second.rack, listed.rack);
+    }
   }
   return racks;
 }

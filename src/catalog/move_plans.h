@@ -13,8 +13,8 @@ void plan_replacement(const ReplaceReplica& wanted, const PlanContext& context, 
 void check_rack(const std::string& rack, const Catalog& catalog);
 /// Puts these members in these racks.
 void plan_racks(const std::map<NodeId, std::string>& racks, CatalogEdit& edit);
-/// The racks that a starting node takes from its cluster file: its own machine's, and those that the catalog
-/// lacks. So one restart gives a cluster all its racks, and no other machine's old file undoes a change.
+/// The racks that a starting node takes from its cluster file: those that the catalog lacks. So one restart
+/// gives a cluster all its racks, and no old file undoes a command.
 std::map<NodeId, std::string> racks_to_tell(const ClusterFile& file, NodeId self, const Catalog& catalog);
 
 }  // namespace seamgrid

@@ -71,8 +71,18 @@ Member with_rack(Member member, std::optional<NodeId> replaces, const Catalog& c
       std::ranges::any_of(known, [](const Member& node) { return !node.rack.empty(); })) {
     throw Error("the cluster has racks, so say with --rack which one node {} is in", member.id);
   }
-  check_one_rack(member, known);
+  if (!catalog.members.contains(member.id)) check_one_rack(member, known);
   return member;
+}
+
+/// A machine changes its rack with all its nodes.
+SetRacks rack_of_machine(const Member& member, const Catalog& catalog) {
+  SetRacks change;
+  for (const auto& [id, other] : catalog.members) {
+    if (id == member.id || (other.host == member.host && !is_loopback(member.host)))
+      change.racks[id] = member.rack;
+  }
+  return change;
 }
 
 }  // namespace
@@ -158,7 +168,7 @@ void Administration::add_machine(const Member& member, std::optional<NodeId> rep
   const Member arriving = with_rack(member, replaces, before, cluster_);
   Catalog registered = change(RegisterNode{arriving});
   if (registered.members.contains(member.id) && registered.members.at(member.id).rack != arriving.rack)
-    registered = change(SetRacks{{{member.id, arriving.rack}}});
+    registered = change(rack_of_machine(arriving, registered));
   try {
     record_members(registered);
     spdlog::info("node {} is in {}; start it with that file", member.id, path_.string());

@@ -110,5 +110,16 @@ TEST(Racks, AMachineThatIsReplacedInAnotherRackCrowdsNoStream) {
   EXPECT_TRUE(streams_are_spread(cluster));
 }
 
+TEST(Racks, AnOldClusterFileUndoesNoCommand) {
+  Cluster cluster(0, {.racks = 3});
+  cluster.found();
+  cluster.change(SetRacks{{{1, "east"}}});
+  cluster.server(1).kill();
+  cluster.server(1).start();
+  cluster.await_health();
+  cluster.world.run_for(1s);
+  EXPECT_EQ(cluster.change(NoChange{}).members.at(1).rack, "east");
+}
+
 }  // namespace
 }  // namespace seamgrid::simulator

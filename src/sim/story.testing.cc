@@ -133,9 +133,8 @@ class Story {
       const auto rack = racks.extract(std::next(racks.begin(), world_.below(racks.size())));
       std::ranges::copy(rack.mapped(), std::back_inserter(lost));
     }
-    // A rack may have so many of the machines that it must hold a majority of the copies or voters.
-    const size_t others = cluster.file.nodes.size() - lost.size();
-    return others >= majority_of(kMaxVoters) ? lost : std::vector<NodeId>();
+    // Jobs need a majority of all nodes. So large a rack may also have to hold most copies or voters.
+    return 2 * lost.size() < cluster.file.nodes.size() ? lost : std::vector<NodeId>();
   }
 
   void watch_for_livelock() {
