@@ -6,37 +6,104 @@
 
 namespace seamgrid::roundlog {
 
-/// How much a node asks its peers for at a time, and how long it waits. Copies share a connection with
-/// heartbeats. If they queued there, the peer would seem silent, and each fetch that was given up and asked
-/// for again would lengthen the queue.
+/// The times and sizes by which a replica copies. journal/returns.md says what each gains.
+struct RepairPolicy {
+  using Ms = std::chrono::milliseconds;
+
+  /// Streams that are fetched from one peer at a time.
+  static constexpr size_t kPlaces = 4;
+  /// A stream keeps its place for this long. Its rounds are released as it is read, so one that queued again
+  /// after each piece would copy them for nothing, and never reach its writer.
+  static constexpr Duration kTurn = Ms(1000);
+  /// The least piece is this part of the greatest.
+  static constexpr size_t kPieceRange = 64;
+
+  /// What copies may add to the delay of live rounds, which share their links and loops.
+  static constexpr Duration kQueue = Ms(4);
+  /// They may add more if they can't catch up otherwise, but heartbeats must pass. Or the peer would seem
+  /// silent, and each fetch that was given up and asked for again would lengthen the queue.
+  static constexpr Duration kLongestAnswer = Ms(200);
+  /// The pace starts afresh this often, which shows what an answer takes without a queue.
+  static constexpr Duration kPeriod = Ms(2000);
+
+  /// A peer that has given no answer for this long, and four times what its last one took, is passed over.
+  static constexpr Duration kPatience = Ms(30);
+  static constexpr Backoff kTimeout{Ms(700), Ms(8000)};
+
+  static_assert(kQueue < kPatience && kLongestAnswer < kTimeout.first && kTurn < kPeriod);
+};
+
+/// How much a node asks one peer for at a time, and how long it waits. Copies take only the room that live
+/// rounds leave, wherever that is least: they grow until all of a round trip's answers have had to queue.
 class FetchPace {
  public:
-  explicit FetchPace(size_t most_bytes)
-      : most_bytes_(most_bytes), bytes_(std::max(least_bytes(), most_bytes / 8)) {}
+  explicit FetchPace(size_t most_bytes) : most_bytes_(most_bytes) {}
 
-  size_t bytes() const { return bytes_; }
+  /// For each fetch, while so many streams want this peer.
+  size_t bytes(size_t streams) const {
+    return std::min(most_bytes_, window_ / std::clamp<size_t>(streams, 1, Policy::kPlaces));
+  }
+  Duration patience() const { return Policy::kPatience + 4 * last_answer_; }
   Duration timeout() const { return timeout_; }
 
+  /// Call it before each fetch.
+  void review(Time now) {
+    if (now < period_end_) return;
+    const bool goes_on = now < period_end_ + Policy::kPeriod;
+    const Duration queue = std::exchange(has_lost_ground_, false) ? 2 * queue_ : queue_ / 2;
+    queue_ = goes_on ? std::clamp(queue, Policy::kQueue, Policy::kLongestAnswer) : Policy::kQueue;
+    period_end_ = now + Policy::kPeriod;
+    window_ = least_window();
+    unqueued_ = Duration::max();
+    trip_ = {now};
+  }
+
   /// `was_cut_short` if the peer has more.
-  void on_answer(Duration after, bool was_cut_short) {
-    timeout_ = std::clamp(std::max(4 * after, timeout_ - timeout_ / 8), kTimeout.first, kTimeout.longest);
-    if (after > kSlow) return shrink();
-    if (was_cut_short) bytes_ = std::min(most_bytes_, bytes_ + bytes_ / 8);
+  void on_answer(Time asked, Time now, bool was_cut_short) {
+    last_answer_ = now - asked;
+    timeout_ = std::clamp(std::max(4 * last_answer_, timeout_ - timeout_ / 8), Policy::kTimeout.first,
+                          Policy::kTimeout.longest);
+    unqueued_ = std::min(unqueued_, last_answer_);
+    trip_.quickest = std::min(trip_.quickest, last_answer_);
+    trip_.wants_more |= was_cut_short;
+    if (asked < trip_.began) return;
+    if (trip_.quickest > std::min(unqueued_ + std::max(queue_, unqueued_ / 2), Policy::kLongestAnswer)) {
+      shrink();
+    } else if (trip_.wants_more) {
+      window_ = std::min(Policy::kPlaces * most_bytes_, window_ + (window_ + 3) / 4);
+    }
+    trip_ = {now};
   }
   void on_timeout() { shrink(); }
   /// So the fetch wasn't lost.
-  void on_late_answer() { timeout_ = kTimeout.after(timeout_); }
+  void on_late_answer() { timeout_ = Policy::kTimeout.after(timeout_); }
+  /// A stream has had a whole turn, and was written over half as fast as it was copied.
+  void on_lost_ground() { has_lost_ground_ = true; }
 
  private:
-  static constexpr Duration kSlow = std::chrono::milliseconds(200);
-  static constexpr Backoff kTimeout{std::chrono::milliseconds(700), std::chrono::seconds(8)};
+  using Policy = RepairPolicy;
 
-  size_t least_bytes() const { return std::min(most_bytes_, size_t{16} << 10); }
-  void shrink() { bytes_ = std::max(least_bytes(), bytes_ - bytes_ / 4); }
+  /// It lasts until a fetch that was sent in it is answered.
+  struct Trip {
+    Time began;
+    Duration quickest = Duration::max();
+    bool wants_more = false;
+  };
+
+  size_t least_window() const {
+    return Policy::kPlaces * std::max<size_t>(most_bytes_ / Policy::kPieceRange, 1);
+  }
+  void shrink() { window_ = std::max(least_window(), window_ - window_ / 4); }
 
   const size_t most_bytes_;
-  size_t bytes_;
-  Duration timeout_ = kTimeout.first;
+  size_t window_ = least_window();  ///< The bytes of all fetches under way.
+  Trip trip_;
+  Time period_end_;
+  Duration unqueued_ = Duration::max();  ///< The period's quickest answer.
+  Duration queue_ = Policy::kQueue;      ///< What copies may add to that.
+  bool has_lost_ground_ = false;
+  Duration last_answer_{};
+  Duration timeout_ = Policy::kTimeout.first;
 };
 
 }  // namespace seamgrid::roundlog

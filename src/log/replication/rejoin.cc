@@ -452,6 +452,20 @@ void Rejoin::accept_losses(const FormerHolders& former_holders) {
   }
 }
 
+NodeId Rejoin::spread(const Replica& replica, const Attempt& attempt, NodeId best) {
+  const auto history = [](const Summary& log) {
+    return std::tie(log.standing, log.accepted, log.resumption);
+  };
+  std::vector<NodeId> nodes;
+  for (const auto& [node, response] : attempt.responses) {
+    const Summary& other = response.summary;
+    if (history(other) == history(attempt.responses.at(best).summary) && other.commit.index > replica.end() &&
+        !replica.contradicts(other))
+      nodes.push_back(node);
+  }
+  return nodes.empty() ? best : nodes[checksum({}, replica.id + attempt.nonce) % nodes.size()];
+}
+
 void Rejoin::advance(Replica& replica) {
   const auto found = attempts_.find(replica.id);
   if (found == attempts_.end()) return;
@@ -499,7 +513,7 @@ void Rejoin::advance(Replica& replica) {
   }
   const bool by_voters = has_enough_voters(replica, attempt);
   attempt.is_copying = best != nullptr && by_voters;
-  if (best != nullptr) return repair_.request(replica, source);
+  if (best != nullptr) return repair_.request(replica, by_voters ? spread(replica, attempt, source) : source);
   // Only answers from after a release can show that its cursor is lost, and it may have come with the copy.
   const Progress read = std::max(votes.cursor.cursor.progress, attempt.released);
   if (read < votes.released ||

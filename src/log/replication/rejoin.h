@@ -98,6 +98,8 @@ class Rejoin {
 
   uint64_t fresh_nonce();
   void ask_afresh(const Replica& replica, Attempt& attempt);
+  /// Any peer that has more of the best one's log, so that no one machine sends all that a node has missed.
+  static NodeId spread(const Replica& replica, const Attempt& attempt, NodeId best);
   /// The replicas, and the former holders.
   static std::vector<NodeId> witnesses(const Replica& replica, const Attempt& attempt);
   void count_unanswered(const Replica& replica, Attempt& attempt) const;

@@ -6,7 +6,8 @@
 
 namespace seamgrid::roundlog {
 
-/// Copies entries between replicas in the background, a few streams and a bounded piece at a time.
+/// Copies entries between replicas in the background, a few streams at a time, in the room that live rounds
+/// leave.
 class Repair {
  public:
   Repair(const ServiceOptions& options, Store& store, Host& host, Peers& peers)
@@ -24,25 +25,46 @@ class Repair {
   void on_copy(NodeId from, Replica& replica, const Copy& copy, const Gate& gate);
 
  private:
-  struct Fetching {
+  /// A stream's spell in one of a source's places.
+  struct Turn {
+    Time began;
+    Index source_end = 0;  ///< Then.
+    uint64_t copied = 0;   ///< Entries, since.
+  };
+  struct Wanted {
     NodeId source = 0;
-    Time asked;
+    std::optional<NodeId> named;  ///< By the latest request that named one.
+    bool is_asked = false;        ///< Invariant: it is in its source's `owed` if so, and else in its `queue`.
+    std::optional<Turn> turn;
+  };
+  /// Each peer has its own places, so that one which is silent holds up no fetch from another.
+  struct Source {
+    FetchPace pace;
+    std::deque<StreamId> queue;
+    /// When each was asked for. It keeps its place even if the stream has turned to another peer.
+    std::map<StreamId, Time> owed;
+    Time awaited_since;  ///< Its next answer, while it owes any.
   };
 
+  Source& source_at(NodeId node);
+  bool is_prompt(NodeId node) const;
+  std::optional<NodeId> choose_source(const Replica& replica, std::optional<NodeId> named);
+  /// Turns the source's streams to other peers where it can. Those of a peer that is gone are given up else.
+  void pass_over(NodeId node, Source& source);
   void fetch_more();
+  void fetch(StreamId stream, NodeId node, Source& source);
+  /// For a stream that its source has just answered, and that is still behind.
+  void go_on(Wanted& wanted, const Copy& copy);
 
   const ServiceOptions& options_;
   Store& store_;
   Host& host_;
   Peers& peers_;
-  /// Each stream here is in either `queue_` or `fetching_`.
-  std::map<StreamId, std::optional<NodeId>> wanted_;
-  std::deque<StreamId> queue_;
-  std::map<StreamId, Fetching> fetching_;
+  std::map<StreamId, Wanted> wanted_;
+  std::map<NodeId, Source> sources_;
   std::set<std::pair<StreamId, NodeId>> loading_for_;  ///< Fetches that wait for the disk.
-  FetchPace pace_{options_.copy_bytes};
   Time lacks_room_until_;
-  size_t turn_ = 0;  ///< Spreads fetches over the peers.
+  size_t choices_ = 0;  ///< Spreads fetches over the peers.
 };
 
 /// Whether the other replica has entries that this one should copy.
