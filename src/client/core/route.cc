@@ -72,6 +72,7 @@ bool Route::on_corrections(NodeId node, uint32_t subscription, const Extent& ext
 
 void Route::on_saved(NodeId node, const Position& saved, Time now) {
   if (Replica* const replica = find(node)) {
+    if (replica->behind) replica->trusted_from = now + routing::kProbation.first;
     replica->behind = saved.round < asked_at_;
     replica->saved = saved;
   }
@@ -159,8 +160,7 @@ void Route::balance(double work_per_s, Time now) {
   // Without a load to go by, the catalog's choice spreads the streams.
   const bool goes_by_load = !background_ && view_.load(current->node);
   const Replica* const other = goes_by_load ? spare(now) : &replicas_.front();
-  if (other == current || !is_fit(other) || !view_.trusted(other->node, now) || now < other->shunned_until)
-    return;
+  if (other == current || !is_fit(other) || !is_trusted(*other, now) || now < other->shunned_until) return;
   if (!goes_by_load || view_.should_move(work_per_s, current->node, other->node)) moving_to_ = other->node;
 }
 
@@ -190,7 +190,7 @@ Route::Replica* Route::spare(Time now) {
     // Streams that open together have no load yet, so the catalog's choice comes first.
     const bool is_preferred = last_subscription_ == 0 && &replica == &replicas_.front();
     const std::tuple faults(replica.undecodable == next_, !view_.prompt(replica.node), replica.behind,
-                            !view_.trusted(replica.node, now),
+                            !is_trusted(replica, now),
                             is_preferred ? view_.load(replica.node).value_or(0) - routing::kLoadNoise / 2
                                          : view_.draw_load(replica.node));
     if (!best || faults < least) std::tie(best, least) = std::pair(&replica, faults);

@@ -64,6 +64,8 @@ class Route {
     NodeId node = 0;
     uint32_t subscription = 0;  ///< 0 for none. Later ones have higher numbers.
     bool behind = false;  ///< It lacked delivered rounds when last asked, or hasn't said since it was lost.
+    /// Off probation, since it was last behind. One that has only copied the rounds is level for a moment.
+    Time trusted_from;
     std::optional<Position> saved;  ///< How far it last said that it has the stream.
     Time shunned_until;
     std::optional<Position> undecodable;  ///< The last segment that it said it can't decode.
@@ -82,6 +84,9 @@ class Route {
   Replica* spare(Time now);
   bool is_fit(const Replica* replica) const {
     return replica && !replica->behind && view_.prompt(replica->node);
+  }
+  bool is_trusted(const Replica& replica, Time now) const {
+    return now >= replica.trusted_from && view_.trusted(replica.node, now);
   }
   /// By its own account, it can't decode the next segment.
   bool lacks_rounds(const Replica& replica) const;

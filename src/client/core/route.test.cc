@@ -191,7 +191,22 @@ TEST_F(RouteTest, WithoutReportedLoadsItReturnsToThePreferredReplica) {
   route.on_saved(1, at(10), now);
   route.balance(1, now);
   EXPECT_TRUE(deliver(second, 10));
+  EXPECT_THAT(route.take_steps(), IsEmpty()) << "it may only have copied them";
+  route.balance(1, now += routing::kProbation.first);
+  EXPECT_TRUE(deliver(second, 20));
   EXPECT_THAT(route.subscribed(), ElementsAre(1));
+}
+
+TEST_F(RouteTest, AnIdleReplicaThatKeepsFallingBehindGetsNoStream) {
+  for (const NodeId node : {0, 1}) answer(node, wire::Load{.busy = 0.9, .work_per_s = 1e6});
+  answer(2, wire::Load{});
+  for (Round round = 0, copied = 0; round < 20'000; round += 10) {
+    if (round % 50 == 0) copied = round;
+    route.on_asked();
+    route.on_saved(2, at(copied), now += 100ms);
+    if (round > 50) route.balance(1e3, now);
+    ASSERT_TRUE(deliver(first, round));
+  }
 }
 
 TEST_F(RouteTest, AFullConsumerBlamesNobody) {
