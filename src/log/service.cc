@@ -8,6 +8,7 @@
 #include "log/replication/abandonment.h"
 #include "log/replication/anti_entropy.h"
 #include "log/replication/doubts.h"
+#include "log/replication/held_probes.h"
 #include "log/replication/left_out.h"
 #include "log/replication/voter.h"
 #include "log/replication/waiting_writers.h"
@@ -46,6 +47,7 @@ class Service::State {
                .on_old_disk = [this](bool may_have_twin) { on_old_disk(may_have_twin); }}),
         repair(options, store, host, peers),
         waiting_writers(store, host),
+        held_probes(store, host, repair),
         mender(options, store, peers),
         rejoin(options, store, peers, repair),
         doubts(store, peers, cluster),
@@ -167,6 +169,7 @@ class Service::State {
     left_out.forget(stream);
     abandonment.forget(stream);
     rejoin.forget(stream);
+    held_probes.forget(stream);
     anti_entropy.forget(stream);
     if (Replica* replica = store.find(stream)) {
       store.drop(*replica);
@@ -194,6 +197,7 @@ class Service::State {
     if (request.placement > placement.version) return anti_entropy.ask_for_placement(*replica);
     if (!placement.has(options.self)) return;
     anti_entropy.on_request(request, client);
+    if (client && held_probes.hold(*replica, *client, request)) return;
     if (replica->standing != Standing::kVoter) return;
     // Or a recovery coordinator could end a move with the model on a minority. An empty stream's may exist
     // nowhere.
@@ -214,6 +218,10 @@ class Service::State {
         appended->disk_ms = (host.now() - asked) / std::chrono::milliseconds(1);
       respond(reply);
     });
+  }
+
+  void serve_client(ClientId client, const Request& request) {
+    serve(request, client, [this, client](const Reply& reply) { host.send_to_client(client, reply); });
   }
 
   /// Whether a peer's message is about this cluster, and the stream that this node has under that id.
@@ -313,6 +321,7 @@ class Service::State {
     peers.tick();
     if (is_deaf()) return;
     repair.tick();
+    for (const auto& [client, request] : held_probes.release()) serve_client(client, request);
     anti_entropy.tick();
     left_out.tick();
     doubts.tick();
@@ -352,6 +361,7 @@ class Service::State {
   Peers peers;
   Repair repair;
   WaitingWriters waiting_writers;
+  HeldProbes held_probes;
   Mender mender;
   Rejoin rejoin;
   ClusterInfo cluster;
@@ -485,6 +495,7 @@ class Service::State {
     peers.meet(replica.votes.placement);
     anti_entropy.on_new_placement(replica.id);
     if (is_newcomer(replica.votes.placement, options.self)) anti_entropy.announce(replica);
+    if (replica.standing != Standing::kVoter) held_probes.expect(replica.id);
     rejoin.begin(replica);
     store.note_change(replica);
   }
@@ -695,8 +706,7 @@ bool Service::has_saved_identity() const {
 
 void Service::receive_from_client(ClientId client, const Request& request) {
   if (state_->is_deaf()) return;
-  state_->serve(request, client,
-                [&host = state_->host, client](const Reply& reply) { host.send_to_client(client, reply); });
+  state_->serve_client(client, request);
   state_->end_turn();
 }
 
