@@ -20,6 +20,11 @@ constexpr Duration kFetchTimeout = 2s;
 constexpr Duration kSaveTimeout = 10s;
 constexpr Duration kUploadRetriesFor = 30s;
 
+/// Copies of pieces that an upload has under way, unless one piece needs more. Each waits for a disk.
+constexpr size_t kCopiesAtOnce = 12;
+/// A record may name any number of pieces that don't exist.
+constexpr size_t kMostReservedPieces = 16;
+
 constexpr const char* kAside = ".damaged";
 
 std::optional<Blob> read_piece(const Path& path, const std::string& id) try {
@@ -112,6 +117,7 @@ Blob join_pieces(const JobFile& file, const std::function<Blob(const std::string
   Bytes whole;
   for (const std::string& id : file.pieces) {
     const Blob part = piece(id);
+    if (whole.empty()) whole.reserve(std::min(file.pieces.size(), kMostReservedPieces) * part.size());
     whole.insert(whole.end(), part.view().begin(), part.view().end());
   }
   return Blob(std::move(whole));
@@ -143,18 +149,37 @@ void JobFileUpload::append(ByteView bytes) {
 
 JobFile JobFileUpload::finish() {
   if (!piece_.empty()) send_piece();
+  await_all_but(0);
   return std::exchange(file_, {});
 }
 
 void JobFileUpload::send_piece() {
-  const Blob piece(std::exchange(piece_, {}));
+  await_all_but(std::max<size_t>(kCopiesAtOnce / majority_of(nodes_.size()), 1) - 1);
+  file_.bytes += piece_.size();
+  sending_.push_back(std::async(std::launch::async, &JobFileUpload::save, this,
+                                Blob(std::exchange(piece_, {})), file_.pieces.size() + sending_.size()));
+}
+
+void JobFileUpload::await_all_but(size_t pieces) {
+  for (; sending_.size() > pieces; sending_.pop_front()) file_.pieces.push_back(sending_.front().get());
+}
+
+bool JobFileUpload::note_failure(NodeId node) {
+  const std::lock_guard lock(mutex_);
+  return failed_.insert(node).second;
+}
+
+std::string JobFileUpload::save(const Blob& piece, size_t index) {
   size_t wanted = majority_of(nodes_.size());
   size_t spare = nodes_.size() - wanted;
   std::string refusal;
   // Each piece goes to other nodes, so that all of them can help to spread the file.
-  std::vector<Member> untried = in_turn(nodes_, run_ / 2 + wanted * file_.pieces.size());
+  std::vector<Member> untried = in_turn(nodes_, run_ / 2 + wanted * index);
   for (const Time deadline = Clock::now() + kUploadRetriesFor; wanted != 0;) {
-    std::ranges::stable_partition(untried, [&](const Member& node) { return !failed_.contains(node.id); });
+    {
+      const std::lock_guard lock(mutex_);
+      std::ranges::stable_partition(untried, [&](const Member& node) { return !failed_.contains(node.id); });
+    }
     std::map<NodeId, Member> chosen;
     for (const Member& node : untried | std::views::take(wanted)) chosen[node.id] = node;
     untried.erase(untried.begin(), untried.begin() + wanted);
@@ -162,7 +187,7 @@ void JobFileUpload::send_piece() {
          client_.ask_all<bool>(chosen, JobRequest(PutJobPiece{run_, piece}), kSaveTimeout)) {
       if (answer.refused) {
         if (spare-- == 0) throw Error("{}", answer.failure);
-        failed_.insert(id);
+        note_failure(id);
         refusal = answer.failure;
         continue;
       }
@@ -172,12 +197,11 @@ void JobFileUpload::send_piece() {
       }
       if (Clock::now() > deadline)
         throw Unavailable("can't save the job's files: {}", refusal.empty() ? answer.failure : refusal);
-      if (!failed_.insert(id).second) std::this_thread::sleep_for(100ms);
+      if (!note_failure(id)) std::this_thread::sleep_for(100ms);
       untried.push_back(chosen.at(id));
     }
   }
-  file_.bytes += piece.size();
-  file_.pieces.push_back(content_id(piece.view()));
+  return content_id(piece.view());
 }
 
 }  // namespace seamgrid

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <mutex>
 #include <set>
 
 #include "control/control_client.h"
@@ -45,8 +47,8 @@ constexpr const char* kLacksPiece = "it lacks that piece";
 Blob fetch_job_piece(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
                      const std::string& id, std::set<NodeId>* lacking = nullptr);
 
-/// Writes a file to the cluster, a piece at a time. Each is saved on a majority of the nodes. Once a record
-/// names it, the others fetch it.
+/// Writes a file to the cluster, a few pieces at a time. Each is saved on a majority of the nodes. Once a
+/// record names it, the others fetch it.
 class JobFileUpload {
  public:
   /// `client` must outlive this.
@@ -60,13 +62,20 @@ class JobFileUpload {
 
  private:
   void send_piece();
+  void await_all_but(size_t pieces);
+  /// Returns its id. Any thread may call it, and the next.
+  std::string save(const Blob& piece, size_t index);
+  /// False if it had failed before.
+  bool note_failure(NodeId node);
 
   const ControlClient& client_;
   const std::map<NodeId, Member> nodes_;
   const RunTag run_;
-  std::set<NodeId> failed_;  ///< They are tried last.
+  std::mutex mutex_;
+  std::set<NodeId> failed_;  ///< They are tried last. `mutex_` guards it.
   Bytes piece_;
   JobFile file_;
+  std::deque<std::future<std::string>> sending_;  ///< The pieces that follow those of `file_`.
 };
 
 }  // namespace seamgrid

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/parallel.h"
 #include "base/random.h"
 #include "catalog/job_plans.h"
 #include "catalog/record.h"
@@ -102,8 +103,6 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
   check_disks(before, run.room.of_all(share_of_streams(before.catalog, cluster.cluster())));
   double cores = 0;
   for (const auto& [node_id, node] : before.nodes) {
-    if (node.reply && node.reply->version == "0.1.0")
-      throw Error("node {} runs version 0.1.0, which has no jobs; upgrade it first", node_id);
     if (node.reply) cores += static_cast<double>(node.reply->report.unit_pids.size() + 1);
   }
   status.say(describe(workload, paths, "on the cluster's free cores"));
@@ -112,13 +111,17 @@ std::string submit_job(const Administration& cluster, const Path& file, const Wo
         "its clocks may take {:.0f} cores, and the nodes have {:.0f}; it will run alone, and may fall behind",
         run.cores, cores);
 
+  status.show("Checking models");
+  plan.devices.resize(devices.size());
+  parallel_for(devices.size(), usable_cores(), [&](size_t i) {
+    const Bytes stored = devices[i]->stored_form();
+    Device::checked(stored, plan.shot_lengths(i));  // As the generators will.
+    plan.devices[i] = {stored.size(), devices[i]->model.id(), devices[i]->model.version()};
+  });
   JobFileUpload upload(cluster.client(), before.catalog.members, run.tag);
-  for (const Device* device : devices) {
-    status.show(fmt::format("Sending models: {} of {}", plan.devices.size(), devices.size()));
-    const Bytes stored = device->stored_form();
-    Device::checked(stored, plan.shot_lengths(plan.devices.size()));  // As the generators will.
-    upload.append(stored);
-    plan.devices.push_back({stored.size(), device->model.id(), device->model.version()});
+  for (size_t i = 0; i < devices.size(); ++i) {
+    status.show(fmt::format("Sending models: {} of {}", i, devices.size()));
+    upload.append(devices[i]->stored_form());
   }
   run.devices = upload.finish();
   upload.append(bytes_of(write_record(plan, ClusterVersion::k2)));

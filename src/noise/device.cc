@@ -63,6 +63,11 @@ void check_shots(const Device& device, Round length) {
   }
 }
 
+auto with_valid_model(auto stored) {
+  stored.model = Model(stored.model).bytes();
+  return stored;
+}
+
 }  // namespace
 
 Blob SharedTables::share(const Blob& table) {
@@ -122,7 +127,7 @@ Device::Stored Device::build(const Model& model, const CircuitNoise& noise) {
   return stored;
 }
 
-Device::Device(ByteView stored) : Device(unpack<Stored>(stored)) {}
+Device::Device(ByteView stored) : Device(with_valid_model(unpack<Stored>(stored))) {}
 
 Device Device::checked(ByteView bytes, const std::set<Round>& shot_lengths) {
   auto stored = unpack<Stored>(bytes);
@@ -154,8 +159,9 @@ Bytes Device::stored_form() const {
                      slot_tables});
 }
 
+/// Its model has been validated.
 Device::Device(Stored stored)
-    : model(stored.model),
+    : model(Model::trusted(stored.model)),
       noise_id(std::move(stored.noise_id)),
       folding{stored.folding[0], stored.folding[1], stored.folding[2]},
       observable_sets(std::move(stored.observable_sets)),

@@ -1,7 +1,7 @@
 #include "decode/junction/tables.h"
 
 #include <cstring>
-#include <queue>
+#include <limits>
 
 #include "decode/junction.h"
 #include "model/graph/buckets.h"
@@ -55,18 +55,27 @@ class Builder {
 
   uint32_t weight(Step step) const { return kind_.edges[step.edge].weight; }
 
-  /// Dijkstra's algorithm, which sets `distance` of each vertex that it reaches. Returns those.
+  /// Dijkstra's algorithm with Dial's buckets, which sets `distance` of each vertex that it reaches. Returns
+  /// those.
   std::vector<VertexIndex> spread(const std::vector<Reached>& sources, const auto& distance) {
-    std::priority_queue nearest(sources.begin(), sources.end(), std::greater<>());
-    std::vector<VertexIndex> reached;
-    while (!nearest.empty()) {
-      const auto [length, v] = nearest.top();
-      nearest.pop();
-      if (distance(v) != kNone) continue;
+    size_t waiting = 0;
+    const auto offer = [&](uint32_t length, VertexIndex v) {
+      if (length >= distance(v)) return;
       distance(v) = length;
-      reached.push_back(v);
-      for (const Step step : steps_[v]) {
-        if (step.to != kNone && distance(step.to) == kNone) nearest.emplace(length + weight(step), step.to);
+      by_length_[length % by_length_.size()].push_back(v);
+      waiting++;
+    };
+    for (const auto& [length, v] : sources) offer(length, v);
+    std::vector<VertexIndex> reached;
+    for (uint32_t length = 0; waiting != 0; length++) {
+      for (auto& nearest = by_length_[length % by_length_.size()]; !nearest.empty(); waiting--) {
+        const VertexIndex v = nearest.back();
+        nearest.pop_back();
+        if (distance(v) != length) continue;
+        reached.push_back(v);
+        for (const Step step : steps_[v]) {
+          if (step.to != kNone) offer(length + weight(step), step.to);
+        }
       }
     }
     return reached;
@@ -114,6 +123,8 @@ class Builder {
   const RoundKind& kind_;
   Buckets<Step> steps_;
   std::vector<Vertex> vertices_;
+  /// A ring, which no step goes round. Invariant: it is empty between calls of `spread`.
+  std::array<std::vector<VertexIndex>, size_t{std::numeric_limits<Weight>::max()} + 1> by_length_;
 };
 
 }  // namespace
