@@ -100,6 +100,11 @@ TEST_F(Access, AUserCannotPassAsANodeOrSendNonsense) {
   EXPECT_THAT(
       rejection_of_frames({pack(wire::ToNode(wire::Hello{.cluster = bob.name, .borrows_units = true}))}),
       HasSubstr("only a node"));
+  for (const std::optional<NodeId> from : {std::optional<NodeId>(), std::optional<NodeId>(0)}) {
+    const wire::Hello hello{.cluster = bob.name, .from = from, .is_generator = true};
+    EXPECT_THAT(rejection_of_frames({pack(wire::ToNode(hello))}), HasSubstr("only a node"));
+  }
+  EXPECT_THAT(rejection_of(wire::JobMail{}), HasSubstr("only a generator"));
   EXPECT_THAT(rejection_of_frames({pack(wire::ToNode(wire::Hello{"another", 0}))}),
               HasSubstr("cluster file"));
   EXPECT_THAT(rejection_of_frames({pack(wire::ToNode(wire::Locate{id}))}), HasSubstr("Hello"));

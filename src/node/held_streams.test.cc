@@ -6,6 +6,7 @@
 
 #include "model/compile.h"
 #include "model/fixtures.testing.h"
+#include "node/job_feed.h"
 #include "pool/pool_model.h"
 #include "rounds/window_size.h"
 #include "system/asio_loop.h"
@@ -71,6 +72,30 @@ struct HeldStreamsTest : testing::Test {
       limits,
       {.source_of_model = [](const StreamRecord&) { return nullptr; }, .on_ready = [this] { loop.stop(); }}};
 };
+
+TEST_F(HeldStreamsTest, JobsAreFedAFewStreamsATickAndOnlyThoseThatChange) {
+  struct : JobService {
+    void on_replicas(std::vector<JobReplica> changed, bool is_whole) override {
+      fed.emplace_back(changed.size(), is_whole);
+    }
+    std::vector<std::pair<size_t, bool>> fed;
+  } host;
+  size_t cursors_read = 0;
+  JobFeed feed(loop, 0, streams, host,
+               {.cursor = [&](StreamId) { return ++cursors_read, roundlog::SavedCursor(); }});
+  constexpr size_t kMost = JobFeed::Policy::kMostStreamsPerTick;
+  StreamRecord record = stored(1);
+  for (; record.id <= 2 * (kMost + 5); record.id++) {
+    record.job_run = record.id % 2;
+    streams.place(record, {});
+  }
+  for (int tick = 0; tick < 3; tick++) feed.tick(loop.now());
+  for (const StreamId id : {1, 1, 2, 3, 5}) streams.on_view(id, {}, loop.now());
+  streams.remove(5);
+  feed.tick(loop.now());
+  EXPECT_EQ(host.fed, (decltype(host.fed){{kMost, false}, {5, true}, {0, true}, {2, true}}));
+  EXPECT_EQ(cursors_read, kMost + 7);
+}
 
 TEST_F(HeldStreamsTest, OldStreamsModelsPassThroughMemoryAFewAtATime) {
   constexpr StreamId kStreams = 800;

@@ -123,6 +123,7 @@ JobFile Job::save_result(ByteView result) {
   results_[id].clear();
   for (const PlannedRun::Point& point : planned_.points)
     results_[id].push_back(results.tallies.points.at(point.strong_id).tally);
+  check_counts(results_[id], results.report.at("interrupted"));
   for (Stream& stream : streams_) stream.stage = Stream::Stage::kDeleting;
   return {result.size(), {id}};
 }
@@ -130,18 +131,21 @@ JobFile Job::save_result(ByteView result) {
 void Job::check_result(const JobRun& run) {
   require(run.state != RunState::kFailed || may_fail, "the job has failed: {}", run.failure);
   require(run.state != RunState::kCancelled || is_cancelled_, "the job was cancelled");
-  if (run.state != RunState::kDone && run.result.pieces.empty()) return;
-  const std::vector<Tally>& counts = result();
+  if (run.state == RunState::kDone) check_counts(result(), false);
+}
+
+void Job::check_counts(const std::vector<Tally>& counts, bool is_interrupted) {
+  require(!is_interrupted || is_cancelled_ || may_fail, "a lead has cut the job short");
   std::vector<Tally> clocked(options_.clocked_points, {.shots = options_.clocked_shots});
-  for (size_t i = 0; i < streams_.size() && run.state == RunState::kDone; i++) {
+  for (size_t i = 0; i < streams_.size() && !is_interrupted; i++) {
     Stream& stream = streams_[i];
     const uint64_t shots = stream.options.job_rounds.value() / stream.checker.shots().length();
     for (uint64_t shot = 0; shot < shots; shot++)
       clocked.at(planned_.places[i].point).errors += stream.checker.is_error(shot) ? 1 : 0;
   }
-  for (size_t point = 0; point < clocked.size() && run.state == RunState::kDone; point++)
+  for (size_t point = 0; point < clocked.size() && !is_interrupted; point++)
     require_equal(counts.at(point), clocked[point], point);
-  const bool is_cut_short = options_.seconds || run.state != RunState::kDone;
+  const bool is_cut_short = options_.seconds || is_interrupted;
   for (uint32_t point = options_.clocked_points; point < counts.size(); point++) {
     Tally unlogged;
     while (unlogged.shots != options_.unlogged.max_shots && unlogged.errors != options_.unlogged.max_errors &&

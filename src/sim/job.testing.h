@@ -61,11 +61,14 @@ class Job {
   bool ports_are_open(NodeId from, NodeId to) const { return !closed_ports.contains({from, to}); }
   /// Which shots of a point without a clock fail.
   static bool is_error(uint32_t point, uint64_t shot);
+  /// It checks each, whether or not the run comes to end with it.
   JobFile save_result(ByteView result);
   std::map<NodeId, uint64_t> points_told;  ///< To each node, by any lead.
+  std::map<NodeId, uint64_t> shots_heard;  ///< By each node's share, from anyone.
 
  private:
   void check_result(const JobRun& run);
+  void check_counts(const std::vector<Tally>& counts, bool is_interrupted);
 
   Cluster& cluster_;
   const JobOptions options_;

@@ -10,6 +10,7 @@ namespace seamgrid::simulator {
 namespace {
 
 constexpr Duration kShotTime = 5ms;
+constexpr HostId kNoServer = 9999;
 constexpr const char* kProgress = "progress";
 
 int64_t unix_ms_at(Time now) { return now.time_since_epoch() / 1ms; }
@@ -178,8 +179,9 @@ class JobSeat::Machine final : public GeneratorMachine, Network {
     const auto is_closed = [&](NodeId node) {
       return Cluster::member(node).address() == address && !job_.ports_are_open(server_.id(), node);
     };
-    return network_->connect(std::ranges::any_of(cluster_.nodes(), is_closed) ? Address{address.host, 1}
-                                                                              : address);
+    const bool is_refused = std::ranges::any_of(cluster_.nodes(), is_closed);
+    if (is_refused) cluster_.world.count("generator's link refused");
+    return network_->connect(is_refused ? Wires::address_of(kNoServer) : address);
   }
 
   void count(const RangeLease& lease) {

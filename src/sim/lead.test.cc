@@ -2,6 +2,7 @@
 
 #include "base/setting.testing.h"
 #include "job/lead/policy.h"
+#include "sim/grey.testing.h"
 #include "sim/job_machine.testing.h"
 
 namespace seamgrid::simulator {
@@ -56,6 +57,7 @@ TEST(SimulatedLead, ThatLacksAMajorityStopsNoJob) {
   led.cluster.server(4).kill();
   led.job.submit();
   EXPECT_EQ(led.finish(90s), RunState::kDone);
+  EXPECT_GT(led.cluster.world.counters["generator's link refused"], 0U);
 }
 
 TEST(SimulatedLead, ThatLacksThePlanStopsNoJob) {
@@ -75,11 +77,39 @@ TEST(SimulatedLead, ThatKeepsDyingStopsNoJob) {
   EXPECT_EQ(led.finish(0s), RunState::kDone);
 }
 
+/// Its visits may come often enough to hold the others, while it never has the time to change the catalog.
+TEST(SimulatedLead, ThatIsStoppedAgainAndAgainStopsNoJob) {
+  for (const Duration stopped : {900ms, 2100ms, 2900ms, 3050ms, 3500ms}) {
+    for (const Duration awake : {100ms, 600ms, 1500ms}) {
+      SCOPED_TRACE(fmt::format("stopped for {} ms, awake for {}", stopped / 1ms, awake / 1ms));
+      Led led({}, {.streams = 1, .clocked_shots = 30});
+      led.start();
+      const std::shared_ptr<void> fault = stutter(led.cluster, 0, stopped, stopped + awake);
+      EXPECT_NO_THROW(led.finish(60s));
+    }
+  }
+}
+
 TEST(SimulatedLead, StartsAndEndsStreamsOfAGeneratorThatItCannotReach) {
   Led led({}, {});
   led.job.closed_ports = {{0, 2}, {1, 2}, {2, 0}};
   led.job.submit();
   EXPECT_EQ(led.finish(90s), RunState::kDone);
+}
+
+TEST(SimulatedLead, HasItsCountsPassedOnToAGeneratorThatNoLeadReaches) {
+  Led led({}, {.clocked_shots = 1'000'000, .unlogged_points = 0});
+  led.job.closed_ports = {{0, 2}, {2, 0}};
+  led.start();
+  led.cluster.world.run_for(3s);
+  const std::shared_ptr<void> cut = led.cluster.server(2).put_etcd_on_side(1);  // So it doesn't lead either.
+  led.cluster.world.run_for(10s);
+  const uint64_t told = led.job.points_told[2];
+  for (int turn = 0; turn < 3; turn++) {
+    const uint64_t counted = led.progress_on(0).total().shots;
+    led.await(JobPolicy::kCountsAge, "the counts", [&] { return led.job.shots_heard[2] > counted; });
+  }
+  EXPECT_EQ(led.job.points_told[2], told);
 }
 
 TEST(SimulatedLead, FailsARunOnlyIfAMajorityCannotLoadIt) {

@@ -72,6 +72,12 @@ Spell SimulatedShare::spell_of(uint32_t index) const {
   return {Spell::Stage::kFeeding, behind, std::max(behind, unsaved)};
 }
 
+void SimulatedShare::on_progress(const JobProgress& progress) {
+  if (!on_news_) return;  // It doesn't know its generator yet.
+  const uint64_t shots = progress.total().shots;
+  if (std::exchange(job_.shots_heard[generator_], shots) != shots) heard_at_ = world_.now();
+}
+
 uint32_t SimulatedShare::open_streams() const {
   return std::ranges::count_if(held_ | std::views::values, &Held::is_open);
 }

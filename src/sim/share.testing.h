@@ -21,8 +21,8 @@ class SimulatedShare final : public Share {
 
   void start(Time) override {}
   void let_go() override { held_.clear(); }
-  void on_progress(const JobProgress&) override {}
-  bool lacks_counts(Time) const override { return false; }
+  void on_progress(const JobProgress& progress) override;
+  bool lacks_counts(Time now) const override { return now > heard_at_ + 2s; }
   double least_age(uint32_t, Round) const override { return 0; }
   std::map<uint32_t, std::string> failures() const override { return {}; }
   uint32_t open_streams() const override;
@@ -54,6 +54,7 @@ class SimulatedShare final : public Share {
   World& world_ = cluster_.world;
   ClientCore& core_;
   NodeId generator_ = 0;
+  Time heard_at_ = world_.now();  ///< When the counts last rose.
   std::function<void()> on_news_;
   std::map<uint32_t, Held> held_;  ///< By index.
   Look untold_;

@@ -46,13 +46,16 @@ void Election::with_lead(std::function<void(Lead&)> task) {
 bool Election::may_lead(const JobCatalog& catalog, Time followed_at, std::optional<NodeId> holder) {
   const Time now = loop_.now();
   const bool yields = holder && holder != self_ && (*holder < self_ || !holds_);
-  if (yields || now > followed_at + LeadPolicy::kTimeout) free_since_ = std::max(free_since_, now);
-  // Having given way, it lets all others go first, for as long as it may take each to try.
+  const bool is_out_of_touch = now > followed_at + LeadPolicy::kTimeout;
+  if (yields || is_out_of_touch) free_since_ = std::max(free_since_, now);
+  if (leads_ && is_out_of_touch) failed_at_ = now;
+  // Having failed, it lets its hold run out and all others go first, for as long as it may take each to try.
   const auto nodes = std::ssize(catalog.members);
   const bool goes_last = !leads_ && now < failed_at_ + 3 * nodes * LeadPolicy::kGiveWayAfter;
   const auto place = catalog.members.find(self_);
-  const auto turns = std::distance(catalog.members.begin(), place) + (goes_last ? nodes : 0);
-  return place != catalog.members.end() && now > free_since_ + turns * LeadPolicy::kTurn;
+  const Duration wait = std::distance(catalog.members.begin(), place) * LeadPolicy::kTurn +
+                        (goes_last ? LeadPolicy::kTimeout + nodes * LeadPolicy::kTurn : Duration());
+  return place != catalog.members.end() && now > free_since_ + wait;
 }
 
 void Election::step(GeneratorState state, Time followed_at, std::optional<NodeId> holder) {

@@ -35,7 +35,7 @@ class Election {
   Time free_since_;  ///< It has followed the catalog, with no better lead, from then on.
   bool leads_ = false;
   bool holds_ = false;            ///< Invariant: only while it leads.
-  Time failed_at_ = Time::min();  ///< When its lead last kept failing.
+  Time failed_at_ = Time::min();  ///< When its lead last kept failing, or lost the catalog.
 
   // The lead's loop's.
   const std::unique_ptr<ThreadPool> pool_;

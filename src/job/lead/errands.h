@@ -22,14 +22,13 @@ class Errands {
   /// Makes the change that follows a refusal, from its reason.
   using OnRefused = std::function<CatalogChange(const std::string&)>;
 
-  /// `pool` must outlive this.
-  Errands(Loop& loop, ThreadPool& pool, std::function<void(const ChangeOrder&)> send)
-      : loop_(loop), pool_(pool), send_(std::move(send)) {}
+  /// `pool` and `setbacks` must outlive this.
+  Errands(Loop& loop, ThreadPool& pool, Setbacks& setbacks, std::function<void(const ChangeOrder&)> send)
+      : loop_(loop), pool_(pool), setbacks_(setbacks), send_(std::move(send)) {}
 
   /// An errand lasts until the lead's catalog shows its effect, or for a rest after its failure.
   bool is_under_way(Subject subject) const { return errands_.contains(subject); }
   size_t runs_under_way() const;
-  bool keep_failing() const { return setbacks_.are_lasting(loop_.now()); }
 
   // Only for a subject that has none under way.
   void start(Subject subject, std::deque<CatalogChange> changes, OnRefused on_refused = nullptr);
@@ -57,10 +56,10 @@ class Errands {
 
   Loop& loop_;
   ThreadPool& pool_;
+  Setbacks& setbacks_;
   const std::function<void(const ChangeOrder&)> send_;
   std::map<Subject, Errand> errands_;  ///< Invariant: one that is `kPreparing` stays until that has ended.
-  Setbacks setbacks_;
-  std::string complaint_;  ///< The last that was logged.
+  std::string complaint_;              ///< The last that was logged.
   const std::shared_ptr<int> alive_ = std::make_shared<int>();
 };
 

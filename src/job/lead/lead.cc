@@ -8,11 +8,13 @@ Lead::Lead(NodeId self, LeadMachine& machine, ThreadPool& pool, Outbox outbox)
     : self_(self),
       loop_(machine.lead_loop()),
       outbox_(std::move(outbox)),
-      errands_(loop_, pool, outbox_.to_host),
+      errands_(loop_, pool, setbacks_, outbox_.to_host),
       steps_(machine, roster_, runs_, errands_) {}
 
 void Lead::step(const GeneratorState& state) {
   const Time now = loop_.now();
+  if (const Time before = std::exchange(stepped_at_, now); now > before + LeadPolicy::kLongestStall)
+    setbacks_.on_failure(before, now);
   follow(state, now);
   const bool has_majority = roster_.is_majority(roster_.size());
   if (has_majority && runs_.size() == catalog_->stream_counts.size()) able_at_ = now;

@@ -18,7 +18,7 @@ struct GeneratorState {
 ///
 /// It holds nothing that the nodes don't, and each of its changes to the catalog can be made twice. So two
 /// leads at once only waste work. One that can't act, for want of a majority or of some run's plan or because
-/// its changes keep failing, no longer *holds* the generators: it turns no other lead away.
+/// it keeps failing or stalling, no longer *holds* the generators: it turns no other lead away.
 class Lead {
  public:
   struct Outbox {
@@ -38,7 +38,7 @@ class Lead {
   void on_link(NodeId node, bool is_up);
 
   bool holds() const { return holds_; }
-  bool keeps_failing() const { return errands_.keep_failing(); }
+  bool keeps_failing() const { return setbacks_.are_lasting(loop_.now()); }
 
  private:
   struct Contact {
@@ -62,10 +62,12 @@ class Lead {
   LedRuns runs_;                        ///< Invariant: each is active in `catalog_`.
   std::map<NodeId, Contact> contacts_;  ///< Invariant: the members of `catalog_`.
   uint64_t visits_ = 0;
+  Setbacks setbacks_;
   Errands errands_;
   RunSteps steps_;
   bool holds_ = true;
   Time able_at_ = loop_.now();  ///< When it last could act, or began.
+  Time stepped_at_ = loop_.now();
   Time counted_at_ = loop_.now();
 };
 

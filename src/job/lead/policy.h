@@ -13,7 +13,9 @@ struct LeadPolicy {
   static constexpr Duration kTurn = Ms(200);
   /// A lead gives up on etcd, on a generator or on an answer after this, and a generator on its lead.
   static constexpr Duration kTimeout = JobPolicy::kLeadTimeout;
-  /// One whose changes have kept failing for this long lets another try.
+  /// A longer time between two of its steps is a failure too. Its visits might just keep up its hold.
+  static constexpr Duration kLongestStall = Ms(1000);
+  /// One that has kept failing for this long lets another try.
   static constexpr Duration kGiveWayAfter = Ms(10'000);
 
   static constexpr Duration kVisitEvery = JobPolicy::kVisitEvery;
@@ -42,6 +44,7 @@ struct LeadPolicy {
 };
 
 static_assert(LeadPolicy::kVisitEveryWhileOpening <= LeadPolicy::kVisitEvery);
+static_assert(LeadPolicy::kLongestStall + LeadPolicy::kVisitEvery < LeadPolicy::kTimeout);
 static_assert(4 * LeadPolicy::kVisitEvery < LeadPolicy::kTimeout);
 // An error waits for a cursor, a visit, a count and another visit.
 static_assert(2 * (LeadPolicy::kCountEvery + LeadPolicy::kVisitEvery) < JobPolicy::kCountsAge);

@@ -4,8 +4,8 @@
 
 namespace seamgrid {
 
-/// Tells when a lead's tasks keep failing. The cause may be its own, such as a cut link, so another should
-/// try.
+/// Tells when a lead keeps failing or stalling. The cause may be its own, such as a cut link, so another
+/// should try.
 class Setbacks {
  public:
   void on_failure(Time began, Time now);
