@@ -1,6 +1,7 @@
 #include "job/crew.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "base/error.h"
@@ -51,9 +52,8 @@ void Crew::on_down(NodeId node, Time now) {
   peer = {.probation = next_probation(peer.probation, now - peer.back_at)};
 }
 
-double Crew::lateness_of(Duration delay) {
-  return std::log2(to_seconds(std::clamp(delay, Policy::kPrompt, Policy::kLongestDelay)) /
-                   to_seconds(Policy::kPrompt));
+double Crew::lateness_of(Duration delay, Duration prompt) {
+  return std::log2(to_seconds(std::clamp(delay, prompt, Policy::kLongestDelay)) / to_seconds(prompt));
 }
 
 Duration Crew::link_delay(Time now) const {
@@ -69,9 +69,10 @@ void Crew::measure(const Sample& sample, Time now) {
   const double weight = 1 - std::exp(-to_seconds(sample.gap) / to_seconds(Policy::kLatenessMemory));
   const auto add = [&](double& mean, double value) { mean += weight * ((sample.counts ? value : 0) - mean); };
   // What fell due in a stall has waited half of it.
-  add(lateness_.machine, lateness_of(std::max((sample.gap - Policy::kTick) / 2, link_delay(now))));
+  add(lateness_.machine,
+      lateness_of(std::max((sample.gap - Policy::kTick) / 2, link_delay(now)), Policy::kPrompt));
   add(lateness_.streams, sample.streams);
-  add(lateness_.disk, sample.disk_is_stalled ? lateness_of(Policy::kDiskStall) : 0);
+  add(lateness_.disk, sample.disk_is_stalled ? lateness_of(Policy::kDiskStall, Policy::kPrompt) : 0);
   if (const std::optional<Lateness> usual = usual_lateness(now)) {
     has_slow_disk_ = lateness_.disk > (has_slow_disk_ ? Policy::kLate : Policy::kSlowDisk).at(usual->disk);
     judge(*usual, now);
@@ -79,7 +80,7 @@ void Crew::measure(const Sample& sample, Time now) {
     sound_since_ = now;
     if (health_ == Health::kFit) health_ = Health::kProving;
   }
-  SG_CHECK(health_ != Health::kFit || now >= sound_since_ + Policy::kProbation.first);
+  SG_CHECK(health_ != Health::kFit || now >= sound_since_ + Policy::kProving);
 }
 
 std::optional<Lateness> Crew::usual_lateness(Time now) const {
@@ -102,13 +103,11 @@ void Crew::judge(const Lateness& usual, Time now) {
   const auto passes = [&](const Lateness& lateness, const Policy::Bound& bound) {
     return lateness.machine > bound.at(usual.machine) || lateness.streams > bound.at(usual.streams);
   };
-  size_t others = 0;
   std::map<Health, size_t> counts;
   std::map<Health, size_t> lower_ids;
   for (const auto& [node, peer] : peers_) {
     const Vitals* const vitals = present(node, now);
     if (vitals == nullptr) continue;
-    ++others;
     if (vitals->health == Health::kLate && !passes(vitals->lateness, Policy::kLate)) continue;
     ++counts[vitals->health];
     lower_ids[vitals->health] += node < self_ ? 1 : 0;
@@ -120,8 +119,10 @@ void Crew::judge(const Lateness& usual, Time now) {
       health_ = Health::kLate;
       late_since_ = now;
     }
-    // By then it has heard of any other that wants the same place. Its streams must not all fall on a few.
-    const bool has_place = now >= late_since_ + 2 * Policy::kBeat && 2 * counts[Health::kFit] > others + 1 &&
+    // By then it has heard of any other that wants the same place. Without a fit majority, every commit waits
+    // for a late machine anyway.
+    const bool has_place = now >= late_since_ + 2 * Policy::kBeat &&
+                           2 * counts[Health::kFit] > peers_.size() + 1 &&
                            counts[Health::kShunned] + lower_ids[Health::kLate] < places;
     if (has_place) health_ = Health::kShunned;
     sound_since_ = now;
@@ -131,9 +132,17 @@ void Crew::judge(const Lateness& usual, Time now) {
   const bool is_awaited = counts[Health::kLate] != 0;
   const bool is_shunned = health_ == Health::kShunned;
   const Duration to_serve = is_shunned ? probation_ / (is_awaited ? Policy::kShortenedBy : 1) : Duration();
-  if (now >= sound_since_ + std::max(to_serve, Policy::kProbation.first) &&
+  if (now >= sound_since_ + std::max(to_serve, Policy::kProving) &&
       (!is_shunned || is_awaited || !passes(lateness_, Policy::kCalm)))
     health_ = Health::kFit;
+}
+
+std::string Crew::describe(Time now) const {
+  constexpr std::array kNames{"fit", "yet to prove fit", "late", "late, and shunned"};
+  const Lateness usual = usual_lateness(now).value_or(Lateness{});
+  return fmt::format(
+      "{}. Its own lateness is {:.2f} and its streams' {:.2f}, where {:.2f} and {:.2f} are usual",
+      kNames.at(size_t(health_)), lateness_.machine, lateness_.streams, usual.machine, usual.streams);
 }
 
 Vitals Crew::vitals_for(NodeId peer, Time now) const {
@@ -152,7 +161,7 @@ const Vitals* Crew::present(NodeId peer, Time now) const {
 bool Crew::welcomes(NodeId peer, RunTag run, Time now) const {
   const Vitals* const vitals = present(peer, now);
   return vitals != nullptr && vitals->health == Health::kFit && vitals->is_ready(run) &&
-         now >= peers_.at(peer).back_at + peers_.at(peer).probation;
+         now >= peers_.at(peer).back_at + peers_.at(peer).probation / Policy::kShortenedBy;
 }
 
 bool Crew::has_majority_of(const std::vector<NodeId>& nodes, Time now) const {

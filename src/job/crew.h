@@ -27,9 +27,11 @@ class Crew {
   };
   /// Call it at each tick.
   void measure(const Sample& sample, Time now);
-  static double lateness_of(Duration delay);
+  static double lateness_of(Duration delay, Duration prompt);
 
   Health health() const { return health_; }
+  /// For the log.
+  std::string describe(Time now) const;
   /// That is no reason to move streams, which need only a majority's disks. Clients decode elsewhere.
   bool has_slow_disk() const { return has_slow_disk_; }
   /// For a beat to that peer, but for `work` and `ready`.
@@ -62,7 +64,7 @@ class Crew {
   Lateness lateness_;
   bool has_slow_disk_ = false;
   Health health_ = Health::kProving;
-  /// It has had a majority, and not been late, from then on. Invariant: if it is fit, for `kProbation.first`.
+  /// It has had a majority, and not been late, from then on. Invariant: if it is fit, for `kProving`.
   Time sound_since_;
   Time late_since_;
   Duration probation_{};  ///< After its last relapse.

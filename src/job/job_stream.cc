@@ -136,7 +136,7 @@ void JobStream::take_figures(const Cursor& saved) {
   // Otherwise a third generator has had the stream meanwhile.
   if (const Position at = passed.checker.deliveries.position; saved.position <= at && at <= end) {
     figures_ = std::move(passed);
-    vacant_since_.reset();
+    if (!origin_.is_takeover) vacant_since_.reset();
   }
 }
 
@@ -184,6 +184,7 @@ void JobStream::step(Time now) {
   if (!offers.obstacle.empty()) throw Error("{}", offers.obstacle);
   on_acknowledged(offers.acknowledged);
   owed_from_ = offers.owed_from;
+  last_ack_delay_ = offers.last_ack_delay;
   if (const std::optional<Time> since = reader_->waiting_since()) {
     producer_->flush(
         Duration::zero());  // It throws if it is known to be fenced, which an idle one may never be.
@@ -255,9 +256,16 @@ void JobStream::end_when_drained(Time now) {
   Offers offers = feeder_->offers(now);
   offers.acknowledged = acknowledged_;
   note(now, offers);
-  const std::optional<Cursor> cursor = reader_->cursor_if_sound();
-  own_baton_ = cursor ? Blob(cursor->state) : Blob();
+  own_baton_ = spare_baton();
   stage_ = Stage::kOver;
+}
+
+Blob JobStream::spare_baton() try {
+  if (stage_ != Stage::kFeeding && stage_ != Stage::kStopped) return {};
+  const std::optional<Cursor> cursor = reader_->cursor_if_sound();
+  return cursor ? Blob(cursor->state) : Blob();
+} catch (const std::exception&) {
+  return {};  // Saving the cursor will meet the same trouble.
 }
 
 Spell JobStream::spell(Time now) const {
@@ -268,7 +276,8 @@ Spell JobStream::spell(Time now) const {
   return {stage == Stage::kFeeding   ? Spell::Stage::kFeeding
           : stage == Stage::kStopped ? Spell::Stage::kStopped
                                      : Spell::Stage::kHolding,
-          stage == Stage::kFeeding && plan_.entry.rate ? std::optional(behind) : std::nullopt,
+          stage == Stage::kFeeding && plan_.entry.rate ? std::optional(std::max(behind, last_ack_delay_))
+                                                       : std::nullopt,
           std::max(behind, now - all_saved_at_)};
 }
 

@@ -34,6 +34,7 @@ class JobStream {
     NodeId generator = 0;
     std::optional<Time> vacant_since;  ///< When the stream last showed progress, if the clocks had started.
     bool awaits_baton = false;         ///< `Open` then sets `Ends::read_from`.
+    bool is_takeover = false;          ///< Even with a baton.
   };
 
   /// `workers` must last until this is over.
@@ -53,6 +54,9 @@ class JobStream {
   void release(Time now);
   /// Once it is over, if that was by `release`. It must still be dropped, which takes a while.
   const std::optional<Blob>& own_baton() const { return own_baton_; }
+
+  /// Empty unless it is being fed.
+  Blob spare_baton();
 
   Spell spell(Time now) const;
   bool is_moving() const;
@@ -129,15 +133,17 @@ class JobStream {
   Round held_from_ = UINT64_MAX;  ///< The last `hold_from`.
   Round resumed_at_ = 0;
   std::string trouble_;
-  Round end_ = 0;                                            ///< Fixed from kDraining on.
-  std::optional<Time> vacant_since_ = origin_.vacant_since;  ///< A baton clears it, and so excuses no lag.
+  Round end_ = 0;  ///< Fixed from kDraining on.
+  std::optional<Time> vacant_since_ =
+      origin_.vacant_since;  ///< A hand-over clears it, and so excuses no lag.
   std::optional<Blob> baton_;
   std::optional<Blob> own_baton_;
   std::optional<Time> released_at_;  ///< From kStopped on, when it stopped.
   uint64_t batches_at_release_ = 0;
   Position sent_;                 ///< Set from kStopped on.
-  Time owed_from_ = Time::max();  ///< See `Offers`.
-  Time all_saved_at_ = bid_at_;   ///< When no cursor was last on its way.
+  Time owed_from_ = Time::max();  ///< See `Offers`, for the next too.
+  Duration last_ack_delay_{};
+  Time all_saved_at_ = bid_at_;  ///< When no cursor was last on its way.
 
   SpinFirstMutex mutex_;  ///< Guards all below. The reader's lock is taken first.
   std::exception_ptr read_failure_;

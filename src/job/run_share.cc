@@ -156,7 +156,12 @@ void RunShare::bid(const StreamRecord& stream, std::optional<Time> last_progress
   const std::lock_guard lock(mutex_);
   SG_CHECK(!streams_.contains(index));
   const Duration timeout = bid_timeouts_[index] = TakeoverPolicy::kBidTimeout.after(bid_timeouts_[index]);
-  JobStream::Origin origin{.generator = generator_, .awaits_baton = !last_progress};
+  std::optional<Blob> baton;
+  if (auto passed = std::exchange(passed_, std::nullopt); passed && passed->first == index && last_progress)
+    baton = std::move(passed->second);
+  JobStream::Origin origin{.generator = generator_,
+                           .awaits_baton = !last_progress || baton,
+                           .is_takeover = last_progress.has_value()};
   if (clock_) origin.vacant_since = std::max(last_progress.value_or(Clock::now()), clock_->start);
   const auto open = [this, stream, timeout, waits = origin.awaits_baton,
                      model = std::shared_ptr<const Model>(plan.device, &plan.device->model)](
@@ -167,13 +172,14 @@ void RunShare::bid(const StreamRecord& stream, std::optional<Time> last_progress
   };
   streams_[index] = std::make_shared<Held>(
       stream.name, std::move(plan), checkers_points_[run_->places[index].point], origin, open, workers_);
+  streams_[index]->baton = std::move(baton);
   set_leeways(Clock::now());
   set_moving(*streams_[index]);
 }
 
 void RunShare::pass(uint32_t stream, Blob baton) {
   const std::lock_guard lock(mutex_);
-  if (!streams_.contains(stream)) return;
+  if (!streams_.contains(stream)) return void(passed_.emplace(stream, std::move(baton)));
   streams_.at(stream)->baton = std::move(baton);
   set_moving(*streams_.at(stream));
 }
@@ -254,6 +260,7 @@ void RunShare::tend(uint32_t index, const std::shared_ptr<Held>& held) {
       std::tuple(clock_, held->leeway, std::exchange(held->is_released, false), held->is_leaving);
   if (held->baton) stream.pass(*std::exchange(held->baton, std::nullopt));
   held->is_moving = false;
+  const size_t streams = streams_.size();
   lock.unlock();
 
   if (is_released) stream.release(Clock::now());
@@ -264,14 +271,28 @@ void RunShare::tend(uint32_t index, const std::shared_ptr<Held>& held) {
   }
   const bool counts = stream.has_started() && run_->streams[index].plan.awaits_errors();
   const uint64_t errors = counts ? stream.checker().deliveries().tally.errors : 0;
+  Blob spare = spare_baton(*held, streams);
 
   lock.lock();
+  if (spare.size() != 0) untold_.spare_batons[index] = std::move(spare);
   if (counts) count_own_errors(index, errors);
   if (troubles_.contains(index) && stream.has_delivered()) troubles_.at(index).in_a_row = 0;
   if (stream.is_over()) return on_over(index, held);
   if (stream.is_moving()) set_moving(*held);
   const Spell before = std::exchange(held->spell, stream.spell(Clock::now()));
   if (held->spell.stage == Spell::Stage::kStopped && before.stage != Spell::Stage::kStopped) on_news_();
+}
+
+Blob RunShare::spare_baton(Held& held, size_t streams) {
+  const Duration period =
+      std::max(TakeoverPolicy::kBatonEvery, TakeoverPolicy::kRestPerBaton * int64_t(streams));
+  const Time now = Clock::now();
+  if (period >= TakeoverPolicy::kCursorAge || now < held.spared_at + period || !held.stream.has_started())
+    return {};
+  const Round round = held.stream.checker().deliveries().position.round;
+  if (std::exchange(held.spared_round, round) == round) return {};
+  held.spared_at = now;
+  return held.stream.spare_baton();
 }
 
 void RunShare::on_over(uint32_t index, const std::shared_ptr<Held>& held) {

@@ -46,6 +46,8 @@ class RunShare final : public Share {
 
     std::mutex tending;  ///< Guards `stream`, and is taken before the share's lock.
     JobStream stream;
+    Time spared_at;  ///< `tending` guards it too, like the next.
+    Round spared_round = 0;
     // The share's lock guards these.
     Spell spell;
     std::optional<Leeway> leeway;
@@ -60,6 +62,8 @@ class RunShare final : public Share {
   /// Tends the streams that are moving, for as long as there are any.
   void hurry();
   void tend(uint32_t index, const std::shared_ptr<Held>& held);
+  /// Empty unless one is due. `streams` is how many it has.
+  static Blob spare_baton(Held& held, size_t streams);
   // These need the lock.
   void set_moving(Held& held);
   /// Of the streams whose points have a `max_errors` to meet.
@@ -90,7 +94,8 @@ class RunShare final : public Share {
   std::map<uint32_t, std::shared_ptr<Held>> streams_;
   std::map<uint32_t, Duration> bid_timeouts_;  ///< By stream: of its last bid, unless that won.
   std::map<uint32_t, Trouble> troubles_;
-  Look untold_;  ///< Only its `prepared` and `batons`.
+  std::optional<std::pair<uint32_t, Blob>> passed_;  ///< For the next bid, if it is for that stream.
+  Look untold_;                                      ///< Only what is told once.
   bool is_hurrying_ = false;
 
   ReferenceSampler sampler_;

@@ -20,8 +20,8 @@ struct Spell {
   };
 
   Stage stage = Stage::kBidding;
-  /// How far its commit point is behind its clock, leaving out what it came with and what the nodes refused.
-  /// Nothing unless it is being fed by a clock.
+  /// How far its commit point is behind its clock, or was at its last step, leaving out what it came with and
+  /// what the nodes refused. Nothing unless it is being fed by a clock.
   std::optional<Duration> behind;
   /// For how long it has awaited a majority: for its bid, its oldest batch or its cursor.
   Duration waited{};
@@ -38,6 +38,7 @@ class Share {
     // Each of these is told once.
     std::set<uint32_t> prepared;
     std::map<uint32_t, Blob> batons;
+    std::map<uint32_t, Blob> spare_batons;  ///< Of streams that it goes on with.
   };
 
   virtual ~Share() = default;
@@ -54,6 +55,7 @@ class Share {
   /// and otherwise waits for `pass`.
   virtual void bid(const StreamRecord& stream, std::optional<Time> last_progress) = 0;
   /// What the stream's last generator had counted when it stopped. An empty one stands for the saved cursor.
+  /// One that is passed just before a takeover's `bid` is used if it is further on than that cursor.
   virtual void pass(uint32_t stream, Blob baton) = 0;
   /// Stops the stream after a batch, reads the corrections that are owed, and ends the spell with a baton.
   virtual void release(uint32_t stream) = 0;

@@ -15,8 +15,6 @@ namespace {
 using Policy = TakeoverPolicy;
 using std::chrono::milliseconds;
 
-constexpr std::array kHealthNames{"fit", "yet to prove fit", "late", "late, and shunned"};
-
 }  // namespace
 
 Takeover::Takeover(NodeId self, SendTakeoverMail send, Time now)
@@ -76,6 +74,9 @@ void Takeover::on_replica(StreamId stream, Round committed, bool is_done, Durati
 void Takeover::on_mail(NodeId from, const TakeoverMail& mail, Time now) {
   now = awake(now);
   std::visit(Overloaded{[&](const Beat& beat) { on_beat(from, beat, now); },
+                        [&](const SpareBaton& spare) {
+                          if (watches_.contains(spare.stream)) watches_.at(spare.stream).baton = spare.state;
+                        },
                         [&](const auto& step) { hand_overs_.on_mail(from, step, now); }},
              mail);
 }
@@ -127,8 +128,13 @@ void Takeover::look_at_shares() {
     if (look.prepared.contains(index)) hand_overs_.on_prepared(id);
     if (stream.spell && stream.spell->stage == Spell::Stage::kStopped) hand_overs_.on_stopped(id);
     if (auto baton = look.batons.extract(index)) hand_overs_.on_baton(id, std::move(baton.mapped()));
+    // A machine that is late has better uses for its link.
+    const NodeId heir = watches_.at(id).heir.value_or(self_);
+    if (auto baton = look.spare_batons.extract(index);
+        baton && heir != self_ && crew_.health() < Health::kLate)
+      send_(heir, SpareBaton{id, std::move(baton.mapped())});
     if (!stream.spell || !stream.spell->behind) continue;
-    lateness += Crew::lateness_of(*stream.spell->behind);
+    lateness += Crew::lateness_of(*stream.spell->behind, Policy::kPromptCommit);
     ++clocked;
   }
   streams_lateness_ = lateness / static_cast<double>(std::max<size_t>(clocked, 1));
@@ -140,7 +146,7 @@ void Takeover::tick(Time now) {
   const Health before = crew_.health();
   const bool has_started = std::ranges::any_of(runs_, [](const auto& run) { return run.second.has_started; });
   crew_.measure({gap, streams_lateness_, disk_is_stalled_, has_started}, now);
-  if (crew_.health() != before) spdlog::info("this machine is {}", kHealthNames.at(size_t(crew_.health())));
+  if (crew_.health() != before) spdlog::info("this machine is {}", crew_.describe(now));
   bool beats = now >= next_beat_;
   if (!std::exchange(has_news_, false) && !beats) return;
   look_at_shares();
@@ -184,6 +190,7 @@ bool Takeover::consider(KnownStream& stream, Watch& watch, Time now) {
   watch.outvoted_since = watch.outvoted_since.value_or(now);
   if (!stream.may_be_taken() || now < *watch.outvoted_since + turns_before(stream, watch, now)) return is_new;
   spdlog::debug("bidding for {}", record.name);
+  if (watch.baton.size() != 0) stream.share->pass(record.job_stream, std::exchange(watch.baton, {}));
   stream.bid(last + stalled_, now);
   watch.heir = self_;
   watch.votes = false;

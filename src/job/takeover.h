@@ -54,6 +54,7 @@ class Takeover {
     Time progress_at;                     ///< By all but `claims`.
     Time closed_at = Time::min();         ///< When the link to its last generator did.
     std::optional<Round> committed;       ///< Nothing until its own node has shown the replica.
+    Blob baton;                           ///< The last spare one.
     bool is_done = false;
     bool votes = false;
     std::optional<Time> outvoted_since;

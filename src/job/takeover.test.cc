@@ -35,7 +35,10 @@ class Crews {
       if (!last_progress) awaited.insert(stream.job_stream);
       if (crews.has_majority(id)) crews.owners[stream.job_stream] = id;
     }
-    void pass(uint32_t stream, Blob) override { awaited.erase(stream); }
+    void pass(uint32_t stream, Blob baton) override {
+      awaited.erase(stream);
+      crews.spares_used += baton.size();
+    }
     void release(uint32_t stream) override {
       if (held.erase(stream) != 0) untold.batons[stream];
     }
@@ -160,6 +163,7 @@ class Crews {
   bool has_started = true;
   size_t takeovers = 0;
   size_t hand_overs = 0;
+  size_t spares_used = 0;
 
  private:
   void send(NodeId from, NodeId to, const TakeoverMail& mail) {
@@ -191,6 +195,24 @@ TEST_F(FiveMachines, SpreadAKilledOnesStreamsAtOnceWithOneBidForEach) {
   EXPECT_TRUE(are_all_served());
   EXPECT_EQ(takeovers, orphans);
   for (const NodeId id : {0, 1, 3, 4}) EXPECT_NEAR(work_on(id), 1.25, 0.25);
+}
+
+TEST_F(FiveMachines, GoOnFromTheSpareBatonsOfOneThatIsKilled) {
+  const size_t orphans = streams_on(2);
+  for (const auto& [stream, since] : machines[2].held)
+    machines[2].untold.spare_batons[stream] = Blob(Bytes{1});
+  run_for(2 * Policy::kBeat);
+  kill(2);
+  run_for(30ms);
+  EXPECT_EQ(spares_used, orphans);
+}
+
+TEST_F(FiveMachines, ShunNoneOfThreeSurvivors) {
+  kill(3);
+  kill(4);
+  run_for(20s);
+  machines[2].delay = 40ms;
+  EXPECT_EQ(moves_in(10s), 0);
 }
 
 TEST_F(FiveMachines, TakeTheStreamsOfTwoThatFallSilentWithOneBidForEach) {
@@ -238,7 +260,7 @@ TEST_F(FiveMachines, GiveOneThatReturnsItsShareOnlyOnceItIsProvenAndAFewAtATime)
   run_for(5s);
   start(2);
   takeovers = 0;
-  EXPECT_EQ(moves_in(Policy::kProbation.first), 0);
+  EXPECT_EQ(moves_in(Policy::kProving), 0);
   for (int half_second = 0; half_second < 20; ++half_second) EXPECT_LE(moves_in(500ms), 6);
   EXPECT_GT(work_on(2), 1 - Policy::kSlack);
   EXPECT_EQ(takeovers, 0);

@@ -18,8 +18,8 @@ enum class Health : uint8_t {
   kShunned,  ///< It hands over all its streams.
 };
 
-/// For each of these, the recent mean of the doublings by which its delay has passed `kPrompt`. Machines are
-/// compared in each alone, since one without streams would otherwise always seem the best.
+/// For each of these, the recent mean of the doublings by which its delay has passed what is prompt. Machines
+/// are compared in each alone, since one without streams would otherwise always seem the best.
 struct Lateness {
   double machine = 0;  ///< Its generator's loop, and its links.
   double streams = 0;  ///< Their commit points.
@@ -57,6 +57,13 @@ struct Beat {
   SG_FIELDS(vitals, claims, votes)
 };
 
+/// For the stream's heir, in case the sender fails.
+struct SpareBaton {
+  StreamId stream = 0;
+  Blob state;
+  SG_FIELDS(stream, state)
+};
+
 // A hand-over is these four, in this order.
 
 struct StreamOffer {
@@ -84,6 +91,6 @@ struct Baton {
   SG_FIELDS(stream, state)
 };
 
-using TakeoverMail = std::variant<Beat, StreamOffer, OfferAnswer, StreamStopped, Baton>;
+using TakeoverMail = std::variant<Beat, StreamOffer, OfferAnswer, StreamStopped, Baton, SpareBaton>;
 
 }  // namespace seamgrid

@@ -28,6 +28,11 @@ struct TakeoverPolicy {
   static constexpr Duration kTurnOfALoader = Ms(30'000);
   static constexpr Duration kWhileOpening = Ms(2000);
   static constexpr Duration kNameHeirsEvery = Ms(500);
+  /// A stream's heir is sent a baton this often, since all that follows it would be decoded again. With many
+  /// streams it is less often, and the saved cursor, which is up to `kCursorAge` old, may be as good.
+  static constexpr Duration kBatonEvery = Ms(200);
+  static constexpr Duration kRestPerBaton = Ms(2);
+  static constexpr Duration kCursorAge = Ms(1000);
   /// A bid that hasn't won by then is dropped. The next gets twice as long, since after an outage every
   /// replica's promise carries a long tail of rounds.
   static constexpr Backoff kBidTimeout{Ms(4000), Ms(64'000)};
@@ -35,6 +40,8 @@ struct TakeoverPolicy {
   // Fitness. See `Lateness`.
 
   static constexpr Duration kPrompt = Ms(10);
+  /// A commit takes several trips. A correction comes in about 1.7 times this.
+  static constexpr Duration kPromptCommit = Ms(20);
   static constexpr Duration kLongestDelay = Ms(2000);
   static constexpr Duration kLatenessMemory = Ms(2000);
   /// A bound on a machine's lateness, given the median machine's.
@@ -43,17 +50,19 @@ struct TakeoverPolicy {
     double plus;
     constexpr double at(double median) const { return times * median + plus; }
   };
-  /// One that is stopped for 40 ms of every 100 passes this in a second.
-  static constexpr Bound kLate{2, 0.15};
+  /// One that stalls for 40 ms twice a second passes this, and one that does so once doesn't.
+  static constexpr Bound kLate{2, 0.06};
   /// One that stalls for 40 ms once a second stays above this.
   static constexpr Bound kCalm{1.5, 0.025};
   /// A node says only whether a write has taken this long. A fifth of the time passes the bound.
   static constexpr Duration kDiskStall = Ms(100);
   static constexpr Bound kSlowDisk{2, 0.6};
-  /// For how long a machine must not have been late, or away, to be fit. It doubles with each relapse.
-  static constexpr Backoff kProbation{Ms(2000), Ms(256'000)};
-  static constexpr Duration kRelapseWithin = Ms(15'000);
-  /// While another machine waits to be shunned in its place.
+  /// For how long a machine must not have been late, or away, to be fit.
+  static constexpr Duration kProving = Ms(2000);
+  /// The same for one that is shunned, and so may only seem well. It doubles with each relapse.
+  static constexpr Backoff kProbation{Ms(8000), Ms(256'000)};
+  static constexpr Duration kRelapseWithin = Ms(30'000);
+  /// While another machine waits to be shunned in its place, and for a generator that has ended.
   static constexpr int kShortenedBy = 4;
   /// One machine in so many may be shunned, and at least one.
   static constexpr size_t kMachinesPerShunned = 4;
@@ -85,6 +94,7 @@ struct TakeoverPolicy {
   static_assert(kTick < kBeat && 2 * kClientsSpeakEvery < kPatience && 4 * kBeat < kPatience);
   static_assert(2 * kBeat < kTurn, "a bid is heard of before the next one's turn");
   static_assert(kPatience + kBeat + kTurn < Ms(500), "two machines may fall silent at once");
+  static_assert(kProbation.first >= kShortenedBy * kProving && kBatonEvery < kCursorAge);
   static_assert(kCalm.times <= kLate.times && kCalm.plus < kLate.plus && kCalm.times >= 1);
   static_assert(kHandOver + kLongestDrain < kAwaitBaton && kAwaitBaton < kOfferLifetime);
 };

@@ -62,7 +62,7 @@ struct GreyJob : testing::Test, Night {
   /// The machine is well again.
   void expect_a_return_that_nobody_feels(NodeId node) {
     takeovers = 0;
-    for (int second = 0; second < 20 && streams_on(node) < 2; ++second) EXPECT_LE(worst_lag_in(1s), kHolds);
+    for (int second = 0; second < 25 && streams_on(node) < 2; ++second) EXPECT_LE(worst_lag_in(1s), kHolds);
     EXPECT_LE(worst_lag_in(1s), kHolds);
     EXPECT_GE(streams_on(node), 2);
     EXPECT_EQ(slow_nodes(), std::set<NodeId>{});
@@ -118,11 +118,17 @@ TEST_F(GreyJob, AMachineThatIsSlowedBy40PercentLosesItsStreamsUntilItRecovers) {
 }
 
 /// As a virtual machine does whose host is busy.
+TEST_F(GreyJob, SoDoesOneThatStallsFor40MsThreeTimesASecond) {
+  const auto fault = stutter(cluster, 2, 40ms, 330ms);
+  cluster.await(2500ms, "its streams to leave", [&] { return streams_on(2) == 0; });
+  EXPECT_EQ(takeovers, 0);
+}
+
 TEST_F(GreyJob, OneThatIsShunnedStaysSoWhileItStallsAtAll) {
   std::shared_ptr<void> fault = stutter(cluster, 2, 40ms, 100ms);
   cluster.await(3s, "its streams to leave", [&] { return streams_on(2) == 0; });
   fault = stutter(cluster, 2, 40ms, 700ms);
-  cluster.world.run_for(10s);
+  cluster.world.run_for(14s);
   EXPECT_EQ(streams_on(2), 0);
 }
 

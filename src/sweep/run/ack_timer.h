@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "model/model.h"
 #include "runtime/mailbox.h"
 #include "sweep/check/histogram.h"
@@ -14,9 +16,14 @@ class AckTimer {
 
   /// For one thread: all rounds below `end` are saved.
   void on_acknowledged(Round end) {
-    for (; (oldest_ || (oldest_ = offered_.pop())) && oldest_->end <= end; oldest_.reset())
-      delays_.add(Clock::now() - oldest_->due, oldest_->rounds);
+    for (; (oldest_ || (oldest_ = offered_.pop())) && oldest_->end <= end; oldest_.reset()) {
+      const Duration delay = Clock::now() - oldest_->due;
+      delays_.add(delay, oldest_->rounds);
+      last_delay_.store(delay, std::memory_order_relaxed);
+    }
   }
+  /// For any thread.
+  Duration last_delay() const { return last_delay_.load(std::memory_order_relaxed); }
 
   /// By round, from when its batch was due. Read it only once that thread is done.
   const Histogram& delays() const { return delays_; }
@@ -31,6 +38,7 @@ class AckTimer {
   Mailbox<Batch> offered_;
   std::optional<Batch> oldest_;
   Histogram delays_;
+  std::atomic<Duration> last_delay_{};
 };
 
 }  // namespace seamgrid

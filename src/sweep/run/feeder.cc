@@ -86,9 +86,13 @@ Offers Feeder::offers(Time now) {
   read_producer();
   offers_.due = schedule_.due_by(now);
   offers_.finished |= schedule_.finished() && made_.size() == 0;
-  while (!owed_.empty() && owed_.front().first <= offers_.acknowledged) owed_.pop_front();
+  for (; !owed_.empty() && owed_.front().first <= offers_.acknowledged; owed_.pop_front())
+    offers_.last_ack_delay = owed_.front().second >= excused_at_ ? acks_.last_delay() : Duration();
   const Time owed = !owed_.empty() ? owed_.front().second : planned_ ? planned_for_ : Time::max();
-  if (owed == Time::max() || offers_.acknowledged < excused_until_) excused_at_ = now;
+  if (owed == Time::max() || offers_.acknowledged < excused_until_) {
+    excused_at_ = now;
+    offers_.last_ack_delay = {};
+  }
   offers_.owed_from = std::max(owed, excused_at_);
   try {
     // With nothing left to offer, only this can tell that the last rounds will never be saved.

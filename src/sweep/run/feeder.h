@@ -27,6 +27,7 @@ struct Offers {
   /// When the first batch that isn't acknowledged fell due, or will. It is no earlier than the last time that
   /// the stream started, was held, or waited for nodes that had refused it.
   Time owed_from = Time::max();
+  Duration last_ack_delay{};  ///< Of the batch before that one, unless it fell due before such a time.
 
   /// Adds the counts, and leaves the rest.
   Offers& operator+=(const Offers& other);
