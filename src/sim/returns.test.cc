@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "base/setting.testing.h"
+#include "sim/client.testing.h"
 #include "sim/grey.testing.h"
 #include "sim/job.testing.h"
 
@@ -50,6 +51,45 @@ TEST_F(Return, OfTwoMachinesFillsNoSurvivorsLink) {
   fmt::print("the longest queue is {} ms\n", queue / 1ms);
   EXPECT_LE(queue, 25ms);
   for (const NodeId node : {1, 2}) EXPECT_EQ(cluster_.server(node).status()->report.streams_catching_up, 0);
+}
+
+// As after a generator's death, when its streams go back to their cursors, and have missed some rounds too.
+TEST(ResumedStreams, CatchUpWithoutDelayingTheOthers) {
+  Cluster cluster{setting("SEAMGRID_FIRST_SEED", 0),
+                  {.nodes = 3, .units = {.count = 7, .per_defect = 0us, .per_round = 20us}, .log = {}}};
+  cluster.found();
+  Client steady{cluster, kFirstClient};
+  Client resuming{cluster, kFirstClient + 1};
+  // Together they keep half of the units busy.
+  for (int i = 0; i < 140; i++) {
+    (i % 4 == 0 ? resuming : steady)
+        .open({.batch_rounds = 75,
+               .batch_period = 20ms,
+               .confirm_period = 1s,
+               .user = fmt::format("u{}", i % 37)});
+  }
+  cluster.world.run_for(1900ms);
+  resuming.lose_power();
+  cluster.world.run_for(300ms);
+  resuming.start();
+  for (Stream& stream : steady.streams()) stream.lags.clear();
+  const auto worst_of = [](Client& client) {
+    Duration worst{};
+    for (Stream& stream : client.streams()) {
+      for (const Duration lag : std::exchange(stream.lags, {})) worst = std::max(worst, lag);
+    }
+    return worst;
+  };
+  Duration worst{};
+  Duration catching_up{};
+  for (Duration time = 100ms; time <= 1200ms; time += 100ms) {
+    cluster.world.run_for(100ms);
+    worst = std::max(worst, worst_of(steady));
+    if (const Duration lag = worst_of(resuming); lag == 0ms || lag > 60ms) catching_up = time;
+  }
+  fmt::print("the others' lag is {} ms, and they catch up in {} ms\n", worst / 1ms, catching_up / 1ms);
+  EXPECT_LE(worst, 120ms) << "it is 30 ms when all is calm";
+  EXPECT_LE(catching_up, 900ms);
 }
 
 }  // namespace

@@ -40,6 +40,8 @@ class Scheduler {
   uint32_t units() const;
   /// The share of the local units' time that prompt work has lately taken.
   double load(Time now) const { return recent_work_.units(now) / local_.count(); }
+  /// The prompt work that waits for each local unit.
+  Duration queue() const { return local_.backlog(Priority::kPrompt) / local_.count(); }
   /// Whether work with a clock has waited for a prompt worker for longer than any box should take.
   bool has_waiting_clock(Time now) const;
   /// Whether a grid of this pool's has boxes both here and on other machines.

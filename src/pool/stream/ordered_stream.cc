@@ -38,6 +38,7 @@ OrderedStream::~OrderedStream() {
 bool OrderedStream::wants_more() const {
   if (awaits_first_result()) return false;
   if (entries_.size() < 2) return true;
+  if (scheduler_.queue() > kShortQueue && loop_.now() < opened_ + kNewStream) return false;
   const size_t units = scheduler_.units();
   return entries_.size() < 2 * units + 2 ||
          (entries_.size() < kMaxEntries && undelivered_ < kReadAheadPerUnit * units);

@@ -47,6 +47,7 @@ class OrderedStream final : public StreamDecoder {
   Entry& entry(uint64_t number) { return entries_[number - first_number_]; }
 
   const Loop& loop_;
+  const Time opened_ = loop_.now();
   Scheduler& scheduler_;
   std::function<void()> dispatch_;
   std::shared_ptr<const TaskSource> source_;
