@@ -13,14 +13,6 @@ bool StreamRecord::is_on(NodeId node) const {
   return std::ranges::count(replicas, node) + std::ranges::count(moving_to, node) != 0;
 }
 
-uint64_t derived_identity(const std::string& founding) { return checksum(bytes_of(founding)) | 1; }
-
-uint64_t derived_token(uint64_t cluster_identity, const StreamRecord& stream) {
-  return checksum(pack(std::tie(stream.id, stream.user, stream.name, stream.model_id, stream.rule)),
-                  cluster_identity) |
-         1;
-}
-
 NameGroup name_group(const StreamRecord& stream) {
   return checksum(bytes_of(stream.name), checksum(bytes_of(stream.user)));
 }

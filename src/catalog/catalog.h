@@ -31,8 +31,7 @@ struct StreamRecord {
   /// Not empty while the stream moves. Nothing changes it but the end of the move, which makes it `replicas`.
   std::vector<NodeId> moving_to;
   /// Tells this stream from any other that has the same id, in another cluster or after a restore. It never
-  /// changes. It is random, or `derived_token` for a stream created at cluster version 1. It is 0 only in a
-  /// message from a node of that version.
+  /// changes. It is never 0, and is random, or from `convert_stored`.
   uint64_t token = 0;
   /// A replica deletes it once its client seems to be gone. That client must be able to start over.
   bool temporary = false;
@@ -53,14 +52,7 @@ struct StreamRecord {
 
   /// In either list.
   bool is_on(NodeId node) const;
-  /// False if the token is known to be another stream's.
-  bool has_token(uint64_t other) const { return other == token || other == 0 || token == 0; }
 };
-
-/// Nodes of cluster version 1 drop fields that they don't know when they rewrite a record. So what was
-/// created at that version has identities that are hashes of what it did store, a random founding included.
-uint64_t derived_identity(const std::string& founding);
-uint64_t derived_token(uint64_t cluster_identity, const StreamRecord& stream);
 
 /// Deleted names are remembered in 256 groups, so the memory is bounded and never needs to forget.
 using NameGroup = uint8_t;
@@ -131,7 +123,7 @@ struct Term {
   bool operator==(const Term&) const = default;
 };
 
-/// Where a catalog comes from. It is empty at cluster version 1.
+/// Where a catalog comes from.
 struct Lineage {
   static constexpr size_t kMaxTerms = 32;
 
@@ -185,7 +177,7 @@ struct Catalog {
   uint64_t deleted_rounds = 0;
   /// How many those are. A stream that vanishes without raising this was lost by etcd, not deleted.
   uint64_t deleted_streams = 0;
-  /// The last 32 or more of them, for nodes of cluster version 1. Empty at later versions.
+  /// Empty. It only keeps the later fields in their places.
   std::vector<StreamId> last_deleted;
   /// For each `name_group`, the revision that last deleted one of its streams. Only plans need it, so it is
   /// neither saved nor sent.
@@ -195,7 +187,7 @@ struct Catalog {
   /// Tells this cluster from any other, even of the same name. Random, and kept through a recovery. 0 if, and
   /// only if, `revision` is.
   uint64_t identity = 0;
-  /// `k1` while `revision` is 0.
+  /// `k1` if, and only if, `revision` is 0.
   ClusterVersion version = ClusterVersion::k1;
   Lineage lineage;
   JobRecords jobs;
@@ -211,8 +203,6 @@ struct Catalog {
             former_members)
   bool operator==(const Catalog&) const = default;
 
-  /// Whether every node understands what came with version 2. Once true, it stays true.
-  bool upgraded() const { return version >= ClusterVersion::k2; }
   uint64_t etcd_revision() const { return (revision - lineage.base) / kStreamsPerTransaction; }
   /// Null if the stream is deleted, or newer than this copy.
   const StreamRecord* stream(StreamId id) const;

@@ -45,9 +45,7 @@ void CatalogEdit::erase(const JobRecord& job) {
 
 void CatalogEdit::create(StreamRecord stream) {
   stream.id = created_.size();  // Readers add the revision.
-  stream.token = catalog_->upgraded() ? random_id() : 0;
-  stream.temporary &= catalog_->upgraded();
-  if (!catalog_->upgraded()) stream.model_source.reset();
+  stream.token = random_id();
   if (!add({.key = keys_.of(stream), .value = write_record(stream)})) return;
   created_counts_.add(stream);
   // The name's own key would show no trace of a stream that came and went meanwhile.
@@ -67,7 +65,7 @@ void CatalogEdit::share_room(const std::string& user, bool takes_much) {
 // of any user, though. Near the limit only this user's count, for which etcd must read all their streams.
 void CatalogEdit::bound_racing_creations(const std::string& user, uint64_t transactions) {
   constexpr uint64_t kFewRevisions = 4;
-  const bool is_near = transactions < kFewRevisions || !catalog_->upgraded();
+  const bool is_near = transactions < kFewRevisions;
   uint64_t& least =
       lenient_.try_emplace(is_near ? keys_.streams_of(user) : keys_.deletion_counts(), transactions)
           .first->second;
@@ -84,7 +82,6 @@ void CatalogEdit::erase(const StreamRecord& stream, uint64_t acknowledged) {
   if (!add({.key = keys_.of(stream), .existed = true})) return;
   deleted_.rounds += acknowledged;
   ++deleted_.streams;
-  deleted_ids_.push_back(stream.id);
   deleted_groups_.insert(name_group(stream));
 }
 
@@ -119,21 +116,9 @@ ClusterMetadata CatalogEdit::next_metadata() const {
   std::ranges::copy(deferred_revocations_, std::back_inserter(next.deferred_revocations));
   for (const RevokedMachine& machine : next.revoked_machines) std::erase(next.deferred_revocations, machine);
   std::ranges::copy(former_members_, std::back_inserter(next.former_members));
-  const auto keep_last = [](auto& list, size_t count) {
-    list.erase(list.begin(), list.end() - std::min(list.size(), count));
-  };
-  if (next.version >= ClusterVersion::k2) {
-    next.last_deleted.clear();
-    std::vector<Term>& terms = next.lineage.terms;
-    if (terms.empty() || terms.back().number != term_) terms.push_back({.number = term_, .id = random_id()});
-    keep_last(terms, Lineage::kMaxTerms);
-  } else if (deleted_.streams != 0) {
-    next.deleted_rounds += deleted_.rounds;
-    next.deleted_streams += deleted_.streams;
-    next.last_deleted.insert(next.last_deleted.end(), deleted_ids_.begin(), deleted_ids_.end());
-    // etcd keeps its last 5,000 writes in memory, so a small one mustn't carry a long list.
-    keep_last(next.last_deleted, std::clamp<size_t>(16 * deleted_.streams, 32, 4 * kStreamsPerTransaction));
-  }
+  std::vector<Term>& terms = next.lineage.terms;
+  if (terms.empty() || terms.back().number != term_) terms.push_back({.number = term_, .id = random_id()});
+  terms.erase(terms.begin(), terms.end() - std::min(terms.size(), Lineage::kMaxTerms));
   return next;
 }
 
@@ -145,7 +130,7 @@ EtcdTransaction CatalogEdit::transaction() const {
     const Tombstone tombstone{group};
     result.writes.push_back({.key = keys_.of(tombstone), .value = write_record(tombstone), .blind = true});
   }
-  if (version_ >= ClusterVersion::k2 && (deleted_.streams != 0 || !created_.empty())) {
+  if (deleted_.streams != 0 || !created_.empty()) {
     const auto before = catalog_->deleted_by.find(deleted_.node);
     const bool existed = before != catalog_->deleted_by.end();
     DeletionCount count = existed ? before->second : DeletionCount{deleted_.node};

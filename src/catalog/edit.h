@@ -67,7 +67,6 @@ class CatalogEdit {
   const uint64_t term_;
   ClusterVersion version_;
   DeletionCount deleted_;  ///< By this edit.
-  std::vector<StreamId> deleted_ids_;
   std::vector<RevokedMachine> revoked_machines_;
   std::vector<RevokedMachine> deferred_revocations_;
   std::vector<NodeId> former_members_;

@@ -98,7 +98,6 @@ struct JobPlanner {
   }
 
   void operator()(const AddRun& add) const {
-    if (!catalog.upgraded()) throw Error("the cluster takes jobs only once all its nodes are upgraded");
     if (find() != nullptr && find()->run(add.run.tag) != nullptr) return;
     if (add.run.tag == 0 || job_with_run(catalog.jobs, add.run.tag) != nullptr ||
         (!add.extends && catalog.jobs.contains(change.id)))

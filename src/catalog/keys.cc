@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/random.h"
+#include "catalog/first_release.h"
 #include "catalog/record.h"
 
 namespace seamgrid {
@@ -21,7 +22,7 @@ uint64_t last_of(uint64_t etcd_revision, const Lineage& lineage) {
 // A writer can't know its write's revision, so it leaves the fields that hold one for readers to fill in.
 
 ClusterMetadata completed(ClusterMetadata metadata, const EtcdEntry& entry) {
-  if (metadata.identity == 0) metadata.identity = derived_identity(metadata.founding);
+  convert_stored(metadata);
   for (Term& term : metadata.lineage.terms) {
     if (term.first_revision == 0) term.first_revision = first_of(entry.written, metadata.lineage);
   }
@@ -34,7 +35,7 @@ StreamRecord completed(StreamRecord stream, const EtcdEntry& entry, const Catalo
   if (!has_id) stream.id = first_of(entry.created, origin.lineage) + place;
   const bool restored = has_id && entry.created == entry.written;
   if (!restored) stream.placement = first_of(entry.written, origin.lineage) + place;
-  if (stream.token == 0) stream.token = derived_token(origin.identity, stream);
+  convert_stored(stream, origin.identity);
   return stream;
 }
 

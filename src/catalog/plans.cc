@@ -86,8 +86,6 @@ struct ChangePlanner {
   }
 
   void operator()(const LimitUser& change) const {
-    if (!catalog.upgraded() && (change.model_bytes || change.weight || change.cores))
-      throw Error("limits on models, weight and cores can be set only once all nodes are upgraded");
     User limited = user(change.name);
     const auto set = [&](auto& limit, const auto& wanted, uint64_t& date) {
       if (!wanted) return;
@@ -194,8 +192,7 @@ struct ChangePlanner {
       if (change.certificate.size() > 40 ||
           change.certificate.find_first_not_of("0123456789ABCDEF") != std::string::npos)
         throw Error("a certificate's serial number is malformed");
-      if (!change.certificate.empty() && catalog.upgraded())
-        edit.revoke_machine({change.id, change.certificate});
+      if (!change.certificate.empty()) edit.revoke_machine({change.id, change.certificate});
       return;
     }
     const auto held = [&](const StreamRecord& stream) { return stream.is_on(change.id); };
@@ -319,8 +316,7 @@ void plan_creation(const StreamRecord& wanted, uint64_t as_of, const PlanContext
   check_name("user's name", wanted.user);
   check_name("stream's name", wanted.name);
   check_name("model's id", wanted.model_id);
-  if ((wanted.rule_version > 1 && !catalog.upgraded()) ||
-      (wanted.rule_version > 2 && catalog.version < ClusterVersion::k3)) {
+  if (wanted.rule_version > 2 && catalog.version < ClusterVersion::k3) {
     throw Error(
         "the cluster takes new streams under version {} of the rules only once all its nodes are upgraded",
         wanted.rule_version);

@@ -326,10 +326,8 @@ TEST_F(Plans, KeepNewRulesOffUntilEveryNodeHasThem) {
     changed.version = version;
     catalog_.replace(std::move(changed));
   };
-  set_version(ClusterVersion::k1);
-  create_under(1);
-  EXPECT_THAT([&] { create_under(2); }, ThrowsMessage<Error>(HasSubstr("all its nodes are upgraded")));
   set_version(ClusterVersion::k2);
+  create_under(1);
   create_under(2);
   EXPECT_THAT([&] { create_under(3); }, ThrowsMessage<Error>(HasSubstr("all its nodes are upgraded")));
   set_version(ClusterVersion::k3);
@@ -399,9 +397,9 @@ TEST_F(Plans, RaiseTheVersionOnlyForAllMembersAndKeepWhatWasCounted) {
   auto stream = before.begin();
   change(DeleteStreams{{{(stream++)->first, 10}}});
   run([](CatalogEdit& edit) { plan_upgrade({0, 1, 7}, edit); });
-  EXPECT_FALSE(catalog_->upgraded());
+  EXPECT_EQ(catalog_->version, ClusterVersion::k2);
   run([](CatalogEdit& edit) { plan_upgrade({0, 1, 2}, edit); });
-  EXPECT_TRUE(catalog_->upgraded());
+  EXPECT_EQ(catalog_->version, kProgramVersion);
   change(DeleteStreams{{{(stream++)->first, 5}}});
   EXPECT_THAT(catalog_->streams, testing::ElementsAre(*stream));
   EXPECT_EQ(catalog_->deleted_rounds, 15);
@@ -477,15 +475,6 @@ TEST_F(Plans, TakeNoFounderWithStreamsForOneThatNeverCame) {
 TEST_F(Plans, ReplaceNoMachineByAMemberIfTooFewWouldStay) {
   found(3, 0);
   EXPECT_THAT([&] { change(AdmitNode{1, 2}); }, ThrowsMessage<Error>(HasSubstr("streams need 3")));
-}
-
-TEST_F(Plans, RefuseLimitsThatTheFirstReleaseWouldErase) {
-  found(3, 0);
-  const LimitUser cores{.name = "ada", .cores = 1};
-  EXPECT_THAT([&] { change(cores); }, ThrowsMessage<Error>(HasSubstr("all nodes are upgraded")));
-  run([](CatalogEdit& edit) { plan_upgrade({0, 1, 2}, edit); });
-  change(cores);
-  EXPECT_EQ(catalog_->users.at("ada").limits.cores, 1);
 }
 
 TEST_F(Plans, UndoNothingByAnAdditionThatComesAgain) {

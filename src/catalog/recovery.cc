@@ -204,7 +204,6 @@ RebuiltCatalog rebuild_catalog(const std::map<NodeId, Catalog>& copies, uint64_t
   for (auto& [id, member] : catalog.members) member.is_new = false;  // It may have served since this copy.
   catalog.founding = random_name();
   catalog.version = kProgramVersion;
-  catalog.last_deleted.clear();
   catalog.deleted_by.clear();
   leap(catalog.lineage, newest.revision, base);
   for (const auto& [id, stream] : catalog.streams) take_out_of_gaps(id, catalog.lineage);

@@ -23,8 +23,6 @@ using Outcome = CatalogResult::Outcome;
 
 namespace {
 
-bool has_first_release(const Catalog& catalog) { return catalog.revision != 0 && !catalog.upgraded(); }
-
 std::set<NodeId> with_members(std::set<NodeId> nodes, const Catalog& catalog) {
   for (const auto& [id, member] : catalog.members) nodes.insert(id);
   return nodes;
@@ -70,7 +68,8 @@ class ControlPlane::State {
     if (disk_.exchange(disk) != disk) supervisor_loop_->wake();
   }
 
-  void on_journal_named() { holds_back_upgrade_ = false; }
+  bool owns_unnamed_journal() const { return directory_.is_of_first_release(); }
+  void on_journal_named() { awaits_journals_name_ = false; }
 
   bool is_awaited_node(const Catalog& catalog, const std::string& peer_name) const {
     return has_credentials_ && std::ranges::any_of(cluster_.nodes, [&](const Member& node) {
@@ -82,8 +81,7 @@ class ControlPlane::State {
   Caller identify(const Catalog& catalog, const std::string& peer_name) const {
     try {
       if (has_credentials_) return identify_caller(catalog, peer_name, heard_of_.get());
-      if (access_.admits(peer_name, !has_first_release(catalog)))
-        return {Caller::Role::kNode, std::string(kDefaultUser)};
+      if (access_.admits(peer_name)) return {Caller::Role::kNode, std::string(kDefaultUser)};
       throw Error("this cluster belongs to {}; start your own, or have it started with --shared",
                   unix_user_name(access_.owner));
     } catch (const Error& error) {
@@ -179,10 +177,7 @@ class ControlPlane::State {
   /// Nothing if etcd needs no guard.
   ControlMachine::Admits etcds_callers() const {
     if (has_credentials_ || access_.shared) return nullptr;
-    return [this](const std::string& peer_name) {
-      return access_.admits(
-          peer_name, copy_.read([](const IndexedCatalog& catalog) { return !has_first_release(*catalog); }));
-    };
+    return [this](const std::string& peer_name) { return access_.admits(peer_name); };
   }
 
   EtcdSupervisor::Host supervisors_host(NodeId self) {
@@ -330,10 +325,10 @@ class ControlPlane::State {
     const std::lock_guard lock(save_mutex_);
     if (!unsaved_.exchange(false)) return 200ms;
     const Time start = loop_.now();
-    const auto [revision, upgraded, record] = copy_.read([&](const IndexedCatalog& catalog) {
-      return std::tuple(catalog->revision, catalog->upgraded(), directory_.record_of(*catalog));
+    const auto [revision, record] = copy_.read([&](const IndexedCatalog& catalog) {
+      return std::tuple(catalog->revision, directory_.record_of(*catalog));
     });
-    if (upgraded && holds_back_upgrade_ && !retired_) {
+    if (awaits_journals_name_ && !retired_) {
       unsaved_ = true;
       return 200ms;
     }
@@ -390,8 +385,9 @@ class ControlPlane::State {
   IndexedCatalog catalog_;                  ///< For the loop.
   CatalogCopy copy_;                        ///< For the others. Never behind `catalog_`.
   Guarded<std::set<NodeId>> seen_members_;  ///< In this run. One that the catalog now lacks has been removed.
-  /// The first release's journal is known to be ours only by the catalog of version 1 that lies beside it.
-  std::atomic<bool> holds_back_upgrade_ = has_first_release(*catalog_);
+  /// Until then the catalog of version 1 must stay on the disk. The converted one then shuts that program
+  /// out.
+  std::atomic<bool> awaits_journals_name_ = directory_.is_of_first_release();
   std::vector<std::string> refused_ = catalog_->revoked_serials();
   bool tells_racks_ = false;  ///< It has done so, or is at it.
   Guarded<DiskAge> disk_;
@@ -482,6 +478,7 @@ Caller ControlPlane::identify(const std::string& peer_name) const {
   return state_->identify(catalog(), peer_name);
 }
 
+bool ControlPlane::owns_unnamed_journal() const { return state_->owns_unnamed_journal(); }
 void ControlPlane::on_journal_named() { state_->on_journal_named(); }
 
 bool ControlPlane::is_awaited_node(const std::string& peer_name) const {

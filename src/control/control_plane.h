@@ -92,6 +92,8 @@ class ControlPlane {
   bool is_awaited_node(const std::string& peer_name) const;
   /// The journal on the disk has the cluster's identity.
   void on_journal_named();
+  /// See `DataDirectory::is_of_first_release`.
+  bool owns_unnamed_journal() const;
 
   /// Of this node's etcd processes, those that have ended included.
   double etcd_cpu_seconds() const;

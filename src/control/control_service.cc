@@ -17,7 +17,6 @@ void hide_others(const Caller& caller, Catalog& catalog) {
   std::erase_if(catalog.jobs, [&](const auto& job) { return !caller.may_touch(job.second.owner); });
   if (caller.role != Caller::Role::kUser) return;
   catalog.deleted_rounds = catalog.deleted_streams = 0;
-  catalog.last_deleted.clear();
 }
 
 bool changes_administrator(const CatalogChange& change) {

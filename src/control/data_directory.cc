@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/random.h"
+#include "catalog/first_release.h"
 #include "catalog/record.h"
 #include "control/locked_directory.h"
 #include "control/own_place.h"
@@ -57,10 +58,8 @@ DataDirectory::DataDirectory(std::unique_ptr<Files> files, const ClusterFile& cl
     for (const NodeId id : saved->listed) {
       if (loaded_.members.contains(id)) last_listed_.emplace(id, loaded_.members.at(id));
     }
-    if (loaded_.identity == 0) {
-      loaded_.identity = derived_identity(loaded_.founding);
-      for (auto& [id, stream] : loaded_.streams) stream.token = derived_token(loaded_.identity, stream);
-    }
+    is_of_first_release_ = loaded_.version == ClusterVersion::k1;
+    convert_stored(loaded_);
   } else {
     loaded_.members = cluster.members();
   }

@@ -20,6 +20,8 @@ class DataDirectory {
   /// As last saved. If there was none, or it was damaged, it has only the cluster file's members. Call it
   /// once.
   Catalog load_catalog() { return std::move(loaded_); }
+  /// Whether that was saved at cluster version 1. Only this shows that a journal without an identity is ours.
+  bool is_of_first_release() const { return is_of_first_release_; }
   /// The nodes that the cluster file names, and that were never members as far as this disk knows. They
   /// suggest that it is a copy from before they came.
   const std::set<NodeId>& strangers() const { return strangers_; }
@@ -43,6 +45,7 @@ class DataDirectory {
   std::string cluster_;
   NodeId self_;
   Catalog loaded_;
+  bool is_of_first_release_ = false;
   std::set<NodeId> strangers_;
   std::vector<NodeId> known_nodes_;  ///< The cluster file's, and all that the disk knew at the start.
   std::vector<Member> listed_;       ///< The cluster file's.

@@ -4,9 +4,9 @@
 
 namespace seamgrid {
 
-bool LocalAccess::admits(const std::string& peer_name, bool upgraded) const {
+bool LocalAccess::admits(const std::string& peer_name) const {
   const auto is = [&](uid_t user) { return peer_name == unix_user_name(user); };
-  return shared || is(owner) || is(0) || is(geteuid()) || (owner == 0 && !upgraded && is(kNobody));
+  return shared || is(owner) || is(0) || is(geteuid());
 }
 
 }  // namespace seamgrid

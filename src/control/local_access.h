@@ -20,8 +20,8 @@ struct LocalAccess {
   /// Turn it on for a machine whose users trust each other. See journal/local-clusters.md.
   bool shared = false;
 
-  /// For a `local_peer_name`. Until the cluster is `upgraded`, root's other nodes may run as `nobody`.
-  bool admits(const std::string& peer_name, bool upgraded) const;
+  /// For a `local_peer_name`.
+  bool admits(const std::string& peer_name) const;
 };
 
 }  // namespace seamgrid

@@ -74,9 +74,8 @@ class Service::State {
     const bool is_recovered = started && info.recovered_until != cluster.recovered_until;
     cluster = info;
     peers.set_cluster(info);
-    // The first release's journal has no identity. It is the cluster's whose catalog lies beside it.
     const bool is_new = store.journal().synced_frame() == 0;
-    if (store.node().cluster == 0 && info.identity != 0 && (is_new || !info.upgraded)) {
+    if (store.node().cluster == 0 && info.identity != 0 && (is_new || info.owns_unnamed_journal)) {
       store.node().cluster = info.identity;
       identity_frame = store.journal().open_frame();
       store.save_node();

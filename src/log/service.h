@@ -80,8 +80,8 @@ struct ServiceOptions {
 /// What the catalog says of the whole cluster.
 struct ClusterInfo {
   ClusterId identity = 0;
-  /// Every node knows identities, so a journal or a peer without one is foreign.
-  bool upgraded = false;
+  /// The catalog beside the journal was of version 0.1.0, whose journals have no identity.
+  bool owns_unnamed_journal = false;
   /// Those with which this node exchanges heartbeats, beside the replicas of its streams.
   std::vector<NodeId> members;
   /// Placements up to this version come from before a recovery, and may be unknown to any journal.

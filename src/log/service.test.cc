@@ -25,18 +25,18 @@ class IdentityTest : public Scenario {
   }
 };
 
-TEST_F(IdentityTest, AJournalGainsIdentitiesOnlyBeforeTheUpgradeEnds) {
+TEST_F(IdentityTest, AJournalGainsIdentitiesOnlyBesideTheFirstReleasesCatalog) {
   ASSERT_TRUE(append(7));
   world.run_for(1s);
   const Platter backup = without_identities(0);
-  cluster.info.upgraded = false;
+  cluster.info.owns_unnamed_journal = true;
   for (Node& node : nodes) node.crash();
   for (const NodeId node : {0, 1, 2}) {
     nodes[node].saved_cluster = cluster.info;
     restart_with(node, without_identities(node));
   }
   ASSERT_TRUE(append(7, 2s));
-  cluster.info.upgraded = true;
+  cluster.info.owns_unnamed_journal = false;
   for (Node& node : nodes) node.read_catalog();
   for (const NodeId node : {0, 1, 2}) restart(node);
   EXPECT_EQ(reopen(), 14U);

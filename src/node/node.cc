@@ -219,7 +219,6 @@ class Node::State final : roundlog::Host {
   void on_catalog(const std::vector<StreamId>& changed) {
     const Catalog& catalog = control_.catalog();
     if (has_left()) sessions_.clear();
-    if (!std::exchange(upgraded_, catalog.upgraded()) && upgraded_) for_sessions(&Session::on_users_changed);
     if (catalog.members != members_) {
       members_ = catalog.members;
       peers_.set_members(members_);
@@ -249,6 +248,7 @@ class Node::State final : roundlog::Host {
     for (const NodeId candidate : replacer_.candidates()) {
       if (!roundlog::contains(info.members, candidate)) info.members.push_back(candidate);
     }
+    info.owns_unnamed_journal = control_.owns_unnamed_journal();
     info.recovered_until = control_.catalog().lineage.base;
     log_.set_cluster(info);
   }
@@ -461,7 +461,6 @@ class Node::State final : roundlog::Host {
   bool saved_as_new_ = false;
   std::map<NodeId, Member> members_;  // As the sessions last heard, like `users_`.
   std::map<std::string, User> users_;
-  bool upgraded_ = false;
   bool refreshing_ = false;
   bool refresh_wanted_ = false;  // Since the refresh under way began.
   bool catalog_was_current_ = false;

@@ -109,7 +109,8 @@ struct RequestHandler {
     if (parts.is_deleted(request.stream)) return reply({});
     const StreamRecord* const stream = record(request.stream);
     if (!stream) return;
-    if (!stream->has_token(request.token)) return reply({});  // The caller's has gone.
+    // The caller's has gone. Clients of version 0.2.0 may give no token.
+    if (request.token != 0 && request.token != stream->token) return reply({});
     const auto view = parts.log.view(request.stream);
     parts.control.delete_stream(request.stream, pass_on(), view ? view->committed.round : 0, caller);
   }

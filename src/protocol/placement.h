@@ -10,10 +10,11 @@ inline roundlog::Placement placement_of(const StreamRecord& stream) {
   return {stream.placement, stream.replicas, stream.moving_to, stream.token};
 }
 
-/// Nodes of the first release know no cells, so until all are upgraded there is one.
+/// Until the node has a catalog, there is one cell.
 inline roundlog::ClusterInfo cluster_info_of(const Catalog& catalog, NodeId self, size_t replicas) {
-  roundlog::ClusterInfo info{catalog.identity, catalog.upgraded(),
-                             Cells(catalog, catalog.upgraded() ? replicas : 0).neighbours_of(self)};
+  roundlog::ClusterInfo info{
+      .identity = catalog.identity,
+      .members = Cells(catalog, catalog.revision != 0 ? replicas : 0).neighbours_of(self)};
   for (const auto& [id, member] : catalog.members) info.machines.push_back(id);
   return info;
 }

@@ -122,9 +122,8 @@ void EtcdSupervisor::keep_etcd_up() {
 
 bool EtcdSupervisor::may_stand_by() const {
   if (rank() < Policy::kCandidates || server_.running() || server_.has_data()) return false;
-  const Catalog own = copy_.head();
-  return (own.revision == 0 || own.upgraded()) && host_.now() - restless_since_.value_or(host_.now()) <
-                                                      Policy::kStandByFor + Policy::kJoinStagger * rank();
+  return host_.now() - restless_since_.value_or(host_.now()) <
+         Policy::kStandByFor + Policy::kJoinStagger * rank();
 }
 
 void EtcdSupervisor::look() {
@@ -387,7 +386,7 @@ bool EtcdSupervisor::data_is_old() const {
 }
 
 bool EtcdSupervisor::is_at_rest() {
-  if (!quorum_ || !quorum_->head.upgraded() || answers_) return false;
+  if (!quorum_ || quorum_->head.revision == 0 || answers_) return false;
   const std::vector<RaftMember>& membership = quorum_->membership;
   const auto is_unusual = [](const RaftMember& member) { return member.learner || !member.node; };
   if (membership.size() != std::min(nodes_.size(), kMaxVoters) ||
@@ -410,7 +409,7 @@ bool EtcdSupervisor::is_at_rest() {
 // them to meet every majority.
 std::vector<NodeId> EtcdSupervisor::nodes_compared_with(const Catalog& own) const {
   std::vector<NodeId> compared = disk_.compared_with;
-  if (!own.upgraded()) return compared;
+  if (own.revision == 0) return compared;
   const std::vector<NodeId> neighbours = Cells(own, cluster_.replicas).neighbours_of(self_.id);
   const auto is_compared = [&](NodeId id) { return id == self_.id || std::ranges::count(compared, id) != 0; };
   if (server_.has_data() && 2 * size_t(std::ranges::count_if(neighbours, is_compared)) < neighbours.size())
@@ -467,7 +466,7 @@ MembershipAction EtcdSupervisor::decide() {
   }
   if (!restless_since_) restless_since_ = host_.now();
   if (standing_by_) {
-    if (quorum_ && quorum_->head.upgraded()) return {Kind::kNone};
+    if (quorum_ && quorum_->head.revision != 0) return {Kind::kNone};
     return {.kind = Kind::kWait, .reason = "waiting for the catalog's voters"};
   }
   if (!answers_) survey();

@@ -52,7 +52,7 @@ HttpReply PageServer::answer(const HttpRequest& request) {
     return {.status = 404, .body = "This page can only be read.\n"};
   if (is_loopback(cluster_.page_host) && !request.head.names_loopback())
     return {.status = 403, .body = "Ask for this page as localhost, or set page_host in the cluster file.\n"};
-  const bool with_names = access_.admits(request.peer_name, /*upgraded=*/true);
+  const bool with_names = access_.admits(request.peer_name);
   const std::string path = request.head.path();
   if (path == "/") return {200, status_page(recent_status(with_names)), "text/html; charset=utf-8"};
   if (path == "/status.json")

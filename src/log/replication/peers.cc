@@ -34,7 +34,6 @@ Peers::Peers(const ServiceOptions& options, Store& store, Host& host, Handlers h
 
 void Peers::set_cluster(const ClusterInfo& cluster) {
   members_ = cluster.members;
-  upgraded_ = cluster.upgraded;
   for (const NodeId node : members_) {
     if (node != options_.self) meet(node).is_wanted = true;
   }
@@ -106,12 +105,6 @@ void Peers::advance_stamp(Time now) {
   last_stamp_ = now;
   NodeRecord& record = store_.node();
   record.stamp++;
-  if (!upgraded_) {
-    // The first release may yet run on this disk. Its count is the offset plus the frames, and must be no
-    // less than any stamp that was told, and less than the next.
-    record.stamp = std::max(record.stamp, record.stamp_offset + journal.open_frame());
-    record.stamp_offset = record.stamp - journal.open_frame();
-  }
   std::vector<NodeId> told;
   for (const auto& [node, known] : peers_) {
     if (known.has_checked) record.told[told.emplace_back(node)] = record.stamp;

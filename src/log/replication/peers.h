@@ -79,7 +79,6 @@ class Peers {
   Host& host_;
   Handlers handlers_;
   std::vector<NodeId> members_;
-  bool upgraded_ = false;
   std::map<NodeId, Peer> peers_;
   FailureDetector detector_;  ///< Invariant: it watches exactly `peers_`.
   bool disk_was_old_ = false;

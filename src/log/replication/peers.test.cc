@@ -91,26 +91,5 @@ TEST_F(StampTest, ANewMachineIsNotTakenForAnOldDiskOfTheLastWithItsId) {
   EXPECT_FALSE(is_known_old(0));
 }
 
-TEST_F(StampTest, UntilTheUpgradeEndsTheFirstReleaseCanTellAnIntactDiskFromAnOldOne) {
-  cluster.info.upgraded = false;
-  for (Node& node : nodes) node.read_catalog();
-  const auto first_releases_count = [&] {
-    const Replayed disk = replay_copy(world, nodes[0].platter);
-    return disk.node.stamp_offset + disk.extent.last_frame;
-  };
-  const auto remembered = [&] {
-    const auto stamps = replay_copy(world, nodes[1].platter).node.witnessed;
-    return std::ranges::find(stamps, 0U, &std::pair<NodeId, Stamp>::first)->second.count;
-  };
-  world.run_for(1s);
-  for (int i = 0; i < 10; ++i) {
-    for (int round = 0; round < 20; ++round) ASSERT_TRUE(append(1));
-    const uint64_t copied = first_releases_count();
-    EXPECT_GE(copied, remembered());
-    world.run_for(1s);
-    EXPECT_LT(copied, remembered());
-  }
-}
-
 }  // namespace
 }  // namespace seamgrid::roundlog::sim

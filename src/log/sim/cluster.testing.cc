@@ -7,7 +7,7 @@ namespace seamgrid::roundlog::sim {
 Cluster::Cluster(uint64_t seed, const ClusterOptions& cluster_options)
     : world(seed), options(cluster_options) {
   spdlog::set_level(spdlog::level::off);
-  info = {.identity = 1 + world.below(UINT64_MAX), .upgraded = true};
+  info = {.identity = 1 + world.below(UINT64_MAX)};
   for (NodeId id = 0; id < options.nodes; ++id) nodes.emplace_back(*this, info.members.emplace_back(id));
   info.machines = info.members;
   for (Node& node : nodes) node.start();
