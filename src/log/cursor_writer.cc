@@ -8,6 +8,8 @@ namespace {
 
 constexpr Backoff kResend{std::chrono::milliseconds(100), std::chrono::seconds(1)};
 constexpr Duration kIdleCheckInterval = std::chrono::seconds(1);
+/// A save tells all that a check does, and a consumer that saves each second is often a little late.
+constexpr Duration kCheckAfterSave = std::chrono::milliseconds(1500);
 
 }  // namespace
 
@@ -79,7 +81,7 @@ void CursorWriter::start_saving(SavedCursor cursor, Time now) {
 void CursorWriter::finish_saving(Time now) {
   saved_ = *std::exchange(saving_, std::nullopt);
   open_ = true;
-  next_check_ = now + kIdleCheckInterval;
+  next_check_ = now + kCheckAfterSave;
   settle_ownership();
   broadcast(Release{saved_.progress});
   if (waiting_) start_saving(*std::exchange(waiting_, std::nullopt), now);

@@ -299,6 +299,34 @@ TEST_F(WriterTest, CursorsAreFencedAndTrimTheLog) {
   EXPECT_THROW(nodes[0].service->read(point), Error);
 }
 
+TEST(CursorWriter, ChecksItsEpochOnlyOnceItsSavesStop) {
+  std::vector<Request> sent;
+  Time now = Time() + 1h;
+  CursorWriter writer({.placement = {.replicas = {0}},
+                       .identity = 1,
+                       .send = [&](NodeId, const Request& request) { sent.push_back(request); }},
+                      now);
+  const auto checks_within = [&](Duration span) {
+    int checks = 0;
+    for (const Time end = now + span; now < end; writer.tick(now += 10ms)) {
+      for (const Request& request : std::exchange(sent, {})) {
+        if (const auto* claim = std::get_if<ClaimCursor>(&request.body)) {
+          checks += writer.open() ? 1 : 0;
+          writer.receive(0, {.body = CursorClaimed{claim->epoch}}, now);
+        } else if (const auto* save = std::get_if<SaveCursor>(&request.body)) {
+          writer.receive(0, {.body = CursorSaved{save->version}}, now);
+        }
+      }
+    }
+    return checks;
+  };
+  for (int save = 0; save < 5; save++) {
+    EXPECT_EQ(checks_within(1200ms), 0);
+    writer.save({}, now);
+  }
+  EXPECT_EQ(checks_within(4s), 3);
+}
+
 TEST_F(WriterTest, AReaderThatIsAheadLearnsThatItsBatchWasReplaced) {
   Service& service = *nodes[0].service;
   const auto send = [&](uint32_t generation, uint32_t rounds, Index commit) {
