@@ -123,7 +123,10 @@ JobFile Job::save_result(ByteView result) {
   results_[id].clear();
   for (const PlannedRun::Point& point : planned_.points)
     results_[id].push_back(results.tallies.points.at(point.strong_id).tally);
-  check_counts(results_[id], results.report.at("interrupted"));
+  // The lead would take a violation that was thrown here for a failure to save.
+  cluster_.world.after({}, [this, id, is_interrupted = results.report.at("interrupted").get<bool>()] {
+    check_counts(results_.at(id), is_interrupted);
+  });
   for (Stream& stream : streams_) stream.stage = Stream::Stage::kDeleting;
   return {result.size(), {id}};
 }
