@@ -32,6 +32,10 @@ class Retrying {
   }
 
   void start_after(Duration wait) { timer_->set(loop_.now() + wait); }
+  void start_elsewhere_after(Duration wait) {
+    affinity_++;
+    start_after(wait);
+  }
 
   void ask(wire::Request::Body body, std::vector<NodeId> preferred = {}) {
     step_ = requests_.ask_any(
@@ -45,8 +49,7 @@ class Retrying {
   void try_elsewhere(const wire::Response& answer) {
     if (answer.outcome == Outcome::kRefused)
       return finish(std::make_exception_ptr(Error("{}", answer.reason)));
-    affinity_++;
-    start_after(kAfterFailedTransfer);
+    start_elsewhere_after(kAfterFailedTransfer);
   }
 
   /// The timeout is for a cluster that doesn't answer, so a transfer that succeeds takes none of it.
@@ -103,7 +106,8 @@ class CatalogClient::Creation final : public Retrying<StreamRecord> {
       };
       step_ = client_.upload(response.from, model_, timeout_, off_the_clock(on_uploaded));
     } else if (answer.stream) {
-      start_after(timeout_.for_attempt(loop_.now()));
+      // If the stream doesn't open by then, its replicas may not reach the node that has the model.
+      start_elsewhere_after(timeout_.for_attempt(loop_.now()));
       finish(*answer.stream);
     } else if (!finished()) {  // Once the stream has existed, its deletion must stand.
       open_.as_of = answer.revision;
