@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <charconv>
+#include <random>
 #include <ranges>
 
 #include "base/hash.h"
@@ -17,6 +18,9 @@ using namespace std::chrono_literals;
 
 /// For each of connecting, writing and reading. Saving a piece takes a sync.
 constexpr Duration kFetchTimeout = 2s;
+/// A silent machine is passed over after this, and gets the whole time only if the others don't do.
+constexpr Duration kPromptWithin = 400ms;
+static_assert(kPromptWithin < kFetchTimeout);
 constexpr Duration kSaveTimeout = 10s;
 constexpr Duration kUploadRetriesFor = 30s;
 
@@ -126,13 +130,23 @@ Blob join_pieces(const JobFile& file, const std::function<Blob(const std::string
 Blob fetch_job_piece(const ControlClient& client, const std::map<NodeId, Member>& nodes, RunTag run,
                      const std::string& id, std::set<NodeId>* lacking) {
   std::string failure;
-  for (const Member& node : in_turn(nodes, random_id() / 2)) {
-    try {
-      auto piece = client.ask<Blob>(node, JobRequest(GetJobPiece{run, id}), kFetchTimeout);
-      if (content_id(piece.view()) == id) return piece;
-    } catch (const Error& error) {
-      failure = error.what();
-      if (lacking != nullptr && failure.ends_with(kLacksPiece)) lacking->insert(node.id);
+  std::vector<Member> untried = in_turn(nodes, 0);
+  std::ranges::shuffle(untried,
+                       std::mt19937_64(random_id()));  // Ids often run along a rack, which may be lost.
+  for (const Duration timeout : {kPromptWithin, kFetchTimeout}) {
+    for (const Member& node : std::exchange(untried, {})) {
+      const Time asked = Clock::now();
+      try {
+        auto piece = client.ask<Blob>(node, JobRequest(GetJobPiece{run, id}), timeout);
+        if (content_id(piece.view()) == id) return piece;
+      } catch (const Error& error) {
+        failure = error.what();
+        if (failure.ends_with(kLacksPiece)) {
+          if (lacking != nullptr) lacking->insert(node.id);
+        } else if (Clock::now() - asked >= timeout) {
+          untried.push_back(node);
+        }
+      }
     }
   }
   throw Unavailable("no node that answers has the job's files: {}", failure);
@@ -154,6 +168,16 @@ JobFile JobFileUpload::finish() {
 }
 
 void JobFileUpload::send_piece() {
+  if (file_.bytes == 0) {  // Or each silent node that is chosen would cost a save's whole timeout.
+    std::map<NodeId, Member> asked = nodes_;
+    {
+      const std::lock_guard lock(mutex_);
+      std::erase_if(asked, [&](const auto& node) { return failed_.contains(node.first); });
+    }
+    for (const auto& [id, answer] : client_.ask_all<EtcdReport>(asked, EtcdReportRequest{}, kPromptWithin)) {
+      if (!answer.reply) note_failure(id);
+    }
+  }
   await_all_but(std::max<size_t>(kCopiesAtOnce / majority_of(nodes_.size()), 1) - 1);
   file_.bytes += piece_.size();
   sending_.push_back(std::async(std::launch::async, &JobFileUpload::save, this,
