@@ -122,15 +122,20 @@ def disturb_job(nodes: Nodes, options: argparse.Namespace) -> None:
     time.sleep(5)
     pids = [node["pid"] for node in nodes.status()["nodes"]]
     start = time.monotonic()
-    print(f"the disturbance is at {time.time():.3f}")
+    unix_start = time.time()
+    print(f"the disturbance is at {unix_start:.3f}")
     if options.what == "rack":
         nodes.strike([pids[node] for node in lost], options.fault)
         second = nodes.submit("short", seconds=3, streams=18, rate=options.rate)
-        report_when("a new job has shots", start, lambda: nodes.has_shots(second))
     else:
         nodes.up("--racks", 6)
-    report_when("the voters are spread", start, lambda: voting_racks() == min(5, 6 - len(lost) // 3))
     report_when("the streams are spread", start, is_spread)
+    report_when("the voters are too", start, lambda: voting_racks() == min(5, 6 - len(lost) // 3))
+    if options.what == "rack":
+        nodes.run("job", "wait", second)
+        nodes.run("job", "fetch", second, "--out", nodes.directory / "second")
+        started = json.loads((nodes.directory / "second" / "report.json").read_text())["started_unix_s"]
+        print(f"a new job's clocks started after {started - unix_start:.1f} s")
     nodes.run("job", "wait", job)
     out = options.out or nodes.directory / "out"
     nodes.run("job", "fetch", job, "--out", out)

@@ -27,4 +27,16 @@ But `recover`, and the rule that exactly a quorum resumes after a power loss, ac
 - No rule takes a spare voter out again, which a cluster would need if it went back to five on setting `replicas`.
 - The two voters that are left can't safely go on by themselves: the three may only be cut off, and still changing the catalog.
 
+[Quicker replacement](voters.md) has narrowed "at once" to about 15 s, and racks keep three voters from sharing one where there are three racks. No rule for five voters can pass the script itself.
+Seven voters could pass a like one, at these costs besides the above:
+
+| Cost | Five voters | Seven |
+|---|---|---|
+| Disks that sync each change, and that it waits for | 5 and 3 | 7 and 4 |
+| Machines that run an etcd, each with 25 to 40 MiB of writes in memory and [1.6 to 9% of a core](cells.md#results) | 5 | 7 |
+| Voters in two of six racks, and the most that may fail | 2 and 2 | 3 and 3 |
+| Voters in two of five racks | 2, which is survived | Up to 4, which isn't |
+
+The last row is new, and decides it: five racks survive the loss of two only with five voters, so the number would have to depend on the racks as well, and change with them.
+
 **Test:** Its script, which is expected to fail. Its control passes.

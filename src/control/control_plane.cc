@@ -269,7 +269,7 @@ class ControlPlane::State {
     tell_racks();
   }
 
-  /// Once in a run, so that an operator's later command holds.
+  /// Once in a run, since the file is read only then.
   void tell_racks() {
     if (!has_read_catalog_ || catalog_->version < ClusterVersion::k3 || std::exchange(tells_racks_, true))
       return;

@@ -22,8 +22,10 @@ struct LoadedCluster : Cluster {
     for (HostId host = 0; host < 6; host++) clients.emplace_back(*this, kFirstClient + host);
     for (size_t i = 0; i < setting("SEAMGRID_STREAMS", 18); i++)
       clients[i % 6].open({.batch_rounds = 20, .batch_period = 100ms});
-    world.run_for(3s);
+    world.run_for(2s);
     worst_lag();
+    world.run_for(1s);
+    calm_lag = worst_lag();
   }
 
   void lose_rack(NodeId rack) {
@@ -60,6 +62,7 @@ struct LoadedCluster : Cluster {
   }
 
   std::deque<Client> clients;
+  Duration calm_lag{};  ///< A correction may wait for its batch to fill.
 };
 
 TEST(Racks, StreamsAndTheCatalogOutliveTwoAndSpreadAgainWhenTheyReturn) {
@@ -85,9 +88,9 @@ TEST(Racks, ALostOneIsMadeGood) {
   cluster.worst_lag();
   const Duration took = cluster.await_racks(5);
   const Duration lag = cluster.worst_lag();
-  fmt::print("five racks again after {:.1f} s, with a lag of at most {} ms\n", 1 + to_seconds(took),
-             lag / 1ms);
-  EXPECT_LT(lag, 150ms);
+  fmt::print("five racks again after {:.1f} s, with {} ms more lag\n", 1 + to_seconds(took),
+             (lag - cluster.calm_lag) / 1ms);
+  EXPECT_LT(lag, cluster.calm_lag + 50ms);
 }
 
 TEST(Racks, OneRestartGivesThemToARunningCluster) {
@@ -99,8 +102,9 @@ TEST(Racks, OneRestartGivesThemToARunningCluster) {
   cluster.worst_lag();
   const Duration took = cluster.await_racks(5);
   const Duration lag = cluster.worst_lag();
-  fmt::print("spread after {:.1f} s, with a lag of at most {} ms\n", 1 + to_seconds(took), lag / 1ms);
-  EXPECT_LT(lag, 150ms);
+  fmt::print("spread after {:.1f} s, with {} ms more lag\n", 1 + to_seconds(took),
+             (lag - cluster.calm_lag) / 1ms);
+  EXPECT_LT(lag, cluster.calm_lag + 50ms);
   cluster.await(60s, "the voters to spread", [&] { return voters_are_spread(cluster); });
 }
 
