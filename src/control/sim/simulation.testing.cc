@@ -53,7 +53,9 @@ class Story {
   void suffer_a_minoritys_faults() {
     world_.crashes_in_mid_step = true;
     take_copies();
+    const NodeId founders = next_node_;
     while (next_node_ < 5 && dice_.percent(40)) add_machine(std::nullopt);
+    if (next_node_ == founders + 2) return_from_first_backup();
     for (size_t left = 10 + dice_.below(25); left != 0; --left) {
       strike();
       pass(dice_.percent(20) ? 25s : 100ms * dice_.below(50));
@@ -113,6 +115,7 @@ class Story {
         [this, wanted](const CatalogResult& result, const IndexedCatalog* catalog) {
           if (result.outcome != CatalogResult::Outcome::kDone) return;
           const StreamRecord& stream = *catalog->stream(wanted.user, wanted.name);
+          if (stream.placement != stream.id) rewritten_ = stream.id;  // No story moves a stream.
           const uint64_t earlier = std::exchange(tokens_[stream.id], stream.token);
           if (earlier == stream.token) return;
           if (earlier != 0 && within_promise_) reused_ = stream.id;
@@ -121,6 +124,7 @@ class Story {
   }
 
   void check_none_discarded() {
+    if (rewritten_ != 0) throw Violation{fmt::format("stream {} was created twice", rewritten_)};
     if (reused_ != 0) throw Violation{fmt::format("id {} was given out twice", reused_)};
     for (const auto& [node, process] : world_.running) {
       const Catalog& copy = world_.disks.at(node).catalog;
@@ -365,6 +369,19 @@ class Story {
     }
   }
 
+  /// Most of the founders are a minority by now. They return alone, with disks that know no others.
+  void return_from_first_backup() {
+    pass(5s);
+    note("power loss", 0);
+    for (const NodeId id : nodes()) world_.crash(id);
+    for (const NodeId id : nodes()) {
+      if (!copies_[id].empty()) restore(id, copies_[id].front());
+    }
+    for (const auto& [id, member] : harmed_) world_.start(id);
+    pass(15s);
+    for (const NodeId id : nodes()) world_.start(id);
+  }
+
   /// Disks may be harmed meanwhile, and nodes return in any order, some of them late.
   void lose_power() {
     note("power loss", 0);
@@ -402,6 +419,7 @@ class Story {
   std::set<uint64_t> deleted_tokens_;
   std::map<StreamId, uint64_t> tokens_;
   StreamId reused_ = 0;
+  StreamId rewritten_ = 0;
   /// Outside it, only the one intact node must keep the streams that it has seen.
   bool within_promise_ = true;
   NodeId witness_ = 0;
