@@ -131,9 +131,12 @@ TEST_F(LeftOutCopy, CompletesAStreamFromATailThatItNeverKnewToBeCommitted) {
   ASSERT_EQ(reopen(), 0U);
   world.run_for(1s);
   ASSERT_FALSE(producer->offer(7));
+  world.cuts = {
+      {kFirstClient, 3}, {1, 3}, {2, 3}};  // The batch is on its way, and no word of its commit follows.
   ASSERT_TRUE(producer->reaches(State::kOpen));
   world.run_for(20ms);
   nodes[3].crash();
+  world.cuts.clear();
   const Replica saved = replay_copy(world, nodes[3].platter).replicas.at(stream);
   ASSERT_LT(saved.commit(), saved.end());
   producer.reset();
