@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <vector>
 
 #include "base/backoff.h"
 
@@ -23,8 +24,10 @@ struct RepairPolicy {
   /// They may add more if they can't catch up otherwise, but heartbeats must pass. Or the peer would seem
   /// silent, and each fetch that was given up and asked for again would lengthen the queue.
   static constexpr Duration kLongestAnswer = Ms(200);
-  /// The pace starts afresh this often, which shows what an answer takes without a queue.
+  /// The pace starts afresh this often, with a few round trips of the least pieces. Their median is what an
+  /// answer takes anyway. The least would make a noisy network seem full.
   static constexpr Duration kPeriod = Ms(2000);
+  static constexpr size_t kQuietTrips = 3;
 
   /// A peer that has given no answer for this long, and four times what its last one took, is passed over.
   static constexpr Duration kPatience = Ms(30);
@@ -50,11 +53,11 @@ class FetchPace {
   void review(Time now) {
     if (now < period_end_) return;
     const bool goes_on = now < period_end_ + Policy::kPeriod;
-    const Duration queue = std::exchange(has_lost_ground_, false) ? 2 * queue_ : queue_ / 2;
+    const Duration queue = std::exchange(has_lost_ground_, false) ? 4 * queue_ : queue_ / 2;
     queue_ = goes_on ? std::clamp(queue, Policy::kQueue, Policy::kLongestAnswer) : Policy::kQueue;
     period_end_ = now + Policy::kPeriod;
     window_ = least_window();
-    unqueued_ = Duration::max();
+    quiet_trips_.clear();
     trip_ = {now};
   }
 
@@ -63,11 +66,12 @@ class FetchPace {
     last_answer_ = now - asked;
     timeout_ = std::clamp(std::max(4 * last_answer_, timeout_ - timeout_ / 8), Policy::kTimeout.first,
                           Policy::kTimeout.longest);
-    unqueued_ = std::min(unqueued_, last_answer_);
     trip_.quickest = std::min(trip_.quickest, last_answer_);
     trip_.wants_more |= was_cut_short;
     if (asked < trip_.began) return;
-    if (trip_.quickest > std::min(unqueued_ + std::max(queue_, unqueued_ / 2), Policy::kLongestAnswer)) {
+    if (quiet_trips_.size() < Policy::kQuietTrips) {
+      quiet_trips_.insert(std::ranges::upper_bound(quiet_trips_, trip_.quickest), trip_.quickest);
+    } else if (trip_.quickest > longest_answer()) {
       shrink();
     } else if (trip_.wants_more) {
       window_ = std::min(Policy::kPlaces * most_bytes_, window_ + (window_ + 3) / 4);
@@ -93,14 +97,18 @@ class FetchPace {
   size_t least_window() const {
     return Policy::kPlaces * std::max<size_t>(most_bytes_ / Policy::kPieceRange, 1);
   }
+  Duration longest_answer() const {
+    const Duration usual = quiet_trips_[Policy::kQuietTrips / 2];
+    return std::min(usual + std::max(queue_, usual / 2), Policy::kLongestAnswer);
+  }
   void shrink() { window_ = std::max(least_window(), window_ - window_ / 4); }
 
   const size_t most_bytes_;
   size_t window_ = least_window();  ///< The bytes of all fetches under way.
   Trip trip_;
   Time period_end_;
-  Duration unqueued_ = Duration::max();  ///< The period's quickest answer.
-  Duration queue_ = Policy::kQueue;      ///< What copies may add to that.
+  std::vector<Duration> quiet_trips_;  ///< The quickest answer of each, in order.
+  Duration queue_ = Policy::kQueue;    ///< What copies may add to the usual answer.
   bool has_lost_ground_ = false;
   Duration last_answer_{};
   Duration timeout_ = Policy::kTimeout.first;

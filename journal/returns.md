@@ -1,0 +1,89 @@
+# A return that nobody feels, and a death that only its own streams feel
+
+## The problem
+
+On five separate machines, two nodes came back after 35 and 60 s, and 392 of 400 streams each had 0.8 s of late rounds ([five machines](five-machines.md)).
+That report shows when, but not why. The lateness began 0.9 s after the first node served and lasted 1.9 s. It hit nearly all streams alike, and the survivors' probes missed once.
+Routes can move only a fifth of the streams in that time, so the cause had to be something that all streams share.
+
+**The budget.** The night is 85 MB/s for each replica. Three survivors each send 57 MB/s of appends, and 113 once they feed five replicas again. That step can't be avoided. A returning
+node also lacks what is unreleased, 1 to 2 s of rounds, or about 130 MB. Nothing is in a hurry for it, but with three machines left every round waits for each survivor's link and loop.
+`Repair` kept up to 12 MB in flight for each returning node, and slowed down only when an answer took 200 ms.
+
+## The trace
+
+In the cluster's simulator: a job of 30 streams with a thirtieth of the night's bytes and pieces, machines 3 ms apart, and links that are 80% full after the return.
+Bytes sent and the queue on each link were sampled each millisecond. With unlimited links the return cost nothing, and one survivor's output jumped from 2.4 to 9.4 MB/s.
+Six seeds for each row, and each row adds one change. `sim/returns.test.cc` keeps the story.
+
+| Change | Longest queue on a survivor's link, ms | Worst lag, ms | Caught up after, s |
+|---|---|---|---|
+| Before the return, with three machines | 2 to 5 | 54 to 68 | |
+| None | 63 to 149 | 142 to 206 | 0.8 to 1.2 |
+| A window for each peer that follows the delay, and a stream keeps its place until it is level | 17 to 30 | 64 to 80 | 1.0 to 1.4 |
+| Rejoining replicas choose among equal peers by hash | 16 to 33 | 68 to 88 | 0.6 to 1.0 |
+| A replica answers its writer only once it is level | 9 to 16 | 63 to 75 | 0.8 to 1.0 |
+| The usual answer is a median, not the least (below) | 11 to 19 | 59 to 75 | 0.6 to 1.2 |
+
+The steady state after the return has 6 ms. The simulator's disks take up to 30 ms, so with three machines its lag passes 50 ms without any return. The last two rows have
+other changes of the same day in them, and the last has early corrections, so compare their queues and not their lags.
+
+1. **Copies filled a link,** and mostly one: of equal logs, every replica chose the lowest id. Spreading them shortens the catching up, and doesn't shorten the queue.
+2. **Writers then resent in step.** Those of a node that died all timed out together, so they probe together, every 200 ms. A replica that had copied its log went stale until the next
+   probe, and each writer then sent up to 0.5 s of rounds at once, past any pace.
+
+**Failed twice: holding the probe.** Answering the last ignored probe on winning the vote gained nothing (13 to 34 ms). Nor did copying again first if a voter's first probe was ahead of it. A trace of each
+append showed why: a connection's first probes arrive together, the oldest first, and that one was always behind the replica. Only the latest counts now, and it is judged at the next tick.
+A writer that has committed nothing between two probes is answered at once, since it may need this replica.
+
+**Wrong guess: that the quickest answer is the one without a queue.** With 30 ms of jitter each way, every trip seemed to have queued, the window stayed at its least, and the nodes hadn't caught up
+after 8 s, where the old code took 1.2. With the median of three trips of the least pieces, and a fourfold allowance after a period in which a stream lost ground, it takes 3.6 s. With 10 ms of jitter it fell from 1.4 to 0.8 s.
+
+| Not built | Why |
+|---|---|
+| A fixed rate for copies | It needs the link's speed, and a stream that is faster never catches up. |
+| Feed the replica at once, and let the release pass its gap, so that nothing is copied | It is the floor, but logs would have gaps, and an unread stream needs the paced copy anyway. |
+| Take any slow answer at the least window as the new usual | On paper, two returning nodes then outbid each other without end. |
+
+## A paused peer
+
+Fetches from a paused peer filled all 12 places for the 400 ms in which it still seemed lively. Each peer now has four places of its own, and a voter turns to another once a peer has been silent
+for 30 ms and four of its answers. A replica that is 1.5 s behind on 80 streams, while one of four peers is paused, is level in 120 ms, and was in 440 (`repair.test.cc`).
+
+## Routes
+
+A replica that has only copied a stream looks level for a moment, and its node is idle, so streams moved to it and then waited for rounds. A replica now gets a stream for balance only a second after
+it last said that it was behind. A unit test shows the move. Its gain in lag wasn't measured by itself.
+
+## After a death
+
+In the next run on five machines, a power loss made three streams late, so the routes left the dead decoder in time. But from 0.35 s later, when its generator's streams were taken over, 380 were late for 0.6 s.
+Making and acknowledging rounds were too rarely late to explain that, which left the units. A resumed stream goes back to its cursor, and may put 20 ms for each unit into the prompt queue.
+Only a user's sum is bounded there, and there are 60 users.
+
+The simulator, with half-busy units, 37 users and a quarter of the streams resuming, shows the same 0.6 s. A stream now reads ahead in its first 2 s only while under 3 ms wait for each unit.
+
+| Three seeds | The other streams' worst lag, ms | The resumed streams catch up in |
+|---|---|---|
+| Calm | 29 to 33 | |
+| Before | 251 to 278 | 0.6 s |
+| Now | 68 to 74, and up to 92 with another phase. After the first 0.2 s, at most 45. | 0.6 s |
+
+What is left in the first 0.2 s wasn't traced. A new stream's first guess of its costs, which is far too low on simulated units, may be the cause. The limit ends after 2 s because a user who
+floods the pool keeps the queue long for good, and a colleague's new stream would never catch up.
+
+## The first seconds of a run
+
+**Wrong guess: that they are late from cold models, units or pages.** The share of late rounds in the two runs on five machines:
+
+| Seconds | 0 to 1 | 1 to 3 | 3 to 6 | 6 to 12 or 14 | 12 to 19 | After 19 |
+|---|---|---|---|---|---|---|
+| The calm run | 16.7% | 15.5% | 6.4% | 10.8% | 7.3% | 0.2% |
+| The next, on the same nodes | 4.3% | 1.3% | 2.0% | 0.0% | | |
+
+In the calm run one machine's host took 35 to 50% of its time, from 12 s before the start until about 20 s after, and its probe missed 23 times in the first 4 s. Distance 51 was no later than distance 15,
+though cold memory would cost it most. So most of it was a slow machine. The second run's first 3 s used 0.02% of 300 s, where 1% is allowed. Nothing was changed.
+
+## Not shown
+
+None of this has run on separate machines. Five real nodes on three crowded cores gave right answers through a return, before and after, but were too short of CPU to time. There they were still copying after 8 s, with either code.
