@@ -4,7 +4,7 @@
 
 On five separate machines, two nodes came back after 35 and 60 s, and 392 of 400 streams each had 0.8 s of late rounds ([five machines](five-machines.md)).
 That report shows when, but not why. The lateness began 0.9 s after the first node served and lasted 1.9 s. It hit nearly all streams alike, and the survivors' probes missed once.
-Routes can move only a fifth of the streams in that time, so the cause had to be something that all streams share.
+By their gain, routes move about a fifth of the streams in the first 0.6 s, so the cause had to be something that all streams share.
 
 **The budget.** The night is 85 MB/s for each replica. Three survivors each send 57 MB/s of appends, and 113 once they feed five replicas again. That step can't be avoided. A returning
 node also lacks what is unreleased, 1 to 2 s of rounds, or about 130 MB. Nothing is in a hurry for it, but with three machines left every round waits for each survivor's link and loop.
@@ -57,7 +57,7 @@ it last said that it was behind. A unit test shows the move. Its gain in lag was
 
 ## After a death
 
-In the next run on five machines, a power loss made three streams late, so the routes left the dead decoder in time. But from 0.35 s later, when its generator's streams were taken over, 380 were late for 0.6 s.
+In the next run on five machines, two power losses at first made 3 and 19 streams late, so the routes left the dead decoder in time. But from 0.35 s later, when its generator's streams were taken over, 380 were late for 0.6 s.
 Making and acknowledging rounds were too rarely late to explain that, which left the units. A resumed stream goes back to its cursor, and may put 20 ms for each unit into the prompt queue.
 Only a user's sum is bounded there, and there are 60 users.
 
