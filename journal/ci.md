@@ -56,3 +56,9 @@ The other sleeps are the lengths of faults.
 
 - **Another linker.** The largest test links in 2.4 s of CPU with ld, and 0.6 s with lld. Over 66 links and 32 cores that is 4 s.
 - **Replaying the corpus in g++'s ASan build,** to spare the fourth build. Then nothing would notice that the fuzzers no longer link, and a warm build is nearly free.
+
+## Wrong guesses
+
+- **That a cold run would take 250 core-minutes.** It takes about twice that. The two sanitizers' builds and clang-tidy are most of it, and a change to a common header repeats much of each.
+- **That a search for a planted bug has a steady cost.** The first seed that finds one is luck, and any change to the catalog draws others. One search went from under 41 s to 154 s, before any sanitizer.
+  Only a story that provokes the bug more often cures that.

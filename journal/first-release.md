@@ -22,8 +22,10 @@ Our own tests showed how easy that door was: 15 of their hand-made requests used
 One ordering is left. A journal of 0.1.0 has no identity, and only the catalog of version 1 beside it shows that it is this cluster's. So the converted
 copy isn't saved until the journal has been given one. If that copy is missing or damaged, the journal is set aside whole, and copied from the peers.
 
-**If somebody upgrades node by node anyway,** the new node and the old ones can't exchange frames, so `status` never says that the next is safe to stop, and
-the log says why. Nothing is lost (`tests/bugs/replaced/an_unfinished_upgrade_can_be_undone.py`).
+**If somebody upgrades node by node anyway,** the new node and the old ones can't exchange frames. The new `status` then says that no old node is safe to stop,
+though the old one says that they are. Streams may stall until all are upgraded, but nothing is lost (`tests/bugs/replaced/an_unfinished_upgrade_can_be_undone.py`).
+
+Live upgrades from f6cc9c6 and 843e18f still lose nothing: `scripts/upgrade-test`, once each, with four streams of 1,000 rounds/s and a job.
 
 **Wrong guesses.** That token 0 came only from 0.1.0: `Delete` got its token after f6cc9c6, so that one request still accepts none. And that the converted copy
 should be saved at once: a copy may be saved only after etcd has been read, or it forgets which nodes were strangers.

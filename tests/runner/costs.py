@@ -7,6 +7,8 @@ from typing import NamedTuple, Self
 SLOTS_PER_CORE = 4
 #: Quicker entries aren't listed, and quicker Python tests share a process.
 SLOW_S = 5.0
+#: A guess at how much more CPU a C++ test takes under a sanitizer, until that has been recorded.
+SANITIZERS_FACTOR = 8
 
 
 class Cost(NamedTuple):
@@ -34,7 +36,13 @@ class Costs(dict[str, Cost]):
 
     def expected(self, name: str) -> Cost:
         """Of the entries that aren't listed, Python's are likelier to be slow, so they go first."""
-        return self.get(name, Cost(SLOW_S, SLOW_S / 2) if name.startswith("python/") else Cost(1, 1))
+        suite, _, test = name.partition("/")
+        if name in self:
+            return self[name]
+        if suite in ("address", "thread"):
+            seconds, cpu_seconds = self.get(f"cpp/{test}", Cost(0.5, 0.5))
+            return Cost(seconds + (SANITIZERS_FACTOR - 1) * cpu_seconds, SANITIZERS_FACTOR * cpu_seconds)
+        return Cost(SLOW_S, SLOW_S / 2) if suite == "python" else Cost(1, 1)
 
     def write(self, file: Path) -> None:
         slow = sorted((name, cost) for name, cost in self.items() if cost.seconds >= SLOW_S)
