@@ -74,8 +74,16 @@ TEST_F(Batons, MayBeLostOrStale) {
   int passed = 0;
   const StreamFigures figures = run_in_relay(plan, [&](Blob& baton) {
     if (passed++ == 0) first = baton;
-    if (passed == 3) baton = first;
-    if (passed == 5) baton = Blob();
+    if (passed % 3 != 1) baton = passed % 3 == 0 ? first : Blob();
+  });
+  EXPECT_TRUE(counts_alike(figures));
+  EXPECT_GT(passed, 5);
+}
+
+TEST_F(Batons, ThatAreLostMakeAMove) {
+  int passed = 0;
+  const StreamFigures figures = run_in_relay(plan, [&](Blob& baton) {
+    if (++passed == 2) baton = Blob();
   });
   EXPECT_TRUE(counts_alike(figures));
   EXPECT_GT(figures.moves, 0);
