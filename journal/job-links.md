@@ -70,6 +70,7 @@ node to build the tables of every model, on four threads. That, and writing each
 - The simulator's network ignores ports, so the first tests of cut links cut nothing, and passed. One that counted what a node was told showed it.
 - The real tests cut control ports, which no longer carry the lead. Their fault now cuts the generators' links too.
 - The lead catches whatever saving a result throws, and so swallowed the simulator's verdict on a wrong one. A planted double count showed as a job that never ended.
+- The run that was furthest behind was told first. One too large to tell between two counts then stayed so, and held up all others. A model that wrote none of the code, and asked for a test of several runs, brought that out.
 - With the real lead in it, the simulator found that [one that keeps being stopped](bug-a_lead_that_is_stopped_again_and_again_stops_no_job.md) ended no job.
 
 ## Not done

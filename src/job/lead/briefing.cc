@@ -53,13 +53,15 @@ void Briefing::write(const LedRuns& runs, const Seat& seat, Visit& visit) {
     Run& run = runs_[tag];
     choose_points(led, seat, run);
     visit.runs[tag].heard = run.heard;
-    if (run.is_known && run.counting < led.countings())
-      behind.emplace_back(led.countings() - run.counting, tag);
+    if (run.is_known && run.counting < led.countings()) behind.emplace_back(run.turn, tag);
   }
-  std::ranges::sort(behind, std::greater());
+  // In turn, so that one that is never told whole holds up no other.
+  std::ranges::sort(behind);
   size_t bytes = LeadPolicy::kMostMailBytes;
-  for (const auto& [countings, tag] : behind) {
-    if (bytes != 0) visit.runs.at(tag).progress = tell(runs.at(tag), runs_.at(tag), bytes);
+  for (const auto& [turn, tag] : behind) {
+    if (bytes == 0) break;
+    runs_.at(tag).turn = ++turns_;
+    visit.runs.at(tag).progress = tell(runs.at(tag), runs_.at(tag), bytes);
   }
   SG_CHECK(runs_.size() == runs.size());
   has_more_ = bytes == 0;

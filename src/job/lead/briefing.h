@@ -36,6 +36,7 @@ class Briefing {
     bool is_known = false;  ///< To the generator, by its last reply. It is told nothing until then.
     uint64_t heard = 0;
     uint64_t counting = 0;  ///< It has been told all changes up to this one.
+    uint64_t turn = 0;      ///< When it last had one, by `turns_`.
     std::optional<Seat> seat;
     /// Its own points, each with the counting whose figures it was last told.
     std::map<uint32_t, uint64_t> points;
@@ -49,6 +50,7 @@ class Briefing {
 
   uint64_t follower_ = 0;
   std::map<RunTag, Run> runs_;  ///< Those of the last visit. Invariant: the lead has each.
+  uint64_t turns_ = 0;
   bool has_more_ = false;
 };
 

@@ -38,10 +38,9 @@ struct Briefed : testing::Test {
     Visit visit;
     briefing.write(runs, {1, 2}, visit);
     const Visit::Run& run = visit.runs.at(kRun);
-    VisitReply reply{.follower = follower};
+    VisitReply reply{.lead = lead, .follower = follower};
     if (loss != Loss::kVisit) {
-      size_t bytes = LeadPolicy::kMostMailBytes;
-      reply.runs[kRun] = known.changes(kRun, visit.follower == follower ? run.heard : 0, lead, bytes);
+      known.add_changes({{kRun, visit.follower == follower ? run.heard : 0}}, reply);
       if (run.progress) known.on_progress(kRun, *run.progress, lead);
     }
     EXPECT_LT(std::max(pack(visit).size(), pack(reply).size()), LeadPolicy::kMostMailBytes + 1000);
@@ -114,6 +113,41 @@ TEST_F(Briefed, AllArrivesWhateverIsLostOrStartedAgain) {
     }
     settle();
     expect_all_told();
+  }
+}
+
+TEST(Briefing, RunsThatNeverFitInOneVisitTakeTurnsBothWays) {
+  constexpr uint32_t kPoints = 3500;
+  constexpr RunTag kRuns = 3;
+  RangeDealer dealer;
+  LedRuns runs;
+  for (RunTag run = 1; run <= kRuns; ++run) runs.try_emplace(run, PointsJob(kPoints, 0, run).planned, dealer);
+  Briefing briefing;
+  KnownCounts known;
+  std::map<RunTag, uint64_t> heard_at;
+  std::map<RunTag, uint64_t> told_at;
+  for (uint64_t turn = 1; turn <= 4 * kRuns; ++turn) {
+    for (auto& [run, led] : runs) {
+      for (uint32_t point = 0; point < kPoints; ++point) {
+        known.on_news({.streams = {PointsJob::news(point, turn, run)}});
+        led.on_changes({.streams = {PointsJob::news(point, turn, run)}});
+      }
+      led.count();
+    }
+    Visit visit;
+    briefing.write(runs, {.gets_all = true}, visit);
+    std::map<RunTag, uint64_t> heard;
+    for (const auto& [run, word] : visit.runs) heard[run] = word.heard;
+    VisitReply reply{.lead = 1, .follower = 1};
+    known.add_changes(heard, reply);
+    briefing.on_reply(runs, reply);
+    EXPECT_TRUE(reply.has_more && (turn == 1 || briefing.has_more()));
+    for (const auto& [run, word] : visit.runs) {
+      if (word.progress && !word.progress->points.empty()) told_at[run] = turn;
+      if (!reply.runs.at(run).streams.empty()) heard_at[run] = turn;
+      EXPECT_LE(turn - told_at[run], kRuns) << "run " << run;
+      EXPECT_LE(turn - heard_at[run], kRuns) << "run " << run;
+    }
   }
 }
 

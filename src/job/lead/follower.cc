@@ -98,22 +98,17 @@ bool Follower::yield_to(NodeId lead, bool holds) {
 void Follower::answer(NodeId from, const Visit& visit) {
   VisitReply reply{visit.lead, visit.number, instance_, yield_to(from, visit.holds)};
   reply.report = handlers_.report(visit);
-  size_t bytes = LeadPolicy::kMostMailBytes;
-  // Those that it has heard least of come first, so that one busy run holds up no other.
-  std::vector<std::pair<uint64_t, RunTag>> runs;
+  std::map<RunTag, uint64_t> heard;
   for (const auto& [tag, run] : visit.runs) {
-    if (catalog_->is_active(tag)) runs.emplace_back(visit.follower == instance_ ? run.heard : 0, tag);
+    if (catalog_->is_active(tag)) heard[tag] = visit.follower == instance_ ? run.heard : 0;
   }
-  std::ranges::sort(runs);
-  for (const auto& [heard, tag] : runs) {
-    reply.runs[tag] = counts_.changes(tag, heard, visit.lead, bytes);
-    const std::optional<ProgressNews>& progress = visit.runs.at(tag).progress;
-    if (!progress) continue;
-    counts_.on_progress(tag, *progress, visit.lead);
-    links_.send(Topic::kHost, self_, ToHost(SavedProgress{tag, *progress}));
-    handlers_.on_counts(tag, *progress);
+  counts_.add_changes(heard, reply);
+  for (const auto& [tag, run] : visit.runs) {
+    if (!run.progress || !heard.contains(tag)) continue;
+    counts_.on_progress(tag, *run.progress, visit.lead);
+    links_.send(Topic::kHost, self_, ToHost(SavedProgress{tag, *run.progress}));
+    handlers_.on_counts(tag, *run.progress);
   }
-  reply.has_more = bytes == 0;
   if (reply.accepted) {
     for (const RangeLease& lease : visit.leases) handlers_.on_lease(lease);
     reply.results = handlers_.take_results();

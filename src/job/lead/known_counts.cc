@@ -1,5 +1,7 @@
 #include "job/lead/known_counts.h"
 
+#include "job/lead/policy.h"
+
 namespace seamgrid {
 
 void KnownCounts::note(Run& run, const Change& change) {
@@ -43,6 +45,15 @@ std::map<uint32_t, Round> KnownCounts::cursors(RunTag run) const {
   if (!runs_.contains(run)) return rounds;
   for (const auto& [index, stream] : runs_.at(run).streams) rounds[index] = stream.round;
   return rounds;
+}
+
+void KnownCounts::add_changes(const std::map<RunTag, uint64_t>& heard, VisitReply& reply) const {
+  // The oldest changes come first, so that one busy run holds up no other.
+  std::multimap<uint64_t, RunTag> in_turn;
+  for (const auto& [run, number] : heard) in_turn.emplace(number, run);
+  size_t bytes = LeadPolicy::kMostMailBytes;
+  for (const auto& [number, run] : in_turn) reply.runs[run] = changes(run, number, reply.lead, bytes);
+  reply.has_more = bytes == 0;
 }
 
 VisitReply::Run KnownCounts::changes(RunTag tag, uint64_t heard, uint64_t lead, size_t& bytes) const {

@@ -20,8 +20,9 @@ class KnownCounts {
   const JobProgress* progress(RunTag run) const;
   /// The rounds of the run's cursors, by index.
   std::map<uint32_t, Round> cursors(RunTag run) const;
-  /// Those after `heard` that `lead` hasn't told itself. It takes their size from `bytes`, and stops at none.
-  VisitReply::Run changes(RunTag run, uint64_t heard, uint64_t lead, size_t& bytes) const;
+  /// Fills in the reply's `runs` and `has_more`: for each run in `heard`, the changes after that number which
+  /// the reply's lead hasn't told itself, as far as they fit.
+  void add_changes(const std::map<RunTag, uint64_t>& heard, VisitReply& reply) const;
 
  private:
   struct Item {
@@ -43,6 +44,8 @@ class KnownCounts {
   };
 
   void note(Run& run, const Change& change);
+  /// It takes their size from `bytes`, and stops at none.
+  VisitReply::Run changes(RunTag run, uint64_t heard, uint64_t lead, size_t& bytes) const;
 
   std::map<RunTag, Run> runs_;
   uint64_t last_number_ = 0;

@@ -6,7 +6,6 @@
 
 #include "job/lead/known_counts.h"
 #include "job/lead/plans.testing.h"
-#include "job/lead/policy.h"
 #include "runtime/simulated_loop.testing.h"
 #include "system/os_threads.h"
 
@@ -33,10 +32,8 @@ struct Machine final : LeadMachine {
 VisitReply answer(KnownCounts& known, const Visit& visit) {
   VisitReply reply{visit.lead, visit.number, 1, true};
   reply.report = {{{kRun, {.is_ready = true}}}, {.cores = 8}};
-  size_t bytes = LeadPolicy::kMostMailBytes;
   const Visit::Run& run = visit.runs.at(kRun);
-  reply.runs[kRun] = known.changes(kRun, run.heard, visit.lead, bytes);
-  reply.has_more = bytes == 0;
+  known.add_changes({{kRun, run.heard}}, reply);
   if (run.progress) known.on_progress(kRun, *run.progress, visit.lead);
   return reply;
 }

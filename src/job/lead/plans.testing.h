@@ -10,11 +10,11 @@ namespace seamgrid {
 struct PointsJob {
   static constexpr RunTag kRun = 1;
 
-  PointsJob(uint32_t clocked, uint32_t unlogged)
+  PointsJob(uint32_t clocked, uint32_t unlogged, RunTag run = kRun)
       : record{"job",
                "ada",
                "test",
-               {{.tag = kRun, .state = RunState::kRunning, .streams = {{"ada", clocked}}}}} {
+               {{.tag = run, .state = RunState::kRunning, .streams = {{"ada", clocked}}}}} {
     JobPlan plan{.record = R"({"name": "test", "scale": 1})", .devices = {{}}};
     for (uint32_t i = 0; i < clocked + unlogged; ++i) {
       plan.entries.push_back({{.rate = i < clocked ? std::optional(100.0) : std::nullopt},
@@ -33,8 +33,8 @@ struct PointsJob {
   }
 
   /// Of the stream of that point, once it has counted so many shots.
-  static StreamNews news(uint32_t point, uint64_t shots) {
-    return {{kRun, point, point + 1, 10 * shots, 0, {.tally = Blob(pack(Tally{shots, shots / 100}))}}};
+  static StreamNews news(uint32_t point, uint64_t shots, RunTag run = kRun) {
+    return {{run, point, point + 1, 10 * shots, 0, {.tally = Blob(pack(Tally{shots, shots / 100}))}}};
   }
 
   JobRecord record;
