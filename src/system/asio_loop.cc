@@ -2,6 +2,7 @@
 
 #include <asio/io_context.hpp>
 #include <asio/steady_timer.hpp>
+#include <ctime>
 #include <thread>
 
 #include "base/random.h"
@@ -13,6 +14,37 @@ namespace {
 
 /// So that a flood of messages can't starve the posted tasks.
 constexpr int kMostHandlersInARow = 64;
+
+/// While it lives, this thread's readings of the clock last until `forget`. A reading takes 30 ns and waits
+/// for all loads before it, and a batch asks for a dozen.
+class KeptTime {
+ public:
+  KeptTime() { is_kept_ = true, forget(); }
+  KeptTime(const KeptTime&) = delete;
+  KeptTime& operator=(const KeptTime&) = delete;
+  ~KeptTime() { is_kept_ = false; }
+
+  static Time now() {
+    if (!is_kept_ || time_ == Time()) time_ = Clock::now();
+    return time_;
+  }
+  static void forget() { time_ = {}; }
+
+ private:
+  static inline thread_local constinit bool is_kept_ = false;
+  static inline thread_local constinit Time time_{};
+};
+
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+void run_task(const Loop::Task& task) {
+  KeptTime::forget();
+  task();
+}
 
 }  // namespace
 
@@ -32,7 +64,7 @@ class AsioLoop::ListedTimer final : public Timer {
   void fire() {
     unset();
     const std::shared_ptr<Task> task = task_;  // It may destroy this.
-    (*task)();
+    run_task(*task);
   }
 
  private:
@@ -66,7 +98,10 @@ struct AsioLoop::Reactor {
   }
   void poll() {
     int count = 0;
-    while (count < kMostHandlersInARow && io.poll_one() != 0) count++;
+    for (; count < kMostHandlersInARow; count++) {
+      KeptTime::forget();
+      if (io.poll_one() == 0) break;
+    }
     is_drained = count < kMostHandlersInARow;
   }
   /// Ends a wait of `io` at this time.
@@ -89,6 +124,8 @@ AsioLoop::~AsioLoop() {
   inbox_->tasks.pop_all([](const Task&) {});  // They may own things that need the `io_context`.
 }
 
+Time AsioLoop::now() const { return KeptTime::now(); }
+
 asio::io_context& AsioLoop::io() { return reactor_->io; }
 
 void AsioLoop::post(Task task) { inbox_->post(std::move(task)); }
@@ -107,9 +144,13 @@ void AsioLoop::offload(Task work, Task then) {
 uint64_t AsioLoop::random() { return random_id(); }
 
 void AsioLoop::run() {
+  const KeptTime kept_time;
+  Duration cpu_time = thread_cpu_time();
   for (stopped_ = false; !stopped_;) {
     const Time start = Clock::now();
     turn();
+    const Duration before = std::exchange(cpu_time, thread_cpu_time());
+    longest_turn_ = std::max(longest_turn_, cpu_time - before);
     if (!reactor_->is_drained) continue;
     if (least_period_ != Duration()) {
       std::this_thread::sleep_until(start + least_period_);
@@ -125,19 +166,20 @@ void AsioLoop::sleep() {
     reactor_->wake_at(timers_.begin()->first);
   }
   inbox_->asleep = true;
+  KeptTime::forget();
   if (inbox_->tasks.empty()) reactor_->io.run_one();
   inbox_->asleep = false;
 }
 
 void AsioLoop::turn() {
   reactor_->poll();  // First, so that no timeout overlooks an answer that has come.
-  size_t tasks = inbox_->tasks.pop_all([](const Task& task) { task(); });
+  size_t tasks = inbox_->tasks.pop_all(run_task);
   for (const Time now = Clock::now(); !timers_.empty() && timers_.begin()->first <= now; tasks++) {
     timers_.begin()->second->fire();
   }
   if (deferred_.empty() && tasks == 0) return;
   while (!deferred_.empty()) {
-    for (const Task& task : std::exchange(deferred_, {})) task();
+    for (const Task& task : std::exchange(deferred_, {})) run_task(task);
   }
   reactor_->poll();  // Connections write now what the turn has queued.
 }

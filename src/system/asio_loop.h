@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "net/connection.h"
@@ -15,7 +16,8 @@ class AsioLoop final : public Loop {
   AsioLoop();
   ~AsioLoop() override;
 
-  Time now() const override { return Clock::now(); }
+  /// A handler or a task reads the clock once, so time stands still within it, as in the simulator.
+  Time now() const override;
   void post(Task task) override;
   void defer(Task task) override { deferred_.push_back(std::move(task)); }
   std::unique_ptr<Timer> make_timer(Task task) override;
@@ -29,6 +31,8 @@ class AsioLoop final : public Loop {
   /// Runs on the calling thread, until the end of a turn in which `stop` was called.
   void run();
   void stop() { stopped_ = true; }
+  /// The most CPU time that one turn has taken since the last call.
+  Duration take_longest_turn() { return std::exchange(longest_turn_, {}); }
 
  private:
   struct Inbox;
@@ -41,6 +45,7 @@ class AsioLoop final : public Loop {
   void sleep();
 
   Duration least_period_{};
+  Duration longest_turn_{};
   const std::shared_ptr<Inbox> inbox_;  ///< Shared with offloaded work, which may outlive the loop.
   const std::unique_ptr<Reactor> reactor_;
   Timers timers_;  ///< Those that are set.

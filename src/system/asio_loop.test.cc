@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <ctime>
 #include <semaphore>
 #include <thread>
 
@@ -55,6 +56,37 @@ TEST(AsioLoop, TurnsWhileOffloadedWorkBlocks) {
   loop.offload([turned] { turned->acquire(); }, [&] { loop.stop(); });
   loop.post([&] { turned->release(); });
   loop.run();
+}
+
+TEST(AsioLoop, TimeMovesOnlyBetweenTasksAndOnOtherThreads) {
+  AsioLoop loop;
+  Time first;
+  loop.post([&] {
+    first = loop.now();
+    std::this_thread::sleep_for(1ms);
+    EXPECT_EQ(loop.now(), first);
+    std::jthread([&] { EXPECT_GE(loop.now(), first + 1ms); });
+  });
+  loop.post([&] {
+    EXPECT_GE(loop.now(), first + 1ms);
+    first = loop.now();
+    loop.stop();
+  });
+  loop.run();
+  std::this_thread::sleep_for(1ms);
+  EXPECT_GE(loop.now(), first + 1ms);
+}
+
+TEST(AsioLoop, TellsItsLongestTurnOnce) {
+  AsioLoop loop;
+  loop.post([&] {
+    const std::clock_t start = std::clock();
+    while (std::clock() - start < CLOCKS_PER_SEC / 50) continue;
+    loop.stop();
+  });
+  loop.run();
+  EXPECT_GE(loop.take_longest_turn(), 10ms);
+  EXPECT_EQ(loop.take_longest_turn(), 0ms);
 }
 
 }  // namespace
