@@ -29,6 +29,7 @@ constexpr uint32_t kMostAskDoublings = 3;
 /// A coordinator waits for up to four syncs, so one that follows a failed one gets longer.
 constexpr Backoff kCoordinatorTimeout{5s, 80s};
 constexpr Duration kMoveReportInterval = 2s;
+static_assert(kWriterSilentAfter < kSoonestSeal);
 
 std::optional<CursorVersion> cursor_version_in(const Gossip& gossip) {
   return gossip.summary.cursor ? gossip.summary.cursor->version : gossip.cursor_version;
@@ -249,6 +250,7 @@ void AntiEntropy::attend(Replica& replica, Watch& watch, Time now) {
   const Duration rest = asks ? kInterval * (1U << std::min(watch.idle_asks, kMostAskDoublings)) - kInterval
                              : kBusyGossipInterval;
   const bool speaks = is_pressing || now - watch.last_gossip >= rest;
+  if (unsettled && !speaks) return wake(replica.id, watch, now + kInterval);
   std::vector<NodeId> hearers = placement.members();
   std::erase_if(hearers, [&](NodeId node) {
     return node == options_.self || !peers_.is_lively(node) ||
@@ -282,6 +284,8 @@ bool AntiEntropy::lacks_commits(const Replica& replica, const Watch& watch) cons
 AntiEntropy::Duties AntiEntropy::duties(const Replica& replica, const Watch& watch, Time now,
                                         std::optional<Time> given_since) const {
   const Placement& placement = replica.votes.placement;
+  // Outside a move, every duty needs a longer silence than this.
+  if (placement.moving_to.empty() && now - watch.writer.here <= kWriterSilentAfter) return {};
   if (coordinators_.contains(replica.id) ||
       !placement.has_quorum([&](NodeId node) { return peers_.is_lively(node); })) {
     return {};
