@@ -92,12 +92,18 @@ def main() -> None:
     used, seconds = after - before, end - start
     batches = used["rounds"] / ROUNDS
     assert report["wrong"] == report["missing"] == 0, report
-    print(f"{batches / seconds:.0f} batches/s, none wrong or missing, lag p99 {report['lag_ms']['p99']:.1f} ms")
+    print(
+        f"{batches / seconds:.0f} batches/s, none wrong or missing, lag p99 {report['lag_ms']['p99']:.1f} ms"
+    )
     if None not in turns:
         print("longest turns:", ", ".join(f"{turn:.1f}" for turn in turns), "ms")
     print(f"a stream costs a replica {used['node'] / NODES / arguments.streams / seconds:.1f} us/s")
-    print(f"us for each batch: units {used['unit'] / batches:.1f}, one loop {used['loop'] / NODES / batches:.2f}")
-    print(f"us for each batch: nodes {used['node'] / batches:.1f}, generators {used['generator'] / batches:.1f}")
+    print(
+        f"us for each batch: units {used['unit'] / batches:.1f}, one loop {used['loop'] / NODES / batches:.2f}"
+    )
+    print(
+        f"us for each batch: nodes {used['node'] / batches:.1f}, generators {used['generator'] / batches:.1f}"
+    )
 
 
 if __name__ == "__main__":

@@ -12,6 +12,10 @@ constexpr Duration kInterval = 150ms;
 /// Timers are rounded down to this, so that many streams' messages share a packet.
 constexpr Duration kTimerGrain = kInterval / 2;
 constexpr Duration kBusyGossipInterval = 1s;
+/// While both owners are heard. Not never: a replica that they have never reached learns of them so.
+constexpr Duration kCalmGossipInterval = 8s;
+/// A replica that stays out of reach says so again within this time.
+constexpr Duration kWatchfulFor = 2 * BatchPace::kLongestGap;
 /// Longer than a writer with a tail ever keeps quiet. Each replica waits an interval more than the one
 /// before.
 constexpr Duration kWriterSilentAfter = 300ms;
@@ -29,7 +33,21 @@ constexpr uint32_t kMostAskDoublings = 3;
 /// A coordinator waits for up to four syncs, so one that follows a failed one gets longer.
 constexpr Backoff kCoordinatorTimeout{5s, 80s};
 constexpr Duration kMoveReportInterval = 2s;
-static_assert(kWriterSilentAfter < kSoonestSeal);
+// Streams that fall due together take several ticks, so that no turn is long. But all take under an interval.
+constexpr size_t kAttendedInATick = 128;
+constexpr size_t kTicksForAll = 8;
+static_assert(kInterval < kWriterSilentAfter && kWriterSilentAfter < kSoonestSeal);
+static_assert(BatchPace::kLongestGap <= kSoonestSeal, "a calm stream has no duties");
+
+/// Each stream has its own phase, or those that were opened together would all gossip in one turn.
+bool is_new_period(StreamId stream, Duration period, Time since, Time now) {
+  const Duration phase(checksum({}, stream) % period.count());
+  return (now + phase).time_since_epoch() / period != (since + phase).time_since_epoch() / period;
+}
+
+Time next_batch_due(const BatchPace& pace) {
+  return pace.last_batch() + std::max(pace.patience(), kInterval);
+}
 
 std::optional<CursorVersion> cursor_version_in(const Gossip& gossip) {
   return gossip.summary.cursor ? gossip.summary.cursor->version : gossip.cursor_version;
@@ -63,7 +81,10 @@ void AntiEntropy::on_change(StreamId stream) {
 void AntiEntropy::on_new_placement(StreamId stream) {
   forget(stream);
   const Time now = host_.now();
-  watches_[stream] = {.last_gossip = now, .writer = {now, now}, .cursor_writer = {now, now}};
+  watches_[stream] = {.writer = {now, now},
+                      .cursor_writer = {now, now},
+                      .last_gossip = now,
+                      .watchful_until = now + kWatchfulFor};
   on_change(stream);
 }
 
@@ -92,19 +113,23 @@ void AntiEntropy::on_peer_return(NodeId node) {
     if (!replica.votes.placement.has(node)) continue;
     Watch& watch = watches_.at(stream);
     watch.idle_asks = 0;
+    watch.watchful_until = host_.now() + kWatchfulFor;
     if (!contains(watch.agreeing, node)) wake(stream, watch, host_.now() + kInterval);
   }
 }
 
 void AntiEntropy::on_request(const Request& request, std::optional<ClientId> client) {
   Watch& watch = watches_.at(request.stream);
-  if (std::holds_alternative<Append>(request.body) || std::holds_alternative<Prepare>(request.body) ||
+  const Time now = host_.now();
+  const auto* const append = std::get_if<Append>(&request.body);
+  if (client && append && !append->entries.empty()) watch.pace.on_batch(now);
+  if (append || std::holds_alternative<Prepare>(request.body) ||
       std::holds_alternative<Commit>(request.body)) {
-    watch.writer = {host_.now(), host_.now()};
+    watch.writer = {now, now};
     watch.writers_client = client;
   }
   if (std::holds_alternative<SaveCursor>(request.body) || std::holds_alternative<ClaimCursor>(request.body)) {
-    watch.cursor_writer = {host_.now(), host_.now()};
+    watch.cursor_writer = {now, now};
   }
   watch.log_settled |= std::holds_alternative<Commit>(request.body);
   watch.cursor_settled |= std::holds_alternative<Release>(request.body);
@@ -167,6 +192,11 @@ void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip)
     watch.testimonies[from] = {now, heard, gossip.summary.commit.index};
   watch.cursor_writer.anywhere =
       std::max(watch.cursor_writer.anywhere, now - 1ms * gossip.cursor_writer_silent_ms);
+  const bool misses_writer =
+      now < next_batch_due(watch.pace) && now - heard > std::max(watch.pace.patience(), kWriterSilentAfter);
+  const bool misses_cursor_writer = now - watch.cursor_writer.here < kCursorWriterSilentAfter &&
+                                    1ms * gossip.cursor_writer_silent_ms >= kCursorWriterSilentAfter;
+  if (misses_writer || misses_cursor_writer) watch.watchful_until = now + kWatchfulFor;
   if (agrees(replica, gossip) && !contains(watch.agreeing, from)) watch.agreeing.push_back(from);
   const auto is_agreed = [&](NodeId node) { return node == options_.self || contains(watch.agreeing, node); };
   if (replica.has_outrun_cursor() && replica.votes.placement.has_quorum(is_agreed))
@@ -207,7 +237,8 @@ void AntiEntropy::tick() {
   if (const Duration gap = now - std::exchange(last_tick_, now); gap > kWriterSilentAfter)
     discount_pause(gap);
   if (host_.turns_clients_away()) last_shut_ = now;
-  while (!timers_.empty() && timers_.begin()->first <= now) {
+  size_t left = std::max(kAttendedInATick, watches_.size() / kTicksForAll);
+  for (; left != 0 && !timers_.empty() && timers_.begin()->first <= now; left--) {
     const StreamId stream = timers_.extract(timers_.begin()).value().second;
     Watch& watch = watches_.at(stream);
     watch.due = Time::max();
@@ -232,6 +263,14 @@ void AntiEntropy::attend(Replica& replica, Watch& watch, Time now) {
     return wake(replica.id, watch, now + kInterval);
   }
   const bool busy = std::exchange(watch.changed, false);
+  if (is_calm(replica, watch, now)) {
+    const bool hears_both = now - watch.cursor_writer.here < kCursorWriterSilentAfter;
+    if (is_new_period(replica.id, hears_both ? kCalmGossipInterval : kBusyGossipInterval, watch.last_gossip,
+                      now))
+      speak(replica, watch, hearers(replica, watch), /*asks=*/false);
+    const bool has_tail = replica.commit() < replica.end();
+    return wake(replica.id, watch, std::max(now + kInterval, has_tail ? now : next_batch_due(watch.pace)));
+  }
   if (!busy && replica.state_is_stale) store_.save_state(replica);
   report_move(replica, watch, now);
 
@@ -247,32 +286,47 @@ void AntiEntropy::attend(Replica& replica, Watch& watch, Time now) {
   bool unsettled = busy || has_duties || replica.commit() < replica.end() || !placement.moving_to.empty();
   const bool asks = !busy || watch.asking_since;
   const bool is_pressing = watch.asking_since || (asks && watch.idle_asks == 0);
-  const Duration rest = asks ? kInterval * (1U << std::min(watch.idle_asks, kMostAskDoublings)) - kInterval
-                             : kBusyGossipInterval;
-  const bool speaks = is_pressing || now - watch.last_gossip >= rest;
+  const Duration rest = kInterval * (1U << std::min(watch.idle_asks, kMostAskDoublings)) - kInterval;
+  const bool speaks =
+      is_pressing || (asks ? now - watch.last_gossip >= rest
+                           : is_new_period(replica.id, kBusyGossipInterval, watch.last_gossip, now));
   if (unsettled && !speaks) return wake(replica.id, watch, now + kInterval);
-  std::vector<NodeId> hearers = placement.members();
-  std::erase_if(hearers, [&](NodeId node) {
-    return node == options_.self || !peers_.is_lively(node) ||
-           (contains(watch.agreeing, node) && !watch.asking_since);
-  });
-  unsettled |= !hearers.empty();
-  if (speaks && !hearers.empty()) {
-    watch.last_gossip = now;
-    watch.idle_asks += asks ? 1 : 0;
-    // Whoever copies the cursor in a move needs its latest promise.
-    const bool with_cursor = asks && !placement.moving_to.empty();
-    Gossip gossip = gossip_of(with_cursor ? replica.full_summary() : replica.summary(), replica, watch);
-    gossip.wants_reply = asks;
-    const PeerMessage message = std::move(gossip);
-    for (const NodeId node : hearers) peers_.send(node, message);
-  }
+  const std::vector<NodeId> nodes = hearers(replica, watch);
+  unsettled |= !nodes.empty();
+  if (speaks) speak(replica, watch, nodes, asks);
   if (unsettled) {
     wake(replica.id, watch, now + kInterval);
   } else if (replica.checkpoint_at(replica.end()).may_be_sealed()) {
     const Time seal_due = silent_since(replica, watch) + std::max(options_.seal_after, kSoonestSeal);
     wake(replica.id, watch, std::max(now + kInterval, seal_due));
   }
+}
+
+bool AntiEntropy::is_calm(const Replica& replica, const Watch& watch, Time now) {
+  return now < next_batch_due(watch.pace) && now >= watch.watchful_until && !watch.asking_since &&
+         replica.votes.placement.moving_to.empty() &&
+         (replica.commit() == replica.end() || now - watch.writer.here <= kInterval);
+}
+
+std::vector<NodeId> AntiEntropy::hearers(const Replica& replica, const Watch& watch) const {
+  std::vector<NodeId> nodes = replica.votes.placement.members();
+  std::erase_if(nodes, [&](NodeId node) {
+    return node == options_.self || !peers_.is_lively(node) ||
+           (contains(watch.agreeing, node) && !watch.asking_since);
+  });
+  return nodes;
+}
+
+void AntiEntropy::speak(const Replica& replica, Watch& watch, const std::vector<NodeId>& nodes, bool asks) {
+  if (nodes.empty()) return;
+  watch.last_gossip = host_.now();
+  watch.idle_asks += asks ? 1 : 0;
+  // Whoever copies the cursor in a move needs its latest promise.
+  const bool with_cursor = asks && !replica.votes.placement.moving_to.empty();
+  Gossip gossip = gossip_of(with_cursor ? replica.full_summary() : replica.summary(), replica, watch);
+  gossip.wants_reply = asks;
+  const PeerMessage message = std::move(gossip);
+  for (const NodeId node : nodes) peers_.send(node, message);
 }
 
 bool AntiEntropy::lacks_commits(const Replica& replica, const Watch& watch) const {

@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "log/cursor_writer.h"
+#include "log/replication/batch_pace.h"
 #include "log/replication/rejoin.h"
 #include "log/writer.h"
 
@@ -10,7 +11,7 @@ namespace seamgrid::roundlog {
 
 /// What replicas do unasked: compare themselves until they agree, and act as the recovery coordinator for an
 /// owner that is silent, to recover a tail, seal a shot or finish a move. A stream at rest has no timer and
-/// costs nothing.
+/// costs nothing. One whose owners reach every replica costs little, since they keep the replicas in step.
 class AntiEntropy {
  public:
   /// `send` takes a recovery coordinator's requests, those for this node included.
@@ -53,21 +54,24 @@ class AntiEntropy {
     Time heard;
     Index commit = 0;
   };
+  /// What each batch needs comes first.
   struct Watch {
     Time due = Time::max();
-    bool changed = false;  ///< Since it was last due.
-    std::vector<NodeId> agreeing;
-    Time last_gossip;
-    Time may_ask_for_placement;
-    Heard writer;
-    Heard cursor_writer;
-    std::optional<ClientId> writers_client;
-    std::map<NodeId, Testimony> testimonies;
-    std::optional<Time> asking_since;  ///< Before becoming a recovery coordinator.
-    uint32_t idle_asks = 0;            ///< Since the stream last changed.
+    bool changed = false;    ///< Since it was last due.
+    uint32_t idle_asks = 0;  ///< Since the stream last changed.
     // Whether the log and the cursor have been written to a quorum of this placement.
     bool log_settled = false;
     bool cursor_settled = false;
+    std::vector<NodeId> agreeing;
+    Heard writer;
+    std::optional<ClientId> writers_client;
+    BatchPace pace;
+    Heard cursor_writer;
+    Time last_gossip;
+    Time watchful_until;  ///< Some replica has lately seemed to be out of an owner's reach.
+    Time may_ask_for_placement;
+    std::map<NodeId, Testimony> testimonies;
+    std::optional<Time> asking_since;  ///< Before becoming a recovery coordinator.
     std::optional<Time> move_reported;
     Duration coordinator_timeout{};  ///< Of this node's last, unless that finished.
   };
@@ -84,6 +88,11 @@ class AntiEntropy {
 
   void wake(StreamId stream, Watch& watch, Time due);
   void attend(Replica& replica, Watch& watch, Time now);
+  /// Whether the writer's batches come as usual, so that there is nothing to ask or to do.
+  static bool is_calm(const Replica& replica, const Watch& watch, Time now);
+  /// Those who can be reached, and aren't known to agree or must testify.
+  std::vector<NodeId> hearers(const Replica& replica, const Watch& watch) const;
+  void speak(const Replica& replica, Watch& watch, const std::vector<NodeId>& nodes, bool asks);
   /// A writer with a tail may be queued behind its client's other streams, so that client speaks for it.
   Time writer_heard_here(const Replica& replica, const Watch& watch) const;
   /// Since when this node and a quorum haven't heard the writer. With `given_since`, only what peers have

@@ -57,6 +57,51 @@ TEST_P(SlowMove, EndsWithoutItsOwners) {
 INSTANTIATE_TEST_SUITE_P(Syncs, SlowMove,
                          testing::Combine(testing::Values(10, 200, 400, 1000), testing::Values(0, 2)));
 
+/// One batch, and one cursor, every so many milliseconds.
+class SteadyStream : public Scenario, public testing::WithParamInterface<int> {
+ protected:
+  /// Returns the longest that node 2 took to learn of a commit or a release that node 0 had.
+  Duration run_for(Duration duration) {
+    Duration longest{};
+    for (const Time end = world.now() + duration; world.now() < end;) {
+      EXPECT_FALSE(producer->offer(1));
+      consumer.confirm();
+      for (Duration waited{}; waited < 1ms * GetParam(); waited += 10ms) {
+        world.run_for(10ms);
+        history.emplace_back(world.now(), view(0));
+        const StreamView last = view(2);
+        while (!history.empty() && history.front().second.committed <= last.committed &&
+               history.front().second.released <= last.released)
+          history.pop_front();
+        if (!history.empty()) longest = std::max(longest, world.now() - history.front().first);
+      }
+    }
+    return longest;
+  }
+
+  void SetUp() override {
+    ASSERT_TRUE(consumer.saves());
+    run_for(10s);
+  }
+
+  Consumer consumer{cluster, stream};
+  std::deque<std::pair<Time, StreamView>> history;
+};
+
+TEST_P(SteadyStream, SeldomMakesItsReplicasSpeak) {
+  const uint64_t before = cluster.peer_messages;
+  run_for(32s);
+  EXPECT_GT(cluster.peer_messages, before);
+  EXPECT_LE(cluster.peer_messages - before, 3U * 2 * 5);
+}
+
+TEST_P(SteadyStream, KeepsUpAReplicaThatItsOwnersCeaseToReach) {
+  cut_off_clients(2);
+  EXPECT_LT(run_for(30s), 1300ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Gaps, SteadyStream, testing::Values(20, 200, 1000));
+
 struct Newcomer : Scenario {
   Newcomer() : Scenario(4) {}
 };
