@@ -33,7 +33,6 @@ struct ControlBackend {
   const CatalogCopy* catalog = nullptr;
   std::function<bool()> follows_catalog;
   std::function<std::set<NodeId>()> down;
-  std::function<void(std::function<void(JobSurvey)>)> survey_jobs;
 };
 
 /// All that a control plane needs of the world, for one run of its node. `LocalControlMachine` is the real

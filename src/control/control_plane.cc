@@ -248,9 +248,7 @@ class ControlPlane::State {
                 },
             .catalog = &copy_,
             .follows_catalog = [this] { return follower_.following(); },
-            .down = [this] { return down_.get(); },
-            .survey_jobs =
-                [this](const auto& done) { on_loop([this, done] { done(handlers_.survey_jobs()); }); }};
+            .down = [this] { return down_.get(); }};
   }
 
   /// Runs `work` on the loop, unless the control plane is destroyed first, or is about to be.
@@ -346,22 +344,26 @@ class ControlPlane::State {
     }
   }
 
+  /// The caller's thread copies the catalog. The loop has caught up with that copy when it starts the report.
   void status(std::function<void(NodeStatus)> done) {
-    on_loop([this, done = std::move(done)] {
+    const auto status = std::make_shared<NodeStatus>();
+    status->catalog = copy_.read([](const IndexedCatalog& catalog) { return *catalog; });
+    on_loop([this, status, done = std::move(done)] {
+      if (retired_) status->catalog = *catalog_;
       const EtcdSupervisor::View view = supervisor_.view();
       std::set<NodeId> unreached = down_.get();
       unreached.insert(view.unreached_voters.begin(), view.unreached_voters.end());
-      std::vector<NodeId> listed;
-      std::ranges::transform(cluster_.nodes, std::back_inserter(listed), &Member::id);
-      done({.version = SEAMGRID_VERSION,
-            .etcd = view.report,
-            .settled = view.settled && follower_.following() && catalog_->revision != 0,
-            .report = handlers_.report(),
-            .catalog = *catalog_,
-            .etcd_members = view.etcd_members,
-            .unreached = {unreached.begin(), unreached.end()},
-            .listed = std::move(listed),
-            .etcd_members_as_of = view.members_as_of});
+      status->version = SEAMGRID_VERSION;
+      status->etcd = view.report;
+      status->settled = view.settled && follower_.following() && status->catalog.revision != 0;
+      status->etcd_members = view.etcd_members;
+      status->etcd_members_as_of = view.members_as_of;
+      status->unreached = {unreached.begin(), unreached.end()};
+      std::ranges::transform(cluster_.nodes, std::back_inserter(status->listed), &Member::id);
+      handlers_.report([status, done](NodeReport report) {
+        status->report = std::move(report);
+        done(std::move(*status));
+      });
     });
   }
 

@@ -24,7 +24,8 @@ class ControlPlane {
   struct Handlers {
     /// `catalog()` has changed. `streams` were created, deleted or given other replicas.
     std::function<void(const std::vector<StreamId>& streams)> on_change;
-    std::function<NodeReport()> report;
+    /// It may answer in a later turn.
+    std::function<void(std::function<void(NodeReport)>)> report;
     /// The control plane no longer needs to be told that the disk is `known_old`.
     std::function<void()> on_disk_current;
     /// An operator has accepted the loss of what the streams in doubt are waiting for.
@@ -32,8 +33,6 @@ class ControlPlane {
     /// The node's state can't follow the cluster's catalog, as when its directory is another cluster's.
     /// Destroy the node, this included, and make it again.
     std::function<void()> on_restart_needed;
-    /// See `JobHost::Hooks::survey`.
-    std::function<JobSurvey()> survey_jobs = [] { return JobSurvey{}; };
     /// `identify` may now turn more callers away, though `catalog()` is as it was.
     std::function<void()> on_shut_out;
   };

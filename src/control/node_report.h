@@ -84,10 +84,12 @@ struct NodeReport {
   std::vector<RunTag> lacked_results;
   /// Its generator finds it much later than most machines, so work is kept away. Only while a job runs.
   bool is_slow = false;
+  /// The most CPU time that a turn of its loop has taken in the last 15 s.
+  uint64_t longest_turn_us = 0;
   SG_FIELDS(streams_catching_up, trouble, unit_pids, cpu_seconds, journal_bytes, rounds_saved, rounds_decoded,
             refusals, streams, counters, clients, streams_in_doubt, unlisted_streams, job_pieces_awaited,
             jobs_problem, unlisted_jobs, left_out_streams, given_up_streams, more_given_up, awaited_nodes,
-            lacked_results, is_slow)
+            lacked_results, is_slow, longest_turn_us)
 };
 
 }  // namespace seamgrid

@@ -34,6 +34,7 @@ Json node_json(const ClusterStatus& status, const Member& member) {
           {"rounds_decoded", if_known(node.report.rounds_decoded)},
           {"refusals", if_known(node.report.refusals)},
           {"cpu_seconds", node.report.cpu_seconds},
+          {"longest_turn_ms", 1e-3 * static_cast<double>(node.report.longest_turn_us)},
           {"counters", node.report.counters}};
 }
 

@@ -44,7 +44,8 @@ void ControlTestCluster::start_here(NodeId id) {
     planes_.erase(id);
     start_here(id);
   };
-  const ControlPlane::Handlers handlers{.report = [this] { return report; }, .on_restart_needed = restart};
+  const ControlPlane::Handlers handlers{.report = [this](const auto& done) { done(report); },
+                                        .on_restart_needed = restart};
   planes_.emplace(id, std::make_unique<Node>(loop_, file, id, data_dir(id), handlers));
   DiskAge disk;  // There is no journal here, so no disk is ever found to be old.
   for (const Member& member : file.nodes) disk.compared_with.push_back(member.id);

@@ -25,14 +25,14 @@ void Health::tick() {
 }
 
 uint32_t Health::streams_catching_up(const std::vector<NodeId>& members,
-                                     const std::set<StreamId>& ignored) const {
+                                     std::span<const StreamId> streams) const {
   const auto is_heard = [&](NodeId node) { return !peers_.is_absent(node); };
   // A node that is cut off from the others can't know what it lacks.
   const bool is_cut_off = !is_majority(members, is_heard);
-  return std::ranges::count_if(store_.replicas(), [&](const auto& entry) {
-    const Replica& replica = entry.second;
-    if (ignored.contains(replica.id) || !replica.votes.placement.has(self_)) return false;
-    return is_catching_up(replica) || (is_cut_off && !replica.votes.placement.has_quorum(is_heard));
+  return std::ranges::count_if(streams, [&](StreamId stream) {
+    const Replica* const replica = store_.find(stream);
+    if (replica == nullptr || !replica->votes.placement.has(self_)) return false;
+    return is_catching_up(*replica) || (is_cut_off && !replica->votes.placement.has_quorum(is_heard));
   });
 }
 

@@ -13,7 +13,7 @@ class Health {
       : self_(self), store_(store), host_(host), peers_(peers), repair_(repair), mender_(mender) {}
 
   void tick();
-  uint32_t streams_catching_up(const std::vector<NodeId>& members, const std::set<StreamId>& ignored) const;
+  uint32_t streams_catching_up(const std::vector<NodeId>& members, std::span<const StreamId> streams) const;
   /// Empty, or why the disk can't do its part.
   std::string trouble() const;
   bool is_stalled() const;

@@ -63,12 +63,7 @@ class Service::State {
   bool is_at_home() { return cluster.identity != 0 && store.node().cluster == cluster.identity; }
 
   void set_cluster(const ClusterInfo& info) {
-    // A replica that an earlier release saved has seen the recoveries of the catalog that lies beside it.
-    for (auto& [id, replica] : store.replicas()) {
-      if (replica.votes.checked_after) continue;
-      replica.votes.checked_after = info.recovered_until;
-      unsaved_checks.push_back(id);
-    }
+    if (!std::exchange(has_cluster, true)) supply_checks(info.recovered_until);
     if (info == cluster) return;
     SG_CHECK(cluster.identity == 0 || cluster.identity == info.identity);
     const bool is_recovered = started && info.recovered_until != cluster.recovered_until;
@@ -87,9 +82,10 @@ class Service::State {
     if (is_at_home()) {
       for (const StreamId id : std::exchange(unsaved_checks, {})) store.save_state(*store.find(id));
     }
+    if (!is_recovered) return;
     // Their replicas will compare their logs, even if nobody writes.
     for (auto& [id, replica] : store.replicas()) {
-      if (is_recovered && replica.is_unchecked(cluster.recovered_until)) store.note_change(replica);
+      if (replica.is_unchecked(cluster.recovered_until)) store.note_change(replica);
     }
   }
 
@@ -382,6 +378,15 @@ class Service::State {
     end_turn();
   }
 
+  /// A replica that an earlier release saved has seen the recoveries of the catalog that lies beside it.
+  void supply_checks(uint64_t recovered_until) {
+    for (auto& [id, replica] : store.replicas()) {
+      if (replica.votes.checked_after) continue;
+      replica.votes.checked_after = recovered_until;
+      unsaved_checks.push_back(id);
+    }
+  }
+
   uint64_t last_recovery(const Summary& other) const {
     return std::max(cluster.recovered_until, other.checked_after);
   }
@@ -628,6 +633,7 @@ class Service::State {
 
   std::vector<PeerMessage> to_self;
   bool started = false;  ///< The constructor sends nothing, since the host may not be ready.
+  bool has_cluster = false;
   bool ending_turn = false;
   bool has_distrusted_journal = false;
   std::vector<StreamId> unsaved_checks;  ///< Until the journal is known to be this cluster's.
@@ -812,10 +818,15 @@ bool Service::is_replaced(ReadPoint& point) const {
   return false;
 }
 
-ServiceStatus Service::status(const std::set<StreamId>& nameless) const {
+uint32_t Service::count_catching_up(std::span<const StreamId> streams) const {
+  return state_->health.streams_catching_up(state_->cluster.members, streams);
+}
+
+uint64_t Service::journal_bytes() const { return state_->store.journal().bytes(); }
+
+ServiceStatus Service::status(std::span<const StreamId> counted) const {
   Store& store = state_->store;
-  const uint32_t catching_up =
-      state_->unplaced.size() + state_->health.streams_catching_up(state_->cluster.members, nameless);
+  const uint32_t catching_up = state_->unplaced.size() + count_catching_up(counted);
   std::vector<StreamId> in_doubt = state_->rejoin.streams_in_doubt();
   std::ranges::copy(state_->left_out.streams_in_doubt(), std::back_inserter(in_doubt));
   std::vector<StreamId> left_out = state_->left_out.streams();

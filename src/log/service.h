@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <span>
 
 #include "base/clock.h"
 #include "log/disk.h"
@@ -183,6 +184,8 @@ class Service {
   /// Whether the journal on the disk says whose it is.
   bool has_saved_identity() const;
 
+  /// Requests for these streams are about to come. Their cache misses overlap if they are taken together.
+  void prefetch(std::span<const StreamId> streams) const;
   void receive_from_client(ClientId client, const Request& request);
   void receive_from_peer(NodeId node, const PeerMessage& message);
   /// Part of a long message has come from it. Its heartbeats wait behind that.
@@ -209,8 +212,12 @@ class Service {
   bool reaches(StreamId stream, const Mark& mark) const;
   /// Whether some batch that was read ahead may no longer be in the log.
   bool is_replaced(ReadPoint& point) const;
-  /// The `nameless` streams don't count as catching up: the catalog lacks them, so the peers may too.
-  ServiceStatus status(const std::set<StreamId>& nameless = {}) const;
+  ServiceStatus status() const { return status(streams()); }
+  /// Of the streams that it has a copy of, only these count as catching up.
+  ServiceStatus status(std::span<const StreamId> counted) const;
+  /// Their part of `ServiceStatus::streams_catching_up`.
+  uint32_t count_catching_up(std::span<const StreamId> streams) const;
+  uint64_t journal_bytes() const;
 
   /// Of the nodes with which it exchanges heartbeats. Don't keep the reference.
   const FailureDetector& detector() const;

@@ -94,6 +94,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
 
   size_t queued_bytes() const override { return queued_.size(); }
   void skip_frames_over(size_t bytes) override { reader_.skip_frames_over(bytes); }
+  bool has_next_frame() const override { return reader_.has_next(); }
   uint64_t received_bytes() const override { return received_; }
 
   void when_written(std::function<void()> action) override {

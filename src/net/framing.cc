@@ -91,6 +91,11 @@ std::span<uint8_t> FrameReader::space() {
   return std::span(buffer_).subspan(end_);
 }
 
+bool FrameReader::has_next() const {
+  if (end_ - begin_ < sizeof(uint32_t)) return false;
+  return load<uint32_t>(buffer_.data() + begin_) <= std::min(longest_, end_ - begin_ - sizeof(uint32_t));
+}
+
 std::optional<ByteView> FrameReader::next() {
   if (!greeted_) {
     if (end_ - begin_ < kMagic.size() + sizeof kWireVersion) return std::nullopt;

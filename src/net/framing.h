@@ -26,6 +26,8 @@ class FrameReader {
   /// The next whole frame, without its checksum. Throws `Error` for a foreign greeting, or a frame that is
   /// oversized or damaged.
   std::optional<ByteView> next();
+  /// After `next` has given a frame: whether it would give another, or throw.
+  bool has_next() const;
   bool greeted() const { return greeted_; }
   void skip_frames_over(size_t bytes) { longest_ = bytes; }
 

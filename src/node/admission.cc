@@ -76,9 +76,24 @@ Admission::UserHolding Admission::holding_of_user(const StreamRecord& stream) co
   return holding;
 }
 
+uint64_t Admission::unread_bytes(const std::string& user, RunTag run) const {
+  const auto account = users_.find(user);
+  if (account == users_.end()) return 0;
+  const auto found = account->second.runs.find(run);
+  return found != account->second.runs.end() ? found->second.unread_bytes : 0;
+}
+
+std::set<std::string> Admission::model_ids() const {
+  std::set<std::string> ids;
+  for (const auto& [user, account] : users_) {
+    for (const auto& [id, model] : account.models) ids.insert(id);
+  }
+  return ids;
+}
+
 std::map<std::string, uint64_t> Admission::unread_outside_jobs() const {
   std::map<std::string, uint64_t> bytes;
-  for (const auto& [user, account] : users_) bytes[user] = account.unread_outside_jobs;
+  for (const auto& [user, account] : users_) bytes[user] = unread_bytes(user, 0);
   return bytes;
 }
 
@@ -91,7 +106,9 @@ void Admission::add(const StreamRecord& stream, const Bounds& user_bounds) {
   user->second.bounds = user_bounds;
   if (streams_.contains(stream.id)) return;
   const auto model = user->second.models.try_emplace(stream.model_id).first;
-  streams_.emplace(stream.id, Stream{user, model, stream.background, stream.job_run != 0});
+  const auto run = user->second.runs.try_emplace(stream.job_run).first;
+  streams_.emplace(stream.id, Stream{user, model, run, stream.background});
+  run->second.streams++;
   model->second.streams++;
   user->second.streams++;
 }
@@ -103,6 +120,7 @@ void Admission::remove(StreamId id) {
   count(stream, -1);
   forgive(stream);
   if (--stream.model->second.streams == 0) stream.user->second.models.erase(stream.model);
+  if (--stream.run->second.streams == 0) stream.user->second.runs.erase(stream.run);
   if (--stream.user->second.streams == 0) users_.erase(stream.user);
 }
 
@@ -142,7 +160,7 @@ void Admission::count(const Stream& stream, int64_t sign) {
     total->undecoded_bytes += sign * stream.held().undecoded_bytes;
     total->unread_bytes += sign * stream.held().unread_bytes;
   }
-  if (!stream.is_of_job) stream.user->second.unread_outside_jobs += sign * stream.held().unread_bytes;
+  stream.run->second.unread_bytes += sign * stream.held().unread_bytes;
   if (stream.holding.needs_more_rounds)
     stream.user->second.unfinished_bytes += sign * stream.holding.unread_bytes;
 }

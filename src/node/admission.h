@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <unordered_map>
 
@@ -70,10 +71,11 @@ class Admission {
   void add(const StreamRecord& stream, const Bounds& user_bounds);
   void remove(StreamId id);
   void hold(StreamId id, const Holding& holding);
-  /// With what is reserved.
-  uint64_t unread_bytes(StreamId id) const { return streams_.at(id).held().unread_bytes; }
+  /// Of the user's streams in that run of a job, with what is reserved.
+  uint64_t unread_bytes(const std::string& user, RunTag run) const;
   /// The same of each user's streams that belong to no job.
   std::map<std::string, uint64_t> unread_outside_jobs() const;
+  std::set<std::string> model_ids() const;
   void set_model_bytes(StreamId id, uint64_t bytes);
 
   /// Nothing if the stream may append a batch of that size.
@@ -89,6 +91,12 @@ class Admission {
     uint64_t bytes = 0;
   };
   using KeptModels = std::map<std::string, KeptModel>;
+  struct Run {
+    size_t streams = 0;
+    uint64_t unread_bytes = 0;
+  };
+  /// Streams outside jobs are under 0.
+  using Runs = std::map<RunTag, Run>;
   /// Its `unread_bytes` include what is reserved.
   struct Account {
     Bounds held;
@@ -97,15 +105,15 @@ class Admission {
     bool overloaded = false;
     uint64_t trusted_bytes = 0;
     uint64_t unfinished_bytes = 0;  ///< Of the streams that need more rounds.
-    uint64_t unread_outside_jobs = 0;
+    Runs runs;
     KeptModels models;  ///< By id.
   };
   using Users = std::map<std::string, Account>;
   struct Stream {
     Users::iterator user;
     KeptModels::iterator model;
+    Runs::iterator run;
     bool background = false;
-    bool is_of_job = false;
     Holding holding;
     uint64_t trusted_bytes = 0;
 

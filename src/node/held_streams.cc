@@ -200,14 +200,14 @@ bool HeldStreams::take_on_trust(StreamId id, uint64_t bytes) {
 
 std::optional<NoRoom> HeldStreams::check_room(const StreamRecord& wanted, const UserLimits& limits,
                                               const ReadyModel& model,
-                                              std::map<RunTag, uint64_t> promised) const {
+                                              const std::map<RunTag, uint64_t>& promised) const {
   return admission_.check_room(wanted, limits, kReservedWindows * model.window_bytes,
-                               model.model.bytes().size(), awaited_bytes(wanted.user, std::move(promised)));
+                               model.model.bytes().size(), awaited_bytes(wanted.user, promised));
 }
 
 OpeningRoom HeldStreams::room_for(const StreamRecord& wanted, const UserLimits& limits,
-                                  std::map<RunTag, uint64_t> promised) const {
-  return admission_.room_for(wanted, limits, awaited_bytes(wanted.user, std::move(promised)));
+                                  const std::map<RunTag, uint64_t>& promised) const {
+  return admission_.room_for(wanted, limits, awaited_bytes(wanted.user, promised));
 }
 
 bool HeldStreams::is_measuring(const std::string& user) const {
@@ -221,15 +221,11 @@ bool HeldStreams::is_measuring(const std::string& user) const {
   });
 }
 
-uint64_t HeldStreams::awaited_bytes(const std::string& user, std::map<RunTag, uint64_t> promised) const {
-  if (promised.empty()) return 0;
-  for (const auto& [id, stream] : streams_) {
-    const auto left = promised.find(stream->record.job_run);
-    if (left != promised.end() && stream->record.user == user)
-      left->second -= std::min(left->second, admission_.unread_bytes(id));
-  }
+uint64_t HeldStreams::awaited_bytes(const std::string& user,
+                                    const std::map<RunTag, uint64_t>& promised) const {
   uint64_t awaited = 0;
-  for (const auto& [run, left] : promised) awaited += left;
+  for (const auto& [run, bytes] : promised)
+    awaited += bytes - std::min(bytes, admission_.unread_bytes(user, run));
   return awaited;
 }
 
@@ -296,9 +292,11 @@ std::vector<StreamId> HeldStreams::take_job_changes(size_t most) {
   return ids;
 }
 
-void HeldStreams::add_to(NodeReport& report) const {
+void HeldStreams::add_to(NodeReport& report, std::span<const StreamId> ids) const {
   report.refusals = refusals_;
-  for (const auto& [id, stream] : streams_) {
+  for (const StreamId id : ids) {
+    const HeldStream* const stream = find(id);
+    if (stream == nullptr) continue;
     const roundlog::StreamView& view = stream->view;
     const Round confirmed = view.released.position.round;
     report.streams.push_back({.id = id,
@@ -313,9 +311,10 @@ void HeldStreams::add_to(NodeReport& report) const {
   }
 }
 
-std::set<std::string> HeldStreams::model_ids() const {
-  std::set<std::string> ids;
-  for (const auto& [id, stream] : streams_) ids.insert(stream->record.model_id);
+std::vector<StreamId> HeldStreams::ids() const {
+  std::vector<StreamId> ids;
+  ids.reserve(streams_.size());
+  for (const auto& [id, stream] : streams_) ids.push_back(id);
   return ids;
 }
 

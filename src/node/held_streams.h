@@ -93,10 +93,11 @@ class HeldStreams {
   /// Why a new stream can't be opened here, if it can't. Its user's runs that are opening were `promised` so
   /// many bytes.
   std::optional<NoRoom> check_room(const StreamRecord& wanted, const UserLimits& limits,
-                                   const ReadyModel& model, std::map<RunTag, uint64_t> promised = {}) const;
+                                   const ReadyModel& model,
+                                   const std::map<RunTag, uint64_t>& promised = {}) const;
   /// See `Admission::room_for`.
   OpeningRoom room_for(const StreamRecord& wanted, const UserLimits& limits,
-                       std::map<RunTag, uint64_t> promised = {}) const;
+                       const std::map<RunTag, uint64_t>& promised = {}) const;
   /// Whether the user's room is unknown, since a stream's record has no sizes and its model has yet to be
   /// read. A model that search after search has missed may exist nowhere, so that one isn't waited for.
   bool is_measuring(const std::string& user) const;
@@ -106,21 +107,23 @@ class HeldStreams {
 
   /// Call it every 100 ms or so.
   void tick(Time now);
-  void add_to(NodeReport& report) const;
+  std::vector<StreamId> ids() const;
+  /// Those of them that are here.
+  void add_to(NodeReport& report, std::span<const StreamId> ids) const;
   /// Up to so many streams of jobs that have come, gone, changed or been used since it last gave them.
   std::vector<StreamId> take_job_changes(size_t most);
   /// Each at least once.
   bool has_given_all_job_streams() const { return new_job_streams_ == 0; }
   /// The cores are up to a second old.
   UserLoads by_user() const;
-  std::set<std::string> model_ids() const;
+  std::set<std::string> model_ids() const { return admission_.model_ids(); }
 
  private:
   static constexpr size_t kTicksPerVisit = 7;  ///< A prime, since most ids are multiples of a power of two.
 
   std::set<StreamId>& group_of(StreamId id) { return visited_[id % kTicksPerVisit]; }
   /// What is left of the bytes that were `promised` to this user's runs.
-  uint64_t awaited_bytes(const std::string& user, std::map<RunTag, uint64_t> promised) const;
+  uint64_t awaited_bytes(const std::string& user, const std::map<RunTag, uint64_t>& promised) const;
   double cores_of(const HeldStream& stream) const;
   void set_cores(HeldStream& stream, double cores);
   void note_job_change(HeldStream& stream);

@@ -21,6 +21,7 @@ class LocalMachine final : public Machine {
 
   ControlMachine& control() override { return control_; }
   void set_least_period(Duration period) override;
+  Duration take_longest_turn() override { return loop_.take_longest_turn(); }
   Network& network() override { return network_; }
   TlsContext tls() const override { return tls_; }
   std::shared_ptr<void> listen(Listener::OnAccept on_accept) override;

@@ -17,6 +17,8 @@ class Machine {
   virtual ControlMachine& control() = 0;
   /// From now on the loop's turns start at least this far apart. See `TurnClock`.
   virtual void set_least_period(Duration period) = 0;
+  /// The most CPU time that one turn of the loop has taken since the last call.
+  virtual Duration take_longest_turn() { return {}; }
 
   virtual Network& network() = 0;
   /// For `LenderAddress`.

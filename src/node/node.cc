@@ -8,6 +8,7 @@
 #include "node/replacer.h"
 #include "node/session.h"
 #include "node/stamp_note.h"
+#include "node/stream_walks.h"
 #include "protocol/placement.h"
 #include "runtime/turn_clock.h"
 
@@ -21,6 +22,7 @@ constexpr uint64_t kTicksPerSlowTick = 10;
 constexpr uint64_t kTicksPerReplacing = 25;
 constexpr uint64_t kTicksPerDiskGauge = 50;
 constexpr uint64_t kTicksPerCleaning = 500;
+constexpr Duration kTurnsRememberedFor = 15s;
 
 }  // namespace
 
@@ -31,7 +33,7 @@ class Node::State final : roundlog::Host {
         options_(std::move(options)),
         control_(machine.control(), options_.cluster, options_.id, options_.access,
                  {.on_change = [this](const std::vector<StreamId>& changed) { on_catalog(changed); },
-                  .report = [this] { return report(); },
+                  .report = std::bind_front(&State::report, this),
                   .on_disk_current = [this] { log_.forget_old_disk(); },
                   .on_losses_accepted =
                       [this](const AcceptLosses& order) {
@@ -97,7 +99,7 @@ class Node::State final : roundlog::Host {
   }
 
   void on_free_disk(uint64_t free) {
-    const uint64_t journal = log_.status().journal_bytes;
+    const uint64_t journal = log_.journal_bytes();
     streams_.set_disk_room(journal + beyond_reserve(free));
     is_at_reserve_ = beyond_reserve(free) == 0;
     journal_room_ = journal + free - std::min(free, DiskGauge::kLastBytes);
@@ -330,27 +332,39 @@ class Node::State final : roundlog::Host {
       if (turns_clients_away()) keep_temporary_streams(now);
       streams_.tick(now);
       machine_.set_least_period(turn_clock_.period(now));
+      note_longest_turn(now);
       moves_.review(now);
       inform_control_plane();
     }
     if (ticks_ % kTicksPerReplacing == 0 && catalog_was_current_) replace_dead_nodes(now);
     if (ticks_ % kTicksPerDiskGauge == 1) disk_gauge_.measure();
-    if (ticks_ % kTicksPerCleaning == 0 && catalog_was_current_) clean_models(now);
+    if (ticks_ % kTicksPerCleaning == 0 && catalog_was_current_) clean_models();
     timer_->set(loop_.now() + kTick);
   }
 
-  /// `recover` may yet bring back the streams that only the journal has, so their models stay too.
-  void clean_models(Time now) {
-    std::set<std::string> needed = streams_.model_ids();
-    bool knows_all = true;
-    for (const StreamId id : log_.streams()) {
-      if (streams_.find(id) != nullptr) continue;
-      const std::string model_id = record_in_journal(id).model_id;
-      knows_all &= !model_id.empty();
-      if (!model_id.empty()) needed.insert(model_id);
-    }
-    models_.clean(std::move(needed), knows_all, now,
-                  std::bind_front(&HeldStreams::on_models_lost, &streams_));
+  void note_longest_turn(Time now) {
+    const Duration turn = machine_.take_longest_turn();
+    std::erase_if(longest_turns_, [&](const auto& earlier) {
+      return earlier.second <= turn || now - earlier.first > kTurnsRememberedFor;
+    });
+    longest_turns_.emplace_back(now, turn);
+  }
+
+  /// `recover` may yet bring back the streams that only the journal has, so their models stay too. The empty
+  /// id stands for a model that isn't known.
+  void clean_models() {
+    const auto needed = std::make_shared<std::set<std::string>>(streams_.model_ids());
+    const auto add = [this, needed](std::span<const StreamId> ids) {
+      for (const StreamId id : ids) {
+        if (!streams_.find(id) && log_.placement_version(id)) needed->insert(record_in_journal(id).model_id);
+      }
+    };
+    walks_.start(log_.streams(), add, [this, needed] {
+      needed->merge(streams_.model_ids());
+      const bool knows_all = needed->erase("") == 0;
+      models_.clean(std::move(*needed), knows_all, now(),
+                    std::bind_front(&HeldStreams::on_models_lost, &streams_));
+    });
   }
 
   /// It has only its id if the first release saved it last.
@@ -382,17 +396,34 @@ class Node::State final : roundlog::Host {
     return {static_cast<uint32_t>(pool_->unit_pids().size() + 1), cpu_seconds(), streams_.by_user()};
   }
 
-  std::set<StreamId> nameless_streams() const {
-    std::set<StreamId> ids;
-    for (const StreamId id : log_.streams()) {
-      if (control_.catalog().stream(id) == nullptr) ids.insert(id);
-    }
-    return ids;
+  void report(std::function<void(NodeReport)> done) const {
+    const auto report = std::make_shared<NodeReport>(report_without_streams());
+    std::vector<StreamId> ids = streams_.ids();
+    std::ranges::copy_if(log_.streams(), std::back_inserter(ids),
+                         [&](StreamId id) { return !streams_.find(id); });
+    report->streams.reserve(ids.size());
+    walks_.start(
+        std::move(ids), [this, report](std::span<const StreamId> some) { add_streams(some, *report); },
+        [report, done = std::move(done)] {
+          std::ranges::sort(report->unlisted_streams, {}, &StreamRecord::id);
+          done(std::move(*report));
+        });
   }
 
-  NodeReport report() const {
-    const std::set<StreamId> nameless = nameless_streams();
-    const roundlog::ServiceStatus log = log_.status(nameless);
+  void add_streams(std::span<const StreamId> ids, NodeReport& report) const {
+    std::vector<StreamId> named;  // The peers may lack the others too, so those don't count as catching up.
+    for (const StreamId id : ids) {
+      if (!log_.placement_version(id)) continue;
+      const bool is_named = control_.catalog().stream(id) != nullptr;
+      if (is_named) named.push_back(id);
+      if (!is_named || log_.catalog_missed_move(id)) report.unlisted_streams.push_back(record_in_journal(id));
+    }
+    report.streams_catching_up += log_.count_catching_up(named);
+    streams_.add_to(report, ids);
+  }
+
+  NodeReport report_without_streams() const {
+    const roundlog::ServiceStatus log = log_.status({});
     NodeReport report{.streams_catching_up = log.streams_catching_up,
                       .trouble = log.trouble,
                       .unit_pids = pool_->unit_pids(),
@@ -409,10 +440,7 @@ class Node::State final : roundlog::Host {
       if (label.size() != 0) stream = unpack<StreamRecord>(label.view());
       std::tie(stream.id, stream.token) = std::tie(id, token);
     }
-    for (const StreamId id : log_.streams()) {
-      if (nameless.contains(id) || log_.catalog_missed_move(id))
-        report.unlisted_streams.push_back(record_in_journal(id));
-    }
+    if (!longest_turns_.empty()) report.longest_turn_us = longest_turns_.front().second / 1us;
     const PoolStats units = pool_->stats();
     if (report.trouble.empty()) report.trouble = units.trouble;
     report.counters = {
@@ -420,7 +448,6 @@ class Node::State final : roundlog::Host {
         {"bytes_to_clients", traffic_.bytes_to_clients},     {"defects_decoded", traffic_.defects_decoded},
         {"decoders_opened", traffic_.decoders_opened},       {"unit_restarts", units.restarts},
         {"repeated_windows", units.repeated_windows},        {"borrowed_orders", units.borrowed_orders}};
-    streams_.add_to(report);
     for (const auto& [id, session] : sessions_) {
       if (!session->closed() && !session->client_name().empty())
         report.clients.push_back(session->client_name());
@@ -444,6 +471,8 @@ class Node::State final : roundlog::Host {
   Replacer replacer_{options_.id, options_.cluster};
   Traffic traffic_;
   LoadGauge gauge_;
+  std::deque<std::pair<Time, Duration>> longest_turns_;  ///< Recent, each longer than all after it.
+  const StreamWalks walks_{loop_};
   TurnClock turn_clock_{16'000};
   const Parts parts_;
   std::unordered_map<roundlog::ClientId, std::shared_ptr<Session>> sessions_;

@@ -33,6 +33,9 @@ std::string metrics_text(const NodeStatus& node) {
   of_node("streams_catching_up", "Streams of which the node isn't yet a full replica.",
           report.streams_catching_up);
   of_node("units", "Unit processes.", report.unit_pids.size());
+  of_node("longest_turn_seconds",
+          "The most CPU time that a turn of the node's loop has taken in the last 15 s.",
+          1e-6 * report.longest_turn_us);
   of_node("journal_bytes", "Disk space that the journal takes.", report.journal_bytes);
   of_node("free_disk_bytes", "Space that is left on the node's disk.", node.free_disk_bytes);
   if (node.certificate_expiry != 0) {

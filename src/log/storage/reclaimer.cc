@@ -7,6 +7,7 @@ constexpr uint64_t kSpareSegments = 2;
 /// More than a `StateRecord` takes. Without it, reclaiming might never get the journal within its bound.
 constexpr uint64_t kBytesForEachStream = 2 * kMaxCursorBytes;
 constexpr int kEntriesInOneStep = 2048;
+constexpr int kStatesInOneStep = 128;
 
 }  // namespace
 
@@ -19,10 +20,8 @@ void Reclaimer::step() {
   journal.set_freeing(is_freeing || journal.synced_frame() < last_retiring_frame_);
   if (loading_ || !is_freeing || store_.backlogged()) return;
   JournalSegment* segment = journal.oldest_segment();
-  if (segment == nullptr || !move_entries(*segment)) return;
-  for (auto& [id, replica] : store_.replicas()) {
-    if (replica.state_segment <= segment->number || replica.state_is_stale) store_.save_state(replica);
-  }
+  if (segment == nullptr || !move_entries(*segment) || !move_states(*segment)) return;
+  next_state_ = 0;
   store_.save_node();
   last_retiring_frame_ = journal.open_frame();
   journal.retire_oldest_segment();
@@ -40,6 +39,16 @@ bool Reclaimer::move_entries(JournalSegment& segment) {
     segment.entries.pop_front();
   }
   return segment.entries.empty();
+}
+
+bool Reclaimer::move_states(const JournalSegment& segment) {
+  auto next = store_.replicas().lower_bound(next_state_);
+  for (int count = 0; count < kStatesInOneStep && next != store_.replicas().end(); ++count, ++next) {
+    Replica& replica = next->second;
+    if (replica.state_segment <= segment.number || replica.state_is_stale) store_.save_state(replica);
+    next_state_ = replica.id + 1;
+  }
+  return next == store_.replicas().end();
 }
 
 bool Reclaimer::move_entry(Replica& replica, Index index) {

@@ -18,12 +18,16 @@ class Reclaimer {
   /// True once the segment has no payload that is still wanted.
   bool move_entries(JournalSegment& segment);
 
+  /// Call it only after that. True once no replica's state needs the segment.
+  bool move_states(const JournalSegment& segment);
+
   /// False if the entry must wait, for the disk or for a good copy.
   bool move_entry(Replica& replica, Index index);
 
   const ServiceOptions& options_;
   Store& store_;
   bool loading_ = false;
+  StreamId next_state_ = 0;  ///< Invariant: no replica before this needs the oldest segment.
   uint64_t last_retiring_frame_ = 0;
 };
 
