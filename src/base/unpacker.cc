@@ -1,5 +1,6 @@
 #include "base/unpacker.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "base/error.h"
@@ -13,7 +14,11 @@ void Unpacker::read(Bytes& bytes) {
 
 void Unpacker::read(Blob& blob) {
   const ByteView view = body();
-  blob = view.empty() ? Blob() : Blob(Bytes(view.begin(), view.end()));
+  if (view.empty()) return void(blob = {});
+  auto bytes = std::make_shared_for_overwrite<uint8_t[]>(view.size());  // One allocation, with its count.
+  uint8_t* const start = bytes.get();
+  std::ranges::copy(view, start);
+  blob = Blob(std::move(bytes), {start, view.size()});
 }
 
 Unpacker::Head Unpacker::rare_head(uint8_t tag) {

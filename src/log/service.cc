@@ -331,7 +331,7 @@ class Service::State {
     for (bool more = true; more;) {
       for (const PeerMessage& message : std::exchange(to_self, {})) dispatch(options.self, message);
       store.journal().submit();
-      const std::vector<StreamId> changes = store.take_changes();
+      const std::span<const StreamId> changes = store.take_changes();
       for (const StreamId stream : changes) anti_entropy.on_change(stream);
       for (const StreamId stream : changes) host.on_change(stream);
       more = !changes.empty() || !to_self.empty();
@@ -707,6 +707,11 @@ bool Service::catalog_missed_move(StreamId stream) const { return state_->is_mis
 
 bool Service::has_saved_identity() const {
   return state_->is_at_home() && state_->store.journal().synced_frame() >= state_->identity_frame;
+}
+
+void Service::prefetch(std::span<const StreamId> streams) const {
+  state_->anti_entropy.prefetch(streams);
+  state_->store.prefetch(streams);
 }
 
 void Service::receive_from_client(ClientId client, const Request& request) {

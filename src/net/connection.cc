@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "net/frame_queue.h"
+#include "net/frames_ahead.h"
 #include "net/lookup.h"
 #include "net/peer_name.h"
 #include "net/tls_session.h"
@@ -48,7 +49,9 @@ void tune(int socket, bool is_caller) {
 }
 
 /// Outlives its owner's reference for as long as operations are pending, but calls no handler once closed.
-class TcpConnection final : public Connection, public std::enable_shared_from_this<TcpConnection> {
+class TcpConnection final : public Connection,
+                            public FramesAhead,
+                            public std::enable_shared_from_this<TcpConnection> {
  public:
   /// `remote` is where to connect to, unless the socket was accepted.
   TcpConnection(tcp::socket socket, const TlsContext& tls, std::optional<Address> remote)

@@ -1,6 +1,7 @@
 #include "node/admission.h"
 
 #include "base/error.h"
+#include "base/prefetch.h"
 #include "control/disk_room.h"
 #include "rounds/batch.h"
 
@@ -114,14 +115,18 @@ void Admission::add(const StreamRecord& stream, const Bounds& user_bounds) {
 }
 
 void Admission::remove(StreamId id) {
-  const auto removed = streams_.extract(id);
-  if (!removed) return;
-  Stream& stream = removed.mapped();
+  if (!streams_.contains(id)) return;
+  Stream stream = streams_.at(id);
+  streams_.erase(id);
   count(stream, -1);
   forgive(stream);
   if (--stream.model->second.streams == 0) stream.user->second.models.erase(stream.model);
   if (--stream.run->second.streams == 0) stream.user->second.runs.erase(stream.run);
   if (--stream.user->second.streams == 0) users_.erase(stream.user);
+}
+
+void Admission::prefetch(StreamId id) const {
+  if (const auto found = streams_.find(id); found != streams_.end()) prefetch_object(&found->second);
 }
 
 void Admission::hold(StreamId id, const Holding& holding) {

@@ -4,9 +4,9 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <unordered_map>
 
 #include "base/clock.h"
+#include "base/id_map.h"
 #include "catalog/opening_room.h"
 
 namespace seamgrid {
@@ -70,6 +70,7 @@ class Admission {
   /// Adds a stream, or changes its user's bounds.
   void add(const StreamRecord& stream, const Bounds& user_bounds);
   void remove(StreamId id);
+  void prefetch(StreamId id) const;
   void hold(StreamId id, const Holding& holding);
   /// Of the user's streams in that run of a job, with what is reserved.
   uint64_t unread_bytes(const std::string& user, RunTag run) const;
@@ -142,7 +143,7 @@ class Admission {
   Bounds node_held_;
   bool node_overloaded_ = false;
   Users users_;  ///< Those with a stream here.
-  std::unordered_map<StreamId, Stream> streams_;
+  IdMap<Stream> streams_;
 };
 
 }  // namespace seamgrid

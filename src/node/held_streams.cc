@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/error.h"
+#include "base/prefetch.h"
 #include "node/batch_check.h"
 #include "protocol/readiness.h"
 #include "rounds/window_size.h"
@@ -71,36 +72,36 @@ void HeldStreams::place(const StreamRecord& record, const Bounds& user_bounds) {
 }
 
 void HeldStreams::remove(StreamId id) {
-  const auto removed = streams_.extract(id);
-  if (!removed) return;
+  if (!streams_.contains(id)) return;
+  const std::shared_ptr<HeldStream> removed = streams_.at(id);
+  streams_.erase(id);
   admission_.remove(id);
   group_of(id).erase(id);
-  const auto wanted = wanted_.find(removed.mapped()->record.model_id);
+  const auto wanted = wanted_.find(removed->record.model_id);
   if (wanted != wanted_.end()) {
     wanted->second.streams.erase(id);
     wanted->second.users.erase(id);
   }
-  removed.mapped()->gone = true;
-  set_cores(*removed.mapped(), 0);
-  note_job_change(*removed.mapped());
-  if (removed.mapped()->record.job_run != 0 && removed.mapped()->news == HeldStream::News::kNew)
-    new_job_streams_--;
-  for (StreamWatcher* watcher : removed.mapped()->watchers) watcher->on_stream_changed();
+  removed->gone = true;
+  set_cores(*removed, 0);
+  note_job_change(*removed);
+  if (removed->record.job_run != 0 && removed->news == HeldStream::News::kNew) new_job_streams_--;
+  for (StreamWatcher* watcher : removed->watchers) watcher->on_stream_changed();
 }
 
-const HeldStream* HeldStreams::find(StreamId id) const {
-  const auto found = streams_.find(id);
-  return found == streams_.end() ? nullptr : found->second.get();
+HeldStream* HeldStreams::touch(StreamId id, Time now) {
+  HeldStream* const stream = pointer_in(streams_, id);
+  if (stream == nullptr) return nullptr;
+  stream->last_used = now;
+  stream->idle_visits = 0;
+  note_job_change(*stream);
+  if (!stream->model) want_model(*stream, true);
+  return stream;
 }
 
-std::shared_ptr<HeldStream> HeldStreams::use(StreamId id, Time now) {
-  const auto found = streams_.find(id);
-  if (found == streams_.end()) return nullptr;
-  found->second->last_used = now;
-  found->second->idle_visits = 0;
-  note_job_change(*found->second);
-  if (!found->second->model) want_model(*found->second, true);
-  return found->second;
+void HeldStreams::prefetch(std::span<const StreamId> ids) const {
+  for (const StreamId id : ids) prefetch_object(find(id));
+  for (const StreamId id : ids) admission_.prefetch(id);
 }
 
 bool HeldStreams::has_model(StreamId id) const {

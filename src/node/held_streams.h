@@ -3,7 +3,6 @@
 #include <array>
 #include <deque>
 #include <set>
-#include <unordered_map>
 
 #include "control/node_report.h"
 #include "log/service.h"
@@ -73,9 +72,15 @@ class HeldStreams {
   void place(const StreamRecord& record, const Bounds& user_bounds);
   void remove(StreamId id);
   /// Null if the stream isn't here.
-  const HeldStream* find(StreamId id) const;
+  const HeldStream* find(StreamId id) const { return pointer_in(streams_, id); }
   /// The same, but it counts as use, and starts to load the model if need be.
-  std::shared_ptr<HeldStream> use(StreamId id, Time now);
+  HeldStream* touch(StreamId id, Time now);
+  /// As `touch`, for one who keeps it.
+  std::shared_ptr<HeldStream> use(StreamId id, Time now) {
+    return touch(id, now) ? streams_.at(id) : nullptr;
+  }
+  /// See `roundlog::Service::prefetch`.
+  void prefetch(std::span<const StreamId> ids) const;
   /// On disk. True of a stream that isn't here.
   bool has_model(StreamId id) const;
   /// Whether it is temporary, and this node has long heard nothing of its clients.
@@ -149,7 +154,7 @@ class HeldStreams {
   ReadyModels& models_;
   const Handlers handlers_;
   Admission admission_;
-  std::unordered_map<StreamId, std::shared_ptr<HeldStream>> streams_;
+  IdMap<std::shared_ptr<HeldStream>> streams_;
   /// Those with a model, and the temporary ones. The others cost no time. Each tick visits one of the groups.
   std::array<std::set<StreamId>, kTicksPerVisit> visited_;
   size_t ticks_ = 0;

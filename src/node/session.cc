@@ -24,6 +24,8 @@ constexpr Duration kLongestQueue = 10s;
 constexpr size_t kMaxParkedBytes = size_t{32} << 20;
 constexpr size_t kParkedOverhead = 512;
 constexpr size_t kMaxOpenRequests = 4096;
+/// So many streams fit in the first-level cache. See journal/batch-cost.md.
+constexpr size_t kPrefetchedTogether = 16;
 
 /// The one stream that a message is for, if it needs the node to be ready for that stream.
 std::optional<StreamId> stream_of(const wire::ToNode& message) {
@@ -44,6 +46,7 @@ Session::Session(const Parts& parts, roundlog::ClientId id, std::shared_ptr<Conn
                [this] {
                  for (auto& [stream, subscription] : subscriptions_) subscription.pump();
                }),
+      ahead_(dynamic_cast<const FramesAhead*>(channel_.connection().get())),
       close_at_(parts.loop.now() + kHelloTimeout) {
   channel_.connection()->skip_frames_over(kLongestHello);
   channel_.connection()->start({.on_frame = [this](ByteView frame) { guarded([&] { on_frame(frame); }); },
@@ -82,7 +85,26 @@ void Session::on_frame(ByteView frame) {
   if (loan_) return loan_->receive(frame);
   heard_ = had_frame_ = true;
   if (!peer_) parts_.traffic.bytes_from_clients += frame.size() + sizeof(uint32_t);
-  wire::ToNode message = wire::decode<wire::ToNode>(frame);
+  arrivals_.push_back({wire::decode<wire::ToNode>(frame), frame.size()});
+  if (std::holds_alternative<roundlog::Request>(arrivals_.back().message) &&
+      arrivals_.size() < kPrefetchedTogether && ahead_ != nullptr && ahead_->has_next_frame())
+    return;
+  std::array<StreamId, kPrefetchedTogether> streams{};
+  size_t count = 0;
+  for (const Arrival& arrival : arrivals_) {
+    if (const auto* request = std::get_if<roundlog::Request>(&arrival.message))
+      streams[count++] = request->stream;
+  }
+  parts_.streams.prefetch({streams.data(), count});
+  parts_.log.prefetch({streams.data(), count});
+  for (Arrival& arrival : arrivals_) {
+    if (!closed() && !rejected_) receive(arrival);
+  }
+  arrivals_.clear();
+}
+
+void Session::receive(Arrival& arrival) {
+  wire::ToNode& message = arrival.message;
   if (caller_.has_value() == std::holds_alternative<wire::Hello>(message)) {
     throw Error("a connection must start with one Hello");
   }
@@ -94,7 +116,7 @@ void Session::on_frame(ByteView frame) {
     authorise(*stream);
     note_mention(*stream);
     if (parked_.contains(*stream) || !prepare(*stream))
-      return park(*stream, std::move(message), frame.size());
+      return park(*stream, std::move(message), arrival.bytes);
   }
   dispatch(message);
 }
@@ -109,7 +131,8 @@ void Session::authorise(StreamId stream) const {
 }
 
 bool Session::prepare(StreamId stream) {
-  if (const auto held = parts_.streams.use(stream, parts_.loop.now())) return held->model != nullptr;
+  if (const HeldStream* const held = parts_.streams.touch(stream, parts_.loop.now()))
+    return held->model != nullptr;
   const Catalog& catalog = parts_.control.catalog();
   if (catalog.stream(stream) || catalog.deleted(stream)) return true;  // The log will say where it went.
   if (!parked_.contains(stream)) parts_.refresh_catalog();
@@ -158,11 +181,15 @@ void Session::note_mention(StreamId stream) {
 }
 
 void Session::vouch_for_streams(Time now) {
-  std::erase_if(mentions_, [&](const auto& mention) { return now - mention.second > kLongestQueue; });
-  if (last_used_ < last_report_ + kReportIsOverdueAfter) return;
+  const bool is_overdue = last_used_ >= last_report_ + kReportIsOverdueAfter;
+  if (!is_overdue && now < mentions_pruned_ + kLongestQueue) return;
+  mentions_pruned_ = now;
+  for (auto at = mentions_.begin(); at != mentions_.end();)
+    at = now - at->second > kLongestQueue ? mentions_.erase(at) : std::next(at);
+  if (!is_overdue) return;
   for (const auto& [stream, time] : mentions_) {
     const HeldStream* const held = parts_.streams.find(stream);
-    if (held && held->last_used < last_used_) parts_.streams.use(stream, last_used_);
+    if (held && held->last_used < last_used_) parts_.streams.touch(stream, last_used_);
   }
 }
 
@@ -349,9 +376,12 @@ void Session::handle(const wire::Reading& reading) {
   const std::string trouble = subscriptions_.empty() ? "" : parts_.pool.stats().trouble;
   last_report_ = now;
   wire::Saved saved;
-  for (const wire::Reading::Stream& progress : reading.streams) {
+  for (size_t at = 0; at < reading.streams.size(); at++) {
+    constexpr size_t kAhead = 4;
+    if (at + kAhead < reading.streams.size()) parts_.streams.prefetch({&reading.streams[at + kAhead].id, 1});
+    const wire::Reading::Stream& progress = reading.streams[at];
     authorise(progress.id);
-    const auto stream = parts_.streams.use(progress.id, now);
+    HeldStream* const stream = parts_.streams.touch(progress.id, now);
     if (!stream || !stream->model || stream->record.token != progress.token) continue;
     if (peer_) {
       parts_.streams.on_decoding(*stream, progress.next, now);

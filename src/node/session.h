@@ -1,5 +1,6 @@
 #pragma once
 
+#include "net/frames_ahead.h"
 #include "node/subscription.h"
 
 namespace seamgrid {
@@ -39,7 +40,14 @@ class Session : public std::enable_shared_from_this<Session> {
     std::vector<wire::ToNode> messages;
   };
 
+  struct Arrival {
+    wire::ToNode message;
+    size_t bytes = 0;
+  };
+
+  /// The log's requests from one read are handled in groups, so that their streams' cache misses overlap.
   void on_frame(ByteView frame);
+  void receive(Arrival& arrival);
   /// Runs `step`. An `Error` from it rejects the caller.
   template <class Step>
   void guarded(const Step& step);
@@ -78,22 +86,25 @@ class Session : public std::enable_shared_from_this<Session> {
   const Parts& parts_;
   const roundlog::ClientId id_;
   Channel channel_;
-  std::optional<Caller> caller_;  ///< From Hello until a rejection.
-  std::optional<NodeId> peer_;    ///< If the caller is a node.
+  const FramesAhead* const ahead_;  ///< The connection, if it is one. Only until it is closed.
+  std::optional<Caller> caller_;    ///< From Hello until a rejection.
+  std::optional<NodeId> peer_;      ///< If the caller is a node.
   std::optional<Address> peer_address_;
   std::string client_name_;
   /// Unless the caller is admitted by then. A rejection needs a moment to leave.
   Time close_at_;
   Time last_used_;
   Time last_report_;
-  std::unordered_map<StreamId, Time> mentions_;  ///< When a client last spoke of each stream of a job.
-  Time next_sign_of_life_;                       ///< To a node.
+  IdMap<Time> mentions_;  ///< When a client last spoke of each stream of a job.
+  Time mentions_pruned_;
+  Time next_sign_of_life_;    ///< To a node.
   bool is_stranger_ = false;  ///< See `ControlPlane::is_awaited_node`. Only its heartbeats are heard.
   bool rejected_ = false;
   bool heard_ = false;           ///< Since the last sign of life was due.
   bool had_frame_ = false;       ///< Since the last tick.
   uint64_t received_bytes_ = 0;  ///< As of the last tick.
   size_t open_requests_ = 0;
+  std::vector<Arrival> arrivals_;  ///< Empty between reads, until it is closed or rejected.
   wire::ModelPieces upload_;
   std::map<StreamId, Parked> parked_;
   size_t parked_bytes_ = 0;

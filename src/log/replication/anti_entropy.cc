@@ -2,6 +2,7 @@
 
 #include "base/backoff.h"
 #include "base/hash.h"
+#include "base/prefetch.h"
 
 namespace seamgrid::roundlog {
 namespace {
@@ -36,6 +37,7 @@ constexpr Duration kMoveReportInterval = 2s;
 // Streams that fall due together take several ticks, so that no turn is long. But all take under an interval.
 constexpr size_t kAttendedInATick = 128;
 constexpr size_t kTicksForAll = 8;
+constexpr size_t kHotBytesOfWatch = 128;
 static_assert(kInterval < kWriterSilentAfter && kWriterSilentAfter < kSoonestSeal);
 static_assert(BatchPace::kLongestGap <= kSoonestSeal, "a calm stream has no duties");
 
@@ -71,7 +73,7 @@ void AntiEntropy::wake(StreamId stream, Watch& watch, Time due) {
 }
 
 void AntiEntropy::on_change(StreamId stream) {
-  Watch& watch = watches_.at(stream);
+  Watch& watch = *watches_.at(stream);
   watch.changed = true;
   watch.agreeing.clear();
   watch.idle_asks = 0;
@@ -81,22 +83,22 @@ void AntiEntropy::on_change(StreamId stream) {
 void AntiEntropy::on_new_placement(StreamId stream) {
   forget(stream);
   const Time now = host_.now();
-  watches_[stream] = {.writer = {now, now},
-                      .cursor_writer = {now, now},
-                      .last_gossip = now,
-                      .watchful_until = now + kWatchfulFor};
+  watches_[stream] = std::make_unique<Watch>(Watch{.writer = {now, now},
+                                                   .cursor_writer = {now, now},
+                                                   .last_gossip = now,
+                                                   .watchful_until = now + kWatchfulFor});
   on_change(stream);
 }
 
 void AntiEntropy::ask_for_placement(const Replica& replica) {
-  Time& may_ask = watches_.at(replica.id).may_ask_for_placement;
+  Time& may_ask = watches_.at(replica.id)->may_ask_for_placement;
   if (host_.now() < may_ask) return;
   may_ask = host_.now() + kInterval;
   announce(replica, /*wants_reply=*/true);
 }
 
 void AntiEntropy::announce(const Replica& replica, bool wants_reply) {
-  Gossip gossip = gossip_of(replica.summary(), replica, watches_.at(replica.id));
+  Gossip gossip = gossip_of(replica.summary(), replica, *watches_.at(replica.id));
   gossip.wants_reply = wants_reply;
   for (const NodeId node : replica.votes.placement.members()) {
     if (node != options_.self) peers_.send(node, gossip);
@@ -105,21 +107,26 @@ void AntiEntropy::announce(const Replica& replica, bool wants_reply) {
 
 void AntiEntropy::forget(StreamId stream) {
   coordinators_.erase(stream);
-  if (const auto watch = watches_.extract(stream)) timers_.erase({watch.mapped().due, stream});
+  if (const Watch* const watch = pointer_in(watches_, stream)) timers_.erase({watch->due, stream});
+  watches_.erase(stream);
 }
 
 void AntiEntropy::on_peer_return(NodeId node) {
   for (const auto& [stream, replica] : store_.replicas()) {
     if (!replica.votes.placement.has(node)) continue;
-    Watch& watch = watches_.at(stream);
+    Watch& watch = *watches_.at(stream);
     watch.idle_asks = 0;
     watch.watchful_until = host_.now() + kWatchfulFor;
     if (!contains(watch.agreeing, node)) wake(stream, watch, host_.now() + kInterval);
   }
 }
 
+void AntiEntropy::prefetch(std::span<const StreamId> streams) const {
+  for (const StreamId stream : streams) prefetch_bytes(pointer_in(watches_, stream), kHotBytesOfWatch);
+}
+
 void AntiEntropy::on_request(const Request& request, std::optional<ClientId> client) {
-  Watch& watch = watches_.at(request.stream);
+  Watch& watch = *watches_.at(request.stream);
   const Time now = host_.now();
   const auto* const append = std::get_if<Append>(&request.body);
   if (client && append && !append->entries.empty()) watch.pace.on_batch(now);
@@ -184,7 +191,7 @@ Gossip AntiEntropy::gossip_of(Summary summary, const Replica& replica, const Wat
 }
 
 void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip) {
-  Watch& watch = watches_.at(replica.id);
+  Watch& watch = *watches_.at(replica.id);
   const Time now = host_.now();
   const Time heard = now - 1ms * gossip.writer_silent_ms;
   watch.writer.anywhere = std::max(watch.writer.anywhere, heard);
@@ -223,12 +230,12 @@ void AntiEntropy::on_gossip(NodeId from, Replica& replica, const Gossip& gossip)
 
 /// What this node didn't hear while it was paused or deaf was no silence.
 void AntiEntropy::discount_pause(Duration pause) {
-  for (auto& [stream, watch] : watches_) {
-    for (Heard* heard : {&watch.writer, &watch.cursor_writer}) {
+  for (const auto& [stream, watch] : watches_) {
+    for (Heard* heard : {&watch->writer, &watch->cursor_writer}) {
       heard->here = std::min(heard->here + pause, host_.now());
       heard->anywhere = std::max(heard->anywhere, heard->here);
     }
-    watch.asking_since.reset();
+    watch->asking_since.reset();
   }
 }
 
@@ -240,7 +247,7 @@ void AntiEntropy::tick() {
   size_t left = std::max(kAttendedInATick, watches_.size() / kTicksForAll);
   for (; left != 0 && !timers_.empty() && timers_.begin()->first <= now; left--) {
     const StreamId stream = timers_.extract(timers_.begin()).value().second;
-    Watch& watch = watches_.at(stream);
+    Watch& watch = *watches_.at(stream);
     watch.due = Time::max();
     attend(*store_.find(stream), watch, now);
   }
@@ -250,7 +257,7 @@ void AntiEntropy::tick() {
     if (cursor_writer) cursor_writer->tick(now);
     if (writer && (writer->superseded() || writer->all_acknowledged())) writer.reset();
     if (cursor_writer && (cursor_writer->superseded() || cursor_writer->open())) cursor_writer.reset();
-    if (!writer && !cursor_writer) watches_.at(at->first).coordinator_timeout = {};
+    if (!writer && !cursor_writer) watches_.at(at->first)->coordinator_timeout = {};
     at = now < until && (writer || cursor_writer) ? std::next(at) : coordinators_.erase(at);
   }
 }
@@ -373,7 +380,7 @@ void AntiEntropy::coordinate(const Replica& replica, const Duties& duties, Time 
     return ProposerOptions{replica.id, replica.votes.placement, identity, send_, promised};
   };
   Coordinator& coordinator = coordinators_[replica.id];
-  Duration& timeout = watches_.at(replica.id).coordinator_timeout;
+  Duration& timeout = watches_.at(replica.id)->coordinator_timeout;
   timeout = kCoordinatorTimeout.after(timeout);
   coordinator.until = now + timeout;
   if (duties.recover) coordinator.writer.emplace(proposer(replica.votes.promised), now);

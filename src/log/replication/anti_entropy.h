@@ -1,7 +1,5 @@
 #pragma once
 
-#include <unordered_map>
-
 #include "log/cursor_writer.h"
 #include "log/replication/batch_pace.h"
 #include "log/replication/rejoin.h"
@@ -35,6 +33,8 @@ class AntiEntropy {
   void ask_for_placement(const Replica& replica);
   void forget(StreamId stream);
   void on_peer_return(NodeId node);
+  /// See `Service::prefetch`.
+  void prefetch(std::span<const StreamId> streams) const;
   /// One that has the replica's own placement. `client` is unset if a peer sent it.
   void on_request(const Request& request, std::optional<ClientId> client);
   void on_reply(NodeId from, const Reply& reply);
@@ -114,7 +114,7 @@ class AntiEntropy {
   Repair& repair_;
   Rejoin& rejoin_;
   SendRequest send_;
-  std::unordered_map<StreamId, Watch> watches_;
+  IdMap<std::unique_ptr<Watch>> watches_;
   std::set<std::pair<Time, StreamId>> timers_;  ///< Of each watch that is ever due.
   std::map<StreamId, Coordinator> coordinators_;
   uint64_t coordinator_count_ = 0;

@@ -78,7 +78,7 @@ struct Voter {
     const Mark known[] = {{append.after.index + append.entries.size(), append.end_hash}};
     const Extended extended = extend(
         store, replica, {append.epoch, append.base, append.commit, append.after, append.entries, known},
-        {trust, admit, may_truncate});
+        {std::cref(trust), std::cref(admit), std::cref(may_truncate)});
     if (must_rejoin) return {.must_rejoin = true};
     if (extended == Extended::kInvalid) return {};
     if (extended == Extended::kForked)

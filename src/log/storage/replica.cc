@@ -1,6 +1,7 @@
 #include "log/storage/replica.h"
 
 #include "base/error.h"
+#include "base/prefetch.h"
 
 namespace seamgrid::roundlog {
 
@@ -10,10 +11,6 @@ Checkpoint Replica::checkpoint_at(Index index) const {
   if (index == first()) return start_;
   const Slot& last = slot(index - 1);
   return {{index, last.hash}, last.extent, last.closes};
-}
-
-bool Replica::holds(const Mark& mark) const {
-  return mark.index >= first() && mark.index <= end() && mark_at(mark.index) == mark;
 }
 
 bool Replica::contradicts(const Summary& other) const {
@@ -94,6 +91,11 @@ Summary Replica::full_summary() const {
   full.cursor = votes.cursor;
   full.committed_under = votes.committed_under;
   return full;
+}
+
+void Replica::prefetch_for_append() const {
+  prefetch_object(votes.placement.replicas.data());
+  if (!slots_.empty()) prefetch_bytes(&slots_.back() + 1, sizeof(Slot));  // The next most often goes there.
 }
 
 void Replica::push(Slot slot) {

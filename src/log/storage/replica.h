@@ -110,11 +110,17 @@ class Replica {
   Slot* find(Index index) { return index >= first() && index < end() ? &slots_[index - first()] : nullptr; }
   const Slot& slot(Index index) const { return slots_[index - first()]; }
   // These take an index from `first` to `end`, both included.
-  Mark mark_at(Index index) const { return checkpoint_at(index).mark; }
+  Mark mark_at(Index index) const {
+    if (index == end()) return end_.mark;
+    if (index == commit()) return committed_.mark;
+    return index == first() ? start_.mark : Mark{index, slot(index - 1).hash};
+  }
   Checkpoint checkpoint_at(Index index) const;
   uint64_t cost_from(Index index) const { return cost_before(end()) - cost_before(index); }
 
-  bool holds(const Mark& mark) const;
+  bool holds(const Mark& mark) const {
+    return mark.index >= first() && mark.index <= end() && mark_at(mark.index) == mark;
+  }
   /// Whether its log goes on from what a consumer has read, if that says. No consumer releases more than it
   /// has read, so a mark that is discarded isn't its present consumer's.
   bool reaches(const Mark& read) const { return read.index == 0 || holds(read); }
@@ -163,6 +169,9 @@ class Replica {
   /// Without the cursor.
   Summary summary() const;
   Summary full_summary() const;
+
+  /// What lies outside the object itself.
+  void prefetch_for_append() const;
 
   void push(Slot slot);
   void commit_to(Index index);

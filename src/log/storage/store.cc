@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 
 namespace seamgrid::roundlog {
 
@@ -16,7 +17,7 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
       replicas_(std::move(replayed.replicas)),
       last_vote_frame_(journal_.synced_frame()) {
   for (auto& [id, replica] : replicas_) {
-    index_.emplace_back(id, &replica);
+    index_.emplace(id, &replica);
     held_bytes_ += replica.cost_from(replica.first());
     for (Index index = replica.commit(); index < replica.end(); ++index) {
       cache({id, index, replica.slot(index).entry().cost()});
@@ -38,15 +39,17 @@ Store::Store(const ServiceOptions& options, Disk& disk, Handlers handlers, Repla
   }
 }
 
-Replica* Store::find(StreamId stream) {
-  const auto found = place_in_index(stream);
-  return found != index_.end() && found->first == stream ? found->second : nullptr;
+void Store::prefetch(std::span<const StreamId> streams) const {
+  for (const StreamId stream : streams) prefetch_object(pointer_in(index_, stream));
+  for (const StreamId stream : streams) {
+    if (const Replica* const replica = pointer_in(index_, stream)) replica->prefetch_for_append();
+  }
 }
 
 Replica& Store::create(StreamId stream, const Placement& placement, Standing standing, Blob label) {
   SG_CHECK(find(stream) == nullptr);
   Replica& replica = replicas_.try_emplace(stream, stream).first->second;
-  index_.emplace(place_in_index(stream), stream, &replica);
+  index_.emplace(stream, &replica);
   replica.votes.placement = placement;
   replica.votes.checked_after = 0;
   if (placement.version == stream) replica.votes.resumption = 0;
@@ -61,7 +64,7 @@ void Store::drop(Replica& replica) {
   const StreamId id = replica.id;
   add(replica, DropRecord{id});
   held_bytes_ -= replica.cost_from(replica.first());
-  index_.erase(place_in_index(id));
+  index_.erase(id);
   replicas_.erase(id);
   drop_stranded(id);
 }
@@ -350,13 +353,14 @@ void Store::note_change(Replica& replica) {
   if (!std::exchange(replica.change_noted, true)) changes_.push_back(replica.id);
 }
 
-std::vector<StreamId> Store::take_changes() {
-  std::vector<StreamId> changes = std::exchange(changes_, {});
-  std::erase_if(changes, [&](StreamId stream) {
+std::span<const StreamId> Store::take_changes() {
+  taken_changes_.clear();
+  taken_changes_.swap(changes_);
+  std::erase_if(taken_changes_, [&](StreamId stream) {
     Replica* replica = find(stream);
     return replica == nullptr || !std::exchange(replica->change_noted, false);
   });
-  return changes;
+  return taken_changes_;
 }
 
 }  // namespace seamgrid::roundlog

@@ -4,6 +4,7 @@
 #include <set>
 #include <span>
 
+#include "base/id_map.h"
 #include "log/service.h"
 #include "log/storage/replay.h"
 
@@ -28,7 +29,9 @@ class Store {
   Store(const ServiceOptions& options, Disk& disk, Handlers handlers)
       : Store(options, disk, std::move(handlers), replay_journal(disk)) {}
 
-  Replica* find(StreamId stream);
+  Replica* find(StreamId stream) { return pointer_in(index_, stream); }
+  /// See `Service::prefetch`.
+  void prefetch(std::span<const StreamId> streams) const;
   std::map<StreamId, Replica>& replicas() { return replicas_; }
   Replica& create(StreamId stream, const Placement& placement, Standing standing, Blob label = {});
   void drop(Replica& replica);
@@ -89,8 +92,8 @@ class Store {
 
   /// Ends a turn: starts the disk's write, and brings the cache within its bound.
   void flush();
-  /// The streams that have changed since it was last called.
-  std::vector<StreamId> take_changes();
+  /// The streams that have changed since it was last called. Valid until the next call.
+  std::span<const StreamId> take_changes();
   void note_change(Replica& replica);
 
   Journal& journal() { return journal_; }
@@ -120,9 +123,6 @@ class Store {
   void mark_unreadable(Replica& replica, Index index, Blob bytes);
   void keep_in_memory(Replica& replica, Index index, Blob payload);
   void replace_on_disk(Replica& replica, Index index);
-  auto place_in_index(StreamId stream) {
-    return std::ranges::lower_bound(index_, stream, {}, &std::pair<StreamId, Replica*>::first);
-  }
   void cache(const Cached& cached);
   /// Runs `change`, and accounts for what it drops from the replica.
   template <class Change>
@@ -135,9 +135,10 @@ class Store {
   NodeRecord node_;
   std::map<StreamId, Stranded> stranded_;
   std::map<StreamId, Replica> replicas_;
-  /// The same, in order. Each message looks one up, and a tree's nodes are seldom in the processor's cache.
-  std::vector<std::pair<StreamId, Replica*>> index_;
+  /// The same. Each message looks one up, and a tree's nodes are seldom in the processor's cache.
+  IdMap<Replica*> index_;
   std::vector<StreamId> changes_;
+  std::vector<StreamId> taken_changes_;
   std::set<StreamId> damaged_;  ///< At least those that are.
   std::optional<Rewritten> unconfirmed_;
   /// Payloads in the order in which they came into memory. Those trimmed since are counted until their turn.
