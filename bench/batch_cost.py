@@ -98,12 +98,9 @@ def main() -> None:
     if None not in turns:
         print("longest turns:", ", ".join(f"{turn:.1f}" for turn in turns), "ms")
     print(f"a stream costs a replica {used['node'] / NODES / arguments.streams / seconds:.1f} us/s")
-    print(
-        f"us for each batch: units {used['unit'] / batches:.1f}, one loop {used['loop'] / NODES / batches:.2f}"
-    )
-    print(
-        f"us for each batch: nodes {used['node'] / batches:.1f}, generators {used['generator'] / batches:.1f}"
-    )
+    each = {kind: micros / batches for kind, micros in used.items()}
+    print(f"us for each batch: units {each['unit']:.1f}, one loop {each['loop'] / NODES:.2f}")
+    print(f"us for each batch: nodes {each['node']:.1f}, generators {each['generator']:.1f}")
 
 
 if __name__ == "__main__":
