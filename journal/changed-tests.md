@@ -210,3 +210,39 @@ The same model took luck out of these, and loosened no assertion.
 | `test_a_job_leaves_the_room_to_a_stream_that_was_opened_just_before` | That a job's stream is gone as soon as the job has ended. It now names the other streams. |
 | `test_cancel_waits_for_the_replicas_of_every_stream` | That the command printed nothing once its pipe was closed. |
 | The three tests of `sweep --check` on a cluster | That a node answers within 2 s. They now judge the first check that doesn't say that the cluster is unreachable. |
+
+## From 843e18f on
+
+A model that wrote none of the code read every test, lab and script that was changed, replaced or deleted, whether or not its author had listed it.
+
+### Looser or narrower
+
+| Test | Verdict |
+|---|---|
+| The simulated job's result (`sim/job.testing.cc`) | **Looser**, and mended. Every result that a lead saved had to be exact, and then only the one that the run ended with. |
+| `takeover.test.cc` | Rewritten with its rule, and much wider. **Three cases had no successor**, and now do: a last cursor that is lost, a replica that is still loading, and streams that are catching up. |
+| `JobProgress.RunsThatDoNotFitInOneVisitTakeTurns` | **Narrower**, and mended. Its successors had one run. The case with several **found that one run could starve the others**, which is fixed. |
+| `Batons.MayBeLostOrStale` | **Looser** for a while: it lost two batons, not two of every three. That is undone. |
+| The stories' faults (`sim/faults.testing.cc`) | Wider, but **thinner**. Grey faults take 3 of 23 passing draws and 40% of lasting harms, and lost racks take more. The quick set still has 24 seeds, with other stories. |
+| `.ci/run` | **Narrower** on purpose. It replays stored inputs where it fuzzed for 20 s. Only `scripts/open-bugs` runs `tests/bugs/replaced`. The sanitizers skip the same tests as before. |
+| The intervals of projections (`test_analysis.py`) | The least coverage rises from 276 to 285 of 300, and the upper limit has gone. A new test bounds the width, at three times the needed distance, which is **looser**. The intervals are wider on purpose. |
+
+### As strict or stricter
+
+| Test | Verdict |
+|---|---|
+| `a_returning_node_seals_no_whole_shot` | As strict: only the way to fork differs. It passed. |
+| The four scripts of upgrades from e471366 | As strict, for an upgrade from a stop. Three assert more. |
+| The workers' tests, and `a_worker_with_faulthandler_saves` | Stricter: what an append returned for must outlive SIGKILL to the worker and the node. The promise that they replace, of saving after a signal, has gone. |
+| `out_directory.test.cc`, `leftovers.test.cc` and the five scripts of `stats.csv` | Stricter. Rows that could be set aside must now be counted. The test for `tar` checks the cause, that the file only grows, in place of a race. |
+| `test_gaps`, `test_jobs`, `test_sweep_results` | As strict. They leave out only the `run:` keys, and a job's must still equal a sweep's. |
+| The scripts of the torus and the noisy neighbour | The same bounds. The second has half the shots, and no slack for chance. |
+| `test_close_weights_give_the_model_that_the_second_release_stored`, `test_stored_models.py` | Two sets of weights and five unused decoders are reversed on purpose. Stored models keep their edges. |
+| The scripts of restores, and of `replace` beside a dead machine | As strict on the bug. The wiped machine's test requires the refusal, and no longer reads the shots afterwards. |
+| `LastCopy.*`, `LeftOutCopy.CompletesAStreamFromATail…`, `Rebuild.KeepsTheLimit…`, `LaggingReplica.*`, `has_left_etcd` | Stricter, or with the same assertions after a setup that needs no luck. |
+| Frames and requests that tests make by hand | As strict. They gain checksums, tokens and hashes, or they would be refused for those alone. `ReplicasIgnoreMalformedAppends` now shows that a sound one is taken. |
+| Two tests of leniency, and three of a live upgrade from e471366 | Reversed or deleted with their feature. |
+| The planted bugs `kSkipFence` and `kAddsASavedCountToItsOwn`, and the catalog's | As strict, with the same symptoms and seeds. The catalog's stories gain racks, a fault and a check. |
+| `tests/odd_machine.c` | As strict. On real nodes, its cut refused 25 links of a generator and 8 connections to the control port. |
+| Five tests that slept, `test_recover_keeps_the_fuller_of_a_runs_two_results`, and the older etcd's | As strict. |
+| `route.test.cc`, `commit_gate.test.cc`, `replacer.test.cc`, `tests/upgrade.py`, `test_stored_clusters.py` | As strict. They follow new signatures, version 3, and a second's probation before a stream moves. |
