@@ -39,3 +39,19 @@ Lag was 15 / 69 ms. 147 streams were over 50 ms, or 78 without the 3 s that lack
 - A death's longest gap was 520 ms, yet 380 streams had 0.6 s of rounds late, and not only the dead generator's 80.
 - The return made 165 streams late for 0.05 s each.
 - With three machines, up to 350 streams were late together in 12 of the 25 s.
+
+## With early corrections and paced repair
+
+Question: does a correction's lag come down to its acknowledgement's delay on a real network, and is that enough for three machines?
+
+bf65cb7, one run of 180 s with the same faults, on hosts that took 4, 3, 12, 14 and 7%. Lag was 11 / 68 ms, and acknowledgements took 9 / 55.
+145 streams were over 50 ms, or 142 without the 1 s that lacked a majority.
+
+- Yes to the first: lag is now 1.28 and 1.24 times the acknowledgement's delay, from 1.69 and 1.52.
+- Three machines had over 100 streams late in 3 of the 23 s outside the death, from 12. The hosts differ, so that is only a hint.
+- The return hurt again: 340 streams for 0.3 s in each of two seconds, and then 120 for four. Two machines were stalling at once just then, and only one of five may be shunned.
+  The two earlier runs gave 0.8 and 0.05 s, so one run says little about a return.
+
+## Three whole runs
+
+Question: does the target hold, with the quicker verdict on slow machines and the cheaper batches? It is defined on separate machines only.
