@@ -70,7 +70,8 @@ size_t racks_to_spare(const Topology& topology, const std::vector<NodeId>& nodes
   size_t left = nodes.size();
   size_t racks = 0;
   for (const size_t count : counts) {
-    if ((left -= count) < majority_of(nodes.size())) break;
+    left -= count;
+    if (left < majority_of(nodes.size())) break;
     racks++;
   }
   return racks;

@@ -34,12 +34,12 @@ class JobService {
   virtual nlohmann::ordered_json jobs_json() { return nlohmann::ordered_json::array(); }
 
   // For the node's loop. They don't block.
-
+  // NOLINTBEGIN(performance-unnecessary-value-param): overrides keep their arguments.
   /// Those that have changed. With `is_whole`, each of the node's has now been given at least once.
   virtual void on_replicas(std::vector<JobReplica> /*changed*/, bool /*is_whole*/) {}
   /// Its generator has a new link, or with null has none.
   virtual void on_link(SendToGenerator /*send*/) {}
   virtual void on_mail(Blob /*mail*/) {}
+  // NOLINTEND(performance-unnecessary-value-param)
 };
-
 }  // namespace seamgrid
