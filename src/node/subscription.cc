@@ -178,7 +178,7 @@ void Subscription::send_passed() {
 }
 
 void Subscription::send(CommitGate::Passed passed) {
-  auto& [batch, awaits] = passed;
+  auto [batch, awaits] = std::move(passed);
   SG_CHECK(takes_early_ || !awaits);
   next_ = batch.extent.end();
   credit_ -= wire::cost_of(batch);
