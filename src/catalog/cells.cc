@@ -44,12 +44,10 @@ void Cells::deal(std::vector<NodeId> nodes) {
     in_machine[topology_.machine_of(node)]++;
   }
   // The small ones come together, so that every cell gets as many of them.
-  std::vector<std::tuple<ptrdiff_t, NodeId, ptrdiff_t, NodeId, NodeId>> order;
-  for (const NodeId node : nodes) {
+  std::ranges::sort(nodes, {}, [&](NodeId node) {
     const auto [rack, machine] = std::pair(topology_.rack_of(node), topology_.machine_of(node));
-    order.emplace_back(-in_rack[rack], rack, -in_machine[machine], machine, node);
-  }
-  std::ranges::sort(order);
+    return std::tuple(-in_rack[rack], rack, -in_machine[machine], machine, node);
+  });
   const auto is_spread = [&](const auto& cell) { return topology_.least(cell, size_) == least_crowding_; };
   for (size_t cells = count();; cells--) {
     SG_CHECK(cells != 0);  // One cell has every node.
@@ -57,7 +55,7 @@ void Cells::deal(std::vector<NodeId> nodes) {
     // In strides, so that the cells which stand in for one have other racks than it has.
     size_t stride = std::max<size_t>(cells * 3 / 8, 1);
     while (std::gcd(stride, cells) != 1) stride++;
-    for (size_t i = 0; i < order.size(); i++) cells_[i * stride % cells].push_back(std::get<4>(order[i]));
+    for (size_t i = 0; i < nodes.size(); i++) cells_[i * stride % cells].push_back(nodes[i]);
     if (std::ranges::all_of(cells_, is_spread)) break;
   }
   for (std::vector<NodeId>& cell : cells_) std::ranges::sort(cell);

@@ -36,7 +36,8 @@ StreamFigures run_in_relay(const StreamPlan& plan, const std::function<void(Blob
       stream.tick(now, clock);
       std::this_thread::yield();
     }
-    if ((baton = stream.own_baton())) carry(*baton);
+    baton = stream.own_baton();
+    if (baton) carry(*baton);
   }
   return StreamFigures::in(unpack<JobCursor>(cluster.cursor_of("s").state));
 }
