@@ -59,6 +59,9 @@ Spare batons cost a machine at most 500 cursors a second, of up to 4 KB. Their C
 1,000 seeds of `GreyStories` ended with an undisturbed run's counts, through 3,790 hand-overs and 6,191 takeovers. They ran before the last change of the bounds, and the simulator has no spare batons.
 A cluster of three nodes of 843e18f was upgraded node by node under a job, with the right counts.
 
+With one node of five at a tenth of its speed, each on one core, 3 of 80 streams still had a median lag of 67 to 114 ms, where 16 had 100 to 160. The host's load was over 160, so that one run
+doesn't say whether the rule is to blame. The last bounds and the spare batons have not run on separate machines.
+
 ## Not done
 
 - Streams open on their first replicas, by count. The work is evened out only from 5 s after the start.
