@@ -86,4 +86,8 @@ though cold memory would cost it most. So most of it was a slow machine. The sec
 
 ## Not shown
 
-None of this has run on separate machines. Five real nodes on three crowded cores gave right answers through a return, before and after, but were too short of CPU to time. There they were still copying after 8 s, with either code.
+One run on five machines (bf65cb7) had the paced copies, the held probes and the change to routes, but neither the median nor the limit on reading ahead. **Its return was felt:** about 340 streams
+were late for 0.3 s in each of two seconds. That began at 136.4 s, and the first node served only at 136.9 s, by its own clock. In those five seconds the host of one of the three survivors took 27% of its time, up from 6 and 13%.
+So copies can't have started it, but the run doesn't show that they added nothing. The limit on reading ahead hasn't run on separate machines.
+
+Five real nodes on three crowded cores gave right answers through a return, before and after, but were too short of CPU to time. There they were still copying after 8 s, with either code.
