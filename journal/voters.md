@@ -65,3 +65,9 @@ See [that bug](bug-replace_ends_beside_a_dead_machine.md). Three voters that fai
 An alarm outlasts its cause, restarts, and even the member that raised it, and nothing ended one. So any voter now does, and rereads its store in case the alarm was for damage. A member whose file is really
 too large raises it again, so each voter also shrinks its own once that has 1 GiB and a quarter of a GiB is free. If 1.75 GiB are in use, the node shows as `failing`.
 **Wrong guess:** that every answer of etcd has a header, which the gateway took as proof of etcd. Those to alarms have none. The simulator passed, and only the test on real nodes showed it.
+
+## One spare, counted twice
+
+`test_a_majority_with_credentials_resumes_though_one_missed_a_replacement` failed on a busy machine. Node 0 had been dead for 8 s when `machine replace` removed node 4.
+The rule still counted node 4's member as a voter, so the one newcomer seemed to be a successor for node 0 too, and both members went. Nodes 0, 1 and 5 were then a majority of
+the machines, but two of four voters, and didn't resume. The longer wait before a voter was given up had hidden this. A member whose machine has left now fills no place.

@@ -249,12 +249,12 @@ MembershipAction MembershipRules::as_voter(const Observation& seen, const RaftMe
     const bool unfit = seen.store == StoreCheck::kDamaged || idle_for(seen, own) >= kStuckAfter;
     return {unfit && others_serving(seen, own) >= majority_of(voters(seen)) ? Kind::kStop : Kind::kWait};
   }
-  const auto is_on_its_way = [&](const RaftMember& member) {
-    return member.learner && answers(seen, member);
+  // A voter whose machine has left is about to go, and a spare is needed for its place first.
+  const auto fills_a_place = [&](const RaftMember& member) {
+    return member.learner ? answers(seen, member) : member.node.has_value();
   };
   const bool has_successor =
-      voters(seen) + std::ranges::count_if(*seen.membership, is_on_its_way) + spares(seen) >
-      wanted_voters(seen);
+      std::ranges::count_if(*seen.membership, fills_a_place) + spares(seen) > wanted_voters(seen);
   for (const RaftMember& member : *seen.membership) {
     if ((!member.node || (has_successor && is_abandoned(seen, member))) && can_spare(seen, member))
       return {Kind::kRemove, member.id};

@@ -291,6 +291,15 @@ TEST(MembershipRules, ASecondLostVoterGoesBeforeTheFirstIsReplacedIfBothHaveSpar
   EXPECT_EQ(after(MembershipRules::kAbandonedAfter, 0, seen), (MembershipAction{Kind::kRemove, 103}));
 }
 
+TEST(MembershipRules, OneSpareDoesNotSucceedBothALostVoterAndOneThatHasLeft) {
+  Observation seen = cluster_of(6, {{1, kServing}, {2, kServing}, {3, kServing}, {5, {}}},
+                                {{voter(0), voter(1), voter(2), voter(3), {.id = 104}}});
+  seen.nodes.erase(4);
+  EXPECT_EQ(after(1h, 1, seen), (MembershipAction{Kind::kRemove, 104}));
+  seen.membership->pop_back();
+  EXPECT_EQ(after(1h, 1, seen).kind, Kind::kNone);
+}
+
 TEST(MembershipRules, AFreePlaceGoesToARackThatHasNoVoter) {
   Observation seen = in_racks(8);
   seen.membership->erase(seen.membership->begin() + 1);
