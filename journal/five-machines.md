@@ -55,3 +55,25 @@ bf65cb7, one run of 180 s with the same faults, on hosts that took 4, 3, 12, 14 
 ## Three whole runs
 
 Question: does the target hold, with the quicker verdict on slow machines and the cheaper batches? It is defined on separate machines only.
+
+e03bd3d, three runs of 300 s on one set of machines, with fresh seeds. Slowed at 40 s for 40 s, power losses at 120 and 170 s, returns at 220 s. **None holds.** Nothing was wrong or missing.
+
+| Run | Hosts' share of each machine | Lag p50 / p99, ms | Acknowledgement | Refused | Streams over 50 ms | Seconds without a majority | Streams over, without those |
+|---|---|---|---|---|---|---|---|
+| 1 | 3, 8, 6, 2 and 3% | 12 / 84 | 9 / 75 | 0 | 400 | 10 | 256 |
+| 2 | 26, 5, 11, 2 and 3% | 15 / 2,621 | 13 / 2,015 | 6.8M | 400 | 67 | 400 |
+| 3 | 14, 6, 10, 13 and 4% | 13 / 1,712 | 10 / 1,671 | 1.5M | 400 | 25 | 400 |
+
+The share of a stream's rounds that were late, as a mean over streams. The limit is 1% for the whole run.
+
+| Run | Calm | One slowed | Calm again | Four machines | Three | The return's 11 s | After it |
+|---|---|---|---|---|---|---|---|
+| 1 | 0.5% | 2.3% | 0.1% | 0.04% | 7.5% | 8.3% | 0.6% |
+| 2 | 0.2% | 1.4% | 0.3% | 40% | 68% | 89% | 8.0% |
+| 3 | 0.9% | 5.5% | 1.0% | 1.6% | 25% | 94% | 1.1% |
+
+- What is left is the wait for acknowledgements: their p99 is 77 to 98% of the lag's. With three machines every majority needs all three, and the network runs on their own cores.
+- Run 2 had 1,138 moves, where the others had 232 and 253. So an overloaded cluster still moves streams back and forth, against the rule's intent. That isn't traced.
+- These runs are worse than the two of 180 s, which had older code, other hosts, and 25 s with three machines in place of 50. No run sets the two builds on the same hosts,
+  so **a regression between bf65cb7 and e03bd3d isn't ruled out.** That comes first, with the builds in turn on one cluster.
+- Next: a batch's packets and bytes on a survivor, by a profile with two machines dead; and the commits that could ride on the next append.
