@@ -830,7 +830,7 @@ that it read, and 3 broken, and left 53 to [the manual's reader](manual-check.md
 | The same with `--change_machines`, seeds 91101 to 91130 | b9e7b43 | [One `recover` timed out](bug-recover_ends_after_two_histories_and_a_replacement.md). |
 | `scripts/upgrade-test --scale 0.02`, from f6cc9c6 with a job, and from e471366 | 5aadf4f | Nothing was lost. On a loaded machine, the second's p99 lag was 41 s. |
 
-## The last check
+## The last check before 843e18f
 
 The last product code is dde84f5. It differs from 6c3d018 by one condition, for streams of 0.2.0. All ran on one machine, at a load of 100 to 490 on 32 cores, so no latency was judged.
 
@@ -861,6 +861,91 @@ Of 280 promises, this record found 34 held and 46 held in part, and didn't judge
 
 A first start of the fault runner, the restores and the known bugs' scripts on 6c3d018 was stopped after four minutes, since it overloaded the machine. No failure had been printed.
 Not repeated: 100 more restore seeds, and the dense windows on chains. On dde84f5, `scripts/faults run` had no violation in its 90 faults with TLS, or in 36 with `replicas = 3`. Nor had K8's four seeds with `--change_machines`.
+
+## The check after 843e18f
+
+A model that wrote none of the code ran these on one machine, on three to eight shared cores, at a load of 40 to 300 on 32. So no latency was judged, and no kill lost the page cache.
+The last runs are on c903f1f. One fix came after them and is unchecked: etcd's membership rule no longer counts a spare twice (b412e81). So is a tidying of `cells.cc` (50ac5d1).
+
+**One run has violations.** The evidence says that the runner is at fault, and [its mend is unfinished](#three-full-disks). No other run lost, repeated or wrongly corrected a round, or miscounted a job.
+
+### Method
+
+Nodes have TLS and a network namespace each, and outside `scripts/faults` their disks are in memory.
+
+- *Jobs.* Two lanes submit one job after another, of about 20 streams. Each must end with the shots, errors and gaps of 843e18f's undisturbed sweep. Timed jobs have endless shots, bursts and a stalled consumer.
+  One or two nodes at a time are killed, paused, wiped, restored, drained, cut off wholly, one way or from half, or given a slow CPU, disk or link. Generators and node processes are also struck alone, and all nodes are killed together.
+- *Records.* Python workers log all that they send and get, and some are killed. A judge compares that with Stim's syndromes and `predict --reference`.
+- *Early corrections.* One client writes and reads six streams while two of three nodes can't save. Its producer is then often replaced, or the third node wiped. No correction may come meanwhile, or differ from the log that lasts.
+  No bug was planted to show that this check can fail.
+
+| Promise | Checked by |
+|---|---|
+| Saved on a majority, counted once, the reference's edges, in order, with explicit refusals | Records, and `scripts/faults run` |
+| New: a hand-over, a takeover or a new lead changes no count, and jobs end beside a grey minority | Jobs |
+| New: an early correction waits for a majority, and is never of replaced rounds | Early corrections, and the runner's `majority` |
+| New: what a worker's append returned for outlives the worker | Records |
+| New: streams and jobs outlive a rack, and a running cluster can be given racks | Jobs with racks |
+| New: a live upgrade from 843e18f or f6cc9c6 loses nothing, with jobs running | Jobs through upgrades, and `scripts/upgrade-test` |
+
+The other promises weren't judged one by one. Not run: separate machines, restores of a majority, the soak, more than nine nodes, and the time to replace a voter. The labels of `stats.csv` were only read, beyond the earlier bugs' scripts.
+
+### On c903f1f
+
+| Run | Seed | Faults | Rounds | Result |
+|---|---|---|---|---|
+| `scripts/faults run --part 1 3 --scale 0.3` | 47101 | 30 | 1,986,033 sent | 0 violations, 22 jobs |
+| Part 2 | 47102 | 30 | 2,020,743 sent | 0 violations, 23 jobs |
+| Part 3 | 47103 | 30 | 2,055,706 sent | **1,114 violations**, all of `majority` and within `full-disk:3`. 22 jobs. |
+| `full-disk:3` twice, with a changed runner | 47103 | 2 | 141,730 sent | **5 violations**, of the same kind |
+| Jobs and a record, 5 nodes | 4711 | 40 | 394,037 recorded | 8 of 8 jobs exact, 119 moves, 0 violations |
+| The same, 6 nodes with `replicas = 3`, given three racks just before all were killed | 4712 | 21 | 263,601 recorded | 8 of 8, 113 moves, 0 violations |
+| Timed jobs through an upgrade from 843e18f, 5 nodes | 4713 | 39 | | 6 of 6, 299 moves |
+| Early corrections | 4714 | 24 | 3,916 shots | None early or different |
+| Every 20th stream of `night.toml` at scale 0.1, as a job and a sweep, with a record | 4715 | 36 | 1,311,026 each, 196,397 recorded | The same counts, 0 violations |
+| `scripts/upgrade-test` from 843e18f, with TLS, under `load.toml` at scale 0.1 | | | 1,250,040 | Nothing was lost. |
+
+### Three full disks
+
+In part 3, 766 acknowledgements and 348 corrections came in the 3 s in which nodes 2, 3 and 4 were taken to be full. The runner starts that time once all three show `failing`.
+But node 3's journal never logged a failed write, as the others' did, so it seems to have made a true majority with nodes 0 and 1. That is an inference: the run didn't record why each was `failing`.
+
+The runner was then changed to wait until each victim's `problem` has "its disk is full", and to print the problems. The change isn't committed.
+
+- In its second fault, all three were `failing` with "its disk has no room for the rounds that it lacks" for 3 s before any said that it was full. One's journal met its first failed write a second later. So the old condition can hold while a majority saves.
+- Three acknowledgements and two corrections still came, within 0.1 s. Node 1's etcd had just died and joined afresh, which removes its files. Its journal, which had waited for 3 s, logged a *new* failed write 7 ms before the first of them, so the write before it had gone through.
+  Nothing more was saved until the disks were freed.
+
+So the runner doesn't keep the disks full, and **this fault is open until it does**. A sound one must take all room that a node frees, or fail the journal's writes themselves.
+
+### Earlier runs
+
+| Run | Build | Faults | Result |
+|---|---|---|---|
+| Jobs, 5 nodes | b88c49c | 38 | 8 of 8 exact |
+| Jobs through an upgrade from 843e18f | b88c49c | 43 | 9 of 9 |
+| `scripts/upgrade-test` from 843e18f | b88c49c | | Nothing was lost. |
+| Jobs, 9 nodes in three racks | 7e170f0 | 23 | 15 of 15. The harness stopped early: it took a drained node for one that wasn't whole. |
+| Each stop rule and a cancel, with one and two of three nodes upgraded | 7e170f0 | | All 10 ended. With one upgraded, clocked jobs took about 20 s longer. |
+| The same, unmixed | eac2756 and 843e18f | | All ended. A logged point without a clock passed `max_errors = 2000` over fourfold in both. |
+| Jobs and a record | 1a49c91 | 43 | 10 of 10, and 0 violations in 328,459 rounds |
+| Timed jobs | 1a49c91 | 56 | 10 of 10 |
+| Jobs, with each fault lasting until three have ended | 1a49c91 | 7 | 15 of 15 |
+| The commands of 843e18f and f6cc9c6 on a new cluster with racks | 1a49c91 | | They work, from a cluster file without `rack`. They refuse one with it. |
+| Early corrections | b88c49c, 1a49c91 | 7, 28 | None early or different |
+| Timed jobs and a record | eac2756 | 40 | 6 of 6, and 0 violations in 329,647 rounds |
+| Jobs through an upgrade from f6cc9c6, 3 nodes | eac2756 | 25 | 10 of 10 |
+| Jobs and a record, given racks | eac2756 | 17 | 10 of 10, and 0 violations in 329,828 rounds |
+
+The earlier bugs' scripts ran once, and only those that failed ran again.
+
+| Scripts | Build | Result |
+|---|---|---|
+| The 65 checks of right answers | b88c49c | All pass. |
+| 70 of lost data and wrong answers, less one that is [replaced](worker-exit.md) | b88c49c | 69 pass. The replacement passed on 1a49c91. |
+| `a_power_loss_fails_no_job`, the other one | b88c49c | **Failed** at a load of 140 on three cores: the nodes didn't serve within 60 s. A copy that waits longer passed on 7e170f0, in 16 s. It passed unchanged on c903f1f, on eight cores. |
+| 19 more of jobs | 1a49c91 | 17 pass. |
+| `a_job_catches_up_after_a_power_loss` and `…_after_faults_of_a_minority`, the other two | 1a49c91 | **Failed** on three cores that others saturated, four scripts at a time. Alone, they passed on 843e18f on three cores, and on c903f1f on eight. Load is the likely cause, but no run had both builds under the same. |
 
 ## What the first ten found
 
