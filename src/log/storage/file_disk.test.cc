@@ -83,18 +83,23 @@ TEST_F(FileDiskTest, AKeptCopyOutlivesTheReuseOfItsSegments) {
 }
 
 TEST_F(FileDiskTest, ReadsWithNoDescriptorToSpare) {
-  reopen();
-  ASSERT_EQ(write(1, 0, small), "");
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  const rlimit none{0, limit.rlim_max};
-  setrlimit(RLIMIT_NOFILE, &none);
-  std::vector<Blob> got;
-  disk->read({{1, 7, 10}}, ReadFrom::kAnywhere,
-             [&](std::vector<Blob> payloads) { got = std::move(payloads); });
-  while (got.empty()) io.run_one();
-  setrlimit(RLIMIT_NOFILE, &limit);
-  EXPECT_EQ(got, std::vector{small.slice(7, 10)});
+  // UBSan opens a pipe when it first meets a type, so another disk shows it the types beforehand.
+  for (const rlimit allowed : {limit, rlimit{0, limit.rlim_max}}) {
+    disk.reset();
+    std::filesystem::remove_all(path);
+    make_directories(path);
+    reopen();
+    ASSERT_EQ(write(1, 0, small), "");
+    setrlimit(RLIMIT_NOFILE, &allowed);
+    std::vector<Blob> got;
+    disk->read({{1, 7, 10}}, ReadFrom::kAnywhere,
+               [&](std::vector<Blob> payloads) { got = std::move(payloads); });
+    while (got.empty()) io.run_one();
+    setrlimit(RLIMIT_NOFILE, &limit);
+    EXPECT_EQ(got, std::vector{small.slice(7, 10)});
+  }
 }
 
 TEST_F(FileDiskTest, PutsBackFilesThatSomethingRemoved) {
