@@ -247,3 +247,4 @@ A model that wrote none of the code read every test, lab and script that was cha
 | Five tests that slept, `test_recover_keeps_the_fuller_of_a_runs_two_results`, and the older etcd's | As strict. |
 | `route.test.cc`, `commit_gate.test.cc`, `replacer.test.cc`, `tests/upgrade.py`, `test_stored_clusters.py` | As strict. They follow new signatures, version 3, and a second's probation before a stream moves. |
 | The tests of new code that changed after they were added, up to b412e81 | As strict, but two waits of the takeover's grew with its policy, from 10 to 20 s and from 20 to 25 s. |
+| `FileDiskTest.ReadsWithNoDescriptorToSpare` | As strict. Another disk reads first, with descriptors, since UBSan needs a pipe when it meets a type. |
