@@ -5,7 +5,7 @@
 
 | Option | Verdict |
 |---|---|
-| Swap only on a flag that names the machine | Not built. It is the only proof, but every documented restore from before a replacement would stop working as written. |
+| **Swap only on a flag that names the machine** | Passed over at first, since documented restores from before a replacement stop working as written. Added later: it is the only proof. |
 | Date the cluster file | Not built. Files of earlier releases and edited ones have no date. |
 | Leave the member in, and go on | Not built. The rebuild would make the removed machine a member again. |
 | **Refuse while a running node knows better** | Chosen. |
@@ -17,4 +17,4 @@ file, or for those nodes to be restarted with this one.
 
 **Cost:** A node's status has its file's ids. Nodes that were restored with their old files must be restarted with the present one.
 
-**What is left:** If every node was started with the old file after the member fell silent, then disks, files and answers are those of a restore. `recover` names the swap before it acts.
+**The flag:** If every node was started with the old file after the member fell silent, then disks, files and answers are those of a restore. Naming the swap in the plan left the loss to a careful reading. So `--yes` now refuses it, before it stops any etcd, unless `--gone` names the member. `test_recover_from_before_a_replacement_needs_no_machine_that_has_left` tries both.

@@ -262,7 +262,9 @@ def test_recover_from_before_a_replacement_needs_no_machine_that_has_left(cluste
     for node in (0, 1, 3):
         put_back(cluster, node, copy if node == 0 else None)
     start(cluster, 1, 3, 0)
-    assert "Node 3 takes the place of node 2" in cluster.run("recover", "--yes").stdout
+    # The same would be seen if node 2 were only down, and node 3 a wiped machine of an old file.
+    assert "add --gone 2" in cluster.run("recover", "--yes", check=False).stderr
+    assert "Node 3 takes the place of node 2" in cluster.run("recover", "--yes", "--gone", 2).stdout
     assert [node["id"] for node in cluster.status()["nodes"]] == [0, 1, 3]
     cluster.kill(0)
     check(cluster, "stream", 1)

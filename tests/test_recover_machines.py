@@ -279,5 +279,5 @@ def test_recover_says_how_to_do_without_a_machine_that_was_removed_since(make_cl
             wait_until(lambda: "Node 4 takes the place" in cluster.run("recover", check=False).stdout)
         finally:
             up.kill()
-    cluster.run("recover", "--yes")
+    cluster.run("recover", "--yes", "--gone", 3)
     check(cluster, "stream", 1)

@@ -11,6 +11,7 @@ namespace {
 struct Options {
   std::string cluster_file;
   bool yes = false;
+  std::set<NodeId> gone;
   uint32_t timeout_s = 240;
 };
 
@@ -25,8 +26,10 @@ void print_catalog(const RebuiltCatalog& rebuilt) {
       "journal has them.\n",
       catalog.members.size(), catalog.streams.size());
   for (const auto& [gone, successor] : rebuilt.replaced)
-    fmt::print("Node {} takes the place of node {}, which the cluster file no longer names.\n", successor,
-               gone);
+    fmt::print(
+        "Node {0} takes the place of node {1}, which the cluster file no longer names. That needs --gone "
+        "{1}.\n",
+        successor, gone);
   std::vector<std::string> admitted;
   for (const auto& [name, user] : catalog.users) {
     if (!user.key_id.empty() && !user.revoked) admitted.push_back(printable(name));
@@ -67,7 +70,7 @@ void print_given_up(const RecoveryReport& report, std::set<std::string>& said) {
 int recover(const Options& options) {
   Administration cluster = Administration::for_recovery(options.cluster_file);
   cluster.timeout = std::chrono::seconds(options.timeout_s);
-  const Recovery recovery(cluster);
+  const Recovery recovery(cluster, options.gone);
   RecoveryReport report = recovery.examine();
   for (const auto& [id, runs] : report.runs_left_out) {
     fmt::print("Job {} was extended in two histories. One's runs can't be kept, and stay in jobs/{:016x}.\n",
@@ -138,6 +141,8 @@ Command::Action configure(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.add_option("--cluster", options->cluster_file, "The cluster file")->required();
   app.add_flag("--yes", options->yes, "Recover; without this it only says what it would do");
+  app.add_option("--gone", options->gone,
+                 "Nodes that have left for good, whose places other machines may take");
   app.add_option("--timeout_s", options->timeout_s, "How long to wait for each step")->capture_default_str();
   app.footer(
       "For nodes that run but wait, because most of their disks are old or gone. It\n"

@@ -326,6 +326,16 @@ RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
   return rebuilt;
 }
 
+void check_swaps(const RebuiltCatalog& rebuilt, const std::set<NodeId>& gone) {
+  for (const auto& [member, successor] : rebuilt.replaced) {
+    if (gone.contains(member)) continue;
+    throw Error(
+        "node {1} would take the place of node {0}, which may only be down, with the newest rounds; use the "
+        "present cluster file, and if node {0} has left for good, add --gone {0}",
+        member, successor);
+  }
+}
+
 bool awaits_unnamed_machine(const ClusterFile& file, const ClusterStatus& status) {
   const std::vector<NodeId> unnamed = silent_and_unnamed(file, status);
   const auto is_healthy = [&](NodeId id) { return status.nodes.contains(id) && status.healthy(id); };
@@ -434,6 +444,7 @@ void Recovery::wait_for(std::string_view what, const ClusterStatus& last,
 
 void Recovery::rebuild_catalog(RecoveryReport& report) const {
   const uint64_t base = report.rebuilt->catalog.lineage.base;
+  check_swaps(*report.rebuilt, gone_);
   // The old etcd stops first, so that no change is made after the copies are read.
   ClusterStatus now;
   wait_for("the nodes to stop their etcd", now, [&] {
@@ -443,6 +454,7 @@ void Recovery::rebuild_catalog(RecoveryReport& report) const {
   });
   const RebuiltCatalog& rebuilt =
       report.rebuilt.emplace(rebuild_from(cluster_.cluster(), now, newcomers(cluster_, now), base));
+  check_swaps(rebuilt, gone_);  // Other nodes may answer by now.
   cluster_.client().ask<bool>(rebuilt.catalog.members.at(founder(now, rebuilt)),
                               RebuildCatalog{base, rebuilt.catalog}, kRequestTimeout);
 }

@@ -40,6 +40,10 @@ struct RecoveryReport {
 RebuiltCatalog rebuild_from(const ClusterFile& file, ClusterStatus& status,
                             std::map<NodeId, Answer<NodeStatus>> unknown, uint64_t base);
 
+/// Throws `Error` if another machine would take the place of a member that isn't in `gone`. A
+/// removed machine that was wiped, and that an old cluster file names, looks just like a successor.
+void check_swaps(const RebuiltCatalog& rebuilt, const std::set<NodeId>& gone);
+
 /// Whether a stream lacks a healthy majority, and has a silent replica that the cluster file doesn't name.
 bool awaits_unnamed_machine(const ClusterFile& file, const ClusterStatus& status);
 
@@ -61,7 +65,9 @@ bool has_stopped_for(const ClusterStatus& status, const std::vector<NodeId>& pre
 /// It can be interrupted and run again.
 class Recovery {
  public:
-  explicit Recovery(const Administration& cluster) : cluster_(cluster) {}
+  /// `gone` has the members that the operator says have left for good.
+  Recovery(const Administration& cluster, std::set<NodeId> gone)
+      : cluster_(cluster), gone_(std::move(gone)) {}
 
   /// Changes nothing. Throws `Error` if the nodes that answer are too few, or have nothing to recover from.
   RecoveryReport examine() const;
@@ -78,6 +84,7 @@ class Recovery {
   void resume_streams(RecoveryReport& report, const std::function<void()>& on_doubts) const;
 
   const Administration& cluster_;
+  const std::set<NodeId> gone_;
 };
 
 }  // namespace seamgrid

@@ -190,6 +190,18 @@ TEST(Recovery, PutsNoWipedMachineInThePlaceOfAMemberThatARunningNodeKnows) {
   })) << "it has seen node 2 leave since it started";
 }
 
+TEST(Recovery, SwapsOnlyTheMembersThatTheOperatorNames) {
+  RebuiltCatalog rebuilt;
+  EXPECT_NO_THROW(check_swaps(rebuilt, {}));
+  rebuilt.replaced = {{1, 5}, {2, 6}};
+  EXPECT_THAT(
+      [&] {
+        check_swaps(rebuilt, {1, 6});
+      },
+      testing::ThrowsMessage<Error>(testing::HasSubstr("add --gone 2")));
+  EXPECT_NO_THROW(check_swaps(rebuilt, {1, 2}));
+}
+
 TEST(Recovery, AdmitsNoMachineWhoseCertificateIsRevoked) {
   const auto members_with = [](const std::string& serial) {
     ClusterStatus status = forked();

@@ -243,7 +243,8 @@ class Schedule:
             lambda: all(node["state"] != "unreachable" for node in self._machines.status()["nodes"]),
         )
         time.sleep(2)
-        result = self._machines.run("recover", "--yes", "--timeout_s", TIMEOUT_S, check=False)
+        gone = [f"--gone={node}" for node in range(max(self._nodes)) if node not in self._nodes]
+        result = self._machines.run("recover", "--yes", *gone, "--timeout_s", TIMEOUT_S, check=False)
         self._tell(f"recover: {result.stdout}{result.stderr}")
         if "the data of different clusters" in result.stderr and self._on_foreign_disk:
             nodes, self._on_foreign_disk = self._on_foreign_disk, []
