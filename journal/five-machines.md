@@ -77,3 +77,22 @@ The share of a stream's rounds that were late, as a mean over streams. The limit
 - These runs are worse than the two of 180 s, which had older code, other hosts, and 25 s with three machines in place of 50. No run sets the two builds on the same hosts,
   so **a regression between bf65cb7 and e03bd3d isn't ruled out.** That comes first, with the builds in turn on one cluster.
 - Next: a batch's packets and bytes on a survivor, by a profile with two machines dead; and the commits that could ride on the next append.
+
+## Two builds on the same hosts
+
+Questions: is a4278f1 worse than bf65cb7? And where does an acknowledgement wait with three machines: for a core, the disk or the network? One host has neither this network nor these stalls.
+
+Runs of 160 s, one each, in this order: slowed at 19 s for 20 s, power losses at 49 and 64 s, returns at 114 s. These hosts were slower than the last, and took up to 60% of a machine.
+
+| Build | Lag p50 / p99, ms | Late with three machines | Hosts' share of those three |
+|---|---|---|---|
+| a4278f1 | 86 / 504 | 83% | 3, 6 and 10% |
+| bf65cb7 | 44 / 410 | 87% | 5, 19 and 9% |
+| a4278f1 with `memcpy` | 21 / 186 | 42% | 2, 7 and 5% |
+
+- **It was a regression.** cf4a04f copied each message's payload with `std::ranges::copy`, which GCC 12 turns into a loop over bytes. That was 24% of the node's loop.
+  `bench/batch_cost.py` had shown a gain, because its batches are tiny. The night's have 6 KB.
+- **The guess that packets hold the lag was wrong.** The node's loop is full: it runs for three quarters of the time, and waits for a core in the rest, while over two cores idle.
+  Its sockets held up to 1.2 MB unread. The kernel took 18% of it, the cipher 16% and other copies 13%. A sync took 1 ms.
+- Units under `SCHED_IDLE` cut the loop's wait from 0.28-0.41 of the time to 0.12-0.16, and nearly doubled their own. At nice 10 the loop waited 0.25-0.31. The three took turns every 10 s.
+- With three machines, lag was 42 / 257 ms under BBR, these machines' default, and 24 / 178 under CUBIC. That is one run each.

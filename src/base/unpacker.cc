@@ -1,7 +1,7 @@
 #include "base/unpacker.h"
 
-#include <algorithm>
 #include <bit>
+#include <cstring>
 
 #include "base/error.h"
 
@@ -17,7 +17,7 @@ void Unpacker::read(Blob& blob) {
   if (view.empty()) return void(blob = {});
   auto bytes = std::make_shared_for_overwrite<uint8_t[]>(view.size());  // One allocation, with its count.
   uint8_t* const start = bytes.get();
-  std::ranges::copy(view, start);
+  std::memcpy(start, view.data(), view.size());  // GCC 12 makes `ranges::copy` go byte by byte here.
   blob = Blob(std::move(bytes), {start, view.size()});
 }
 
