@@ -867,7 +867,7 @@ Not repeated: 100 more restore seeds, and the dense windows on chains. On dde84f
 A model that wrote none of the code ran these on one machine, on three to eight shared cores, at a load of 40 to 300 on 32. So no latency was judged, and no kill lost the page cache.
 The last runs are on c903f1f. One fix came after them and is unchecked: etcd's membership rule no longer counts a spare twice (b412e81). So is a tidying of `cells.cc` (50ac5d1).
 
-**One run has violations.** The evidence says that the runner is at fault, and [its mend is unfinished](#three-full-disks). No other run lost, repeated or wrongly corrected a round, or miscounted a job.
+**One run has violations.** The evidence says that the runner is at fault, and [it has been replaced](#three-full-disks). No other run lost, repeated or wrongly corrected a round, or miscounted a job.
 
 ### Method
 
@@ -916,7 +916,16 @@ The runner was then changed to wait until each victim's `problem` has "its disk 
 - Three acknowledgements and two corrections still came, within 0.1 s. Node 1's etcd had just died and joined afresh, which removes its files. Its journal, which had waited for 3 s, logged a *new* failed write 7 ms before the first of them, so the write before it had gone through.
   Nothing more was saved until the disks were freed.
 
-So the runner doesn't keep the disks full, and **this fault is open until it does**. A sound one must take all room that a node frees, or fail the journal's writes themselves.
+So a full majority may still save, and the time of an acknowledgement proves nothing. In four more such faults, an audit of the journals found every acknowledged round in at least three.
+None of those had an acknowledgement as late as the ones above. Two faults now share the old one's job:
+
+- `full-disk:3` kills all clients and nodes while the disks are full, and wipes the two healthy journals. New clients must find all that was acknowledged.
+- `stuck-disk:3` freezes three file systems, so that no write can end. Nothing may be acknowledged or corrected meanwhile.
+
+Each passed twice, with the seed that had failed. Two earlier forms of them failed:
+
+- Making the journal's files immutable ends the node, as any error but a lack of room does. That only repeats `kill:3`.
+- Starting the three victims alone passed once, and once left the catalog waiting for the others. A victim had thrown away its etcd's data, since etcd couldn't start on the full disk. That loses nothing, but it costs a vote for no reason.
 
 ### Earlier runs
 

@@ -134,6 +134,32 @@ def disk_full(scene: Scene) -> Steps:
         shutil.rmtree(filler)
 
 
+def only_full_disks_are_left(scene: Scene) -> Steps:
+    """A node can free room on its full disk, so a full majority may still save. What counts is that it did:
+    its journals alone must give new clients all that the old ones were told is saved."""
+    machines, roles = scene.machines, ("producer", "consumer")
+    for _ in disk_full(scene):
+        time.sleep(3)
+        for role in roles:
+            scene.traffic.kill(role)
+        machines.stop(machines.members)
+    for node in scene.others:
+        disk_harm.empty(machines.data(node) / "journal", Path(), scene.rng)
+    machines.start(machines.members)
+    for role in roles:
+        scene.traffic.start(role)
+    yield
+
+
+def disk_stuck(scene: Scene) -> Steps:
+    """The victims run, but none of their writes ends."""
+    with contextlib.ExitStack() as thaws:
+        for disk in map(scene.machines.hosts.disk, scene.nodes):
+            subprocess.run(["fsfreeze", "--freeze", disk], check=True)
+            thaws.callback(subprocess.run, ["fsfreeze", "--unfreeze", disk], check=True)
+        yield
+
+
 def rolling_restart(scene: Scene) -> Steps:
     """Trusts `safe_to_stop`, and waits for nothing else."""
 
@@ -271,8 +297,8 @@ class Fault:
 
     @property
     def takes_majority(self) -> bool:
-        """Generators hold no votes."""
-        return self.victims > SIZE // 2 and not self.name.startswith("kill-generators")
+        """Generators hold no votes, and a full disk may still save."""
+        return self.victims > SIZE // 2 and not self.name.startswith(("kill-generators", "full-disk"))
 
     def inflict(self, scene: Scene) -> contextlib.AbstractContextManager[None]:
         return contextlib.contextmanager(self.steps)(scene)
@@ -310,7 +336,9 @@ def _all_faults() -> dict[str, Fault]:
         ("kill-all-and-keep-away", majority_returns, minority),
         ("flap", flapping, minority),
         ("flap-all", all_flapping, (0,)),
-        ("full-disk", disk_full, (1, 2, 3)),
+        ("full-disk", disk_full, minority),
+        ("full-disk", only_full_disks_are_left, (3,)),
+        ("stuck-disk", disk_stuck, (3,)),
         ("rolling-restart", rolling_restart, (0,)),
         ("restart-clients", clients_restarted, (0, 1, 2)),
         ("supersede-clients", clients_superseded, (0, 2)),
