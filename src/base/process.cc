@@ -38,7 +38,7 @@ void become(const SpawnOptions& options, const std::vector<Fd>& descriptors, pid
     dup3(descriptors[target].get(), target, target == count - 1 ? O_CLOEXEC : 0);
   }
   closefrom(count);
-  if (!options.log.empty()) setsid();
+  if (!options.log.empty()) options.dies_with_parent ? setpgid(0, 0) : setsid();
   if (options.dies_with_parent && (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != parent)) return;
   if (!options.directory.empty() && chdir(options.directory.c_str()) != 0) return;
   for (int number = 1; number < NSIG; number++) {  // The parent's handlers must not run here.

@@ -16,8 +16,9 @@ struct SpawnOptions {
   std::vector<std::string> arguments;  ///< After the name.
   /// "NAME=value" entries. Unset, the parent's are inherited.
   std::optional<std::vector<std::string>> environment;
-  /// Makes the child a daemon: it gets a session of its own and no input, and its standard output and error
-  /// are appended to this file. A new one is private.
+  /// Makes the child a daemon: it gets a process group of its own and no input, and its standard output and
+  /// error are appended to this file. A new one is private. Only a daemon that outlives its parent gets its
+  /// own session, since Linux shares cores among sessions first, whatever their threads' ranks.
   Path log;
   /// The child's descriptors from 0 on, or from 3 on if it has a `log`. It inherits no others.
   std::vector<int> descriptors;

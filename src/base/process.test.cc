@@ -40,6 +40,15 @@ TEST_F(Spawn, PassesTheGivenDescriptorsInOrderAndNoOthers) {
             "/dev/null\n/dev/full\n/dev/zero\n");
 }
 
+TEST_F(Spawn, OnlyADaemonThatOutlivesItsParentLeavesItsSession) {
+  for (const bool dies : {true, false}) {
+    const pid_t child = spawn({.program = "true", .log = log_, .dies_with_parent = dies});
+    EXPECT_EQ(getpgid(child), child);
+    EXPECT_EQ(getsid(child), dies ? getsid(0) : child);
+    reap_child(child, 0);
+  }
+}
+
 TEST_F(Spawn, SetsTheNameTheEnvironmentAndTheDirectory) {
   EXPECT_EQ(output_of({.program = "/bin/sh",
                        .name = "child",

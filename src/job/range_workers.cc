@@ -1,11 +1,10 @@
 #include "job/range_workers.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <cmath>
 
+#include "base/thread_rank.h"
 #include "job/policy.h"
 #include "sweep/check/reference_sampler.h"
 
@@ -14,7 +13,6 @@ namespace {
 
 /// Defects and rounds between two looks at `max_errors`.
 constexpr double kPartWork = 200e3;
-constexpr int kLowestPriority = 19;
 
 }  // namespace
 
@@ -76,7 +74,7 @@ double RangeWorkers::cpu_seconds() const {
 }
 
 void RangeWorkers::work(const std::stop_token& stop) {
-  setpriority(PRIO_PROCESS, gettid(), kLowestPriority);
+  set_thread_rank(ThreadRank::kSpare);
   for (std::unique_lock lock(mutex_); added_.wait(lock, stop, [&] { return !queue_.empty(); });) {
     const auto [added, work] = std::move(queue_.front());
     queue_.pop_front();

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/random.h"
+#include "base/thread_rank.h"
 #include "net/waker.h"
 #include "runtime/mailbox.h"
 
@@ -144,6 +145,7 @@ void AsioLoop::offload(Task work, Task then) {
 uint64_t AsioLoop::random() { return random_id(); }
 
 void AsioLoop::run() {
+  set_thread_rank(ThreadRank::kAnswers);
   const KeptTime kept_time;
   Duration cpu_time = thread_cpu_time();
   for (stopped_ = false; !stopped_;) {

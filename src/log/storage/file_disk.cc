@@ -10,6 +10,7 @@
 
 #include "base/clock.h"
 #include "base/error.h"
+#include "base/thread_rank.h"
 #include "log/storage/segment_files.h"
 
 namespace seamgrid::roundlog {
@@ -28,7 +29,12 @@ constexpr size_t kMostBadBlocks = 64;
 class FileDisk final : public Disk {
  public:
   FileDisk(Path directory, Post post, bool has_copies)
-      : post_(std::move(post)), has_copies_(has_copies), files_(std::move(directory), *closing_) {}
+      : post_(std::move(post)), has_copies_(has_copies), files_(std::move(directory), *closing_) {
+    asio::post(writer_, [] {
+      pthread_setname_np(pthread_self(), "seamgrid-disk");
+      set_thread_rank(ThreadRank::kAnswers);
+    });
+  }
 
   ~FileDisk() override {
     *closing_ = true;

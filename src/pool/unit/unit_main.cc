@@ -8,13 +8,11 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/thread_rank.h"
 #include "pool/unit/worker.h"
 
 namespace seamgrid::pool {
 namespace {
-
-/// Against a prompt worker, a bulk one gets a tenth of a core.
-constexpr int kBulkNiceness = 10;
 
 thread_local std::atomic<bool>* own_crash_sign = nullptr;
 std::array<struct sigaction, NSIG> earlier_actions;
@@ -64,9 +62,10 @@ void run_unit(const UnitArguments& arguments) {
   sign_crashes();
 
   std::thread([&] {
-    [[maybe_unused]] const int niceness = nice(kBulkNiceness);  // On Linux, of this thread only.
+    set_thread_rank(ThreadRank::kBackground);
     run_worker(backplane, store, orders, backplane.worker(arguments.index, WorkerClass::kBulk), {});
   }).detach();
+  set_thread_rank(ThreadRank::kComputes);
   run_worker(backplane, store, orders, backplane.worker(arguments.index, WorkerClass::kPrompt),
              std::chrono::microseconds(arguments.spin_us));
 }

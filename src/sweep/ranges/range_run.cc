@@ -1,13 +1,12 @@
 #include "sweep/ranges/range_run.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cmath>
 
 #include "base/error.h"
+#include "base/thread_rank.h"
 #include "sweep/check/reference_sampler.h"
 
 namespace seamgrid {
@@ -22,7 +21,6 @@ constexpr double kLeastRangeWork = 20e3;
 /// much more.
 constexpr double kLeadWork = 10e6;
 
-constexpr int kLowestPriority = 19;
 /// The CPU time that a comparison may take once nothing else is left to do.
 constexpr double kLastComparisonSeconds = 0.5;
 
@@ -80,7 +78,7 @@ RangeProgress RangeRun::progress() const {
 }
 
 void RangeRun::work(const std::stop_token& stop) {
-  if (options_.low_priority) setpriority(PRIO_PROCESS, gettid(), kLowestPriority);
+  if (options_.low_priority) set_thread_rank(ThreadRank::kSpare);
   Point* point = nullptr;
   std::optional<RangeDecoder> decoder;
   double thread_seconds = 0;

@@ -2,13 +2,14 @@
 
 #include <linux/futex.h>
 #include <pthread.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <shared_mutex>
 #include <utility>
+
+#include "base/thread_rank.h"
 
 namespace seamgrid {
 namespace {
@@ -18,7 +19,6 @@ constexpr Duration kTick = std::chrono::microseconds(500);
 /// A task that is this late gets another thread.
 constexpr Duration kLate = std::chrono::milliseconds(3);
 constexpr Time kNever = Time::max();
-constexpr int kLowNice = 10;
 
 constexpr auto kLater = [](const auto& a, const auto& b) {
   return std::tie(a.due, a.order) > std::tie(b.due, b.order);
@@ -51,7 +51,7 @@ Workers::Workers(const char* name, size_t threads, Priority priority) : sleepers
     for (Sleeper& sleeper : sleepers_) {
       threads_.emplace_back([this, &sleeper, name, priority] {
         pthread_setname_np(pthread_self(), name);
-        if (priority == Priority::kLow) setpriority(PRIO_PROCESS, gettid(), kLowNice);
+        if (priority == Priority::kLow) set_thread_rank(ThreadRank::kBackground);
         work(sleeper);
       });
     }
