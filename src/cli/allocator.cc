@@ -28,6 +28,7 @@ constexpr size_t kWarmAhead = size_t{48} << 20;
 
 /// The heap is one region, which jemalloc takes into use from the bottom up.
 uint8_t* region = nullptr;
+unsigned arena = 0;  // The region's, once it has one.
 std::atomic<size_t> handed_out = 0;
 /// The offset after the memory that jemalloc last took into use.
 std::atomic<size_t> frontier = 0;
@@ -85,12 +86,15 @@ void keep_heap_warm() {
   region = static_cast<uint8_t*>(mapped) + (-reinterpret_cast<uintptr_t>(mapped) & (kHugePage - 1));
   madvise(region, kRegionBytes, MADV_HUGEPAGE);
 
-  unsigned arena = 0;
   size_t size = sizeof arena;
   extent_hooks_t* chosen = &hooks;
   if (mallctl("arenas.create", &arena, &size, static_cast<void*>(&chosen), sizeof(void*)) != 0) return;
-  mallctl("thread.arena", nullptr, nullptr, &arena, sizeof arena);
+  share_warm_heap();
   std::thread(touch_ahead).detach();
+}
+
+void share_warm_heap() {
+  if (arena != 0) mallctl("thread.arena", nullptr, nullptr, &arena, sizeof arena);
 }
 
 void warm_heap_once(size_t bytes) {

@@ -8,6 +8,8 @@ namespace seamgrid {
 /// machine a first touch can take 2 ms a megabyte, which is half the time of a node whose cache is filling.
 /// Call it once. It does nothing if the system refuses the address space.
 void keep_heap_warm();
+/// Lets the calling thread allocate from the same memory, if there is any.
+void share_warm_heap();
 
 /// Touches the next `bytes` that the calling thread will allocate, a multiple of 2 MiB.
 void warm_heap_once(size_t bytes);

@@ -58,6 +58,7 @@ int serve(Arguments& arguments) {
   std::signal(SIGPIPE, SIG_IGN);
   wait_for_own_place(arguments.machine.data_dir, options.cluster, options.id);
   keep_heap_warm();
+  arguments.machine.on_socket_thread = share_warm_heap;
   arguments.machine.make_jobs = std::bind_front(make_local_job_host, options.cluster, options.id,
                                                 arguments.machine.data_dir, arguments.machine.pool.units + 1);
   while (!run_node(options, arguments.machine)) spdlog::info("node {} starts again", options.id);

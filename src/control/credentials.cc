@@ -74,6 +74,9 @@ void TlsIdentity::configure(SSL_CTX& context) const {
     }
   }
   SSL_CTX_set_min_proto_version(&context, TLS1_3_VERSION);
+  // AES-128 is as strong as the certificates' curve, and cheaper than OpenSSL's first choice.
+  SSL_CTX_set_ciphersuites(&context,
+                           "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
   SSL_CTX_set_num_tickets(&context, 0);
   SSL_CTX_set_verify(&context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
                      users_authority.empty() ? nullptr : verify_for_a_node);

@@ -8,9 +8,11 @@
 #include <optional>
 
 #include "base/error.h"
+#include "base/file.h"
 #include "net/frame_queue.h"
 #include "net/frames_ahead.h"
 #include "net/lookup.h"
+#include "net/movable_connection.h"
 #include "net/peer_name.h"
 #include "net/tls_session.h"
 
@@ -51,13 +53,15 @@ void tune(int socket, bool is_caller) {
 /// Outlives its owner's reference for as long as operations are pending, but calls no handler once closed.
 class TcpConnection final : public Connection,
                             public FramesAhead,
+                            public MovableConnection,
                             public std::enable_shared_from_this<TcpConnection> {
  public:
   /// `remote` is where to connect to, unless the socket was accepted.
   TcpConnection(tcp::socket socket, const TlsContext& tls, std::optional<Address> remote)
       : socket_(std::move(socket)), deadline_(socket_.get_executor()), remote_(std::move(remote)) {
     if (tls) {
-      tls_.emplace(*tls->native_handle(), remote_ ? TlsSession::Role::kCaller : TlsSession::Role::kListener);
+      tls_ = std::make_unique<TlsSession>(*tls->native_handle(),
+                                          remote_ ? TlsSession::Role::kCaller : TlsSession::Role::kListener);
       encrypted_.resize(kBytesPerTurn);
     }
     queued_.push_greeting();
@@ -72,6 +76,12 @@ class TcpConnection final : public Connection,
 
   void start(Handlers handlers) override {
     handlers_ = std::move(handlers);
+    if (unhandled_ != 0) {
+      return asio::post(socket_.get_executor(), [self = shared_from_this()] {
+        self->write();
+        if (!self->closed_) self->on_read(self->unhandled_);
+      });
+    }
     deadline_.expires_after(kGreetingTimeout);
     deadline_.async_wait([self = shared_from_this()](std::error_code cancelled) {
       if (!cancelled && !self->reader_.greeted()) self->fail("the peer sent no greeting");
@@ -108,7 +118,44 @@ class TcpConnection final : public Connection,
 
   const std::string& peer_name() const override { return peer_name_; }
 
+  void leave(std::function<void(Reopen)> on_left) override { on_left_ = std::move(on_left); }
+  void ask_after_reads(std::function<bool()> reads_on) override { reads_on_ = std::move(reads_on); }
+  void read_on() override { read(); }
+
  private:
+  /// A connection between two threads. It has read `unhandled` bytes, and has nothing to write.
+  struct Moving {
+    Fd socket;
+    tcp protocol;
+    std::unique_ptr<TlsSession> tls;
+    Bytes encrypted;
+    FrameReader reader;
+    std::string peer_name;
+    size_t unhandled = 0;
+  };
+
+  void move_out(size_t unhandled) {
+    std::error_code ignored;
+    const tcp protocol = socket_.local_endpoint(ignored).protocol();
+    const auto moving =
+        std::make_shared<Moving>(Moving{Fd(socket_.release()), protocol, std::move(tls_),
+                                        std::move(encrypted_), std::move(reader_), peer_name_, unhandled});
+    close();
+    on_left_([moving](asio::io_context& io) {
+      tcp::socket socket(io, moving->protocol, moving->socket.get());
+      moving->socket.release();
+      std::shared_ptr<Connection> reopened = make(std::move(socket), nullptr, std::nullopt);
+      auto& self = static_cast<TcpConnection&>(*reopened);
+      self.queued_ = {};  // It has greeted.
+      self.tls_ = std::move(moving->tls);
+      self.encrypted_ = std::move(moving->encrypted);
+      self.reader_ = std::move(moving->reader);
+      self.peer_name_ = std::move(moving->peer_name);
+      self.unhandled_ = moving->unhandled;
+      return reopened;
+    });
+  }
+
   /// A completion handler that runs `step` if all is well.
   template <class Step>
   struct Then {
@@ -151,12 +198,15 @@ class TcpConnection final : public Connection,
   void read() {
     if (closed_) return;
     const std::span<uint8_t> space = tls_ ? std::span(encrypted_) : reader_.space();
-    socket_.async_read_some(
-        asio::buffer(space.data(), space.size()), then([this](size_t count) {
-          received_ += count;
-          guarded([&] { tls_ ? decrypt(ByteView(encrypted_).first(count)) : deliver(count); });
-          read();
-        }));
+    socket_.async_read_some(asio::buffer(space.data(), space.size()), then([this](size_t count) {
+                              on_left_ && !writer_busy_ ? move_out(count) : on_read(count);
+                            }));
+  }
+
+  void on_read(size_t count) {
+    received_ += count;
+    guarded([&] { tls_ ? decrypt(ByteView(encrypted_).first(count)) : deliver(count); });
+    if (!closed_ && (!reads_on_ || reads_on_())) read();
   }
 
   void decrypt(ByteView received) {
@@ -244,10 +294,13 @@ class TcpConnection final : public Connection,
   tcp::socket socket_;
   std::optional<Lookup> lookup_;
   asio::steady_timer deadline_;
-  std::optional<TlsSession> tls_;
+  std::unique_ptr<TlsSession> tls_;
   Bytes encrypted_;  // Where TLS receives.
   std::optional<Address> remote_;
   Handlers handlers_;
+  std::function<void(Reopen)> on_left_;
+  std::function<bool()> reads_on_;
+  size_t unhandled_ = 0;  // Of the last read before it moved here.
   std::string peer_name_;
   FrameReader reader_;
   FrameQueue queued_;  // With what is being written.

@@ -67,11 +67,27 @@ size_t TlsSession::decrypt(std::span<uint8_t> plain) {
 }
 
 void TlsSession::encrypt(std::span<const ByteView> parts) {
-  joined_.clear();
-  for (const ByteView part : parts) joined_.insert(joined_.end(), part.begin(), part.end());
+  constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
   const ForkGuard guard;
   ERR_clear_error();
-  for (ByteView plain = joined_; !plain.empty();) {
+  for (ByteView part : parts) {
+    while (!part.empty()) {
+      const ByteView piece = part.first(std::min(part.size(), kRecordBytes - joined_.size()));
+      part = part.subspan(piece.size());
+      if (piece.size() != kRecordBytes) {
+        joined_.insert(joined_.end(), piece.begin(), piece.end());
+        if (joined_.size() != kRecordBytes) break;
+      }
+      write(joined_.empty() ? piece : joined_);
+      joined_.clear();
+    }
+  }
+  write(joined_);
+  joined_.clear();
+}
+
+void TlsSession::write(ByteView plain) {
+  while (!plain.empty()) {
     size_t count = 0;
     const int result = SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &count);
     if (result != 1) {

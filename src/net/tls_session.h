@@ -36,11 +36,12 @@ class TlsSession {
 
  private:
   static const BIO_METHOD* in_memory();
+  void write(ByteView plain);
   /// Throws `Error` unless a call that gave `result` only lacked input.
   void check_lacks_input(int result) const;
 
   ByteView input_;
-  Bytes joined_;  ///< Small parts would each cost a record.
+  Bytes joined_;  ///< One record of small parts, which stays in the cache. Empty between calls.
   Bytes output_;
   Bytes taken_;
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_{nullptr, SSL_free};

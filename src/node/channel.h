@@ -66,6 +66,8 @@ class Channel {
   /// Whether anything has been sent since the last call.
   bool take_spoke() { return std::exchange(spoke_, false); }
   void close() { connection_.reset(); }
+  /// For the same connection, when it has moved to another thread.
+  void replace(std::shared_ptr<Connection> connection) { connection_ = std::move(connection); }
   /// Null once closed.
   const std::shared_ptr<Connection>& connection() const { return connection_; }
 

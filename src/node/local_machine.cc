@@ -14,7 +14,17 @@ LocalMachine::LocalMachine(AsioLoop& loop, const NodeOptions& node, LocalMachine
       has_peers_(node.cluster.nodes.size() > 1),
       tls_(node_tls(node.cluster, node.id)),
       network_(loop.io(), tls_),
-      control_(loop, node.cluster, node.id, options_.data_dir, node.access, options_.make_jobs) {}
+      control_(loop, node.cluster, node.id, options_.data_dir, node.access, options_.make_jobs),
+      socket_threads_(loop,
+                      std::max<size_t>((options_.pool.units + 1) / SocketThreads::Policy::kCoresForThread, 1),
+                      options_.on_socket_thread) {}
+
+SocketThreads* LocalMachine::threads_for_sockets() {
+  using Policy = SocketThreads::Policy;
+  const auto [since, cpu_before] = std::exchange(loop_cpu_, {loop_.now(), loop_.cpu_time()});
+  const bool is_busy = loop_.cpu_time() - cpu_before > Policy::kBusyLoop * (loop_.now() - since);
+  return is_busy && options_.pool.units + 1 >= Policy::kLeastCores ? &socket_threads_ : nullptr;
+}
 
 std::shared_ptr<void> LocalMachine::listen(Listener::OnAccept on_accept) {
   return std::make_shared<Listener>(loop_.io(), Address{listen_host(self_), self_.port}, tls_,

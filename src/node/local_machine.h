@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/local_control_machine.h"
+#include "node/local_socket_threads.h"
 #include "node/node.h"
 #include "pool/pool_thread.h"
 #include "system/asio_loop.h"
@@ -11,6 +12,8 @@ struct LocalMachineOptions {
   Path data_dir;
   PoolOptions pool;
   LocalControlMachine::MakeJobs make_jobs;
+  /// Optional: called first on each thread beside the loop that allocates the rounds' memory.
+  Loop::Task on_socket_thread;
 };
 
 /// The real `Machine`.
@@ -22,6 +25,7 @@ class LocalMachine final : public Machine {
   ControlMachine& control() override { return control_; }
   void set_least_period(Duration period) override;
   Duration take_longest_turn() override { return loop_.take_longest_turn(); }
+  SocketThreads* threads_for_sockets() override;
   Network& network() override { return network_; }
   TlsContext tls() const override { return tls_; }
   std::shared_ptr<void> listen(Listener::OnAccept on_accept) override;
@@ -40,7 +44,9 @@ class LocalMachine final : public Machine {
   const TlsContext tls_;
   TcpNetwork network_;
   LocalControlMachine control_;
-  PoolThread* pool_thread_ = nullptr;  ///< The node's, if it has one.
+  LocalSocketThreads socket_threads_;
+  std::pair<Time, Duration> loop_cpu_;  ///< When it was last read, and what it was.
+  PoolThread* pool_thread_ = nullptr;   ///< The node's, if it has one.
 };
 
 }  // namespace seamgrid

@@ -7,6 +7,8 @@
 
 namespace seamgrid {
 
+class SocketThreads;
+
 /// All that a node needs of the world, for one run. `LocalMachine` is the real one, and sim/machine has the
 /// other.
 class Machine {
@@ -19,6 +21,8 @@ class Machine {
   virtual void set_least_period(Duration period) = 0;
   /// The most CPU time that one turn of the loop has taken since the last call.
   virtual Duration take_longest_turn() { return {}; }
+  /// Null unless the loop has been busy since the last call, and the machine has cores to relieve it.
+  virtual SocketThreads* threads_for_sockets() { return nullptr; }
 
   virtual Network& network() = 0;
   /// For `LenderAddress`.

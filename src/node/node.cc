@@ -327,7 +327,8 @@ class Node::State final : roundlog::Host {
     if (refresh_wanted_) refresh_catalog();
     if (ticks_ % (JobFeed::Policy::kTick / kTick) == 0) job_feed_.tick(now);
     if (ticks_ % kTicksPerSlowTick == 0) {
-      for (const auto& [id, session] : sessions_) session->tick(now);
+      SocketThreads* const threads = machine_.threads_for_sockets();
+      for (const auto& [id, session] : sessions_) session->tick(now, threads);
       std::erase_if(sessions_, [](const auto& entry) { return entry.second->closed(); });
       if (turns_clients_away()) keep_temporary_streams(now);
       streams_.tick(now);

@@ -50,13 +50,26 @@ Session::Session(const Parts& parts, roundlog::ClientId id, std::shared_ptr<Conn
       close_at_(parts.loop.now() + kHelloTimeout) {
   channel_.connection()->skip_frames_over(kLongestHello);
   channel_.connection()->start({.on_frame = [this](ByteView frame) { guarded([&] { on_frame(frame); }); },
-                                .on_closed =
-                                    [this](const std::string&) {
-                                      channel_.close();
-                                      subscriptions_.clear();
-                                      loan_.reset();
-                                      generator_.reset();
-                                    }});
+                                .on_closed = [this](const std::string&) { on_closed(); }});
+}
+
+void Session::on_closed() {
+  channel_.close();
+  subscriptions_.clear();
+  loan_.reset();
+  generator_.reset();
+}
+
+void Session::move_to(SocketThreads& threads) {
+  dynamic_cast<MovableConnection&>(*channel_.connection())
+      .leave([this, &threads](MovableConnection::Reopen reopen) {
+        if (rejected_) return on_closed();
+        ahead_ = nullptr;
+        channel_.replace(threads.adopt(
+            std::move(reopen), channel_.connection()->peer_name(),
+            {.on_arrivals = [this](std::span<Arrival> arrivals) { guarded([&] { receive(arrivals); }); },
+             .on_closed = [this](const std::string&) { on_closed(); }}));
+      });
 }
 
 template <class Step>
@@ -83,27 +96,35 @@ void Session::reject(const std::string& reason) {
 
 void Session::on_frame(ByteView frame) {
   if (loan_) return loan_->receive(frame);
-  heard_ = had_frame_ = true;
-  if (!peer_) parts_.traffic.bytes_from_clients += frame.size() + sizeof(uint32_t);
   arrivals_.push_back({wire::decode<wire::ToNode>(frame), frame.size()});
   if (std::holds_alternative<roundlog::Request>(arrivals_.back().message) &&
       arrivals_.size() < kPrefetchedTogether && ahead_ != nullptr && ahead_->has_next_frame())
     return;
-  std::array<StreamId, kPrefetchedTogether> streams{};
-  size_t count = 0;
-  for (const Arrival& arrival : arrivals_) {
-    if (const auto* request = std::get_if<roundlog::Request>(&arrival.message))
-      streams[count++] = request->stream;
-  }
-  parts_.streams.prefetch({streams.data(), count});
-  parts_.log.prefetch({streams.data(), count});
-  for (Arrival& arrival : arrivals_) {
-    if (!closed() && !rejected_) receive(arrival);
-  }
+  receive(arrivals_);
   arrivals_.clear();
 }
 
+void Session::receive(std::span<Arrival> arrivals) {
+  heard_ = had_frame_ = true;
+  while (!arrivals.empty()) {
+    const std::span<Arrival> group = arrivals.first(std::min(arrivals.size(), kPrefetchedTogether));
+    arrivals = arrivals.subspan(group.size());
+    std::array<StreamId, kPrefetchedTogether> streams{};
+    size_t count = 0;
+    for (const Arrival& arrival : group) {
+      if (const auto* request = std::get_if<roundlog::Request>(&arrival.message))
+        streams[count++] = request->stream;
+    }
+    parts_.streams.prefetch({streams.data(), count});
+    parts_.log.prefetch({streams.data(), count});
+    for (Arrival& arrival : group) {
+      if (!closed() && !rejected_) receive(arrival);
+    }
+  }
+}
+
 void Session::receive(Arrival& arrival) {
+  if (!peer_) parts_.traffic.bytes_from_clients += arrival.bytes + sizeof(uint32_t);
   wire::ToNode& message = arrival.message;
   if (caller_.has_value() == std::holds_alternative<wire::Hello>(message)) {
     throw Error("a connection must start with one Hello");
@@ -193,9 +214,15 @@ void Session::vouch_for_streams(Time now) {
   }
 }
 
-void Session::tick(Time now) {
+void Session::tick(Time now, SocketThreads* threads) {
   if (!caller_ && now >= close_at_) channel_.close();
   const uint64_t received = closed() ? received_bytes_ : channel_.connection()->received_bytes();
+  if (busy_ticks_ < SocketThreads::Policy::kBusyTicks) {
+    const bool is_busy =
+        threads && caller_ && !loan_ && received - received_bytes_ >= SocketThreads::Policy::kBusyBytes;
+    busy_ticks_ = is_busy ? busy_ticks_ + 1 : 0;
+    if (is_busy && busy_ticks_ == SocketThreads::Policy::kBusyTicks) move_to(*threads);
+  }
   const bool had_frame = std::exchange(had_frame_, false);
   if (std::exchange(received_bytes_, received) != received && !had_frame && caller_) {
     heard_ = true;  // A long frame is arriving.

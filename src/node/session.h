@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/frames_ahead.h"
+#include "node/socket_threads.h"
 #include "node/subscription.h"
 
 namespace seamgrid {
@@ -29,8 +30,8 @@ class Session : public std::enable_shared_from_this<Session> {
   void on_members_changed();
   /// Call it when the catalog has changed or a model has become ready.
   void retry_parked();
-  /// Call it every 100 ms or so.
-  void tick(Time now);
+  /// Call it every 100 ms or so. A busy connection moves to `threads`, if they are given.
+  void tick(Time now, SocketThreads* threads);
 
  private:
   /// Messages for a stream that the node doesn't know yet, or whose model it is loading.
@@ -40,13 +41,11 @@ class Session : public std::enable_shared_from_this<Session> {
     std::vector<wire::ToNode> messages;
   };
 
-  struct Arrival {
-    wire::ToNode message;
-    size_t bytes = 0;
-  };
-
-  /// The log's requests from one read are handled in groups, so that their streams' cache misses overlap.
   void on_frame(ByteView frame);
+  void on_closed();
+  void move_to(SocketThreads& threads);
+  /// The log's requests from one read are handled in groups, so that their streams' cache misses overlap.
+  void receive(std::span<Arrival> arrivals);
   void receive(Arrival& arrival);
   /// Runs `step`. An `Error` from it rejects the caller.
   template <class Step>
@@ -86,9 +85,9 @@ class Session : public std::enable_shared_from_this<Session> {
   const Parts& parts_;
   const roundlog::ClientId id_;
   Channel channel_;
-  const FramesAhead* const ahead_;  ///< The connection, if it is one. Only until it is closed.
-  std::optional<Caller> caller_;    ///< From Hello until a rejection.
-  std::optional<NodeId> peer_;      ///< If the caller is a node.
+  const FramesAhead* ahead_;      ///< The connection, if it is one. Only until it is closed.
+  std::optional<Caller> caller_;  ///< From Hello until a rejection.
+  std::optional<NodeId> peer_;    ///< If the caller is a node.
   std::optional<Address> peer_address_;
   std::string client_name_;
   /// Unless the caller is admitted by then. A rejection needs a moment to leave.
@@ -103,6 +102,7 @@ class Session : public std::enable_shared_from_this<Session> {
   bool heard_ = false;           ///< Since the last sign of life was due.
   bool had_frame_ = false;       ///< Since the last tick.
   uint64_t received_bytes_ = 0;  ///< As of the last tick.
+  int busy_ticks_ = 0;           ///< In a row. They stop at the number that makes it move.
   size_t open_requests_ = 0;
   std::vector<Arrival> arrivals_;  ///< Empty between reads, until it is closed or rejected.
   wire::ModelPieces upload_;

@@ -147,12 +147,12 @@ uint64_t AsioLoop::random() { return random_id(); }
 void AsioLoop::run() {
   set_thread_rank(ThreadRank::kAnswers);
   const KeptTime kept_time;
-  Duration cpu_time = thread_cpu_time();
+  cpu_time_ = thread_cpu_time();
   for (stopped_ = false; !stopped_;) {
     const Time start = Clock::now();
     turn();
-    const Duration before = std::exchange(cpu_time, thread_cpu_time());
-    longest_turn_ = std::max(longest_turn_, cpu_time - before);
+    const Duration before = std::exchange(cpu_time_, thread_cpu_time());
+    longest_turn_ = std::max(longest_turn_, cpu_time_ - before);
     if (!reactor_->is_drained) continue;
     if (least_period_ != Duration()) {
       std::this_thread::sleep_until(start + least_period_);

@@ -33,6 +33,8 @@ class AsioLoop final : public Loop {
   void stop() { stopped_ = true; }
   /// The most CPU time that one turn has taken since the last call.
   Duration take_longest_turn() { return std::exchange(longest_turn_, {}); }
+  /// Of its thread, as of the last turn.
+  Duration cpu_time() const { return cpu_time_; }
 
  private:
   struct Inbox;
@@ -46,6 +48,7 @@ class AsioLoop final : public Loop {
 
   Duration least_period_{};
   Duration longest_turn_{};
+  Duration cpu_time_{};
   const std::shared_ptr<Inbox> inbox_;  ///< Shared with offloaded work, which may outlive the loop.
   const std::unique_ptr<Reactor> reactor_;
   Timers timers_;  ///< Those that are set.

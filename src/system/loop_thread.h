@@ -1,0 +1,27 @@
+#pragma once
+
+#include <thread>
+
+#include "runtime/courier.h"
+#include "system/asio_loop.h"
+
+namespace seamgrid {
+
+/// A loop on a thread of its own, which works for a `home` loop. What it throws is thrown again there.
+class LoopThread {
+ public:
+  LoopThread(Loop& home, const char* name);
+  /// Waits until all that was sent has run.
+  ~LoopThread();
+
+  /// Call it on `home`. See `Courier`.
+  void send(Loop::Task task) { courier_.send(std::move(task)); }
+  AsioLoop& loop() { return loop_; }
+
+ private:
+  AsioLoop loop_;
+  Courier courier_;
+  std::jthread thread_;
+};
+
+}  // namespace seamgrid
