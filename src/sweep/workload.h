@@ -34,6 +34,18 @@ struct StopRules {
   SG_FIELDS(max_shots, max_errors)
 };
 
+/// How a point's error rate is found. A job's plan stores these numbers.
+enum class Estimator : uint8_t { kCounting, kSplitting };
+
+/// Which shots are discarded, as in sinter. Invariant: both lists are sorted, without repeats.
+struct Postselection {
+  std::vector<uint64_t> detectors;    ///< Those in which any of these fires.
+  std::vector<uint64_t> observables;  ///< Those in which any of these is predicted wrongly.
+  SG_FIELDS(detectors, observables)
+
+  bool empty() const { return detectors.empty() && observables.empty(); }
+};
+
 /// `count` independent streams of one device. Times are from the start of the run.
 struct StreamEntry {
   std::string user;  ///< Empty for the client's own.
@@ -58,9 +70,16 @@ struct StreamEntry {
   std::optional<double> stop_s;
   StopRules stop_rules;
   std::optional<ConsumerStall> consumer_stall;
+  /// Splitting reaches rates of 1e-15 in minutes. It is off because it gives no shots, and counting is
+  /// quicker above about 1e-6 a shot. Turn it on below that. See journal/splitting.md.
+  Estimator estimator = Estimator::kCounting;
+  double max_relative_error = 0;  ///< At which splitting stops, or 0. For counting it is in `stop_rules`.
+  Postselection postselection;
+  bool low_latency = false;  ///< As in `StreamOptions`.
   // A job's plan stores these.
   SG_FIELDS(user, count, source, file_label, stated_rounds, metadata, rule, windows.core, windows.buffer,
-            rate, logged, burst, start_s, stop_s, stop_rules, consumer_stall, gaps)
+            rate, logged, burst, start_s, stop_s, stop_rules, consumer_stall, gaps, estimator,
+            max_relative_error, postselection, low_latency)
 };
 
 /// A workload file, with its lists multiplied out and the command line's changes made.

@@ -32,7 +32,8 @@ struct StimFile {
   enum class Kind : uint8_t { kCircuit, kDem };
   Kind kind = Kind::kDem;
   Path path;
-  SG_FIELDS(kind)  // The path means nothing on another machine.
+  Path decoder_dem;  ///< The error model that the decoder gets, or empty for that of `path`.
+  SG_FIELDS(kind)    // Paths mean nothing on another machine.
   auto operator<=>(const StimFile&) const = default;
 };
 
