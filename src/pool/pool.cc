@@ -17,7 +17,9 @@ struct Pool::State {
         units(seams.start_units(handlers())),
         scheduler(*units, late_windows),
         lender(loop, scheduler, *units,
-               {.on_quiet = std::bind_front(&State::dispatch_soon, this), .prepare = seams.prepare}) {}
+               {.on_quiet = std::bind_front(&State::dispatch_soon, this),
+                .prepare = prepare,
+                .prepared = prepared}) {}
   ~State() { units.reset(); }  // They must die before their models are released.
 
   Units::Handlers handlers() {
@@ -64,6 +66,10 @@ struct Pool::State {
 
   const PoolSeams seams;
   Loop& loop = *seams.loop;
+  const std::shared_ptr<PreparedModels> prepared = std::make_shared<PreparedModels>();
+  const decltype(PoolSeams::prepare) prepare = [build = seams.prepare, all = prepared](const Model& model) {
+    return all->add(build(model));
+  };
   const std::shared_ptr<int> alive = std::make_shared<int>();
   const std::unique_ptr<Timer> ticker = loop.make_timer([this] { tick(); });
   std::unique_ptr<OwnUnits> units;
@@ -80,7 +86,7 @@ Pool::Pool(PoolSeams seams, LateWindows late_windows)
     : state_(std::make_unique<State>(std::move(seams), late_windows)) {}
 Pool::~Pool() = default;
 
-std::shared_ptr<const PoolModel> Pool::prepare(const Model& model) { return state_->seams.prepare(model); }
+std::shared_ptr<const PoolModel> Pool::prepare(const Model& model) { return state_->prepare(model); }
 
 std::unique_ptr<StreamDecoder> Pool::open(std::shared_ptr<const PoolModel> model,
                                           const DecodeOptions& options, Deliver deliver) {

@@ -88,14 +88,14 @@ bool Borrower::accept(const PoolModel& model, Time now) {
     Shared& known = shared->second;
     known.used = now;
     if (!known.refused) return known.is_answered;
-    if (now - *known.refused < policy::kRestAfterRefusal) return false;
+    if (known.has_sent_bytes && now - *known.refused < policy::kRestAfterRefusal) return false;
   }
   const bool is_sending =
       std::ranges::any_of(models_, [](const auto& entry) { return !entry.second.is_answered; });
   if (is_sending || model.model().bytes().size() > kMaxSharedModelBytes) return false;
-  ShareModel share{key, model.model().bytes()};
+  ShareModel share{.key = key, .id = model.id()};
   if (shared != models_.end()) {
-    share.replaces = key;
+    share = {.key = key, .bytes = model.model().bytes(), .replaces = key};
   } else if (models_.size() == kMaxSharedModels) {
     if (now < next_replacement_) return false;
     next_replacement_ = now + kReplacementGap;
@@ -103,7 +103,7 @@ bool Borrower::accept(const PoolModel& model, Time now) {
         std::ranges::min_element(models_, {}, [](const auto& entry) { return entry.second.used; })->first;
     models_.erase(*share.replaces);
   }
-  models_[key] = {.used = now};
+  models_[key] = {.has_sent_bytes = share.id.empty(), .used = now};
   outgoing_.emplace_back(std::move(share));
   return false;
 }

@@ -35,6 +35,7 @@ class Borrower final : public Units, public std::enable_shared_from_this<Borrowe
 
  private:
   struct Shared {
+    bool has_sent_bytes = false;
     bool is_answered = false;
     std::optional<Time> refused;
     Time used;

@@ -53,6 +53,10 @@ void Lender::on_message(const SessionPtr& session, const ShareModel& share) {
   if (session->models.size() >= kMaxSharedModels || !session->models.emplace(share.key, nullptr).second) {
     throw Error("a borrower of units sent a model twice, or more than {}", kMaxSharedModels);
   }
+  if (!share.id.empty()) {
+    const auto& found = session->models[share.key] = hooks_.prepared->find(share.id);
+    return session->tell(ModelReady{share.key, found == nullptr});
+  }
   const auto model = std::make_shared<std::shared_ptr<const PoolModel>>();
   const auto prepare = [model, bytes = share.bytes, prepare = hooks_.prepare] {
     try {

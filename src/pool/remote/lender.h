@@ -3,6 +3,7 @@
 #include <set>
 
 #include "pool/remote/peer_messages.h"
+#include "pool/remote/prepared_models.h"
 #include "pool/schedule/scheduler.h"
 
 namespace seamgrid::pool {
@@ -18,6 +19,7 @@ class Lender {
     std::function<void()> on_quiet;
     /// Called on another thread, perhaps after the lender has gone.
     std::function<std::shared_ptr<const PoolModel>(const Model&)> prepare;
+    std::shared_ptr<const PreparedModels> prepared = std::make_shared<PreparedModels>();
   };
 
   Lender(Loop& loop, Scheduler& scheduler, Units& units, Hooks hooks);

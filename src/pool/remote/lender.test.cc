@@ -281,6 +281,41 @@ TEST(Borrower, GoesOnWithOtherModelsAfterOneThatItsLenderFailsOn) {
   run_until(io, [&] { return accepts(*bad, start + std::chrono::hours(1)); });
 }
 
+TEST(Borrower, SendsNoModelThatItsLenderHasReady) {
+  using namespace pool;
+  asio::io_context io;
+  IoLoop loop(io);
+  const Model model = windowed_surface_code(5).model;
+  const PoolModel ours(std::make_shared<ModelStore>(), model);
+  const auto prepared = std::make_shared<PreparedModels>();
+  const auto theirs = prepared->add(std::make_shared<const PoolModel>(std::make_shared<ModelStore>(), model));
+  SimulatedUnits units(1);
+  Scheduler scheduler(units, LateWindows::kWait);
+  const auto prepare = [](const Model&) -> std::shared_ptr<const PoolModel> { throw Error("it is ready"); };
+  Lender lender(loop, scheduler, units, {[] {}, prepare, prepared});
+  std::unique_ptr<Loan> loan;
+  size_t received = 0;
+  const Listener listener(io, {"127.0.0.1", 0}, nullptr, [&](const std::shared_ptr<Connection>& accepted) {
+    loan = lender.lend([accepted](ByteView frame) { accepted->send(frame); });
+    const auto on_frame = [&](ByteView frame) {
+      received += frame.size();
+      loan->receive(frame);
+    };
+    accepted->start({.on_frame = on_frame, .on_closed = [](auto) {}});
+  });
+  const auto borrower = std::make_shared<Borrower>(
+      loop, [&](const LenderAddress& to) { return connect_to(io, to.address, nullptr); },
+      LenderAddress{{"127.0.0.1", listener.port()}, nullptr, pack(std::vector<ToLender>())},
+      Units::Handlers{.on_quiet = [] {}});
+  borrower->connect();
+  run_until(io, [&] {
+    borrower->accept(ours, Clock::now());
+    borrower->flush();
+    return borrower->accept(ours, Clock::now());
+  });
+  EXPECT_LT(received, model.bytes().size() / 10);
+}
+
 /// The parameter says whether its own streams make it busy, or a queue of lent work.
 using BusyLender = testing::TestWithParam<bool>;
 

@@ -16,17 +16,19 @@ struct Offer {
   SG_FIELDS(pool_version, rule_version, units)
 };
 
-/// Models are known by the borrower's `ModelPlace::key`.
+/// Models are known by the borrower's `ModelPlace::key`. It first sends only the id, since a lender is
+/// usually a replica of the stream, and has the model ready. If that is refused, it sends only the bytes.
 struct ShareModel {
   uint64_t key = 0;
   Blob bytes;
   std::optional<uint64_t> replaces;
-  SG_FIELDS(key, bytes, replaces)
+  std::string id;
+  SG_FIELDS(key, bytes, replaces, id)
 };
 
 struct ModelReady {
   uint64_t key = 0;
-  bool is_refused = false;  ///< The lender couldn't prepare it, and declines its orders.
+  bool is_refused = false;  ///< The lender lacks it or couldn't prepare it, and declines its orders.
   SG_FIELDS(key, is_refused)
 };
 
