@@ -28,7 +28,8 @@ ClientCore::ClientCore(Loop& loop, Network& network, const std::vector<Member>& 
                   },
               .on_queued = [this] { defer_end_of_turn(); }}),
       requests_(loop, links_, [this] { stop_idling(); }),
-      timer_(loop.make_timer([this] { tick(); })) {
+      timer_(loop.make_timer([this] { tick(); })),
+      flush_timer_(loop.make_timer([this] { defer_end_of_turn(); })) {
   timer_->set(loop.now());
 }
 
@@ -100,7 +101,12 @@ void ClientCore::end_turn() {
   }
   touched_.clear();
   ending_turn_.reset();
-  links_.flush();
+  if (const std::optional<Time> next = links_.flush(now, longest_rest())) flush_timer_->set(*next);
+}
+
+Duration ClientCore::longest_rest() const {
+  const auto streams = static_cast<int64_t>(std::max(producer_ends_.size(), consumer_ends_.size()));
+  return std::clamp((streams - 1) * kRestPerOtherStream, Duration(), kLongestRest);
 }
 
 void ClientCore::stop_idling() {

@@ -11,9 +11,13 @@ class StreamEnd;
 /// reads a clock of its own. It must outlive its stream ends and its pending operations.
 ///
 /// In a turn of the loop, messages and calls only change state. At the turn's end, each stream that was
-/// touched tells its owner once, and each connection is written once.
+/// touched tells its owner once, and each connection is written at most once.
 class ClientCore {
  public:
+  /// For `Links::flush`. A client with few streams has little to gather. See journal/packets-and-waits.md.
+  static constexpr Duration kLongestRest = std::chrono::milliseconds(4);
+  static constexpr Duration kRestPerOtherStream = std::chrono::microseconds(100);
+
   ClientCore(Loop& loop, Network& network, const std::vector<Member>& members, wire::Hello hello,
              HomeCells home = {});
   ClientCore(const ClientCore&) = delete;
@@ -36,6 +40,7 @@ class ClientCore {
   void receive(NodeId from, wire::FromNode& message, Time now);
   void defer_end_of_turn();
   void end_turn();
+  Duration longest_rest() const;
   void stop_idling();
   void tick();
   void on_reply(NodeId replica, const roundlog::Reply& reply, Time now);
@@ -55,6 +60,7 @@ class ClientCore {
   /// Set while an end of turn is deferred. The task holds it weakly, in case this is destroyed first.
   std::shared_ptr<ClientCore*> ending_turn_;
   const std::unique_ptr<Timer> timer_;
+  const std::unique_ptr<Timer> flush_timer_;
   Time next_slow_tick_;
   bool idle_ = false;  ///< The timer is set for `kIdleTick`.
 };

@@ -67,6 +67,59 @@ TEST_F(CoreTest, ALinksRoundTripIsItsShortestThoughPingsOverlap) {
   EXPECT_EQ(far.core.links().round_trip(0), 700ms);
 }
 
+TEST_F(CoreTest, ManyStreamsShareAWriteInEachRoundTripAndALoneOneWaitsForNone) {
+  for (const auto& [streams, most_writes, longest_wait] : {std::tuple(50U, 36U, 3ms), {1U, 1000U, 0ms}}) {
+    SimulatedCluster far(3, {}, 3ms);
+    std::deque<ProducerCore> producers;
+    for (StreamId id = 1; id <= streams; id++)
+      producers.emplace_back(far.core, StreamRecord{.id = id, .replicas = {0, 1, 2}, .placement = id}, [] {});
+    far.loop.run_for(1s);
+    far.received.clear();
+    std::map<std::pair<StreamId, Round>, Time> offered;
+    for (uint64_t i = 0; i < 1000; i++, far.loop.run_for(100us)) {
+      producers[i % streams].append(shot(i / streams), ProducerCore::Code::kUnchecked);
+      offered[{i % streams + 1, i / streams}] = far.loop.now();
+    }
+    far.loop.run_for(20ms);
+    std::set<Time> writes;
+    for (const auto& [time, node, message] : far.received) {
+      const auto* request = node == 0 ? std::get_if<roundlog::Request>(&message) : nullptr;
+      const auto* append = request ? std::get_if<roundlog::Append>(&request->body) : nullptr;
+      if (!append) continue;
+      for (const roundlog::Entry& entry : append->entries) {
+        EXPECT_LE(time - offered.at({request->stream, entry.batch.extent.first.round}), longest_wait);
+        writes.insert(time);
+      }
+    }
+    EXPECT_LE(writes.size(), most_writes);
+    for (const ProducerCore& each : producers) EXPECT_EQ(each.status().acknowledged, 1000 / streams);
+  }
+}
+
+TEST_F(CoreTest, ManyQuietConsumersTakeTurnsToReport) {
+  std::deque<ConsumerCore> consumers;
+  wire::Saved saved;
+  for (StreamId id = 1; id <= 1000; id++) {
+    consumers.emplace_back(cluster.core, StreamRecord{.id = id, .replicas = {0}, .placement = id},
+                           ConsumerCore::Options{.on_change = [] {}});
+    saved.streams.push_back({id});
+  }
+  cluster.loop.run_for(200ms);
+  cluster.send(0, saved);
+  cluster.loop.run_for(200ms);
+  cluster.received.clear();
+  cluster.loop.run_for(2s);
+  std::map<StreamId, int> reports;
+  for (const auto& [time, node, message] : cluster.received) {
+    if (const auto* reading = std::get_if<wire::Reading>(&message)) {
+      EXPECT_EQ(reading->streams.size(), 200);
+      for (const wire::Reading::Stream& each : reading->streams) reports[each.id]++;
+    }
+  }
+  EXPECT_EQ(reports.size(), 1000);
+  for (const auto& [id, count] : reports) EXPECT_GE(count, 3);
+}
+
 TEST_F(CoreTest, ADroppedRequestIsNotRepeatedOrAnswered) {
   Pending pending = ask(1min);
   cluster.loop.run_for(1ms);

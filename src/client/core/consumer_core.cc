@@ -8,6 +8,7 @@ namespace {
 
 /// A fast stream reports by bytes as well as by time, so that its backlog is never much overestimated.
 constexpr int64_t kReportEveryBytes = int64_t{256} << 10;
+constexpr int64_t kQuietBytes = int64_t{16} << 10;
 
 }  // namespace
 
@@ -167,8 +168,11 @@ void ConsumerCore::review(Time now) {
   follow_route();
 }
 
-void ConsumerCore::report(std::map<NodeId, wire::Reading>& reports, Duration interval, Time now) {
+bool ConsumerCore::is_quiet() const { return unreported_ < kQuietBytes && credit_ > 0 && status_.served; }
+
+void ConsumerCore::report(std::map<NodeId, wire::Reading>& reports, Time now) {
   if (!wants_more()) return;
+  const Duration interval = std::min<Duration>(now - std::exchange(reported_at_, now), wire::kLoadMemory);
   work_per_s_ +=
       (std::exchange(fresh_work_, 0) - work_per_s_ * to_seconds(interval)) / to_seconds(wire::kLoadMemory);
   route_->balance(work_per_s_, now);

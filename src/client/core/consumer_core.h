@@ -57,7 +57,9 @@ class ConsumerCore final : public StreamEnd {
   void on_acknowledged(const Position& saved, Time now);
   void review(Time now);
   /// Adds the stream to the report for each of its replicas, and lets it follow their loads.
-  void report(std::map<NodeId, wire::Reading>& reports, Duration interval, Time now);
+  void report(std::map<NodeId, wire::Reading>& reports, Time now);
+  /// Its next report may wait, since the replicas' picture of it is nearly right.
+  bool is_quiet() const;
   Route& route() { return *route_; }
 
  private:
@@ -85,7 +87,8 @@ class ConsumerCore final : public StreamEnd {
   int64_t unreported_ = 0;       ///< Received since the replicas were told of the progress.
   std::optional<Position> end_;  ///< Of a closed stream.
   double fresh_work_ = 0;        ///< Since the last report.
-  double work_per_s_ = 0;        ///< Smoothed as a node's is.
+  Time reported_at_;
+  double work_per_s_ = 0;  ///< Smoothed as a node's is.
   std::optional<roundlog::SavedCursor>
       next_cursor_;  ///< The latest, until the cursor writer has saved the one before.
   uint64_t confirms_ = 0;

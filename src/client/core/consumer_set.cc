@@ -8,6 +8,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kReportEvery = 100ms;
+/// Of more consumers than this, the quiet ones take turns to report.
+constexpr size_t kQuietPerReport = 100;
+/// A generator of release 0.3.0 takes a stream that no client has spoken of for 800 ms.
+constexpr size_t kMostTurns = 5;
 /// Deadlines are checked this often, unless there are so many streams that it would cost much.
 constexpr Duration kReviewEvery = 20ms;
 constexpr Duration kRestPerStream = 20us;
@@ -75,7 +79,10 @@ void ConsumerSet::tick(Time now) {
 void ConsumerSet::report(Time now) {
   next_report_ = now + kReportEvery;
   std::map<NodeId, wire::Reading> reports;
-  for (const auto& [id, consumer] : consumers_) consumer->report(reports, kReportEvery, now);
+  const size_t turns = std::clamp<size_t>(consumers_.size() / kQuietPerReport, 1, kMostTurns);
+  for (size_t turn = reports_++; const auto& [id, consumer] : consumers_) {
+    if (turn++ % turns == 0 || !consumer->is_quiet()) consumer->report(reports, now);
+  }
   for (const auto& [node, reading] : reports) {
     // Reports must not pile up for a node that has stopped.
     links_.view().is_down(node, now) ? links_.keep(node) : links_.send(node, reading);

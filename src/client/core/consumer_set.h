@@ -46,6 +46,7 @@ class ConsumerSet {
   StreamTable<ConsumerCore> consumers_;  ///< At most one for a stream.
   Time last_delivery_;
   Time next_report_;
+  size_t reports_ = 0;
   Time next_review_;
 };
 

@@ -48,8 +48,26 @@ void Links::send_soonest(NodeId node, const roundlog::Request& request, const ro
   via ? send(*via, wire::Relay{node, request}, priority) : send(node, request, priority);
 }
 
-void Links::flush() {
-  for (auto& [id, node] : nodes_) node.outbox.drain_to(node.link);
+std::optional<Time> Links::flush(Time now, Duration longest_rest) {
+  std::optional<Time> next;
+  for (auto& [id, node] : nodes_) {
+    if (node.outbox.size() == 0) continue;
+    if (now < node.rests_until && node.outbox.size() < SendQueue::kPartBytes) {
+      next = std::min(next.value_or(Time::max()), node.rests_until);
+      continue;
+    }
+    if (longest_rest != Duration()) ping_if_due(id, node, now);  // A tick may never find it awake.
+    node.outbox.drain_to(node.link);
+    node.rests_until = now + std::min(view_.queueing(id), longest_rest);
+  }
+  return next;
+}
+
+void Links::ping_if_due(NodeId id, Node& node, Time now) {
+  if (!view_.take_ping(id, now, now - node.last_used < kInUseFor)) return;
+  node.outbox.push(wire::Ping{}, SendQueue::Priority::kBehindRounds);  // It measures the delay of the rounds.
+  node.link.note_ping(now);
+  handlers_.on_queued();
 }
 
 bool Links::all_sent() const {
@@ -72,12 +90,7 @@ void Links::tick(Time now) {
   review(now);
   bool any_may_answer = false;
   for (auto& [id, node] : nodes_) {
-    if (view_.take_ping(id, now, now - node.last_used < kInUseFor)) {
-      // It measures the delay of the rounds.
-      node.outbox.push(wire::Ping{}, SendQueue::Priority::kBehindRounds);
-      node.link.note_ping(now);
-      handlers_.on_queued();
-    }
+    if (now >= node.rests_until) ping_if_due(id, node, now);  // Or it would time the rest too.
     node.link.tick(now);
     any_may_answer |= !is_down(id, now);
   }

@@ -48,7 +48,11 @@ class Links {
   /// Makes or keeps a link, as sending does.
   void keep(NodeId node) { use(node); }
   void keep_all();
-  void flush();
+  /// Writes to the links that aren't resting. Returns when to call it again for the others.
+  ///
+  /// A packet costs far more than its bytes. So a link rests after a write, for its last ping's round trip or
+  /// `longest_rest`, and many streams share the next packet. A network or a node that chokes then gets fewer.
+  std::optional<Time> flush(Time now, Duration longest_rest);
   /// Whether all that is meant for usable nodes has been handed to the system.
   bool all_sent() const;
 
@@ -88,6 +92,7 @@ class Links {
     NodeLink link;
     std::optional<wire::Welcome> welcome;  ///< The last on its present connection.
     Time welcomed;
+    Time rests_until;
     bool used = false;  ///< Since the last tick.
     Time last_used;     ///< As of the last tick.
   };
@@ -101,6 +106,7 @@ class Links {
   void follow_latest_welcome();
   /// Also brings `last_used` up to date.
   void drop_unused(Time now);
+  void ping_if_due(NodeId id, Node& node, Time now);
   void receive(NodeId from, wire::FromNode& message);
   void on_lost(NodeId node);
   void review(Time now);
