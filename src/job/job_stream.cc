@@ -42,7 +42,7 @@ void JobStream::bid(const Open& open) try {
   ends_ = open(on_readable, [this](Round end) {
     on_acknowledged(end);
     acks_.on_acknowledged(end);
-    if (acks_.delays().count() != 0 && acks_wanted_.exchange(false)) ack_delays_.publish(acks_.delays());
+    if (acks_.delays().count() != 0 && acks_wanted_.exchange(false)) ack_delays_.push(acks_.take_delays());
   });
   stage_ = Stage::kOpened;
 } catch (const std::exception& error) {
@@ -103,6 +103,7 @@ void JobStream::start(Time now, const RunClock& clock) {
     figures_.checker.deliveries.position = saved.position;
   }
   if (figures_.done) return drop();
+  earlier_offers_ = figures_.offers;
   resumed_at_ = figures_.checker.deliveries.position.round;
   if (ends_.read_from) ends_.read_from(figures_.checker.deliveries.position);
   if (figures_.generators.empty() || figures_.generators.back() != origin_.generator)
@@ -281,6 +282,17 @@ Spell JobStream::spell(Time now) const {
           std::max(behind, now - all_saved_at_)};
 }
 
+Time JobStream::rests_until(Time now, Duration longest_rest) const {
+  const bool is_calm = stage_ == Stage::kFeeding && plan_.entry.rate && !plan_.entry.consumer_stall &&
+                       !leeway_ && !released_at_ && !is_excused_ && !offers_.finished &&
+                       spell(now).waited < TakeoverPolicy::kPromptCommit &&
+                       last_ack_delay_ < TakeoverPolicy::kPromptCommit;
+  if (!is_calm) return now;
+  // The figures want a look at each sample's time, and just before the stop.
+  return std::min({now + longest_rest, clock_.start + from_seconds(figures_.timeline.next_s()),
+                   clock_.stop.value_or(Time::max()) - JobPolicy::kPoll});
+}
+
 bool JobStream::is_moving() const {
   const Stage stage = stage_;
   if (stage <= Stage::kOpened) return origin_.vacant_since.has_value();
@@ -372,7 +384,7 @@ void JobStream::note(Time now, const Offers& offers) {
   const std::vector<std::pair<Duration, Round>> lags = checker_->take_recent_lags();
   const Round delivered = checker_->deliveries().delivered;
   const std::lock_guard lock(mutex_);
-  checking_cpu_seconds_ = checking;
+  figures_.checking_cpu_seconds += checking - std::exchange(checking_cpu_seconds_, checking);
   if (is_excused_) figures_.refused_after_moves += offers.refused - offers_.refused;
   offers_ = offers;
   uint64_t& worst_us = figures_.timeline.later_worst_lag_us;
@@ -414,22 +426,21 @@ void JobStream::take_delays() {
 }
 
 Cursor JobStream::make_cursor() {
-  const Histogram making = feeder_->making_delays();
+  const Histogram making = feeder_->take_making_delays();
   const std::lock_guard lock(mutex_);
   take_delays();
-  StreamFigures figures = figures_;
-  if (const Checker::Saved checked = checker_->save();
-      checked.deliveries.position >= figures.checker.deliveries.position)
-    figures.checker = checked;
-  figures.offers += offers_;
+  if (Checker::Saved checked = checker_->save();
+      checked.deliveries.position >= figures_.checker.deliveries.position)
+    figures_.checker = std::move(checked);
+  Offers& offers = figures_.offers = earlier_offers_;
+  offers += offers_;
   // These two count from the start of the stream, and may be a tick behind the checker.
-  figures.offers.acknowledged = std::max(offers_.acknowledged, figures.checker.deliveries.position.round);
-  figures.offers.due = std::max(offers_.due, figures.offers.acknowledged);
-  figures.checking_cpu_seconds += checking_cpu_seconds_;
-  figures.making.add(making);
-  figures.ack.add(ack_delays_.read());
+  offers.acknowledged = std::max(offers_.acknowledged, figures_.checker.deliveries.position.round);
+  offers.due = std::max(offers_.due, offers.acknowledged);
+  figures_.making.add(making);
+  ack_delays_.pop_all([this](const Histogram& delays) { figures_.ack.add(delays); });
   acks_wanted_ = true;
-  return figures.cursor();
+  return figures_.cursor();
 }
 
 }  // namespace seamgrid

@@ -3,7 +3,6 @@
 #include "job/error_share.h"
 #include "job/share.h"
 #include "job/stream_figures.h"
-#include "runtime/latest.h"
 #include "sweep/run/stream_run.h"
 
 namespace seamgrid {
@@ -47,6 +46,8 @@ class JobStream {
   /// has come to exist. There is a `leeway` while its point has a `max_errors` to meet.
   bool tick(Time now, const std::optional<RunClock>& clock,
             const std::optional<Leeway>& leeway = std::nullopt);
+  /// `tick` isn't needed before then, unless it has been told something since.
+  Time rests_until(Time now, Duration longest_rest) const;
   /// Lets go of the stream, as if this process had died.
   void drop();
   /// As in `Share`.
@@ -117,7 +118,7 @@ class JobStream {
   AckTimer acks_;  ///< It outlives the producer, which tells it.
   std::atomic<Round> acknowledged_{0};
   std::atomic<bool> acks_wanted_{true};
-  Latest<Histogram> ack_delays_;
+  Mailbox<Histogram> ack_delays_;
   std::optional<Checker> checker_;
   std::optional<Feeder> feeder_;
   std::optional<Reader> reader_;
@@ -150,9 +151,10 @@ class JobStream {
   /// As the cursor had them, plus what has been taken from the checker and sampled since.
   StreamFigures figures_;
   Offers offers_;  ///< This spell's, as of the last tick.
-  double checking_cpu_seconds_ = 0;
-  bool is_excused_ = false;    ///< The lag is that of a move.
-  bool awaits_first_ = false;  ///< No correction has come since the move.
+  Offers earlier_offers_;
+  double checking_cpu_seconds_ = 0;  ///< This spell's part of the figure.
+  bool is_excused_ = false;          ///< The lag is that of a move.
+  bool awaits_first_ = false;        ///< No correction has come since the move.
 };
 
 }  // namespace seamgrid

@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kTick = std::chrono::milliseconds(50);
 constexpr Duration kHurriedTick = std::chrono::microseconds(500);
+/// A stream that is doing well is tended more seldom, the more there are.
+constexpr Duration kRestPerStream = std::chrono::milliseconds(1);
+constexpr Duration kLongestRest = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -34,6 +37,9 @@ RunShare::RunShare(std::shared_ptr<const PlannedRun> run, std::shared_ptr<const 
   }
   stream_counts_.resize(run_->points.size());
   for (const PlannedRun::StreamPlace& place : run_->places) ++stream_counts_[place.point];
+  has_max_errors_ = std::ranges::any_of(run_->plan.entries, [](const JobPlan::Entry& each) {
+    return each.entry.stop_rules.max_errors.has_value();
+  });
   error_shares_.assign(run_->points.size(), ErrorShare(Clock::now()));
   ticker_.post([this] { tick(); });
 }
@@ -83,6 +89,7 @@ bool RunShare::lacks_counts(Time now) const {
 }
 
 void RunShare::set_leeways(Time now) {
+  if (!has_max_errors_) return;
   std::map<uint32_t, size_t> here;
   for (const auto& [index, held] : streams_) ++here[run_->places[index].point];
   for (const auto& [index, held] : streams_) {
@@ -227,10 +234,14 @@ uint32_t RunShare::open_streams() const {
 
 void RunShare::tick() {
   std::unique_lock lock(mutex_);
-  set_leeways(Clock::now());
-  const auto streams = streams_;
+  const Time now = Clock::now();
+  set_leeways(now);
+  std::vector<std::pair<uint32_t, std::shared_ptr<Held>>> due;
+  for (const auto& [index, held] : streams_) {
+    if (now >= held->rests_until || held->is_leaving) due.emplace_back(index, held);
+  }
   lock.unlock();
-  for (const auto& [index, held] : streams) tend(index, held);
+  for (const auto& [index, held] : due) tend(index, held);
   ticker_.post_at(Clock::now() + kTick, [this] { tick(); });
 }
 
@@ -279,6 +290,8 @@ void RunShare::tend(uint32_t index, const std::shared_ptr<Held>& held) {
   if (troubles_.contains(index) && stream.has_delivered()) troubles_.at(index).in_a_row = 0;
   if (stream.is_over()) return on_over(index, held);
   if (stream.is_moving()) set_moving(*held);
+  held->rests_until =
+      stream.rests_until(Clock::now(), std::min(kRestPerStream * int64_t(streams), kLongestRest));
   const Spell before = std::exchange(held->spell, stream.spell(Clock::now()));
   if (held->spell.stage == Spell::Stage::kStopped && before.stage != Spell::Stage::kStopped) on_news_();
 }

@@ -50,6 +50,7 @@ class RunShare final : public Share {
     Round spared_round = 0;
     // The share's lock guards these.
     Spell spell;
+    Time rests_until;
     std::optional<Leeway> leeway;
     std::optional<Blob> baton;  ///< For `stream`, like the next two.
     bool is_released = false;
@@ -78,6 +79,7 @@ class RunShare final : public Share {
   std::vector<std::shared_ptr<PointCounts>> errors_;
   std::vector<std::shared_ptr<PointCounts>> checkers_points_;
   std::vector<size_t> stream_counts_;
+  bool has_max_errors_ = false;  ///< In any stream's plan.
   RunWorkers& workers_;
   std::atomic<bool> is_ending_ = false;
 

@@ -36,6 +36,20 @@ class Histogram {
   Duration quantile(double fraction) const;
 
  private:
+  struct Count {
+    size_t bucket;
+    uint64_t count;
+  };
+
+  void add_to(size_t bucket, uint64_t count);
+  /// Moves `few_` to `buckets_`.
+  void spread();
+  /// Calls `visit(bucket, count)` for each that has a count, in order.
+  void for_each(const auto& visit) const;
+
+  /// Most histograms are new, and soon added to a sum. So the first counts are only listed, as they come.
+  /// Invariant: one of these two is empty.
+  std::vector<Count> few_;
   std::vector<uint64_t> buckets_;
   uint64_t count_ = 0;
   Duration max_{};

@@ -7,6 +7,8 @@ namespace {
 
 /// They let a short sweep compare a segment of every stream.
 constexpr double kFreeSeconds = 0.5;
+/// They come at this rate, or they would take a core from the run's start, when all is cold.
+constexpr double kFreeShareOfACore = 0.05;
 
 constexpr Duration kRest = std::chrono::milliseconds(50);
 /// A stream's sample is renewed this many turns before its own, or a slow lap would see only the run's start.
@@ -34,7 +36,11 @@ void ReferenceSampler::take_turn() {
 }
 
 bool ReferenceSampler::has_time_left() const {
-  return cpu_seconds_ < kFreeSeconds + kShareOfCpu * run_cpu_seconds_();
+  const bool is_over = deadline_.load() != Time::max();
+  const double earned =
+      is_over ? kFreeSeconds
+              : kFreeShareOfACore * to_seconds(Clock::now() - first_sample_at_.value_or(Time()));
+  return cpu_seconds_ < std::min(earned, kFreeSeconds) + kShareOfCpu * run_cpu_seconds_();
 }
 
 bool ReferenceSampler::compare_next() {
@@ -45,6 +51,7 @@ bool ReferenceSampler::compare_next() {
     found = checkers_[next_++ % checkers_.size()]->compare_with_reference(
         [this] { return Clock::now() >= deadline_.load(); });
   }
+  if (found && !first_sample_at_) first_sample_at_ = Clock::now();
   cpu_seconds_ += cpu_seconds_of(CLOCK_THREAD_CPUTIME_ID) - before;
   return found;
 }

@@ -44,6 +44,7 @@ class ReferenceSampler {
   std::vector<Checker*> checkers_;
   const std::function<double()> run_cpu_seconds_;
   size_t next_ = 0;
+  std::optional<Time> first_sample_at_;
   std::atomic<double> cpu_seconds_{0};
   std::atomic<Time> deadline_{Time::max()};
   Workers workers_;

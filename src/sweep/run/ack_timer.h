@@ -27,6 +27,8 @@ class AckTimer {
 
   /// By round, from when its batch was due. Read it only once that thread is done.
   const Histogram& delays() const { return delays_; }
+  /// For that thread. They start again.
+  Histogram take_delays() { return std::exchange(delays_, {}); }
 
  private:
   struct Batch {

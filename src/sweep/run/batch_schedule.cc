@@ -11,7 +11,11 @@ constexpr double kSmallBatchDefects = 16 << 10;
 constexpr double kLargestBatchDefects = 192 << 10;
 /// Keeps a batch of quiet rounds from taking long to make.
 constexpr Round kLargestBatchRounds = 8192;
+/// A batch that has been overdue for this long when the clock stops is not sent.
+constexpr Duration kBacklog = std::chrono::milliseconds(500);
 constexpr Duration kCorrectionsPoll = std::chrono::milliseconds(2);
+/// A window that waits because its stream lags looks this often whether that is still so.
+constexpr Duration kLagPoll = 2 * BatchSchedule::kLinger;
 
 Round rounds_with(double defects, const Device& device) {
   return std::clamp<Round>(defects / std::max(device.peak_defects, 1.0), 1, kLargestBatchRounds);
@@ -62,7 +66,10 @@ void BatchSchedule::plan_end() {
 std::optional<Time> BatchSchedule::next_due(Time now, Round delivered) const {
   if (finished() || next_ == first_held()) return std::nullopt;
   const Round end = batch_end(now, delivered);
-  if (clock_) return std::min(clock_->due(end - 1), run_stop_);
+  if (clock_) {
+    const Time first_window = clock_->due(window_end_after(next_) - 1);
+    return std::min({clock_->due(end - 1), std::max(first_window, now) + kLagPoll, run_stop_});
+  }
   return end > next_ ? start_ : now + kCorrectionsPoll;
 }
 
@@ -93,7 +100,10 @@ void BatchSchedule::stop(Time time) {
   run_stop_ = std::min(run_stop_, time);
   if (finished()) return;
   const Round due = due_by(run_stop_) - origin_.round;
-  const bool keeping_up = clock_ && clock_->due(next_) + 2 * kLongestWait >= run_stop_;
+  const bool keeping_up =
+      clock_ &&
+      std::min(clock_->due(next_) + kLongestWait, clock_->due(window_end_after(next_) - 1)) + kBacklog >=
+          run_stop_;
   end_at(keeping_up ? due : next_);
   abandoned_ = due - std::min(due, end_);
 }
@@ -111,7 +121,7 @@ Time BatchSchedule::due(const Extent& extent, Time now) const {
 double BatchSchedule::batch_rate() const {
   const double rate = plan_.entry.rate.value_or(0);
   const auto window = static_cast<double>(std::min(window_end_after(0), largest_batch_));
-  const double gathered = std::min(static_cast<double>(small_batch_), rate * to_seconds(kLinger));
+  const double gathered = std::min(static_cast<double>(small_batch_), rate * to_seconds(linger()));
   return rate / std::max({1.0, std::min(window, rate * to_seconds(kLongestWait)), gathered});
 }
 
@@ -121,6 +131,16 @@ Round BatchSchedule::window_end_after(Round round) const {
   const bool in_first = windowing.core == 0 || in_shot < windowing.buffer;
   const Round begin = in_first ? 0 : (in_shot - windowing.buffer) / windowing.core * windowing.core;
   return round - in_shot + segment_at(windowing, plan_.shot_length, begin).window.end;
+}
+
+Duration BatchSchedule::linger() const { return kLinger; }
+
+Duration BatchSchedule::lag(Time now, Round delivered) const {
+  const Windowing& windowing = model_.windowing();
+  const Round round = delivered - std::min(delivered, origin_.round);
+  const Round in_shot = plan_.shot_length == kEndless ? round : round % plan_.shot_length;
+  const Round begin = windowing.core == 0 ? 0 : in_shot - in_shot % windowing.core;
+  return now - clock_->due(round - in_shot + segment_at(windowing, plan_.shot_length, begin).window.end - 1);
 }
 
 Round BatchSchedule::first_held() const {
@@ -136,8 +156,10 @@ Round BatchSchedule::batch_end(Time now, Round delivered) const {
   if (clock_) {
     const Round due = clock_->due_by(now);
     most = std::min(most, std::max({next_ + 1, due, clock_->due_by(clock_->due(next_) + kLongestWait)}));
-    gather_until =
-        std::max(due, std::min(next_ + small_batch_, clock_->due_by(clock_->due(end - 1) + kLinger)));
+    const Duration paced = std::chrono::duration_cast<Duration>(kShareOfLag * lag(now, delivered));
+    gather_until = clock_->due_by(clock_->due(end - 1) + std::max(paced, linger()));
+    if (paced <= linger()) gather_until = std::min(gather_until, next_ + small_batch_);
+    gather_until = std::max(gather_until, due);
   } else if (plan_.awaits_errors() && !length_declared_) {
     const bool stalls =
         plan_.consumer_stalls(pace_.time_used.value_or(now) - start_ + from_seconds(plan_.entry.start_s));

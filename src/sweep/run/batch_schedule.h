@@ -11,13 +11,16 @@ namespace seamgrid {
 /// the time.
 ///
 /// No correction can be made before the last round of a window, so batches end there and go at once. Only
-/// windows too small to pay for a message wait for the next ones.
+/// windows too small to pay for a message wait for the next ones, and those of a stream that lags.
 class BatchSchedule {
  public:
   /// How long a small window may wait for others.
   static constexpr Duration kLinger = std::chrono::milliseconds(8);
-  /// How long any round may wait for the end of its window.
-  static constexpr Duration kLongestWait = std::chrono::milliseconds(250);
+  /// Any window may wait for this share of the stream's present lag, if that is longer. So a cluster that
+  /// falls behind gets fewer batches.
+  static constexpr double kShareOfLag = 0.15;
+  /// How long any round may wait, for that or for the end of its window.
+  static constexpr Duration kLongestWait = std::chrono::seconds(1);
 
   /// What a job's generator tells a stream as it goes.
   struct Pace {
@@ -53,6 +56,9 @@ class BatchSchedule {
   /// Ends the stream where the stops that are known ahead say.
   void plan_end();
   Round window_end_after(Round round) const;
+  Duration linger() const;
+  /// For how long the correction of round `delivered` has been owed.
+  Duration lag(Time now, Round delivered) const;
   /// Where the first shot starts that is held.
   Round first_held() const;
   /// Where a batch that is claimed at `now`, or as soon after as it is due, ends.

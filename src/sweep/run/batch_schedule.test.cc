@@ -81,10 +81,20 @@ TEST(BatchSchedule, GathersSmallWindowsButNotForLong) {
   }
 }
 
+TEST(BatchSchedule, GathersWindowsForAsLongAsItsCorrectionsLag) {
+  const StreamPlan plan = small_plan(10, 500);
+  BatchSchedule schedule(plan, kStart, std::nullopt);
+  ASSERT_EQ(schedule.claim(at(1), 0).value().rounds, 500);
+  EXPECT_FALSE(schedule.claim(at(1.15), 0));
+  EXPECT_LE(schedule.next_due(at(1.1), 0), at(1.12));
+  EXPECT_EQ(BatchSchedule(schedule).claim(at(1.121), 500).value().rounds, 60);
+  EXPECT_EQ(schedule.claim(at(1.201), 0).value().rounds, 100);
+}
+
 TEST(BatchSchedule, SlowRoundsDoNotWaitForTheirWindow) {
-  const std::vector<Claim> claims = all_claims(small_plan(100, 1), at(5.5));
+  const std::vector<Claim> claims = all_claims(small_plan(100, 0.5), at(11));
   ASSERT_EQ(claims.size(), 5);
-  EXPECT_EQ(claims[2].time, at(3));
+  EXPECT_EQ(claims[2].time, at(6));
   EXPECT_TRUE(claims.back().extent.sealed);
 }
 

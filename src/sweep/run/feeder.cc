@@ -103,9 +103,9 @@ Offers Feeder::offers(Time now) {
   return offers_;
 }
 
-Histogram Feeder::making_delays() {
+Histogram Feeder::take_making_delays() {
   const std::lock_guard lock(mutex_);
-  return making_delays_;
+  return std::exchange(making_delays_, {});
 }
 
 void Feeder::plan_next() {

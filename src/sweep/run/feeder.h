@@ -50,8 +50,9 @@ class Feeder {
   /// Offers nothing more, and lets go of the producer.
   void abandon();
   Offers offers(Time now);
-  /// By batch: from when its last round was due until it was made. Empty without a clock.
-  Histogram making_delays();
+  /// By batch: from when its last round was due until it was made, since the last call. Empty without a
+  /// clock.
+  Histogram take_making_delays();
 
  private:
   struct Made {

@@ -70,7 +70,7 @@ class Run {
     for (StreamRun& stream : streams_) {
       stream.leave(deadline);
       outcome_.checking_cpu_seconds += stream.reader().cpu_seconds();
-      outcome_.making_delays.add(stream.feeder().making_delays());
+      outcome_.making_delays.add(stream.feeder().take_making_delays());
       const Time last = outcome_.streams.emplace_back(outcome_of(stream)).delays.last_arrival;
       outcome_.drain_seconds =
           std::max(outcome_.drain_seconds, to_seconds(last - start_) - outcome_.clocked_seconds);
