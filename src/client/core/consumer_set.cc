@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 constexpr Duration kReportEvery = 100ms;
 /// Of more consumers than this, the quiet ones take turns to report.
 constexpr size_t kQuietPerReport = 100;
-/// A generator of release 0.3.0 takes a stream that no client has spoken of for 800 ms.
+/// A generator of release 0.2.0 takes a stream that no client has spoken of for 800 ms.
 constexpr size_t kMostTurns = 5;
 /// Deadlines are checked this often, unless there are so many streams that it would cost much.
 constexpr Duration kReviewEvery = 20ms;

@@ -40,6 +40,8 @@ class Links {
     Node* const node = use(id);
     if (node == nullptr || (kMayBeDropped && node->unsent() >= wire::kMaxQueuedLogBytes)) return;
     node->outbox.push(message, priority);
+    if constexpr (std::is_same_v<Message, wire::Subscribe>)
+      node->rests_until = {};  // A hedge is late already.
     handlers_.on_queued();
   }
   /// The same, but through another node if the stream can't do without a slow link.
