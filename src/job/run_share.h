@@ -47,7 +47,7 @@ class RunShare final : public Share {
     std::mutex tending;  ///< Guards `stream`, and is taken before the share's lock.
     JobStream stream;
     Time spared_at;  ///< `tending` guards it too, like the next.
-    Round spared_round = 0;
+    uint64_t spared_defects = 0;
     // The share's lock guards these.
     Spell spell;
     Time rests_until;
