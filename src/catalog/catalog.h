@@ -46,8 +46,12 @@ struct StreamRecord {
   /// made, written or copied the record.
   uint64_t reserved_bytes = 0;
   uint64_t model_bytes = 0;
+  bool low_latency = false;  ///< See `StreamOptions`.
+  /// What generating, saving and decoding it should take, in millionths of a core. 0 if that is unknown.
+  uint32_t expected_microcores = 0;
   SG_FIELDS(id, user, name, model_id, rule, rule_version, background, replicas, placement, moving_to, token,
-            temporary, job_run, job_stream, model_source, origin, reserved_bytes, model_bytes)
+            temporary, job_run, job_stream, model_source, origin, reserved_bytes, model_bytes, low_latency,
+            expected_microcores)
   bool operator==(const StreamRecord&) const = default;
 
   /// In either list.
