@@ -69,7 +69,8 @@ void NodeLink::on_frame(ByteView frame) {
     rejections_.reset();
   }
   if (const auto* ping = std::get_if<wire::Ping>(&message); ping && !ping->unasked && !pings_.empty()) {
-    round_trip_ = std::min(round_trip_.value_or(Duration::max()), last_heard_ - pings_.front());
+    last_round_trip_ = last_heard_ - pings_.front();
+    round_trip_ = std::min(round_trip_.value_or(Duration::max()), last_round_trip_);
     pings_.pop_front();
   }
   if (handlers_.on_message) handlers_.on_message(message);

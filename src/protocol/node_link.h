@@ -47,6 +47,8 @@ class NodeLink {
   void note_ping(Time now) { pings_.push_back(now); }
   /// The shortest on any connection so far, which no later queue lengthens. 0 until a ping is answered.
   Duration round_trip() const { return round_trip_.value_or(Duration()); }
+  /// The last ping's, queues included.
+  Duration last_round_trip() const { return last_round_trip_; }
 
   const Address& address() const { return address_; }
   Time last_heard() const { return last_heard_; }
@@ -72,6 +74,7 @@ class NodeLink {
   Duration redial_wait_{};       ///< From one dial to the next.
   std::deque<Time> pings_;       ///< When the unanswered ones were sent.
   std::optional<Duration> round_trip_;
+  Duration last_round_trip_{};
   std::string trouble_;
   std::optional<Rejections> rejections_;
 };

@@ -93,9 +93,7 @@ class ClusterView {
   void set_streams(size_t count) { streams_ = count; }
   /// For a stream that would leave this node. False if the budget is spent.
   bool take_hedge(NodeId from, Time now);
-  /// The round trip of its last ping, queues included.
-  Duration queueing(NodeId node) const { return detector_.queueing(node); }
-  bool has_long_queue(NodeId node) const { return queueing(node) >= routing::kLongQueue; }
+  bool has_long_queue(NodeId node) const { return detector_.queueing(node) >= routing::kLongQueue; }
 
   /// A majority usually does without the replica behind a slow link, but not once others are down. Then its
   /// appends go through the node that this gives.

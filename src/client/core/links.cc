@@ -58,7 +58,7 @@ std::optional<Time> Links::flush(Time now, Duration longest_rest) {
     }
     if (longest_rest != Duration()) ping_if_due(id, node, now);  // A tick may never find it awake.
     node.outbox.drain_to(node.link);
-    node.rests_until = now + std::min(view_.queueing(id), longest_rest);
+    node.rests_until = now + std::min(node.link.last_round_trip(), longest_rest);
   }
   return next;
 }
