@@ -55,7 +55,49 @@ Shape shape_without_loads(const Neighbours& neighbours, InstructionSet instructi
   return shape;
 }
 
+/// Gives the sorted `bytes` to the loads that are `free`, as a run each, and keeps off the places `used`.
+bool place_runs(std::span<const int32_t> bytes, uint32_t free, uint64_t used, Blend& blend) {
+  constexpr int kStartsToTry = 6;
+  if (bytes.empty()) return true;
+  for (uint32_t load = 0; load < blend.form.loads; load++) {
+    const int32_t width = load < blend.form.short_loads ? 32 : 64;
+    for (size_t size = bytes.size(); (free >> load & 1) != 0 && size != 0; size--) {
+      const int32_t span = bytes[size - 1] - bytes[0] + 1;
+      if (span > width || (size < bytes.size() && bytes[size] - bytes[size - 1] < 3)) continue;
+      uint64_t run = 0;
+      for (const int32_t byte : bytes.first(size)) run |= uint64_t{1} << (byte - bytes[0]);
+      for (int32_t start = 0, tries = 0; start + span <= width && tries < kStartsToTry; start++) {
+        if ((run << start & used) != 0) continue;
+        tries++;
+        if (!place_runs(bytes.subspan(size), free ^ 1 << load, used | run << start, blend)) continue;
+        blend.offsets[load] = bytes[0] - start;
+        for (const int32_t byte : bytes.first(size)) blend.masks[load][byte - blend.offsets[load]] = 255;
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
+
+Offset add_blend(Arena& arena, const std::array<int32_t, 64>& wanted) {
+  const std::set<int32_t> distinct(wanted.begin(), wanted.end());
+  for (const Blend::Form form : Blend::kForms) {
+    Blend blend;
+    std::memset(&blend, 0, sizeof blend);
+    blend.form = form;
+    if (!place_runs(std::vector(distinct.begin(), distinct.end()), (1 << form.loads) - 1, 0, blend)) continue;
+    for (uint32_t load = 0; load < form.loads; load++) {
+      for (size_t i = 0; i < wanted.size(); i++) {
+        const uint32_t place = wanted[i] - blend.offsets[load];
+        if (place < 64 && blend.masks[load][place] != 0) blend.shuffle[i] = place;
+      }
+    }
+    return arena.add_one(blend);
+  }
+  return 0;
+}
 
 std::optional<Shape> plan_narrow_shape(const Neighbours& neighbours) {
   Shape shape = shape_without_loads(neighbours, InstructionSet::kAvx2);

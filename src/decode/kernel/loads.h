@@ -33,6 +33,9 @@ struct BackerPlan {
 BackerPlan plan_backers(std::span<const int32_t> bits, InstructionSet instructions);
 Offset add_backers(Arena& arena, const Backers& backers, InstructionSet instructions, uint32_t least_loads);
 
+/// For AVX-512. `wanted` has each byte's offset. Returns 0 if no form holds them all.
+Offset add_blend(Arena& arena, const std::array<int32_t, 64>& wanted);
+
 // For AVX2, if narrow loads can hold all.
 std::optional<Shape> plan_narrow_shape(const Neighbours& neighbours);
 std::optional<BackerPlan> plan_narrow_backers(std::span<const int32_t> bits);

@@ -217,6 +217,12 @@ Guidance Stencils::add_guidance(Arena& arena, const HalfPass& pass, Part guide, 
 
   Guidance guidance{.loads = counts.usual()};
   if (shared) guidance.shared_backers = add_backers(arena, shared->backers, instructions_, kMaxLoads - 1);
+  if (shared && !shared_bits.empty() && instructions_ == InstructionSet::kAvx512) {
+    std::array<int32_t, 64> bytes;
+    bytes.fill(shared_bits[0] >> 3);
+    for (size_t i = 0; i < shared_bits.size(); i++) bytes[shared->slots[i]] = shared_bits[i] >> 3;
+    guidance.blend = add_blend(arena, bytes);
+  }
   const std::vector<Offset> page_offsets = pages.add_to(arena);
   std::vector<Backing> backings;
   for (const std::vector<PlannedBacking>& chain : chains) {

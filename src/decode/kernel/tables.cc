@@ -232,6 +232,10 @@ class Builder {
       tables_.shapes[index_of(part)] =
           tables_.is_uniform ? add_shape(arena_, uniform_shape(part, tables_.load_bytes), loads)
                              : stencils_[index_of(part)].add_shapes(arena_, tables_.load_bytes, loads);
+      if (!tables_.is_uniform || tables_.instructions != InstructionSet::kAvx512) continue;
+      std::array<int32_t, 64> cells;
+      for (size_t i = 0; i < cells.size(); i++) cells[i] = layout_.uniform_steps(part)[i % 16] >> 4;
+      tables_.blends[index_of(part)] = add_blend(arena_, cells);
     }
     // A row's own byte may lie past the end of a plane with a smaller pitch.
     tables_.margin = (reach_ + 2 * tables_.layer_size() + 128) / 64 * 64;

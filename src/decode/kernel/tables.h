@@ -79,6 +79,24 @@ struct alignas(64) Backers {
   };
 };
 
+/// How to read scattered bytes with one shuffle. Each load starts where the wanted bytes fall on other places
+/// of the vector than the other loads' do, so the loads need only be blended.
+struct alignas(64) Blend {
+  struct Form {
+    uint32_t loads;
+    uint32_t short_loads;  ///< The first ones take 32 bytes, and the others 64.
+    bool operator==(const Form&) const = default;
+  };
+  /// The kernel has code for these. The quickest comes first.
+  static constexpr std::array<Form, 3> kForms{{{3, 3}, {3, 2}, {4, 2}}};
+  static constexpr uint32_t kMostLoads = 4;
+
+  std::array<uint8_t, 64> shuffle;
+  std::array<std::array<uint8_t, 64>, kMostLoads> masks;  ///< By load: 255 at its places.
+  std::array<int32_t, kMostLoads> offsets;
+  Form form;
+};
+
 /// What one part's result can do to a stencil's weights.
 struct Backing {
   Offset backers;
@@ -91,6 +109,7 @@ static_assert(sizeof(Backing) == sizeof(Weights), "lists give a stencil as its o
 struct Guidance {
   Offset backings;        ///< By stencil.
   Offset shared_backers;  ///< Set if all stencils have the same `Backers`, which then stay in registers.
+  Offset blend;           ///< Set if a `Blend` fills their slots.
   uint32_t loads;         ///< Enough for the backers of nearly all rows.
   bool has_next;          ///< Whether any backing has a `next`.
 };
@@ -134,6 +153,7 @@ struct alignas(64) Tables {
   uint32_t load_bytes;                     ///< Of a shape's loads: kNarrowLoadBytes, 32 or 64.
   std::array<uint32_t, kPartCount> loads;  ///< Enough for nearly all rows. Every shape has shuffles for them.
   std::array<Offset, kPartCount> shapes;  ///< If uniform, the one `Shape`. Otherwise its `Offset` by stencil.
+  std::array<Offset, kPartCount> blends;  ///< Set if a `Blend` fills that one shape's lanes, four times over.
 
   Offset weightings;
 

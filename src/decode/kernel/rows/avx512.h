@@ -43,6 +43,61 @@ SG_INLINE Rows read_rows(const auto& cell_of, const auto& shape_of) {
                       SG_INLINE_LAMBDA { return read_row<kLoads, kLoadBytes>(cell_of(j), shape_of(j)); });
 }
 
+/// A `Blend` in registers.
+template <Blend::Form kForm>
+struct HeldBlend {
+  const uint8_t* starts[kForm.loads];
+  __m512i masks[kForm.loads];
+  __m512i shuffle;
+
+  SG_INLINE HeldBlend(const Blend& blend, const uint8_t* bytes) : shuffle(_mm512_load_si512(&blend.shuffle)) {
+#pragma GCC unroll 4
+    for (uint32_t i = 0; i < kForm.loads; i++) {
+      starts[i] = bytes + blend.offsets[i];
+      masks[i] = _mm512_load_si512(&blend.masks[i]);
+      asm("" : "+r"(starts[i]));  // Or the compiler would add the offset again for each row.
+    }
+  }
+
+  SG_INLINE __m512i blended(size_t position) const {
+    constexpr int kWhereSecondTakeThird = 0xB8;
+    __m256i half = _mm256_loadu_epi8(starts[0] + position);
+#pragma GCC unroll 4
+    for (uint32_t i = 1; i < kForm.short_loads; i++) {
+      half = _mm256_ternarylogic_epi32(half, _mm512_castsi512_si256(masks[i]),
+                                       _mm256_loadu_epi32(starts[i] + position), kWhereSecondTakeThird);
+    }
+    __m512i all = _mm512_castsi256_si512(half);
+#pragma GCC unroll 4
+    for (uint32_t i = kForm.short_loads; i < kForm.loads; i++)
+      all = _mm512_ternarylogic_epi32(all, masks[i], _mm512_loadu_epi32(starts[i] + position),
+                                      kWhereSecondTakeThird);
+    return all;
+  }
+
+  SG_INLINE Rows rows(const uint32_t* positions) const {
+    __m512i all = _mm512_permutexvar_epi8(shuffle, blended(positions[0]));
+#pragma GCC unroll 4
+    for (uint32_t j = 1; j < kRows; j++)
+      all = _mm512_mask_permutexvar_epi8(all, uint64_t{0xFFFF} << 16 * j, shuffle, blended(positions[j]));
+    return Rows(all);
+  }
+  SG_INLINE uint64_t backers(size_t position, Rows bits) const {
+    return _mm512_test_epi8_mask(_mm512_permutexvar_epi8(shuffle, blended(position)), __m512i(bits));
+  }
+};
+
+SG_INLINE bool with_blend(const Tables& tables, Offset offset, const uint8_t* bytes, const auto& use) {
+  if (offset == 0) return false;
+  const Blend& blend = *tables.at<Blend>(offset);
+  const auto as = [&]<size_t... kIndex>(std::index_sequence<kIndex...>) SG_INLINE_LAMBDA {
+    return ((blend.form == Blend::kForms[kIndex] &&
+             (use(HeldBlend<Blend::kForms[kIndex]>(blend, bytes)), true)) ||
+            ...);
+  };
+  return as(std::make_index_sequence<Blend::kForms.size()>());
+}
+
 SG_INLINE Rows spread_own(Rows rows) {
   return Rows(_mm512_shuffle_epi8(__m512i(rows), _mm512_set1_epi8(kOwnLane)));
 }

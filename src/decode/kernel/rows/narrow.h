@@ -6,6 +6,12 @@
 
 SG_BEGIN_KERNEL
 
+/// Calls `use` with a reader of `bytes` by the `Blend` at this offset. Returns false if there is none.
+SG_INLINE bool with_blend(const Tables& /*tables*/, Offset /*offset*/, const uint8_t* /*bytes*/,
+                          const auto& /*use*/) {
+  return false;
+}
+
 /// `list_bits` for a word with a few bits.
 SG_INLINE uint32_t* list_few_bits(uint32_t* to, uint64_t bits, uint32_t base) {
   uint32_t* const end = to + std::popcount(bits);

@@ -37,32 +37,45 @@ struct Reader<false, kLoads, kLoadBytes> {
   }
 };
 
-/// Calls `Step<Reader>::run`, with the reader for the half-pass's part.
-template <bool kUniform, template <class> class Step>
-void run_with_reader(State& state) {
+template <class Held>
+struct BlendReader {
+  Held blend;
+
+  SG_INLINE Rows operator()(const uint32_t* positions, const uint32_t* /*shapes*/) const {
+    return blend.rows(positions);
+  }
+};
+
+/// Calls `use` with the reader for the half-pass's part.
+template <bool kUniform>
+SG_INLINE void with_reader(const State& state, const auto& use) {
+  const Tables& tables = *state.tables;
   if constexpr (kRows == 1) {
-    Step<Reader<kUniform, 1, 0>>::run(state);
+    use(Reader<kUniform, 1, 0>(state));
   } else {
+    const auto use_blend = [&]<class Held>(const Held& blend)
+                               SG_INLINE_LAMBDA { use(BlendReader<Held>{blend}); };
+    if (kUniform && with_blend(tables, tables.blends[index_of(state.which_part())], state.cells, use_blend))
+      return;
     constexpr uint32_t kWide = kRows == 4 ? 64 : 32;
-    if (kRows == 4 && state.tables->load_bytes == 32)
-      return Step<Reader<kUniform, kCompiledLoads[0], 32>>::run(state);
+    if (kRows == 4 && tables.load_bytes == 32) return use(Reader<kUniform, kCompiledLoads[0], 32>(state));
     if constexpr (kRows == 2 && kUniform) {
-      if (state.tables->load_bytes == kNarrowLoadBytes)
-        return Step<Reader<true, kNarrowLoads, kNarrowLoadBytes>>::run(state);
+      if (tables.load_bytes == kNarrowLoadBytes)
+        return use(Reader<true, kNarrowLoads, kNarrowLoadBytes>(state));
     }
-    switch (state.tables->loads[index_of(state.which_part())]) {
+    switch (tables.loads[index_of(state.which_part())]) {
       case kCompiledLoads[0]:
-        return Step<Reader<kUniform, kCompiledLoads[0], kWide>>::run(state);
+        return use(Reader<kUniform, kCompiledLoads[0], kWide>(state));
       case kCompiledLoads[1]:
-        return Step<Reader<kUniform, kCompiledLoads[1], kWide>>::run(state);
+        return use(Reader<kUniform, kCompiledLoads[1], kWide>(state));
       case kCompiledLoads[2]:
-        return Step<Reader<kUniform, kCompiledLoads[2], kWide>>::run(state);
+        return use(Reader<kUniform, kCompiledLoads[2], kWide>(state));
       case kCompiledLoads[3]:
-        return Step<Reader<kUniform, kCompiledLoads[3], kWide>>::run(state);
+        return use(Reader<kUniform, kCompiledLoads[3], kWide>(state));
       case kCompiledLoads[4]:
-        return Step<Reader<kUniform, kCompiledLoads[4], kWide>>::run(state);
+        return use(Reader<kUniform, kCompiledLoads[4], kWide>(state));
       default:
-        return Step<Reader<kUniform, kMaxLoads, kWide>>::run(state);
+        return use(Reader<kUniform, kMaxLoads, kWide>(state));
     }
   }
 }

@@ -17,51 +17,48 @@ inline void mark(State& state) {
 }
 
 template <class Read>
-struct Choose {
-  [[gnu::noinline]] static void run(State& state) {
-    const RowList& defects = *state.unpaired;
-    const size_t size = defects.size;
-    const uint32_t* const position = defects.position.data();
-    const uint32_t* const offsets = defects.weights.data();
-    const uint32_t* const shape = defects.shape.data();
-    const uint8_t* const weights = state.weights;
-    uint8_t* const choices = state.bytes.room(size);
-    const Read read(state);
-    const Lookahead fetch(state, state.cells + state.tables->layer_size());
-    const Rows no_neighbours = repeat(Row{255, 255});
-    static_assert(may_pair(20, 10) && !may_pair(21, 10) && sleeping_reach(10, 9) == 6 &&
-                      sleeping_reach(16, 8) == 6 && sleeping_reach(99, 99) == 14,
-                  "the loop has these functions' formulas");
-    for (size_t i = 0; i < size; i += kLanes) {
-      fetch(position + i);
-      Rows all[kLanes / kRows];
-      Rows to_defects[kLanes / kRows];
+[[gnu::noinline]] void choose_with(State& state, const Read& reader) {
+  const RowList& defects = *state.unpaired;
+  const size_t size = defects.size;
+  const uint32_t* const position = defects.position.data();
+  const uint32_t* const offsets = defects.weights.data();
+  const uint32_t* const shape = defects.shape.data();
+  const uint8_t* const weights = state.weights;
+  uint8_t* const choices = state.bytes.room(size);
+  const Read read = reader;
+  const Lookahead fetch(state, state.cells + state.tables->layer_size());
+  const Rows no_neighbours = repeat(Row{255, 255});
+  static_assert(may_pair(20, 10) && !may_pair(21, 10) && sleeping_reach(10, 9) == 6 &&
+                    sleeping_reach(16, 8) == 6 && sleeping_reach(99, 99) == 14,
+                "the loop has these functions' formulas");
+  for (size_t i = 0; i < size; i += kLanes) {
+    fetch(position + i);
+    Rows all[kLanes / kRows];
+    Rows to_defects[kLanes / kRows];
 #pragma GCC unroll 8
-      for (size_t group = 0; group < kLanes / kRows; group++) {
-        const size_t at = i + group * kRows;
-        all[group] = load_weights(weights, offsets + at);
-        to_defects[group] =
-            read(position + at, shape + at) == kUnpaired ? all[group] | no_neighbours : ~Rows{};
-      }
-      const Vec best = least_lanes(to_defects);
-      const Vec weight = best >> 8;
-      const Vec twice_lightest = own_lanes(all) << 1;
-      const Vec half_reach = min(min(weight + 2, twice_lightest - 1) >> 2, kMaxSleepingReach / 2);
-      const Mask chooses_none = min(twice_lightest, kMaxWeight) < weight;
-      store(choices + i, select(chooses_none, kUnpaired, half_reach << 4 | (best & 15) | kEmpty));
+    for (size_t group = 0; group < kLanes / kRows; group++) {
+      const size_t at = i + group * kRows;
+      all[group] = load_weights(weights, offsets + at);
+      to_defects[group] = read(position + at, shape + at) == kUnpaired ? all[group] | no_neighbours : ~Rows{};
     }
-    uint8_t* const cells = state.cells;
-    Lookahead(state, cells).for_each(position, size, [=](size_t i) SG_INLINE_LAMBDA {
-      cells[position[i]] = choices[i];
-    });
+    const Vec best = least_lanes(to_defects);
+    const Vec weight = best >> 8;
+    const Vec twice_lightest = own_lanes(all) << 1;
+    const Vec half_reach = min(min(weight + 2, twice_lightest - 1) >> 2, kMaxSleepingReach / 2);
+    const Mask chooses_none = min(twice_lightest, kMaxWeight) < weight;
+    store(choices + i, select(chooses_none, kUnpaired, half_reach << 4 | (best & 15) | kEmpty));
   }
-};
+  uint8_t* const cells = state.cells;
+  Lookahead(state, cells).for_each(position, size, [=](size_t i) SG_INLINE_LAMBDA {
+    cells[position[i]] = choices[i];
+  });
+}
 
 template <bool kUniform>
 void choose(State& state) {
   if (state.unpaired->size == 0) return;
   pad_rows<kUniform>(state, *state.unpaired);
-  run_with_reader<kUniform, Choose>(state);
+  with_reader<kUniform>(state, [&](const auto& read) SG_INLINE_LAMBDA { choose_with(state, read); });
 }
 
 /// `choose` has left each defect's cell in `bytes` too.

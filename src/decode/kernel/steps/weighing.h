@@ -68,8 +68,7 @@ template <class Read>
   const Read read = held;
   const uint32_t* const positions = rows.positions;
   Lookahead(state, plane + state.tables->layer_size())
-      .for_each(positions, rows.size,
-                [&](size_t i) SG_INLINE_LAMBDA { slots[i] = read(plane + positions[i]); });
+      .for_each(positions, rows.size, [&](size_t i) SG_INLINE_LAMBDA { slots[i] = read(positions[i]); });
 }
 
 /// Sets `slots` for each row to those of its first backing's backers that are in the plane.
@@ -78,10 +77,18 @@ inline void find_backers(const State& state, Part guide, const Weighed& rows, ui
   const Guidance& guidance = state.weighting->guidance[index_of(guide)];
   const PlaneFinder own_byte(state, guide);
   if (guidance.shared_backers != 0) {
-    return with_held_backers(*tables.at<Backers>(guidance.shared_backers),
-                             [&](const auto& read) SG_INLINE_LAMBDA {
-                               read_shared_backers(state, read, own_byte.plane, rows, slots);
-                             });
+    const Backers& backers = *tables.at<Backers>(guidance.shared_backers);
+    const uint8_t* const plane = own_byte.plane;
+    const auto by_blend = [&](const auto& blend) SG_INLINE_LAMBDA {
+      const auto read = [blend, bits = load_as<Rows>(&backers.bits)](size_t position)
+                            SG_INLINE_LAMBDA { return blend.backers(position, bits); };
+      read_shared_backers(state, read, plane, rows, slots);
+    };
+    if (with_blend(tables, guidance.blend, plane, by_blend)) return;
+    return with_held_backers(backers, [&](const auto& held) SG_INLINE_LAMBDA {
+      const auto read = [held, plane](size_t position) SG_INLINE_LAMBDA { return held(plane + position); };
+      read_shared_backers(state, read, plane, rows, slots);
+    });
   }
   const auto* const backings = tables.at<Backing>(guidance.backings);
   const uint32_t loads = guidance.loads;
