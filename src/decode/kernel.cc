@@ -119,8 +119,7 @@ void Kernel::start(const HalfPass& pass) { pass_ = pass; }
 Progress Kernel::advance() {
   kernel::State& state = *state_;
   if (state.parts[index_of(pass_.part)].defects.size != 0) {
-    kernel::start_half_pass(state, pass_);
-    kernel::pair_defects(state);
+    kernel::start_and_pair(state, pass_);
     kernel::start_growth(state);
     if (!kernel::grow_clusters(state, UINT32_MAX, is_hopeless_)) return Progress::kStuck;
     state.clock.turn_to(Step::kPeel);

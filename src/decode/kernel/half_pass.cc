@@ -28,13 +28,6 @@ void start_weights(State& state) {
   std::copy_n(own, state.lowered_count, state.lowered.room(state.lowered_count));
 }
 
-void clear_cells(State& state) {
-  const size_t layer_size = state.tables->layer_size();
-  std::memset(state.cells, kEmpty, state.positions());
-  for (const auto [begin, end] : state.outside)
-    std::fill(state.cells + begin * layer_size, state.cells + end * layer_size, 0);
-}
-
 void clear_outside_labels(State& state) {
   const size_t layer_bytes = state.tables->layer_size() * state.label_bytes();
   auto* const labels = reinterpret_cast<uint8_t*>(state.labels.data());
@@ -130,9 +123,7 @@ void drop_inner_rows(State& state) {
   state.seasoned = seasoned;
 }
 
-}  // namespace
-
-void start_half_pass(State& state, const HalfPass& pass) {
+void weigh_defects(State& state, const HalfPass& pass) {
   state.clock.turn_to(pass.guides == 0 ? Step::kPair : Step::kGuide);
   state.weighting = &state.tables->weighting(pass);
   state.part = &state.parts[index_of(pass.part)];
@@ -142,12 +133,35 @@ void start_half_pass(State& state, const HalfPass& pass) {
   state.part->toggle_count = 0;
 
   state.clock.turn_to(Step::kPair);
-  clear_cells(state);
   state.unpaired = &state.part->defects;
   state.hubs.size = 0;
   state.hubs.reserve(state.tables->has_hubs ? state.part->defects.size : 0);
   if (state.tables->has_hubs) set_hubs_aside(state);
+}
+
+}  // namespace
+
+void clear_cells(State& state, size_t begin, size_t end) {
+  const auto start_of = [&](size_t layer) {
+    return state.cells + std::clamp(layer * state.tables->layer_size(), begin, end);
+  };
+  std::memset(state.cells + begin, kEmpty, end - begin);
+  for (const LayerRange layers : state.outside) std::fill(start_of(layers.begin), start_of(layers.end), 0);
+}
+
+void start_half_pass(State& state, const HalfPass& pass) {
+  weigh_defects(state, pass);
+  clear_cells(state, 0, state.positions());
   mark_unpaired(state);
+}
+
+void start_and_pair(State& state, const HalfPass& pass) {
+  if (state.tables->has_hubs) {
+    start_half_pass(state, pass);
+    return pair_defects(state);
+  }
+  weigh_defects(state, pass);
+  state.steps->clear_and_pair(state);
 }
 
 void mark_unpaired(State& state) { state.steps->mark(state); }
@@ -156,9 +170,7 @@ void pair_defects(State& state) {
   for (uint32_t pairing = 0; pairing < kPairings; pairing++) {
     if (pairing != 0) mark_unpaired(state);
     state.prefetcher.step();
-    state.steps->choose(state);
-    state.prefetcher.step();
-    state.steps->couple(state);
+    state.steps->pair_marked(state);
   }
 }
 

@@ -184,7 +184,7 @@ struct State {
   // Scratch that no step expects to keep.
   RowList queue;
   Buffer<uint8_t> cell_memory;
-  Buffer<uint8_t> bytes;
+  Buffer<uint8_t> bytes, more_bytes;
   Buffer<uint16_t> halves, more_halves;
   Column words, more_words, found_stencils, news;
   Buffer<uint64_t> long_words;
@@ -193,6 +193,8 @@ struct State {
   StepClock clock;
 
   size_t positions() const { return size_t{layers} * tables->layer_size(); }
+  /// The first position of one of `rounds`.
+  uint32_t round_start(size_t round) const { return rounds[round].first_layer * tables->layer_size(); }
   Part which_part() const { return weighting->pass.part; }
 
   /// Of the half-pass's part, if the tables are uniform.

@@ -21,10 +21,11 @@ struct Steps {
 
   /// Sets the cell of each of `unpaired` to kUnpaired.
   void (*mark)(State&);
-  /// Sets the cell of each of `unpaired` to its choice among the cells that are kUnpaired.
-  void (*choose)(State&);
-  /// Toggles the edges of those that chose each other, which now sleep. `unpaired` becomes the rest.
-  void (*couple)(State&);
+  /// Each of `unpaired` chooses among the cells that are kUnpaired. Those that chose each other now sleep,
+  /// and their edges are toggled. `unpaired` becomes the rest, whose cells hold their choices.
+  void (*pair_marked)(State&);
+  /// Clears the cells, and does all pairings of the part's defects, none of which is a hub.
+  void (*clear_and_pair)(State&);
   /// Makes `unpaired` and then `hubs` owners 1, 2 and so on, and the first of `growing`.
   void (*make_owners)(State&);
 
@@ -80,6 +81,10 @@ void start_half_pass(State& state, const HalfPass& pass);
 void mark_unpaired(State& state);
 /// All pairings.
 void pair_defects(State& state);
+/// `start_half_pass` and `pair_defects`, but quicker on long windows.
+void start_and_pair(State& state, const HalfPass& pass);
+/// Empties the cells from position `begin` up to `end`.
+void clear_cells(State& state, size_t begin, size_t end);
 /// After pairing. It makes the owners.
 void start_growth(State& state);
 /// Sets `tick` and `stride` for the next stride, or for the first.

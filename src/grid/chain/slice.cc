@@ -49,8 +49,7 @@ void Slice::load(kernel::State& state, const KernelModel& model, const Slab& sla
 
 size_t Slice::pair(const HalfPass& pass) {
   kernel::start_half_pass(*state_, pass);
-  state_->steps->choose(*state_);
-  state_->steps->couple(*state_);
+  state_->steps->pair_marked(*state_);
   kernel::RowList& left = *state_->unpaired;
   for (const uint32_t position : std::span(left.position.data(), left.size))
     state_->cells[position] = kernel::kEmpty;
@@ -82,8 +81,7 @@ void Slice::hear_leftovers(Side cut, MessageReader letter) {
 
 void Slice::pair_again() {
   kernel::mark_unpaired(*state_);
-  state_->steps->choose(*state_);
-  state_->steps->couple(*state_);
+  state_->steps->pair_marked(*state_);
   kernel::RowList& left = *state_->unpaired;
   while (left.size != 0 && !own_rows_.contains(left.position[left.size - 1])) left.size--;
   uint32_t* const toggles = state_->part->toggles.data();

@@ -7,6 +7,7 @@
 #include "decode/kernel/steps/peeling.h"
 #include "decode/kernel/steps/placing.h"
 #include "decode/kernel/steps/relabelling.h"
+#include "decode/kernel/steps/tiles.h"
 #include "decode/kernel/steps/waking.h"
 #include "decode/kernel/steps/weighing.h"
 
@@ -19,8 +20,8 @@ constexpr Steps kSteps{
     .find_stencils = find_stencils,
     .weigh = weigh<kUniform>,
     .mark = mark,
-    .choose = choose<kUniform>,
-    .couple = couple<kUniform>,
+    .pair_marked = pair_marked<kUniform>,
+    .clear_and_pair = clear_and_pair<kUniform>,
     .make_owners = make_owners<kUniform>,
     .grow = grow<kUniform>,
     .settle_claims = settle_claims<kUniform>,

@@ -3,36 +3,37 @@
 // Pairing: two defects that choose each other become a couple, which costs two bytes until a cluster wakes
 // it.
 
-#include "decode/kernel/steps/lookahead.h"
 #include "decode/kernel/steps/neighbours.h"
 
 SG_BEGIN_KERNEL
 
-inline void mark(State& state) {
+/// Places in a list.
+struct Run {
+  size_t begin = 0;
+  size_t end = 0;
+};
+
+SG_INLINE void mark_run(State& state, const RowList& defects, Run run) {
   uint8_t* const cells = state.cells;
-  const uint32_t* const positions = state.unpaired->position.data();
-  Lookahead(state, cells).for_each(positions, state.unpaired->size, [=](size_t i) SG_INLINE_LAMBDA {
-    cells[positions[i]] = kUnpaired;
-  });
+  const uint32_t* const positions = defects.position.data();
+#pragma GCC unroll 4
+  for (size_t i = run.begin; i < run.end; i++) cells[positions[i]] = kUnpaired;
 }
 
+/// Sets the cells that the defects would get in `choices`, and up to fifteen more bytes.
 template <class Read>
-[[gnu::noinline]] void choose_with(State& state, const Read& reader) {
-  const RowList& defects = *state.unpaired;
-  const size_t size = defects.size;
+[[gnu::noinline]] void choose_run(const State& state, const Read& reader, const RowList& defects, Run run,
+                                  uint8_t* choices) {
   const uint32_t* const position = defects.position.data();
   const uint32_t* const offsets = defects.weights.data();
   const uint32_t* const shape = defects.shape.data();
   const uint8_t* const weights = state.weights;
-  uint8_t* const choices = state.bytes.room(size);
   const Read read = reader;
-  const Lookahead fetch(state, state.cells + state.tables->layer_size());
   const Rows no_neighbours = repeat(Row{255, 255});
   static_assert(may_pair(20, 10) && !may_pair(21, 10) && sleeping_reach(10, 9) == 6 &&
                     sleeping_reach(16, 8) == 6 && sleeping_reach(99, 99) == 14,
                 "the loop has these functions' formulas");
-  for (size_t i = 0; i < size; i += kLanes) {
-    fetch(position + i);
+  for (size_t i = run.begin; i < run.end; i += kLanes) {
     Rows all[kLanes / kRows];
     Rows to_defects[kLanes / kRows];
 #pragma GCC unroll 8
@@ -48,38 +49,36 @@ template <class Read>
     const Mask chooses_none = min(twice_lightest, kMaxWeight) < weight;
     store(choices + i, select(chooses_none, kUnpaired, half_reach << 4 | (best & 15) | kEmpty));
   }
+}
+
+template <bool kUniform>
+void make_choices(const State& state, RowList& defects, Run run, uint8_t* choices) {
+  if (run.begin == run.end) return;
+  pad_rows<kUniform>(state, defects);
+  with_reader<kUniform>(
+      state, [&](const auto& read) SG_INLINE_LAMBDA { choose_run(state, read, defects, run, choices); });
+}
+
+SG_INLINE void show_choices(State& state, const RowList& defects, Run run, const uint8_t* choices) {
   uint8_t* const cells = state.cells;
-  Lookahead(state, cells).for_each(position, size, [=](size_t i) SG_INLINE_LAMBDA {
-    cells[position[i]] = choices[i];
-  });
+  const uint32_t* const positions = defects.position.data();
+#pragma GCC unroll 4
+  for (size_t i = run.begin; i < run.end; i++) cells[positions[i]] = choices[i];
 }
 
+/// Appends those that stay single to `singles`, which may be `defects` itself if the run is all of them.
 template <bool kUniform>
-void choose(State& state) {
-  if (state.unpaired->size == 0) return;
-  pad_rows<kUniform>(state, *state.unpaired);
-  with_reader<kUniform>(state, [&](const auto& read) SG_INLINE_LAMBDA { choose_with(state, read); });
-}
-
-/// `choose` has left each defect's cell in `bytes` too.
-template <bool kUniform>
-void couple(State& state) {
-  const RowList& defects = *state.unpaired;
-  const size_t size = defects.size;
-  RowList& singles = state.singles;
-  singles.reserve(size);
+void couple_run(State& state, const RowList& defects, Run run, const uint8_t* choices, RowList& singles) {
+  size_t left = singles.size;
+  singles.reserve(left + run.end - run.begin);
   const RowColumns from(defects);
   const RowColumns to(singles);
   size_t toggle_count = state.part->toggle_count;
-  uint32_t* const toggles = state.part->toggles.room(toggle_count + size);
-  const uint8_t* const choices = state.bytes.data();
+  uint32_t* const toggles = state.part->toggles.room(toggle_count + run.end - run.begin);
   const uint8_t* const cells = state.cells;
   const Crosser<kUniform> cross(state);
-  const Lookahead fetch(state, cells + state.tables->layer_size());
-  size_t left = 0;
-  for (size_t i = 0; i < size; i += kLanes) {
-    fetch(from.position + i);
-    const Mask live = first_lanes(size - i);
+  for (size_t i = run.begin; i < run.end; i += kLanes) {
+    const Mask live = first_lanes(run.end - i);
     const Vec position = load(from.position + i);
     const Vec shape = load(from.shape + i);
     const Vec near = position << 4 | (load(choices + i) & 15);
@@ -97,7 +96,19 @@ void couple(State& state) {
   }
   state.part->toggle_count = toggle_count;
   singles.size = left;
-  state.unpaired = &singles;
+}
+
+inline void mark(State& state) { mark_run(state, *state.unpaired, {0, state.unpaired->size}); }
+
+template <bool kUniform>
+void pair_marked(State& state) {
+  RowList& defects = *std::exchange(state.unpaired, &state.singles);
+  const Run all{0, defects.size};
+  uint8_t* const choices = state.bytes.room(all.end);
+  make_choices<kUniform>(state, defects, all, choices);
+  show_choices(state, defects, all, choices);
+  state.singles.size = 0;
+  couple_run<kUniform>(state, defects, all, choices, state.singles);
 }
 
 /// Makes owners of `rows`, after those so far.
