@@ -41,4 +41,24 @@ class Lookahead {
   uint32_t shift_;
 };
 
+// Stores leave the core in order, so one that misses the first cache holds up all that follow. Loads and
+// prefetches overlap their misses.
+
+/// For a loop that stores the cell and the label at each of a list's positions.
+SG_INLINE void fetch_later_row(const uint32_t* position, const uint8_t* cells, const auto* labels) {
+  constexpr size_t kRowsAhead = 16;
+  __builtin_prefetch(labels + position[kRowsAhead], 1);
+  __builtin_prefetch(cells + position[kRowsAhead], 1);
+}
+
+/// Before so many items are stored in each column.
+SG_INLINE void fetch_columns(size_t items, const auto*... columns) {
+  for (size_t i = 0; i < items + kLanes; i += kLanes) (__builtin_prefetch(columns + i, 1), ...);
+}
+
+/// For each turn of a loop that appends up to a vector to each column, given their ends.
+SG_INLINE void fetch_past(const auto*... ends) {
+  (__builtin_prefetch(reinterpret_cast<const uint8_t*>(ends) + 256, 1), ...);
+}
+
 SG_END_KERNEL

@@ -3,7 +3,7 @@
 // How the steps find rows' neighbours. With uniform tables the one shape stays in registers. Otherwise each
 // row names its own. Nothing else in the steps depends on the layout.
 
-#include "decode/kernel/rows/rows.h"
+#include "decode/kernel/steps/lookahead.h"
 
 SG_BEGIN_KERNEL
 

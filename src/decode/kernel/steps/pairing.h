@@ -86,6 +86,7 @@ void couple_run(State& state, const RowList& defects, Run run, const uint8_t* ch
     const Vec far = cross(near, shape, chose);
     const Mask coupled = chose & ~overlap(gather_words(cells, far >> 4, chose) ^ far, 15);
     const Mask lesser = coupled & (near < far);
+    fetch_past(toggles + toggle_count, to.weights + left, to.position + left);
     pack(toggles + toggle_count, lesser, near);
     toggle_count += count(lesser);
     const Mask single = live & ~coupled;
@@ -120,7 +121,9 @@ SG_INLINE void add_owners(State& state, const RowList& rows) {
   const RowColumns growing(state.growing, first - 1);
   for (size_t i = 0, size = rows.size; i < size; i += kLanes) {
     const Vec label = (iota() + (first + i)) << 4 | kOwnLane;
+#pragma GCC unroll 2
     for (const RowColumns& to : {awake, growing}) {
+      fetch_past(to.position + i, to.label + i, to.weights + i);
       store(to.position + i, load(from.position + i));
       store(to.label + i, label);
       store(to.weights + i, load(from.weights + i));
@@ -148,6 +151,8 @@ void make_owners(State& state) {
   const std::array numbered{owners.root.data(), owners.parent.data(), owners.last_row.data()};
   uint32_t* const defects = owners.defects.data();
   for (uint32_t i = 0; i <= (size | 63); i += kLanes) {
+    fetch_past(numbered[0] + i, numbered[1] + i, numbered[2] + i, defects + i, next_row + i);
+#pragma GCC unroll 3
     for (uint32_t* const column : numbered) store(column + i, iota() + i);
     store(defects + i, select(iota() + i < size + 1, 1, 0));
     store(next_row + i, 0);
@@ -161,6 +166,7 @@ void make_owners(State& state) {
   with_labels(state, [=](auto* labels) SG_INLINE_LAMBDA {
 #pragma GCC unroll 4
     for (size_t i = 0; i < size; i++) {
+      fetch_later_row(position + i, cells, labels);
       const size_t at = position[i];
       cells[at] = 0;
       labels[at] = 16 * (i + 1) | kOwnLane;

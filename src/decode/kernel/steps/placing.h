@@ -2,7 +2,7 @@
 
 // From detectors to positions and stencils.
 
-#include "decode/kernel/rows/rows.h"
+#include "decode/kernel/steps/lookahead.h"
 #include "decode/spread_rounds.h"
 
 SG_BEGIN_KERNEL
@@ -67,6 +67,7 @@ inline void place_piece(State& state, const BatchRound* rounds, RoundsView defec
     const auto take = [&](Part part, Vec pitch) SG_INLINE_LAMBDA {
       const size_t p = index_of(part);
       const Mask its = live & ((site & 3) == p);
+      fetch_past(positions[p] + sizes[p], stencils[p] + sizes[p]);
       pack(positions[p] + sizes[p], its, layer * pitch + place);
       pack(stencils[p] + sizes[p], its, site >> site_bits << 4);
       sizes[p] += count(its);

@@ -141,9 +141,11 @@ void enter(State& state, size_t begin) {
   uint32_t* const next_row = state.next_row.room(first + size) + first;
   uint32_t* const last_row = state.owners.last_row.data();
   uint8_t* const cells = state.cells;
+  fetch_columns(size, awake.position, awake.label, awake.weights, next_row);
   with_labels(state, [=](auto* labels) SG_INLINE_LAMBDA {
 #pragma GCC unroll 2
     for (size_t i = 0; i < size; i++) {
+      fetch_later_row(rows.position + i, cells, labels);
       const size_t at = rows.position[i];
       const size_t label = rows.label[i];
       labels[at] = label;
