@@ -34,7 +34,7 @@ Blob build_sections(const Model& model, InstructionSet instructions) {
   auto* const start = reinterpret_cast<uint8_t*>(&contents);
   for (size_t i = 0, at = sizeof(Contents); i < sections.size(); at += aligned(sections[i++].size())) {
     contents.sizes[i] = sections[i].size();
-    std::ranges::copy(sections[i], start + at);
+    std::copy_n(sections[i].data(), sections[i].size(), start + at);
   }
   return {memory, {start, size}};
 }

@@ -72,7 +72,7 @@ Blob flat_tables(const KernelModel& model, Round shot_length) {
   const Bytes bytes = std::move(arena).finish(flat);
   const auto aligned = std::make_shared<std::vector<Tables>>(bytes.size() / sizeof(Tables) + 1);
   auto* const start = reinterpret_cast<uint8_t*>(aligned->data());
-  std::ranges::copy(bytes, start);
+  std::copy_n(bytes.data(), bytes.size(), start);
   return {aligned, {start, bytes.size()}};
 }
 
