@@ -35,6 +35,7 @@ struct HeldStream {
   roundlog::StreamView view;
   bool gone = false;  ///< Deleted, or moved to other nodes.
   Time last_used;
+  std::pair<roundlog::ClientId, Time> mention;  ///< The last that a session has noted.
   /// Of a temporary stream: the visits since it was last used here or changed anywhere. Unlike time, they
   /// don't pass while this node is paused.
   uint32_t idle_visits = 0;

@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "control/credentials.h"
+#include "pool/local_pool.h"
 #include "system/directory.h"
 
 namespace seamgrid {
@@ -56,7 +57,7 @@ std::optional<uint64_t> LocalMachine::free_disk_bytes() const {
 }
 
 std::unique_ptr<Decoders> LocalMachine::start_pool() {
-  if (options_.pool.units < PoolThread::kLeastUnits) return std::make_unique<Pool>(loop_.io(), options_.pool);
+  if (options_.pool.units < PoolThread::kLeastUnits) return make_pool_on(loop_, options_.pool);
   auto pool = std::make_unique<PoolThread>(loop_, options_.pool);
   pool_thread_ = pool.get();
   return pool;

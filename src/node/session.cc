@@ -135,7 +135,6 @@ void Session::receive(Arrival& arrival) {
   if (caller_ && !std::holds_alternative<wire::Ping>(message)) last_used_ = parts_.loop.now();
   if (const std::optional<StreamId> stream = stream_of(message)) {
     authorise(*stream);
-    note_mention(*stream);
     if (parked_.contains(*stream) || !prepare(*stream))
       return park(*stream, std::move(message), arrival.bytes);
   }
@@ -152,8 +151,11 @@ void Session::authorise(StreamId stream) const {
 }
 
 bool Session::prepare(StreamId stream) {
-  if (const HeldStream* const held = parts_.streams.touch(stream, parts_.loop.now()))
+  const Time now = parts_.loop.now();
+  if (HeldStream* const held = parts_.streams.touch(stream, now)) {
+    note_mention(*held, now);
     return held->model != nullptr;
+  }
   const Catalog& catalog = parts_.control.catalog();
   if (catalog.stream(stream) || catalog.deleted(stream)) return true;  // The log will say where it went.
   if (!parked_.contains(stream)) parts_.refresh_catalog();
@@ -196,9 +198,10 @@ void Session::retry_parked() {
   });
 }
 
-void Session::note_mention(StreamId stream) {
-  const HeldStream* const held = parts_.streams.find(stream);
-  if (!peer_ && held && held->record.job_run != 0) mentions_[stream] = parts_.loop.now();
+void Session::note_mention(HeldStream& stream, Time now) {
+  if (peer_ || (stream.mention.first == id_ && now - stream.mention.second < 1s)) return;
+  stream.mention = {id_, now};
+  if (stream.record.job_run != 0) mentions_[stream.record.id] = now;
 }
 
 void Session::vouch_for_streams(Time now) {
@@ -363,10 +366,11 @@ void Session::handle(const wire::Locate& locate) {
 }
 
 void Session::handle(const roundlog::Request& request) {
-  if (!parts_.streams.find(request.stream) && parts_.is_deleted(request.stream))
-    return channel_.send(wire::Located{request.stream});
+  const HeldStream* const held = parts_.streams.find(request.stream);
+  if (!held && parts_.is_deleted(request.stream)) return channel_.send(wire::Located{request.stream});
   parts_.moves.on_request(request);
-  if (const auto* const append = std::get_if<roundlog::Append>(&request.body)) {
+  if (const auto* const append = std::get_if<roundlog::Append>(&request.body);
+      append && held && !held->watchers.empty()) {
     const auto found = subscriptions_.find(request.stream);
     if (found != subscriptions_.end()) found->second.on_own_append(*append);
   }
@@ -414,7 +418,7 @@ void Session::handle(const wire::Reading& reading) {
       parts_.streams.on_decoding(*stream, progress.next, now);
       continue;
     }
-    note_mention(progress.id);
+    note_mention(*stream, now);
     parts_.streams.on_reading(*stream, progress, now);
     saved.streams.push_back({progress.id, stream->view.committed, stream->view.closed,
                              subscriptions_.contains(progress.id) ? trouble : ""});

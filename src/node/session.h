@@ -59,7 +59,7 @@ class Session : public std::enable_shared_from_this<Session> {
   /// If it is a subscription, sends the consumer elsewhere and returns true.
   bool decline(const wire::ToNode& message);
 
-  void note_mention(StreamId stream);
+  void note_mention(HeldStream& stream, Time now);
   /// A job's stream that nobody speaks of is taken from its generator. But on a full link the generator's
   /// word waits behind its rounds, and a takeover would send those again. So while its next report is
   /// overdue, whatever the connection delivers counts as use of its streams.
@@ -94,7 +94,7 @@ class Session : public std::enable_shared_from_this<Session> {
   Time close_at_;
   Time last_used_;
   Time last_report_;
-  IdMap<Time> mentions_;  ///< When a client last spoke of each stream of a job.
+  IdMap<Time> mentions_;  ///< When a client last spoke of each stream of a job, to within a second.
   Time mentions_pruned_;
   Time next_sign_of_life_;    ///< To a node.
   bool is_stranger_ = false;  ///< See `ControlPlane::is_awaited_node`. Only its heartbeats are heard.

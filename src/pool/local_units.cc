@@ -353,9 +353,11 @@ void LocalUnits::poll(Time now) {
 
 bool LocalUnits::serve(uint32_t worker) {
   RingLink* const link = links_.link(worker);
+  Time now;
   return link != nullptr && link->serve([&](ByteView frame) {
+    if (now == Time()) now = Clock::now();
     auto message = unpack_own<FromWorker>(frame);
-    if (auto* const answer = std::get_if<Answer>(&message)) return finish(std::move(*answer), Clock::now());
+    if (auto* const answer = std::get_if<Answer>(&message)) return finish(std::move(*answer), now);
     if (auto* const relay = std::get_if<Relay>(&message)) return handlers_.on_relay(std::move(*relay));
     workers_[worker].is_running = true;
     workers_[worker].unresponsive_since.reset();

@@ -2,11 +2,11 @@
 
 #include <deque>
 #include <future>
-#include <set>
-#include <thread>
 
 #include "base/error.h"
-#include "system/asio_loop.h"
+#include "pool/local_pool.h"
+#include "pool/schedule/recent_work.h"
+#include "system/loop_thread.h"
 
 namespace seamgrid {
 namespace {
@@ -19,20 +19,25 @@ size_t cost_of(const RoundBatch& batch) { return batch.defects.size() + sizeof b
 
 /// Has `home` call a method of `target`, unless that has gone by then.
 template <class Target, class Method, class... Arguments>
-void tell(Loop& home, std::weak_ptr<Target*> target, Method method, Arguments... arguments) {
-  home.post([target = std::move(target), method, ... arguments = std::move(arguments)]() mutable {
+void tell(Courier& home, std::weak_ptr<Target*> target, Method method, Arguments... arguments) {
+  home.send([target = std::move(target), method, ... arguments = std::move(arguments)]() mutable {
     if (const auto held = target.lock()) std::invoke(method, *held, std::move(arguments)...);
   });
 }
 
 /// The pool's side of a stream.
 struct Feed {
+  void add(RoundBatch batch) {
+    waiting.empty() && decoder->wants_more() ? feed(batch) : waiting.push_back(std::move(batch));
+    advance();
+  }
+  void feed(const RoundBatch& batch) {
+    untold_bytes += cost_of(batch);
+    decoder->feed(batch);
+  }
   /// Feeds what the decoder has room for.
   void advance() {
-    for (; !waiting.empty() && decoder->wants_more(); waiting.pop_front()) {
-      untold_bytes += cost_of(waiting.front());
-      decoder->feed(waiting.front());
-    }
+    for (; !waiting.empty() && decoder->wants_more(); waiting.pop_front()) feed(waiting.front());
     if (untold_bytes >= kUnfedBytes / 8) on_fed(std::exchange(untold_bytes, 0));
   }
 
@@ -40,7 +45,6 @@ struct Feed {
   std::deque<RoundBatch> waiting;
   size_t untold_bytes = 0;
   std::function<void(size_t bytes)> on_fed;
-  std::atomic<double> cores = 0;  ///< The only field that the other thread reads.
 };
 
 }  // namespace
@@ -48,56 +52,48 @@ struct Feed {
 /// The thread, and what belongs to it.
 class PoolThread::Away {
  public:
-  Away(Loop& home, const PoolOptions& options, const std::shared_ptr<Figures>& figures)
-      : home(home), figures_(figures) {
-    std::packaged_task<void()> start([&] {
-      pool.emplace(loop.io(), options);  // Units die with the thread that starts them.
+  Away(Loop& home_loop, const PoolOptions& options, const std::shared_ptr<Figures>& figures)
+      : thread(home_loop, "seamgrid-pool"), home(thread.loop(), home_loop), figures_(figures) {
+    wait_for([&] {
+      pool = make_pool_on(thread.loop(), options);  // Units die with the thread that starts them.
       *figures = read_figures();
+      timer_ = thread.loop().make_timer([this] { publish(); });
+      timer_->set(thread.loop().now() + kFiguresEvery);
     });
-    std::future<void> started = start.get_future();
-    thread_ = std::jthread([this, start = std::move(start)]() mutable {
-      start();
-      if (pool) run();
-    });
-    started.get();
   }
   Away(const Away&) = delete;
   Away& operator=(const Away&) = delete;
   ~Away() {
-    loop.post([this] { loop.stop(); });
+    thread.send([this] {
+      timer_.reset();
+      pool.reset();
+    });
+    thread.join();
   }
 
-  Loop& home;
-  AsioLoop loop;
-  std::optional<Pool> pool;
-  std::set<std::shared_ptr<Feed>> feeds;
+  LoopThread thread;
+  Courier home;
+  std::unique_ptr<Pool> pool;
 
  private:
-  void run() {
-    pthread_setname_np(pthread_self(), "seamgrid-pool");
-    const std::unique_ptr<Timer> timer = loop.make_timer([&] {
-      for (const auto& feed : feeds) feed->cores = feed->decoder->cores();
-      home.post([to = figures_, figures = read_figures()] { *to = figures; });
-      timer->set(loop.now() + kFiguresEvery);
-    });
-    timer->set(loop.now() + kFiguresEvery);
-    for (bool stopped = false; !stopped;) {
-      try {
-        loop.run();
-        stopped = true;
-      } catch (...) {
-        home.post([error = std::current_exception()] { std::rethrow_exception(error); });
-      }
-    }
-    pool.reset();
+  void wait_for(Loop::Task task) {
+    const auto packaged = std::make_shared<std::packaged_task<void()>>(std::move(task));
+    std::future<void> done = packaged->get_future();
+    thread.loop().post([packaged] { (*packaged)(); });
+    done.get();
   }
 
-  Figures read_figures() const {
-    return {pool->unit_pids(), pool->unit_cpu_seconds(), pool->stats(), pool->load(loop.now())};
+  void publish() {
+    home.send([to = figures_, figures = read_figures()] { *to = figures; });
+    timer_->set(thread.loop().now() + kFiguresEvery);
   }
 
-  const std::shared_ptr<Figures> figures_;  ///< Only `home` touches them, once the thread has started.
-  std::jthread thread_;
+  Figures read_figures() {
+    return {pool->unit_pids(), pool->unit_cpu_seconds(), pool->stats(), pool->load(thread.loop().now())};
+  }
+
+  const std::shared_ptr<Figures> figures_;  ///< Only the home loop touches them, once the pool has started.
+  std::unique_ptr<Timer> timer_;
 };
 
 class PoolThread::Decoder final : public StreamDecoder {
@@ -109,41 +105,38 @@ class PoolThread::Decoder final : public StreamDecoder {
         on_crash_(options.on_crash) {
     SG_CHECK(on_room_ && on_crash_ && !options.on_window && !options.protocol);
     const auto teller = [&home = away.home, self = std::weak_ptr(self_)](auto method) {
-      return [&home, self, method](auto argument) { tell(home, self, method, std::move(argument)); };
+      return [&home, self, method](auto... arguments) { tell(home, self, method, std::move(arguments)...); };
     };
     options.on_crash = teller(&Decoder::on_crash);
     feed_->on_fed = teller(&Decoder::on_fed);
-    away.loop.post([&away, feed = feed_, model = std::move(model), options = std::move(options),
-                    pass_on = teller(&Decoder::deliver)] {
+    away.thread.send([&away, feed = feed_, model = std::move(model), options = std::move(options),
+                      pass_on = teller(&Decoder::deliver)] {
       feed->decoder = away.pool->open(model, options, [pass_on, &feed = *feed](CorrectionBatch batch) {
-        pass_on(std::move(batch));
+        pass_on(std::move(batch), feed.decoder->cores());
         feed.advance();
       });
-      away.feeds.insert(feed);
     });
   }
   Decoder(const Decoder&) = delete;
   Decoder& operator=(const Decoder&) = delete;
   ~Decoder() override {
-    away_.loop.post([&away = away_, feed = feed_] {
-      feed->decoder.reset();
-      away.feeds.erase(feed);
-    });
+    away_.thread.send([feed = feed_] { feed->decoder.reset(); });
   }
 
   void feed(const RoundBatch& batch) override {
     unfed_bytes_ += cost_of(batch);
-    away_.loop.post([&feed = *feed_, batch = batch]() mutable {
-      feed.waiting.push_back(std::move(batch));
-      feed.advance();
-    });
+    away_.thread.send([&feed = *feed_, batch = batch]() mutable { feed.add(std::move(batch)); });
   }
   bool wants_more() const override { return unfed_bytes_ < kUnfedBytes; }
-  double cores() const override { return feed_->cores; }
+  double cores() const override { return cores_.units(away_.thread.loop().now()); }
 
  private:
   // Each calls a copy, since the call may destroy this.
-  void deliver(CorrectionBatch batch) const { Deliver{deliver_}(std::move(batch)); }
+  void deliver(CorrectionBatch batch, double cores) {
+    cores_ = {};
+    cores_.add_units(cores, away_.thread.loop().now());
+    Deliver{deliver_}(std::move(batch));
+  }
   void on_crash(const std::string& reason) const { std::function{on_crash_}(reason); }
   void on_fed(size_t bytes) {
     unfed_bytes_ -= bytes;
@@ -157,12 +150,13 @@ class PoolThread::Decoder final : public StreamDecoder {
   const std::shared_ptr<Feed> feed_ = std::make_shared<Feed>();
   const std::shared_ptr<Decoder*> self_ = std::make_shared<Decoder*>(this);
   size_t unfed_bytes_ = 0;
+  pool::CoresTaken cores_;  ///< As of the last delivery.
 };
 
 class PoolThread::Lending final : public Loan {
  public:
   Lending(Away& away, Send send) : away_(away), send_(std::move(send)) {
-    away.loop.post([&away, loan = loan_, self = std::weak_ptr(self_)] {
+    away.thread.send([&away, loan = loan_, self = std::weak_ptr(self_)] {
       *loan = away.pool->lend_to([&home = away.home, self](ByteView frame) {
         tell(home, self, &Lending::send, Bytes(frame.begin(), frame.end()));
       });
@@ -171,14 +165,14 @@ class PoolThread::Lending final : public Loan {
   Lending(const Lending&) = delete;
   Lending& operator=(const Lending&) = delete;
   ~Lending() override {
-    away_.loop.post([loan = loan_] { loan->reset(); });
+    away_.thread.send([loan = loan_] { loan->reset(); });
   }
 
   /// A malformed frame ends the loan at once, but only the next one throws.
   void receive(ByteView frame) override {
     if (!fault_.empty()) throw Error("{}", fault_);
-    away_.loop.post([&home = away_.home, loan = loan_, self = std::weak_ptr(self_),
-                     frame = Bytes(frame.begin(), frame.end())] {
+    away_.thread.send([&home = away_.home, loan = loan_, self = std::weak_ptr(self_),
+                       frame = Bytes(frame.begin(), frame.end())] {
       try {
         if (*loan) (*loan)->receive(frame);
       } catch (const Error& error) {
@@ -205,7 +199,7 @@ PoolThread::PoolThread(Loop& home, const PoolOptions& options)
 PoolThread::~PoolThread() = default;
 
 void PoolThread::set_least_period(Duration period) {
-  away_->loop.post([&loop = away_->loop, period] { loop.set_least_period(period); });
+  away_->thread.send([&loop = away_->thread.loop(), period] { loop.set_least_period(period); });
 }
 
 std::shared_ptr<const PoolModel> PoolThread::prepare(const Model& model) {
@@ -218,11 +212,11 @@ std::unique_ptr<StreamDecoder> PoolThread::open(std::shared_ptr<const PoolModel>
 }
 
 void PoolThread::set_share(uint64_t owner, const CpuShare& share) {
-  away_->loop.post([&away = *away_, owner, share] { away.pool->set_share(owner, share); });
+  away_->thread.send([&away = *away_, owner, share] { away.pool->set_share(owner, share); });
 }
 
 void PoolThread::borrow_from(const std::vector<LenderAddress>& lenders) {
-  away_->loop.post([&away = *away_, lenders] { away.pool->borrow_from(lenders); });
+  away_->thread.send([&away = *away_, lenders] { away.pool->borrow_from(lenders); });
 }
 
 std::unique_ptr<Loan> PoolThread::lend_to(Loan::Send send) {

@@ -14,7 +14,8 @@ LoopThread::LoopThread(Loop& home, const char* name)
         }
       }) {}
 
-LoopThread::~LoopThread() {
+void LoopThread::join() {
+  if (!thread_.joinable()) return;
   courier_.flush();
   loop_.post([this, source = thread_.get_stop_source()] {
     source.request_stop();

@@ -11,12 +11,13 @@ namespace seamgrid {
 class LoopThread {
  public:
   LoopThread(Loop& home, const char* name);
-  /// Waits until all that was sent has run.
-  ~LoopThread();
+  ~LoopThread() { join(); }
 
   /// Call it on `home`. See `Courier`.
   void send(Loop::Task task) { courier_.send(std::move(task)); }
   AsioLoop& loop() { return loop_; }
+  /// Ends the thread, once all that was sent has run.
+  void join();
 
  private:
   AsioLoop loop_;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <cmath>
-
 #include "base/clock.h"
 
 namespace seamgrid::pool {
@@ -18,7 +16,12 @@ class WorkRate {
   }
   /// How many units it would keep busy.
   double units(Time now) const {
-    return now == updated_ ? units_ : units_ * std::exp(-to_seconds(now - updated_) / kMemorySeconds);
+    // Divides by exp(age), from the series of its fourth root. The library's tables would be a cache miss for
+    // each window.
+    const double age = to_seconds(now - updated_) * (1 / kMemorySeconds);
+    const double part = age / 4;
+    const double root = 1 + part * (1 + part * (1. / 2 + part * (1. / 6 + part * (1. / 24))));
+    return units_ / (root * root * (root * root));
   }
 
  private:
