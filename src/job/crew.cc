@@ -20,6 +20,14 @@ Duration next_probation(Duration last, Duration sound_for) {
   return Policy::kProbation.after(sound_for < last + Policy::kRelapseWithin ? last : Duration());
 }
 
+double fading(Duration gap, Duration memory) { return std::exp(-to_seconds(gap) / to_seconds(memory)); }
+
+/// A machine's stalls count only if they are worse than what streams suffer elsewhere.
+bool passes(const Lateness& lateness, const Policy::Bound& bound, const Lateness& usual) {
+  return lateness.machine > std::max(bound.at(usual.machine), usual.streams) ||
+         lateness.streams > bound.at(usual.streams);
+}
+
 }  // namespace
 
 void Crew::set_peers(const std::set<NodeId>& peers) {
@@ -66,75 +74,116 @@ Duration Crew::link_delay(Time now) const {
 }
 
 void Crew::measure(const Sample& sample, Time now) {
-  const double weight = 1 - std::exp(-to_seconds(sample.gap) / to_seconds(Policy::kLatenessMemory));
+  const double weight = 1 - fading(sample.gap, Policy::kLatenessMemory);
   const auto add = [&](double& mean, double value) { mean += weight * ((sample.counts ? value : 0) - mean); };
   // What fell due in a stall has waited half of it.
   add(lateness_.machine,
       lateness_of(std::max((sample.gap - Policy::kTick) / 2, link_delay(now)), Policy::kPrompt));
   add(lateness_.streams, sample.streams);
   add(lateness_.disk, sample.disk_is_stalled ? lateness_of(Policy::kDiskStall, Policy::kPrompt) : 0);
+  record_ = std::max(lateness_.worst(), record_ * fading(sample.gap, Policy::kRecordMemory));
+  vigour_ =
+      std::min(vigour_ / fading(sample.gap, Policy::kVigourReturns +
+                                                (all_are_needed(now) ? 4 * all_needed_for_ : Duration())),
+               1.0);
   if (const std::optional<Lateness> usual = usual_lateness(now)) {
     has_slow_disk_ = lateness_.disk > (has_slow_disk_ ? Policy::kLate : Policy::kSlowDisk).at(usual->disk);
-    judge(*usual, now);
+    const Census census = take_census(now);
+    judge(*usual, census, now);
+    if (health_ == Health::kLate && census.shunned == 0 && sample.streams > Policy::kMissing + usual->streams)
+      vigour_ = std::max(vigour_ * fading(Policy::kTick, Policy::kVigourFalls), Policy::kLeastVigour);
   } else {
-    sound_since_ = now;
+    majority_since_ = now;
     if (health_ == Health::kFit) health_ = Health::kProving;
   }
-  SG_CHECK(health_ != Health::kFit || now >= sound_since_ + Policy::kProving);
+  SG_CHECK(health_ != Health::kFit || now >= majority_since_ + Policy::kProving);
 }
 
 std::optional<Lateness> Crew::usual_lateness(Time now) const {
   std::vector<Lateness> all{lateness_};
-  for (const auto& [node, peer] : peers_) {
-    if (const Vitals* const vitals = present(node, now)) all.push_back(vitals->lateness);
-  }
-  if (2 * all.size() <= peers_.size() + 1) return std::nullopt;
-  const auto median = [&](double Lateness::*part) {
-    std::ranges::nth_element(all, all.begin() + std::ssize(all) / 2, {}, part);
-    return all[all.size() / 2].*part;
-  };
-  // Where most have no streams, this tells what theirs would be at the least.
-  const double least = std::max(median(&Lateness::machine), median(&Lateness::disk));
-  return Lateness{median(&Lateness::machine), std::max(median(&Lateness::streams), least),
-                  median(&Lateness::disk)};
-}
-
-void Crew::judge(const Lateness& usual, Time now) {
-  const auto passes = [&](const Lateness& lateness, const Policy::Bound& bound) {
-    return lateness.machine > bound.at(usual.machine) || lateness.streams > bound.at(usual.streams);
-  };
-  std::map<Health, size_t> counts;
-  std::map<Health, size_t> lower_ids;
+  std::vector<Lateness> working(health_ != Health::kShunned ? 1 : 0, lateness_);
   for (const auto& [node, peer] : peers_) {
     const Vitals* const vitals = present(node, now);
     if (vitals == nullptr) continue;
-    if (vitals->health == Health::kLate && !passes(vitals->lateness, Policy::kLate)) continue;
-    ++counts[vitals->health];
-    lower_ids[vitals->health] += node < self_ ? 1 : 0;
+    all.push_back(vitals->lateness);
+    if (vitals->health != Health::kShunned && vitals->work > 0) working.push_back(vitals->lateness);
   }
-  const size_t places = std::max<size_t>((peers_.size() + 1) / Policy::kMachinesPerShunned, 1);
-  if (passes(lateness_, Policy::kLate)) {
-    if (health_ < Health::kLate) {
-      probation_ = next_probation(probation_, now - sound_since_);
-      health_ = Health::kLate;
-      late_since_ = now;
+  if (2 * all.size() <= peers_.size() + 1) return std::nullopt;
+  const auto median = [](std::vector<Lateness>& some, double Lateness::*part) {
+    std::ranges::nth_element(some, some.begin() + std::ssize(some) / 2, {}, part);
+    return some[some.size() / 2].*part;
+  };
+  const double machine = median(all, &Lateness::machine);
+  const double disk = median(all, &Lateness::disk);
+  // Where few have streams, the other two tell what theirs would be at the least.
+  const double streams = median(working.size() >= 3 ? working : all, &Lateness::streams);
+  return Lateness{machine, std::max({streams, machine, disk}), disk};
+}
+
+Crew::Census Crew::take_census(Time now) const {
+  Census census{.spare = -static_cast<int>((peers_.size() + 1) / 2)};
+  for (const auto& [node, peer] : peers_) {
+    const Vitals* const vitals = present(node, now);
+    if (vitals == nullptr) continue;
+    ++census.spare;
+    const int before = node < self_ ? 1 : 0;
+    if (vitals->health == Health::kFit) {
+      ++census.fit;
+    } else if (vitals->health == Health::kLate) {
+      census.late_before += before;
+      census.latest = std::max(census.latest, vitals->lateness.worst());
+    } else if (vitals->health == Health::kShunned) {
+      ++census.shunned;
+      census.shunned_before += before;
+      census.least_record = std::min(census.least_record, vitals->record);
     }
-    // By then it has heard of any other that wants the same place. Without a fit majority, every commit waits
-    // for a late machine anyway.
-    const bool has_place = now >= late_since_ + 2 * Policy::kBeat &&
-                           2 * counts[Health::kFit] > peers_.size() + 1 &&
-                           counts[Health::kShunned] + lower_ids[Health::kLate] < places;
-    if (has_place) health_ = Health::kShunned;
-    sound_since_ = now;
   }
-  if (health_ == Health::kShunned && lower_ids[Health::kShunned] >= places) health_ = Health::kLate;
-  // Only the shunned must prove much, so that no more than those are kept idle.
-  const bool is_awaited = counts[Health::kLate] != 0;
-  const bool is_shunned = health_ == Health::kShunned;
-  const Duration to_serve = is_shunned ? probation_ / (is_awaited ? Policy::kShortenedBy : 1) : Duration();
-  if (now >= sound_since_ + std::max(to_serve, Policy::kProving) &&
-      (!is_shunned || is_awaited || !passes(lateness_, Policy::kCalm)))
-    health_ = Health::kFit;
+  return census;
+}
+
+void Crew::judge(const Lateness& usual, const Census& census, Time now) {
+  const bool has_room = others_have_room(usual, census, now);
+  const bool is_late = passes(lateness_, Policy::kLate, usual);
+  (is_late ? late_until_ : late_since_) = now;
+  if (health_ != Health::kShunned || is_freed(usual, census, now)) {
+    if (health_ == Health::kShunned) freed_at_ = now;
+    health_ = now < late_until_ + Policy::kPatience       ? Health::kLate
+              : now >= majority_since_ + Policy::kProving ? Health::kFit
+                                                          : Health::kProving;
+  }
+  // After two beats it has heard of any other that wants the same place. Without a fit majority, every commit
+  // waits for a late machine anyway.
+  const bool has_place = now >= late_since_ + 2 * Policy::kBeat && 2 * census.fit > std::ssize(peers_) + 1 &&
+                         census.shunned + census.late_before < census.spare;
+  if (health_ == Health::kLate && has_place && has_room) {
+    health_ = Health::kShunned;
+    probation_ = next_probation(probation_, probation_ + (now - freed_at_));
+  }
+  is_to_blame_ = health_ == Health::kShunned || (is_late && has_room && usual.streams < Policy::kKeepingUp);
+}
+
+bool Crew::others_have_room(const Lateness& usual, const Census& census, Time now) {
+  if (health_ == Health::kShunned || census.shunned != 0) saw_shunned_at_ = now;
+  if (all_are_needed(now)) return false;
+  if (usual.streams < Policy::kOverloaded) return true;
+  // A stall of all machines, or of their disks, says nothing about room.
+  if (now < saw_shunned_at_ + Policy::kRelapseWithin &&
+      usual.streams > Policy::kLate.at(std::max(usual.machine, usual.disk))) {
+    const bool is_again = now < all_needed_at_ + 4 * all_needed_for_;
+    all_needed_for_ = Policy::kAllNeeded.after(is_again ? all_needed_for_ : Duration());
+    all_needed_at_ = now;
+  }
+  return false;
+}
+
+bool Crew::is_freed(const Lateness& usual, const Census& census, Time now) const {
+  const double worse = Policy::kLate.at(record_);
+  const bool is_needed = usual.streams > worse || census.shunned_before >= census.spare;
+  const bool gives_way =
+      census.shunned + 1 >= census.spare && census.latest > worse && record_ <= census.least_record;
+  const bool has_served =
+      now >= std::max(late_until_, majority_since_) + probation_ && !passes(lateness_, Policy::kCalm, usual);
+  return is_needed || gives_way || has_served;
 }
 
 std::string Crew::describe(Time now) const {
@@ -146,7 +195,11 @@ std::string Crew::describe(Time now) const {
 }
 
 Vitals Crew::vitals_for(NodeId peer, Time now) const {
-  Vitals vitals{.health = health_, .lateness = lateness_, .sent_us = to_us(now.time_since_epoch())};
+  Vitals vitals{.health = health_,
+                .lateness = lateness_,
+                .sent_us = to_us(now.time_since_epoch()),
+                .record = record_,
+                .capacity = capacity()};
   if (const Peer& known = peers_.at(peer); known.vitals)
     vitals.echo_us = known.vitals->sent_us + to_us(now - known.heard_at);
   return vitals;

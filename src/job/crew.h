@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <map>
 #include <set>
 
@@ -10,10 +11,11 @@ namespace seamgrid {
 
 /// The generators with which one shares streams, and how fit its own machine is beside theirs.
 ///
-/// Lateness counts only against the median machine's, so when all are slow none is late.
+/// Lateness counts only against the median machine's, so when all are slow none is late. The latest are
+/// shunned, as long as a fit majority is left whose streams then do better.
 class Crew {
  public:
-  Crew(NodeId self, Time now) : self_(self), sound_since_(now) {}
+  Crew(NodeId self, Time now) : self_(self), majority_since_(now) {}
 
   void set_peers(const std::set<NodeId>& peers);
   std::vector<NodeId> peers() const;
@@ -30,6 +32,9 @@ class Crew {
   static double lateness_of(Duration delay, Duration prompt);
 
   Health health() const { return health_; }
+  /// Whether a stream that is held up here would do better elsewhere.
+  bool is_to_blame() const { return is_to_blame_; }
+  double capacity() const { return vigour_; }
   /// For the log.
   std::string describe(Time now) const;
   /// That is no reason to move streams, which need only a majority's disks. Clients decode elsewhere.
@@ -57,17 +62,40 @@ class Crew {
   Duration link_delay(Time now) const;
   /// Of the machines that are present. Nothing unless those are a majority.
   std::optional<Lateness> usual_lateness(Time now) const;
-  void judge(const Lateness& usual, Time now);
+  /// Of the peers that are present.
+  struct Census {
+    int spare = 0;  ///< With this machine, beyond a majority.
+    int fit = 0;
+    int shunned = 0;
+    int shunned_before = 0;  ///< With lower ids, like the next.
+    int late_before = 0;
+    double latest = 0;               ///< Of those that are late.
+    double least_record = HUGE_VAL;  ///< Of those that are shunned.
+  };
+  Census take_census(Time now) const;
+  void judge(const Lateness& usual, const Census& census, Time now);
+  bool all_are_needed(Time now) const { return now < all_needed_at_ + all_needed_for_; }
+  /// Whether the others could take all of this machine's streams.
+  bool others_have_room(const Lateness& usual, const Census& census, Time now);
+  /// Whether it should cease to be shunned.
+  bool is_freed(const Lateness& usual, const Census& census, Time now) const;
 
   const NodeId self_;
   std::map<NodeId, Peer> peers_;  ///< Invariant: without `self_`.
   Lateness lateness_;
   bool has_slow_disk_ = false;
   Health health_ = Health::kProving;
-  /// It has had a majority, and not been late, from then on. Invariant: if it is fit, for `kProving`.
-  Time sound_since_;
+  bool is_to_blame_ = false;
+  double record_ = 0;    ///< Invariant: at least `lateness_.worst()`.
+  Time majority_since_;  ///< Invariant: if it is fit, at least `kProving` ago.
   Time late_since_;
-  Duration probation_{};  ///< After its last relapse.
+  Time late_until_ = Time::min();
+  Time freed_at_;
+  Duration probation_{};               ///< Of its last shunning.
+  Time saw_shunned_at_ = Time::min();  ///< When any machine last was.
+  Time all_needed_at_;
+  Duration all_needed_for_{};
+  double vigour_ = 1;  ///< The part of an equal share of the work that it can bear.
 };
 
 }  // namespace seamgrid

@@ -9,7 +9,8 @@ namespace {
 
 using Policy = TakeoverPolicy;
 
-bool evens_out(double work, double from, double to) { return to + work < (1 - Policy::kSlack) * from; }
+/// Given one machine's load with a stream, and the other's with it.
+bool evens_out(double from, double to) { return to < (1 - Policy::kSlack) * from; }
 
 }  // namespace
 
@@ -23,9 +24,10 @@ void HandOvers::on_mail(NodeId from, const StreamOffer& offer, Time now) {
   const auto found = streams_.find(offer.stream);
   const bool takes =
       found != streams_.end() && found->second.may_be_taken() && crew_.health() == Health::kFit &&
-      (!offer.work || (now >= next_welcome_ && evens_out(found->second.work, *offer.work, work())));
+      (!offer.load ||
+       (now >= next_welcome_ && evens_out(*offer.load, (work() + found->second.work) / crew_.capacity())));
   if (!takes) return send_(from, OfferAnswer{offer.stream, false});
-  if (offer.work) next_welcome_ = now + Policy::kOfferEvery / 2;
+  if (offer.load) next_welcome_ = now + Policy::kOfferEvery / 2;
   // It outlasts the other side's, which therefore stops no stream in vain.
   incoming_[offer.stream] = {from, now + 2 * Policy::kOfferLifetime};
   found->second.share->prepare(found->second.record);
@@ -133,12 +135,14 @@ void HandOvers::make_offers(Time now) {
     std::optional<std::pair<double, NodeId>> least;
     for (const NodeId node : stream->record.replicas) {
       if (!crew_.welcomes(node, stream->record.job_run, now)) continue;
-      const std::pair load(crew_.present(node, now)->work + offered[node], node);
+      const Vitals& vitals = *crew_.present(node, now);
+      const std::pair load((vitals.work + offered[node] + stream->work) / vitals.capacity, node);
       least = std::min(least.value_or(load), load);
     }
-    if (!least || !(must_go(*stream) || (evens() && evens_out(stream->work, own, least->first)))) continue;
+    const double load = own / crew_.capacity();
+    if (!least || !(must_go(*stream) || (evens() && evens_out(load, least->first)))) continue;
     const NodeId successor = least->second;
-    send_(successor, StreamOffer{stream->record.id, must_go(*stream) ? std::nullopt : std::optional(own)});
+    send_(successor, StreamOffer{stream->record.id, must_go(*stream) ? std::nullopt : std::optional(load)});
     outgoing_[stream->record.id] = {successor, now + Policy::kOfferLifetime};
     offered[successor] += stream->work;
     own -= stream->work;

@@ -208,7 +208,8 @@ Duration Takeover::turns_before(const KnownStream& stream, const Watch& watch, T
   const StreamRecord& record = stream.record;
   const NodeId heir = watch.heir.value_or(record.replicas.front());
   const auto rank = [&](NodeId node, Health health) {
-    return std::tuple(health >= Health::kLate, node != heir, health, checksum({}, record.id << 20 ^ node));
+    return std::tuple(!watch.heir && health >= Health::kLate, node != heir, health,
+                      checksum({}, record.id << 20 ^ node));
   };
   Duration turns{};
   for (const NodeId node : record.replicas) {
@@ -231,19 +232,27 @@ void Takeover::name_heirs(Time now) {
     // A bid may fail while replicas load their models. It is then made again from the same place.
     if (stream.spell && stream.has_started) held.push_back(&stream);
   }
-  // The largest first, each to whoever would have least. What they have now is left out: it is even already,
-  // unless a machine has just returned, and that one must not get them all at once.
+  // The largest first, each to whoever would have least. What they have now counts half, since one that has
+  // nothing must not get them all to catch up with at once.
   std::ranges::stable_sort(held, std::greater(), &KnownStream::work);
   std::map<NodeId, double> bequeathed;
+  std::vector<std::tuple<Health, double, NodeId, const Vitals*>> others;
   for (const KnownStream* stream : held) {
-    std::optional<std::tuple<Health, double, double, NodeId>> best;
+    others.clear();
     for (const NodeId node : stream->record.replicas) {
       const Vitals* const vitals = crew_.present(node, now);
-      if (vitals == nullptr || !vitals->is_ready(stream->record.job_run)) continue;
-      const std::tuple rank(vitals->health, bequeathed[node], vitals->work, node);
-      best = std::min(best.value_or(rank), rank);
+      if (vitals != nullptr && vitals->is_ready(stream->record.job_run))
+        others.emplace_back(vitals->health, vitals->record, node, vitals);
     }
-    const NodeId heir = best ? std::get<3>(*best) : self_;
+    // One that isn't fit inherits too if every commit would then wait for it.
+    std::ranges::sort(others);
+    while (others.size() > stream->record.replicas.size() / 2 + 1 &&
+           std::get<Health>(others.back()) != Health::kFit)
+      others.pop_back();
+    std::pair best(HUGE_VAL, self_);
+    for (const auto& [health, record, node, vitals] : others)
+      best = std::min(best, {(bequeathed[node] + stream->work + vitals->work / 2) / vitals->capacity, node});
+    const NodeId heir = best.second;
     watches_.at(stream->record.id).heir = heir;
     bequeathed[heir] += stream->work;
   }
@@ -259,7 +268,7 @@ void Takeover::send_beats(Time now) {
       for (const NodeId node : replicas) beats[node].votes.push_back(id);
     }
     if (!stream.spell) continue;
-    const bool is_to_blame = crew_.health() >= Health::kLate || !crew_.has_majority_of(replicas, now);
+    const bool is_to_blame = crew_.is_to_blame() || !crew_.has_majority_of(replicas, now);
     const Duration stalled = is_to_blame ? std::min(stream.spell->waited, Policy::kLongestDelay) : Duration();
     const Claim claim{id, watch.heir.value_or(self_), static_cast<uint32_t>(stalled / milliseconds(1))};
     for (const NodeId node : replicas) beats[node].claims.push_back(claim);

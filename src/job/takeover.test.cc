@@ -288,14 +288,68 @@ TEST_F(FiveMachines, ShunOneThatIsLateAndTryItEverMoreSeldom) {
   EXPECT_EQ(takeovers, 0);
 }
 
-TEST_F(FiveMachines, ShunOnlyOneOfTwoThatAreLate) {
+TEST_F(FiveMachines, ShunBothOfTwoThatAreLate) {
   machines[1].delay = machines[2].delay = 40ms;
-  run_for(2s);
-  EXPECT_EQ(count(Health::kShunned), 1);
-  EXPECT_EQ(count(Health::kLate), 1);
-  EXPECT_EQ(std::min(streams_on(1), streams_on(2)), 0);
-  EXPECT_GT(std::max(work_on(1), work_on(2)), 0.75);
+  run_for(1s);
+  EXPECT_EQ(count(Health::kShunned), 2);
+  EXPECT_EQ(streams_on(1) + streams_on(2), 0);
+  for (const NodeId id : {0, 3, 4}) EXPECT_NEAR(work_on(id), 1.67, 0.25);
 }
+
+TEST_F(FiveMachines, GiveThePlaceOfOneThatIsALittleLateToOneThatIsFarWorse) {
+  machines[0].delay = 22ms;
+  machines[1].delay = 25ms;
+  run_for(2s);
+  ASSERT_EQ(streams_on(0) + streams_on(1), 0);
+  machines[4].delay = 60ms;
+  run_for(1s);
+  EXPECT_EQ(streams_on(4), 0);
+  EXPECT_LE(count(Health::kShunned), 2);
+}
+
+TEST_F(FiveMachines, LetAShunnedOneInheritWhenItIsOneOfThreeSurvivors) {
+  kill(4);
+  machines[0].delay = 40ms;
+  run_for(2s);
+  ASSERT_EQ(streams_on(0), 0);
+  machines[0].delay = {};
+  kill(3);
+  run_for(100ms);
+  for (const NodeId id : {1, 2}) EXPECT_LT(work_on(id), 2.1) << "half of all is 2.5";
+  EXPECT_EQ(count(Health::kShunned), 0);
+}
+
+/// One machine has room for half of an equal share, and each other for `room` of one. Streams fall behind by
+/// what their machine lacks.
+struct ShortOfRoom : FiveMachines {
+  /// Returns the mean share of the work that was over 50 ms late.
+  double late_in(Duration time, double room) {
+    double late = 0;
+    for (int step = 0; step < time / 100ms; ++step) {
+      for (Machine& machine : machines) {
+        const double lack = work_on(machine.id) / (machine.id == 0 ? 0.5 : room) - 1;
+        machine.delay = std::clamp<Duration>(machine.delay + from_seconds(0.1 * lack), 0s, 2s);
+        late += machine.delay > 50ms ? work_on(machine.id) / 5 / double(time / 100ms) : 0;
+      }
+      run_for(100ms);
+    }
+    return late;
+  }
+};
+
+TEST_F(ShortOfRoom, FewStreamsMoveWhenAllAreOverloaded) {
+  late_in(300s, 1.1);
+  EXPECT_LE(takeovers, 2 * streams.size());
+  EXPECT_LE(hand_overs, 5 * streams.size());
+}
+
+TEST_F(ShortOfRoom, OrWhenTheWeakMachineIsJustNeeded) {
+  late_in(300s, 1.24);
+  EXPECT_LE(takeovers, 2 * streams.size());
+  EXPECT_LE(hand_overs, 10 * streams.size());
+}
+
+TEST_F(ShortOfRoom, NothingIsLateIfItIsNot) { EXPECT_LE(late_in(300s, 1.4), 0.01); }
 
 TEST_F(FiveMachines, TakeWhatFallsFarBehindOnASecondOneToo) {
   machines[1].delay = machines[2].delay = 1h;

@@ -14,7 +14,7 @@ namespace seamgrid {
 enum class Health : uint8_t {
   kFit,      ///< Only such a machine is handed streams.
   kProving,  ///< It has lately started, or been cut off.
-  kLate,     ///< It keeps the streams that keep up, since enough others are shunned.
+  kLate,     ///< It keeps the streams that keep up, since the others can't do without it.
   kShunned,  ///< It hands over all its streams.
 };
 
@@ -25,6 +25,9 @@ struct Lateness {
   double streams = 0;  ///< Their commit points.
   double disk = 0;
   SG_FIELDS(machine, streams, disk)
+
+  /// For its streams, which need only a majority's disks.
+  double worst() const { return std::max(machine, streams); }
 };
 
 /// What a generator says of its machine.
@@ -36,7 +39,9 @@ struct Vitals {
   int64_t sent_us = 0;        ///< By its own clock.
   /// The receiver's last `sent_us`, plus the time since that came.
   std::optional<int64_t> echo_us;
-  SG_FIELDS(health, lateness, work, ready, sent_us, echo_us)
+  double record = 0;    ///< Its highest `Lateness::worst`, which fades.
+  double capacity = 1;  ///< Machines get work in proportion to this.
+  SG_FIELDS(health, lateness, work, ready, sent_us, echo_us, record, capacity)
 
   bool is_ready(RunTag run) const { return std::ranges::count(ready, run) != 0; }
 };
@@ -68,9 +73,9 @@ struct SpareBaton {
 
 struct StreamOffer {
   StreamId stream = 0;
-  /// The sender's, if the offer is only to even out the work.
-  std::optional<double> work;
-  SG_FIELDS(stream, work)
+  /// The sender's work over its capacity, if the offer is only to even that out.
+  std::optional<double> load;
+  SG_FIELDS(stream, load)
 };
 
 struct OfferAnswer {

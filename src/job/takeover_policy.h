@@ -57,20 +57,32 @@ struct TakeoverPolicy {
   /// A node says only whether a write has taken this long. A fifth of the time passes the bound.
   static constexpr Duration kDiskStall = Ms(100);
   static constexpr Bound kSlowDisk{2, 0.6};
-  /// For how long a machine must not have been late, or away, to be fit.
+  /// While the usual stream is later than this, the others have no room for a late machine's streams.
+  static constexpr double kOverloaded = 2;
+  /// One that can't be shunned loses the streams that it holds up only while the usual one is this prompt.
+  static constexpr double kKeepingUp = 0.25;
+  /// For how long a machine must have had a majority to be fit.
   static constexpr Duration kProving = Ms(2000);
-  /// The same for one that is shunned, and so may only seem well. It doubles with each relapse.
+  /// One that is shunned may only seem well, so its worst lateness fades this slowly.
+  static constexpr Duration kRecordMemory = Ms(8000);
+  /// And it must not have been late for this long, which doubles with each relapse.
   static constexpr Backoff kProbation{Ms(8000), Ms(256'000)};
   static constexpr Duration kRelapseWithin = Ms(30'000);
-  /// While another machine waits to be shunned in its place, and for a generator that has ended.
+  /// For a generator that has ended.
   static constexpr int kShortenedBy = 4;
-  /// One machine in so many may be shunned, and at least one.
-  static constexpr size_t kMachinesPerShunned = 4;
+  /// Once the others have been overloaded beside a shunned machine, none is shunned for this long.
+  static constexpr Backoff kAllNeeded{Ms(30'000), Ms(960'000)};
+  /// A late machine that isn't shunned asks for ever less work while its streams are this late, which is 50
+  /// ms.
+  static constexpr double kMissing = 1.3;
+  static constexpr Duration kVigourFalls = Ms(4000);
+  static constexpr Duration kVigourReturns = Ms(40'000);
+  static constexpr double kLeastVigour = 0.2;
 
   // Hand-overs.
 
   /// Work is evened out only between machines that differ by more than this part of the busier one's.
-  static constexpr double kSlack = 0.25;
+  static constexpr double kSlack = 0.15;
   /// To even out the work, a generator offers one stream this often, and takes one twice as often.
   static constexpr Duration kOfferEvery = Ms(200);
   /// It leaves a stream alone for this long after the clocks' start, or its last move.
@@ -95,6 +107,7 @@ struct TakeoverPolicy {
   static_assert(2 * kBeat < kTurn, "a bid is heard of before the next one's turn");
   static_assert(kPatience + kBeat + kTurn < Ms(500), "two machines may fall silent at once");
   static_assert(kProbation.first >= kShortenedBy * kProving && kBatonEvery < kCursorAge);
+  static_assert(kLatenessMemory < kRecordMemory && kKeepingUp < kOverloaded);
   static_assert(kCalm.times <= kLate.times && kCalm.plus < kLate.plus && kCalm.times >= 1);
   static_assert(kHandOver + kLongestDrain < kAwaitBaton && kAwaitBaton < kOfferLifetime);
 };

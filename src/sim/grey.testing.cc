@@ -1,5 +1,7 @@
 #include "sim/grey.testing.h"
 
+#include <random>
+
 namespace seamgrid::simulator {
 namespace {
 
@@ -27,10 +29,44 @@ std::shared_ptr<void> start(Recurrence recurrence) {
   return kept;
 }
 
+struct BusyHost {
+  Cluster& cluster;
+  NodeId node;
+  std::mt19937_64 dice;
+  Time spell_ends;
+  double lost_share = 0;
+
+  double between(double least, double most) { return std::uniform_real_distribution(least, most)(dice); }
+};
+
+void stall_later(const std::shared_ptr<BusyHost>& host) {
+  World& world = host->cluster.world;
+  const Duration stall = from_seconds(host->between(0.03, 0.1));
+  Duration wait{};
+  if (world.now() >= host->spell_ends) {
+    wait = from_seconds(host->between(0, 90));
+    host->spell_ends = world.now() + wait + from_seconds(host->between(5, 25));
+    host->lost_share = host->between(0.05, 0.26);
+  }
+  wait += from_seconds(to_seconds(stall) * host->between(0, 2) / host->lost_share);
+  world.after(wait, [weak = std::weak_ptr(host), stall] {
+    const std::shared_ptr<BusyHost> self = weak.lock();
+    if (!self) return;
+    self->cluster.hold(stall, self->cluster.server(self->node).pause());
+    stall_later(self);
+  });
+}
+
 }  // namespace
 
 std::shared_ptr<void> stutter(Cluster& cluster, NodeId node, Duration stopped, Duration period) {
   return start({cluster.world, [&server = cluster.server(node)] { return server.pause(); }, stopped, period});
+}
+
+std::shared_ptr<void> busy_host(Cluster& cluster, NodeId node, uint64_t seed) {
+  const auto host = std::make_shared<BusyHost>(BusyHost{cluster, node, std::mt19937_64(seed)});
+  stall_later(host);
+  return host;
 }
 
 std::shared_ptr<void> flap(Cluster& cluster, NodeId node, Duration cut, Duration period) {

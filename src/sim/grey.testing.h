@@ -8,6 +8,9 @@ namespace seamgrid::simulator {
 
 /// All its processes are stopped for that long in each period.
 std::shared_ptr<void> stutter(Cluster& cluster, NodeId node, Duration stopped, Duration period);
+/// As a virtual machine on a busy host: for a quarter of the time, in spells of 5 to 25 s, it loses 5 to 26%
+/// of its time in stalls of 30 to 100 ms. Those depend on `seed` alone.
+std::shared_ptr<void> busy_host(Cluster& cluster, NodeId node, uint64_t seed);
 /// It is cut off for that long in each period.
 std::shared_ptr<void> flap(Cluster& cluster, NodeId node, Duration cut, Duration period);
 /// Each write of its journal takes this much longer, in this run of the node.

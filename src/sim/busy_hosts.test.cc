@@ -1,0 +1,98 @@
+#include <gtest/gtest.h>
+
+#include "base/setting.testing.h"
+#include "sim/grey.testing.h"
+#include "sim/job.testing.h"
+
+namespace seamgrid::simulator {
+namespace {
+
+/// A job on five virtual machines that are 3 ms apart. Their units are a fifth busy.
+struct VirtualMachines : testing::Test {
+  static constexpr uint32_t kStreams = 30;
+
+  /// Of the streams' corrections, those that came over 50 ms late.
+  struct Late {
+    double mean_share = 0;
+    double worst_share = 0;
+    size_t streams = 0;
+    Duration worst_lag{};
+  };
+
+  VirtualMachines() {
+    cluster.found();
+    job.submit();
+    cluster.await(10s, "the streams", [&] { return !job.streams().back().lags.empty(); });
+    cluster.world.run_for(4s);
+    takeovers = hand_overs = 0;
+  }
+
+  Late late_in(Duration time, Duration limit = 50ms) {
+    for (Stream& stream : job.streams()) stream.lags.clear();
+    cluster.world.run_for(time);
+    Late late;
+    for (const Stream& stream : job.streams()) {
+      const auto count = std::ranges::count_if(stream.lags, [&](Duration lag) { return lag > limit; });
+      const double share = stream.lags.empty() ? 1 : double(count) / double(stream.lags.size());
+      late.mean_share += share / kStreams;
+      late.worst_share = std::max(late.worst_share, share);
+      late.streams += share > 0 ? 1 : 0;
+      late.worst_lag = std::max(late.worst_lag, stream.lags.empty() ? time : std::ranges::max(stream.lags));
+    }
+    fmt::print(
+        "{:.2f}% late, and {:.2f}% of the worst of {} streams; {} ms; {} takeovers and {} hand-overs\n",
+        100 * late.mean_share, 100 * late.worst_share, late.streams, late.worst_lag / 1ms, takeovers,
+        hand_overs);
+    return late;
+  }
+  size_t streams_on(NodeId node) {
+    return std::ranges::count(job.streams(), std::optional(node), &Stream::generator);
+  }
+
+  const uint64_t seed = setting("SEAMGRID_FIRST_SEED", 0);
+  Cluster cluster{seed,
+                  {.nodes = 5,
+                   .network = {.least_delay = 1500us, .most_delay = 2ms},
+                   .units = {.count = 4, .per_defect = 0us, .per_round = 260us},
+                   .log = {},
+                   .tracing = setting("SEAMGRID_TRACE", 0) != 0}};
+  Job job{cluster,
+          {.streams = kStreams,
+           .clocked_shots = 100'000'000,
+           .unlogged = {.max_shots = 1},
+           .stream = {.batch_rounds = 10, .batch_period = 20ms, .confirm_period = 200ms}}};
+  uint64_t& takeovers = cluster.world.counters["job's stream taken over"];
+  uint64_t& hand_overs = cluster.world.counters["job's stream handed over"];
+};
+
+TEST_F(VirtualMachines, TwoThatStallAtOnceBothLoseTheirStreams) {
+  const auto first = stutter(cluster, 1, 40ms, 100ms);
+  const auto second = stutter(cluster, 3, 70ms, 450ms);
+  cluster.world.run_for(3s);
+  EXPECT_EQ(streams_on(1) + streams_on(3), 0);
+  EXPECT_LE(late_in(4s).mean_share, 0.01);
+  EXPECT_EQ(takeovers, 0);
+}
+
+TEST_F(VirtualMachines, OneThatStallsDecodesNothingEither) {
+  const auto fault = stutter(cluster, 1, 90ms, 1300ms);
+  cluster.world.run_for(3s);
+  EXPECT_EQ(late_in(6s).streams, 0);
+}
+
+TEST_F(VirtualMachines, APowerLossDelaysOnlyTheStreamsThatItGenerated) {
+  const size_t own = streams_on(2);
+  cluster.server(2).lose_power();
+  const Late late = late_in(2s, 100ms);
+  EXPECT_EQ(late.streams, own);
+  EXPECT_LE(late.worst_lag, 600ms);
+}
+
+TEST_F(VirtualMachines, OnBusyHostsHaveFewRoundsLate) {
+  std::vector<std::shared_ptr<void>> faults;
+  for (const NodeId node : cluster.nodes()) faults.push_back(busy_host(cluster, node, 5 * seed + node));
+  EXPECT_LE(late_in(1s * setting("SEAMGRID_SECONDS", 30)).mean_share, 0.01);
+}
+
+}  // namespace
+}  // namespace seamgrid::simulator
