@@ -12,6 +12,9 @@ ClientState::ClientState(const ClusterFile& cluster, ClientOptions options) : op
   const HomeCells home{cluster.replicas, random_id()};
   while (threads_.size() < std::max<size_t>(options_.loops, 1))
     threads_.emplace_back(cluster, tls, hello, home);
+  if (!options_.as_node) return;
+  for (ClientThread& thread : threads_)
+    thread.run([&] { thread.core().links().view().set_own(*options_.as_node); });
 }
 
 ClientThread& ClientState::thread_of(StreamId stream) {

@@ -14,6 +14,7 @@ constexpr Duration kHurriedTick = 1ms;
 
 void SimulatedShare::serve(NodeId generator, std::function<void()> on_news) {
   generator_ = generator;
+  core_.links().view().set_own(generator);
   on_news_ = std::move(on_news);
 }
 

@@ -47,7 +47,7 @@ bool ClusterView::review(Time now) {
   any_slow_ = false;
   for (auto& [id, node] : nodes_) {
     if (!connected(id)) continue;
-    const bool suspect = detector_.is_suspect(id);
+    const bool suspect = detector_.is_suspect(id) && !is_own(id);
     const bool prompt = !suspect && !detector_.is_absent(id, now) && !(node.load && node.load->stalled);
     changed_ |= std::exchange(node.prompt, prompt) != prompt;
     if (!prompt) node.trusted_from = std::max(node.trusted_from, now + kProbation.first);
@@ -68,6 +68,11 @@ std::optional<double> ClusterView::load(NodeId node) const {
   return load ? std::optional(load->busy + load->queue_s / to_seconds(kFullQueue)) : std::nullopt;
 }
 
+double ClusterView::draw_load(NodeId node) {
+  const double known = load(node).value_or(0);
+  return is_own(node) && known < kOwnNodeFull ? -kLoadNoise : known + kLoadNoise * chance();
+}
+
 bool ClusterView::is_overloaded(NodeId node) const {
   const std::optional<wire::Load>& load = state(node).load;
   return load && 2 * load->queue_s > to_seconds(kFullQueue);
@@ -86,6 +91,8 @@ bool ClusterView::should_move(double work_per_s, NodeId from, NodeId to) {
   const double added = shows_speed ? target->busy * work_per_s / target->work_per_s
                                    : source->busy * std::min(work_per_s / source->work_per_s, 1.0);
   const double here = *load(from);
+  if (is_own(from) && here < kOwnNodeFull) return false;
+  if (is_own(to) && *load(to) + added < kOwnNodeHasRoom) return chance() < kReturnChance;
   const double gap = here - *load(to);
   return gap - added > kLeastGap + kLeastRelativeGap * here && chance() * here < kGain * gap;
 }

@@ -44,6 +44,13 @@ constexpr double kLeastRelativeGap = 0.1;
 /// that from each of the others, and with twice this it overshoots.
 constexpr double kGain = 0.03;
 
+/// A client on a node's machine keeps its streams there up to this load. They then suffer one machine's
+/// stalls and not two, and their corrections cross no network.
+constexpr double kOwnNodeFull = 0.7;
+/// Below this, each comes back by this chance at each report.
+constexpr double kOwnNodeHasRoom = 0.55;
+constexpr double kReturnChance = 0.1;
+
 }  // namespace routing
 
 /// What a client believes about the nodes to which it is connected: the failure detector's verdicts, and the
@@ -51,6 +58,9 @@ constexpr double kGain = 0.03;
 class ClusterView {
  public:
   explicit ClusterView(uint64_t seed) : random_(seed) {}
+
+  /// The client is a job's generator, on that node's machine.
+  void set_own(NodeId node) { own_ = node; }
 
   /// Any frame counts. The first makes the node connected.
   void heard(NodeId node, Time now);
@@ -67,7 +77,9 @@ class ClusterView {
   bool review(Time now);
 
   bool connected(NodeId node) const { return detector_.watches(node); }
-  /// Connected, neither suspect nor absent, and not stalled by its own account.
+  bool is_own(NodeId node) const { return own_ == node; }
+  /// Connected, neither suspect nor absent, and not stalled by its own account. Its own node is never
+  /// suspect.
   bool prompt(NodeId node) const { return state(node).prompt; }
   /// Prompt, and off probation.
   bool trusted(NodeId node, Time now) const { return prompt(node) && now >= state(node).trusted_from; }
@@ -78,7 +90,7 @@ class ClusterView {
   /// About 1 when it is full. Nothing from a node of the first release.
   std::optional<double> load(NodeId node) const;
   /// The same for choosing among nodes, with some chance in it.
-  double draw_load(NodeId node) { return load(node).value_or(0) + routing::kLoadNoise * chance(); }
+  double draw_load(NodeId node);
   bool is_overloaded(NodeId node) const;
   /// By more than chance would make it seem. Full nodes always differ a little, and a move between them only
   /// wastes work.
@@ -116,6 +128,7 @@ class ClusterView {
   FailureDetector detector_;
   std::map<NodeId, Node> nodes_;
   std::minstd_rand random_;
+  std::optional<NodeId> own_;
   size_t streams_ = 0;
   uint32_t last_subscription_ = 0;
   Time hedges_paid_;  ///< When the hedges so far will be within the budget.

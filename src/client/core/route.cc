@@ -63,7 +63,7 @@ bool Route::on_corrections(NodeId node, uint32_t subscription, const Extent& ext
   }
   const std::optional<NodeId> wanted = std::exchange(moving_to_, std::nullopt);
   Replica* const to = wanted ? find(*wanted) : background_ || view_.prompt(node) ? nullptr : spare(now);
-  if (to != replica && is_fit(to) && (wanted || view_.take_hedge(node, now))) {
+  if (to != replica && is_fit(to) && (wanted || may_leave(*replica, now))) {
     cancel(*replica);
     subscribe(*to);
   }
@@ -121,7 +121,7 @@ void Route::review(Time now) {
     Replica* const other = spare(now);
     // A link that is full falls silent now and then.
     const bool is_gone = current && view_.is_down(current->node, now) && !view_.has_long_queue(current->node);
-    if (other && (!current || (is_fit(other) && (is_gone || view_.take_hedge(current->node, now))))) {
+    if (other && (!current || (is_fit(other) && (is_gone || may_leave(*current, now))))) {
       subscribe(*other);
       return awaited_.reset();
     }
@@ -162,6 +162,13 @@ void Route::balance(double work_per_s, Time now) {
   const Replica* const other = goes_by_load ? spare(now) : &replicas_.front();
   if (other == current || !is_fit(other) || !is_trusted(*other, now) || now < other->shunned_until) return;
   if (!goes_by_load || view_.should_move(work_per_s, current->node, other->node)) moving_to_ = other->node;
+}
+
+bool Route::may_leave(const Replica& suspect, Time now) {
+  // Otherwise every round waits for that node anyway.
+  const auto prompt =
+      std::ranges::count_if(replicas_, [&](const Replica& each) { return view_.prompt(each.node); });
+  return 2 * prompt > std::ssize(replicas_) && view_.take_hedge(suspect.node, now);
 }
 
 bool Route::lacks_rounds(const Replica& replica) const {

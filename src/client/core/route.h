@@ -88,6 +88,8 @@ class Route {
   bool is_trusted(const Replica& replica, Time now) const {
     return now >= replica.trusted_from && view_.trusted(replica.node, now);
   }
+  /// For a node that isn't prompt. If so, that is taken from the budget.
+  bool may_leave(const Replica& suspect, Time now);
   /// By its own account, it can't decode the next segment.
   bool lacks_rounds(const Replica& replica) const;
   void act_on_overdue(Replica& current, Time now);

@@ -97,6 +97,38 @@ TEST_F(RouteTest, LeavesALaggingNodeEvenIfItWinsTheRace) {
   EXPECT_TRUE(deliver(moved, 10));
 }
 
+TEST_F(RouteTest, KeepsALaggingNodeThatEveryMajorityNeeds) {
+  view.lost(2, now);
+  view.take_ping(1, now += 10ms);
+  now += 50ms;
+  answer(0);
+  view.review(now);
+  ASSERT_FALSE(view.prompt(1));
+  EXPECT_THAT(review(), IsEmpty());
+  EXPECT_TRUE(deliver(first, 0));
+  EXPECT_THAT(route.take_steps(), IsEmpty());
+}
+
+TEST_F(RouteTest, KeepsToItsOwnNodeUnlessThatIsFull) {
+  view.set_own(2);
+  Round round = 0;
+  Route::Step serving = first;
+  const auto node_at = [&](double own_load) {
+    for (const NodeId node : {0, 1, 2})
+      answer(node, wire::Load{.busy = node == 2 ? own_load : 0.1, .work_per_s = 1e6});
+    for (int report = 0; report < 1000; ++report, round += kWindows.core) {
+      route.balance(1e3, now);
+      deliver(serving, round);
+      if (const auto steps = route.take_steps(); !steps.empty()) serving = steps.back();
+    }
+    return serving.node;
+  };
+  EXPECT_EQ(node_at(0.5), 2);
+  EXPECT_EQ(node_at(0.65), 2);
+  EXPECT_NE(node_at(0.9), 2);
+  EXPECT_NE(node_at(0.65), 2);
+}
+
 TEST_F(RouteTest, KeepsALaggingNodeIfTheOthersLackRounds) {
   lag(1);
   for (const NodeId node : {0, 2}) route.on_lost(node);
