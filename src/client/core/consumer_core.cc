@@ -44,6 +44,7 @@ void ConsumerCore::confirm(roundlog::SavedCursor cursor) {
 }
 
 bool ConsumerCore::advance(Time now) {
+  if (route_ && cursor_writer_.placement().version != placement_) core_.consumers().watch(*this);
   if (!cursor_writer_.open()) return false;
   if (!status_.start) {
     status_.start = cursor_writer_.saved().progress.position;
@@ -85,6 +86,7 @@ void ConsumerCore::on_written(std::span<const roundlog::Writer::Committed> entri
 }
 
 void ConsumerCore::release(Time now) {
+  core_.consumers().watch(*this);
   while (auto arrival = held_.pop()) deliver(arrival->from, arrival->corrections, now);
   const auto may_commit = [this](const auto& mark) { return core_.consumers().may_commit(id(), mark); };
   while (const auto source = held_.drop_hopeless(may_commit)) {
@@ -134,6 +136,8 @@ void ConsumerCore::on_declined(NodeId from, const wire::Declined& declined, Time
 }
 
 void ConsumerCore::on_saved(NodeId from, const wire::Saved::Stream& saved, Time now) {
+  if (saved_until_ < saved.until || saved.closed) core_.consumers().watch(*this);
+  saved_until_ = std::max(saved_until_, saved.until);
   route_->on_saved(from, saved.until, now);
   if (credit_ <= 0) route_->on_full();
   if (!status_.served && roundlog::contains(route_->subscribed(), from)) {
@@ -155,7 +159,15 @@ void ConsumerCore::set_obstacle(std::string obstacle) {
 }
 
 void ConsumerCore::on_acknowledged(const Position& saved, Time now) {
+  saved_until_ = std::max(saved_until_, saved);
   if (credit_ > 0) route_->on_acknowledged(saved, now);
+}
+
+bool ConsumerCore::is_calm() const {
+  if (!wants_more()) return true;
+  const std::vector<NodeId> nodes = route_->subscribed();
+  return nodes.size() == 1 && core_.links().view().prompt(nodes.front()) && held_.empty() &&
+         !segment_ready(options_.windowing, route_->next(), saved_until_);
 }
 
 void ConsumerCore::review(Time now) {
@@ -171,7 +183,7 @@ void ConsumerCore::review(Time now) {
 bool ConsumerCore::is_quiet() const { return unreported_ < kQuietBytes && credit_ > 0 && status_.served; }
 
 void ConsumerCore::report(std::map<NodeId, wire::Reading>& reports, Time now) {
-  if (!wants_more()) return;
+  if (!wants_more()) return route_->subscribed().empty() ? void() : review(now);
   const Duration interval = std::min<Duration>(now - std::exchange(reported_at_, now), wire::kLoadMemory);
   work_per_s_ +=
       (std::exchange(fresh_work_, 0) - work_per_s_ * to_seconds(interval)) / to_seconds(wire::kLoadMemory);

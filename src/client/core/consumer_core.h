@@ -60,7 +60,11 @@ class ConsumerCore final : public StreamEnd {
   void report(std::map<NodeId, wire::Reading>& reports, Time now);
   /// Its next report may wait, since the replicas' picture of it is nearly right.
   bool is_quiet() const;
+  /// It awaits no correction from its one node, so only a call can give it a deadline.
+  bool is_calm() const;
   Route& route() { return *route_; }
+
+  bool is_watched = false;
 
  private:
   roundlog::Proposer& proposer() override { return cursor_writer_; }
@@ -85,6 +89,7 @@ class ConsumerCore final : public StreamEnd {
   uint64_t placement_ = 0;       ///< The version that the route has.
   int64_t credit_ = kRoom;       ///< What the serving node has, once all that it has sent is delivered.
   int64_t unreported_ = 0;       ///< Received since the replicas were told of the progress.
+  Position saved_until_;         ///< By anyone's word.
   std::optional<Position> end_;  ///< Of a closed stream.
   double fresh_work_ = 0;        ///< Since the last report.
   Time reported_at_;

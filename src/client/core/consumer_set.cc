@@ -63,17 +63,27 @@ void ConsumerSet::review(Time now) {
   for (const auto& [id, consumer] : consumers_) consumer->review(now);
 }
 
+void ConsumerSet::watch(ConsumerCore& consumer) {
+  if (!std::exchange(consumer.is_watched, true)) watched_.push_back(consumer.id());
+}
+
 void ConsumerSet::tick(Time now) {
-  if (now >= next_review_) {
-    next_review_ = now + std::clamp(kRestPerStream * int64_t(consumers_.size()), kReviewEvery, kReportEvery);
-    links_.view().set_streams(consumers_.size());
-    for (const auto& [id, consumer] : consumers_) {
-      for (const auto& producer : producers_.find(id))
-        consumer->on_acknowledged(producer.object->acknowledged(), now);
-      consumer->review(now);
-    }
-  }
+  if (now >= next_review_) review_watched(now);
   if (now >= next_report_) report(now);
+}
+
+void ConsumerSet::review_watched(Time now) {
+  next_review_ = now + std::clamp(kRestPerStream * int64_t(watched_.size()), kReviewEvery, kReportEvery);
+  links_.view().set_streams(consumers_.size());
+  for (const StreamId id : std::exchange(watched_, {})) {
+    ConsumerCore* const consumer = find(id);
+    if (consumer == nullptr) continue;
+    for (const auto& producer : producers_.find(id))
+      consumer->on_acknowledged(producer.object->acknowledged(), now);
+    consumer->review(now);
+    consumer->is_watched = false;
+    if (!consumer->is_calm()) watch(*consumer);
+  }
 }
 
 void ConsumerSet::report(Time now) {

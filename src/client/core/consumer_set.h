@@ -30,6 +30,8 @@ class ConsumerSet {
   /// Whether `on_written` may yet bring this mark.
   bool may_commit(StreamId stream, const roundlog::Mark& mark) const;
   void on_lost(NodeId node);
+  /// Reviews the consumer often, until it is calm.
+  void watch(ConsumerCore& consumer);
   /// Call it whenever the view of the nodes has changed.
   void review(Time now);
   void tick(Time now);
@@ -39,11 +41,13 @@ class ConsumerSet {
 
  private:
   ConsumerCore* find(StreamId stream) const;
+  void review_watched(Time now);
   void report(Time now);
 
   Links& links_;
   const StreamTable<StreamEnd>& producers_;
   StreamTable<ConsumerCore> consumers_;  ///< At most one for a stream.
+  std::vector<StreamId> watched_;        ///< Invariant: it has each consumer whose `is_watched` is set.
   Time last_delivery_;
   Time next_report_;
   size_t reports_ = 0;

@@ -27,6 +27,10 @@ void HeldCorrections::push(NodeId from, wire::Corrections corrections) {
   lane->waiting.push_back(std::move(corrections));
 }
 
+bool HeldCorrections::empty() const {
+  return std::ranges::all_of(lanes_, [](const Lane& lane) { return lane.waiting.empty(); });
+}
+
 std::optional<HeldCorrections::Arrival> HeldCorrections::pop() {
   for (auto& [source, waiting] : lanes_) {
     if (waiting.empty() || (waiting.front().is_early && !is_committed(waiting.front().read))) continue;

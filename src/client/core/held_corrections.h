@@ -33,6 +33,7 @@ class HeldCorrections {
 
   /// It drops what the node's earlier subscriptions have sent.
   void push(NodeId from, wire::Corrections corrections);
+  bool empty() const;
   /// The next of some subscription, if it may be delivered. No subscription waits for another.
   std::optional<Arrival> pop();
   /// A batch that ends at that round is delivered, which has cancelled the other nodes' subscriptions.
