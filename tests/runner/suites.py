@@ -23,7 +23,7 @@ GIVE_WAY = ["nice", "-n", "19"]
 # These start no thread, take minutes each under the thread sanitizer, and run code that other tests run too.
 LONG_AND_OF_ONE_THREAD = (
     "Scale.*:Simulated/Lag.*:Cells.*Within50Ms*:*PlantedBug*:KernelTest.*ThousandsOfTicks"
-    ":Simulation.AgreesAgainAfterMostDisksGoBack*"
+    ":Simulation.AgreesAgainAfterMostDisksGoBack*:*Simulation.KeepsEveryPromise"
 )
 
 
