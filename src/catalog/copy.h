@@ -25,14 +25,8 @@ class CatalogCopy {
     const std::lock_guard lock(mutex_);
     return reader(catalog_);
   }
-  /// The revision, the metadata, the counts of deletions and the members.
   Catalog head() const {
-    return read([](const IndexedCatalog& catalog) {
-      Catalog head{
-          .revision = catalog->revision, .members = catalog->members, .deleted_by = catalog->deleted_by};
-      ClusterMetadata::of(*catalog).put_in(head);
-      return head;
-    });
+    return read([](const IndexedCatalog& catalog) { return head_of(*catalog); });
   }
   uint64_t revision() const {
     return read([](const IndexedCatalog& catalog) { return catalog->revision; });

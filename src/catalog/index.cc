@@ -53,6 +53,18 @@ void ClusterMetadata::put_in(Catalog& catalog) const {
   catalog.deleted_streams += apart.streams;
 }
 
+Catalog head_of(const Catalog& catalog) {
+  Catalog head{.revision = catalog.revision, .members = catalog.members, .deleted_by = catalog.deleted_by};
+  ClusterMetadata::of(catalog).put_in(head);
+  return head;
+}
+
+Catalog without_streams(const Catalog& catalog) {
+  Catalog part = head_of(catalog);
+  std::tie(part.users, part.jobs) = std::tie(catalog.users, catalog.jobs);
+  return part;
+}
+
 void StreamCounts::change(const StreamRecord& stream, int by) {
   count(of_user_, stream.user, by);
   if (stream.job_run != 0) of_jobs_ += by;
@@ -77,6 +89,13 @@ IndexedCatalog::IndexedCatalog(Catalog catalog) : catalog_(std::move(catalog)) {
 const StreamRecord* IndexedCatalog::stream(const std::string& user, const std::string& name) const {
   const auto found = by_name_.find({user, name});
   return found == by_name_.end() ? nullptr : catalog_.stream(found->second);
+}
+
+std::vector<StreamId> IndexedCatalog::streams_of(const std::string& user) const {
+  std::vector<StreamId> ids;
+  for (auto at = by_name_.lower_bound({user, ""}); at != by_name_.end() && at->first.first == user; ++at)
+    ids.push_back(at->second);
+  return ids;
 }
 
 void IndexedCatalog::index(const StreamRecord& stream) {

@@ -27,6 +27,10 @@ struct ClusterMetadata {
   void put_in(Catalog& catalog) const;
 };
 
+/// The revision, the metadata, the counts of deletions and the members.
+Catalog head_of(const Catalog& catalog);
+Catalog without_streams(const Catalog& catalog);
+
 /// Written with each deletion in its group.
 struct Tombstone {
   NameGroup group = 0;
@@ -88,6 +92,7 @@ class IndexedCatalog {
   const Catalog* operator->() const { return &catalog_; }
   const StreamCounts& counts() const { return counts_; }
   const StreamRecord* stream(const std::string& user, const std::string& name) const;
+  std::vector<StreamId> streams_of(const std::string& user) const;
 
   // Both return the streams that were created, deleted or given other replicas.
   std::vector<StreamId> apply(const CatalogUpdate& update);

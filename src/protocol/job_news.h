@@ -28,7 +28,8 @@ struct NodeLoad {
   uint32_t cores = 0;
   double cpu_seconds = 0;  ///< Of the node, its units and its etcd.
   UserLoads users;
-  SG_FIELDS(cores, cpu_seconds, users)
+  std::map<RunTag, double> runs;  ///< The units' cores that each takes. Streams of no job are under 0.
+  SG_FIELDS(cores, cpu_seconds, users, runs)
 };
 
 /// It comes at each of the node's ticks. A new link gets all replicas again.
