@@ -290,6 +290,27 @@ def etcd_that(tmp_path: Path, script: str) -> dict[str, str]:
     return {**os.environ, "PATH": f"{folder}:{os.environ['PATH']}"}
 
 
+def test_a_node_whose_disk_is_full_keeps_its_etcds_data(cluster: Cluster, open_path: Path) -> None:
+    full = open_path / "full"
+    script = f'[ "$1" != --version ] && [ -e {full} ] && echo "wal: no space left on device" && exit 1'
+    write(cluster, "stream", 1)
+    cluster.kill(2)
+    full.touch()
+    log = cluster.directory / "node2.log"
+    seen = len(log.read_text())
+    with subprocess.Popen(
+        [PROGRAM, "up", "--dir", cluster.directory], env=etcd_that(open_path, script)
+    ) as up:
+        try:
+            wait_until(lambda: log.read_text()[seen:].count("etcd ended: wal: no space") >= 3)
+        finally:
+            up.kill()
+    assert "removed member" not in log.read_text()[seen:]
+    cluster.kill(0)
+    full.unlink()
+    write(cluster, "later", 2)
+
+
 def test_an_older_etcd_restarts_and_names_the_cause_if_it_must_join(
     cluster: Cluster, open_path: Path
 ) -> None:

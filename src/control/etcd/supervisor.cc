@@ -24,6 +24,12 @@ using Policy = MembershipPolicy;
 constexpr std::string_view kDiverged =
     "etcd lacks changes to the catalog that this node has seen; `seamgrid recover` puts them back";
 
+/// Such a failure says nothing against etcd's data, which may be needed for a quorum once there is room.
+bool is_lack_of_room(const std::string& failure) {
+  return failure.find("no space left on device") != std::string::npos ||
+         failure.find("disk quota exceeded") != std::string::npos;
+}
+
 }  // namespace
 
 EtcdSupervisor::EtcdSupervisor(ClusterFile cluster, NodeId self, std::set<NodeId> strangers, Etcd& etcd,
@@ -430,7 +436,11 @@ EtcdReport EtcdSupervisor::own_report() {
   } else if (starting_ && !running) {
     starting_ = false;
     ++failed_starts_;
-    unusable_until_ = now + Policy::kRetryDataAfter;
+    if (is_lack_of_room(server_.failure())) {
+      next_restart_ = now + Policy::kStartSpacing;
+    } else {
+      unusable_until_ = now + Policy::kRetryDataAfter;
+    }
     if (std::exchange(founding_, false)) server_.wipe();
   }
   Catalog own = copy_.head();
@@ -573,6 +583,7 @@ void EtcdSupervisor::begin_start(bool from_data) {
 }
 
 void EtcdSupervisor::act(const MembershipAction& action) {
+  if ((action.kind == Kind::kRestart || action.kind == Kind::kResume) && host_.now() < next_restart_) return;
   switch (action.kind) {
     case Kind::kNone:
       if (quorum_->head.revision != 0) {

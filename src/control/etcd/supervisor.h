@@ -150,6 +150,7 @@ class EtcdSupervisor {
   bool founding_ = false;     ///< It was started as a new cluster's first member, and hasn't served.
   uint32_t failed_starts_ = 0;
   Time next_start_;
+  Time next_restart_;  ///< From its data.
   Time unusable_until_;
   StoreCheck store_ = StoreCheck::kPending;
   std::string damage_;               ///< With `kDamaged`, what the check found.
