@@ -1,65 +1,60 @@
 """Times `seamgrid submit` and the wait from then until a job's clocks start, on a new local cluster.
 
-Run it once before timing, so that the models are built.
+With --seconds it also runs the job, times its end, and says whether it held. Run it once before timing, so
+that the models are built.
 """
 
 import argparse
-import json
-import resource
-import subprocess
-import tempfile
 import time
-from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
+import holds
+from local_jobs import LocalJobs, add_flags, local_jobs
+
+
+def see_through(cluster: LocalJobs, job: str, stop: float) -> None:
+    def timed(*words: str) -> str:
+        began = time.time()
+        cluster.run(*words, check=False)
+        return f"{' '.join(words[:2])} {time.time() - began:.2f} s"
+
+    time.sleep(max(0, stop - time.time()) / 2)
+    print(
+        "longest turns:",
+        *(f"{node.get('longest_turn_ms', 0):.0f}" for node in cluster.status()["nodes"]),
+        "ms",
+    )
+    print(timed("status"), timed("job", "list"), timed("job", "show", job), sep=", ")
+    time.sleep(max(0, stop - time.time()))
+    while cluster.summary(job)["state"] == "running" and time.time() < stop + 60:
+        time.sleep(0.2)
+    cluster.run("job", "cancel", job)
+    ended = time.time()
+    while cluster.status()["streams"] and time.time() < ended + 60:
+        time.sleep(0.2)
+    print(
+        f"it ended {ended - stop:.1f} s after its clocks, and its streams {time.time() - ended:.1f} s later"
+    )
+    report = cluster.report(job)
+    print(
+        f"lag {report['lag_ms']} ms, CPU {sum(report['cpu_seconds'].values()) / report['seconds']:.1f} cores"
+    )
+    holds.show("the job", holds.judge(report, []))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--program", type=Path, default=ROOT / "build" / "seamgrid")
-    parser.add_argument("--workload", type=Path, default=ROOT / "bench" / "workloads" / "night.toml")
-    parser.add_argument("--scale", default="0.01", help="of the clocks, which don't bear on the start")
-    parser.add_argument("--nodes", default="5")
-    parser.add_argument("--units", default="1")
-    parser.add_argument("--tls", action="store_true")
-    parser.add_argument("--dir", type=Path, help="keeps the cluster's directory there, with its logs")
+    add_flags(parser, scale=0.01)
+    parser.add_argument("--seconds", type=float)
     options = parser.parse_args()
 
-    def run(*words: object) -> str:
-        return subprocess.run(
-            [options.program, *map(str, words)], check=True, capture_output=True, text=True
-        ).stdout
-
-    def child_seconds() -> float:
-        used = resource.getrusage(resource.RUSAGE_CHILDREN)
-        return used.ru_utime + used.ru_stime
-
-    with tempfile.TemporaryDirectory() as scratch:
-        directory = options.dir or Path(scratch) / "cluster"
-        cluster = ("--cluster", directory / "cluster.toml")
-        run(
-            "up",
-            "--nodes",
-            options.nodes,
-            "--dir",
-            directory,
-            "--units",
-            options.units,
-            *["--tls"] * options.tls,
-        )
-        try:
-            began, cpu_before = time.time(), child_seconds()
-            job = run("submit", options.workload, "--scale", options.scale, *cluster).split()[-1]
-            submitted, cpu = time.time(), child_seconds() - cpu_before
-            while not json.loads(run("job", "list", "--json", *cluster))[0]["seconds"]:
-                if time.time() > submitted + 300:
-                    raise SystemExit(f"job {job} hasn't started")
-                time.sleep(0.25)
-            seconds = json.loads(run("job", "list", "--json", *cluster))[0]["seconds"]
-            started = time.time() - seconds
-        finally:
-            run("down", "--dir", directory)
-    print(f"submit {submitted - began:.1f} s ({cpu:.1f} CPU s), start {started - submitted:.1f} s later")
+    with local_jobs(options) as cluster:
+        began = time.time()
+        job = cluster.submit(*(["--seconds", options.seconds] if options.seconds else []))
+        submitted = time.time()
+        started = cluster.await_start(job)
+        if options.seconds:
+            see_through(cluster, job, started + options.seconds)
+    print(f"submit {submitted - began:.1f} s, start {started - submitted:.1f} s later")
     print(f"{started - began:.1f} s in all")
 
 
